@@ -1,0 +1,53 @@
+cmake_minimum_required(VERSION 3.25)
+project(petal VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+
+option(PETAL_BUILD_TESTS "Build the tests and the simulator" ON)
+option(PETAL_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
+if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  # GCC 12 reports these inside libstdc++ for correct code (GCC bugs 105329 and 80635).
+  add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+endif()
+if(PETAL_SANITIZE)
+  add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all
+                      -D_GLIBCXX_ASSERTIONS)
+  set(CMAKE_CXX_FLAGS_RELEASE "-g1 -DNDEBUG")
+  add_link_options(-fsanitize=address,undefined)
+endif()
+
+include(cmake/dependencies.cmake)
+include(cmake/modules.cmake)
+
+# Each module may use only the modules before it. The three roles do not use one another.
+petal_add_module(base petal_libraries)
+petal_add_module(runtime petal_base PkgConfig::liburing OpenSSL::SSL)
+petal_add_module(protocol petal_runtime protobuf::libprotobuf)
+petal_add_module(paxos petal_runtime protobuf::libprotobuf SQLite::SQLite3)
+petal_add_module(blockstore petal_protocol)
+petal_add_module(metadata petal_protocol petal_paxos)
+petal_add_module(storage petal_blockstore)
+petal_add_module(client petal_protocol)
+petal_add_module(gateway petal_client)
+petal_add_module(cli petal_gateway petal_storage petal_metadata CLI11::CLI11
+                 nlohmann_json::nlohmann_json)
+
+if(EXISTS ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
+  add_executable(petal src/cli/main.cc)
+  target_link_libraries(petal PRIVATE petal_cli)
+endif()
+
+if(PETAL_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

@@ -1,0 +1,190 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <cstdint>
+#include <deque>
+#include <limits>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "protocol/replica_progress.h"
+#include "runtime/device.h"
+#include "runtime/event_loop.h"
+#include "runtime/task.h"
+
+namespace petal {
+
+enum class RecordKind : uint8_t {
+  kData = 0,
+  kZero = 1,     // A tombstone: reads as zeros and hides lower layers.
+  kDamaged = 2,  // Data that cannot be read back: reads fail.
+};
+
+// The content of one block in one layer, as it is copied between replicas.
+struct BlockRecord {
+  uint64_t block = 0;
+  Layer layer = 0;
+  RecordKind kind = RecordKind::kData;
+  // For kData and kDamaged. It depends on the segment, the block and the data, not on the store.
+  uint32_t checksum = 0;
+};
+
+// Records ascending by (block, layer), and kBlockSize bytes for each kData record in that order.
+struct RecordSet {
+  std::vector<BlockRecord> records;
+  std::string data;
+};
+
+// The layers [begin, end).
+struct LayerRange {
+  Layer begin = 0;
+  Layer end = std::numeric_limits<Layer>::max();
+};
+
+// Consecutive blocks that read as data, not as a hole, in some layer.
+struct AllocatedExtent {
+  BlockRange blocks;
+  // A live snapshot below that layer sees the data too, so overwriting it frees nothing.
+  bool is_shared = false;
+};
+
+// Identifies an owner's write.
+struct WriteStamp {
+  Version version;
+  Version acknowledged;
+  Layer layer = 0;
+};
+
+struct StoreUsage {
+  uint64_t capacity_bytes = 0;  // Space for block data.
+  uint64_t used_bytes = 0;
+};
+
+struct BlockStoreOptions {
+  // Write and Install return Unavailable while this many bytes are waiting to become durable.
+  uint64_t max_pending_bytes = 64 * kMiB;
+};
+
+// The replicas on one device, used from one event loop. To shut down, destroy the device first and
+// then the store (or the task that opens it): the store owns the buffers of pending operations.
+//
+// A mutation takes effect in memory before it returns, and copies its arguments. Mutations become
+// durable in order: after a crash the store holds a prefix of them, each whole, including all that
+// WaitDurable confirmed. A read returns the content at the time of the call. Callbacks come from
+// the event loop, never from inside a method, and are dropped when the store is destroyed.
+//
+// A replica that was never mutated is empty and has a default ReplicaProgress.
+class BlockStore {
+ public:
+  // `data` is valid during the call.
+  using ReadCallback = absl::AnyInvocable<void(const Status&, ByteSpan data)>;
+  using RecordsCallback = absl::AnyInvocable<void(StatusOr<RecordSet>)>;
+
+  // The most blocks in one Write or Read, and the most kData records in one Install.
+  static constexpr uint64_t kMaxTransferBlocks = 1024;
+
+  // Creates an empty store with a new UUID, whatever the device held.
+  static Task<StatusOr<std::unique_ptr<BlockStore>>> Format(EventLoop& loop, Device& device,
+                                                            BlockStoreOptions options);
+
+  // Recovers the store; all that it returns is durable. Fails with NotFound if the device is blank
+  // or its formatting was interrupted, FailedPrecondition if it holds other data or an unknown
+  // format version, and DataLoss if metadata before the last batch is damaged beyond repair.
+  static Task<StatusOr<std::unique_ptr<BlockStore>>> Open(EventLoop& loop, Device& device,
+                                                          BlockStoreOptions options);
+
+  virtual ~BlockStore() = default;
+
+  // Store state.
+
+  // 32 hexadecimal digits.
+  virtual const std::string& GetUuid() const = 0;
+  // Increases with every durable batch, and never decreases over a restart of an intact device.
+  virtual uint64_t GetCommitCounter() const = 0;
+  virtual StoreUsage GetUsage() const = 0;
+  // Not OK once a device write or flush has failed. From then on every operation fails with it.
+  virtual Status GetHealth() const = 0;
+  // The longest time that a device operation has been outstanding; zero if none is.
+  virtual Duration GetOldestOperationAge() const = 0;
+  // Up to 2 KiB that the store keeps for its user.
+  virtual const std::string& GetProperties() const = 0;
+  virtual void SetProperties(std::string properties) = 0;
+
+  // Runs `on_done` once every earlier mutation is durable. Callbacks run in order.
+  virtual void WaitDurable(StatusCallback on_done) = 0;
+
+  // Replica state. References are valid until the next mutation.
+
+  // Ascending.
+  virtual std::vector<SegmentId> ListReplicas() const = 0;
+  virtual const ReplicaProgress& GetProgress(SegmentId segment) const = 0;
+  // In the order of the mutations.
+  virtual const std::deque<Change>& GetChanges(SegmentId segment) const = 0;
+  virtual const LayerSet& GetLayers(SegmentId segment) const = 0;
+  // Bytes of block data in all layers.
+  virtual uint64_t GetUsedBytes(SegmentId segment) const = 0;
+
+  // Mutations. Those that return a Status change nothing on failure: ResourceExhausted means that
+  // the device is full, and Unavailable that a retry will succeed once pending work is durable.
+  // The others succeed on a full device too.
+
+  // Stores whole blocks in stamp.layer. Sets progress.last and progress.acknowledged from `stamp`,
+  // and appends a kWrite change.
+  virtual Status Write(SegmentId segment, const WriteStamp& stamp, uint64_t first_block,
+                       ByteSpan data) = 0;
+
+  // As Write, but `blocks` read as zeros and the change is kZero. The range may be empty or span
+  // the whole disk segment; it takes no space for data. A replica with a gap keeps a tombstone for
+  // every block, because lower layers may arrive later; a complete one only where it hides data.
+  virtual Status Zero(SegmentId segment, const WriteStamp& stamp, BlockRange blocks) = 0;
+
+  // Replaces all records within `blocks` and `layers` by `records`, which must lie within both;
+  // `data` holds their kData blocks. Fails with DataLoss if a block does not match its checksum.
+  // A kDamaged record leaves an existing record with the same checksum in place. The cost depends
+  // on the number of records, not on the size of the range. Appends a kRepair change for `blocks`
+  // if `log_change` is set.
+  virtual Status Install(SegmentId segment, BlockRange blocks, LayerRange layers,
+                         std::span<const BlockRecord> records, ByteSpan data, bool log_change) = 0;
+
+  // Also removes the leading changes whose version is at or below progress.horizon.
+  virtual void SetProgress(SegmentId segment, const ReplicaProgress& progress) = 0;
+
+  // Records that no live layer can see are then freed in the background, and at once when a write
+  // hides them. A record is seen by the live layers from its own up to the block's next record.
+  virtual void SetLayers(SegmentId segment, const LayerSet& layers) = 0;
+
+  // Makes the replica empty and removes it from ListReplicas.
+  virtual void DeleteReplica(SegmentId segment) = 0;
+
+  // Reads.
+
+  // Reads each block's record with the highest layer at or below `layer`; zeros if there is none.
+  // Fails with DataLoss on a checksum mismatch, a device read error or a kDamaged record.
+  virtual void Read(SegmentId segment, Layer layer, BlockRange blocks, ReadCallback on_done) = 0;
+
+  // Reads the records of all layers in `ranges`, which are ascending and disjoint. A record that
+  // cannot be read or verified is returned as kDamaged. The caller bounds the size of the result
+  // with FindRangeEnd.
+  virtual void ReadRecords(SegmentId segment, std::span<const BlockRange> ranges,
+                           RecordsCallback on_done) = 0;
+
+  struct RangeEnd {
+    uint64_t end = 0;
+    uint64_t record_count = 0;
+  };
+  // Returns the longest prefix of `blocks` with at most `max_record_count` records in all layers,
+  // but at least one block.
+  virtual RangeEnd FindRangeEnd(SegmentId segment, BlockRange blocks,
+                                uint64_t max_record_count) const = 0;
+
+  // Returns the allocated parts of `blocks` as `layer` sees them, ascending.
+  virtual std::vector<AllocatedExtent> GetExtents(SegmentId segment, Layer layer,
+                                                  BlockRange blocks) const = 0;
+};
+
+}  // namespace petal

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/disk.h"
+#include "protocol/cluster_options.h"
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+
+namespace petal {
+
+struct ClientOptions {
+  ClusterOptions cluster;
+  // The gateway name to which disks are attached.
+  std::string name;
+  // A random non-zero number that is new for every process.
+  uint64_t instance_id = 0;
+  // Earlier instances that have provably exited. Their disks are taken over without a lease wait.
+  std::vector<uint64_t> exited_instance_ids;
+  // The NBD URI of the gateway's exports, with "{}" in place of the export name. Empty if none.
+  std::string uri_template;
+  // A gateway with several threads runs one Client on each. Every disk belongs to one of them.
+  uint32_t shard_index = 0;
+  uint32_t shard_count = 1;
+};
+
+// The client library: registers as a gateway and serves the disks attached to it, on one event
+// loop. Destruction drops the callbacks of pending requests.
+class Client : public DiskDirectory {
+ public:
+  static std::unique_ptr<Client> Start(EventLoop& loop, Network& network, ClientOptions options);
+
+  // Runs `on_ready` once the client has registered and knows its attachments.
+  virtual void WaitUntilReady(Callback on_ready) = 0;
+
+  // `on_detached` runs after a disk has left the directory. Its requests then fail with Aborted.
+  virtual void SetDetachCallback(absl::AnyInvocable<void(const Disk&)> on_detached) = 0;
+};
+
+}  // namespace petal

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "runtime/event_loop.h"
+
+namespace petal {
+
+// A run of bytes that is allocated, or a hole that reads as zeros.
+struct DiskExtent {
+  uint64_t length = 0;
+  bool is_allocated = false;
+};
+
+// An attached disk or snapshot, used from one event loop.
+//
+// Offsets and lengths are in bytes and need no alignment; a length is never 0. Requests that
+// overlap take effect in the order of the calls. A buffer must stay valid until its callback runs.
+// Callbacks come from the event loop, never from inside a method.
+//
+// Requests wait through failures of the cluster. They fail only with
+//   OutOfRange:        the range exceeds GetSize();
+//   PermissionDenied:  a write to a snapshot;
+//   ResourceExhausted: a write needs new space on a full device, and none of it was written;
+//   DataLoss:          no intact copy of a block exists;
+//   Aborted:           the disk was detached, or another gateway took it during a write.
+class Disk {
+ public:
+  using ExtentsCallback = absl::AnyInvocable<void(StatusOr<std::vector<DiskExtent>>)>;
+
+  // The most bytes in one Read or Write.
+  static constexpr uint64_t kMaxTransferBytes = 32 * kMiB;
+
+  virtual ~Disk() = default;
+
+  // "DISK" or "DISK@SNAPSHOT".
+  virtual const std::string& GetName() const = 0;
+  // Grows when the disk is resized.
+  virtual uint64_t GetSize() const = 0;
+  virtual bool IsReadOnly() const = 0;
+
+  virtual void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) = 0;
+
+  // On success the data is durable on every copy, so there is nothing to flush.
+  virtual void Write(uint64_t offset, ByteSpan data, StatusCallback on_done) = 0;
+
+  // Durably zeroes a range of any length, and frees its whole blocks.
+  virtual void WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) = 0;
+
+  // Describes a non-empty prefix of the range, as consecutive extents.
+  virtual void GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) = 0;
+};
+
+// The disks that are attached to one gateway.
+class DiskDirectory {
+ public:
+  virtual ~DiskDirectory() = default;
+
+  // Returns null if no such disk is attached. A Disk must not outlive its directory.
+  virtual std::shared_ptr<Disk> FindDisk(const std::string& name) = 0;
+  virtual std::vector<std::string> ListDisks() const = 0;
+};
+
+}  // namespace petal

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+#include "paxos/replicated_log.h"
+#include "protocol/cluster_options.h"
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+
+namespace petal {
+
+struct MetadataOptions {
+  ClusterOptions cluster;
+  // Where other nodes reach this server.
+  std::string address;
+  // Where it listens, if that differs from `address`.
+  std::string listen_address;
+  // The server fills in the two address fields.
+  paxos::LogOptions log;
+};
+
+// One replica of the global state, on one event loop. While it leads, it also detects failures,
+// changes placement maps and answers administration requests.
+class MetadataServer {
+ public:
+  // `storage` must outlive the server.
+  static StatusOr<std::unique_ptr<MetadataServer>> Start(EventLoop& loop, Network& network,
+                                                         paxos::Storage& storage,
+                                                         MetadataOptions options);
+
+  virtual ~MetadataServer() = default;
+
+  virtual bool IsLeader() const = 0;
+
+  // Hands leadership to another server, for a planned shutdown.
+  virtual void HandOver() = 0;
+};
+
+}  // namespace petal

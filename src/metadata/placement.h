@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "base/status.h"
+#include "protocol/identifiers.h"
+
+namespace petal {
+
+using TemplateId = uint32_t;
+
+inline constexpr uint32_t kDefaultSlotCount = 32;
+
+// The planner's view of one device.
+struct PlacementStore {
+  ServerId server = 0;
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  // Long-term average of the fraction of time that the device is busy.
+  double utilization = 0;
+  // False while it is down: it keeps its slots, and receives new ones only as a last resort.
+  bool is_up = true;
+  // Expelled or draining: all of its slots must move.
+  bool is_leaving = false;
+};
+
+// The planner's view of one disk. Segment i is stored on slots i and (i + 1) % slots.size().
+struct PlacementDisk {
+  TemplateId ring_template = 0;
+  std::vector<StoreId> slots;
+  // Bytes of one copy, as last reported.
+  uint64_t used_bytes = 0;
+};
+
+// Everything that placement decisions depend on.
+struct PlacementInput {
+  // Servers in one rack have the same number; a server without a rack has a number of its own.
+  std::map<ServerId, uint32_t> server_racks;
+  std::map<StoreId, PlacementStore> stores;
+  // The rings of servers that disks share.
+  std::map<TemplateId, std::vector<ServerId>> ring_templates;
+  std::map<DiskId, PlacementDisk> disks;
+  // Devices that are the source or target of a copy still under way, with the number of segments.
+  std::map<StoreId, uint32_t> active_copy_counts;
+};
+
+// A change to the placement, which the global state applies as one command.
+struct PlacementChange {
+  struct SlotMove {
+    DiskId disk = 0;
+    uint32_t slot = 0;
+    StoreId store = 0;
+  };
+
+  // Templates to create or overwrite. The global state deletes a template that no disk uses.
+  std::map<TemplateId, std::vector<ServerId>> ring_templates;
+  // Disks that change template, as in a split. This moves no data.
+  std::map<DiskId, TemplateId> disk_templates;
+  std::vector<SlotMove> slot_moves;
+
+  bool IsEmpty() const {
+    return ring_templates.empty() && disk_templates.empty() && slot_moves.empty();
+  }
+};
+
+struct DiskPlacement {
+  TemplateId ring_template = 0;
+  // Non-empty if the template is new.
+  std::vector<ServerId> new_template_servers;
+  std::vector<StoreId> slots;
+};
+
+// These functions are deterministic. Adjacent slots are always on different servers.
+
+// Chooses the ring of a new disk. Fails with FailedPrecondition, naming the remedy, if the servers
+// cannot form a ring of `slot_count` slots.
+StatusOr<DiskPlacement> PlaceDisk(const PlacementInput& input, DiskId disk, uint32_t slot_count);
+
+// Moves every slot that can move off the leaving devices.
+PlacementChange PlanEvacuation(const PlacementInput& input);
+
+// Returns the next bounded step towards balance, or an empty change. `input` counts the bytes of a
+// moved slot at its old device until the copy is done.
+PlacementChange PlanRebalancing(const PlacementInput& input);
+
+}  // namespace petal

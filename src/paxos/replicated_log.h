@@ -1,0 +1,105 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "runtime/event_loop.h"
+
+namespace petal::paxos {
+
+class Storage;  // Durable acceptor state; see paxos/storage.h.
+
+// The deterministic application that the log replicates. Calls come from the event loop, never
+// from inside a ReplicatedLog method other than Start and ReceiveMessage.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Applies the next chosen command, and returns the result for its proposer.
+  virtual std::string ApplyCommand(std::string_view command) = 0;
+  virtual std::string SaveSnapshot() const = 0;
+  virtual void RestoreSnapshot(std::string_view snapshot) = 0;
+
+  // With `is_leader`, every command chosen under earlier leaders has been applied. A member that
+  // loses leadership and regains it always sees false in between.
+  virtual void OnLeadershipChanged(bool is_leader) = 0;
+};
+
+// Carries messages to other members. It may lose, delay, duplicate and reorder them.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // `message` is at most 4 MiB.
+  virtual void SendMessage(const std::string& address, std::string message) = 0;
+};
+
+struct LogOptions {
+  // The address of this member, as it appears in `addresses`.
+  std::string address;
+  // The members with which the cluster is founded, or through which a new member finds it.
+  std::vector<std::string> addresses;
+  Duration heartbeat_interval = 50ms;
+  // A follower stands for election after between one and two times this long without a leader.
+  Duration election_timeout = 350ms;
+  // Commands applied between snapshots.
+  uint64_t snapshot_interval = 4096;
+};
+
+struct MemberStatus {
+  std::string address;
+  bool is_voter = false;
+  bool is_leader = false;
+  // As seen from the leader.
+  bool is_reachable = false;
+};
+
+// One member of a Multi-Paxos group, on one event loop. Callbacks come from the event loop, and
+// are dropped on destruction.
+class ReplicatedLog {
+ public:
+  using ProposalCallback = absl::AnyInvocable<void(StatusOr<std::string> result)>;
+
+  // Recovers from `storage`. A member with empty storage founds the group if all of
+  // options.addresses are empty too. A member whose storage is empty or older than its peers know
+  // it to be catches up without voting, and then replaces its former identity.
+  static StatusOr<std::unique_ptr<ReplicatedLog>> Start(EventLoop& loop, Storage& storage,
+                                                        Transport& transport,
+                                                        StateMachine& state_machine,
+                                                        LogOptions options);
+
+  virtual ~ReplicatedLog() = default;
+
+  // Ignores a malformed message.
+  virtual void ReceiveMessage(std::string_view message) = 0;
+  // A hint that the process at `address` has exited, which starts an election early.
+  virtual void ReportConnectionRefused(const std::string& address) = 0;
+
+  // Commands of one leader are applied in the order proposed. Unavailable means that this member is
+  // not the leader or has ceased to be; the command may still be chosen.
+  virtual void Propose(std::string command, ProposalCallback on_done) = 0;
+
+  // Succeeds once the state machine reflects every command chosen before this call. Uses no clock.
+  virtual void ConfirmLeadership(StatusCallback on_done) = 0;
+
+  // Replaces the member at `old_address` by the empty member that runs at `new_address`.
+  virtual void ReplaceMember(const std::string& old_address, const std::string& new_address,
+                             StatusCallback on_done) = 0;
+
+  // Hands leadership, if it holds it, to an up-to-date member; for a planned shutdown.
+  virtual void TransferLeadership() = 0;
+
+  // A leader that has not heard from a majority for an election timeout steps down.
+  virtual bool IsLeader() const = 0;
+  // Empty if unknown.
+  virtual std::string GetLeaderAddress() const = 0;
+  virtual std::vector<MemberStatus> ListMembers() const = 0;
+};
+
+}  // namespace petal::paxos

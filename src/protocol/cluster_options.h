@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+
+namespace petal {
+
+// Timers that all nodes of a cluster share. None of them affects safety, except that `read_lease`
+// must be the same on gateways and metadata servers.
+struct Timing {
+  // Between a node's reports to the leader.
+  Duration heartbeat_interval = 500ms;
+  // A gateway reports a server that has left requests unanswered for this long.
+  Duration suspicion_timeout = 100ms;
+  // The leader declares a suspected server down if no probe is answered within this time.
+  Duration probe_timeout = 180ms;
+  // A device with an operation outstanding for this long goes offline.
+  Duration device_timeout = 2s;
+  // A server that has been down for this long is expelled, and its data is re-mirrored.
+  Duration expulsion_timeout = 10min;
+  // How long an owner may read after a segment's write set has accepted its epoch.
+  Duration read_lease = 3s;
+};
+
+// What every node and command needs to find its cluster.
+struct ClusterOptions {
+  // Nodes with another identifier are refused.
+  std::string cluster_id;
+  std::vector<std::string> metadata_addresses;
+  Timing timing;
+};
+
+}  // namespace petal

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "protocol/identifiers.h"
+
+namespace petal {
+
+// What a replica lacks after it has skipped writes.
+struct Gap {
+  // The replica's last version before it skipped. It may be a write that was never acknowledged.
+  Version base;
+  // Apart from its own changes above this version, the replica's content is the segment's content
+  // at this version, which no later history contradicts.
+  Version watermark;
+  // The content from this block on is unknown. kSegmentBlockLimit unless a full copy is under way.
+  uint64_t copy_cursor = kSegmentBlockLimit;
+
+  friend bool operator==(const Gap&, const Gap&) = default;
+};
+
+// How much of a segment's history one replica holds. It is stored atomically with the data.
+struct ReplicaProgress {
+  // The last write applied. Without a gap, the content is exactly the segment at this version.
+  Version last;
+  // The owner's watermark on that write: every replica had acknowledged everything up to here.
+  Version acknowledged;
+  // The replica applied every write in (run_start, last] itself, in order.
+  Version run_start;
+  // The change log lists every block changed above this version.
+  Version horizon;
+  // The membership in the write set (see ReplicaEntry) for which the run is known to be unbroken.
+  Epoch join_epoch = 0;
+  std::optional<Gap> gap;
+
+  bool IsComplete() const { return !gap.has_value(); }
+  friend bool operator==(const ReplicaProgress&, const ReplicaProgress&) = default;
+};
+
+enum class ChangeKind : uint8_t { kWrite = 0, kZero = 1, kRepair = 2 };
+
+// One entry of a replica's change log. A kRepair entry carries the replica's last version at the
+// time of the repair, and layer 0.
+struct Change {
+  Version version;
+  BlockRange blocks;
+  Layer layer = 0;
+  ChangeKind kind = ChangeKind::kWrite;
+
+  friend bool operator==(const Change&, const Change&) = default;
+};
+
+// The layers of a disk that can still be read. A layer that is not live never becomes live again.
+struct LayerSet {
+  // This layer and all above it are live. It never decreases.
+  Layer head = 0;
+  // The live layers below `head`, ascending.
+  std::vector<Layer> snapshots;
+
+  bool IsLive(Layer layer) const {
+    return layer >= head || std::binary_search(snapshots.begin(), snapshots.end(), layer);
+  }
+
+  // Returns the layers that are live in both sets, which is the newer knowledge of the two.
+  LayerSet Intersect(const LayerSet& other) const {
+    const bool is_higher = head >= other.head;
+    LayerSet result = is_higher ? *this : other;
+    const LayerSet& lower = is_higher ? other : *this;
+    std::erase_if(result.snapshots, [&](Layer layer) { return !lower.IsLive(layer); });
+    return result;
+  }
+
+  friend bool operator==(const LayerSet&, const LayerSet&) = default;
+};
+
+}  // namespace petal

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "runtime/event_loop.h"
+
+namespace petal {
+
+// A block device or preallocated file with a volatile write cache, on one event loop.
+//
+// Offsets, lengths and buffer addresses are multiples of kBlockSize. A buffer must stay valid until
+// its callback runs or the device is destroyed. Callbacks come from the event loop, in any order.
+// Destruction waits until no operation uses its buffer, and drops the pending callbacks.
+//
+// After a power loss, each 512-byte sector of a write that was not yet durable may hold the old or
+// the new data.
+class Device {
+ public:
+  virtual ~Device() = default;
+
+  virtual uint64_t GetSize() const = 0;
+
+  virtual void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) = 0;
+
+  // On success, later reads return `data`, but it is not yet durable.
+  virtual void Write(uint64_t offset, ByteSpan data, StatusCallback on_done) = 0;
+
+  // On success, every write that had completed before this call is durable.
+  virtual void Flush(StatusCallback on_done) = 0;
+};
+
+}  // namespace petal

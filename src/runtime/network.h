@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <cstddef>
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/status.h"
+
+namespace petal {
+
+// Receives the events of one Stream. They come from the event loop, never from inside a Stream or
+// Network method, and each may destroy the stream.
+class StreamHandler {
+ public:
+  virtual ~StreamHandler() = default;
+
+  // `data` holds every received byte that is not yet consumed, and is valid during the call.
+  // Returns how many leading bytes it consumed; the rest is offered again with later bytes.
+  virtual size_t OnData(ByteSpan data) = 0;
+
+  // The last event. FailedPrecondition means that the peer's host refused the connection, Aborted
+  // that the peer closed or reset it, and any other code that the cause is unknown or local.
+  virtual void OnClosed(const Status& status) = 0;
+
+  // GetQueuedBytes() has fallen to 0.
+  virtual void OnDrained() {}
+};
+
+// An ordered, reliable byte stream. Destruction closes it, drops queued output and ends its events.
+// It has no timeout: a silent peer produces no event.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Must be called before control returns to the event loop. May be called again at any time.
+  virtual void SetHandler(StreamHandler* handler) = 0;
+
+  // Copies `data` to the output queue, which is sent before the thread sleeps. Allowed while
+  // connecting, and ignored after OnClosed. The caller bounds the queue with GetQueuedBytes().
+  virtual void Write(ByteSpan data) = 0;
+
+  // Bytes written that the operating system has not yet accepted.
+  virtual size_t GetQueuedBytes() const = 0;
+
+  // While paused, OnData is not called and the peer sees backpressure. Resuming offers the
+  // unconsumed bytes again.
+  virtual void SetReadingPaused(bool paused) = 0;
+};
+
+// Accepts connections until destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+// Creates streams on one event loop. An address is "HOST:PORT" or "unix:PATH".
+class Network {
+ public:
+  using AcceptCallback = absl::AnyInvocable<void(std::unique_ptr<Stream>)>;
+
+  virtual ~Network() = default;
+
+  // A unix socket is created with mode 0600. The error message names the address and the remedy.
+  virtual StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                                     AcceptCallback on_accept) = 0;
+
+  // Returns at once. Failure is reported through StreamHandler::OnClosed.
+  virtual std::unique_ptr<Stream> Connect(const std::string& address) = 0;
+};
+
+}  // namespace petal

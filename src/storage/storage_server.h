@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "blockstore/block_store.h"
+#include "protocol/cluster_options.h"
+#include "runtime/device.h"
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+
+namespace petal {
+
+// An open block store and the device under it.
+struct StorageDevice {
+  // Unique within the server and stable over restarts, such as the device's path. A store with a
+  // new UUID under a known label replaces the earlier one.
+  std::string label;
+  std::unique_ptr<BlockStore> store;
+  std::unique_ptr<Device> device;  // Destroyed before `store`.
+};
+
+struct StorageOptions {
+  ClusterOptions cluster;
+  std::string name;
+  // The failure domain. Empty if unknown.
+  std::string rack;
+  // Where other nodes reach this server.
+  std::string address;
+  // Where it listens, if that differs from `address`.
+  std::string listen_address;
+  // Owners refuse new allocations on a device that is fuller than this.
+  double soft_limit_fraction = 0.9;
+  // The most change log entries kept per replica; a peer that misses more copies everything.
+  size_t max_change_count = 1 << 20;
+  // The most records in one repair transfer.
+  uint64_t repair_batch_records = 256;
+};
+
+// Serves the replicas of some devices on one event loop. A server with several threads runs one
+// StorageServer on each, with the same name and its own address and devices.
+class StorageServer {
+ public:
+  // Fails if it cannot listen, or if a store belongs to another cluster or server.
+  static StatusOr<std::unique_ptr<StorageServer>> Start(EventLoop& loop, Network& network,
+                                                        std::vector<StorageDevice> devices,
+                                                        StorageOptions options);
+
+  virtual ~StorageServer() = default;
+
+  // Asks the cluster to bypass this server, for a planned shutdown. `on_done` runs once it has.
+  virtual void HandOver(Callback on_done) = 0;
+};
+
+}  // namespace petal

@@ -1,0 +1,23 @@
+find_package(GTest REQUIRED)
+
+# The simulated clock, network and device.
+file(GLOB environment_sources CONFIGURE_DEPENDS simulation/environment/*.cc)
+add_library(petal_simulated_environment INTERFACE)
+target_include_directories(petal_simulated_environment INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
+if(environment_sources)
+  add_library(petal_simulated_environment_objects STATIC ${environment_sources})
+  target_include_directories(petal_simulated_environment_objects PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(petal_simulated_environment_objects PUBLIC petal_runtime)
+  target_link_libraries(petal_simulated_environment INTERFACE petal_simulated_environment_objects)
+endif()
+
+# Each directory unit/MODULE becomes the executable MODULE_test.
+foreach(module base runtime protocol paxos blockstore metadata storage client gateway cli)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS unit/${module}/*.cc)
+  if(sources)
+    add_executable(${module}_test ${sources})
+    target_link_libraries(${module}_test PRIVATE petal_${module} petal_simulated_environment
+                          GTest::gmock GTest::gtest_main)
+    add_test(NAME ${module}_test COMMAND ${module}_test)
+  endif()
+endforeach()
