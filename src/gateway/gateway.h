@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+#include "client/client.h"
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+
+namespace petal {
+
+struct GatewayOptions {
+  // Gateway::Start sets `client.uri_template`.
+  ClientOptions client;
+  // "unix:PATH" with an absolute PATH, or "HOST:PORT" with a loopback HOST.
+  std::string nbd_address;
+};
+
+// Exports over NBD the disks that are attached to one gateway name, until destroyed.
+class Gateway {
+ public:
+  // Returns once the NBD listener is open. Negotiations wait until the client is ready.
+  static StatusOr<std::unique_ptr<Gateway>> Start(EventLoop& loop, Network& network,
+                                                  GatewayOptions options);
+
+  virtual ~Gateway() = default;
+};
+
+}  // namespace petal

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+#include "runtime/device.h"
+#include "runtime/uring/uring_loop.h"
+
+namespace petal {
+
+// Opens a file or block device with O_DIRECT and locks it exclusively. Fails with NotFound if
+// `path` does not exist, and with FailedPrecondition if it is locked or mounted.
+StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::string& path);
+
+// Durably creates a file of `size` preallocated bytes that read as zeros, with mode 0600. Fails
+// with AlreadyExists if `path` exists. After a crash the file is absent or complete. Blocks.
+Status CreateDeviceFile(const std::string& path, uint64_t size);
+
+}  // namespace petal
