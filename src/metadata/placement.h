@@ -12,6 +12,10 @@ namespace petal {
 using TemplateId = uint32_t;
 
 inline constexpr uint32_t kDefaultSlotCount = 32;
+inline constexpr uint32_t kMinSlotCount = 2;
+inline constexpr uint32_t kMaxSlotCount = 1024;
+// The maximum number of other servers that share a segment with one server.
+inline constexpr uint32_t kMaxScatterWidth = 32;
 
 // The planner's view of one device.
 struct PlacementStore {
@@ -34,7 +38,9 @@ struct PlacementDisk {
   uint64_t used_bytes = 0;
 };
 
-// Everything that placement decisions depend on.
+// Everything that placement decisions depend on. Slot i of a disk is on a device of server i of the
+// disk's template. Only AddPlacedDisk, RemovePlacedDisk and ApplyPlacementChange may change which
+// disks exist, their templates and their slots. A store that holds a slot must stay in `stores`.
 struct PlacementInput {
   // Servers in one rack have the same number; a server without a rack has a number of its own.
   std::map<ServerId, uint32_t> server_racks;
@@ -44,6 +50,10 @@ struct PlacementInput {
   std::map<DiskId, PlacementDisk> disks;
   // Devices that are the source or target of a copy still under way, with the number of segments.
   std::map<StoreId, uint32_t> active_copy_counts;
+
+  // Derived from `disks`, without entries of 0.
+  std::map<TemplateId, uint32_t> template_disk_counts;
+  std::map<StoreId, uint32_t> store_slot_counts;
 };
 
 // A change to the placement, which the global state applies as one command.
@@ -71,6 +81,17 @@ struct DiskPlacement {
   std::vector<ServerId> new_template_servers;
   std::vector<StoreId> slots;
 };
+
+// Adds `disk`, which must not exist, with used_bytes 0, and its template if that is new. To rebuild
+// an input, set ring_templates and then add each disk with empty new_template_servers.
+void AddPlacedDisk(PlacementInput& input, DiskId disk, const DiskPlacement& placement);
+
+// Removes `disk`, which must exist, and its template if no other disk uses it.
+void RemovePlacedDisk(PlacementInput& input, DiskId disk);
+
+// Applies `change` and deletes the templates that no disk uses. No disk may have been added,
+// removed or moved since `change` was planned.
+void ApplyPlacementChange(PlacementInput& input, const PlacementChange& change);
 
 // These functions are deterministic. Adjacent slots are always on different servers.
 
