@@ -1,0 +1,131 @@
+#include "cli/command_line.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/parse.h"
+#include "cli/config.h"
+
+namespace petal {
+namespace {
+
+constexpr int kFailureExitCode = 1;
+constexpr int kUsageExitCode = 2;
+
+void PrintError(std::string message) {
+  std::ranges::replace(message, '\n', ' ');
+  std::fflush(stdout);
+  fmt::print(stderr, "petal: {}\n", message);
+}
+
+const CLI::App& FindInnermostCommand(const CLI::App& command) {
+  const std::vector<CLI::App*> subcommands = command.get_subcommands();
+  return subcommands.empty() ? command : FindInnermostCommand(*subcommands.front());
+}
+
+// Returns a name such as "petal disk create".
+std::string GetFullName(const CLI::App& command) {
+  const CLI::App* parent = command.get_parent();
+  return (parent == nullptr ? "" : GetFullName(*parent) + " ") + command.get_name();
+}
+
+int ReportUsageError(const CLI::App& command, const std::string& message) {
+  PrintError(fmt::format("{}; see '{} --help'", message, GetFullName(command)));
+  return kUsageExitCode;
+}
+
+template <typename T>
+CLI::Option* AddParsedOption(CLI::App& command, const std::string& name, T& value,
+                             const std::string& description,
+                             StatusOr<T> (*parse)(std::string_view)) {
+  const auto store_value = [&value, name, parse](const std::string& text) {
+    const StatusOr<T> result = parse(text);
+    if (!result.ok()) throw CLI::ValidationError(name, GetMessage(result.status()));
+    value = *result;
+  };
+  return command.add_option_function<std::string>(name, store_value, description);
+}
+
+}  // namespace
+
+StatusOr<ClusterOptions> GlobalOptions::LoadCluster() const {
+  std::error_code error;
+  if (!std::filesystem::exists(config_path, error) || std::filesystem::is_directory(config_path)) {
+    return absl::NotFoundError(fmt::format(
+        "cannot find the configuration file {}; give the path of the cluster's petal.toml with "
+        "--config or PETAL_CONFIG",
+        config_path));
+  }
+  return LoadClusterConfig(config_path);
+}
+
+CommandLine::CommandLine() : root_("Replicated virtual disks, served over NBD.", "petal") {
+  // Subcommands inherit these three settings.
+  root_.fallthrough();
+  root_.require_subcommand(0, 1);
+  root_.footer("Every command accepts --config FILE, --timeout DURATION and --json.");
+
+  root_.add_option("-c,--config", options_.config_path, "The cluster's petal.toml")
+      ->type_name("FILE")
+      ->envname("PETAL_CONFIG")
+      ->capture_default_str();
+  AddDurationOption(root_, "--timeout", options_.timeout, "How long to wait for the cluster");
+  root_.add_flag("--json", options_.json, "Print the result as JSON");
+}
+
+void CommandLine::SetAction(CLI::App& command, Action action) {
+  actions_.emplace_back(&command, std::move(action));
+}
+
+int CommandLine::Run(int argument_count, const char* const* arguments) {
+  try {
+    root_.parse(argument_count, arguments);
+  } catch (const CLI::Success& request) {
+    return root_.exit(request);
+  } catch (const CLI::ParseError& error) {
+    // An unexpected argument is usually the cause of any other error, such as a missing option.
+    const std::vector<std::string> unexpected = root_.remaining(/*recurse=*/true);
+    return ReportUsageError(
+        FindInnermostCommand(root_),
+        unexpected.empty() ? error.what() : fmt::format("unexpected argument '{}'", unexpected[0]));
+  }
+  return RunAction(FindInnermostCommand(root_));
+}
+
+int CommandLine::RunAction(const CLI::App& command) const {
+  for (const auto& [candidate, action] : actions_) {
+    if (candidate != &command) continue;
+    Status status;
+    try {
+      status = action(options_);
+    } catch (const std::system_error& error) {  // From std::filesystem, std::thread or output.
+      status = absl::UnknownError(error.what());
+    }
+    if (status.ok()) return 0;
+    PrintError(GetMessage(status));
+    return kFailureExitCode;
+  }
+  std::vector<std::string> names;
+  for (const CLI::App* subcommand : command.get_subcommands({})) {
+    names.push_back(subcommand->get_name());
+  }
+  return ReportUsageError(command, fmt::format("expected a command ({})", fmt::join(names, ", ")));
+}
+
+CLI::Option* AddSizeOption(CLI::App& command, const std::string& name, uint64_t& value,
+                           const std::string& description) {
+  return AddParsedOption(command, name, value, description, &ParseSize)
+      ->type_name("SIZE")
+      ->default_str(value == 0 ? "" : FormatSize(value));
+}
+
+CLI::Option* AddDurationOption(CLI::App& command, const std::string& name, Duration& value,
+                               const std::string& description) {
+  return AddParsedOption(command, name, value, description, &ParseDuration)
+      ->type_name("DURATION")
+      ->default_str(value == 0s ? "" : FormatDuration(value));
+}
+
+}  // namespace petal

@@ -1,0 +1,58 @@
+#include "cli/config.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <set>
+#include <utility>
+
+#include "base/parse.h"
+#include "cli/address.h"
+#include "cli/config_reader.h"
+
+namespace petal {
+namespace {
+
+constexpr std::array<std::pair<const char*, Duration Timing::*>, 6> kTimingKeys = {{
+    {"heartbeat_interval", &Timing::heartbeat_interval},
+    {"suspicion_timeout", &Timing::suspicion_timeout},
+    {"probe_timeout", &Timing::probe_timeout},
+    {"device_timeout", &Timing::device_timeout},
+    {"expulsion_timeout", &Timing::expulsion_timeout},
+    {"read_lease", &Timing::read_lease},
+}};
+
+}  // namespace
+
+StatusOr<ClusterOptions> LoadClusterConfig(const std::filesystem::path& path) {
+  PETAL_ASSIGN_OR_RETURN(ConfigReader reader, ConfigReader::Open(path));
+  ClusterOptions cluster;
+  reader.ReadRequired("cluster_id", cluster.cluster_id);
+  reader.ReadRequired("metadata_servers", cluster.metadata_addresses);
+  std::set<std::string> addresses;
+  for (const std::string& address : cluster.metadata_addresses) {
+    reader.Check("metadata_servers", ParseTcpAddress(address).status());
+    if (!addresses.insert(address).second) {
+      reader.Reject("metadata_servers", fmt::format("'{}' appears twice; remove one", address));
+    }
+  }
+  for (const auto& [key, member] : kTimingKeys) {
+    reader.Read(fmt::format("timing.{}", key), cluster.timing.*member);
+  }
+  PETAL_RETURN_IF_ERROR(reader.Finish());
+  return cluster;
+}
+
+std::string FormatClusterConfig(const ClusterOptions& cluster) {
+  std::string text =
+      fmt::format("cluster_id = {}\nmetadata_servers = {}\n\n[timing]\n",
+                  FormatToml(cluster.cluster_id), FormatToml(cluster.metadata_addresses));
+  for (const auto& [key, member] : kTimingKeys) {
+    const Duration value = cluster.timing.*member;
+    const bool is_default = value == Timing().*member;
+    text += fmt::format("{}{} = \"{}\"\n", is_default ? "# " : "", key, FormatDuration(value));
+  }
+  return text;
+}
+
+}  // namespace petal
