@@ -20,11 +20,10 @@ inline std::string GetMessage(const Status& status) { return std::string(status.
 #define PETAL_CONCATENATE_TOKENS(left, right) left##right
 #define PETAL_CONCATENATE(left, right) PETAL_CONCATENATE_TOKENS(left, right)
 
-#define PETAL_EXIT_IF_ERROR(exit, expression)                             \
-  do {                                                                    \
-    if (::absl::Status petal_status = (expression); !petal_status.ok()) { \
-      exit petal_status;                                                  \
-    }                                                                     \
+#define PETAL_EXIT_IF_ERROR(exit, expression)   \
+  do {                                          \
+    ::absl::Status petal_status = (expression); \
+    if (!petal_status.ok()) exit petal_status;  \
   } while (false)
 
 // NOLINTBEGIN(bugprone-macro-parentheses): `target` may be a declaration.

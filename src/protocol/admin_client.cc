@@ -1,0 +1,63 @@
+#include "protocol/admin_client.h"
+
+#include <algorithm>
+
+#include "protocol/leader_finder.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kPingInterval = 500ms;
+constexpr Duration kPingTimeout = 2s;
+
+// Closes `channel` if the leader stops answering, which fails the call that waits on it.
+Task<> WatchLeader(EventLoop& loop, std::shared_ptr<Channel> channel) {
+  while (channel->IsOpen()) {
+    co_await Sleep(loop, kPingInterval);
+    const CallResult result = co_await channel->Call(MakePing(), kPingTimeout);
+    if (!result.ok()) {
+      channel->Close(absl::UnavailableError("the leader stopped answering; run the command again"));
+    }
+  }
+}
+
+}  // namespace
+
+Task<StatusOr<pb::AdminResponse>> CallAdmin(EventLoop& loop, Network& network,
+                                            ClusterOptions cluster, pb::AdminRequest request,
+                                            Duration timeout) {
+  Node node{loop, network, std::move(cluster), pb::ROLE_ADMIN, "admin"};
+  LeaderFinder finder(node);
+  pb::Request call;
+  *call.mutable_admin() = std::move(request);
+  if (call.admin().idempotency_key() == 0) {
+    call.mutable_admin()->set_idempotency_key(loop.GetRandom());
+  }
+  const Time deadline = loop.GetTime() + timeout;
+  // Unavailable asks for a retry, and its message says what the request is waiting for.
+  Status obstacle =
+      absl::UnavailableError("the leader did not answer in time; check `petal status`");
+  while (loop.GetTime() < deadline) {
+    const auto channel = co_await finder.Connect();
+    CallResult result = pb::Response();
+    if (channel.ok()) {
+      TaskScope watcher;
+      watcher.Spawn(WatchLeader(loop, *channel));
+      const Duration remaining = std::max<Duration>(deadline - loop.GetTime(), kRetryDelay);
+      result = co_await (*channel)->Call(call, remaining);
+    } else {
+      result = channel.status();
+    }
+    if (result.ok()) co_return std::move(*result->mutable_admin());
+    if (absl::IsDeadlineExceeded(result.status())) break;
+    if (!absl::IsUnavailable(result.status()) && !absl::IsAborted(result.status())) {
+      co_return result.status();
+    }
+    obstacle = result.status();
+    co_await Sleep(loop, kRetryDelay);
+  }
+  co_return absl::DeadlineExceededError(obstacle.message());
+}
+
+}  // namespace petal

@@ -1,0 +1,237 @@
+#include "protocol/channel.h"
+
+#include <fmt/format.h>
+
+#include "base/coverage.h"
+#include "protocol/conversions.h"
+
+namespace petal {
+namespace {
+
+constexpr uint32_t kMaxHelloSize = 4 * kKiB;
+constexpr Duration kHelloTimeout = 10s;
+constexpr Duration kGoodbyeTimeout = 1s;
+constexpr size_t kMaxRelayQueueBytes = 4 * kMiB;
+
+Status MakeMalformedError() { return absl::InvalidArgumentError("malformed frame"); }
+
+}  // namespace
+
+std::shared_ptr<Channel> Channel::Connect(Node& node, const std::string& address,
+                                          const std::string& relay_address) {
+  const bool is_relayed = !relay_address.empty();
+  auto channel = std::make_shared<Channel>(
+      node, node.network.Connect(is_relayed ? relay_address : address), /*is_acceptor=*/false);
+  channel->SendHello(node.role, node.name, is_relayed ? address : "");
+  return channel;
+}
+
+std::shared_ptr<Channel> Channel::Accept(Node& node, std::unique_ptr<Stream> stream) {
+  auto channel = std::make_shared<Channel>(node, std::move(stream), /*is_acceptor=*/true);
+  channel->close_timer_.Start(kHelloTimeout, [self = channel.get()] {
+    self->OnClosed(absl::DeadlineExceededError("the peer sent no hello"));
+  });
+  return channel;
+}
+
+Channel::Channel(Node& node, std::unique_ptr<Stream> stream, bool is_acceptor)
+    : node_(node),
+      stream_(std::move(stream)),
+      is_acceptor_(is_acceptor),
+      last_receive_time_(node.loop.GetTime()),
+      close_timer_(node.loop) {
+  stream_->SetHandler(this);
+}
+
+Channel::~Channel() { Close(); }
+
+void Channel::SendFrame(FrameType type, ByteSpan header, ByteSpan payload) {
+  if (!IsOpen()) return;
+  const FrameHeader frame{static_cast<uint32_t>(header.size() + payload.size()), type};
+  stream_->Write(GetStructBytes(frame));
+  stream_->Write(header);
+  if (!payload.empty()) stream_->Write(payload);
+}
+
+void Channel::SendMessage(FrameType type, const google::protobuf::MessageLite& message) {
+  SendFrame(type, AsBytes(message.SerializeAsString()));
+}
+
+void Channel::SendHello(pb::Role role, const std::string& name, const std::string& relay_target) {
+  pb::Hello hello;
+  hello.set_protocol_version(kProtocolVersion);
+  hello.set_cluster_id(node_.cluster.cluster_id);
+  hello.set_role(role);
+  hello.set_name(name);
+  hello.set_relay_target(relay_target);
+  SendMessage(FrameType::kHello, hello);
+}
+
+Future<CallResult> Channel::Call(pb::Request request, Duration timeout) {
+  Future<CallResult> future(node_.loop);
+  Call(std::move(request), timeout, future.GetSetter());
+  return future;
+}
+
+void Channel::Call(pb::Request request, Duration timeout, std::function<void(CallResult)> on_done) {
+  if (!IsOpen()) return on_done(absl::UnavailableError(close_reason_.message()));
+  const uint64_t id = next_call_id_++;
+  PendingCall& call = calls_.try_emplace(id, node_.loop).first->second;
+  call.on_done = std::move(on_done);
+  call.timer.Start(timeout, [this, id] {
+    FinishCall(id, absl::DeadlineExceededError("no response within the timeout"));
+  });
+  request.set_id(id);
+  Notify(request);
+}
+
+void Channel::FinishCall(uint64_t id, CallResult result) {
+  if (auto call = calls_.extract(id)) call.mapped().on_done(std::move(result));
+}
+
+void Channel::Respond(uint64_t request_id, CallResult result) {
+  if (request_id == 0) return;
+  pb::Response response;
+  if (result.ok()) {
+    response = *std::move(result);
+  } else {
+    *response.mutable_error() = Encode(result.status());
+  }
+  response.set_id(request_id);
+  SendMessage(FrameType::kResponse, response);
+}
+
+void Channel::StartRelay(const std::string& address) {
+  MarkCovered("channel.relay");
+  relay_output_ =
+      std::make_shared<Channel>(node_, node_.network.Connect(address), /*is_acceptor=*/false);
+  relay_output_->SendHello(peer_.role(), peer_.name(), "");
+  relay_output_->relay_partner_ = this;
+  relay_partner_ = relay_output_.get();
+}
+
+void Channel::Close(const Status& reason) {
+  if (IsOpen()) close_reason_ = reason;
+  stream_.reset();
+  close_timer_.Cancel();
+  if (relay_output_) relay_output_->Close();
+  relay_partner_ = nullptr;
+  while (!calls_.empty()) {
+    FinishCall(calls_.begin()->first, absl::UnavailableError(close_reason_.message()));
+  }
+}
+
+void Channel::Refuse(const Status& reason) {
+  if (!IsOpen()) return;
+  SendMessage(FrameType::kGoodbye, Encode(reason));
+  close_reason_ = reason;
+  // The peer closes the connection when it reads the goodbye; until then its input is discarded.
+  SetReadingPaused(false);
+  close_timer_.Start(kGoodbyeTimeout, [this] { OnClosed(close_reason_); });
+}
+
+void Channel::SetReadingPaused(bool paused) {
+  if (paused == is_paused_ || !stream_) return;
+  is_paused_ = paused;
+  stream_->SetReadingPaused(paused);
+}
+
+size_t Channel::OnData(ByteSpan data) {
+  const auto self = shared_from_this();
+  last_receive_time_ = node_.loop.GetTime();
+  size_t consumed = 0;
+  while (IsOpen() && !is_paused_ && data.size() - consumed >= sizeof(FrameHeader)) {
+    const auto frame = LoadStruct<FrameHeader>(data.subspan(consumed));
+    if (frame.body_size > (is_established_ ? kMaxFrameSize : kMaxHelloSize)) {
+      Refuse(absl::InvalidArgumentError("frame too large; the peer is not a petal node"));
+      break;
+    }
+    if (data.size() - consumed - sizeof(frame) < frame.body_size) break;
+    const Status status =
+        HandleFrame(frame.type, data.subspan(consumed + sizeof(frame), frame.body_size));
+    if (!status.ok()) Refuse(status);
+    consumed += sizeof(frame) + frame.body_size;
+  }
+  return IsOpen() ? consumed : data.size();
+}
+
+Status Channel::HandleFrame(FrameType type, ByteSpan body) {
+  if (type == FrameType::kGoodbye) {
+    pb::Error error;
+    const bool is_valid = ParseMessage(body, error) && error.code() != 0;
+    OnClosed(is_valid ? Decode(error) : MakeMalformedError());
+    return absl::OkStatus();
+  }
+  if (!is_established_) return type == FrameType::kHello ? HandleHello(body) : MakeMalformedError();
+  if (relay_partner_ != nullptr) {
+    ForwardFrame(*relay_partner_, type, body);
+    return absl::OkStatus();
+  }
+  // A handler may replace the handlers.
+  const std::shared_ptr<Handlers> handlers = handlers_;
+  if (type == FrameType::kRequest) {
+    pb::Request request;
+    if (!ParseMessage(body, request)) return MakeMalformedError();
+    if (request.has_ping()) {
+      Respond(request.id(), pb::Response());
+    } else if (handlers->on_request) {
+      handlers->on_request(*this, request);
+    }
+  } else if (type == FrameType::kResponse) {
+    pb::Response response;
+    if (!ParseMessage(body, response)) return MakeMalformedError();
+    const uint64_t id = response.id();
+    const Status status = Decode(response.error());
+    FinishCall(id, status.ok() ? CallResult(std::move(response)) : status);
+  } else if (handlers->on_frame) {
+    handlers->on_frame(*this, type, body);
+  }
+  return absl::OkStatus();
+}
+
+Status Channel::HandleHello(ByteSpan body) {
+  if (!ParseMessage(body, peer_)) return MakeMalformedError();
+  if (peer_.protocol_version() != kProtocolVersion) {
+    return absl::UnauthenticatedError(
+        fmt::format("protocol versions {} and {} are incompatible; upgrade the older node",
+                    peer_.protocol_version(), kProtocolVersion));
+  }
+  if (peer_.cluster_id() != node_.cluster.cluster_id) {
+    return absl::UnauthenticatedError(
+        "the node belongs to another cluster; check the addresses in the configuration file");
+  }
+  is_established_ = true;
+  close_timer_.Cancel();
+  if (relay_partner_ != nullptr) {
+    ForwardFrame(*relay_partner_, FrameType::kHello, body);
+    return absl::OkStatus();
+  }
+  const std::shared_ptr<Handlers> handlers = handlers_;
+  if (handlers->on_hello) PETAL_RETURN_IF_ERROR(handlers->on_hello(*this));
+  if (is_acceptor_ && relay_partner_ == nullptr) SendHello(node_.role, node_.name, "");
+  return absl::OkStatus();
+}
+
+void Channel::ForwardFrame(Channel& destination, FrameType type, ByteSpan body) {
+  destination.SendFrame(type, body);
+  if (destination.GetQueuedBytes() > kMaxRelayQueueBytes) SetReadingPaused(true);
+}
+
+void Channel::OnDrained() {
+  const auto self = shared_from_this();
+  if (relay_partner_ != nullptr) return relay_partner_->SetReadingPaused(false);
+  const std::shared_ptr<Handlers> handlers = handlers_;
+  if (IsOpen() && handlers->on_drained) handlers->on_drained(*this);
+}
+
+void Channel::OnClosed(const Status& status) {
+  const auto self = shared_from_this();
+  if (relay_partner_ != nullptr && !is_acceptor_) {
+    relay_partner_->Refuse(absl::UnavailableError("relay: " + GetMessage(status)));
+  }
+  Close(status);
+  const std::shared_ptr<Handlers> handlers = handlers_;
+  if (handlers->on_closed) handlers->on_closed(*this, close_reason_);
+}
+
+}  // namespace petal

@@ -1,0 +1,176 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "protocol/messages.pb.h"
+#include "protocol/node.h"
+#include "runtime/future.h"
+
+namespace petal {
+
+inline constexpr uint32_t kProtocolVersion = 1;
+
+enum class FrameType : uint32_t {
+  kHello = 1,        // pb::Hello
+  kGoodbye = 2,      // pb::Error: why the sender closes the connection
+  kRequest = 3,      // pb::Request
+  kResponse = 4,     // pb::Response
+  kIoRequest = 5,    // IoRequest
+  kIoReply = 6,      // IoReply
+  kSegmentView = 7,  // pb::SegmentView
+  kPaxos = 8,
+};
+
+// Precedes each frame's body.
+struct FrameHeader {
+  uint32_t body_size = 0;
+  FrameType type = FrameType::kHello;
+};
+
+using CallResult = StatusOr<pb::Response>;
+
+// A connection between two nodes of one cluster that carries frames, requests and responses. It is
+// held by shared_ptr; handlers may close or release it.
+class Channel final : public std::enable_shared_from_this<Channel>, private StreamHandler {
+ public:
+  static constexpr uint32_t kMaxFrameSize = 32 * kMiB;
+
+  // Each is optional.
+  struct Handlers {
+    // The peer's hello is valid. An error refuses the peer.
+    std::function<Status(Channel&)> on_hello;
+    // A request other than a ping, which the channel answers itself.
+    std::function<void(Channel&, const pb::Request&)> on_request;
+    // A frame that is not part of the handshake or of a call.
+    std::function<void(Channel&, FrameType, ByteSpan)> on_frame;
+    std::function<void(Channel&)> on_drained;
+    // The last event. Close() does not cause it.
+    std::function<void(Channel&, const Status&)> on_closed;
+  };
+
+  // Frames may be sent at once. With a `relay_address`, that node forwards the connection.
+  static std::shared_ptr<Channel> Connect(Node& node, const std::string& address,
+                                          const std::string& relay_address = "");
+  static std::shared_ptr<Channel> Accept(Node& node, std::unique_ptr<Stream> stream);
+
+  Channel(Node& node, std::unique_ptr<Stream> stream, bool is_acceptor);
+  ~Channel() override;
+
+  void SetHandlers(Handlers handlers) {
+    handlers_ = std::make_shared<Handlers>(std::move(handlers));
+  }
+
+  // Sending on a closed channel does nothing.
+  void SendFrame(FrameType type, ByteSpan header, ByteSpan payload = {});
+  void SendMessage(FrameType type, const google::protobuf::MessageLite& message);
+
+  // Sends a request that has no response.
+  void Notify(const pb::Request& request) { SendMessage(FrameType::kRequest, request); }
+
+  // Fails with the peer's error, with DeadlineExceeded after `timeout`, or with Unavailable if the
+  // channel closes.
+  Future<CallResult> Call(pb::Request request, Duration timeout);
+  // As above. `on_done` may run inside this method or Close(), so it must only record the result.
+  void Call(pb::Request request, Duration timeout, std::function<void(CallResult)> on_done);
+
+  void Respond(uint64_t request_id, CallResult result);
+
+  // Forwards all further frames to `address` and back. Only for an on_hello handler.
+  void StartRelay(const std::string& address);
+
+  // Drops queued output and fails pending calls.
+  void Close(const Status& reason = absl::CancelledError("closed locally"));
+  // Tells the peer `reason`, then closes and reports on_closed.
+  void Refuse(const Status& reason);
+
+  // While paused, no further frame is delivered.
+  void SetReadingPaused(bool paused);
+
+  bool IsOpen() const { return close_reason_.ok(); }
+  const Status& GetCloseReason() const { return close_reason_; }
+  // True once the peer's hello has arrived.
+  bool IsEstablished() const { return is_established_; }
+  const pb::Hello& GetPeer() const { return peer_; }
+  size_t GetQueuedBytes() const { return stream_ ? stream_->GetQueuedBytes() : 0; }
+  // The time of the last received byte, or of the channel's creation.
+  Time GetLastReceiveTime() const { return last_receive_time_; }
+
+ private:
+  struct PendingCall {
+    explicit PendingCall(EventLoop& loop) : timer(loop) {}
+    Timer timer;
+    std::function<void(CallResult)> on_done;
+  };
+
+  size_t OnData(ByteSpan data) override;
+  void OnClosed(const Status& status) override;
+  void OnDrained() override;
+
+  void SendHello(pb::Role role, const std::string& name, const std::string& relay_target);
+  Status HandleFrame(FrameType type, ByteSpan body);
+  Status HandleHello(ByteSpan body);
+  void FinishCall(uint64_t id, CallResult result);
+  void ForwardFrame(Channel& destination, FrameType type, ByteSpan body);
+
+  Node& node_;
+  std::unique_ptr<Stream> stream_;
+  std::shared_ptr<Handlers> handlers_ = std::make_shared<Handlers>();
+  const bool is_acceptor_;
+  bool is_established_ = false;
+  bool is_paused_ = false;
+  pb::Hello peer_;
+  Status close_reason_;
+  Time last_receive_time_;
+  uint64_t next_call_id_ = 1;
+  std::map<uint64_t, PendingCall> calls_;
+  // A relayed connection is two channels; the accepted one owns the other.
+  std::shared_ptr<Channel> relay_output_;
+  Channel* relay_partner_ = nullptr;
+  // Limits the wait for the peer's hello, and for a goodbye to be sent.
+  Timer close_timer_;
+};
+
+// Answers one request, at any later time. If it is destroyed first, the caller gets Aborted.
+class Responder {
+ public:
+  Responder(Channel& channel, const pb::Request& request)
+      : channel_(channel.weak_from_this()), id_(request.id()) {}
+  Responder(Responder&&) = default;
+  Responder& operator=(Responder&&) = delete;
+  ~Responder() { Send(absl::AbortedError("the operation was cancelled")); }
+
+  // Only the first call has an effect.
+  void Send(CallResult result) {
+    if (const auto channel = std::exchange(channel_, {}).lock()) {
+      channel->Respond(id_, std::move(result));
+    }
+  }
+
+  void SendStatus(const Status& status) { Send(status.ok() ? CallResult(pb::Response()) : status); }
+
+  bool IsCallerConnected() const {
+    const auto channel = channel_.lock();
+    return channel != nullptr && channel->IsOpen();
+  }
+
+ private:
+  std::weak_ptr<Channel> channel_;
+  uint64_t id_;
+};
+
+inline pb::Request MakePing() {
+  pb::Request request;
+  request.mutable_ping();
+  return request;
+}
+
+inline bool ParseMessage(ByteSpan bytes, google::protobuf::MessageLite& message) {
+  return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+}
+
+}  // namespace petal

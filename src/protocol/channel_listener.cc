@@ -1,0 +1,44 @@
+#include "protocol/channel_listener.h"
+
+namespace petal {
+
+Status ChannelListener::Listen(const std::string& address) {
+  PETAL_ASSIGN_OR_RETURN(listener_,
+                         node_.network.Listen(address, [this](std::unique_ptr<Stream> stream) {
+                           AcceptStream(std::move(stream));
+                         }));
+  return absl::OkStatus();
+}
+
+void ChannelListener::Disconnect(Channel& channel) {
+  channel.Close();
+  if (const auto key = channel_keys_.extract(&channel)) channels_.erase(key.mapped());
+}
+
+void ChannelListener::AcceptStream(std::unique_ptr<Stream> stream) {
+  if (channels_.size() >= kMaxChannelCount) return;
+  auto channel = Channel::Accept(node_, std::move(stream));
+  channel->SetHandlers({.on_hello = [this](Channel& self) { return HandleHello(self); },
+                        .on_closed = [this](Channel& self, const Status&) { Disconnect(self); }});
+  channel_keys_[channel.get()] = next_key_;
+  channels_[next_key_++] = std::move(channel);
+}
+
+Status ChannelListener::HandleHello(Channel& channel) {
+  const std::string& relay_target = channel.GetPeer().relay_target();
+  if (!relay_target.empty()) {
+    if (!may_relay_(relay_target)) return absl::UnavailableError("relay: unknown target address");
+    channel.StartRelay(relay_target);
+    return absl::OkStatus();
+  }
+  PETAL_ASSIGN_OR_RETURN(Channel::Handlers handlers, on_accept_(channel));
+  handlers.on_closed = [this, on_closed = std::move(handlers.on_closed)](Channel& self,
+                                                                         const Status& status) {
+    if (on_closed) on_closed(self, status);
+    Disconnect(self);
+  };
+  channel.SetHandlers(std::move(handlers));
+  return absl::OkStatus();
+}
+
+}  // namespace petal

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "protocol/channel.h"
+
+namespace petal {
+
+// Accepts channels and owns them until they close. Serves relay requests itself.
+class ChannelListener {
+ public:
+  static constexpr size_t kMaxChannelCount = 16384;
+
+  // Returns the handlers for a peer that has introduced itself, or an error to refuse it.
+  using AcceptCallback = std::function<StatusOr<Channel::Handlers>(Channel&)>;
+  // Returns whether an address is a node of the cluster to which a connection may be relayed.
+  using RelayFilter = std::function<bool(const std::string& address)>;
+
+  ChannelListener(Node& node, AcceptCallback on_accept, RelayFilter may_relay)
+      : node_(node), on_accept_(std::move(on_accept)), may_relay_(std::move(may_relay)) {}
+
+  Status Listen(const std::string& address);
+
+  // Closes an accepted channel without an on_closed event.
+  void Disconnect(Channel& channel);
+
+ private:
+  void AcceptStream(std::unique_ptr<Stream> stream);
+  Status HandleHello(Channel& channel);
+
+  Node& node_;
+  AcceptCallback on_accept_;
+  RelayFilter may_relay_;
+  // Keyed by a counter, so that the order of destruction does not depend on addresses.
+  std::map<uint64_t, std::shared_ptr<Channel>> channels_;
+  std::map<const Channel*, uint64_t> channel_keys_;
+  uint64_t next_key_ = 0;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace petal

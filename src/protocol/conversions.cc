@@ -1,0 +1,162 @@
+#include "protocol/conversions.h"
+
+#include <algorithm>
+
+namespace petal {
+
+pb::SegmentId Encode(SegmentId id) {
+  pb::SegmentId message;
+  message.set_disk(id.disk);
+  message.set_index(id.index);
+  return message;
+}
+
+SegmentId Decode(const pb::SegmentId& message) { return {message.disk(), message.index()}; }
+
+pb::Version Encode(Version version) {
+  pb::Version message;
+  message.set_generation(version.generation);
+  message.set_sequence(version.sequence);
+  return message;
+}
+
+Version Decode(const pb::Version& message) { return {message.generation(), message.sequence()}; }
+
+pb::SegmentConfig Encode(const SegmentConfig& config) {
+  pb::SegmentConfig message;
+  message.set_epoch(config.epoch);
+  message.set_generation(config.generation);
+  message.set_reset_generation(config.reset_generation);
+  if (config.base != Version()) *message.mutable_base() = Encode(config.base);
+  message.set_has_owner(config.has_owner);
+  message.set_is_covered(config.is_covered);
+  for (const ReplicaEntry& entry : config.replicas) {
+    pb::ReplicaEntry& replica = *message.add_replicas();
+    replica.set_store(entry.store);
+    replica.set_state(static_cast<uint32_t>(entry.state));
+    replica.set_incarnation(entry.incarnation);
+    replica.set_join_epoch(entry.join_epoch);
+  }
+  return message;
+}
+
+SegmentConfig Decode(const pb::SegmentConfig& message) {
+  SegmentConfig config{.epoch = message.epoch(),
+                       .generation = message.generation(),
+                       .reset_generation = message.reset_generation(),
+                       .base = Decode(message.base()),
+                       .has_owner = message.has_owner(),
+                       .is_covered = message.is_covered()};
+  for (const pb::ReplicaEntry& replica : message.replicas()) {
+    const auto state = std::min(replica.state(), static_cast<uint32_t>(ReplicaState::kOffline));
+    config.replicas.push_back({replica.store(), static_cast<ReplicaState>(state),
+                               replica.incarnation(), replica.join_epoch()});
+  }
+  return config;
+}
+
+pb::SegmentView Encode(const SegmentView& view) {
+  pb::SegmentView message;
+  *message.mutable_id() = Encode(view.id);
+  *message.mutable_config() = Encode(view.config);
+  message.mutable_addresses()->Assign(view.addresses.begin(), view.addresses.end());
+  message.set_left_store(view.left_store);
+  message.set_owner(view.owner);
+  return message;
+}
+
+SegmentView Decode(const pb::SegmentView& message) {
+  SegmentView view{.id = Decode(message.id()),
+                   .config = Decode(message.config()),
+                   .addresses = {message.addresses().begin(), message.addresses().end()},
+                   .left_store = message.left_store(),
+                   .owner = message.owner()};
+  view.addresses.resize(view.config.replicas.size());
+  return view;
+}
+
+pb::Gap Encode(const Gap& gap) {
+  pb::Gap message;
+  *message.mutable_base() = Encode(gap.base);
+  *message.mutable_watermark() = Encode(gap.watermark);
+  message.set_copy_cursor(gap.copy_cursor);
+  return message;
+}
+
+Gap Decode(const pb::Gap& message) {
+  return {Decode(message.base()), Decode(message.watermark()), message.copy_cursor()};
+}
+
+pb::ReplicaProgress Encode(const ReplicaProgress& progress) {
+  pb::ReplicaProgress message;
+  *message.mutable_last() = Encode(progress.last);
+  *message.mutable_acknowledged() = Encode(progress.acknowledged);
+  *message.mutable_run_start() = Encode(progress.run_start);
+  *message.mutable_horizon() = Encode(progress.horizon);
+  message.set_join_epoch(progress.join_epoch);
+  if (progress.gap) *message.mutable_gap() = Encode(*progress.gap);
+  return message;
+}
+
+ReplicaProgress Decode(const pb::ReplicaProgress& message) {
+  ReplicaProgress progress{.last = Decode(message.last()),
+                           .acknowledged = Decode(message.acknowledged()),
+                           .run_start = Decode(message.run_start()),
+                           .horizon = Decode(message.horizon()),
+                           .join_epoch = message.join_epoch()};
+  if (message.has_gap()) progress.gap = Decode(message.gap());
+  return progress;
+}
+
+pb::LayerSet Encode(const LayerSet& layers) {
+  pb::LayerSet message;
+  message.set_head(layers.head);
+  message.mutable_snapshots()->Assign(layers.snapshots.begin(), layers.snapshots.end());
+  return message;
+}
+
+LayerSet Decode(const pb::LayerSet& message) {
+  LayerSet layers{.head = message.head()};
+  for (const Layer layer : message.snapshots()) {
+    const bool is_ascending = layers.snapshots.empty() || layers.snapshots.back() < layer;
+    if (is_ascending && layer < layers.head) layers.snapshots.push_back(layer);
+  }
+  return layers;
+}
+
+pb::Ranges Encode(std::span<const BlockRange> ranges) {
+  pb::Ranges message;
+  uint64_t previous_end = 0;
+  for (const BlockRange& range : ranges) {
+    message.add_values(range.begin - previous_end);
+    message.add_values(range.GetCount());
+    previous_end = range.end;
+  }
+  return message;
+}
+
+std::vector<BlockRange> Decode(const pb::Ranges& message) {
+  std::vector<BlockRange> ranges;
+  uint64_t end = 0;
+  for (int i = 0; i + 1 < message.values_size(); i += 2) {
+    const uint64_t begin = end + std::min(message.values(i), kSegmentBlockLimit - end);
+    end = begin + std::min(message.values(i + 1), kSegmentBlockLimit - begin);
+    if (begin < end) ranges.push_back({begin, end});
+  }
+  return ranges;
+}
+
+pb::Error Encode(const Status& status) {
+  pb::Error message;
+  message.set_code(static_cast<uint32_t>(status.code()));
+  message.set_message(GetMessage(status));
+  return message;
+}
+
+Status Decode(const pb::Error& message) {
+  const bool is_known = message.code() <= static_cast<uint32_t>(StatusCode::kUnauthenticated);
+  return {is_known ? static_cast<StatusCode>(message.code()) : StatusCode::kUnknown,
+          message.message()};
+}
+
+}  // namespace petal

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/identifiers.h"
+
+namespace petal {
+
+enum class IoOperation : uint32_t {
+  kRead = 0,
+  kWrite = 1,  // The blocks follow the header.
+  kZero = 2,
+  kListExtents = 3,
+  kRenewLease = 4,
+};
+
+enum class IoResult : uint16_t {
+  kOk = 0,
+  kStaleEpoch = 1,  // A newer pb::SegmentView follows the header.
+  kRetry = 2,       // The replica is sealed, not ready or busy, or it missed an earlier write.
+  kDataLoss = 3,    // This replica has no intact copy of a block.
+};
+
+// The fields of a request that its reply repeats, so that a gateway needs no table of requests.
+struct IoTag {
+  SegmentId segment;
+  StoreId store = 0;
+  IoOperation operation = IoOperation::kRead;
+  Epoch epoch = 0;
+  // For kWrite and kZero, the sequence of the write's version. Otherwise the gateway's own number.
+  uint64_t sequence = 0;
+  // On the gateway's clock; a read lease starts then.
+  int64_t send_time_ns = 0;
+};
+
+struct IoRequest {
+  // Reads a snapshot, which needs no ownership.
+  static constexpr uint32_t kSnapshotFlag = 1;
+
+  IoTag tag;
+  // Every replica has acknowledged the owner's writes up to this sequence.
+  uint64_t watermark = 0;
+  BlockRange blocks;
+  Layer layer = 0;
+  uint32_t flags = 0;
+};
+
+// A successful kRead is followed by the blocks, and kListExtents by IoExtent structs.
+struct IoReply {
+  // The replica accepted the epoch and is not sealed.
+  static constexpr uint16_t kGrantsLeaseFlag = 1;
+  // The store has passed its soft limit.
+  static constexpr uint16_t kFullFlag = 2;
+  static constexpr uint32_t kLoadScale = 65536;
+
+  IoTag tag;
+  IoResult result = IoResult::kOk;
+  uint16_t flags = 0;
+  // The store's recent load, from 0 to kLoadScale.
+  uint32_t load = 0;
+};
+
+struct IoExtent {
+  BlockRange blocks;
+  // 1 if a snapshot sees the data too.
+  uint64_t is_shared = 0;
+};
+
+// The most blocks in one kListExtents request.
+inline constexpr uint64_t kMaxExtentQueryBlocks = 16384;
+
+}  // namespace petal

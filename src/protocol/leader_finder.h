@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/channel.h"
+#include "runtime/task.h"
+
+namespace petal {
+
+// Finds the leader of the metadata servers.
+class LeaderFinder {
+ public:
+  explicit LeaderFinder(Node& node) : node_(node), addresses_(node.cluster.metadata_addresses) {}
+
+  // Asks all metadata servers at once, and returns a channel to the one that leads. A leader that
+  // only the other metadata servers can reach is connected through one of them. Fails with
+  // Unavailable if there is none now, and with Unauthenticated if they refuse this node.
+  Task<StatusOr<std::shared_ptr<Channel>>> Connect();
+
+  // Remembers a metadata server that the configuration may not list.
+  void AddAddress(const std::string& address);
+
+  // The address of the leader that Connect last found.
+  const std::string& GetLeaderAddress() const { return leader_address_; }
+
+ private:
+  struct Search;
+
+  void AskServer(Search& search, const std::string& address, const std::string& relay_address);
+
+  Node& node_;
+  std::vector<std::string> addresses_;
+  std::string leader_address_;
+  // Grows while no server answers in time, so that a slow network or leader is still found.
+  Duration timeout_ = 100ms;
+};
+
+}  // namespace petal

@@ -1,0 +1,107 @@
+#include "protocol/leader_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace petal {
+namespace {
+
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 400ms;
+constexpr Duration kHeartbeatTimeout = 2s;
+constexpr Duration kMinUrgentTimeout = 150ms;
+
+}  // namespace
+
+void LeaderLink::RequestHeartbeat() {
+  has_work_ = true;
+  if (wake_) wake_(true);
+}
+
+void LeaderLink::SendUrgent(pb::Request request) {
+  if (!is_subscribed_) return;
+  const Time send_time = node_.loop.GetTime();
+  const auto on_done = [this, channel = channel_.get(), send_time](const CallResult& result) {
+    if (result.ok()) urgent_timeout_ = kMinUrgentTimeout;
+    const bool is_silent =
+        absl::IsDeadlineExceeded(result.status()) && channel->GetLastReceiveTime() <= send_time;
+    if (!is_silent) return;
+    // A leader that is merely slow must not be dropped again and again.
+    urgent_timeout_ = std::min(kHeartbeatTimeout, urgent_timeout_ * 2);
+    channel->Close(absl::UnavailableError("the leader is silent"));
+    RequestHeartbeat();
+  };
+  channel_->Call(std::move(request), urgent_timeout_, on_done);
+}
+
+void LeaderLink::FollowLeader(const std::string& address) {
+  finder_.AddAddress(address);
+  if (channel_ && finder_.GetLeaderAddress() != address) {
+    channel_->Close(absl::UnavailableError("another metadata server leads"));
+  }
+  RequestHeartbeat();
+}
+
+Task<> LeaderLink::WaitForWork(Duration timeout) {
+  if (!has_work_) {
+    Future<bool> woken(node_.loop);
+    woken.SetAfter(timeout, false);
+    wake_ = woken.GetSetter();
+    co_await woken;
+  }
+  has_work_ = false;
+}
+
+Task<> LeaderLink::MaintainSession() {
+  Duration delay = kMinRetryDelay;
+  Status last_logged;
+  while (true) {
+    const Status status = co_await RunSession();
+    if (is_subscribed_) {
+      delay = kMinRetryDelay;
+      last_logged = absl::OkStatus();
+    }
+    is_subscribed_ = false;
+    if (channel_) std::exchange(channel_, nullptr)->Close();
+    if (status != last_logged) spdlog::warn("not connected to a leader: {}", GetMessage(status));
+    last_logged = status;
+    has_work_ = false;
+    const Duration jitter(node_.loop.GetRandom() % delay.count());
+    co_await WaitForWork((delay + jitter) / 2);
+    delay = std::min(kMaxRetryDelay, delay * 5 / 4);
+  }
+}
+
+Task<Status> LeaderLink::RunSession() {
+  PETAL_CO_ASSIGN_OR_RETURN(channel_, co_await finder_.Connect());
+  channel_->SetHandlers(
+      {.on_request = [this](Channel& channel,
+                            const pb::Request& request) { HandleRequest(channel, request); },
+       .on_closed = [this](Channel&, const Status&) { RequestHeartbeat(); }});
+  PETAL_CO_RETURN_IF_ERROR(co_await delegate_.Register(*channel_));
+
+  pb::Request subscribe;
+  subscribe.mutable_subscribe()->set_known_epoch(epoch_);
+  const CallResult subscribed = co_await channel_->Call(subscribe, kCallTimeout);
+  if (!subscribed.ok()) co_return subscribed.status();
+  is_subscribed_ = true;
+  spdlog::info("connected to the leader at {}", finder_.GetLeaderAddress());
+
+  while (true) {
+    has_work_ = false;
+    const CallResult result =
+        co_await channel_->Call(delegate_.BuildHeartbeat(), kHeartbeatTimeout);
+    if (!result.ok()) co_return result.status();
+    co_await WaitForWork(node_.GetTiming().heartbeat_interval);
+  }
+}
+
+void LeaderLink::HandleRequest(Channel& channel, const pb::Request& request) {
+  if (!request.has_map_update()) return delegate_.HandleLeaderRequest(channel, request);
+  // Registration has checked that the leader is not behind epoch_.
+  epoch_ = request.map_update().epoch();
+  delegate_.ApplyUpdate(request.map_update());
+}
+
+}  // namespace petal

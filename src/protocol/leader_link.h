@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "protocol/identifiers.h"
+#include "protocol/leader_finder.h"
+#include "runtime/task.h"
+
+namespace petal {
+
+// Keeps a storage server or gateway registered with the leader, through leader changes.
+class LeaderLink {
+ public:
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+
+    // Registers on a new connection. The link then subscribes to map updates.
+    virtual Task<Status> Register(Channel& channel) = 0;
+    virtual pb::Request BuildHeartbeat() = 0;
+    virtual void ApplyUpdate(const pb::MapUpdate& update) = 0;
+    virtual void HandleLeaderRequest(Channel& channel, const pb::Request& request) = 0;
+  };
+
+  // How long a call that commits a command may take.
+  static constexpr Duration kCallTimeout = 5s;
+
+  LeaderLink(Node& node, Delegate& delegate) : node_(node), delegate_(delegate), finder_(node) {}
+
+  void Start() { tasks_.Spawn(MaintainSession()); }
+
+  // Returns null unless the node is registered and subscribed.
+  std::shared_ptr<Channel> GetChannel() const { return is_subscribed_ ? channel_ : nullptr; }
+
+  // The epoch of the last update applied; 0 before the first.
+  Epoch GetEpoch() const { return epoch_; }
+
+  // Sends the next heartbeat now instead of after the interval.
+  void RequestHeartbeat();
+
+  // Sends a request that the leader answers at once, and looks for a new leader if it does not.
+  void SendUrgent(pb::Request request);
+
+  // Connects to the leader at `address`, unless it already is.
+  void FollowLeader(const std::string& address);
+
+ private:
+  Task<> MaintainSession();
+  Task<Status> RunSession();
+  // Returns after `timeout`, or earlier if there is something to do.
+  Task<> WaitForWork(Duration timeout);
+  void HandleRequest(Channel& channel, const pb::Request& request);
+
+  Node& node_;
+  Delegate& delegate_;
+  LeaderFinder finder_;
+  std::shared_ptr<Channel> channel_;
+  bool is_subscribed_ = false;
+  Epoch epoch_ = 0;
+  bool has_work_ = false;
+  std::function<void(bool)> wake_;
+  Duration urgent_timeout_ = 150ms;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

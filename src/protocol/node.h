@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+
+#include "protocol/cluster_options.h"
+#include "protocol/messages.pb.h"
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+
+namespace petal {
+
+// The environment and identity of one node on one event loop. It outlives the node's parts.
+struct Node {
+  EventLoop& loop;
+  Network& network;
+  ClusterOptions cluster;
+  pb::Role role;
+  std::string name;
+
+  const Timing& GetTiming() const { return cluster.timing; }
+};
+
+}  // namespace petal

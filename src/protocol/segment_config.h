@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "protocol/identifiers.h"
+
+namespace petal {
+
+enum class ReplicaState : uint8_t {
+  kCurrent = 0,  // Holds every acknowledged write, and serves reads.
+  kSyncing = 1,  // Takes new writes while it copies older data.
+  kSpare = 2,    // Takes new writes in place of an absent replica, and copies nothing.
+  kOffline = 3,  // Bypassed; keeps its data for a delta sync.
+};
+
+inline const char* GetStateName(ReplicaState state) {
+  constexpr const char* kNames[] = {"current", "syncing", "spare", "offline"};
+  return kNames[static_cast<int>(state)];
+}
+
+struct ReplicaEntry {
+  StoreId store = 0;
+  ReplicaState state = ReplicaState::kCurrent;
+  // The start of the store to which `state` applies. After a restart the replica serves nothing.
+  Epoch incarnation = 0;
+  // When it entered the write set without being current; 0 for one that is current or offline.
+  Epoch join_epoch = 0;
+
+  bool IsCurrent() const { return state == ReplicaState::kCurrent; }
+  // Every write needs the acknowledgement of the whole write set.
+  bool IsInWriteSet() const { return state != ReplicaState::kOffline; }
+  friend bool operator==(const ReplicaEntry&, const ReplicaEntry&) = default;
+};
+
+// One segment's part of a placement map. It is immutable: a change makes a value with a new epoch.
+struct SegmentConfig {
+  Epoch epoch = 0;
+  // The disk generation for which the segment has been handed over.
+  Generation generation = 0;
+  // Replicas that have not reached this generation hold a history that the operator gave up.
+  Generation reset_generation = 0;
+  // The last write of earlier generations; the same content as version (generation, 0).
+  Version base;
+  // False if no gateway can write in this generation.
+  bool has_owner = false;
+  // The spare has been in the write set since the absent replica left.
+  bool is_covered = false;
+  absl::InlinedVector<ReplicaEntry, 2> replicas;
+
+  Version GetStartVersion() const { return {generation, 0}; }
+
+  const ReplicaEntry* FindReplica(StoreId store) const {
+    const auto* entry = std::find_if(replicas.begin(), replicas.end(),
+                                     [&](const ReplicaEntry& each) { return each.store == store; });
+    return entry == replicas.end() ? nullptr : entry;
+  }
+
+  friend bool operator==(const SegmentConfig&, const SegmentConfig&) = default;
+};
+
+// A SegmentConfig with all that a node needs to use it. Nodes pass views on to each other, so a
+// change spreads even if the metadata servers fail right after making it.
+struct SegmentView {
+  SegmentId id;
+  SegmentConfig config;
+  // One for each of config.replicas.
+  std::vector<std::string> addresses;
+  // The store in ring slot id.index, which the segment shares with the previous segment.
+  StoreId left_store = 0;
+  // The gateway that may write.
+  std::string owner;
+
+  // `entry` must be an element of config.replicas.
+  const std::string& GetAddress(const ReplicaEntry& entry) const {
+    return addresses[&entry - config.replicas.data()];
+  }
+};
+
+}  // namespace petal
