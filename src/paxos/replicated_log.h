@@ -9,11 +9,12 @@
 #include <vector>
 
 #include "base/status.h"
+#include "paxos/storage.h"
 #include "runtime/event_loop.h"
 
 namespace petal::paxos {
 
-class Storage;  // Durable acceptor state; see paxos/storage.h.
+inline constexpr size_t kMaxCommandBytes = 2 * kMiB;
 
 // The deterministic application that the log replicates. Calls come from the event loop, never
 // from inside a ReplicatedLog method other than Start and ReceiveMessage.
@@ -50,6 +51,11 @@ struct LogOptions {
   Duration election_timeout = 350ms;
   // Commands applied between snapshots.
   uint64_t snapshot_interval = 4096;
+  // How long a restarted member waits, beyond a quorum, for silent peers that may know that its
+  // storage is an old image.
+  Duration witness_timeout = 350ms;
+  // The size at which a batch, a page of entries or a snapshot chunk is cut. At most 1 MiB.
+  size_t page_bytes = kMiB;
 };
 
 struct MemberStatus {
@@ -61,7 +67,7 @@ struct MemberStatus {
 };
 
 // One member of a Multi-Paxos group, on one event loop. Callbacks come from the event loop, and
-// are dropped on destruction.
+// are dropped on destruction. They may call any method, but must not destroy the log.
 class ReplicatedLog {
  public:
   using ProposalCallback = absl::AnyInvocable<void(StatusOr<std::string> result)>;
@@ -81,14 +87,17 @@ class ReplicatedLog {
   // A hint that the process at `address` has exited, which starts an election early.
   virtual void ReportConnectionRefused(const std::string& address) = 0;
 
-  // Commands of one leader are applied in the order proposed. Unavailable means that this member is
-  // not the leader or has ceased to be; the command may still be chosen.
+  // The applied commands of one leadership are a prefix of those proposed, with no other command
+  // between them. Unavailable means that this member is not the leader or has ceased to be; the
+  // command may still be chosen. InvalidArgument (over kMaxCommandBytes) and ResourceExhausted (the
+  // queue is full) mean that it was not proposed.
   virtual void Propose(std::string command, ProposalCallback on_done) = 0;
 
   // Succeeds once the state machine reflects every command chosen before this call. Uses no clock.
   virtual void ConfirmLeadership(StatusCallback on_done) = 0;
 
   // Replaces the member at `old_address` by the empty member that runs at `new_address`.
+  // Succeeds once the new member has caught up, and at once if it has already replaced the old one.
   virtual void ReplaceMember(const std::string& old_address, const std::string& new_address,
                              StatusCallback on_done) = 0;
 
@@ -97,6 +106,8 @@ class ReplicatedLog {
 
   // A leader that has not heard from a majority for an election timeout steps down.
   virtual bool IsLeader() const = 0;
+  // False until this member has joined the group and its peers have verified its storage.
+  virtual bool IsVoter() const = 0;
   // Empty if unknown.
   virtual std::string GetLeaderAddress() const = 0;
   virtual std::vector<MemberStatus> ListMembers() const = 0;

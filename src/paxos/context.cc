@@ -1,0 +1,64 @@
+#include "paxos/context.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace petal::paxos {
+
+Context::Context(EventLoop& loop, Storage& storage, Transport& transport, LogOptions options)
+    : loop(loop),
+      storage(storage),
+      transport(transport),
+      options(std::move(options)),
+      store(loop, storage),
+      defer_timer_(loop) {}
+
+const Voter* Context::FindVoter(const std::string& address) const {
+  const auto found = std::ranges::find(configuration.voters(), address, &Voter::address);
+  return found == configuration.voters().end() ? nullptr : &*found;
+}
+
+bool Context::IsListed(const std::string& address, uint64_t member_id) const {
+  const Voter* voter = FindVoter(address);
+  return voter != nullptr && voter->member_id() == member_id;
+}
+
+std::vector<std::string> Context::ListPeers() const {
+  std::vector<std::string> addresses;
+  for (const Voter& voter : configuration.voters()) {
+    if (voter.address() != options.address) addresses.push_back(voter.address());
+  }
+  return addresses;
+}
+
+uint64_t Context::ToTicks(Duration duration) const {
+  return DivideRoundingUp(duration.count(), options.heartbeat_interval.count());
+}
+
+void Context::Send(const std::string& address, Message message) const {
+  Header& header = *message.mutable_header();
+  header.set_address(options.address);
+  header.set_member_id(GetMemberId());
+  header.set_group_id(configuration.group_id());
+  header.set_configuration_version(configuration.version());
+  *header.mutable_promised() = GetPromised();
+  header.set_chosen_slot(GetChosenSlot());
+  header.set_is_leader(is_leading);
+  *header.mutable_history() = store.GetDurableHistory();
+  *header.mutable_witnessed() = store.GetState().witnessed();
+  transport.SendMessage(address, message.SerializeAsString());
+}
+
+void Context::Defer(Callback callback) {
+  deferred_callbacks_.push_back(std::move(callback));
+  defer_timer_.StartIfIdle(Duration::zero(), [this] {
+    for (Callback& deferred : std::exchange(deferred_callbacks_, {})) deferred();
+  });
+}
+
+void Context::DeferStatus(StatusCallback callback, Status status) {
+  Defer(
+      [callback = std::move(callback), status = std::move(status)]() mutable { callback(status); });
+}
+
+}  // namespace petal::paxos

@@ -1,0 +1,132 @@
+#include "paxos/election.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/coverage.h"
+
+namespace petal::paxos {
+namespace {
+
+// After this long a follower writes to its leader, so that the transport notices an exit.
+constexpr uint64_t kSuspicionTicks = 2;
+constexpr uint64_t kMaxBackoffExponent = 4;
+
+}  // namespace
+
+Election::Election(Context& context, Leader& leader) : context_(context), leader_(leader) {}
+
+void Election::ObservePeer(const Header& header) {
+  if (!header.is_leader() || header.promised() < context_.GetPromised()) return;
+  leader_address_ = header.address();
+  leader_silent_ticks_ = 0;
+  failed_candidacy_count_ = 0;
+  RestartTimeout();
+}
+
+void Election::RestartTimeout() {
+  const uint64_t timeout_ticks = context_.GetTimeoutTicks();
+  remaining_ticks_ = timeout_ticks + 1 + context_.loop.GetRandom() % timeout_ticks;
+  pre_vote_nonce_ = 0;
+  has_yielded_ = false;
+  candidate_.reset();
+}
+
+void Election::HandleHigherBallot() {
+  leader_address_.clear();
+  RestartTimeout();
+}
+
+void Election::HandleConnectionRefused(const std::string& address) {
+  if (address != leader_address_) return;
+  MarkCovered("paxos.leader_refused_connection");
+  leader_address_.clear();
+  remaining_ticks_ = 0;
+}
+
+void Election::HandleTick() {
+  if (context_.is_leading) return RestartTimeout();
+  if (++leader_silent_ticks_ > context_.GetTimeoutTicks()) leader_address_.clear();
+  if (!leader_address_.empty() && leader_silent_ticks_ >= kSuspicionTicks) {
+    context_.Send(leader_address_, {});
+  }
+  if (remaining_ticks_ > 0) --remaining_ticks_;
+  if (remaining_ticks_ == 0) return;
+  if (candidate_) candidate_->SendPrepares();
+  if (pre_vote_nonce_ != 0) SendPreVotes();
+}
+
+void Election::Advance() {
+  if (context_.is_leading) return;
+  const bool can_stand = context_.IsVoter() && !context_.store.IsBacklogged();
+  if (!can_stand || (candidate_ && candidate_->GetBallot().configuration_version() !=
+                                       context_.configuration.version())) {
+    if (candidate_) remaining_ticks_ = 0;
+    candidate_.reset();
+    pre_vote_nonce_ = 0;
+  }
+  if (can_stand && remaining_ticks_ == 0) StartPreVote();
+  if (pre_vote_nonce_ != 0 && granting_addresses_.size() + 1 >= context_.GetQuorumSize()) {
+    StartCandidacy();
+  }
+  if (!candidate_ || !candidate_->HasWon()) return;
+  leader_.Start(candidate_->GetBallot(), candidate_->TakeRecoveredEntries());
+  failed_candidacy_count_ = 0;
+  RestartTimeout();
+}
+
+void Election::StartPreVote() {
+  if (candidate_) ++failed_candidacy_count_;
+  RestartTimeout();
+  pre_vote_nonce_ = context_.GenerateNonce();
+  granting_addresses_.clear();
+  SendPreVotes();
+}
+
+void Election::SendPreVotes() const {
+  Message message;
+  message.mutable_pre_vote()->set_nonce(pre_vote_nonce_);
+  for (const std::string& address : context_.ListPeers()) context_.Send(address, message);
+}
+
+void Election::HandlePreVote(const Header& header, const PreVote& pre_vote) {
+  // The header alone lets a sender that lags catch up.
+  if (!context_.IsVoter() || context_.is_leading || !leader_address_.empty() ||
+      !context_.IsListed(header.address(), header.member_id()) ||
+      header.chosen_slot() + kMaxLagSlots < context_.GetChosenSlot()) {
+    MarkCovered("paxos.pre_vote_refused");
+    return context_.Send(header.address(), {});
+  }
+  // Of two simultaneous pre-votes, that of the higher address starts over at the next tick. It does
+  // so only once, since the other member may be unable to win.
+  if (pre_vote_nonce_ != 0 && header.address() < context_.options.address &&
+      !std::exchange(has_yielded_, true)) {
+    pre_vote_nonce_ = context_.GenerateNonce();
+    granting_addresses_.clear();
+  }
+  Message reply;
+  reply.mutable_pre_vote_grant()->set_nonce(pre_vote.nonce());
+  context_.Send(header.address(), std::move(reply));
+}
+
+void Election::HandlePreVoteGrant(const Header& header, const PreVoteGrant& grant) {
+  if (grant.nonce() == pre_vote_nonce_) granting_addresses_.insert(header.address());
+}
+
+void Election::HandleTakeOver(const Header& header) {
+  if (!context_.IsVoter() || header.promised() != context_.GetPromised()) return;
+  MarkCovered("paxos.leadership_transferred");
+  StartCandidacy();
+}
+
+void Election::StartCandidacy() {
+  HandleHigherBallot();
+  remaining_ticks_ <<= std::min(failed_candidacy_count_, kMaxBackoffExponent);
+  candidate_.emplace(context_);
+}
+
+void Election::HandlePromise(const Header& header, const Promise& promise) {
+  if (candidate_) candidate_->HandlePromise(header, promise);
+}
+
+}  // namespace petal::paxos

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "paxos/context.h"
+
+namespace petal::paxos {
+
+// What a leader has heard from the other members in its current ballot.
+class Followers {
+ public:
+  struct Follower {
+    // From the reply with the highest sequence.
+    uint64_t sequence = 0;
+    uint64_t member_id = 0;
+    uint64_t chosen_slot = 0;
+    Accepted::Outcome outcome = Accepted::REJECTED;
+
+    uint64_t voted_sequence = 0;
+    uint64_t ticks_since_vote = 0;
+    uint64_t ticks_since_reply = 0;
+  };
+
+  explicit Followers(const Context& context) : context_(context) {}
+
+  // Starts a ballot, in which every voter has one election timeout to answer.
+  void Reset();
+  // Returns whether the reply is a vote that counts.
+  bool RecordReply(const Header& header, const Accepted& accepted);
+  void HandleTick();
+
+  // Returns null unless the member at `address` replied within the election timeout.
+  const Follower* FindReachable(const std::string& address) const;
+  // Whether a quorum voted within the election timeout.
+  bool HasQuorum() const;
+  // Whether a quorum still held the leader's ballot on receiving Accept `sequence` or a later one.
+  bool IsConfirmed(uint64_t sequence) const;
+  // Returns the voting follower that answered the latest Accept, if there is one.
+  std::optional<std::string> SelectSuccessor() const;
+
+ private:
+  const Context& context_;
+  std::map<std::string, Follower> followers_;  // By address.
+};
+
+}  // namespace petal::paxos

@@ -1,0 +1,223 @@
+#include "paxos/member.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <set>
+#include <utility>
+
+#include "base/coverage.h"
+#include "paxos/witness.h"
+
+namespace petal::paxos {
+
+Member::Member(EventLoop& loop, Storage& storage, Transport& transport, StateMachine& state_machine,
+               LogOptions options)
+    : context_(loop, storage, transport, std::move(options)),
+      learner_(
+          context_, state_machine, [this] { leader_.Stop(); }, [this] { Advance(); }),
+      leader_(context_, learner_, state_machine),
+      election_(context_, leader_),
+      catch_up_(context_, learner_, leader_),
+      founder_(context_, learner_),
+      boot_verifier_(context_),
+      membership_(context_, leader_),
+      tick_timer_(loop) {
+  context_.store.SetCommitListener([this] { Advance(); });
+}
+
+Status Member::Recover() {
+  PETAL_ASSIGN_OR_RETURN(StorageImage image, context_.storage.Load());
+  PETAL_RETURN_IF_ERROR(context_.store.Recover(image));
+  const std::string& stored_address = context_.store.GetState().address();
+  if (stored_address.empty()) {
+    context_.store.EditState().set_address(context_.options.address);
+    TakeNewIdentity();
+  } else if (stored_address != context_.options.address) {
+    return absl::FailedPreconditionError(
+        fmt::format("the Paxos storage belongs to the member at {}, not {}; use that address, or "
+                    "start with empty storage and replace that member",
+                    stored_address, context_.options.address));
+  }
+  PETAL_RETURN_IF_ERROR(learner_.Recover(std::move(image.snapshot)));
+  tick_timer_.Start(Duration::zero(), [this] { HandleTick(); });
+  return absl::OkStatus();
+}
+
+void Member::TakeNewIdentity() {
+  VoteHistory& history = *context_.store.EditState().mutable_history();
+  history.Clear();
+  history.set_member_id(context_.GenerateNonce());
+  context_.store.Sync();
+  boot_verifier_.Reset();
+  leader_.Stop();
+}
+
+void Member::ReceiveMessage(std::string_view bytes) {
+  Message message;
+  if (context_.store.IsBacklogged() ||
+      !message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return;
+  }
+  const Header& header = message.header();
+  if (header.address().empty() || header.address() == context_.options.address ||
+      IsFromOtherGroup(header)) {
+    return;
+  }
+  if (context_.HasGroup() && header.group_id() != 0) {
+    ObserveHeader(header);
+    DispatchGroupMessage(message);
+  }
+  if (message.has_probe()) HandleProbe(header, message.probe());
+  if (message.has_probe_reply()) {
+    founder_.HandleProbeReply(header, message.probe_reply());
+    boot_verifier_.HandleProbeReply(header, message.probe_reply());
+  }
+  if (message.has_fetch()) catch_up_.HandleFetch(header, message.fetch());
+  if (message.has_fetch_reply()) catch_up_.HandleFetchReply(message.fetch_reply());
+  catch_up_.ObservePeer(header);
+  membership_.ObservePeer(header);
+  Advance();
+}
+
+bool Member::IsFromOtherGroup(const Header& header) {
+  if (!context_.HasGroup() || header.group_id() == 0 ||
+      header.group_id() == context_.configuration.group_id()) {
+    return false;
+  }
+  if (std::exchange(reported_group_id_, header.group_id()) != header.group_id()) {
+    spdlog::warn("ignoring {}, which belongs to another Paxos group; check its address and storage",
+                 header.address());
+  }
+  return true;
+}
+
+void Member::ObserveHeader(const Header& header) {
+  RecordHistories(context_, header);
+  if (ProvesOldImage(context_, header)) {
+    MarkCovered("paxos.old_image_detected");
+    spdlog::warn("{} knows of votes that the storage of {} lacks; rejoining as a learner",
+                 header.address(), context_.options.address);
+    TakeNewIdentity();
+  }
+  if (RaisePromise(context_, header.promised())) {
+    leader_.Stop();
+    election_.HandleHigherBallot();
+  }
+  election_.ObservePeer(header);
+  if (header.is_leader() && !context_.is_leading) {
+    learner_.ChooseAcceptedEntries(header.promised(), header.chosen_slot());
+  }
+}
+
+void Member::DispatchGroupMessage(const Message& message) {
+  const Header& header = message.header();
+  switch (message.body_case()) {
+    case Message::kPreVote:
+      return election_.HandlePreVote(header, message.pre_vote());
+    case Message::kPreVoteGrant:
+      return election_.HandlePreVoteGrant(header, message.pre_vote_grant());
+    case Message::kTakeOver:
+      return election_.HandleTakeOver(header);
+    case Message::kPrepare:
+      if (message.prepare().ballot() == context_.GetPromised()) election_.RestartTimeout();
+      return HandlePrepare(context_, header, message.prepare());
+    case Message::kPromise:
+      if (IsFromCurrentBoot(context_, header)) election_.HandlePromise(header, message.promise());
+      return;
+    case Message::kAccept:
+      return HandleAccept(context_, header, message.accept());
+    case Message::kAccepted:
+      return leader_.HandleAccepted(header, message.accepted());
+    default:
+      return;
+  }
+}
+
+void Member::HandleProbe(const Header& header, const Probe& probe) {
+  if (!context_.HasGroup()) {
+    // Having told a founder that it has no group, this member must not join one through a reply
+    // that was sent earlier: that group's last member may have been wiped since.
+    if (learner_.IsSavingSnapshot()) return;
+    if (header.group_id() == 0 && probe.nonce() != 0) catch_up_.CancelRequests();
+  }
+  context_.store.Sync([this, address = header.address(), probe,
+                       is_boot_recorded = IsFromCurrentBoot(context_, header)] {
+    if (!context_.HasGroup() && learner_.IsSavingSnapshot()) return;
+    Message message;
+    ProbeReply& reply = *message.mutable_probe_reply();
+    reply.set_nonce(probe.nonce());
+    *reply.mutable_page() = ReadAcceptedPage(context_, probe.first_slot());
+    reply.set_is_boot_recorded(is_boot_recorded);
+    for (const std::string& founding_address : context_.options.addresses) {
+      reply.add_founding_addresses(founding_address);
+    }
+    context_.Send(address, std::move(message));
+  });
+}
+
+void Member::HandleTick() {
+  tick_timer_.Start(context_.options.heartbeat_interval, [this] { HandleTick(); });
+  leader_.HandleTick();
+  election_.HandleTick();
+  catch_up_.HandleTick();
+  founder_.HandleTick();
+  boot_verifier_.HandleTick();
+  membership_.HandleTick();
+  if (tick_count_++ % context_.GetTimeoutTicks() == 0) SearchForGroup();
+  // The chosen slot and the witnessed vote counts need no commit of their own until now.
+  context_.store.Sync();
+  Advance();
+}
+
+void Member::SearchForGroup() {
+  if (context_.IsSelfListed() || !GetLeaderAddress().empty()) return;
+  std::set addresses(context_.options.addresses.begin(), context_.options.addresses.end());
+  for (const Voter& voter : context_.configuration.voters()) addresses.insert(voter.address());
+  addresses.erase(context_.options.address);
+  Message message;
+  message.mutable_probe()->set_first_slot(LogStore::kLastSlot);
+  for (const std::string& address : addresses) context_.Send(address, message);
+}
+
+void Member::Advance() {
+  // An identity that has voted never returns to the configuration.
+  if (context_.store.GetState().history().boot_count() != 0 && !context_.IsSelfListed()) {
+    MarkCovered("paxos.removed_identity_retired");
+    TakeNewIdentity();
+  }
+  boot_verifier_.Advance();
+  election_.Advance();
+  membership_.Advance();
+}
+
+void Member::ReportConnectionRefused(const std::string& address) {
+  context_.Defer([this, address] {
+    election_.HandleConnectionRefused(address);
+    boot_verifier_.HandleConnectionRefused(address);
+    Advance();
+  });
+}
+
+void Member::Propose(std::string command, ProposalCallback on_done) {
+  leader_.Propose(std::move(command), std::move(on_done));
+}
+
+void Member::ConfirmLeadership(StatusCallback on_done) {
+  leader_.ConfirmLeadership(std::move(on_done));
+}
+
+void Member::ReplaceMember(const std::string& old_address, const std::string& new_address,
+                           StatusCallback on_done) {
+  membership_.ReplaceMember(old_address, new_address, std::move(on_done));
+}
+
+std::string Member::GetLeaderAddress() const {
+  return IsLeader() ? context_.options.address : election_.GetLeaderAddress();
+}
+
+std::vector<MemberStatus> Member::ListMembers() const {
+  return membership_.ListMembers(GetLeaderAddress());
+}
+
+}  // namespace petal::paxos

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "paxos/boot_verifier.h"
+#include "paxos/catch_up.h"
+#include "paxos/election.h"
+#include "paxos/founder.h"
+#include "paxos/membership.h"
+#include "paxos/replicated_log.h"
+
+namespace petal::paxos {
+
+// The ReplicatedLog: owns the member's identity, and routes messages and ticks to its roles.
+class Member final : public ReplicatedLog {
+ public:
+  // options.addresses must be sorted.
+  Member(EventLoop& loop, Storage& storage, Transport& transport, StateMachine& state_machine,
+         LogOptions options);
+
+  Status Recover();
+
+  void ReceiveMessage(std::string_view bytes) override;
+  void ReportConnectionRefused(const std::string& address) override;
+  void Propose(std::string command, ProposalCallback on_done) override;
+  void ConfirmLeadership(StatusCallback on_done) override;
+  void ReplaceMember(const std::string& old_address, const std::string& new_address,
+                     StatusCallback on_done) override;
+  void TransferLeadership() override { leader_.TransferLeadership(); }
+  bool IsLeader() const override { return leader_.IsReady(); }
+  bool IsVoter() const override { return context_.IsVoter(); }
+  std::string GetLeaderAddress() const override;
+  std::vector<MemberStatus> ListMembers() const override;
+
+ private:
+  bool IsFromOtherGroup(const Header& header);
+  void ObserveHeader(const Header& header);
+  void DispatchGroupMessage(const Message& message);
+  void HandleProbe(const Header& header, const Probe& probe);
+  void HandleTick();
+  void SearchForGroup();
+  // Takes every step that the latest event has enabled.
+  void Advance();
+  void TakeNewIdentity();
+
+  Context context_;
+  Learner learner_;
+  Leader leader_;
+  Election election_;
+  CatchUp catch_up_;
+  Founder founder_;
+  BootVerifier boot_verifier_;
+  Membership membership_;
+  uint64_t tick_count_ = 0;
+  uint64_t reported_group_id_ = 0;
+  Timer tick_timer_;
+};
+
+}  // namespace petal::paxos

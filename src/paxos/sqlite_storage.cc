@@ -1,0 +1,142 @@
+#include "paxos/sqlite_storage.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <cstdlib>
+#include <filesystem>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "base/check.h"
+#include "paxos/sqlite_table.h"
+
+namespace petal::paxos {
+namespace {
+
+// The member state in the log file, and the snapshot in its own. Slots start at 1.
+constexpr int64_t kSingletonKey = 0;
+
+// A thread that runs one job at a time. Destruction waits for a submitted job.
+class Worker {
+ public:
+  void Submit(Callback job) {
+    const std::scoped_lock lock(mutex_);
+    PETAL_CHECK(job_ == nullptr);
+    job_ = std::move(job);
+    condition_.notify_one();
+  }
+
+ private:
+  void RunJobs(const std::stop_token& stop_token) {
+    std::unique_lock lock(mutex_);
+    while (condition_.wait(lock, stop_token, [this] { return job_ != nullptr; })) {
+      Callback job = std::exchange(job_, nullptr);
+      lock.unlock();
+      job();
+      lock.lock();
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+  Callback job_;
+  std::jthread thread_{[this](const std::stop_token& stop_token) { RunJobs(stop_token); }};
+};
+
+class SqliteStorage final : public Storage {
+ public:
+  SqliteStorage(SqliteTable log_table, SqliteTable snapshot_table,
+                std::function<void(Callback)> post_to_loop)
+      : log_table_(std::move(log_table)),
+        snapshot_table_(std::move(snapshot_table)),
+        post_to_loop_(std::move(post_to_loop)) {}
+
+  StatusOr<StorageImage> Load() override {
+    PETAL_ASSIGN_OR_RETURN(auto log_rows, log_table_.ReadRows());
+    PETAL_ASSIGN_OR_RETURN(auto snapshot_rows, snapshot_table_.ReadRows());
+    StorageImage image;
+    image.snapshot = std::move(snapshot_rows[kSingletonKey]);
+    for (auto& [key, value] : log_rows) {
+      (key == kSingletonKey ? image.member_state : image.entries[key]) = std::move(value);
+    }
+    return image;
+  }
+
+  void Commit(StorageBatch batch, Callback on_durable) override {
+    log_worker_.Submit(
+        [this, batch = std::move(batch), on_durable = std::move(on_durable)]() mutable {
+          std::vector<SqliteTable::Row> rows(batch.entries.begin(), batch.entries.end());
+          rows.emplace_back(kSingletonKey, batch.member_state);
+          FinishWrite(log_table_.WriteRows(rows, static_cast<int64_t>(batch.compacted_slot)),
+                      std::move(on_durable));
+        });
+  }
+
+  void SaveSnapshot(std::shared_ptr<const std::string> snapshot, Callback on_durable) override {
+    snapshot_worker_.Submit(
+        [this, snapshot = std::move(snapshot), on_durable = std::move(on_durable)]() mutable {
+          FinishWrite(snapshot_table_.WriteRows({{kSingletonKey, *snapshot}}, 0),
+                      std::move(on_durable));
+        });
+  }
+
+ private:
+  void FinishWrite(const Status& status, Callback on_durable) {
+    if (!status.ok()) {
+      // After a failed fsync the contents of the file are unknown, so a retry would prove nothing.
+      spdlog::critical("cannot commit the Paxos state: {}", GetMessage(status));
+      spdlog::default_logger()->flush();
+      std::abort();
+    }
+    post_to_loop_(
+        [lifetime = std::weak_ptr(lifetime_), on_durable = std::move(on_durable)]() mutable {
+          if (!lifetime.expired()) on_durable();
+        });
+  }
+
+  SqliteTable log_table_;
+  SqliteTable snapshot_table_;
+  std::function<void(Callback)> post_to_loop_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Worker log_worker_;
+  Worker snapshot_worker_;
+};
+
+Status SyncDirectory(const std::filesystem::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const int error = descriptor < 0 || fsync(descriptor) != 0 ? errno : 0;
+  if (descriptor >= 0) close(descriptor);
+  return absl::ErrnoToStatus(error, fmt::format("cannot sync the directory {}", path.string()));
+}
+
+// SQLite syncs the directory of its files, but not that directory's own entry.
+Status CreateDirectoryDurably(const std::filesystem::path& path) {
+  std::error_code error;
+  if (path.empty() || std::filesystem::is_directory(path, error)) return absl::OkStatus();
+  PETAL_RETURN_IF_ERROR(CreateDirectoryDurably(path.parent_path()));
+  std::filesystem::create_directory(path, error);
+  if (error) {
+    return absl::ErrnoToStatus(error.value(),
+                               fmt::format("cannot create the directory {}", path.string()));
+  }
+  return SyncDirectory(path / "..");
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<Storage>> OpenSqliteStorage(const std::string& directory,
+                                                     std::function<void(Callback)> post_to_loop) {
+  const std::filesystem::path path = directory;
+  PETAL_RETURN_IF_ERROR(CreateDirectoryDurably(path));
+  PETAL_ASSIGN_OR_RETURN(SqliteTable log_table, SqliteTable::Open(path / "paxos-log.db"));
+  PETAL_ASSIGN_OR_RETURN(SqliteTable snapshot_table, SqliteTable::Open(path / "paxos-snapshot.db"));
+  return std::make_unique<SqliteStorage>(std::move(log_table), std::move(snapshot_table),
+                                         std::move(post_to_loop));
+}
+
+}  // namespace petal::paxos

@@ -1,0 +1,124 @@
+#include "paxos/sqlite_table.h"
+
+#include <fmt/format.h>
+#include <sqlite3.h>
+#include <xxhash.h>
+
+namespace petal::paxos {
+namespace {
+
+constexpr int kFormatVersion = 1;
+constexpr const char* kCorruptionRemedy =
+    "if a majority of the other members is intact, empty this directory and restart to rejoin";
+
+using Statement = std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)>;
+
+// Returns null on failure; sqlite3_errcode then has the cause.
+Statement PrepareStatement(sqlite3* database, const char* sql) {
+  sqlite3_stmt* statement = nullptr;
+  sqlite3_prepare_v2(database, sql, -1, &statement, nullptr);
+  return {statement, sqlite3_finalize};
+}
+
+int64_t ComputeRowChecksum(int64_t key, std::string_view value) {
+  return static_cast<int64_t>(XXH3_64bits_withSeed(value.data(), value.size(), key));
+}
+
+}  // namespace
+
+void SqliteTable::Closer::operator()(sqlite3* database) const { sqlite3_close(database); }
+
+StatusOr<SqliteTable> SqliteTable::Open(const std::string& path) {
+  SqliteTable table;
+  sqlite3* database = nullptr;
+  const int result_code = sqlite3_open(path.c_str(), &database);
+  table.path_ = path;
+  table.database_.reset(database);
+  PETAL_RETURN_IF_ERROR(table.ToStatus(result_code));
+  PETAL_RETURN_IF_ERROR(table.Initialize());
+  return table;
+}
+
+Status SqliteTable::Initialize() {
+  // In exclusive mode the lock of the first transaction is held until the file is closed.
+  PETAL_RETURN_IF_ERROR(
+      Execute("PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;"
+              "PRAGMA synchronous = FULL; PRAGMA secure_delete = OFF; BEGIN EXCLUSIVE"));
+  Statement query = PrepareStatement(database_.get(), "PRAGMA user_version");
+  PETAL_RETURN_IF_ERROR(
+      ToStatus(query ? sqlite3_step(query.get()) : sqlite3_errcode(database_.get())));
+  const int version = sqlite3_column_int(query.get(), 0);
+  query.reset();
+  if (version == 0) {
+    PETAL_RETURN_IF_ERROR(Execute(fmt::format(
+        "CREATE TABLE records (key INTEGER PRIMARY KEY, checksum INTEGER NOT NULL, value BLOB);"
+        "PRAGMA user_version = {}",
+        kFormatVersion)));
+  } else if (version != kFormatVersion) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has format version {}, but this program reads only version {}; run the "
+                    "release that wrote it",
+                    path_, version, kFormatVersion));
+  }
+  return Execute("COMMIT");
+}
+
+StatusOr<std::map<int64_t, std::string>> SqliteTable::ReadRows() {
+  const Statement query =
+      PrepareStatement(database_.get(), "SELECT key, checksum, value FROM records");
+  if (!query) return ToStatus(sqlite3_errcode(database_.get()));
+  std::map<int64_t, std::string> rows;
+  int result_code = 0;
+  while ((result_code = sqlite3_step(query.get())) == SQLITE_ROW) {
+    const int64_t key = sqlite3_column_int64(query.get(), 0);
+    const auto* data = static_cast<const char*>(sqlite3_column_blob(query.get(), 2));
+    const std::string_view value(data, sqlite3_column_bytes(query.get(), 2));
+    if (sqlite3_column_int64(query.get(), 1) != ComputeRowChecksum(key, value)) {
+      return absl::DataLossError(
+          fmt::format("record {} of {} fails its checksum; {}", key, path_, kCorruptionRemedy));
+    }
+    rows.emplace(key, value);
+  }
+  PETAL_RETURN_IF_ERROR(ToStatus(result_code));
+  return rows;
+}
+
+Status SqliteTable::WriteRows(const std::vector<Row>& rows, int64_t last_deleted_key) {
+  PETAL_RETURN_IF_ERROR(Execute("BEGIN"));
+  const Statement insert =
+      PrepareStatement(database_.get(), "INSERT OR REPLACE INTO records VALUES (?, ?, ?)");
+  if (!insert) return ToStatus(sqlite3_errcode(database_.get()));
+  for (const auto& [key, value] : rows) {
+    sqlite3_reset(insert.get());
+    sqlite3_bind_int64(insert.get(), 1, key);
+    sqlite3_bind_int64(insert.get(), 2, ComputeRowChecksum(key, value));
+    PETAL_RETURN_IF_ERROR(
+        ToStatus(sqlite3_bind_blob64(insert.get(), 3, value.data(), value.size(), SQLITE_STATIC)));
+    PETAL_RETURN_IF_ERROR(ToStatus(sqlite3_step(insert.get())));
+  }
+  return Execute(
+      fmt::format("DELETE FROM records WHERE key BETWEEN 1 AND {}; COMMIT", last_deleted_key));
+}
+
+Status SqliteTable::Execute(const std::string& sql) {
+  return ToStatus(sqlite3_exec(database_.get(), sql.c_str(), nullptr, nullptr, nullptr));
+}
+
+Status SqliteTable::ToStatus(int result_code) const {
+  switch (result_code) {
+    case SQLITE_OK:
+    case SQLITE_ROW:
+    case SQLITE_DONE:
+      return absl::OkStatus();
+    case SQLITE_BUSY:
+      return absl::FailedPreconditionError(fmt::format(
+          "{} is in use by another process; stop that process, or use another directory", path_));
+    case SQLITE_CORRUPT:
+    case SQLITE_NOTADB:
+      return absl::DataLossError(fmt::format("{} is corrupt; {}", path_, kCorruptionRemedy));
+    default:
+      return absl::InternalError(fmt::format("{}: {}", path_, sqlite3_errmsg(database_.get())));
+  }
+}
+
+}  // namespace petal::paxos
