@@ -1,0 +1,161 @@
+#include "metadata/planner/cluster_model.h"
+
+#include <algorithm>
+
+namespace petal::planner {
+namespace {
+
+// Each position gives a server two neighbors; 14 leave slack below kMaxScatterWidth.
+constexpr size_t kPositionsPerServer = 14;
+// In a small cluster the scatter width cannot bind, and more templates balance better.
+constexpr size_t kMinPositionBudget = 512;
+
+// A device takes no optional move if its utilization exceeds both the floor and the mean plus the
+// margin. These are below the thresholds at which a device sheds slots.
+constexpr double kTargetUtilizationFloor = 0.5;
+constexpr double kTargetUtilizationMargin = 0.1;
+
+// A slot holds two segments.
+constexpr uint32_t kCopiesPerMove = 2;
+
+}  // namespace
+
+size_t ClusterModel::GetPositionBudget() const {
+  return std::max(kPositionsPerServer * server_count, kMinPositionBudget);
+}
+
+StoreIndex ClusterModel::GetStore(DiskSlot slot) const {
+  const Disk& disk = disks[slot.disk];
+  return store_indexes_[(disk.new_slots.empty() ? disk.original->slots
+                                                : disk.new_slots)[slot.slot]];
+}
+
+double ClusterModel::GetFreeBytes(const Store& store, Eligibility eligibility) const {
+  if (store.is_leaving || store.capacity == 0 || (eligibility != kLastResort && !store.is_up)) {
+    return -1;
+  }
+  if (eligibility == kOptional && store.utilization > kTargetUtilizationFloor &&
+      store.utilization > mean_utilization + kTargetUtilizationMargin) {
+    return -1;
+  }
+  return (eligibility == kOptional ? kMaxOptionalFill : kMaxFill) * store.capacity -
+         std::max(store.planned_bytes, store.reported_bytes);
+}
+
+ServerIndex ClusterModel::GetVertex(ServerIndex server) const {
+  return server != kNoServer && servers[server].capacity > 0 ? server : kNoServer;
+}
+
+void ClusterModel::SummarizeServer(Server& server) {
+  double load = 0;
+  std::array<double, 3> free_bytes = {-1, -1, -1};
+  server.is_busy = false;
+  for (const StoreIndex index : server.stores) {
+    const Store& store = stores[index];
+    load += store.load;
+    server.has_leaving_store |= store.is_leaving;
+    server.is_busy |= !store.is_leaving && (!store.is_up || store.IsBusy());
+    for (const Eligibility eligibility : {kLastResort, kRequired, kOptional}) {
+      const double bytes = GetFreeBytes(store, eligibility);
+      if (bytes >= 0) free_bytes[eligibility] = std::max(free_bytes[eligibility], 0.0) + bytes;
+    }
+  }
+  server.load = load;
+  server.free_bytes = free_bytes;
+}
+
+void ClusterModel::MoveSlots(std::span<const DiskSlot> slots, std::span<const StoreIndex> targets) {
+  absl::InlinedVector<ServerIndex, 4> changed_servers;
+  for (size_t i = 0; i < slots.size(); ++i) {
+    Disk& disk = disks[slots[i].disk];
+    Store& source = stores[GetStore(slots[i])];
+    Store& target = stores[targets[i]];
+    for (const auto& [store, sign] : {std::pair(&source, -1), std::pair(&target, 1)}) {
+      store->load += sign * disk.slot_load;
+      store->planned_bytes += sign * disk.slot_bytes;
+      store->reported_bytes += sign * disk.slot_bytes;
+      store->copy_count += kCopiesPerMove;
+      if (std::ranges::count(changed_servers, store->server) == 0) {
+        changed_servers.push_back(store->server);
+      }
+    }
+    servers[target.server].received_load += disk.slot_load;
+    if (disk.new_slots.empty()) disk.new_slots = disk.original->slots;
+    disk.new_slots[slots[i].slot] = target.id;
+  }
+  move_count_ += slots.size();
+  for (const ServerIndex server : changed_servers) SummarizeServer(servers[server]);
+}
+
+void ClusterModel::UpdateEdges(Position position, int delta) {
+  const Ring& ring = rings[position.ring];
+  const Neighbors neighbors = GetNeighbors(ring.servers, position.slot);
+  for (const ServerIndex neighbor : {neighbors.left, neighbors.right}) {
+    graph.UpdateEdge(GetVertex(ring.servers[position.slot]), GetVertex(neighbor), delta);
+  }
+}
+
+void ClusterModel::SetServer(Position position, ServerIndex server) {
+  Ring& ring = rings[position.ring];
+  ServerIndex& member = ring.servers[position.slot];
+  UpdateEdges(position, -1);
+  if (member != kNoServer) std::erase(servers[member].positions, position);
+  member = server;
+  servers[server].positions.push_back(position);
+  UpdateEdges(position, 1);
+  ring.is_changed = true;
+}
+
+void ClusterModel::AddRingEdges(const Ring& ring) {
+  ServerIndex previous = ring.servers.back();
+  for (const ServerIndex server : ring.servers) {
+    graph.UpdateEdge(GetVertex(previous), GetVertex(server), 1);
+    previous = server;
+  }
+}
+
+void ClusterModel::AddRingPositions(RingIndex ring) {
+  for (uint32_t slot = 0; slot < rings[ring].servers.size(); ++slot) {
+    servers[rings[ring].servers[slot]].positions.push_back({ring, slot});
+  }
+}
+
+RingIndex ClusterModel::SplitRing(RingIndex ring, std::span<const DiskIndex> moved_disks) {
+  const RingIndex new_ring = rings.size();
+  Ring copy = {.id = GetUnusedTemplateId(),
+               .servers = rings[ring].servers,
+               .disks = {moved_disks.begin(), moved_disks.end()},
+               .is_changed = true};
+  for (const DiskIndex disk : copy.disks) {
+    disks[disk].ring = new_ring;
+    copy.load += disks[disk].slot_load;
+  }
+  rings[ring].load -= copy.load;
+  std::erase_if(rings[ring].disks, [&](DiskIndex disk) { return disks[disk].ring != ring; });
+  rings.push_back(std::move(copy));
+  AddRingEdges(rings.back());
+  AddRingPositions(new_ring);
+  return new_ring;
+}
+
+PlacementChange ClusterModel::BuildChange() const {
+  PlacementChange change;
+  for (const Ring& ring : rings) {
+    if (!ring.is_changed) continue;
+    std::vector<ServerId>& members = change.ring_templates[ring.id];
+    for (const ServerIndex server : ring.servers) members.push_back(servers[server].id);
+  }
+  for (const Disk& disk : disks) {
+    const TemplateId ring_template = rings[disk.ring].id;
+    if (ring_template != disk.original->ring_template) {
+      change.disk_templates[disk.id] = ring_template;
+    }
+    for (uint32_t slot = 0; slot < disk.new_slots.size(); ++slot) {
+      if (disk.new_slots[slot] == disk.original->slots[slot]) continue;
+      change.slot_moves.push_back({.disk = disk.id, .slot = slot, .store = disk.new_slots[slot]});
+    }
+  }
+  return change;
+}
+
+}  // namespace petal::planner

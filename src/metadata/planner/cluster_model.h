@@ -1,0 +1,168 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "metadata/placement.h"
+#include "metadata/planner/neighbor_graph.h"
+
+namespace petal::planner {
+
+// Indexes into the vectors of ClusterModel.
+using StoreIndex = uint32_t;
+using RingIndex = uint32_t;
+using DiskIndex = uint32_t;
+
+// No slot is planned onto a device beyond this fraction of its capacity; a fuller one sheds slots.
+inline constexpr double kMaxFill = 0.85;
+// The limit for optional moves. The gap to kMaxFill keeps a shed slot from returning.
+inline constexpr double kMaxOptionalFill = 0.80;
+// Rebalancing starts no move at a device with this many segment copies under way.
+inline constexpr uint32_t kMaxCopiesPerStore = 8;
+
+// Which devices may receive a slot. Each value selects a subset of the one before it.
+enum Eligibility : uint8_t {
+  kLastResort,  // Not leaving, and within kMaxFill.
+  kRequired,    // Also up.
+  kOptional,    // Also within kMaxOptionalFill, and not much busier than the mean.
+};
+
+// One position of one ring template: that slot of each of the template's disks.
+struct Position {
+  RingIndex ring = 0;
+  uint32_t slot = 0;
+
+  friend bool operator==(const Position&, const Position&) = default;
+};
+
+struct DiskSlot {
+  DiskIndex disk = 0;
+  uint32_t slot = 0;
+};
+
+// "Load" is the quantity that the planner balances: bytes, plus an allowance for each slot.
+struct Store {
+  StoreId id = 0;
+  ServerIndex server = 0;
+  uint32_t copy_count = 0;
+  bool is_up = true;
+  bool is_leaving = false;
+  double capacity = 0;
+  double utilization = 0;
+  double load = 0;
+  // The sum over its slots, which does not depend on the progress of copies.
+  double planned_bytes = 0;
+  // PlacementStore::used_bytes, adjusted for the moves of this plan.
+  double reported_bytes = 0;
+
+  bool IsBusy() const { return copy_count >= kMaxCopiesPerStore; }
+};
+
+struct Server {
+  ServerId id = 0;
+  uint32_t rack = 0;
+  // Of the devices that are not leaving; 0 if the whole server leaves.
+  double capacity = 0;
+  double load = 0;
+  // The part of `load` that this plan moved here.
+  double received_load = 0;
+  // The sum of GetFreeBytes by Eligibility; negative if no device is eligible.
+  std::array<double, 3> free_bytes = {};
+  bool has_leaving_store = false;
+  // A device is down or busy, so the server takes no part in optional moves between servers.
+  bool is_busy = false;
+  absl::InlinedVector<StoreIndex, 12> stores;
+  std::vector<Position> positions;
+};
+
+struct Ring {
+  TemplateId id = 0;
+  std::vector<ServerIndex> servers;
+  std::vector<DiskIndex> disks;
+  // Of one position.
+  double load = 0;
+  bool is_changed = false;
+};
+
+struct Disk {
+  DiskId id = 0;
+  RingIndex ring = 0;
+  const PlacementDisk* original = nullptr;
+  double slot_bytes = 0;
+  double slot_load = 0;
+  // Empty until this plan moves one of the disk's slots.
+  std::vector<StoreId> new_slots;
+};
+
+// A mutable, densely indexed copy of a PlacementInput, on which one plan is made. Callers read the
+// fields, and change slots and rings through the methods. `input` must outlive the model.
+class ClusterModel {
+ public:
+  // Takes O(stores + template positions), and leaves `disks`, `graph` and Server::positions empty.
+  // Loads come from reported bytes; `new_slot_count` is the size of the disk to be placed.
+  static ClusterModel BuildForNewDisk(const PlacementInput& input, uint32_t new_slot_count);
+  // Takes O(slots). Loads come from the sizes of the disks.
+  static ClusterModel BuildForMoves(const PlacementInput& input);
+  // Fills `graph`, without the edges of leaving servers. BuildForMoves has done so.
+  void BuildGraph();
+
+  // The number of template positions, over all templates, that the planner aims for.
+  size_t GetPositionBudget() const;
+  TemplateId GetUnusedTemplateId() const { return rings.empty() ? 1 : rings.back().id + 1; }
+  StoreIndex GetStore(DiskSlot slot) const;
+  // The bytes that `store` can still receive; negative if it is not eligible.
+  double GetFreeBytes(const Store& store, Eligibility eligibility) const;
+  // Returns kNoServer for a leaving server, which `graph` omits, and otherwise `server`.
+  ServerIndex GetVertex(ServerIndex server) const;
+  size_t GetMoveCount() const { return move_count_; }
+
+  // Moves slots[i] to targets[i]. A move between servers also needs SetServer.
+  void MoveSlots(std::span<const DiskSlot> slots, std::span<const StoreIndex> targets);
+  void SetServer(Position position, ServerIndex server);
+  // Moves `moved_disks`, a proper subset of the disks of `ring`, to a copy of it, and returns that.
+  RingIndex SplitRing(RingIndex ring, std::span<const DiskIndex> moved_disks);
+
+  // Returns the difference from the input.
+  PlacementChange BuildChange() const;
+
+  std::vector<Server> servers;
+  std::vector<Store> stores;
+  std::vector<Ring> rings;
+  std::vector<Disk> disks;
+  NeighborGraph graph;
+
+  // These five omit leaving servers and devices.
+  size_t server_count = 0;
+  size_t rack_count = 0;
+  double total_capacity = 0;
+  // Load per byte of capacity.
+  double mean_density = 0;
+  double mean_utilization = 0;
+  // The load of an empty slot.
+  double slot_allowance = 0;
+  // The load-weighted mean load of a slot. A smaller imbalance is rounding error.
+  double load_granularity = 0;
+
+ private:
+  explicit ClusterModel(const PlacementInput& input);
+  void AddDisks(const PlacementInput& input);
+  void SummarizeServer(Server& server);
+  void SummarizeServers();
+  void UpdateEdges(Position position, int delta);
+  void AddRingEdges(const Ring& ring);
+  void AddRingPositions(RingIndex ring);
+
+  std::vector<StoreIndex> store_indexes_;  // By StoreId.
+  size_t move_count_ = 0;
+};
+
+inline Neighbors GetNeighbors(std::span<const ServerIndex> ring, uint32_t slot) {
+  return {.left = ring[(slot == 0 ? ring.size() : slot) - 1],
+          .right = ring[slot + 1 == ring.size() ? 0 : slot + 1]};
+}
+
+}  // namespace petal::planner

@@ -1,0 +1,175 @@
+// PlaceDisk: reuses a ring template or builds a new one, and chooses a device for each slot.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+#include <tuple>
+
+#include "base/check.h"
+#include "metadata/placement.h"
+#include "metadata/planner/cluster_model.h"
+#include "metadata/planner/target_selection.h"
+
+namespace petal {
+namespace planner {
+namespace {
+
+// A new ring corrects a server's load by at most this many slots. Otherwise the emptiest servers
+// would alternate in it, and have only each other as neighbors.
+constexpr double kMaxCorrectionSlots = 2;
+
+struct RingScore {
+  size_t down_count = 0;
+  // Beyond those that the number of racks forces.
+  size_t rack_conflict_count = 0;
+  double density_sum = 0;
+
+  auto GetDefects() const { return std::pair(down_count, rack_conflict_count); }
+  friend auto operator<=>(const RingScore&, const RingScore&) = default;
+};
+
+// Returns nothing if a server of `ring` cannot take a slot.
+std::optional<RingScore> ScoreRing(const ClusterModel& model, const Ring& ring) {
+  RingScore score;
+  uint32_t previous_rack = model.servers[ring.servers.back()].rack;
+  for (const ServerIndex index : ring.servers) {
+    const Server& server = model.servers[index];
+    if (server.free_bytes[kLastResort] < 0) return std::nullopt;
+    if (server.free_bytes[kRequired] < 0) ++score.down_count;
+    if (server.rack == previous_rack && model.rack_count > 1) ++score.rack_conflict_count;
+    score.density_sum += (server.load + model.slot_allowance / 2) / server.capacity;
+    previous_rack = server.rack;
+  }
+  if (model.rack_count == 2) score.rack_conflict_count -= ring.servers.size() % 2;
+  return score;
+}
+
+// Each ring size gets the share of the position budget that its disks have of all slots.
+bool IsBelowTemplateBudget(const ClusterModel& model, const PlacementInput& input,
+                           uint32_t slot_count) {
+  size_t all_slots = slot_count;
+  size_t same_size_slots = slot_count;
+  size_t same_size_positions = slot_count;
+  auto ring = model.rings.begin();
+  for (const auto& [id, disk_count] : input.template_disk_counts) {
+    while (ring->id != id) ++ring;
+    all_slots += disk_count * ring->servers.size();
+    if (ring->servers.size() != slot_count) continue;
+    same_size_slots += size_t{disk_count} * slot_count;
+    same_size_positions += slot_count;
+  }
+  return same_size_positions * all_slots <= model.GetPositionBudget() * same_size_slots;
+}
+
+void AssignPosition(ClusterModel& model, Position position, ServerIndex server) {
+  const ServerIndex source = model.rings[position.ring].servers[position.slot];
+  if (source != kNoServer) model.servers[source].load -= model.slot_allowance;
+  model.servers[server].load += model.slot_allowance;
+  model.SetServer(position, server);
+}
+
+// Appends a ring to `model`, which must have enough eligible servers. Overwrites Server::load.
+void BuildRing(ClusterModel& model, uint32_t slot_count) {
+  model.BuildGraph();
+  const double slot_load = model.slot_allowance;
+  for (Server& server : model.servers) {
+    const double share = model.mean_density * server.capacity;
+    const double excess = server.load - share;
+    const double limit = kMaxCorrectionSlots * slot_load;
+    // The last term keeps the order of the servers that are beyond the limit.
+    server.load = share + std::clamp(excess, -limit, limit) + slot_load * excess / (share + limit);
+  }
+  const RingIndex ring = model.rings.size();
+  model.rings.push_back({.id = model.GetUnusedTemplateId(),
+                         .servers = std::vector<ServerIndex>(slot_count, kNoServer)});
+  for (uint32_t slot = 0; slot < slot_count; ++slot) {
+    const auto choice = ChooseServer(model, {.position = {ring, slot}, .load = slot_load},
+                                     [](ServerIndex) { return true; });
+    PETAL_CHECK(choice.has_value());
+    AssignPosition(model, {ring, slot}, choice->server);
+  }
+  // The greedy pass trades balance for varied neighbors, and has little choice at the last slot.
+  for (uint32_t slot = 0; slot < slot_count; ++slot) {
+    const Position position = {ring, slot};
+    const Server& source = model.servers[model.rings[ring].servers[slot]];
+    if (source.load <= model.mean_density * source.capacity + slot_load) continue;
+    const auto choice =
+        ChooseServer(model, {.position = position, .load = slot_load}, [&](ServerIndex server) {
+          return ComputeGain(source, model.servers[server], slot_load) > 0;
+        });
+    if (choice && choice->penalty == Penalty{}) AssignPosition(model, position, choice->server);
+  }
+}
+
+Status CheckServerCount(const ClusterModel& model, uint32_t slot_count) {
+  const auto count = std::ranges::count_if(
+      model.servers, [](const Server& server) { return server.free_bytes[kLastResort] >= 0; });
+  if (count < 2) {
+    return absl::FailedPreconditionError(fmt::format(
+        "a disk needs 2 storage servers that are not leaving and are under {:.0f}% full, but the "
+        "cluster has {}; add a server or free some space",
+        kMaxFill * 100, count));
+  }
+  if (count == 2 && slot_count % 2 != 0) {
+    return absl::FailedPreconditionError(fmt::format(
+        "2 storage servers cannot form a ring of {} slots; use an even slot count or add a server",
+        slot_count));
+  }
+  return absl::OkStatus();
+}
+
+std::vector<StoreId> ChooseDevices(ClusterModel& model, const Ring& ring) {
+  std::vector<StoreId> slots;
+  for (const ServerIndex server : ring.servers) {
+    const bool is_up = model.servers[server].free_bytes[kRequired] >= 0;
+    const std::optional<StoreIndex> store =
+        ChooseStore(model, server, model.slot_allowance, 0, is_up ? kRequired : kLastResort);
+    PETAL_CHECK(store.has_value());
+    model.stores[*store].load += model.slot_allowance;
+    slots.push_back(model.stores[*store].id);
+  }
+  return slots;
+}
+
+DiskPlacement ChoosePlacement(ClusterModel& model, const PlacementInput& input,
+                              uint32_t slot_count) {
+  std::optional<std::pair<RingScore, RingIndex>> best;
+  if (!IsBelowTemplateBudget(model, input, slot_count)) {
+    for (RingIndex ring = 0; ring < model.rings.size(); ++ring) {
+      if (model.rings[ring].servers.size() != slot_count) continue;
+      const std::optional<RingScore> score = ScoreRing(model, model.rings[ring]);
+      if (score && (!best || *score < best->first)) best = {*score, ring};
+    }
+  }
+
+  DiskPlacement placement;
+  if (!best || best->first.GetDefects() != RingScore{}.GetDefects()) {
+    BuildRing(model, slot_count);
+    const std::optional<RingScore> score = ScoreRing(model, model.rings.back());
+    PETAL_CHECK(score.has_value());
+    if (!best || score->GetDefects() < best->first.GetDefects()) {
+      best = {*score, model.rings.size() - 1};
+      placement.new_template_servers = model.BuildChange().ring_templates[model.rings.back().id];
+    }
+  }
+  placement.ring_template = model.rings[best->second].id;
+  placement.slots = ChooseDevices(model, model.rings[best->second]);
+  return placement;
+}
+
+}  // namespace
+}  // namespace planner
+
+StatusOr<DiskPlacement> PlaceDisk(const PlacementInput& input, DiskId disk, uint32_t slot_count) {
+  PETAL_CHECK(!input.disks.contains(disk));
+  if (slot_count < kMinSlotCount || slot_count > kMaxSlotCount) {
+    return absl::InvalidArgumentError(fmt::format("the slot count is {}; use a value from {} to {}",
+                                                  slot_count, kMinSlotCount, kMaxSlotCount));
+  }
+  auto model = planner::ClusterModel::BuildForNewDisk(input, slot_count);
+  PETAL_RETURN_IF_ERROR(planner::CheckServerCount(model, slot_count));
+  return planner::ChoosePlacement(model, input, slot_count);
+}
+
+}  // namespace petal

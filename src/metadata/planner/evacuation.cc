@@ -1,0 +1,107 @@
+// PlanEvacuation: moves slots off leaving devices.
+
+#include <algorithm>
+#include <array>
+#include <optional>
+
+#include "metadata/placement.h"
+#include "metadata/planner/cluster_model.h"
+#include "metadata/planner/position_moves.h"
+
+namespace petal {
+namespace planner {
+namespace {
+
+bool AcceptAnyServer(ServerIndex /*server*/) { return true; }
+
+// Returns the slots of `position` that are on leaving devices, largest first.
+std::vector<DiskSlot> ListLeavingSlots(const ClusterModel& model, Position position) {
+  std::vector<DiskSlot> slots = ListSlots(model, position);
+  std::erase_if(slots,
+                [&](DiskSlot slot) { return !model.stores[model.GetStore(slot)].is_leaving; });
+  std::ranges::stable_sort(slots, std::greater(),
+                           [&](DiskSlot slot) { return model.disks[slot.disk].slot_load; });
+  return slots;
+}
+
+// Moves `slots`, sorted largest first, to other servers, in parts if no server can take them all.
+void MoveInParts(ClusterModel& model, Position position, std::span<const DiskSlot> slots,
+                 Eligibility eligibility) {
+  // An earlier part may have taken the whole position with it.
+  if (slots.empty() || !model.stores[model.GetStore(slots[0])].is_leaving) return;
+  if (MoveToBestServer(model, position, slots, eligibility, AcceptAnyServer)) return;
+  const ServerRequest smallest = MakeRequest(model, position, slots.last(1), eligibility);
+  if (slots.size() == 1 || !ChooseServer(model, smallest, AcceptAnyServer)) return;
+  MoveInParts(model, position, slots.first(slots.size() / 2), eligibility);
+  MoveInParts(model, position, slots.subspan(slots.size() / 2), eligibility);
+}
+
+void EvacuatePosition(ClusterModel& model, Position position) {
+  for (const Eligibility eligibility : {kRequired, kLastResort}) {
+    std::vector<DiskSlot> slots = ListLeavingSlots(model, position);
+    std::erase_if(slots, [&](DiskSlot slot) { return MoveToSibling(model, slot, eligibility); });
+    MoveInParts(model, position, slots, eligibility);
+  }
+}
+
+// Makes `ring` alternate between the two servers of `pair`, with the fewest moves, if the slots
+// fit. One position of an odd ring stays on its leaving server.
+void RecolorRing(ClusterModel& model, RingIndex ring, std::array<ServerIndex, 2> pair) {
+  const std::vector<ServerIndex> members = model.rings[ring].servers;
+  const auto leaving = std::ranges::find_if(
+      members, [&](ServerIndex server) { return model.servers[server].capacity == 0; });
+  if (leaving == members.end()) return;
+  const size_t first_slot = leaving - members.begin() + 1;
+  const size_t path_length = members.size() - members.size() % 2;
+
+  const auto list_moves = [&](size_t parity) {
+    std::vector<std::pair<Position, size_t>> moves;
+    for (size_t i = 0; i < path_length; ++i) {
+      const uint32_t slot = (first_slot + i) % members.size();
+      const size_t color = (i + parity) % 2;
+      if (members[slot] != pair[color]) moves.push_back({{ring, slot}, color});
+    }
+    return moves;
+  };
+  const auto moves =
+      std::min(list_moves(0), list_moves(1),
+               [](const auto& left, const auto& right) { return left.size() < right.size(); });
+
+  std::array<std::vector<DiskSlot>, 2> slots;
+  for (const auto& [position, color] : moves) {
+    std::ranges::copy(ListSlots(model, position), std::back_inserter(slots[color]));
+  }
+  const std::array targets = {ChooseStores(model, pair[0], slots[0], kRequired),
+                              ChooseStores(model, pair[1], slots[1], kRequired)};
+  if (!targets[0] || !targets[1]) return;
+  for (const auto& [position, color] : moves) model.SetServer(position, pair[color]);
+  model.MoveSlots(slots[0], *targets[0]);
+  model.MoveSlots(slots[1], *targets[1]);
+}
+
+void Evacuate(ClusterModel& model) {
+  std::vector<ServerIndex> remaining;
+  for (ServerIndex server = 0; server < model.servers.size(); ++server) {
+    if (model.servers[server].capacity > 0) remaining.push_back(server);
+  }
+  // A split appends a ring, which this loop then visits too.
+  for (RingIndex ring = 0; ring < model.rings.size(); ++ring) {
+    if (remaining.size() == 2) RecolorRing(model, ring, {remaining[0], remaining[1]});
+    for (uint32_t slot = 0; slot < model.rings[ring].servers.size(); ++slot) {
+      if (model.servers[model.rings[ring].servers[slot]].has_leaving_store) {
+        EvacuatePosition(model, {ring, slot});
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace planner
+
+PlacementChange PlanEvacuation(const PlacementInput& input) {
+  auto model = planner::ClusterModel::BuildForMoves(input);
+  planner::Evacuate(model);
+  return model.BuildChange();
+}
+
+}  // namespace petal

@@ -1,0 +1,86 @@
+#include "metadata/planner/position_moves.h"
+
+#include <algorithm>
+
+namespace petal::planner {
+namespace {
+
+// A server can have enough free bytes in total, yet no way to fit the slots on its devices.
+constexpr size_t kMaxRejectedServers = 4;
+
+}  // namespace
+
+std::vector<DiskSlot> ListSlots(const ClusterModel& model, Position position) {
+  const std::vector<DiskIndex>& disks = model.rings[position.ring].disks;
+  std::vector<DiskSlot> slots;
+  slots.reserve(disks.size());
+  for (const DiskIndex disk : disks) slots.push_back({disk, position.slot});
+  return slots;
+}
+
+ServerRequest MakeRequest(const ClusterModel& model, Position position,
+                          std::span<const DiskSlot> slots, Eligibility eligibility) {
+  ServerRequest request = {
+      .position = position,
+      .is_whole_position = slots.size() == model.rings[position.ring].disks.size(),
+      .eligibility = eligibility};
+  for (const DiskSlot slot : slots) {
+    request.load += model.disks[slot.disk].slot_load;
+    request.bytes += model.disks[slot.disk].slot_bytes;
+  }
+  return request;
+}
+
+bool MoveToServer(ClusterModel& model, Position position, std::span<const DiskSlot> slots,
+                  ServerIndex server, Eligibility eligibility) {
+  auto targets = ChooseStores(model, server, slots, std::max(eligibility, kRequired));
+  if (!targets && eligibility == kLastResort) {
+    targets = ChooseStores(model, server, slots, kLastResort);
+  }
+  if (!targets) return false;
+  if (slots.size() < model.rings[position.ring].disks.size()) {
+    std::vector<DiskIndex> disks;
+    for (const DiskSlot slot : slots) disks.push_back(slot.disk);
+    position.ring = model.SplitRing(position.ring, disks);
+  }
+  model.SetServer(position, server);
+  model.MoveSlots(slots, *targets);
+  return true;
+}
+
+bool MoveToBestServer(ClusterModel& model, Position position, std::span<const DiskSlot> slots,
+                      Eligibility eligibility, ServerFilter filter) {
+  const ServerRequest request = MakeRequest(model, position, slots, eligibility);
+  std::vector<ServerIndex> rejected;
+  while (rejected.size() < kMaxRejectedServers) {
+    const std::optional<ServerChoice> choice =
+        ChooseServer(model, request, [&](ServerIndex server) {
+          return !(eligibility == kOptional && model.servers[server].is_busy) &&
+                 std::ranges::count(rejected, server) == 0 && filter(server);
+        });
+    if (!choice) return false;
+    if (choice->penalty.exceeds_max_width) {
+      if (!request.is_whole_position &&
+          MoveToBestServer(model, position, ListSlots(model, position), eligibility, filter)) {
+        return true;
+      }
+      if (eligibility == kOptional) return false;
+    }
+    if (MoveToServer(model, position, slots, choice->server, eligibility)) return true;
+    rejected.push_back(choice->server);
+  }
+  return false;
+}
+
+bool MoveToSibling(ClusterModel& model, DiskSlot slot, Eligibility eligibility) {
+  const Disk& disk = model.disks[slot.disk];
+  const StoreIndex source = model.GetStore(slot);
+  const std::optional<StoreIndex> target =
+      ChooseStore(model, model.stores[source].server, disk.slot_load, disk.slot_bytes, eligibility);
+  if (!target || *target == source) return false;
+  if (eligibility == kOptional && model.stores[*target].IsBusy()) return false;
+  model.MoveSlots({&slot, 1}, {&*target, 1});
+  return true;
+}
+
+}  // namespace petal::planner

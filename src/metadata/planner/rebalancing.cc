@@ -1,0 +1,26 @@
+#include "metadata/planner/rebalancing.h"
+
+#include "metadata/placement.h"
+
+namespace petal {
+
+PlacementChange PlanRebalancing(const PlacementInput& input) {
+  using planner::BalancingMode;
+  auto model = planner::ClusterModel::BuildForMoves(input);
+  if (model.server_count == 0 || model.disks.empty()) return {};
+  planner::RelieveStores(model);
+  planner::RepairRacks(model);
+  planner::SplitHeavyRings(model);
+  planner::BalanceServers(model, BalancingMode::kStrict);
+  planner::BalanceStores(model, BalancingMode::kStrict);
+  // While copies are under way, a strict move may only be waiting for a busy server.
+  const bool is_copying =
+      std::ranges::any_of(model.stores, [](const auto& store) { return store.copy_count > 0; });
+  if (!is_copying) {
+    planner::BalanceServers(model, BalancingMode::kRelaxed);
+    if (model.GetMoveCount() == 0) planner::BalanceStores(model, BalancingMode::kRelaxed);
+  }
+  return model.BuildChange();
+}
+
+}  // namespace petal

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+
+#include "metadata/planner/cluster_model.h"
+
+// The phases of PlanRebalancing. Each adds optional moves to `model` until the step is full.
+namespace petal::planner {
+
+// Bounds the size of the command. The last position of a step may exceed it.
+inline bool IsStepFull(const ClusterModel& model) {
+  constexpr size_t kMaxMovesPerStep = 2048;
+  return model.GetMoveCount() >= kMaxMovesPerStep;
+}
+
+// Whether `load` differs from `share` by more than both the fraction `tolerance` and one slot.
+inline bool IsOutsideTolerance(const ClusterModel& model, double load, double share,
+                               double tolerance) {
+  return std::abs(load - share) > std::max(tolerance * share, 0.99 * model.load_granularity);
+}
+
+// Whether the load of `server` is far enough from the mean to justify a move between servers.
+bool IsUnbalanced(const ClusterModel& model, const Server& server);
+
+// Moves slots off devices that are filling or persistently hot.
+void RelieveStores(ClusterModel& model);
+
+// Moves positions that share a rack with a neighbor.
+void RepairRacks(ClusterModel& model);
+
+// Splits the heaviest templates while there are too few, or while one is far too heavy.
+void SplitHeavyRings(ClusterModel& model);
+
+enum class BalancingMode : uint8_t {
+  // Only moves that no later move will have to correct.
+  kStrict,
+  // Any legal move that improves the balance.
+  kRelaxed,
+};
+
+// Moves positions from or to unbalanced servers.
+void BalanceServers(ClusterModel& model, BalancingMode mode);
+
+// Moves slots between the devices of each server. kStrict skips unbalanced servers, because the
+// positions that they are about to gain or lose change their devices' loads.
+void BalanceStores(ClusterModel& model, BalancingMode mode);
+
+}  // namespace petal::planner

@@ -1,0 +1,154 @@
+#include <algorithm>
+#include <array>
+#include <optional>
+
+#include "metadata/planner/position_moves.h"
+#include "metadata/planner/rebalancing.h"
+
+namespace petal::planner {
+namespace {
+
+// Leaves a margin to the documented 10%.
+constexpr double kServerTolerance = 0.07;
+// The pairs of servers that one pass examines, divided among the unbalanced servers.
+constexpr size_t kMaxPairsPerPass = 16384;
+// The scatter width that an empty server may reach with its first positions.
+constexpr double kInitialScatterWidth = 4;
+
+double GetShare(const ClusterModel& model, const Server& server) {
+  return model.mean_density * server.capacity;
+}
+
+double GetRelativeLoad(const ClusterModel& model, ServerIndex server) {
+  return model.servers[server].load / GetShare(model, model.servers[server]);
+}
+
+// Whether moving `load` takes neither server out of the tolerance on the opposite side.
+bool AvoidsOvershoot(const ClusterModel& model, const Server& source, const Server& target,
+                     double load) {
+  const auto is_outside = [&](const Server& server, double new_load) {
+    return IsOutsideTolerance(model, new_load, GetShare(model, server), kServerTolerance);
+  };
+  return (source.load - load >= GetShare(model, source) ||
+          !is_outside(source, source.load - load)) &&
+         (target.load + load <= GetShare(model, target) || !is_outside(target, target.load + load));
+}
+
+bool IsAllowedMove(const ClusterModel& model, Position position, ServerIndex target,
+                   BalancingMode mode) {
+  const Ring& ring = model.rings[position.ring];
+  const ServerIndex source = ring.servers[position.slot];
+  const Neighbors neighbors = GetNeighbors(ring.servers, position.slot);
+  if (target == neighbors.left || target == neighbors.right ||
+      !KeepsRackSeparation(model, position, target)) {
+    return false;
+  }
+  const Server& server = model.servers[target];
+  if (mode == BalancingMode::kStrict &&
+      !AvoidsOvershoot(model, model.servers[source], server, ring.load)) {
+    return false;
+  }
+  const auto widths = model.graph.PredictWidths(
+      {model.GetVertex(neighbors.left), model.GetVertex(neighbors.right)}, source, target);
+  if (mode == BalancingMode::kRelaxed) {
+    return std::max(widths.target, widths.neighbor) <= static_cast<int>(kMaxScatterWidth);
+  }
+  // A server gains neighbors in proportion to its load. A large server would otherwise reach the
+  // maximum width long before its share.
+  const double progress = std::min(1.0, (server.load + ring.load) / GetShare(model, server));
+  return widths.neighbor <= kPreferredScatterWidth &&
+         widths.target <=
+             kInitialScatterWidth + progress * (kMaxScatterWidth - kInitialScatterWidth) &&
+         !HasRingShare(model, ring, server, std::ranges::count(ring.servers, target));
+}
+
+// Moves the position of `source` that improves the balance most. Returns false if there is none.
+bool MoveBestPosition(ClusterModel& model, ServerIndex source, ServerIndex target,
+                      BalancingMode mode) {
+  const double free_bytes = model.servers[target].free_bytes[kOptional];
+  std::optional<Position> best;
+  double best_gain = 0;
+  for (const Position position : model.servers[source].positions) {
+    const Ring& ring = model.rings[position.ring];
+    const double gain = ComputeGain(model.servers[source], model.servers[target], ring.load);
+    const double bytes = ring.load - model.slot_allowance * static_cast<double>(ring.disks.size());
+    if (gain <= best_gain || bytes > free_bytes || !IsAllowedMove(model, position, target, mode)) {
+      continue;
+    }
+    best = position;
+    best_gain = gain;
+  }
+  return best && MoveToServer(model, *best, ListSlots(model, *best), target, kOptional);
+}
+
+// Makes one move between `server` and a partner, trying the most distant load first. `by_load`
+// lists the servers in ascending order of relative load.
+bool MoveWithPartner(ClusterModel& model, ServerIndex server, std::span<const ServerIndex> by_load,
+                     size_t max_partner_count, BalancingMode mode) {
+  const bool is_source = GetRelativeLoad(model, server) > 1;
+  // Racks may rule out every partner in other racks, so those in the same rack count separately.
+  std::array<size_t, 2> partner_counts = {};
+  for (size_t i = 0; i < by_load.size(); ++i) {
+    const ServerIndex partner = by_load[is_source ? i : by_load.size() - 1 - i];
+    if (partner == server) break;
+    const ServerIndex target = is_source ? partner : server;
+    if (model.servers[partner].is_busy || model.servers[target].free_bytes[kOptional] < 0) continue;
+    if (mode == BalancingMode::kStrict && (GetRelativeLoad(model, partner) > 1) == is_source) break;
+    const bool is_same_rack = model.servers[partner].rack == model.servers[server].rack;
+    if (++partner_counts[is_same_rack ? 1 : 0] > max_partner_count) continue;
+    if (MoveBestPosition(model, is_source ? server : partner, target, mode)) return true;
+  }
+  return false;
+}
+
+// An insertion sort, which takes O(servers) after a move has changed two loads.
+void RestoreOrder(const ClusterModel& model, std::span<ServerIndex> by_load) {
+  for (size_t i = 1; i < by_load.size(); ++i) {
+    for (size_t j = i;
+         j > 0 && GetRelativeLoad(model, by_load[j]) < GetRelativeLoad(model, by_load[j - 1]);
+         --j) {
+      std::swap(by_load[j], by_load[j - 1]);
+    }
+  }
+}
+
+}  // namespace
+
+bool IsUnbalanced(const ClusterModel& model, const Server& server) {
+  return server.capacity > 0 &&
+         IsOutsideTolerance(model, server.load, GetShare(model, server), kServerTolerance);
+}
+
+void BalanceServers(ClusterModel& model, BalancingMode mode) {
+  std::vector<ServerIndex> by_load;
+  std::vector<ServerIndex> pending;
+  for (ServerIndex server = 0; server < model.servers.size(); ++server) {
+    if (model.servers[server].capacity == 0 || model.servers[server].is_busy) continue;
+    by_load.push_back(server);
+    if (IsUnbalanced(model, model.servers[server])) pending.push_back(server);
+  }
+  if (pending.empty()) return;
+  const size_t max_partner_count = kMaxPairsPerPass / pending.size() + 1;
+  const auto get_relative_load = [&](ServerIndex server) { return GetRelativeLoad(model, server); };
+  std::ranges::stable_sort(pending, std::greater(), [&](ServerIndex server) {
+    return std::abs(get_relative_load(server) - 1);
+  });
+  std::ranges::stable_sort(by_load, std::less(), get_relative_load);
+
+  // Each round gives every pending server one move, so that they all copy in parallel.
+  while (!pending.empty()) {
+    std::vector<ServerIndex> moved;
+    for (const ServerIndex server : pending) {
+      if (IsStepFull(model)) return;
+      if (model.servers[server].is_busy || !IsUnbalanced(model, model.servers[server]) ||
+          !MoveWithPartner(model, server, by_load, max_partner_count, mode)) {
+        continue;
+      }
+      moved.push_back(server);
+      RestoreOrder(model, by_load);
+    }
+    pending = std::move(moved);
+  }
+}
+
+}  // namespace petal::planner

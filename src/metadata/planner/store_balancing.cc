@@ -1,0 +1,77 @@
+#include <algorithm>
+#include <optional>
+
+#include "metadata/planner/position_moves.h"
+#include "metadata/planner/rebalancing.h"
+
+namespace petal::planner {
+namespace {
+
+// A device that differs from its share of the server's load by this fraction starts moves. It is
+// wide because a position that leaves a server takes uneven amounts from its devices.
+constexpr double kStoreTolerance = 0.20;
+// Within one step, the moves continue down to this fraction.
+constexpr double kStoreGoalTolerance = 0.05;
+
+bool IsUsable(const Store& store) {
+  return store.is_up && !store.is_leaving && store.capacity > 0 && !store.IsBusy();
+}
+
+// Makes the best move between `store` and a sibling. Returns false if there is none.
+bool MoveBestSlot(ClusterModel& model, StoreIndex store, bool is_source) {
+  const Server& server = model.servers[model.stores[store].server];
+  std::optional<StoreIndex> target = store;
+  if (is_source) target = ChooseStore(model, model.stores[store].server, 0, 0, kOptional);
+  if (!target || !IsUsable(model.stores[*target])) return false;
+  const double free_bytes = model.GetFreeBytes(model.stores[*target], kOptional);
+
+  std::optional<DiskSlot> best;
+  double best_gain = 0;
+  for (const Position position : server.positions) {
+    for (const DiskIndex index : model.rings[position.ring].disks) {
+      const Disk& disk = model.disks[index];
+      const StoreIndex source = model.GetStore({index, position.slot});
+      if ((is_source && source != store) || !IsUsable(model.stores[source]) ||
+          disk.slot_bytes > free_bytes) {
+        continue;
+      }
+      const double gain = ComputeGain(model.stores[source], model.stores[*target], disk.slot_load);
+      const double share = server.load / server.capacity * model.stores[source].capacity;
+      const double remaining_load = model.stores[source].load - disk.slot_load;
+      if (gain <= best_gain ||
+          (remaining_load < share &&
+           IsOutsideTolerance(model, remaining_load, share, kStoreTolerance / 2))) {
+        continue;
+      }
+      best = {index, position.slot};
+      best_gain = gain;
+    }
+  }
+  if (best) model.MoveSlots({&*best, 1}, {&*target, 1});
+  return best.has_value();
+}
+
+}  // namespace
+
+void BalanceStores(ClusterModel& model, BalancingMode mode) {
+  // Each search takes O(slots of the server).
+  constexpr int kMaxSearchesPerStep = 1024;
+  int search_count = 0;
+  for (const Server& server : model.servers) {
+    if (server.capacity == 0 || IsUnbalanced(model, server) != (mode == BalancingMode::kRelaxed)) {
+      continue;
+    }
+    for (const StoreIndex index : server.stores) {
+      const Store& store = model.stores[index];
+      const double share = server.load / server.capacity * store.capacity;
+      double tolerance = kStoreTolerance;
+      while (IsUsable(store) && IsOutsideTolerance(model, store.load, share, tolerance)) {
+        if (IsStepFull(model) || ++search_count > kMaxSearchesPerStep) return;
+        if (!MoveBestSlot(model, index, store.load > share)) break;
+        tolerance = kStoreGoalTolerance;
+      }
+    }
+  }
+}
+
+}  // namespace petal::planner

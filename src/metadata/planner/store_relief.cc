@@ -1,0 +1,92 @@
+#include <algorithm>
+
+#include "metadata/planner/position_moves.h"
+#include "metadata/planner/rebalancing.h"
+
+namespace petal::planner {
+namespace {
+
+// A device is hot if its utilization exceeds both the floor and the mean plus the margin.
+constexpr double kHotUtilizationFloor = 0.7;
+constexpr double kHotUtilizationMargin = 0.2;
+// A hot device keeps this fraction of its share. The utilization is a long-term average that lags
+// behind the moves, so without a floor the device would be emptied.
+constexpr double kMinHotStoreShare = 0.7;
+// Bounds the time of a step in a full cluster, where every device looks for a target in vain.
+constexpr int kMaxServerSearchesPerStep = 256;
+
+bool IsFilling(const Store& store) {
+  return std::max(store.planned_bytes, store.reported_bytes) > kMaxFill * store.capacity;
+}
+
+bool IsHot(const ClusterModel& model, const Store& store) {
+  return store.utilization > kHotUtilizationFloor &&
+         store.utilization > model.mean_utilization + kHotUtilizationMargin;
+}
+
+// Whether moving `slots` off `store` relieves it.
+bool ShouldShed(const ClusterModel& model, const Store& store, std::span<const DiskSlot> slots) {
+  double load = 0;
+  double bytes = 0;
+  for (const DiskSlot slot : slots) {
+    load += model.disks[slot.disk].slot_load;
+    bytes += model.disks[slot.disk].slot_bytes;
+  }
+  if (slots.empty() || store.IsBusy()) return false;
+  return (IsFilling(store) && bytes > 0) ||
+         (IsHot(model, store) &&
+          store.load - load >= kMinHotStoreShare * model.mean_density * store.capacity);
+}
+
+std::vector<DiskSlot> ListSlotsOnStore(const ClusterModel& model, Position position,
+                                       StoreIndex store) {
+  std::vector<DiskSlot> slots = ListSlots(model, position);
+  std::erase_if(slots, [&](DiskSlot slot) { return model.GetStore(slot) != store; });
+  return slots;
+}
+
+void ShedToSiblings(ClusterModel& model, StoreIndex index) {
+  const Store& store = model.stores[index];
+  const Server& server = model.servers[store.server];
+  if (server.free_bytes[kOptional] < 0) return;
+  for (const Position position : server.positions) {
+    for (const DiskSlot slot : ListSlotsOnStore(model, position, index)) {
+      if (ShouldShed(model, store, {&slot, 1})) MoveToSibling(model, slot, kOptional);
+    }
+  }
+}
+
+void ShedToOtherServers(ClusterModel& model, StoreIndex index, int& search_count) {
+  const Store& store = model.stores[index];
+  // A copy, because a move changes the list.
+  const std::vector<Position> positions = model.servers[store.server].positions;
+  for (const Position position : positions) {
+    if (search_count >= kMaxServerSearchesPerStep) return;
+    const std::vector<DiskSlot> slots = ListSlotsOnStore(model, position, index);
+    if (!ShouldShed(model, store, slots)) continue;
+    ++search_count;
+    MoveToBestServer(model, position, slots, kOptional, [&](ServerIndex target) {
+      return KeepsRackSeparation(model, position, target);
+    });
+  }
+}
+
+}  // namespace
+
+void RelieveStores(ClusterModel& model) {
+  int search_count = 0;
+  for (StoreIndex index = 0; index < model.stores.size() && !IsStepFull(model); ++index) {
+    const Store& store = model.stores[index];
+    // While a copy is under way, the reported figures do not show its effect yet.
+    if (!store.is_up || store.is_leaving || store.copy_count > 0 ||
+        !(IsFilling(store) || IsHot(model, store))) {
+      continue;
+    }
+    ShedToSiblings(model, index);
+    if (store.copy_count == 0 && !model.servers[store.server].is_busy) {
+      ShedToOtherServers(model, index, search_count);
+    }
+  }
+}
+
+}  // namespace petal::planner

@@ -1,0 +1,137 @@
+#include "unit/metadata/planner_cluster.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace petal {
+namespace {
+
+template <typename Map>
+uint32_t GetUnusedId(const Map& entries) {
+  return entries.empty() ? 1 : entries.rbegin()->first + 1;
+}
+
+template <typename Function>
+auto MeasureCall(PlannerCluster::Timing& timing, Function function) {
+  const Time start = std::chrono::steady_clock::now();
+  auto result = function();
+  const Duration elapsed = std::chrono::steady_clock::now() - start;
+  timing.longest = std::max(timing.longest, elapsed);
+  timing.total += elapsed;
+  ++timing.call_count;
+  return result;
+}
+
+}  // namespace
+
+void PlannerCluster::AddServers(const Shape& shape) {
+  for (uint32_t i = 0; i < shape.server_count; ++i) {
+    AddServer(shape.rack_count == kNoRacks ? kNoRacks : i % shape.rack_count + 1,
+              shape.device_count, shape.device_bytes);
+  }
+}
+
+ServerId PlannerCluster::AddServer(uint32_t rack, uint32_t device_count, uint64_t device_bytes) {
+  constexpr uint32_t kFirstPrivateRack = 1'000'000;
+  const ServerId server = GetUnusedId(input.server_racks);
+  input.server_racks[server] = rack == kNoRacks ? kFirstPrivateRack + server : rack;
+  for (uint32_t i = 0; i < device_count; ++i) AddDevice(server, device_bytes);
+  return server;
+}
+
+StoreId PlannerCluster::AddDevice(ServerId server, uint64_t device_bytes) {
+  const StoreId store = GetUnusedId(input.stores);
+  input.stores[store] = {.server = server, .capacity_bytes = device_bytes};
+  return store;
+}
+
+std::vector<StoreId> PlannerCluster::ListDevices(ServerId server) const {
+  std::vector<StoreId> devices;
+  for (const auto& [id, store] : input.stores) {
+    if (store.server == server) devices.push_back(id);
+  }
+  return devices;
+}
+
+void PlannerCluster::MarkLeaving(ServerId server) {
+  for (const StoreId store : ListDevices(server)) input.stores[store].is_leaving = true;
+}
+
+void PlannerCluster::MarkDown(ServerId server) {
+  for (const StoreId store : ListDevices(server)) input.stores[store].is_up = false;
+}
+
+DiskId PlannerCluster::CreateDisk(uint64_t used_bytes, uint32_t slot_count) {
+  const DiskId disk = GetUnusedId(input.disks);
+  const StatusOr<DiskPlacement> placement =
+      MeasureCall(placement_timing, [&] { return PlaceDisk(input, disk, slot_count); });
+  PETAL_CHECK(placement.ok());
+  AddPlacedDisk(input, disk, *placement);
+  SetDiskBytes(disk, used_bytes);
+  return disk;
+}
+
+void PlannerCluster::CreateDisks(int disk_count, uint64_t used_bytes, uint32_t slot_count) {
+  for (int i = 0; i < disk_count; ++i) CreateDisk(used_bytes, slot_count);
+}
+
+void PlannerCluster::SetDiskBytes(DiskId disk, uint64_t used_bytes) {
+  PlacementDisk& entry = input.disks.at(disk);
+  const uint64_t old_slot_bytes = GetSlotBytes(entry);
+  entry.used_bytes = used_bytes;
+  for (const StoreId store : entry.slots) {
+    input.stores[store].used_bytes += GetSlotBytes(entry) - old_slot_bytes;
+  }
+}
+
+PlacementChange PlannerCluster::Evacuate() {
+  PlacementChange change = MeasureCall(evacuation_timing, [&] { return PlanEvacuation(input); });
+  Apply(change);
+  return change;
+}
+
+PlacementChange PlannerCluster::RebalanceOnce() {
+  FinishCopiesUntil(++step_);
+  PlacementChange change = MeasureCall(rebalancing_timing, [&] { return PlanRebalancing(input); });
+  Apply(change);
+  return change;
+}
+
+bool PlannerCluster::Rebalance() {
+  constexpr int kMaxStepCount = 2000;
+  for (int i = 0; i < kMaxStepCount; ++i) {
+    if (RebalanceOnce().IsEmpty() && copies_.empty()) return true;
+  }
+  return false;
+}
+
+void PlannerCluster::FinishCopies() { FinishCopiesUntil(step_ + kCopyStepCount); }
+
+void PlannerCluster::Apply(const PlacementChange& change) {
+  for (const PlacementChange::SlotMove& move : change.slot_moves) {
+    const PlacementDisk& disk = input.disks.at(move.disk);
+    const Copy copy = {.source = disk.slots.at(move.slot),
+                       .target = move.store,
+                       .bytes = GetSlotBytes(disk),
+                       .end_step = step_ + kCopyStepCount};
+    copies_.push_back(copy);
+    for (const StoreId store : {copy.source, copy.target}) input.active_copy_counts[store] += 2;
+    moved_bytes += copy.bytes;
+    ++moved_slot_count;
+  }
+  ApplyPlacementChange(input, change);
+}
+
+void PlannerCluster::FinishCopiesUntil(int step) {
+  for (; !copies_.empty() && copies_.front().end_step <= step; copies_.pop_front()) {
+    const Copy& copy = copies_.front();
+    input.stores[copy.source].used_bytes -= copy.bytes;
+    input.stores[copy.target].used_bytes += copy.bytes;
+    for (const StoreId store : {copy.source, copy.target}) {
+      if ((input.active_copy_counts[store] -= 2) == 0) input.active_copy_counts.erase(store);
+    }
+  }
+}
+
+}  // namespace petal

@@ -1,0 +1,133 @@
+#include <set>
+
+#include "unit/metadata/planner_checks.h"
+
+namespace petal {
+namespace {
+
+std::set<ServerId> ListTargetServers(const PlannerCluster& cluster, const PlacementChange& change) {
+  std::set<ServerId> servers;
+  for (const auto& move : change.slot_moves) {
+    servers.insert(cluster.input.stores.at(move.store).server);
+  }
+  return servers;
+}
+
+TEST(PlanEvacuationTest, SpreadsADeadServerWidelyAndMovesNothingElse) {
+  PlannerCluster cluster({.server_count = 120, .device_count = 4, .rack_count = 6});
+  cluster.CreateDisks(600, 200 * kGiB);
+  const uint32_t slot_count = MeasurePlacement(cluster.input).servers[7].slot_count;
+  cluster.MarkLeaving(7);
+  const PlacementChange change = cluster.Evacuate();
+  const PlacementMetrics metrics = CheckPlacement(cluster);
+  EXPECT_EQ(change.slot_moves.size(), slot_count);
+  EXPECT_GE(ListTargetServers(cluster, change).size(), 13);
+  EXPECT_EQ(metrics.leaving_slot_count, 0);
+  EXPECT_EQ(metrics.rack_conflict_count, 0);
+  EXPECT_LE(metrics.server_byte_deviation, 0.10);
+  EXPECT_TRUE(cluster.Evacuate().IsEmpty());
+}
+
+TEST(PlanEvacuationTest, DoesNotSendEverythingToAnEmptyServer) {
+  PlannerCluster cluster({.server_count = 60});
+  cluster.CreateDisks(100, 100 * kGiB);
+  cluster.AddServer(0, 1);
+  cluster.MarkLeaving(1);
+  EXPECT_GE(ListTargetServers(cluster, cluster.Evacuate()).size(), 10);
+}
+
+TEST(PlanEvacuationTest, EvacuatesAWholeRack) {
+  PlannerCluster cluster({.server_count = 100, .device_count = 2, .rack_count = 5});
+  cluster.CreateDisks(400, 100 * kGiB);
+  for (ServerId server = 1; server <= 100; server += 5) cluster.MarkLeaving(server);
+  cluster.Evacuate();
+  const PlacementMetrics metrics = CheckPlacement(cluster);
+  EXPECT_EQ(metrics.leaving_slot_count, 0);
+  EXPECT_EQ(metrics.rack_conflict_count, 0);
+}
+
+TEST(PlanEvacuationTest, KeepsASmallClusterBalanced) {
+  PlannerCluster cluster({.server_count = 6});
+  cluster.CreateDisks(8, kGiB);
+  cluster.MarkLeaving(1);
+  cluster.Evacuate();
+  EXPECT_LE(CheckPlacement(cluster).server_slot_deviation, 0.04);
+}
+
+TEST(PlanEvacuationTest, MovesAFailedDeviceToItsSiblings) {
+  PlannerCluster cluster({.server_count = 6, .device_count = 4});
+  cluster.CreateDisks(30, 100 * kGiB);
+  const uint32_t slot_count = cluster.input.store_slot_counts[1];
+  cluster.input.stores[1].is_leaving = true;
+  const PlacementChange change = cluster.Evacuate();
+  EXPECT_EQ(change.slot_moves.size(), slot_count);
+  EXPECT_EQ(ListTargetServers(cluster, change), std::set<ServerId>{1});
+  EXPECT_NEAR(cluster.input.store_slot_counts[2], cluster.input.store_slot_counts[4], 1);
+}
+
+TEST(PlanEvacuationTest, MovesAFailedDeviceToOtherServersWhenItsSiblingIsFull) {
+  PlannerCluster cluster({.server_count = 10, .device_count = 2});
+  cluster.CreateDisks(100, 70 * kGiB);
+  const uint32_t slot_count = cluster.input.store_slot_counts[1];
+  cluster.input.stores[1].is_leaving = true;
+  const PlacementChange change = cluster.Evacuate();
+  EXPECT_EQ(change.slot_moves.size(), slot_count);
+  EXPECT_GT(ListTargetServers(cluster, change).size(), 5);
+  EXPECT_EQ(CheckPlacement(cluster).leaving_slot_count, 0);
+}
+
+TEST(PlanEvacuationTest, KeepsSlotsOnAServerWhoseDevicesWereReplaced) {
+  for (const uint32_t server_count : {2, 6}) {
+    PlannerCluster cluster({.server_count = server_count, .device_count = 2});
+    cluster.CreateDisks(8, 100 * kGiB);
+    cluster.MarkLeaving(1);
+    cluster.AddDevice(1);
+    cluster.AddDevice(1);
+    const PlacementChange change = cluster.Evacuate();
+    EXPECT_TRUE(change.ring_templates.empty());
+    EXPECT_EQ(ListTargetServers(cluster, change), std::set<ServerId>{1});
+    EXPECT_EQ(CheckPlacement(cluster).leaving_slot_count, 0);
+  }
+}
+
+TEST(PlanEvacuationTest, RecolorsRingsForTheLastTwoServers) {
+  PlannerCluster cluster({.server_count = 3, .device_count = 2});
+  cluster.CreateDisks(20, 10 * kGiB);
+  cluster.CreateDisks(2, 10 * kGiB, 7);
+  cluster.MarkLeaving(2);
+  cluster.Evacuate();
+  // Two servers cannot hold all of an odd ring.
+  EXPECT_EQ(CheckPlacement(cluster).leaving_slot_count, 2);
+  EXPECT_TRUE(cluster.Evacuate().IsEmpty());
+}
+
+TEST(PlanEvacuationTest, LeavesSlotsThatHaveNoTarget) {
+  PlannerCluster cluster({.server_count = 2});
+  cluster.CreateDisks(4, kGiB);
+  for (const ServerId server : {1, 2}) {
+    cluster.MarkLeaving(server);
+    EXPECT_TRUE(cluster.Evacuate().IsEmpty());
+    EXPECT_TRUE(cluster.RebalanceOnce().IsEmpty());
+  }
+}
+
+TEST(PlanEvacuationTest, StopsAtTheFillLimit) {
+  PlannerCluster cluster({.server_count = 5});
+  cluster.CreateDisks(100, 19 * kGiB);
+  cluster.MarkLeaving(1);
+  cluster.Evacuate();
+  const PlacementMetrics metrics = CheckPlacement(cluster);
+  EXPECT_GT(metrics.leaving_slot_count, 0);
+  EXPECT_GT(metrics.total.bytes, metrics.total.capacity_bytes / 100 * 84);
+}
+
+TEST(PlanEvacuationTest, PrefersServersThatAreUp) {
+  PlannerCluster cluster({.server_count = 6});
+  cluster.CreateDisks(8, kGiB);
+  cluster.MarkLeaving(1);
+  cluster.MarkDown(2);
+  EXPECT_EQ(ListTargetServers(cluster, cluster.Evacuate()), (std::set<ServerId>{3, 4, 5, 6}));
+}
+
+}  // namespace
+}  // namespace petal

@@ -1,0 +1,99 @@
+#include "unit/metadata/planner_metrics.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "unit/metadata/planner_cluster.h"
+
+namespace petal {
+namespace {
+
+using Usage = PlacementMetrics::Usage;
+
+template <typename Amount>
+double ComputeMaxDeviation(const std::map<uint32_t, Usage>& usages, const Usage& total,
+                           Amount Usage::*amount) {
+  if (total.*amount == 0) return 0;
+  const auto get_density = [&](const Usage& usage) {
+    return static_cast<double>(usage.*amount) / static_cast<double>(usage.capacity_bytes);
+  };
+  double deviation = 0;
+  for (const auto& [id, usage] : usages) {
+    deviation = std::max(deviation, std::abs(get_density(usage) / get_density(total) - 1));
+  }
+  return deviation;
+}
+
+void AddUsage(Usage& sum, const Usage& usage) {
+  sum.capacity_bytes += usage.capacity_bytes;
+  sum.bytes += usage.bytes;
+  sum.slot_count += usage.slot_count;
+}
+
+void MeasureDisk(const PlacementInput& input, const PlacementDisk& disk,
+                 PlacementMetrics& metrics) {
+  const std::vector<ServerId>& ring = input.ring_templates.at(disk.ring_template);
+  for (size_t slot = 0; slot < disk.slots.size(); ++slot) {
+    const PlacementStore& store = input.stores.at(disk.slots[slot]);
+    if (store.server != ring.at(slot) || store.server == ring[(slot + 1) % ring.size()]) {
+      ++metrics.invalid_slot_count;
+    }
+    if (store.is_leaving) {
+      ++metrics.leaving_slot_count;
+    } else {
+      AddUsage(metrics.stores[disk.slots[slot]], {.bytes = GetSlotBytes(disk), .slot_count = 1});
+    }
+  }
+}
+
+void MeasureRings(const PlacementInput& input, PlacementMetrics& metrics) {
+  std::map<TemplateId, Usage> segments;
+  for (const auto& [id, disk] : input.disks) {
+    AddUsage(segments[disk.ring_template], {.bytes = GetSlotBytes(disk) / 2, .slot_count = 1});
+  }
+  for (const auto& [id, usage] : segments) {
+    const std::vector<ServerId>& ring = input.ring_templates.at(id);
+    ServerId previous = ring.back();
+    for (const ServerId server : ring) {
+      metrics.shared_bytes[server][previous] += usage.bytes;
+      metrics.shared_bytes[previous][server] += usage.bytes;
+      if (input.server_racks.at(server) == input.server_racks.at(previous)) {
+        metrics.rack_conflict_count += usage.slot_count;
+      }
+      previous = server;
+    }
+  }
+  metrics.min_scatter_width = metrics.shared_bytes.size();
+  for (const auto& [server, neighbors] : metrics.shared_bytes) {
+    metrics.min_scatter_width = std::min(metrics.min_scatter_width, neighbors.size());
+    metrics.max_scatter_width = std::max(metrics.max_scatter_width, neighbors.size());
+    metrics.mean_scatter_width +=
+        static_cast<double>(neighbors.size()) / static_cast<double>(metrics.shared_bytes.size());
+  }
+}
+
+}  // namespace
+
+PlacementMetrics MeasurePlacement(const PlacementInput& input) {
+  PlacementMetrics metrics;
+  for (const auto& [id, store] : input.stores) {
+    if (!store.is_leaving) metrics.stores[id].capacity_bytes = store.capacity_bytes;
+  }
+  for (const auto& [id, disk] : input.disks) MeasureDisk(input, disk, metrics);
+  for (const auto& [id, usage] : metrics.stores) {
+    AddUsage(metrics.servers[input.stores.at(id).server], usage);
+    AddUsage(metrics.total, usage);
+    metrics.max_store_fill =
+        std::max(metrics.max_store_fill,
+                 static_cast<double>(usage.bytes) / static_cast<double>(usage.capacity_bytes));
+  }
+  metrics.server_byte_deviation =
+      ComputeMaxDeviation(metrics.servers, metrics.total, &Usage::bytes);
+  metrics.server_slot_deviation =
+      ComputeMaxDeviation(metrics.servers, metrics.total, &Usage::slot_count);
+  metrics.store_byte_deviation = ComputeMaxDeviation(metrics.stores, metrics.total, &Usage::bytes);
+  MeasureRings(input, metrics);
+  return metrics;
+}
+
+}  // namespace petal
