@@ -48,6 +48,10 @@ class Stream {
   // While paused, OnData is not called and the peer sees backpressure. Resuming offers the
   // unconsumed bytes again.
   virtual void SetReadingPaused(bool paused) = 0;
+
+  // True if the peer is known to have closed the stream, even if OnClosed is still behind bytes
+  // that have not been consumed. Costs a system call.
+  virtual bool IsPeerClosed() const { return false; }
 };
 
 // Accepts connections until destroyed.

@@ -11,7 +11,8 @@
 namespace petal {
 
 // Opens a file or block device with O_DIRECT and locks it exclusively. Fails with NotFound if
-// `path` does not exist, and with FailedPrecondition if it is locked or mounted.
+// `path` does not exist, and with FailedPrecondition if it is locked or mounted. It blocks for up
+// to 1 s for the lock, which a killed process holds until its last write has finished.
 StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::string& path);
 
 // Durably creates a file of `size` preallocated bytes that read as zeros, with mode 0600. Fails

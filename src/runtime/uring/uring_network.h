@@ -12,6 +12,7 @@ namespace petal {
 // host name. Streams and listeners may outlive the network, but not the loop.
 class UringNetwork final : public Network {
  public:
+  // Raises the soft limit on open files of the process to the hard limit.
   explicit UringNetwork(UringLoop& loop);
 
   // Replaces a socket file on which nobody listens. A host name is resolved synchronously.

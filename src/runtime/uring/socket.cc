@@ -1,0 +1,48 @@
+#include "runtime/uring/socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <cerrno>
+
+namespace petal {
+namespace {
+
+// Keepalive only reclaims the connections of hosts that are gone. Protocols detect failures sooner.
+constexpr int kKeepaliveIdleSeconds = 30;
+constexpr int kKeepaliveIntervalSeconds = 10;
+constexpr int kKeepaliveProbeCount = 6;
+
+void SetOption(const FileDescriptor& socket, int level, int name, int value) {
+  PETAL_CHECK(setsockopt(socket.Get(), level, name, &value, sizeof(value)) == 0);
+}
+
+}  // namespace
+
+FileDescriptor CreateSocket(const SocketAddress& address) {
+  const int family = address.storage.ss_family;
+  FileDescriptor result(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!result.IsOpen() || family == AF_UNIX) return result;
+  SetOption(result, SOL_SOCKET, SO_REUSEADDR, 1);
+  SetOption(result, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(result, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetOption(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  SetOption(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  SetOption(result, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  return result;
+}
+
+Status MakeConnectionError(int error) {
+  switch (error) {
+    case ECONNREFUSED:
+    case ENOENT:  // A unix socket without a file.
+      return absl::FailedPreconditionError(DescribeErrno(error));
+    case ECONNRESET:
+    case EPIPE:
+      return absl::AbortedError(DescribeErrno(error));
+    default:
+      return absl::UnavailableError(DescribeErrno(error));
+  }
+}
+
+}  // namespace petal

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/check.h"
+#include "base/status.h"
+#include "runtime/uring/file_descriptor.h"
+#include "runtime/uring/resolver.h"
+
+namespace petal {
+
+// Returns a non-blocking stream socket for the family of `address`, with TCP_NODELAY, keepalive and
+// SO_REUSEADDR, which accepted sockets inherit. On failure it is not open and errno is set.
+FileDescriptor CreateSocket(const SocketAddress& address);
+
+// Converts the errno of a connection to the status that StreamHandler::OnClosed specifies.
+Status MakeConnectionError(int error);
+
+}  // namespace petal

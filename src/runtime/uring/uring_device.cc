@@ -1,0 +1,239 @@
+#include "runtime/uring/uring_device.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <filesystem>
+#include <thread>
+
+#include "runtime/object_pool.h"
+#include "runtime/uring/file_descriptor.h"
+#include "runtime/uring/ring.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kLockTimeout = 1s;
+constexpr Duration kLockRetryDelay = 2ms;
+// A result must fit in an int. A longer transfer continues like a short one.
+constexpr size_t kMaxTransferBytes = 1 * kGiB;
+
+class UringDevice final : public Device {
+ public:
+  UringDevice(Ring& ring, std::string path, FileDescriptor file, uint64_t size, bool is_in_memory)
+      : ring_(ring),
+        path_(std::move(path)),
+        file_(std::move(file)),
+        size_(size),
+        is_in_memory_(is_in_memory) {}
+
+  ~UringDevice() override {
+    requests_ = {};  // Waits for the kernel.
+    // Closing is not enough: a completed request may reference the file until the next poll.
+    flock(file_.Get(), LOCK_UN);
+  }
+
+  uint64_t GetSize() const override { return size_; }
+
+  void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) override {
+    StartRequest(Type::kRead, offset, buffer, std::move(on_done));
+  }
+
+  void Write(uint64_t offset, ByteSpan data, StatusCallback on_done) override {
+    const MutableByteSpan buffer(const_cast<uint8_t*>(data.data()), data.size());
+    StartRequest(Type::kWrite, offset, buffer, std::move(on_done));
+  }
+
+  void Flush(StatusCallback on_done) override {
+    StartRequest(Type::kFlush, 0, {}, std::move(on_done));
+  }
+
+ private:
+  enum class Type { kRead, kWrite, kFlush };
+
+  struct Request {
+    explicit Request(UringDevice& device)
+        : operation(device.ring_,
+                    [&device, this](int result) { device.OnCompletion(*this, result); }) {}
+
+    Type type = Type::kRead;
+    // The part that has not been transferred.
+    uint64_t offset = 0;
+    MutableByteSpan buffer;
+    StatusCallback on_done;
+    Operation operation;
+  };
+
+  void StartRequest(Type type, uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) {
+    PETAL_CHECK(
+        (offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data())) % kBlockSize == 0);
+    Request& request = requests_.Acquire(*this);
+    request.type = type;
+    request.offset = offset;
+    request.buffer = buffer;
+    request.on_done = std::move(on_done);
+    if (offset > size_ || buffer.size() > size_ - offset) {
+      request.operation.CompleteWith(-ERANGE);
+    } else if (type == Type::kFlush && flush_error_ != 0) {
+      request.operation.CompleteWith(-flush_error_);
+    } else {
+      Submit(request);
+    }
+  }
+
+  void Submit(Request& request) {
+    uint8_t* data = request.buffer.data();
+    const size_t length = std::min(request.buffer.size(), kMaxTransferBytes);
+    if (is_in_memory_) {
+      // tmpfs has no asynchronous path: io_uring would run each copy on a worker thread.
+      const auto offset = static_cast<off_t>(request.offset);
+      ssize_t result = 0;
+      if (request.type == Type::kRead) result = pread(file_.Get(), data, length, offset);
+      if (request.type == Type::kWrite) result = pwrite(file_.Get(), data, length, offset);
+      request.operation.CompleteWith(result < 0 ? -errno : static_cast<int>(result));
+    } else if (request.type == Type::kRead) {
+      io_uring_prep_read(request.operation.Start(), file_.Get(), data, length, request.offset);
+    } else if (request.type == Type::kWrite) {
+      io_uring_prep_write(request.operation.Start(), file_.Get(), data, length, request.offset);
+    } else {
+      io_uring_prep_fsync(request.operation.Start(), file_.Get(), IORING_FSYNC_DATASYNC);
+    }
+  }
+
+  void OnCompletion(Request& request, int result) {
+    if (result == -EINTR || result == -EAGAIN) return Submit(request);
+    if (request.type == Type::kFlush) {
+      // The kernel reports a lost write to one fdatasync only; later ones would succeed.
+      if (result < 0) flush_error_ = -result;
+      result = -flush_error_;
+    } else if (result > 0) {
+      request.offset += result;
+      request.buffer = request.buffer.subspan(result);
+      if (!request.buffer.empty()) return Submit(request);
+    } else if (result == 0 && !request.buffer.empty()) {
+      result = -ENODATA;  // The file was truncated.
+    }
+    const Status status = result < 0 ? MakeError(request, -result) : absl::OkStatus();
+    StatusCallback on_done = std::move(request.on_done);
+    requests_.Release(request);
+    on_done(status);  // May destroy the device.
+  }
+
+  Status MakeError(const Request& request, int error) const {
+    if (request.type == Type::kFlush) {
+      return absl::DataLossError(fmt::format("cannot flush {}: {}", path_, DescribeErrno(error)));
+    }
+    return {error == ERANGE ? StatusCode::kOutOfRange : StatusCode::kDataLoss,
+            fmt::format("cannot {} {} bytes at offset {} of {}: {}",
+                        request.type == Type::kRead ? "read" : "write", request.buffer.size(),
+                        request.offset, path_, DescribeErrno(error))};
+  }
+
+  Ring& ring_;
+  std::string path_;
+  FileDescriptor file_;
+  uint64_t size_;
+  bool is_in_memory_;
+  int flush_error_ = 0;
+  ObjectPool<Request> requests_;
+};
+
+Status MakeFileError(const char* action, const std::string& path, int error) {
+  const auto describe = [&](const char* remedy) {
+    return fmt::format("cannot {} device {} ({}): {}", action, path, DescribeErrno(error), remedy);
+  };
+  switch (error) {
+    case ENOENT:
+      return absl::NotFoundError(describe("check the path"));
+    case EEXIST:
+      return absl::AlreadyExistsError(describe("choose another path"));
+    case EACCES:
+    case EPERM:
+      return absl::PermissionDeniedError(describe("give this user read and write permission"));
+    case EBUSY:
+      return absl::FailedPreconditionError(
+          describe("stop the process that uses it, or unmount it"));
+    case ENOSPC:
+    case EDQUOT:
+    case EFBIG:
+      return absl::ResourceExhaustedError(describe("free space or choose a smaller size"));
+    default:
+      return absl::InvalidArgumentError(
+          describe("use a block device, or a file on a file system with O_DIRECT and fallocate"));
+  }
+}
+
+// Returns an errno, or 0. On a block device, O_EXCL also excludes mounts.
+int OpenAndLock(const std::string& path, FileDescriptor& file) {
+  file = FileDescriptor(open(path.c_str(), O_RDWR | O_EXCL | O_CLOEXEC));
+  if (file.IsOpen() && flock(file.Get(), LOCK_EX | LOCK_NB) == 0) return 0;
+  return errno == EWOULDBLOCK ? EBUSY : errno;
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::string& path) {
+  FileDescriptor file;
+  const Time deadline = loop.GetTime() + kLockTimeout;
+  while (const int error = OpenAndLock(path, file)) {
+    if (error != EBUSY || loop.GetTime() >= deadline) return MakeFileError("open", path, error);
+    std::this_thread::sleep_for(kLockRetryDelay);
+    // Drops this ring's references to a block device that was just closed, and with them O_EXCL.
+    loop.GetRing().SubmitAndReap(0);
+  }
+
+  struct stat attributes {};
+  struct statfs file_system {};
+  if (fstat(file.Get(), &attributes) != 0 || fstatfs(file.Get(), &file_system) != 0) {
+    return MakeFileError("open", path, errno);
+  }
+  const bool is_regular = S_ISREG(attributes.st_mode);
+  if (!is_regular && !S_ISBLK(attributes.st_mode)) return MakeFileError("open", path, ENOTBLK);
+  // tmpfs has no cache to bypass, and refuses O_DIRECT on Linux 6.1.
+  const bool is_in_memory = is_regular && file_system.f_type == TMPFS_MAGIC;
+  const off_t size = lseek(file.Get(), 0, SEEK_END);
+  if (size < 0 || (!is_in_memory && fcntl(file.Get(), F_SETFL, O_DIRECT) != 0)) {
+    return MakeFileError("open", path, errno);
+  }
+  return std::make_unique<UringDevice>(loop.GetRing(), path, std::move(file),
+                                       size / kBlockSize * kBlockSize, is_in_memory);
+}
+
+Status CreateDeviceFile(const std::string& path, uint64_t size) {
+  if (size == 0 || size % kBlockSize != 0 || size > INT64_MAX) {
+    return absl::InvalidArgumentError(
+        fmt::format("cannot create device {} with {} bytes: use a positive multiple of {}", path,
+                    size, kBlockSize));
+  }
+  if (access(path.c_str(), F_OK) == 0) return MakeFileError("create", path, EEXIST);
+  const std::filesystem::path parent = std::filesystem::path(path).parent_path() / ".";
+  const FileDescriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.IsOpen()) return MakeFileError("create", path, errno);
+
+  // A crash leaves only this file, which the next attempt reuses.
+  const std::string temporary_path = path + ".incomplete";
+  const FileDescriptor file(
+      open(temporary_path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.IsOpen()) return MakeFileError("create", path, errno);
+  if (flock(file.Get(), LOCK_EX | LOCK_NB) != 0) return MakeFileError("create", path, EBUSY);
+  absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
+  // A concurrent call may have renamed this very file before it released the lock.
+  if (access(path.c_str(), F_OK) == 0) return MakeFileError("create", path, EEXIST);
+  if (ftruncate(file.Get(), 0) != 0 || fallocate(file.Get(), 0, 0, static_cast<off_t>(size)) != 0 ||
+      fsync(file.Get()) != 0 ||
+      renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) != 0) {
+    return MakeFileError("create", path, errno);
+  }
+  std::move(remove_temporary_file).Cancel();
+  return fsync(directory.Get()) == 0 ? absl::OkStatus() : MakeFileError("create", path, errno);
+}
+
+}  // namespace petal

@@ -1,0 +1,179 @@
+#include "runtime/uring/uring_stream.h"
+
+#include <poll.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "runtime/uring/socket.h"
+
+namespace petal {
+namespace {
+
+// Bounds the work that one stream adds to an iteration.
+constexpr size_t kMaxReceiveBytes = 256 * kKiB;
+
+bool IsRetryable(int result) { return result == -EAGAIN || result == -EINTR; }
+
+}  // namespace
+
+UringStream::UringStream(UringLoop& loop, FileDescriptor connected_socket)
+    : ring_(loop.GetRing()), socket_(std::move(connected_socket)), delivery_timer_(loop) {
+  ring_.ScheduleHook(*this);
+}
+
+UringStream::UringStream(UringLoop& loop, const std::string& address)
+    : UringStream(loop, FileDescriptor()) {
+  connector_ = std::make_unique<Connector>(
+      loop, address, [this](StatusOr<FileDescriptor> socket) { OnConnected(std::move(socket)); });
+}
+
+UringStream::~UringStream() {
+  if (is_destroyed_ != nullptr) *is_destroyed_ = true;
+}
+
+void UringStream::Write(ByteSpan data) {
+  if (is_closed_ || !send_error_.ok()) return;
+  output_.Append(data);
+  ring_.ScheduleHook(*this);
+}
+
+void UringStream::SetReadingPaused(bool paused) {
+  if (std::exchange(is_paused_, paused) == paused || is_closed_) return;
+  if (!paused || !send_error_.ok()) {
+    delivery_timer_.StartIfIdle(Duration::zero(), [this] { DeliverInput({}); });
+  }
+}
+
+bool UringStream::IsPeerClosed() const {
+  pollfd request{.fd = socket_.Get(), .events = POLLRDHUP};
+  return is_closed_ || poll(&request, 1, 0) > 0;
+}
+
+void UringStream::OnConnected(StatusOr<FileDescriptor> socket) {
+  connector_.reset();
+  if (!socket.ok()) return Close(socket.status());
+  socket_ = *std::move(socket);
+  ring_.ScheduleHook(*this);
+}
+
+void UringStream::StartOperations() {
+  if (!socket_.IsOpen()) return;
+  if (output_.GetSize() != 0 && !send_.IsPending()) StartSend();
+  // Bytes that are about to be offered again come first, or the input could grow without bound.
+  if (!is_paused_ && !delivery_timer_.IsPending() && !receive_.IsPending()) StartReceive();
+}
+
+void UringStream::StartSend() {
+  const size_t vector_count = output_.FillVectors(send_vectors_);
+  if (vector_count == 1) {
+    io_uring_prep_send(send_.Start(), socket_.Get(), send_vectors_[0].iov_base,
+                       send_vectors_[0].iov_len, MSG_NOSIGNAL);
+    return;
+  }
+  send_message_ = {.msg_iov = send_vectors_.data(), .msg_iovlen = vector_count};
+  io_uring_prep_sendmsg(send_.Start(), socket_.Get(), &send_message_, MSG_NOSIGNAL);
+}
+
+void UringStream::StartReceive() {
+  if (input_.IsEmpty() && !is_input_backlogged_) {
+    // An idle stream waits without a buffer.
+    input_.ReleaseIfEmpty();
+    io_uring_sqe* entry = receive_.Start();
+    io_uring_prep_recv(entry, socket_.Get(), nullptr, Ring::kProvidedBufferBytes, 0);
+    entry->flags |= IOSQE_BUFFER_SELECT;
+    entry->buf_group = Ring::kProvidedBufferGroup;
+    entry->ioprio |= IORING_RECVSEND_POLL_FIRST;
+    return;
+  }
+  // The rest of a message is received in place.
+  const MutableByteSpan space = input_.Reserve(Ring::kProvidedBufferBytes);
+  io_uring_prep_recv(receive_.Start(), socket_.Get(), space.data(),
+                     std::min(space.size(), kMaxReceiveBytes), input_.IsEmpty() ? MSG_DONTWAIT : 0);
+}
+
+void UringStream::OnSent(int result) {
+  if (result < 0 && !IsRetryable(result)) {
+    // Unless reading is paused, what the peer sent before it closed is still delivered.
+    send_error_ = MakeConnectionError(-result);
+    output_.Consume(output_.GetSize());
+    if (is_paused_) return Close(send_error_);
+    shutdown(socket_.Get(), SHUT_RDWR);
+    return;
+  }
+  output_.Consume(std::max(result, 0));
+  if (output_.GetSize() != 0) return ring_.ScheduleHook(*this);
+  handler_->OnDrained();
+}
+
+void UringStream::OnReceived(int result) {
+  if (result == -ENOBUFS) {
+    // More streams are ready than there are provided buffers. Waiting for the next iteration would
+    // let expired timers run before this data.
+    const MutableByteSpan space = input_.Reserve(Ring::kProvidedBufferBytes);
+    const ssize_t length =
+        recv(socket_.Get(), space.data(), Ring::kProvidedBufferBytes, MSG_DONTWAIT);
+    result = length < 0 ? -errno : static_cast<int>(length);
+  }
+  is_input_backlogged_ = result >= static_cast<int>(Ring::kProvidedBufferBytes);
+  if (IsRetryable(result)) return ring_.ScheduleHook(*this);
+
+  if (result <= 0) {
+    receive_error_ = result == 0 ? absl::AbortedError("the peer closed the connection")
+                                 : MakeConnectionError(-result);
+    // A pending timer reports the error after it has offered the unconsumed bytes.
+    if (!is_paused_ && !delivery_timer_.IsPending()) {
+      Close(send_error_.ok() ? receive_error_ : send_error_);
+    }
+  } else if (const uint8_t* provided_buffer = ring_.GetSelectedBuffer()) {
+    DeliverInput({provided_buffer, static_cast<size_t>(result)});
+  } else {
+    input_.Commit(result);
+    DeliverInput({});
+  }
+}
+
+void UringStream::DeliverInput(ByteSpan provided_data) {
+  delivery_timer_.Cancel();
+  if (!is_paused_ && (!provided_data.empty() || !input_.IsEmpty())) {
+    // On the stack, the data stays valid if the handler destroys the stream.
+    InputBuffer input = std::exchange(input_, InputBuffer(ring_.GetBufferPool()));
+    const ByteSpan data = provided_data.empty() ? input.GetData() : provided_data;
+    bool is_destroyed = false;
+    is_destroyed_ = &is_destroyed;
+    const size_t consumed_length = handler_->OnData(data);
+    if (is_destroyed) return;
+    is_destroyed_ = nullptr;
+    PETAL_CHECK(consumed_length <= data.size());
+    input_ = std::move(input);
+    if (provided_data.empty()) {
+      input_.Consume(consumed_length);
+    } else {
+      provided_data = provided_data.subspan(consumed_length);
+    }
+  }
+  input_.Append(provided_data);
+  if (!receive_.IsPending()) input_.ReleaseIfEmpty();
+
+  if (is_paused_) {
+    if (!send_error_.ok()) Close(send_error_);
+  } else if (receive_error_.ok()) {
+    ring_.ScheduleHook(*this);
+  } else if (!delivery_timer_.IsPending()) {
+    Close(receive_error_);
+  }
+}
+
+// `status` is a copy, because the handler may destroy the stream while it uses it.
+void UringStream::Close(Status status) {  // NOLINT(performance-unnecessary-value-param)
+  is_closed_ = true;
+  delivery_timer_.Cancel();
+  send_.Cancel();
+  receive_.Cancel();
+  socket_ = FileDescriptor();
+  output_.Consume(output_.GetSize());
+  input_ = InputBuffer(ring_.GetBufferPool());
+  handler_->OnClosed(status);
+}
+
+}  // namespace petal

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <string>
+
+#include "runtime/network.h"
+#include "runtime/uring/connector.h"
+#include "runtime/uring/ring.h"
+#include "runtime/uring/stream_buffers.h"
+
+namespace petal {
+
+// A socket with at most one send and one receive in flight. Each iteration therefore handles a
+// bounded amount of every stream, and a paused stream receives nothing further.
+//
+// The end of the input is reported after the bytes before it, so not while reading is paused. A
+// failed send is reported even then.
+class UringStream final : public Stream, private SubmissionHook {
+ public:
+  UringStream(UringLoop& loop, FileDescriptor connected_socket);
+  UringStream(UringLoop& loop, const std::string& address);
+  ~UringStream() override;
+
+  void SetHandler(StreamHandler* handler) override { handler_ = handler; }
+  void Write(ByteSpan data) override;
+  size_t GetQueuedBytes() const override { return output_.GetSize(); }
+  void SetReadingPaused(bool paused) override;
+  bool IsPeerClosed() const override;
+
+ private:
+  void OnConnected(StatusOr<FileDescriptor> socket);
+  void StartOperations() override;
+  void StartSend();
+  void StartReceive();
+  void OnSent(int result);
+  void OnReceived(int result);
+  // Offers `provided_data`, or else `input_`, to the handler, and then reports a pending error.
+  void DeliverInput(ByteSpan provided_data);
+  void Close(Status status);
+
+  Ring& ring_;
+  StreamHandler* handler_ = nullptr;
+  // Set during OnData, to detect that the handler destroyed the stream.
+  bool* is_destroyed_ = nullptr;
+  bool is_paused_ = false;
+  bool is_closed_ = false;
+  // The last receive was large, so more data is probably ready.
+  bool is_input_backlogged_ = false;
+  Status send_error_;
+  Status receive_error_;
+
+  std::unique_ptr<Connector> connector_;
+  FileDescriptor socket_;
+  InputBuffer input_{ring_.GetBufferPool()};
+  OutputQueue output_{ring_.GetBufferPool()};
+  std::array<iovec, 16> send_vectors_{};
+  msghdr send_message_{};
+  Timer delivery_timer_;
+  // Declared last, so that they are cancelled before their buffers are freed.
+  Operation send_{ring_, [this](int result) { OnSent(result); }};
+  Operation receive_{ring_, [this](int result) { OnReceived(result); }};
+};
+
+}  // namespace petal
