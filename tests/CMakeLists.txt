@@ -21,3 +21,5 @@ foreach(module base runtime protocol paxos blockstore metadata storage client ga
     add_test(NAME ${module}_test COMMAND ${module}_test)
   endif()
 endforeach()
+
+add_subdirectory(simulation)

@@ -1,0 +1,36 @@
+# The whole-cluster simulator; see docs/simulator.md.
+file(GLOB checker_sources CONFIGURE_DEPENDS checker/*.cc)
+add_library(petal_simulation_checker STATIC ${checker_sources})
+target_link_libraries(petal_simulation_checker PUBLIC petal_simulated_environment petal_protocol
+                      petal_paxos)
+
+file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cc seeded_run/*.cc)
+add_library(petal_simulated_cluster STATIC ${cluster_sources})
+target_link_libraries(petal_simulated_cluster PUBLIC petal_simulation_checker petal_metadata
+                      petal_storage petal_client)
+
+add_library(petal_seed_pool STATIC seed_pool.cc)
+target_link_libraries(petal_seed_pool PUBLIC petal_simulated_environment petal_base
+                      nlohmann_json::nlohmann_json)
+
+file(GLOB self_test_sources CONFIGURE_DEPENDS self_tests/*.cc)
+add_executable(simulator_self_test ${self_test_sources})
+target_link_libraries(simulator_self_test PRIVATE petal_simulation_checker petal_seed_pool
+                      GTest::gmock GTest::gtest_main)
+add_test(NAME simulator_self_test COMMAND simulator_self_test)
+
+file(GLOB scenario_sources CONFIGURE_DEPENDS scenarios/*.cc)
+add_executable(scenario_test ${scenario_sources})
+target_link_libraries(scenario_test PRIVATE petal_simulated_cluster GTest::gmock GTest::gtest_main)
+
+add_executable(petal_simulator main.cc)
+target_link_libraries(petal_simulator PRIVATE petal_simulated_cluster petal_seed_pool CLI11::CLI11)
+
+option(PETAL_TEST_CLUSTER "Build and run the simulated cluster tests, which need all roles" OFF)
+if(PETAL_TEST_CLUSTER)
+  add_test(NAME scenario_test COMMAND scenario_test)
+  add_test(NAME simulator_seeds COMMAND petal_simulator --seeds 1-100)
+  add_test(NAME simulator_replay COMMAND petal_simulator --seeds 101-108 --check-replay)
+else()
+  set_target_properties(scenario_test petal_simulator PROPERTIES EXCLUDE_FROM_ALL ON)
+endif()

@@ -1,0 +1,142 @@
+#include "simulation/checker/history.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+namespace petal {
+namespace {
+
+// Returns the export whose attachments `request` changes; empty if none.
+const std::string& GetChangedExport(const pb::AdminRequest& request) {
+  return request.has_attach_disk() ? request.attach_disk().name() : request.detach_disk().name();
+}
+
+std::string GetSnapshotName(const pb::AdminRequest::CreateSnapshot& request) {
+  return request.disk() + "@" + request.snapshot();
+}
+
+}  // namespace
+
+History::SessionId History::OpenSession(const std::string& gateway,
+                                        const std::string& export_name) {
+  const AttachmentModel& model = attachments_[export_name];
+  sessions_.push_back({gateway, export_name, model.IsExclusive(gateway), model.GetChangeCount()});
+  return sessions_.size() - 1;
+}
+
+RequestId History::BeginRequest(SessionId session_id, const DiskRequest& request) {
+  const Session& session = sessions_[session_id];
+  requests_.push_back({.session_id = session_id,
+                       .parameters = request,
+                       .begin = TakeTimestamp(),
+                       .is_fenced = attachments_[session.export_name].IsFenced(session.gateway)});
+  return requests_.size() - 1;
+}
+
+void History::EndRequest(RequestId id, const Status& status, ByteSpan read_data) {
+  Request& request = requests_[id];
+  PETAL_CHECK(!request.result.has_value());
+  request.end = TakeTimestamp();
+  request.result = status.code();
+  if (spdlog::should_log(spdlog::level::trace)) spdlog::trace(DescribeRequest(id));
+  if (!status.ok()) {
+    if (!IsErrorAllowed(request, status.code())) {
+      ReportViolation("unexpected error " + status.ToString(), id);
+    }
+  } else if (!request.parameters.IsMutation()) {
+    Observe(id, request.parameters.offset, read_data);
+  } else if (request.is_fenced) {
+    ReportViolation("P3: a fenced gateway completed a write", id);
+  } else if (snapshots_.contains(sessions_[request.session_id].export_name)) {
+    ReportViolation("P5: a snapshot accepted a write", id);
+  }
+}
+
+void History::EndExtentsRequest(RequestId id, const StatusOr<std::vector<DiskExtent>>& extents) {
+  EndRequest(id, extents.status());
+  if (!extents.ok()) return;
+  const DiskRequest& parameters = requests_[id].parameters;
+  uint64_t length = 0;
+  for (const DiskExtent& extent : *extents) {
+    if (extent.length == 0 || extent.length > parameters.length - length) {
+      return ReportViolation("an extent is empty or exceeds the range", id);
+    }
+    if (!extent.is_allocated) {
+      Observe(id, parameters.offset + length, std::vector<uint8_t>(extent.length));
+    }
+    length += extent.length;
+  }
+  if (length == 0) ReportViolation("no extent was returned", id);
+}
+
+void History::BeginAdminRequest(const pb::AdminRequest& request) {
+  if (request.has_create_snapshot()) {
+    snapshots_.try_emplace(GetSnapshotName(request.create_snapshot()),
+                           Snapshot{request.create_snapshot().disk(), TakeTimestamp()});
+  }
+  const std::string& export_name = GetChangedExport(request);
+  if (export_name.empty()) return;
+  attachments_[export_name].BeginChange(request);
+  for (Request& pending : requests_) {
+    if (!pending.is_fenced) continue;
+    const Session& session = sessions_[pending.session_id];
+    pending.is_fenced = attachments_[session.export_name].IsFenced(session.gateway);
+  }
+}
+
+void History::EndAdminRequest(const pb::AdminRequest& request, const Status& status) {
+  if (request.has_create_snapshot() && status.ok()) {
+    snapshots_[GetSnapshotName(request.create_snapshot())].end = TakeTimestamp();
+  }
+  const std::string& export_name = GetChangedExport(request);
+  if (!export_name.empty()) attachments_[export_name].EndChange(request, status.ok());
+}
+
+std::string History::DescribeRequest(RequestId id) const {
+  constexpr std::array kKindNames = {"read", "write", "write_zeroes", "get_extents"};
+  const Request& request = requests_[id];
+  const Session& session = sessions_[request.session_id];
+  std::string outcome = "pending";
+  if (request.end.tick <= tick_) {
+    outcome = fmt::format("{} at {:.6f} s",
+                          request.result ? absl::StatusCodeToString(*request.result) : "abandoned",
+                          ToSeconds(request.end.time));
+  }
+  return fmt::format("#{} {} {} {} offset={} length={} sent at {:.6f} s, {}", id, session.gateway,
+                     kKindNames[static_cast<size_t>(request.parameters.kind)], session.export_name,
+                     request.parameters.offset, request.parameters.length,
+                     ToSeconds(request.begin.time), outcome);
+}
+
+void History::Observe(RequestId id, uint64_t offset, ByteSpan data) {
+  while (!data.empty()) {
+    const size_t size = std::min(data.size(), kBlockSize - offset % kBlockSize);
+    requests_[id].observations.emplace_back(offset / kBlockSize,
+                                            Observation::Make(offset, data.first(size)));
+    offset += size;
+    data = data.subspan(size);
+  }
+}
+
+bool History::IsErrorAllowed(const Request& request, StatusCode code) {
+  const Session& session = sessions_[request.session_id];
+  const bool is_mutation = request.parameters.IsMutation();
+  switch (code) {
+    case StatusCode::kAborted:
+      return !session.was_exclusive ||
+             session.attachment_change_count != attachments_[session.export_name].GetChangeCount();
+    case StatusCode::kPermissionDenied:
+      return is_mutation && snapshots_.contains(session.export_name);
+    case StatusCode::kResourceExhausted:
+      return is_mutation && allowed_errors_.contains(code);
+    default:
+      return allowed_errors_.contains(code);
+  }
+}
+
+void History::ReportViolation(const std::string& problem, RequestId id) {
+  first_violation_.Update(absl::InternalError(problem + ": " + DescribeRequest(id)));
+}
+
+}  // namespace petal

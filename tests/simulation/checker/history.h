@@ -1,0 +1,113 @@
+#pragma once
+
+#include <limits>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "client/disk.h"
+#include "simulation/checker/attachment_model.h"
+#include "simulation/checker/linearizability.h"
+#include "simulation/environment/simulation.h"
+
+namespace petal {
+
+enum class RequestKind { kRead, kWrite, kWriteZeroes, kGetExtents };
+
+struct DiskRequest {
+  RequestKind kind = RequestKind::kRead;
+  uint64_t offset = 0;
+  uint64_t length = kBlockSize;
+
+  bool IsMutation() const {
+    return kind == RequestKind::kWrite || kind == RequestKind::kWriteZeroes;
+  }
+};
+
+// Records what clients send and receive, and checks the record against the safety promises:
+// linearizability of each block, snapshot contents, fencing and the documented error codes.
+// Writes must carry FillWritePattern of their RequestId, and names must not be reused.
+class History {
+ public:
+  using SessionId = uint32_t;
+
+  explicit History(const Simulation& simulation) : simulation_(simulation) {}
+
+  // Permits an error that only some faults justify: ResourceExhausted or DataLoss.
+  void AllowError(StatusCode code) { allowed_errors_.insert(code); }
+
+  // A session is one Disk object. `export_name` is "DISK" or "DISK@SNAPSHOT".
+  SessionId OpenSession(const std::string& gateway, const std::string& export_name);
+
+  RequestId BeginRequest(SessionId session_id, const DiskRequest& request);
+  // `read_data` is the result of a successful read.
+  void EndRequest(RequestId id, const Status& status, ByteSpan read_data = {});
+  void EndExtentsRequest(RequestId id, const StatusOr<std::vector<DiskExtent>>& extents);
+  // The request's gateway has crashed.
+  void AbandonRequest(RequestId id) { requests_[id].end = TakeTimestamp(); }
+
+  void BeginAdminRequest(const pb::AdminRequest& request);
+  void EndAdminRequest(const pb::AdminRequest& request, const Status& status);
+
+  // Returns a violation, with the requests that show it. Takes time linear in the history.
+  Status Check() const;
+
+  std::string DescribeRequest(RequestId id) const;
+  uint64_t GetRequestCount() const { return requests_.size() - 1; }
+
+ private:
+  struct Timestamp {
+    uint64_t tick = std::numeric_limits<uint64_t>::max();  // The default is the future.
+    Duration time{};
+  };
+
+  struct Session {
+    std::string gateway;
+    std::string export_name;
+    bool was_exclusive = false;
+    uint64_t attachment_change_count = 0;  // When it was opened.
+  };
+
+  struct Request {
+    SessionId session_id = 0;
+    DiskRequest parameters;
+    Timestamp begin;
+    Timestamp end;
+    std::optional<StatusCode> result;  // Empty if pending or abandoned.
+    bool is_fenced = false;
+    std::vector<std::pair<uint64_t, Observation>> observations;  // With their block indexes.
+  };
+
+  struct Snapshot {
+    std::string disk;
+    Timestamp begin;
+    Timestamp end;
+  };
+
+  using BlockKey = std::pair<std::string, uint64_t>;  // Export name and block index.
+  using OperationMap = std::map<BlockKey, std::vector<BlockOperation>>;
+
+  Timestamp TakeTimestamp() { return {++tick_, simulation_.GetElapsedTime()}; }
+  void Observe(RequestId id, uint64_t offset, ByteSpan data);
+  bool IsErrorAllowed(const Request& request, StatusCode code);
+  void ReportViolation(const std::string& problem, RequestId id);
+
+  // In history_check.cc.
+  OperationMap ListBlockOperations() const;
+  Status AddSnapshotReads(const std::string& name, OperationMap& operations) const;
+  std::string DescribeViolation(const BlockKey& key, std::span<const BlockOperation> operations,
+                                const BlockOperation& culprit) const;
+
+  const Simulation& simulation_;
+  uint64_t tick_ = 0;
+  std::vector<Session> sessions_;
+  std::vector<Request> requests_{1};  // By RequestId, which starts at 1.
+  std::map<std::string, AttachmentModel> attachments_;
+  std::map<std::string, Snapshot> snapshots_;
+  std::set<StatusCode> allowed_errors_;
+  Status first_violation_;
+};
+
+}  // namespace petal

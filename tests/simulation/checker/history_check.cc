@@ -1,0 +1,111 @@
+// The part of History that checks block contents.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "simulation/checker/history.h"
+
+namespace petal {
+
+Status History::Check() const {
+  OperationMap operations = ListBlockOperations();
+  for (const auto& entry : snapshots_) {
+    PETAL_RETURN_IF_ERROR(AddSnapshotReads(entry.first, operations));
+  }
+  // The earliest violation is the most likely cause of the others.
+  uint64_t earliest_tick = std::numeric_limits<uint64_t>::max();
+  Status violation;
+  for (const auto& [key, block_operations] : operations) {
+    const auto index = FindLinearizabilityViolation(key.second, block_operations);
+    if (!index.has_value() || block_operations[*index].end_tick > earliest_tick) continue;
+    earliest_tick = block_operations[*index].end_tick;
+    violation =
+        absl::InternalError(DescribeViolation(key, block_operations, block_operations[*index]));
+  }
+  return violation.ok() ? first_violation_ : violation;
+}
+
+History::OperationMap History::ListBlockOperations() const {
+  OperationMap operations;
+  for (RequestId id = 1; id < requests_.size(); ++id) {
+    const Request& request = requests_[id];
+    const std::string& export_name = sessions_[request.session_id].export_name;
+    const BlockOperation common{id, request.session_id, request.begin.tick, request.end.tick};
+    for (const auto& [block_index, observation] : request.observations) {
+      operations[{export_name, block_index}].emplace_back(common).observations = {observation};
+    }
+    if (!request.parameters.IsMutation() || request.result == StatusCode::kResourceExhausted ||
+        snapshots_.contains(export_name)) {
+      continue;
+    }
+    const uint64_t end = request.parameters.offset + request.parameters.length;
+    for (uint64_t offset = request.parameters.offset; offset < end;) {
+      BlockOperation& write = operations[{export_name, offset / kBlockSize}].emplace_back(common);
+      write.pattern_id = request.parameters.kind == RequestKind::kWrite ? id : 0;
+      write.write_begin = offset % kBlockSize;
+      write.write_end = std::min(kBlockSize, write.write_begin + end - offset);
+      write.is_indeterminate = request.result != StatusCode::kOk;
+      offset += write.write_end - write.write_begin;
+    }
+  }
+  return operations;
+}
+
+// A snapshot is a read of every block at one instant during its creation. That instant follows the
+// invocation of every write that the snapshot contains.
+Status History::AddSnapshotReads(const std::string& name, OperationMap& operations) const {
+  const Snapshot& snapshot = snapshots_.at(name);
+  uint64_t begin_tick = snapshot.begin.tick;
+  std::map<uint64_t, BlockOperation> reads;
+  auto entry = operations.lower_bound({name, 0});
+  for (; entry != operations.end() && entry->first.first == name; entry = operations.erase(entry)) {
+    BlockOperation& read = reads[entry->first.second];
+    for (const BlockOperation& operation : entry->second) {
+      const Observation& observation = operation.observations.front();
+      if (std::ranges::count(read.observations, observation) != 0) continue;
+      read.request_id = operation.request_id;
+      read.observations.push_back(observation);
+      for (const RequestId id : observation.write_ids) {
+        if (id == 0 || id >= requests_.size()) continue;
+        begin_tick = std::max(begin_tick, requests_[id].begin.tick);
+        if (begin_tick < snapshot.end.tick) continue;
+        return absl::InternalError(fmt::format("P5: {}, created at {:.6f} s, contains {}", name,
+                                               ToSeconds(snapshot.end.time), DescribeRequest(id)));
+      }
+    }
+  }
+  for (auto& [block_index, read] : reads) {
+    read.session_id = sessions_.size() + read.request_id;  // Unordered with every other session.
+    read.begin_tick = begin_tick;
+    read.end_tick = snapshot.end.tick;
+    operations[{snapshot.disk, block_index}].push_back(std::move(read));
+  }
+  return absl::OkStatus();
+}
+
+std::string History::DescribeViolation(const BlockKey& key,
+                                       std::span<const BlockOperation> operations,
+                                       const BlockOperation& culprit) const {
+  constexpr size_t kMaxLineCount = 16;
+  std::vector<std::string> lines;
+  for (const BlockOperation& operation : operations) {
+    if (operation.begin_tick > culprit.end_tick) continue;
+    std::string& line = lines.emplace_back(DescribeRequest(operation.request_id));
+    const std::string& name = sessions_[requests_[operation.request_id].session_id].export_name;
+    if (const auto snapshot = snapshots_.find(name); snapshot != snapshots_.end()) {
+      line +=
+          fmt::format(" (P5: cut between {:.6f} s and {:.6f} s)",
+                      ToSeconds(snapshot->second.begin.time), ToSeconds(snapshot->second.end.time));
+    }
+    for (const Observation& observation : operation.observations) {
+      line += fmt::format(", saw writes [{}]", fmt::join(observation.write_ids, " "));
+    }
+  }
+  return fmt::format(
+      "P1/P2: block {} of {} is not linearizable at request #{}; its last requests:\n  {}",
+      key.second, key.first, culprit.request_id,
+      fmt::join(std::span(lines).last(std::min(lines.size(), kMaxLineCount)), "\n  "));
+}
+
+}  // namespace petal

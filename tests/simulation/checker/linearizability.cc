@@ -1,0 +1,125 @@
+#include "simulation/checker/linearizability.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <memory>
+#include <set>
+#include <tuple>
+#include <utility>
+
+#include "base/units.h"
+
+namespace petal {
+namespace {
+
+using Block = std::array<uint8_t, kBlockSize>;
+
+uint64_t HashBytes(ByteSpan bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+// A possible state of the block: its content, and the pending operations that have taken effect.
+struct Configuration {
+  std::shared_ptr<const Block> content;
+  uint64_t content_hash = 0;
+  std::set<size_t> linearized;
+
+  bool operator<(const Configuration& other) const {
+    return std::tie(content_hash, linearized) < std::tie(other.content_hash, other.linearized);
+  }
+};
+
+// Just-in-time linearization: an operation takes effect only when a completion requires it to.
+class Search {
+ public:
+  Search(uint64_t block_index, std::span<const BlockOperation> operations)
+      : block_offset_(block_index * kBlockSize), operations_(operations) {
+    const auto zeroes = std::make_shared<const Block>();
+    configurations_.insert({zeroes, HashBytes(*zeroes), {}});
+  }
+
+  void Invoke(size_t index) { pending_.push_back(index); }
+
+  // Returns false if no configuration remains.
+  bool Complete(size_t index) {
+    std::set<Configuration> visited;
+    for (const auto& configuration : std::exchange(configurations_, {})) {
+      Explore(configuration, index, visited);
+    }
+    std::erase(pending_, index);
+    return !configurations_.empty();
+  }
+
+ private:
+  // Adds every configuration that is reachable from `start` and in which `target` is the last
+  // operation to have taken effect.
+  void Explore(Configuration start, size_t target, std::set<Configuration>& visited) {
+    if (!visited.insert(start).second) return;
+    if (start.linearized.erase(target) != 0) {
+      configurations_.insert(std::move(start));
+      return;
+    }
+    if (operations_[target].is_indeterminate) configurations_.insert(start);
+    std::set<uint32_t> blocked_sessions;
+    for (const size_t index : pending_) {
+      const BlockOperation& operation = operations_[index];
+      if (start.linearized.contains(index)) continue;
+      if (!blocked_sessions.insert(operation.session_id).second) continue;
+      Configuration next = start;
+      next.linearized.insert(index);
+      if (operation.is_indeterminate) Explore(next, target, visited);
+      if (Apply(operation, next)) Explore(std::move(next), target, visited);
+    }
+  }
+
+  // Returns false if `operation` is a read that did not return the configuration's content.
+  bool Apply(const BlockOperation& operation, Configuration& configuration) const {
+    if (operation.observations.empty()) {
+      const auto content = std::make_shared<Block>(*configuration.content);
+      FillWritePattern(
+          operation.pattern_id, block_offset_ + operation.write_begin,
+          {content->data() + operation.write_begin, content->data() + operation.write_end});
+      configuration.content = content;
+      configuration.content_hash = HashBytes(*content);
+    }
+    return std::ranges::all_of(operation.observations, [&](const Observation& observation) {
+      const uint8_t* bytes = configuration.content->data();
+      return observation.hash == HashBytes({bytes + observation.begin, bytes + observation.end});
+    });
+  }
+
+  const uint64_t block_offset_;
+  const std::span<const BlockOperation> operations_;
+  std::vector<size_t> pending_;  // In the order of invocation.
+  std::set<Configuration> configurations_;
+};
+
+}  // namespace
+
+Observation Observation::Make(uint64_t offset, ByteSpan data) {
+  const auto begin = static_cast<uint32_t>(offset % kBlockSize);
+  return {begin, static_cast<uint32_t>(begin + data.size()), HashBytes(data),
+          DecodeWritePattern(offset, data)};
+}
+
+std::optional<size_t> FindLinearizabilityViolation(uint64_t block_index,
+                                                   std::span<const BlockOperation> operations) {
+  std::vector<std::tuple<uint64_t, bool, size_t>> events;
+  for (size_t index = 0; index < operations.size(); ++index) {
+    events.emplace_back(operations[index].begin_tick, false, index);
+    events.emplace_back(operations[index].end_tick, true, index);
+  }
+  std::ranges::sort(events);
+  Search search(block_index, operations);
+  for (const auto& [tick, is_completion, index] : events) {
+    if (!is_completion) {
+      search.Invoke(index);
+    } else if (!search.Complete(index)) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace petal

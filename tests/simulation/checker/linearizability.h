@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "simulation/checker/write_pattern.h"
+
+namespace petal {
+
+// Bytes [begin, end) of one block, as a read returned them.
+struct Observation {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+  uint64_t hash = 0;
+  std::vector<RequestId> write_ids;  // See DecodeWritePattern.
+
+  // `data` was read at disk offset `offset`, and lies within one block.
+  static Observation Make(uint64_t offset, ByteSpan data);
+  friend bool operator==(const Observation&, const Observation&) = default;
+};
+
+// One request's access to one block. Ticks order all invocations and completions of a history.
+struct BlockOperation {
+  RequestId request_id = 0;
+  // Operations of one session take effect in the order of their invocations.
+  uint32_t session_id = 0;
+  uint64_t begin_tick = 0;
+  uint64_t end_tick = 0;
+  // A read has observations. A write has none, and stores the pattern `pattern_id` in bytes
+  // [write_begin, write_end).
+  std::vector<Observation> observations;
+  RequestId pattern_id = 0;
+  uint32_t write_begin = 0;
+  uint32_t write_end = 0;
+  // The write took effect before `end_tick`, or never does.
+  bool is_indeterminate = false;
+};
+
+// Checks that `operations` are linearizable on an initially zero block. Otherwise returns the index
+// of the first operation to complete that no order explains. A torn block matches no order.
+std::optional<size_t> FindLinearizabilityViolation(uint64_t block_index,
+                                                   std::span<const BlockOperation> operations);
+
+}  // namespace petal

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstddef>
+
+#include "metadata/metadata_server.h"
+#include "storage/storage_server.h"
+
+namespace petal {
+
+// The shape and limits of a SimulatedCluster. The cluster fills in names and addresses.
+struct ClusterConfig {
+  size_t metadata_count = 3;
+  size_t storage_count = 4;
+  size_t gateway_count = 2;
+  size_t min_drive_count = 1;  // Drawn for each storage server.
+  size_t max_drive_count = 1;
+  uint64_t drive_size = 64 * kMiB;
+  size_t rack_count = 0;  // 0 leaves the racks unknown.
+  ClusterOptions cluster;
+  paxos::LogOptions log;
+  StorageOptions storage;
+  BlockStoreOptions block_store;
+};
+
+}  // namespace petal

@@ -1,0 +1,96 @@
+#include "simulation/cluster/gateway_node.h"
+
+#include <fmt/core.h>
+
+namespace petal {
+
+GatewayNode::GatewayNode(Simulation& simulation, const ClusterConfig& config, History& history,
+                         size_t index)
+    : SimulatedNode(simulation, config, fmt::format("gateway-{}", index)), history_(history) {}
+
+GatewayNode::Instance::~Instance() {
+  for (auto& [id, request] : pending_requests) {
+    node.history_.AbandonRequest(id);
+    request.disk = nullptr;
+  }
+  // Disks must not outlive the client, and buffers must.
+  sessions.clear();
+  client = nullptr;
+  node.instance_ = nullptr;
+}
+
+void GatewayNode::Launch() {
+  SimulatedProcess& process = GetProcess();
+  ClientOptions options{.cluster = GetConfig().cluster,
+                        .name = GetName(),
+                        .instance_id = process.GetRandom() | 1,
+                        .uri_template = "nbd://" + GetName() + "/{}"};
+  // A real gateway cannot always prove that its predecessors have exited.
+  if (process.GetRandom() % 2 == 0) options.exited_instance_ids = exited_instance_ids_;
+  exited_instance_ids_.push_back(options.instance_id);
+  instance_ = &process.Emplace<Instance>(*this);
+  instance_->client = Client::Start(process, process.GetNetwork(), std::move(options));
+  instance_->client->WaitUntilReady([this] { instance_->is_ready = true; });
+}
+
+std::vector<std::shared_ptr<Disk>> GatewayNode::ListDisks() const {
+  if (instance_ == nullptr) return {};
+  std::vector<std::string> names = instance_->client->ListDisks();
+  std::ranges::sort(names);
+  std::vector<std::shared_ptr<Disk>> disks;
+  disks.reserve(names.size());
+  for (const std::string& name : names) disks.push_back(instance_->client->FindDisk(name));
+  return disks;
+}
+
+bool GatewayNode::SubmitRequest(const std::string& export_name, const DiskRequest& request,
+                                StatusCallback on_done) {
+  PETAL_CHECK(!GetProcess().IsPaused());
+  const auto disk = instance_ != nullptr ? instance_->client->FindDisk(export_name) : nullptr;
+  if (disk == nullptr) return false;
+  const auto [session, is_new] = instance_->sessions.try_emplace(disk);
+  if (is_new) session->second = history_.OpenSession(GetName(), export_name);
+  const RequestId id = history_.BeginRequest(session->second, request);
+  PendingRequest& pending = instance_->pending_requests[id] = {disk, {}, std::move(on_done)};
+  const auto finish = [this, id](const Status& status) {
+    history_.EndRequest(id, status, instance_->pending_requests.at(id).buffer);
+    FinishRequest(id, status);
+  };
+  switch (request.kind) {
+    case RequestKind::kRead:
+      pending.buffer.assign(request.length, 0xEE);  // A byte that the read skips matches no write.
+      disk->Read(request.offset, pending.buffer, finish);
+      break;
+    case RequestKind::kWrite:
+      pending.buffer.resize(request.length);
+      FillWritePattern(id, request.offset, pending.buffer);
+      disk->Write(request.offset, pending.buffer, finish);
+      break;
+    case RequestKind::kWriteZeroes:
+      disk->WriteZeroes(request.offset, request.length, finish);
+      break;
+    case RequestKind::kGetExtents:
+      disk->GetExtents(request.offset, request.length, [this, id](const auto& extents) {
+        history_.EndExtentsRequest(id, extents);
+        FinishRequest(id, extents.status());
+      });
+      break;
+  }
+  return true;
+}
+
+std::vector<RequestId> GatewayNode::ListPendingRequests(const std::string& export_name) const {
+  std::vector<RequestId> ids;
+  if (instance_ == nullptr) return ids;
+  for (const auto& [id, request] : instance_->pending_requests) {
+    if (export_name.empty() || request.disk->GetName() == export_name) ids.push_back(id);
+  }
+  return ids;
+}
+
+void GatewayNode::FinishRequest(RequestId id, const Status& status) {
+  StatusCallback on_done = std::move(instance_->pending_requests.extract(id).mapped().on_done);
+  if (on_done != nullptr) on_done(status);
+}
+
+}  // namespace petal

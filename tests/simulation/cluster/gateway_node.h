@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+#include "simulation/checker/history.h"
+#include "simulation/cluster/simulated_node.h"
+
+namespace petal {
+
+// A gateway's client library. Every request through it is recorded in the History.
+class GatewayNode final : public SimulatedNode {
+ public:
+  GatewayNode(Simulation& simulation, const ClusterConfig& config, History& history, size_t index);
+
+  // True if the client has registered and knows its attachments.
+  bool IsReady() const { return instance_ != nullptr && instance_->is_ready; }
+
+  // Sorted by name. Empty while the process is stopped.
+  std::vector<std::shared_ptr<Disk>> ListDisks() const;
+
+  // Sends `request` to an attached disk; a write carries its pattern. Returns false, and drops
+  // `on_done`, if `export_name` is not attached. The process must not be paused.
+  bool SubmitRequest(const std::string& export_name, const DiskRequest& request,
+                     StatusCallback on_done = nullptr);
+
+  bool IsPending(RequestId id) const {
+    return instance_ != nullptr && instance_->pending_requests.contains(id);
+  }
+
+  // Ascending; of all exports if `export_name` is empty.
+  std::vector<RequestId> ListPendingRequests(const std::string& export_name = "") const;
+
+ private:
+  struct PendingRequest {
+    std::shared_ptr<Disk> disk;
+    std::vector<uint8_t> buffer;
+    StatusCallback on_done;
+  };
+
+  // The state that one process loses when it crashes.
+  struct Instance {
+    explicit Instance(GatewayNode& node) : node(node) {}
+    ~Instance();
+
+    GatewayNode& node;
+    std::unique_ptr<Client> client;
+    bool is_ready = false;
+    std::map<std::shared_ptr<Disk>, History::SessionId> sessions;  // Ordered by address.
+    std::map<RequestId, PendingRequest> pending_requests;
+  };
+
+  void Launch() override;
+  void FinishRequest(RequestId id, const Status& status);
+
+  History& history_;
+  std::vector<uint64_t> exited_instance_ids_;
+  Instance* instance_ = nullptr;
+};
+
+}  // namespace petal

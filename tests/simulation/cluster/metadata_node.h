@@ -1,0 +1,34 @@
+#pragma once
+
+#include "simulation/checker/agreement_checker.h"
+#include "simulation/cluster/simulated_node.h"
+#include "simulation/environment/simulated_paxos_storage.h"
+
+namespace petal {
+
+// A metadata server with its Paxos storage.
+class MetadataNode final : public SimulatedNode {
+ public:
+  using Image = paxos::StorageImage;
+
+  MetadataNode(Simulation& simulation, const ClusterConfig& config, AgreementChecker& checker,
+               size_t index);
+
+  Image SaveImage() const { return storage_.CopyImage(); }
+
+  // The node must be stopped.
+  void RestoreImage(const Image& image);
+  void Wipe() { RestoreImage({}); }
+
+  // Null while the process is stopped.
+  MetadataServer* GetServer() const { return server_.lock().get(); }
+
+ private:
+  void Launch() override;
+
+  AgreementChecker& checker_;
+  SimulatedPaxosStorage storage_;
+  std::weak_ptr<MetadataServer> server_;
+};
+
+}  // namespace petal

@@ -1,0 +1,145 @@
+#include "simulation/cluster/simulated_cluster.h"
+
+#include <google/protobuf/text_format.h>
+#include <spdlog/spdlog.h>
+
+#include "protocol/admin_client.h"
+
+namespace petal {
+namespace {
+
+template <typename T>
+using SharedResult = std::shared_ptr<std::optional<T>>;
+
+template <typename T>
+Task<> StoreResult(Task<T> task, SharedResult<T> result) {
+  *result = co_await task;
+}
+
+}  // namespace
+
+pb::AdminRequest MakeAdminRequest(const std::string& action, const std::string& fields) {
+  pb::AdminRequest request;
+  PETAL_CHECK(google::protobuf::TextFormat::ParseFromString(action + "{" + fields + "}", &request));
+  return request;
+}
+
+SimulatedCluster::SimulatedCluster(Simulation& simulation, ClusterConfig config)
+    : simulation_(simulation),
+      log_(simulation),
+      config_(std::move(config)),
+      history_(simulation),
+      admin_process_(simulation, "admin") {
+  config_.cluster.cluster_id = "simulated";
+  for (size_t index = 0; index < config_.metadata_count; ++index) {
+    MetadataNode& node =
+        metadata_nodes_.emplace_back(simulation, config_, agreement_checker_, index);
+    config_.cluster.metadata_addresses.push_back(node.GetAddress());
+    node.Start();
+  }
+  while (storage_nodes_.size() < config_.storage_count) AddStorageNode();
+  for (size_t index = 0; index < config_.gateway_count; ++index) {
+    gateway_nodes_.emplace_back(simulation, config_, history_, index).Start();
+  }
+}
+
+SimulatedCluster::~SimulatedCluster() {
+  for (SimulatedNode* node : ListNodes()) node->GetProcess().Crash(CrashKind::kKill);
+}
+
+std::vector<SimulatedNode*> SimulatedCluster::ListNodes() {
+  std::vector<SimulatedNode*> nodes;
+  nodes.reserve(metadata_nodes_.size() + storage_nodes_.size() + gateway_nodes_.size());
+  for (SimulatedNode& node : metadata_nodes_) nodes.push_back(&node);
+  for (SimulatedNode& node : storage_nodes_) nodes.push_back(&node);
+  for (SimulatedNode& node : gateway_nodes_) nodes.push_back(&node);
+  return nodes;
+}
+
+MetadataNode* SimulatedCluster::FindLeader() {
+  for (MetadataNode& node : metadata_nodes_) {
+    if (node.GetServer() != nullptr && node.GetServer()->IsLeader()) return &node;
+  }
+  return nullptr;
+}
+
+StorageNode& SimulatedCluster::AddStorageNode() {
+  StorageNode& node = storage_nodes_.emplace_back(simulation_, config_, storage_nodes_.size());
+  node.Start();
+  return node;
+}
+
+Task<SimulatedCluster::AdminResult> SimulatedCluster::SendAdminRequest(pb::AdminRequest request) {
+  const bool is_query = request.has_get_status() || request.has_list_disks() ||
+                        request.has_show_disk() || request.has_list_servers();
+  if (!is_query) spdlog::info("sending {}", request.ShortDebugString());
+  history_.BeginAdminRequest(request);
+  AdminResult result = co_await petal::CallAdmin(admin_process_, admin_process_.GetNetwork(),
+                                                 config_.cluster, request, 24h);
+  history_.EndAdminRequest(request, result.status());
+  if (!is_query) spdlog::info("{}: {}", request.ShortDebugString(), result.status().ToString());
+  co_return result;
+}
+
+SimulatedCluster::AdminResult SimulatedCluster::CallAdmin(const std::string& action,
+                                                          const std::string& fields,
+                                                          Duration timeout) {
+  const auto result = std::make_shared<std::optional<AdminResult>>();
+  admin_tasks_.Spawn(StoreResult(SendAdminRequest(MakeAdminRequest(action, fields)), result));
+  if (simulation_.RunUntil([&] { return result->has_value(); }, timeout)) return **result;
+  return absl::DeadlineExceededError(
+      fmt::format("no answer to {} {{{}}} within {} s", action, fields, ToSeconds(timeout)));
+}
+
+Status SimulatedCluster::RunRequest(GatewayNode& gateway, const std::string& export_name,
+                                    const DiskRequest& request, Duration timeout) {
+  const auto result = std::make_shared<std::optional<Status>>();
+  if (!gateway.SubmitRequest(export_name, request, [result](auto status) { *result = status; })) {
+    return absl::NotFoundError(export_name + " is not attached to " + gateway.GetName());
+  }
+  const RequestId id = history_.GetRequestCount();
+  if (simulation_.RunUntil([&] { return result->has_value(); }, timeout)) return **result;
+  return absl::DeadlineExceededError(
+      fmt::format("no answer within {} s to {}", ToSeconds(timeout), history_.DescribeRequest(id)));
+}
+
+Status SimulatedCluster::WaitUntilHealthy(Duration timeout) {
+  // The leader learns of a fault through heartbeats, so one answer may predate it.
+  const Duration poll_interval = config_.cluster.timing.heartbeat_interval + 100ms;
+  const Duration deadline = simulation_.GetElapsedTime() + timeout;
+  for (bool was_healthy = false;; simulation_.RunFor(poll_interval)) {
+    PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, CallAdmin("get_status", "", timeout));
+    const bool is_healthy = IsHealthy(response.status());
+    if (is_healthy && was_healthy) return absl::OkStatus();
+    was_healthy = is_healthy;
+    if (simulation_.GetElapsedTime() > deadline) {
+      return absl::DeadlineExceededError(fmt::format(
+          "not healthy after {} s: {}", ToSeconds(timeout), response.status().ShortDebugString()));
+    }
+  }
+}
+
+Status SimulatedCluster::CheckSafety() {
+  for (const SimulatedNode* node : ListNodes()) PETAL_RETURN_IF_ERROR(node->GetStartError());
+  PETAL_RETURN_IF_ERROR(agreement_checker_.GetViolation());
+  return history_.Check();
+}
+
+bool SimulatedCluster::IsHealthy(const pb::ClusterStatus& status) const {
+  size_t drive_count = 0;
+  for (const StorageNode& node : storage_nodes_) {
+    if (node.IsRunning()) drive_count += node.GetDrives().size();
+  }
+  const auto is_voter = [](const pb::MetadataServerInfo& server) {
+    return server.state() == "leader" || server.state() == "follower";
+  };
+  const auto is_starting = [](const GatewayNode& node) {
+    return node.IsRunning() && !node.IsReady();
+  };
+  return status.health() == "ok" && status.up_device_count() == drive_count &&
+         std::ranges::count_if(status.metadata_servers(), is_voter) ==
+             std::ranges::count_if(metadata_nodes_, &SimulatedNode::IsRunning) &&
+         std::ranges::none_of(gateway_nodes_, is_starting);
+}
+
+}  // namespace petal

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "simulation/cluster/gateway_node.h"
+#include "simulation/cluster/metadata_node.h"
+#include "simulation/cluster/simulation_log.h"
+#include "simulation/cluster/storage_node.h"
+
+namespace petal {
+
+// Builds a request from the name of an AdminRequest action and its fields in protobuf text format.
+pb::AdminRequest MakeAdminRequest(const std::string& action, const std::string& fields = "");
+
+// A whole cluster of the shipping code in one Simulation. Nodes are named as in a local cluster,
+// and are started by the constructor.
+//
+// The methods that take a timeout run the simulation until they finish, so they must not be called
+// from an event. They return DeadlineExceeded after the timeout, and leave the request pending.
+class SimulatedCluster {
+ public:
+  using AdminResult = StatusOr<pb::AdminResponse>;
+
+  static constexpr Duration kRequestTimeout = 30s;
+  // Longer than the rejoin delay of a flapping server.
+  static constexpr Duration kHealthTimeout = 15min;
+
+  SimulatedCluster(Simulation& simulation, ClusterConfig config);
+  ~SimulatedCluster();
+
+  const ClusterConfig& GetConfig() const { return config_; }
+  History& GetHistory() { return history_; }
+  std::deque<MetadataNode>& GetMetadataNodes() { return metadata_nodes_; }
+  std::deque<StorageNode>& GetStorageNodes() { return storage_nodes_; }
+  std::deque<GatewayNode>& GetGatewayNodes() { return gateway_nodes_; }
+  std::vector<SimulatedNode*> ListNodes();
+
+  // Null if no running metadata server considers itself the leader.
+  MetadataNode* FindLeader();
+
+  // Adds a storage server and starts it.
+  StorageNode& AddStorageNode();
+
+  // Sends `request` from the host "admin", which retries until the leader answers.
+  Task<AdminResult> SendAdminRequest(pb::AdminRequest request);
+
+  // The blocking form; see MakeAdminRequest.
+  AdminResult CallAdmin(const std::string& action, const std::string& fields = "",
+                        Duration timeout = kRequestTimeout);
+
+  // Sends `request` and waits for its result. CheckSafety verifies the data that a read returned.
+  Status RunRequest(GatewayNode& gateway, const std::string& export_name,
+                    const DiskRequest& request, Duration timeout = kRequestTimeout);
+
+  // Waits until health is "ok", exactly the running storage servers and their drives are up, and
+  // every running metadata server votes and every running gateway is ready.
+  Status WaitUntilHealthy(Duration timeout = kHealthTimeout);
+
+  // Checks everything so far: node starts, Paxos agreement and the History.
+  Status CheckSafety();
+
+ private:
+  bool IsHealthy(const pb::ClusterStatus& status) const;
+
+  Simulation& simulation_;
+  SimulationLog log_;
+  ClusterConfig config_;
+  History history_;
+  AgreementChecker agreement_checker_;
+  std::deque<MetadataNode> metadata_nodes_;
+  std::deque<StorageNode> storage_nodes_;
+  std::deque<GatewayNode> gateway_nodes_;
+  SimulatedProcess admin_process_;
+  TaskScope admin_tasks_;
+};
+
+}  // namespace petal

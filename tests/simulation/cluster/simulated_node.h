@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string>
+
+#include "simulation/cluster/cluster_config.h"
+#include "simulation/environment/simulated_process.h"
+
+namespace petal {
+
+// A host that runs one petal role. It is stopped after construction, and must be stopped before
+// destruction.
+class SimulatedNode {
+ public:
+  // `config` must outlive the node.
+  SimulatedNode(Simulation& simulation, const ClusterConfig& config, std::string name);
+  virtual ~SimulatedNode() = default;
+
+  // Starts the process if it is stopped, and resumes it if it is paused.
+  void Start();
+  void Kill();
+  void PowerOff();
+  void Pause();
+
+  const std::string& GetName() const { return process_.GetHost(); }
+  std::string GetAddress() const { return GetName() + ":7000"; }
+  SimulatedProcess& GetProcess() { return process_; }
+  bool IsRunning() const { return process_.IsRunning(); }
+
+  // The first failure to start that no injected fault explains.
+  const Status& GetStartError() const { return start_error_; }
+
+ protected:
+  // Creates the role's objects in the new process.
+  virtual void Launch() = 0;
+  void ReportStartError(const Status& status);
+
+  const ClusterConfig& GetConfig() const { return config_; }
+
+ private:
+  const ClusterConfig& config_;
+  SimulatedProcess process_;
+  Status start_error_;
+};
+
+}  // namespace petal

@@ -1,0 +1,67 @@
+#include "simulation/cluster/storage_node.h"
+
+#include <spdlog/spdlog.h>
+
+namespace petal {
+
+StorageNode::StorageNode(Simulation& simulation, const ClusterConfig& config, size_t index)
+    : SimulatedNode(simulation, config, fmt::format("storage-{}", index)) {
+  if (config.rack_count > 0) rack_ = fmt::format("rack-{}", index % config.rack_count);
+  drives_.resize(
+      simulation.GetRandom().DrawBetween(config.min_drive_count, config.max_drive_count));
+  for (auto& drive : drives_) drive = &GetProcess().AddDrive(config.drive_size);
+}
+
+StorageNode::Image StorageNode::SaveImage() const {
+  Image image;
+  for (const SimulatedDrive* drive : drives_) image.push_back(drive->CopyImage());
+  return image;
+}
+
+void StorageNode::RestoreImage(const Image& image) {
+  PETAL_CHECK(!IsRunning() && image.size() == drives_.size());
+  spdlog::info("replacing the drive contents of {}", GetName());
+  for (size_t index = 0; index < image.size(); ++index) drives_[index]->RestoreImage(image[index]);
+}
+
+void StorageNode::Wipe() {
+  RestoreImage(Image(drives_.size()));
+  for (SimulatedDrive* drive : drives_) drive->GetOptions() = {};
+  is_damaged_ = false;
+}
+
+void StorageNode::Launch() { GetProcess().Emplace<TaskScope>().Spawn(OpenStoresAndServe()); }
+
+Task<> StorageNode::OpenStoresAndServe() {
+  SimulatedProcess& process = GetProcess();
+  std::vector<StorageDevice> devices;
+  for (size_t index = 0; index < drives_.size(); ++index) {
+    std::unique_ptr<Device> device = drives_[index]->Open();
+    const BlockStoreOptions& store_options = GetConfig().block_store;
+    auto store = co_await BlockStore::Open(process, *device, store_options);
+    if (absl::IsNotFound(store.status())) {
+      store = co_await BlockStore::Format(process, *device, store_options);
+    }
+    if (store.ok()) {
+      devices.push_back({fmt::format("drive-{}", index), *std::move(store), std::move(device)});
+    } else if (is_damaged_) {
+      spdlog::warn("drive-{} does not open: {}", index, store.status().ToString());
+    } else {
+      ReportStartError(store.status());
+    }
+  }
+  if (devices.empty()) co_return;
+  StorageOptions options = GetConfig().storage;
+  options.cluster = GetConfig().cluster;
+  options.name = GetName();
+  options.rack = rack_;
+  options.address = GetAddress();
+  auto server = StorageServer::Start(process, process.GetNetwork(), std::move(devices), options);
+  if (server.ok()) {
+    server_ = process.Emplace<std::shared_ptr<StorageServer>>(*std::move(server));
+  } else if (!is_damaged_) {
+    ReportStartError(server.status());
+  }
+}
+
+}  // namespace petal

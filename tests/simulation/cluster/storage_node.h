@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "simulation/cluster/simulated_node.h"
+
+namespace petal {
+
+// A storage server with its drives. It formats blank drives when it starts.
+class StorageNode final : public SimulatedNode {
+ public:
+  using Image = std::vector<DriveImage>;
+
+  StorageNode(Simulation& simulation, const ClusterConfig& config, size_t index);
+
+  const std::vector<SimulatedDrive*>& GetDrives() const { return drives_; }
+
+  // A crash-consistent copy of every drive.
+  Image SaveImage() const;
+
+  // The node must be stopped. Wipe also repairs the drives.
+  void RestoreImage(const Image& image);
+  void Wipe();
+
+  // Until the next Wipe, the server starts without a drive whose store does not open.
+  void MarkDamaged() { is_damaged_ = true; }
+
+  // Null until the stores are open.
+  StorageServer* GetServer() const { return server_.lock().get(); }
+
+ private:
+  void Launch() override;
+  Task<> OpenStoresAndServe();
+
+  std::string rack_;
+  std::vector<SimulatedDrive*> drives_;
+  bool is_damaged_ = false;
+  std::weak_ptr<StorageServer> server_;
+};
+
+}  // namespace petal

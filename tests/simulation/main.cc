@@ -1,0 +1,68 @@
+// petal_simulator: runs whole clusters under seeded faults; see docs/simulator.md.
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdlib>
+#include <thread>
+
+#include "simulation/seed_pool.h"
+
+namespace petal {
+namespace {
+
+struct Options {
+  uint64_t first_seed = 1;
+  uint64_t last_seed = 1;
+  size_t job_count = std::max(1U, std::thread::hardware_concurrency());
+  bool check_replay = false;
+};
+
+int RunSeeds(const Options& options) {
+  const auto run_seed = [&](uint64_t seed) {
+    SeedResult result = RunSeed(seed);
+    if (options.check_replay && RunSeed(seed) != result) result.failure = "the replay differs";
+    return result;
+  };
+  std::map<std::string, uint64_t> counts;
+  uint64_t failure_count = 0;
+  const auto report_result = [&](uint64_t seed, const SeedResult& result) {
+    for (const auto& [name, count] : result.counts) counts[name] += count;
+    if (result.failure.empty()) return;
+    ++failure_count;
+    fmt::print("seed {} FAILED: {}\n", seed, result.failure);
+  };
+  if (options.first_seed == options.last_seed) {
+    // In this process, so that a debugger sees a crash.
+    fmt::print(stderr, "running seed {}\n", options.first_seed);
+    report_result(options.first_seed, run_seed(options.first_seed));
+  } else {
+    RunSeedsInChildProcesses(options.first_seed, options.last_seed, options.job_count, run_seed,
+                             report_result);
+  }
+  for (const auto& [name, count] : counts) fmt::print("{:>12} {}\n", count, name);
+  fmt::print("{} of {} seeds failed\n", failure_count, options.last_seed - options.first_seed + 1);
+  return failure_count == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace petal
+
+int main(int argc, char** argv) {
+  petal::Options options;
+  std::vector<uint64_t> seeds;
+  int verbosity = 0;
+  CLI::App app("Runs petal clusters on a simulated clock, network and drives, under seeded faults");
+  app.add_option("--seed,--seeds", seeds, "One seed, or the range FIRST-LAST")
+      ->delimiter('-')
+      ->expected(1, 2)
+      ->required();
+  app.add_option("--jobs", options.job_count, "Seeds to run at a time")->check(CLI::PositiveNumber);
+  app.add_flag("-v,--verbose", verbosity, "Print the nodes' logs; twice, every request too");
+  app.add_flag("--check-replay", options.check_replay, "Run each seed twice and compare the runs");
+  CLI11_PARSE(app, argc, argv);
+  options.first_seed = std::min(seeds.front(), seeds.back());
+  options.last_seed = std::max(seeds.front(), seeds.back());
+  if (verbosity > 0) setenv("SPDLOG_LEVEL", verbosity == 1 ? "debug" : "trace", /*replace=*/1);
+  return petal::RunSeeds(options);
+}

@@ -1,0 +1,146 @@
+#include "simulation/seeded_run/admin_workload.h"
+
+#include <fmt/core.h>
+
+#include <array>
+
+#include "base/coverage.h"
+#include "runtime/future.h"
+#include "simulation/seeded_run/swarm.h"
+
+namespace petal {
+namespace {
+
+// These limits keep the data within the drives.
+constexpr int kMaxDiskCount = 3;
+constexpr int kMaxSnapshotCount = 3;
+constexpr uint64_t kMaxDiskSize = 4 * kMiB;
+
+}  // namespace
+
+std::string FormatAttachmentFields(const std::string& export_name, const std::string& gateway) {
+  return fmt::format("name: '{}' gateway: '{}'", export_name, gateway);
+}
+
+AdminWorkload::AdminWorkload(Simulation& simulation, SimulatedCluster& cluster)
+    : random_(simulation.GetRandom()),
+      cluster_(cluster),
+      timer_process_(simulation, "admin-workload") {
+  using enum Change;
+  if (random_.DrawChance(0.2)) return;
+  changes_ = DrawSwarm(random_,
+                       std::array{kCreateDisk, kDeleteDisk, kResizeDisk, kDetach, kAttachShared,
+                                  kAttachForce, kCreateSnapshot, kCreateSnapshot, kDeleteSnapshot});
+}
+
+std::string AdminWorkload::DrawCreateDiskFields() {
+  const uint64_t size = random_.DrawBetween(1, 3) * kMiB;
+  const uint64_t slot_count = random_.DrawBetween(2, 8);
+  return fmt::format("name: 'disk{}' size_bytes: {} slot_count: {}", next_name_index_++, size,
+                     slot_count);
+}
+
+void AdminWorkload::Start() {
+  if (changes_.empty()) return;
+  remaining_count_ = random_.DrawBelow(6);
+  if (tasks_.GetTaskCount() == 0) tasks_.Spawn(RunChanges());
+}
+
+Task<> AdminWorkload::RunChanges() {
+  while (true) {
+    const Duration max_delay = random_.DrawOneOf<Duration>({5ms, 300ms, 3s});
+    co_await Sleep(timer_process_, random_.DrawDuration(0s, max_delay));
+    if (remaining_count_ == 0) break;
+    --remaining_count_;
+    is_change_pending_ = true;
+    const Status status = co_await RunChange();
+    error_.Update(status);
+    is_change_pending_ = false;
+  }
+}
+
+Task<Status> AdminWorkload::RunChange() {
+  const pb::AdminRequest list_request = MakeAdminRequest("list_disks");
+  const auto listing = co_await cluster_.SendAdminRequest(list_request);
+  PETAL_CO_RETURN_IF_ERROR(listing.status());
+  const std::optional<pb::AdminRequest> request = DrawChange(*listing);
+  if (!request.has_value()) co_return absl::OkStatus();
+  const auto result = co_await cluster_.SendAdminRequest(*request);
+  const std::string& action =
+      pb::AdminRequest::descriptor()->FindFieldByNumber(request->action_case())->name();
+  MarkCovered(("admin: " + action + (result.ok() ? "" : " failed")).c_str());
+  // An owner's crash aborts a snapshot, and too few servers may be up for a new disk.
+  if (result.ok() || request->has_create_snapshot() || request->has_create_disk()) {
+    co_return absl::OkStatus();
+  }
+  co_return absl::InternalError(request->ShortDebugString() + ": " + result.status().ToString());
+}
+
+std::optional<pb::AdminRequest> AdminWorkload::DrawChange(const pb::AdminResponse& listing) {
+  const Change change = random_.DrawElement(changes_);
+  if (listing.disks().empty() ||
+      (change == Change::kCreateDisk && listing.disks_size() < kMaxDiskCount)) {
+    return MakeAdminRequest("create_disk", DrawCreateDiskFields());
+  }
+  const pb::DiskInfo& disk = random_.DrawElement(listing.disks());
+  const std::string& gateway = random_.DrawElement(cluster_.GetGatewayNodes()).GetName();
+  const std::string attach_fields = FormatAttachmentFields(disk.name(), gateway);
+  if (disk.attachments().empty() && random_.DrawChance(0.6)) {
+    return MakeAdminRequest("attach_disk", attach_fields);
+  }
+  switch (change) {
+    case Change::kDeleteDisk:
+      if (!disk.snapshots().empty()) return DrawSnapshotChange(disk, Change::kDeleteSnapshot);
+      if (disk.attachments().empty()) {
+        return MakeAdminRequest("delete_disk", fmt::format("name: '{}'", disk.name()));
+      }
+      [[fallthrough]];
+    case Change::kDetach:
+      if (disk.attachments().empty()) return std::nullopt;
+      return MakeAdminRequest(
+          "detach_disk",
+          FormatAttachmentFields(disk.name(), random_.DrawElement(disk.attachments())));
+    case Change::kResizeDisk:
+      if (disk.size_bytes() >= kMaxDiskSize) return std::nullopt;
+      return MakeAdminRequest("resize_disk", fmt::format("name: '{}' size_bytes: {}", disk.name(),
+                                                         disk.size_bytes() + 100 * kBlockSize));
+    case Change::kAttachShared:
+    case Change::kAttachForce:
+      if (std::ranges::count(disk.attachments(), gateway) != 0) return std::nullopt;
+      return MakeAdminRequest(
+          "attach_disk",
+          attach_fields + (change == Change::kAttachForce ? " force: true" : " shared: true"));
+    case Change::kCreateSnapshot:
+    case Change::kDeleteSnapshot:
+      return DrawSnapshotChange(disk, change);
+    case Change::kCreateDisk:
+      break;
+  }
+  return std::nullopt;
+}
+
+std::optional<pb::AdminRequest> AdminWorkload::DrawSnapshotChange(const pb::DiskInfo& disk,
+                                                                  Change change) {
+  const auto make_request = [&](const std::string& action, const std::string& snapshot) {
+    return MakeAdminRequest(action,
+                            fmt::format("disk: '{}' snapshot: '{}'", disk.name(), snapshot));
+  };
+  if (change == Change::kCreateSnapshot && disk.snapshots_size() < kMaxSnapshotCount &&
+      (disk.snapshots().empty() || random_.DrawChance(0.6))) {
+    return make_request("create_snapshot", fmt::format("snapshot{}", next_name_index_++));
+  }
+  if (disk.snapshots().empty()) return std::nullopt;
+  const pb::SnapshotInfo& snapshot = random_.DrawElement(disk.snapshots());
+  const std::string name = disk.name() + "@" + snapshot.name();
+  const bool is_attached = !snapshot.attachments().empty();
+  if (change == Change::kDeleteSnapshot) {
+    return is_attached ? MakeAdminRequest("detach_disk",
+                                          FormatAttachmentFields(name, snapshot.attachments(0)))
+                       : make_request("delete_snapshot", snapshot.name());
+  }
+  if (is_attached) return std::nullopt;
+  const GatewayNode& gateway = random_.DrawElement(cluster_.GetGatewayNodes());
+  return MakeAdminRequest("attach_disk", FormatAttachmentFields(name, gateway.GetName()));
+}
+
+}  // namespace petal

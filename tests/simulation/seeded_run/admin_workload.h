@@ -1,0 +1,57 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace petal {
+
+// Random changes to disks, attachments and snapshots, one at a time. Each is valid when it is sent.
+class AdminWorkload {
+ public:
+  AdminWorkload(Simulation& simulation, SimulatedCluster& cluster);
+
+  // Returns the fields of a request for a new small disk.
+  std::string DrawCreateDiskFields();
+
+  // Starts a few changes at random times. After Stop, only a change in progress continues.
+  void Start();
+  void Stop() { remaining_count_ = 0; }
+  bool IsIdle() const { return !is_change_pending_; }
+
+  // The first error that no fault explains.
+  const Status& GetError() const { return error_; }
+
+ private:
+  enum class Change {
+    kCreateDisk,
+    kDeleteDisk,
+    kResizeDisk,
+    kDetach,
+    kAttachShared,
+    kAttachForce,
+    kCreateSnapshot,
+    kDeleteSnapshot,
+  };
+
+  Task<> RunChanges();
+  Task<Status> RunChange();
+  std::optional<pb::AdminRequest> DrawChange(const pb::AdminResponse& listing);
+  std::optional<pb::AdminRequest> DrawSnapshotChange(const pb::DiskInfo& disk, Change change);
+
+  Random& random_;
+  SimulatedCluster& cluster_;
+  SimulatedProcess timer_process_;
+  std::vector<Change> changes_;
+  uint64_t next_name_index_ = 0;
+  uint64_t remaining_count_ = 0;
+  bool is_change_pending_ = false;
+  Status error_;
+  TaskScope tasks_;
+};
+
+// Returns the fields of an AttachDisk or DetachDisk request.
+std::string FormatAttachmentFields(const std::string& export_name, const std::string& gateway);
+
+}  // namespace petal

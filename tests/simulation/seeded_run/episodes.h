@@ -1,0 +1,35 @@
+#pragma once
+
+#include "simulation/seeded_run/run.h"
+
+namespace petal {
+
+// An episode injects one pattern of faults and checks the progress that is promised during it.
+// It may start and end with faults active. One that does not suit the cluster does nothing.
+using EpisodeFunction = Status (*)(Run& run);
+
+// In transient_episodes.cc: no durable data is destroyed.
+Status RunOverlappingFaults(Run& run);
+Status RunSingleFault(Run& run);
+Status RunPartialPartition(Run& run);
+Status RunFlapping(Run& run);
+Status RunMetadataOutage(Run& run);
+Status RunRollingRestart(Run& run);
+Status RunFullDrives(Run& run);
+
+// In membership_episodes.cc.
+Status RunAddServer(Run& run);
+Status RunDrainServer(Run& run);
+Status RunExpulsion(Run& run);
+
+// In destructive_episodes.cc: one copy is destroyed while another is intact.
+Status RunStorageRollback(Run& run);
+Status RunMetadataRollback(Run& run);
+Status RunDriveDamage(Run& run);
+Status RunSurvivorLoss(Run& run);
+
+// These may destroy every copy, so only safety can be checked after them.
+Status RunOverlappingRollbacks(Run& run);
+Status RunOverlappingDriveDamage(Run& run);
+
+}  // namespace petal

@@ -1,0 +1,72 @@
+#include <fmt/core.h>
+
+#include "simulation/seeded_run/episodes.h"
+
+namespace petal {
+namespace {
+
+constexpr size_t kMaxStorageCount = 10;
+
+// True if the other servers can hold two copies of everything.
+bool CanLoseServer(Run& run) {
+  return !run.config.has_small_drives && run.faults.ListStorageNodes().size() >= 3;
+}
+
+Status WaitForServerState(Run& run, const std::string& name, const std::string& state) {
+  const Duration deadline = run.simulation.GetElapsedTime() + SimulatedCluster::kHealthTimeout;
+  for (; run.simulation.GetElapsedTime() < deadline; run.simulation.RunFor(1s)) {
+    PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, run.cluster.CallAdmin("list_servers"));
+    for (const pb::ServerInfo& server : listing.servers()) {
+      if (server.name() == name && server.state() == state) return absl::OkStatus();
+    }
+  }
+  return absl::DeadlineExceededError(name + " did not reach the state " + state);
+}
+
+}  // namespace
+
+Status RunAddServer(Run& run) {
+  if (run.cluster.GetStorageNodes().size() >= kMaxStorageCount) return absl::OkStatus();
+  RecordFault("added server", run.cluster.AddStorageNode().GetName());
+  run.RunRandomFaults(run.random.DrawBelow(10));
+  return absl::OkStatus();
+}
+
+Status RunDrainServer(Run& run) {
+  if (!CanLoseServer(run)) return absl::OkStatus();
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  StorageNode& node = run.faults.DrawStorageNode();
+  const std::string fields = fmt::format("name: '{}'", node.GetName());
+  RecordFault("drain", node.GetName());
+  run.StartLoad();
+  PETAL_RETURN_IF_ERROR(run.cluster.CallAdmin("drain_server", fields).status());
+  run.RunRandomFaults(run.random.DrawBelow(10));
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  PETAL_RETURN_IF_ERROR(WaitForServerState(run, node.GetName(), "drained"));
+  if (run.random.DrawChance(0.3)) {
+    return run.cluster.CallAdmin("drain_server", fields + " cancel: true").status();
+  }
+  run.faults.Retire(node);
+  return run.cluster.CallAdmin("remove_server", fields).status();
+}
+
+Status RunExpulsion(Run& run) {
+  const Duration timeout = run.config.cluster.cluster.timing.expulsion_timeout;
+  if (!CanLoseServer(run) || timeout > 1min) return absl::OkStatus();
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  StorageNode& node = run.faults.DrawStorageNode();
+  RecordFault("expulsion", node.GetName());
+  run.StartLoad();
+  if (run.random.DrawChance(0.5)) {
+    run.faults.Retire(node);
+  } else {
+    run.simulation.GetNetwork().Isolate(node.GetName());  // It returns with its old maps.
+  }
+  PETAL_RETURN_IF_ERROR(WaitForServerState(run, node.GetName(), "expelled"));
+  run.StartLoad();
+  PETAL_RETURN_IF_ERROR(run.CheckProgress());
+  run.RunRandomFaults(run.random.DrawBelow(10));
+  return absl::OkStatus();
+}
+
+}  // namespace petal

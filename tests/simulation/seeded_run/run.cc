@@ -1,0 +1,126 @@
+#include "simulation/seeded_run/run.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/geometry.h"
+
+namespace petal {
+namespace {
+
+constexpr uint64_t kMaxSegmentCount = 8;
+
+bool SelectAll(const GatewayNode&, const Disk&) { return true; }
+
+}  // namespace
+
+Run::Run(uint64_t seed)
+    : simulation(seed),
+      random(simulation.GetRandom()),
+      config(RunConfig::Draw(random)),
+      cluster(simulation, config.cluster),
+      io_workload(simulation, cluster),
+      admin_workload(simulation, cluster),
+      faults(simulation, cluster, config.network) {
+  if (config.has_small_drives) cluster.GetHistory().AllowError(StatusCode::kResourceExhausted);
+}
+
+void Run::StartLoad() {
+  io_workload.StartBursts();
+  admin_workload.Start();
+  simulation.RunFor(random.DrawDuration(0ms, 5ms));
+}
+
+void Run::RunForRandomDuration() {
+  const Duration maximum = random.DrawOneOf<Duration>({1ms, 20ms, 400ms, 400ms, 2s, 8s});
+  simulation.RunFor(random.DrawDuration(0s, maximum));
+}
+
+void Run::RunRandomFaults(uint64_t step_count, bool may_crash) {
+  for (uint64_t step = 0; step < step_count; ++step) {
+    if (step == 0 || random.DrawChance(0.4)) StartLoad();
+    faults.InjectOrEndFault(may_crash);
+    RunForRandomDuration();
+  }
+}
+
+Status Run::Stabilize() {
+  spdlog::info("stabilizing");
+  faults.Heal();
+  admin_workload.Stop();
+  if (!simulation.RunUntil([&] { return admin_workload.IsIdle(); },
+                           SimulatedCluster::kHealthTimeout)) {
+    return absl::DeadlineExceededError("an administrative change did not finish after healing");
+  }
+  PETAL_RETURN_IF_ERROR(admin_workload.GetError());
+  // Delayed packets may still cause a failover.
+  simulation.RunFor(config.network.max_long_delay);
+  PETAL_RETURN_IF_ERROR(cluster.WaitUntilHealthy());
+  // The first request to a disk may start a takeover, and with it a repair.
+  PETAL_RETURN_IF_ERROR(CheckProgress());
+  return cluster.WaitUntilHealthy();
+}
+
+Status Run::CheckProgress(ExportFilter filter) {
+  return SubmitAndWait(filter, [&](GatewayNode& gateway, const Disk& disk) {
+    const uint64_t end = std::min(disk.GetSize(), kMaxSegmentCount * kStripeSize);
+    for (uint64_t offset = 0; offset < end; offset += kStripeSize) {
+      gateway.SubmitRequest(disk.GetName(), {RequestKind::kRead, offset});
+      if (!disk.IsReadOnly()) gateway.SubmitRequest(disk.GetName(), {RequestKind::kWrite, offset});
+    }
+  });
+}
+
+Status Run::CheckProgress() { return CheckProgress(SelectAll); }
+
+Status Run::AttachEverything() {
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, cluster.CallAdmin("list_disks"));
+  std::vector<std::string> names;
+  for (const pb::DiskInfo& disk : listing.disks()) {
+    if (disk.attachments().empty()) names.push_back(disk.name());
+    for (const pb::SnapshotInfo& snapshot : disk.snapshots()) {
+      if (snapshot.attachments().empty()) names.push_back(disk.name() + "@" + snapshot.name());
+    }
+  }
+  for (const std::string& name : names) {
+    const GatewayNode& gateway = random.DrawElement(cluster.GetGatewayNodes());
+    PETAL_RETURN_IF_ERROR(
+        cluster.CallAdmin("attach_disk", FormatAttachmentFields(name, gateway.GetName())).status());
+  }
+  return absl::OkStatus();
+}
+
+Status Run::ReadEverything() {
+  return SubmitAndWait(SelectAll, [](GatewayNode& gateway, const Disk& disk) {
+    // In stripes, so that one unavailable segment does not hide the others.
+    for (uint64_t offset = 0; offset < disk.GetSize(); offset += kStripeSize) {
+      const uint64_t length = std::min(kStripeSize, disk.GetSize() - offset);
+      gateway.SubmitRequest(disk.GetName(), {RequestKind::kRead, offset, length});
+    }
+  });
+}
+
+Status Run::SubmitAndWait(ExportFilter filter,
+                          absl::FunctionRef<void(GatewayNode&, const Disk&)> submit) {
+  std::vector<std::pair<GatewayNode*, RequestId>> requests;
+  for (GatewayNode& gateway : cluster.GetGatewayNodes()) {
+    for (const auto& disk : gateway.ListDisks()) {
+      if (!filter(gateway, *disk)) continue;
+      submit(gateway, *disk);
+      for (const RequestId id : gateway.ListPendingRequests(disk->GetName())) {
+        requests.emplace_back(&gateway, id);
+      }
+    }
+  }
+  const auto is_done = [&] {
+    while (!requests.empty() && !requests.back().first->IsPending(requests.back().second)) {
+      requests.pop_back();
+    }
+    return requests.empty();
+  };
+  if (simulation.RunUntil(is_done, SimulatedCluster::kRequestTimeout)) return absl::OkStatus();
+  return absl::DeadlineExceededError(
+      fmt::format("P4: no answer within {} s to {}", ToSeconds(SimulatedCluster::kRequestTimeout),
+                  cluster.GetHistory().DescribeRequest(requests.back().second)));
+}
+
+}  // namespace petal

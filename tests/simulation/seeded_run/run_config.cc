@@ -1,0 +1,50 @@
+#include "simulation/seeded_run/run_config.h"
+
+#include <fmt/core.h>
+
+namespace petal {
+
+RunConfig RunConfig::Draw(Random& random) {
+  RunConfig config;
+  config.has_small_drives = random.DrawChance(0.08);
+  config.episode_count = random.DrawBetween(2, 8);
+
+  ClusterConfig& cluster = config.cluster;
+  cluster.metadata_count = random.DrawOneOf({1, 3, 3, 3, 5});
+  cluster.storage_count = random.DrawOneOf({2, 3, 3, 3, 4, 4, 5, 6, 7, 8});
+  cluster.gateway_count = random.DrawBetween(1, 3);
+  cluster.max_drive_count = random.DrawBetween(1, 3);
+  cluster.drive_size = random.DrawOneOf({64, 128}) * kMiB;
+  cluster.rack_count = random.DrawOneOf({0, 0, 2, 3});
+  if (config.has_small_drives) {
+    cluster.storage_count = random.DrawBetween(2, 4);
+    cluster.max_drive_count = 1;
+    cluster.drive_size = random.DrawOneOf({8, 16}) * kMiB;
+  } else {
+    cluster.cluster.timing.expulsion_timeout = random.DrawOneOf<Duration>({5s, 20s, 10min, 10min});
+  }
+  cluster.log.snapshot_interval = random.DrawOneOf({4, 32, 4096});
+  cluster.storage.max_change_count = random.DrawOneOf({4, 64, 1 << 20});
+  cluster.storage.repair_batch_records = random.DrawOneOf({1, 8, 256});
+  cluster.block_store.max_pending_bytes = random.DrawOneOf({16 * kKiB, 512 * kKiB, 64 * kMiB});
+
+  config.network.min_latency = random.DrawOneOf<Duration>({10us, 50us, 500us});
+  config.network.max_jitter = random.DrawOneOf<Duration>({10us, 200us, 2ms});
+  config.network.fragment_probability = random.DrawOneOf({0.0, 0.1, 0.5});
+  config.network.window_size = random.DrawOneOf({64 * kKiB, kMiB});
+  return config;
+}
+
+std::string RunConfig::Describe() const {
+  return fmt::format(
+      "metadata_count={} storage_count={} gateway_count={} max_drive_count={} drive_size={} MiB "
+      "rack_count={} expulsion_timeout={} s snapshot_interval={} max_change_count={} "
+      "repair_batch_records={} max_pending_bytes={}",
+      cluster.metadata_count, cluster.storage_count, cluster.gateway_count, cluster.max_drive_count,
+      cluster.drive_size / kMiB, cluster.rack_count,
+      ToSeconds(cluster.cluster.timing.expulsion_timeout), cluster.log.snapshot_interval,
+      cluster.storage.max_change_count, cluster.storage.repair_batch_records,
+      cluster.block_store.max_pending_bytes);
+}
+
+}  // namespace petal

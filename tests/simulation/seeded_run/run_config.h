@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "simulation/cluster/cluster_config.h"
+#include "simulation/environment/simulated_network.h"
+
+namespace petal {
+
+// What a seed determines before its run starts.
+struct RunConfig {
+  ClusterConfig cluster;
+  NetworkOptions network;  // Without faults.
+  // The drives are smaller than the disks, so writes may fail with ResourceExhausted.
+  bool has_small_drives = false;
+  size_t episode_count = 0;
+
+  static RunConfig Draw(Random& random);
+  std::string Describe() const;
+};
+
+}  // namespace petal

@@ -1,0 +1,128 @@
+#include "simulation/seeded_run/run_seed.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+#include "base/coverage.h"
+#include "simulation/seeded_run/episodes.h"
+#include "simulation/seeded_run/swarm.h"
+
+namespace petal {
+namespace {
+
+Status CreateDisks(Run& run) {
+  PETAL_RETURN_IF_ERROR(run.cluster.WaitUntilHealthy());
+  for (uint64_t count = run.random.DrawBetween(1, 2); count > 0; --count) {
+    PETAL_RETURN_IF_ERROR(
+        run.cluster.CallAdmin("create_disk", run.admin_workload.DrawCreateDiskFields()).status());
+  }
+  return run.AttachEverything();
+}
+
+// Reads everything, and again with each server stopped, which verifies both copies of each block.
+Status VerifyCopies(Run& run) {
+  run.io_workload.Stop();
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  PETAL_RETURN_IF_ERROR(run.AttachEverything());
+  PETAL_RETURN_IF_ERROR(run.ReadEverything());
+  for (StorageNode* node : run.faults.ListStorageNodes()) {
+    PETAL_RETURN_IF_ERROR(run.cluster.WaitUntilHealthy());
+    node->Kill();
+    PETAL_RETURN_IF_ERROR(run.ReadEverything());
+    node->Start();
+  }
+  return run.cluster.WaitUntilHealthy();
+}
+
+// Requests to lost data may wait forever; the History checks those that are answered.
+Status ReadRemainingData(Run& run) {
+  run.faults.Heal();
+  run.simulation.RunFor(20s);
+  MarkCovered(run.ReadEverything().ok() ? "overlapping destruction: all reads answered"
+                                        : "overlapping destruction: some reads wait");
+  return absl::OkStatus();
+}
+
+struct Episode {
+  const char* name;
+  EpisodeFunction function;
+};
+
+constexpr auto kEpisodes = std::to_array<Episode>({
+    {"overlapping faults", RunOverlappingFaults},
+    {"single fault", RunSingleFault},
+    {"partial partition", RunPartialPartition},
+    {"flapping", RunFlapping},
+    {"metadata outage", RunMetadataOutage},
+    {"rolling restart", RunRollingRestart},
+    {"add server", RunAddServer},
+    {"drain server", RunDrainServer},
+    {"expulsion", RunExpulsion},
+    {"storage rollback", RunStorageRollback},
+    {"metadata rollback", RunMetadataRollback},
+    {"drive damage", RunDriveDamage},
+    {"survivor loss", RunSurvivorLoss},
+});
+
+std::vector<Episode> DrawEpisodes(Run& run) {
+  const std::vector<Episode> swarm = DrawSwarm(run.random, kEpisodes);
+  std::vector<Episode> episodes = {{"create disks", CreateDisks}};
+  if (run.config.has_small_drives) episodes.push_back({"full drives", RunFullDrives});
+  for (size_t index = 0; index < run.config.episode_count; ++index) {
+    episodes.push_back(run.random.DrawChance(0.3) ? kEpisodes[0] : run.random.DrawElement(swarm));
+  }
+  if (run.random.DrawChance(0.15)) {
+    episodes.push_back(
+        run.random.DrawOneOf<Episode>({{"overlapping rollbacks", RunOverlappingRollbacks},
+                                       {"overlapping drive damage", RunOverlappingDriveDamage}}));
+    episodes.push_back({"read remaining data", ReadRemainingData});
+  } else {
+    episodes.push_back({"verify copies", VerifyCopies});
+  }
+  return episodes;
+}
+
+void LogPlacement(Run& run) {
+  const auto listing = run.cluster.CallAdmin("list_disks").value_or(pb::AdminResponse());
+  for (const pb::DiskInfo& disk : listing.disks()) {
+    const auto details = run.cluster.CallAdmin("show_disk", fmt::format("name: '{}'", disk.name()));
+    if (details.ok()) spdlog::info("final state: {}", details->ShortDebugString());
+  }
+}
+
+// Returns the first failure to make progress; empty if none.
+std::string RunEpisodes(Run& run) {
+  for (const Episode& episode : DrawEpisodes(run)) {
+    spdlog::info("episode: {}", episode.name);
+    MarkCovered((std::string("episode: ") + episode.name).c_str());
+    const Status status = episode.function(run);
+    if (status.ok()) continue;
+    std::string failure =
+        fmt::format("episode '{}' at {:.6f} s: {}", episode.name,
+                    ToSeconds(run.simulation.GetElapsedTime()), GetMessage(status));
+    LogPlacement(run);
+    return failure;
+  }
+  return "";
+}
+
+}  // namespace
+
+SeedResult RunSeed(uint64_t seed) {
+  GetCoverageCounts().clear();
+  Run run(seed);
+  spdlog::info("seed {}: {}", seed, run.config.Describe());
+  SeedResult result{.failure = RunEpisodes(run)};
+  if (const Status safety = run.cluster.CheckSafety(); !safety.ok()) {
+    result.failure = GetMessage(safety);
+  }
+  result.trace_hash = run.simulation.GetTraceHash();
+  result.counts = GetCoverageCounts();
+  result.counts["total: events"] = run.simulation.GetEventCount();
+  result.counts["total: requests"] = run.cluster.GetHistory().GetRequestCount();
+  result.counts["total: simulated seconds"] = run.simulation.GetElapsedTime() / 1s;
+  return result;
+}
+
+}  // namespace petal

@@ -1,0 +1,206 @@
+#include "simulation/checker/history.h"
+
+#include <gmock/gmock.h>
+
+namespace petal {
+namespace {
+
+using ::testing::HasSubstr;
+
+class HistoryTest : public ::testing::Test {
+ protected:
+  HistoryTest() {
+    CompleteAdmin(MakeAttach("first"));
+    first_ = history_.OpenSession("first", "disk");
+  }
+
+  static pb::AdminRequest MakeAttach(const std::string& gateway, bool force = false) {
+    pb::AdminRequest request;
+    request.mutable_attach_disk()->set_name("disk");
+    request.mutable_attach_disk()->set_gateway(gateway);
+    request.mutable_attach_disk()->set_force(force);
+    return request;
+  }
+
+  static pb::AdminRequest MakeSnapshot() {
+    pb::AdminRequest request;
+    request.mutable_create_snapshot()->set_disk("disk");
+    request.mutable_create_snapshot()->set_snapshot("snapshot");
+    return request;
+  }
+
+  void CompleteAdmin(const pb::AdminRequest& request) {
+    history_.BeginAdminRequest(request);
+    history_.EndAdminRequest(request, Status());
+  }
+
+  History::SessionId ForceSecondGateway() {
+    CompleteAdmin(MakeAttach("second", /*force=*/true));
+    return history_.OpenSession("second", "disk");
+  }
+
+  RequestId BeginWrite(History::SessionId session, uint64_t offset = 0,
+                       uint64_t size = kBlockSize) {
+    return history_.BeginRequest(session, {RequestKind::kWrite, offset, size});
+  }
+
+  RequestId Write(History::SessionId session, uint64_t offset = 0, uint64_t size = kBlockSize) {
+    const RequestId id = BeginWrite(session, offset, size);
+    history_.EndRequest(id, Status());
+    return id;
+  }
+
+  // Records a read that returns the pattern `head` up to byte `split`, and then `tail`.
+  void ReadMixed(History::SessionId session, RequestId head, size_t split, RequestId tail,
+                 uint64_t offset = 0) {
+    std::vector<uint8_t> data(kBlockSize);
+    FillWritePattern(tail, offset, data);
+    FillWritePattern(head, offset, std::span(data).first(split));
+    history_.EndRequest(history_.BeginRequest(session, {.offset = offset}), Status(), data);
+  }
+
+  void Read(History::SessionId session, RequestId pattern, uint64_t offset = 0) {
+    ReadMixed(session, 0, 0, pattern, offset);
+  }
+
+  void ReadSnapshot(RequestId pattern, uint64_t offset = 0) {
+    Read(history_.OpenSession("first", "disk@snapshot"), pattern, offset);
+  }
+
+  std::string GetViolation() { return GetMessage(history_.Check()); }
+
+  Simulation simulation_{1};
+  History history_{simulation_};
+  History::SessionId first_ = 0;
+};
+
+TEST_F(HistoryTest, RejectsStaleRead) {
+  Read(first_, 0);
+  const RequestId old_write = Write(first_);
+  Read(first_, Write(first_));
+  EXPECT_EQ(GetViolation(), "");
+  Read(first_, old_write);
+  EXPECT_THAT(GetViolation(), HasSubstr("block 0 of disk is not linearizable"));
+}
+
+TEST_F(HistoryTest, RejectsMisdirectedRead) {
+  const RequestId id = Write(first_, 0, 2 * kBlockSize);
+  std::vector<uint8_t> data(kBlockSize);
+  FillWritePattern(id, kBlockSize, data);
+  history_.EndRequest(history_.BeginRequest(first_, {}), Status(), data);
+  EXPECT_THAT(GetViolation(), HasSubstr("not linearizable"));
+}
+
+TEST_F(HistoryTest, AcceptsSubBlockWriteAndRejectsTornBlock) {
+  const RequestId whole = Write(first_);
+  ReadMixed(first_, Write(first_, 0, 1001), 1001, whole);
+  EXPECT_EQ(GetViolation(), "");
+  const RequestId base = Write(first_);
+  const RequestId torn = BeginWrite(first_);
+  history_.AbandonRequest(torn);
+  ReadMixed(first_, torn, 512, base);
+  EXPECT_THAT(GetViolation(), HasSubstr("not linearizable"));
+}
+
+TEST_F(HistoryTest, OrdersOverlappingRequestsOnlyWithinSession) {
+  const RequestId id = BeginWrite(first_);
+  Read(history_.OpenSession("first", "disk"), 0);
+  history_.EndRequest(id, Status());
+  EXPECT_EQ(GetViolation(), "");
+  const RequestId next = BeginWrite(first_);
+  Read(first_, id);
+  history_.EndRequest(next, Status());
+  EXPECT_THAT(GetViolation(), HasSubstr("not linearizable"));
+}
+
+class IndeterminateWriteTest : public HistoryTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(IndeterminateWriteTest, MayOrMayNotTakeEffectButMustNotFlip) {
+  const RequestId id = BeginWrite(first_);
+  history_.AbandonRequest(id);
+  const auto second = ForceSecondGateway();
+  Read(second, GetParam() ? id : 0);
+  EXPECT_EQ(GetViolation(), "");
+  Read(second, GetParam() ? 0 : id);
+  EXPECT_THAT(GetViolation(), HasSubstr("not linearizable"));
+}
+
+INSTANTIATE_TEST_SUITE_P(FirstReadSeesIt, IndeterminateWriteTest, ::testing::Bool());
+
+TEST_F(HistoryTest, RejectsEffectOfRefusedWrite) {
+  history_.AllowError(StatusCode::kResourceExhausted);
+  const RequestId id = BeginWrite(first_);
+  history_.EndRequest(id, absl::ResourceExhaustedError("full"));
+  EXPECT_EQ(GetViolation(), "");
+  Read(first_, id);
+  EXPECT_THAT(GetViolation(), HasSubstr("not linearizable"));
+}
+
+TEST_F(HistoryTest, RejectsHoleOverData) {
+  Write(first_, kBlockSize);
+  const auto report_hole = [&](uint64_t length) {
+    history_.EndExtentsRequest(history_.BeginRequest(first_, {RequestKind::kGetExtents, 0, kMiB}),
+                               std::vector<DiskExtent>{{length, false}});
+  };
+  report_hole(kBlockSize);
+  EXPECT_EQ(GetViolation(), "");
+  report_hole(kMiB);
+  EXPECT_THAT(GetViolation(), HasSubstr("block 1 of disk"));
+}
+
+TEST_F(HistoryTest, RejectsWriteOfForcedOutGateway) {
+  const RequestId earlier = BeginWrite(first_);
+  ForceSecondGateway();
+  history_.EndRequest(earlier, Status());
+  history_.EndRequest(BeginWrite(first_), absl::AbortedError("deposed"));
+  EXPECT_EQ(GetViolation(), "");
+  Write(first_);
+  EXPECT_THAT(GetViolation(), HasSubstr("P3"));
+}
+
+TEST_F(HistoryTest, RejectsStaleReadOfForcedOutGateway) {
+  Write(ForceSecondGateway());
+  Read(first_, 0);
+  EXPECT_THAT(GetViolation(), HasSubstr("not linearizable"));
+}
+
+TEST_F(HistoryTest, RejectsAbortOnExclusiveAttachment) {
+  history_.EndRequest(BeginWrite(first_), absl::AbortedError("deposed"));
+  EXPECT_THAT(GetViolation(), HasSubstr("unexpected error ABORTED"));
+}
+
+TEST_F(HistoryTest, RejectsDataLossUnlessAllowed) {
+  history_.EndRequest(history_.BeginRequest(first_, {}), absl::DataLossError("no copy"));
+  EXPECT_THAT(GetViolation(), HasSubstr("unexpected error DATA_LOSS"));
+}
+
+TEST_F(HistoryTest, RejectsSnapshotWithLaterWrite) {
+  const RequestId earlier = Write(first_);
+  CompleteAdmin(MakeSnapshot());
+  const RequestId later = Write(first_);
+  ReadSnapshot(earlier);
+  EXPECT_EQ(GetViolation(), "");
+  ReadSnapshot(later);
+  EXPECT_THAT(GetViolation(), HasSubstr("P5"));
+}
+
+TEST_F(HistoryTest, RejectsSnapshotWithoutEarlierWrite) {
+  Write(first_);
+  CompleteAdmin(MakeSnapshot());
+  ReadSnapshot(0);
+  EXPECT_THAT(GetViolation(), HasSubstr("P5"));
+}
+
+TEST_F(HistoryTest, RejectsSnapshotThatIsNotOneCut) {
+  history_.BeginAdminRequest(MakeSnapshot());
+  Write(first_);
+  const RequestId second_write = Write(first_, kBlockSize);
+  history_.EndAdminRequest(MakeSnapshot(), Status());
+  ReadSnapshot(0);
+  EXPECT_EQ(GetViolation(), "");
+  ReadSnapshot(second_write, kBlockSize);
+  EXPECT_THAT(GetViolation(), HasSubstr("P5"));
+}
+
+}  // namespace
+}  // namespace petal
