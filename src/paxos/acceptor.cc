@@ -36,12 +36,14 @@ void CountVote(Context& context) {
   history.set_vote_count(history.vote_count() + 1);
 }
 
-void AcceptEntry(Context& context, const Entry& entry) {
+bool AcceptEntry(Context& context, const Entry& entry) {
   const Entry* stored = context.store.FindEntry(entry.slot());
-  if (entry.slot() > context.GetChosenSlot() &&
-      (stored == nullptr || stored->ballot() < entry.ballot())) {
-    context.store.PutEntry(entry);
+  if (entry.slot() <= context.GetChosenSlot() ||
+      (stored != nullptr && stored->ballot() >= entry.ballot())) {
+    return false;
   }
+  context.store.PutEntry(entry);
+  return true;
 }
 
 EntryPage ReadAcceptedPage(const Context& context, uint64_t first_slot) {
@@ -56,7 +58,7 @@ EntryPage ReadAcceptedPage(const Context& context, uint64_t first_slot) {
 void HandlePrepare(Context& context, const Header& header, const Prepare& prepare) {
   // The header alone tells the candidate of the higher ballot or the newer configuration.
   if (!CanVote(context, prepare.ballot())) return context.Send(header.address(), {});
-  CountVote(context);
+  if (prepare.first_slot() == 0) CountVote(context);
   context.store.Sync([&context, address = header.address(), prepare] {
     if (!CanVote(context, prepare.ballot())) return;
     Message reply;
@@ -76,25 +78,23 @@ void HandleAccept(Context& context, const Header& header, const Accept& accept) 
     const uint64_t chosen_slot = context.GetChosenSlot();
     for (const Entry& entry : accept.entries()) {
       if (entry.slot() <= chosen_slot || entry.slot() > chosen_slot + kMaxUnchosenSlots) continue;
-      AcceptEntry(context, entry);
+      if (AcceptEntry(context, entry)) CountVote(context);
       accepted.add_slots(entry.slot());
     }
   } else if (IsLearner(context)) {
     accepted.set_outcome(Accepted::LEARNER);
   }
   if (accepted.slots().empty()) return context.Send(header.address(), std::move(reply));
-  CountVote(context);
   context.store.Sync([&context, address = header.address(), reply = std::move(reply)]() mutable {
     context.Send(address, std::move(reply));
   });
 }
 
 bool PageCursor::Advance(const Header& header, const EntryPage& page) {
-  if (is_complete || page.first_slot() != next_slot) return false;
+  if (IsComplete() || page.first_slot() != next_slot) return false;
   chosen_slot = std::max(chosen_slot, header.chosen_slot());
-  next_slot = page.next_slot();
-  is_complete = next_slot == 0;
-  if (!is_complete) MarkCovered("paxos.entries_span_pages");
+  next_slot = page.next_slot() == 0 ? LogStore::kLastSlot : page.next_slot();
+  if (!IsComplete()) MarkCovered("paxos.entries_span_pages");
   return true;
 }
 

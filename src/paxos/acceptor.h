@@ -13,8 +13,9 @@ bool RaisePromise(Context& context, const Ballot& ballot);
 // Counts a promise or an accept in this member's history.
 void CountVote(Context& context);
 
-// Stores `entry`, unless its slot is chosen or holds a ballot at least as high.
-void AcceptEntry(Context& context, const Entry& entry);
+// Stores `entry`, unless its slot is chosen or holds a ballot at least as high. Returns
+// whether it did.
+bool AcceptEntry(Context& context, const Entry& entry);
 
 // Returns the accepted entries that are not known to be chosen, from `first_slot`.
 EntryPage ReadAcceptedPage(const Context& context, uint64_t first_slot);
@@ -26,14 +27,14 @@ void HandleAccept(Context& context, const Header& header, const Accept& accept);
 struct PageCursor {
   // Returns false, and changes nothing, unless `page` is the next one.
   bool Advance(const Header& header, const EntryPage& page);
+  bool IsComplete() const { return next_slot == LogStore::kLastSlot; }
   // Whether this member has seen all of the peer's entries, the chosen ones through catch-up.
   bool HasAllEntries(const Context& context) const {
-    return is_complete && context.GetChosenSlot() >= chosen_slot;
+    return IsComplete() && context.GetChosenSlot() >= chosen_slot;
   }
 
   uint64_t next_slot = 0;
   uint64_t chosen_slot = 0;
-  bool is_complete = false;
 };
 
 }  // namespace petal::paxos

@@ -40,8 +40,8 @@ void BootVerifier::StartRound(State state) {
 void BootVerifier::SendProbe(const std::string& address, const Peer& peer) const {
   Message message;
   message.mutable_probe()->set_nonce(nonce_);
-  message.mutable_probe()->set_first_slot(peer.cursor.is_complete ? LogStore::kLastSlot
-                                                                  : peer.cursor.next_slot);
+  message.mutable_probe()->set_records_boot(state_ == State::kRecording);
+  message.mutable_probe()->set_first_slot(peer.cursor.next_slot);
   context_.Send(address, std::move(message));
 }
 
@@ -55,12 +55,15 @@ void BootVerifier::HandleProbeReply(const Header& header, const ProbeReply& repl
   if (header.configuration_version() > context_.configuration.version()) return;
   const bool is_listed = context_.IsListed(header.address(), header.member_id());
   if (state_ == State::kRecording && is_listed && !reply.is_boot_recorded()) return;
+  // A peer that restarted may have forgotten slots that it reported as chosen.
+  if (is_listed != peer.is_listed || header.chosen_slot() < peer.cursor.chosen_slot) {
+    peer = {.is_listed = is_listed};
+  }
   if (!peer.cursor.Advance(header, reply.page())) return;
-  peer.is_listed = is_listed;
   // A leader counts its own vote before any peer can witness it. If that vote was lost, the rest of
   // its quorum still holds the entry. Reporting any proposed entry in a promise is safe.
   for (const Entry& entry : reply.page().entries()) AcceptEntry(context_, entry);
-  if (!peer.cursor.is_complete) SendProbe(header.address(), peer);
+  if (!peer.cursor.IsComplete()) SendProbe(header.address(), peer);
 }
 
 void BootVerifier::HandleConnectionRefused(const std::string& address) {

@@ -25,19 +25,19 @@ void Candidate::SendPrepares() const {
 }
 
 void Candidate::SendPrepare(const std::string& address, const PageCursor& cursor) const {
-  if (cursor.is_complete) return;
   Message message;
   *message.mutable_prepare()->mutable_ballot() = ballot_;
   message.mutable_prepare()->set_first_slot(cursor.next_slot);
   context_.Send(address, std::move(message));
 }
 
-void Candidate::HandlePromise(const Header& header, const Promise& promise) {
+bool Candidate::HandlePromise(const Header& header, const Promise& promise) {
   const auto found = cursors_.find(header.address());
-  if (promise.ballot() != ballot_ || found == cursors_.end()) return;
-  if (!found->second.Advance(header, promise.page())) return;
+  if (promise.ballot() != ballot_ || found == cursors_.end()) return false;
+  if (!found->second.Advance(header, promise.page())) return false;
   MergeEntries(promise.page().entries());
-  SendPrepare(header.address(), found->second);
+  if (!found->second.IsComplete()) SendPrepare(header.address(), found->second);
+  return true;
 }
 
 void Candidate::MergeEntries(const EntryList& entries) {

@@ -14,10 +14,10 @@ class Candidate {
   explicit Candidate(Context& context);
 
   const Ballot& GetBallot() const { return ballot_; }
-  // Repeats the requests that are unanswered.
+  // Repeats the requests, also to peers that have promised, which keeps them from standing.
   void SendPrepares() const;
-  // The sender must be a current voter.
-  void HandlePromise(const Header& header, const Promise& promise);
+  // The sender must be a current voter. Returns whether the promise holds a new page.
+  bool HandlePromise(const Header& header, const Promise& promise);
 
   // Whether a quorum has promised, and this member has learned all that they know to be chosen.
   bool HasWon() const;

@@ -43,7 +43,9 @@ void CatchUp::SendFetch() {
 }
 
 void CatchUp::HandleFetch(const Header& header, const Fetch& fetch) {
-  if (!context_.HasGroup()) return;
+  // A group that has chosen nothing may yet be founded again, if its founder is wiped. The new
+  // founder asks only the founding addresses, so no other member may keep a copy of this group.
+  if (context_.GetChosenSlot() == 0 && context_.FindVoter(header.address()) == nullptr) return;
   Message message;
   FetchReply& reply = *message.mutable_fetch_reply();
   reply.set_nonce(fetch.nonce());

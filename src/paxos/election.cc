@@ -37,9 +37,9 @@ void Election::HandleHigherBallot() {
   RestartTimeout();
 }
 
-void Election::HandleConnectionRefused(const std::string& address) {
+void Election::HandlePeerExit(const std::string& address) {
   if (address != leader_address_) return;
-  MarkCovered("paxos.leader_refused_connection");
+  MarkCovered("paxos.leader_exited");
   leader_address_.clear();
   remaining_ticks_ = 0;
 }
@@ -126,7 +126,9 @@ void Election::StartCandidacy() {
 }
 
 void Election::HandlePromise(const Header& header, const Promise& promise) {
-  if (candidate_) candidate_->HandlePromise(header, promise);
+  if (candidate_ && candidate_->HandlePromise(header, promise)) {
+    remaining_ticks_ = std::max(remaining_ticks_, context_.GetTimeoutTicks());
+  }
 }
 
 }  // namespace petal::paxos

@@ -19,7 +19,7 @@ class Election {
   // The leader that this member follows; empty if none.
   const std::string& GetLeaderAddress() const { return leader_address_; }
 
-  // Notes a sign of life from a leader, or that the sender no longer leads.
+  // Notes a sign of life from a leader.
   void ObservePeer(const Header& header);
   // Abandons any candidacy, and gives another member a full timeout to win.
   void RestartTimeout();
@@ -31,7 +31,7 @@ class Election {
   void HandlePreVoteGrant(const Header& header, const PreVoteGrant& grant);
   void HandleTakeOver(const Header& header);
   void HandlePromise(const Header& header, const Promise& promise);
-  void HandleConnectionRefused(const std::string& address);
+  void HandlePeerExit(const std::string& address);
   void HandleTick();
 
  private:

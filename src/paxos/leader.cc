@@ -287,6 +287,17 @@ void Leader::FinishReads() {
   }
 }
 
+void Leader::RetransmitProposals(const std::string& address) {
+  const Followers::Follower* follower = followers_.FindReachable(address);
+  if (follower == nullptr || follower->outcome != Accepted::VOTED) return;
+  const auto overdue = std::ranges::find_if(proposals_, [&](const Proposal& proposal) {
+    return proposal.age_ticks >= kRetransmissionTicks &&
+           !proposal.voter_addresses.contains(address);
+  });
+  if (overdue == proposals_.end()) return;
+  SendAccept(address, context_.GetChosenSlot() + 1 + (overdue - proposals_.begin()));
+}
+
 void Leader::HandleTick() {
   if (!context_.is_leading) return;
   followers_.HandleTick();
@@ -295,16 +306,9 @@ void Leader::HandleTick() {
     return Stop();
   }
   for (Proposal& proposal : proposals_) ++proposal.age_ticks;
-  ++sequence_;
-  for (const std::string& address : ListRecipients()) {
-    const auto overdue = std::ranges::find_if(proposals_, [&](const Proposal& proposal) {
-      return proposal.age_ticks >= kRetransmissionTicks &&
-             !proposal.voter_addresses.contains(address);
-    });
-    SendAccept(address, overdue == proposals_.end()
-                            ? kNoEntries
-                            : context_.GetChosenSlot() + 1 + (overdue - proposals_.begin()));
-  }
+  // A heartbeat carries no entries, so that its reply does not wait for the follower's storage.
+  BroadcastAccepts(kNoEntries);
+  for (const std::string& address : context_.ListPeers()) RetransmitProposals(address);
   if (transfer_ticks_ == 0) return;
   if (--transfer_ticks_ == 0) return ScheduleFlush();
   SendTakeOver();

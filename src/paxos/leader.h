@@ -71,6 +71,7 @@ class Leader {
   // Returns the slot of the first entry that did not fit, or 0.
   uint64_t SendAccept(const std::string& address, uint64_t first_slot);
   void BroadcastAccepts(uint64_t first_slot);
+  void RetransmitProposals(const std::string& address);
   std::vector<std::string> ListRecipients() const;
   void RecordVote(const std::string& address, uint64_t slot);
   void CommitProposals();

@@ -135,25 +135,33 @@ void Member::DispatchGroupMessage(const Message& message) {
 }
 
 void Member::HandleProbe(const Header& header, const Probe& probe) {
-  if (!context_.HasGroup()) {
-    // Having told a founder that it has no group, this member must not join one through a reply
-    // that was sent earlier: that group's last member may have been wiped since.
-    if (learner_.IsSavingSnapshot()) return;
-    if (header.group_id() == 0 && probe.nonce() != 0) catch_up_.CancelRequests();
+  // A leader sends no probe, so this one comes from a new process.
+  election_.HandlePeerExit(header.address());
+  // Having told a founder that it has no group, this member must not join one through a reply that
+  // was sent earlier: the last member of that group may have been wiped since.
+  if (!context_.HasGroup() && header.group_id() == 0 && probe.nonce() != 0) {
+    catch_up_.CancelRequests();
   }
-  context_.store.Sync([this, address = header.address(), probe,
-                       is_boot_recorded = IsFromCurrentBoot(context_, header)] {
-    if (!context_.HasGroup() && learner_.IsSavingSnapshot()) return;
-    Message message;
-    ProbeReply& reply = *message.mutable_probe_reply();
-    reply.set_nonce(probe.nonce());
-    *reply.mutable_page() = ReadAcceptedPage(context_, probe.first_slot());
-    reply.set_is_boot_recorded(is_boot_recorded);
-    for (const std::string& founding_address : context_.options.addresses) {
-      reply.add_founding_addresses(founding_address);
-    }
-    context_.Send(address, std::move(message));
+  const bool is_boot_recorded = probe.records_boot() && IsFromCurrentBoot(context_, header);
+  if (context_.HasGroup() && !is_boot_recorded) {
+    return SendProbeReply(header.address(), probe, /*is_boot_recorded=*/false);
+  }
+  context_.store.Sync([this, address = header.address(), probe, is_boot_recorded] {
+    SendProbeReply(address, probe, is_boot_recorded);
   });
+}
+
+void Member::SendProbeReply(const std::string& address, const Probe& probe, bool is_boot_recorded) {
+  if (!context_.HasGroup() && learner_.IsSavingSnapshot()) return;
+  Message message;
+  ProbeReply& reply = *message.mutable_probe_reply();
+  reply.set_nonce(probe.nonce());
+  *reply.mutable_page() = ReadAcceptedPage(context_, probe.first_slot());
+  reply.set_is_boot_recorded(is_boot_recorded);
+  for (const std::string& founding_address : context_.options.addresses) {
+    reply.add_founding_addresses(founding_address);
+  }
+  context_.Send(address, std::move(message));
 }
 
 void Member::HandleTick() {
@@ -193,7 +201,7 @@ void Member::Advance() {
 
 void Member::ReportConnectionRefused(const std::string& address) {
   context_.Defer([this, address] {
-    election_.HandleConnectionRefused(address);
+    election_.HandlePeerExit(address);
     boot_verifier_.HandleConnectionRefused(address);
     Advance();
   });

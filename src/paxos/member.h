@@ -38,6 +38,7 @@ class Member final : public ReplicatedLog {
   void ObserveHeader(const Header& header);
   void DispatchGroupMessage(const Message& message);
   void HandleProbe(const Header& header, const Probe& probe);
+  void SendProbeReply(const std::string& address, const Probe& probe, bool is_boot_recorded);
   void HandleTick();
   void SearchForGroup();
   // Takes every step that the latest event has enabled.

@@ -165,13 +165,18 @@ void RandomRun::DamageStorage(TestNode& node, StorageImage image) {
   const bool is_empty = image.member_state.empty();
   node.options.witness_timeout = is_empty ? LogOptions().witness_timeout : 1h;
   node.is_refusal_reported = is_empty;
+  const uint64_t replaced_id = node.GetStoredState().history().member_id();
   node.RestartFrom(std::move(image));
+  const uint64_t restored_id = node.GetStoredState().history().member_id();
+  if (restored_id != replaced_id) superseded_ids_.insert(restored_id);
 }
 
 void RandomRun::ClearRepairedDamage() {
   for (TestNode* node : nodes_) {
     if (!node->IsVoter()) continue;
-    damaged_addresses_.erase(node->options.address);
+    if (!superseded_ids_.contains(node->GetStoredState().history().member_id())) {
+      damaged_addresses_.erase(node->options.address);
+    }
     node->options.witness_timeout = LogOptions().witness_timeout;
     node->is_refusal_reported = true;
   }
@@ -216,6 +221,7 @@ void RandomRun::Heal() {
     if (!replacement_ && acknowledged_count_ > previous_count && group_.HasConverged()) return;
   }
   ReportViolation("liveness: no convergence within 30 s of healing");
+  for (const TestNode* node : nodes_) ReportViolation(node->DescribeState());
 }
 
 }  // namespace petal::paxos

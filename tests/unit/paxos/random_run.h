@@ -46,6 +46,9 @@ class RandomRun {
   std::vector<TestNode*> nodes_;
   // The addresses of the nodes that have not voted since they lost storage.
   std::set<std::string> damaged_addresses_;
+  // Identities that were restored over a later one. Such a node stays damaged even if it votes: the
+  // promotion of the later identity may be in flight, and would remove it.
+  std::set<uint64_t> superseded_ids_;
   std::map<std::string, StorageImage> images_;  // By address.
   std::set<std::pair<std::string, std::string>> down_links_;
   std::optional<Replacement> replacement_;

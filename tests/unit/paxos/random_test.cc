@@ -10,7 +10,13 @@
 namespace petal::paxos {
 namespace {
 
-constexpr uint64_t kDefaultSeedCount = 300;
+// Enough seeds to reach every rare branch.
+constexpr uint64_t kCoverageSeedCount = 500;
+#ifdef __SANITIZE_ADDRESS__
+constexpr uint64_t kDefaultSeedCount = 50;  // A seed takes about ten times as long.
+#else
+constexpr uint64_t kDefaultSeedCount = kCoverageSeedCount;
+#endif
 
 uint64_t ReadEnvironmentNumber(const char* name, uint64_t default_value) {
   const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): one thread.
@@ -24,14 +30,13 @@ TEST(RandomTest, KeepsEveryGuaranteeUnderFaults) {
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     ASSERT_THAT(RandomRun(seed).Run(), testing::IsEmpty()) << "PAXOS_FIRST_SEED=" << seed;
   }
-  if (seed_count < kDefaultSeedCount) return;
+  if (seed_count < kCoverageSeedCount) return;
   for (const char* name : {
            "paxos.conflicting_values_recovered",
            "paxos.entries_span_pages",
            "paxos.gap_filled",
-           "paxos.leader_learned_from_peer",
+           "paxos.leader_exited",
            "paxos.leader_lost_quorum",
-           "paxos.leader_refused_connection",
            "paxos.leader_stopped_by_configuration",
            "paxos.leadership_transferred",
            "paxos.member_replaced",

@@ -1,5 +1,6 @@
 #include "unit/paxos/test_group.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -39,10 +40,20 @@ void TestNode::RestartFrom(StorageImage image) {
   Start();
 }
 
-uint64_t TestNode::GetStoredMemberId() const {
+MemberState TestNode::GetStoredState() const {
   MemberState state;
   PETAL_CHECK(state.ParseFromString(storage.CopyImage().member_state));
-  return state.history().member_id();
+  return state;
+}
+
+std::string TestNode::DescribeState() const {
+  const MemberState state = GetStoredState();
+  std::string members;
+  for (const MemberStatus& member : log->ListMembers()) members += member.address;
+  return fmt::format("{}: members={} leader={} is_voter={} boot={} chosen={} promised={}.{}",
+                     options.address, members, log->GetLeaderAddress(), IsVoter(),
+                     state.history().boot_count(), state.chosen_slot(),
+                     state.promised().configuration_version(), state.promised().round());
 }
 
 void TestNode::SendMessage(const std::string& address, std::string message) {

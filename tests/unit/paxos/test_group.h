@@ -27,7 +27,9 @@ struct TestNode final : Transport {
   bool IsRunning() const { return log != nullptr; }
   bool IsVoter() const { return IsRunning() && log->IsVoter(); }
   bool IsLeader() const { return IsRunning() && log->IsLeader(); }
-  uint64_t GetStoredMemberId() const;
+  MemberState GetStoredState() const;
+  // For a failure message. The node must be running.
+  std::string DescribeState() const;
 
   void SendMessage(const std::string& address, std::string message) override;
 
@@ -55,8 +57,7 @@ struct NetworkFaults {
 class TestGroup {
  public:
   using LinkFilter = std::function<bool(const TestNode& from, const TestNode& to)>;
-  using MessageFilter =
-      std::function<bool(const TestNode& from, const TestNode& to, const Message& message)>;
+  using MessageFilter = std::function<bool(TestNode& from, TestNode& to, const Message& message)>;
 
   // Creates the nodes without starting them.
   TestGroup(uint64_t seed, size_t size, LogOptions options = {});

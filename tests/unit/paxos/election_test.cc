@@ -1,0 +1,143 @@
+#include "unit/paxos/scenario.h"
+
+namespace petal::paxos {
+namespace {
+
+class ElectionTest : public Scenario {
+ protected:
+  // Returns the longest of 200 failovers, in simulated time.
+  Duration MeasureWorstFailover(CrashKind kind) {
+    Duration worst{};
+    for (int index = 0; index < 200; ++index) {
+      RunFor(group_->simulation.GetRandom().DrawDuration(100ms, 200ms));
+      TestNode& leader = *group_->FindLeader();
+      leader.Crash(kind);
+      worst = std::max(worst, MeasureTimeUntil([&] { return group_->FindLeader() != nullptr; }));
+      leader.Start();
+      EXPECT_TRUE(WaitForConvergence());
+    }
+    RecordProperty("worst_failover_ms", static_cast<int>(worst / 1ms));
+    return worst;
+  }
+
+  void ExpectUnchangedLeadership(uint64_t leadership_count) {
+    EXPECT_TRUE(GetLeader().IsLeader());
+    EXPECT_EQ(GetLeader().state_machine->GetLeadershipCount(), leadership_count);
+  }
+};
+
+TEST_F(ElectionTest, ReplacesASilentLeader) {
+  StartGroup(3);
+  EXPECT_LT(MeasureWorstFailover(CrashKind::kPowerLoss), 750ms);
+}
+
+TEST_F(ElectionTest, ReplacesAnExitedLeaderEarly) {
+  StartGroup(5);
+  EXPECT_LT(MeasureWorstFailover(CrashKind::kKill), 200ms);
+}
+
+TEST_F(ElectionTest, ElectsAtOnceWhenFollowersReportARefusedConnection) {
+  StartGroup(3);
+  GetLeader().Crash(CrashKind::kKill);
+  GetFollower(0).log->ReportConnectionRefused(GetLeader().options.address);
+  GetFollower(1).log->ReportConnectionRefused(GetLeader().options.address);
+  EXPECT_LT(MeasureTimeUntil([&] { return group_->FindLeader() != nullptr; }), 20ms);
+}
+
+TEST_F(ElectionTest, ElectsAtOnceWhenTheLeaderRestarts) {
+  StartGroup(3);
+  GetLeader().Crash();
+  GetLeader().Start();
+  EXPECT_LT(MeasureTimeUntil([&] { return group_->FindLeader() != nullptr; }), 100ms);
+}
+
+TEST_F(ElectionTest, FollowerThatCannotHearTheLeaderDoesNotDeposeIt) {
+  StartGroup(3);
+  const uint64_t leadership_count = GetLeader().state_machine->GetLeadershipCount();
+  group_->is_link_down = [&](const TestNode& from, const TestNode& to) {
+    return &from == &GetLeader() && &to == &GetFollower(0);
+  };
+  RunFor(10s);
+  HealNetwork();
+  RunFor(1s);
+  ExpectUnchangedLeadership(leadership_count);
+  EXPECT_GT(GetCoverageCounts()["paxos.pre_vote_refused"], 100);
+}
+
+TEST_F(ElectionTest, FlappingFollowerDoesNotDeposeTheLeader) {
+  StartGroup(3);
+  const uint64_t leadership_count = GetLeader().state_machine->GetLeadershipCount();
+  for (int index = 0; index < 20; ++index) {
+    GetFollower(0).Crash();
+    GetFollower(0).Start();
+    RunFor(100ms);
+    GetFollower(0).log->ReportConnectionRefused(GetLeader().options.address);
+    Isolate(GetFollower(0));
+    RunFor(1s);
+    HealNetwork();
+  }
+  ExpectUnchangedLeadership(leadership_count);
+}
+
+TEST_F(ElectionTest, PauseOfEveryMemberStartsNoElection) {
+  StartGroup(3);
+  const uint64_t leadership_count = GetLeader().state_machine->GetLeadershipCount();
+  for (TestNode& node : group_->nodes) node.process.Pause();
+  RunFor(1min);
+  for (TestNode& node : group_->nodes) node.process.Resume();
+  RunFor(2s);
+  ExpectUnchangedLeadership(leadership_count);
+}
+
+TEST_F(ElectionTest, LeaderThatHearsNoQuorumStepsDown) {
+  StartGroup(3);
+  group_->is_link_down = [&](const TestNode&, const TestNode& to) { return &to == &GetLeader(); };
+  EXPECT_EQ(Propose(GetLeader(), "x").code(), StatusCode::kUnavailable);
+  EXPECT_FALSE(GetLeader().IsLeader());
+  EXPECT_TRUE(WaitUntil([&] { return group_->FindLeader() != nullptr; }, 2s));
+}
+
+TEST_F(ElectionTest, ElectsWithStorageSlowerThanTheElectionTimeout) {
+  StartGroup(5);
+  for (TestNode& node : group_->nodes) node.storage.SetLatency(800ms, 1200ms);
+  GetLeader().Crash();
+  ASSERT_TRUE(WaitForConvergence());
+  EXPECT_TRUE(Propose(*group_->FindLeader(), "x").ok());
+}
+
+TEST_F(ElectionTest, PhaseOneMayTakeLongerThanTheElectionTimeout) {
+  StartGroup(5, {.page_bytes = 1});
+  GetFollower(3).Crash();
+  group_->is_link_down = [&](const TestNode&, const TestNode& to) { return &to == &GetLeader(); };
+  for (int index = 0; index < 30; ++index) GetLeader().log->Propose("x", [](auto) {});
+  RunFor(10ms);
+  GetLeader().Crash();
+  GetFollower(3).Start();
+  group_->faults = {.min_delay = 100ms, .max_delay = 120ms};
+  ASSERT_TRUE(WaitForConvergence());
+  EXPECT_EQ(group_->history.commands.size(), 30);
+}
+
+TEST_F(ElectionTest, TransferFinishesProposalsInFlight) {
+  StartGroup(3);
+  Status outcome = absl::UnknownError("no outcome");
+  GetLeader().log->Propose("x", [&](const auto& result) { outcome = result.status(); });
+  RunFor(1us);
+  GetLeader().log->TransferLeadership();
+  EXPECT_LT(
+      MeasureTimeUntil([&] { return GetFollower(0).IsLeader() || GetFollower(1).IsLeader(); }),
+      20ms);
+  EXPECT_TRUE(outcome.ok());
+}
+
+TEST_F(ElectionTest, LeaderResumesIfItsSuccessorDoesNotTakeOver) {
+  StartGroup(3);
+  group_->is_message_dropped = [](const TestNode&, const TestNode&, const Message& message) {
+    return message.has_take_over();
+  };
+  GetLeader().log->TransferLeadership();
+  EXPECT_TRUE(Propose(GetLeader(), "x").ok());
+}
+
+}  // namespace
+}  // namespace petal::paxos
