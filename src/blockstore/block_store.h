@@ -63,11 +63,26 @@ struct WriteStamp {
 struct StoreUsage {
   uint64_t capacity_bytes = 0;  // Space for block data.
   uint64_t used_bytes = 0;
+  // Space for the index and the change logs (33 bytes a change). At its capacity, Write and Install
+  // fail as on a full device, so raise the replicas' horizons well before.
+  uint64_t metadata_capacity_bytes = 0;
+  uint64_t metadata_used_bytes = 0;
 };
 
 struct BlockStoreOptions {
   // Write and Install return Unavailable while this many bytes are waiting to become durable.
   uint64_t max_pending_bytes = 64 * kMiB;
+
+  // Internal limits, which tests shrink to reach rare branches.
+
+  // A batch ends with the mutation that brings it to this size.
+  uint64_t max_batch_bytes = 16 * kMiB;
+  // The log bytes between checkpoints, unless that exceeds 1/16 of the log.
+  uint64_t checkpoint_interval_bytes = 32 * kMiB;
+  // A checkpoint advances in steps of about this size.
+  uint64_t image_record_bytes = 2 * kKiB;
+  // The index pages, counted once per layer, that one background step examines after SetLayers.
+  uint64_t collection_slice_size = 256;
 };
 
 // The replicas on one device, used from one event loop. To shut down, destroy the device first and

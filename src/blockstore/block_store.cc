@@ -1,0 +1,298 @@
+#include "blockstore/block_store.h"
+
+#include <fmt/core.h>
+
+#include <map>
+
+#include "base/coverage.h"
+#include "blockstore/block_reader.h"
+#include "blockstore/checkpointer.h"
+#include "blockstore/index_queries.h"
+#include "blockstore/recovery.h"
+#include "blockstore/space_manager.h"
+#include "blockstore/superblock.h"
+
+namespace petal {
+namespace blockstore {
+namespace {
+
+constexpr size_t kMaxPropertiesSize = 2 * kKiB;
+constexpr Duration kCollectionInterval = 1ms;
+
+BlockRange ClampRange(BlockRange blocks) {
+  return {std::min(blocks.begin, kSegmentBlockLimit), std::min(blocks.end, kSegmentBlockLimit)};
+}
+
+Status CheckWrite(const WriteStamp& stamp, BlockRange blocks) {
+  if (IsValidRange(blocks) && stamp.layer < LayerRange().end) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("blocks [{}, {}) of layer {} are out of range",
+                                                blocks.begin, blocks.end, stamp.layer));
+}
+
+Status CheckDataSize(ByteSpan data) {
+  if (data.size() % kBlockSize == 0 && data.size() <= BlockStore::kMaxTransferBlocks * kBlockSize) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(fmt::format("{} bytes are not 0 to {} whole blocks",
+                                                data.size(), BlockStore::kMaxTransferBlocks));
+}
+
+Status CheckInstall(SegmentId segment, BlockRange blocks, LayerRange layers,
+                    std::span<const BlockRecord> records, ByteSpan data) {
+  PETAL_RETURN_IF_ERROR(CheckWrite({}, blocks));
+  PETAL_RETURN_IF_ERROR(CheckDataSize(data));
+  if (std::ranges::count(records, RecordKind::kData, &BlockRecord::kind) * kBlockSize !=
+      data.size()) {
+    return absl::InvalidArgumentError("the data size does not match the number of data records");
+  }
+  const BlockRecord* previous = nullptr;
+  for (const BlockRecord& record : records) {
+    if (record.block < blocks.begin || record.block >= blocks.end || record.layer < layers.begin ||
+        record.layer >= layers.end || record.kind > RecordKind::kDamaged ||
+        (previous != nullptr &&
+         std::tie(previous->block, previous->layer) >= std::tie(record.block, record.layer))) {
+      return absl::InvalidArgumentError(fmt::format(
+          "the record of block {}, layer {} is out of range or order", record.block, record.layer));
+    }
+    previous = &record;
+    if (record.kind != RecordKind::kData) continue;
+    if (ComputeDataChecksum(segment, record.block, data.first(kBlockSize)) != record.checksum) {
+      return absl::DataLossError(fmt::format("block {} does not match its checksum", record.block));
+    }
+    data = data.subspan(kBlockSize);
+  }
+  return absl::OkStatus();
+}
+
+// Each mutation builds one record, applies it to the state and appends it to the log.
+class LoggedBlockStore final : public BlockStore {
+ public:
+  LoggedBlockStore(EventLoop& loop, Device& device, BlockStoreOptions options,
+                   std::unique_ptr<RecoveredStore> store)
+      : loop_(loop),
+        options_(options),
+        store_(std::move(store)),
+        state_(store_->state),
+        uuid_(
+            fmt::format("{:016x}{:016x}", store_->superblock.uuid[0], store_->superblock.uuid[1])),
+        log_(loop, device, store_->superblock, store_->last.commit, store_->last.log_tail),
+        checkpointer_(state_, log_,
+                      std::min(options.checkpoint_interval_bytes,
+                               SpaceManager::GetLogCapacity(store_->superblock) / 16),
+                      options.image_record_bytes),
+        reader_(loop, device, log_),
+        space_(*store_, log_, reader_, options.max_pending_bytes),
+        collection_timer_(loop) {
+    for (const auto& [segment, replica] : state_.GetReplicas()) {
+      if (replica->layers.head > 0) StartCollection(segment);
+    }
+  }
+
+  const std::string& GetUuid() const override { return uuid_; }
+  uint64_t GetCommitCounter() const override { return log_.GetDurableBatchNumber(); }
+  StoreUsage GetUsage() const override { return space_.GetUsage(); }
+  Status GetHealth() const override { return log_.GetHealth(); }
+  const std::string& GetProperties() const override { return state_.GetProperties(); }
+  void WaitDurable(StatusCallback on_done) override { log_.WaitDurable(std::move(on_done)); }
+
+  Duration GetOldestOperationAge() const override {
+    const Time now = loop_.GetTime();
+    const auto read_start = reader_.GetOldestStart();
+    return now - std::min(log_.GetSubmitTime().value_or(now), read_start ? read_start->time : now);
+  }
+
+  void SetProperties(std::string properties) override {
+    PETAL_CHECK(properties.size() <= kMaxPropertiesSize);
+    BeginRecord(record_, RecordType::kSetProperties, {});
+    AppendBytes(record_, AsBytes(properties));
+    CommitRecord();
+  }
+
+  std::vector<SegmentId> ListReplicas() const override {
+    std::vector<SegmentId> segments;
+    for (const auto& [segment, replica] : state_.GetReplicas()) segments.push_back(segment);
+    return segments;
+  }
+  const ReplicaProgress& GetProgress(SegmentId segment) const override {
+    return state_.GetReplica(segment).progress;
+  }
+  const std::deque<Change>& GetChanges(SegmentId segment) const override {
+    return state_.GetReplica(segment).changes;
+  }
+  const LayerSet& GetLayers(SegmentId segment) const override {
+    return state_.GetReplica(segment).layers;
+  }
+  uint64_t GetUsedBytes(SegmentId segment) const override {
+    return GetIndex(segment).GetDataBlockCount() * kBlockSize;
+  }
+
+  Status Write(SegmentId segment, const WriteStamp& stamp, uint64_t first_block,
+               ByteSpan data) override {
+    const uint64_t count = data.size() / kBlockSize;
+    const BlockRange blocks = {first_block, first_block + count};
+    PETAL_RETURN_IF_ERROR(log_.GetHealth());
+    PETAL_RETURN_IF_ERROR(CheckDataSize(data));
+    PETAL_RETURN_IF_ERROR(CheckWrite(stamp, blocks));
+    PETAL_RETURN_IF_ERROR(space_.AdmitRecords(GetIndex(segment), blocks,
+                                              {stamp.layer, stamp.layer + 1}, count, count));
+    BeginRecord(record_, RecordType::kWrite, segment);
+    AppendStamp(record_, stamp);
+    AppendValues(record_, blocks);
+    for (uint64_t i = 0; i < count; ++i) {
+      const ByteSpan block = data.subspan(i * kBlockSize, kBlockSize);
+      AppendValues(record_, IndexEntry{StoreBlock(block),
+                                       ComputeDataChecksum(segment, first_block + i, block)});
+    }
+    CommitRecord();
+    return absl::OkStatus();
+  }
+
+  Status Zero(SegmentId segment, const WriteStamp& stamp, BlockRange blocks) override {
+    PETAL_RETURN_IF_ERROR(log_.GetHealth());
+    PETAL_RETURN_IF_ERROR(CheckWrite(stamp, blocks));
+    PETAL_RETURN_IF_ERROR(space_.AdmitZero(state_.GetReplica(segment), blocks, stamp.layer));
+    BeginRecord(record_, RecordType::kZero, segment);
+    AppendStamp(record_, stamp);
+    AppendValues(record_, blocks);
+    CommitRecord();
+    return absl::OkStatus();
+  }
+
+  Status Install(SegmentId segment, BlockRange blocks, LayerRange layers,
+                 std::span<const BlockRecord> records, ByteSpan data, bool log_change) override {
+    PETAL_RETURN_IF_ERROR(log_.GetHealth());
+    PETAL_RETURN_IF_ERROR(CheckInstall(segment, blocks, layers, records, data));
+    PETAL_RETURN_IF_ERROR(space_.AdmitRecords(GetIndex(segment), blocks, layers, records.size(),
+                                              data.size() / kBlockSize));
+    BeginRecord(record_, RecordType::kInstall, segment);
+    AppendValues(record_, blocks, layers, uint8_t{log_change});
+    for (const BlockRecord& record : records) {
+      IndexEntry entry;
+      if (record.kind == RecordKind::kData) {
+        entry = {StoreBlock(data.first(kBlockSize)), record.checksum};
+        data = data.subspan(kBlockSize);
+      } else if (record.kind == RecordKind::kDamaged) {
+        entry = {IndexEntry::kDamagedLocation, record.checksum};
+      }
+      AppendValues(record_,
+                   InstalledRecord{static_cast<uint32_t>(record.block), record.layer, entry});
+    }
+    CommitRecord();
+    return absl::OkStatus();
+  }
+
+  void SetProgress(SegmentId segment, const ReplicaProgress& progress) override {
+    const std::deque<Change>& changes = GetChanges(segment);
+    const auto first_kept = std::ranges::find_if(
+        changes, [&](const Change& change) { return change.version > progress.horizon; });
+    checkpointer_.HandleChangesRemoval(segment, first_kept - changes.begin());
+    BeginRecord(record_, RecordType::kSetProgress, segment);
+    AppendProgress(record_, progress);
+    AppendValues(record_, static_cast<uint64_t>(changes.end() - first_kept));
+    CommitRecord();
+  }
+
+  void SetLayers(SegmentId segment, const LayerSet& layers) override {
+    if (layers != GetLayers(segment)) StartCollection(segment);
+    BeginRecord(record_, RecordType::kSetLayers, segment);
+    AppendLayers(record_, layers);
+    CommitRecord();
+  }
+
+  void DeleteReplica(SegmentId segment) override {
+    checkpointer_.HandleReplicaDeletion(segment);
+    BeginRecord(record_, RecordType::kDeleteReplica, segment);
+    CommitRecord();
+  }
+
+  void Read(SegmentId segment, Layer layer, BlockRange blocks, ReadCallback on_done) override {
+    reader_.Read(segment, GetIndex(segment), layer, blocks, std::move(on_done));
+  }
+  void ReadRecords(SegmentId segment, std::span<const BlockRange> ranges,
+                   RecordsCallback on_done) override {
+    std::vector<BlockRange> clamped(ranges.size());
+    std::ranges::transform(ranges, clamped.begin(), ClampRange);
+    reader_.ReadRecords(segment, GetIndex(segment), clamped, std::move(on_done));
+  }
+  RangeEnd FindRangeEnd(SegmentId segment, BlockRange blocks,
+                        uint64_t max_record_count) const override {
+    return blockstore::FindRangeEnd(GetIndex(segment), ClampRange(blocks), max_record_count);
+  }
+  std::vector<AllocatedExtent> GetExtents(SegmentId segment, Layer layer,
+                                          BlockRange blocks) const override {
+    return blockstore::GetExtents(GetIndex(segment), GetLayers(segment), layer, ClampRange(blocks));
+  }
+
+ private:
+  const BlockIndex& GetIndex(SegmentId segment) const { return state_.GetReplica(segment).index; }
+
+  Location StoreBlock(ByteSpan block) {
+    const Location location = store_->allocator.Allocate();
+    log_.AddData(location, block);
+    return location;
+  }
+
+  void CommitRecord() {
+    if (!log_.GetHealth().ok()) return;
+    const ByteSpan record = FinishRecord(record_);
+    const bool is_applied = state_.Apply(record, space_.GetFreeQueue());
+    PETAL_CHECK(is_applied);
+    log_.AppendRecord(record);
+    checkpointer_.Advance(record.size());
+    if (log_.GetOpenBytes() >= options_.max_batch_bytes) log_.SealBatch();
+  }
+
+  // Collection frees the records that no live layer sees, one slice of an index at a time.
+  void StartCollection(SegmentId segment) {
+    collection_cursors_[segment] = 0;
+    collection_timer_.StartIfIdle(kCollectionInterval, [this] { CollectSlice(); });
+  }
+
+  void CollectSlice() {
+    auto& [segment, first_block] = *collection_cursors_.begin();
+    const auto [blocks, has_hidden_record] = GetIndex(segment).FindHidden(
+        first_block, GetLayers(segment), options_.collection_slice_size);
+    if (has_hidden_record) {
+      MarkCovered("blockstore.hidden_records_collected");
+      BeginRecord(record_, RecordType::kEraseHidden, segment);
+      AppendValues(record_, blocks);
+      CommitRecord();
+    }
+    first_block = blocks.end;
+    if (first_block == kSegmentBlockLimit) collection_cursors_.erase(collection_cursors_.begin());
+    if (collection_cursors_.empty()) return;
+    collection_timer_.Start(kCollectionInterval, [this] { CollectSlice(); });
+  }
+
+  EventLoop& loop_;
+  const BlockStoreOptions options_;
+  const std::unique_ptr<RecoveredStore> store_;
+  StoreState& state_;
+  const std::string uuid_;
+  LogWriter log_;
+  Checkpointer checkpointer_;
+  BlockReader reader_;
+  SpaceManager space_;
+  ByteVector record_;
+  std::map<SegmentId, uint64_t> collection_cursors_;  // The next block to examine.
+  Timer collection_timer_;
+};
+
+}  // namespace
+}  // namespace blockstore
+
+Task<StatusOr<std::unique_ptr<BlockStore>>> BlockStore::Format(EventLoop& loop, Device& device,
+                                                               BlockStoreOptions options) {
+  const blockstore::DeviceIo io = {loop, device};
+  PETAL_CO_RETURN_IF_ERROR(co_await blockstore::FormatDevice(io));
+  co_return co_await Open(loop, device, options);
+}
+
+Task<StatusOr<std::unique_ptr<BlockStore>>> BlockStore::Open(EventLoop& loop, Device& device,
+                                                             BlockStoreOptions options) {
+  const blockstore::DeviceIo io = {loop, device};
+  PETAL_CO_ASSIGN_OR_RETURN(auto store, co_await blockstore::RecoverStore(io));
+  co_return std::make_unique<blockstore::LoggedBlockStore>(loop, device, options, std::move(store));
+}
+
+}  // namespace petal

@@ -1,0 +1,100 @@
+#pragma once
+
+// The fixed structures on a device. See docs/block-store-format.md.
+
+#include <array>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/units.h"
+#include "protocol/identifiers.h"
+
+namespace petal::blockstore {
+
+// The index of a block on the device.
+using Location = uint32_t;
+
+inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint64_t kSuperblockMagic = 0x31'53'42'4c'41'54'45'50;  // "PETALBS1"
+inline constexpr uint64_t kCommitMagic = 0x31'4d'43'4c'41'54'45'50;      // "PETALCM1"
+
+inline constexpr uint64_t kMinDeviceSize = 4 * kMiB;
+inline constexpr uint64_t kMaxBlockCount = uint64_t{1} << 32;
+inline constexpr Location kSuperblockCount = 2;
+inline constexpr Location kCommitSlotCount = 4;
+inline constexpr Location kFirstLogLocation = kSuperblockCount + kCommitSlotCount;
+
+// Every later version keeps the first four fields and the checksum's definition.
+struct Superblock {
+  uint64_t checksum = 0;  // Of the rest of the first 512-byte sector, which cannot tear.
+  uint64_t magic = kSuperblockMagic;
+  uint32_t version = kFormatVersion;
+  uint32_t is_format_complete = 0;
+  std::array<uint64_t, 2> uuid = {};
+  uint64_t block_count = 0;
+  uint64_t log_block_count = 0;
+
+  uint64_t GetFirstDataLocation() const { return kFirstLogLocation + log_block_count; }
+  // Seeds the metadata checksums, so that those of another store never match.
+  uint64_t GetChecksumSeed() const { return uuid[0] ^ uuid[1]; }
+  Location GetLogLocation(uint64_t log_block_index) const {
+    return kFirstLogLocation + log_block_index % log_block_count;
+  }
+};
+
+// A byte position in the log, counted from the creation of the store.
+struct LogCursor {
+  uint64_t position = 0;
+  uint64_t chain = 0;  // The checksum of the log block before the one that holds `position`.
+
+  friend bool operator==(const LogCursor&, const LogCursor&) = default;
+};
+
+enum class CheckpointPhase : uint32_t { kIdle, kFirstReplica, kNextReplica, kChanges, kPages };
+
+// The last complete checkpoint, and the progress of the next one.
+struct CheckpointState {
+  LogCursor replay_start;
+  uint64_t image_end = 0;  // Image records from this position on belong to the next checkpoint.
+  LogCursor next_replay_start;
+  CheckpointPhase phase = CheckpointPhase::kIdle;
+  uint32_t next_page_index = 0;
+  SegmentId segment;
+  uint64_t unsaved_change_count = 0;  // The leading changes of `segment` that have no image yet.
+};
+
+// Ends a batch. Its block also holds the bytes of the log that do not fill a log block yet.
+struct Commit {
+  uint64_t checksum = 0;  // Of the rest of the block.
+  uint64_t magic = kCommitMagic;
+  uint64_t sequence = 0;      // Counts commit blocks, those that Open writes included.
+  uint64_t batch_number = 0;  // The commit counter.
+  LogCursor batch_begin;      // The log before it was durable when this block was written.
+  LogCursor end;
+  CheckpointState checkpoint;
+
+  Location GetLocation() const { return kSuperblockCount + sequence % kCommitSlotCount; }
+};
+
+// The log bytes in one log block or commit block, and their offset within it.
+inline constexpr uint64_t kLogPayloadOffset = 128;
+inline constexpr uint64_t kLogPayloadSize = kBlockSize - kLogPayloadOffset;
+static_assert(sizeof(Commit) == kLogPayloadOffset);
+
+// Returns the checksum of the data of `block` in `segment`.
+uint32_t ComputeDataChecksum(SegmentId segment, uint64_t block, ByteSpan data);
+
+// The Encode functions fill a whole block. The Decode functions return nullopt unless the checksum
+// matches.
+void EncodeSuperblock(const Superblock& superblock, MutableByteSpan block);
+std::optional<Superblock> DecodeSuperblock(ByteSpan block);
+
+void EncodeCommit(const Superblock& superblock, const Commit& commit, ByteSpan log_tail,
+                  MutableByteSpan block);
+std::optional<Commit> DecodeCommit(const Superblock& superblock, ByteSpan block);
+
+// Both return the block's checksum, which is the `chain` of the next block.
+uint64_t EncodeLogBlock(uint64_t chain, ByteSpan payload, MutableByteSpan block);
+std::optional<uint64_t> DecodeLogBlock(uint64_t chain, ByteSpan block);
+
+}  // namespace petal::blockstore

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "blockstore/block_store.h"
+#include "blockstore/device_format.h"
+
+namespace petal::blockstore {
+
+// One record of the index. The superblocks' locations stand for the kinds without data.
+struct IndexEntry {
+  static constexpr Location kDamagedLocation = 0;
+  static constexpr Location kZeroLocation = 1;
+
+  Location location = kZeroLocation;
+  uint32_t checksum = 0;
+
+  bool HasData() const { return location > kZeroLocation; }
+
+  RecordKind GetKind() const {
+    if (HasData()) return RecordKind::kData;
+    return location == kZeroLocation ? RecordKind::kZero : RecordKind::kDamaged;
+  }
+};
+
+}  // namespace petal::blockstore

@@ -1,0 +1,204 @@
+#include "blockstore/index_page.h"
+
+#include <ranges>
+
+namespace petal::blockstore {
+namespace {
+
+// Grows by an eighth, where std::vector would double: these arrays are most of the store's memory.
+template <typename T>
+void InsertCompactly(std::vector<T>& values, size_t index, T value, size_t max_size) {
+  if (values.size() == values.capacity()) {
+    values.reserve(std::min(values.size() + values.size() / 8 + 1, max_size));
+  }
+  values.insert(values.begin() + index, std::move(value));
+}
+
+void EraseRecords(PageLayer& page_layer, const BlockMask& mask, FreeQueue& freed) {
+  page_layer.tombstones = page_layer.tombstones - mask;
+  const BlockMask kept = page_layer.stored - mask;
+  if (kept == page_layer.stored) return;
+  std::vector<IndexEntry>& entries = page_layer.entries;
+  if (kept.IsEmpty()) {
+    freed.AddAll(std::exchange(entries, {}));
+    page_layer.data_block_count = 0;
+  } else {
+    size_t index = 0;
+    size_t kept_count = 0;
+    page_layer.stored.ForEach([&](uint32_t offset) {
+      const IndexEntry entry = entries[index++];
+      if (kept.Contains(offset)) {
+        entries[kept_count++] = entry;
+      } else if (entry.HasData()) {
+        freed.Add(entry);
+        --page_layer.data_block_count;
+      }
+    });
+    entries.resize(kept_count);
+    if (kept_count < entries.capacity() * 3 / 4) entries.shrink_to_fit();
+  }
+  page_layer.stored = kept;
+}
+
+}  // namespace
+
+bool HasLiveLayer(const LayerSet& live_layers, Layer begin, Layer end) {
+  if (begin >= end) return false;
+  if (end > live_layers.head) return true;
+  const auto snapshot = std::ranges::lower_bound(live_layers.snapshots, begin);
+  return snapshot != live_layers.snapshots.end() && *snapshot < end;
+}
+
+std::optional<IndexEntry> PageLayer::Find(uint32_t offset) const {
+  if (stored.Contains(offset)) return entries[stored.CountBelow(offset)];
+  if (tombstones.Contains(offset)) return IndexEntry{};
+  return std::nullopt;
+}
+
+uint32_t PageLayer::GetEncodedSize() const {
+  return sizeof(layer) + stored.GetEncodedSize() + tombstones.GetEncodedSize() +
+         entries.size() * sizeof(IndexEntry);
+}
+
+IndexEntry IndexPage::FindVisible(uint32_t offset, Layer layer) const {
+  for (const PageLayer& page_layer : std::views::reverse(layers_)) {
+    if (page_layer.layer > layer) continue;
+    if (const auto entry = page_layer.Find(offset)) return *entry;
+  }
+  return {};
+}
+
+BlockMask IndexPage::GetStoredBelow(Layer layer) const {
+  BlockMask stored;
+  for (const PageLayer& page_layer : layers_) {
+    if (page_layer.layer >= layer) break;
+    stored = (stored - page_layer.tombstones) | page_layer.stored;
+  }
+  return stored;
+}
+
+size_t IndexPage::CountLayersBelow(Layer layer) const {
+  size_t count = layers_.size();
+  while (count > 0 && layers_[count - 1].layer >= layer) --count;
+  return count;
+}
+
+size_t IndexPage::FindOrInsertLayer(Layer layer) {
+  const size_t index = CountLayersBelow(layer);
+  if (index == layers_.size() || layers_[index].layer != layer) {
+    InsertCompactly(layers_, index, {.layer = layer}, layers_.max_size());
+    encoded_size_ += layers_[index].GetEncodedSize();
+  }
+  return index;
+}
+
+template <typename Function>
+void IndexPage::UpdateLayer(size_t index, Function function) {
+  PageLayer& page_layer = layers_[index];
+  data_block_count_ -= page_layer.data_block_count;
+  encoded_size_ -= page_layer.GetEncodedSize();
+  function(page_layer);
+  if (page_layer.entries.empty() && page_layer.tombstones.IsEmpty()) {
+    layers_.erase(layers_.begin() + index);
+    if (layers_.size() <= layers_.capacity() / 2) layers_.shrink_to_fit();
+    return;
+  }
+  data_block_count_ += page_layer.data_block_count;
+  encoded_size_ += page_layer.GetEncodedSize();
+}
+
+IndexEntry IndexPage::Put(uint32_t offset, Layer layer, IndexEntry entry) {
+  IndexEntry former;
+  UpdateLayer(FindOrInsertLayer(layer), [&](PageLayer& page_layer) {
+    const uint32_t index = page_layer.stored.CountBelow(offset);
+    if (!page_layer.stored.Contains(offset)) {
+      InsertCompactly(page_layer.entries, index, {}, kPageBlockCount);
+      page_layer.stored.Add(offset);
+      page_layer.tombstones.Remove(offset);
+    }
+    former = std::exchange(page_layer.entries[index], entry);
+    page_layer.data_block_count += int{entry.HasData()} - int{former.HasData()};
+    if (entry.GetKind() == RecordKind::kZero) {
+      page_layer.entries.erase(page_layer.entries.begin() + index);
+      page_layer.stored.Remove(offset);
+      page_layer.tombstones.Add(offset);
+    }
+  });
+  return former;
+}
+
+void IndexPage::PutTombstones(const BlockMask& mask, Layer layer, FreeQueue& freed) {
+  UpdateLayer(FindOrInsertLayer(layer), [&](PageLayer& page_layer) {
+    EraseRecords(page_layer, mask, freed);
+    page_layer.tombstones = page_layer.tombstones | mask;
+  });
+}
+
+void IndexPage::Erase(const BlockMask& mask, LayerRange layers, FreeQueue& freed) {
+  for (size_t i = layers_.size(); i-- > 0 && layers_[i].layer >= layers.begin;) {
+    if (layers_[i].layer >= layers.end) continue;
+    UpdateLayer(i, [&](PageLayer& page_layer) { EraseRecords(page_layer, mask, freed); });
+  }
+}
+
+void IndexPage::Clear(FreeQueue& freed) {
+  for (PageLayer& page_layer : layers_) freed.AddAll(std::move(page_layer.entries));
+  *this = {};
+}
+
+void IndexPage::EraseHidden(const BlockMask& mask, const LayerSet& live_layers, Layer changed_layer,
+                            FreeQueue& freed) {
+  if (layers_.size() < 2) return;
+  // The blocks with a higher record, and no live layer between that record and layers_[i].
+  BlockMask hidden = layers_.back().GetRecordMask() & mask;
+  Layer upper_layer = layers_.back().layer;
+  for (size_t i = layers_.size() - 1; i-- > 0;) {
+    const Layer layer = layers_[i].layer;
+    if (HasLiveLayer(live_layers, layer, upper_layer)) {
+      if (layer < changed_layer) return;
+      hidden = {};
+    }
+    const BlockMask records = layers_[i].GetRecordMask() & mask;
+    if (!(records & hidden).IsEmpty()) {
+      UpdateLayer(i, [&](PageLayer& page_layer) { EraseRecords(page_layer, hidden, freed); });
+    }
+    hidden = hidden | records;
+    upper_layer = layer;
+  }
+}
+
+void IndexPage::Encode(ByteVector& output) const {
+  AppendValues(output, static_cast<uint32_t>(layers_.size()));
+  for (const PageLayer& page_layer : layers_) {
+    AppendValues(output, page_layer.layer);
+    page_layer.stored.Encode(output);
+    page_layer.tombstones.Encode(output);
+    AppendArray(output, page_layer.entries);
+  }
+}
+
+std::optional<IndexPage> IndexPage::Decode(ByteReader& reader) {
+  IndexPage page;
+  const auto layer_count = reader.Read<uint32_t>();
+  if (layer_count == 0 || layer_count > reader.GetRemainingSize()) return std::nullopt;
+  page.layers_.reserve(layer_count);
+  for (uint32_t i = 0; i < layer_count; ++i) {
+    PageLayer page_layer;
+    page_layer.layer = reader.Read<Layer>();
+    page_layer.stored = BlockMask::Decode(reader);
+    page_layer.tombstones = BlockMask::Decode(reader);
+    page_layer.entries = reader.ReadArray<IndexEntry>(page_layer.stored.GetCount());
+    if (!reader.IsValid() || page_layer.GetRecordMask().IsEmpty() ||
+        !(page_layer.stored & page_layer.tombstones).IsEmpty() ||
+        (i > 0 && page_layer.layer <= page.layers_.back().layer)) {
+      return std::nullopt;
+    }
+    page_layer.data_block_count = std::ranges::count_if(page_layer.entries, &IndexEntry::HasData);
+    page.data_block_count_ += page_layer.data_block_count;
+    page.encoded_size_ += page_layer.GetEncodedSize();
+    page.layers_.push_back(std::move(page_layer));
+  }
+  return page;
+}
+
+}  // namespace petal::blockstore

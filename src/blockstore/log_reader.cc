@@ -1,0 +1,117 @@
+#include "blockstore/log_reader.h"
+
+#include <fmt/core.h>
+
+#include <deque>
+
+#include "blockstore/log_records.h"
+
+namespace petal::blockstore {
+namespace {
+
+constexpr uint64_t kChunkBlockCount = 256;
+constexpr size_t kReadAheadChunkCount = 8;
+
+Status MakeDamageError(uint64_t position) {
+  return absl::DataLossError(fmt::format("the log is damaged at position {}", position));
+}
+
+// Verifies consecutive log blocks and splits their payload into records.
+class LogParser {
+ public:
+  LogParser(LogCursor begin, const RecordVisitor& visitor)
+      : visitor_(visitor),
+        chain_(begin.chain),
+        position_(begin.position),
+        skipped_size_(begin.position % kLogPayloadSize) {}
+
+  Status AddBlocks(ByteSpan blocks) {
+    for (; !blocks.empty(); blocks = blocks.subspan(kBlockSize)) {
+      const std::optional<uint64_t> checksum = DecodeLogBlock(chain_, blocks.first(kBlockSize));
+      if (!checksum.has_value()) return MakeDamageError(position_ + bytes_.size());
+      chain_ = *checksum;
+      AddPayload(blocks.subspan(kLogPayloadOffset, kLogPayloadSize));
+    }
+    return VisitRecords();
+  }
+
+  Status Finish(const CommitBlock& last) {
+    if (chain_ != last.commit.end.chain) return MakeDamageError(position_);
+    AddPayload(last.log_tail);
+    PETAL_RETURN_IF_ERROR(VisitRecords());
+    return bytes_.empty() ? absl::OkStatus() : MakeDamageError(position_);
+  }
+
+ private:
+  void AddPayload(ByteSpan payload) {
+    AppendBytes(bytes_, payload.subspan(std::exchange(skipped_size_, 0)));
+  }
+
+  Status VisitRecords() {
+    ByteSpan rest = bytes_;
+    while (rest.size() >= sizeof(RecordHeader)) {
+      const uint32_t size = LoadStruct<RecordHeader>(rest).size;
+      if (size > rest.size()) break;
+      if (size < sizeof(RecordHeader) || !visitor_(position_, rest.first(size))) {
+        return MakeDamageError(position_);
+      }
+      position_ += size;
+      rest = rest.subspan(size);
+    }
+    bytes_.erase(bytes_.begin(), bytes_.end() - rest.size());
+    return absl::OkStatus();
+  }
+
+  const RecordVisitor& visitor_;
+  uint64_t chain_;
+  uint64_t position_;  // Of bytes_[0].
+  uint64_t skipped_size_;
+  ByteVector bytes_;
+};
+
+struct Chunk {
+  BlockBuffer buffer;
+  MutableByteSpan blocks;
+  Future<Status> result;
+};
+
+}  // namespace
+
+Task<Status> ReadLog(DeviceIo io, const Superblock& superblock, LogCursor begin,
+                     const CommitBlock& last, const RecordVisitor& visitor) {
+  uint64_t next_index = begin.position / kLogPayloadSize;
+  const uint64_t end_index = last.commit.end.position / kLogPayloadSize;
+  if (begin.position > last.commit.end.position ||
+      end_index - next_index > superblock.log_block_count) {
+    co_return MakeDamageError(begin.position);
+  }
+
+  LogParser parser(begin, visitor);
+  std::deque<Chunk> chunks;
+  BlockBuffer spare_buffer;
+  Status status;
+  for (;;) {
+    while (status.ok() && next_index < end_index && chunks.size() < kReadAheadChunkCount) {
+      const Location location = superblock.GetLogLocation(next_index);
+      const uint64_t count = std::min(std::min(end_index - next_index, kChunkBlockCount),
+                                      superblock.GetFirstDataLocation() - location);
+      if (spare_buffer.GetBlockCount() < count) spare_buffer = BlockBuffer(count);
+      const MutableByteSpan blocks = spare_buffer.GetBlocks(0, count);
+      chunks.push_back({std::exchange(spare_buffer, {}), blocks, io.Read(location, blocks)});
+      next_index += count;
+    }
+    // After an error too, every read must finish before its buffer is freed.
+    if (chunks.empty()) break;
+    Chunk& chunk = chunks.front();
+    const Status read_status = co_await chunk.result;
+    if (!read_status.ok()) {
+      status.Update(absl::UnavailableError("cannot read the log: " + GetMessage(read_status)));
+    }
+    if (status.ok()) status = parser.AddBlocks(chunk.blocks);
+    spare_buffer = std::move(chunk.buffer);
+    chunks.pop_front();
+  }
+  co_return status.ok() ? parser.Finish(last) : status;
+}
+
+}  // namespace petal::blockstore

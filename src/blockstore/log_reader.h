@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+
+#include "blockstore/byte_codec.h"
+#include "blockstore/device_format.h"
+#include "blockstore/device_io.h"
+
+namespace petal::blockstore {
+
+// A commit, and the bytes at the end of the log that its block holds.
+struct CommitBlock {
+  Commit commit;
+  ByteVector log_tail;
+};
+
+// Receives a whole record and its log position. Returns false if the record is malformed.
+using RecordVisitor = std::function<bool(uint64_t position, ByteSpan record)>;
+
+// Passes the records from `begin` to the end of `last` to `visitor`, in order. Fails with DataLoss
+// if they are damaged, and with Unavailable if the device cannot read them.
+Task<Status> ReadLog(DeviceIo io, const Superblock& superblock, LogCursor begin,
+                     const CommitBlock& last, const RecordVisitor& visitor);
+
+}  // namespace petal::blockstore

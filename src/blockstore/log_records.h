@@ -1,0 +1,72 @@
+#pragma once
+
+// The records of the log. Each is a RecordHeader and the body that its type describes.
+
+#include "blockstore/byte_codec.h"
+#include "blockstore/index_entry.h"
+
+namespace petal::blockstore {
+
+enum class RecordType : uint32_t {
+  kWrite = 1,          // WriteStamp, BlockRange, and an IndexEntry for each block.
+  kZero = 2,           // WriteStamp, BlockRange.
+  kInstall = 3,        // BlockRange, LayerRange, uint8_t log_change, InstalledRecords.
+  kSetProgress = 4,    // ReplicaProgress, uint64_t number of trailing changes to keep.
+  kSetLayers = 5,      // LayerSet.
+  kEraseHidden = 6,    // BlockRange.
+  kDeleteReplica = 7,  // Empty.
+  kSetProperties = 8,  // The bytes.
+  // Checkpoints write these. They restate the state at their position, and change nothing.
+  kReplicaImage = 9,   // ReplicaProgress, LayerSet. Precedes the replica's other images.
+  kChangesImage = 10,  // Changes, last first, that precede those already restored.
+  kPagesImage = 11,    // See BlockIndex::EncodePages.
+};
+
+struct RecordHeader {
+  uint32_t size = 0;  // Includes the header.
+  RecordType type = {};
+  SegmentId segment;
+
+  bool IsImage() const {
+    return type >= RecordType::kReplicaImage && type <= RecordType::kPagesImage;
+  }
+};
+
+struct InstalledRecord {
+  uint32_t block = 0;
+  Layer layer = 0;
+  IndexEntry entry;
+};
+
+inline constexpr uint64_t kEncodedChangeSize = 33;
+
+// BeginRecord replaces the content of `record`; FinishRecord sets its size and returns it.
+void BeginRecord(ByteVector& record, RecordType type, SegmentId segment);
+ByteSpan FinishRecord(ByteVector& record);
+
+void AppendStamp(ByteVector& output, const WriteStamp& stamp);
+void AppendProgress(ByteVector& output, const ReplicaProgress& progress);
+void AppendLayers(ByteVector& output, const LayerSet& layers);
+void AppendChange(ByteVector& output, const Change& change);
+
+// They accept any bytes. The caller checks reader.IsValid().
+WriteStamp ReadStamp(ByteReader& reader);
+ReplicaProgress ReadProgress(ByteReader& reader);
+LayerSet ReadLayers(ByteReader& reader);
+Change ReadChange(ByteReader& reader);
+
+inline bool IsValidRange(BlockRange blocks) {
+  return blocks.begin <= blocks.end && blocks.end <= kSegmentBlockLimit;
+}
+
+// A block of data that a record stores.
+struct DataReference {
+  SegmentId segment;
+  uint64_t block = 0;
+  IndexEntry entry;
+};
+
+// Appends the data blocks that `record` stores to `references`.
+void ListDataReferences(ByteSpan record, std::vector<DataReference>& references);
+
+}  // namespace petal::blockstore

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <list>
+#include <optional>
+
+#include "blockstore/block_store.h"
+#include "blockstore/byte_codec.h"
+#include "blockstore/write_buffer.h"
+
+namespace petal::blockstore {
+
+// Group commit. Records and data join the open batch. One batch at a time goes to the device: its
+// data, full log blocks and commit block in parallel, and then one flush.
+class LogWriter {
+ public:
+  // Continues after the durable `commit`, whose block holds `log_tail`.
+  LogWriter(EventLoop& loop, Device& device, const Superblock& superblock, const Commit& commit,
+            ByteVector log_tail);
+
+  const Status& GetHealth() const { return health_; }
+  uint64_t GetOpenBatchNumber() const { return open_commit_.batch_number; }
+  uint64_t GetDurableBatchNumber() const { return durable_commit_.batch_number; }
+  LogCursor GetEnd() const { return open_commit_.end; }
+  // The bytes of data and records that are not durable yet, and those of the open batch.
+  uint64_t GetPendingBytes() const { return pending_bytes_; }
+  uint64_t GetOpenBytes() const { return batches_.back().size; }
+  // When the outstanding device operations started.
+  std::optional<Time> GetSubmitTime() const { return submit_time_; }
+
+  // The state that the open batch's commit block will hold.
+  CheckpointState& GetCheckpointState() { return open_commit_.checkpoint; }
+
+  void AppendRecord(ByteSpan record);
+  void AddData(Location location, ByteSpan block);
+  // Returns the block that is still to be written to `location`; empty if there is none.
+  ByteSpan FindPendingData(Location location) const;
+
+  // Ends the open batch. It must hold whole mutations.
+  void SealBatch();
+  // Commits batches up to `batch_number`, even if they are empty. WaitDurable then waits for them.
+  void RequireBatch(uint64_t batch_number);
+  // See BlockStore::WaitDurable.
+  void WaitDurable(StatusCallback on_done);
+
+ private:
+  struct Batch {
+    WriteBuffer data{64};
+    WriteBuffer metadata{16};
+    uint64_t size = 0;
+    Commit commit;  // Set by SealBatch.
+  };
+
+  struct Waiter {
+    uint64_t batch_number = 0;
+    StatusCallback on_done;
+  };
+
+  void OpenBatch();
+  void ScheduleSubmit();
+  void SubmitBatch();
+  void FinishWrite(const Status& status);
+  void FinishFlush(const Status& status);
+  void Fail(Status status);
+  // Runs the callbacks that are due, which may destroy this object.
+  void RunWaiters();
+
+  EventLoop& loop_;
+  Device& device_;
+  const Superblock superblock_;
+  Status health_;
+  Commit durable_commit_;
+  Commit open_commit_;
+  ByteVector log_tail_;       // The bytes after the last full log block.
+  std::list<Batch> batches_;  // The sealed batches, and then the open one.
+  std::list<Batch> spare_batches_;
+  absl::flat_hash_map<Location, const uint8_t*> pending_data_;
+  uint64_t pending_bytes_ = 0;
+  uint64_t required_batch_number_ = 0;
+  uint64_t pending_write_count_ = 0;
+  std::optional<Time> submit_time_;
+  std::deque<Waiter> waiters_;
+  Timer submit_timer_;
+  Timer waiter_timer_;
+  const std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
+};
+
+}  // namespace petal::blockstore

@@ -1,0 +1,167 @@
+#include "blockstore/recovery.h"
+
+#include "base/coverage.h"
+#include "blockstore/superblock.h"
+
+namespace petal::blockstore {
+namespace {
+
+using CommitSlots = std::array<std::optional<CommitBlock>, kCommitSlotCount>;
+
+// The most data blocks that are read at once to verify the last batch.
+constexpr size_t kVerifyBlockCount = 256;
+
+Task<StatusOr<CommitSlots>> ReadCommitSlots(DeviceIo io, const Superblock& superblock) {
+  CommitSlots slots;
+  const BlockBuffer buffer(1);
+  const MutableByteSpan block = buffer.GetBlocks(0);
+  for (Location i = 0; i < kCommitSlotCount; ++i) {
+    const Status status = co_await io.Read(kSuperblockCount + i, block);
+    if (!status.ok()) {
+      co_return absl::DataLossError("cannot read a commit block: " + GetMessage(status));
+    }
+    const std::optional<Commit> commit = DecodeCommit(superblock, block);
+    if (!commit.has_value() || commit->sequence % kCommitSlotCount != i) continue;
+    const ByteSpan tail = block.subspan(kLogPayloadOffset, commit->end.position % kLogPayloadSize);
+    slots[i].emplace(*commit, ByteVector(tail.begin(), tail.end()));
+  }
+  co_return slots;
+}
+
+// Returns false if a block does not match its checksum. A read error is no sign of a torn write:
+// that block stays, and its reads fail.
+Task<bool> VerifyData(DeviceIo io, const Superblock& superblock,
+                      std::span<const DataReference> references) {
+  for (const DataReference& reference : references) {
+    if (reference.entry.location >= superblock.block_count) co_return false;
+  }
+  const BlockBuffer buffer(std::min(references.size(), kVerifyBlockCount));
+  bool is_intact = true;
+  while (is_intact && !references.empty()) {
+    std::vector<Future<Status>> results;
+    for (size_t i = 0; i < std::min(references.size(), kVerifyBlockCount); ++i) {
+      results.push_back(io.Read(references[i].entry.location, buffer.GetBlocks(i)));
+    }
+    for (size_t i = 0; i < results.size(); ++i) {
+      Future<Status>& result = results[i];
+      const Status status = co_await result;
+      const DataReference& reference = references[i];
+      is_intact &= !status.ok() ||
+                   ComputeDataChecksum(reference.segment, reference.block, buffer.GetBlocks(i)) ==
+                       reference.entry.checksum;
+    }
+    references = references.subspan(results.size());
+  }
+  co_return is_intact;
+}
+
+// Returns whether all log blocks and data of the batch that `last` ends have reached the device.
+Task<StatusOr<bool>> IsBatchComplete(DeviceIo io, const Superblock& superblock,
+                                     const CommitBlock& last) {
+  std::vector<DataReference> references;
+  const RecordVisitor visitor = [&references](uint64_t, ByteSpan record) {
+    ListDataReferences(record, references);
+    return true;
+  };
+  const Status status = co_await ReadLog(io, superblock, last.commit.batch_begin, last, visitor);
+  if (absl::IsUnavailable(status)) co_return absl::DataLossError(status.message());
+  if (!status.ok()) co_return false;
+  co_return co_await VerifyData(io, superblock, references);
+}
+
+// Returns the commit of the last complete batch, with the highest sequence on the device.
+Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superblock) {
+  PETAL_CO_ASSIGN_OR_RETURN(const CommitSlots slots, co_await ReadCommitSlots(io, superblock));
+  const auto get_slot = [&slots](uint64_t sequence) -> const std::optional<CommitBlock>& {
+    return slots[sequence % kCommitSlotCount];
+  };
+  uint64_t sequence = 0;
+  for (const std::optional<CommitBlock>& slot : slots) {
+    if (slot.has_value()) sequence = std::max(sequence, slot->commit.sequence);
+  }
+  // A crash tears one commit block at most. Two invalid ones may hide an acknowledged batch.
+  if (!get_slot(sequence).has_value() ||
+      (!get_slot(sequence + 1).has_value() && !get_slot(sequence + 2).has_value())) {
+    co_return absl::DataLossError("the latest commit blocks are damaged");
+  }
+
+  const CommitBlock& newest = *get_slot(sequence);
+  PETAL_CO_ASSIGN_OR_RETURN(const bool is_complete,
+                            co_await IsBatchComplete(io, superblock, newest));
+  if (is_complete) co_return newest;
+
+  MarkCovered("blockstore.torn_batch_dropped");
+  std::optional<CommitBlock> previous = get_slot(sequence - 1);
+  if (!previous.has_value() || previous->commit.sequence != sequence - 1 ||
+      previous->commit.end != newest.commit.batch_begin) {
+    co_return absl::DataLossError("the commit block before the torn batch is damaged");
+  }
+  previous->commit.sequence = sequence;
+  co_return *previous;
+}
+
+Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store) {
+  const CheckpointState& checkpoint = store.last.commit.checkpoint;
+  FreeQueue freed;  // Unused: the allocator is rebuilt from the final index.
+  const RecordVisitor visitor = [&](uint64_t position, ByteSpan record) {
+    if (position >= checkpoint.image_end && LoadStruct<RecordHeader>(record).IsImage()) return true;
+    freed.Clear();
+    return store.state.Apply(record, freed);
+  };
+  const Status status =
+      co_await ReadLog(io, store.superblock, checkpoint.replay_start, store.last, visitor);
+  co_return status.ok() ? status : absl::DataLossError(status.message());
+}
+
+bool IsValidCheckpoint(const CheckpointState& checkpoint, const StoreState& state) {
+  if (checkpoint.phase < CheckpointPhase::kChanges) return true;
+  return checkpoint.phase <= CheckpointPhase::kPages &&
+         state.GetReplicas().contains(checkpoint.segment) &&
+         checkpoint.unsaved_change_count <= state.GetReplica(checkpoint.segment).changes.size() &&
+         checkpoint.next_page_index < kPageIndexLimit;
+}
+
+// Returns false if a location is outside the data area or is used twice.
+bool ReserveLocations(const StoreState& state, BlockAllocator& allocator) {
+  bool is_valid = true;
+  const auto reserve_page = [&](const IndexPage& page, uint64_t, const BlockMask&) {
+    for (const PageLayer& layer : page.GetLayers()) {
+      for (const IndexEntry& entry : layer.entries) {
+        if (entry.HasData()) is_valid &= allocator.Reserve(entry.location);
+      }
+    }
+  };
+  for (const auto& [segment, replica] : state.GetReplicas()) {
+    replica->index.VisitDistinctPages({0, kSegmentBlockLimit}, reserve_page);
+  }
+  allocator.FinishReserving();
+  return is_valid;
+}
+
+}  // namespace
+
+Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io) {
+  // A killed process leaves writes in the device's cache. Nothing may be built on them until they
+  // are durable.
+  PETAL_CO_RETURN_IF_ERROR(co_await io.Flush());
+  PETAL_CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await LoadSuperblock(io));
+  auto store = std::make_unique<RecoveredStore>(superblock);
+  PETAL_CO_ASSIGN_OR_RETURN(store->last, co_await FindLastCommit(io, superblock));
+  PETAL_CO_RETURN_IF_ERROR(co_await ReplayLog(io, *store));
+  Commit& commit = store->last.commit;
+  if (!IsValidCheckpoint(commit.checkpoint, store->state) ||
+      !ReserveLocations(store->state, store->allocator)) {
+    co_return absl::DataLossError("the log describes an inconsistent state");
+  }
+
+  // An empty batch supersedes a dropped one for good, and ends the verification of a kept one, so
+  // that all free locations can be reused.
+  ++commit.sequence;
+  commit.batch_begin = commit.end;
+  const BlockBuffer buffer(1);
+  EncodeCommit(superblock, commit, store->last.log_tail, buffer.GetBlocks(0));
+  PETAL_CO_RETURN_IF_ERROR(co_await io.WriteDurably(commit.GetLocation(), buffer.GetBlocks(0)));
+  co_return store;
+}
+
+}  // namespace petal::blockstore

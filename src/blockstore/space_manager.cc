@@ -1,0 +1,90 @@
+#include "blockstore/space_manager.h"
+
+#include <fmt/core.h>
+
+#include "base/coverage.h"
+#include "blockstore/index_queries.h"
+
+namespace petal::blockstore {
+
+SpaceManager::SpaceManager(RecoveredStore& store, LogWriter& log, const BlockReader& reader,
+                           uint64_t max_pending_bytes)
+    : state_(store.state),
+      allocator_(store.allocator),
+      log_(log),
+      reader_(reader),
+      max_pending_bytes_(max_pending_bytes),
+      log_capacity_(GetLogCapacity(store.superblock)),
+      total_block_count_(store.superblock.block_count - store.superblock.GetFirstDataLocation()),
+      capacity_block_count_(
+          total_block_count_ -
+          std::clamp<uint64_t>(total_block_count_ / 64, 64, 4 * BlockStore::kMaxTransferBlocks)) {}
+
+StoreUsage SpaceManager::GetUsage() const {
+  return {.capacity_bytes = capacity_block_count_ * kBlockSize,
+          .used_bytes = state_.GetDataBlockCount() * kBlockSize,
+          .metadata_capacity_bytes = log_capacity_ / 4,
+          .metadata_used_bytes = state_.GetImageSize()};
+}
+
+FreeQueue& SpaceManager::GetFreeQueue() {
+  free_queue_.SetBatchNumber(log_.GetOpenBatchNumber());
+  return free_queue_;
+}
+
+Status SpaceManager::AdmitRecords(const BlockIndex& index, BlockRange blocks, LayerRange layers,
+                                  uint64_t record_count, uint64_t data_block_count) {
+  // The image of a record that is alone in its page.
+  constexpr uint64_t kMaxRecordImageSize = 36;
+  if (record_count > 0) {
+    PETAL_RETURN_IF_ERROR(CheckImageSize(record_count * kMaxRecordImageSize, log_capacity_ / 4));
+  } else {
+    PETAL_RETURN_IF_ERROR(CheckImageSize(0, log_capacity_ / 3));
+  }
+  const uint64_t peak_block_count = state_.GetDataBlockCount() + data_block_count;
+  if (peak_block_count > capacity_block_count_ &&
+      (peak_block_count > total_block_count_ ||
+       peak_block_count - CountDataBlocks(index, blocks, layers) > capacity_block_count_)) {
+    MarkCovered("blockstore.device_full");
+    return absl::ResourceExhaustedError("the device is full");
+  }
+  if (log_.GetPendingBytes() >= max_pending_bytes_) {
+    return absl::UnavailableError("too many bytes are waiting to become durable");
+  }
+  if (!ReleaseLocations(data_block_count)) {
+    MarkCovered("blockstore.waiting_for_freed_blocks");
+    log_.RequireBatch(log_.GetOpenBatchNumber() + 1);
+    return absl::UnavailableError("freed blocks are not reusable yet");
+  }
+  return absl::OkStatus();
+}
+
+Status SpaceManager::AdmitZero(const Replica& replica, BlockRange blocks, Layer layer) const {
+  return CheckImageSize(
+      EstimateZeroGrowth(replica.index, blocks, layer, !replica.progress.IsComplete()),
+      log_capacity_ / 3);
+}
+
+Status SpaceManager::CheckImageSize(uint64_t added_size, uint64_t limit) const {
+  if (state_.GetImageSize() + added_size <= limit) return absl::OkStatus();
+  MarkCovered("blockstore.metadata_full");
+  return absl::ResourceExhaustedError(
+      fmt::format("the device's index and change logs have reached {} bytes", limit));
+}
+
+bool SpaceManager::ReleaseLocations(uint64_t block_count) {
+  // Recovery verifies all data of the last batch, including blocks that the same batch replaced.
+  // A batch's frees therefore wait until the batch after it is durable.
+  uint64_t batch_number_limit = log_.GetDurableBatchNumber();
+  if (const auto start = reader_.GetOldestStart()) {
+    batch_number_limit = std::min(batch_number_limit, start->batch_number);
+  }
+  // Twice the demand drains the queue without a long pause after a large deletion.
+  const uint64_t target_count = allocator_.GetFreeCount() + 2 * block_count;
+  while (allocator_.GetFreeCount() < target_count &&
+         free_queue_.ReleaseOldestGroup(batch_number_limit, allocator_)) {
+  }
+  return allocator_.GetFreeCount() >= block_count;
+}
+
+}  // namespace petal::blockstore

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "blockstore/block_reader.h"
+#include "blockstore/free_queue.h"
+#include "blockstore/log_writer.h"
+#include "blockstore/recovery.h"
+
+namespace petal::blockstore {
+
+// Decides whether a mutation fits on the device, and when freed locations can be reused.
+//
+// With a checkpoint image of S bytes, the log holds up to two checkpoints of 9/8 S and the interval
+// between them, at most 1/16 of the log. So S must stay below 0.41 of the log. Write and Install
+// stop at 1/4 and Zero at 1/3, which leaves room for the mutations that cannot fail.
+class SpaceManager {
+ public:
+  SpaceManager(RecoveredStore& store, LogWriter& log, const BlockReader& reader,
+               uint64_t max_pending_bytes);
+
+  static uint64_t GetLogCapacity(const Superblock& superblock) {
+    return superblock.log_block_count * kLogPayloadSize;
+  }
+
+  StoreUsage GetUsage() const;
+  // Where the open batch puts the entries that it removes from the index.
+  FreeQueue& GetFreeQueue();
+
+  // On success, `data_block_count` locations can be allocated for `record_count` records that
+  // replace those of `index` within `blocks` and `layers`. Fails as BlockStore's mutations do.
+  Status AdmitRecords(const BlockIndex& index, BlockRange blocks, LayerRange layers,
+                      uint64_t record_count, uint64_t data_block_count);
+  Status AdmitZero(const Replica& replica, BlockRange blocks, Layer layer) const;
+
+ private:
+  Status CheckImageSize(uint64_t added_size, uint64_t limit) const;
+  // Returns whether `block_count` locations are free afterwards.
+  bool ReleaseLocations(uint64_t block_count);
+
+  const StoreState& state_;
+  BlockAllocator& allocator_;
+  LogWriter& log_;
+  const BlockReader& reader_;
+  const uint64_t max_pending_bytes_;
+  const uint64_t log_capacity_;
+  const uint64_t total_block_count_;
+  // Leaves enough of the total for an overwrite on a full device.
+  const uint64_t capacity_block_count_;
+  FreeQueue free_queue_;
+};
+
+}  // namespace petal::blockstore

@@ -1,0 +1,144 @@
+#include "blockstore/store_state.h"
+
+#include "base/coverage.h"
+#include "blockstore/index_queries.h"
+
+namespace petal::blockstore {
+namespace {
+
+uint64_t GetReplicaImageSize(const Replica& replica) {
+  constexpr uint64_t kFixedSize = 160;  // The progress, and a header for each type of image.
+  return kFixedSize + replica.layers.snapshots.size() * sizeof(Layer) +
+         replica.changes.size() * kEncodedChangeSize + replica.index.GetEncodedSize();
+}
+
+// Moves an existing record with the checksum of the kDamaged `record` from `index` to `record`.
+void TakeMatchingEntry(BlockIndex& index, InstalledRecord& record) {
+  bool is_match = false;
+  VisitRecords(index, {record.block, uint64_t{record.block} + 1},
+               [&](uint64_t, Layer layer, IndexEntry entry) {
+                 is_match |= layer == record.layer && entry.HasData() &&
+                             entry.checksum == record.entry.checksum;
+               });
+  if (!is_match) return;
+  MarkCovered("blockstore.damaged_record_keeps_data");
+  record.entry = index.Put(record.block, record.layer, record.entry);
+}
+
+}  // namespace
+
+const Replica& StoreState::GetReplica(SegmentId segment) const {
+  const auto replica = replicas_.find(segment);
+  return replica == replicas_.end() ? empty_replica_ : *replica->second;
+}
+
+bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
+  ByteReader reader(record);
+  const auto header = reader.Read<RecordHeader>();
+  if (header.type == RecordType::kSetProperties) {
+    properties_ = AsStringView(reader.ReadBytes(reader.GetRemainingSize()));
+    return true;
+  }
+
+  const auto [position, is_new] = replicas_.try_emplace(header.segment);
+  if (is_new) position->second = std::make_unique<Replica>();
+  Replica& replica = *position->second;
+  data_block_count_ -= replica.index.GetDataBlockCount();
+  image_size_ -= is_new ? 0 : GetReplicaImageSize(replica);
+  if (header.type == RecordType::kDeleteReplica) {
+    replica.index.Clear({0, kSegmentBlockLimit}, freed);
+    replicas_.erase(position);
+    return true;
+  }
+  const bool is_valid = ApplyToReplica(header.type, reader, replica, freed);
+  data_block_count_ += replica.index.GetDataBlockCount();
+  image_size_ += GetReplicaImageSize(replica);
+  return is_valid && reader.IsValid() && reader.GetRemainingSize() == 0;
+}
+
+// Recovery applies mutations to replicas whose images are still to come. Their effect on such a
+// part may be wrong, and the image then replaces that part whole.
+bool StoreState::ApplyToReplica(RecordType type, ByteReader& reader, Replica& replica,
+                                FreeQueue& freed) {
+  switch (type) {
+    case RecordType::kWrite:
+    case RecordType::kZero:
+      return ApplyWrite(type, reader, replica, freed);
+    case RecordType::kInstall:
+      return ApplyInstall(reader, replica, freed);
+    case RecordType::kSetProgress: {
+      replica.progress = ReadProgress(reader);
+      const uint64_t kept_count = std::min(reader.Read<uint64_t>(), replica.changes.size());
+      replica.changes.erase(replica.changes.begin(), replica.changes.end() - kept_count);
+      return true;
+    }
+    case RecordType::kSetLayers:
+      replica.layers = ReadLayers(reader);
+      return true;
+    case RecordType::kEraseHidden: {
+      const auto blocks = reader.Read<BlockRange>();
+      if (!IsValidRange(blocks)) return false;
+      replica.index.EraseHidden(blocks, replica.layers, freed);
+      return true;
+    }
+    case RecordType::kReplicaImage:
+      replica = Replica{ReadProgress(reader), ReadLayers(reader)};
+      return true;
+    case RecordType::kChangesImage:
+      while (reader.GetRemainingSize() > 0) {
+        const Change& change = replica.changes.emplace_front(ReadChange(reader));
+        if (!IsValidRange(change.blocks) || change.kind > ChangeKind::kRepair) return false;
+      }
+      return true;
+    case RecordType::kPagesImage:
+      return replica.index.DecodePages(reader, freed);
+    default:
+      return false;
+  }
+}
+
+bool StoreState::ApplyWrite(RecordType type, ByteReader& reader, Replica& replica,
+                            FreeQueue& freed) {
+  const WriteStamp stamp = ReadStamp(reader);
+  const auto blocks = reader.Read<BlockRange>();
+  if (!IsValidRange(blocks)) return false;
+  if (type == RecordType::kZero) {
+    replica.index.Zero(blocks, stamp.layer, !replica.progress.IsComplete(), replica.layers, freed);
+  } else {
+    if (reader.GetRemainingSize() != blocks.GetCount() * sizeof(IndexEntry)) return false;
+    write_entries_.resize(blocks.GetCount());
+    for (IndexEntry& entry : write_entries_) entry = reader.Read<IndexEntry>();
+    replica.index.Write(blocks.begin, stamp.layer, write_entries_, replica.layers, freed);
+  }
+  replica.progress.last = stamp.version;
+  replica.progress.acknowledged = stamp.acknowledged;
+  replica.changes.push_back({stamp.version, blocks, stamp.layer,
+                             type == RecordType::kZero ? ChangeKind::kZero : ChangeKind::kWrite});
+  return true;
+}
+
+bool StoreState::ApplyInstall(ByteReader& reader, Replica& replica, FreeQueue& freed) {
+  const auto blocks = reader.Read<BlockRange>();
+  const auto layers = reader.Read<LayerRange>();
+  const bool log_change = reader.Read<uint8_t>() != 0;
+  auto records =
+      reader.ReadArray<InstalledRecord>(reader.GetRemainingSize() / sizeof(InstalledRecord));
+  if (!IsValidRange(blocks)) return false;
+
+  // Removing a record must not reveal a hidden one that the background has yet to free.
+  replica.index.EraseHidden(blocks, replica.layers, freed);
+  for (InstalledRecord& record : records) {
+    if (record.entry.GetKind() == RecordKind::kDamaged) TakeMatchingEntry(replica.index, record);
+  }
+  replica.index.Erase(blocks, layers, freed);
+  for (const InstalledRecord& record : records) {
+    replica.index.Put(record.block, record.layer, record.entry);
+  }
+  replica.index.EraseHidden(blocks, replica.layers, freed);
+  if (log_change) {
+    replica.changes.push_back({replica.progress.last, blocks, 0, ChangeKind::kRepair});
+  }
+  return true;
+}
+
+}  // namespace petal::blockstore

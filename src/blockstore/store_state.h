@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "blockstore/block_index.h"
+#include "blockstore/log_records.h"
+
+namespace petal::blockstore {
+
+struct Replica {
+  ReplicaProgress progress;
+  LayerSet layers;
+  std::deque<Change> changes;
+  BlockIndex index;
+};
+
+// Everything that the log describes. It changes only by applying records, so a running store and
+// its recovery share all logic.
+class StoreState {
+ public:
+  using ReplicaMap = absl::btree_map<SegmentId, std::unique_ptr<Replica>>;
+
+  const ReplicaMap& GetReplicas() const { return replicas_; }
+  // Returns an empty replica if `segment` has none.
+  const Replica& GetReplica(SegmentId segment) const;
+  const std::string& GetProperties() const { return properties_; }
+  uint64_t GetDataBlockCount() const { return data_block_count_; }
+  // The log bytes that a checkpoint of the replicas takes, to within 2%.
+  uint64_t GetImageSize() const { return image_size_; }
+
+  // Returns false if `record` is malformed; it may then be partly applied.
+  bool Apply(ByteSpan record, FreeQueue& freed);
+
+ private:
+  bool ApplyToReplica(RecordType type, ByteReader& reader, Replica& replica, FreeQueue& freed);
+  bool ApplyWrite(RecordType type, ByteReader& reader, Replica& replica, FreeQueue& freed);
+  bool ApplyInstall(ByteReader& reader, Replica& replica, FreeQueue& freed);
+
+  ReplicaMap replicas_;
+  Replica empty_replica_;
+  std::string properties_;
+  uint64_t data_block_count_ = 0;
+  uint64_t image_size_ = 0;
+  std::vector<IndexEntry> write_entries_;  // Reused by each write.
+};
+
+}  // namespace petal::blockstore

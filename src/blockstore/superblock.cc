@@ -1,0 +1,143 @@
+#include "blockstore/superblock.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/coverage.h"
+
+namespace petal::blockstore {
+namespace {
+
+// A device is blank if this many blocks at each end are zeros.
+constexpr uint64_t kBlankCheckBlockCount = kMiB / kBlockSize;
+
+// Small devices get a larger share, since they tend to hold sparse replicas and long change logs.
+uint64_t ChooseLogBlockCount(uint64_t block_count) {
+  return kMiB / kBlockSize + std::min(block_count / 24, 2 * kGiB / kBlockSize) + block_count / 64;
+}
+
+Status CheckDeviceSize(const Device& device) {
+  if (device.GetSize() >= kMinDeviceSize) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the device has {} bytes; a block store needs at least {}", device.GetSize(),
+                  kMinDeviceSize));
+}
+
+Task<Status> WriteSuperblocks(DeviceIo io, Superblock superblock) {
+  const BlockBuffer buffer(kSuperblockCount);
+  for (Location i = 0; i < kSuperblockCount; ++i) EncodeSuperblock(superblock, buffer.GetBlocks(i));
+  co_return co_await io.WriteDurably(0, buffer.GetBlocks(0, kSuperblockCount));
+}
+
+// Returns the reason why a device without a valid superblock cannot be opened.
+Task<Status> ClassifyDevice(DeviceIo io, const BlockBuffer& header) {
+  for (Location i = 0; i < kFirstLogLocation; ++i) {
+    const uint64_t magic = LoadStruct<Superblock>(header.GetBlocks(i)).magic;
+    if (magic == kSuperblockMagic || magic == kCommitMagic) {
+      co_return absl::DataLossError("both superblocks are damaged");
+    }
+  }
+  const BlockBuffer buffer(kBlankCheckBlockCount);
+  const MutableByteSpan bytes = buffer.GetBlocks(0, kBlankCheckBlockCount);
+  const std::array<uint64_t, 2> locations = {
+      0, io.device.GetSize() / kBlockSize - kBlankCheckBlockCount};
+  for (const uint64_t location : locations) {
+    const Status status = co_await io.Read(location, bytes);
+    if (!status.ok()) co_return absl::DataLossError("device read failed: " + GetMessage(status));
+    if (std::ranges::any_of(bytes, [](uint8_t byte) { return byte != 0; })) {
+      co_return absl::FailedPreconditionError("the device holds data that is not a block store");
+    }
+  }
+  co_return absl::NotFoundError("the device is blank");
+}
+
+// Tells a store whose last superblock write was lost from an interrupted format.
+bool HasCommittedBatch(const Superblock& superblock, const BlockBuffer& header) {
+  for (Location i = kSuperblockCount; i < kFirstLogLocation; ++i) {
+    const std::optional<Commit> commit = DecodeCommit(superblock, header.GetBlocks(i));
+    if (commit.has_value() && commit->batch_number > 0) return true;
+  }
+  return false;
+}
+
+Status ValidateSuperblock(const Superblock& superblock, const BlockBuffer& header,
+                          uint64_t device_size) {
+  if (superblock.version != kFormatVersion) {
+    return absl::FailedPreconditionError(
+        fmt::format("the block store has format version {}; this program reads version {}",
+                    superblock.version, kFormatVersion));
+  }
+  if (superblock.is_format_complete == 0 && !HasCommittedBatch(superblock, header)) {
+    return absl::NotFoundError("the formatting of the device was interrupted");
+  }
+  if (superblock.block_count > kMaxBlockCount ||
+      superblock.block_count < kMinDeviceSize / kBlockSize || superblock.log_block_count == 0 ||
+      superblock.log_block_count > superblock.block_count / 2) {
+    return absl::DataLossError("the superblock describes an invalid layout");
+  }
+  if (superblock.block_count * kBlockSize > device_size) {
+    return absl::FailedPreconditionError(
+        fmt::format("the device has {} bytes, but its block store has {}; restore its size",
+                    device_size, superblock.block_count * kBlockSize));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+Task<Status> FormatDevice(DeviceIo io) {
+  PETAL_CO_RETURN_IF_ERROR(CheckDeviceSize(io.device));
+  Superblock superblock;
+  superblock.uuid = {io.loop.GetRandom(), io.loop.GetRandom()};
+  superblock.block_count = std::min(io.device.GetSize() / kBlockSize, kMaxBlockCount);
+  superblock.log_block_count = ChooseLogBlockCount(superblock.block_count);
+  PETAL_CO_RETURN_IF_ERROR(co_await WriteSuperblocks(io, superblock));
+
+  const BlockBuffer buffer(kCommitSlotCount);
+  const LogCursor start = {.chain = superblock.GetChecksumSeed()};
+  Commit commit = {.batch_begin = start, .end = start, .checkpoint = {.replay_start = start}};
+  for (; commit.sequence < kCommitSlotCount; ++commit.sequence) {
+    EncodeCommit(superblock, commit, {}, buffer.GetBlocks(commit.sequence));
+  }
+  PETAL_CO_RETURN_IF_ERROR(
+      co_await io.WriteDurably(kSuperblockCount, buffer.GetBlocks(0, kCommitSlotCount)));
+
+  superblock.is_format_complete = 1;
+  co_return co_await WriteSuperblocks(io, superblock);
+}
+
+Task<StatusOr<Superblock>> LoadSuperblock(DeviceIo io) {
+  PETAL_CO_RETURN_IF_ERROR(CheckDeviceSize(io.device));
+  const BlockBuffer header(kFirstLogLocation);
+  for (Location i = 0; i < kFirstLogLocation; ++i) {
+    const Status status = co_await io.Read(i, header.GetBlocks(i));
+    if (!status.ok()) std::ranges::fill(header.GetBlocks(i), 0);
+  }
+
+  std::optional<Superblock> superblock;
+  std::optional<Location> damaged_location;
+  for (Location i = 0; i < kSuperblockCount; ++i) {
+    const std::optional<Superblock> copy = DecodeSuperblock(header.GetBlocks(i));
+    if (!copy.has_value()) {
+      damaged_location = i;
+      continue;
+    }
+    // Either copy may be the only sign that a format has begun.
+    PETAL_CO_RETURN_IF_ERROR(ValidateSuperblock(*copy, header, io.device.GetSize()));
+    if (superblock.has_value() && superblock->uuid != copy->uuid) {
+      co_return absl::DataLossError("the superblocks belong to different stores");
+    }
+    superblock = copy;
+  }
+  if (!superblock.has_value()) co_return co_await ClassifyDevice(io, header);
+
+  if (damaged_location.has_value()) {
+    MarkCovered("blockstore.superblock_repaired");
+    EncodeSuperblock(*superblock, header.GetBlocks(0));
+    PETAL_CO_RETURN_IF_ERROR(co_await io.WriteDurably(*damaged_location, header.GetBlocks(0)));
+  }
+  co_return *superblock;
+}
+
+}  // namespace petal::blockstore

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "blockstore/device_format.h"
+#include "blockstore/device_io.h"
+
+namespace petal::blockstore {
+
+// Writes the superblocks and commit blocks of an empty store.
+Task<Status> FormatDevice(DeviceIo io);
+
+// Returns the superblock of a completely formatted store, and rewrites a copy that is damaged.
+// Fails as BlockStore::Open does.
+Task<StatusOr<Superblock>> LoadSuperblock(DeviceIo io);
+
+}  // namespace petal::blockstore

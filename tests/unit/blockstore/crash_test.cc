@@ -1,0 +1,101 @@
+// Seeded tests against the reference model. PETAL_FIRST_SEED and PETAL_SEED_COUNT choose the seeds.
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "base/coverage.h"
+#include "unit/blockstore/random_workload.h"
+
+namespace petal::blockstore {
+namespace {
+
+uint64_t GetEnvironmentNumber(const char* name, uint64_t default_value) {
+  const char* const text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+void RunSeeds(uint64_t default_count, void (*run_seed)(RandomWorkload&)) {
+  GetCoverageCounts().clear();
+  const uint64_t first_seed = GetEnvironmentNumber("PETAL_FIRST_SEED", 0);
+  const uint64_t end_seed = first_seed + GetEnvironmentNumber("PETAL_SEED_COUNT", default_count);
+  for (uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    RandomWorkload workload(seed);
+    run_seed(workload);
+  }
+}
+
+void ExpectCovered(std::initializer_list<std::string> names) {
+  if (testing::Test::HasFailure()) return;
+  for (const std::string& name : names) {
+    EXPECT_GT(GetCoverageCounts()["blockstore." + name], 0) << name;
+  }
+}
+
+void RunCrashSeed(RandomWorkload& workload) {
+  StoreHost& host = workload.GetHost();
+  Random& random = host.GetSimulation().GetRandom();
+  const bool is_long = random.DrawChance(0.05);
+  for (int round = 0; round < 16 && !testing::Test::HasFailure(); ++round) {
+    workload.RunOperations(random.DrawBelow(is_long ? 800 : random.DrawOneOf({4, 30, 150})));
+    if (random.DrawChance(0.1)) workload.CheckQuiescentState();
+    host.GetSimulation().RunFor(random.DrawDuration(0us, 600us));
+    Status status;
+    do {
+      host.Crash(random.DrawOneOf({CrashKind::kKill, CrashKind::kPowerLoss}));
+      status = host.Open(random.DrawChance(0.4) ? random.DrawDuration(0ms, 4ms) : 10s);
+    } while (absl::IsDeadlineExceeded(status));
+    ASSERT_EQ(status, absl::OkStatus());
+    workload.CheckRecovery();
+  }
+  workload.CheckQuiescentState();
+}
+
+TEST(CrashTest, RecoversAPrefixWithEveryConfirmedMutation) {
+  RunSeeds(200, RunCrashSeed);
+  ExpectCovered({"torn_batch_dropped", "checkpoint_finished", "checkpoint_resumed", "device_full",
+                 "waiting_for_freed_blocks", "changes_removed_during_image",
+                 "replica_deleted_during_image", "hidden_records_collected",
+                 "damaged_record_keeps_data"});
+}
+
+// Whatever the device does before the last batch, Open fails or no block has older data.
+void RunDamageSeed(RandomWorkload& workload) {
+  StoreHost& host = workload.GetHost();
+  Random& random = host.GetSimulation().GetRandom();
+  workload.AllowDamage();
+  host.GetDrive().GetOptions() = {.lost_write_probability = random.DrawOneOf({0.0, 0.02}),
+                                  .misdirected_write_probability = random.DrawOneOf({0.0, 0.02})};
+  workload.RunOperations(random.DrawBelow(200));
+  host.GetSimulation().RunFor(1s);
+  host.GetDrive().GetOptions() = {};
+  workload.SetProperties();
+  workload.WaitDurable();
+  workload.SetProperties();
+  ASSERT_EQ(host.WaitDurable(), absl::OkStatus());  // The last batch may be lost.
+  host.Crash(CrashKind::kPowerLoss);
+
+  const DriveImage image = host.GetDrive().CopyImage();
+  const uint64_t block_count = random.DrawChance(0.5) ? image.size() : 8;
+  const uint64_t location =
+      std::next(image.begin(), random.DrawBelow(std::min(block_count, image.size())))->first;
+  if (random.DrawChance(0.8)) {
+    host.GetDrive().FlipBit(location * kBlockSize + random.DrawBelow(random.DrawOneOf({64, 4096})));
+  } else {
+    host.GetDrive().MakeUnreadable(location * kBlockSize);
+  }
+  const Status status = host.Open();
+  MarkCovered(status.ok() ? "blockstore.damage_tolerated" : "blockstore.damage_refused");
+  if (absl::IsDataLoss(status)) return;
+  ASSERT_EQ(status, absl::OkStatus());
+  workload.CheckRecovery();
+}
+
+TEST(CrashTest, DamageNeverYieldsOlderData) {
+  RunSeeds(400, RunDamageSeed);
+  ExpectCovered({"damage_tolerated", "damage_refused", "superblock_repaired"});
+}
+
+}  // namespace
+}  // namespace petal::blockstore

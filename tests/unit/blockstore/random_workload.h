@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+
+#include "unit/blockstore/reference_model.h"
+#include "unit/blockstore/store_host.h"
+
+namespace petal::blockstore {
+
+// Applies random operations to a store and to the reference model, and reports every difference as
+// a test failure. The seed also chooses the store's limits and the mix of operations.
+class RandomWorkload {
+ public:
+  explicit RandomWorkload(uint64_t seed);
+
+  StoreHost& GetHost() { return host_; }
+  // From now on, data may read as damaged.
+  void AllowDamage() { is_damage_allowed_ = true; }
+
+  void RunOperations(uint64_t count);
+  void SetProperties();
+  // Makes everything durable. Recovery must then keep all of it.
+  void WaitDurable();
+  // Checks that the reopened store holds a prefix of the mutations, with all that were confirmed.
+  void CheckRecovery();
+  // Checks that the store frees exactly the hidden records, and answers queries as the model does.
+  void CheckQuiescentState();
+
+ private:
+  using Mutation = std::function<void(ModelStore&)>;
+
+  SegmentId DrawSegment();
+  BlockRange DrawBlocks(uint64_t max_count);
+  Layer DrawLiveLayer(SegmentId segment);
+  WriteStamp DrawStamp(SegmentId segment);
+  const ModelReplica& GetReplica(SegmentId segment) const;
+
+  void RecordMutation(Mutation mutation);
+  void ConfirmMutations(uint64_t count);
+  bool CheckAdmission(const Status& status, uint64_t data_block_count);
+  void Write(SegmentId segment);
+  void Zero(SegmentId segment);
+  void Install(SegmentId segment);
+  void SetProgress(SegmentId segment);
+  void SetLayers(SegmentId segment);
+  void StartRead(SegmentId segment);
+  void StartWaitDurable();
+  void CheckQueries(SegmentId segment);
+  ModelStore ReadStore();
+  bool MatchesModel(ModelStore actual, const ModelStore& expected) const;
+
+  StoreHost host_;
+  Random& random_;
+  const uint64_t segment_count_;
+  const uint64_t block_limit_;
+  const uint64_t max_write_blocks_;
+  const double removal_probability_;  // Scales the operations that shrink the state.
+  const double wait_probability_;
+  bool is_damage_allowed_ = false;
+  uint64_t next_value_ = 1;
+  ModelStore model_;
+  ModelStore confirmed_model_;
+  uint64_t confirmed_count_ = 0;
+  uint64_t confirmed_commit_counter_ = 0;
+  std::deque<Mutation> unconfirmed_mutations_;
+};
+
+}  // namespace petal::blockstore
