@@ -49,7 +49,7 @@ void SimulatedProcess::Restart() {
 
 void SimulatedProcess::Resume() {
   is_paused_ = false;
-  for (const auto id : std::exchange(held_events_, {})) simulation_.Enqueue(Duration::zero(), id);
+  for (const auto& entry : std::exchange(held_events_, {})) simulation_.queue_.push(entry);
 }
 
 void SimulatedProcess::DrawClockOffset() {

@@ -77,7 +77,7 @@ class SimulatedProcess final : public EventLoop {
   Duration clock_offset_{};
   bool is_running_ = false;
   bool is_paused_ = false;
-  std::vector<Simulation::EventId> held_events_;
+  std::vector<Simulation::QueueEntry> held_events_;
   std::vector<std::unique_ptr<SimulatedDrive>> drives_;
   std::vector<std::shared_ptr<void>> objects_;
 };

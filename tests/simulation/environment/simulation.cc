@@ -22,7 +22,8 @@ Simulation::EventId Simulation::Schedule(Duration delay, Callback callback,
   slot.callback = std::move(callback);
   slot.process = process;
   const EventId id = uint64_t{slot.generation} << 32 | index;
-  Enqueue(delay, id);
+  const Duration bounded_delay = std::clamp(delay, Duration::zero(), Duration::max() - now_);
+  queue_.push({now_ + bounded_delay, next_sequence_++, id});
   return id;
 }
 
@@ -44,15 +45,10 @@ bool Simulation::RunUntil(absl::FunctionRef<bool()> predicate, Duration timeout)
     }
     const QueueEntry entry = queue_.top();
     queue_.pop();
-    now_ = entry.deadline;
-    RunEvent(entry.id);
+    now_ = std::max(now_, entry.deadline);  // A held event is overdue.
+    RunEvent(entry);
   }
   return true;
-}
-
-void Simulation::Enqueue(Duration delay, EventId id) {
-  const Duration bounded_delay = std::clamp(delay, Duration::zero(), Duration::max() - now_);
-  queue_.push({now_ + bounded_delay, next_sequence_++, id});
 }
 
 void Simulation::CancelProcessEvents(const SimulatedProcess& process) {
@@ -74,11 +70,11 @@ Callback Simulation::ReleaseSlot(Slot& slot) {
   return std::exchange(slot.callback, nullptr);
 }
 
-void Simulation::RunEvent(EventId id) {
-  Slot* slot = FindSlot(id);
+void Simulation::RunEvent(const QueueEntry& entry) {
+  Slot* slot = FindSlot(entry.id);
   if (slot == nullptr) return;
   if (slot->process != nullptr && slot->process->IsPaused()) {
-    slot->process->held_events_.push_back(id);
+    slot->process->held_events_.push_back(entry);
     return;
   }
   ++event_count_;

@@ -73,11 +73,10 @@ class Simulation {
     }
   };
 
-  void Enqueue(Duration delay, EventId id);
   void CancelProcessEvents(const SimulatedProcess& process);
   Slot* FindSlot(EventId id);
   Callback ReleaseSlot(Slot& slot);
-  void RunEvent(EventId id);
+  void RunEvent(const QueueEntry& entry);
 
   Random random_;
   Duration now_{};

@@ -56,19 +56,21 @@ TEST_F(SimulationTest, PauseHoldsEventsUntilResume) {
   simulation_.RunFor(1s);
   EXPECT_THAT(values_, ElementsAre());
   process_.CancelTimer(cancelled_id);
+  AppendAfter(0ms, 4);
   process_.Resume();
   simulation_.RunFor(0s);
-  EXPECT_THAT(values_, ElementsAre(1, 3));
+  EXPECT_THAT(values_, ElementsAre(1, 3, 4));
 }
 
 TEST_F(SimulationTest, CrashDestroysObjectsInReverseAndDropsEvents) {
   struct Object {
+    Object(std::vector<int>& values, int value) : values(values), value(value) {}
     ~Object() { values.push_back(value); }
     std::vector<int>& values;
     int value;
   };
-  process_.Adopt(std::unique_ptr<Object>(new Object{values_, 1}));
-  process_.Adopt(std::unique_ptr<Object>(new Object{values_, 2}));
+  process_.Emplace<Object>(values_, 1);
+  process_.Emplace<Object>(values_, 2);
   AppendAfter(1ms, 3);
   process_.Crash(CrashKind::kKill);
   process_.Restart();
