@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <cstdint>
 #include <map>
 #include <vector>
@@ -44,7 +46,8 @@ struct PlacementDisk {
 struct PlacementInput {
   // Servers in one rack have the same number; a server without a rack has a number of its own.
   std::map<ServerId, uint32_t> server_racks;
-  std::map<StoreId, PlacementStore> stores;
+  // A B-tree, because every planner call scans it. Insertion and erasure invalidate references.
+  absl::btree_map<StoreId, PlacementStore> stores;
   // The rings of servers that disks share.
   std::map<TemplateId, std::vector<ServerId>> ring_templates;
   std::map<DiskId, PlacementDisk> disks;
@@ -53,7 +56,7 @@ struct PlacementInput {
 
   // Derived from `disks`, without entries of 0.
   std::map<TemplateId, uint32_t> template_disk_counts;
-  std::map<StoreId, uint32_t> store_slot_counts;
+  absl::btree_map<StoreId, uint32_t> store_slot_counts;
 };
 
 // A change to the placement, which the global state applies as one command.

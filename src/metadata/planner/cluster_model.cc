@@ -101,7 +101,7 @@ void ClusterModel::SetServer(Position position, ServerIndex server) {
   UpdateEdges(position, -1);
   if (member != kNoServer) std::erase(servers[member].positions, position);
   member = server;
-  servers[server].positions.push_back(position);
+  if (server != kNoServer) servers[server].positions.push_back(position);
   UpdateEdges(position, 1);
   ring.is_changed = true;
 }

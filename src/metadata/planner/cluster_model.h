@@ -122,6 +122,7 @@ class ClusterModel {
 
   // Moves slots[i] to targets[i]. A move between servers also needs SetServer.
   void MoveSlots(std::span<const DiskSlot> slots, std::span<const StoreIndex> targets);
+  // kNoServer empties a position of a ring that is under construction.
   void SetServer(Position position, ServerIndex server);
   // Moves `moved_disks`, a proper subset of the disks of `ring`, to a copy of it, and returns that.
   RingIndex SplitRing(RingIndex ring, std::span<const DiskIndex> moved_disks);

@@ -18,6 +18,7 @@ namespace {
 // A new ring corrects a server's load by at most this many slots. Otherwise the emptiest servers
 // would alternate in it, and have only each other as neighbors.
 constexpr double kMaxCorrectionSlots = 2;
+constexpr int kMaxBuildAttempts = 4;
 
 struct RingScore {
   size_t down_count = 0;
@@ -65,8 +66,23 @@ bool IsBelowTemplateBudget(const ClusterModel& model, const PlacementInput& inpu
 void AssignPosition(ClusterModel& model, Position position, ServerIndex server) {
   const ServerIndex source = model.rings[position.ring].servers[position.slot];
   if (source != kNoServer) model.servers[source].load -= model.slot_allowance;
-  model.servers[server].load += model.slot_allowance;
+  if (server != kNoServer) model.servers[server].load += model.slot_allowance;
   model.SetServer(position, server);
+}
+
+// Fills the empty positions of `ring` in order. Returns a server whose position made a scatter
+// width exceed the maximum, or kNoServer.
+ServerIndex FillRing(ClusterModel& model, RingIndex ring) {
+  ServerIndex violating_server = kNoServer;
+  for (uint32_t slot = 0; slot < model.rings[ring].servers.size(); ++slot) {
+    if (model.rings[ring].servers[slot] != kNoServer) continue;
+    const auto choice = ChooseServer(
+        model, {.position = {ring, slot}, .load = model.slot_allowance}, AcceptAnyServer);
+    PETAL_CHECK(choice.has_value());
+    if (choice->penalty.exceeds_max_width) violating_server = choice->server;
+    AssignPosition(model, {ring, slot}, choice->server);
+  }
+  return violating_server;
 }
 
 // Appends a ring to `model`, which must have enough eligible servers. Overwrites Server::load.
@@ -83,11 +99,15 @@ void BuildRing(ClusterModel& model, uint32_t slot_count) {
   const RingIndex ring = model.rings.size();
   model.rings.push_back({.id = model.GetUnusedTemplateId(),
                          .servers = std::vector<ServerIndex>(slot_count, kNoServer)});
-  for (uint32_t slot = 0; slot < slot_count; ++slot) {
-    const auto choice = ChooseServer(model, {.position = {ring, slot}, .load = slot_load},
-                                     [](ServerIndex) { return true; });
-    PETAL_CHECK(choice.has_value());
-    AssignPosition(model, {ring, slot}, choice->server);
+  // The last position has little choice. If a server is needed there but has no room for these
+  // neighbors, such as the only server of a third rack, the ring starts from it instead.
+  ServerIndex first_server = kNoServer;
+  for (int attempt = 0; attempt < kMaxBuildAttempts; ++attempt) {
+    for (uint32_t slot = 0; slot < slot_count; ++slot) {
+      AssignPosition(model, {ring, slot}, slot == 0 ? first_server : kNoServer);
+    }
+    first_server = FillRing(model, ring);
+    if (first_server == kNoServer) break;
   }
   // The greedy pass trades balance for varied neighbors, and has little choice at the last slot.
   for (uint32_t slot = 0; slot < slot_count; ++slot) {

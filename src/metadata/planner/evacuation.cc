@@ -12,8 +12,6 @@ namespace petal {
 namespace planner {
 namespace {
 
-bool AcceptAnyServer(ServerIndex /*server*/) { return true; }
-
 // Returns the slots of `position` that are on leaving devices, largest first.
 std::vector<DiskSlot> ListLeavingSlots(const ClusterModel& model, Position position) {
   std::vector<DiskSlot> slots = ListSlots(model, position);
@@ -99,6 +97,11 @@ void Evacuate(ClusterModel& model) {
 }  // namespace planner
 
 PlacementChange PlanEvacuation(const PlacementInput& input) {
+  if (std::ranges::none_of(input.stores, [&](const auto& entry) {
+        return entry.second.is_leaving && input.store_slot_counts.contains(entry.first);
+      })) {
+    return {};
+  }
   auto model = planner::ClusterModel::BuildForMoves(input);
   planner::Evacuate(model);
   return model.BuildChange();

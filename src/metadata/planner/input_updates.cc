@@ -6,8 +6,8 @@
 namespace petal {
 namespace {
 
-template <typename Key>
-void DecrementCount(std::map<Key, uint32_t>& counts, Key key) {
+template <typename Map>
+void DecrementCount(Map& counts, typename Map::key_type key) {
   const auto entry = counts.find(key);
   PETAL_CHECK(entry != counts.end());
   if (--entry->second == 0) counts.erase(entry);

@@ -106,6 +106,7 @@ ClusterModel ClusterModel::BuildForMoves(const PlacementInput& input) {
     if (input.stores.contains(id)) model.stores[model.store_indexes_[id]].copy_count = count;
   }
   model.AddDisks(input);
+  for (Server& server : model.servers) server.positions.reserve(kMaxScatterWidth);
   for (RingIndex ring = 0; ring < model.rings.size(); ++ring) model.AddRingPositions(ring);
   model.SummarizeServers();
   model.BuildGraph();
@@ -120,6 +121,11 @@ void ClusterModel::AddDisks(const PlacementInput& input) {
   }();
   double bytes = 0;
   double slot_count = 0;
+  // By StoreId. Unlike `stores`, it fits in the CPU's cache during the scan of every slot.
+  std::vector<double> store_bytes(store_indexes_.size());
+  for (const auto& [id, count] : input.template_disk_counts) {
+    rings[GetIndex(ring_indexes, id)].disks.reserve(count);
+  }
   disks.reserve(input.disks.size());
   for (const auto& [id, disk] : input.disks) {
     const double disk_bytes = 2 * static_cast<double>(disk.used_bytes);
@@ -128,6 +134,7 @@ void ClusterModel::AddDisks(const PlacementInput& input) {
     rings[ring].disks.push_back(disks.size());
     disks.push_back(
         {.id = id, .ring = ring, .original = &disk, .slot_bytes = disk_bytes / disk_slot_count});
+    for (const StoreId store : disk.slots) store_bytes.at(store) += disks.back().slot_bytes;
     bytes += disk_bytes;
     slot_count += disk_slot_count;
   }
@@ -139,11 +146,11 @@ void ClusterModel::AddDisks(const PlacementInput& input) {
     rings[disk.ring].load += disk.slot_load;
     load_granularity += static_cast<double>(disk.original->slots.size()) * disk.slot_load *
                         disk.slot_load / total_load;
-    for (const StoreId id : disk.original->slots) {
-      Store& store = stores[GetIndex(store_indexes_, id)];
-      store.load += disk.slot_load;
-      store.planned_bytes += disk.slot_bytes;
-    }
+  }
+  for (const auto& [id, count] : input.store_slot_counts) {
+    Store& store = stores[GetIndex(store_indexes_, id)];
+    store.planned_bytes = store_bytes[id];
+    store.load = store.planned_bytes + slot_allowance * count;
   }
 }
 
@@ -157,7 +164,7 @@ void ClusterModel::SummarizeServers() {
 }
 
 void ClusterModel::BuildGraph() {
-  graph = NeighborGraph(servers.size());
+  graph = NeighborGraph(servers.size(), GetPositionBudget());
   for (const Ring& ring : rings) AddRingEdges(ring);
 }
 

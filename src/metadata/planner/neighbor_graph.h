@@ -22,7 +22,10 @@ struct Neighbors {
 // degree in this multigraph. Every method ignores an edge to kNoServer.
 class NeighborGraph {
  public:
-  explicit NeighborGraph(size_t server_count = 0) : widths_(server_count) {}
+  NeighborGraph() = default;
+  NeighborGraph(size_t server_count, size_t expected_edge_count) : widths_(server_count) {
+    multiplicities_.reserve(expected_edge_count);
+  }
 
   // Adds `delta`, which is 1 or -1, to the multiplicity of the edge.
   void UpdateEdge(ServerIndex first, ServerIndex second, int delta);

@@ -8,6 +8,10 @@
 // The phases of PlanRebalancing. Each adds optional moves to `model` until the step is full.
 namespace petal::planner {
 
+// A device that differs from its share of the server's load by this fraction starts moves. It is
+// wide because a position that leaves a server takes uneven amounts from its devices.
+inline constexpr double kStoreTolerance = 0.20;
+
 // Bounds the size of the command. The last position of a step may exceed it.
 inline bool IsStepFull(const ClusterModel& model) {
   constexpr size_t kMaxMovesPerStep = 2048;

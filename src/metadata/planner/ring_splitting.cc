@@ -7,7 +7,7 @@ namespace petal::planner {
 namespace {
 
 // A template is split even beyond the budget if a position has this multiple of the intended load.
-constexpr double kMaxRelativePositionLoad = 2;
+constexpr double kMaxRelativePositionLoad = 1.5;
 constexpr size_t kMaxSplitsPerStep = 64;
 
 // Returns disks of `ring` that make up about half of its load.

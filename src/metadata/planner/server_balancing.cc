@@ -14,6 +14,9 @@ constexpr double kServerTolerance = 0.07;
 constexpr size_t kMaxPairsPerPass = 16384;
 // The scatter width that an empty server may reach with its first positions.
 constexpr double kInitialScatterWidth = 4;
+// Factors on the gain of a move; journal/placement.md has the effect of each.
+constexpr double kUnbalancedStoreDiscount = 0.1;
+constexpr double kLostNeighborDiscount = 0.6;
 
 double GetShare(const ClusterModel& model, const Server& server) {
   return model.mean_density * server.capacity;
@@ -62,6 +65,36 @@ bool IsAllowedMove(const ClusterModel& model, Position position, ServerIndex tar
          !HasRingShare(model, ring, server, std::ranges::count(ring.servers, target));
 }
 
+// Whether the departure of `position` would leave the devices of its server so uneven that slots
+// have to move between them.
+bool UnbalancesStore(const ClusterModel& model, Position position) {
+  const Ring& ring = model.rings[position.ring];
+  const Server& server = model.servers[ring.servers[position.slot]];
+  const double density = (server.load - ring.load) / server.capacity;
+  return std::ranges::any_of(server.stores, [&](StoreIndex index) {
+    const Store& store = model.stores[index];
+    double load = store.load;
+    for (const DiskIndex disk : ring.disks) {
+      if (model.GetStore({disk, position.slot}) == index) load -= model.disks[disk].slot_load;
+    }
+    return !store.is_leaving &&
+           IsOutsideTolerance(model, load, density * store.capacity, kStoreTolerance);
+  });
+}
+
+// Returns a factor of at most 1 for the side effects of taking `position` from its server.
+double ComputeDiscount(const ClusterModel& model, Position position) {
+  const Ring& ring = model.rings[position.ring];
+  const Neighbors neighbors = GetNeighbors(ring.servers, position.slot);
+  double discount = UnbalancesStore(model, position) ? kUnbalancedStoreDiscount : 1;
+  for (const ServerIndex neighbor : {neighbors.left, neighbors.right}) {
+    if (model.graph.GetMultiplicity(neighbor, ring.servers[position.slot]) == 1) {
+      discount *= kLostNeighborDiscount;
+    }
+  }
+  return discount;
+}
+
 // Moves the position of `source` that improves the balance most. Returns false if there is none.
 bool MoveBestPosition(ClusterModel& model, ServerIndex source, ServerIndex target,
                       BalancingMode mode) {
@@ -75,8 +108,10 @@ bool MoveBestPosition(ClusterModel& model, ServerIndex source, ServerIndex targe
     if (gain <= best_gain || bytes > free_bytes || !IsAllowedMove(model, position, target, mode)) {
       continue;
     }
+    const double preference = gain * ComputeDiscount(model, position);
+    if (preference <= best_gain) continue;
     best = position;
-    best_gain = gain;
+    best_gain = preference;
   }
   return best && MoveToServer(model, *best, ListSlots(model, *best), target, kOptional);
 }
@@ -126,6 +161,15 @@ void BalanceServers(ClusterModel& model, BalancingMode mode) {
     if (model.servers[server].capacity == 0 || model.servers[server].is_busy) continue;
     by_load.push_back(server);
     if (IsUnbalanced(model, model.servers[server])) pending.push_back(server);
+  }
+  // The excess of an overloaded server should go to an underloaded one, even if that is busy now.
+  // Sent to an average server, it would have to move again.
+  const auto is_underloaded = [&](const Server& server) {
+    return server.free_bytes[kOptional] >= 0 && server.load < GetShare(model, server) &&
+           IsUnbalanced(model, server);
+  };
+  if (mode == BalancingMode::kStrict && std::ranges::any_of(model.servers, is_underloaded)) {
+    std::erase_if(pending, [&](ServerIndex server) { return GetRelativeLoad(model, server) > 1; });
   }
   if (pending.empty()) return;
   const size_t max_partner_count = kMaxPairsPerPass / pending.size() + 1;

@@ -7,11 +7,8 @@
 namespace petal::planner {
 namespace {
 
-// A device that differs from its share of the server's load by this fraction starts moves. It is
-// wide because a position that leaves a server takes uneven amounts from its devices.
-constexpr double kStoreTolerance = 0.20;
-// Within one step, the moves continue down to this fraction.
-constexpr double kStoreGoalTolerance = 0.05;
+// Once kStoreTolerance is exceeded, the moves of that step continue down to this fraction.
+constexpr double kStoreGoalTolerance = 0.10;
 
 bool IsUsable(const Store& store) {
   return store.is_up && !store.is_leaving && store.capacity > 0 && !store.IsBusy();
@@ -40,7 +37,7 @@ bool MoveBestSlot(ClusterModel& model, StoreIndex store, bool is_source) {
       const double remaining_load = model.stores[source].load - disk.slot_load;
       if (gain <= best_gain ||
           (remaining_load < share &&
-           IsOutsideTolerance(model, remaining_load, share, kStoreTolerance / 2))) {
+           IsOutsideTolerance(model, remaining_load, share, kStoreGoalTolerance))) {
         continue;
       }
       best = {index, position.slot};

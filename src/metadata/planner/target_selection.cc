@@ -21,15 +21,16 @@ double HashCandidate(TemplateId ring, uint32_t slot, ServerIndex server) {
   return static_cast<double>(static_cast<uint32_t>(hash >> 32)) * 0x1p-32;
 }
 
-void AddWidthPenalty(const NeighborGraph& graph, Neighbors neighbors, ServerIndex source,
+void AddWidthPenalty(const ClusterModel& model, Neighbors neighbors, ServerIndex source,
                      ServerIndex target, Penalty& penalty) {
-  const auto widths = graph.PredictWidths(neighbors, source, target);
+  const auto widths = model.graph.PredictWidths(neighbors, source, target);
   int width = std::max(widths.target, widths.neighbor);
   // The first server of a new ring needs room for two edges, or the ring may not close.
   if (neighbors.left == kNoServer && neighbors.right == kNoServer) {
-    width = graph.GetWidth(target) + 2;
+    width = model.graph.GetWidth(target) + 2;
   }
   penalty.exceeds_max_width = width > static_cast<int>(kMaxScatterWidth);
+  penalty.exceeds_max_width_with_two_racks = penalty.exceeds_max_width && model.rack_count == 2;
   penalty.exceeds_preferred_width = width > kPreferredScatterWidth;
 }
 
@@ -105,7 +106,7 @@ std::optional<ServerChoice> ChooseServer(const ClusterModel& model, const Server
     };
     // The graph lookups are the expensive part, and can only make a candidate worse.
     if (!is_better() || !filter(index)) continue;
-    AddWidthPenalty(model.graph, vertices, request.is_whole_position ? source : kNoServer, index,
+    AddWidthPenalty(model, vertices, request.is_whole_position ? source : kNoServer, index,
                     penalty);
     cost += kRepeatedEdgeCost * request.load / server.capacity *
             (model.graph.GetMultiplicity(vertices.left, index) +

@@ -17,6 +17,8 @@ inline constexpr int kPreferredScatterWidth = static_cast<int>(kMaxScatterWidth)
 // The rules that a server would break at a position, most important first.
 struct Penalty {
   bool is_down = false;
+  // Three racks allow a ring without conflicts, and two may not; so only then are racks first.
+  bool exceeds_max_width_with_two_racks = false;
   int rack_conflict_count = 0;
   bool exceeds_max_width = false;
   bool exceeds_preferred_width = false;
@@ -40,6 +42,7 @@ struct ServerChoice {
 };
 
 using ServerFilter = absl::FunctionRef<bool(ServerIndex)>;
+inline bool AcceptAnyServer(ServerIndex /*server*/) { return true; }
 
 // Returns another server for the position: among those that pass `filter`, differ from both
 // neighbors and have the free bytes, one with the lowest penalty, and then with a low load and few

@@ -1,6 +1,7 @@
 #include "unit/metadata/planner_cluster.h"
 
 #include <algorithm>
+#include <ctime>
 
 #include "base/check.h"
 
@@ -14,9 +15,9 @@ uint32_t GetUnusedId(const Map& entries) {
 
 template <typename Function>
 auto MeasureCall(PlannerCluster::Timing& timing, Function function) {
-  const Time start = std::chrono::steady_clock::now();
+  const std::clock_t start = std::clock();
   auto result = function();
-  const Duration elapsed = std::chrono::steady_clock::now() - start;
+  const Duration elapsed = (std::clock() - start) * Duration(1s) / CLOCKS_PER_SEC;
   timing.longest = std::max(timing.longest, elapsed);
   timing.total += elapsed;
   ++timing.call_count;

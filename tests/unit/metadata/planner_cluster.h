@@ -25,7 +25,7 @@ class PlannerCluster {
     uint64_t device_bytes = kTiB;
   };
 
-  // The longest and the total time of one planner function.
+  // The longest and the total CPU time of one planner function.
   struct Timing {
     Duration longest = {};
     Duration total = {};

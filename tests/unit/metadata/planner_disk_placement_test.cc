@@ -54,6 +54,14 @@ TEST(PlaceDiskTest, HasOneRackConflictInAnOddRingOnTwoRacks) {
   EXPECT_EQ(CheckPlacement(cluster).rack_conflict_count, 1);
 }
 
+TEST(PlaceDiskTest, BoundsTheWidthOfTheOnlyServerInAThirdRack) {
+  PlannerCluster cluster({.server_count = 50, .rack_count = 2});
+  cluster.AddServer(3, 1);
+  for (uint32_t slot_count = 3; slot_count < 100; slot_count += 2)
+    cluster.CreateDisk(0, slot_count);
+  EXPECT_EQ(CheckPlacement(cluster).rack_conflict_count, 0);
+}
+
 TEST(PlaceDiskTest, SharesTemplatesAndVariesNeighborsInALargeCluster) {
   PlannerCluster cluster({.server_count = 120, .device_count = 4, .rack_count = 6});
   cluster.CreateDisks(600, 0);

@@ -30,18 +30,24 @@ void AddUsage(Usage& sum, const Usage& usage) {
   sum.slot_count += usage.slot_count;
 }
 
+// A device and its sums, in a table by StoreId.
+struct StoreEntry {
+  PlacementStore store;
+  Usage usage;
+};
+
 void MeasureDisk(const PlacementInput& input, const PlacementDisk& disk,
-                 PlacementMetrics& metrics) {
+                 std::vector<StoreEntry>& entries, PlacementMetrics& metrics) {
   const std::vector<ServerId>& ring = input.ring_templates.at(disk.ring_template);
   for (size_t slot = 0; slot < disk.slots.size(); ++slot) {
-    const PlacementStore& store = input.stores.at(disk.slots[slot]);
+    auto& [store, usage] = entries.at(disk.slots[slot]);
     if (store.server != ring.at(slot) || store.server == ring[(slot + 1) % ring.size()]) {
       ++metrics.invalid_slot_count;
     }
     if (store.is_leaving) {
       ++metrics.leaving_slot_count;
     } else {
-      AddUsage(metrics.stores[disk.slots[slot]], {.bytes = GetSlotBytes(disk), .slot_count = 1});
+      AddUsage(usage, {.bytes = GetSlotBytes(disk), .slot_count = 1});
     }
   }
 }
@@ -76,12 +82,16 @@ void MeasureRings(const PlacementInput& input, PlacementMetrics& metrics) {
 
 PlacementMetrics MeasurePlacement(const PlacementInput& input) {
   PlacementMetrics metrics;
+  std::vector<StoreEntry> entries;
   for (const auto& [id, store] : input.stores) {
-    if (!store.is_leaving) metrics.stores[id].capacity_bytes = store.capacity_bytes;
+    entries.resize(id + 1);
+    entries[id] = {.store = store, .usage = {.capacity_bytes = store.capacity_bytes}};
   }
-  for (const auto& [id, disk] : input.disks) MeasureDisk(input, disk, metrics);
-  for (const auto& [id, usage] : metrics.stores) {
-    AddUsage(metrics.servers[input.stores.at(id).server], usage);
+  for (const auto& [id, disk] : input.disks) MeasureDisk(input, disk, entries, metrics);
+  for (const auto& [id, store] : input.stores) {
+    if (store.is_leaving) continue;
+    const Usage& usage = metrics.stores[id] = entries[id].usage;
+    AddUsage(metrics.servers[store.server], usage);
     AddUsage(metrics.total, usage);
     metrics.max_store_fill =
         std::max(metrics.max_store_fill,
