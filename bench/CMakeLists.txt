@@ -1,0 +1,6 @@
+# The planner simulation shares its cluster model with the planner's unit tests.
+set(planner_model ${PROJECT_SOURCE_DIR}/tests/unit/metadata/planner)
+add_executable(planner_simulation planner_simulation.cc planner_simulation_risk.cc
+               ${planner_model}_cluster.cc ${planner_model}_growth.cc ${planner_model}_metrics.cc)
+target_include_directories(planner_simulation PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(planner_simulation PRIVATE petal_metadata CLI11::CLI11)

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+
+#include "metadata/placement.h"
+
+namespace petal {
+
+// Prints rebuild time and risk of data loss for `input`, and for the same servers and disks on one
+// global ring and on independent random rings. docs/placement.md states the model.
+void PrintLayoutComparison(const PlacementInput& input, uint64_t seed);
+
+}  // namespace petal
