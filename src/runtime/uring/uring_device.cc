@@ -161,6 +161,11 @@ Status MakeFileError(const char* action, const std::string& path, int error) {
     case EBUSY:
       return absl::FailedPreconditionError(
           describe("stop the process that uses it, or unmount it"));
+    case EIO:
+    case ENODEV:
+    case ENOMEDIUM:
+    case ENXIO:
+      return absl::UnavailableError(describe("check the hardware and the kernel log"));
     case ENOSPC:
     case EDQUOT:
     case EFBIG:

@@ -1,6 +1,7 @@
 #include "runtime/uring/uring_device.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <fstream>
@@ -103,6 +104,13 @@ TEST_P(UringDeviceTest, ReportsFileErrors) {
   EXPECT_TRUE(absl::IsInvalidArgument(CreateDeviceFile(path + "2", 100)));
   EXPECT_TRUE(absl::IsNotFound(CreateDeviceFile(path + "2/device", kBlockSize)));
   EXPECT_TRUE(absl::IsNotFound(OpenUringDevice(*loop, path + "2").status()));
+}
+
+TEST_P(UringDeviceTest, ANodeWithoutADeviceIsUnavailable) {
+  // Opening a socket node fails with ENXIO, as opening the node of a removed drive does.
+  const std::string node_path = device_directory.GetPath("node");
+  ASSERT_EQ(mknod(node_path.c_str(), S_IFSOCK | S_IRWXU, 0), 0);
+  EXPECT_TRUE(absl::IsUnavailable(OpenUringDevice(*loop, node_path).status()));
 }
 
 TEST_P(UringDeviceTest, CreationDiscardsAnInterruptedAttempt) {
