@@ -91,6 +91,7 @@ int CommandLine::Run(int argument_count, const char* const* arguments) {
         FindInnermostCommand(root_),
         unexpected.empty() ? error.what() : fmt::format("unexpected argument '{}'", unexpected[0]));
   }
+  options_.is_timeout_explicit = root_.count("--timeout") > 0;
   return RunAction(FindInnermostCommand(root_));
 }
 

@@ -18,7 +18,8 @@ struct GlobalOptions {
   // --config or PETAL_CONFIG.
   std::string config_path = "/etc/petal/petal.toml";
   // --timeout: how long to wait for the cluster.
-  Duration timeout = 30s;
+  Duration timeout = 10s;
+  bool is_timeout_explicit = false;
   // --json: print one JSON document in place of text.
   bool json = false;
 

@@ -93,6 +93,13 @@ void ConfigReader::Read(const std::string& key, uint32_t& value) {
   }
 }
 
+void ConfigReader::Read(const std::string& key, bool& value) {
+  if (!VisitKey(key)) return;
+  const auto node = document_->table.at_path(key);
+  value = node.value_or(value);
+  if (!node.is_boolean()) Reject(key, "expected true or false, without quotes");
+}
+
 void ConfigReader::Read(const std::string& key, Duration& value) {
   if (!VisitKey(key)) return;
   const std::string text = document_->table.at_path(key).value_or(std::string());

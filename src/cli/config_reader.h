@@ -23,6 +23,7 @@ class ConfigReader {
   void Read(const std::string& key, std::string& value);
   void Read(const std::string& key, std::vector<std::string>& value);
   void Read(const std::string& key, uint32_t& value);
+  void Read(const std::string& key, bool& value);
   void Read(const std::string& key, Duration& value);
   // Accepts a number of bytes, or a string such as "4G".
   void ReadSize(const std::string& key, uint64_t& value);

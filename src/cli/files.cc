@@ -2,39 +2,35 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
-#include <system_error>
 
 #include "base/units.h"
 
 namespace petal {
 
-ScopedFile::~ScopedFile() {
-  if (descriptor_ >= 0) close(descriptor_);
-}
-
 Status MakeFileError(std::string_view operation, const std::filesystem::path& path) {
   const int error = errno;
-  return {absl::ErrnoToStatusCode(error), fmt::format("cannot {} {}: {}", operation, path.string(),
-                                                      std::generic_category().message(error))};
+  return {absl::ErrnoToStatusCode(error),
+          fmt::format("cannot {} {}: {}", operation, path.string(), DescribeErrno(error))};
 }
 
-StatusOr<ScopedFile> OpenFile(const std::filesystem::path& path, int flags) {
+StatusOr<FileDescriptor> OpenFile(const std::filesystem::path& path, int flags) {
   const int descriptor = open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (descriptor < 0) return MakeFileError("open", path);
-  return ScopedFile(descriptor);
+  return FileDescriptor(descriptor);
 }
 
-StatusOr<std::string> ReadToEnd(const ScopedFile& file, const std::filesystem::path& path) {
+StatusOr<std::string> ReadToEnd(const FileDescriptor& file, const std::filesystem::path& path) {
   constexpr size_t kMaxFileSize = 16 * kMiB;
   std::string content;
   std::array<char, 4 * kKiB> buffer{};
   while (content.size() <= kMaxFileSize) {
-    const ssize_t byte_count = read(file.GetDescriptor(), buffer.data(), buffer.size());
+    const ssize_t byte_count = read(file.Get(), buffer.data(), buffer.size());
     if (byte_count < 0) return MakeFileError("read", path);
     if (byte_count == 0) return content;
     content.append(buffer.data(), byte_count);
@@ -44,19 +40,31 @@ StatusOr<std::string> ReadToEnd(const ScopedFile& file, const std::filesystem::p
 }
 
 StatusOr<std::string> ReadFile(const std::filesystem::path& path) {
-  PETAL_ASSIGN_OR_RETURN(const ScopedFile file, OpenFile(path, O_RDONLY));
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_RDONLY));
   return ReadToEnd(file, path);
+}
+
+Status WriteAll(const FileDescriptor& file, const std::filesystem::path& path,
+                std::string_view content) {
+  while (!content.empty()) {
+    const ssize_t byte_count = write(file.Get(), content.data(), content.size());
+    if (byte_count < 0) return MakeFileError("write", path);
+    content.remove_prefix(byte_count);
+  }
+  return absl::OkStatus();
+}
+
+Status SyncPath(const std::filesystem::path& path) {
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_RDONLY));
+  return fsync(file.Get()) == 0 ? absl::OkStatus() : MakeFileError("synchronize", path);
 }
 
 Status WriteFile(const std::filesystem::path& path, std::string_view content) {
   const std::filesystem::path temporary_path = path.string() + ".new";
-  PETAL_ASSIGN_OR_RETURN(const ScopedFile file,
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file,
                          OpenFile(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
-  while (!content.empty()) {
-    const ssize_t byte_count = write(file.GetDescriptor(), content.data(), content.size());
-    if (byte_count < 0) return MakeFileError("write", temporary_path);
-    content.remove_prefix(byte_count);
-  }
+  PETAL_RETURN_IF_ERROR(WriteAll(file, temporary_path, content));
+  PETAL_RETURN_IF_ERROR(SyncPath(temporary_path));
   if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeFileError("replace", path);
   return absl::OkStatus();
 }
@@ -70,6 +78,13 @@ Status CreateDirectories(const std::filesystem::path& path) {
     }
   }
   return absl::OkStatus();
+}
+
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace petal

@@ -1,0 +1,63 @@
+#include "cli/admin/admin_command.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "cli/admin/admin_call.h"
+
+namespace petal {
+
+StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
+                                             const pb::AdminRequest& request) {
+  PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
+  return CallAdminBlocking(cluster, request, global.timeout);
+}
+
+AdminCommand::AdminCommand(CommandLine& command_line, CLI::App& parent, const std::string& name,
+                           const std::string& description)
+    : command_line_(command_line), app_(*parent.add_subcommand(name, description)) {}
+
+void AdminCommand::AddName(const std::string& option, const std::string& description,
+                           std::function<void(const std::string&)> set_value) {
+  // The server validates names, but a request cannot carry a string that is not UTF-8.
+  const auto store_value = [option, set_value = std::move(set_value)](const std::string& text) {
+    if (!std::ranges::all_of(text, absl::ascii_isprint)) {
+      throw CLI::ValidationError(option, "expected only printable ASCII characters");
+    }
+    set_value(text);
+  };
+  app_.add_option_function<std::string>(option, store_value, description)->required();
+}
+
+void AdminCommand::AddName(const std::string& option, const std::string& description,
+                           std::string* value) {
+  AddName(option, description, [value](const std::string& text) { *value = text; });
+}
+
+void AdminCommand::AddSize(const std::string& description,
+                           std::function<void(uint64_t)> set_value) {
+  const auto size = std::make_shared<uint64_t>();
+  AddSizeOption(app_, "--size", *size, description)->required();
+  app_.callback([size, set_value = std::move(set_value)] { set_value(*size); });
+}
+
+void AdminCommand::SetFormatter(
+    std::function<CommandOutput(const pb::AdminResponse&)> format_response) {
+  SetAction([&request = *request_,
+             format_response = std::move(format_response)](const GlobalOptions& global) -> Status {
+    PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
+    const CommandOutput output = format_response(response);
+    PrintResult(global.json, output.document, output.text);
+    return absl::OkStatus();
+  });
+}
+
+void AdminCommand::SetAction(CommandLine::Action action) {
+  // The captured pointer keeps the request alive.
+  command_line_.SetAction(app_, [request = request_, action = std::move(action)](
+                                    const GlobalOptions& global) { return action(global); });
+}
+
+}  // namespace petal

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "cli/command_line.h"
+#include "cli/output.h"
+#include "protocol/admin.pb.h"
+
+namespace petal {
+
+// Register the commands that talk to the metadata servers.
+void AddStatusCommands(CommandLine& command_line);
+void AddDiskCommands(CommandLine& command_line);
+void AddSnapshotCommands(CommandLine& command_line);
+void AddServerCommands(CommandLine& command_line);
+
+// Sends `request` to the cluster that --config names.
+StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
+                                             const pb::AdminRequest& request);
+
+// The result of a command, for --json and for people.
+struct CommandOutput {
+  Json document;
+  std::string text;
+};
+
+// Registers a command whose options fill in one request.
+class AdminCommand {
+ public:
+  AdminCommand(CommandLine& command_line, CLI::App& parent, const std::string& name,
+               const std::string& description);
+
+  CLI::App& GetApp() { return app_; }
+
+  // Lives as long as the CommandLine, so that options and the formatter may refer to its fields.
+  pb::AdminRequest& GetRequest() { return *request_; }
+
+  // Adds a required option or positional argument that takes a name or an address.
+  void AddName(const std::string& option, const std::string& description,
+               std::function<void(const std::string&)> set_value);
+  void AddName(const std::string& option, const std::string& description, std::string* value);
+
+  // Adds the required option --size.
+  void AddSize(const std::string& description, std::function<void(uint64_t)> set_value);
+
+  // Call one of these, once. With a formatter, the command sends the request and prints the output.
+  void SetFormatter(std::function<CommandOutput(const pb::AdminResponse&)> format_response);
+  void SetAction(CommandLine::Action action);
+
+ private:
+  CommandLine& command_line_;
+  CLI::App& app_;
+  std::shared_ptr<pb::AdminRequest> request_ = std::make_shared<pb::AdminRequest>();
+};
+
+}  // namespace petal

@@ -1,0 +1,165 @@
+#include <fmt/format.h>
+
+#include "base/parse.h"
+#include "cli/admin/admin_command.h"
+#include "cli/admin/format.h"
+
+namespace petal {
+namespace {
+
+const pb::DiskInfo& GetOnlyDisk(const pb::AdminResponse& response) {
+  return response.disks().empty() ? pb::DiskInfo::default_instance() : response.disks(0);
+}
+
+void AddCreateCommand(CommandLine& command_line, CLI::App& group) {
+  AdminCommand command(command_line, group, "create", "Create a thin-provisioned disk");
+  auto* action = command.GetRequest().mutable_create_disk();
+  command.AddName("NAME", "The disk's name", action->mutable_name());
+  command.AddSize("The size, such as 200G (units are powers of 1024)",
+                  [action](uint64_t size) { action->set_size_bytes(size); });
+  command.GetApp().add_option_function<uint32_t>(
+      "--slots", [action](uint32_t count) { action->set_slot_count(count); },
+      "The number of slots in the disk's placement ring (default: automatic)");
+  command.SetFormatter([](const pb::AdminResponse& response) {
+    const pb::DiskInfo& disk = GetOnlyDisk(response);
+    return CommandOutput{ConvertToJson(disk), fmt::format("Created disk {} ({}).\n", disk.name(),
+                                                          FormatSize(disk.size_bytes()))};
+  });
+}
+
+void AddQueryCommands(CommandLine& command_line, CLI::App& group) {
+  AdminCommand list(command_line, group, "list", "List the disks");
+  list.GetRequest().mutable_list_disks();
+  list.SetFormatter([](const pb::AdminResponse& response) {
+    return CommandOutput{ConvertToJson(response)["disks"], FormatDiskList(response)};
+  });
+
+  AdminCommand show(command_line, group, "show", "Show a disk and the placement of its segments");
+  show.AddName("NAME", "The disk", show.GetRequest().mutable_show_disk()->mutable_name());
+  show.SetFormatter([](const pb::AdminResponse& response) {
+    return CommandOutput{ConvertToJson(GetOnlyDisk(response)), FormatDisk(GetOnlyDisk(response))};
+  });
+}
+
+void AddResizeCommand(CommandLine& command_line, CLI::App& group) {
+  AdminCommand command(command_line, group, "resize", "Grow a disk");
+  auto* action = command.GetRequest().mutable_resize_disk();
+  command.AddName("NAME", "The disk", action->mutable_name());
+  command.AddSize("The new size, such as 400G",
+                  [action](uint64_t size) { action->set_size_bytes(size); });
+  command.SetFormatter([action](const pb::AdminResponse&) {
+    return CommandOutput{
+        ConvertToJson(*action),
+        fmt::format("Resized disk {} to {}.\n", action->name(), FormatSize(action->size_bytes()))};
+  });
+}
+
+void AddDeleteCommand(CommandLine& command_line, CLI::App& group) {
+  AdminCommand command(command_line, group, "delete", "Delete a detached disk and its data");
+  auto* action = command.GetRequest().mutable_delete_disk();
+  command.AddName("NAME", "The disk", action->mutable_name());
+  command.SetFormatter([action](const pb::AdminResponse&) {
+    return CommandOutput{ConvertToJson(*action), fmt::format("Deleted disk {}.\n", action->name())};
+  });
+}
+
+void AddAttachCommand(CommandLine& command_line, CLI::App& group) {
+  AdminCommand command(command_line, group, "attach",
+                       "Export a disk or snapshot from a gateway, and print its NBD URI");
+  auto* action = command.GetRequest().mutable_attach_disk();
+  command.AddName("NAME", "DISK, or DISK@SNAPSHOT for a read-only export", action->mutable_name());
+  command.AddName("--gateway", "The gateway, such as gateway-0", action->mutable_gateway());
+  CLI::Option* shared = command.GetApp().add_flag_callback(
+      "--shared", [action] { action->set_shared(true); },
+      "Keep the other attachments, for a live migration");
+  command.GetApp()
+      .add_flag_callback(
+          "--force", [action] { action->set_force(true); },
+          "Fence the gateway that has the disk now; its requests then fail")
+      ->excludes(shared);
+  command.SetFormatter([](const pb::AdminResponse& response) {
+    return CommandOutput{{{"uri", response.uri()}}, response.uri() + "\n"};
+  });
+}
+
+void AddDetachCommand(CommandLine& command_line, CLI::App& group) {
+  AdminCommand command(command_line, group, "detach", "End a gateway's export of a disk");
+  auto* action = command.GetRequest().mutable_detach_disk();
+  command.AddName("NAME", "DISK or DISK@SNAPSHOT", action->mutable_name());
+  command.AddName("--gateway", "The gateway that exports it", action->mutable_gateway());
+  command.SetFormatter([action](const pb::AdminResponse&) {
+    return CommandOutput{ConvertToJson(*action),
+                         fmt::format("Detached {} from {}.\n", action->name(), action->gateway())};
+  });
+}
+
+void AddRecoverCommand(CommandLine& command_line, CLI::App& group) {
+  AdminCommand command(command_line, group, "recover",
+                       "Continue each unavailable segment from its newest reachable replica");
+  auto* action = command.GetRequest().mutable_recover_disk();
+  command.AddName("NAME", "The disk", action->mutable_name());
+  const auto is_accepted = std::make_shared<bool>();
+  command.GetApp().add_flag("--accept-data-loss", *is_accepted,
+                            "Required: writes that only unreachable replicas hold are lost");
+  command.GetApp().callback([is_accepted] {
+    if (*is_accepted) return;
+    throw CLI::ValidationError(
+        "recovery can lose acknowledged writes; restart the missing servers instead, or add "
+        "--accept-data-loss");
+  });
+  command.SetFormatter([action](const pb::AdminResponse&) {
+    return CommandOutput{
+        ConvertToJson(*action),
+        fmt::format("Recovered disk {}. Check its file system before use.\n", action->name())};
+  });
+}
+
+template <typename Action>
+void AddSnapshotChange(AdminCommand command, Action* (pb::AdminRequest::*select_action)(),
+                       const std::string& past_tense) {
+  Action* action = (command.GetRequest().*select_action)();
+  command.AddName("NAME", "DISK@SNAPSHOT", [action](const std::string& name) {
+    const size_t separator = name.find('@');
+    if (separator == std::string::npos) {
+      throw CLI::ValidationError(
+          fmt::format("'{0}' names no snapshot; use DISK@SNAPSHOT, such as {0}@monday", name));
+    }
+    action->set_disk(name.substr(0, separator));
+    action->set_snapshot(name.substr(separator + 1));
+  });
+  command.SetFormatter([action, past_tense](const pb::AdminResponse&) {
+    return CommandOutput{ConvertToJson(*action), fmt::format("{} snapshot {}@{}.\n", past_tense,
+                                                             action->disk(), action->snapshot())};
+  });
+}
+
+}  // namespace
+
+void AddDiskCommands(CommandLine& command_line) {
+  CLI::App& group = *command_line.GetRoot().add_subcommand("disk", "Manage virtual disks");
+  AddCreateCommand(command_line, group);
+  AddQueryCommands(command_line, group);
+  AddResizeCommand(command_line, group);
+  AddDeleteCommand(command_line, group);
+  AddAttachCommand(command_line, group);
+  AddDetachCommand(command_line, group);
+  AddRecoverCommand(command_line, group);
+}
+
+void AddSnapshotCommands(CommandLine& command_line) {
+  CLI::App& group = *command_line.GetRoot().add_subcommand("snapshot", "Manage snapshots");
+  AddSnapshotChange({command_line, group, "create", "Take a snapshot of a disk, without copying"},
+                    &pb::AdminRequest::mutable_create_snapshot, "Created");
+
+  AdminCommand list(command_line, group, "list", "List the snapshots of a disk");
+  list.AddName("DISK", "The disk", list.GetRequest().mutable_show_disk()->mutable_name());
+  list.SetFormatter([](const pb::AdminResponse& response) {
+    const pb::DiskInfo& disk = GetOnlyDisk(response);
+    return CommandOutput{ConvertToJson(disk)["snapshots"], FormatSnapshotList(disk)};
+  });
+
+  AddSnapshotChange({command_line, group, "delete", "Delete a detached snapshot"},
+                    &pb::AdminRequest::mutable_delete_snapshot, "Deleted");
+}
+
+}  // namespace petal

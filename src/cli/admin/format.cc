@@ -1,0 +1,170 @@
+#include "cli/admin/format.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/parse.h"
+#include "cli/output.h"
+
+namespace petal {
+namespace {
+
+// Joins the first `max_count` items, and counts the others.
+template <typename Items>
+std::string JoinFirst(const Items& items, int max_count, const std::string& separator) {
+  const auto count = static_cast<int>(items.size());
+  std::string text =
+      absl::StrJoin(items.begin(), items.begin() + std::min(count, max_count), separator);
+  if (count > max_count) text += fmt::format("{}and {} more", separator, count - max_count);
+  return text;
+}
+
+std::string FormatUsage(uint64_t used_bytes, uint64_t capacity_bytes) {
+  return fmt::format("{} of {}", FormatSize(used_bytes), FormatSize(capacity_bytes));
+}
+
+std::string FormatMetadataServers(const pb::ClusterStatus& status) {
+  std::vector<std::string> exceptions;
+  int voter_count = 0;
+  for (const pb::MetadataServerInfo& server : status.metadata_servers()) {
+    if (server.state() == "leader" || server.state() == "follower") ++voter_count;
+    if (server.state() != "follower") exceptions.push_back(server.state() + " " + server.address());
+  }
+  return fmt::format("{} of {} up ({})", voter_count, status.metadata_servers_size(),
+                     fmt::join(exceptions, ", "));
+}
+
+std::string FormatGateways(const pb::ClusterStatus& status) {
+  std::vector<std::string> disconnected;
+  for (const pb::GatewayInfo& gateway : status.gateways()) {
+    if (!gateway.connected()) disconnected.push_back(gateway.name());
+  }
+  std::string text = fmt::format("{} of {} connected", status.gateways_size() - disconnected.size(),
+                                 status.gateways_size());
+  if (!disconnected.empty()) text += fmt::format(" (not {})", JoinFirst(disconnected, 3, ", "));
+  return text;
+}
+
+}  // namespace
+
+std::string FormatStatus(const pb::ClusterStatus& status) {
+  Table table = {
+      {"Health", status.health()},
+      {"Epoch", std::to_string(status.epoch())},
+      {"Metadata servers", FormatMetadataServers(status)},
+      {"Storage servers",
+       fmt::format("{} of {} up", status.up_server_count(), status.server_count())},
+      {"Devices", fmt::format("{} of {} up", status.up_device_count(), status.device_count())},
+      {"Gateways", FormatGateways(status)},
+      {"Space used", FormatUsage(status.used_bytes(), status.capacity_bytes())},
+      {"Disks", fmt::format("{} ({} provisioned)", status.disk_count(),
+                            FormatSize(status.provisioned_bytes()))},
+      {"Segments",
+       fmt::format("{} ({} rebalancing, {} degraded, {} unavailable)", status.segment_count(),
+                   status.rebalancing_segment_count(), status.degraded_segment_count(),
+                   status.unavailable_segment_count())},
+      {"Copied by repair", FormatSize(status.repair_bytes_total())},
+  };
+  if (!status.disks_at_risk().empty()) {
+    table.push_back({"Disks at risk", JoinFirst(status.disks_at_risk(), 5, ", ")});
+  }
+  std::string text = FormatTable(table);
+  if (!status.problems().empty()) {
+    text += fmt::format("\nProblems:\n  {}\n", JoinFirst(status.problems(), 6, "\n  "));
+  }
+  return text;
+}
+
+std::string FormatDiskList(const pb::AdminResponse& response) {
+  Table table = {{"NAME", "SIZE", "HEALTH", "SNAPSHOTS", "ATTACHED TO"}};
+  for (const pb::DiskInfo& disk : response.disks()) {
+    table.push_back({disk.name(), FormatSize(disk.size_bytes()), disk.health(),
+                     std::to_string(disk.snapshots_size()),
+                     absl::StrJoin(disk.attachments(), ",")});
+  }
+  return FormatTable(table);
+}
+
+std::string FormatDisk(const pb::DiskInfo& disk) {
+  const Table summary = {
+      {"Name", disk.name()},
+      {"Size", fmt::format("{} ({} bytes)", FormatSize(disk.size_bytes()), disk.size_bytes())},
+      {"Health", disk.health()},
+      {"Epoch", std::to_string(disk.epoch())},
+      {"Attached to", absl::StrJoin(disk.attachments(), ", ")},
+      {"Owner", disk.owner()},
+      {"Generation", std::to_string(disk.generation())},
+      {"Snapshots", std::to_string(disk.snapshots_size())},
+  };
+  Table segments = {{"SEGMENT", "EPOCH", "REPLICAS"}};
+  for (const pb::SegmentInfo& segment : disk.segments()) {
+    std::vector<std::string> replicas;
+    for (const pb::ReplicaInfo& replica : segment.replicas()) {
+      replicas.push_back(
+          fmt::format("{}:{} ({})", replica.server(), replica.device(), replica.state()));
+    }
+    segments.push_back({std::to_string(segment.index()), std::to_string(segment.epoch()),
+                        absl::StrJoin(replicas, ", ")});
+  }
+  return FormatTable(summary) + "\n" + FormatTable(segments);
+}
+
+std::string FormatSnapshotList(const pb::DiskInfo& disk) {
+  Table table = {{"NAME", "SIZE", "ATTACHED TO"}};
+  for (const pb::SnapshotInfo& snapshot : disk.snapshots()) {
+    table.push_back({disk.name() + "@" + snapshot.name(), FormatSize(snapshot.size_bytes()),
+                     absl::StrJoin(snapshot.attachments(), ",")});
+  }
+  return FormatTable(table);
+}
+
+ServerTotals SumDevices(const pb::ServerInfo& server) {
+  ServerTotals totals;
+  for (const pb::DeviceInfo& device : server.devices()) {
+    if (device.state() == "up") ++totals.up_device_count;
+    totals.capacity_bytes += device.capacity_bytes();
+    totals.used_bytes += device.used_bytes();
+    totals.replica_count += device.replica_count();
+  }
+  return totals;
+}
+
+std::string FormatServerList(const pb::AdminResponse& response) {
+  Table table = {{"NAME", "STATE", "RACK", "DEVICES UP", "USED", "REPLICAS"}};
+  for (const pb::ServerInfo& server : response.servers()) {
+    const ServerTotals totals = SumDevices(server);
+    table.push_back({server.name(), server.state(), server.rack(),
+                     fmt::format("{} of {}", totals.up_device_count, server.devices_size()),
+                     FormatUsage(totals.used_bytes, totals.capacity_bytes),
+                     std::to_string(totals.replica_count)});
+  }
+  return FormatTable(table);
+}
+
+std::string FormatDeviceList(const pb::AdminResponse& response) {
+  Table table = {{"SERVER", "DEVICE", "STATE", "ADDRESS", "USED", "REPLICAS"}};
+  for (const pb::ServerInfo& server : response.servers()) {
+    for (const pb::DeviceInfo& device : server.devices()) {
+      table.push_back({server.name(), device.label(), device.state(), device.address(),
+                       FormatUsage(device.used_bytes(), device.capacity_bytes()),
+                       std::to_string(device.replica_count())});
+    }
+  }
+  return FormatTable(table);
+}
+
+std::string FormatEventList(const pb::AdminResponse& response) {
+  Table table = {{"TIME (UTC)", "EPOCH", "EVENT"}};
+  for (const pb::Event& event : response.events()) {
+    const absl::Time time = absl::FromUnixMillis(event.unix_time_ms());
+    table.push_back({absl::FormatTime("%Y-%m-%d %H:%M:%E3S", time, absl::UTCTimeZone()),
+                     std::to_string(event.epoch()), event.text()});
+  }
+  return FormatTable(table);
+}
+
+}  // namespace petal

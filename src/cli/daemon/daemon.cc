@@ -1,0 +1,115 @@
+#include "cli/daemon/daemon.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <future>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "base/parse.h"
+#include "cli/daemon/pid_file.h"
+#include "cli/files.h"
+#include "runtime/future.h"
+#include "runtime/uring/uring_network.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kHandOverTimeout = 2s;
+// A hung device blocks the destruction of its service, so SIGALRM ends the process after this time.
+constexpr unsigned kShutdownTimeoutSeconds = 10;
+
+// A thread that starts one service, runs it until Stop and then destroys it.
+class ServiceThread {
+ public:
+  explicit ServiceThread(const ServiceStarter& starter)
+      : start_result_(start_promise_.get_future()), thread_([this, &starter] { Run(starter); }) {}
+
+  // Call it once, before Stop.
+  Status WaitUntilStarted() { return start_result_.get(); }
+
+  // Returns at once. The destructor waits for the thread.
+  void Stop(bool hand_over) {
+    const std::lock_guard lock(mutex_);
+    if (request_stop_) request_stop_(hand_over);
+  }
+
+ private:
+  void Run(const ServiceStarter& starter) {
+    const StatusOr<std::unique_ptr<UringLoop>> loop = UringLoop::Create();
+    if (!loop.ok()) return start_promise_.set_value(loop.status());
+    UringNetwork network(**loop);
+    const ServiceResult service = (*loop)->RunTask(starter(**loop, network));
+    if (!service.ok()) return start_promise_.set_value(service.status());
+    (*loop)->RunTask(Serve(**loop, **service));
+    // The loop must outlive the PostFromAnyThread call in Stop.
+    const std::lock_guard lock(mutex_);
+  }
+
+  Task<> Serve(UringLoop& loop, Service& service) {
+    Future<bool> stop_request(loop);
+    request_stop_ = [&loop, set = stop_request.GetSetter()](bool hand_over) {
+      loop.PostFromAnyThread([set, hand_over] { set(hand_over); });
+    };
+    start_promise_.set_value(absl::OkStatus());
+    const bool hand_over = co_await stop_request;
+    if (!hand_over) co_return;
+
+    Future<bool> completion(loop);
+    completion.SetAfter(kHandOverTimeout, false);
+    service.HandOver([set = completion.GetSetter()] { set(true); });
+    const bool is_complete = co_await completion;
+    if (!is_complete) spdlog::warn("no handover within {}", FormatDuration(kHandOverTimeout));
+  }
+
+  std::promise<Status> start_promise_;
+  std::future<Status> start_result_;
+  std::mutex mutex_;
+  std::function<void(bool hand_over)> request_stop_;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+Status RunDaemon(const DaemonOptions& options, const std::vector<ServiceStarter>& starters) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("petal"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%f%z %l: %v");
+  std::signal(SIGPIPE, SIG_IGN);
+  FileDescriptor pid_file;
+  if (!options.pid_path.empty()) {
+    PETAL_ASSIGN_OR_RETURN(pid_file, LockPidFile(options.pid_path));
+  }
+
+  // Service threads inherit the blocked mask. During start-up, a signal ends the process at once.
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  sigaddset(&stop_signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  std::list<ServiceThread> threads;
+  for (const ServiceStarter& starter : starters) threads.emplace_back(starter);
+  pthread_sigmask(SIG_UNBLOCK, &stop_signals, nullptr);
+  Status status;
+  for (ServiceThread& thread : threads) status.Update(thread.WaitUntilStarted());
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+
+  int signal_number = 0;
+  if (status.ok()) {
+    spdlog::info("started as process {}", getpid());
+    if (options.ready_descriptor >= 0) {
+      // The process that waited for this notification may have exited.
+      WriteAll(FileDescriptor(options.ready_descriptor), "--ready-fd", "\n").IgnoreError();
+    }
+    sigwait(&stop_signals, &signal_number);
+    spdlog::info("stopping on {}", signal_number == SIGTERM ? "SIGTERM" : "SIGINT");
+  }
+  alarm(kShutdownTimeoutSeconds);
+  for (ServiceThread& thread : threads) thread.Stop(/*hand_over=*/signal_number == SIGTERM);
+  return status;
+}
+
+}  // namespace petal

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "runtime/network.h"
+#include "runtime/task.h"
+#include "runtime/uring/uring_loop.h"
+
+namespace petal {
+
+// The part of a daemon that runs on one thread. It is created and destroyed on that thread.
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  // Prepares for a planned shutdown. The service is destroyed after `on_done`, or after a timeout.
+  virtual void HandOver(Callback on_done) { on_done(); }
+};
+
+using ServiceResult = StatusOr<std::unique_ptr<Service>>;
+using ServiceStarter = std::function<Task<ServiceResult>(UringLoop&, Network&)>;
+
+struct DaemonOptions {
+  // Unless empty, this file receives the process id and is locked until the process exits.
+  std::string pid_path;
+  // Unless negative, this descriptor receives a newline once the daemon has started, and is closed.
+  int ready_descriptor = -1;
+};
+
+// Runs each service on its own thread until SIGTERM, which hands over first, or SIGINT, which does
+// not. If a service fails to start, stops the others and returns its error. Logs to standard error.
+Status RunDaemon(const DaemonOptions& options, const std::vector<ServiceStarter>& starters);
+
+}  // namespace petal

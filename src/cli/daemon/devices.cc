@@ -1,0 +1,148 @@
+#include "cli/daemon/devices.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "blockstore/device_format.h"
+#include "cli/files.h"
+#include "runtime/uring/uring_device.h"
+
+namespace petal {
+namespace {
+
+using StoreResult = StatusOr<std::unique_ptr<BlockStore>>;
+
+Status CreateSparseFile(const std::filesystem::path& path, uint64_t size) {
+  // The rename makes the file appear with its full size or not at all.
+  const std::filesystem::path temporary_path = path.string() + ".new";
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file,
+                         OpenFile(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
+  if (ftruncate(file.Get(), static_cast<off_t>(size)) != 0) {
+    return MakeFileError("set the size of", temporary_path);
+  }
+  PETAL_RETURN_IF_ERROR(SyncPath(temporary_path));
+  if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeFileError("create", path);
+  return SyncPath(path.parent_path());
+}
+
+// After this, a write to the file needs no update of the file system's metadata.
+Status WriteZeros(const std::filesystem::path& path, uint64_t size) {
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_WRONLY));
+  const std::string zeros(4 * kMiB, '\0');
+  for (uint64_t offset = 0; offset < size; offset += zeros.size()) {
+    PETAL_RETURN_IF_ERROR(WriteAll(file, path, std::string_view(zeros).substr(0, size - offset)));
+  }
+  PETAL_RETURN_IF_ERROR(SyncPath(path));
+  posix_fadvise(file.Get(), 0, 0, POSIX_FADV_DONTNEED);
+  return absl::OkStatus();
+}
+
+bool IsConfigurationMistake(const Status& status) {
+  return absl::IsFailedPrecondition(status) || absl::IsInvalidArgument(status) ||
+         absl::IsPermissionDenied(status);
+}
+
+// Prefixes the message of `status` with `path`, unless it already names it.
+Status AddDevicePath(const std::filesystem::path& path, const Status& status) {
+  const std::string message = GetMessage(status);
+  if (status.ok() || message.find(path.string()) != std::string::npos) return status;
+  return {status.code(), fmt::format("device {}: {}", path.string(), message)};
+}
+
+Task<StoreResult> OpenOrFormatStore(EventLoop& loop, Device& device,
+                                    const std::filesystem::path& path,
+                                    const DeviceFileConfig& files) {
+  const BlockStoreOptions options;
+  StoreResult store = co_await BlockStore::Open(loop, device, options);
+  std::error_code error;
+  const bool is_file = std::filesystem::is_regular_file(path, error);
+  if (absl::IsNotFound(store.status())) {
+    if (!is_file) {
+      co_return absl::FailedPreconditionError(fmt::format(
+          "device {0} is not formatted; run 'petal storage format {0}'", path.string()));
+    }
+    spdlog::info("formatting the blank file {}", path.string());
+  } else if (absl::IsDataLoss(store.status()) && is_file && files.reformat_if_damaged) {
+    spdlog::warn("reformatting the damaged file {}: {}", path.string(), GetMessage(store.status()));
+  } else if (absl::IsFailedPrecondition(store.status()) &&
+             device.GetSize() >= blockstore::kMinDeviceSize) {
+    co_return absl::FailedPreconditionError(fmt::format(
+        "device {0}: {1}; check the path, or destroy its data with 'petal storage format "
+        "--erase-data {0}'",
+        path.string(), GetMessage(store.status())));
+  } else {
+    co_return store;
+  }
+  co_return co_await BlockStore::Format(loop, device, options);
+}
+
+}  // namespace
+
+Status CreateMissingDeviceFile(const DeviceConfig& device, const DeviceFileConfig& files) {
+  std::error_code error;
+  // A missing path under /dev is a failed device, which a file must not replace.
+  if (files.size == 0 || device.path.string().starts_with("/dev/disk/") ||
+      device.path.parent_path() == "/dev" ||
+      std::filesystem::exists(std::filesystem::symlink_status(device.path, error))) {
+    return absl::OkStatus();
+  }
+  const uint64_t size = files.size / kBlockSize * kBlockSize;
+  PETAL_RETURN_IF_ERROR(CreateDirectories(device.path.parent_path()));
+  if (files.allocation == FileAllocation::kSparse) return CreateSparseFile(device.path, size);
+  PETAL_RETURN_IF_ERROR(CreateDeviceFile(device.path, size));
+  if (files.allocation == FileAllocation::kPrewritten) return WriteZeros(device.path, size);
+  return absl::OkStatus();
+}
+
+Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
+                                                               const DeviceConfig& device,
+                                                               const StorageConfig& config) {
+  StatusOr<std::unique_ptr<Device>> opened = OpenUringDevice(loop, device.path);
+  Status status = opened.status();
+  if (status.ok()) {
+    StorageDevice result;
+    result.label = device.label;
+    result.device = *std::move(opened);
+    if (config.rate_limit.operations_per_second != 0 || config.rate_limit.bytes_per_second != 0) {
+      result.device = LimitDeviceRate(loop, std::move(result.device), config.rate_limit);
+    }
+    StoreResult store =
+        co_await OpenOrFormatStore(loop, *result.device, device.path, config.device_files);
+    if (store.ok()) {
+      result.store = *std::move(store);
+      co_return std::optional(std::move(result));
+    }
+    status = store.status();
+  }
+  status = AddDevicePath(device.path, status);
+  if (IsConfigurationMistake(status)) co_return status;
+  spdlog::error(
+      "continuing without a device: {}; replace it, or run 'petal storage format --erase-data {}', "
+      "and restart this server",
+      GetMessage(status), device.path.string());
+  co_return std::optional<StorageDevice>();
+}
+
+Task<Status> FormatStorageDevice(UringLoop& loop, std::filesystem::path path, bool erase_data) {
+  StoreResult store;  // Destroyed after `device`.
+  PETAL_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Device> device, OpenUringDevice(loop, path));
+  const BlockStoreOptions options;
+  if (!erase_data && device->GetSize() >= blockstore::kMinDeviceSize) {
+    store = co_await BlockStore::Open(loop, *device, options);
+    const bool is_store = store.ok() || absl::IsDataLoss(store.status());
+    if (is_store || absl::IsFailedPrecondition(store.status())) {
+      co_return absl::FailedPreconditionError(
+          fmt::format("device {} holds {}; to destroy it, add --erase-data", path.string(),
+                      is_store ? "a petal block store" : "other data"));
+    }
+    if (!absl::IsNotFound(store.status())) co_return AddDevicePath(path, store.status());
+  }
+  store = co_await BlockStore::Format(loop, *device, options);
+  co_return AddDevicePath(path, store.status());
+}
+
+}  // namespace petal

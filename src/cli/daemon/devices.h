@@ -1,0 +1,27 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/status.h"
+#include "cli/daemon/node_config.h"
+#include "runtime/task.h"
+#include "runtime/uring/uring_loop.h"
+#include "storage/storage_server.h"
+
+namespace petal {
+
+// Creates the file of `device` if it is missing and `files.size` is set. Blocks.
+Status CreateMissingDeviceFile(const DeviceConfig& device, const DeviceFileConfig& files);
+
+// Opens the block store on `device`, and formats a blank regular file. A device that is missing,
+// damaged or unreadable is logged and yields nothing, so that the server's other devices serve.
+// An error is a configuration mistake: for example, the device holds other data or is in use.
+Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
+                                                               const DeviceConfig& device,
+                                                               const StorageConfig& config);
+
+// Creates an empty block store at `path`. Unless `erase_data` is set, the device must be blank.
+Task<Status> FormatStorageDevice(UringLoop& loop, std::filesystem::path path, bool erase_data);
+
+}  // namespace petal

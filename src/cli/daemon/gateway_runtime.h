@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "cli/files.h"
+
+namespace petal {
+
+// A gateway's exclusive claim to its runtime directory.
+struct InstanceLock {
+  // Must stay open until the gateway can no longer answer a request.
+  FileDescriptor file;
+  // The latest holders of the same lock since the kernel booted, oldest first; at most 16.
+  std::vector<uint64_t> exited_instance_ids;
+};
+
+// Locks the file "instances" in `runtime_directory`, and adds `instance_id` to it.
+StatusOr<InstanceLock> LockGatewayInstance(const std::filesystem::path& runtime_directory,
+                                           uint64_t instance_id);
+
+// Returns "nbd.sock" in `runtime_directory`, an absolute path. If that is too long for a unix
+// socket, returns a path derived from it in a private directory under /tmp.
+StatusOr<std::filesystem::path> ChooseSocketPath(const std::filesystem::path& runtime_directory);
+
+}  // namespace petal

@@ -1,0 +1,49 @@
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "cli/daemon/gateway_runtime.h"
+#include "cli/daemon/node_config.h"
+#include "cli/daemon/services.h"
+#include "gateway/gateway.h"
+
+namespace petal {
+namespace {
+
+struct GatewayService final : Service {
+  InstanceLock lock;
+  std::unique_ptr<Gateway> gateway;  // Destroyed before `lock` is released.
+};
+
+Task<ServiceResult> StartGatewayService(UringLoop& loop, Network& network,
+                                        const ClusterOptions& cluster,
+                                        const GatewayConfig& config) {
+  auto service = std::make_unique<GatewayService>();
+  GatewayOptions options;
+  options.client.cluster = cluster;
+  options.client.name = config.name;
+  options.client.instance_id = loop.GetRandom() | 1;
+  PETAL_CO_ASSIGN_OR_RETURN(
+      service->lock, LockGatewayInstance(config.runtime_directory, options.client.instance_id));
+  options.client.exited_instance_ids = service->lock.exited_instance_ids;
+  options.nbd_address = config.nbd_address;
+  if (options.nbd_address.empty()) {
+    PETAL_CO_ASSIGN_OR_RETURN(const auto socket_path, ChooseSocketPath(config.runtime_directory));
+    options.nbd_address = "unix:" + socket_path.string();
+  }
+  PETAL_CO_ASSIGN_OR_RETURN(service->gateway, Gateway::Start(loop, network, options));
+  spdlog::info("gateway {} listening on {}", config.name, options.nbd_address);
+  co_return std::move(service);
+}
+
+}  // namespace
+
+StatusOr<std::vector<ServiceStarter>> ConfigureGatewayDaemon(const ClusterOptions& cluster,
+                                                             const std::filesystem::path& path) {
+  PETAL_ASSIGN_OR_RETURN(const GatewayConfig config, LoadGatewayConfig(path));
+  return std::vector<ServiceStarter>{[cluster, config](UringLoop& loop, Network& network) {
+    return StartGatewayService(loop, network, cluster, config);
+  }};
+}
+
+}  // namespace petal

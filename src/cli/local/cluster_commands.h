@@ -1,0 +1,10 @@
+#pragma once
+
+#include "cli/command_line.h"
+
+namespace petal {
+
+// Registers `cluster up`, `start-node`, `add-servers` and `down`.
+void AddClusterCommands(CommandLine& command_line);
+
+}  // namespace petal

@@ -1,0 +1,123 @@
+#include "cli/local/layout.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+
+#include "cli/config.h"
+#include "cli/daemon/node_config.h"
+#include "cli/files.h"
+#include "cli/local/ports.h"
+
+namespace petal {
+namespace {
+
+template <typename Config>
+Status WriteNode(const LocalNode& node, const Config& config) {
+  PETAL_RETURN_IF_ERROR(CreateDirectories(node.GetDirectory() / "data"));
+  return WriteFile(node.GetConfigPath(), FormatNodeConfig(config));
+}
+
+StatusOr<uint32_t> SelectBasePort(const ClusterShape& shape) {
+  const uint32_t port_count = shape.metadata_server_count + shape.server_count * shape.thread_count;
+  if (shape.base_port == 0) return ChooseBasePort(port_count);
+  if (shape.base_port + port_count - 1 <= kMaxPort) return shape.base_port;
+  return absl::InvalidArgumentError(
+      fmt::format("the cluster needs {} ports, which do not fit above {}; use a lower --base-port",
+                  port_count, shape.base_port));
+}
+
+Status WriteStorageNodes(const std::filesystem::path& directory, const ClusterShape& shape,
+                         uint32_t first_port) {
+  StorageConfig config;
+  config.thread_count = shape.thread_count;
+  config.rate_limit = shape.rate_limit;
+  config.device_files = {
+      .size = shape.device_size,
+      .allocation = shape.prewrite ? FileAllocation::kPrewritten : FileAllocation::kSparse,
+      .reformat_if_damaged = true};
+  for (uint32_t index = 0; index < shape.device_count; ++index) {
+    config.devices.push_back({.label = fmt::format("data/device-{}", index)});
+  }
+  for (uint32_t index = 0; index < shape.server_count; ++index) {
+    const LocalNode node{directory, Role::kStorage, index};
+    config.name = node.GetName();
+    config.address.port = first_port + index * shape.thread_count;
+    if (shape.rack_count != 0) config.rack = fmt::format("rack-{}", index % shape.rack_count);
+    PETAL_RETURN_IF_ERROR(WriteNode(node, config));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+Status WriteClusterLayout(const std::filesystem::path& directory, const ClusterShape& shape) {
+  if (shape.thread_count > shape.device_count) {
+    return absl::InvalidArgumentError(
+        fmt::format("each thread needs a device; use --devices {} or more, or fewer --threads",
+                    shape.thread_count));
+  }
+  PETAL_ASSIGN_OR_RETURN(uint32_t port, SelectBasePort(shape));
+  std::random_device random;
+  ClusterOptions cluster{
+      .cluster_id = fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random()),
+      .timing = shape.timing};
+  for (uint32_t index = 0; index < shape.metadata_server_count; ++index) {
+    MetadataConfig config{.data_directory = "data"};
+    config.address.port = port++;
+    cluster.metadata_addresses.push_back(config.address.Format());
+    PETAL_RETURN_IF_ERROR(WriteNode({directory, Role::kMetadata, index}, config));
+  }
+  PETAL_RETURN_IF_ERROR(WriteStorageNodes(directory, shape, port));
+  for (uint32_t index = 0; index < shape.gateway_count; ++index) {
+    const LocalNode node{directory, Role::kGateway, index};
+    PETAL_RETURN_IF_ERROR(
+        WriteNode(node, GatewayConfig{.name = node.GetName(), .runtime_directory = "."}));
+  }
+  // This file marks the layout as complete.
+  PETAL_RETURN_IF_ERROR(WriteFile(GetClusterConfigPath(directory), FormatClusterConfig(cluster)));
+  return SyncPath(directory);
+}
+
+void RemoveClusterLayout(const std::filesystem::path& directory) {
+  std::filesystem::remove(GetClusterConfigPath(directory));
+  for (const LocalNode& node : ListLocalNodes(directory)) {
+    std::filesystem::remove_all(node.GetDirectory());
+  }
+}
+
+StatusOr<std::vector<LocalNode>> AddServersToLayout(const std::filesystem::path& directory,
+                                                    uint32_t count) {
+  const std::vector<LocalNode> old_nodes = SelectNodes(ListLocalNodes(directory), Role::kStorage);
+  if (old_nodes.empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has no storage server whose settings to copy; create a new cluster",
+                    directory.string()));
+  }
+  StorageConfig config;
+  uint32_t port = 0;
+  std::map<std::string, uint32_t> server_count_by_rack;
+  for (const LocalNode& node : old_nodes) {
+    PETAL_ASSIGN_OR_RETURN(config, LoadStorageConfig(node.GetConfigPath()));
+    port = std::max(port, config.address.port + config.thread_count);
+    ++server_count_by_rack[config.rack];
+  }
+  PETAL_ASSIGN_OR_RETURN(port, FindFreePorts(port, kMaxPort + 1, count * config.thread_count));
+
+  std::vector<LocalNode> nodes;
+  for (uint32_t offset = 0; offset < count; ++offset) {
+    nodes.push_back({directory, Role::kStorage, old_nodes.back().index + 1 + offset});
+    auto& [rack, server_count] = *std::ranges::min_element(
+        server_count_by_rack, {}, [](const auto& entry) { return entry.second; });
+    ++server_count;
+    config.rack = rack;
+    config.name = nodes.back().GetName();
+    config.address.port = port + offset * config.thread_count;
+    PETAL_RETURN_IF_ERROR(WriteNode(nodes.back(), config));
+  }
+  return nodes;
+}
+
+}  // namespace petal

@@ -1,0 +1,197 @@
+#include "cli/local/local_cluster.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <csignal>
+#include <functional>
+#include <thread>
+
+#include "base/parse.h"
+#include "cli/admin/admin_call.h"
+#include "cli/admin/format.h"
+#include "cli/config.h"
+#include "cli/daemon/node_config.h"
+#include "cli/files.h"
+#include "cli/local/supervisor.h"
+
+namespace petal {
+namespace {
+
+// Returns what is still missing, or an empty string. A change in the text counts as progress.
+using ResponseCheck = std::function<std::string(const pb::AdminResponse&)>;
+
+// Repeats `request` until `check` passes. Fails if one of `nodes` exits.
+Status PollCluster(const std::vector<LocalNode>& nodes, const pb::AdminRequest& request,
+                   const ResponseCheck& check, Duration timeout) {
+  PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster,
+                         LoadClusterConfig(GetClusterConfigPath(nodes.front().cluster_directory)));
+  std::vector<std::string> seen_states;
+  Time deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    const auto response = CallAdminBlocking(cluster, request, std::min<Duration>(timeout, 2s));
+    PETAL_ASSIGN_OR_RETURN(const auto stopped_nodes, ResumeAndListStoppedNodes(nodes));
+    if (!stopped_nodes.empty()) {
+      return absl::AbortedError(fmt::format("{} has exited; see {}", stopped_nodes[0].GetName(),
+                                            stopped_nodes[0].GetLogPath().string()));
+    }
+    const std::string state = response.ok() ? check(*response) : GetMessage(response.status());
+    if (state.empty()) return absl::OkStatus();
+    const Time now = std::chrono::steady_clock::now();
+    if (std::ranges::find(seen_states, state) == seen_states.end()) {
+      seen_states.push_back(state);
+      deadline = now + timeout;
+    } else if (now >= deadline) {
+      return absl::DeadlineExceededError(
+          fmt::format("the nodes are running, but made no progress for {}: {}; see 'petal status'",
+                      FormatDuration(timeout), state));
+    }
+    std::this_thread::sleep_for(25ms);
+  }
+}
+
+StatusOr<size_t> CountDevices(const std::vector<LocalNode>& nodes) {
+  size_t device_count = 0;
+  for (const LocalNode& node : SelectNodes(nodes, Role::kStorage)) {
+    PETAL_ASSIGN_OR_RETURN(const StorageConfig config, LoadStorageConfig(node.GetConfigPath()));
+    device_count += config.devices.size();
+  }
+  return device_count;
+}
+
+std::string DescribeMissingDevices(size_t up_count, size_t expected_count) {
+  if (up_count >= expected_count) return "";
+  return fmt::format("{} of {} devices are up", up_count, expected_count);
+}
+
+// Serializes the commands that add nodes to `directory`, until the result is closed.
+StatusOr<FileDescriptor> LockDirectory(const std::filesystem::path& directory) {
+  PETAL_ASSIGN_OR_RETURN(FileDescriptor file, OpenFile(directory, O_RDONLY | O_DIRECTORY));
+  if (flock(file.Get(), LOCK_EX) != 0) return MakeFileError("lock", directory);
+  return file;
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(const std::filesystem::path& directory, Duration timeout)
+    : directory_(std::filesystem::weakly_canonical(std::filesystem::absolute(directory))),
+      timeout_(timeout) {}
+
+bool LocalCluster::IsCreated() const {
+  return std::filesystem::exists(GetClusterConfigPath(directory_));
+}
+
+Status LocalCluster::Create(const ClusterShape& shape) const {
+  PETAL_RETURN_IF_ERROR(CreateDirectories(directory_));
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory_));
+  if (const std::vector<LocalNode> nodes = ListLocalNodes(directory_); !nodes.empty()) {
+    return absl::AlreadyExistsError(fmt::format(
+        "{} already exists; use another --dir, or remove it", nodes[0].GetDirectory().string()));
+  }
+  if (Status status = WriteClusterLayout(directory_, shape); !status.ok()) {
+    RemoveClusterLayout(directory_);
+    return status;
+  }
+  const std::vector<LocalNode> nodes = ListLocalNodes(directory_);
+  if (Status status = StartNodes(nodes, shape.prewrite ? 24h : timeout_); !status.ok()) {
+    PETAL_RETURN_IF_ERROR(StopCluster(nodes));
+    if (absl::IsFailedPrecondition(status)) RemoveClusterLayout(directory_);
+    return status;
+  }
+  return WaitUntilHealthy(nodes);
+}
+
+Status LocalCluster::Start() const {
+  PETAL_ASSIGN_OR_RETURN(const auto nodes, ListNodes());
+  PETAL_ASSIGN_OR_RETURN(const auto stopped_nodes, ResumeAndListStoppedNodes(nodes));
+  PETAL_RETURN_IF_ERROR(StartNodes(stopped_nodes, timeout_));
+  return WaitUntilHealthy(nodes);
+}
+
+Status LocalCluster::RestartNode(const std::string& name) const {
+  PETAL_ASSIGN_OR_RETURN(const auto nodes, ListNodes());
+  const auto node = std::ranges::find(nodes, name, &LocalNode::GetName);
+  if (node == nodes.end()) {
+    return absl::NotFoundError(
+        fmt::format("{} has no node '{}'; use the name of a directory in it, such as {}",
+                    directory_.string(), name, nodes.front().GetName()));
+  }
+  PETAL_RETURN_IF_ERROR(StopNodes({*node}, SIGTERM));
+  return StartNodes({*node}, timeout_);
+}
+
+StatusOr<std::vector<LocalNode>> LocalCluster::AddServers(uint32_t count) const {
+  PETAL_RETURN_IF_ERROR(ListNodes().status());
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory_));
+  // Nothing is added to a cluster that is down.
+  PETAL_ASSIGN_OR_RETURN(const auto cluster, LoadClusterConfig(GetClusterConfigPath(directory_)));
+  pb::AdminRequest request;
+  request.mutable_get_status();
+  PETAL_RETURN_IF_ERROR(
+      CallAdminBlocking(cluster, request, std::min<Duration>(timeout_, 10s)).status());
+
+  PETAL_ASSIGN_OR_RETURN(auto servers, AddServersToLayout(directory_, count));
+  PETAL_RETURN_IF_ERROR(StartNodes(servers, timeout_));
+  PETAL_RETURN_IF_ERROR(WaitUntilJoined(servers));
+  return servers;
+}
+
+Status LocalCluster::Stop() const {
+  PETAL_ASSIGN_OR_RETURN(const auto nodes, ListNodes());
+  return StopCluster(nodes);
+}
+
+StatusOr<std::vector<LocalNode>> LocalCluster::ListNodes() const {
+  if (IsCreated()) {
+    if (std::vector<LocalNode> nodes = ListLocalNodes(directory_); !nodes.empty()) return nodes;
+  }
+  return absl::NotFoundError(fmt::format(
+      "{0} holds no local cluster; create one with 'petal cluster up --dir {0} --servers 3'",
+      directory_.string()));
+}
+
+Status LocalCluster::WaitUntilHealthy(const std::vector<LocalNode>& nodes) const {
+  PETAL_ASSIGN_OR_RETURN(const size_t device_count, CountDevices(nodes));
+  const std::vector<LocalNode> gateways = SelectNodes(nodes, Role::kGateway);
+  const auto check = [&](const pb::AdminResponse& response) -> std::string {
+    const pb::ClusterStatus& status = response.status();
+    for (const pb::MetadataServerInfo& server : status.metadata_servers()) {
+      if (server.state() == "leader" || server.state() == "follower") continue;
+      return fmt::format("the state of metadata server {} is {}", server.address(), server.state());
+    }
+    std::string missing = DescribeMissingDevices(status.up_device_count(), device_count);
+    if (!missing.empty()) return missing;
+    for (const LocalNode& node : gateways) {
+      const auto gateway =
+          std::ranges::find(status.gateways(), node.GetName(), &pb::GatewayInfo::name);
+      if (gateway == status.gateways().end() || !gateway->connected()) {
+        return fmt::format("{} is not connected", node.GetName());
+      }
+    }
+    if (status.health() == "ok") return "";
+    return fmt::format("health is {} after {} bytes of repair", status.health(),
+                       status.repair_bytes_total());
+  };
+  pb::AdminRequest request;
+  request.mutable_get_status();
+  return PollCluster(nodes, request, check, timeout_);
+}
+
+Status LocalCluster::WaitUntilJoined(const std::vector<LocalNode>& servers) const {
+  PETAL_ASSIGN_OR_RETURN(const size_t device_count, CountDevices(servers));
+  const auto check = [&](const pb::AdminResponse& response) {
+    size_t up_device_count = 0;
+    for (const pb::ServerInfo& server : response.servers()) {
+      if (std::ranges::find(servers, server.name(), &LocalNode::GetName) == servers.end()) continue;
+      up_device_count += SumDevices(server).up_device_count;
+    }
+    return DescribeMissingDevices(up_device_count, device_count);
+  };
+  pb::AdminRequest request;
+  request.mutable_list_servers();
+  return PollCluster(servers, request, check, timeout_);
+}
+
+}  // namespace petal

@@ -1,0 +1,42 @@
+#include "cli/local/node.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+namespace petal {
+
+std::string GetRoleName(Role role) {
+  constexpr std::array<const char*, 3> kNames = {"metadata", "storage", "gateway"};
+  return kNames[static_cast<size_t>(role)];
+}
+
+std::filesystem::path GetClusterConfigPath(const std::filesystem::path& cluster_directory) {
+  return cluster_directory / "petal.toml";
+}
+
+std::string LocalNode::GetName() const { return fmt::format("{}-{}", GetRoleName(role), index); }
+
+std::vector<LocalNode> ListLocalNodes(const std::filesystem::path& cluster_directory) {
+  std::vector<LocalNode> nodes;
+  for (const auto& entry : std::filesystem::directory_iterator(cluster_directory)) {
+    const std::string name = entry.path().filename();
+    uint32_t index = 0;
+    if (!absl::SimpleAtoi(name.substr(name.find('-') + 1), &index)) continue;
+    for (const Role role : {Role::kMetadata, Role::kStorage, Role::kGateway}) {
+      const LocalNode node{.cluster_directory = cluster_directory, .role = role, .index = index};
+      if (node.GetName() == name) nodes.push_back(node);
+    }
+  }
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+std::vector<LocalNode> SelectNodes(std::vector<LocalNode> nodes, Role role) {
+  std::erase_if(nodes, [role](const LocalNode& node) { return node.role != role; });
+  return nodes;
+}
+
+}  // namespace petal

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace petal {
+
+enum class Role { kMetadata, kStorage, kGateway };
+
+// Returns the daemon's command: "metadata", "storage" or "gateway".
+std::string GetRoleName(Role role);
+
+std::filesystem::path GetClusterConfigPath(const std::filesystem::path& cluster_directory);
+
+// A node of a local cluster, and the paths of its files.
+struct LocalNode {
+  std::filesystem::path cluster_directory;
+  Role role = Role::kStorage;
+  uint32_t index = 0;
+
+  // Such as "storage-0".
+  std::string GetName() const;
+  std::filesystem::path GetDirectory() const { return cluster_directory / GetName(); }
+  std::filesystem::path GetConfigPath() const { return GetDirectory() / "node.toml"; }
+  std::filesystem::path GetPidPath() const { return GetDirectory() / "pid"; }
+  std::filesystem::path GetLogPath() const { return GetDirectory() / "log"; }
+
+  auto operator<=>(const LocalNode&) const = default;
+};
+
+// Returns the nodes that have a directory in `cluster_directory`, ordered by role and index.
+std::vector<LocalNode> ListLocalNodes(const std::filesystem::path& cluster_directory);
+
+std::vector<LocalNode> SelectNodes(std::vector<LocalNode> nodes, Role role);
+
+}  // namespace petal

@@ -1,0 +1,102 @@
+#include "cli/local/supervisor.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <thread>
+#include <utility>
+
+#include "cli/local/process.h"
+
+namespace petal {
+namespace {
+
+// Longer than a daemon's own shutdown timeout.
+constexpr Duration kStopTimeout = 15s;
+
+Time GetDeadline(Duration timeout) { return std::chrono::steady_clock::now() + timeout; }
+
+// An exiting process releases its pid file before its sockets and other locks. A node that has run
+// before may therefore find those in use, and gets more attempts.
+Status RetryStart(const LocalNode& node, Status status, Time retry_deadline, Time deadline) {
+  for (Duration delay = 10ms;
+       absl::IsFailedPrecondition(status) && GetDeadline(0s) < retry_deadline; delay *= 2) {
+    std::this_thread::sleep_for(delay);
+    PETAL_ASSIGN_OR_RETURN(const FileDescriptor ready_pipe, SpawnDaemon(node));
+    status = WaitUntilReady(node, ready_pipe, deadline);
+  }
+  return status;
+}
+
+}  // namespace
+
+Status StartNodes(const std::vector<LocalNode>& nodes, Duration timeout) {
+  struct Launch {
+    const LocalNode& node;
+    bool has_run_before;
+    StatusOr<FileDescriptor> ready_pipe;
+  };
+  std::vector<Launch> launches;
+  launches.reserve(nodes.size());
+  for (const LocalNode& node : nodes) {
+    launches.push_back({node, std::filesystem::exists(node.GetPidPath()), SpawnDaemon(node)});
+  }
+  Status first_error;
+  for (const auto& [node, has_run_before, ready_pipe] : launches) {
+    const Time deadline = GetDeadline(timeout);
+    Status status =
+        ready_pipe.ok() ? WaitUntilReady(node, *ready_pipe, deadline) : ready_pipe.status();
+    if (has_run_before && first_error.ok()) {
+      status = RetryStart(node, status, GetDeadline(1s), deadline);
+    }
+    first_error.Update(status);
+    if (absl::IsDeadlineExceeded(status)) break;
+  }
+  return first_error;
+}
+
+Status StopNodes(const std::vector<LocalNode>& nodes, int signal_number) {
+  std::vector<std::pair<std::string, NodeProcess>> processes;
+  for (const LocalNode& node : nodes) {
+    PETAL_ASSIGN_OR_RETURN(std::optional<NodeProcess> process, NodeProcess::Find(node));
+    if (!process) continue;
+    process->SendSignal(signal_number);
+    process->SendSignal(SIGCONT);
+    processes.emplace_back(node.GetName(), *std::move(process));
+  }
+  const Time deadline = GetDeadline(kStopTimeout);
+  Status status;
+  for (const auto& [name, process] : processes) {
+    if (process.WaitForExit(deadline)) continue;
+    process.SendSignal(SIGKILL);
+    if (process.WaitForExit(GetDeadline(kStopTimeout))) continue;
+    status.Update(absl::DeadlineExceededError(fmt::format(
+        "{} has not exited after SIGKILL; check that you own it and that its devices respond",
+        name)));
+  }
+  return status;
+}
+
+Status StopCluster(const std::vector<LocalNode>& nodes) {
+  // SIGINT skips the handover, and no metadata server is left to see the storage servers exit.
+  Status status;
+  for (const Role role : {Role::kMetadata, Role::kGateway, Role::kStorage}) {
+    status.Update(StopNodes(SelectNodes(nodes, role), SIGINT));
+  }
+  return status;
+}
+
+StatusOr<std::vector<LocalNode>> ResumeAndListStoppedNodes(const std::vector<LocalNode>& nodes) {
+  std::vector<LocalNode> stopped_nodes;
+  for (const LocalNode& node : nodes) {
+    PETAL_ASSIGN_OR_RETURN(const std::optional<NodeProcess> process, NodeProcess::Find(node));
+    if (!process || (process->IsKilled() && process->WaitForExit(GetDeadline(kStopTimeout)))) {
+      stopped_nodes.push_back(node);
+    } else {
+      process->SendSignal(SIGCONT);
+    }
+  }
+  return stopped_nodes;
+}
+
+}  // namespace petal
