@@ -1,0 +1,172 @@
+"""Runs the petal command and local clusters for the integration tests."""
+
+import contextlib
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+PETAL_BINARY = Path(os.environ.get("PETAL_BINARY", REPOSITORY / "build/petal")).resolve()
+FIRST_PORT = int(os.environ.get("PETAL_TEST_FIRST_PORT", "12000"))
+PORTS_PER_CLUSTER = 25
+PORT_RANGE_COUNT = 40
+# Detects a hang. It is not a speed target.
+TIMEOUT_SECONDS = 180
+CRASH_REPORT = re.compile(r"Sanitizer|runtime error:|invariant violated|terminate called|Assertion")
+
+KIB = 1 << 10
+MIB = 1 << 20
+GIB = 1 << 30
+
+
+def run_process(*arguments: object, **options: Any) -> "subprocess.CompletedProcess[str]":
+    """Runs a command to its end, and fails on a crash report."""
+    result = subprocess.run(
+        [str(argument) for argument in arguments], stdin=subprocess.DEVNULL, capture_output=True,
+        text=True, errors="replace", timeout=TIMEOUT_SECONDS, **options)
+    assert not CRASH_REPORT.search(result.stderr), result.stderr
+    return result
+
+
+def run_checked(*arguments: object, **options: Any) -> str:
+    """Runs a command that must succeed, and returns its standard output."""
+    result = run_process(*arguments, **options)
+    assert result.returncode == 0, f"{arguments}: {result.stdout}{result.stderr}"
+    return result.stdout
+
+
+def run_petal(*arguments: object, **options: Any) -> str:
+    return run_checked(PETAL_BINARY, *arguments, **options)
+
+
+def get_petal_error(*arguments: object) -> str:
+    """Runs a petal command that must fail with a one-line error, and returns that line."""
+    result = run_process(PETAL_BINARY, *arguments)
+    assert result.returncode in (1, 2), result
+    assert re.fullmatch(r"petal: [^\n]+\n", result.stderr), result.stderr
+    return result.stderr
+
+
+def wait_until(condition: Callable[[], object], description: str) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"timeout while waiting until {description}"
+        time.sleep(0.05)
+
+
+def is_process_running(pid: int) -> bool:
+    try:
+        return "\nState:\tZ" not in Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+@contextlib.contextmanager
+def reserve_ports() -> Iterator[int]:
+    """Yields the first of PORTS_PER_CLUSTER - 1 free ports. A listener on the next is the lock."""
+    for index in range(PORT_RANGE_COUNT):
+        base_port = FIRST_PORT + index * PORTS_PER_CLUSTER
+        lock_port = base_port + PORTS_PER_CLUSTER - 1
+        with contextlib.ExitStack() as stack:
+            try:
+                stack.enter_context(socket.create_server(("127.0.0.1", lock_port)))
+                for port in range(base_port, lock_port):
+                    socket.create_server(("127.0.0.1", port)).close()
+            except OSError:
+                continue
+            yield base_port
+            return
+    raise RuntimeError(f"no free ports from {FIRST_PORT}; set PETAL_TEST_FIRST_PORT")
+
+
+class LocalCluster:
+    """A cluster that `petal cluster` manages in `directory`."""
+
+    def __init__(self, directory: Path, base_port: int) -> None:
+        self.directory = directory
+        self.base_port = base_port
+        self.config_path = directory / "petal.toml"
+
+    def create(self, *options: object, server_count: int = 3) -> None:
+        self.manage("up", "--servers", server_count, "--base-port", self.base_port, *options)
+
+    def manage(self, command: str, *arguments: object) -> str:
+        """Runs `petal cluster COMMAND`."""
+        return run_petal("cluster", command, "--dir", self.directory, *arguments)
+
+    def run(self, *arguments: object) -> str:
+        return run_petal("--config", self.config_path, "--timeout", 120, *arguments)
+
+    def run_json(self, *arguments: object) -> Any:
+        return json.loads(self.run(*arguments, "--json"))
+
+    def get_error(self, *arguments: object) -> str:
+        return get_petal_error("--config", self.config_path, *arguments)
+
+    def create_attached_disk(self, name: str, size: object) -> str:
+        """Returns the disk's NBD URI."""
+        self.run("disk", "create", name, "--size", size)
+        return self.run("disk", "attach", name, "--gateway", "gateway-0").strip()
+
+    def list_nodes(self, role: str = "*") -> list[str]:
+        return sorted(path.parent.name for path in self.directory.glob(f"{role}-*/node.toml"))
+
+    def get_pid(self, node: str) -> int:
+        return int((self.directory / node / "pid").read_text())
+
+    def read_log(self, node: str) -> str:
+        path = self.directory / node / "log"
+        return path.read_text(errors="replace") if path.exists() else ""
+
+    def kill_nodes(self, *nodes: str, signal_number: int = signal.SIGKILL) -> None:
+        """Sends the signal to running nodes, and does not wait for its effect."""
+        for pid in [self.get_pid(node) for node in nodes]:
+            os.kill(pid, signal_number)
+
+    def stop_node(self, node: str, signal_number: int = signal.SIGKILL) -> None:
+        pid = self.get_pid(node)
+        os.kill(pid, signal_number)
+        wait_until(lambda: not is_process_running(pid), f"{node} exits")
+
+    def wait_until_healthy(self) -> None:
+        """Waits for health ok with every device, gateway and metadata server present."""
+        def is_healthy() -> bool:
+            status = self.run_json("status")
+            return (status["health"] == "ok"
+                    and status["up_device_count"] == status["device_count"]
+                    and all(gateway["connected"] for gateway in status["gateways"])
+                    and all(server["state"] in ("leader", "follower")
+                            for server in status["metadata_servers"]))
+        wait_until(is_healthy, "the cluster is healthy")
+
+    def shut_down(self) -> None:
+        """Stops every node, deletes the device files, and fails if a log has a crash report."""
+        if self.config_path.exists():
+            self.manage("down")
+        for device in self.directory.glob("storage-*/data/device-*"):
+            device.unlink()
+        logs = {node: self.read_log(node) for node in self.list_nodes()}
+        for node, log in logs.items():
+            print(f"--- the end of the log of {node}\n{log[-2000:]}")
+        for node, log in logs.items():
+            if match := CRASH_REPORT.search(log):
+                start = max(0, match.start() - 500)
+                raise AssertionError(f"{node} crashed:\n{log[start:match.start() + 6000]}")
+
+
+@contextlib.contextmanager
+def manage_cluster(directory: Path) -> Iterator[LocalCluster]:
+    """Yields a cluster that is not yet created, with its own ports, and shuts it down."""
+    with reserve_ports() as base_port:
+        cluster = LocalCluster(directory, base_port)
+        try:
+            yield cluster
+        finally:
+            cluster.shut_down()

@@ -1,0 +1,153 @@
+"""The administration commands, and mistakes in them."""
+
+import json
+import os
+import re
+
+import nbd
+import pytest
+
+from local_cluster import (GIB, PETAL_BINARY, get_petal_error, manage_cluster, run_petal,
+                           run_process, wait_until)
+from nbd_io import connect_nbd, has_pattern, write_pattern
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """A cluster for tests that change nothing. The disk `used` is attached to gateway-0."""
+    with manage_cluster(tmp_path_factory.mktemp("shared")) as cluster:
+        cluster.create("--gateways", 2)
+        cluster.create_attached_disk("used", "1G")
+        yield cluster
+
+
+@pytest.mark.parametrize("command, expected_text", [
+    ("disk show absent", "absent"),
+    ("disk delete absent", "absent"),
+    ("disk create used --size 1G", "already exists"),
+    ("disk create a/b --size 1G", "a/b"),
+    ("disk create a@b --size 1G", "a@b"),
+    ("disk create new --size 0", "size"),
+    ("disk create new --size 8000P", "size"),
+    ("disk resize used --size 1M", "used"),
+    ("disk delete used", "detach"),
+    ("disk attach used --gateway gateway-7", "gateway-7"),
+    ("disk attach used --gateway gateway-1", "--force"),
+    ("disk attach used@absent --gateway gateway-0", "absent"),
+    ("snapshot create absent@monday", "absent"),
+    ("snapshot delete used@absent", "absent"),
+    ("server drain storage-7", "storage-7"),
+    ("server remove storage-0", "drain"),
+])
+def test_refused_request(shared_cluster, command, expected_text):
+    assert expected_text in shared_cluster.get_error(*command.split())
+    assert [disk["size_bytes"] for disk in shared_cluster.run_json("disk", "list")] == [GIB]
+
+
+@pytest.mark.parametrize("command, expected_text", [
+    ("", "expected a command"),
+    ("disks list", "'disks'"),
+    ("disk", "create, list"),
+    ("disk create new", "--size is required"),
+    ("disk create new --size 10X", "'10X' is not a size"),
+    ("disk create new --sise 1G", "'--sise'"),
+    ("disk create n\xe9w --size 1G", "ASCII"),
+    ("disk attach new --gateway gateway-0 --shared --force", "excludes"),
+    ("disk recover new", "--accept-data-loss"),
+    ("snapshot create new", "DISK@SNAPSHOT"),
+    ("metadata-server replace 127.0.0.1:1 localhost", "HOST:PORT"),
+    ("status --timeout soon", "'soon' is not a duration"),
+    ("status", "PETAL_CONFIG"),
+    ("cluster up --dir {directory}", "--servers"),
+    ("cluster up --dir {directory} --servers 1", "--servers"),
+    ("cluster up --dir {directory} --servers 3 --metadata-servers 2", "--metadata-servers"),
+    ("cluster up --dir {directory} --servers 3 --threads 2", "--devices"),
+    ("cluster down --dir {directory}", "holds no local cluster"),
+    ("storage format {directory}/absent", "absent"),
+])
+def test_usage_mistake(tmp_path, command, expected_text):
+    arguments = command.format(directory=tmp_path).split()
+    assert expected_text in get_petal_error("--config", tmp_path / "absent.toml", *arguments)
+    assert not list(tmp_path.iterdir())
+
+
+def test_status_as_text_and_json(shared_cluster):
+    text = run_petal("status", env={**os.environ, "PETAL_CONFIG": str(shared_cluster.config_path)})
+    assert re.search(r"Storage servers +3 of 3 up", text)
+    shared_cluster.wait_until_healthy()
+    status = shared_cluster.run_json("status")
+    assert (status["disk_count"], status["provisioned_bytes"]) == (1, GIB)
+    assert isinstance(status["repair_bytes_total"], int)
+    assert "storage-2" in shared_cluster.run("server", "list")
+    assert "data/device-0" in shared_cluster.run("server", "list", "--devices")
+
+
+def test_disk_life_cycle(cluster):
+    # The disk has the name of a command.
+    assert cluster.run_json("disk", "create", "status", "--size", "1GB")["size_bytes"] == GIB
+    output = cluster.run("disk", "attach", "status", "--gateway", "gateway-0")
+    assert re.fullmatch(r"nbd\+unix:///status\?socket=\S+\n", output)
+    assert cluster.run("disk", "attach", "status", "--gateway", "gateway-0") == output
+    uri = output.strip()
+    write_pattern(uri, seed=1)
+
+    cluster.run("disk", "resize", "status", "--size", "1.5G")
+    disk = cluster.run_json("disk", "show", "status")
+    assert (disk["size_bytes"], disk["attachments"]) == (3 * GIB // 2, ["gateway-0"])
+    assert all(len({replica["server"] for replica in segment["replicas"]}) == 2
+               for segment in disk["segments"])
+    assert "1.5 GiB" in cluster.run("disk", "show", "status")
+
+    cluster.run("disk", "detach", "status", "--gateway", "gateway-0")
+    with pytest.raises(nbd.Error):
+        write_pattern(uri, seed=2)
+    cluster.run("disk", "attach", "status", "--gateway", "gateway-0")
+    assert has_pattern(uri, seed=1)
+    with connect_nbd(uri) as handle:
+        assert handle.get_size() == 3 * GIB // 2
+
+    cluster.run("disk", "detach", "status", "--gateway", "gateway-0")
+    cluster.run("disk", "delete", "status")
+    assert cluster.run_json("disk", "list") == []
+    wait_until(lambda: cluster.run_json("status")["used_bytes"] == 0, "the space is free")
+
+
+def test_snapshot_life_cycle(cluster):
+    uri = cluster.create_attached_disk("disk", "64M")
+    write_pattern(uri, seed=1)
+    cluster.run("snapshot", "create", "disk@monday")
+    write_pattern(uri, seed=2)
+    assert "disk@monday" in cluster.run("snapshot", "list", "disk")
+
+    snapshot_uri = cluster.run("disk", "attach", "disk@monday", "--gateway", "gateway-0").strip()
+    with connect_nbd(snapshot_uri) as handle:
+        assert handle.is_read_only()
+    assert has_pattern(snapshot_uri, seed=1)
+    cluster.run("disk", "detach", "disk@monday", "--gateway", "gateway-0")
+    cluster.run("snapshot", "delete", "disk@monday")
+    assert cluster.run_json("snapshot", "list", "disk") == []
+    assert has_pattern(uri, seed=2)
+
+
+def test_drained_server_is_removed_without_loss(cluster):
+    uri = cluster.create_attached_disk("disk", "64M")
+    write_pattern(uri, seed=1)
+    server = cluster.run_json("server", "drain", "storage-0")
+    assert (server["state"], server["devices"][0]["replica_count"]) == ("drained", 0)
+    cluster.stop_node("storage-0")
+    cluster.run("server", "remove", "storage-0")
+    assert [server["name"] for server in cluster.run_json("server", "list")] == [
+        "storage-1", "storage-2"]
+    assert any("storage-0" in event["text"] for event in cluster.run_json("events"))
+    cluster.stop_node("storage-1")
+    assert has_pattern(uri, seed=1)
+
+
+def test_without_a_quorum(cluster):
+    cluster.stop_node("metadata-0")
+    cluster.stop_node("metadata-1")
+    result = run_process(PETAL_BINARY, "--config", cluster.config_path, "status", "--json",
+                         "--timeout", "2s")
+    assert result.returncode == 1
+    assert json.loads(result.stdout)["health"] == "unavailable"
+    assert re.search("majority|quorum", cluster.get_error("disk", "list", "--timeout", "2s"))
