@@ -1,0 +1,66 @@
+# Entry points. CMake describes the build itself.
+#
+#   make build   the optimized build/petal
+#   make run     start a local cluster in .cluster, attach a disk and print its NBD URI
+#   make stop    stop that cluster, and keep its data
+#   make test    every test, also under ASan and UBSan, and make lint
+#   make lint    clang-format, clang-tidy, flake8, mypy and shellcheck
+
+# One job per core, and per 1.5 GiB of available memory.
+JOBS ?= $(shell awk -v cores="$$(nproc)" '/^MemAvailable:/ { jobs = int($$2 / 1572864); \
+	print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
+# Each integration test runs about ten processes.
+TEST_JOBS ?= $(shell echo $$(( $(JOBS) > 32 ? 8 : ($(JOBS) + 3) / 4 )))
+CLUSTER_DIRECTORY ?= .cluster
+CLUSTER_OPTIONS ?= --servers 4 --device-size 16G
+
+PETAL = build/petal --config "$(CLUSTER_DIRECTORY)/petal.toml"
+OPTIONAL_TOOLS = $(if $(shell command -v ccache),-DCMAKE_CXX_COMPILER_LAUNCHER=ccache) \
+	$(if $(shell command -v mold),-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold)
+
+.PHONY: build run stop test test-release test-sanitize lint configure-tests build-packages \
+	test-packages
+.NOTPARALLEL:
+
+build: build/build.ninja
+	cmake --build build --parallel $(JOBS) --target petal
+
+run: build
+	@build/petal cluster up --dir "$(CLUSTER_DIRECTORY)" $(CLUSTER_OPTIONS)
+	@$(PETAL) disk show demo >/dev/null 2>&1 || $(PETAL) disk create demo --size 200G
+	@echo "'make stop' stops the cluster. The NBD URI of the disk demo is:"
+	@$(PETAL) disk attach demo --gateway gateway-0
+
+stop:
+	@build/petal cluster down --dir "$(CLUSTER_DIRECTORY)"
+
+test: test-release test-sanitize lint
+
+# Builds the directory $(1), and runs the unit tests, the simulator and the integration tests.
+define run_tests
+	cmake --build $(1) --parallel $(JOBS)
+	ctest --test-dir $(1) --parallel $(JOBS) --output-on-failure --no-tests=error
+	PETAL_BINARY=$(1)/petal /usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) tests
+endef
+
+test-release: configure-tests
+	$(call run_tests,build)
+
+test-sanitize: test-packages
+	cmake -S . -B build-sanitize -G Ninja -DPETAL_SANITIZE=ON $(OPTIONAL_TOOLS)
+	$(call run_tests,build-sanitize)
+
+lint: configure-tests
+	.ci/lint $(JOBS)
+
+configure-tests: test-packages build/build.ninja
+	cmake -S . -B build -DPETAL_BUILD_TESTS=ON
+
+build/build.ninja: | build-packages
+	cmake -S . -B build -G Ninja -DPETAL_BUILD_TESTS=OFF $(OPTIONAL_TOOLS)
+
+build-packages:
+	@packaging/install-packages packaging/build-packages.txt
+
+test-packages:
+	@packaging/install-packages packaging/build-packages.txt packaging/packages.txt
