@@ -1,6 +1,7 @@
 #include "cli/commands.h"
 
 #include "cli/admin/admin_command.h"
+#include "cli/bench/bench_command.h"
 #include "cli/daemon/daemon_commands.h"
 #include "cli/local/cluster_commands.h"
 
@@ -13,6 +14,7 @@ void AddAllCommands(CommandLine& command_line) {
   AddDiskCommands(command_line);
   AddSnapshotCommands(command_line);
   AddServerCommands(command_line);
+  AddBenchCommand(command_line);
   AddDaemonCommands(command_line);
 }
 
