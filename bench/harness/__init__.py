@@ -1,0 +1,1 @@
+"""Shared code of the benchmarks: local clusters, `petal bench` processes and their reports."""
