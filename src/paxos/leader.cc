@@ -33,19 +33,19 @@ Leader::Leader(Context& context, Learner& learner, StateMachine& state_machine)
       followers_(context),
       flush_timer_(context.loop) {}
 
-void Leader::Start(Ballot ballot, std::map<uint64_t, Entry> recovered) {
+void Leader::Start(Ballot ballot, const std::map<uint64_t, Entry>& recovered) {
   PETAL_CHECK(!context_.is_leading && ballot == context_.GetPromised());
   context_.is_leading = true;
   ballot_ = std::move(ballot);
   followers_.Reset();
   last_sent_slot_ = context_.GetChosenSlot();
-  for (auto& [slot, entry] : recovered) {
+  for (const auto& [slot, entry] : recovered) {
     while (GetLastSlot() + 1 < slot) {
       MarkCovered("paxos.gap_filled");
       Append(MakeValue());
     }
     MarkCovered("paxos.value_recovered");
-    Append(std::move(*entry.mutable_value()));
+    Append(entry.value());
   }
   Value barrier = MakeValue();
   barrier.set_is_barrier(true);

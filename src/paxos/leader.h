@@ -21,7 +21,7 @@ class Leader {
   Leader(Context& context, Learner& learner, StateMachine& state_machine);
 
   // Proposes the `recovered` entries of phase 1, no-ops for the gaps, and then a barrier.
-  void Start(Ballot ballot, std::map<uint64_t, Entry> recovered);
+  void Start(Ballot ballot, const std::map<uint64_t, Entry>& recovered);
   // Fails all pending requests. Does nothing unless this member leads.
   void Stop();
   // Whether the barrier is chosen, so that the state machine has been told of the leadership.

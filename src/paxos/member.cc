@@ -60,9 +60,10 @@ void Member::ReceiveMessage(std::string_view bytes) {
     return;
   }
   const Header& header = message.header();
-  if (header.address().empty() || header.address() == context_.options.address ||
-      IsFromOtherGroup(header)) {
-    return;
+  if (header.address().empty() || header.address() == context_.options.address) return;
+  if (context_.HasGroup() && header.group_id() != 0 &&
+      header.group_id() != context_.configuration.group_id()) {
+    return HandleOtherGroup(header);
   }
   if (context_.HasGroup() && header.group_id() != 0) {
     ObserveHeader(header);
@@ -80,16 +81,18 @@ void Member::ReceiveMessage(std::string_view bytes) {
   Advance();
 }
 
-bool Member::IsFromOtherGroup(const Header& header) {
-  if (!context_.HasGroup() || header.group_id() == 0 ||
-      header.group_id() == context_.configuration.group_id()) {
-    return false;
-  }
-  if (std::exchange(reported_group_id_, header.group_id()) != header.group_id()) {
+void Member::HandleOtherGroup(const Header& header) {
+  const bool is_unused = context_.GetChosenSlot() == 0 && !learner_.IsSavingSnapshot() &&
+                         context_.store.GetState().history().boot_count() == 0;
+  if (is_unused && header.chosen_slot() != 0) {
+    // An image from an abandoned founding is as good as empty.
+    context_.configuration.Clear();
+    catch_up_.CancelRequests();
+    TakeNewIdentity();
+  } else if (std::exchange(reported_group_id_, header.group_id()) != header.group_id()) {
     spdlog::warn("ignoring {}, which belongs to another Paxos group; check its address and storage",
                  header.address());
   }
-  return true;
 }
 
 void Member::ObserveHeader(const Header& header) {

@@ -34,7 +34,7 @@ class Member final : public ReplicatedLog {
   std::vector<MemberStatus> ListMembers() const override;
 
  private:
-  bool IsFromOtherGroup(const Header& header);
+  void HandleOtherGroup(const Header& header);
   void ObserveHeader(const Header& header);
   void DispatchGroupMessage(const Message& message);
   void HandleProbe(const Header& header, const Probe& probe);

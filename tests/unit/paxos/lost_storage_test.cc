@@ -137,8 +137,8 @@ TEST_F(LostStorageTest, RestartDoesNotWaitForSlotsThatAWipedPeerReported) {
   restarted.Crash();
   ASSERT_TRUE(Propose(GetLeader(), "x").ok());
   // Only the leader knows that the command is chosen, and the restarted member hears only that.
-  group_->is_message_dropped = [](const TestNode&, const TestNode&, const Message& message) {
-    return message.has_accept() || message.has_fetch_reply();
+  group_->is_message_dropped = [&](const TestNode& from, const TestNode&, const Message& message) {
+    return &from != &restarted && !(&from == &GetLeader() && message.has_probe_reply());
   };
   restarted.Start();
   RunFor(10ms);

@@ -52,7 +52,7 @@ TEST_F(FoundingTest, WipedMajorityDoesNotFoundASecondGroup) {
   EXPECT_EQ(group_->FindLeader(), nullptr);
 }
 
-TEST_F(FoundingTest, NonMemberKeepsNoCopyOfAnAbandonedGroup) {
+TEST_F(FoundingTest, AbandonedGroupDoesNotReturn) {
   CreateGroup(3);
   TestNode& outsider = group_->AddNode({"a", "b", "c"});
   for (TestNode& node : group_->nodes) node.Start();
@@ -62,10 +62,15 @@ TEST_F(FoundingTest, NonMemberKeepsNoCopyOfAnAbandonedGroup) {
   RunFor(2s);
   ASSERT_TRUE(HasGroup(group_->nodes[0]));
   EXPECT_FALSE(HasGroup(outsider));
+  const StorageImage abandoned_image = group_->nodes[0].storage.CopyImage();
   group_->nodes[0].RestartFrom({});
   HealNetwork();
   ASSERT_TRUE(WaitUntil([&] { return group_->FindLeader() != nullptr; }));
   EXPECT_TRUE(ReplaceMember(*group_->FindLeader(), "c", "d").ok());
+  group_->nodes[2].Crash();
+  ASSERT_TRUE(WaitForConvergence());
+  group_->nodes[0].RestartFrom(abandoned_image);
+  EXPECT_TRUE(WaitForConvergence());
 }
 
 TEST_F(FoundingTest, NeedsEqualAddressLists) {

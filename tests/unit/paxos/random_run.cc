@@ -185,6 +185,7 @@ void RandomRun::ClearRepairedDamage() {
 void RandomRun::StartReplacement(TestNode& node) {
   if (replacement_ || group_.nodes.size() >= kMaxNodeCount) return;
   std::vector<std::string> addresses;
+  addresses.reserve(nodes_.size());
   for (const TestNode* each : nodes_) addresses.push_back(each->options.address);
   TestNode& new_node = group_.AddNode(std::move(addresses));
   new_node.Start();

@@ -98,6 +98,26 @@ TEST_F(ReplicationTest, CommandAfterAGapIsNotApplied) {
   EXPECT_EQ(GetCoverageCounts()["paxos.gap_filled"], 1);
 }
 
+TEST_F(ReplicationTest, CandidateKeepsTheValueOfTheHighestBallot) {
+  for (const bool is_old_leader_candidate : {false, true}) {
+    StartGroup(3);
+    Isolate(GetLeader());
+    for (const char* command : {"under the barrier", "under x"}) {
+      GetLeader().log->Propose(command, IgnoreResult);
+      RunFor(1ms);
+    }
+    ASSERT_TRUE(WaitUntil([&] { return !GetLeader().IsLeader() && group_->FindLeader(); }));
+    ASSERT_TRUE(Propose(*group_->FindLeader(), "x").ok());
+    group_->FindLeader()->Crash();
+    HealNetwork();
+    group_->is_message_dropped = [&](const TestNode& from, const TestNode&, const Message& sent) {
+      return sent.has_pre_vote() && (&from == &GetLeader()) != is_old_leader_candidate;
+    };
+    ASSERT_TRUE(WaitForConvergence());
+    EXPECT_THAT(GetLeader().state_machine->GetCommands(), ElementsAre("x"));
+  }
+}
+
 // A follower does not vote in a slot that it knows to be chosen.
 TEST_F(ReplicationTest, NewLeaderLearnsAChosenValueFromAFollower) {
   StartGroup(5);

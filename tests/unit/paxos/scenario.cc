@@ -17,6 +17,7 @@ void Scenario::StartGroup(size_t size, LogOptions options) {
   PETAL_CHECK(WaitForConvergence());
   RunFor(1s);
   leader_ = group_->FindLeader();
+  followers_.clear();
   for (TestNode& node : group_->nodes) {
     if (&node != leader_) followers_.push_back(&node);
   }
