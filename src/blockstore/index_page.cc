@@ -1,9 +1,12 @@
 #include "blockstore/index_page.h"
 
-#include <ranges>
-
 namespace petal::blockstore {
 namespace {
+
+// A page with fewer layers is scanned.
+constexpr size_t kMinLayerCountForBounds = 6;
+// Stands for all layers.
+constexpr size_t kMaxLayerBound = 255;
 
 // Grows by an eighth, where std::vector would double: these arrays are most of the store's memory.
 template <typename T>
@@ -60,10 +63,27 @@ uint32_t PageLayer::GetEncodedSize() const {
          entries.size() * sizeof(IndexEntry);
 }
 
+size_t IndexPage::BoundLayerCount(uint32_t offset) const {
+  if (layers_.size() < kMinLayerCountForBounds) return layers_.size();
+  if (layer_bounds_.empty()) {
+    layer_bounds_.resize(kPageBlockCount);
+    for (size_t i = 0; i < layers_.size(); ++i) {
+      layers_[i].GetRecordMask().ForEach([&](uint32_t member) { RaiseLayerBound(member, i); });
+    }
+  }
+  return layer_bounds_[offset] == kMaxLayerBound ? layers_.size() : layer_bounds_[offset];
+}
+
+void IndexPage::RaiseLayerBound(uint32_t offset, size_t layer_index) const {
+  if (layer_bounds_.empty()) return;
+  layer_bounds_[offset] =
+      std::clamp<size_t>(layer_index + 1, layer_bounds_[offset], kMaxLayerBound);
+}
+
 IndexEntry IndexPage::FindVisible(uint32_t offset, Layer layer) const {
-  for (const PageLayer& page_layer : std::views::reverse(layers_)) {
-    if (page_layer.layer > layer) continue;
-    if (const auto entry = page_layer.Find(offset)) return *entry;
+  for (size_t i = BoundLayerCount(offset); i-- > 0;) {
+    if (layers_[i].layer > layer) continue;
+    if (const auto entry = layers_[i].Find(offset)) return *entry;
   }
   return {};
 }
@@ -86,6 +106,7 @@ size_t IndexPage::CountLayersBelow(Layer layer) const {
 size_t IndexPage::FindOrInsertLayer(Layer layer) {
   const size_t index = CountLayersBelow(layer);
   if (index == layers_.size() || layers_[index].layer != layer) {
+    if (index < layers_.size()) layer_bounds_.clear();
     InsertCompactly(layers_, index, {.layer = layer}, layers_.max_size());
     encoded_size_ += layers_[index].GetEncodedSize();
   }
@@ -100,6 +121,7 @@ void IndexPage::UpdateLayer(size_t index, Function function) {
   function(page_layer);
   if (page_layer.entries.empty() && page_layer.tombstones.IsEmpty()) {
     layers_.erase(layers_.begin() + index);
+    layer_bounds_.clear();
     if (layers_.size() <= layers_.capacity() / 2) layers_.shrink_to_fit();
     return;
   }
@@ -109,7 +131,9 @@ void IndexPage::UpdateLayer(size_t index, Function function) {
 
 IndexEntry IndexPage::Put(uint32_t offset, Layer layer, IndexEntry entry) {
   IndexEntry former;
-  UpdateLayer(FindOrInsertLayer(layer), [&](PageLayer& page_layer) {
+  const size_t layer_index = FindOrInsertLayer(layer);
+  RaiseLayerBound(offset, layer_index);
+  UpdateLayer(layer_index, [&](PageLayer& page_layer) {
     const uint32_t index = page_layer.stored.CountBelow(offset);
     if (!page_layer.stored.Contains(offset)) {
       InsertCompactly(page_layer.entries, index, {}, kPageBlockCount);
@@ -128,7 +152,11 @@ IndexEntry IndexPage::Put(uint32_t offset, Layer layer, IndexEntry entry) {
 }
 
 void IndexPage::PutTombstones(const BlockMask& mask, Layer layer, FreeQueue& freed) {
-  UpdateLayer(FindOrInsertLayer(layer), [&](PageLayer& page_layer) {
+  const size_t layer_index = FindOrInsertLayer(layer);
+  if (!layer_bounds_.empty()) {
+    mask.ForEach([&](uint32_t offset) { RaiseLayerBound(offset, layer_index); });
+  }
+  UpdateLayer(layer_index, [&](PageLayer& page_layer) {
     EraseRecords(page_layer, mask, freed);
     page_layer.tombstones = page_layer.tombstones | mask;
   });

@@ -67,7 +67,14 @@ class IndexPage {
   template <typename Function>
   void UpdateLayer(size_t index, Function function);
 
+  // Returns a number of lowest page layers that includes all records of `offset`.
+  size_t BoundLayerCount(uint32_t offset) const;
+  void RaiseLayerBound(uint32_t offset, size_t layer_index) const;
+
   std::vector<PageLayer> layers_;
+  // Caches BoundLayerCount, so that a read does not scan many layers. Reads build it, and mutations
+  // update or clear it.
+  mutable std::vector<uint8_t> layer_bounds_;
   uint32_t data_block_count_ = 0;
   uint32_t encoded_size_ = 0;
 };

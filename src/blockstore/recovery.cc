@@ -6,24 +6,29 @@
 namespace petal::blockstore {
 namespace {
 
-using CommitSlots = std::array<std::optional<CommitBlock>, kCommitSlotCount>;
+// A slot's status is NotFound if its content is invalid, and DataLoss if it cannot be read.
+using CommitSlots = std::array<StatusOr<CommitBlock>, kCommitSlotCount>;
 
 // The most data blocks that are read at once to verify the last batch.
 constexpr size_t kVerifyBlockCount = 256;
 
-Task<StatusOr<CommitSlots>> ReadCommitSlots(DeviceIo io, const Superblock& superblock) {
+Task<CommitSlots> ReadCommitSlots(DeviceIo io, const Superblock& superblock) {
   CommitSlots slots;
   const BlockBuffer buffer(1);
   const MutableByteSpan block = buffer.GetBlocks(0);
   for (Location i = 0; i < kCommitSlotCount; ++i) {
     const Status status = co_await io.Read(kSuperblockCount + i, block);
     if (!status.ok()) {
-      co_return absl::DataLossError("cannot read a commit block: " + GetMessage(status));
+      slots[i] = absl::DataLossError("cannot read a commit block: " + GetMessage(status));
+      continue;
     }
     const std::optional<Commit> commit = DecodeCommit(superblock, block);
-    if (!commit.has_value() || commit->sequence % kCommitSlotCount != i) continue;
+    if (!commit.has_value() || commit->sequence % kCommitSlotCount != i) {
+      slots[i] = absl::NotFoundError("invalid commit block");
+      continue;
+    }
     const ByteSpan tail = block.subspan(kLogPayloadOffset, commit->end.position % kLogPayloadSize);
-    slots[i].emplace(*commit, ByteVector(tail.begin(), tail.end()));
+    slots[i] = CommitBlock{*commit, ByteVector(tail.begin(), tail.end())};
   }
   co_return slots;
 }
@@ -71,17 +76,18 @@ Task<StatusOr<bool>> IsBatchComplete(DeviceIo io, const Superblock& superblock,
 
 // Returns the commit of the last complete batch, with the highest sequence on the device.
 Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superblock) {
-  PETAL_CO_ASSIGN_OR_RETURN(const CommitSlots slots, co_await ReadCommitSlots(io, superblock));
-  const auto get_slot = [&slots](uint64_t sequence) -> const std::optional<CommitBlock>& {
+  const CommitSlots slots = co_await ReadCommitSlots(io, superblock);
+  const auto get_slot = [&slots](uint64_t sequence) -> const StatusOr<CommitBlock>& {
     return slots[sequence % kCommitSlotCount];
   };
   uint64_t sequence = 0;
-  for (const std::optional<CommitBlock>& slot : slots) {
-    if (slot.has_value()) sequence = std::max(sequence, slot->commit.sequence);
+  for (const StatusOr<CommitBlock>& slot : slots) {
+    if (slot.ok()) sequence = std::max(sequence, slot->commit.sequence);
   }
+  // A read error is no sign of a torn write: the slot may hold an acknowledged batch.
+  if (absl::IsDataLoss(get_slot(sequence + 1).status())) co_return get_slot(sequence + 1).status();
   // A crash tears one commit block at most. Two invalid ones may hide an acknowledged batch.
-  if (!get_slot(sequence).has_value() ||
-      (!get_slot(sequence + 1).has_value() && !get_slot(sequence + 2).has_value())) {
+  if (!get_slot(sequence).ok() || (!get_slot(sequence + 1).ok() && !get_slot(sequence + 2).ok())) {
     co_return absl::DataLossError("the latest commit blocks are damaged");
   }
 
@@ -91,8 +97,8 @@ Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superb
   if (is_complete) co_return newest;
 
   MarkCovered("blockstore.torn_batch_dropped");
-  std::optional<CommitBlock> previous = get_slot(sequence - 1);
-  if (!previous.has_value() || previous->commit.sequence != sequence - 1 ||
+  StatusOr<CommitBlock> previous = get_slot(sequence - 1);
+  if (!previous.ok() || previous->commit.sequence != sequence - 1 ||
       previous->commit.end != newest.commit.batch_begin) {
     co_return absl::DataLossError("the commit block before the torn batch is damaged");
   }

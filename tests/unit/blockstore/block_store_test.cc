@@ -1,0 +1,199 @@
+#include "unit/blockstore/store_fixture.h"
+
+namespace petal::blockstore {
+namespace {
+
+using BlockStoreTest = StoreFixture;
+
+TEST_F(BlockStoreTest, LoneWriteTakesTwoBlocksAndOneFlush) {
+  const DriveCounters before = host.GetDrive().GetCounters();
+  ASSERT_TRUE(WriteDurably(5, MakeBlocks(1)).ok());
+  const DriveCounters& after = host.GetDrive().GetCounters();
+  EXPECT_EQ(after.written_bytes - before.written_bytes, 2 * kBlockSize);
+  EXPECT_EQ(after.flush_count - before.flush_count, 1);
+  EXPECT_EQ(GetStore().GetCommitCounter(), 1);
+}
+
+TEST_F(BlockStoreTest, BatchOfScatteredBlocksIsOneDataWrite) {
+  const DriveCounters before = host.GetDrive().GetCounters();
+  for (uint64_t i = 1; i <= 32; ++i) ASSERT_TRUE(Write(i * 1000, MakeBlocks(i)).ok());
+  EXPECT_EQ(ReadValue(2000), 2);
+  ASSERT_TRUE(host.WaitDurable().ok());
+  const DriveCounters& after = host.GetDrive().GetCounters();
+  EXPECT_EQ(after.write_count - before.write_count, 2);
+  EXPECT_EQ(after.read_count, before.read_count);
+}
+
+TEST_F(BlockStoreTest, FullDeviceAcceptsOverwritesAndRegainsSpace) {
+  const uint64_t capacity = GetStore().GetUsage().capacity_bytes / kBlockSize;
+  const std::function<void()> free_space[] = {
+      [&] { EXPECT_TRUE(GetStore().Zero(kSegment, MakeStamp(), kAllBlocks).ok()); },
+      [&] { GetStore().DeleteReplica(kSegment); },
+      [&] {
+        GetStore().SetLayers(kSegment, {.head = 1, .snapshots = {0}});
+        EXPECT_TRUE(GetStore().Zero(kSegment, MakeStamp(1), kAllBlocks).ok());
+        EXPECT_EQ(ReadValue(1, 0), 2);
+        GetStore().SetLayers(kSegment, {.head = 1});
+        ASSERT_TRUE(host.WaitDurable().ok());
+        ASSERT_TRUE(host.Restart().ok());
+        host.GetSimulation().RunFor(1s);
+      }};
+  for (const auto& function : free_space) {
+    for (uint64_t i = 0; i < capacity; ++i) ASSERT_TRUE(WriteDurably(i, MakeBlocks(i + 1)).ok());
+    EXPECT_TRUE(absl::IsResourceExhausted(Write(capacity, MakeBlocks(1))));
+    for (uint64_t i = 0; i < 10; ++i) ASSERT_TRUE(WriteDurably(64, MakeBlocks(1, 64)).ok());
+    function();
+    EXPECT_EQ(GetStore().GetUsage().used_bytes, 0);
+  }
+  EXPECT_GT(GetCoverageCounts()["blockstore.checkpoint_finished"], 0);
+}
+
+TEST_F(BlockStoreTest, BurstOfMutationsLargerThanTheLogBecomesDurable) {
+  ASSERT_TRUE(WriteDurably(0, MakeBlocks(1)).ok());
+  for (Epoch epoch = 1; epoch <= 100'000; ++epoch) {
+    GetStore().SetProgress(kSegment, {.join_epoch = epoch});
+  }
+  ASSERT_TRUE(host.WaitDurable().ok());
+  ASSERT_TRUE(host.Restart().ok());
+  EXPECT_EQ(GetStore().GetProgress(kSegment).join_epoch, 100'000);
+  EXPECT_EQ(ReadValue(0), 1);
+}
+
+TEST_F(BlockStoreTest, FullMetadataSurvivesRestartsAndRegainsSpace) {
+  Status status;
+  while (status.ok()) status = GetStore().Zero(kSegment, MakeStamp(), {0, 1});
+  EXPECT_TRUE(absl::IsResourceExhausted(status));
+  EXPECT_TRUE(absl::IsResourceExhausted(Write(0, MakeBlocks(1))));
+  const std::deque<Change> changes = GetStore().GetChanges(kSegment);
+  // Each checkpoint spans several restarts.
+  for (int round = 0; round < 40; ++round) {
+    for (int i = 0; i < 200; ++i) GetStore().SetProgress(kSegment, {});
+    ASSERT_TRUE(host.WaitDurable().ok());
+    ASSERT_TRUE(host.Restart().ok());
+  }
+  EXPECT_TRUE(GetStore().GetChanges(kSegment) == changes);
+  GetStore().SetProgress(kSegment, {.horizon = {1, sequence}});
+  EXPECT_TRUE(WriteDurably(0, MakeBlocks(1)).ok());
+}
+
+TEST_F(BlockStoreTest, LogOverflowFailsTheStoreAndKeepsItsDurableState) {
+  ASSERT_TRUE(WriteDurably(0, MakeBlocks(1)).ok());
+  for (DiskId disk = 100; disk < 40'000; ++disk) GetStore().SetProgress({disk, 0}, {});
+  EXPECT_TRUE(absl::IsResourceExhausted(host.WaitDurable()));
+  ASSERT_TRUE(host.Restart().ok());
+  EXPECT_EQ(ReadValue(0), 1);
+}
+
+TEST_F(BlockStoreTest, ZeroOfAWholeSegmentWithAGapTakesConstantSpace) {
+  GetStore().SetLayers(kSegment, {.head = 1, .snapshots = {0}});
+  GetStore().SetProgress(kSegment, {.gap = Gap{}});
+  ASSERT_TRUE(GetStore().Zero(kSegment, MakeStamp(1), kAllBlocks).ok());
+  const uint64_t block = kSegmentBlockLimit - 1;
+  ASSERT_TRUE(WriteDurably(block, MakeBlocks(9), 0).ok());
+  ASSERT_TRUE(host.Restart().ok());
+  EXPECT_LT(GetStore().GetUsage().metadata_used_bytes, kKiB);
+  EXPECT_EQ(ReadValue(block, 0), 9);
+  EXPECT_EQ(ReadValue(block, 1), 0);
+  EXPECT_EQ(GetStore().FindRangeEnd(kSegment, kAllBlocks, 5000).end, 5000);
+}
+
+TEST_F(BlockStoreTest, EachOfManySnapshotsKeepsItsContent) {
+  LayerSet layers;
+  for (Layer layer = 0; layer < 300; ++layer) {
+    ASSERT_TRUE(Write(layer, MakeBlocks(layer + 1, 2), layer).ok());
+    EXPECT_EQ(ReadValue(layer + 1, layer), layer + 2);
+    layers.snapshots.push_back(layers.head++);
+    GetStore().SetLayers(kSegment, layers);
+  }
+  for (Layer layer = 0; layer < 300; ++layer) {
+    EXPECT_EQ(ReadValue(layer, layers.head), layer + 1);
+    EXPECT_EQ(ReadValue(layer + 2, layer), 0);
+  }
+}
+
+TEST_F(BlockStoreTest, LocationIsNotReusedUnderARead) {
+  ASSERT_TRUE(WriteDurably(0, MakeBlocks(1)).ok());
+  host.GetDrive().GetOptions() = {.min_latency = 8s, .max_latency = 8s};
+  std::string data;
+  const BlockRange blocks = {0, 1};
+  GetStore().ReadRecords(kSegment, {&blocks, 1},
+                         [&](StatusOr<RecordSet> set) { data = set->data; });
+  host.GetDrive().GetOptions() = {};
+  Status status;
+  while (status.ok()) status = WriteDurably(0, MakeBlocks(2, 64));
+  EXPECT_TRUE(absl::IsUnavailable(status));
+  EXPECT_GT(GetStore().GetOldestOperationAge(), 1ms);
+  host.GetSimulation().RunFor(10s);
+  EXPECT_TRUE(data == MakeBlocks(1));
+  EXPECT_EQ(GetStore().GetOldestOperationAge(), 0s);
+  EXPECT_TRUE(WriteDurably(0, MakeBlocks(2, 64)).ok());
+}
+
+TEST_F(BlockStoreTest, DamagedBlocksFailAloneAndCanBeRepaired) {
+  ASSERT_TRUE(WriteDurably(0, MakeBlocks(1, 3)).ok());
+  const RecordSet intact = host.ReadRecords(kSegment, kAllBlocks).value();
+  ASSERT_TRUE(WriteDurably(9, MakeBlocks(9)).ok());
+  host.GetDrive().FlipBit(FindOffset(1) + 77);
+  host.GetDrive().MakeUnreadable(FindOffset(3));
+  ASSERT_TRUE(host.Restart().ok());
+  EXPECT_TRUE(absl::IsDataLoss(host.Read(kSegment, 0, {0, 1}).status()));
+  EXPECT_TRUE(absl::IsDataLoss(host.Read(kSegment, 0, {2, 3}).status()));
+  const RecordSet damaged = host.ReadRecords(kSegment, {0, 3}).value();
+  EXPECT_EQ(damaged.records.at(0).kind, RecordKind::kDamaged);
+  EXPECT_EQ(damaged.records.at(2).kind, RecordKind::kDamaged);
+  EXPECT_TRUE(damaged.data == MakeBlocks(2));
+
+  const auto install = [&](SegmentId segment) {
+    return GetStore().Install(segment, {0, 3}, {}, intact.records, AsBytes(intact.data), false);
+  };
+  EXPECT_TRUE(absl::IsDataLoss(install({7, 4})));
+  ASSERT_TRUE(install(kSegment).ok());
+  EXPECT_TRUE(host.Read(kSegment, 0, {0, 3}).value() == MakeBlocks(1, 3));
+}
+
+TEST_F(BlockStoreTest, FailedWriteOrFlushFailsTheStoreForGood) {
+  for (const DriveOptions& options :
+       {DriveOptions{.write_error_probability = 1}, DriveOptions{.flush_error_probability = 1}}) {
+    ASSERT_TRUE(WriteDurably(0, MakeBlocks(1)).ok());
+    host.GetDrive().GetOptions() = options;
+    const Status failure = WriteDurably(1, MakeBlocks(2));
+    host.GetDrive().GetOptions() = {};
+    EXPECT_FALSE(failure.ok());
+    EXPECT_EQ(GetStore().GetHealth(), failure);
+    EXPECT_EQ(Write(0, MakeBlocks(3)), failure);
+    EXPECT_EQ(host.WaitDurable(), failure);
+    EXPECT_EQ(host.Read(kSegment, 0, {0, 1}).status(), failure);
+    EXPECT_EQ(host.ReadRecords(kSegment, kAllBlocks).status(), failure);
+    ASSERT_TRUE(host.Restart().ok());
+    EXPECT_EQ(ReadValue(0), 1);
+  }
+}
+
+TEST_F(BlockStoreTest, InvalidArgumentsChangeNothing) {
+  EXPECT_TRUE(absl::IsInvalidArgument(Write(kSegmentBlockLimit - 1, MakeBlocks(1, 2))));
+  EXPECT_TRUE(absl::IsInvalidArgument(Write(0, "partial block")));
+  EXPECT_TRUE(absl::IsInvalidArgument(GetStore().Zero(kSegment, MakeStamp(), {2, 1})));
+  const BlockRecord duplicates[] = {{0, 0, RecordKind::kZero}, {0, 0, RecordKind::kZero}};
+  EXPECT_TRUE(
+      absl::IsInvalidArgument(GetStore().Install(kSegment, {0, 1}, {}, duplicates, {}, true)));
+  EXPECT_TRUE(absl::IsInvalidArgument(host.Read(kSegment, 0, kAllBlocks).status()));
+  EXPECT_TRUE(GetStore().ListReplicas().empty());
+}
+
+TEST_F(BlockStoreTest, CallbackMayDestroyTheStore) {
+  int callback_count = 0;
+  const auto close_store = [&](const Status&, auto...) {
+    ++callback_count;
+    host.Close();
+  };
+  ASSERT_TRUE(Write(0, MakeBlocks(1)).ok());
+  for (int i = 0; i < 2; ++i) GetStore().WaitDurable(close_store);
+  host.GetSimulation().RunFor(1s);
+  ASSERT_TRUE(host.Open().ok());
+  for (int i = 0; i < 2; ++i) GetStore().Read(kSegment, 0, {0, 1}, close_store);
+  host.GetSimulation().RunFor(1s);
+  EXPECT_EQ(callback_count, 2);
+}
+
+}  // namespace
+}  // namespace petal::blockstore

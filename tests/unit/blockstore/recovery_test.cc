@@ -1,0 +1,166 @@
+#include "blockstore/device_format.h"
+#include "blockstore/log_records.h"
+#include "unit/blockstore/store_fixture.h"
+
+namespace petal::blockstore {
+namespace {
+
+class RecoveryTest : public StoreFixture {
+ protected:
+  Superblock ReadSuperblock() { return *DecodeSuperblock(*host.GetDrive().CopyImage().at(0)); }
+
+  Commit ReadLastCommit() {
+    Commit last;
+    const DriveImage image = host.GetDrive().CopyImage();
+    for (Location i = kSuperblockCount; i < kFirstLogLocation; ++i) {
+      const Commit commit = *DecodeCommit(ReadSuperblock(), *image.at(i));
+      if (commit.sequence > last.sequence) last = commit;
+    }
+    return last;
+  }
+
+  void ReplaceBlock(Location location, const DriveBlock& block) {
+    DriveImage image = host.GetDrive().CopyImage();
+    image[location] = std::make_shared<DriveBlock>(block);
+    host.GetDrive().RestoreImage(std::move(image));
+  }
+};
+
+TEST_F(RecoveryTest, DistinguishesBlankForeignAndDamagedDevices) {
+  host.Close();
+  host.GetDrive().FlipBit(30);
+  ASSERT_TRUE(host.Open().ok());
+  host.GetDrive().FlipBit(kBlockSize + 30);
+  ASSERT_TRUE(host.Restart().ok());
+  host.GetDrive().FlipBit(30);
+  host.GetDrive().FlipBit(kBlockSize + 30);
+  EXPECT_TRUE(absl::IsDataLoss(host.Restart()));
+  for (const uint64_t offset : {uint64_t{0}, kMiB - 1, 16 * kMiB - 1}) {
+    host.GetDrive().Wipe();
+    EXPECT_TRUE(absl::IsNotFound(host.Open()));
+    host.GetDrive().FlipBit(offset);
+    EXPECT_TRUE(absl::IsFailedPrecondition(host.Open()));
+  }
+}
+
+TEST_F(RecoveryTest, RefusesUnknownVersionAndUnsuitableDeviceSize) {
+  StoreHost smaller(1, 8 * kMiB);
+  smaller.GetDrive().RestoreImage(host.GetDrive().CopyImage());
+  EXPECT_TRUE(absl::IsFailedPrecondition(smaller.Open()));
+  EXPECT_TRUE(absl::IsFailedPrecondition(StoreHost(1, kMiB).Format()));
+
+  Superblock superblock = ReadSuperblock();
+  ++superblock.version;
+  DriveBlock block;
+  EncodeSuperblock(superblock, block);
+  ReplaceBlock(0, block);
+  EXPECT_TRUE(absl::IsFailedPrecondition(host.Restart()));
+}
+
+TEST_F(RecoveryTest, InterruptedFormatLeavesTheOldStoreOrNoneOrAnEmptyOne) {
+  ASSERT_TRUE(WriteDurably(0, MakeBlocks(1)).ok());
+  const std::string uuid = GetStore().GetUuid();
+  const DriveImage image = host.GetDrive().CopyImage();
+  std::set<std::string> outcomes;
+  for (Duration timeout = 0us; timeout < 2ms; timeout += 5us) {
+    host.GetDrive().RestoreImage(image);
+    host.Format(timeout).IgnoreError();
+    const Status status = host.Restart();
+    ASSERT_TRUE(status.ok() || absl::IsNotFound(status)) << status;
+    const bool is_old = status.ok() && GetStore().GetUuid() == uuid;
+    outcomes.insert(!status.ok() ? "none" : is_old ? "old" : "empty");
+    if (status.ok()) {
+      EXPECT_EQ(ReadValue(0), is_old ? 1 : 0);
+    }
+    host.Close();
+  }
+  EXPECT_EQ(outcomes.size(), 3);
+}
+
+TEST_F(RecoveryTest, OpensALargeDevice) {
+  StoreHost large(1, kTiB);
+  ASSERT_TRUE(large.Format().ok());
+  EXPECT_GT(large.GetStore().GetUsage().capacity_bytes, kTiB / 100 * 98);
+  EXPECT_LT(large.GetDrive().GetCounters().written_bytes, 16 * kBlockSize);
+}
+
+TEST_F(RecoveryTest, DroppedBatchDoesNotResurface) {
+  ASSERT_TRUE(WriteDurably(0, MakeBlocks(1)).ok());
+  ASSERT_TRUE(WriteDurably(0, MakeBlocks(2)).ok());
+  const uint64_t offset = FindOffset(2);
+  for (int i = 0; i < 2; ++i) {
+    host.GetDrive().FlipBit(offset);  // The second inversion completes the batch again.
+    ASSERT_TRUE(host.Restart().ok());
+    EXPECT_EQ(ReadValue(0), 1);
+    EXPECT_EQ(GetStore().GetCommitCounter(), 1);
+  }
+}
+
+TEST_F(RecoveryTest, DamagedLogBlockFailsOpen) {
+  for (uint64_t i = 0; i < 100; ++i) ASSERT_TRUE(WriteDurably(0, MakeBlocks(i + 1)).ok());
+  host.GetDrive().FlipBit(kFirstLogLocation * kBlockSize + 2000);
+  EXPECT_TRUE(absl::IsDataLoss(host.Restart()));
+}
+
+TEST_F(RecoveryTest, DamageToTheLastTwoCommitBlocksFailsOpen) {
+  for (uint64_t i = 0; i < 5; ++i) ASSERT_TRUE(WriteDurably(0, MakeBlocks(i + 1)).ok());
+  Commit commit = ReadLastCommit();
+  for (int i = 0; i < 2; ++i, --commit.sequence) {
+    host.GetDrive().FlipBit(commit.GetLocation() * kBlockSize);
+  }
+  EXPECT_TRUE(absl::IsDataLoss(host.Restart()));
+}
+
+TEST_F(RecoveryTest, UnreadableCommitBlockFailsOpenOnlyIfItMayBeTheLast) {
+  ASSERT_TRUE(WriteDurably(0, MakeBlocks(1)).ok());
+  Commit commit = ReadLastCommit();
+  --commit.sequence;
+  host.GetDrive().MakeUnreadable(commit.GetLocation() * kBlockSize);
+  ASSERT_TRUE(host.Restart().ok());
+  host.GetDrive().MakeUnreadable(ReadLastCommit().GetLocation() * kBlockSize);
+  EXPECT_TRUE(absl::IsDataLoss(host.Restart()));
+}
+
+// The mutated bytes get a valid checksum, so that they reach the parsers.
+TEST_F(RecoveryTest, SurvivesArbitraryCommitsAndRecords) {
+  host.GetOptions().checkpoint_interval_bytes = 600;
+  ASSERT_TRUE(host.Restart().ok());
+  GetStore().SetProgress(kSegment, {.gap = Gap{}});
+  GetStore().SetLayers(kSegment, {.head = 1, .snapshots = {0}});
+  const BlockRecord damaged = {3, 0, RecordKind::kDamaged, 5};
+  for (uint64_t i = 0; i < 4; ++i) {
+    ASSERT_TRUE(GetStore().Zero(kSegment, MakeStamp(1), {i * 700, 5000}).ok());
+    ASSERT_TRUE(GetStore().Install(kSegment, {3, 4}, {}, {&damaged, 1}, {}, true).ok());
+    ASSERT_TRUE(WriteDurably(i * 300, MakeBlocks(1, 2), i % 2).ok());
+  }
+  const Superblock superblock = ReadSuperblock();
+  const Commit commit = ReadLastCommit();
+  ASSERT_LT(commit.end.position, kLogPayloadSize);
+  ASSERT_GT(commit.checkpoint.image_end, 0);
+  const DriveImage image = host.GetDrive().CopyImage();
+  Random& random = host.GetSimulation().GetRandom();
+  int refusal_count = 0;
+  for (int round = 0; round < 3000; ++round) {
+    host.Close();
+    host.GetDrive().RestoreImage(image);
+    DriveBlock block = *image.at(commit.GetLocation());
+    for (uint64_t count = random.DrawBetween(1, 4); count > 0; --count) {
+      block[random.DrawBelow(kLogPayloadOffset + commit.end.position)] =
+          random.DrawOneOf<uint64_t>({0, 1, 0xff, random.DrawBits()});
+    }
+    DriveBlock encoded;
+    EncodeCommit(superblock, LoadStruct<Commit>(block), ByteSpan(block).subspan(kLogPayloadOffset),
+                 encoded);
+    ReplaceBlock(commit.GetLocation(), encoded);
+    const Status status = host.Open();
+    ASSERT_TRUE(status.ok() || absl::IsDataLoss(status)) << status;
+    refusal_count += status.ok() ? 0 : 1;
+    if (!status.ok()) continue;
+    EXPECT_TRUE(host.ReadRecords(kSegment, {0, 1000}).ok());
+    for (int i = 0; i < 12; ++i) EXPECT_TRUE(Write(i, MakeBlocks(1)).ok());
+  }
+  EXPECT_GT(refusal_count, 0);
+}
+
+}  // namespace
+}  // namespace petal::blockstore
