@@ -2,8 +2,6 @@
 
 namespace petal::blockstore {
 
-constexpr uint64_t kRegionSize = BlockMask::kSize;
-
 BlockAllocator::BlockAllocator(uint64_t begin, uint64_t end)
     : regions_(DivideRoundingUp(end, kRegionSize)) {
   for (size_t i = begin / kRegionSize; i < regions_.size(); ++i) {
@@ -11,14 +9,6 @@ BlockAllocator::BlockAllocator(uint64_t begin, uint64_t end)
     regions_[i] =
         BlockMask::MakeRange(std::max(begin, base) - base, std::min(end - base, kRegionSize));
   }
-}
-
-bool BlockAllocator::Reserve(Location location) {
-  if (location / kRegionSize >= regions_.size()) return false;
-  BlockMask& region = regions_[location / kRegionSize];
-  const bool is_free = region.Contains(location % kRegionSize);
-  region.Remove(location % kRegionSize);
-  return is_free;
 }
 
 void BlockAllocator::FinishReserving() {

@@ -16,7 +16,13 @@ class BlockAllocator {
   BlockAllocator(uint64_t begin, uint64_t end);
 
   // For recovery: marks `location` as used. Returns false if it is not a free location.
-  bool Reserve(Location location);
+  bool Reserve(Location location) {
+    if (location / kRegionSize >= regions_.size()) return false;
+    BlockMask& region = regions_[location / kRegionSize];
+    const bool is_free = region.Contains(location % kRegionSize);
+    region.Remove(location % kRegionSize);
+    return is_free;
+  }
   // Must be called once, after the last Reserve and before any method below.
   void FinishReserving();
 
@@ -26,6 +32,8 @@ class BlockAllocator {
   void Free(Location location);
 
  private:
+  static constexpr uint64_t kRegionSize = BlockMask::kSize;
+
   void UpdateAncestors(size_t region_index);
   size_t FindEmptiestRegion() const;
 

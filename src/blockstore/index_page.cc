@@ -221,7 +221,8 @@ std::optional<IndexPage> IndexPage::Decode(ByteReader& reader) {
         (i > 0 && page_layer.layer <= page.layers_.back().layer)) {
       return std::nullopt;
     }
-    page_layer.data_block_count = std::ranges::count_if(page_layer.entries, &IndexEntry::HasData);
+    page_layer.data_block_count =
+        std::ranges::count_if(page_layer.entries, [](IndexEntry entry) { return entry.HasData(); });
     page.data_block_count_ += page_layer.data_block_count;
     page.encoded_size_ += page_layer.GetEncodedSize();
     page.layers_.push_back(std::move(page_layer));

@@ -114,8 +114,10 @@ Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store) {
     freed.Clear();
     return store.state.Apply(record, freed);
   };
+  store.state.BeginReplay();
   const Status status =
       co_await ReadLog(io, store.superblock, checkpoint.replay_start, store.last, visitor);
+  store.state.FinishReplay(freed);
   co_return status.ok() ? status : absl::DataLossError(status.message());
 }
 

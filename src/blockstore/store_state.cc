@@ -43,17 +43,49 @@ bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
   const auto [position, is_new] = replicas_.try_emplace(header.segment);
   if (is_new) position->second = std::make_unique<Replica>();
   Replica& replica = *position->second;
-  data_block_count_ -= replica.index.GetDataBlockCount();
-  image_size_ -= is_new ? 0 : GetReplicaImageSize(replica);
+  if (!is_new) AddToTotals(replica, -1);
+  if (header.type != RecordType::kWrite && header.type != RecordType::kSetProgress) {
+    ApplyDeferredWrites(replica, freed);
+  }
   if (header.type == RecordType::kDeleteReplica) {
     replica.index.Clear({0, kSegmentBlockLimit}, freed);
     replicas_.erase(position);
     return true;
   }
   const bool is_valid = ApplyToReplica(header.type, reader, replica, freed);
-  data_block_count_ += replica.index.GetDataBlockCount();
-  image_size_ += GetReplicaImageSize(replica);
+  AddToTotals(replica, 1);
   return is_valid && reader.IsValid() && reader.GetRemainingSize() == 0;
+}
+
+void StoreState::FinishReplay(FreeQueue& freed) {
+  is_replaying_ = false;
+  for (auto& [segment, replica] : replicas_) {
+    AddToTotals(*replica, -1);
+    ApplyDeferredWrites(*replica, freed);
+    AddToTotals(*replica, 1);
+  }
+}
+
+void StoreState::AddToTotals(const Replica& replica, int sign) {
+  data_block_count_ += sign * replica.index.GetDataBlockCount();
+  image_size_ += sign * GetReplicaImageSize(replica);
+}
+
+// Writes to different blocks commute, and the sort keeps the order of those to the same block.
+void StoreState::ApplyDeferredWrites(Replica& replica, FreeQueue& freed) {
+  std::vector<InstalledRecord> writes = std::exchange(replica.deferred_writes, {});
+  std::ranges::stable_sort(
+      writes, [](const auto& left, const auto& right) { return left.block < right.block; });
+  for (auto write = writes.begin(); write != writes.end();) {
+    const InstalledRecord first = *write;
+    write_entries_.clear();
+    for (; write != writes.end() && write->layer == first.layer &&
+           write->block == first.block + write_entries_.size();
+         ++write) {
+      write_entries_.push_back(write->entry);
+    }
+    replica.index.Write(first.block, first.layer, write_entries_, replica.layers, freed);
+  }
 }
 
 // Recovery applies mutations to replicas whose images are still to come. Their effect on such a
@@ -104,8 +136,14 @@ bool StoreState::ApplyWrite(RecordType type, ByteReader& reader, Replica& replic
   if (!IsValidRange(blocks)) return false;
   if (type == RecordType::kZero) {
     replica.index.Zero(blocks, stamp.layer, !replica.progress.IsComplete(), replica.layers, freed);
+  } else if (reader.GetRemainingSize() != blocks.GetCount() * sizeof(IndexEntry)) {
+    return false;
+  } else if (is_replaying_) {
+    for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
+      replica.deferred_writes.push_back(
+          {static_cast<uint32_t>(block), stamp.layer, reader.Read<IndexEntry>()});
+    }
   } else {
-    if (reader.GetRemainingSize() != blocks.GetCount() * sizeof(IndexEntry)) return false;
     write_entries_.resize(blocks.GetCount());
     for (IndexEntry& entry : write_entries_) entry = reader.Read<IndexEntry>();
     replica.index.Write(blocks.begin, stamp.layer, write_entries_, replica.layers, freed);

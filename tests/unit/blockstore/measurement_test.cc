@@ -24,8 +24,9 @@ class MetadataOnlyDevice final : public Device {
     counters.read_bytes += buffer.size();
     for (uint64_t i = 0; i < buffer.size() / kBlockSize; ++i) {
       const uint64_t location = offset / kBlockSize + i;
-      std::ranges::copy(location < blocks_.size() ? blocks_[location] : AsBytes(data_block),
-                        &buffer[i * kBlockSize]);
+      const void* source = data_block.data();
+      if (location < blocks_.size()) source = blocks_[location].data();
+      std::memcpy(&buffer[i * kBlockSize], source, kBlockSize);
     }
     Flush(std::move(on_done));
   }
