@@ -134,7 +134,7 @@ class LoggedBlockStore final : public BlockStore {
     PETAL_RETURN_IF_ERROR(CheckDataSize(data));
     PETAL_RETURN_IF_ERROR(CheckWrite(stamp, blocks));
     PETAL_RETURN_IF_ERROR(space_.AdmitRecords(GetIndex(segment), blocks,
-                                              {stamp.layer, stamp.layer + 1}, count, count));
+                                              {stamp.layer, stamp.layer + 1}, {count, count}));
     BeginRecord(record_, RecordType::kWrite, segment);
     AppendStamp(record_, stamp);
     AppendValues(record_, blocks);
@@ -162,8 +162,11 @@ class LoggedBlockStore final : public BlockStore {
                  std::span<const BlockRecord> records, ByteSpan data, bool log_change) override {
     PETAL_RETURN_IF_ERROR(log_.GetHealth());
     PETAL_RETURN_IF_ERROR(CheckInstall(segment, blocks, layers, records, data));
-    PETAL_RETURN_IF_ERROR(space_.AdmitRecords(GetIndex(segment), blocks, layers, records.size(),
-                                              data.size() / kBlockSize));
+    const uint64_t damaged_count =
+        std::ranges::count(records, RecordKind::kDamaged, &BlockRecord::kind);
+    PETAL_RETURN_IF_ERROR(
+        space_.AdmitRecords(GetIndex(segment), blocks, layers,
+                            {records.size(), data.size() / kBlockSize, damaged_count}));
     BeginRecord(record_, RecordType::kInstall, segment);
     AppendValues(record_, blocks, layers, uint8_t{log_change});
     for (const BlockRecord& record : records) {

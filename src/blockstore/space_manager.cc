@@ -33,25 +33,26 @@ FreeQueue& SpaceManager::GetFreeQueue() {
 }
 
 Status SpaceManager::AdmitRecords(const BlockIndex& index, BlockRange blocks, LayerRange layers,
-                                  uint64_t record_count, uint64_t data_block_count) {
+                                  RecordCounts counts) {
   // The image of a record that is alone in its page.
   constexpr uint64_t kMaxRecordImageSize = 36;
-  if (record_count > 0) {
-    PETAL_RETURN_IF_ERROR(CheckImageSize(record_count * kMaxRecordImageSize, log_capacity_ / 4));
+  if (counts.total > 0) {
+    PETAL_RETURN_IF_ERROR(CheckImageSize(counts.total * kMaxRecordImageSize, log_capacity_ / 4));
   } else {
     PETAL_RETURN_IF_ERROR(CheckImageSize(0, log_capacity_ / 3));
   }
-  const uint64_t peak_block_count = state_.GetDataBlockCount() + data_block_count;
+  const uint64_t peak_block_count = state_.GetDataBlockCount() + counts.data;
   if (peak_block_count > capacity_block_count_ &&
       (peak_block_count > total_block_count_ ||
-       peak_block_count - CountDataBlocks(index, blocks, layers) > capacity_block_count_)) {
+       peak_block_count + counts.damaged >
+           capacity_block_count_ + CountDataBlocks(index, blocks, layers))) {
     MarkCovered("blockstore.device_full");
     return absl::ResourceExhaustedError("the device is full");
   }
   if (log_.GetPendingBytes() >= max_pending_bytes_) {
     return absl::UnavailableError("too many bytes are waiting to become durable");
   }
-  if (!ReleaseLocations(data_block_count)) {
+  if (!ReleaseLocations(counts.data)) {
     MarkCovered("blockstore.waiting_for_freed_blocks");
     log_.RequireBatch(log_.GetOpenBatchNumber() + 1);
     return absl::UnavailableError("freed blocks are not reusable yet");

@@ -25,10 +25,16 @@ class SpaceManager {
   // Where the open batch puts the entries that it removes from the index.
   FreeQueue& GetFreeQueue();
 
-  // On success, `data_block_count` locations can be allocated for `record_count` records that
-  // replace those of `index` within `blocks` and `layers`. Fails as BlockStore's mutations do.
+  struct RecordCounts {
+    uint64_t total = 0;
+    uint64_t data = 0;
+    uint64_t damaged = 0;  // Each may keep a block that the range would otherwise free.
+  };
+
+  // On success, counts.data locations can be allocated for records that replace those of `index`
+  // within `blocks` and `layers`. Fails as BlockStore's mutations do.
   Status AdmitRecords(const BlockIndex& index, BlockRange blocks, LayerRange layers,
-                      uint64_t record_count, uint64_t data_block_count);
+                      RecordCounts counts);
   Status AdmitZero(const Replica& replica, BlockRange blocks, Layer layer) const;
 
  private:

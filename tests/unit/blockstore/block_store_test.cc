@@ -48,6 +48,16 @@ TEST_F(BlockStoreTest, FullDeviceAcceptsOverwritesAndRegainsSpace) {
   EXPECT_GT(GetCoverageCounts()["blockstore.checkpoint_finished"], 0);
 }
 
+TEST_F(BlockStoreTest, DamagedRecordThatKeepsItsBlockFreesNoSpace) {
+  uint64_t block_count = 0;
+  while (WriteDurably(block_count, MakeBlocks(1)).ok()) ++block_count;
+  RecordSet set = host.ReadRecords(kSegment, {0, 1}).value();
+  set.records.push_back({0, 1, RecordKind::kData, set.records.at(0).checksum});
+  set.records[0].kind = RecordKind::kDamaged;
+  EXPECT_TRUE(absl::IsResourceExhausted(
+      GetStore().Install(kSegment, {0, 1}, {}, set.records, AsBytes(set.data), false)));
+}
+
 TEST_F(BlockStoreTest, BurstOfMutationsLargerThanTheLogBecomesDurable) {
   ASSERT_TRUE(WriteDurably(0, MakeBlocks(1)).ok());
   for (Epoch epoch = 1; epoch <= 100'000; ++epoch) {
