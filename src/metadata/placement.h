@@ -42,7 +42,8 @@ struct PlacementDisk {
 
 // Everything that placement decisions depend on. Slot i of a disk is on a device of server i of the
 // disk's template. Only AddPlacedDisk, RemovePlacedDisk and ApplyPlacementChange may change which
-// disks exist, their templates and their slots. A store that holds a slot must stay in `stores`.
+// disks exist, their templates and their slots. A store that holds a slot must stay in `stores`,
+// and the server of every store in `server_racks`. docs/placement.md describes the policy.
 struct PlacementInput {
   // Servers in one rack have the same number; a server without a rack has a number of its own.
   std::map<ServerId, uint32_t> server_racks;
@@ -99,10 +100,13 @@ void ApplyPlacementChange(PlacementInput& input, const PlacementChange& change);
 // These functions are deterministic. Adjacent slots are always on different servers.
 
 // Chooses the ring of a new disk. Fails with FailedPrecondition, naming the remedy, if the servers
-// cannot form a ring of `slot_count` slots.
+// cannot form a ring of `slot_count` slots, and with InvalidArgument if that is out of range.
+// `disk` must not be in `input`.
 StatusOr<DiskPlacement> PlaceDisk(const PlacementInput& input, DiskId disk, uint32_t slot_count);
 
-// Moves every slot that can move off the leaving devices.
+// Moves every slot that can move off the leaving devices. In an almost full cluster that takes
+// several calls, so call it again while such a device holds a slot. When only two servers remain,
+// it also moves slots between those two, and may move both slots of one segment.
 PlacementChange PlanEvacuation(const PlacementInput& input);
 
 // Returns the next bounded step towards balance, or an empty change. `input` counts the bytes of a

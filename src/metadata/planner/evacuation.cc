@@ -12,6 +12,9 @@ namespace petal {
 namespace planner {
 namespace {
 
+// Bounds the time of one call in an almost full cluster, where most positions fit only in parts.
+constexpr int kMaxBisectionsPerCall = 128;
+
 // Returns the slots of `position` that are on leaving devices, largest first.
 std::vector<DiskSlot> ListLeavingSlots(const ClusterModel& model, Position position) {
   std::vector<DiskSlot> slots = ListSlots(model, position);
@@ -24,21 +27,25 @@ std::vector<DiskSlot> ListLeavingSlots(const ClusterModel& model, Position posit
 
 // Moves `slots`, sorted largest first, to other servers, in parts if no server can take them all.
 void MoveInParts(ClusterModel& model, Position position, std::span<const DiskSlot> slots,
-                 Eligibility eligibility) {
+                 Eligibility eligibility, int& bisection_count) {
   // An earlier part may have taken the whole position with it.
   if (slots.empty() || !model.stores[model.GetStore(slots[0])].is_leaving) return;
   if (MoveToBestServer(model, position, slots, eligibility, AcceptAnyServer)) return;
+  if (slots.size() == 1 || bisection_count == kMaxBisectionsPerCall) return;
   const ServerRequest smallest = MakeRequest(model, position, slots.last(1), eligibility);
-  if (slots.size() == 1 || !ChooseServer(model, smallest, AcceptAnyServer)) return;
-  MoveInParts(model, position, slots.first(slots.size() / 2), eligibility);
-  MoveInParts(model, position, slots.subspan(slots.size() / 2), eligibility);
+  if (!ChooseServer(model, smallest, AcceptAnyServer)) return;
+  ++bisection_count;
+  MoveInParts(model, position, slots.first(slots.size() / 2), eligibility, bisection_count);
+  MoveInParts(model, position, slots.subspan(slots.size() / 2), eligibility, bisection_count);
 }
 
-void EvacuatePosition(ClusterModel& model, Position position) {
+void EvacuatePosition(ClusterModel& model, Position position, int& bisection_count) {
   for (const Eligibility eligibility : {kRequired, kLastResort}) {
+    // A down target is the last resort only once the up ones have been searched completely.
+    if (eligibility == kLastResort && bisection_count == kMaxBisectionsPerCall) return;
     std::vector<DiskSlot> slots = ListLeavingSlots(model, position);
     std::erase_if(slots, [&](DiskSlot slot) { return MoveToSibling(model, slot, eligibility); });
-    MoveInParts(model, position, slots, eligibility);
+    MoveInParts(model, position, slots, eligibility, bisection_count);
   }
 }
 
@@ -82,12 +89,13 @@ void Evacuate(ClusterModel& model) {
   for (ServerIndex server = 0; server < model.servers.size(); ++server) {
     if (model.servers[server].capacity > 0) remaining.push_back(server);
   }
+  int bisection_count = 0;
   // A split appends a ring, which this loop then visits too.
   for (RingIndex ring = 0; ring < model.rings.size(); ++ring) {
     if (remaining.size() == 2) RecolorRing(model, ring, {remaining[0], remaining[1]});
     for (uint32_t slot = 0; slot < model.rings[ring].servers.size(); ++slot) {
       if (model.servers[model.rings[ring].servers[slot]].has_leaving_store) {
-        EvacuatePosition(model, {ring, slot});
+        EvacuatePosition(model, {ring, slot}, bisection_count);
       }
     }
   }

@@ -130,7 +130,8 @@ void PlannerCluster::FinishCopiesUntil(int step) {
     input.stores[copy.source].used_bytes -= copy.bytes;
     input.stores[copy.target].used_bytes += copy.bytes;
     for (const StoreId store : {copy.source, copy.target}) {
-      if ((input.active_copy_counts[store] -= 2) == 0) input.active_copy_counts.erase(store);
+      input.active_copy_counts[store] -= 2;
+      if (input.active_copy_counts[store] == 0) input.active_copy_counts.erase(store);
     }
   }
 }

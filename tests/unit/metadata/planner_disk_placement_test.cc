@@ -24,7 +24,8 @@ TEST(PlaceDiskTest, MirrorsEvenlyOnTheOtherServers) {
   PlannerCluster cluster({.server_count = 6});
   cluster.CreateDisks(8, 32 * kGiB);
   for (const auto& [server, neighbors] : CheckPlacement(cluster).shared_bytes) {
-    for (const auto& [neighbor, bytes] : neighbors) EXPECT_NEAR(bytes / kGiB, 17, 2);
+    for (const auto& [neighbor, bytes] : neighbors)
+      EXPECT_NEAR(static_cast<double>(bytes) / kGiB, 17, 2);
   }
 }
 

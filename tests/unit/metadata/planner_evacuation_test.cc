@@ -115,7 +115,8 @@ TEST(PlanEvacuationTest, StopsAtTheFillLimit) {
   PlannerCluster cluster({.server_count = 5});
   cluster.CreateDisks(100, 19 * kGiB);
   cluster.MarkLeaving(1);
-  cluster.Evacuate();
+  int call_count = 0;
+  while (!cluster.Evacuate().IsEmpty()) ASSERT_LT(++call_count, 100);
   const PlacementMetrics metrics = CheckPlacement(cluster);
   EXPECT_GT(metrics.leaving_slot_count, 0);
   EXPECT_GT(metrics.total.bytes, metrics.total.capacity_bytes / 100 * 84);
