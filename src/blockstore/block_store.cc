@@ -184,6 +184,18 @@ class LoggedBlockStore final : public BlockStore {
     return absl::OkStatus();
   }
 
+  Status Restore(SegmentId segment, const BlockRecord& record, ByteSpan data) override {
+    const BlockRange blocks = ClampRange({record.block, record.block + 1});
+    bool has_record = false;
+    VisitRecords(GetIndex(segment), blocks, [&](uint64_t, Layer layer, IndexEntry entry) {
+      has_record |= layer == record.layer && entry.GetKind() != RecordKind::kZero &&
+                    entry.checksum == record.checksum;
+    });
+    if (!has_record) return absl::OkStatus();
+    return Install(segment, blocks, {record.layer, record.layer + 1}, {&record, 1}, data,
+                   /*log_change=*/false);
+  }
+
   void SetProgress(SegmentId segment, const ReplicaProgress& progress) override {
     const std::deque<Change>& changes = GetChanges(segment);
     const auto first_kept = std::ranges::find_if(

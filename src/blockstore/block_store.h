@@ -166,6 +166,10 @@ class BlockStore {
   virtual Status Install(SegmentId segment, BlockRange blocks, LayerRange layers,
                          std::span<const BlockRecord> records, ByteSpan data, bool log_change) = 0;
 
+  // Writes `data` again if the block's record in record.layer has record.checksum, which repairs
+  // it if it was damaged. Does nothing if that record is missing or different.
+  virtual Status Restore(SegmentId segment, const BlockRecord& record, ByteSpan data) = 0;
+
   // Also removes the leading changes whose version is at or below progress.horizon.
   virtual void SetProgress(SegmentId segment, const ReplicaProgress& progress) = 0;
 

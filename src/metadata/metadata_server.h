@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -19,6 +20,8 @@ struct MetadataOptions {
   std::string listen_address;
   // The server fills in the two address fields.
   paxos::LogOptions log;
+  // Milliseconds since 1970, only to label events. Without it they carry 0.
+  std::function<int64_t()> get_unix_time_ms;
 };
 
 // One replica of the global state, on one event loop. While it leads, it also detects failures,

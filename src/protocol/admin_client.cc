@@ -8,19 +8,7 @@ namespace petal {
 namespace {
 
 constexpr Duration kRetryDelay = 20ms;
-constexpr Duration kPingInterval = 500ms;
-constexpr Duration kPingTimeout = 2s;
-
-// Closes `channel` if the leader stops answering, which fails the call that waits on it.
-Task<> WatchLeader(EventLoop& loop, std::shared_ptr<Channel> channel) {
-  while (channel->IsOpen()) {
-    co_await Sleep(loop, kPingInterval);
-    const CallResult result = co_await channel->Call(MakePing(), kPingTimeout);
-    if (!result.ok()) {
-      channel->Close(absl::UnavailableError("the leader stopped answering; run the command again"));
-    }
-  }
-}
+constexpr Duration kSilenceTimeout = 1s;
 
 }  // namespace
 
@@ -43,7 +31,7 @@ Task<StatusOr<pb::AdminResponse>> CallAdmin(EventLoop& loop, Network& network,
     CallResult result = pb::Response();
     if (channel.ok()) {
       TaskScope watcher;
-      watcher.Spawn(WatchLeader(loop, *channel));
+      watcher.Spawn(CloseWhenSilent(loop, *channel, kSilenceTimeout));
       const Duration remaining = std::max<Duration>(deadline - loop.GetTime(), kRetryDelay);
       result = co_await (*channel)->Call(call, remaining);
     } else {

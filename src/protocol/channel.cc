@@ -234,4 +234,16 @@ void Channel::OnClosed(const Status& status) {
   if (handlers->on_closed) handlers->on_closed(*this, close_reason_);
 }
 
+Task<> CloseWhenSilent(EventLoop& loop, std::shared_ptr<Channel> channel, Duration timeout) {
+  while (channel->IsOpen()) {
+    const Time start_time = loop.GetTime();
+    co_await Sleep(loop, timeout);
+    if (channel->GetLastReceiveTime() > start_time) continue;
+    const CallResult result = co_await channel->Call(MakePing(), timeout);
+    if (!result.ok() && channel->GetLastReceiveTime() <= start_time) {
+      channel->Close(absl::UnavailableError("the server stopped answering; check `petal status`"));
+    }
+  }
+}
+
 }  // namespace petal

@@ -10,6 +10,7 @@
 #include "protocol/messages.pb.h"
 #include "protocol/node.h"
 #include "runtime/future.h"
+#include "runtime/task.h"
 
 namespace petal {
 
@@ -162,6 +163,10 @@ class Responder {
   std::weak_ptr<Channel> channel_;
   uint64_t id_;
 };
+
+// Pings the peer whenever it has been silent for `timeout`, and closes `channel` if it stays silent
+// for as long again. Run it beside a call whose duration has no useful bound.
+Task<> CloseWhenSilent(EventLoop& loop, std::shared_ptr<Channel> channel, Duration timeout);
 
 inline pb::Request MakePing() {
   pb::Request request;

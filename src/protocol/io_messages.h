@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/units.h"
 #include "protocol/identifiers.h"
 
 namespace petal {
@@ -31,6 +32,8 @@ struct IoTag {
   uint64_t sequence = 0;
   // On the gateway's clock; a read lease starts then.
   int64_t send_time_ns = 0;
+
+  Time GetSendTime() const { return Time(Duration(send_time_ns)); }
 };
 
 struct IoRequest {

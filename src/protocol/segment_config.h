@@ -59,6 +59,12 @@ struct SegmentConfig {
     return entry == replicas.end() ? nullptr : entry;
   }
 
+  bool HasOtherCurrentReplica(StoreId store) const {
+    return std::any_of(replicas.begin(), replicas.end(), [&](const ReplicaEntry& entry) {
+      return entry.IsCurrent() && entry.store != store;
+    });
+  }
+
   friend bool operator==(const SegmentConfig&, const SegmentConfig&) = default;
 };
 

@@ -34,7 +34,7 @@ struct StorageOptions {
   // Owners refuse new allocations on a device that is fuller than this.
   double soft_limit_fraction = 0.9;
   // The most change log entries kept per replica; a peer that misses more copies everything.
-  size_t max_change_count = 1 << 20;
+  size_t max_change_count = 1 << 18;
   // The most records in one repair transfer.
   uint64_t repair_batch_records = 256;
 };

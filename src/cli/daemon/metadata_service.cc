@@ -1,3 +1,4 @@
+#include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
 #include <utility>
@@ -46,6 +47,7 @@ Task<ServiceResult> StartMetadataService(UringLoop& loop, Network& network,
                             paxos::OpenSqliteStorage(config.data_directory, post_to_loop));
   MetadataOptions options;
   options.cluster = cluster;
+  options.get_unix_time_ms = [] { return absl::ToUnixMillis(absl::Now()); };
   options.address = config.address.Format();
   options.listen_address = GetListenAddress(config.address, config.listen_host).Format();
   PETAL_CO_ASSIGN_OR_RETURN(auto server, MetadataServer::Start(loop, network, *storage, options));

@@ -1,0 +1,206 @@
+#include "client/client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/coverage.h"
+#include "client/exported_disk.h"
+#include "protocol/conversions.h"
+
+namespace petal {
+namespace {
+
+class ClientNode final : public Client, private LeaderLink::Delegate, private ServerLink::Delegate {
+ public:
+  ClientNode(EventLoop& loop, Network& network, ClientOptions options)
+      : options_(std::move(options)),
+        node_{loop, network, options_.cluster, pb::ROLE_GATEWAY, options_.name},
+        context_(node_, *this),
+        leader_(node_, *this) {
+    leader_.Start();
+    tasks_.Spawn(RunPeriodicWork());
+  }
+
+  std::shared_ptr<Disk> FindDisk(const std::string& name) override {
+    const auto disk = exports_.find(name);
+    return disk == exports_.end() ? nullptr : disk->second;
+  }
+
+  std::vector<std::string> ListDisks() const override {
+    std::vector<std::string> names;
+    names.reserve(exports_.size());
+    for (const auto& [name, disk] : exports_) names.push_back(name);
+    return names;
+  }
+
+  void WaitUntilReady(Callback on_ready) override {
+    if (leader_.GetEpoch() != 0) return context_.Post(std::move(on_ready));
+    ready_callbacks_.push_back(std::move(on_ready));
+  }
+
+  void SetDetachCallback(absl::AnyInvocable<void(const Disk&)> on_detached) override {
+    on_detached_ = std::move(on_detached);
+  }
+
+ private:
+  Task<> RunPeriodicWork() {
+    while (true) {
+      co_await Sleep(node_.loop, node_.GetTiming().read_lease / 3);
+      // A session that no longer concerns this gateway has a default view.
+      std::erase_if(sessions_, [](const auto& entry) {
+        return entry.second.GetView().id() == 0 && !entry.second.HasRequests();
+      });
+      for (auto& [id, session] : sessions_) session.RenewLeases();
+    }
+  }
+
+  Task<Status> Register(Channel& channel) override {
+    pb::Request request;
+    pb::RegisterGateway& registration = *request.mutable_register_gateway();
+    registration.set_name(options_.name);
+    registration.set_instance(options_.instance_id);
+    registration.mutable_exited_instances()->Add(options_.exited_instance_ids.begin(),
+                                                 options_.exited_instance_ids.end());
+    registration.set_uri_template(options_.uri_template);
+    registration.set_shard_index(options_.shard_index);
+    registration.set_shard_count(options_.shard_count);
+    registration.set_highest_epoch(highest_epoch_);
+    const CallResult result = co_await channel.Call(request, LeaderLink::kCallTimeout);
+    if (absl::IsAlreadyExists(result.status())) {
+      MarkCovered("client.superseded");
+      ApplyDiskViews(pb::MapUpdate());
+    }
+    co_return result.status();
+  }
+
+  pb::Request BuildHeartbeat() override {
+    pb::Request request;
+    request.mutable_gateway_heartbeat()->set_applied_epoch(leader_.GetEpoch());
+    return request;
+  }
+
+  void ApplyUpdate(const pb::MapUpdate& update) override {
+    highest_epoch_ = std::max(highest_epoch_, update.epoch());
+    for (const pb::DiskView& view : update.disks()) {
+      sessions_.try_emplace(view.id(), context_, leader_, options_.instance_id, view.id(),
+                            std::max(view.slot_count(), 1U));
+    }
+    // A snapshot may be read only through segment views that are at least as new as it is.
+    for (const pb::SegmentView& view : update.segments()) ApplySegmentView(Decode(view));
+    ApplyDiskViews(update);
+    for (Callback& on_ready : std::exchange(ready_callbacks_, {}))
+      context_.Post(std::move(on_ready));
+  }
+
+  void ApplyDiskViews(const pb::MapUpdate& update) {
+    const std::set<DiskId> ids(update.disk_ids().begin(), update.disk_ids().end());
+    std::map<DiskId, const pb::DiskView*> views;
+    for (const auto& [id, session] : sessions_) {
+      if (!ids.contains(id) && session.GetView().id() != 0) {
+        views[id] = &pb::DiskView::default_instance();
+      }
+    }
+    for (const pb::DiskView& view : update.disks()) views[view.id()] = &view;
+    if (views.empty()) return;
+
+    RemoveExports(views);
+    for (const auto& [id, view] : views) {
+      DiskSession& session = sessions_.at(id);
+      session.ApplyDiskView(*view);
+      for (const pb::DiskView::Export& description : view->exports()) {
+        std::shared_ptr<ExportedDisk>& disk = exports_[description.name()];
+        if (disk) continue;
+        spdlog::info("attached {}", description.name());
+        disk = std::make_shared<ExportedDisk>(context_, session, id, description);
+      }
+    }
+    // An attach command waits for this.
+    leader_.RequestHeartbeat();
+  }
+
+  // Detaches the exports that `views` no longer list, and updates the others.
+  void RemoveExports(const std::map<DiskId, const pb::DiskView*>& views) {
+    std::erase_if(exports_, [&](const auto& entry) {
+      const std::shared_ptr<ExportedDisk>& disk = entry.second;
+      const auto view = views.find(disk->GetId());
+      if (view == views.end()) return false;
+      for (const pb::DiskView::Export& description : view->second->exports()) {
+        if (disk->Update(view->first, description)) return false;
+      }
+      spdlog::info("detached {}", disk->GetName());
+      disk->Detach();
+      context_.Post([this, disk] {
+        if (on_detached_) on_detached_(*disk);
+      });
+      return true;
+    });
+  }
+
+  void ApplySegmentView(const SegmentView& view) {
+    highest_epoch_ = std::max(highest_epoch_, view.config.epoch);
+    const auto session = sessions_.find(view.id.disk);
+    if (session != sessions_.end()) session->second.ApplySegmentView(view);
+  }
+
+  Segment* FindSegment(SegmentId id) {
+    const auto session = sessions_.find(id.disk);
+    return session == sessions_.end() ? nullptr : session->second.FindSegment(id.index);
+  }
+
+  void HandleLeaderRequest(Channel& channel, const pb::Request& request) override {
+    Responder responder(channel, request);
+    if (!request.has_seal_owner()) return;
+    const SegmentView view = Decode(request.seal_owner().view());
+    ApplySegmentView(view);
+    Segment* segment = FindSegment(view.id);
+    if (segment == nullptr || segment->GetView().config.epoch != view.config.epoch) return;
+    // Only a session that has lived through the whole generation knows its watermark.
+    if (!sessions_.at(view.id.disk).HasOwned(view.config.generation)) return;
+    pb::Response response;
+    *response.mutable_owner_watermark() = Encode(segment->Seal(request.seal_owner().epoch()));
+    responder.Send(std::move(response));
+  }
+
+  void HandleReply(const IoReply& reply, ByteSpan payload) override {
+    if (reply.result == IoResult::kStaleEpoch) {
+      MarkCovered("client.stale_epoch");
+      pb::SegmentView view;
+      if (ParseMessage(payload, view)) ApplySegmentView(Decode(view));
+    }
+    Segment* segment = FindSegment(reply.tag.segment);
+    if (segment != nullptr) segment->HandleReply(reply, payload);
+  }
+
+  void HandleLinkLoss(ServerLink& link) override {
+    for (auto& [id, session] : sessions_) session.HandleLinkLoss(link);
+  }
+
+  void ReportSuspect(const std::string& address, bool is_persistent) override {
+    pb::Request request;
+    request.mutable_suspect()->set_address(address);
+    request.mutable_suspect()->set_is_persistent(is_persistent);
+    leader_.SendUrgent(std::move(request));
+  }
+
+  const ClientOptions options_;
+  Node node_;
+  ClientContext context_;
+  LeaderLink leader_;
+  Epoch highest_epoch_ = 0;
+  std::map<DiskId, DiskSession> sessions_;
+  std::map<std::string, std::shared_ptr<ExportedDisk>> exports_;
+  std::vector<Callback> ready_callbacks_;
+  absl::AnyInvocable<void(const Disk&)> on_detached_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<Client> Client::Start(EventLoop& loop, Network& network, ClientOptions options) {
+  return std::make_unique<ClientNode>(loop, network, std::move(options));
+}
+
+}  // namespace petal

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "client/hedge_policy.h"
+#include "client/server_link.h"
+#include "protocol/node.h"
+
+namespace petal {
+
+// What a store said about itself in its last reply.
+struct StoreCondition {
+  double load = 0;
+  bool is_full = false;
+  // When the request that it answered was sent.
+  Time time;
+};
+
+// What the disks of one client share. References to links and conditions stay valid.
+class ClientContext {
+ public:
+  ClientContext(Node& node, ServerLink::Delegate& delegate)
+      : node_(node), delegate_(delegate), post_timer_(node.loop) {}
+
+  EventLoop& GetLoop() const { return node_.loop; }
+  const Timing& GetTiming() const { return node_.GetTiming(); }
+  HedgePolicy& GetHedgePolicy() { return hedge_policy_; }
+  StoreCondition& GetCondition(StoreId store) { return conditions_[store]; }
+  // Unique among all disks, so that a late reply never matches another read.
+  uint64_t GetNextReadId() { return ++read_count_; }
+
+  ServerLink& GetLink(const std::string& address) {
+    return links_.try_emplace(address, node_, delegate_, address).first->second;
+  }
+
+  // Runs `callback` from the event loop, unless the client is destroyed first.
+  void Post(Callback callback) {
+    posted_.push_back(std::move(callback));
+    post_timer_.StartIfIdle(Duration::zero(), [this] {
+      for (Callback& posted : std::exchange(posted_, {})) posted();
+    });
+  }
+
+ private:
+  Node& node_;
+  ServerLink::Delegate& delegate_;
+  HedgePolicy hedge_policy_;
+  uint64_t read_count_ = 0;
+  std::map<StoreId, StoreCondition> conditions_;
+  std::map<std::string, ServerLink> links_;
+  std::vector<Callback> posted_;
+  Timer post_timer_;
+};
+
+}  // namespace petal

@@ -1,0 +1,181 @@
+#include "client/disk_session.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kOwnerRetryInterval = 100ms;
+// A disk without requests for this long lets its leases end; its next read renews them first.
+constexpr Duration kIdleTimeout = 60s;
+
+std::deque<Segment> CreateSegments(ClientContext& context, uint32_t segment_count) {
+  std::deque<Segment> segments;
+  for (uint32_t i = 0; i < segment_count; ++i) segments.emplace_back(context);
+  return segments;
+}
+
+Status MakeDetachedError() { return absl::AbortedError("the disk was detached from this gateway"); }
+
+}  // namespace
+
+DiskSession::DiskSession(ClientContext& context, LeaderLink& leader, uint64_t instance_id,
+                         DiskId id, uint32_t segment_count)
+    : context_(context),
+      leader_(leader),
+      instance_id_(instance_id),
+      id_(id),
+      segments_(CreateSegments(context, segment_count)),
+      pipeline_(context, segments_,
+                [this] {
+                  if (view_.release_requested() || view_.has_pending_snapshot()) UpdateOwnership();
+                }),
+      last_request_time_(context.GetLoop().GetTime()),
+      chain_timer_(context.GetLoop()),
+      action_timer_(context.GetLoop()) {}
+
+Segment* DiskSession::FindSegment(uint32_t index) {
+  return index < segments_.size() ? &segments_[index] : nullptr;
+}
+
+void DiskSession::ApplySegmentView(const SegmentView& view) {
+  Segment* segment = FindSegment(view.id.index);
+  if (segment == nullptr) return;
+  segment->ApplyView(view);
+  chain_timer_.StartIfIdle(Duration::zero(), [this] { UpdateChainShares(); });
+}
+
+void DiskSession::UpdateChainShares() {
+  std::vector<bool> is_slot_readable;
+  for (const Segment& segment : segments_) {
+    const ReplicaEntry* left = segment.GetView().config.FindReplica(segment.GetView().left_store);
+    const auto& replicas = segment.GetView().config.replicas;
+    // While a slot moves, its old device still serves.
+    is_slot_readable.push_back(
+        (left != nullptr && left->IsCurrent()) ||
+        std::count_if(replicas.begin(), replicas.end(), std::mem_fn(&ReplicaEntry::IsCurrent)) > 1);
+  }
+  const std::vector<double> shares = ComputeChainShares(is_slot_readable);
+  for (size_t i = 0; i < segments_.size(); ++i) segments_[i].SetChainShare(shares[i]);
+}
+
+void DiskSession::HandleLinkLoss(const ServerLink& link) {
+  for (Segment& segment : segments_) segment.HandleLinkLoss(link);
+}
+
+bool DiskSession::HasExport(Layer snapshot_layer) const {
+  return std::any_of(view_.exports().begin(), view_.exports().end(),
+                     [&](const auto& each) { return each.snapshot_layer() == snapshot_layer; });
+}
+
+void DiskSession::SetGeneration(Generation generation) {
+  generation_ = generation;
+  if (generation != 0) last_generation_ = generation;
+  for (Segment& segment : segments_) segment.SetGeneration(generation, view_.head_layer());
+  if (generation != 0) pipeline_.BeginGeneration(view_.head_layer());
+}
+
+void DiskSession::ApplyDiskView(const pb::DiskView& view) {
+  const pb::DiskView old_view = std::exchange(view_, view);
+  const bool is_owner = view.owner_instance() == instance_id_;
+  if (generation_ != 0 && view.generation() != generation_) {
+    MarkCovered("client.deposed");
+    const Generation lost_generation = generation_;
+    SetGeneration(0);
+    // This spares the next owner the wait for the lease.
+    if (const auto channel = leader_.GetChannel()) {
+      channel->Notify(BuildOwnerRequest(pb::OwnerRequest::RELEASE, lost_generation));
+    }
+  }
+  const bool has_other_owner = view.owner_instance() != 0 && !is_owner;
+  const bool had_other_owner = is_owner && view.tenure_start() > last_generation_;
+  if (last_generation_ != ended_generation_ && (has_other_owner || had_other_owner)) {
+    ended_generation_ = last_generation_;
+    pipeline_.EndTenure(absl::AbortedError("another gateway took over the disk during the write"));
+  }
+  if (!HasExport(0)) {
+    for (Request* request : std::exchange(deferred_, {})) {
+      pipeline_.Fail(*request, MakeDetachedError());
+    }
+    if (generation_ == 0) pipeline_.AbortAll(MakeDetachedError());
+  }
+  for (const pb::DiskView::Export& old_export : old_view.exports()) {
+    const Layer layer = old_export.snapshot_layer();
+    if (layer == 0 || HasExport(layer)) continue;
+    for (Segment& segment : segments_) segment.AbortReads(layer, MakeDetachedError());
+  }
+
+  if (is_owner && view.generation() > last_generation_) {
+    // They go ahead of a request to release, so that each change of owner makes progress.
+    std::deque<Request*> admitted = std::exchange(deferred_, {});
+    SetGeneration(view.generation());
+    for (Request* request : admitted) pipeline_.Submit(*request);
+  }
+  if (generation_ != 0) pipeline_.BeginCut(view.head_layer());
+  // A pending call was for the previous view.
+  tasks_.CancelAll();
+  UpdateOwnership();
+}
+
+void DiskSession::Submit(Request& request) {
+  last_request_time_ = context_.GetLoop().GetTime();
+  const bool is_snapshot_read = request.layer != kTopLayer;
+  if (is_snapshot_read || IsAdmitting()) return pipeline_.Submit(request);
+  deferred_.push_back(&request);
+  UpdateOwnership();
+}
+
+void DiskSession::UpdateOwnership() {
+  action_timer_.StartIfIdle(Duration::zero(), [this] {
+    if (tasks_.GetTaskCount() == 0) tasks_.Spawn(SendOwnerRequests());
+  });
+}
+
+std::optional<pb::OwnerRequest::Action> DiskSession::ChooseAction() {
+  if (view_.owner_instance() != instance_id_) {
+    const bool has_work = !deferred_.empty() || !pipeline_.IsIdle();
+    if (HasExport(0) && (has_work || !view_.is_shared())) return pb::OwnerRequest::ACQUIRE;
+    return std::nullopt;
+  }
+  if (view_.has_pending_snapshot()) {
+    if (pipeline_.IsCutComplete()) return pb::OwnerRequest::COMMIT_SNAPSHOT;
+    return std::nullopt;
+  }
+  if (!view_.release_requested() || (generation_ != 0 && !pipeline_.IsIdle())) return std::nullopt;
+  SetGeneration(0);
+  return pb::OwnerRequest::RELEASE;
+}
+
+pb::Request DiskSession::BuildOwnerRequest(pb::OwnerRequest::Action action,
+                                           Generation generation) const {
+  pb::Request request;
+  pb::OwnerRequest& message = *request.mutable_owner_request();
+  message.set_action(action);
+  message.set_disk(id_);
+  message.set_generation(generation);
+  message.set_head_layer(view_.head_layer());
+  return request;
+}
+
+// The outcome arrives as a new view, which cancels this task.
+Task<> DiskSession::SendOwnerRequests() {
+  while (true) {
+    const std::optional<pb::OwnerRequest::Action> action = ChooseAction();
+    if (!action) co_return;
+    if (const auto channel = leader_.GetChannel()) {
+      const pb::Request request = BuildOwnerRequest(*action, view_.generation());
+      const CallResult result = co_await channel->Call(request, LeaderLink::kCallTimeout);
+      result.IgnoreError();
+    }
+    co_await Sleep(context_.GetLoop(), kOwnerRetryInterval);
+  }
+}
+
+void DiskSession::RenewLeases() {
+  if (context_.GetLoop().GetTime() - last_request_time_ > kIdleTimeout) return;
+  for (Segment& segment : segments_) segment.RenewLease(context_.GetTiming().read_lease * 2 / 3);
+}
+
+}  // namespace petal

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "client/request_pipeline.h"
+#include "protocol/leader_link.h"
+
+namespace petal {
+
+// A gateway's state for one disk: its segments, its requests and its ownership.
+class DiskSession {
+ public:
+  DiskSession(ClientContext& context, LeaderLink& leader, uint64_t instance_id, DiskId id,
+              uint32_t segment_count);
+
+  // A view without exports and without this owner ends all requests.
+  void ApplyDiskView(const pb::DiskView& view);
+  void ApplySegmentView(const SegmentView& view);
+  const pb::DiskView& GetView() const { return view_; }
+
+  // Returns null if `index` is out of range.
+  Segment* FindSegment(uint32_t index);
+  uint32_t GetSegmentCount() const { return static_cast<uint32_t>(segments_.size()); }
+  void HandleLinkLoss(const ServerLink& link);
+
+  Request& CreateRequest() { return pipeline_.CreateRequest(); }
+  // A request for the writable disk waits until this gateway owns it.
+  void Submit(Request& request);
+
+  // Keeps the read leases of a disk in use. Call it three times per lease period.
+  void RenewLeases();
+
+  bool HasRequests() const { return pipeline_.HasRequests(); }
+  bool HasOwned(Generation generation) const { return generation == last_generation_; }
+
+ private:
+  bool HasExport(Layer snapshot_layer) const;
+  bool IsAdmitting() const { return generation_ != 0 && !view_.release_requested(); }
+  void SetGeneration(Generation generation);
+  void UpdateOwnership();
+  std::optional<pb::OwnerRequest::Action> ChooseAction();
+  Task<> SendOwnerRequests();
+  pb::Request BuildOwnerRequest(pb::OwnerRequest::Action action, Generation generation) const;
+  void UpdateChainShares();
+
+  ClientContext& context_;
+  LeaderLink& leader_;
+  const uint64_t instance_id_;
+  const DiskId id_;
+  pb::DiskView view_;
+  std::deque<Segment> segments_;
+  RequestPipeline pipeline_;
+  // The generation under which it acts as the owner, or 0; and the last one under which it did.
+  Generation generation_ = 0;
+  Generation last_generation_ = 0;
+  // The last generation whose unfinished writes it has failed, because another owner followed.
+  Generation ended_generation_ = 0;
+  // Requests that wait for ownership.
+  std::deque<Request*> deferred_;
+  Time last_request_time_;
+  Timer chain_timer_;
+  Timer action_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

@@ -1,0 +1,117 @@
+#include "client/exported_disk.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace petal {
+namespace {
+
+// Describes the bytes [offset, end), given the allocated blocks in any order.
+std::vector<DiskExtent> BuildExtents(uint64_t offset, uint64_t end,
+                                     std::vector<BlockRange>& allocated) {
+  std::sort(allocated.begin(), allocated.end());
+  std::vector<DiskExtent> extents;
+  const auto extend_to = [&](uint64_t position, bool is_allocated) {
+    position = std::min(position, end);
+    if (position <= offset) return;
+    if (extents.empty() || extents.back().is_allocated != is_allocated) {
+      extents.push_back({0, is_allocated});
+    }
+    extents.back().length += position - offset;
+    offset = position;
+  };
+  for (const BlockRange blocks : allocated) {
+    extend_to(blocks.begin * kBlockSize, false);
+    extend_to(blocks.end * kBlockSize, true);
+  }
+  extend_to(end, false);
+  return extents;
+}
+
+}  // namespace
+
+ExportedDisk::ExportedDisk(ClientContext& context, DiskSession& session, DiskId id,
+                           const pb::DiskView::Export& description)
+    : context_(context),
+      session_(&session),
+      id_(id),
+      name_(description.name()),
+      snapshot_layer_(description.snapshot_layer()),
+      size_(description.size_bytes()) {}
+
+bool ExportedDisk::Update(DiskId id, const pb::DiskView::Export& description) {
+  if (id != id_ || description.snapshot_layer() != snapshot_layer_) return false;
+  size_ = description.size_bytes();
+  return true;
+}
+
+Status ExportedDisk::Validate(Request::Kind kind, uint64_t offset, uint64_t length) const {
+  if (session_ == nullptr) return absl::AbortedError("the disk was detached from this gateway");
+  const bool is_transfer = kind == Request::Kind::kRead || kind == Request::Kind::kWrite;
+  if (length == 0 || offset > size_ || length > size_ - offset ||
+      (is_transfer && length > kMaxTransferBytes)) {
+    return absl::OutOfRangeError(fmt::format(
+        "offset {} and length {} are invalid for a disk of {} bytes", offset, length, size_));
+  }
+  if (IsReadOnly() && (kind == Request::Kind::kWrite || kind == Request::Kind::kZero)) {
+    return absl::PermissionDeniedError("a snapshot is read-only");
+  }
+  return absl::OkStatus();
+}
+
+Request* ExportedDisk::CreateRequest(Request::Kind kind, uint64_t offset, uint64_t length,
+                                     StatusCallback on_done) {
+  const Status status = Validate(kind, offset, length);
+  if (!status.ok()) {
+    context_.Post([on_done = std::move(on_done), status]() mutable { on_done(status); });
+    return nullptr;
+  }
+  Request& request = session_->CreateRequest();
+  request.kind = kind;
+  request.offset = offset;
+  request.length = length;
+  request.layer = IsReadOnly() ? snapshot_layer_ : kTopLayer;
+  request.on_done = std::move(on_done);
+  return &request;
+}
+
+void ExportedDisk::Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) {
+  Request* request = CreateRequest(Request::Kind::kRead, offset, buffer.size(), std::move(on_done));
+  if (request == nullptr) return;
+  request->read_buffer = buffer;
+  session_->Submit(*request);
+}
+
+void ExportedDisk::Write(uint64_t offset, ByteSpan data, StatusCallback on_done) {
+  Request* request = CreateRequest(Request::Kind::kWrite, offset, data.size(), std::move(on_done));
+  if (request == nullptr) return;
+  request->write_data = data;
+  session_->Submit(*request);
+}
+
+void ExportedDisk::WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) {
+  Request* request = CreateRequest(Request::Kind::kZero, offset, length, std::move(on_done));
+  if (request != nullptr) session_->Submit(*request);
+}
+
+void ExportedDisk::GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) {
+  const uint64_t segment_count = session_ == nullptr ? 1 : session_->GetSegmentCount();
+  // An unaligned range touches one more block than its length holds.
+  const uint64_t prefix_length =
+      std::min(length, (kMaxExtentQueryBlocks * segment_count - 1) * kBlockSize);
+  auto owned_blocks = std::make_unique<std::vector<BlockRange>>();
+  std::vector<BlockRange>* blocks = owned_blocks.get();
+  auto on_listed = [offset, prefix_length, allocated = std::move(owned_blocks),
+                    on_done = std::move(on_done)](const Status& status) mutable {
+    if (!status.ok()) return on_done(status);
+    on_done(BuildExtents(offset, offset + prefix_length, *allocated));
+  };
+  Request* request = CreateRequest(Request::Kind::kExtents, offset, length, std::move(on_listed));
+  if (request == nullptr) return;
+  request->length = prefix_length;
+  request->allocated = blocks;
+  session_->Submit(*request);
+}
+
+}  // namespace petal

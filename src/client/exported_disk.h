@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/disk.h"
+#include "client/disk_session.h"
+
+namespace petal {
+
+// The Disk interface of one attachment. It validates requests and passes them to the session.
+class ExportedDisk final : public Disk {
+ public:
+  ExportedDisk(ClientContext& context, DiskSession& session, DiskId id,
+               const pb::DiskView::Export& description);
+
+  // Returns whether `description` of disk `id` is this attachment, and if so takes its size.
+  bool Update(DiskId id, const pb::DiskView::Export& description);
+  // Later requests fail with Aborted, and the session is no longer used.
+  void Detach() { session_ = nullptr; }
+  DiskId GetId() const { return id_; }
+
+  const std::string& GetName() const override { return name_; }
+  uint64_t GetSize() const override { return size_; }
+  bool IsReadOnly() const override { return snapshot_layer_ != 0; }
+  void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) override;
+  void Write(uint64_t offset, ByteSpan data, StatusCallback on_done) override;
+  void WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) override;
+  void GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) override;
+
+ private:
+  Status Validate(Request::Kind kind, uint64_t offset, uint64_t length) const;
+  // Returns null, and fails the call, if the request is invalid.
+  Request* CreateRequest(Request::Kind kind, uint64_t offset, uint64_t length,
+                         StatusCallback on_done);
+
+  ClientContext& context_;
+  DiskSession* session_;
+  const DiskId id_;
+  const std::string name_;
+  const Layer snapshot_layer_;
+  uint64_t size_;
+};
+
+}  // namespace petal

@@ -1,0 +1,312 @@
+#include "client/request_pipeline.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/coverage.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kSpacePollInterval = 2ms;
+constexpr int kMaxSpacePollCount = 250;
+
+// The part of the byte range of `request` that lies in `blocks`.
+struct Overlap {
+  uint64_t request_offset;
+  uint64_t blocks_offset;
+  uint64_t length;
+};
+
+Overlap GetOverlap(const Request& request, BlockRange blocks) {
+  const uint64_t begin = std::max(request.offset, blocks.begin * kBlockSize);
+  const uint64_t end = std::min(request.offset + request.length, blocks.end * kBlockSize);
+  return {begin - request.offset, begin - blocks.begin * kBlockSize, end - begin};
+}
+
+// Calls function(disk_block, buffer) for each block that `request` covers only partly.
+template <typename Function>
+void ForEachEdge(Request& request, Function function) {
+  const BlockRange blocks = request.GetBlocks();
+  for (uint64_t edge = 0; edge < std::min<uint64_t>(2, blocks.GetCount()); ++edge) {
+    const uint64_t block = edge == 0 ? blocks.begin : blocks.end - 1;
+    if (GetOverlap(request, {block, block + 1}).length == kBlockSize) continue;
+    function(block, MutableByteSpan(request.edge_blocks).subspan(edge * kBlockSize, kBlockSize));
+  }
+}
+
+template <typename Function>
+void ForEachExtent(ByteSpan payload, BlockRange bounds, Function function) {
+  for (; !payload.empty(); payload = payload.subspan(sizeof(IoExtent))) {
+    IoExtent extent = LoadStruct<IoExtent>(payload);
+    extent.blocks = {std::max(extent.blocks.begin, bounds.begin),
+                     std::min(extent.blocks.end, bounds.end)};
+    if (extent.blocks.begin < extent.blocks.end) function(extent);
+  }
+}
+
+}  // namespace
+
+RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& segments,
+                                 std::function<void()> on_progress)
+    : context_(context),
+      segments_(segments),
+      geometry_(static_cast<uint32_t>(segments.size())),
+      on_progress_(std::move(on_progress)) {}
+
+Request& RequestPipeline::CreateRequest() {
+  if (free_requests_.empty()) return requests_.emplace_back();
+  Request& request = *free_requests_.back();
+  free_requests_.pop_back();
+  return request;
+}
+
+void RequestPipeline::Recycle(Request& request) {
+  request = Request();
+  free_requests_.push_back(&request);
+}
+
+void RequestPipeline::Fail(Request& request, const Status& status) {
+  context_.Post([on_done = std::move(request.on_done), status]() mutable { on_done(status); });
+  Recycle(request);
+}
+
+void RequestPipeline::Submit(Request& request) {
+  // A snapshot never changes, so its reads need no order.
+  if (request.layer != kTopLayer || lock_.Acquire(request)) Start(request);
+}
+
+void RequestPipeline::Start(Request& request) {
+  if (!abort_status_.ok()) {
+    request.status = abort_status_;
+    return Finish(request);
+  }
+  if (request.kind == Request::Kind::kRead) return IssueRead(request);
+  if (request.kind == Request::Kind::kExtents) return IssueExtentQuery(request);
+  if (request.kind == Request::Kind::kWrite && GetFullReportTime(request.GetBlocks())) {
+    return tasks_.Spawn(CheckSpace(request));
+  }
+  ReadEdges(request);
+}
+
+void RequestPipeline::FinishPart(Request& request, const Status& status, Step next) {
+  request.status.Update(status);
+  if (--request.pending_part_count == 0) (this->*next)(request);
+}
+
+void RequestPipeline::Finish(Request& request) {
+  if (request.IsWrite() || request.layer == kTopLayer) lock_.Release(request, ready_);
+  if (request.status.ok()) {
+    StatusCallback on_done = std::move(request.on_done);
+    Recycle(request);
+    on_done(absl::OkStatus());
+  } else {
+    Fail(request, Status(request.status));
+  }
+  if (is_starting_ready_) return;
+  is_starting_ready_ = true;
+  for (; !ready_.empty(); ready_.pop_front()) Start(*ready_.front());
+  is_starting_ready_ = false;
+  if (IsIdle()) on_progress_();
+}
+
+void RequestPipeline::IssueRead(Request& request) {
+  geometry_.ForEachStripe(
+      request.GetBlocks(), [&](uint32_t segment, BlockRange blocks, uint64_t disk_block) {
+        ++request.pending_part_count;
+        const auto on_done = [this, &request, disk_block](const Status& status, ByteSpan data) {
+          if (status.ok()) {
+            const Overlap part =
+                GetOverlap(request, {disk_block, disk_block + data.size() / kBlockSize});
+            std::memcpy(&request.read_buffer[part.request_offset], &data[part.blocks_offset],
+                        part.length);
+          }
+          FinishPart(request, status, &RequestPipeline::Finish);
+        };
+        segments_[segment].Read({IoOperation::kRead, blocks, request.layer, on_done});
+      });
+}
+
+void RequestPipeline::IssueExtentQuery(Request& request) {
+  geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange blocks) {
+    ++request.pending_part_count;
+    const auto on_done = [this, &request, segment, blocks](const Status& status, ByteSpan payload) {
+      ForEachExtent(payload, blocks, [&](const IoExtent& extent) {
+        // A segment's consecutive stripes are not consecutive on the disk.
+        Geometry(1).ForEachStripe(extent.blocks, [&](uint32_t, BlockRange part, uint64_t) {
+          const uint64_t disk_block = geometry_.GetDiskBlock(segment, part.begin);
+          request.allocated->push_back({disk_block, disk_block + part.GetCount()});
+        });
+      });
+      FinishPart(request, status, &RequestPipeline::Finish);
+    };
+    segments_[segment].Read({IoOperation::kListExtents, blocks, request.layer, on_done});
+  });
+}
+
+std::optional<Time> RequestPipeline::GetFullReportTime(BlockRange blocks) {
+  std::optional<Time> oldest;
+  geometry_.ForEachStripe(blocks, [&](uint32_t segment, BlockRange, uint64_t) {
+    const std::optional<Time> time = segments_[segment].GetFullReportTime();
+    if (time) oldest = std::min(oldest.value_or(*time), *time);
+  });
+  return oldest;
+}
+
+// Lets the write proceed if it only replaces data on the full devices, or if they have room again.
+Task<> RequestPipeline::CheckSpace(Request& request) {
+  EventLoop& loop = context_.GetLoop();
+  const Time start_time = loop.GetTime();
+  std::vector<std::pair<uint32_t, BlockRange>> parts;
+  geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange blocks) {
+    parts.emplace_back(segment, blocks);
+  });
+  for (const auto& part : parts) {
+    Segment& segment = segments_[part.first];
+    const BlockRange blocks = part.second;
+    if (!segment.GetFullReportTime()) continue;
+    Future<StatusOr<uint64_t>> replaceable(loop);
+    const auto on_done = [blocks, deliver = replaceable.GetSetter()](const Status& status,
+                                                                     ByteSpan payload) {
+      uint64_t block_count = 0;
+      ForEachExtent(payload, blocks, [&](const IoExtent& extent) {
+        if (extent.is_shared == 0) block_count += extent.blocks.GetCount();
+      });
+      deliver(status.ok() ? StatusOr<uint64_t>(block_count) : status);
+    };
+    segment.Read({IoOperation::kListExtents, blocks, kTopLayer, on_done});
+    const StatusOr<uint64_t> replaceable_count = co_await replaceable;
+    request.status = replaceable_count.status();
+    if (!request.status.ok()) break;
+    if (*replaceable_count == blocks.GetCount()) continue;
+
+    // A trim or a deletion may have made room since the store's last reply.
+    for (int poll_count = 0; poll_count < kMaxSpacePollCount; ++poll_count) {
+      if (segment.GetFullReportTime().value_or(start_time) >= start_time) break;
+      segment.RenewLease(context_.GetTiming().read_lease);
+      co_await Sleep(loop, kSpacePollInterval);
+    }
+    if (!segment.GetFullReportTime()) continue;
+    MarkCovered("client.no_space");
+    request.status =
+        absl::ResourceExhaustedError("a device is full; trim or delete data, or add servers");
+    break;
+  }
+  request.status.ok() ? ReadEdges(request) : Finish(request);
+}
+
+void RequestPipeline::ReadEdges(Request& request) {
+  if ((request.offset | request.length) % kBlockSize == 0) return IssueWrite(request);
+  request.edge_blocks.resize(2 * kBlockSize);
+  request.tenure = tenure_;
+  ForEachEdge(request, [&](uint64_t disk_block, MutableByteSpan buffer) {
+    const uint32_t segment = geometry_.GetSegmentIndex(disk_block);
+    const uint64_t block = geometry_.CountSegmentBlocks(segment, disk_block);
+    ++request.pending_part_count;
+    const auto on_done = [this, &request, buffer](const Status& status, ByteSpan data) {
+      std::copy(data.begin(), data.end(), buffer.begin());
+      FinishPart(request, status, &RequestPipeline::MergeEdges);
+    };
+    segments_[segment].Read({IoOperation::kRead, {block, block + 1}, kTopLayer, on_done});
+  });
+}
+
+void RequestPipeline::MergeEdges(Request& request) {
+  if (!request.status.ok()) return Finish(request);
+  if (request.tenure != tenure_) return ReadEdges(request);
+  ForEachEdge(request, [&](uint64_t disk_block, MutableByteSpan buffer) {
+    const Overlap part = GetOverlap(request, {disk_block, disk_block + 1});
+    if (request.kind == Request::Kind::kZero) {
+      std::memset(&buffer[part.blocks_offset], 0, part.length);
+    } else {
+      std::memcpy(&buffer[part.blocks_offset], &request.write_data[part.request_offset],
+                  part.length);
+    }
+  });
+  IssueWrite(request);
+}
+
+void RequestPipeline::IssueWrite(Request& request) {
+  request.layer = head_layer_;
+  ++head_write_count_;
+  const bool is_zero = request.kind == Request::Kind::kZero;
+  ForEachEdge(request, [&](uint64_t disk_block, ByteSpan data) {
+    const bool is_hole =
+        is_zero && std::all_of(data.begin(), data.end(), [](uint8_t byte) { return byte == 0; });
+    IssueBlocks(request, {disk_block, disk_block + 1}, is_hole ? ByteSpan() : data);
+  });
+  const BlockRange whole{DivideRoundingUp(request.offset, kBlockSize),
+                         (request.offset + request.length) / kBlockSize};
+  if (whole.begin >= whole.end) return;
+  const Overlap part = GetOverlap(request, whole);
+  IssueBlocks(request, whole,
+              is_zero ? ByteSpan() : request.write_data.subspan(part.request_offset, part.length));
+}
+
+void RequestPipeline::IssueBlocks(Request& request, BlockRange blocks, ByteSpan data) {
+  const auto issue = [&](uint32_t segment, BlockRange part, ByteSpan part_data) {
+    ++request.pending_part_count;
+    segments_[segment].Write(
+        {part, request.layer, part_data, [this, &request](const Status& status) {
+           FinishPart(request, status, &RequestPipeline::FinishWrite);
+         }});
+  };
+  if (data.empty()) {
+    return geometry_.ForEachSegment(
+        blocks, [&](uint32_t segment, BlockRange part) { issue(segment, part, {}); });
+  }
+  geometry_.ForEachStripe(blocks, [&](uint32_t segment, BlockRange part, uint64_t disk_block) {
+    issue(segment, part,
+          data.subspan((disk_block - blocks.begin) * kBlockSize, part.GetCount() * kBlockSize));
+  });
+}
+
+void RequestPipeline::FinishWrite(Request& request) {
+  if (request.layer == head_layer_) {
+    --head_write_count_;
+    if (IsCutComplete()) return Finish(request);
+    // Acknowledging it now would put it before a write that the snapshot contains.
+    MarkCovered("client.hold_for_cut");
+    return held_writes_.push_back(&request);
+  }
+  Finish(request);
+  if (--older_write_count_ == 0) FinishHeldWrites();
+}
+
+void RequestPipeline::FinishHeldWrites() {
+  for (Request* request : std::exchange(held_writes_, {})) Finish(*request);
+  on_progress_();
+}
+
+void RequestPipeline::BeginCut(Layer layer) {
+  if (layer == head_layer_) return;
+  head_layer_ = layer;
+  older_write_count_ += std::exchange(head_write_count_, 0);
+}
+
+void RequestPipeline::BeginGeneration(Layer layer) {
+  head_layer_ = layer;
+  head_write_count_ += std::exchange(older_write_count_, 0);
+  lock_.ForEachRequest([&](Request& request) {
+    if (request.IsWrite() && request.layer != kTopLayer) request.layer = layer;
+  });
+  FinishHeldWrites();
+}
+
+void RequestPipeline::EndTenure(const Status& status) {
+  ++tenure_;
+  // Writes that start now were never sent, and wait for the next tenure.
+  const bool was_starting = std::exchange(is_starting_ready_, true);
+  for (Segment& segment : segments_) segment.AbortWrites(status);
+  for (; !ready_.empty(); ready_.pop_front()) Start(*ready_.front());
+  is_starting_ready_ = was_starting;
+}
+
+void RequestPipeline::AbortAll(const Status& status) {
+  abort_status_ = status;
+  EndTenure(status);
+  for (Segment& segment : segments_) segment.AbortReads(kTopLayer, status);
+  abort_status_ = absl::OkStatus();
+}
+
+}  // namespace petal

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "client/range_lock.h"
+#include "client/segment.h"
+#include "protocol/geometry.h"
+#include "runtime/task.h"
+
+namespace petal {
+
+// Turns one disk's byte requests into segment requests. It orders overlapping requests, completes
+// partial blocks, refuses allocations on full devices and makes snapshot cuts.
+class RequestPipeline {
+ public:
+  // `on_progress` runs when the pipeline becomes idle, and when a cut is complete.
+  RequestPipeline(ClientContext& context, std::deque<Segment>& segments,
+                  std::function<void()> on_progress);
+
+  // The request is returned to the pipeline through Submit or Fail.
+  Request& CreateRequest();
+  void Submit(Request& request);
+  void Fail(Request& request, const Status& status);
+
+  // Issues later writes in `layer`, and holds their completions until the earlier ones are done.
+  void BeginCut(Layer layer);
+  bool IsCutComplete() const { return older_write_count_ == 0; }
+
+  // The segments will send all unfinished writes again in `layer`.
+  void BeginGeneration(Layer layer);
+  // Another gateway may have written: fails the writes that were issued.
+  void EndTenure(const Status& status);
+  // Fails every request for the writable disk.
+  void AbortAll(const Status& status);
+
+  // No request for the writable disk is in progress.
+  bool IsIdle() const { return lock_.IsEmpty(); }
+  bool HasRequests() const { return free_requests_.size() != requests_.size(); }
+
+ private:
+  using Step = void (RequestPipeline::*)(Request&);
+
+  void Start(Request& request);
+  void IssueRead(Request& request);
+  void IssueExtentQuery(Request& request);
+  Task<> CheckSpace(Request& request);
+  std::optional<Time> GetFullReportTime(BlockRange blocks);
+  void ReadEdges(Request& request);
+  void MergeEdges(Request& request);
+  void IssueWrite(Request& request);
+  void IssueBlocks(Request& request, BlockRange blocks, ByteSpan data);
+  void FinishWrite(Request& request);
+  void FinishHeldWrites();
+  // Runs `next` once the last part of `request` is done.
+  void FinishPart(Request& request, const Status& status, Step next);
+  void Finish(Request& request);
+  void Recycle(Request& request);
+
+  ClientContext& context_;
+  std::deque<Segment>& segments_;
+  const Geometry geometry_;
+  std::function<void()> on_progress_;
+  std::deque<Request> requests_;
+  std::vector<Request*> free_requests_;
+  RangeLock lock_;
+  std::deque<Request*> ready_;
+  bool is_starting_ready_ = false;
+  // Not OK during AbortAll.
+  Status abort_status_;
+  uint64_t tenure_ = 0;
+
+  Layer head_layer_ = 0;
+  // Issued writes that are not yet durable, in the head layer and below it.
+  uint64_t head_write_count_ = 0;
+  uint64_t older_write_count_ = 0;
+  std::vector<Request*> held_writes_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

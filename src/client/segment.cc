@@ -1,0 +1,117 @@
+#include "client/segment.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kMinRetryDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 100ms;
+constexpr size_t kMaxReplicaCount = 32;
+
+}  // namespace
+
+Segment::Segment(ClientContext& context)
+    : context_(context),
+      write_set_(context),
+      writer_(context, write_set_),
+      reader_(context, write_set_),
+      retry_delay_(kMinRetryDelay),
+      retry_timer_(context.GetLoop()) {}
+
+void Segment::ApplyView(const SegmentView& view) {
+  if (view.config.epoch <= GetView().config.epoch) return;
+  if (view.config.replicas.size() > kMaxReplicaCount || !view.config.HasOtherCurrentReplica(0)) {
+    return;
+  }
+  write_set_.SetView(view);
+  reader_.ForgetAllMembers();
+  retry_delay_ = kMinRetryDelay;
+  retry_timer_.Cancel();
+  SendAll();
+}
+
+void Segment::SetGeneration(Generation generation, Layer head_layer) {
+  write_set_.SetGeneration(generation);
+  if (generation == 0) return;
+  if (!writer_.IsIdle()) MarkCovered("client.reissue_writes");
+  writer_.SetLayer(head_layer);
+  SendAll();
+}
+
+void Segment::SendAll() {
+  RetryUnless(writer_.Send());
+  RetryUnless(reader_.Send());
+  RenewLease(Duration::zero());
+}
+
+void Segment::ScheduleRetry() {
+  retry_timer_.StartIfIdle(retry_delay_, [this] {
+    retry_delay_ = std::min(kMaxRetryDelay, retry_delay_ * 2);
+    for (Member& member : write_set_.GetMembers()) {
+      if (member.is_refusing) writer_.Rewind(member);
+    }
+    RetryUnless(reader_.Retry());
+    SendAll();
+  });
+}
+
+void Segment::HandleReply(const IoReply& reply, ByteSpan payload) {
+  Member* member = write_set_.FindMember(reply.tag);
+  const bool grants_lease = member != nullptr && (reply.flags & IoReply::kGrantsLeaseFlag) != 0;
+  if (member != nullptr && reply.tag.GetSendTime() >= member->condition->time) {
+    *member->condition = {.load = static_cast<double>(reply.load) / IoReply::kLoadScale,
+                          .is_full = (reply.flags & IoReply::kFullFlag) != 0,
+                          .time = reply.tag.GetSendTime()};
+  }
+  if (grants_lease) {
+    write_set_.ExtendLease(*member, reply);
+    RetryUnless(reader_.Send());
+  }
+  if (!retry_timer_.IsPending() && writer_.IsIdle() && grants_lease) retry_delay_ = kMinRetryDelay;
+
+  switch (reply.tag.operation) {
+    case IoOperation::kRead:
+    case IoOperation::kListExtents:
+      return RetryUnless(reader_.HandleReply(member, reply, payload));
+    case IoOperation::kWrite:
+    case IoOperation::kZero:
+      if (member != nullptr) RetryUnless(writer_.HandleReply(*member, reply));
+      return;
+    case IoOperation::kRenewLease:
+      if (member == nullptr) return;
+      member->is_renewing = false;
+      // A reply that arrives after the lease it grants has ended needs another attempt too.
+      return RetryUnless(member->lease_expiry > context_.GetLoop().GetTime() && grants_lease);
+  }
+}
+
+void Segment::HandleLinkLoss(const ServerLink& link) {
+  for (Member& member : write_set_.GetMembers()) {
+    if (member.link != &link) continue;
+    const bool was_renewing = std::exchange(member.is_renewing, false);
+    if (!was_renewing && writer_.IsIdle() && reader_.IsIdle()) continue;
+    writer_.Rewind(member);
+    reader_.ForgetMember(member);
+    RetryUnless(reader_.Send());
+    ScheduleRetry();
+  }
+}
+
+Version Segment::Seal(Epoch epoch) {
+  writer_.Seal(epoch);
+  return {GetView().config.generation, write_set_.GetWatermark()};
+}
+
+std::optional<Time> Segment::GetFullReportTime() {
+  std::optional<Time> oldest;
+  for (const Member& member : write_set_.GetMembers()) {
+    const StoreCondition& condition = *member.condition;
+    if (condition.is_full) oldest = std::min(oldest.value_or(condition.time), condition.time);
+  }
+  return oldest;
+}
+
+}  // namespace petal

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "client/segment_reader.h"
+#include "client/segment_writer.h"
+#include "client/write_set.h"
+
+namespace petal {
+
+// One segment of a disk as a gateway uses it. It holds requests through every failure, and retries
+// until they succeed or are aborted. The caller keeps overlapping requests apart.
+class Segment {
+ public:
+  explicit Segment(ClientContext& context);
+
+  // Ignores a view that is not newer.
+  void ApplyView(const SegmentView& view);
+  const SegmentView& GetView() const { return write_set_.GetView(); }
+
+  // Starts to act as the owner under `generation`, or with 0 stops. Unfinished writes are sent
+  // again in `head_layer` once the segment is handed over.
+  void SetGeneration(Generation generation, Layer head_layer);
+
+  void Write(SegmentWrite write) { RetryUnless(writer_.Add(std::move(write))); }
+  void Read(SegmentRead read) { RetryUnless(reader_.Add(std::move(read))); }
+
+  // Only while the gateway does not own the disk.
+  void AbortWrites(const Status& status) { writer_.Abort(status); }
+  void AbortReads(Layer layer, const Status& status) { reader_.Abort(layer, status); }
+
+  void HandleReply(const IoReply& reply, ByteSpan payload);
+  void HandleLinkLoss(const ServerLink& link);
+
+  // Renews the leases that end within `margin`.
+  void RenewLease(Duration margin) { RetryUnless(write_set_.RenewLease(margin)); }
+
+  // Acknowledges no more writes under epochs up to `epoch`, and returns the last that it has.
+  Version Seal(Epoch epoch);
+
+  // Returns the oldest report of a member that its store is full; nothing if none is.
+  std::optional<Time> GetFullReportTime();
+
+  void SetChainShare(double left_share) { reader_.GetBalancer().SetChainShare(left_share); }
+
+ private:
+  void SendAll();
+  void RetryUnless(bool has_sent_all) {
+    if (!has_sent_all) ScheduleRetry();
+  }
+  void ScheduleRetry();
+
+  ClientContext& context_;
+  WriteSet write_set_;
+  SegmentWriter writer_;
+  SegmentReader reader_;
+  Duration retry_delay_;
+  Timer retry_timer_;
+};
+
+}  // namespace petal

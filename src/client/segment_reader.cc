@@ -1,0 +1,173 @@
+#include "client/segment_reader.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/coverage.h"
+
+namespace petal {
+
+uint32_t SegmentReader::GetMask(const Member& member) const {
+  return uint32_t{1} << (&member - write_set_.GetMembers().data());
+}
+
+bool SegmentReader::Add(SegmentRead read) {
+  reads_.push_back({.read = std::move(read), .id = context_.GetNextReadId()});
+  return SendRead(reads_.back());
+}
+
+Member* SegmentReader::ChooseMember(uint32_t excluded_mask) {
+  absl::InlinedVector<Member*, 4> responsive;
+  Member* fallback = nullptr;
+  for (Member& member : write_set_.GetMembers()) {
+    if (!member.entry.IsCurrent() || (excluded_mask & GetMask(member)) != 0) continue;
+    fallback = &member;
+    if (!member.link->IsFailing() &&
+        member.link->GetSilence() <= context_.GetHedgePolicy().GetDelay()) {
+      responsive.push_back(&member);
+    }
+  }
+  if (responsive.size() < 2) return responsive.empty() ? fallback : responsive[0];
+  Member* left = responsive[0];
+  Member* right = responsive[1];
+  if (right->entry.store == write_set_.GetView().left_store) std::swap(left, right);
+  return balancer_.ChooseLeft(context_.GetLoop().GetTime(), left->condition->load,
+                              right->condition->load)
+             ? left
+             : right;
+}
+
+bool SegmentReader::MayRead(const PendingRead& pending) const {
+  return pending.read.layer != kTopLayer || write_set_.HasLease();
+}
+
+bool SegmentReader::SendRead(PendingRead& pending) {
+  if (!MayRead(pending)) {
+    has_unsent_reads_ = true;
+    return write_set_.RenewLease(Duration::zero());
+  }
+  const SegmentRead& read = pending.read;
+  const IoRequest request{.tag = {.operation = read.operation, .sequence = pending.id},
+                          .blocks = read.blocks,
+                          .layer = read.layer,
+                          .flags = read.layer == kTopLayer ? 0 : IoRequest::kSnapshotFlag};
+  while (Member* member = ChooseMember(pending.asked_mask | pending.refused_mask)) {
+    if (!write_set_.Send(*member, request)) {
+      pending.refused_mask |= GetMask(*member);
+      continue;
+    }
+    if (pending.asked_mask == 0) pending.send_time = context_.GetLoop().GetTime();
+    pending.asked_mask |= GetMask(*member);
+    hedge_timer_.StartIfIdle(context_.GetHedgePolicy().GetDelay(), [this] { HedgeSlowReads(); });
+    return true;
+  }
+  if (pending.asked_mask != 0) return true;
+  has_unsent_reads_ = true;
+  return false;
+}
+
+bool SegmentReader::Send() {
+  if (!std::exchange(has_unsent_reads_, false)) return true;
+  bool has_sent_all = true;
+  for (PendingRead& pending : reads_) {
+    if (pending.asked_mask == 0 && !SendRead(pending)) has_sent_all = false;
+  }
+  return has_sent_all;
+}
+
+bool SegmentReader::Retry() {
+  for (PendingRead& pending : reads_) pending.refused_mask = 0;
+  return Send();
+}
+
+void SegmentReader::HedgeSlowReads() {
+  HedgePolicy& policy = context_.GetHedgePolicy();
+  const Time now = context_.GetLoop().GetTime();
+  const std::span<Member> members = write_set_.GetMembers();
+  const bool has_choice = std::count_if(members.begin(), members.end(), [](const Member& member) {
+                            return member.entry.IsCurrent();
+                          }) > 1;
+  Duration next_check = Duration::max();
+  for (PendingRead& pending : reads_) {
+    if (!has_choice || !std::has_single_bit(pending.asked_mask) || !MayRead(pending)) continue;
+    const Duration remaining = pending.send_time + policy.GetDelay() - now;
+    const ServerLink& link = *members[std::countr_zero(pending.asked_mask)].link;
+    const bool is_suspected = link.GetSilence() >= context_.GetTiming().suspicion_timeout / 2;
+    if (remaining <= Duration::zero() && (is_suspected || policy.TakeToken())) {
+      MarkCovered("client.hedge");
+      SendRead(pending);
+    } else {
+      next_check =
+          std::min(next_check, remaining > Duration::zero() ? remaining : policy.GetDelay());
+    }
+  }
+  if (next_check != Duration::max()) hedge_timer_.Start(next_check, [this] { HedgeSlowReads(); });
+}
+
+// A replica that is not current may hold the data and restore it later, so the read waits for it.
+bool SegmentReader::IsDamagedEverywhere(const PendingRead& pending) const {
+  return static_cast<size_t>(std::popcount(pending.damaged_mask)) ==
+         write_set_.GetView().config.replicas.size();
+}
+
+bool SegmentReader::HandleReply(const Member* member, const IoReply& reply, ByteSpan payload) {
+  const auto pending =
+      std::lower_bound(reads_.begin(), reads_.end(), reply.tag.sequence,
+                       [](const PendingRead& each, uint64_t id) { return each.id < id; });
+  // The slower answer to a hedged read may already include a later write, and is discarded.
+  if (pending == reads_.end() || pending->id != reply.tag.sequence) return true;
+  const bool is_whole = pending->read.operation == IoOperation::kRead
+                            ? payload.size() == pending->read.blocks.GetCount() * kBlockSize
+                            : payload.size() % sizeof(IoExtent) == 0;
+  if (reply.result == IoResult::kOk && is_whole) {
+    context_.GetHedgePolicy().RecordRead(context_.GetLoop().GetTime() - pending->send_time);
+    Finish(pending, absl::OkStatus(), payload);
+    return true;
+  }
+  if (member == nullptr) return true;
+  pending->asked_mask &= ~GetMask(*member);
+  pending->refused_mask |= GetMask(*member);
+  if (reply.result == IoResult::kDataLoss) {
+    MarkCovered("client.damaged_replica");
+    pending->damaged_mask |= GetMask(*member);
+    if (IsDamagedEverywhere(*pending)) {
+      Finish(pending, absl::DataLossError("no replica has an intact copy of the block"), {});
+      return true;
+    }
+  }
+  return pending->asked_mask != 0 || SendRead(*pending);
+}
+
+void SegmentReader::Finish(std::vector<PendingRead>::iterator pending, const Status& status,
+                           ByteSpan payload) {
+  SegmentRead::DoneCallback on_done = std::move(pending->read.on_done);
+  reads_.erase(pending);
+  if (reads_.empty()) hedge_timer_.Cancel();
+  on_done(status, payload);
+}
+
+void SegmentReader::ForgetMember(const Member& member) {
+  for (PendingRead& pending : reads_) {
+    pending.asked_mask &= ~GetMask(member);
+    pending.refused_mask |= GetMask(member);
+  }
+  has_unsent_reads_ = true;
+}
+
+void SegmentReader::ForgetAllMembers() {
+  for (PendingRead& pending : reads_) {
+    pending.asked_mask = pending.refused_mask = pending.damaged_mask = 0;
+  }
+  has_unsent_reads_ = true;
+}
+
+void SegmentReader::Abort(Layer layer, const Status& status) {
+  std::vector<SegmentRead::DoneCallback> callbacks;
+  std::erase_if(reads_, [&](PendingRead& pending) {
+    if (pending.read.layer == layer) callbacks.push_back(std::move(pending.read.on_done));
+    return pending.read.layer == layer;
+  });
+  for (SegmentRead::DoneCallback& on_done : callbacks) on_done(status, {});
+}
+
+}  // namespace petal

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <limits>
+#include <vector>
+
+#include "client/read_balancer.h"
+#include "client/write_set.h"
+
+namespace petal {
+
+// Reads of the writable disk see every layer.
+inline constexpr Layer kTopLayer = std::numeric_limits<Layer>::max();
+
+// Part of a client's read or extent query that lies in one segment.
+struct SegmentRead {
+  // `payload` is valid during the call.
+  using DoneCallback = absl::AnyInvocable<void(const Status&, ByteSpan payload)>;
+
+  IoOperation operation = IoOperation::kRead;
+  BlockRange blocks;
+  // A snapshot's layer, or kTopLayer.
+  Layer layer = kTopLayer;
+  DoneCallback on_done;
+};
+
+// Sends each of a segment's reads to one current replica, and to another if that one is slow,
+// refuses or holds damaged data. Methods that return false need a later call of Retry.
+class SegmentReader {
+ public:
+  SegmentReader(ClientContext& context, WriteSet& write_set)
+      : context_(context), write_set_(write_set), hedge_timer_(context.GetLoop()) {}
+
+  bool Add(SegmentRead read);
+  // Sends the reads that no replica is working on.
+  bool Send();
+  // As Send, and asks again the replicas that have refused.
+  bool Retry();
+  // `member` is null if the reply is from an earlier epoch.
+  bool HandleReply(const Member* member, const IoReply& reply, ByteSpan payload);
+  // The member will not answer what it was sent.
+  void ForgetMember(const Member& member);
+  // The members have changed.
+  void ForgetAllMembers();
+
+  // Fails the reads of `layer`.
+  void Abort(Layer layer, const Status& status);
+
+  ReadBalancer& GetBalancer() { return balancer_; }
+  bool IsIdle() const { return reads_.empty(); }
+
+ private:
+  struct PendingRead {
+    SegmentRead read;
+    uint64_t id = 0;
+    Time send_time;
+    // Bit i stands for member i.
+    uint32_t asked_mask = 0;
+    uint32_t refused_mask = 0;
+    uint32_t damaged_mask = 0;
+  };
+
+  uint32_t GetMask(const Member& member) const;
+  Member* ChooseMember(uint32_t excluded_mask);
+  bool SendRead(PendingRead& pending);
+  bool MayRead(const PendingRead& pending) const;
+  bool IsDamagedEverywhere(const PendingRead& pending) const;
+  void HedgeSlowReads();
+  void Finish(std::vector<PendingRead>::iterator pending, const Status& status, ByteSpan payload);
+
+  ClientContext& context_;
+  WriteSet& write_set_;
+  ReadBalancer balancer_;
+  // Ascending by id.
+  std::vector<PendingRead> reads_;
+  bool has_unsent_reads_ = false;
+  Timer hedge_timer_;
+};
+
+}  // namespace petal

@@ -1,0 +1,149 @@
+#include "client/server_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "protocol/conversions.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kReconnectDelay = 10ms;
+constexpr Duration kPersistentFailureTime = 3s;
+constexpr Duration kDirectRetryInterval = 5s;
+constexpr uint32_t kMaxBackoffFactor = 8;
+constexpr size_t kMaxNeighbourCount = 64;
+
+}  // namespace
+
+ServerLink::ServerLink(Node& node, Delegate& delegate, std::string address)
+    : node_(node), delegate_(delegate), address_(std::move(address)), silence_timer_(node.loop) {}
+
+void ServerLink::AddNeighbour(const std::string& address) {
+  if (address == address_ || neighbours_.contains(address)) return;
+  if (neighbours_.size() >= kMaxNeighbourCount) neighbours_.erase(neighbours_.begin());
+  neighbours_.insert(address);
+}
+
+std::string ServerLink::ChooseRelay() {
+  if (!prefers_relay_ || neighbours_.empty()) return "";
+  return *std::next(neighbours_.begin(),
+                    static_cast<ptrdiff_t>(relay_count_++ % neighbours_.size()));
+}
+
+bool ServerLink::Connect() {
+  if (channel_) return true;
+  if (node_.loop.GetTime() < reconnect_time_) return false;
+  const std::string relay = ChooseRelay();
+  UseChannel(Channel::Connect(node_, address_, relay));
+  tasks_.CancelAll();
+  if (!relay.empty()) tasks_.Spawn(RestoreDirectPath());
+  return true;
+}
+
+void ServerLink::UseChannel(std::shared_ptr<Channel> channel) {
+  channel_ = std::move(channel);
+  channel_->SetHandlers(
+      {.on_frame = [this](Channel&, FrameType type, ByteSpan body) { HandleFrame(type, body); },
+       .on_closed = [this](Channel&, const Status& status) { HandleFailure(status); }});
+}
+
+Task<> ServerLink::RestoreDirectPath() {
+  while (true) {
+    co_await Sleep(node_.loop, kDirectRetryInterval);
+    const auto direct = Channel::Connect(node_, address_);
+    const CallResult result = co_await direct->Call(MakePing(), node_.GetTiming().probe_timeout);
+    if (!channel_) co_return;
+    if (!result.ok() || !direct->IsOpen()) continue;
+    MarkCovered("client.direct_path_restored");
+    prefers_relay_ = false;
+    DropConnection();
+    UseChannel(direct);
+    co_return delegate_.HandleLinkLoss(*this);
+  }
+}
+
+void ServerLink::Send(const IoRequest& request, ByteSpan data) {
+  channel_->SendFrame(FrameType::kIoRequest, GetStructBytes(request), data);
+  if (outstanding_count_++ != 0) return;
+  busy_time_ = node_.loop.GetTime();
+  silence_timer_.StartIfIdle(node_.GetTiming().suspicion_timeout / 2, [this] { CheckSilence(); });
+}
+
+void ServerLink::SendView(const SegmentView& view) {
+  channel_->SendMessage(FrameType::kSegmentView, Encode(view));
+}
+
+void ServerLink::HandleFrame(FrameType type, ByteSpan body) {
+  if (type != FrameType::kIoReply || body.size() < sizeof(IoReply) || outstanding_count_ == 0) {
+    return HandleFailure(absl::InvalidArgumentError("unexpected frame"));
+  }
+  --outstanding_count_;
+  failure_count_ = 0;
+  delegate_.HandleReply(LoadStruct<IoReply>(body), body.subspan(sizeof(IoReply)));
+}
+
+Duration ServerLink::GetSilence() const {
+  if (outstanding_count_ == 0) return Duration::zero();
+  return node_.loop.GetTime() - std::max(busy_time_, channel_->GetLastReceiveTime());
+}
+
+void ServerLink::CheckSilence() {
+  if (outstanding_count_ == 0) return;
+  const Timing& timing = node_.GetTiming();
+  const Time now = node_.loop.GetTime();
+  const Duration silence = GetSilence();
+  const Duration ping_delay = timing.suspicion_timeout / 2;
+  Duration next_check = ping_delay;
+  if (silence < ping_delay) {
+    next_check = ping_delay - silence;
+  } else if (ping_time_ < now - silence) {
+    // A server that only waits for its device answers this at once.
+    ping_time_ = now;
+    channel_->Call(MakePing(), timing.suspicion_timeout, [](const CallResult&) {});
+  } else {
+    // By then the leader has bypassed a server that is really down.
+    const Duration failover_time = 2 * timing.suspicion_timeout + timing.probe_timeout;
+    if (silence >= failover_time * std::min(failure_count_ / 2 + 1, kMaxBackoffFactor)) {
+      return HandleFailure(absl::DeadlineExceededError("the server is silent"));
+    }
+    ReportSuspect();
+  }
+  silence_timer_.Start(next_check, [this] { CheckSilence(); });
+}
+
+void ServerLink::ReportSuspect() {
+  const Time now = node_.loop.GetTime();
+  if (now < suspect_time_) return;
+  suspect_time_ = now + node_.GetTiming().suspicion_timeout;
+  delegate_.ReportSuspect(address_,
+                          failure_count_ >= 4 && now - failure_time_ > kPersistentFailureTime);
+}
+
+void ServerLink::DropConnection() {
+  std::exchange(channel_, nullptr)->Close();
+  ++connection_number_;
+  outstanding_count_ = 0;
+  silence_timer_.Cancel();
+}
+
+void ServerLink::HandleFailure(const Status& status) {
+  const Time now = node_.loop.GetTime();
+  // A failure long after the last one starts a new series.
+  if (now - reconnect_time_ > 2 * kPersistentFailureTime) failure_count_ = 0;
+  if (failure_count_ == 0) {
+    failure_time_ = now;
+    spdlog::warn("lost the connection to storage server {}: {}", address_, GetMessage(status));
+  }
+  reconnect_time_ = now + kReconnectDelay * std::min(failure_count_++, kMaxBackoffFactor);
+  // One reset says nothing about the path. After that, direct and relayed attempts alternate.
+  const bool is_first_reset = failure_count_ == 1 && absl::IsAborted(status);
+  prefers_relay_ = !prefers_relay_ && !is_first_reset;
+  DropConnection();
+  ReportSuspect();
+  delegate_.HandleLinkLoss(*this);
+}
+
+}  // namespace petal

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "protocol/channel.h"
+#include "protocol/io_messages.h"
+#include "protocol/segment_config.h"
+
+namespace petal {
+
+// A gateway's connection to one storage server. It connects on demand, notices silence, and goes
+// through a neighbouring server when only the direct path is broken.
+class ServerLink {
+ public:
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+
+    virtual void HandleReply(const IoReply& reply, ByteSpan payload) = 0;
+    // The requests sent on `link` so far will not be answered.
+    virtual void HandleLinkLoss(ServerLink& link) = 0;
+    virtual void ReportSuspect(const std::string& address, bool is_persistent) = 0;
+  };
+
+  ServerLink(Node& node, Delegate& delegate, std::string address);
+
+  // Opens a connection if needed. Returns false while it waits to reconnect.
+  bool Connect();
+  // Only after Connect has returned true.
+  void Send(const IoRequest& request, ByteSpan data);
+  void SendView(const SegmentView& view);
+
+  // Changes with every new connection. Never 0.
+  uint64_t GetConnectionNumber() const { return connection_number_; }
+  // How long requests have been waiting without any byte from the server.
+  Duration GetSilence() const;
+  // The last connection failed, and the server has not answered since.
+  bool IsFailing() const { return failure_count_ != 0; }
+
+  // Names a server that shares a segment with this one, and can therefore relay to it.
+  void AddNeighbour(const std::string& address);
+
+ private:
+  void UseChannel(std::shared_ptr<Channel> channel);
+  std::string ChooseRelay();
+  void HandleFrame(FrameType type, ByteSpan body);
+  void CheckSilence();
+  void HandleFailure(const Status& status);
+  void DropConnection();
+  void ReportSuspect();
+  Task<> RestoreDirectPath();
+
+  Node& node_;
+  Delegate& delegate_;
+  const std::string address_;
+  std::set<std::string> neighbours_;
+  std::shared_ptr<Channel> channel_;
+  uint64_t connection_number_ = 1;
+  uint64_t outstanding_count_ = 0;
+  // Since when outstanding_count_ has been positive.
+  Time busy_time_;
+  Time ping_time_;
+  Time suspect_time_;
+  // Consecutive failed connections, and when the first of them failed.
+  uint32_t failure_count_ = 0;
+  Time failure_time_;
+  Time reconnect_time_;
+  bool prefers_relay_ = false;
+  size_t relay_count_ = 0;
+  Timer silence_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

@@ -1,0 +1,85 @@
+#include "client/write_set.h"
+
+#include <algorithm>
+
+namespace petal {
+
+// The leader waits a whole period on its own clock, which may run at another rate.
+Duration WriteSet::GetLeasePeriod() const { return context_.GetTiming().read_lease * 9 / 10; }
+
+void WriteSet::SetView(const SegmentView& view) {
+  const bool is_same_generation = view.config.generation == view_.config.generation;
+  if (!is_same_generation) watermark_ = 0;
+  const auto old_members = std::exchange(members_, {});
+  view_ = view;
+  for (const ReplicaEntry& entry : view_.config.replicas) {
+    if (!entry.IsInWriteSet()) continue;
+    Member member{.entry = entry,
+                  .link = &context_.GetLink(view_.GetAddress(entry)),
+                  .condition = &context_.GetCondition(entry.store),
+                  .sent_sequence = watermark_,
+                  .durable_sequence = watermark_};
+    for (const std::string& address : view_.addresses) member.link->AddNeighbour(address);
+    for (const Member& old : old_members) {
+      const bool is_same =
+          old.entry.store == entry.store && old.entry.incarnation == entry.incarnation;
+      if (is_same && is_same_generation) member.lease_expiry = old.lease_expiry;
+    }
+    // A new member counts in a takeover only after this gateway has contacted it, which is later
+    // than now, so reads need not wait for its first reply.
+    if (!entry.IsCurrent() && member.lease_expiry == Time()) {
+      member.lease_expiry = context_.GetLoop().GetTime() + GetLeasePeriod();
+    }
+    members_.push_back(member);
+  }
+}
+
+Member* WriteSet::FindMember(const IoTag& tag) {
+  if (tag.epoch != view_.config.epoch) return nullptr;
+  for (Member& member : members_) {
+    if (member.entry.store == tag.store) return &member;
+  }
+  return nullptr;
+}
+
+bool WriteSet::Send(Member& member, IoRequest request, ByteSpan data) {
+  ServerLink& link = *member.link;
+  if (!link.Connect()) return false;
+  if (std::exchange(member.view_connection, link.GetConnectionNumber()) !=
+      link.GetConnectionNumber()) {
+    link.SendView(view_);
+  }
+  request.tag.segment = view_.id;
+  request.tag.store = member.entry.store;
+  request.tag.epoch = view_.config.epoch;
+  request.tag.send_time_ns = context_.GetLoop().GetTime().time_since_epoch().count();
+  request.watermark = watermark_;
+  link.Send(request, data);
+  return true;
+}
+
+bool WriteSet::HasLease() const {
+  const Time now = context_.GetLoop().GetTime();
+  return IsOwned() && std::all_of(members_.begin(), members_.end(),
+                                  [&](const Member& member) { return member.lease_expiry > now; });
+}
+
+bool WriteSet::RenewLease(Duration margin) {
+  if (!IsOwned()) return true;
+  const Time deadline = context_.GetLoop().GetTime() + margin;
+  bool has_sent_all = true;
+  for (Member& member : members_) {
+    if (member.is_renewing || (member.has_accepted && member.lease_expiry > deadline)) continue;
+    member.is_renewing = Send(member, {.tag = {.operation = IoOperation::kRenewLease}});
+    has_sent_all = has_sent_all && member.is_renewing;
+  }
+  return has_sent_all;
+}
+
+void WriteSet::ExtendLease(Member& member, const IoReply& reply) {
+  const Time send_time = std::min(reply.tag.GetSendTime(), context_.GetLoop().GetTime());
+  member.lease_expiry = std::max(member.lease_expiry, send_time + GetLeasePeriod());
+  member.has_accepted = true;
+}
+
+}  // namespace petal

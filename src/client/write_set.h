@@ -1,0 +1,76 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "client/client_context.h"
+#include "protocol/segment_config.h"
+
+namespace petal {
+
+// A gateway's knowledge of one replica in a segment's write set.
+struct Member {
+  ReplicaEntry entry;
+  ServerLink* link = nullptr;
+  StoreCondition* condition = nullptr;
+  // The connection on which it was sent the present view.
+  uint64_t view_connection = 0;
+
+  // The owner's writes that it was sent, and that it has reported durable.
+  uint64_t sent_sequence = 0;
+  uint64_t durable_sequence = 0;
+  // It refused a write, and gets no more until the next retry.
+  bool is_refusing = false;
+  // Refusals of requests sent before this time are outdated.
+  Time retry_time;
+
+  Time lease_expiry;
+  // It has accepted the present epoch.
+  bool has_accepted = false;
+  bool is_renewing = false;
+};
+
+// The replicas of one segment as a gateway addresses them, and the owner's read lease.
+class WriteSet {
+ public:
+  explicit WriteSet(ClientContext& context) : context_(context) {}
+
+  const SegmentView& GetView() const { return view_; }
+  // Rebuilds the members. `view` must be newer.
+  void SetView(const SegmentView& view);
+
+  // The generation under which this gateway owns the disk; 0 if it does not.
+  void SetGeneration(Generation generation) { generation_ = generation; }
+  // The segment has been handed over to this gateway.
+  bool IsOwned() const { return generation_ != 0 && view_.config.generation == generation_; }
+
+  // Every member has acknowledged the writes of the view's generation up to this sequence.
+  uint64_t GetWatermark() const { return watermark_; }
+  void AdvanceWatermark() { ++watermark_; }
+
+  std::span<Member> GetMembers() { return members_; }
+  // Returns null if `tag` is from another epoch or names no member.
+  Member* FindMember(const IoTag& tag);
+
+  // Completes the header of `request` and sends it. Returns false if the link is down.
+  bool Send(Member& member, IoRequest request, ByteSpan data = {});
+
+  // No other gateway can have written while this holds.
+  bool HasLease() const;
+  // Contacts the members that have not accepted the epoch or whose lease ends within `margin`.
+  // Returns false if a link is down.
+  bool RenewLease(Duration margin);
+  // Records an accepted request of the present epoch.
+  void ExtendLease(Member& member, const IoReply& reply);
+
+ private:
+  Duration GetLeasePeriod() const;
+
+  ClientContext& context_;
+  SegmentView view_;
+  Generation generation_ = 0;
+  uint64_t watermark_ = 0;
+  std::vector<Member> members_;
+};
+
+}  // namespace petal

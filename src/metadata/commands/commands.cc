@@ -1,0 +1,161 @@
+#include "metadata/commands/commands.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "metadata/commands/disk_commands.h"
+#include "metadata/commands/membership_commands.h"
+#include "metadata/commands/ownership_commands.h"
+#include "metadata/state_snapshot.h"
+#include "protocol/conversions.h"
+
+namespace petal {
+namespace {
+
+constexpr size_t kMaxNameLength = 63;
+
+bool ApplySegmentChange(GlobalState& state, const pb::Command::SegmentChange& change) {
+  const SegmentId id = Decode(change.segment());
+  const SegmentRecord* segment = state.FindSegment(id);
+  if (segment == nullptr || segment->config.epoch != change.expected_epoch() ||
+      segment->proposal != change.expected_proposal() || segment->config.epoch == state.epoch) {
+    return false;
+  }
+  DiskState& disk = state.disks.at(id.disk);
+  if (!change.has_config()) {
+    disk.segments[id.index].proposal = state.epoch;
+    return true;
+  }
+  SegmentConfig config = Decode(change.config());
+  if (config.generation != disk.record.generation()) return false;
+  for (const ReplicaEntry& entry : config.replicas) {
+    // A state that rests on what a store reported does not outlive that store's boot.
+    const StoreState* store = state.FindStore(entry.store);
+    const ReplicaEntry* old_entry = segment->config.FindReplica(entry.store);
+    const bool is_new_claim = entry.IsInWriteSet() && (old_entry == nullptr || *old_entry != entry);
+    if (store == nullptr || (is_new_claim && store->record.incarnation() != entry.incarnation)) {
+      return false;
+    }
+  }
+  state.ActivateSegment(id, std::move(config));
+  return true;
+}
+
+StatusOr<Mutation> PrepareCommand(const GlobalState& state, const pb::Command& command) {
+  switch (command.action_case()) {
+    case pb::Command::kRegisterStores:
+      return PrepareStoreRegistration(state, command.register_stores());
+    case pb::Command::kRegisterGateway:
+      return PrepareGatewayRegistration(state, command.register_gateway());
+    case pb::Command::kAdmin:
+      return PrepareAdminCommand(state, command.admin());
+    case pb::Command::kOwner:
+      return PrepareOwnerCommand(state, command.owner());
+    case pb::Command::kRevoke:
+      return PrepareRevocation(state, command.revoke());
+    case pb::Command::kPlacement:
+      return PreparePlacementChange(state, command.placement());
+    case pb::Command::kSetExpelled:
+      return Mutation([&](GlobalState& target) { SetExpelled(target, command.set_expelled()); });
+    case pb::Command::kCounters:
+      return Mutation([&](GlobalState& target) { RecordCounters(target, command.counters()); });
+    default:
+      return Mutation();
+  }
+}
+
+StatusOr<Mutation> PrepareAdminAction(const GlobalState& state, const pb::Command::Admin& command) {
+  const pb::AdminRequest& request = command.request();
+  switch (request.action_case()) {
+    case pb::AdminRequest::kCreateDisk:
+      return PrepareCreateDisk(state, command);
+    case pb::AdminRequest::kResizeDisk:
+      return PrepareResizeDisk(state, request.resize_disk());
+    case pb::AdminRequest::kDeleteDisk:
+      return PrepareDeleteDisk(state, request.delete_disk());
+    case pb::AdminRequest::kDeleteSnapshot:
+      return PrepareDeleteSnapshot(state, request.delete_snapshot());
+    case pb::AdminRequest::kAttachDisk:
+      return PrepareAttach(state, request.attach_disk());
+    case pb::AdminRequest::kDetachDisk:
+      return PrepareDetach(state, request.detach_disk());
+    case pb::AdminRequest::kRecoverDisk:
+      return PrepareRecovery(state, request.recover_disk());
+    case pb::AdminRequest::kDrainServer:
+      return PrepareDrain(state, request.drain_server());
+    case pb::AdminRequest::kRemoveServer:
+      return PrepareRemoveServer(state, request.remove_server());
+    default:
+      return absl::UnimplementedError("unknown request; upgrade the metadata servers");
+  }
+}
+
+}  // namespace
+
+StatusOr<Mutation> PrepareAdminCommand(const GlobalState& state,
+                                       const pb::Command::Admin& command) {
+  const uint64_t key = command.request().idempotency_key();
+  // A snapshot carries its own key, because a retry must repeat one that was aborted.
+  if (command.request().has_create_snapshot()) {
+    return PrepareCreateSnapshot(state, command.request().create_snapshot(), key);
+  }
+  if (state.HasSeenKey(key)) return Mutation();
+  PETAL_ASSIGN_OR_RETURN(Mutation mutation, PrepareAdminAction(state, command));
+  if (!mutation) return mutation;
+  return Mutation([key, mutation = std::move(mutation)](GlobalState& target) {
+    mutation(target);
+    target.RememberKey(key);
+  });
+}
+
+pb::CommandResult ApplyCommand(GlobalState& state, const pb::Command& command) {
+  RequireKnownFormat(command.format_version());
+  ++state.epoch;
+  state.command_time_ms = command.unix_time_ms();
+  pb::CommandResult result;
+  result.set_epoch(state.epoch);
+  const StatusOr<Mutation> mutation = PrepareCommand(state, command);
+  if (!mutation.ok()) {
+    *result.mutable_error() = Encode(mutation.status());
+    return result;
+  }
+  for (const std::string& text : command.events()) state.AddEvent(text);
+  if (*mutation) (*mutation)(state);
+  for (const pb::Command::SegmentChange& change : command.segment_changes().changes()) {
+    result.add_is_applied(ApplySegmentChange(state, change));
+  }
+  return result;
+}
+
+Status ValidateName(const char* kind, const std::string& name) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || character == '.' || character == '_' ||
+           character == '-';
+  };
+  if (!name.empty() && name.size() <= kMaxNameLength && absl::ascii_isalnum(name.front()) &&
+      std::all_of(name.begin(), name.end(), is_allowed)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      fmt::format("invalid {} name {:?}; use 1 to {} letters, digits, '.', '_' or '-', starting "
+                  "with a letter or digit",
+                  kind, name.substr(0, 2 * kMaxNameLength), kMaxNameLength));
+}
+
+StatusOr<const DiskState*> GetDisk(const GlobalState& state, const std::string& name) {
+  if (const DiskState* disk = state.FindDisk(name)) return disk;
+  PETAL_RETURN_IF_ERROR(ValidateName("disk", name));
+  return absl::NotFoundError(
+      fmt::format("unknown disk \"{}\"; `petal disk list` shows the disks", name));
+}
+
+StatusOr<const pb::ServerRecord*> GetServer(const GlobalState& state, const std::string& name) {
+  if (const pb::ServerRecord* server = state.FindServer(name)) return server;
+  PETAL_RETURN_IF_ERROR(ValidateName("server", name));
+  return absl::NotFoundError(
+      fmt::format("unknown server \"{}\"; `petal server list` shows the servers", name));
+}
+
+}  // namespace petal

@@ -1,0 +1,186 @@
+#include "metadata/commands/disk_commands.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace petal {
+namespace {
+
+constexpr uint64_t kSectorSize = 512;
+constexpr uint64_t kMaxDiskSize = 256 * kTiB;
+constexpr uint64_t kMaxSegmentSize = 8 * kTiB;
+// A larger disk gets more slots, so that a segment fits well on a device.
+constexpr uint64_t kTargetSegmentSize = 256 * kGiB;
+constexpr int kMaxSnapshotCount = 512;
+
+Status ValidateSize(uint64_t size_bytes, uint64_t slot_count) {
+  if (size_bytes == 0 || size_bytes % kSectorSize != 0) {
+    return absl::InvalidArgumentError(fmt::format(
+        "invalid size of {} bytes; use a positive multiple of 512, such as 200G", size_bytes));
+  }
+  const uint64_t max_size = std::min(kMaxDiskSize, slot_count * kMaxSegmentSize);
+  if (size_bytes > max_size) {
+    return absl::InvalidArgumentError(
+        fmt::format("the size is too large; use at most {}T", max_size / kTiB));
+  }
+  return absl::OkStatus();
+}
+
+void CreateDisk(GlobalState& state, const pb::AdminRequest::CreateDisk& request,
+                const DiskPlacement& ring) {
+  DiskState disk;
+  disk.record.set_id(++state.last_disk_id);
+  disk.record.set_name(request.name());
+  disk.record.set_size_bytes(request.size_bytes());
+  disk.record.set_epoch(state.epoch);
+  disk.record.set_head_layer(1);
+  disk.segments.resize(ring.slots.size());
+  for (size_t index = 0; index < ring.slots.size(); ++index) {
+    SegmentConfig& config = disk.segments[index].config;
+    config.epoch = state.epoch;
+    for (const StoreId store : {ring.slots[index], ring.slots[(index + 1) % ring.slots.size()]}) {
+      config.replicas.push_back(
+          {.store = store, .incarnation = state.stores.at(store).record.incarnation()});
+    }
+  }
+  state.AddDisk(std::move(disk), ring);
+}
+
+}  // namespace
+
+uint32_t ChooseSlotCount(const pb::AdminRequest::CreateDisk& request) {
+  if (request.slot_count() != 0) return request.slot_count();
+  uint32_t slot_count = kDefaultSlotCount;
+  while (slot_count < kMaxSlotCount && request.size_bytes() / slot_count > kTargetSegmentSize) {
+    slot_count *= 2;
+  }
+  return slot_count;
+}
+
+StatusOr<Mutation> PrepareCreateDisk(const GlobalState& state, const pb::Command::Admin& command) {
+  const pb::AdminRequest::CreateDisk& request = command.request().create_disk();
+  PETAL_RETURN_IF_ERROR(ValidateName("disk", request.name()));
+  const uint32_t slot_count = ChooseSlotCount(request);
+  if (slot_count < kMinSlotCount || slot_count > kMaxSlotCount) {
+    return absl::InvalidArgumentError(fmt::format("invalid slot count {}; use {} to {}", slot_count,
+                                                  kMinSlotCount, kMaxSlotCount));
+  }
+  PETAL_RETURN_IF_ERROR(ValidateSize(request.size_bytes(), slot_count));
+  if (state.FindDisk(request.name()) != nullptr) {
+    return absl::AlreadyExistsError(fmt::format(
+        "disk \"{}\" already exists; choose another name or delete it first", request.name()));
+  }
+  const DiskPlacement ring{
+      command.ring_template(),
+      {command.new_template_servers().begin(), command.new_template_servers().end()},
+      {command.slots().begin(), command.slots().end()}};
+  const bool has_template = state.placement.ring_templates.contains(ring.ring_template);
+  const bool has_stores = std::all_of(ring.slots.begin(), ring.slots.end(),
+                                      [&](StoreId store) { return state.stores.contains(store); });
+  if (!ring.slots.empty() && (!has_stores || has_template != ring.new_template_servers.empty())) {
+    return absl::UnavailableError("the membership changed while the disk was being placed");
+  }
+  return Mutation([request, ring](GlobalState& target) { CreateDisk(target, request, ring); });
+}
+
+StatusOr<Mutation> PrepareResizeDisk(const GlobalState& state,
+                                     const pb::AdminRequest::ResizeDisk& request) {
+  PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.name()));
+  PETAL_RETURN_IF_ERROR(ValidateSize(request.size_bytes(), disk->segments.size()));
+  if (request.size_bytes() < disk->record.size_bytes()) {
+    return absl::FailedPreconditionError(
+        fmt::format("disk \"{}\" has {} bytes and cannot shrink; choose a larger size",
+                    request.name(), disk->record.size_bytes()));
+  }
+  pb::DiskRecord record = disk->record;
+  record.set_size_bytes(request.size_bytes());
+  return ReplaceDisk(std::move(record));
+}
+
+StatusOr<Mutation> PrepareDeleteDisk(const GlobalState& state,
+                                     const pb::AdminRequest::DeleteDisk& request) {
+  PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.name()));
+  const pb::DiskRecord& record = disk->record;
+  if (!record.attachments().empty()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "disk \"{0}\" is attached to {1}; run `petal disk detach {0} --gateway {1}` first",
+        record.name(), record.attachments(0)));
+  }
+  if (!record.snapshots().empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("disk \"{0}\" has snapshots; delete them first (`petal snapshot list {0}`)",
+                    record.name()));
+  }
+  if (!record.owner().empty()) {
+    return absl::UnavailableError(fmt::format("{} is still releasing the disk", record.owner()));
+  }
+  return Mutation([id = record.id()](GlobalState& target) { target.RemoveDisk(id); });
+}
+
+StatusOr<Mutation> PrepareCreateSnapshot(const GlobalState& state,
+                                         const pb::AdminRequest::CreateSnapshot& request,
+                                         uint64_t idempotency_key) {
+  PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.disk()));
+  PETAL_RETURN_IF_ERROR(ValidateName("snapshot", request.snapshot()));
+  const pb::SnapshotRecord* existing = disk->FindSnapshot(request.snapshot());
+  if (existing != nullptr && existing->idempotency_key() == idempotency_key) return Mutation();
+  if (existing != nullptr && !existing->is_pending()) {
+    return absl::AlreadyExistsError(
+        fmt::format("snapshot \"{}@{}\" already exists; choose another name or delete it first",
+                    request.disk(), request.snapshot()));
+  }
+  if (disk->record.snapshots_size() >= kMaxSnapshotCount) {
+    return absl::ResourceExhaustedError(
+        fmt::format("disk \"{}\" has the maximum of {} snapshots; delete one", request.disk(),
+                    kMaxSnapshotCount));
+  }
+  if (disk->HasPendingSnapshot()) {
+    return absl::UnavailableError("an earlier snapshot is unfinished; check `petal status`");
+  }
+  // Otherwise an earlier owner's write could still reach the snapshot's layer.
+  if (!disk->IsHandedOver()) {
+    return absl::UnavailableError("the disk is changing its owner; check `petal status`");
+  }
+  pb::DiskRecord record = disk->record;
+  pb::SnapshotRecord& snapshot = *record.add_snapshots();
+  snapshot.set_name(request.snapshot());
+  snapshot.set_layer(record.head_layer());
+  snapshot.set_size_bytes(record.size_bytes());
+  snapshot.set_is_pending(!record.owner().empty());
+  snapshot.set_idempotency_key(idempotency_key);
+  record.set_head_layer(record.head_layer() + 1);
+  return ReplaceDisk(std::move(record));
+}
+
+StatusOr<int> GetSnapshotIndex(const DiskState& disk, const std::string& name) {
+  for (int index = 0; index < disk.record.snapshots_size(); ++index) {
+    const pb::SnapshotRecord& snapshot = disk.record.snapshots(index);
+    if (snapshot.name() != name) continue;
+    if (!snapshot.is_pending()) return index;
+    return absl::UnavailableError("the snapshot is unfinished; check `petal status`");
+  }
+  PETAL_RETURN_IF_ERROR(ValidateName("snapshot", name));
+  return absl::NotFoundError(
+      fmt::format("unknown snapshot \"{0}@{1}\"; `petal snapshot list {0}` shows the snapshots",
+                  disk.record.name(), name));
+}
+
+StatusOr<Mutation> PrepareDeleteSnapshot(const GlobalState& state,
+                                         const pb::AdminRequest::DeleteSnapshot& request) {
+  PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.disk()));
+  PETAL_ASSIGN_OR_RETURN(const int index, GetSnapshotIndex(*disk, request.snapshot()));
+  pb::DiskRecord record = disk->record;
+  if (!record.snapshots(index).attachments().empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("snapshot \"{0}@{1}\" is attached to {2}; run `petal disk detach {0}@{1} "
+                    "--gateway {2}` first",
+                    request.disk(), request.snapshot(), record.snapshots(index).attachments(0)));
+  }
+  record.mutable_snapshots()->DeleteSubrange(index, 1);
+  return ReplaceDisk(std::move(record));
+}
+
+}  // namespace petal

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "metadata/commands/commands.h"
+
+namespace petal {
+
+// Commands on the disk directory.
+
+// Without slots in `command` it only validates the request.
+StatusOr<Mutation> PrepareCreateDisk(const GlobalState& state, const pb::Command::Admin& command);
+StatusOr<Mutation> PrepareResizeDisk(const GlobalState& state,
+                                     const pb::AdminRequest::ResizeDisk& request);
+StatusOr<Mutation> PrepareDeleteDisk(const GlobalState& state,
+                                     const pb::AdminRequest::DeleteDisk& request);
+StatusOr<Mutation> PrepareCreateSnapshot(const GlobalState& state,
+                                         const pb::AdminRequest::CreateSnapshot& request,
+                                         uint64_t idempotency_key);
+StatusOr<Mutation> PrepareDeleteSnapshot(const GlobalState& state,
+                                         const pb::AdminRequest::DeleteSnapshot& request);
+
+uint32_t ChooseSlotCount(const pb::AdminRequest::CreateDisk& request);
+
+// Returns the index of a finished snapshot in disk.record.snapshots().
+StatusOr<int> GetSnapshotIndex(const DiskState& disk, const std::string& name);
+
+// Returns the mutation that stores `record`.
+inline Mutation ReplaceDisk(pb::DiskRecord record) {
+  return [record = std::move(record)](GlobalState& state) { state.PutDisk(record); };
+}
+
+}  // namespace petal

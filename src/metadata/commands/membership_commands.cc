@@ -1,0 +1,252 @@
+#include "metadata/commands/membership_commands.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/coverage.h"
+
+namespace petal {
+namespace {
+
+constexpr int kMaxEarlierBootCount = 16;
+constexpr int kMaxStoreCount = 256;
+constexpr size_t kMaxTextLength = 256;
+
+const pb::StoreRecord* FindStoreRecord(const GlobalState& state, const std::string& uuid) {
+  const auto id = state.store_ids.find(uuid);
+  return id == state.store_ids.end() ? nullptr : &state.stores.at(id->second).record;
+}
+
+// Returns whether the store's present boot continues from everything that was seen of its last one.
+bool IsIntact(const pb::StoreRecord& record, const pb::RegisterServer::Store& store,
+              const pb::Boot& witnessed) {
+  const uint64_t commit_counter = std::max(
+      record.commit_counter(), witnessed.id() == record.boot_id() ? witnessed.commit_counter() : 0);
+  return std::any_of(
+      store.earlier_boots().begin(), store.earlier_boots().end(), [&](const pb::Boot& boot) {
+        return boot.id() == record.boot_id() && boot.commit_counter() >= commit_counter;
+      });
+}
+
+// Expels the other stores that have the label of `record`.
+void ReplaceStores(GlobalState& state, const pb::StoreRecord& record) {
+  const std::set<StoreId> siblings = state.server_stores.at(record.server());
+  for (const StoreId id : siblings) {
+    pb::StoreRecord sibling = state.stores.at(id).record;
+    if (id == record.id() || sibling.label() != record.label() || sibling.is_replaced()) continue;
+    sibling.set_is_expelled(true);
+    sibling.set_is_replaced(true);
+    state.PutStore(sibling);
+    state.AddEvent(fmt::format("device {} of {} was replaced; its data is copied from the peers",
+                               record.label(), state.GetServerOf(id).name()));
+  }
+}
+
+void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std::string& address,
+                   const pb::RegisterServer::Store& store, const pb::Boot& witnessed) {
+  pb::StoreRecord record;
+  if (const pb::StoreRecord* known = FindStoreRecord(state, store.uuid())) {
+    if (known->boot_id() == store.boot_id()) return;
+    record = *known;
+    if (!IsIntact(record, store, witnessed)) {
+      MarkCovered("metadata.store_rolled_back");
+      record.set_trusted_since(state.epoch);
+      state.AddEvent(fmt::format("device {} of {} returned with older data than it acknowledged",
+                                 store.label(), server.name()));
+    }
+    record.add_earlier_boot_ids(record.boot_id());
+    state.earlier_repair_bytes += record.repair_bytes();
+  } else {
+    const auto former = state.former_stores.find(store.uuid());
+    if (former != state.former_stores.end() && !former->second) return;
+    record.set_id(++state.last_store_id);
+    record.set_server(server.id());
+    record.set_uuid(store.uuid());
+  }
+  auto& boot_ids = *record.mutable_earlier_boot_ids();
+  for (const pb::Boot& boot : store.earlier_boots()) {
+    if (std::count(boot_ids.begin(), boot_ids.end(), boot.id()) == 0) boot_ids.Add(boot.id());
+  }
+  boot_ids.erase(boot_ids.begin(),
+                 boot_ids.end() - std::min(boot_ids.size(), kMaxEarlierBootCount));
+  record.set_label(store.label());
+  record.set_address(address);
+  record.set_capacity_bytes(store.capacity_bytes());
+  record.set_incarnation(state.epoch);
+  record.set_boot_id(store.boot_id());
+  record.set_commit_counter(0);
+  record.set_repair_bytes(0);
+  record.set_is_replaced(false);
+  state.PutStore(record);
+  ReplaceStores(state, record);
+}
+
+void RegisterStores(GlobalState& state, const pb::Command::RegisterStores& command) {
+  const pb::RegisterServer& request = command.request();
+  const pb::ServerRecord* known = state.FindServer(request.name());
+  pb::ServerRecord server = known != nullptr ? *known : pb::ServerRecord();
+  if (known == nullptr || server.rack() != request.rack()) {
+    if (known == nullptr) {
+      server.set_id(++state.last_server_id);
+      state.AddEvent(fmt::format("{} joined at {}", request.name(), request.address()));
+    }
+    server.set_name(request.name());
+    server.set_rack(request.rack());
+    state.PutServer(server);
+  }
+  for (int i = 0; i < request.stores_size(); ++i) {
+    RegisterStore(state, server, request.address(), request.stores(i),
+                  i < command.witnessed_size() ? command.witnessed(i) : pb::Boot());
+  }
+}
+
+// Returns whether the store has a boot to register.
+StatusOr<bool> ValidateStore(const GlobalState& state, const std::string& server,
+                             const pb::RegisterServer::Store& store) {
+  if (store.label().size() > kMaxTextLength || store.uuid().size() > kMaxTextLength ||
+      store.capacity_bytes() == 0) {
+    return absl::InvalidArgumentError("invalid device label or capacity");
+  }
+  if (const pb::StoreRecord* known = FindStoreRecord(state, store.uuid())) {
+    const auto& earlier = known->earlier_boot_ids();
+    if (state.GetServerOf(known->id()).name() != server ||
+        std::count(earlier.begin(), earlier.end(), store.boot_id()) != 0) {
+      return absl::AlreadyExistsError(fmt::format(
+          "another process has registered a copy of device {}; stop one of them", store.label()));
+    }
+    return known->boot_id() != store.boot_id();
+  }
+  const auto former = state.former_stores.find(store.uuid());
+  if (former != state.former_stores.end()) return former->second;
+  if (!store.was_registered()) return true;
+  return absl::FailedPreconditionError(fmt::format(
+      "the metadata servers have lost the record of device {}; restore their data", store.label()));
+}
+
+}  // namespace
+
+StatusOr<Mutation> PrepareStoreRegistration(const GlobalState& state,
+                                            const pb::Command::RegisterStores& command) {
+  const pb::RegisterServer& request = command.request();
+  PETAL_RETURN_IF_ERROR(ValidateName("server", request.name()));
+  if (!request.rack().empty()) PETAL_RETURN_IF_ERROR(ValidateName("rack", request.rack()));
+  if (request.stores_size() > kMaxStoreCount || request.address().size() > kMaxTextLength) {
+    return absl::InvalidArgumentError("too many devices, or the address is too long");
+  }
+  bool has_new_boot = false;
+  for (const pb::RegisterServer::Store& store : request.stores()) {
+    PETAL_ASSIGN_OR_RETURN(const bool is_new, ValidateStore(state, request.name(), store));
+    has_new_boot = has_new_boot || is_new;
+  }
+  if (!has_new_boot) return Mutation();
+  return Mutation([command](GlobalState& target) { RegisterStores(target, command); });
+}
+
+StatusOr<Mutation> PrepareDrain(const GlobalState& state,
+                                const pb::AdminRequest::DrainServer& request) {
+  PETAL_ASSIGN_OR_RETURN(const pb::ServerRecord* server, GetServer(state, request.name()));
+  std::set<ServerId> remaining;
+  for (const auto& [id, store] : state.placement.stores) {
+    if (!store.is_leaving && store.server != server->id()) remaining.insert(store.server);
+  }
+  if (!request.cancel() && !state.disks.empty() && remaining.size() < 2) {
+    return absl::FailedPreconditionError(fmt::format(
+        "without {}, too few servers are left for two copies; add a server first", request.name()));
+  }
+  pb::ServerRecord record = *server;
+  record.set_is_draining(!request.cancel());
+  return Mutation([record](GlobalState& target) {
+    target.PutServer(record);
+    target.AddEvent(fmt::format("an operator {} draining {}",
+                                record.is_draining() ? "started" : "stopped", record.name()));
+  });
+}
+
+StatusOr<Mutation> PrepareRemoveServer(const GlobalState& state,
+                                       const pb::AdminRequest::RemoveServer& request) {
+  PETAL_ASSIGN_OR_RETURN(const pb::ServerRecord* server, GetServer(state, request.name()));
+  size_t replica_count = 0;
+  bool holds_data = false;
+  for (const StoreId store : state.server_stores.at(server->id())) {
+    replica_count += state.stores.at(store).segments.size();
+    holds_data = holds_data || state.HoldsData(store);
+  }
+  if (holds_data) {
+    return absl::UnavailableError(
+        fmt::format("{} still holds {} replicas; run the command again when they have been copied",
+                    request.name(), replica_count));
+  }
+  return Mutation([id = server->id(), name = request.name()](GlobalState& target) {
+    target.RemoveServer(id);
+    target.AddEvent(fmt::format("an operator removed {}", name));
+  });
+}
+
+pb::Command::Placement EncodePlacementChange(const PlacementChange& change) {
+  pb::Command::Placement command;
+  for (const auto& [id, servers] : change.ring_templates) {
+    pb::Snapshot::RingTemplate& ring = *command.add_ring_templates();
+    ring.set_id(id);
+    ring.mutable_servers()->Add(servers.begin(), servers.end());
+  }
+  for (const auto& [disk, ring_template] : change.disk_templates) {
+    pb::Command::Placement::DiskTemplate& message = *command.add_disk_templates();
+    message.set_disk(disk);
+    message.set_ring_template(ring_template);
+  }
+  for (const PlacementChange::SlotMove& move : change.slot_moves) {
+    pb::Command::Placement::SlotMove& message = *command.add_slot_moves();
+    message.set_disk(move.disk);
+    message.set_slot(move.slot);
+    message.set_store(move.store);
+  }
+  return command;
+}
+
+StatusOr<Mutation> PreparePlacementChange(const GlobalState& state,
+                                          const pb::Command::Placement& command) {
+  PlacementChange change;
+  for (const pb::Snapshot::RingTemplate& ring : command.ring_templates()) {
+    change.ring_templates[ring.id()].assign(ring.servers().begin(), ring.servers().end());
+  }
+  for (const auto& message : command.disk_templates()) {
+    change.disk_templates[message.disk()] = message.ring_template();
+  }
+  for (const auto& move : command.slot_moves()) {
+    if (!state.stores.contains(move.store())) return absl::AbortedError("a target was removed");
+    change.slot_moves.push_back({move.disk(), move.slot(), move.store()});
+  }
+  return Mutation([change = std::move(change)](GlobalState& target) {
+    ApplyPlacementChange(target.placement, change);
+    for (const PlacementChange::SlotMove& move : change.slot_moves) {
+      if (target.observer != nullptr) target.observer->OnSlotMoved(move.disk, move.slot);
+    }
+  });
+}
+
+void SetExpelled(GlobalState& state, const pb::Command::SetExpelled& command) {
+  for (const StoreId id : command.stores()) {
+    const StoreState* store = state.FindStore(id);
+    if (store == nullptr || store->record.is_replaced()) continue;
+    pb::StoreRecord record = store->record;
+    record.set_is_expelled(command.is_expelled());
+    state.PutStore(record);
+  }
+}
+
+void RecordCounters(GlobalState& state, const pb::Command::Counters& command) {
+  for (const pb::Command::Counters::Store& counters : command.stores()) {
+    const auto store = state.stores.find(counters.id());
+    if (store == state.stores.end()) continue;
+    pb::StoreRecord& record = store->second.record;
+    if (record.incarnation() != counters.incarnation()) continue;
+    record.set_commit_counter(std::max(record.commit_counter(), counters.commit_counter()));
+    record.set_repair_bytes(std::max(record.repair_bytes(), counters.repair_bytes()));
+    if (record.is_replaced() && !state.HoldsData(record.id())) {
+      state.RemoveStore(record.id(), /*may_return=*/true);
+    }
+  }
+}
+
+}  // namespace petal

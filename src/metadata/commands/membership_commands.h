@@ -1,0 +1,20 @@
+#pragma once
+
+#include "metadata/commands/commands.h"
+
+namespace petal {
+
+// Commands on storage servers, their stores and the rings.
+
+StatusOr<Mutation> PrepareDrain(const GlobalState& state,
+                                const pb::AdminRequest::DrainServer& request);
+StatusOr<Mutation> PrepareRemoveServer(const GlobalState& state,
+                                       const pb::AdminRequest::RemoveServer& request);
+StatusOr<Mutation> PreparePlacementChange(const GlobalState& state,
+                                          const pb::Command::Placement& command);
+void SetExpelled(GlobalState& state, const pb::Command::SetExpelled& command);
+void RecordCounters(GlobalState& state, const pb::Command::Counters& command);
+
+pb::Command::Placement EncodePlacementChange(const PlacementChange& change);
+
+}  // namespace petal

@@ -1,0 +1,217 @@
+#include "metadata/commands/ownership_commands.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "metadata/commands/disk_commands.h"
+
+namespace petal {
+namespace {
+
+constexpr int kMaxEarlierInstanceCount = 16;
+
+using Names = google::protobuf::RepeatedPtrField<std::string>;
+
+template <typename Container, typename Value>
+bool Contains(const Container& values, const Value& value) {
+  return std::find(values.begin(), values.end(), value) != values.end();
+}
+
+// Starts the next generation, owned by `gateway` or, if that is empty, by nobody.
+void ChangeOwner(const GlobalState& state, pb::DiskRecord& disk, const std::string& gateway) {
+  if (disk.owner_instance() != 0) {
+    disk.set_previous_instance(disk.owner_instance());
+    disk.set_previous_generation(disk.generation());
+  }
+  disk.set_generation(disk.generation() + 1);
+  disk.set_owner_instance(gateway.empty() ? 0 : state.gateways.at(gateway).instance());
+  if (!gateway.empty() && disk.owner_instance() != disk.previous_instance()) {
+    disk.set_tenure_start(disk.generation());
+  }
+  disk.set_owner(std::string(gateway));  // `gateway` may be a field of `disk`.
+  disk.set_release_requested(false);
+  disk.clear_successor();
+  // Only the owner that ordered the writes could have made the cut.
+  if (!disk.snapshots().empty() && disk.snapshots().rbegin()->is_pending()) {
+    disk.mutable_snapshots()->RemoveLast();
+  }
+}
+
+void EndLease(GlobalState& state, DiskId disk, Generation generation) {
+  for (SegmentRecord& segment : state.disks.at(disk).segments) {
+    if (segment.config.generation == generation) segment.is_lease_free = true;
+  }
+}
+
+// Returns the attachments of "DISK" or "DISK@SNAPSHOT" within `record`, a copy of disk.record.
+StatusOr<Names*> GetAttachments(const DiskState& disk, pb::DiskRecord& record,
+                                const std::string& export_name) {
+  if (export_name == record.name()) return record.mutable_attachments();
+  PETAL_ASSIGN_OR_RETURN(const int index,
+                         GetSnapshotIndex(disk, export_name.substr(record.name().size() + 1)));
+  return record.mutable_snapshots(index)->mutable_attachments();
+}
+
+void ReplaceGatewayInstance(GlobalState& state, const pb::RegisterGateway& request) {
+  pb::GatewayRecord& gateway = state.gateways[request.name()];
+  if (gateway.instance() != 0) gateway.add_earlier_instances(gateway.instance());
+  if (gateway.earlier_instances_size() > kMaxEarlierInstanceCount) {
+    gateway.mutable_earlier_instances()->erase(gateway.earlier_instances().begin());
+  }
+  gateway.set_name(request.name());
+  gateway.set_instance(request.instance());
+  gateway.set_uri_template(request.uri_template());
+  gateway.set_shard_count(request.shard_count());
+
+  const std::set<DiskId> disk_ids = state.gateway_disks[request.name()];
+  for (const DiskId id : disk_ids) {
+    pb::DiskRecord disk = state.disks.at(id).record;
+    if (disk.owner() == request.name()) {
+      const std::string successor = disk.release_requested() ? disk.successor() : request.name();
+      ChangeOwner(state, disk, successor);
+      state.PutDisk(disk);
+    }
+    if (Contains(gateway.earlier_instances(), disk.previous_instance()) &&
+        Contains(request.exited_instances(), disk.previous_instance())) {
+      EndLease(state, id, disk.previous_generation());
+    }
+  }
+}
+
+}  // namespace
+
+StatusOr<Mutation> PrepareGatewayRegistration(const GlobalState& state,
+                                              const pb::RegisterGateway& request) {
+  PETAL_RETURN_IF_ERROR(ValidateName("gateway", request.name()));
+  if (request.instance() == 0 || request.shard_index() >= request.shard_count()) {
+    return absl::InvalidArgumentError("invalid gateway instance or shard");
+  }
+  const auto gateway = state.gateways.find(request.name());
+  if (gateway != state.gateways.end()) {
+    if (gateway->second.instance() == request.instance()) return Mutation();
+    if (Contains(gateway->second.earlier_instances(), request.instance())) {
+      return absl::AlreadyExistsError(fmt::format(
+          "a newer process runs as gateway \"{}\"; stop this one or rename it", request.name()));
+    }
+  }
+  return Mutation([request](GlobalState& target) { ReplaceGatewayInstance(target, request); });
+}
+
+StatusOr<Mutation> PrepareAttach(const GlobalState& state,
+                                 const pb::AdminRequest::AttachDisk& request) {
+  PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, GetDiskName(request.name())));
+  const std::string& gateway = request.gateway();
+  if (!state.gateways.contains(gateway)) {
+    PETAL_RETURN_IF_ERROR(ValidateName("gateway", gateway));
+    return absl::NotFoundError(fmt::format(
+        "unknown gateway \"{}\"; start it first, or see `petal status` for the gateways", gateway));
+  }
+  pb::DiskRecord record = disk->record;
+  PETAL_ASSIGN_OR_RETURN(Names * attachments, GetAttachments(*disk, record, request.name()));
+  const bool is_snapshot = attachments != &record.attachments();
+  if (request.force() && !is_snapshot) attachments->Clear();
+  if (Contains(*attachments, gateway)) return Mutation();
+  if (!attachments->empty() && !is_snapshot && !request.shared()) {
+    return absl::FailedPreconditionError(
+        fmt::format("disk \"{}\" is already attached to {}; detach it, or use --shared for a live "
+                    "migration or --force to fence that gateway",
+                    request.name(), attachments->Get(0)));
+  }
+  attachments->Add(std::string(gateway));
+  const bool takes_ownership = request.force()
+                                   ? record.owner() != gateway || record.release_requested()
+                                   : record.owner().empty() && attachments->size() == 1;
+  if (!is_snapshot && takes_ownership) ChangeOwner(state, record, gateway);
+  return ReplaceDisk(std::move(record));
+}
+
+StatusOr<Mutation> PrepareDetach(const GlobalState& state,
+                                 const pb::AdminRequest::DetachDisk& request) {
+  PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, GetDiskName(request.name())));
+  PETAL_RETURN_IF_ERROR(ValidateName("gateway", request.gateway()));
+  pb::DiskRecord record = disk->record;
+  PETAL_ASSIGN_OR_RETURN(Names * attachments, GetAttachments(*disk, record, request.name()));
+  const auto attachment = std::find(attachments->begin(), attachments->end(), request.gateway());
+  if (attachment == attachments->end()) {
+    return absl::NotFoundError(
+        fmt::format("\"{}\" is not attached to {}; `petal disk show {}` lists its attachments",
+                    request.name(), request.gateway(), record.name()));
+  }
+  attachments->erase(attachment);
+  if (attachments == &record.attachments()) {
+    if (record.owner() == request.gateway()) record.set_release_requested(true);
+    if (record.successor() == request.gateway()) record.clear_successor();
+  }
+  return ReplaceDisk(std::move(record));
+}
+
+StatusOr<Mutation> PrepareRecovery(const GlobalState& state,
+                                   const pb::AdminRequest::RecoverDisk& request) {
+  PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.name()));
+  pb::DiskRecord record = disk->record;
+  if (!record.attachments().empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("disk \"{0}\" is attached to {1}, whose guest would see its data change; run "
+                    "`petal disk detach {0} --gateway {1}` first",
+                    record.name(), record.attachments(0)));
+  }
+  ChangeOwner(state, record, "");
+  record.set_recovery_generation(record.generation());
+  return Mutation([record](GlobalState& target) {
+    target.PutDisk(record);
+    target.AddEvent(fmt::format("an operator accepted data loss on disk {}", record.name()));
+  });
+}
+
+StatusOr<Mutation> PrepareRevocation(const GlobalState& state, const pb::Command::Revoke& command) {
+  const DiskState* disk = state.FindDisk(command.disk());
+  if (disk == nullptr || disk->record.generation() != command.generation()) {
+    return absl::AbortedError("the owner has changed");
+  }
+  pb::DiskRecord record = disk->record;
+  ChangeOwner(state, record, disk->record.successor());
+  return ReplaceDisk(std::move(record));
+}
+
+StatusOr<Mutation> PrepareOwnerCommand(const GlobalState& state,
+                                       const pb::Command::Owner& command) {
+  const pb::OwnerRequest& request = command.request();
+  const DiskState* disk = state.FindDisk(request.disk());
+  if (disk == nullptr) return absl::NotFoundError("the disk was deleted");
+  pb::DiskRecord record = disk->record;
+  const bool is_owner =
+      record.owner_instance() == command.instance() && record.generation() == request.generation();
+
+  if (request.action() == pb::OwnerRequest::RELEASE) {
+    const bool was_owner = record.previous_instance() == command.instance() &&
+                           record.previous_generation() == request.generation();
+    if (!is_owner && !was_owner) return Mutation();
+    if (is_owner) ChangeOwner(state, record, disk->record.successor());
+    return Mutation([record, generation = request.generation()](GlobalState& target) {
+      EndLease(target, record.id(), generation);
+      target.PutDisk(record);
+    });
+  }
+  if (request.action() == pb::OwnerRequest::COMMIT_SNAPSHOT) {
+    if (!is_owner || !disk->HasPendingSnapshot() || record.head_layer() != request.head_layer()) {
+      return Mutation();
+    }
+    record.mutable_snapshots()->rbegin()->set_is_pending(false);
+    return ReplaceDisk(std::move(record));
+  }
+  if (!Contains(record.attachments(), command.gateway()) ||
+      state.gateways.at(command.gateway()).instance() != command.instance()) {
+    return absl::PermissionDeniedError("the disk is not attached to this gateway");
+  }
+  if (record.owner() == command.gateway() || !record.successor().empty()) return Mutation();
+  if (record.owner().empty()) {
+    ChangeOwner(state, record, command.gateway());
+  } else {
+    record.set_release_requested(true);
+    record.set_successor(command.gateway());
+  }
+  return ReplaceDisk(std::move(record));
+}
+
+}  // namespace petal

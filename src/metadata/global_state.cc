@@ -1,0 +1,234 @@
+#include "metadata/global_state.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace petal {
+namespace {
+
+constexpr size_t kMaxKeyCount = 4096;
+constexpr size_t kMaxEventCount = 1000;
+
+template <typename Map, typename Key>
+const typename Map::mapped_type* FindValue(const Map& map, const Key& key) {
+  const auto entry = map.find(key);
+  return entry == map.end() ? nullptr : &entry->second;
+}
+
+}  // namespace
+
+const pb::SnapshotRecord* DiskState::FindSnapshot(const std::string& name) const {
+  for (const pb::SnapshotRecord& snapshot : record.snapshots()) {
+    if (snapshot.name() == name) return &snapshot;
+  }
+  return nullptr;
+}
+
+bool DiskState::IsHandedOver() const {
+  return std::all_of(segments.begin(), segments.end(), [&](const SegmentRecord& segment) {
+    return segment.config.generation == record.generation();
+  });
+}
+
+bool DiskState::IsFenced() const {
+  return std::all_of(segments.begin(), segments.end(), [&](const SegmentRecord& segment) {
+    return segment.config.generation == record.generation() || !segment.config.has_owner ||
+           segment.is_lease_free;
+  });
+}
+
+std::set<std::string> DiskState::ListGateways() const {
+  std::set<std::string> names(record.attachments().begin(), record.attachments().end());
+  if (!record.owner().empty()) names.insert(record.owner());
+  for (const pb::SnapshotRecord& snapshot : record.snapshots()) {
+    names.insert(snapshot.attachments().begin(), snapshot.attachments().end());
+  }
+  return names;
+}
+
+const DiskState* GlobalState::FindDisk(DiskId id) const { return FindValue(disks, id); }
+
+const DiskState* GlobalState::FindDisk(const std::string& name) const {
+  const DiskId* id = FindValue(disk_ids, name);
+  return id == nullptr ? nullptr : FindDisk(*id);
+}
+
+const SegmentRecord* GlobalState::FindSegment(SegmentId id) const {
+  const DiskState* disk = FindDisk(id.disk);
+  return disk == nullptr || id.index >= disk->segments.size() ? nullptr : &disk->segments[id.index];
+}
+
+const StoreState* GlobalState::FindStore(StoreId id) const { return FindValue(stores, id); }
+
+const pb::ServerRecord* GlobalState::FindServer(const std::string& name) const {
+  const ServerId* id = FindValue(server_ids, name);
+  return id == nullptr ? nullptr : &servers.at(*id);
+}
+
+std::array<StoreId, 2> GlobalState::GetHomes(SegmentId id) const {
+  const std::vector<StoreId>& slots = placement.disks.at(id.disk).slots;
+  return {slots[id.index], slots[(id.index + 1) % slots.size()]};
+}
+
+bool GlobalState::IsSettled(SegmentId id) const {
+  const DiskState& disk = disks.at(id.disk);
+  const SegmentRecord& segment = disk.segments[id.index];
+  const auto& replicas = segment.config.replicas;
+  const std::array<StoreId, 2> homes = GetHomes(id);
+  return segment.proposal == 0 && segment.config.generation == disk.record.generation() &&
+         replicas.size() == 2 &&
+         std::all_of(replicas.begin(), replicas.end(), [&](const ReplicaEntry& entry) {
+           return entry.IsCurrent() && (entry.store == homes[0] || entry.store == homes[1]) &&
+                  entry.incarnation == stores.at(entry.store).record.incarnation();
+         });
+}
+
+SegmentView GlobalState::BuildView(SegmentId id) const {
+  const DiskState& disk = disks.at(id.disk);
+  SegmentView view{
+      .id = id, .config = disk.segments[id.index].config, .left_store = GetHomes(id)[0]};
+  for (const ReplicaEntry& entry : view.config.replicas) {
+    view.addresses.push_back(stores.at(entry.store).record.address());
+  }
+  if (view.config.generation == disk.record.generation()) view.owner = disk.record.owner();
+  return view;
+}
+
+const pb::ServerRecord& GlobalState::GetServerOf(StoreId store) const {
+  return servers.at(stores.at(store).record.server());
+}
+
+bool GlobalState::HoldsData(StoreId store) const {
+  return !stores.at(store).segments.empty() || placement.store_slot_counts.contains(store);
+}
+
+bool GlobalState::HasSeenKey(uint64_t idempotency_key) const {
+  return std::count(idempotency_keys.begin(), idempotency_keys.end(), idempotency_key) != 0;
+}
+
+void GlobalState::PutServer(const pb::ServerRecord& record) {
+  // Servers with the same rack name share a number; any other gets an unused one.
+  uint32_t rack_number = 0;
+  for (const auto& [id, server] : servers) {
+    if (!record.rack().empty() && server.rack() == record.rack()) {
+      rack_number = placement.server_racks.at(id);
+    }
+  }
+  if (rack_number == 0) {
+    for (const auto& [id, number] : placement.server_racks)
+      rack_number = std::max(rack_number, number);
+    ++rack_number;
+  }
+  placement.server_racks[record.id()] = rack_number;
+  servers[record.id()] = record;
+  server_ids[record.name()] = record.id();
+  for (const StoreId store : server_stores[record.id()]) PutStore(stores.at(store).record);
+}
+
+void GlobalState::RemoveServer(ServerId id) {
+  while (!server_stores.at(id).empty()) RemoveStore(*server_stores.at(id).begin(), false);
+  server_stores.erase(id);
+  server_ids.erase(servers.at(id).name());
+  placement.server_racks.erase(id);
+  servers.erase(id);
+}
+
+void GlobalState::PutStore(const pb::StoreRecord& record) {
+  stores[record.id()].record = record;
+  store_ids[record.uuid()] = record.id();
+  server_stores[record.server()].insert(record.id());
+  PlacementStore& planned = placement.stores[record.id()];
+  planned.server = record.server();
+  planned.capacity_bytes = record.capacity_bytes();
+  planned.is_leaving = record.is_expelled() || servers.at(record.server()).is_draining();
+  if (observer != nullptr) observer->OnStoreChanged(record.id());
+}
+
+void GlobalState::RemoveStore(StoreId id, bool may_return) {
+  PETAL_CHECK(!HoldsData(id));
+  const pb::StoreRecord& record = stores.at(id).record;
+  earlier_repair_bytes += record.repair_bytes();
+  former_stores[record.uuid()] = may_return;
+  store_ids.erase(record.uuid());
+  server_stores.at(record.server()).erase(id);
+  placement.stores.erase(id);
+  placement.active_copy_counts.erase(id);
+  stores.erase(id);
+  if (observer != nullptr) observer->OnStoreChanged(id);
+}
+
+void GlobalState::AddDisk(DiskState disk, const DiskPlacement& ring) {
+  const DiskId id = disk.record.id();
+  AddPlacedDisk(placement, id, ring);
+  disk_ids[disk.record.name()] = id;
+  for (const std::string& gateway : disk.ListGateways()) gateway_disks[gateway].insert(id);
+  const DiskState& added = disks[id] = std::move(disk);
+  for (uint32_t index = 0; index < added.segments.size(); ++index) {
+    for (const ReplicaEntry& entry : added.segments[index].config.replicas) {
+      stores.at(entry.store).segments.insert({id, index});
+    }
+    if (observer != nullptr) observer->OnSegmentActivated({id, index}, {});
+  }
+}
+
+void GlobalState::PutDisk(pb::DiskRecord record) {
+  DiskState& disk = disks.at(record.id());
+  const std::set<std::string> old_gateways = disk.ListGateways();
+  record.set_epoch(epoch);
+  disk.record = std::move(record);
+  for (const std::string& gateway : old_gateways) gateway_disks[gateway].erase(disk.record.id());
+  for (const std::string& gateway : disk.ListGateways()) {
+    gateway_disks[gateway].insert(disk.record.id());
+  }
+  if (observer != nullptr) observer->OnDiskChanged(disk, old_gateways);
+}
+
+void GlobalState::RemoveDisk(DiskId id) {
+  const DiskState& disk = disks.at(id);
+  PETAL_CHECK(disk.ListGateways().empty());
+  if (observer != nullptr) observer->OnDiskDeleting(disk);
+  for (uint32_t index = 0; index < disk.segments.size(); ++index) {
+    for (const ReplicaEntry& entry : disk.segments[index].config.replicas) {
+      stores.at(entry.store).segments.erase({id, index});
+      stores.at(entry.store).removal_epoch = epoch;
+    }
+  }
+  RemovePlacedDisk(placement, id);
+  disk_ids.erase(disk.record.name());
+  disks.erase(id);
+}
+
+void GlobalState::ActivateSegment(SegmentId id, SegmentConfig config) {
+  PETAL_CHECK(config.HasOtherCurrentReplica(0));
+  SegmentRecord& segment = disks.at(id.disk).segments[id.index];
+  config.epoch = epoch;
+  for (ReplicaEntry& entry : config.replicas) {
+    if (entry.join_epoch == kNewJoinEpoch) entry.join_epoch = epoch;
+    stores.at(entry.store).segments.insert(id);
+  }
+  for (const ReplicaEntry& entry : segment.config.replicas) {
+    if (config.FindReplica(entry.store) != nullptr) continue;
+    stores.at(entry.store).segments.erase(id);
+    stores.at(entry.store).removal_epoch = epoch;
+  }
+  if (config.generation != segment.config.generation) segment.is_lease_free = false;
+  segment.proposal = 0;
+  std::swap(segment.config, config);
+  if (observer != nullptr) observer->OnSegmentActivated(id, config);
+}
+
+void GlobalState::RememberKey(uint64_t idempotency_key) {
+  idempotency_keys.push_back(idempotency_key);
+  if (idempotency_keys.size() > kMaxKeyCount) idempotency_keys.pop_front();
+}
+
+void GlobalState::AddEvent(std::string text) {
+  pb::Event& event = events.emplace_back();
+  event.set_epoch(epoch);
+  event.set_unix_time_ms(command_time_ms);
+  event.set_text(std::move(text));
+  if (events.size() > kMaxEventCount) events.pop_front();
+}
+
+}  // namespace petal

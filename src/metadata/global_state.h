@@ -1,0 +1,134 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <array>
+#include <deque>
+#include <limits>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "metadata/placement.h"
+#include "metadata/state.pb.h"
+#include "protocol/segment_config.h"
+
+namespace petal {
+
+// The format of commands and snapshots.
+inline constexpr uint32_t kStateFormatVersion = 1;
+
+// In a config that is not yet activated, a join_epoch that becomes the epoch of the activation.
+inline constexpr Epoch kNewJoinEpoch = std::numeric_limits<Epoch>::max();
+
+struct SegmentRecord {
+  SegmentConfig config;
+  // The epoch of a proposal under which replicas may be sealed; 0 if there is none.
+  Epoch proposal = 0;
+  // The owner of config.generation is known to have stopped reading.
+  bool is_lease_free = false;
+};
+
+struct DiskState {
+  pb::DiskRecord record;
+  std::vector<SegmentRecord> segments;
+
+  // Returns null if there is no such snapshot.
+  const pb::SnapshotRecord* FindSnapshot(const std::string& name) const;
+  bool HasPendingSnapshot() const {
+    return !record.snapshots().empty() && record.snapshots().rbegin()->is_pending();
+  }
+  // Every segment has entered the disk's generation.
+  bool IsHandedOver() const;
+  // No earlier owner can still read or write.
+  bool IsFenced() const;
+  // The gateways that own it or have it or one of its snapshots attached.
+  std::set<std::string> ListGateways() const;
+};
+
+struct StoreState {
+  pb::StoreRecord record;
+  // The segments whose config names it.
+  absl::btree_set<SegmentId> segments;
+  // No segment has left `segments` after this epoch.
+  Epoch removal_epoch = 0;
+};
+
+// Learns of changes while a command is applied, and must only record them.
+class StateObserver {
+ public:
+  virtual ~StateObserver() = default;
+
+  virtual void OnSegmentActivated(SegmentId id, const SegmentConfig& old_config) = 0;
+  // `old_gateways` is the earlier result of ListGateways.
+  virtual void OnDiskChanged(const DiskState& disk, const std::set<std::string>& old_gateways) = 0;
+  virtual void OnDiskDeleting(const DiskState& disk) = 0;
+  virtual void OnSlotMoved(DiskId disk, uint32_t slot) = 0;
+  // It was added, restarted, expelled, readmitted or removed, or its server drains.
+  virtual void OnStoreChanged(StoreId store) = 0;
+};
+
+// Petal's global state: membership, the disk directory, attachments and placement maps. Only
+// commands change it, through the methods below, which keep the indexes and tell the observer. The
+// leader also keeps the load and usage fields of `placement` up to date; no command reads them.
+struct GlobalState {
+  Epoch epoch = 0;
+  ServerId last_server_id = 0;
+  StoreId last_store_id = 0;
+  DiskId last_disk_id = 0;
+  // Copied by store boots that have ended.
+  uint64_t earlier_repair_bytes = 0;
+  std::map<ServerId, pb::ServerRecord> servers;
+  std::map<StoreId, StoreState> stores;
+  std::map<std::string, pb::GatewayRecord> gateways;
+  std::map<DiskId, DiskState> disks;
+  PlacementInput placement;
+  // The UUIDs of forgotten stores, and whether each may register again as a new one.
+  std::map<std::string, bool> former_stores;
+  // Of the latest administration requests that succeeded.
+  std::deque<uint64_t> idempotency_keys;
+  std::deque<pb::Event> events;
+
+  // Indexes.
+  std::map<std::string, ServerId> server_ids;
+  std::map<std::string, StoreId> store_ids;  // By UUID.
+  std::map<ServerId, std::set<StoreId>> server_stores;
+  std::map<std::string, DiskId> disk_ids;
+  std::map<std::string, std::set<DiskId>> gateway_disks;
+
+  // Not part of the state.
+  StateObserver* observer = nullptr;
+  int64_t command_time_ms = 0;
+
+  // These return null if there is no such entry.
+  const DiskState* FindDisk(DiskId id) const;
+  const DiskState* FindDisk(const std::string& name) const;
+  const SegmentRecord* FindSegment(SegmentId id) const;
+  const StoreState* FindStore(StoreId id) const;
+  const pb::ServerRecord* FindServer(const std::string& name) const;
+
+  // The stores in the segment's two ring slots.
+  std::array<StoreId, 2> GetHomes(SegmentId id) const;
+  // Returns whether the config is just the two homes, both current, and nothing is to change it.
+  bool IsSettled(SegmentId id) const;
+  SegmentView BuildView(SegmentId id) const;
+  const pb::ServerRecord& GetServerOf(StoreId store) const;
+  bool HoldsData(StoreId store) const;
+  bool HasSeenKey(uint64_t idempotency_key) const;
+
+  void PutServer(const pb::ServerRecord& record);
+  void RemoveServer(ServerId id);
+  void PutStore(const pb::StoreRecord& record);
+  // The store must hold no data.
+  void RemoveStore(StoreId id, bool may_return);
+  void AddDisk(DiskState disk, const DiskPlacement& ring);
+  // Replaces the record of an existing disk.
+  void PutDisk(pb::DiskRecord record);
+  void RemoveDisk(DiskId id);
+  void ActivateSegment(SegmentId id, SegmentConfig config);
+  void RememberKey(uint64_t idempotency_key);
+  void AddEvent(std::string text);
+};
+
+}  // namespace petal

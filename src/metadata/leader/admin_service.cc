@@ -1,0 +1,258 @@
+#include "metadata/leader/admin_service.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "metadata/commands/disk_commands.h"
+#include "metadata/commands/ownership_commands.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kPollInterval = 1ms;
+constexpr Duration kMaxWait = 500ms;
+constexpr double kMaxUsageAfterDrain = 0.85;
+
+pb::Command MakeCommand(const pb::AdminRequest& request) {
+  pb::Command command;
+  *command.mutable_admin()->mutable_request() = request;
+  return command;
+}
+
+Status CheckFenced(const DiskState& disk) {
+  if (disk.IsFenced()) return absl::OkStatus();
+  return absl::UnavailableError("the previous owner is not yet fenced; check `petal status`");
+}
+
+}  // namespace
+
+Task<CallResult> AdminService::HandleRequest(pb::AdminRequest request) {
+  PETAL_CO_RETURN_IF_ERROR(co_await context_.log.ConfirmLeadership());
+  PETAL_CO_RETURN_IF_ERROR(context_.log.GetHaltReason());
+  pb::Response response;
+  Status status = AnswerQuery(request, *response.mutable_admin());
+  if (absl::IsUnimplemented(status)) status = co_await Dispatch(request, *response.mutable_admin());
+  if (!status.ok()) co_return status;
+  co_return response;
+}
+
+Status AdminService::AnswerQuery(const pb::AdminRequest& request,
+                                 pb::AdminResponse& response) const {
+  const GlobalState& state = context_.state;
+  if (request.has_get_status()) {
+    *response.mutable_status() = reporter_.DescribeCluster();
+  } else if (request.has_list_disks()) {
+    for (const auto& [name, id] : state.disk_ids) {
+      *response.add_disks() = reporter_.DescribeDisk(state.disks.at(id), false);
+    }
+  } else if (request.has_show_disk()) {
+    PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.show_disk().name()));
+    *response.add_disks() = reporter_.DescribeDisk(*disk, true);
+  } else if (request.has_list_servers()) {
+    for (const auto& [id, server] : state.servers)
+      *response.add_servers() = reporter_.DescribeServer(server);
+  } else if (request.has_list_events()) {
+    response.mutable_events()->Add(state.events.begin(), state.events.end());
+  } else {
+    return absl::UnimplementedError("not a query");
+  }
+  return absl::OkStatus();
+}
+
+Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminResponse& response) {
+  if (request.has_create_disk()) co_return co_await CreateDisk(request, response);
+  if (request.has_attach_disk()) co_return co_await Attach(request, response);
+  if (request.has_detach_disk()) co_return co_await Detach(request);
+  if (request.has_create_snapshot()) co_return co_await CreateSnapshot(request);
+  if (request.has_recover_disk()) co_return co_await Recover(request);
+  if (request.has_drain_server()) co_return co_await Drain(request);
+  if (request.has_remove_server()) co_return co_await RemoveServer(request);
+  if (request.has_replace_metadata_server()) {
+    Future<Status> replaced(context_.node.loop);
+    context_.log.GetLog().ReplaceMember(request.replace_metadata_server().old_address(),
+                                        request.replace_metadata_server().new_address(),
+                                        replaced.GetSetter());
+    co_return co_await replaced;
+  }
+  Semaphore::Permit lock;
+  if (request.has_delete_disk()) lock = co_await membership_.GetPlacementLock().Acquire();
+  co_return co_await Commit(request);
+}
+
+Task<Status> AdminService::Commit(const pb::AdminRequest& request) {
+  pb::Command command = MakeCommand(request);
+  PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation,
+                            PrepareAdminCommand(context_.state, command.admin()));
+  if (!mutation) co_return absl::OkStatus();
+  co_return co_await context_.log.Commit(std::move(command));
+}
+
+Task<Status> AdminService::WaitForDisk(std::string name,
+                                       std::function<Status(const DiskState&)> check) {
+  const Time deadline = context_.GetTime() + kMaxWait;
+  for (Duration delay = kPollInterval;; delay += delay / 8) {
+    PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, name));
+    Status status = check(*disk);
+    if (!absl::IsUnavailable(status) || context_.GetTime() > deadline) co_return status;
+    co_await Sleep(context_.node.loop, delay);
+  }
+}
+
+Task<Status> AdminService::CreateDisk(const pb::AdminRequest& request,
+                                      pb::AdminResponse& response) {
+  const GlobalState& state = context_.state;
+  const Semaphore::Permit lock = co_await membership_.GetPlacementLock().Acquire();
+  pb::Command command = MakeCommand(request);
+  PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareAdminCommand(state, command.admin()));
+  if (mutation) {
+    PETAL_CO_ASSIGN_OR_RETURN(
+        const DiskPlacement ring,
+        PlaceDisk(state.placement, state.last_disk_id + 1, ChooseSlotCount(request.create_disk())));
+    pb::Command::Admin& admin = *command.mutable_admin();
+    admin.set_ring_template(ring.ring_template);
+    admin.mutable_new_template_servers()->Add(ring.new_template_servers.begin(),
+                                              ring.new_template_servers.end());
+    admin.mutable_slots()->Add(ring.slots.begin(), ring.slots.end());
+    PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
+  }
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.create_disk().name()));
+  *response.add_disks() = reporter_.DescribeDisk(*disk, false);
+  co_return absl::OkStatus();
+}
+
+Status AdminService::CheckGatewayConnected(const std::string& gateway, DiskId disk) {
+  if (gateways_.IsConnected(gateway, disk)) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format(
+      "gateway \"{}\" is not connected; start it, or detach the disk from it", gateway));
+}
+
+Task<Status> AdminService::Attach(const pb::AdminRequest& request, pb::AdminResponse& response) {
+  const GlobalState& state = context_.state;
+  const pb::AdminRequest::AttachDisk& attach = request.attach_disk();
+  const std::string disk_name = GetDiskName(attach.name());
+  PETAL_CO_RETURN_IF_ERROR(PrepareAdminCommand(state, MakeCommand(request).admin()).status());
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, disk_name));
+  PETAL_CO_RETURN_IF_ERROR(CheckGatewayConnected(attach.gateway(), disk->record.id()));
+  PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
+
+  PETAL_CO_ASSIGN_OR_RETURN(disk, GetDisk(state, disk_name));
+  const Epoch attach_epoch = disk->record.epoch();
+  const auto check = [&](const DiskState& present) {
+    const GatewaySession* session = gateways_.FindSession(attach.gateway(), present.record.id());
+    if (!present.ListGateways().contains(attach.gateway())) {
+      return absl::FailedPreconditionError(
+          "another command has detached the disk; attach it again");
+    }
+    if (session == nullptr || session->applied_epoch < attach_epoch) {
+      return absl::UnavailableError(
+          fmt::format("gateway \"{}\" has not confirmed the attachment", attach.gateway()));
+    }
+    return attach.force() ? CheckFenced(present) : absl::OkStatus();
+  };
+  PETAL_CO_RETURN_IF_ERROR(co_await WaitForDisk(disk_name, check));
+  response.set_uri(absl::StrReplaceAll(state.gateways.at(attach.gateway()).uri_template(),
+                                       {{"{}", attach.name()}}));
+  co_return absl::OkStatus();
+}
+
+Task<Status> AdminService::Detach(const pb::AdminRequest& request) {
+  const pb::AdminRequest::DetachDisk& detach = request.detach_disk();
+  PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
+  if (GetDiskName(detach.name()) != detach.name()) co_return absl::OkStatus();
+  const auto check = [&](const DiskState& disk) {
+    if (disk.record.owner() != detach.gateway() || !disk.record.release_requested()) {
+      return CheckFenced(disk);
+    }
+    return absl::UnavailableError(
+        fmt::format("gateway \"{}\" is still finishing its requests", detach.gateway()));
+  };
+  co_return co_await WaitForDisk(detach.name(), check);
+}
+
+Task<Status> AdminService::CreateSnapshot(const pb::AdminRequest& request) {
+  const pb::AdminRequest::CreateSnapshot& create = request.create_snapshot();
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, create.disk()));
+  if (!disk->record.owner().empty() && disk->FindSnapshot(create.snapshot()) == nullptr) {
+    PETAL_CO_RETURN_IF_ERROR(CheckGatewayConnected(disk->record.owner(), disk->record.id()));
+  }
+  PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
+  const auto check = [&](const DiskState& present) {
+    const pb::SnapshotRecord* snapshot = present.FindSnapshot(create.snapshot());
+    if (snapshot == nullptr || snapshot->idempotency_key() != request.idempotency_key()) {
+      return absl::AbortedError("the disk changed its owner during the snapshot; try again");
+    }
+    if (!snapshot->is_pending()) return absl::OkStatus();
+    return absl::UnavailableError("the snapshot waits for earlier writes; check `petal status`");
+  };
+  co_return co_await WaitForDisk(create.disk(), check);
+}
+
+Task<Status> AdminService::Recover(const pb::AdminRequest& request) {
+  const std::string& name = request.recover_disk().name();
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, name));
+  if (!context_.state.HasSeenKey(request.idempotency_key()) &&
+      reporter_.DescribeDisk(*disk, false).health() != "unavailable") {
+    co_return absl::FailedPreconditionError(
+        fmt::format("disk \"{}\" has a usable copy of every segment; nothing was changed", name));
+  }
+  PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
+  const auto check = [](const DiskState& present) {
+    if (present.IsHandedOver()) return absl::OkStatus();
+    return absl::UnavailableError(
+        "a segment has no server to continue on; remove the lost servers");
+  };
+  co_return co_await WaitForDisk(name, check);
+}
+
+Task<Status> AdminService::Drain(const pb::AdminRequest& request) {
+  const pb::AdminRequest::DrainServer& drain = request.drain_server();
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::ServerRecord* server,
+                            GetServer(context_.state, drain.name()));
+  double used_bytes = 0;
+  double remaining_capacity = 0;
+  for (const auto& [id, store] : context_.state.placement.stores) {
+    used_bytes += static_cast<double>(store.used_bytes);
+    if (store.is_leaving || store.server == server->id()) continue;
+    remaining_capacity += static_cast<double>(store.capacity_bytes);
+  }
+  if (!drain.cancel() && !server->is_draining() &&
+      used_bytes > kMaxUsageAfterDrain * remaining_capacity) {
+    co_return absl::FailedPreconditionError(fmt::format(
+        "the other servers have no room for the data of {}; add a server first", drain.name()));
+  }
+  co_return co_await Commit(request);
+}
+
+Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
+  const GlobalState& state = context_.state;
+  const std::string& name = request.remove_server().name();
+  const Semaphore::Permit lock = co_await membership_.GetPlacementLock().Acquire();
+  Status status = co_await Commit(request);
+  const pb::ServerRecord* server = state.FindServer(name);
+  if (!absl::IsUnavailable(status) || server == nullptr || server->is_draining()) co_return status;
+
+  std::vector<StoreId> stores;
+  for (const StoreId store : state.server_stores.at(server->id())) {
+    if (!monitor_.IsDown(store)) {
+      co_return absl::FailedPreconditionError(
+          fmt::format("{0} is up and holds data; run `petal server drain {0}` first", name));
+    }
+    if (state.stores.at(store).record.is_expelled()) continue;
+    stores.push_back(store);
+    for (const SegmentId id : state.stores.at(store).segments) {
+      if (reporter_.GetSegmentHealth(id) != Health::kUnavailable) continue;
+      co_return absl::FailedPreconditionError(
+          fmt::format("{0} may hold the only copy of data of disk \"{1}\"; start it, or run `petal "
+                      "disk recover {1} --accept-data-loss`",
+                      name, state.disks.at(id.disk).record.name()));
+    }
+  }
+  if (stores.empty()) co_return status;
+  std::string event = fmt::format("an operator expelled {}", name);
+  PETAL_CO_RETURN_IF_ERROR(co_await membership_.SetExpelled(stores, true, std::move(event)));
+  co_return status;
+}
+
+}  // namespace petal

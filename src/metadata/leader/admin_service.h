@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+
+#include "metadata/leader/status_reporter.h"
+
+namespace petal {
+
+// Answers administration requests. Unavailable tells the caller to send the request again, and its
+// message says what the request is waiting for.
+class AdminService {
+ public:
+  AdminService(LeaderContext& context, StoreMonitor& monitor, GatewaySessions& gateways,
+               const Reconciler& reconciler, MembershipManager& membership)
+      : context_(context),
+        monitor_(monitor),
+        gateways_(gateways),
+        membership_(membership),
+        reporter_(context, monitor, gateways, reconciler, membership) {}
+
+  Task<CallResult> HandleRequest(pb::AdminRequest request);
+
+ private:
+  Task<Status> Dispatch(const pb::AdminRequest& request, pb::AdminResponse& response);
+  // Returns Unimplemented for a request that changes something.
+  Status AnswerQuery(const pb::AdminRequest& request, pb::AdminResponse& response) const;
+  // Commits `request`, unless it is invalid or already applied.
+  Task<Status> Commit(const pb::AdminRequest& request);
+  Task<Status> CreateDisk(const pb::AdminRequest& request, pb::AdminResponse& response);
+  Task<Status> Attach(const pb::AdminRequest& request, pb::AdminResponse& response);
+  Task<Status> Detach(const pb::AdminRequest& request);
+  Task<Status> CreateSnapshot(const pb::AdminRequest& request);
+  Task<Status> Recover(const pb::AdminRequest& request);
+  Task<Status> Drain(const pb::AdminRequest& request);
+  Task<Status> RemoveServer(const pb::AdminRequest& request);
+  Status CheckGatewayConnected(const std::string& gateway, DiskId disk);
+
+  // Polls `check` on the disk for a short time while it returns Unavailable.
+  Task<Status> WaitForDisk(std::string name, std::function<Status(const DiskState&)> check);
+
+  LeaderContext& context_;
+  StoreMonitor& monitor_;
+  GatewaySessions& gateways_;
+  MembershipManager& membership_;
+  StatusReporter reporter_;
+};
+
+}  // namespace petal

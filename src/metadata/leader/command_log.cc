@@ -1,0 +1,70 @@
+#include "metadata/leader/command_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "protocol/conversions.h"
+
+namespace petal {
+namespace {
+
+constexpr size_t kMaxBatchSize = 2048;
+
+}  // namespace
+
+void CommandLog::Propose(pb::Command command, ResultCallback on_done) {
+  if (!halt_reason_.ok()) return on_done(halt_reason_);
+  command.set_format_version(kStateFormatVersion);
+  if (get_unix_time_ms_) command.set_unix_time_ms(get_unix_time_ms_());
+  log_.Propose(command.SerializeAsString(),
+               [on_done = std::move(on_done)](const StatusOr<std::string>& bytes) {
+                 if (!bytes.ok()) return on_done(bytes.status());
+                 pb::CommandResult result;
+                 PETAL_CHECK(result.ParseFromString(*bytes));
+                 on_done(std::move(result));
+               });
+}
+
+Task<Status> CommandLog::Commit(pb::Command command) {
+  for (const std::string& text : command.events()) spdlog::info("{}", text);
+  Future<StatusOr<pb::CommandResult>> committed(node_.loop);
+  Propose(std::move(command), committed.GetSetter());
+  const StatusOr<pb::CommandResult> result = co_await committed;
+  co_return result.ok() ? Decode(result->error()) : result.status();
+}
+
+Future<Epoch> CommandLog::CommitSegmentChange(pb::Command::SegmentChange change) {
+  Future<Epoch> committed(node_.loop);
+  *batch_.mutable_segment_changes()->add_changes() = std::move(change);
+  batch_callbacks_.emplace_back(committed.GetSetter());
+  if (batch_callbacks_.size() >= kMaxBatchSize) {
+    FlushBatch();
+  } else {
+    flush_timer_.StartIfIdle(Duration::zero(), [this] { FlushBatch(); });
+  }
+  return committed;
+}
+
+void CommandLog::AddEvent(std::string text) {
+  spdlog::info("{}", text);
+  batch_.add_events(std::move(text));
+  flush_timer_.StartIfIdle(Duration::zero(), [this] { FlushBatch(); });
+}
+
+void CommandLog::FlushBatch() {
+  flush_timer_.Cancel();
+  Propose(std::exchange(batch_, {}), [callbacks = std::exchange(batch_callbacks_, {})](
+                                         const StatusOr<pb::CommandResult>& result) {
+    for (size_t i = 0; i < callbacks.size(); ++i) {
+      callbacks[i](result.ok() && result->is_applied(static_cast<int>(i)) ? result->epoch() : 0);
+    }
+  });
+}
+
+Future<Status> CommandLog::ConfirmLeadership() {
+  Future<Status> confirmed(node_.loop);
+  log_.ConfirmLeadership(confirmed.GetSetter());
+  return confirmed;
+}
+
+}  // namespace petal

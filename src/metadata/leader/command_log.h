@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "metadata/global_state.h"
+#include "paxos/replicated_log.h"
+#include "protocol/node.h"
+#include "runtime/future.h"
+#include "runtime/task.h"
+
+namespace petal {
+
+// The leader's way to change the global state.
+class CommandLog {
+ public:
+  CommandLog(Node& node, paxos::ReplicatedLog& log, std::function<int64_t()> get_unix_time_ms)
+      : node_(node),
+        log_(log),
+        get_unix_time_ms_(std::move(get_unix_time_ms)),
+        flush_timer_(node.loop) {}
+
+  // Returns once the command has been applied, with its error if it was refused.
+  Task<Status> Commit(pb::Command command);
+
+  // Changes of one loop iteration share a command. Yields the epoch, or 0 if it did not apply.
+  Future<Epoch> CommitSegmentChange(pb::Command::SegmentChange change);
+
+  // Logs `text`, and adds it to the replicated event log.
+  void AddEvent(std::string text);
+
+  // Succeeds once the state reflects every command chosen before the call.
+  Future<Status> ConfirmLeadership();
+
+  // From now on every command fails with `reason`.
+  void Halt(const Status& reason) { halt_reason_ = reason; }
+  const Status& GetHaltReason() const { return halt_reason_; }
+
+  paxos::ReplicatedLog& GetLog() { return log_; }
+
+ private:
+  using ResultCallback = std::function<void(StatusOr<pb::CommandResult>)>;
+
+  void Propose(pb::Command command, ResultCallback on_done);
+  void FlushBatch();
+
+  Node& node_;
+  paxos::ReplicatedLog& log_;
+  std::function<int64_t()> get_unix_time_ms_;
+  Status halt_reason_;
+  pb::Command batch_;
+  std::vector<std::function<void(Epoch)>> batch_callbacks_;
+  Timer flush_timer_;
+};
+
+// What the parts of a leader share. They exist only while this server leads.
+struct LeaderContext {
+  Node& node;
+  // Only the volatile fields of state.placement may be written directly.
+  GlobalState& state;
+  CommandLog& log;
+
+  Time GetTime() const { return node.loop.GetTime(); }
+};
+
+}  // namespace petal

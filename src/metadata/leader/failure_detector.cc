@@ -1,0 +1,146 @@
+#include "metadata/leader/failure_detector.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+
+namespace petal {
+namespace {
+
+constexpr size_t kWitnessCount = 3;
+constexpr int kMaxRoundCount = 4;
+constexpr int kMissedHeartbeatCount = 3;
+constexpr Duration kRegistrationTimeout = 15s;
+
+}  // namespace
+
+// The answers to one direct probe and its witnesses' probes.
+struct FailureDetector::Round {
+  explicit Round(EventLoop& loop) : verdict(loop) {}
+
+  void Decide() {
+    if (direct_status && needed_confirmation_count <= 0) verdict.GetSetter()(Verdict::kSilent);
+    if (direct_status && pending_witness_count == 0) verdict.GetSetter()(Verdict::kInconclusive);
+  }
+
+  Future<Verdict> verdict;
+  // Set once the direct probe has failed.
+  std::optional<Status> direct_status;
+  int pending_witness_count = 0;
+  int needed_confirmation_count = 0;
+};
+
+std::vector<StoreId> FailureDetector::ListStoresNotDown(const std::string& address) const {
+  std::vector<StoreId> stores;
+  const auto endpoint = sessions_.GetEndpoints().find(address);
+  if (endpoint == sessions_.GetEndpoints().end()) return stores;
+  std::copy_if(endpoint->second.begin(), endpoint->second.end(), std::back_inserter(stores),
+               [&](StoreId store) { return !monitor_.IsDown(store); });
+  return stores;
+}
+
+void FailureDetector::Suspect(const std::string& address) {
+  if (ListStoresNotDown(address).empty() || !probing_.insert(address).second) return;
+  tasks_.Spawn(Probe(address));
+}
+
+void FailureDetector::Tick() {
+  const Duration timeout = kMissedHeartbeatCount * context_.node.GetTiming().heartbeat_interval;
+  for (const auto& [address, stores] : sessions_.GetEndpoints()) {
+    const ServerSession* session = sessions_.FindSession(address);
+    if (session != nullptr) unregistered_times_.erase(address);
+    if (session == nullptr ||
+        context_.GetTime() - session->channel->GetLastReceiveTime() > timeout) {
+      Suspect(address);
+    }
+  }
+}
+
+std::vector<std::shared_ptr<Channel>> FailureDetector::ChooseWitnesses(const std::string& address) {
+  std::vector<std::shared_ptr<Channel>> witnesses;
+  const std::map<std::string, ServerSession>& sessions = sessions_.GetSessions();
+  if (sessions.empty()) return witnesses;
+  auto entry = std::next(sessions.begin(),
+                         static_cast<ptrdiff_t>(context_.node.loop.GetRandom() % sessions.size()));
+  for (size_t i = 0; i < sessions.size() && witnesses.size() < kWitnessCount; ++i, ++entry) {
+    if (entry == sessions.end()) entry = sessions.begin();
+    if (entry->first != address && !IsSuspected(entry->first)) {
+      witnesses.push_back(entry->second.channel);
+    }
+  }
+  return witnesses;
+}
+
+Task<FailureDetector::Verdict> FailureDetector::RunRound(std::string address,
+                                                         bool may_use_session) {
+  const Timing& timing = context_.node.GetTiming();
+  const auto round = std::make_shared<Round>(context_.node.loop);
+  const std::vector<std::shared_ptr<Channel>> witnesses = ChooseWitnesses(address);
+  round->pending_witness_count = static_cast<int>(witnesses.size());
+  round->needed_confirmation_count = witnesses.empty() ? 0 : 1;
+
+  const ServerSession* session = sessions_.FindSession(address);
+  const bool uses_session = session != nullptr && may_use_session;
+  const auto channel = uses_session ? session->channel : Channel::Connect(context_.node, address);
+  pb::Request request = MakePing();
+  if (session == nullptr) request.set_announce_leader(context_.node.name);
+  channel->Call(request, timing.probe_timeout,
+                [round, direct = channel.get()](const CallResult& result) {
+                  const auto decide = round->verdict.GetSetter();
+                  if (result.ok()) decide(Verdict::kAlive);
+                  if (absl::IsFailedPrecondition(direct->GetCloseReason()))
+                    decide(Verdict::kRefused);
+                  // A process that is exiting resets connections before it refuses them.
+                  if (absl::IsAborted(direct->GetCloseReason())) decide(Verdict::kInconclusive);
+                  round->direct_status = result.status();
+                  round->Decide();
+                });
+  request.mutable_probe()->set_address(address);
+  for (const std::shared_ptr<Channel>& witness : witnesses) {
+    witness->Call(request, 2 * timing.probe_timeout, [round](const CallResult& result) {
+      --round->pending_witness_count;
+      if (result.ok() && result->is_reachable()) round->verdict.GetSetter()(Verdict::kAlive);
+      if (result.ok()) --round->needed_confirmation_count;
+      round->Decide();
+    });
+  }
+  const Time start_time = context_.GetTime();
+  const Verdict verdict = co_await round->verdict;
+  // A leader that was paused itself has not given the server a fair time to answer.
+  const bool was_paused = context_.GetTime() - start_time > 3 * timing.probe_timeout;
+  co_return verdict == Verdict::kSilent&& was_paused ? Verdict::kInconclusive : verdict;
+}
+
+Task<> FailureDetector::Probe(std::string address) {
+  Verdict verdict = Verdict::kInconclusive;
+  Epoch session_epoch = 0;
+  for (int round = 0; round < kMaxRoundCount && verdict == Verdict::kInconclusive; ++round) {
+    if (round > 1) co_await Sleep(context_.node.loop, round * 2ms);
+    const ServerSession* session = sessions_.FindSession(address);
+    session_epoch = session == nullptr ? 0 : session->epoch;
+    verdict = co_await RunRound(address, /*may_use_session=*/round == 0);
+  }
+  probing_.erase(address);
+  const ServerSession* session = sessions_.FindSession(address);
+  // The verdict is about an earlier process or connection.
+  if (session != nullptr && session->epoch != session_epoch) co_return;
+
+  std::string reason;
+  if (verdict == Verdict::kRefused) {
+    reason = "its process has exited";
+  } else if (verdict == Verdict::kSilent) {
+    MarkCovered("metadata.silent_failure");
+    reason = "it does not answer";
+  } else if (session == nullptr) {
+    const Time first_time =
+        unregistered_times_.try_emplace(address, context_.GetTime()).first->second;
+    if (context_.GetTime() - first_time > kRegistrationTimeout)
+      reason = "it does not reach the leader";
+  }
+  if (reason.empty()) co_return;
+  unregistered_times_.erase(address);
+  sessions_.Close(address);
+  monitor_.MarkDown(ListStoresNotDown(address), reason);
+}
+
+}  // namespace petal

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "metadata/leader/server_sessions.h"
+
+namespace petal {
+
+// Decides whether a suspected storage server is down. A refused connection is proof. Silence counts
+// only if another storage server confirms it, so neither a paused leader nor a bad link to the
+// leader takes a healthy server out.
+class FailureDetector {
+ public:
+  FailureDetector(LeaderContext& context, StoreMonitor& monitor, ServerSessions& sessions)
+      : context_(context), monitor_(monitor), sessions_(sessions) {}
+
+  // Probes the server at `address`, unless it is down or being probed.
+  void Suspect(const std::string& address);
+  bool IsSuspected(const std::string& address) const { return probing_.contains(address); }
+
+  // Suspects the servers that have missed their heartbeats.
+  void Tick();
+
+ private:
+  enum class Verdict { kAlive, kRefused, kSilent, kInconclusive };
+  struct Round;
+
+  Task<> Probe(std::string address);
+  Task<Verdict> RunRound(std::string address, bool may_use_session);
+  std::vector<std::shared_ptr<Channel>> ChooseWitnesses(const std::string& address);
+  std::vector<StoreId> ListStoresNotDown(const std::string& address) const;
+
+  LeaderContext& context_;
+  StoreMonitor& monitor_;
+  ServerSessions& sessions_;
+  std::set<std::string> probing_;
+  // When each server without a session was first found alive.
+  std::map<std::string, Time> unregistered_times_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

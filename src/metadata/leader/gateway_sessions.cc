@@ -1,0 +1,180 @@
+#include "metadata/leader/gateway_sessions.h"
+
+#include <algorithm>
+
+#include "metadata/commands/commands.h"
+#include "protocol/conversions.h"
+
+namespace petal {
+namespace {
+
+pb::DiskView DescribeDisk(const DiskState& disk, const std::string& gateway) {
+  const pb::DiskRecord& record = disk.record;
+  pb::DiskView view;
+  const auto add_export = [&](const auto& source, const std::string& name, Layer layer) {
+    if (std::count(source.attachments().begin(), source.attachments().end(), gateway) == 0) return;
+    pb::DiskView::Export& description = *view.add_exports();
+    description.set_name(name);
+    description.set_size_bytes(source.size_bytes());
+    description.set_snapshot_layer(layer);
+  };
+  add_export(record, record.name(), 0);
+  for (const pb::SnapshotRecord& snapshot : record.snapshots()) {
+    add_export(snapshot, record.name() + "@" + snapshot.name(), snapshot.layer());
+  }
+  view.set_id(record.id());
+  view.set_slot_count(static_cast<uint32_t>(disk.segments.size()));
+  view.set_generation(record.generation());
+  view.set_owner_instance(record.owner_instance());
+  view.set_tenure_start(record.tenure_start());
+  view.set_head_layer(record.head_layer());
+  view.set_has_pending_snapshot(disk.HasPendingSnapshot());
+  view.set_release_requested(record.release_requested());
+  view.set_is_shared(record.attachments_size() > 1);
+  return view;
+}
+
+}  // namespace
+
+GatewaySessions::GatewaySessions(LeaderContext& context, std::function<void(Channel&)> disconnect)
+    : context_(context),
+      disconnect_(std::move(disconnect)),
+      start_time_(context.GetTime()),
+      update_timer_(context.node.loop) {}
+
+GatewaySessions::~GatewaySessions() {
+  for (auto& [key, session] : sessions_) disconnect_(*session.channel);
+}
+
+Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
+                                           pb::RegisterGateway request) {
+  const GlobalState& state = context_.state;
+  PETAL_CO_RETURN_IF_ERROR(co_await context_.log.ConfirmLeadership());
+  PETAL_CO_RETURN_IF_ERROR(context_.log.GetHaltReason());
+  if (request.highest_epoch() > state.epoch) {
+    co_return absl::FailedPreconditionError("the global state is older than this gateway has seen");
+  }
+  PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareGatewayRegistration(state, request));
+  if (mutation) {
+    pb::Command command;
+    *command.mutable_register_gateway() = request;
+    PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
+  }
+  const pb::GatewayRecord& gateway = state.gateways.at(request.name());
+  if (!channel->IsOpen() || FindSession(*channel) != nullptr ||
+      gateway.instance() != request.instance() || request.shard_index() >= gateway.shard_count()) {
+    co_return absl::UnavailableError("the registration is outdated");
+  }
+  const Key key(request.name(), request.shard_index());
+  for (auto entry = sessions_.lower_bound({request.name(), 0});
+       entry != sessions_.end() && entry->first.first == request.name();) {
+    const auto other = entry++;
+    if (other->first == key || other->second.instance != request.instance()) Close(other->second);
+  }
+  GatewaySession& session = sessions_[key] = {key.first, key.second, request.instance(), channel};
+  channel_sessions_[channel.get()] = &session;
+  co_return pb::Response();
+}
+
+Status GatewaySessions::Subscribe(Channel& channel) {
+  GatewaySession* session = FindSession(channel);
+  if (session == nullptr) return absl::UnavailableError("not registered");
+  session->is_subscribed = true;
+  SendUpdate(*session);
+  return absl::OkStatus();
+}
+
+void GatewaySessions::Close(const GatewaySession& session) {
+  const std::shared_ptr<Channel> channel = session.channel;
+  close_times_[session.name] = channel->GetLastReceiveTime();
+  channel_sessions_.erase(channel.get());
+  sessions_.erase(Key(session.name, session.shard_index));
+  disconnect_(*channel);
+}
+
+GatewaySession* GatewaySessions::FindSession(const Channel& channel) {
+  const auto session = channel_sessions_.find(&channel);
+  return session == channel_sessions_.end() ? nullptr : session->second;
+}
+
+GatewaySession* GatewaySessions::FindSession(const std::string& gateway, DiskId disk) {
+  const auto record = context_.state.gateways.find(gateway);
+  if (record == context_.state.gateways.end()) return nullptr;
+  const auto entry = sessions_.find({gateway, disk % record->second.shard_count()});
+  if (entry == sessions_.end()) return nullptr;
+  GatewaySession& session = entry->second;
+  return session.is_subscribed && session.instance == record->second.instance() ? &session
+                                                                                : nullptr;
+}
+
+Duration GatewaySessions::GetSilence(const std::string& gateway, DiskId disk) {
+  if (const GatewaySession* session = FindSession(gateway, disk)) {
+    return context_.GetTime() - session->channel->GetLastReceiveTime();
+  }
+  const auto close_time = close_times_.find(gateway);
+  return context_.GetTime() - (close_time == close_times_.end() ? start_time_ : close_time->second);
+}
+
+bool GatewaySessions::IsConnected(const std::string& gateway, DiskId disk) {
+  return FindSession(gateway, disk) != nullptr &&
+         GetSilence(gateway, disk) < 4 * context_.node.GetTiming().heartbeat_interval;
+}
+
+GatewaySession* GatewaySessions::MarkChanged(const std::string& gateway, DiskId disk) {
+  GatewaySession* session = FindSession(gateway, disk);
+  if (session == nullptr) return nullptr;
+  changed_sessions_.emplace(gateway, session->shard_index);
+  update_timer_.StartIfIdle(Duration::zero(), [this] {
+    for (const Key& key : std::exchange(changed_sessions_, {})) {
+      const auto entry = sessions_.find(key);
+      if (entry != sessions_.end() && entry->second.is_subscribed) SendUpdate(entry->second);
+    }
+  });
+  return session;
+}
+
+void GatewaySessions::OnSegmentActivated(SegmentId id) {
+  for (const std::string& gateway : context_.state.disks.at(id.disk).ListGateways()) {
+    if (GatewaySession* session = MarkChanged(gateway, id.disk))
+      session->changed_segments.insert(id);
+  }
+}
+
+void GatewaySessions::OnDiskChanged(const DiskState& disk,
+                                    const std::set<std::string>& old_gateways) {
+  const DiskId id = disk.record.id();
+  std::set<std::string> gateways = disk.ListGateways();
+  for (const std::string& gateway : old_gateways) {
+    // If it is attached again before the next update, it has missed segment changes in between.
+    GatewaySession* session = FindSession(gateway, id);
+    if (gateways.insert(gateway).second && session != nullptr) session->known_disks.erase(id);
+  }
+  for (const std::string& gateway : gateways) {
+    if (GatewaySession* session = MarkChanged(gateway, id)) session->changed_disks.insert(id);
+  }
+}
+
+void GatewaySessions::SendUpdate(GatewaySession& session) {
+  GlobalState& state = context_.state;
+  pb::Request request;
+  pb::MapUpdate& update = *request.mutable_map_update();
+  update.set_epoch(state.epoch);
+  for (const DiskId id : state.gateway_disks[session.name]) {
+    if (FindSession(session.name, id) != &session) continue;
+    update.add_disk_ids(id);
+    const bool is_new = session.known_disks.insert(id).second;
+    if (!is_new && !session.changed_disks.contains(id)) continue;
+    const DiskState& disk = state.disks.at(id);
+    *update.add_disks() = DescribeDisk(disk, session.name);
+    for (uint32_t index = 0; is_new && index < disk.segments.size(); ++index) {
+      session.changed_segments.insert({id, index});
+    }
+  }
+  for (const SegmentId id : std::exchange(session.changed_segments, {})) {
+    if (session.known_disks.contains(id.disk)) *update.add_segments() = Encode(state.BuildView(id));
+  }
+  session.changed_disks.clear();
+  session.channel->Notify(request);
+}
+
+}  // namespace petal

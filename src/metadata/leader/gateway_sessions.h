@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "metadata/leader/command_log.h"
+#include "protocol/channel.h"
+
+namespace petal {
+
+// The connection of one gateway thread, and the changes that it has not yet been sent.
+struct GatewaySession {
+  std::string name;
+  uint32_t shard_index = 0;
+  uint64_t instance = 0;
+  std::shared_ptr<Channel> channel;
+  bool is_subscribed = false;
+  Epoch applied_epoch = 0;
+  std::set<DiskId> known_disks;
+  std::set<DiskId> changed_disks;
+  std::set<SegmentId> changed_segments;
+};
+
+// Registers gateways and keeps them informed of their disks.
+class GatewaySessions {
+ public:
+  GatewaySessions(LeaderContext& context, std::function<void(Channel&)> disconnect);
+  ~GatewaySessions();
+
+  Task<CallResult> Register(std::shared_ptr<Channel> channel, pb::RegisterGateway request);
+  Status Subscribe(Channel& channel);
+  void Close(const GatewaySession& session);
+
+  // These return null if there is no such session.
+  GatewaySession* FindSession(const Channel& channel);
+  // Only a subscribed session of the gateway's present instance.
+  GatewaySession* FindSession(const std::string& gateway, DiskId disk);
+
+  // Returns for how long the gateway thread that serves `disk` has not been heard from.
+  Duration GetSilence(const std::string& gateway, DiskId disk);
+  bool IsConnected(const std::string& gateway, DiskId disk);
+
+  void OnSegmentActivated(SegmentId id);
+  void OnDiskChanged(const DiskState& disk, const std::set<std::string>& old_gateways);
+
+ private:
+  using Key = std::pair<std::string, uint32_t>;
+
+  GatewaySession* MarkChanged(const std::string& gateway, DiskId disk);
+  void SendUpdate(GatewaySession& session);
+
+  LeaderContext& context_;
+  std::function<void(Channel&)> disconnect_;
+  const Time start_time_;
+  std::map<Key, GatewaySession> sessions_;
+  std::map<const Channel*, GatewaySession*> channel_sessions_;
+  std::map<std::string, Time> close_times_;
+  std::set<Key> changed_sessions_;
+  Timer update_timer_;
+};
+
+}  // namespace petal

@@ -1,0 +1,257 @@
+#include "metadata/leader/leader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "metadata/commands/commands.h"
+#include "protocol/conversions.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kTickInterval = 25ms;
+constexpr int kTicksPerDetection = 10;
+constexpr Duration kFaultyAvoidanceTime = 1s;
+constexpr Duration kUnreachableAvoidanceTime = 10s;
+// An owner that is asked to release a disk loses it after this much silence.
+constexpr Duration kOwnerSilenceTimeout = 2s;
+// A detached owner that cannot finish its requests loses the disk after this time.
+constexpr Duration kDetachTimeout = 5s;
+
+Task<> Respond(Task<CallResult> handler, Responder responder) {
+  CallResult result = co_await handler;
+  responder.Send(std::move(result));
+}
+
+}  // namespace
+
+Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
+               std::function<int64_t()> get_unix_time_ms,
+               const std::function<void(Channel&)>& disconnect)
+    : log_(node, log, std::move(get_unix_time_ms)),
+      context_{node, state, log_},
+      monitor_(context_, [this](StoreId store) { reconciler_.MarkStore(store); }),
+      servers_(context_, monitor_, disconnect),
+      gateways_(context_, disconnect),
+      detector_(context_, monitor_, servers_),
+      reconciler_(context_, monitor_, servers_, gateways_, detector_),
+      membership_(context_, monitor_, reconciler_),
+      admin_(context_, monitor_, gateways_, reconciler_, membership_) {
+  state.observer = this;
+  for (auto& [id, store] : state.placement.stores) store.is_up = true;
+  for (const auto& [id, disk] : state.disks) {
+    if (disk.record.release_requested()) release_times_[id] = context_.GetTime();
+  }
+  tasks_.Spawn(RunTicks());
+}
+
+Leader::~Leader() { context_.state.observer = nullptr; }
+
+Task<> Leader::RunTicks() {
+  for (int tick = 0;; tick = (tick + 1) % kTicksPerDetection) {
+    // The first round of probes also tells every storage server who leads.
+    if (tick == 0) detector_.Tick();
+    monitor_.Tick();
+    reconciler_.Tick();
+    RevokeOverdueOwners();
+    co_await Sleep(context_.node.loop, kTickInterval);
+  }
+}
+
+void Leader::OnSegmentActivated(SegmentId id, const SegmentConfig& old_config) {
+  servers_.OnSegmentActivated(id, old_config);
+  gateways_.OnSegmentActivated(id);
+  reconciler_.MarkSegment(id);
+}
+
+void Leader::OnDiskChanged(const DiskState& disk, const std::set<std::string>& old_gateways) {
+  servers_.OnDiskChanged(disk);
+  gateways_.OnDiskChanged(disk, old_gateways);
+  if (!disk.IsHandedOver()) reconciler_.MarkDisk(disk.record.id());
+  if (disk.record.release_requested()) {
+    release_times_.try_emplace(disk.record.id(), context_.GetTime());
+  } else {
+    release_times_.erase(disk.record.id());
+  }
+}
+
+void Leader::OnDiskDeleting(const DiskState& disk) {
+  servers_.OnDiskChanged(disk);
+  reconciler_.MarkDisk(disk.record.id());
+}
+
+void Leader::OnSlotMoved(DiskId disk, uint32_t slot) {
+  const auto slot_count = static_cast<uint32_t>(context_.state.disks.at(disk).segments.size());
+  reconciler_.MarkSegment({disk, slot});
+  reconciler_.MarkSegment({disk, (slot + slot_count - 1) % slot_count});
+}
+
+void Leader::OnStoreChanged(StoreId store) {
+  servers_.OnStoreChanged(store);
+  reconciler_.MarkStore(store);
+  membership_.RequestPlanning();
+}
+
+void Leader::HandleRequest(Channel& channel, const pb::Request& request) {
+  Responder responder(channel, request);
+  const pb::Role role = channel.GetPeer().role();
+  if (role == pb::ROLE_GATEWAY) return HandleGatewayRequest(channel, request, std::move(responder));
+  if (role == pb::ROLE_ADMIN && request.has_admin()) {
+    tasks_.Spawn(Respond(admin_.HandleRequest(request.admin()), std::move(responder)));
+  } else if (role == pb::ROLE_STORAGE && request.has_register_server() &&
+             request.register_server().name() == channel.GetPeer().name()) {
+    tasks_.Spawn(Respond(servers_.Register(channel.shared_from_this(), request.register_server()),
+                         std::move(responder)));
+  } else if (request.has_subscribe()) {
+    responder.SendStatus(servers_.Subscribe(channel, request.subscribe().known_epoch()));
+  } else if (request.has_server_heartbeat()) {
+    responder.SendStatus(HandleServerHeartbeat(channel, request.server_heartbeat()));
+  } else {
+    responder.SendStatus(absl::PermissionDeniedError("this credential does not allow the request"));
+  }
+}
+
+void Leader::HandleClosedChannel(Channel& channel) {
+  if (const GatewaySession* session = gateways_.FindSession(channel)) gateways_.Close(*session);
+  if (const ServerSession* session = servers_.FindSession(channel)) {
+    const std::string address = session->address;
+    servers_.Close(address);
+    detector_.Suspect(address);
+  }
+}
+
+Status Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat& heartbeat) {
+  const ServerSession* session = servers_.FindSession(channel);
+  if (session == nullptr) return absl::UnavailableError("not registered");
+  std::vector<StoreId> healthy;
+  for (const pb::ServerHeartbeat::Store& store : heartbeat.stores()) {
+    if (servers_.FindSession(store.id()) != session) {
+      return absl::UnavailableError("a device was removed or registered again");
+    }
+    monitor_.RecordHeartbeat(store, heartbeat.is_stopping());
+    if (!store.failure().empty()) {
+      monitor_.MarkDown({store.id()}, store.failure());
+      continue;
+    }
+    healthy.push_back(store.id());
+    membership_.RecordDiskUsage(store);
+    HandleReplicaReports(store);
+  }
+  monitor_.MarkUp(healthy);
+  return absl::OkStatus();
+}
+
+void Leader::HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat) {
+  const GlobalState& state = context_.state;
+  const StoreId store = heartbeat.id();
+  const auto is_up_to_date = [&](const pb::ServerHeartbeat::Replica& report) {
+    const SegmentRecord* segment = state.FindSegment(Decode(report.segment()));
+    const ReplicaEntry* entry = segment == nullptr ? nullptr : segment->config.FindReplica(store);
+    return entry != nullptr && entry->IsInWriteSet() && entry->join_epoch == report.join_epoch() &&
+           segment->config.generation == report.generation();
+  };
+  for (const auto& report : heartbeat.synced()) {
+    if (is_up_to_date(report)) reconciler_.RecordSynced(store, report);
+  }
+  for (const auto& report : heartbeat.faulty()) {
+    if (!is_up_to_date(report)) continue;
+    reconciler_.AvoidReplica(Decode(report.segment()), store, kFaultyAvoidanceTime);
+  }
+  for (const auto& report : heartbeat.stalled()) {
+    if (!is_up_to_date(report)) continue;
+    const pb::DiskRecord& disk = state.disks.at(report.segment().disk()).record;
+    if (disk.generation() == report.generation() && !disk.owner().empty() &&
+        gateways_.GetSilence(disk.owner(), disk.id()) > kOwnerSilenceTimeout) {
+      tasks_.Spawn(RevokeOwner(disk.id(), "it is silent and repair has to proceed"));
+    }
+  }
+}
+
+void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
+                                  Responder responder) {
+  if (request.has_register_gateway() &&
+      request.register_gateway().name() == channel.GetPeer().name()) {
+    return tasks_.Spawn(
+        Respond(gateways_.Register(channel.shared_from_this(), request.register_gateway()),
+                std::move(responder)));
+  }
+  GatewaySession* session = gateways_.FindSession(channel);
+  Status status;
+  if (session == nullptr) {
+    status = absl::PermissionDeniedError("this credential does not allow the request");
+  } else if (request.has_subscribe()) {
+    status = gateways_.Subscribe(channel);
+  } else if (request.has_gateway_heartbeat()) {
+    session->applied_epoch = request.gateway_heartbeat().applied_epoch();
+  } else if (request.has_suspect()) {
+    detector_.Suspect(request.suspect().address());
+    if (request.suspect().is_persistent())
+      AvoidUnreachableServer(*session, request.suspect().address());
+  } else if (request.has_owner_request()) {
+    pb::Command command;
+    command.mutable_owner()->set_gateway(session->name);
+    command.mutable_owner()->set_instance(session->instance);
+    *command.mutable_owner()->mutable_request() = request.owner_request();
+    return tasks_.Spawn(Respond(HandleOwnerRequest(std::move(command)), std::move(responder)));
+  } else {
+    status = absl::PermissionDeniedError("this credential does not allow the request");
+  }
+  responder.SendStatus(status);
+}
+
+Task<CallResult> Leader::HandleOwnerRequest(pb::Command command) {
+  PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation,
+                            PrepareOwnerCommand(context_.state, command.owner()));
+  if (mutation) PETAL_CO_RETURN_IF_ERROR(co_await log_.Commit(std::move(command)));
+  co_return pb::Response();
+}
+
+// The server is alive, but this gateway cannot reach it by any path.
+void Leader::AvoidUnreachableServer(const GatewaySession& session, const std::string& address) {
+  const GlobalState& state = context_.state;
+  for (const DiskId disk_id : session.known_disks) {
+    const DiskState& disk = state.disks.at(disk_id);
+    if (disk.record.owner_instance() != session.instance) continue;
+    for (uint32_t index = 0; index < disk.segments.size(); ++index) {
+      const SegmentConfig& config = disk.segments[index].config;
+      for (const ReplicaEntry& entry : config.replicas) {
+        if (!entry.IsInWriteSet() || !monitor_.IsUp(entry.store) ||
+            state.stores.at(entry.store).record.address() != address ||
+            !config.HasOtherCurrentReplica(entry.store)) {
+          continue;
+        }
+        MarkCovered("metadata.avoid_unreachable");
+        reconciler_.AvoidReplica({disk_id, index}, entry.store, kUnreachableAvoidanceTime);
+      }
+    }
+  }
+}
+
+void Leader::RevokeOverdueOwners() {
+  for (const auto& [id, request_time] : release_times_) {
+    const pb::DiskRecord& disk = context_.state.disks.at(id).record;
+    const bool is_attached =
+        std::count(disk.attachments().begin(), disk.attachments().end(), disk.owner()) != 0;
+    if (gateways_.GetSilence(disk.owner(), id) > kOwnerSilenceTimeout ||
+        (!is_attached && context_.GetTime() - request_time > kDetachTimeout)) {
+      tasks_.Spawn(RevokeOwner(id, "it did not release the disk"));
+    }
+  }
+}
+
+Task<> Leader::RevokeOwner(DiskId disk, std::string reason) {
+  if (!revoking_.insert(disk).second) co_return;
+  MarkCovered("metadata.revoke_owner");
+  const pb::DiskRecord& record = context_.state.disks.at(disk).record;
+  pb::Command command;
+  command.mutable_revoke()->set_disk(disk);
+  command.mutable_revoke()->set_generation(record.generation());
+  command.add_events(fmt::format("{} lost disk {}: {}", record.owner(), record.name(), reason));
+  const Status status = co_await log_.Commit(std::move(command));
+  status.IgnoreError();
+  revoking_.erase(disk);
+}
+
+}  // namespace petal

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "metadata/leader/admin_service.h"
+
+namespace petal {
+
+// Everything that a metadata server does only while it leads. It routes requests and state changes
+// to its parts, and takes disks from owners that have gone silent.
+class Leader final : private StateObserver {
+ public:
+  Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
+         std::function<int64_t()> get_unix_time_ms,
+         const std::function<void(Channel&)>& disconnect);
+  ~Leader() override;
+
+  void HandleRequest(Channel& channel, const pb::Request& request);
+  void HandleClosedChannel(Channel& channel);
+
+ private:
+  void OnSegmentActivated(SegmentId id, const SegmentConfig& old_config) override;
+  void OnDiskChanged(const DiskState& disk, const std::set<std::string>& old_gateways) override;
+  void OnDiskDeleting(const DiskState& disk) override;
+  void OnSlotMoved(DiskId disk, uint32_t slot) override;
+  void OnStoreChanged(StoreId store) override;
+
+  Status HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat& heartbeat);
+  void HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat);
+  void HandleGatewayRequest(Channel& channel, const pb::Request& request, Responder responder);
+  Task<CallResult> HandleOwnerRequest(pb::Command command);
+  void AvoidUnreachableServer(const GatewaySession& session, const std::string& address);
+  Task<> RunTicks();
+  void RevokeOverdueOwners();
+  Task<> RevokeOwner(DiskId disk, std::string reason);
+
+  CommandLog log_;
+  LeaderContext context_;
+  StoreMonitor monitor_;
+  ServerSessions servers_;
+  GatewaySessions gateways_;
+  FailureDetector detector_;
+  Reconciler reconciler_;
+  MembershipManager membership_;
+  AdminService admin_;
+  // Since when each disk's owner has been asked to release it.
+  std::map<DiskId, Time> release_times_;
+  std::set<DiskId> revoking_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

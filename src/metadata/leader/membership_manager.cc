@@ -1,0 +1,186 @@
+#include "metadata/leader/membership_manager.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "metadata/commands/membership_commands.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kTickInterval = 100ms;
+constexpr Duration kExpulsionInterval = 500ms;
+constexpr Duration kBusyPlanningInterval = 300ms;
+constexpr Duration kIdlePlanningInterval = 10s;
+constexpr Duration kCounterInterval = 5s;
+// From this many servers down at once, the cause is probably shared and temporary.
+constexpr size_t kMassFailureCount = 3;
+// The weight of one report in the estimate of a disk's size.
+constexpr double kUsageWeight = 0.1;
+
+}  // namespace
+
+MembershipManager::MembershipManager(LeaderContext& context, StoreMonitor& monitor,
+                                     const Reconciler& reconciler)
+    : context_(context),
+      monitor_(monitor),
+      reconciler_(reconciler),
+      placement_lock_(context.node.loop, 1) {
+  tasks_.Spawn(Run());
+}
+
+void MembershipManager::RequestPlanning() {
+  is_balanced_ = false;
+  planning_time_ = std::min(planning_time_, context_.GetTime() + kBusyPlanningInterval);
+}
+
+Task<> MembershipManager::Run() {
+  Time expulsion_time;
+  Time counter_time = context_.GetTime() + kCounterInterval;
+  while (true) {
+    co_await Sleep(context_.node.loop, kTickInterval);
+    const Time now = context_.GetTime();
+    if (now >= expulsion_time) {
+      expulsion_time = now + kExpulsionInterval;
+      co_await UpdateExpulsions();
+    }
+    if (now >= planning_time_) co_await RunPlanner();
+    if (now >= counter_time) {
+      counter_time = now + kCounterInterval;
+      co_await RecordCounters();
+    }
+  }
+}
+
+Task<Status> MembershipManager::SetExpelled(std::vector<StoreId> stores, bool is_expelled,
+                                            std::string event) {
+  pb::Command command;
+  command.mutable_set_expelled()->mutable_stores()->Add(stores.begin(), stores.end());
+  command.mutable_set_expelled()->set_is_expelled(is_expelled);
+  command.add_events(std::move(event));
+  co_return co_await context_.log.Commit(std::move(command));
+}
+
+Task<> MembershipManager::UpdateExpulsions() {
+  const GlobalState& state = context_.state;
+  const Duration timeout = context_.node.GetTiming().expulsion_timeout;
+  std::map<ServerId, std::vector<StoreId>> overdue;
+  std::map<ServerId, std::vector<StoreId>> returned;
+  std::set<ServerId> down_servers;
+  std::set<ServerId> up_servers;
+  for (const auto& [id, store] : state.stores) {
+    const StoreHealth& health = monitor_.GetHealth(id);
+    const ServerId server = store.record.server();
+    if (health.liveness == Liveness::kUp) up_servers.insert(server);
+    if (store.record.is_expelled()) {
+      if (monitor_.GetFacts(id).MayJoin() && !store.record.is_replaced())
+        returned[server].push_back(id);
+    } else if (health.liveness == Liveness::kDown) {
+      down_servers.insert(server);
+      if (context_.GetTime() - health.change_time > timeout) overdue[server].push_back(id);
+    }
+  }
+  std::erase_if(down_servers, [&](ServerId server) { return up_servers.contains(server); });
+  held_servers_ = down_servers.size() >= kMassFailureCount ? down_servers : std::set<ServerId>();
+
+  for (const bool is_expelled : {true, false}) {
+    for (const auto& entry : is_expelled ? overdue : returned) {
+      if (held_servers_.contains(entry.first) || !state.servers.contains(entry.first)) continue;
+      MarkCovered(is_expelled ? "metadata.expel" : "metadata.readmit");
+      std::string event = fmt::format("{} devices of {} ", entry.second.size(),
+                                      state.servers.at(entry.first).name());
+      event += is_expelled ? fmt::format("are expelled after {:g} s down", ToSeconds(timeout))
+                           : "have returned after their expulsion";
+      const Status status = co_await SetExpelled(entry.second, is_expelled, std::move(event));
+      status.IgnoreError();
+    }
+  }
+}
+
+void MembershipManager::RecordDiskUsage(const pb::ServerHeartbeat::Store& heartbeat) {
+  for (const pb::ServerHeartbeat::DiskUsage& usage : heartbeat.disk_usages()) {
+    if (usage.replica_count() == 0 || !context_.state.disks.contains(usage.disk())) continue;
+    const double bytes = static_cast<double>(usage.used_bytes()) / usage.replica_count();
+    double& estimate = replica_bytes_.try_emplace(usage.disk(), bytes).first->second;
+    estimate += kUsageWeight * (bytes - estimate);
+  }
+}
+
+void MembershipManager::UpdatePlacementInput() {
+  GlobalState& state = context_.state;
+  std::erase_if(replica_bytes_, [&](const auto& entry) {
+    const auto disk = state.placement.disks.find(entry.first);
+    if (disk == state.placement.disks.end()) return true;
+    disk->second.used_bytes = static_cast<uint64_t>(entry.second) * disk->second.slots.size();
+    return false;
+  });
+  state.placement.active_copy_counts.clear();
+  for (const SegmentId id : reconciler_.GetUnsettledSegments()) {
+    const SegmentRecord* segment = state.FindSegment(id);
+    if (segment == nullptr) continue;
+    std::set<StoreId> involved;
+    for (const StoreId home : state.GetHomes(id)) {
+      const ReplicaEntry* entry = segment->config.FindReplica(home);
+      if ((entry == nullptr || !entry->IsCurrent()) && monitor_.IsUp(home)) involved.insert(home);
+    }
+    if (involved.empty()) continue;
+    for (const ReplicaEntry& entry : segment->config.replicas) {
+      if (entry.IsCurrent()) involved.insert(entry.store);
+    }
+    for (const StoreId store : involved) ++state.placement.active_copy_counts[store];
+  }
+}
+
+Task<> MembershipManager::RunPlanner() {
+  const GlobalState& state = context_.state;
+  planning_time_ = context_.GetTime() + kBusyPlanningInterval;
+  const bool knows_all_stores =
+      std::all_of(state.stores.begin(), state.stores.end(), [&](const auto& entry) {
+        return monitor_.GetHealth(entry.first).liveness != Liveness::kUnknown;
+      });
+  if (!knows_all_stores) co_return;
+
+  const Semaphore::Permit lock = co_await placement_lock_.Acquire();
+  UpdatePlacementInput();
+  PlacementChange change = PlanEvacuation(state.placement);
+  if (change.IsEmpty() && held_servers_.empty()) change = PlanRebalancing(state.placement);
+  if (change.IsEmpty()) {
+    // While copies are under way, the planner may only be holding back.
+    if (!state.placement.active_copy_counts.empty()) co_return;
+    is_balanced_ = true;
+    planning_time_ = context_.GetTime() + kIdlePlanningInterval;
+    co_return;
+  }
+  MarkCovered("metadata.move_slots");
+  is_balanced_ = false;
+  pb::Command command;
+  *command.mutable_placement() = EncodePlacementChange(change);
+  const Status status = co_await context_.log.Commit(std::move(command));
+  status.IgnoreError();
+}
+
+Task<> MembershipManager::RecordCounters() {
+  const GlobalState& state = context_.state;
+  pb::Command command;
+  for (const auto& [id, store] : state.stores) {
+    const StoreHealth& health = monitor_.GetHealth(id);
+    const bool has_advanced = health.incarnation == store.record.incarnation() &&
+                              health.commit_counter > store.record.commit_counter();
+    if (!has_advanced && !(store.record.is_replaced() && !state.HoldsData(id))) continue;
+    pb::Command::Counters::Store& counters = *command.mutable_counters()->add_stores();
+    counters.set_id(id);
+    counters.set_incarnation(store.record.incarnation());
+    if (!has_advanced) continue;
+    counters.set_commit_counter(health.commit_counter);
+    counters.set_repair_bytes(health.repair_bytes);
+  }
+  if (!command.has_counters()) co_return;
+  // It may forget a store that a concurrent plan would use.
+  const Semaphore::Permit lock = co_await placement_lock_.Acquire();
+  const Status status = co_await context_.log.Commit(std::move(command));
+  status.IgnoreError();
+}
+
+}  // namespace petal

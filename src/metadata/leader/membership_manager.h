@@ -1,0 +1,46 @@
+#pragma once
+
+#include "metadata/leader/reconciler.h"
+#include "runtime/semaphore.h"
+
+namespace petal {
+
+// The leader's slow decisions: it expels stores that stay down, readmits those that return, runs
+// the placement planner, and records commit counters.
+class MembershipManager {
+ public:
+  MembershipManager(LeaderContext& context, StoreMonitor& monitor, const Reconciler& reconciler);
+
+  // The planner runs again soon, and the cluster counts as rebalancing until it has.
+  void RequestPlanning();
+  bool IsBalanced() const { return is_balanced_; }
+
+  // The servers whose expulsion is held because too many are down at once.
+  const std::set<ServerId>& GetHeldServers() const { return held_servers_; }
+
+  // Held from planning a change of disks or rings until it is committed.
+  Semaphore& GetPlacementLock() { return placement_lock_; }
+
+  Task<Status> SetExpelled(std::vector<StoreId> stores, bool is_expelled, std::string event);
+  void RecordDiskUsage(const pb::ServerHeartbeat::Store& heartbeat);
+
+ private:
+  Task<> Run();
+  Task<> UpdateExpulsions();
+  Task<> RunPlanner();
+  Task<> RecordCounters();
+  void UpdatePlacementInput();
+
+  LeaderContext& context_;
+  StoreMonitor& monitor_;
+  const Reconciler& reconciler_;
+  Semaphore placement_lock_;
+  std::set<ServerId> held_servers_;
+  bool is_balanced_ = false;
+  Time planning_time_;
+  // The mean bytes of one replica of each disk, as the reports arrive.
+  std::map<DiskId, double> replica_bytes_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

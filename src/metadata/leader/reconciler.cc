@@ -1,0 +1,212 @@
+#include "metadata/leader/reconciler.h"
+
+#include <algorithm>
+
+#include "protocol/conversions.h"
+
+namespace petal {
+namespace {
+
+constexpr size_t kMaxChangeCount = 8192;
+// Examined before other events get a turn.
+constexpr size_t kExamineBatchSize = 2048;
+constexpr Duration kMinRetryDelay = 20ms;
+constexpr Duration kMaxRetryDelay = 2s;
+constexpr Duration kStartPollInterval = 200ms;
+constexpr Duration kSweepInterval = 2s;
+
+}  // namespace
+
+Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSessions& servers,
+                       GatewaySessions& gateways, FailureDetector& detector)
+    : context_(context),
+      monitor_(monitor),
+      detector_(detector),
+      sealer_(context, monitor, servers, gateways, detector,
+              [this](SegmentId id) { return GetFacts(id); }),
+      examine_timer_(context.node.loop) {
+  for (const auto& [disk_id, disk] : context.state.disks) {
+    for (uint32_t index = 0; index < disk.segments.size(); ++index) {
+      if (!context.state.IsSettled({disk_id, index})) MarkSegment({disk_id, index});
+    }
+  }
+}
+
+void Reconciler::MarkSegment(SegmentId id) {
+  const DiskState* disk = context_.state.FindDisk(id.disk);
+  marked_[disk != nullptr && !disk->record.owner().empty() ? 0 : 1].insert(id);
+  examine_timer_.StartIfIdle(Duration::zero(), [this] { ExamineMarkedSegments(); });
+}
+
+void Reconciler::MarkDisk(DiskId disk) {
+  for (uint32_t index = 0; index < context_.state.disks.at(disk).segments.size(); ++index) {
+    if (const auto notes = notes_.find({disk, index}); notes != notes_.end()) {
+      notes->second.retry_time = {};
+    }
+    MarkSegment({disk, index});
+  }
+}
+
+void Reconciler::MarkStore(StoreId store) {
+  const StoreState* state = context_.state.FindStore(store);
+  if (state == nullptr) return;
+  const bool is_down = !monitor_.GetFacts(store).MayJoin();
+  for (const SegmentId id : state->segments) {
+    if (const auto notes = notes_.find(id); notes != notes_.end()) notes->second.retry_time = {};
+    if (is_down || !context_.state.IsSettled(id)) MarkSegment(id);
+  }
+  // It may be the home or the only possible spare of a segment that does not name it.
+  if (!is_down) sweep_time_ = std::min(sweep_time_, context_.GetTime() + kMinRetryDelay);
+}
+
+void Reconciler::RecordSynced(StoreId store, const pb::ServerHeartbeat::Replica& report) {
+  const SegmentId id = Decode(report.segment());
+  const Epoch incarnation = context_.state.stores.at(store).record.incarnation();
+  notes_[id].synced[store] = {report.join_epoch(), incarnation, report.generation()};
+  MarkSegment(id);
+}
+
+bool Reconciler::IsAvoided(SegmentId id, StoreId store) const {
+  const auto notes = notes_.find(id);
+  if (notes == notes_.end()) return false;
+  const auto avoided = notes->second.avoided.find(store);
+  return avoided != notes->second.avoided.end() && avoided->second > context_.GetTime();
+}
+
+void Reconciler::AvoidReplica(SegmentId id, StoreId store, Duration duration) {
+  if (IsAvoided(id, store)) return;
+  Notes& notes = notes_[id];
+  notes.avoided[store] = context_.GetTime() + duration;
+  notes.needs_check = true;
+  retries_.emplace(notes.avoided[store], id);
+  MarkSegment(id);
+}
+
+StoreFacts Reconciler::GetStoreFacts(SegmentId id, StoreId store) const {
+  // A change in progress may still name a store of a deleted disk that has since been removed.
+  if (context_.state.FindStore(store) == nullptr) return {.liveness = Liveness::kDown};
+  StoreFacts facts = monitor_.GetFacts(store);
+  const auto notes = notes_.find(id);
+  const SegmentRecord* segment = context_.state.FindSegment(id);
+  if (notes == notes_.end() || segment == nullptr) return facts;
+  facts.is_avoided = facts.is_avoided || IsAvoided(id, store);
+  const auto synced = notes->second.synced.find(store);
+  if (synced != notes->second.synced.end() && synced->second.incarnation == facts.incarnation &&
+      synced->second.generation == segment->config.generation) {
+    facts.synced_join_epoch = synced->second.join_epoch;
+  }
+  return facts;
+}
+
+std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
+  const GlobalState& state = context_.state;
+  const SegmentRecord* segment = state.FindSegment(id);
+  if (segment == nullptr) return std::nullopt;
+  const pb::DiskRecord& disk = state.disks.at(id.disk).record;
+  const auto choose_spare = [this, id](const SegmentConfig& config) {
+    return monitor_.ChooseSpare(config, [&](StoreId store) {
+      return GetStoreFacts(id, store).MayJoin() &&
+             !detector_.IsSuspected(context_.state.stores.at(store).record.address());
+    });
+  };
+  return SegmentFacts{.segment = *segment,
+                      .generation = disk.generation(),
+                      .has_owner = !disk.owner().empty(),
+                      .accepts_data_loss = disk.recovery_generation() > segment->config.generation,
+                      .homes = state.GetHomes(id),
+                      .get_store = [this, id](StoreId store) { return GetStoreFacts(id, store); },
+                      .choose_spare = choose_spare};
+}
+
+void Reconciler::Tick() {
+  const Time now = context_.GetTime();
+  for (; !retries_.empty() && retries_.begin()->first <= now; retries_.erase(retries_.begin())) {
+    MarkSegment(retries_.begin()->second);
+  }
+  if (now < sweep_time_) return;
+  sweep_time_ = now + kSweepInterval;
+  for (const SegmentId id : unsettled_) MarkSegment(id);
+}
+
+void Reconciler::ExamineMarkedSegments() {
+  for (size_t count = 0; changes_.GetTaskCount() < kMaxChangeCount; ++count) {
+    absl::btree_set<SegmentId>& marked = marked_[0].empty() ? marked_[1] : marked_[0];
+    if (marked.empty()) return;
+    if (count == kExamineBatchSize)
+      return examine_timer_.Start(1ms, [this] { ExamineMarkedSegments(); });
+    const SegmentId id = *marked.begin();
+    marked.erase(marked.begin());
+    Examine(id);
+  }
+}
+
+bool Reconciler::ShouldWaitForReplicas(const SegmentFacts& facts) const {
+  bool has_absent_member = false;
+  bool has_starting_member = false;
+  for (const ReplicaEntry& entry : facts.segment.config.replicas) {
+    const StoreFacts store = facts.get_store(entry.store);
+    if (store.liveness != Liveness::kUp) {
+      has_absent_member = has_absent_member || entry.IsCurrent();
+    } else if (store.incarnation == entry.incarnation) {
+      return false;
+    } else {
+      has_starting_member = has_starting_member || monitor_.IsStarting(entry.store);
+    }
+  }
+  return has_absent_member && has_starting_member;
+}
+
+void Reconciler::Examine(SegmentId id) {
+  const std::optional<SegmentFacts> facts = GetFacts(id);
+  Notes& notes = notes_[id];
+  if (notes.is_changing) return;
+  const Time now = context_.GetTime();
+  std::erase_if(notes.avoided, [&](const auto& entry) { return entry.second <= now; });
+  const bool needs_seal = facts && (notes.needs_check || NeedsSeal(*facts));
+  if (!facts || (!needs_seal && context_.state.IsSettled(id))) {
+    unsettled_.erase(id);
+    if (!facts || notes.avoided.empty()) notes_.erase(id);
+    return;
+  }
+  unsettled_.insert(id);
+  if (now < notes.retry_time) return;
+  std::optional<SegmentConfig> planned_config;
+  if (needs_seal) {
+    const auto& replicas = facts->segment.config.replicas;
+    const bool can_seal =
+        std::any_of(replicas.begin(), replicas.end(),
+                    [&](const ReplicaEntry& entry) { return monitor_.IsUp(entry.store); });
+    if (!can_seal && !facts->accepts_data_loss) return;
+    if (ShouldWaitForReplicas(*facts)) {
+      retries_.emplace(now + kStartPollInterval, id);
+      return;
+    }
+    notes.needs_check = false;
+  } else {
+    planned_config = PlanChange(*facts);
+    if (!planned_config) return;
+  }
+  notes.is_changing = true;
+  changes_.Spawn(RunChange(id, std::move(planned_config)));
+}
+
+Task<> Reconciler::RunChange(SegmentId id, std::optional<SegmentConfig> planned_config) {
+  bool has_changed = false;
+  if (planned_config) {
+    const Epoch epoch =
+        co_await sealer_.Activate(id, *context_.state.FindSegment(id), *planned_config);
+    has_changed = epoch != 0;
+  } else {
+    has_changed = co_await sealer_.ChangeSegment(id);
+  }
+  Notes& notes = notes_.at(id);
+  notes.is_changing = false;
+  notes.retry_time = has_changed ? Time() : context_.GetTime() + notes.retry_delay;
+  notes.retry_delay = has_changed
+                          ? Duration::zero()
+                          : std::clamp(2 * notes.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  if (!has_changed) retries_.emplace(notes.retry_time, id);
+  MarkSegment(id);
+}
+
+}  // namespace petal

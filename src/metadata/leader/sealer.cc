@@ -1,0 +1,229 @@
+#include "metadata/leader/sealer.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "protocol/conversions.h"
+
+namespace petal {
+namespace {
+
+// For a server that is alive but has not yet connected to this leader.
+constexpr Duration kSessionTimeout = 1s;
+constexpr Duration kPollInterval = 5ms;
+constexpr Duration kLeasePollInterval = 50ms;
+constexpr Duration kOwnerTimeout = 500ms;
+constexpr Duration kCatchUpTimeout = 30min;
+
+pb::Command::SegmentChange MakeChange(SegmentId id, const SegmentRecord& segment) {
+  pb::Command::SegmentChange change;
+  *change.mutable_segment() = Encode(id);
+  change.set_expected_epoch(segment.config.epoch);
+  change.set_expected_proposal(segment.proposal);
+  return change;
+}
+
+}  // namespace
+
+Sealer::Sealer(LeaderContext& context, StoreMonitor& monitor, ServerSessions& servers,
+               GatewaySessions& gateways, FailureDetector& detector, FactsGetter get_facts)
+    : context_(context),
+      monitor_(monitor),
+      servers_(servers),
+      gateways_(gateways),
+      detector_(detector),
+      get_facts_(std::move(get_facts)),
+      flush_timer_(context.node.loop) {}
+
+Future<Epoch> Sealer::Activate(SegmentId id, const SegmentRecord& segment,
+                               const SegmentConfig& config) {
+  pb::Command::SegmentChange change = MakeChange(id, segment);
+  *change.mutable_config() = Encode(config);
+  return context_.log.CommitSegmentChange(std::move(change));
+}
+
+Task<bool> Sealer::ChangeSegment(SegmentId id) {
+  const Epoch proposal =
+      co_await context_.log.CommitSegmentChange(MakeChange(id, *context_.state.FindSegment(id)));
+  std::optional<SegmentFacts> facts = get_facts_(id);
+  if (proposal == 0 || !facts || facts->segment.proposal != proposal) co_return false;
+
+  Attempt attempt{id, *std::move(facts), Encode(context_.state.BuildView(id))};
+  const std::optional<SegmentConfig> config = co_await ChooseConfig(attempt);
+  const SegmentRecord& segment = attempt.facts.segment;
+  if (config) {
+    const Epoch epoch = co_await Activate(id, segment, *config);
+    co_return epoch != 0;
+  }
+  // A replica that the leader cannot seal may still serve the owner, so the others are unsealed.
+  const auto& replicas = segment.config.replicas;
+  const bool may_serve =
+      std::any_of(replicas.begin(), replicas.end(), [&](const ReplicaEntry& entry) {
+        return entry.IsCurrent() && !monitor_.IsDown(entry.store);
+      });
+  if (may_serve && !attempt.facts.ChangesGeneration()) {
+    MarkCovered("metadata.proposal_superseded");
+    co_await Activate(id, segment, segment.config);
+  }
+  co_return false;
+}
+
+Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
+  const SegmentFacts& facts = attempt.facts;
+  const SealEvidence& evidence = attempt.evidence;
+  co_await SealReplicas(attempt, /*is_in_write_set=*/true);
+  std::optional<Requirement> requirement = FindRequirement(facts, evidence);
+  if (!requirement || !CanContinue(facts, evidence, *requirement)) {
+    co_await SealReplicas(attempt, /*is_in_write_set=*/false);
+    requirement = FindRequirement(facts, evidence);
+    if (!facts.ChangesGeneration() && !(requirement && requirement->is_continuous)) {
+      co_await SealOwner(attempt);
+      requirement = FindRequirement(facts, evidence);
+    }
+  }
+  if (requirement && !CanContinue(facts, evidence, *requirement)) {
+    co_await CatchUp(attempt, PlanReplays(facts, evidence));
+    for (const CatchUpStep& merge : PlanMerges(evidence, *requirement)) {
+      if (PlanMerges(evidence, *requirement).empty()) break;
+      co_await CatchUp(attempt, std::vector<CatchUpStep>(1, merge));
+    }
+  }
+  if (!requirement && !facts.accepts_data_loss) co_return std::nullopt;
+
+  const Time lease_end = requirement ? requirement->lease_end
+                                     : context_.GetTime() + context_.node.GetTiming().read_lease;
+  const bool is_still_needed = co_await WaitForLease(attempt, lease_end);
+  if (!is_still_needed) co_return std::nullopt;
+  std::optional<SegmentConfig> config;
+  if (requirement) config = BuildSealedConfig(facts, evidence, *requirement);
+  if (!config && facts.accepts_data_loss) config = BuildRecoveredConfig(facts, evidence);
+  co_return config;
+}
+
+Task<bool> Sealer::WaitForLease(Attempt& attempt, Time lease_end) {
+  SegmentFacts& facts = attempt.facts;
+  while (true) {
+    std::optional<SegmentFacts> present = get_facts_(attempt.id);
+    if (!present || present->generation != facts.generation ||
+        present->segment.proposal != facts.segment.proposal) {
+      co_return false;
+    }
+    facts = *std::move(present);
+    const bool has_lease = facts.segment.config.has_owner && !facts.segment.is_lease_free;
+    const Duration remaining = lease_end - context_.GetTime();
+    if (!facts.ChangesGeneration() || !has_lease || remaining <= Duration::zero()) co_return true;
+    MarkCovered("metadata.lease_wait");
+    co_await Sleep(context_.node.loop, std::min(remaining, kLeasePollInterval));
+  }
+}
+
+Task<> Sealer::SealReplicas(Attempt& attempt, bool is_in_write_set) {
+  const Time deadline = context_.GetTime() + kSessionTimeout;
+  std::vector<StoreId> unsealed;
+  for (const ReplicaEntry& entry : attempt.facts.segment.config.replicas) {
+    if (entry.IsInWriteSet() == is_in_write_set) unsealed.push_back(entry.store);
+  }
+  while (true) {
+    std::erase_if(unsealed, [&](StoreId store) { return monitor_.IsDown(store); });
+    if (unsealed.empty() || context_.GetTime() > deadline) co_return;
+    std::vector<Future<OptionalReport>> replies;
+    for (const StoreId store : unsealed) {
+      if (servers_.FindSession(store) == nullptr) continue;
+      Batch& batch = batches_[store];
+      pb::Seal::Segment& segment = *batch.request.mutable_seal()->add_segments();
+      *segment.mutable_view() = attempt.view;
+      segment.set_epoch(attempt.facts.segment.proposal);
+      batch.callbacks.emplace_back(replies.emplace_back(context_.node.loop).GetSetter());
+      flush_timer_.StartIfIdle(Duration::zero(), [this] { FlushBatches(); });
+    }
+    for (Future<OptionalReport>& reply : replies) {
+      const OptionalReport report = co_await reply;
+      if (!report) continue;
+      std::erase(unsealed, report->store);
+      attempt.evidence.reports.push_back(*report);
+    }
+    if (!unsealed.empty()) co_await Sleep(context_.node.loop, kPollInterval);
+  }
+}
+
+Task<> Sealer::SealOwner(Attempt& attempt) {
+  const GatewaySession* session = gateways_.FindSession(attempt.view.owner(), attempt.id.disk);
+  if (session == nullptr || attempt.evidence.reports.empty()) co_return;
+  pb::Request request;
+  *request.mutable_seal_owner()->mutable_view() = attempt.view;
+  request.mutable_seal_owner()->set_epoch(attempt.facts.segment.proposal);
+  const CallResult result = co_await session->channel->Call(request, kOwnerTimeout);
+  if (!result.ok()) co_return;
+  MarkCovered("metadata.owner_sealed");
+  attempt.evidence.owner_watermark = Decode(result->owner_watermark());
+}
+
+Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
+  std::vector<Future<OptionalReport>> replies;
+  for (const CatchUpStep& step : steps) {
+    Batch batch;
+    pb::CatchUp& request = *batch.request.mutable_catch_up();
+    request.set_store(step.store);
+    *request.mutable_segment() = Encode(attempt.id);
+    request.set_seal_epoch(attempt.facts.segment.proposal);
+    request.set_source_store(step.source);
+    *request.mutable_target() = Encode(step.target);
+    request.set_is_merge(step.is_merge);
+    batch.callbacks.emplace_back(replies.emplace_back(context_.node.loop).GetSetter());
+    tasks_.Spawn(CallStore(step.store, std::move(batch), kCatchUpTimeout));
+  }
+  for (size_t i = 0; i < steps.size(); ++i) {
+    Future<OptionalReport>& reply = replies[i];
+    const OptionalReport report = co_await reply;
+    // Without an answer, the replica's position is unknown.
+    const size_t count = std::erase_if(attempt.evidence.reports, [&](const ReplicaReport& old) {
+      return old.store == steps[i].store;
+    });
+    if (report && count != 0) attempt.evidence.reports.push_back(*report);
+  }
+}
+
+void Sealer::FlushBatches() {
+  for (auto& [store, batch] : std::exchange(batches_, {})) {
+    batch.request.mutable_seal()->set_store(store);
+    tasks_.Spawn(CallStore(store, std::move(batch), 2 * context_.node.GetTiming().device_timeout));
+  }
+}
+
+Task<> Sealer::CallStore(StoreId store, Batch batch, Duration timeout) {
+  const Timing& timing = context_.node.GetTiming();
+  // A store that goes down while its server stays up never answers.
+  const auto result = std::make_shared<std::optional<CallResult>>();
+  Epoch incarnation = 0;
+  if (const ServerSession* session = servers_.FindSession(store)) {
+    incarnation = context_.state.stores.at(store).record.incarnation();
+    const std::string address = session->address;
+    const auto wake = std::make_shared<std::function<void(bool)>>([](bool) {});
+    session->channel->Call(std::move(batch.request), timeout, [result, wake](CallResult answer) {
+      *result = std::move(answer);
+      (*wake)(true);
+    });
+    while (!*result && !monitor_.IsDown(store)) {
+      Future<bool> is_answered(context_.node.loop);
+      *wake = is_answered.GetSetter();
+      is_answered.SetAfter(timing.suspicion_timeout / 2, false);
+      const bool has_answer = co_await is_answered;
+      if (!has_answer) detector_.Suspect(address);
+    }
+  }
+  const pb::SealReports& reports =
+      *result && (*result)->ok() ? (**result)->seal_reports() : pb::SealReports::default_instance();
+  for (int i = 0; i < static_cast<int>(batch.callbacks.size()); ++i) {
+    OptionalReport report;
+    if (i < reports.reports_size() && reports.reports(i).has_progress()) {
+      const pb::SealReports::Report& message = reports.reports(i);
+      const Duration lease_age(
+          std::min<uint64_t>(message.lease_age_ns(), timing.read_lease.count()));
+      report = {store, incarnation, Decode(message.progress()), Decode(message.witnessed()),
+                context_.GetTime() + timing.read_lease - lease_age};
+    }
+    batch.callbacks[i](report);
+  }
+}
+
+}  // namespace petal

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "metadata/leader/failure_detector.h"
+#include "metadata/leader/gateway_sessions.h"
+#include "metadata/seal_rules.h"
+
+namespace petal {
+
+// Runs the epoch changes that need a seal: propose, seal, catch up, activate.
+class Sealer {
+ public:
+  // Returns the present facts of a segment; nothing once its disk is deleted.
+  using FactsGetter = std::function<std::optional<SegmentFacts>(SegmentId)>;
+
+  Sealer(LeaderContext& context, StoreMonitor& monitor, ServerSessions& servers,
+         GatewaySessions& gateways, FailureDetector& detector, FactsGetter get_facts);
+
+  // Returns whether it activated a config that follows the facts. A change that cannot be sealed
+  // demotes nobody.
+  Task<bool> ChangeSegment(SegmentId id);
+
+  // Commits `config` as the successor of `segment`.
+  Future<Epoch> Activate(SegmentId id, const SegmentRecord& segment, const SegmentConfig& config);
+
+ private:
+  using OptionalReport = std::optional<ReplicaReport>;
+
+  struct Attempt {
+    SegmentId id;
+    SegmentFacts facts;
+    pb::SegmentView view;
+    SealEvidence evidence;
+  };
+
+  // The seals for one store that share a request.
+  struct Batch {
+    pb::Request request;
+    std::vector<std::function<void(OptionalReport)>> callbacks;
+  };
+
+  Task<std::optional<SegmentConfig>> ChooseConfig(Attempt& attempt);
+  // Seals the replicas in the write set, or else the offline ones, and adds their reports.
+  Task<> SealReplicas(Attempt& attempt, bool is_in_write_set);
+  Task<> SealOwner(Attempt& attempt);
+  Task<> CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps);
+  // Returns false if the change has become pointless in the meantime.
+  Task<bool> WaitForLease(Attempt& attempt, Time lease_end);
+
+  // Calls a store, and reports one result for each callback.
+  Task<> CallStore(StoreId store, Batch batch, Duration timeout);
+  void FlushBatches();
+
+  LeaderContext& context_;
+  StoreMonitor& monitor_;
+  ServerSessions& servers_;
+  GatewaySessions& gateways_;
+  FailureDetector& detector_;
+  FactsGetter get_facts_;
+  std::map<StoreId, Batch> batches_;
+  Timer flush_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

@@ -1,0 +1,225 @@
+#include "metadata/leader/server_sessions.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "metadata/commands/commands.h"
+#include "protocol/conversions.h"
+
+namespace petal {
+namespace {
+
+pb::DiskLayers DescribeLayers(const pb::DiskRecord& disk) {
+  pb::DiskLayers message;
+  message.set_disk(disk.id());
+  message.mutable_layers()->set_head(disk.head_layer());
+  std::set<std::string> readers;
+  for (const pb::SnapshotRecord& snapshot : disk.snapshots()) {
+    message.mutable_layers()->add_snapshots(snapshot.layer());
+    readers.insert(snapshot.attachments().begin(), snapshot.attachments().end());
+  }
+  message.mutable_snapshot_readers()->Add(readers.begin(), readers.end());
+  return message;
+}
+
+}  // namespace
+
+ServerSessions::ServerSessions(LeaderContext& context, StoreMonitor& monitor,
+                               std::function<void(Channel&)> disconnect)
+    : context_(context),
+      monitor_(monitor),
+      disconnect_(std::move(disconnect)),
+      update_timer_(context.node.loop) {
+  for (const auto& [id, store] : context.state.stores) OnStoreChanged(id);
+}
+
+ServerSessions::~ServerSessions() {
+  for (auto& [address, session] : sessions_) disconnect_(*session.channel);
+}
+
+void ServerSessions::OnStoreChanged(StoreId store) {
+  const StoreState* state = context_.state.FindStore(store);
+  if (const auto old_address = store_addresses_.extract(store)) {
+    std::set<StoreId>& stores = endpoints_.at(old_address.mapped());
+    stores.erase(store);
+    if (stores.empty()) endpoints_.erase(old_address.mapped());
+  }
+  if (state == nullptr) return;
+  store_addresses_[store] = state->record.address();
+  endpoints_[state->record.address()].insert(store);
+}
+
+Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
+                                          pb::RegisterServer request) {
+  const GlobalState& state = context_.state;
+  PETAL_CO_RETURN_IF_ERROR(co_await context_.log.ConfirmLeadership());
+  if (request.highest_epoch() > state.epoch && context_.log.GetHaltReason().ok()) {
+    MarkCovered("metadata.leader_behind");
+    context_.log.Halt(absl::FailedPreconditionError(
+        fmt::format("the global state has epoch {}, but {} has seen epoch {}; restore the newest "
+                    "data of the metadata servers",
+                    state.epoch, request.name(), request.highest_epoch())));
+    spdlog::critical("{}", GetMessage(context_.log.GetHaltReason()));
+  }
+  PETAL_CO_RETURN_IF_ERROR(context_.log.GetHaltReason());
+
+  pb::Command command;
+  pb::Command::RegisterStores& registration = *command.mutable_register_stores();
+  *registration.mutable_request() = request;
+  for (const pb::RegisterServer::Store& store : request.stores()) {
+    pb::Boot& witnessed = *registration.add_witnessed();
+    const auto id = state.store_ids.find(store.uuid());
+    if (id == state.store_ids.end()) continue;
+    const pb::StoreRecord& record = state.stores.at(id->second).record;
+    if (monitor_.GetHealth(id->second).incarnation != record.incarnation()) continue;
+    witnessed.set_id(record.boot_id());
+    witnessed.set_commit_counter(monitor_.GetHealth(id->second).commit_counter);
+  }
+  PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareStoreRegistration(state, registration));
+  if (mutation) {
+    monitor_.RecordBoot();
+    PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
+  }
+  if (!channel->IsOpen() || FindSession(*channel) != nullptr) {
+    co_return absl::UnavailableError("the connection is closed or already registered");
+  }
+
+  pb::Response response;
+  std::vector<StoreId> stores;
+  for (const pb::RegisterServer::Store& store : request.stores()) {
+    pb::ServerRegistration::Store& result = *response.mutable_server_registration()->add_stores();
+    const auto id = state.store_ids.find(store.uuid());
+    if (id == state.store_ids.end()) continue;
+    const pb::StoreRecord& record = state.stores.at(id->second).record;
+    if (record.boot_id() != store.boot_id())
+      co_return absl::UnavailableError("a later boot exists");
+    result.set_id(record.id());
+    result.set_incarnation(record.incarnation());
+    stores.push_back(record.id());
+  }
+  Close(request.address());
+  for (const StoreId store : stores) {
+    if (store_sessions_.contains(store)) Close(std::string(store_sessions_.at(store)->address));
+  }
+  ServerSession& session =
+      sessions_[request.address()] = {request.address(), channel, stores, state.epoch};
+  channel_sessions_[channel.get()] = &session;
+  for (const StoreId store : stores) store_sessions_[store] = &session;
+
+  std::vector<StoreId> missing;
+  if (endpoints_.contains(request.address())) {
+    std::copy_if(endpoints_.at(request.address()).begin(), endpoints_.at(request.address()).end(),
+                 std::back_inserter(missing),
+                 [&](StoreId id) { return !store_sessions_.contains(id); });
+  }
+  for (const StoreId store : missing) monitor_.MarkDown({store}, "the server started without it");
+  co_return response;
+}
+
+Status ServerSessions::Subscribe(Channel& channel, Epoch known_epoch) {
+  ServerSession* session = FindSession(channel);
+  if (session == nullptr) return absl::UnavailableError("not registered");
+  const GlobalState& state = context_.state;
+  const bool is_complete =
+      known_epoch == 0 ||
+      std::any_of(session->stores.begin(), session->stores.end(), [&](StoreId id) {
+        return !state.stores.contains(id) || state.stores.at(id).removal_epoch > known_epoch;
+      });
+  if (is_complete) known_epoch = 0;
+  for (const StoreId store : session->stores) {
+    if (!state.stores.contains(store)) continue;
+    for (const SegmentId id : state.stores.at(store).segments) {
+      const DiskState& disk = state.disks.at(id.disk);
+      if (disk.segments[id.index].config.epoch > known_epoch) session->changed_segments.insert(id);
+      if (disk.record.epoch() > known_epoch) session->changed_disks.insert(id.disk);
+    }
+  }
+  session->is_subscribed = true;
+  SendUpdate(*session, is_complete);
+  return absl::OkStatus();
+}
+
+void ServerSessions::Close(const std::string& address) {
+  const auto entry = sessions_.extract(address);
+  if (!entry) return;
+  const ServerSession& session = entry.mapped();
+  for (const StoreId store : session.stores) store_sessions_.erase(store);
+  channel_sessions_.erase(session.channel.get());
+  disconnect_(*session.channel);
+}
+
+ServerSession* ServerSessions::FindSession(const Channel& channel) {
+  const auto session = channel_sessions_.find(&channel);
+  return session == channel_sessions_.end() ? nullptr : session->second;
+}
+
+ServerSession* ServerSessions::FindSession(const std::string& address) {
+  const auto session = sessions_.find(address);
+  return session == sessions_.end() ? nullptr : &session->second;
+}
+
+ServerSession* ServerSessions::FindSession(StoreId store) {
+  const auto entry = store_sessions_.find(store);
+  const StoreState* state = context_.state.FindStore(store);
+  if (entry == store_sessions_.end() || state == nullptr) return nullptr;
+  ServerSession& session = *entry->second;
+  return session.is_subscribed && state->record.incarnation() <= session.epoch ? &session : nullptr;
+}
+
+ServerSession* ServerSessions::MarkChanged(StoreId store) {
+  ServerSession* session = FindSession(store);
+  if (session == nullptr) return nullptr;
+  changed_sessions_.insert(session->address);
+  update_timer_.StartIfIdle(Duration::zero(), [this] { SendUpdates(); });
+  return session;
+}
+
+void ServerSessions::OnSegmentActivated(SegmentId id, const SegmentConfig& old_config) {
+  for (const SegmentConfig* config : {&old_config, &context_.state.FindSegment(id)->config}) {
+    for (const ReplicaEntry& entry : config->replicas) {
+      if (ServerSession* session = MarkChanged(entry.store)) session->changed_segments.insert(id);
+    }
+  }
+}
+
+void ServerSessions::OnDiskChanged(const DiskState& disk) {
+  for (const SegmentRecord& segment : disk.segments) {
+    for (const ReplicaEntry& entry : segment.config.replicas) {
+      if (ServerSession* session = MarkChanged(entry.store)) {
+        session->changed_disks.insert(disk.record.id());
+      }
+    }
+  }
+}
+
+void ServerSessions::SendUpdates() {
+  for (const std::string& address : std::exchange(changed_sessions_, {})) {
+    ServerSession* session = FindSession(address);
+    if (session != nullptr && session->is_subscribed) SendUpdate(*session, /*is_complete=*/false);
+  }
+}
+
+void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
+  const GlobalState& state = context_.state;
+  pb::Request request;
+  pb::MapUpdate& update = *request.mutable_map_update();
+  update.set_epoch(state.epoch);
+  update.set_is_complete(is_complete);
+  for (const SegmentId id : std::exchange(session.changed_segments, {})) {
+    session.changed_disks.insert(id.disk);
+    if (state.disks.contains(id.disk)) *update.add_segments() = Encode(state.BuildView(id));
+  }
+  for (const DiskId id : std::exchange(session.changed_disks, {})) {
+    if (const DiskState* disk = state.FindDisk(id)) {
+      *update.add_layers() = DescribeLayers(disk->record);
+    } else {
+      update.add_deleted_disks(id);
+    }
+  }
+  session.channel->Notify(request);
+}
+
+}  // namespace petal

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "metadata/leader/store_monitor.h"
+#include "protocol/channel.h"
+
+namespace petal {
+
+// The connection of one storage server thread, and the changes that it has not yet been sent.
+struct ServerSession {
+  std::string address;
+  std::shared_ptr<Channel> channel;
+  std::vector<StoreId> stores;
+  // Of its registration. A store with a later incarnation belongs to another process.
+  Epoch epoch = 0;
+  bool is_subscribed = false;
+  std::set<SegmentId> changed_segments;
+  std::set<DiskId> changed_disks;
+};
+
+// Registers storage servers and keeps them informed of the segments that they hold.
+class ServerSessions {
+ public:
+  // `disconnect` closes an accepted channel without an event.
+  ServerSessions(LeaderContext& context, StoreMonitor& monitor,
+                 std::function<void(Channel&)> disconnect);
+  ~ServerSessions();
+
+  Task<CallResult> Register(std::shared_ptr<Channel> channel, pb::RegisterServer request);
+  Status Subscribe(Channel& channel, Epoch known_epoch);
+  // Does nothing if `address` has no session.
+  void Close(const std::string& address);
+
+  // These return null if there is no such session.
+  ServerSession* FindSession(const Channel& channel);
+  ServerSession* FindSession(const std::string& address);
+  // Only a subscribed session of the store's present incarnation.
+  ServerSession* FindSession(StoreId store);
+
+  const std::map<std::string, ServerSession>& GetSessions() const { return sessions_; }
+  // The stores last registered at each address.
+  const std::map<std::string, std::set<StoreId>>& GetEndpoints() const { return endpoints_; }
+
+  void OnStoreChanged(StoreId store);
+  void OnSegmentActivated(SegmentId id, const SegmentConfig& old_config);
+  // The disk's layers have changed, or it is being deleted.
+  void OnDiskChanged(const DiskState& disk);
+
+ private:
+  ServerSession* MarkChanged(StoreId store);
+  void SendUpdates();
+  void SendUpdate(ServerSession& session, bool is_complete);
+
+  LeaderContext& context_;
+  StoreMonitor& monitor_;
+  std::function<void(Channel&)> disconnect_;
+  std::map<std::string, ServerSession> sessions_;
+  std::map<const Channel*, ServerSession*> channel_sessions_;
+  std::map<StoreId, ServerSession*> store_sessions_;
+  std::map<std::string, std::set<StoreId>> endpoints_;
+  std::map<StoreId, std::string> store_addresses_;
+  std::set<std::string> changed_sessions_;
+  Timer update_timer_;
+};
+
+}  // namespace petal

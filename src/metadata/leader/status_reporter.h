@@ -1,0 +1,42 @@
+#pragma once
+
+#include "metadata/leader/membership_manager.h"
+
+namespace petal {
+
+// From best to worst.
+enum class Health { kOk, kRebalancing, kDegraded, kUnavailable };
+
+// Describes the cluster for administration requests.
+class StatusReporter {
+ public:
+  StatusReporter(LeaderContext& context, const StoreMonitor& monitor, GatewaySessions& gateways,
+                 const Reconciler& reconciler, const MembershipManager& membership)
+      : context_(context),
+        monitor_(monitor),
+        gateways_(gateways),
+        reconciler_(reconciler),
+        membership_(membership) {}
+
+  pb::ClusterStatus DescribeCluster() const;
+  pb::DiskInfo DescribeDisk(const DiskState& disk, bool includes_segments) const;
+  pb::ServerInfo DescribeServer(const pb::ServerRecord& server) const;
+
+  Health GetSegmentHealth(SegmentId id) const;
+
+ private:
+  Health GetDiskHealth(const DiskState& disk) const;
+  // Expelled, and no longer in any write set.
+  bool IsOutOfMembership(const StoreState& store) const;
+  void AddSegmentCounts(pb::ClusterStatus& status) const;
+  void AddServers(pb::ClusterStatus& status) const;
+  void AddMetadataServers(pb::ClusterStatus& status) const;
+
+  LeaderContext& context_;
+  const StoreMonitor& monitor_;
+  GatewaySessions& gateways_;
+  const Reconciler& reconciler_;
+  const MembershipManager& membership_;
+};
+
+}  // namespace petal

@@ -1,0 +1,179 @@
+#include "metadata/leader/store_monitor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/coverage.h"
+
+namespace petal {
+namespace {
+
+// A store rejoins at once after this many recent failures, and later after more.
+constexpr uint32_t kToleratedFailureCount = 2;
+constexpr Duration kFirstRejoinDelay = 1s;
+// Each period for which it then stays up forgets one failure.
+constexpr Duration kFailureMemory = 30s;
+constexpr Duration kBootQuietTime = 1500ms;
+constexpr Duration kMaxBootWait = 20s;
+constexpr double kMaxSpareUsage = 0.85;
+constexpr size_t kSpareCandidateCount = 4;
+// The weight of one heartbeat in the planner's long-term utilization.
+constexpr double kUtilizationWeight = 0.002;
+
+}  // namespace
+
+StoreMonitor::StoreMonitor(LeaderContext& context, std::function<void(StoreId)> on_change)
+    : context_(context),
+      on_change_(std::move(on_change)),
+      unknown_{.change_time = context.GetTime()} {}
+
+const StoreHealth& StoreMonitor::GetHealth(StoreId store) const {
+  const auto health = stores_.find(store);
+  return health == stores_.end() ? unknown_ : health->second;
+}
+
+StoreFacts StoreMonitor::GetFacts(StoreId store) const {
+  const pb::StoreRecord& record = context_.state.stores.at(store).record;
+  const StoreHealth& health = GetHealth(store);
+  const Duration long_down_time = context_.node.GetTiming().expulsion_timeout / 10;
+  return {.server = record.server(),
+          .incarnation = record.incarnation(),
+          .trusted_since = record.trusted_since(),
+          .liveness = health.liveness,
+          .is_avoided = health.is_stopping || health.is_waiting_to_rejoin,
+          .is_long_down = health.liveness == Liveness::kDown &&
+                          context_.GetTime() - health.change_time > long_down_time};
+}
+
+std::string StoreMonitor::DescribeStores(const std::vector<StoreId>& stores) const {
+  const GlobalState& state = context_.state;
+  const pb::ServerRecord& server = state.GetServerOf(stores.front());
+  if (stores.size() > 1 || state.server_stores.at(server.id()).size() == 1) return server.name();
+  return fmt::format("device {} of {}", state.stores.at(stores.front()).record.label(),
+                     server.name());
+}
+
+void StoreMonitor::SetLiveness(StoreId store, Liveness liveness) {
+  StoreHealth& health = stores_[store];
+  health.liveness = liveness;
+  health.change_time = context_.GetTime();
+  context_.state.placement.stores.at(store).is_up = liveness == Liveness::kUp;
+  up_stores_.clear();
+  on_change_(store);
+}
+
+void StoreMonitor::MarkUp(const std::vector<StoreId>& stores) {
+  std::vector<StoreId> returned;
+  Duration delay = Duration::zero();
+  for (const StoreId store : stores) {
+    if (IsUp(store) || context_.state.FindStore(store) == nullptr) continue;
+    StoreHealth& health = stores_[store];
+    if (health.liveness == Liveness::kDown) returned.push_back(store);
+    if (health.failure_count > kToleratedFailureCount) {
+      MarkCovered("metadata.rejoin_delayed");
+      const uint32_t exponent = std::min(health.failure_count - kToleratedFailureCount - 1, 20U);
+      delay = std::min(kFirstRejoinDelay * (int64_t{1} << exponent),
+                       context_.node.GetTiming().expulsion_timeout / 2);
+      health.rejoin_time = context_.GetTime() + delay;
+      health.is_waiting_to_rejoin = true;
+      waiting_to_rejoin_.insert(store);
+    }
+    SetLiveness(store, Liveness::kUp);
+  }
+  if (returned.empty()) return;
+  std::string text = DescribeStores(returned) + " is up";
+  if (delay != Duration::zero()) {
+    text +=
+        fmt::format("; it rejoins in {:g} s because it has failed repeatedly", ToSeconds(delay));
+  }
+  context_.log.AddEvent(std::move(text));
+}
+
+void StoreMonitor::MarkDown(const std::vector<StoreId>& stores, const std::string& reason) {
+  std::vector<StoreId> failed;
+  for (const StoreId store : stores) {
+    const StoreState* state = context_.state.FindStore(store);
+    if (IsDown(store) || state == nullptr) continue;
+    StoreHealth& health = stores_[store];
+    if (health.liveness == Liveness::kUp && !health.is_stopping) {
+      const Duration up_time =
+          context_.GetTime() - std::max(health.change_time, health.rejoin_time);
+      const int64_t forgotten =
+          std::clamp<int64_t>(up_time / kFailureMemory, 0, health.failure_count);
+      health.failure_count = health.failure_count - static_cast<uint32_t>(forgotten) + 1;
+    }
+    health.reason = health.is_stopping ? "it was stopped" : reason;
+    health.is_stopping = false;
+    if (!state->record.is_expelled()) failed.push_back(store);
+    SetLiveness(store, Liveness::kDown);
+  }
+  if (failed.empty()) return;
+  context_.log.AddEvent(
+      fmt::format("{} is down: {}", DescribeStores(failed), GetHealth(failed.front()).reason));
+}
+
+void StoreMonitor::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, bool is_stopping) {
+  const StoreId store = heartbeat.id();
+  StoreHealth& health = stores_[store];
+  health.incarnation = context_.state.stores.at(store).record.incarnation();
+  health.commit_counter = heartbeat.commit_counter();
+  health.repair_bytes = heartbeat.repair_bytes();
+  PlacementStore& planned = context_.state.placement.stores.at(store);
+  planned.used_bytes = heartbeat.used_bytes();
+  planned.utilization += kUtilizationWeight * (heartbeat.utilization() - planned.utilization);
+  if (std::exchange(health.is_stopping, is_stopping) != is_stopping) on_change_(store);
+}
+
+bool StoreMonitor::IsStarting(StoreId store) const {
+  const Time now = context_.GetTime();
+  return boot_time_ != Time() && now - boot_time_ < kBootQuietTime &&
+         now - GetHealth(store).change_time < kMaxBootWait;
+}
+
+StoreId StoreMonitor::ChooseSpare(const SegmentConfig& config,
+                                  const std::function<bool(StoreId)>& is_usable) {
+  const GlobalState& state = context_.state;
+  if (up_stores_.empty()) {
+    for (const auto& [store, health] : stores_) {
+      if (health.liveness == Liveness::kUp) up_stores_.push_back(store);
+    }
+  }
+  // A few random candidates spread the spares almost as evenly as a search of all stores would.
+  std::optional<std::tuple<bool, size_t, StoreId>> best;
+  size_t candidate_count = 0;
+  for (size_t remaining = up_stores_.size(); remaining != 0; --remaining) {
+    std::swap(up_stores_[context_.node.loop.GetRandom() % remaining], up_stores_[remaining - 1]);
+    const StoreId store = up_stores_[remaining - 1];
+    const auto planned = state.placement.stores.find(store);
+    if (planned == state.placement.stores.end() || !is_usable(store)) continue;
+    const PlacementStore& candidate = planned->second;
+    bool is_excluded = static_cast<double>(candidate.used_bytes) >
+                       kMaxSpareUsage * static_cast<double>(candidate.capacity_bytes);
+    bool is_second_choice = candidate.is_leaving;
+    for (const ReplicaEntry& entry : config.replicas) {
+      const ServerId server = state.stores.at(entry.store).record.server();
+      is_excluded |= entry.store == store || (entry.IsInWriteSet() && server == candidate.server);
+      is_second_choice |= state.placement.server_racks.at(server) ==
+                          state.placement.server_racks.at(candidate.server);
+    }
+    if (is_excluded) continue;
+    const std::tuple rank(is_second_choice, state.stores.at(store).segments.size(), store);
+    if (!best || rank < *best) best = rank;
+    if (++candidate_count >= kSpareCandidateCount * (std::get<0>(*best) ? 8 : 1)) break;
+  }
+  return best ? std::get<2>(*best) : 0;
+}
+
+void StoreMonitor::Tick() {
+  std::erase_if(waiting_to_rejoin_, [&](StoreId store) {
+    StoreHealth& health = stores_.at(store);
+    if (context_.GetTime() < health.rejoin_time) return false;
+    health.is_waiting_to_rejoin = false;
+    on_change_(store);
+    return true;
+  });
+}
+
+}  // namespace petal

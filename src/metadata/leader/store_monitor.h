@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "metadata/leader/command_log.h"
+#include "metadata/segment_rules.h"
+
+namespace petal {
+
+// What the leader has observed of one store. None of it is replicated.
+struct StoreHealth {
+  Liveness liveness = Liveness::kUnknown;
+  // Why it is down.
+  std::string reason;
+  // When `liveness` last changed.
+  Time change_time;
+  // Recent failures. Each doubles the time for which it stays out of write sets after returning.
+  uint32_t failure_count = 0;
+  Time rejoin_time;
+  bool is_waiting_to_rejoin = false;
+  bool is_stopping = false;
+
+  // From its last heartbeat, under `incarnation`.
+  Epoch incarnation = 0;
+  uint64_t commit_counter = 0;
+  uint64_t repair_bytes = 0;
+};
+
+// Tracks which stores are up.
+class StoreMonitor {
+ public:
+  // `on_change` runs when a store's liveness or its readiness to join changes.
+  StoreMonitor(LeaderContext& context, std::function<void(StoreId)> on_change);
+
+  const StoreHealth& GetHealth(StoreId store) const;
+  bool IsUp(StoreId store) const { return GetHealth(store).liveness == Liveness::kUp; }
+  bool IsDown(StoreId store) const { return GetHealth(store).liveness == Liveness::kDown; }
+  // All but the facts that depend on the segment.
+  StoreFacts GetFacts(StoreId store) const;
+
+  // All `stores` belong to one server.
+  void MarkUp(const std::vector<StoreId>& stores);
+  void MarkDown(const std::vector<StoreId>& stores, const std::string& reason);
+  void RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, bool is_stopping);
+
+  // Servers are still starting, so a segment whose replicas have all restarted waits for the rest.
+  void RecordBoot() { boot_time_ = context_.GetTime(); }
+  bool IsStarting(StoreId store) const;
+
+  // Returns a store that may join, on a server that `config` does not use; 0 if there is none.
+  StoreId ChooseSpare(const SegmentConfig& config, const std::function<bool(StoreId)>& is_usable);
+
+  // Ends the rejoin delays that are over.
+  void Tick();
+
+ private:
+  void SetLiveness(StoreId store, Liveness liveness);
+  std::string DescribeStores(const std::vector<StoreId>& stores) const;
+
+  LeaderContext& context_;
+  std::function<void(StoreId)> on_change_;
+  const StoreHealth unknown_;
+  std::map<StoreId, StoreHealth> stores_;
+  std::set<StoreId> waiting_to_rejoin_;
+  Time boot_time_;
+  // The stores that are up; rebuilt when empty.
+  std::vector<StoreId> up_stores_;
+};
+
+}  // namespace petal

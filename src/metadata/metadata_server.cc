@@ -1,0 +1,119 @@
+#include "metadata/metadata_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "metadata/commands/commands.h"
+#include "metadata/leader/leader.h"
+#include "metadata/paxos_transport.h"
+#include "metadata/state_snapshot.h"
+#include "protocol/channel_listener.h"
+
+namespace petal {
+namespace {
+
+class MetadataNode final : public MetadataServer, private paxos::StateMachine {
+ public:
+  MetadataNode(EventLoop& loop, Network& network, MetadataOptions options)
+      : options_(std::move(options)),
+        node_{loop, network, options_.cluster, pb::ROLE_METADATA, options_.address},
+        transport_(node_,
+                   [this](const std::string& address) { log_->ReportConnectionRefused(address); }),
+        listener_(
+            node_, [this](Channel&) { return CreateHandlers(); },
+            [this](const std::string& address) { return IsClusterAddress(address); }) {}
+
+  Status Start(paxos::Storage& storage) {
+    PETAL_RETURN_IF_ERROR(listener_.Listen(
+        options_.listen_address.empty() ? options_.address : options_.listen_address));
+    options_.log.address = options_.address;
+    options_.log.addresses = options_.cluster.metadata_addresses;
+    PETAL_ASSIGN_OR_RETURN(
+        log_, paxos::ReplicatedLog::Start(node_.loop, storage, transport_, *this, options_.log));
+    return absl::OkStatus();
+  }
+
+  bool IsLeader() const override { return leader_ != nullptr; }
+  void HandOver() override { log_->TransferLeadership(); }
+
+ private:
+  std::string ApplyCommand(std::string_view bytes) override {
+    pb::Command command;
+    PETAL_CHECK(ParseMessage(AsBytes(bytes), command));
+    return petal::ApplyCommand(state_, command).SerializeAsString();
+  }
+
+  std::string SaveSnapshot() const override { return SaveState(state_); }
+
+  void RestoreSnapshot(std::string_view snapshot) override {
+    PETAL_CHECK(leader_ == nullptr);
+    state_ = RestoreState(snapshot);
+  }
+
+  void OnLeadershipChanged(bool is_leader) override {
+    spdlog::info("{} at epoch {}", is_leader ? "leading" : "no longer leading", state_.epoch);
+    leader_.reset();
+    if (!is_leader) return;
+    leader_ = std::make_unique<Leader>(node_, state_, *log_, options_.get_unix_time_ms,
+                                       [this](Channel& channel) { listener_.Disconnect(channel); });
+  }
+
+  bool IsClusterAddress(const std::string& address) const {
+    return address == log_->GetLeaderAddress() ||
+           std::any_of(state_.stores.begin(), state_.stores.end(),
+                       [&](const auto& entry) { return entry.second.record.address() == address; });
+  }
+
+  Channel::Handlers CreateHandlers() {
+    const auto on_frame = [this](Channel& channel, FrameType type, ByteSpan body) {
+      if (type == FrameType::kPaxos && channel.GetPeer().role() == pb::ROLE_METADATA) {
+        log_->ReceiveMessage(AsStringView(body));
+      }
+    };
+    const auto on_closed = [this](Channel& channel, const Status&) {
+      if (leader_) leader_->HandleClosedChannel(channel);
+      const std::string& peer = channel.GetPeer().name();
+      if (channel.GetPeer().role() == pb::ROLE_METADATA && peer == log_->GetLeaderAddress()) {
+        transport_.CheckMember(peer);
+      }
+    };
+    return {.on_request = [this](Channel& channel,
+                                 const pb::Request& request) { HandleRequest(channel, request); },
+            .on_frame = on_frame,
+            .on_closed = on_closed};
+  }
+
+  void HandleRequest(Channel& channel, const pb::Request& request) {
+    if (request.has_find_leader()) {
+      pb::Response response;
+      response.mutable_leader_hint()->set_is_leader(IsLeader());
+      response.mutable_leader_hint()->set_leader_address(log_->GetLeaderAddress());
+      channel.Respond(request.id(), std::move(response));
+    } else if (leader_) {
+      leader_->HandleRequest(channel, request);
+    } else {
+      channel.Respond(request.id(), absl::UnavailableError("the metadata server no longer leads"));
+    }
+  }
+
+  MetadataOptions options_;
+  Node node_;
+  GlobalState state_;
+  PaxosTransport transport_;
+  ChannelListener listener_;
+  std::unique_ptr<paxos::ReplicatedLog> log_;
+  std::unique_ptr<Leader> leader_;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<MetadataServer>> MetadataServer::Start(EventLoop& loop, Network& network,
+                                                                paxos::Storage& storage,
+                                                                MetadataOptions options) {
+  auto server = std::make_unique<MetadataNode>(loop, network, std::move(options));
+  PETAL_RETURN_IF_ERROR(server->Start(storage));
+  return std::unique_ptr<MetadataServer>(std::move(server));
+}
+
+}  // namespace petal

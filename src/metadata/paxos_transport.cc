@@ -1,0 +1,38 @@
+#include "metadata/paxos_transport.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kReconnectInterval = 20ms;
+constexpr Duration kSilenceTimeout = 500ms;
+constexpr size_t kMaxQueuedBytes = 16 * kMiB;
+
+}  // namespace
+
+void PaxosTransport::Connect(const std::string& address, Peer& peer) {
+  peer.connect_time = node_.loop.GetTime();
+  peer.watcher.CancelAll();
+  peer.channel = Channel::Connect(node_, address);
+  peer.channel->SetHandlers({.on_closed = [this, address](Channel& channel, const Status& status) {
+    if (absl::IsFailedPrecondition(status)) on_refused_(address);
+    if (absl::IsAborted(status) && channel.IsEstablished()) CheckMember(address);
+  }});
+  // After a partition, a new connection works at once where TCP would still be backing off.
+  peer.watcher.Spawn(CloseWhenSilent(node_.loop, peer.channel, kSilenceTimeout));
+}
+
+void PaxosTransport::CheckMember(const std::string& address) {
+  Peer& peer = peers_[address];
+  if (!peer.channel || !peer.channel->IsOpen()) Connect(address, peer);
+}
+
+void PaxosTransport::SendMessage(const std::string& address, std::string message) {
+  Peer& peer = peers_[address];
+  if (!peer.channel || node_.loop.GetTime() - peer.connect_time >= kReconnectInterval) {
+    CheckMember(address);
+  }
+  if (peer.channel->GetQueuedBytes() > kMaxQueuedBytes) return;
+  peer.channel->SendFrame(FrameType::kPaxos, AsBytes(message));
+}
+
+}  // namespace petal

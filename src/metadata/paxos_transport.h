@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "paxos/replicated_log.h"
+#include "protocol/channel.h"
+
+namespace petal {
+
+// Sends Paxos messages over one outgoing channel per member.
+class PaxosTransport final : public paxos::Transport {
+ public:
+  // `on_refused` runs when no process listens at an address.
+  PaxosTransport(Node& node, std::function<void(const std::string&)> on_refused)
+      : node_(node), on_refused_(std::move(on_refused)) {}
+
+  void SendMessage(const std::string& address, std::string message) override;
+
+  // Connects at once, to learn whether the member's process has exited.
+  void CheckMember(const std::string& address);
+
+ private:
+  struct Peer {
+    std::shared_ptr<Channel> channel;
+    Time connect_time;
+    TaskScope watcher;
+  };
+
+  void Connect(const std::string& address, Peer& peer);
+
+  Node& node_;
+  std::function<void(const std::string&)> on_refused_;
+  std::map<std::string, Peer> peers_;
+};
+
+}  // namespace petal

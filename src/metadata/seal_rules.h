@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/units.h"
+#include "metadata/segment_rules.h"
+#include "protocol/replica_progress.h"
+
+namespace petal {
+
+// The pure rules by which the leader chooses a segment's next config from its sealed replicas.
+
+struct ReplicaReport {
+  StoreId store = 0;
+  Epoch incarnation = 0;
+  ReplicaProgress progress;
+  // The highest watermark that an owner has shown to the replica.
+  Version witnessed;
+  // On the leader's clock, no lease that it granted lasts beyond this time.
+  Time lease_end;
+};
+
+struct SealEvidence {
+  std::vector<ReplicaReport> reports;
+  // Set if the owner has been sealed too.
+  std::optional<Version> owner_watermark;
+};
+
+// What a replica must hold to be current.
+struct Requirement {
+  // No acknowledged write is above this version, and none can be acknowledged any more.
+  Version version;
+  // It rests on a witness that has not restarted, so an undetected rollback cannot have lowered it.
+  bool is_continuous = false;
+  // No read lease of the segment's owner lasts beyond this time.
+  Time lease_end = Time::max();
+};
+
+struct CatchUpStep {
+  StoreId store = 0;
+  StoreId source = 0;
+  Version target;
+  bool is_merge = false;
+};
+
+// Returns nothing if the evidence does not show that writes have stopped, and where.
+std::optional<Requirement> FindRequirement(const SegmentFacts& facts, const SealEvidence& evidence);
+
+// Returns whether the same owner continues with a replica that never stopped. It then sends the
+// unacknowledged writes again itself, so no catch-up is needed.
+bool CanContinue(const SegmentFacts& facts, const SealEvidence& evidence,
+                 const Requirement& requirement);
+
+// Returns the steps that give every replica the last writes that only some have received.
+std::vector<CatchUpStep> PlanReplays(const SegmentFacts& facts, const SealEvidence& evidence);
+
+// Returns alternative steps, each of which may complete a replica from one that covers its gap.
+// Empty if a complete replica exists.
+std::vector<CatchUpStep> PlanMerges(const SealEvidence& evidence, const Requirement& requirement);
+
+// Returns nothing if no replica is complete and meets the requirement.
+std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
+                                               const SealEvidence& evidence,
+                                               const Requirement& requirement);
+
+// Continues from the best reachable replica, whatever it lacks; from nothing if none is reachable.
+std::optional<SegmentConfig> BuildRecoveredConfig(const SegmentFacts& facts,
+                                                  const SealEvidence& evidence);
+
+}  // namespace petal

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <optional>
+
+#include "metadata/global_state.h"
+
+namespace petal {
+
+// The pure rules by which a segment's config changes. A planned change only adds replicas that are
+// not current, promotes synced ones and drops surplus ones, so it is activated at once. Any other
+// change first seals the replicas; see seal_rules.h.
+
+enum class Liveness { kUnknown, kUp, kDown };
+
+// What the leader knows about one store, with respect to one segment.
+struct StoreFacts {
+  ServerId server = 0;
+  Epoch incarnation = 0;
+  Epoch trusted_since = 0;
+  Liveness liveness = Liveness::kUnknown;
+  // It works, but is to stay out of the write set unless the segment cannot do without it.
+  bool is_avoided = false;
+  // It has been down for so long that a spare without cover should copy everything.
+  bool is_long_down = false;
+  // The join_epoch under which it has reported that it holds every acknowledged write; or 0.
+  Epoch synced_join_epoch = 0;
+
+  bool MayJoin() const { return liveness == Liveness::kUp && !is_avoided; }
+};
+
+struct SegmentFacts {
+  SegmentRecord segment;
+  // The disk's generation, which the segment is to enter.
+  Generation generation = 0;
+  bool has_owner = false;
+  // An operator has accepted data loss for this change of generation.
+  bool accepts_data_loss = false;
+  std::array<StoreId, 2> homes = {};
+  std::function<StoreFacts(StoreId)> get_store;
+  // Returns a store on a server that the config does not use; 0 if there is none.
+  std::function<StoreId(const SegmentConfig&)> choose_spare;
+
+  bool ChangesGeneration() const { return generation != segment.config.generation; }
+};
+
+bool NeedsSeal(const SegmentFacts& facts);
+
+// Returns nothing if the config is to stay. Only for a segment that needs no seal.
+std::optional<SegmentConfig> PlanChange(const SegmentFacts& facts);
+
+// Moves `config` towards the segment's homes, with the steps that a planned change allows.
+void AdjustReplicas(const SegmentFacts& facts, SegmentConfig& config);
+
+}  // namespace petal

@@ -1,0 +1,144 @@
+#include "metadata/state_snapshot.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+
+#include "base/check.h"
+
+namespace petal {
+namespace {
+
+constexpr uint64_t kHasOwnerFlag = 1;
+constexpr uint64_t kCoveredFlag = 2;
+constexpr uint64_t kLeaseFreeFlag = 4;
+
+// Segments are most of the state, so they are stored as bare numbers: about 20 bytes each.
+void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Snapshot::Disk& disk) {
+  const SegmentConfig& config = segment.config;
+  const uint64_t flags = (config.has_owner ? kHasOwnerFlag : 0) |
+                         (config.is_covered ? kCoveredFlag : 0) |
+                         (segment.is_lease_free ? kLeaseFreeFlag : 0);
+  const auto add = [&](std::initializer_list<uint64_t> values) {
+    disk.mutable_segment_values()->Add(values.begin(), values.end());
+  };
+  add({flags, segment.proposal, config.epoch, config.generation, config.reset_generation,
+       config.base.generation, config.base.sequence, config.replicas.size()});
+  for (const ReplicaEntry& entry : config.replicas) {
+    const Epoch incarnation_age =
+        state.stores.at(entry.store).record.incarnation() - entry.incarnation;
+    add({entry.store, static_cast<uint64_t>(entry.state), incarnation_age, entry.join_epoch});
+  }
+}
+
+std::vector<SegmentRecord> RestoreSegments(const GlobalState& state,
+                                           const pb::Snapshot::Disk& disk) {
+  int position = 0;
+  const auto next = [&] {
+    PETAL_CHECK(position < disk.segment_values_size());
+    return disk.segment_values(position++);
+  };
+  std::vector<SegmentRecord> segments(disk.slots_size());
+  for (SegmentRecord& segment : segments) {
+    SegmentConfig& config = segment.config;
+    const uint64_t flags = next();
+    config.has_owner = (flags & kHasOwnerFlag) != 0;
+    config.is_covered = (flags & kCoveredFlag) != 0;
+    segment.is_lease_free = (flags & kLeaseFreeFlag) != 0;
+    segment.proposal = next();
+    config.epoch = next();
+    config.generation = static_cast<Generation>(next());
+    config.reset_generation = static_cast<Generation>(next());
+    config.base.generation = static_cast<Generation>(next());
+    config.base.sequence = next();
+    config.replicas.resize(next());
+    for (ReplicaEntry& entry : config.replicas) {
+      entry.store = static_cast<StoreId>(next());
+      entry.state = static_cast<ReplicaState>(next());
+      entry.incarnation = state.stores.at(entry.store).record.incarnation() - next();
+      entry.join_epoch = next();
+    }
+  }
+  return segments;
+}
+
+}  // namespace
+
+void RequireKnownFormat(uint32_t format_version) {
+  if (format_version == kStateFormatVersion) return;
+  spdlog::critical(
+      "the global state has format version {}, but this release reads only {}; upgrade",
+      format_version, kStateFormatVersion);
+  std::abort();
+}
+
+std::string SaveState(const GlobalState& state) {
+  pb::Snapshot snapshot;
+  snapshot.set_format_version(kStateFormatVersion);
+  snapshot.set_epoch(state.epoch);
+  snapshot.set_last_server_id(state.last_server_id);
+  snapshot.set_last_store_id(state.last_store_id);
+  snapshot.set_last_disk_id(state.last_disk_id);
+  snapshot.set_earlier_repair_bytes(state.earlier_repair_bytes);
+  for (const auto& [id, server] : state.servers) *snapshot.add_servers() = server;
+  for (const auto& [id, store] : state.stores) *snapshot.add_stores() = store.record;
+  for (const auto& [name, gateway] : state.gateways) *snapshot.add_gateways() = gateway;
+  for (const auto& [id, servers] : state.placement.ring_templates) {
+    pb::Snapshot::RingTemplate& ring = *snapshot.add_ring_templates();
+    ring.set_id(id);
+    ring.mutable_servers()->Add(servers.begin(), servers.end());
+  }
+  for (const auto& [id, disk] : state.disks) {
+    const PlacementDisk& placed = state.placement.disks.at(id);
+    pb::Snapshot::Disk& saved = *snapshot.add_disks();
+    *saved.mutable_record() = disk.record;
+    saved.set_ring_template(placed.ring_template);
+    saved.mutable_slots()->Add(placed.slots.begin(), placed.slots.end());
+    for (const SegmentRecord& segment : disk.segments) SaveSegment(state, segment, saved);
+  }
+  for (const auto& [uuid, may_return] : state.former_stores) {
+    pb::Snapshot::FormerStore& former = *snapshot.add_former_stores();
+    former.set_uuid(uuid);
+    former.set_may_return(may_return);
+  }
+  snapshot.mutable_idempotency_keys()->Add(state.idempotency_keys.begin(),
+                                           state.idempotency_keys.end());
+  snapshot.mutable_events()->Add(state.events.begin(), state.events.end());
+  return snapshot.SerializeAsString();
+}
+
+GlobalState RestoreState(std::string_view bytes) {
+  pb::Snapshot snapshot;
+  PETAL_CHECK(snapshot.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+  RequireKnownFormat(snapshot.format_version());
+  GlobalState state;
+  state.epoch = snapshot.epoch();
+  state.last_server_id = snapshot.last_server_id();
+  state.last_store_id = snapshot.last_store_id();
+  state.last_disk_id = snapshot.last_disk_id();
+  state.earlier_repair_bytes = snapshot.earlier_repair_bytes();
+  for (const pb::ServerRecord& server : snapshot.servers()) state.PutServer(server);
+  for (const pb::StoreRecord& store : snapshot.stores()) {
+    state.PutStore(store);
+    state.stores.at(store.id()).removal_epoch = state.epoch;
+  }
+  for (const pb::GatewayRecord& gateway : snapshot.gateways())
+    state.gateways[gateway.name()] = gateway;
+  for (const pb::Snapshot::RingTemplate& ring : snapshot.ring_templates()) {
+    state.placement.ring_templates[ring.id()].assign(ring.servers().begin(), ring.servers().end());
+  }
+  for (const pb::Snapshot::Disk& disk : snapshot.disks()) {
+    state.AddDisk({disk.record(), RestoreSegments(state, disk)},
+                  {.ring_template = disk.ring_template(),
+                   .slots = {disk.slots().begin(), disk.slots().end()}});
+  }
+  for (const pb::Snapshot::FormerStore& former : snapshot.former_stores()) {
+    state.former_stores[former.uuid()] = former.may_return();
+  }
+  state.idempotency_keys.assign(snapshot.idempotency_keys().begin(),
+                                snapshot.idempotency_keys().end());
+  state.events.assign(snapshot.events().begin(), snapshot.events().end());
+  return state;
+}
+
+}  // namespace petal

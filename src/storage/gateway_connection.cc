@@ -1,0 +1,168 @@
+#include "storage/gateway_connection.h"
+
+#include <limits>
+
+#include "protocol/conversions.h"
+#include "protocol/geometry.h"
+#include "storage/replica.h"
+
+namespace petal {
+namespace {
+
+constexpr size_t kMaxConnectionBytes = 8 * kMiB;
+// Charged for a request without data.
+constexpr size_t kRequestOverheadBytes = 256;
+
+bool IsValid(const IoRequest& request, ByteSpan data) {
+  const BlockRange blocks = request.blocks;
+  if (blocks.begin > blocks.end || blocks.end > kSegmentBlockLimit) return false;
+  const uint64_t count = blocks.GetCount();
+  const bool is_transfer = count >= 1 && count <= kStripeBlocks;
+  const bool has_version = request.watermark < request.tag.sequence && request.layer != 0 &&
+                           request.layer < std::numeric_limits<Layer>::max();
+  switch (request.tag.operation) {
+    case IoOperation::kRead:
+      return is_transfer && data.empty();
+    case IoOperation::kWrite:
+      return is_transfer && has_version && data.size() == count * kBlockSize;
+    case IoOperation::kZero:
+      return has_version && data.empty();
+    case IoOperation::kListExtents:
+      return count <= kMaxExtentQueryBlocks && data.empty();
+    case IoOperation::kRenewLease:
+      return data.empty();
+  }
+  return false;
+}
+
+void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payload = {}) {
+  if (store != nullptr) {
+    if (store->IsPastSoftLimit()) reply.flags |= IoReply::kFullFlag;
+    const double load = store->GetLoadMeter().GetLoad(store->GetContext().node.loop.GetTime());
+    reply.load = static_cast<uint32_t>(load * IoReply::kLoadScale);
+  }
+  channel.SendFrame(FrameType::kIoReply, GetStructBytes(reply), payload);
+}
+
+std::string ListExtents(const Replica& replica, const IoRequest& request) {
+  std::string payload;
+  const BlockStore& blocks = replica.GetStore().GetBlocks();
+  for (const auto& extent : blocks.GetExtents(replica.GetId(), request.layer, request.blocks)) {
+    payload += AsStringView(GetStructBytes(IoExtent{extent.blocks, extent.is_shared ? 1U : 0U}));
+  }
+  return payload;
+}
+
+}  // namespace
+
+Channel::Handlers GatewayConnection::CreateHandlers(StoreSet& stores, Channel& channel) {
+  auto connection = std::make_shared<GatewayConnection>(stores, channel);
+  const auto on_frame = [connection](Channel& self, FrameType type, ByteSpan body) {
+    const Status status = connection->HandleFrame(self, type, body);
+    if (!status.ok()) self.Refuse(status);
+  };
+  return {.on_frame = on_frame,
+          .on_drained = [connection](Channel& self) { connection->UpdateFlowControl(self); }};
+}
+
+Status GatewayConnection::HandleFrame(Channel& channel, FrameType type, ByteSpan body) {
+  if (type == FrameType::kSegmentView) {
+    pb::SegmentView view;
+    if (!ParseMessage(body, view)) return absl::InvalidArgumentError("malformed segment view");
+    stores_.ApplyForwardedView(Decode(view));
+    return absl::OkStatus();
+  }
+  if (type != FrameType::kIoRequest || body.size() < sizeof(IoRequest)) {
+    return absl::InvalidArgumentError("unexpected frame");
+  }
+  const auto request = LoadStruct<IoRequest>(body);
+  const ByteSpan data = body.subspan(sizeof(request));
+  if (!IsValid(request, data)) return absl::InvalidArgumentError("malformed I/O request");
+  HandleRequest(channel, request, data);
+  UpdateFlowControl(channel);
+  return absl::OkStatus();
+}
+
+void GatewayConnection::HandleRequest(Channel& channel, const IoRequest& request, ByteSpan data) {
+  const IoTag& tag = request.tag;
+  const std::string& gateway = channel.GetPeer().name();
+  LocalStore* store = stores_.FindStore(tag.store);
+  Replica* replica = store == nullptr ? nullptr : store->FindReplica(tag.segment);
+  const bool is_snapshot_read = (request.flags & IoRequest::kSnapshotFlag) != 0;
+  if (replica == nullptr ||
+      (is_snapshot_read && !stores_.MayReadSnapshots(tag.segment.disk, gateway))) {
+    return SendReply(channel, store, {tag, IoResult::kRetry});
+  }
+  IoResult result = replica->AdmitRequest(request, gateway);
+  if (result == IoResult::kStaleEpoch) {
+    return SendReply(channel, store, {tag, result},
+                     AsBytes(Encode(replica->GetView()).SerializeAsString()));
+  }
+  if (result != IoResult::kOk || !store->GetHealth().ok()) {
+    return SendReply(channel, store, {tag, IoResult::kRetry});
+  }
+
+  const uint16_t flags = replica->IsSealed() || is_snapshot_read ? 0 : IoReply::kGrantsLeaseFlag;
+  switch (tag.operation) {
+    case IoOperation::kRead:
+      return Read(*replica, request, flags);
+    case IoOperation::kListExtents:
+      return SendReply(channel, store, {tag, result, flags},
+                       AsBytes(ListExtents(*replica, request)));
+    case IoOperation::kRenewLease:
+      return SendReply(channel, store, {tag, result, flags});
+    case IoOperation::kWrite:
+    case IoOperation::kZero:
+      result = replica->ApplyWrite(request, data);
+      if (result != IoResult::kOk) return SendReply(channel, store, {tag, result, flags});
+      return store->GetBlocks().WaitDurable(
+          [operation = BeginOperation(*store, tag, flags, data.size())](const Status& status) {
+            operation.connection->FinishOperation(
+                operation, status.ok() ? IoResult::kOk : IoResult::kRetry, {});
+          });
+  }
+}
+
+void GatewayConnection::Read(Replica& replica, const IoRequest& request, uint16_t flags) {
+  LocalStore& store = replica.GetStore();
+  const BlockRange blocks = request.blocks;
+  store.GetBlocks().Read(
+      replica.GetId(), request.layer, blocks,
+      [operation = BeginOperation(store, request.tag, flags, blocks.GetCount() * kBlockSize),
+       blocks](const Status& status, ByteSpan data) {
+        IoResult result = status.ok() ? IoResult::kOk : IoResult::kRetry;
+        if (absl::IsDataLoss(status)) {
+          result = IoResult::kDataLoss;
+          Replica* damaged = operation.store->FindReplica(operation.tag.segment);
+          if (damaged != nullptr) damaged->StartHealing(blocks);
+        }
+        operation.connection->FinishOperation(operation, result, status.ok() ? data : ByteSpan());
+      });
+}
+
+GatewayConnection::Operation GatewayConnection::BeginOperation(LocalStore& store, const IoTag& tag,
+                                                               uint16_t flags, size_t byte_count) {
+  byte_count += kRequestOverheadBytes;
+  pending_bytes_ += byte_count;
+  store.GetLoadMeter().BeginRequest(store.GetContext().node.loop.GetTime());
+  return {shared_from_this(), &store, tag, flags, static_cast<uint32_t>(byte_count)};
+}
+
+void GatewayConnection::FinishOperation(const Operation& operation, IoResult result,
+                                        ByteSpan payload) {
+  LocalStore& store = *operation.store;
+  pending_bytes_ -= operation.byte_count;
+  store.GetLoadMeter().EndRequest(store.GetContext().node.loop.GetTime());
+  store.GetRepairBudget().OnForegroundDone();
+  if (result == IoResult::kRetry) store.CheckHealth();
+  if (const auto channel = channel_.lock()) {
+    SendReply(*channel, &store, {operation.tag, result, operation.flags}, payload);
+    UpdateFlowControl(*channel);
+  }
+}
+
+void GatewayConnection::UpdateFlowControl(Channel& channel) const {
+  channel.SetReadingPaused(pending_bytes_ + channel.GetQueuedBytes() > kMaxConnectionBytes);
+}
+
+}  // namespace petal

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+
+#include "protocol/channel.h"
+#include "protocol/io_messages.h"
+#include "storage/store_set.h"
+
+namespace petal {
+
+// Serves the data requests of one gateway connection. It stops reading while the requests in
+// progress and the unsent replies hold too much memory.
+class GatewayConnection : public std::enable_shared_from_this<GatewayConnection> {
+ public:
+  // The returned handlers own the connection object.
+  static Channel::Handlers CreateHandlers(StoreSet& stores, Channel& channel);
+
+  GatewayConnection(StoreSet& stores, Channel& channel)
+      : stores_(stores), channel_(channel.weak_from_this()) {}
+
+ private:
+  // A request that waits for a device.
+  struct Operation {
+    std::shared_ptr<GatewayConnection> connection;
+    LocalStore* store;
+    IoTag tag;
+    uint16_t flags;
+    uint32_t byte_count;
+  };
+
+  Status HandleFrame(Channel& channel, FrameType type, ByteSpan body);
+  void HandleRequest(Channel& channel, const IoRequest& request, ByteSpan data);
+  void Read(Replica& replica, const IoRequest& request, uint16_t flags);
+  Operation BeginOperation(LocalStore& store, const IoTag& tag, uint16_t flags, size_t byte_count);
+  void FinishOperation(const Operation& operation, IoResult result, ByteSpan payload);
+  void UpdateFlowControl(Channel& channel) const;
+
+  StoreSet& stores_;
+  std::weak_ptr<Channel> channel_;
+  size_t pending_bytes_ = 0;
+};
+
+}  // namespace petal

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "protocol/node.h"
+#include "protocol/segment_config.h"
+#include "storage/load_meter.h"
+#include "storage/peer_pool.h"
+#include "storage/repair_budget.h"
+#include "storage/storage_server.h"
+#include "storage/store_properties.pb.h"
+
+namespace petal {
+
+class Replica;
+
+// What the stores of one server share.
+struct StorageContext {
+  Node& node;
+  const StorageOptions& options;
+  PeerPool& peers;
+  // Sends the next heartbeat at once.
+  std::function<void()> request_heartbeat;
+};
+
+// One device of this server: its identity in the cluster, its health and its replicas.
+class LocalStore {
+ public:
+  LocalStore(StorageContext& context, StorageDevice device);
+  ~LocalStore();
+
+  // Records a new boot in the store. Fails if it belongs to another cluster or server.
+  Status BeginBoot();
+  // Valid once the boot is durable.
+  pb::RegisterServer::Store DescribeBoot() const;
+  void SetRegistration(StoreId id, Epoch incarnation);
+
+  // 0 until the store is registered. It serves nothing before.
+  StoreId GetId() const { return id_; }
+  Epoch GetIncarnation() const { return incarnation_; }
+  Epoch GetHighestEpoch() const { return properties_.highest_epoch(); }
+
+  // Returns null if the store has no view of `segment`.
+  Replica* FindReplica(SegmentId segment);
+  // Returns the replica if the view names this store or replaces one that did; otherwise null.
+  Replica* ApplyView(const SegmentView& view);
+  void ApplyLayers(DiskId disk, const LayerSet& layers);
+  void DeleteDisk(DiskId disk);
+  // Deletes the replicas that a complete map of `epoch` omits.
+  void DeleteUnlisted(const std::set<SegmentId>& listed, Epoch epoch);
+
+  // Notices a failed, hung or recovered device.
+  void CheckHealth();
+  const Status& GetHealth() const { return health_; }
+  // Trims change logs and does other periodic work. `epoch` is 0 if the leader is unreachable.
+  void Sweep(Epoch epoch);
+
+  // Replicas whose condition goes into every heartbeat until it ends.
+  void SetReported(SegmentId segment, bool is_reported);
+  pb::ServerHeartbeat::Store BuildHeartbeat(bool includes_disk_usage);
+
+  // Returns whether a replica is in a write set that could do without it.
+  bool HasReplaceableReplica() const;
+
+  // Owners allocate nothing more.
+  bool IsPastSoftLimit() const;
+  // Repair copies nothing more.
+  bool IsPastRepairLimit() const;
+
+  StorageContext& GetContext() { return context_; }
+  BlockStore& GetBlocks() const { return *device_.store; }
+  LoadMeter& GetLoadMeter() { return load_; }
+  RepairBudget& GetRepairBudget() { return repair_budget_; }
+  // Bounds the memory of transfers to this store.
+  Semaphore& GetFetchPermits() { return fetch_permits_; }
+  void AddRepairBytes(uint64_t byte_count) { repair_bytes_ += byte_count; }
+
+  Future<Status> WaitDurable();
+
+ private:
+  void SaveProperties();
+  void DeleteReplica(SegmentId segment);
+  double GetUsedFraction() const;
+
+  StorageContext& context_;
+  StorageDevice device_;
+  pb::StoreProperties properties_;
+  StoreId id_ = 0;
+  Epoch incarnation_ = 0;
+  Status health_;
+  uint64_t repair_bytes_ = 0;
+  LoadMeter load_;
+  RepairBudget repair_budget_;
+  Semaphore fetch_permits_;
+  std::set<SegmentId> reported_;
+  absl::btree_map<SegmentId, std::unique_ptr<Replica>> replicas_;
+};
+
+}  // namespace petal

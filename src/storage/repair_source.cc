@@ -1,0 +1,114 @@
+#include "storage/repair_source.h"
+
+#include <algorithm>
+#include <map>
+
+#include "protocol/conversions.h"
+#include "storage/change_log.h"
+#include "storage/record_transfer.h"
+
+namespace petal {
+namespace {
+
+void AddGroup(pb::MissedBlocks& missed, Layer first_layer, std::span<const BlockRange> ranges) {
+  pb::MissedBlocks::Group& group = *missed.add_groups();
+  group.set_first_layer(first_layer);
+  *group.mutable_ranges() = Encode(ranges);
+}
+
+// Shortens `ranges` to the longest prefix with at most `max_record_count` records.
+void LimitRanges(const BlockStore& blocks, SegmentId segment, uint64_t max_record_count,
+                 std::vector<BlockRange>& ranges) {
+  uint64_t record_count = 0;
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    const auto prefix = blocks.FindRangeEnd(segment, ranges[i], max_record_count - record_count);
+    record_count += prefix.record_count;
+    if (record_count > max_record_count && i != 0) return ranges.resize(i);
+    if (prefix.end < ranges[i].end || record_count >= max_record_count) {
+      ranges[i].end = prefix.end;
+      return ranges.resize(i + 1);
+    }
+  }
+}
+
+}  // namespace
+
+CallResult ListMissedBlocks(const Replica& replica, const pb::ListMissed& request) {
+  const ReplicaProgress& progress = replica.GetProgress();
+  const ChangeLog& changes = replica.GetChanges();
+  const Gap gap = Decode(request.gap());
+  const Version run_start = Decode(request.run_start());
+  const bool is_usable = request.is_merge() ? progress.last == run_start
+                                            : progress.IsComplete() && progress.last >= run_start &&
+                                                  progress.last.generation == request.generation();
+  if (!is_usable) return absl::UnavailableError("the source is behind the requesting replica");
+
+  pb::Response response;
+  pb::MissedBlocks& missed = *response.mutable_missed_blocks();
+  const bool knows_base = IsOnHistory(progress, changes, gap.base);
+  const Version from = knows_base ? gap.base : gap.watermark;
+  *missed.mutable_from() = Encode(from);
+  if (request.is_merge() ? !knows_base : from < progress.horizon) {
+    missed.set_needs_full_copy(true);
+  } else if (request.is_merge()) {
+    // This replica may lack the layers below those that it was written in.
+    std::map<Layer, std::vector<BlockRange>> ranges_by_layer;
+    for (const Change& write : ListWritesAfter(changes, from)) {
+      ranges_by_layer[write.layer].push_back(write.blocks);
+    }
+    for (auto& [layer, ranges] : ranges_by_layer) {
+      MergeRanges(ranges);
+      AddGroup(missed, layer, ranges);
+    }
+  } else {
+    AddGroup(missed, 0, ListChangedBlocks(changes, from, run_start));
+  }
+  return response;
+}
+
+CallResult ListTailWrites(const Replica& replica, const pb::ListTail& request) {
+  const ReplicaProgress& progress = replica.GetProgress();
+  const Version after = Decode(request.after());
+  if (progress.last != Decode(request.target()) || after.generation != progress.last.generation ||
+      after < std::max(progress.acknowledged, progress.run_start)) {
+    return absl::FailedPreconditionError("the requested writes are not this replica's tail");
+  }
+  pb::Response response;
+  pb::Tail& tail = *response.mutable_tail();
+  *tail.mutable_acknowledged() = Encode(progress.acknowledged);
+  for (const Change& change : ListWritesAfter(replica.GetChanges(), after)) {
+    pb::Tail::Write& write = *tail.add_writes();
+    write.set_sequence(change.version.sequence);
+    write.set_layer(change.layer);
+    write.set_first_block(change.blocks.begin);
+    write.set_block_count(change.blocks.GetCount());
+    write.set_is_zero(change.kind == ChangeKind::kZero);
+  }
+  return response;
+}
+
+Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder responder) {
+  const Semaphore::Permit turn = co_await store.GetRepairBudget().WaitForTurn(
+      request.is_rebalancing() ? Semaphore::Priority::kLow : Semaphore::Priority::kHigh);
+  const SegmentId segment = Decode(request.segment());
+  std::vector<BlockRange> ranges = Decode(request.ranges());
+  if (ranges.empty() || !responder.IsCallerConnected()) co_return;
+  BlockStore& blocks = store.GetBlocks();
+  LimitRanges(blocks, segment,
+              std::clamp<uint64_t>(request.max_record_count(), 1, BlockStore::kMaxTransferBlocks),
+              ranges);
+
+  pb::Response response;
+  pb::Records& message = *response.mutable_records();
+  *message.mutable_progress() = Encode(blocks.GetProgress(segment));
+  *message.mutable_layers() = Encode(blocks.GetLayers(segment));
+  message.set_end_block(ranges.back().end);
+  Future<StatusOr<RecordSet>> read(store.GetContext().node.loop);
+  blocks.ReadRecords(segment, ranges, read.GetSetter());
+  StatusOr<RecordSet> records = co_await read;
+  if (!records.ok()) co_return responder.Send(records.status());
+  EncodeRecords(*std::move(records), message);
+  responder.Send(std::move(response));
+}
+
+}  // namespace petal

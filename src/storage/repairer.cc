@@ -1,0 +1,337 @@
+#include "storage/repairer.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "protocol/conversions.h"
+#include "storage/change_log.h"
+#include "storage/record_transfer.h"
+
+// The callers of these methods have checked that the replica has a gap.
+// NOLINTBEGIN(bugprone-unchecked-optional-access)
+
+namespace petal {
+namespace {
+
+constexpr Duration kCallTimeout = 30s;
+constexpr Duration kOwnerTimeout = 2s;
+constexpr Duration kOwnerPollInterval = 1ms;
+
+// Removes the blocks below `end` from the front of `ranges`.
+void RemovePrefix(std::span<BlockRange>& ranges, uint64_t end) {
+  while (!ranges.empty() && ranges.front().end <= end) ranges = ranges.subspan(1);
+  if (!ranges.empty()) ranges.front().begin = std::max(ranges.front().begin, end);
+}
+
+std::vector<BlockRange> ListDamagedBlocks(const RecordSet& records) {
+  std::vector<BlockRange> ranges;
+  for (const BlockRecord& record : records.records) {
+    if (record.kind == RecordKind::kDamaged) ranges.push_back({record.block, record.block + 1});
+  }
+  MergeRanges(ranges);
+  return ranges;
+}
+
+}  // namespace
+
+Repairer::Repairer(Replica& replica)
+    : replica_(replica), store_(replica.GetStore()), context_(store_.GetContext()) {}
+
+Status Repairer::ChooseSource() {
+  std::vector<StoreId> sources;
+  for (const ReplicaEntry& entry : replica_.GetView().config.replicas) {
+    if (entry.IsCurrent()) sources.push_back(entry.store);
+  }
+  if (sources.empty()) return absl::UnavailableError("no current replica");
+  source_ = sources[context_.node.loop.GetRandom() % sources.size()];
+  // Restoring redundancy goes before rebalancing.
+  priority_ = sources.size() < 2 ? Semaphore::Priority::kHigh : Semaphore::Priority::kLow;
+  return absl::OkStatus();
+}
+
+Task<CallResult> Repairer::CallSource(pb::Request request) {
+  const SegmentView& view = replica_.GetView();
+  const ReplicaEntry* source = view.config.FindReplica(source_);
+  if (source == nullptr) co_return absl::UnavailableError("the source was dropped");
+  co_return co_await context_.peers.Call(view.GetAddress(*source), std::move(request),
+                                         kCallTimeout);
+}
+
+Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Version run_start, bool is_merge) {
+  const ReplicaProgress& progress = replica_.GetProgress();
+  const Gap gap = progress.gap.value_or(Gap{progress.last, progress.acknowledged});
+  pb::Request request;
+  pb::ListMissed& list = *request.mutable_list_missed();
+  list.set_store(source_);
+  *list.mutable_segment() = Encode(replica_.GetId());
+  *list.mutable_gap() = Encode(gap);
+  *list.mutable_run_start() = Encode(run_start);
+  list.set_is_merge(is_merge);
+  list.set_generation(progress.last.generation);
+  PETAL_CO_ASSIGN_OR_RETURN(pb::Response response, co_await CallSource(std::move(request)));
+  co_return std::move(*response.mutable_missed_blocks());
+}
+
+Task<StatusOr<Repairer::Batch>> Repairer::Fetch(std::span<const BlockRange> ranges) {
+  const uint64_t max_record_count = context_.options.repair_batch_records;
+  ranges = ranges.first(std::min<size_t>(ranges.size(), max_record_count));
+  pb::Request request;
+  pb::FetchRecords& fetch = *request.mutable_fetch_records();
+  fetch.set_store(source_);
+  *fetch.mutable_segment() = Encode(replica_.GetId());
+  *fetch.mutable_ranges() = Encode(ranges);
+  fetch.set_max_record_count(static_cast<uint32_t>(max_record_count));
+  fetch.set_is_rebalancing(priority_ == Semaphore::Priority::kLow);
+  PETAL_CO_ASSIGN_OR_RETURN(pb::Response response, co_await CallSource(std::move(request)));
+
+  pb::Records& message = *response.mutable_records();
+  Batch batch;
+  batch.ranges = ClipRanges(ranges, {0, message.end_block()});
+  if (batch.ranges.empty()) co_return absl::InvalidArgumentError("the source made no progress");
+  batch.progress = Decode(message.progress());
+  PETAL_CO_ASSIGN_OR_RETURN(batch.records, DecodeRecords(message));
+  // The source has freed the records that only its deleted snapshots saw.
+  replica_.ApplyLayers(Decode(message.layers()));
+  store_.AddRepairBytes(batch.records.data.size());
+  co_return batch;
+}
+
+Task<Status> Repairer::Sync() {
+  PETAL_CO_RETURN_IF_ERROR(ChooseSource());
+  PETAL_CO_RETURN_IF_ERROR(co_await CopyMissedBlocks());
+  const uint64_t cursor = replica_.GetProgress().gap->copy_cursor;
+  if (cursor != kSegmentBlockLimit) {
+    MarkCovered(cursor == 0 ? "repair.full_copy" : "repair.full_copy_resumed");
+    std::vector<BlockRange> remainder(1, BlockRange{cursor, kSegmentBlockLimit});
+    PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(remainder), 0, Mode::kFullCopy));
+  }
+  UpdateProgress([](ReplicaProgress& progress) { progress.gap.reset(); });
+  co_return absl::OkStatus();
+}
+
+// Moves the gap's watermark to the start of the run, by copying or by requiring a full copy.
+Task<Status> Repairer::CopyMissedBlocks() {
+  const Version run_start = replica_.GetProgress().run_start;
+  if (replica_.GetProgress().gap->watermark == run_start) co_return absl::OkStatus();
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed, co_await ListMissed(run_start, false));
+
+  const Version from = Decode(missed.from());
+  const bool needs_full_copy = missed.needs_full_copy() || replica_.GetProgress().horizon > from;
+  if (!needs_full_copy) {
+    MarkCovered("repair.delta");
+    // The replica's own changes may be writes that were never acknowledged, and are reverted.
+    std::vector<BlockRange> ranges = ListChangedBlocks(replica_.GetChanges(), from, run_start);
+    if (!ranges.empty()) MarkCovered("repair.own_changes");
+    for (const auto& group : missed.groups()) {
+      const std::vector<BlockRange> group_ranges = Decode(group.ranges());
+      ranges.insert(ranges.end(), group_ranges.begin(), group_ranges.end());
+    }
+    MergeRanges(ranges);
+    PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(ranges), 0, Mode::kDelta));
+  }
+  UpdateProgress([&](ReplicaProgress& progress) {
+    progress.gap->base = progress.gap->watermark = run_start;
+    if (!needs_full_copy) return;
+    progress.gap->copy_cursor = 0;
+    progress.horizon = std::max(progress.horizon, run_start);
+  });
+  co_return absl::OkStatus();
+}
+
+Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Layer first_layer, Mode mode) {
+  std::span<BlockRange> remaining = ranges;
+  while (!remaining.empty()) {
+    if (mode != Mode::kMerge && store_.IsPastRepairLimit()) {
+      co_return absl::ResourceExhaustedError("the device is full");
+    }
+    const Semaphore::Permit permit = co_await store_.GetFetchPermits().Acquire(priority_);
+    PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(remaining));
+    PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, first_layer, mode));
+
+    std::vector<BlockRange> damaged = ListDamagedBlocks(batch.records);
+    if (!damaged.empty()) {
+      MarkCovered("repair.damaged_source");
+      Repairer healer(replica_);
+      const Status healed = co_await healer.Heal(std::move(damaged));
+      // The only intact copy may be on a replica that is dropped once this one is current.
+      if (!healed.ok() && mode != Mode::kMerge) co_return healed;
+    }
+    const uint64_t end = batch.ranges.back().end;
+    RemovePrefix(remaining, end);
+    if (mode == Mode::kFullCopy) {
+      UpdateProgress([&](ReplicaProgress& progress) { progress.gap->copy_cursor = end; });
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Status> Repairer::InstallWhenReady(const Batch& batch, Layer first_layer, Mode mode) {
+  // Data from a write that this replica has not logged could not be reverted later.
+  EventLoop& loop = context_.node.loop;
+  const Time deadline = loop.GetTime() + kOwnerTimeout;
+  while (replica_.GetProgress().last < batch.progress.last) {
+    MarkCovered("repair.source_ahead");
+    if (loop.GetTime() > deadline) {
+      replica_.SetStalled(true);
+      co_return absl::UnavailableError("the owner has not sent the source's last writes");
+    }
+    co_await Sleep(loop, kOwnerPollInterval);
+  }
+  replica_.SetStalled(false);
+  const Semaphore::Permit turn = co_await store_.GetRepairBudget().WaitForTurn(priority_);
+  PETAL_CO_RETURN_IF_ERROR(Install(batch, first_layer, mode));
+  co_return co_await store_.WaitDurable();
+}
+
+Status Repairer::Install(const Batch& batch, Layer first_layer, Mode mode) {
+  const ReplicaProgress& own = replica_.GetProgress();
+  const Version position = batch.progress.last;
+  const bool is_usable = (batch.progress.IsComplete() || mode == Mode::kMerge) &&
+                         position.generation == own.last.generation && position >= own.run_start &&
+                         position >= own.horizon;
+  if (!is_usable) return absl::UnavailableError("the source is behind this replica");
+
+  // Layers only grow, so a newer write replaces its own layer and leaves the lower ones to copy.
+  const std::vector<Change> newer_writes = ListWritesAfter(replica_.GetChanges(), position);
+  auto record = batch.records.records.begin();
+  ByteSpan data = AsBytes(batch.records.data);
+  std::vector<BlockRecord> kept_records;
+  std::string kept_data;
+  for (const BlockRange range : batch.ranges) {
+    for (const LayerLimit& part : SplitByWrites(range, newer_writes)) {
+      const LayerRange layers{first_layer, std::max(first_layer, part.end_layer)};
+      kept_records.clear();
+      kept_data.clear();
+      for (; record != batch.records.records.end() && record->block < part.blocks.end; ++record) {
+        const size_t size = record->kind == RecordKind::kData ? kBlockSize : 0;
+        if (record->block >= part.blocks.begin && record->layer >= layers.begin &&
+            record->layer < layers.end) {
+          kept_records.push_back(*record);
+          kept_data.append(AsStringView(data.first(size)));
+        }
+        data = data.subspan(size);
+      }
+      if (part.end_layer != LayerRange().end) MarkCovered("repair.newer_write");
+      PETAL_RETURN_IF_ERROR(store_.GetBlocks().Install(replica_.GetId(), part.blocks, layers,
+                                                       kept_records, AsBytes(kept_data),
+                                                       /*log_change=*/mode != Mode::kFullCopy));
+    }
+  }
+  return absl::OkStatus();
+}
+
+Task<Status> Repairer::Merge(StoreId source, Version target) {
+  source_ = source;
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed, co_await ListMissed(target, true));
+  const ReplicaProgress progress = replica_.GetProgress();
+  const Version from = Decode(missed.from());
+  // The source cannot revert this replica's changes, so they must all be on its history.
+  const ChangeLog& changes = replica_.GetChanges();
+  const bool has_foreign_change =
+      std::any_of(changes.begin(), changes.end(), [&](const Change& change) {
+        return change.version > from && change.blocks.GetCount() != 0 &&
+               (change.version.generation != target.generation || change.version > target);
+      });
+  const bool has_all_older_data = !progress.gap || progress.gap->copy_cursor == kSegmentBlockLimit;
+  const bool has_all_changes = progress.horizon <= from || from.generation == target.generation;
+  if (missed.needs_full_copy() || has_foreign_change || !has_all_older_data || !has_all_changes) {
+    co_return absl::FailedPreconditionError("the source does not cover this replica's gap");
+  }
+
+  MarkCovered("repair.merge");
+  replica_.SkipTo(target);
+  for (const auto& group : missed.groups()) {
+    PETAL_CO_RETURN_IF_ERROR(
+        co_await CopyRanges(Decode(group.ranges()), group.first_layer(), Mode::kMerge));
+  }
+  UpdateProgress([](ReplicaProgress& merged) { merged.gap.reset(); });
+  co_return absl::OkStatus();
+}
+
+Task<Status> Repairer::ReplayTail(StoreId source, Version target) {
+  source_ = source;
+  pb::Request request;
+  pb::ListTail& list = *request.mutable_list_tail();
+  list.set_store(source);
+  *list.mutable_segment() = Encode(replica_.GetId());
+  *list.mutable_after() = Encode(replica_.GetProgress().last);
+  *list.mutable_target() = Encode(target);
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response, co_await CallSource(std::move(request)));
+
+  MarkCovered("repair.replay_tail");
+  WriteStamp stamp;
+  stamp.acknowledged =
+      std::max(replica_.GetProgress().acknowledged, Decode(response.tail().acknowledged()));
+  for (const pb::Tail::Write& write : response.tail().writes()) {
+    stamp.version = {target.generation, write.sequence()};
+    stamp.layer = write.layer();
+    if (write.sequence() != replica_.GetProgress().last.sequence + 1) {
+      co_return absl::FailedPreconditionError("the source's writes are not consecutive");
+    }
+    PETAL_CO_RETURN_IF_ERROR(co_await ReplayWrite(write, stamp, target));
+  }
+  co_return absl::OkStatus();
+}
+
+// The writes of a tail were in flight together, so none overlaps another: the source's present
+// record is the write's data.
+Task<Status> Repairer::ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Version target) {
+  std::vector<BlockRange> ranges(1,
+                                 {write.first_block(), write.first_block() + write.block_count()});
+  const BlockRange blocks = ranges.front();
+  if (write.is_zero()) co_return store_.GetBlocks().Zero(replica_.GetId(), stamp, blocks);
+
+  std::string data;
+  std::span<BlockRange> remaining = ranges;
+  while (!remaining.empty()) {
+    PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(remaining));
+    if (batch.progress.last != target) co_return absl::AbortedError("the source has moved on");
+    size_t offset = 0;
+    for (const BlockRecord& record : batch.records.records) {
+      if (record.kind != RecordKind::kData) continue;
+      if (record.layer == stamp.layer) data.append(batch.records.data, offset, kBlockSize);
+      offset += kBlockSize;
+    }
+    RemovePrefix(remaining, batch.ranges.back().end);
+  }
+  if (data.size() != blocks.GetCount() * kBlockSize) {
+    co_return absl::DataLossError("the source's copy of a write is damaged");
+  }
+  co_return store_.GetBlocks().Write(replica_.GetId(), stamp, blocks.begin, AsBytes(data));
+}
+
+Task<Status> Repairer::Heal(std::vector<BlockRange> ranges) {
+  Status result;
+  const SegmentConfig config = replica_.GetView().config;
+  // Offline replicas come last, because asking them usually ends in a timeout.
+  for (const bool is_in_write_set : {true, false}) {
+    for (const ReplicaEntry& entry : config.replicas) {
+      if (entry.store == store_.GetId() || entry.IsInWriteSet() != is_in_write_set) continue;
+      source_ = entry.store;
+      const Status status = co_await RestoreRanges(ranges);
+      if (entry.IsCurrent()) result.Update(status);
+    }
+  }
+  co_return result;
+}
+
+Task<Status> Repairer::RestoreRanges(std::vector<BlockRange> ranges) {
+  std::span<BlockRange> remaining = ranges;
+  while (!remaining.empty()) {
+    PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(remaining));
+    ByteSpan data = AsBytes(batch.records.data);
+    for (const BlockRecord& record : batch.records.records) {
+      if (record.kind != RecordKind::kData) continue;
+      MarkCovered("repair.restore");
+      PETAL_CO_RETURN_IF_ERROR(
+          store_.GetBlocks().Restore(replica_.GetId(), record, data.first(kBlockSize)));
+      data = data.subspan(kBlockSize);
+    }
+    RemovePrefix(remaining, batch.ranges.back().end);
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace petal
+
+// NOLINTEND(bugprone-unchecked-optional-access)

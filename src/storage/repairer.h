@@ -1,0 +1,68 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "storage/replica.h"
+
+namespace petal {
+
+// One attempt to make a replica match another by pulling records from it. The replica cancels the
+// attempt if its run or generation changes. An attempt that fails or is cancelled leaves the
+// replica's progress truthful, so it can be repeated.
+class Repairer {
+ public:
+  explicit Repairer(Replica& replica);
+
+  // Closes the gap from a current replica, while the owner's writes keep arriving.
+  Task<Status> Sync();
+
+  // Applies the last writes of a sealed source to this sealed replica, up to `target`.
+  Task<Status> ReplayTail(StoreId source, Version target);
+
+  // Makes this sealed replica complete at `target`, from a sealed source that holds only the writes
+  // since this one left.
+  Task<Status> Merge(StoreId source, Version target);
+
+  // Rewrites the records in `ranges` from every other replica that has the same checksum. Fails if
+  // a current replica could not be asked.
+  Task<Status> Heal(std::vector<BlockRange> ranges);
+
+ private:
+  // The source's content in `ranges`, at progress.last.
+  struct Batch {
+    std::vector<BlockRange> ranges;
+    ReplicaProgress progress;
+    RecordSet records;
+  };
+
+  enum class Mode { kDelta, kFullCopy, kMerge };
+
+  Status ChooseSource();
+  Task<CallResult> CallSource(pb::Request request);
+  Task<StatusOr<pb::MissedBlocks>> ListMissed(Version run_start, bool is_merge);
+  // Fetches a non-empty prefix of `ranges`.
+  Task<StatusOr<Batch>> Fetch(std::span<const BlockRange> ranges);
+  Task<Status> CopyMissedBlocks();
+  // Replaces the layers from `first_layer` up in `ranges`.
+  Task<Status> CopyRanges(std::vector<BlockRange> ranges, Layer first_layer, Mode mode);
+  Task<Status> InstallWhenReady(const Batch& batch, Layer first_layer, Mode mode);
+  Status Install(const Batch& batch, Layer first_layer, Mode mode);
+  Task<Status> ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Version target);
+  Task<Status> RestoreRanges(std::vector<BlockRange> ranges);
+
+  template <typename Function>
+  void UpdateProgress(Function update) {
+    ReplicaProgress progress = replica_.GetProgress();
+    update(progress);
+    store_.GetBlocks().SetProgress(replica_.GetId(), progress);
+  }
+
+  Replica& replica_;
+  LocalStore& store_;
+  StorageContext& context_;
+  StoreId source_ = 0;
+  Semaphore::Priority priority_ = Semaphore::Priority::kHigh;
+};
+
+}  // namespace petal

@@ -1,0 +1,327 @@
+#include "storage/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "protocol/conversions.h"
+#include "storage/change_log.h"
+#include "storage/repairer.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kDroppedRetention = 60s;
+constexpr Duration kMinRepairRetryDelay = 10ms;
+constexpr Duration kMaxRepairRetryDelay = 500ms;
+constexpr Duration kStallTimeout = 2s;
+constexpr size_t kMaxDamagedRangeCount = 256;
+
+}  // namespace
+
+Replica::Replica(LocalStore& store, SegmentId id) : store_(store), id_(id) {}
+
+bool Replica::IsActive() const {
+  return entry_ != nullptr && entry_->IsInWriteSet() &&
+         entry_->incarnation == store_.GetIncarnation();
+}
+
+bool Replica::IsAttached() const {
+  return IsActive() && !entry_->IsCurrent() && GetProgress().join_epoch == entry_->join_epoch &&
+         GetProgress().last.generation == view_.config.generation;
+}
+
+void Replica::ApplyView(const SegmentView& view) {
+  if (view.config.epoch <= view_.config.epoch) return;
+  const ReplicaEntry* new_entry = view.config.FindReplica(store_.GetId());
+  const bool keeps_syncing = is_syncing_ && new_entry != nullptr && *new_entry == *entry_ &&
+                             view.config.generation == view_.config.generation;
+  if (!keeps_syncing) CancelRepair();
+  view_ = view;
+  entry_ = view_.config.FindReplica(store_.GetId());
+  // A lease that an earlier write set granted ends within one period from now.
+  view_time_ = lease_time_ = store_.GetContext().node.loop.GetTime();
+  is_faulty_ = false;
+  if (entry_ == nullptr) {
+    healing_.CancelAll();
+    store_.GetBlocks().DeleteReplica(id_);
+  } else {
+    EnterGeneration();
+    const bool needs_no_owner = !view_.config.has_owner && !IsSealed();
+    if (needs_no_owner && IsActive() && !entry_->IsCurrent()) {
+      Attach(view_.config.GetStartVersion());
+    }
+    if (IsCurrent() && GetProgress().last < view_.config.GetStartVersion()) MarkFaulty();
+    UpdateRepair();
+  }
+  UpdateReport();
+}
+
+void Replica::EnterGeneration() {
+  const SegmentConfig& config = view_.config;
+  BlockStore& blocks = store_.GetBlocks();
+  ReplicaProgress progress = GetProgress();
+  if (progress.last.generation >= config.generation) return;
+
+  if (progress.last.generation < config.reset_generation) {
+    MarkCovered("storage.reset_after_data_loss");
+    if (!entry_->IsCurrent() || progress.last != config.base) return blocks.DeleteReplica(id_);
+    progress.gap.reset();
+    progress.horizon = progress.run_start = config.GetStartVersion();
+    blocks.SetProgress(id_, progress);
+  }
+  // Generations without a write start from the same content as the last write before them.
+  const bool is_at_base =
+      progress.last == config.base || (progress.last.sequence == 0 && progress.last > config.base);
+  if (!is_at_base) return;
+  const WriteStamp stamp{config.GetStartVersion(), config.GetStartVersion()};
+  // It fails only on a failed store, which takes no further part.
+  blocks.Zero(id_, stamp, {}).IgnoreError();
+}
+
+void Replica::ApplyLayers(const LayerSet& layers) {
+  if (!IsMember()) return;
+  const LayerSet& known = store_.GetBlocks().GetLayers(id_);
+  const LayerSet merged = known.Intersect(layers);
+  if (merged != known) store_.GetBlocks().SetLayers(id_, merged);
+}
+
+void Replica::SkipTo(Version version) {
+  ReplicaProgress progress = GetProgress();
+  if (progress.IsComplete()) {
+    progress.gap = Gap{.base = progress.last, .watermark = progress.acknowledged};
+  }
+  progress.last = progress.run_start = version;
+  progress.join_epoch = 0;
+  store_.GetBlocks().SetProgress(id_, progress);
+}
+
+void Replica::Attach(Version watermark) {
+  ReplicaProgress progress = GetProgress();
+  const bool is_attached = IsAttached();
+  // A run that starts above the watermark would acknowledge writes that it does not hold.
+  const bool is_unbroken = progress.last >= watermark && (is_attached || progress.IsComplete() ||
+                                                          progress.run_start <= watermark);
+  if (is_unbroken && is_attached) return;
+  if (!is_unbroken) {
+    MarkCovered("storage.skip_writes");
+    // A run from the base also covers a replica that left before this generation began.
+    const bool starts_at_base = watermark.sequence == 0 && progress.last <= view_.config.base &&
+                                view_.config.base.generation >= view_.config.reset_generation;
+    SkipTo(starts_at_base ? view_.config.base : watermark);
+    EnterGeneration();
+    progress = GetProgress();
+    progress.acknowledged = std::max(progress.acknowledged, watermark);
+  }
+  progress.join_epoch = entry_->join_epoch;
+  store_.GetBlocks().SetProgress(id_, progress);
+  CancelRepair();
+  UpdateRepair();
+  UpdateReport();
+}
+
+IoResult Replica::AdmitRequest(const IoRequest& request, const std::string& gateway) {
+  if (request.tag.epoch < view_.config.epoch) return IoResult::kStaleEpoch;
+  if (request.tag.epoch > view_.config.epoch || !IsActive()) return IoResult::kRetry;
+  const IoOperation operation = request.tag.operation;
+  const bool is_read = operation == IoOperation::kRead || operation == IoOperation::kListExtents;
+  const bool is_snapshot_read = is_read && (request.flags & IoRequest::kSnapshotFlag) != 0;
+  if (!is_snapshot_read && (!view_.config.has_owner || gateway != view_.owner)) {
+    return IoResult::kRetry;
+  }
+  // A seal stops writes and lease renewals. Reads stay correct until the lease ends.
+  if (IsSealed() && !is_read) return IoResult::kRetry;
+
+  const Version watermark{view_.config.generation, is_snapshot_read ? 0 : request.watermark};
+  witnessed_ = std::max(witnessed_, watermark);
+  if (entry_->IsCurrent()) {
+    const ReplicaProgress& progress = GetProgress();
+    if (!progress.IsComplete() || progress.last < witnessed_) {
+      MarkCovered("storage.behind_watermark");
+      MarkFaulty();
+      return IoResult::kRetry;
+    }
+  } else if (is_read) {
+    return IoResult::kRetry;
+  } else {
+    Attach(watermark);
+  }
+  if (is_snapshot_read) {
+    return store_.GetBlocks().GetLayers(id_).IsLive(request.layer) ? IoResult::kOk
+                                                                   : IoResult::kRetry;
+  }
+  if (!IsSealed()) lease_time_ = store_.GetContext().node.loop.GetTime();
+  return IoResult::kOk;
+}
+
+IoResult Replica::ApplyWrite(const IoRequest& request, ByteSpan data) {
+  const uint64_t last_sequence = GetProgress().last.sequence;
+  if (request.tag.sequence <= last_sequence) return IoResult::kOk;
+  if (request.tag.sequence != last_sequence + 1) return IoResult::kRetry;
+
+  const Generation generation = view_.config.generation;
+  const WriteStamp stamp{
+      .version = {generation, request.tag.sequence},
+      .acknowledged = std::max(GetProgress().acknowledged, Version{generation, request.watermark}),
+      .layer = request.layer};
+  BlockStore& blocks = store_.GetBlocks();
+  const Status status = request.tag.operation == IoOperation::kWrite
+                            ? blocks.Write(id_, stamp, request.blocks.begin, data)
+                            : blocks.Zero(id_, stamp, request.blocks);
+  if (status.ok()) return IoResult::kOk;
+  if (absl::IsResourceExhausted(status)) {
+    MarkCovered("storage.out_of_space");
+    MarkFaulty();
+  }
+  return IoResult::kRetry;
+}
+
+void Replica::MarkFaulty() {
+  if (std::exchange(is_faulty_, true)) return;
+  UpdateReport();
+}
+
+Status Replica::Seal(Epoch epoch) {
+  if (epoch <= view_.config.epoch || epoch < seal_epoch_) {
+    return absl::AbortedError("a later epoch supersedes the seal");
+  }
+  // A catch-up of an earlier seal must not move the replica after this one has reported it.
+  if (epoch != seal_epoch_ && !is_syncing_) CancelRepair();
+  seal_epoch_ = epoch;
+  return absl::OkStatus();
+}
+
+pb::SealReports::Report Replica::BuildSealReport() const {
+  pb::SealReports::Report report;
+  *report.mutable_progress() = Encode(GetProgress());
+  *report.mutable_witnessed() = Encode(std::max(witnessed_, GetProgress().acknowledged));
+  report.set_lease_age_ns((store_.GetContext().node.loop.GetTime() - lease_time_).count());
+  return report;
+}
+
+void Replica::CancelRepair() {
+  repair_.CancelAll();
+  is_syncing_ = is_synced_ = is_stalled_ = false;
+}
+
+void Replica::UpdateRepair() {
+  if (is_syncing_ || !IsActive() || entry_->IsCurrent()) return;
+  is_syncing_ = true;
+  repair_.Spawn(RunSync());
+}
+
+Task<> Replica::RunSync() {
+  EventLoop& loop = store_.GetContext().node.loop;
+  Duration delay = kMinRepairRetryDelay;
+  while (!IsAttached() || !GetProgress().IsComplete()) {
+    if (entry_->state == ReplicaState::kSpare) co_return;
+    if (IsAttached()) {
+      Repairer repairer(*this);
+      const Status status = co_await repairer.Sync();
+      if (status.ok()) break;
+      spdlog::debug("sync of segment {}.{} interrupted: {}", id_.disk, id_.index,
+                    GetMessage(status));
+    } else {
+      SetStalled(loop.GetTime() - view_time_ > kStallTimeout);
+    }
+    co_await Sleep(loop, delay);
+    delay = std::min(kMaxRepairRetryDelay, delay * 2);
+  }
+  // The leader may drop another replica as soon as it hears of this one.
+  const Status durable = co_await store_.WaitDurable();
+  is_synced_ = durable.ok();
+  UpdateReport();
+}
+
+void Replica::StartCatchUp(const pb::CatchUp& request, Responder responder) {
+  if (!IsMember() || !IsSealed() || request.seal_epoch() != seal_epoch_) return;
+  CancelRepair();
+  repair_.Spawn(RunCatchUp(request, std::move(responder)));
+}
+
+Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
+  Repairer repairer(*this);
+  const Version target = Decode(request.target());
+  Task<Status> catch_up = request.is_merge() ? repairer.Merge(request.source_store(), target)
+                                             : repairer.ReplayTail(request.source_store(), target);
+  const Status status = co_await catch_up;
+  if (!status.ok()) {
+    spdlog::info("catch-up of segment {}.{} failed: {}", id_.disk, id_.index, GetMessage(status));
+  }
+  // The report tells the leader how far the replica got.
+  pb::Response response;
+  *response.mutable_seal_reports()->add_reports() = BuildSealReport();
+  const Status durable = co_await store_.WaitDurable();
+  responder.Send(durable.ok() ? CallResult(std::move(response)) : durable);
+}
+
+void Replica::StartHealing(BlockRange blocks) {
+  if (damaged_blocks_.size() < kMaxDamagedRangeCount) damaged_blocks_.push_back(blocks);
+  if (healing_.GetTaskCount() == 0 && IsMember()) healing_.Spawn(RunHealing());
+}
+
+Task<> Replica::RunHealing() {
+  while (!damaged_blocks_.empty()) {
+    std::vector<BlockRange> ranges = std::exchange(damaged_blocks_, {});
+    MergeRanges(ranges);
+    spdlog::warn("segment {}.{} has damaged data from block {}; restoring it from a peer", id_.disk,
+                 id_.index, ranges.front().begin);
+    Repairer repairer(*this);
+    // If it fails, the next read or scrub of these blocks starts another attempt.
+    const Status status = co_await repairer.Heal(std::move(ranges));
+    status.IgnoreError();
+  }
+}
+
+void Replica::TrimChanges() {
+  const ChangeLog& changes = GetChanges();
+  if (!IsMember() || IsSealed() || changes.empty()) return;
+  ReplicaProgress progress = GetProgress();
+  Version horizon = progress.horizon;
+  // Once a write sent after the sample is acknowledged, every replica has stored a watermark of at
+  // least the sampled one.
+  if (progress.acknowledged > sampled_last_) {
+    const auto& replicas = view_.config.replicas;
+    if (std::all_of(replicas.begin(), replicas.end(), std::mem_fn(&ReplicaEntry::IsCurrent))) {
+      horizon = std::max(horizon, sampled_acknowledged_);
+    }
+    sampled_last_ = progress.last;
+    sampled_acknowledged_ = progress.acknowledged;
+  }
+  const StoreUsage usage = store_.GetBlocks().GetUsage();
+  const bool is_log_scarce = usage.metadata_used_bytes > usage.metadata_capacity_bytes * 3 / 4;
+  const size_t max_count = is_log_scarce ? changes.size() / 2 : store_.GetContext().options.max_change_count;
+  if (changes.size() > max_count) {
+    MarkCovered("storage.change_log_overflow");
+    const Version excess = changes[changes.size() - max_count / 2 - 1].version;
+    horizon = std::max(horizon, std::min(excess, progress.acknowledged));
+  }
+  if (horizon == progress.horizon) return;
+  progress.horizon = horizon;
+  store_.GetBlocks().SetProgress(id_, progress);
+}
+
+bool Replica::IsLongDropped() const {
+  return !IsMember() && store_.GetContext().node.loop.GetTime() - view_time_ > kDroppedRetention;
+}
+
+void Replica::SetStalled(bool is_stalled) {
+  if (std::exchange(is_stalled_, is_stalled) != is_stalled) UpdateReport();
+}
+
+void Replica::UpdateReport() {
+  store_.SetReported(id_, IsActive() && (is_synced_ || is_faulty_ || is_stalled_));
+}
+
+void Replica::ReportCondition(pb::ServerHeartbeat::Store& heartbeat) const {
+  if (!is_faulty_ && !is_stalled_ && !is_synced_) return;
+  pb::ServerHeartbeat::Replica& report = is_faulty_    ? *heartbeat.add_faulty()
+                                         : is_stalled_ ? *heartbeat.add_stalled()
+                                                       : *heartbeat.add_synced();
+  *report.mutable_segment() = Encode(id_);
+  report.set_join_epoch(entry_->join_epoch);
+  report.set_generation(view_.config.generation);
+}
+
+}  // namespace petal

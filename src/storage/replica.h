@@ -1,0 +1,94 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/channel.h"
+#include "protocol/io_messages.h"
+#include "protocol/segment_config.h"
+#include "runtime/task.h"
+#include "storage/local_store.h"
+
+namespace petal {
+
+// One store's copy of one segment. It decides which requests to accept, applies the owner's writes
+// in sequence, and runs the repair that its view calls for.
+class Replica {
+ public:
+  Replica(LocalStore& store, SegmentId id);
+
+  // Ignores a view that is not newer. Deletes the data if the view no longer names this store.
+  void ApplyView(const SegmentView& view);
+  void ApplyLayers(const LayerSet& layers);
+
+  // Checks the epoch, the seal and the watermark of a request from `gateway`.
+  IoResult AdmitRequest(const IoRequest& request, const std::string& gateway);
+  // Applies an admitted kWrite or kZero. After kOk it may be acknowledged once durable.
+  IoResult ApplyWrite(const IoRequest& request, ByteSpan data);
+
+  // Refuses writes until a view above `epoch` arrives. Fails if a later seal or view exists.
+  Status Seal(Epoch epoch);
+  bool IsSealed() const { return seal_epoch_ > view_.config.epoch; }
+  pb::SealReports::Report BuildSealReport() const;
+  void StartCatchUp(const pb::CatchUp& request, Responder responder);
+
+  // Restores damaged records within `blocks` from any replica that has them intact.
+  void StartHealing(BlockRange blocks);
+
+  // Drops the changes that no replica can need any more.
+  void TrimChanges();
+  // A dropped replica is kept for a while, to pass its last view to an owner that lacks it.
+  bool IsLongDropped() const;
+
+  // The owner has not sent the writes that repair is waiting for.
+  void SetStalled(bool is_stalled);
+  void ReportCondition(pb::ServerHeartbeat::Store& heartbeat) const;
+
+  SegmentId GetId() const { return id_; }
+  LocalStore& GetStore() const { return store_; }
+  const SegmentView& GetView() const { return view_; }
+  const ReplicaProgress& GetProgress() const { return store_.GetBlocks().GetProgress(id_); }
+  const std::deque<Change>& GetChanges() const { return store_.GetBlocks().GetChanges(id_); }
+  bool IsMember() const { return entry_ != nullptr; }
+  bool IsCurrent() const { return IsActive() && entry_->IsCurrent(); }
+
+  // Continues from `version` without the writes up to it, which opens or widens the gap.
+  void SkipTo(Version version);
+
+ private:
+  // In the write set, under this incarnation of the store.
+  bool IsActive() const;
+  // The owner has contacted this non-current replica since it joined the write set.
+  bool IsAttached() const;
+  void EnterGeneration();
+  void Attach(Version watermark);
+  void MarkFaulty();
+  void CancelRepair();
+  void UpdateRepair();
+  void UpdateReport();
+  Task<> RunSync();
+  Task<> RunCatchUp(pb::CatchUp request, Responder responder);
+  Task<> RunHealing();
+
+  LocalStore& store_;
+  const SegmentId id_;
+  SegmentView view_;
+  const ReplicaEntry* entry_ = nullptr;  // Points into view_.
+  Epoch seal_epoch_ = 0;
+  Version witnessed_;
+  Time view_time_;
+  Time lease_time_;
+  bool is_faulty_ = false;
+  bool is_stalled_ = false;
+  // RunSync has been started for the present membership, and has made it ready for promotion.
+  bool is_syncing_ = false;
+  bool is_synced_ = false;
+  // The progress at an earlier TrimChanges.
+  Version sampled_last_;
+  Version sampled_acknowledged_;
+  std::vector<BlockRange> damaged_blocks_;
+  // At most one sync or catch-up.
+  TaskScope repair_;
+  TaskScope healing_;
+};
+
+}  // namespace petal

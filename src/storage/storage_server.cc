@@ -1,0 +1,229 @@
+#include "storage/storage_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/channel_listener.h"
+#include "protocol/conversions.h"
+#include "protocol/leader_link.h"
+#include "storage/gateway_connection.h"
+#include "storage/repair_source.h"
+#include "storage/replica.h"
+#include "storage/store_set.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kHealthCheckInterval = 200ms;
+constexpr Duration kSweepInterval = 5s;
+constexpr Duration kDiskUsageInterval = 5s;
+constexpr Duration kHandOverPollInterval = 5ms;
+
+class StorageNode final : public StorageServer, private LeaderLink::Delegate {
+ public:
+  StorageNode(EventLoop& loop, Network& network, std::vector<StorageDevice> devices,
+              StorageOptions options)
+      : options_(std::move(options)),
+        node_{loop, network, options_.cluster, pb::ROLE_STORAGE, options_.name},
+        peers_(node_),
+        context_{node_, options_, peers_, [this] { leader_.RequestHeartbeat(); }},
+        stores_(context_, std::move(devices)),
+        listener_(
+            node_, [this](Channel& channel) { return AcceptPeer(channel); },
+            [this](const std::string& address) { return stores_.IsKnownAddress(address); }),
+        leader_(node_, *this) {}
+
+  Status Start() {
+    PETAL_RETURN_IF_ERROR(listener_.Listen(
+        options_.listen_address.empty() ? options_.address : options_.listen_address));
+    for (const auto& store : stores_.GetStores()) PETAL_RETURN_IF_ERROR(store->BeginBoot());
+    tasks_.Spawn(Run());
+    return absl::OkStatus();
+  }
+
+  void HandOver(Callback on_done) override { tasks_.Spawn(RunHandOver(std::move(on_done))); }
+
+ private:
+  Task<> Run() {
+    // A registered boot must be on the device, or the next one would look like a rollback.
+    std::vector<Future<Status>> boots;
+    for (const auto& store : stores_.GetStores()) {
+      boots.push_back(store->WaitDurable());
+      boots.back().SetAfter(5 * node_.GetTiming().device_timeout,
+                            absl::UnavailableError("timeout"));
+    }
+    for (size_t i = 0; i < boots.size(); ++i) {
+      Future<Status>& boot = boots[i];
+      const Status status = co_await boot;
+      LocalStore* store = stores_.GetStores()[i].get();
+      store->CheckHealth();
+      if (status.ok()) booted_stores_.push_back(store);
+    }
+    leader_.Start();
+
+    Time sweep_time = node_.loop.GetTime() + kSweepInterval;
+    while (true) {
+      co_await Sleep(node_.loop, kHealthCheckInterval);
+      for (LocalStore* store : booted_stores_) store->CheckHealth();
+      if (node_.loop.GetTime() < sweep_time) continue;
+      sweep_time = node_.loop.GetTime() + kSweepInterval;
+      for (LocalStore* store : booted_stores_) {
+        store->Sweep(leader_.GetChannel() ? leader_.GetEpoch() : 0);
+      }
+      peers_.CloseIdleConnections();
+    }
+  }
+
+  Task<> RunHandOver(Callback on_done) {
+    is_stopping_ = true;
+    leader_.RequestHeartbeat();
+    const auto is_needed = [](LocalStore* store) { return store->HasReplaceableReplica(); };
+    while (std::any_of(booted_stores_.begin(), booted_stores_.end(), is_needed)) {
+      co_await Sleep(node_.loop, kHandOverPollInterval);
+    }
+    node_.loop.StartTimer(Duration::zero(), std::move(on_done));
+  }
+
+  Task<Status> Register(Channel& channel) override {
+    pb::Request request;
+    pb::RegisterServer& registration = *request.mutable_register_server();
+    registration.set_name(options_.name);
+    registration.set_rack(options_.rack);
+    registration.set_address(options_.address);
+    registration.set_highest_epoch(stores_.GetHighestEpoch());
+    for (const LocalStore* store : booted_stores_)
+      *registration.add_stores() = store->DescribeBoot();
+    PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response,
+                              co_await channel.Call(request, LeaderLink::kCallTimeout));
+    const auto& results = response.server_registration().stores();
+    if (results.size() != registration.stores_size()) {
+      co_return absl::InvalidArgumentError("malformed registration");
+    }
+    for (int i = 0; i < results.size(); ++i) {
+      booted_stores_[i]->SetRegistration(results[i].id(), results[i].incarnation());
+      if (results[i].id() != 0) continue;
+      spdlog::error("device {} was removed from the cluster; format it to use it again",
+                    registration.stores(i).label());
+    }
+    disk_usage_time_ = {};
+    co_return absl::OkStatus();
+  }
+
+  pb::Request BuildHeartbeat() override {
+    const Time now = node_.loop.GetTime();
+    const bool includes_disk_usage = now >= disk_usage_time_;
+    if (includes_disk_usage) disk_usage_time_ = now + kDiskUsageInterval;
+    pb::Request request;
+    pb::ServerHeartbeat& heartbeat = *request.mutable_server_heartbeat();
+    heartbeat.set_is_stopping(is_stopping_);
+    for (LocalStore* store : booted_stores_) {
+      if (store->GetId() != 0) *heartbeat.add_stores() = store->BuildHeartbeat(includes_disk_usage);
+    }
+    return request;
+  }
+
+  void ApplyUpdate(const pb::MapUpdate& update) override { stores_.ApplyUpdate(update); }
+
+  StatusOr<Channel::Handlers> AcceptPeer(Channel& channel) {
+    const auto on_request = [this](Channel& self, const pb::Request& request) {
+      if (self.GetPeer().role() == pb::ROLE_STORAGE) return HandlePeerRequest(self, request);
+      HandleLeaderRequest(self, request);
+    };
+    switch (channel.GetPeer().role()) {
+      case pb::ROLE_GATEWAY:
+        return GatewayConnection::CreateHandlers(stores_, channel);
+      case pb::ROLE_STORAGE:
+      case pb::ROLE_METADATA:
+        return Channel::Handlers{.on_request = on_request};
+      default:
+        return absl::UnauthenticatedError(
+            "this is a storage server; check the metadata addresses in the configuration file");
+    }
+  }
+
+  void HandleLeaderRequest(Channel& channel, const pb::Request& request) override {
+    Responder responder(channel, request);
+    if (request.has_seal()) {
+      tasks_.Spawn(SealReplicas(request.seal(), std::move(responder)));
+    } else if (request.has_catch_up()) {
+      const pb::CatchUp& catch_up = request.catch_up();
+      Replica* replica = stores_.FindReplica(catch_up.store(), Decode(catch_up.segment()));
+      if (replica != nullptr) replica->StartCatchUp(catch_up, std::move(responder));
+    } else if (request.has_probe()) {
+      tasks_.Spawn(ProbePeer(request.probe().address(), std::move(responder)));
+    } else if (request.has_announce_leader()) {
+      leader_.FollowLeader(request.announce_leader());
+      responder.SendStatus(absl::OkStatus());
+    }
+  }
+
+  void HandlePeerRequest(Channel& channel, const pb::Request& request) {
+    Responder responder(channel, request);
+    const auto find_source = [this](const auto& query) -> Replica* {
+      Replica* replica = stores_.FindReplica(query.store(), Decode(query.segment()));
+      return replica != nullptr && replica->GetStore().GetHealth().ok() ? replica : nullptr;
+    };
+    if (request.has_list_missed()) {
+      const Replica* source = find_source(request.list_missed());
+      if (source != nullptr) responder.Send(ListMissedBlocks(*source, request.list_missed()));
+    } else if (request.has_list_tail()) {
+      const Replica* source = find_source(request.list_tail());
+      if (source != nullptr) responder.Send(ListTailWrites(*source, request.list_tail()));
+    } else if (request.has_fetch_records()) {
+      const Replica* source = find_source(request.fetch_records());
+      if (source == nullptr) return;
+      tasks_.Spawn(SendRecords(source->GetStore(), request.fetch_records(), std::move(responder)));
+    }
+  }
+
+  Task<> SealReplicas(pb::Seal request, Responder responder) {
+    LocalStore* store = stores_.FindStore(request.store());
+    if (store == nullptr || !store->GetHealth().ok()) co_return;
+    pb::Response response;
+    for (const pb::Seal::Segment& segment : request.segments()) {
+      const SegmentView view = Decode(segment.view());
+      stores_.ApplyForwardedView(view);
+      Replica* replica = store->FindReplica(view.id);
+      pb::SealReports::Report& report = *response.mutable_seal_reports()->add_reports();
+      // A report without progress tells the leader that this replica is not sealed.
+      if (replica != nullptr && replica->GetView().config.epoch == view.config.epoch &&
+          replica->Seal(segment.epoch()).ok()) {
+        report = replica->BuildSealReport();
+      }
+    }
+    const Status durable = co_await store->WaitDurable();
+    responder.Send(durable.ok() ? CallResult(std::move(response)) : durable);
+  }
+
+  Task<> ProbePeer(std::string address, Responder responder) {
+    const auto channel = Channel::Connect(node_, address);
+    const CallResult result = co_await channel->Call(MakePing(), node_.GetTiming().probe_timeout);
+    pb::Response response;
+    response.set_is_reachable(result.ok());
+    responder.Send(std::move(response));
+  }
+
+  const StorageOptions options_;
+  Node node_;
+  PeerPool peers_;
+  StorageContext context_;
+  StoreSet stores_;
+  std::vector<LocalStore*> booted_stores_;
+  ChannelListener listener_;
+  LeaderLink leader_;
+  bool is_stopping_ = false;
+  Time disk_usage_time_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+StatusOr<std::unique_ptr<StorageServer>> StorageServer::Start(EventLoop& loop, Network& network,
+                                                              std::vector<StorageDevice> devices,
+                                                              StorageOptions options) {
+  auto server =
+      std::make_unique<StorageNode>(loop, network, std::move(devices), std::move(options));
+  PETAL_RETURN_IF_ERROR(server->Start());
+  return std::unique_ptr<StorageServer>(std::move(server));
+}
+
+}  // namespace petal

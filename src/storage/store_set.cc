@@ -1,0 +1,82 @@
+#include "storage/store_set.h"
+
+#include <algorithm>
+
+#include "protocol/conversions.h"
+#include "storage/replica.h"
+
+namespace petal {
+
+StoreSet::StoreSet(StorageContext& context, std::vector<StorageDevice> devices) {
+  stores_.reserve(devices.size());
+  for (StorageDevice& device : devices) {
+    stores_.push_back(std::make_unique<LocalStore>(context, std::move(device)));
+  }
+}
+
+LocalStore* StoreSet::FindStore(StoreId id) const {
+  if (id == 0 || update_epoch_ == 0) return nullptr;
+  for (const auto& store : stores_) {
+    if (store->GetId() == id) return store.get();
+  }
+  return nullptr;
+}
+
+Replica* StoreSet::FindReplica(StoreId store, SegmentId segment) const {
+  LocalStore* local_store = FindStore(store);
+  return local_store == nullptr ? nullptr : local_store->FindReplica(segment);
+}
+
+void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
+  update_epoch_ = update.epoch();
+  highest_epoch_ = std::max(highest_epoch_, update_epoch_);
+  if (update.is_complete()) disks_.clear();
+  for (const pb::DiskLayers& message : update.layers()) {
+    DiskState& disk = disks_[message.disk()];
+    disk.layers = Decode(message.layers());
+    disk.snapshot_readers.assign(message.snapshot_readers().begin(),
+                                 message.snapshot_readers().end());
+    for (const auto& store : stores_) store->ApplyLayers(message.disk(), disk.layers);
+  }
+  std::map<StoreId, std::set<SegmentId>> listed;
+  for (const pb::SegmentView& message : update.segments()) {
+    const SegmentView view = Decode(message);
+    ApplyView(view);
+    for (const ReplicaEntry& entry : view.config.replicas) listed[entry.store].insert(view.id);
+  }
+  for (const auto& store : stores_) {
+    if (update.is_complete()) store->DeleteUnlisted(listed[store->GetId()], update.epoch());
+    for (const DiskId disk : update.deleted_disks()) store->DeleteDisk(disk);
+  }
+  for (const DiskId disk : update.deleted_disks()) disks_.erase(disk);
+}
+
+void StoreSet::ApplyForwardedView(const SegmentView& view) {
+  // An older view could recreate a replica that has been dropped.
+  if (update_epoch_ != 0 && view.config.epoch > update_epoch_) ApplyView(view);
+}
+
+void StoreSet::ApplyView(const SegmentView& view) {
+  highest_epoch_ = std::max(highest_epoch_, view.config.epoch);
+  addresses_.insert(view.addresses.begin(), view.addresses.end());
+  const auto disk = disks_.find(view.id.disk);
+  for (const auto& store : stores_) {
+    Replica* replica = store->ApplyView(view);
+    if (replica != nullptr && disk != disks_.end()) replica->ApplyLayers(disk->second.layers);
+  }
+}
+
+bool StoreSet::MayReadSnapshots(DiskId disk, const std::string& gateway) const {
+  const auto entry = disks_.find(disk);
+  if (entry == disks_.end()) return false;
+  const std::vector<std::string>& readers = entry->second.snapshot_readers;
+  return std::find(readers.begin(), readers.end(), gateway) != readers.end();
+}
+
+Epoch StoreSet::GetHighestEpoch() const {
+  Epoch epoch = highest_epoch_;
+  for (const auto& store : stores_) epoch = std::max(epoch, store->GetHighestEpoch());
+  return epoch;
+}
+
+}  // namespace petal

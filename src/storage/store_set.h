@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "storage/local_store.h"
+
+namespace petal {
+
+// The stores of one storage server, and the part of the global state that concerns them.
+class StoreSet {
+ public:
+  StoreSet(StorageContext& context, std::vector<StorageDevice> devices);
+
+  const std::vector<std::unique_ptr<LocalStore>>& GetStores() const { return stores_; }
+
+  // Returns null unless the store is registered and has received its first map.
+  LocalStore* FindStore(StoreId id) const;
+  Replica* FindReplica(StoreId store, SegmentId segment) const;
+
+  void ApplyUpdate(const pb::MapUpdate& update);
+  // Applies a view that arrived ahead of the leader's updates.
+  void ApplyForwardedView(const SegmentView& view);
+
+  bool MayReadSnapshots(DiskId disk, const std::string& gateway) const;
+  // Returns whether a view has named a store at `address`.
+  bool IsKnownAddress(const std::string& address) const { return addresses_.contains(address); }
+
+  Epoch GetHighestEpoch() const;
+
+ private:
+  struct DiskState {
+    LayerSet layers;
+    std::vector<std::string> snapshot_readers;
+  };
+
+  void ApplyView(const SegmentView& view);
+
+  std::vector<std::unique_ptr<LocalStore>> stores_;
+  std::map<DiskId, DiskState> disks_;
+  std::set<std::string> addresses_;
+  // The epoch of the leader's last update, and the highest in any view.
+  Epoch update_epoch_ = 0;
+  Epoch highest_epoch_ = 0;
+};
+
+}  // namespace petal
