@@ -291,7 +291,8 @@ void Replica::TrimChanges() {
   }
   const StoreUsage usage = store_.GetBlocks().GetUsage();
   const bool is_log_scarce = usage.metadata_used_bytes > usage.metadata_capacity_bytes * 3 / 4;
-  const size_t max_count = is_log_scarce ? changes.size() / 2 : store_.GetContext().options.max_change_count;
+  const size_t max_count =
+      is_log_scarce ? changes.size() / 2 : store_.GetContext().options.max_change_count;
   if (changes.size() > max_count) {
     MarkCovered("storage.change_log_overflow");
     const Version excess = changes[changes.size() - max_count / 2 - 1].version;
