@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kCallTimeout = 30s;
 constexpr Duration kOwnerTimeout = 2s;
+constexpr Duration kBusyRetryDelay = 100us;
 constexpr Duration kOwnerPollInterval = 1ms;
 
 // Removes the blocks below `end` from the front of `ranges`.
@@ -179,17 +180,28 @@ Task<Status> Repairer::InstallWhenReady(const Batch& batch, Layer first_layer, M
   }
   replica_.SetStalled(false);
   const Semaphore::Permit turn = co_await store_.GetRepairBudget().WaitForTurn(priority_);
-  PETAL_CO_RETURN_IF_ERROR(Install(batch, first_layer, mode));
+  uint64_t next_block = 0;
+  const auto install = [&] { return Install(batch, first_layer, mode, next_block); };
+  PETAL_CO_RETURN_IF_ERROR(co_await RetryWhileBusy(install));
   co_return co_await store_.WaitDurable();
 }
 
-Status Repairer::Install(const Batch& batch, Layer first_layer, Mode mode) {
+Task<Status> Repairer::RetryWhileBusy(absl::FunctionRef<Status()> mutate) {
+  while (true) {
+    Status status = mutate();
+    if (!absl::IsUnavailable(status)) co_return status;
+    PETAL_CO_RETURN_IF_ERROR(co_await store_.WaitDurable());
+    co_await Sleep(context_.node.loop, kBusyRetryDelay);
+  }
+}
+
+Status Repairer::Install(const Batch& batch, Layer first_layer, Mode mode, uint64_t& next_block) {
   const ReplicaProgress& own = replica_.GetProgress();
   const Version position = batch.progress.last;
   const bool is_usable = (batch.progress.IsComplete() || mode == Mode::kMerge) &&
                          position.generation == own.last.generation && position >= own.run_start &&
                          position >= own.horizon;
-  if (!is_usable) return absl::UnavailableError("the source is behind this replica");
+  if (!is_usable) return absl::AbortedError("the source is behind this replica");
 
   // Layers only grow, so a newer write replaces its own layer and leaves the lower ones to copy.
   const std::vector<Change> newer_writes = ListWritesAfter(replica_.GetChanges(), position);
@@ -197,7 +209,7 @@ Status Repairer::Install(const Batch& batch, Layer first_layer, Mode mode) {
   ByteSpan data = AsBytes(batch.records.data);
   std::vector<BlockRecord> kept_records;
   std::string kept_data;
-  for (const BlockRange range : batch.ranges) {
+  for (const BlockRange range : ClipRanges(batch.ranges, {next_block, kSegmentBlockLimit})) {
     for (const LayerLimit& part : SplitByWrites(range, newer_writes)) {
       const LayerRange layers{first_layer, std::max(first_layer, part.end_layer)};
       kept_records.clear();
@@ -215,6 +227,7 @@ Status Repairer::Install(const Batch& batch, Layer first_layer, Mode mode) {
       PETAL_RETURN_IF_ERROR(store_.GetBlocks().Install(replica_.GetId(), part.blocks, layers,
                                                        kept_records, AsBytes(kept_data),
                                                        /*log_change=*/mode != Mode::kFullCopy));
+      next_block = part.blocks.end;
     }
   }
   return absl::OkStatus();
@@ -279,9 +292,13 @@ Task<Status> Repairer::ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Vers
   std::vector<BlockRange> ranges(1,
                                  {write.first_block(), write.first_block() + write.block_count()});
   const BlockRange blocks = ranges.front();
-  if (write.is_zero()) co_return store_.GetBlocks().Zero(replica_.GetId(), stamp, blocks);
-
   std::string data;
+  const auto apply = [&] {
+    BlockStore& store = store_.GetBlocks();
+    return write.is_zero() ? store.Zero(replica_.GetId(), stamp, blocks) : store.Write(replica_.GetId(), stamp, blocks.begin, AsBytes(data));
+  };
+  if (write.is_zero()) co_return co_await RetryWhileBusy(apply);
+
   std::span<BlockRange> remaining = ranges;
   while (!remaining.empty()) {
     PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(remaining));
@@ -297,7 +314,7 @@ Task<Status> Repairer::ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Vers
   if (data.size() != blocks.GetCount() * kBlockSize) {
     co_return absl::DataLossError("the source's copy of a write is damaged");
   }
-  co_return store_.GetBlocks().Write(replica_.GetId(), stamp, blocks.begin, AsBytes(data));
+  co_return co_await RetryWhileBusy(apply);
 }
 
 Task<Status> Repairer::Heal(std::vector<BlockRange> ranges) {
@@ -323,8 +340,8 @@ Task<Status> Repairer::RestoreRanges(std::vector<BlockRange> ranges) {
     for (const BlockRecord& record : batch.records.records) {
       if (record.kind != RecordKind::kData) continue;
       MarkCovered("repair.restore");
-      PETAL_CO_RETURN_IF_ERROR(
-          store_.GetBlocks().Restore(replica_.GetId(), record, data.first(kBlockSize)));
+      const auto restore = [&] { return store_.GetBlocks().Restore(replica_.GetId(), record, data.first(kBlockSize)); };
+      PETAL_CO_RETURN_IF_ERROR(co_await RetryWhileBusy(restore));
       data = data.subspan(kBlockSize);
     }
     RemovePrefix(remaining, batch.ranges.back().end);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 #include <vector>
 
@@ -47,7 +49,10 @@ class Repairer {
   // Replaces the layers from `first_layer` up in `ranges`.
   Task<Status> CopyRanges(std::vector<BlockRange> ranges, Layer first_layer, Mode mode);
   Task<Status> InstallWhenReady(const Batch& batch, Layer first_layer, Mode mode);
-  Status Install(const Batch& batch, Layer first_layer, Mode mode);
+  // Installs the part of `batch` from `next_block` on, and advances it.
+  Status Install(const Batch& batch, Layer first_layer, Mode mode, uint64_t& next_block);
+  // Repeats a mutation of the block store while that has too much pending work.
+  Task<Status> RetryWhileBusy(absl::FunctionRef<Status()> mutate);
   Task<Status> ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Version target);
   Task<Status> RestoreRanges(std::vector<BlockRange> ranges);
 

@@ -64,8 +64,9 @@ StatusOr<Mutation> PrepareCreateDisk(const GlobalState& state, const pb::Command
   const pb::AdminRequest::CreateDisk& request = command.request().create_disk();
   PETAL_RETURN_IF_ERROR(ValidateName("disk", request.name()));
   const uint32_t slot_count = ChooseSlotCount(request);
-  if (slot_count < kMinSlotCount || slot_count > kMaxSlotCount) {
-    return absl::InvalidArgumentError(fmt::format("invalid slot count {}; use {} to {}", slot_count,
+  // Two remaining servers can alternate only around an even ring.
+  if (slot_count < kMinSlotCount || slot_count > kMaxSlotCount || slot_count % 2 != 0) {
+    return absl::InvalidArgumentError(fmt::format("invalid slot count {}; use an even number from {} to {}", slot_count,
                                                   kMinSlotCount, kMaxSlotCount));
   }
   PETAL_RETURN_IF_ERROR(ValidateSize(request.size_bytes(), slot_count));

@@ -35,7 +35,7 @@ AdminWorkload::AdminWorkload(Simulation& simulation, SimulatedCluster& cluster)
 
 std::string AdminWorkload::DrawCreateDiskFields() {
   const uint64_t size = random_.DrawBetween(1, 3) * kMiB;
-  const uint64_t slot_count = random_.DrawBetween(2, 8);
+  const uint64_t slot_count = 2 * random_.DrawBetween(1, 4);
   return fmt::format("name: 'disk{}' size_bytes: {} slot_count: {}", next_name_index_++, size,
                      slot_count);
 }
