@@ -260,8 +260,10 @@ ModelStore RandomWorkload::ReadStore() {
   return actual;
 }
 
-bool RandomWorkload::MatchesModel(ModelStore actual, const ModelStore& expected) const {
-  for (auto& [segment, replica] : actual.replicas) {
+bool RandomWorkload::MatchesDespiteDamage(const ModelStore& damaged, const ModelStore& expected) {
+  ModelStore actual = damaged;
+  for (auto& item : actual.replicas) {
+    auto& [segment, replica] = item;
     if (!expected.replicas.contains(segment)) return false;
     const ModelRecords& expected_records = expected.replicas.at(segment).records;
     for (auto& [key, record] : replica.records) {
@@ -277,7 +279,7 @@ bool RandomWorkload::MatchesModel(ModelStore actual, const ModelStore& expected)
 void RandomWorkload::CheckRecovery() {
   ModelStore actual = ReadStore();
   for (auto& [segment, replica] : actual.replicas) replica.EraseHidden();
-  while (is_damage_allowed_ ? !MatchesModel(actual, confirmed_model_)
+  while (is_damage_allowed_ ? !MatchesDespiteDamage(actual, confirmed_model_)
                             : actual != confirmed_model_) {
     ASSERT_FALSE(unconfirmed_mutations_.empty()) << "no prefix of the mutations matches the store";
     ConfirmMutations(confirmed_count_ + 1);

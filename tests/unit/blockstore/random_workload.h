@@ -47,7 +47,7 @@ class RandomWorkload {
   void StartWaitDurable();
   void CheckQueries(SegmentId segment);
   ModelStore ReadStore();
-  bool MatchesModel(ModelStore actual, const ModelStore& expected) const;
+  static bool MatchesDespiteDamage(const ModelStore& damaged, const ModelStore& expected);
 
   StoreHost host_;
   Random& random_;
