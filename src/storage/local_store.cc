@@ -201,8 +201,9 @@ bool LocalStore::IsPastSoftLimit() const {
   return GetUsedFraction() > context_.options.soft_limit_fraction;
 }
 
-bool LocalStore::IsPastRepairLimit() const {
-  return GetUsedFraction() > (1 + context_.options.soft_limit_fraction) / 2;
+bool LocalStore::IsPastRepairLimit(Semaphore::Priority priority) const {
+  const double reserve = 1 - context_.options.soft_limit_fraction;
+  return GetUsedFraction() > 1 - reserve * (priority == Semaphore::Priority::kHigh ? 0.1 : 0.5);
 }
 
 Future<Status> LocalStore::WaitDurable() {

@@ -69,8 +69,8 @@ class LocalStore {
 
   // Owners allocate nothing more.
   bool IsPastSoftLimit() const;
-  // Repair copies nothing more.
-  bool IsPastRepairLimit() const;
+  // Repair allocates nothing more. Restoring redundancy may use most of the reserve.
+  bool IsPastRepairLimit(Semaphore::Priority priority) const;
 
   StorageContext& GetContext() { return context_; }
   BlockStore& GetBlocks() const { return *device_.store; }

@@ -142,9 +142,6 @@ Task<Status> Repairer::CopyMissedBlocks() {
 Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Layer first_layer, Mode mode) {
   std::span<BlockRange> remaining = ranges;
   while (!remaining.empty()) {
-    if (mode != Mode::kMerge && store_.IsPastRepairLimit()) {
-      co_return absl::ResourceExhaustedError("the device is full");
-    }
     const Semaphore::Permit permit = co_await store_.GetFetchPermits().Acquire(priority_);
     PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(remaining));
     PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, first_layer, mode));
@@ -222,6 +219,11 @@ Status Repairer::Install(const Batch& batch, Layer first_layer, Mode mode, uint6
           kept_data.append(AsStringView(data.first(size)));
         }
         data = data.subspan(size);
+      }
+      const uint64_t data_count = kept_data.size() / kBlockSize;
+      if (mode != Mode::kMerge && store_.IsPastRepairLimit(priority_) &&
+          store_.GetBlocks().FindRangeEnd(replica_.GetId(), part.blocks, data_count).record_count < data_count) {
+        return absl::ResourceExhaustedError("the device is full");
       }
       if (part.end_layer != LayerRange().end) MarkCovered("repair.newer_write");
       PETAL_RETURN_IF_ERROR(store_.GetBlocks().Install(replica_.GetId(), part.blocks, layers,

@@ -39,6 +39,18 @@ void MoveInParts(ClusterModel& model, Position position, std::span<const DiskSlo
   MoveInParts(model, position, slots.subspan(slots.size() / 2), eligibility, bisection_count);
 }
 
+// Two copies matter more than slack, so a replacement device takes over even from a full one.
+void MoveToFullSibling(ClusterModel& model, DiskSlot slot) {
+  for (const StoreIndex index : model.servers[model.stores[model.GetStore(slot)].server].stores) {
+    const Store& store = model.stores[index];
+    if (store.is_leaving || !store.is_up ||
+        store.planned_bytes + model.disks[slot.disk].slot_bytes > store.capacity) {
+      continue;
+    }
+    return model.MoveSlots({&slot, 1}, {&index, 1});
+  }
+}
+
 void EvacuatePosition(ClusterModel& model, Position position, int& bisection_count) {
   for (const Eligibility eligibility : {kRequired, kLastResort}) {
     // A down target is the last resort only once the up ones have been searched completely.
@@ -46,6 +58,10 @@ void EvacuatePosition(ClusterModel& model, Position position, int& bisection_cou
     std::vector<DiskSlot> slots = ListLeavingSlots(model, position);
     std::erase_if(slots, [&](DiskSlot slot) { return MoveToSibling(model, slot, eligibility); });
     MoveInParts(model, position, slots, eligibility, bisection_count);
+  }
+  if (bisection_count == kMaxBisectionsPerCall) return;
+  for (const DiskSlot slot : ListLeavingSlots(model, position)) {
+    if (!model.stores[model.GetStore(slot)].is_up) MoveToFullSibling(model, slot);
   }
 }
 
