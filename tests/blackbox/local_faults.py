@@ -1,0 +1,223 @@
+"""The faults of a run on one machine. Each starts on a healthy cluster, and undoes itself."""
+
+import random
+import signal
+import time
+from collections.abc import Callable
+
+from nbd_client import RECONNECT_COMMAND
+from node_control import NodeControl
+
+EXPULSION_SECONDS = 5
+# Above timing.read_lease, so that a gateway must renew its leases during the fault.
+LEASE_EXPIRY_SECONDS = 3.5
+MINIMUM_SERVER_COUNT = 4
+MAXIMUM_SERVER_COUNT = 7
+
+
+class FaultInjector:
+    """Every method named inject_NAME is the fault NAME."""
+
+    def __init__(self, nodes: NodeControl, seed: int, stall_limit_seconds: float) -> None:
+        self.nodes = nodes
+        self.recorder = nodes.recorder
+        self.random = random.Random(seed)
+        self.stall_limit_seconds = stall_limit_seconds
+        self.name = ""
+
+    def run_fault(self, name: str) -> None:
+        self.name = name
+        method: Callable[[], None] = getattr(self, f"inject_{name}")
+        method()
+        self.nodes.wait_until_healthy()
+        self.wait_for_progress()
+
+    def sleep_randomly(self, maximum_seconds: float) -> None:
+        time.sleep(self.random.uniform(0, maximum_seconds))
+
+    def wait_for_progress(self, stopped_nodes: list[str] | None = None) -> None:
+        """Keeps a fault in force until the disks serve, or until the stall limit is exceeded."""
+        disks = [disk for disk in self.recorder.disks
+                 if self.recorder.get_gateway(disk) not in (stopped_nodes or [])]
+        self.recorder.wait_for_progress(disks, self.stall_limit_seconds + 1)
+
+    def choose_server(self) -> str:
+        return self.random.choice(self.nodes.storage_servers)
+
+    def restart_tolerated(self, nodes: list[str], signal_number: int = signal.SIGKILL) -> None:
+        with self.nodes.stop_nodes(self.name, nodes, signal_number):
+            self.wait_for_progress(nodes)
+            self.sleep_randomly(0.5)
+
+    def restart_quickly(self, nodes: list[str]) -> None:
+        with self.nodes.stop_nodes(self.name, nodes):
+            self.sleep_randomly(0.3)
+
+    def pause_tolerated(self, nodes: list[str]) -> None:
+        with self.nodes.pause_nodes(self.name, nodes):
+            self.wait_for_progress(nodes)
+            self.sleep_randomly(1)
+
+    def inject_kill_server(self) -> None:
+        self.restart_tolerated([self.choose_server()])
+
+    def inject_kill_two_servers(self) -> None:
+        self.restart_quickly(self.random.sample(self.nodes.storage_servers, 2))
+
+    def inject_kill_all_servers(self) -> None:
+        self.restart_quickly(self.random.sample(self.nodes.storage_servers,
+                                                len(self.nodes.storage_servers)))
+
+    def inject_kill_everything(self) -> None:
+        nodes = self.nodes.storage_servers + self.nodes.metadata_servers + self.nodes.gateways
+        self.restart_quickly(self.random.sample(nodes, len(nodes)))
+
+    def inject_kill_survivor(self) -> None:
+        """P7: the first server returns, and must serve together with its spares."""
+        first, second = self.random.sample(self.nodes.storage_servers, 2)
+        first_outage = self.nodes.stop_nodes(self.name, [first])
+        first_outage.__enter__()
+        self.wait_for_progress()
+        with self.nodes.stop_nodes(self.name, [second]):
+            first_outage.__exit__(None, None, None)
+            self.wait_for_progress()
+
+    def inject_kill_leader(self) -> None:
+        self.restart_tolerated([self.nodes.find_leader()])
+
+    def inject_kill_leader_and_server(self) -> None:
+        self.restart_tolerated([self.nodes.find_leader(), self.choose_server()])
+
+    def inject_kill_all_metadata(self) -> None:
+        with self.nodes.stop_nodes(self.name, self.nodes.metadata_servers):
+            time.sleep(LEASE_EXPIRY_SECONDS)
+            self.wait_for_progress()
+
+    def inject_kill_gateway(self) -> None:
+        self.restart_quickly([self.random.choice(self.nodes.gateways)])
+
+    def inject_kill_gateway_and_server(self) -> None:
+        server = self.choose_server()
+        with self.nodes.stop_nodes(self.name, [server]):
+            self.sleep_randomly(0.1)
+            self.inject_kill_gateway()
+            self.wait_for_progress()
+
+    def inject_terminate_node(self) -> None:
+        nodes = self.nodes.storage_servers + self.nodes.gateways + [self.nodes.find_leader()]
+        self.restart_tolerated([self.random.choice(nodes)], signal.SIGTERM)
+
+    def inject_pause_server(self) -> None:
+        self.pause_tolerated([self.choose_server()])
+
+    def inject_pause_leader_and_server(self) -> None:
+        self.pause_tolerated([self.nodes.find_leader(), self.choose_server()])
+
+    def inject_pause_gateway(self) -> None:
+        self.pause_tolerated([self.random.choice(self.nodes.gateways)])
+
+    def inject_flap_server(self) -> None:
+        server = self.choose_server()
+        for _ in range(4):
+            with self.nodes.pause_nodes(self.name, [server]):
+                self.sleep_randomly(0.7)
+            self.sleep_randomly(0.3)
+
+    def inject_close_connections(self) -> None:
+        for client in self.recorder.load_clients.values():
+            client.send_command(RECONNECT_COMMAND)
+
+    def replace_data(self, node: str, change_data: Callable[[str], None]) -> None:
+        with self.recorder.log_interval("outage", name=self.name, nodes=[node]):
+            with self.nodes.stop_nodes("restart", [node]):
+                change_data(node)
+                if self.random.random() < 0.5:
+                    self.wait_for_progress()
+            # Progress needs the restart to have been noticed, so the status is then up to date.
+            self.wait_for_progress()
+            self.nodes.wait_until_healthy()
+
+    def roll_back_node(self, node: str) -> None:
+        self.nodes.save_image(node)
+        self.nodes.wait_until_healthy()
+        self.wait_for_progress()
+        self.sleep_randomly(1)
+        self.replace_data(node, self.nodes.restore_image)
+
+    def inject_erase_server(self) -> None:
+        self.replace_data(self.choose_server(), self.nodes.erase_data)
+
+    def inject_erase_leader(self) -> None:
+        self.replace_data(self.nodes.find_leader(), self.nodes.erase_data)
+
+    def inject_roll_back_server(self) -> None:
+        self.roll_back_node(self.choose_server())
+
+    def inject_roll_back_metadata(self) -> None:
+        self.roll_back_node(self.random.choice(self.nodes.metadata_servers))
+
+    def inject_flip_bits(self) -> None:
+        server = self.choose_server()
+        with self.recorder.log_interval("outage", name=self.name, nodes=[server]):
+            self.nodes.flip_bits(server, self.random, 0.05)
+            self.recorder.scan_disks()
+            self.restart_quickly([server])
+            self.recorder.scan_disks()
+            # Damage that no read found would be a second lost copy during a later fault.
+            self.replace_data(server, self.nodes.erase_data)
+
+    def inject_expel_running_server(self) -> None:
+        """P3: the server resumes after its expulsion, perhaps with a gateway on the old map."""
+        server = self.choose_server()
+        nodes = [server, *self.random.sample(self.nodes.gateways, self.random.randrange(2))]
+        with self.nodes.pause_nodes(self.name, nodes):
+            time.sleep(EXPULSION_SECONDS + 1)
+            self.wait_for_progress(nodes)
+
+    def inject_move_shared(self) -> None:
+        old_client = self.recorder.start_move(self.random.choice(self.recorder.disks), False)
+        self.sleep_randomly(1)
+        self.recorder.finish_move(old_client)
+
+    def inject_move_forced(self) -> None:
+        self.recorder.finish_move(
+            self.recorder.start_move(self.random.choice(self.recorder.disks), True))
+
+    def inject_fence_paused_gateway(self) -> None:
+        disk = self.random.choice(self.recorder.disks)
+        with self.nodes.pause_nodes(self.name, [self.recorder.get_gateway(disk)]):
+            old_client = self.recorder.start_move(disk, True)
+        self.sleep_randomly(0.5)
+        self.recorder.finish_move(old_client)
+
+    def interrupt_migration(self, server: str) -> None:
+        """Kills `server`, another server, a gateway or the leader while `server` moves data."""
+        victim = self.random.choice([server, self.choose_server(), self.nodes.find_leader(),
+                                     self.random.choice(self.nodes.gateways)])
+        deadline = time.monotonic() + 2
+        while (is_idle := self.recorder.get_status()["health"] == "ok") and (
+                time.monotonic() < deadline):
+            time.sleep(0.01)
+        self.name += "_after_migration" if is_idle else "_during_migration"
+        self.sleep_randomly(0.05)
+        self.restart_tolerated([victim])
+
+    def inject_add_server(self) -> None:
+        if len(self.nodes.storage_servers) == MAXIMUM_SERVER_COUNT:
+            self.run_fault("drain_server")
+        self.name = "add_server"
+        self.interrupt_migration(self.nodes.add_server())
+
+    def inject_drain_server(self) -> None:
+        if len(self.nodes.storage_servers) == MINIMUM_SERVER_COUNT:
+            self.run_fault("add_server")
+        self.name = "drain_server"
+        server = self.choose_server()
+        self.recorder.run_petal("server", "drain", server, "--no-wait")
+        self.interrupt_migration(server)
+        self.recorder.run_petal("server", "drain", server)
+        self.nodes.remove_server(server)
+
+
+FAULT_NAMES = [name.removeprefix("inject_") for name in vars(FaultInjector)
+               if name.startswith("inject_")]

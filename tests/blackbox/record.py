@@ -1,0 +1,118 @@
+"""The record of a run: a directory of JSON lines. Times are seconds on one CLOCK_MONOTONIC.
+
+`events.jsonl` holds the Events, and `client-N.jsonl` holds the Requests of client N.
+"""
+
+import dataclasses
+import json
+from collections import defaultdict
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+RequestKind = Literal["connect", "read", "write", "zero", "trim", "flush"]
+MODIFYING_KINDS = ("write", "zero", "trim")
+
+# The values of Request.error other than an errno name.
+DISCONNECTED = "ENOTCONN"
+CLOSED_BY_CLIENT = "closed by the client"
+UNANSWERED = "unanswered"
+
+EVENT_FILE_NAME = "events.jsonl"
+
+
+class Request(NamedTuple):
+    """`start` precedes the submission, and `end` follows the reply."""
+
+    client_id: int
+    kind: RequestKind
+    first_cell: int
+    cell_count: int
+    start: float
+    end: float
+    error: str = ""
+    # What a modifying request stores in its cells: a write id or ZERO.
+    written_value: int = 0
+    # What a successful read returned, for each cell.
+    read_values: tuple[int, ...] = ()
+
+    @property
+    def cells(self) -> range:
+        return range(self.first_cell, self.first_cell + self.cell_count)
+
+
+@dataclasses.dataclass
+class Event:
+    """An interval in which something other than an NBD request happened.
+
+    kind      fields
+    cluster   `nodes` are the metadata servers.
+    disk      `disk` was created with `cell_count` cells.
+    load      Client `client_id` sent random requests to `disk` through gateway `nodes[0]`.
+    scan      Likewise, but it read all of `disk` once, or its snapshot `name` if that is set.
+    snapshot  `snapshot create DISK@NAME` ran. `error` is set if it failed.
+    fence     `disk attach --force` took `disk` from client `client_id`.
+    outage    Fault `name` stopped or isolated `nodes`, or invalidated their data.
+    crash     An outage that also closes the nodes' connections.
+    """
+
+    kind: Literal["cluster", "disk", "load", "scan", "snapshot", "fence", "outage", "crash"]
+    start: float
+    end: float
+    disk: str = ""
+    name: str = ""
+    nodes: list[str] = dataclasses.field(default_factory=list)
+    client_id: int = 0
+    cell_count: int = 0
+    error: str = ""
+
+    def overlaps(self, start: float, end: float) -> bool:
+        return self.start <= end and start <= self.end
+
+
+class Record:
+    def __init__(self, events: list[Event], requests: list[Request]) -> None:
+        self.events = events
+        self.requests = requests
+        self.clients = {event.client_id: event for event in self.list_events("load", "scan")}
+        self.fences = {event.client_id: event for event in self.list_events("fence")}
+        self.requests_by_client: dict[int, list[Request]] = defaultdict(list)
+        for request in requests:
+            self.requests_by_client[request.client_id].append(request)
+
+    def list_events(self, *kinds: str) -> list[Event]:
+        return [event for event in self.events if event.kind in kinds]
+
+    def list_requests(self, disk: str, snapshot_name: str = "") -> list[Request]:
+        return [request for client_id, client in self.clients.items()
+                if (client.disk, client.name) == (disk, snapshot_name)
+                for request in self.requests_by_client[client_id]]
+
+    def describe_request(self, request: Request) -> str:
+        client = self.clients[request.client_id]
+        export = f"{client.disk}@{client.name}" if client.name else client.disk
+        return (f"{request.kind} of {request.cell_count} cells at cell {request.first_cell} of "
+                f"{export} through {client.nodes[0]} by client {request.client_id} "
+                f"in [{request.start:.6f}, {request.end:.6f}]")
+
+
+class Violation(NamedTuple):
+    check: str
+    description: str
+
+
+def get_request_path(directory: Path, client_id: int) -> Path:
+    return directory / f"client-{client_id}.jsonl"
+
+
+def read_record(directory: Path) -> Record:
+    with (directory / EVENT_FILE_NAME).open() as lines:
+        events = [Event(**json.loads(line)) for line in lines]
+    requests = []
+    for event in events:
+        if event.kind in ("load", "scan"):
+            with get_request_path(directory, event.client_id).open() as lines:
+                for line in lines:
+                    fields = json.loads(line)
+                    fields[-1] = tuple(fields[-1])
+                    requests.append(Request(*fields))
+    return Record(events, requests)

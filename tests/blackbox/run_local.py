@@ -1,0 +1,124 @@
+#!/usr/bin/python3
+"""Records a local cluster under load and random faults, and checks the record.
+
+The binary is $PETAL_BINARY, or build/petal. The output directory keeps the record and the logs.
+"""
+
+import argparse
+import itertools
+import random
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from check_record import STALL_LIMIT_SECONDS, check_record, format_report
+from local_faults import EXPULSION_SECONDS, FAULT_NAMES, FaultInjector
+from node_control import NodeControl, local_cluster
+from record import Violation, read_record
+from recorder import ClusterError, Recorder
+
+SNAPSHOT_INTERVAL_SECONDS = 1.0
+
+
+def inject_faults(injector: FaultInjector, arguments: argparse.Namespace) -> None:
+    """Runs the faults in shuffled rounds, so that each is equally frequent."""
+    generator = random.Random(arguments.seed)
+    deadline = time.monotonic() + arguments.seconds
+    rounds = (generator.sample(arguments.faults, len(arguments.faults)) for _ in itertools.count())
+    for name in itertools.chain.from_iterable(rounds):
+        if time.monotonic() > deadline:
+            return
+        print(f"{time.strftime('%T')} {time.monotonic():.3f} {name}", flush=True)
+        injector.run_fault(name)
+
+
+def read_back_copies(nodes: NodeControl) -> None:
+    """Reads everything, then again after a restart, then with each server stopped in turn."""
+    recorder = nodes.recorder
+    recorder.scan_disks()
+    with nodes.stop_nodes("read_back",
+                          nodes.metadata_servers + nodes.storage_servers + nodes.gateways):
+        pass
+    recorder.scan_disks()
+    recorder.scan_live_snapshots()
+    for server in nodes.storage_servers:
+        nodes.wait_until_healthy()
+        with nodes.stop_nodes("read_back", [server]):
+            recorder.scan_disks()
+
+
+def record_run(cluster: local_cluster.LocalCluster, recorder: Recorder,
+               arguments: argparse.Namespace) -> None:
+    nodes = NodeControl(cluster, recorder)
+    recorder.start_load(arguments.disks, nodes.gateways, nodes.metadata_servers)
+    stop = threading.Event()
+    with ThreadPoolExecutor() as executor:
+        snapshots = executor.submit(recorder.cycle_snapshots, stop, SNAPSHOT_INTERVAL_SECONDS)
+        try:
+            inject_faults(FaultInjector(nodes, arguments.seed, arguments.stall_limit), arguments)
+        finally:
+            stop.set()
+        snapshots.result()
+    recorder.stop_clients()
+    read_back_copies(nodes)
+
+
+def find_crash_reports(directory: Path) -> list[Violation]:
+    violations = []
+    for path in [*directory.glob("*/log"), *directory.glob("*.log")]:
+        log = path.read_text(errors="replace")
+        if match := local_cluster.CRASH_REPORT.search(log):
+            excerpt = log[max(0, match.start() - 300):match.start() + 2000]
+            violations.append(Violation("crash", f"{path}:\n{excerpt}"))
+    return violations
+
+
+def run_and_check(arguments: argparse.Namespace) -> list[Violation]:
+    output = arguments.output_directory.resolve()
+    violations = []
+    with local_cluster.reserve_ports() as base_port:
+        cluster = local_cluster.LocalCluster(output / "cluster", base_port)
+        recorder = Recorder([str(local_cluster.PETAL_BINARY), "--config", str(cluster.config_path)],
+                            output / "record", arguments.seed, arguments.rate)
+        cluster.create("--gateways", 2, "--device-size", "1G", "--expulsion-timeout",
+                       EXPULSION_SECONDS, server_count=5)
+        try:
+            record_run(cluster, recorder, arguments)
+        except (ClusterError, ProcessLookupError) as error:
+            violations.append(Violation("progress", repr(error)))
+            print(violations[-1].description, flush=True)
+        finally:
+            with recorder.log_interval("crash", name="shutdown", nodes=cluster.list_nodes()):
+                cluster.manage("down")
+                recorder.stop_clients()
+    record = read_record(recorder.directory)
+    violations += find_crash_reports(cluster.directory)
+    violations += check_record(record, arguments.stall_limit)
+    print(format_report(record, violations))
+    if not arguments.keep_devices:
+        for device in cluster.directory.glob("storage-*/*/device-*"):
+            device.unlink()
+    return violations
+
+
+def parse_arguments(command_line: list[str]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path, help="a directory that does not exist")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=600, help="how long to inject faults")
+    parser.add_argument("--disks", type=int, default=4)
+    parser.add_argument("--rate", type=float, default=1000, help="requests per second and disk")
+    parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES, default=FAULT_NAMES,
+                        metavar="FAULT", help=f"default: all of {', '.join(FAULT_NAMES)}")
+    parser.add_argument("--stall-limit", type=float, default=STALL_LIMIT_SECONDS, metavar="SECONDS")
+    parser.add_argument("--keep-devices", action="store_true", help="keep the device files")
+    arguments = parser.parse_args(command_line)
+    if arguments.output_directory.exists():
+        parser.error(f"{arguments.output_directory} exists; name a new directory")
+    return arguments
+
+
+if __name__ == "__main__":
+    sys.exit(1 if run_and_check(parse_arguments(sys.argv[1:])) else 0)

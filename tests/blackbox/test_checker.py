@@ -1,0 +1,171 @@
+"""Shows, with small constructed records, that each check accepts and rejects what it should."""
+
+import itertools
+import random
+
+import pytest
+
+from cell_data import CORRUPT, ZERO, decode_cells, encode_cells
+from check_record import check_record
+from linearizability import Operation, find_unexplained_operation
+from record import DISCONNECTED, UNANSWERED, Event, Record, Request
+
+OWNER, NEW_OWNER, SNAPSHOT_READER, SCANNER = 1, 2, 3, 4
+METADATA_SERVERS = ["metadata-0", "metadata-1", "metadata-2"]
+STALL_LIMIT_SECONDS = 10
+SNAPSHOT = Event("snapshot", 10, 15, "disk", "first")
+FENCE = Event("fence", 10, 11, "disk", client_id=OWNER)
+GATEWAY_CRASH = Event("crash", 3, 5, nodes=["gateway-0"])
+
+
+def make_write(value, start, end, cells=range(4), error="", client_id=OWNER):
+    kind = "zero" if value == ZERO else "write"
+    return Request(client_id, kind, cells.start, len(cells), start, end, error, value)
+
+
+def make_read(values, start, end, client_id=OWNER, first_cell=0):
+    values = (values,) * 4 if isinstance(values, int) else tuple(values)
+    return Request(client_id, "read", first_cell, len(values), start, end, read_values=values)
+
+
+def make_snapshot_read(first_value, second_value):
+    return make_read([first_value] * 4 + [second_value] * 4, 30, 31, SNAPSHOT_READER)
+
+
+def find_failed_checks(requests, events=(), cell_count=0):
+    """Checks a record of one disk. The read-back must cover `cell_count` cells."""
+    record = Record([
+        Event("cluster", 0, 0, nodes=METADATA_SERVERS),
+        Event("disk", 0, 0, "disk", cell_count=cell_count),
+        Event("load", 0, 99, "disk", nodes=["gateway-0"], client_id=OWNER),
+        Event("load", 0, 99, "disk", nodes=["gateway-1"], client_id=NEW_OWNER),
+        Event("scan", 0, 99, "disk", "first", ["gateway-1"], SNAPSHOT_READER),
+        Event("scan", 0, 99, "disk", nodes=["gateway-0"], client_id=SCANNER),
+        *events], requests)
+    return {violation.check for violation in check_record(record, STALL_LIMIT_SECONDS)}
+
+
+def test_cells_describe_their_write_and_position():
+    data = encode_cells(7, range(2, 6))
+    assert decode_cells(data, range(2, 6)) == [7] * 4
+    assert decode_cells(bytes(len(data)), range(2, 6)) == [ZERO] * 4
+    assert decode_cells(data, range(6, 10)) == [CORRUPT] * 4
+    assert decode_cells(data[:-1] + bytes([data[-1] ^ 1]), range(2, 6)) == [7, 7, 7, CORRUPT]
+    assert decode_cells(bytes(8) + data[8:], range(2, 6)) == [CORRUPT, 7, 7, 7]
+
+
+@pytest.mark.parametrize("requests, expected", [
+    ([make_write(1, 0, 1), make_write(2, 2, 3), make_read(2, 4, 5)], set()),
+    ([make_write(1, 0, 1), make_write(2, 2, 3), make_read(1, 4, 5)], {"linearizability"}),
+    ([make_write(1, 0, 3), make_write(2, 2, 4), make_read(1, 5, 6)], set()),
+    ([make_read(1, 0, 1), make_write(1, 2, 3)], {"linearizability"}),
+    ([make_write(1, 0, 9), make_read(ZERO, 1, 2), make_read(1, 3, 4)], set()),
+    ([make_write(1, 0, 9), make_read(1, 1, 2), make_read(ZERO, 3, 4)], {"linearizability"}),
+    ([make_write(1, 0, 1), make_write(ZERO, 2, 3), make_read(1, 4, 5)], {"linearizability"}),
+    ([make_write(1, 0, 2), make_write(2, 0, 2, range(1, 2)), make_read([1, 2, 1, 1], 3, 4)], set()),
+    # A read-modify-write lost the concurrent write to another cell.
+    ([make_write(1, 0, 2, range(1)), make_write(2, 0, 2, range(1, 2)),
+      make_read([0, 2, 0, 0], 3, 4)], {"linearizability"}),
+    ([make_write(1, 0, 2), make_write(2, 0, 2), make_read([1, 1, 2, 2], 3, 4)], {"torn block"}),
+    ([make_write(1, 0, 1), make_read([1, CORRUPT, 1, 1], 2, 3)], {"corrupt data"}),
+    ([make_read(99, 2, 3)], {"corrupt data"}),
+    ([make_write(1, 0, 1), make_read(ZERO, 2, 3, SCANNER)], {"durability"}),
+])
+def test_block_histories(requests, expected):
+    assert find_failed_checks(requests) == expected
+
+
+@pytest.mark.parametrize("first_value, second_value, expected", [
+    (1, 1, set()), (2, 2, set()), (2, 1, {"linearizability"}), (1, 2, {"linearizability"})])
+def test_write_without_reply_is_decided_by_the_next_read(first_value, second_value, expected):
+    requests = [make_write(1, 0, 1), make_write(2, 2, 4, error=DISCONNECTED),
+                make_read(first_value, 6, 7), make_read(second_value, 8, 9)]
+    assert find_failed_checks(requests, [GATEWAY_CRASH]) == expected
+
+
+def test_read_back_must_cover_the_disk():
+    requests = [make_write(1, 0, 1), make_read(1, 2, 3, SCANNER)]
+    assert find_failed_checks(requests, cell_count=4) == set()
+    assert find_failed_checks(requests, cell_count=8) == {"durability"}
+
+
+@pytest.mark.parametrize("requests, is_correct", [
+    ([make_write(1, 0, 1), make_write(2, 16, 17), make_snapshot_read(1, ZERO)], True),
+    ([make_write(1, 0, 1), make_snapshot_read(ZERO, ZERO)], False),
+    ([make_write(1, 16, 17), make_snapshot_read(1, ZERO)], False),
+    ([make_write(1, 11, 12), make_write(2, 13, 14, range(4, 8)),
+      make_snapshot_read(1, ZERO)], True),
+    # The cut holds a write, but not one that was acknowledged earlier.
+    ([make_write(1, 11, 12), make_write(2, 13, 14, range(4, 8)),
+      make_snapshot_read(ZERO, 2)], False),
+    ([make_write(1, 0, 1, range(8)), make_write(2, 11, 12, range(8)),
+      make_snapshot_read(2, 1)], False),
+    ([make_write(1, 11, 12), make_snapshot_read(ZERO, ZERO), make_snapshot_read(1, ZERO)], False),
+])
+def test_snapshot_contents(requests, is_correct):
+    expected = set() if is_correct else {"snapshot contents"}
+    assert find_failed_checks(requests, [SNAPSHOT]) == expected
+
+
+@pytest.mark.parametrize("requests, expected", [
+    ([make_write(1, 12, 13, error="EIO")], set()),
+    ([make_write(1, 12, 13)], {"fencing"}),
+    ([make_write(1, 12, 13, client_id=NEW_OWNER), make_read(ZERO, 14, 15)], {"fencing"}),
+    ([make_write(1, 12, 13, error="EIO"), make_read(1, 14, 15, NEW_OWNER)], {"linearizability"}),
+    ([make_write(1, 9, 19, error="EIO"), make_read(1, 12, 13, NEW_OWNER)], set()),
+    # A write of the paused gateway takes effect after the takeover.
+    ([make_write(1, 9, 19), make_read(ZERO, 12, 13, NEW_OWNER), make_read(1, 20, 21, NEW_OWNER)],
+     {"linearizability"}),
+])
+def test_fencing(requests, expected):
+    assert find_failed_checks(requests, [FENCE]) == expected
+
+
+@pytest.mark.parametrize("error, events", [
+    ("EIO", [GATEWAY_CRASH]), (DISCONNECTED, []), (UNANSWERED, [GATEWAY_CRASH]),
+    (DISCONNECTED, [Event("crash", 3, 5, nodes=["storage-0"])]),
+    ("", [Event("snapshot", 10, 15, "disk", "first", error="aborted")])])
+def test_unexpected_errors(error, events):
+    assert find_failed_checks([make_write(1, 2, 4, error=error)], events) == {"unexpected error"}
+
+
+@pytest.mark.parametrize("stopped_nodes, outage_end, is_exempt", [
+    ([], 20, False), (["storage-0"], 20, False), (["storage-0", "metadata-0"], 20, False),
+    (METADATA_SERVERS, 20, False), (["gateway-1"], 20, False), (["gateway-0"], 20, True),
+    (["storage-0", "storage-1"], 20, True), (["storage-0", "storage-1"], 5, False),
+    (["storage-0", *METADATA_SERVERS[:2]], 20, True)])
+def test_availability(stopped_nodes, outage_end, is_exempt):
+    outage = Event("outage", 1, outage_end, nodes=stopped_nodes)
+    expected = set() if is_exempt else {"availability"}
+    assert find_failed_checks([make_write(1, 0, 21)], [outage]) == expected
+
+
+def is_valid_order(operations):
+    value = [ZERO] * 4
+    for index, operation in enumerate(operations):
+        cells = slice(operation.first_cell, operation.first_cell + len(operation.values))
+        if any(later.end < operation.start for later in operations[index + 1:]):
+            return False
+        if operation.is_write:
+            value[cells] = operation.values
+        elif tuple(value[cells]) != operation.values:
+            return False
+    return True
+
+
+def test_search_agrees_with_enumeration_of_all_orders():
+    generator = random.Random(1)
+    outcomes = set()
+    for _ in range(500):
+        operations = []
+        for index in range(5):
+            start = generator.uniform(0, 3)
+            first_cell = generator.randrange(2)
+            values = (generator.randrange(3),) * generator.randint(1, 2)
+            operations.append(Operation(start, start + generator.uniform(0, 2), index < 3,
+                                        index == 0, first_cell, values, None))
+        expected = any(is_valid_order(order) for subset in (operations, operations[1:])
+                       for order in itertools.permutations(subset))
+        assert (find_unexplained_operation(operations) is None) == expected
+        outcomes.add(expected)
+    assert outcomes == {True, False}
