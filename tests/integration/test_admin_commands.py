@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 
 import nbd
 import pytest
@@ -141,6 +142,24 @@ def test_drained_server_is_removed_without_loss(cluster):
     assert any("storage-0" in event["text"] for event in cluster.run_json("events"))
     cluster.stop_node("storage-1")
     assert has_pattern(uri, seed=1)
+
+
+def test_metadata_server_is_replaced(cluster):
+    cluster.run("disk", "create", "before", "--size", "1G")
+    old_address, new_address = (f"127.0.0.1:{cluster.base_port + offset}" for offset in (0, 10))
+    cluster.stop_node("metadata-0")
+    shutil.rmtree(cluster.directory / "metadata-0/data")
+    node_config = cluster.directory / "metadata-0/node.toml"
+    node_config.write_text(node_config.read_text().replace(old_address, new_address))
+    cluster.manage("start-node", "metadata-0")
+
+    cluster.run("metadata-server", "replace", old_address, new_address)
+    cluster.config_path.write_text(
+        cluster.config_path.read_text().replace(old_address, new_address))
+    cluster.wait_until_healthy()
+    cluster.stop_node("metadata-1")
+    cluster.run("disk", "create", "after", "--size", "1G")
+    assert {disk["name"] for disk in cluster.run_json("disk", "list")} == {"before", "after"}
 
 
 def test_without_a_quorum(cluster):

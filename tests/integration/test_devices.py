@@ -8,7 +8,8 @@ import signal
 
 import pytest
 
-from local_cluster import MIB, get_petal_error, run_checked, run_petal, run_process, wait_until
+from local_cluster import (KIB, MIB, get_petal_error, run_checked, run_petal, run_process,
+                           wait_until)
 from nbd_io import has_pattern, write_pattern
 
 
@@ -120,6 +121,27 @@ def test_server_runs_without_a_missing_device(new_cluster):
                         for device in get_devices(new_cluster, "storage-0")}
                == {"data/device-0": "up", "data/device-1": "down"}, "only device-0 is up")
     assert has_pattern(uri, seed=1)
+
+
+def test_damaged_file_is_left_out_or_reformatted(new_cluster):
+    new_cluster.create("--devices", 2, server_count=2)
+    uri = new_cluster.create_attached_disk("disk", "64M")
+    write_pattern(uri, seed=1)
+    new_cluster.stop_node("storage-0")
+    with open(new_cluster.directory / "storage-0/data/device-1", "r+b") as device:
+        device.write(random.Random(2).randbytes(8 * KIB))  # Both superblocks.
+
+    config = new_cluster.directory / "storage-0/node.toml"
+    local_config = config.read_text()
+    config.write_text(local_config.replace("if_damaged = true", "if_damaged = false"))
+    new_cluster.manage("start-node", "storage-0")
+    assert "continuing without a device" in new_cluster.read_log("storage-0")
+    assert has_pattern(uri, seed=1)
+
+    config.write_text(local_config)
+    new_cluster.manage("start-node", "storage-0")
+    assert "reformatting the damaged file" in new_cluster.read_log("storage-0")
+    assert_node_holds_pattern(new_cluster, "storage-0", uri, seed=1)
 
 
 @pytest.mark.parametrize("node", ["storage-0", "metadata-0"])

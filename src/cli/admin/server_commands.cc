@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 #include <optional>
 #include <thread>
 
@@ -75,7 +76,12 @@ void AddListCommand(CommandLine& command_line, CLI::App& group) {
   command.GetRequest().mutable_list_servers();
   const CLI::Option* devices =
       command.GetApp().add_flag("--devices")->description("Print one row per device");
-  command.SetFormatter([devices](const pb::AdminResponse& response) {
+  command.SetFormatter([devices](pb::AdminResponse response) {
+    // strverscmp puts storage-2 before storage-10.
+    auto& servers = *response.mutable_servers();
+    std::sort(servers.pointer_begin(), servers.pointer_end(), [](auto* left, auto* right) {
+      return strverscmp(left->name().c_str(), right->name().c_str()) < 0;
+    });
     return CommandOutput{ConvertToJson(response)["servers"], devices->count() > 0
                                                                  ? FormatDeviceList(response)
                                                                  : FormatServerList(response)};

@@ -13,7 +13,7 @@ namespace petal {
 
 // A fixture with a new directory, which is removed after the test.
 class TemporaryDirectoryTest : public testing::Test {
- protected:
+ public:
   TemporaryDirectoryTest() {
     std::string pattern = testing::TempDir() + "petal-test-XXXXXX";
     PETAL_CHECK(mkdtemp(pattern.data()) != nullptr);
@@ -21,7 +21,6 @@ class TemporaryDirectoryTest : public testing::Test {
   }
   ~TemporaryDirectoryTest() override { std::filesystem::remove_all(directory_); }
 
- public:
   // Writes the file "test.toml" and returns its path.
   std::filesystem::path WriteConfig(const std::string& text) const {
     PETAL_CHECK(WriteFile(directory_ / "test.toml", text).ok());
