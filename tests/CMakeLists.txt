@@ -23,3 +23,6 @@ foreach(module base runtime protocol paxos blockstore metadata storage client ga
 endforeach()
 
 add_subdirectory(simulation)
+
+pkg_check_modules(libnbd REQUIRED IMPORTED_TARGET libnbd)
+target_link_libraries(gateway_test PRIVATE PkgConfig::libnbd)

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstddef>
+#include <list>
+
+#include "client/disk.h"
+#include "runtime/event_loop.h"
+
+namespace petal {
+
+// Admits large writes in FIFO order. A write is never split, so that a snapshot holds all or none
+// of it, and therefore needs a buffer of its whole length.
+//
+// The admitted writes of one disk total at most kCapacityBytes. So do those of all disks, not
+// counting writes admitted more than `stall_timeout` ago: a stalled client or disk blocks others
+// for at most that long.
+class LargeWriteQueue {
+ public:
+  static constexpr size_t kCapacityBytes = Disk::kMaxTransferBytes;
+
+  // A position in the queue and, once admitted, a share of the capacity, until destroyed.
+  class Ticket {
+   public:
+    // `disk_bytes` is the counter of the write's disk. `on_admitted` runs from the event loop.
+    Ticket(LargeWriteQueue& queue, size_t& disk_bytes, size_t length, Callback on_admitted);
+    ~Ticket();
+
+    bool IsAdmitted() const { return state_ != State::kWaiting; }
+
+   private:
+    friend class LargeWriteQueue;
+    enum class State { kWaiting, kActive, kStalled };
+
+    void Admit();
+    void ReleaseSharedCapacity();
+
+    LargeWriteQueue& queue_;
+    size_t& disk_bytes_;
+    size_t length_;
+    Callback on_admitted_;
+    State state_ = State::kWaiting;
+    Timer stall_timer_;
+  };
+
+  LargeWriteQueue(EventLoop& loop, Duration stall_timeout)
+      : loop_(loop), stall_timeout_(stall_timeout), admission_timer_(loop) {}
+
+ private:
+  void ScheduleAdmission();
+  void AdmitNext();
+
+  EventLoop& loop_;
+  Duration stall_timeout_;
+  size_t active_bytes_ = 0;
+  // At most one for each connection.
+  std::list<Ticket*> waiting_tickets_;
+  Timer admission_timer_;
+};
+
+}  // namespace petal

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/units.h"
+
+namespace petal {
+
+// What NBD clients may use of a gateway. docs/nbd.md explains the resulting bounds.
+struct NbdLimits {
+  // Both include closed connections whose requests are still with the disk.
+  size_t max_connections = 1024;
+  size_t max_connections_per_disk = 16;
+
+  Duration negotiation_timeout = 30s;
+  size_t max_option_bytes = 16 * kKiB;
+  // A client that sends an option while this much output is unread is disconnected.
+  size_t max_negotiation_output_bytes = 256 * kKiB;
+
+  // Disk operations in flight.
+  size_t max_operations_per_connection = 256;
+
+  // Buffers and unsent replies that a connection may hold whatever the others hold. Longer reads
+  // are split into operations of this size, and longer writes are large writes. A power of two.
+  size_t reserved_bytes_per_connection = 2 * kMiB;
+  // A connection exceeds its reservation only within all of these.
+  size_t max_bytes_per_connection = 8 * kMiB;
+  size_t max_bytes_per_disk = 16 * kMiB;
+  size_t max_total_bytes = 24 * kMiB;
+
+  // After this long, a large write stops counting against those of other disks.
+  Duration large_write_stall_timeout = 250ms;
+};
+
+}  // namespace petal

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "client/disk.h"
+#include "gateway/nbd_limits.h"
+#include "gateway/nbd_protocol.h"
+#include "runtime/network.h"
+
+namespace petal {
+
+// The server's side of the fixed newstyle handshake. It only writes to its stream.
+class NbdNegotiation {
+ public:
+  enum class State {
+    kAwaitingClientFlags,
+    kAwaitingOption,
+    kSucceeded,
+    // The connection is to be closed once its output is sent.
+    kEnded,
+    // The connection is to be closed at once.
+    kFailed,
+  };
+
+  // Returns whether the connection may enter the transmission phase on a disk.
+  using AdmitCallback = absl::AnyInvocable<bool(const Disk&)>;
+
+  // Writes the greeting.
+  NbdNegotiation(Stream& stream, DiskDirectory& directory, const NbdLimits& limits,
+                 AdmitCallback admit);
+
+  // Returns how many bytes it consumed. Consumes none after the negotiation's last option.
+  size_t Consume(ByteSpan data);
+
+  State GetState() const { return state_; }
+
+  // Valid in the state kSucceeded.
+  const std::shared_ptr<Disk>& GetDisk() const { return disk_; }
+  nbd::Features GetFeatures() const;
+
+ private:
+  size_t ConsumeClientFlags(ByteSpan data);
+  size_t ConsumeOption(ByteSpan data);
+  void HandleOption(ByteSpan payload);
+  void HandleExportName(std::string_view name);
+  void HandleList();
+  void HandleInfoOrGo(ByteSpan payload);
+  void HandleMetaContext(ByteSpan payload);
+
+  nbd::ExportInfo DescribeExport(const Disk& disk) const;
+  // The payload is `prefix` followed by `suffix`.
+  void Reply(nbd::OptionReply type, ByteSpan prefix = {}, ByteSpan suffix = {});
+  void ReplyError(nbd::OptionReply type, std::string_view message);
+  void Fail(std::string_view reason);
+
+  Stream& stream_;
+  DiskDirectory& directory_;
+  const NbdLimits& limits_;
+  AdmitCallback admit_;
+  State state_ = State::kAwaitingClientFlags;
+  uint32_t client_flags_ = 0;
+  nbd::Option option_{};
+  bool has_structured_replies_ = false;
+  // The disk for which base:allocation is selected.
+  std::optional<std::string> allocation_disk_name_;
+  std::shared_ptr<Disk> disk_;
+};
+
+}  // namespace petal

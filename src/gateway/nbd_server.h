@@ -1,0 +1,61 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/disk.h"
+#include "gateway/nbd_resources.h"
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+
+namespace petal {
+
+// Serves the disks of a directory over NBD, on the streams that it is given.
+//
+// Disks use the server's buffers, and the server references the directory's disks. Shut down in
+// this order: Stop(), destroy the directory, destroy the server.
+class NbdServer {
+ public:
+  explicit NbdServer(EventLoop& loop, const NbdLimits& limits = {});
+  NbdServer(const NbdServer&) = delete;
+  NbdServer& operator=(const NbdServer&) = delete;
+  ~NbdServer();
+
+  // Until this is called, connections wait for their greeting without a timeout.
+  void Start(DiskDirectory& directory);
+
+  // Closes every connection and releases every disk. No connection may be added afterwards.
+  void Stop();
+
+  void AddConnection(std::unique_ptr<Stream> stream);
+
+  void CloseConnections(const std::string& disk_name);
+
+  // Includes closed connections whose requests are still with the disk.
+  size_t GetConnectionCount() const;
+
+ private:
+  class Connection;
+
+  // A disk that has connections in the transmission phase.
+  struct Export {
+    NbdDiskUsage usage;
+    std::vector<Connection*> connections;
+  };
+
+  bool AdmitToDisk(const std::string& disk_name);
+
+  EventLoop& loop_;
+  DiskDirectory* directory_ = nullptr;
+  // Declared before `resources_`, whose large write tickets point into it.
+  std::map<std::string, Export> exports_;
+  NbdResources resources_;
+  // Oldest first.
+  std::list<Connection> connections_;
+  bool is_at_connection_limit_ = false;
+};
+
+}  // namespace petal

@@ -1,0 +1,138 @@
+#include "base/coverage.h"
+#include "raw_client_fixture.h"
+
+namespace petal {
+namespace {
+
+using nbd::Command;
+using nbd::Error;
+
+class NbdLimitsTest : public RawClientFixture {
+ protected:
+  // Expects that the server stops reading `requests` when the client reads no reply.
+  void ExpectBackpressure(const std::string& requests) {
+    RecordingStream& client = Connect("disk");
+    client.stream->SetReadingPaused(true);
+    Send(client, requests);
+    for (size_t queued = 0; queued != client.stream->GetQueuedBytes(); RunFor(20ms)) {
+      queued = client.stream->GetQueuedBytes();
+    }
+    EXPECT_GT(client.stream->GetQueuedBytes(), requests.size() / 2);
+  }
+
+  void ExpectOtherDiskIsServed() {
+    RecordingStream& client = Connect("other");
+    EXPECT_EQ(Execute(client, EncodeWrite(0, std::string(2 * kMiB, 'x'))), Error::kNone);
+    EXPECT_EQ(Execute(client, EncodeRequest(Command::kRead, 0, 32 * kMiB)), Error::kNone);
+    EXPECT_TRUE(Receive(client, 32 * kMiB) == other_disk.contents.substr(0, 32 * kMiB));
+  }
+
+  const NbdLimits limits;
+};
+
+TEST_F(NbdLimitsTest, BoundsTheOperationsOfAConnection) {
+  disk.SetStalled(true);
+  RecordingStream& client = Connect("disk");
+  Send(client, Repeat(EncodeRequest(Command::kTrim, 0, 1), 1000));
+  RunUntil([&] { return disk.GetPendingCount() != 0; });
+  RunFor(10ms);
+  EXPECT_EQ(disk.GetPendingCount(), limits.max_operations_per_connection);
+  disk.SetStalled(false);
+  Receive(client, 1000 * sizeof(nbd::SimpleReply));
+}
+
+TEST_F(NbdLimitsTest, BoundsTheBytesOfAConnectionADiskAndTheServer) {
+  const auto flood = [&](MemoryDisk& target) {
+    target.SetStalled(true);
+    const size_t previous_count = target.GetPendingCount();
+    Send(Connect(target.GetName()), Repeat(EncodeRequest(Command::kRead, 0, kMiB), 100));
+    RunUntil([&] { return target.GetPendingCount() > previous_count; });
+    return (target.GetPendingCount() - previous_count) * kMiB;
+  };
+  EXPECT_EQ(flood(disk), limits.max_bytes_per_connection);
+  EXPECT_EQ(flood(disk), limits.max_bytes_per_disk - limits.max_bytes_per_connection);
+  EXPECT_EQ(flood(disk), limits.reserved_bytes_per_connection);
+  EXPECT_EQ(flood(disks.AddDisk(*loop, "third", kMiB)),
+            limits.max_total_bytes - disk.pending_buffer_bytes);
+  EXPECT_EQ(flood(disks.AddDisk(*loop, "fourth", kMiB)), limits.reserved_bytes_per_connection);
+  ExpectOtherDiskIsServed();
+}
+
+TEST_F(NbdLimitsTest, AClientThatReadsNoReplyDelaysNoOtherDisk) {
+  RestartServer({.max_total_bytes = 0});
+  ExpectBackpressure(Repeat(EncodeRequest(Command::kRead, 0, 32 * kMiB), 100'000));
+  ExpectBackpressure(Repeat(EncodeRequest(Command::kFlush, 0, 0), 500'000));
+  ExpectOtherDiskIsServed();
+}
+
+TEST_F(NbdLimitsTest, ALargeWriteReachesTheDiskInOneCall) {
+  EXPECT_EQ(Execute(Connect("disk"), EncodeWrite(1, std::string(32 * kMiB, 'x'))), Error::kNone);
+  EXPECT_EQ(disk.write_count, 1);
+}
+
+TEST_F(NbdLimitsTest, LargeWritesShareOneBudget) {
+  RestartServer({.large_write_stall_timeout = 1h});
+  const std::string write = EncodeWrite(0, std::string(20 * kMiB, 'x'));
+  disk.SetStalled(true);
+  Send(Connect("disk"), write);
+  RunUntil([&] { return disk.write_count == 1; });
+  RecordingStream& other_client = Connect("other");
+  Send(other_client, write);
+  RunFor(30ms);
+  EXPECT_GT(other_client.stream->GetQueuedBytes(), 16 * kMiB);
+  ExpectOtherDiskIsServed();
+  disk.SetStalled(false);
+  EXPECT_EQ(ReceiveStruct<nbd::SimpleReply>(other_client).error, Error::kNone);
+}
+
+TEST_F(NbdLimitsTest, AStalledLargeWriteBlocksOnlyItsOwnDisk) {
+  RestartServer({.large_write_stall_timeout = 1ms});
+  GetCoverageCounts().clear();
+  RecordingStream& stalled_client = Connect("disk");
+  Send(stalled_client, EncodeRequest(Command::kWrite, 0, 32 * kMiB));
+  RunUntil([&] { return GetCoverageCounts()["nbd.large_write_stalled"] == 1; });
+  const std::string write = EncodeWrite(0, std::string(3 * kMiB, 'x'));
+  RecordingStream& waiting_client = Connect("disk");
+  Send(waiting_client, write);
+  EXPECT_EQ(Execute(Connect("other"), write), Error::kNone);
+  EXPECT_EQ(disk.write_count, 0);
+  stalled_client.stream.reset();
+  EXPECT_EQ(ReceiveStruct<nbd::SimpleReply>(waiting_client).error, Error::kNone);
+}
+
+TEST_F(NbdLimitsTest, ClosesANegotiationThatFloodsOptions) {
+  RestartServer({.negotiation_timeout = 1h});
+  RecordingStream& client = StartNegotiation();
+  client.stream->SetReadingPaused(true);
+  Send(client, Repeat(EncodeOption(nbd::Option::kList), 100'000));
+  WaitUntilClosed(client);
+  EXPECT_EQ(client.received, "");
+}
+
+TEST_F(NbdLimitsTest, LimitsConnectionsAndEvictsNegotiationsFirst) {
+  RestartServer({.max_connections = 2, .max_connections_per_disk = 1, .negotiation_timeout = 1h});
+  RecordingStream& first = Connect("disk");
+  RecordingStream& negotiating = StartNegotiation();
+  Send(negotiating, EncodeGo("disk"));
+  EXPECT_EQ(ReceiveFinalOptionReply(negotiating), nbd::OptionReply::kErrorPolicy);
+  Connect("other");
+  WaitUntilClosed(negotiating);
+  WaitUntilClosed(OpenStream());
+  EXPECT_EQ(Execute(first, EncodeWrite(0, "x")), Error::kNone);
+}
+
+TEST_F(NbdLimitsTest, ServesHundredsOfDisks) {
+  for (int index = 0; index < 300; ++index) {
+    Connect(disks.AddDisk(*loop, std::to_string(index), kBlockSize).GetName());
+  }
+  for (int index = 0; index < 300; ++index) {
+    Send(clients[index], EncodeWrite(0, std::to_string(index)));
+  }
+  for (int index = 0; index < 300; ++index) {
+    EXPECT_EQ(ReceiveStruct<nbd::SimpleReply>(clients[index]).error, Error::kNone);
+    EXPECT_EQ(std::stoi(disks.disks[std::to_string(index)]->contents), index);
+  }
+}
+
+}  // namespace
+}  // namespace petal

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "nbd_fixture.h"
+
+namespace petal {
+
+template <typename T>
+std::string Encode(const T& value) {
+  return std::string(AsStringView(GetStructBytes(value)));
+}
+
+inline std::string EncodeUint32(uint32_t value) { return Encode(nbd::BigEndian(value)); }
+inline std::string EncodeString(const std::string& text) {
+  return EncodeUint32(text.size()) + text;
+}
+
+inline std::string EncodeOption(nbd::Option option, const std::string& payload = "") {
+  return Encode(nbd::OptionHeader{.option = option, .length = payload.size()}) + payload;
+}
+
+inline std::string EncodeGo(const std::string& name) {
+  return EncodeOption(nbd::Option::kGo, EncodeString(name) + std::string(2, '\0'));
+}
+
+inline std::string EncodeRequest(nbd::Command command, uint64_t offset, uint32_t length,
+                                 uint16_t flags = 0) {
+  return Encode(
+      nbd::RequestHeader{.flags = flags, .command = command, .offset = offset, .length = length});
+}
+
+inline std::string EncodeWrite(uint64_t offset, const std::string& data) {
+  return EncodeRequest(nbd::Command::kWrite, offset, data.size()) + data;
+}
+
+inline std::string Repeat(const std::string& bytes, size_t count) {
+  std::string result;
+  while (count-- > 0) result += bytes;
+  return result;
+}
+
+// Clients that send arbitrary bytes. Their replies are simple ones.
+class RawClientFixture : public NbdFixture {
+ protected:
+  RecordingStream& OpenStream() { return clients.emplace_back(network.Connect(address)); }
+
+  RecordingStream& StartNegotiation() {
+    RecordingStream& client = OpenStream();
+    Receive(client, sizeof(nbd::Greeting));
+    Send(client, EncodeUint32(nbd::kFlagFixedNewstyle | nbd::kFlagNoZeroes));
+    return client;
+  }
+
+  RecordingStream& Connect(const std::string& name) {
+    RecordingStream& client = StartNegotiation();
+    Send(client, EncodeGo(name));
+    PETAL_CHECK(ReceiveFinalOptionReply(client) == nbd::OptionReply::kAck);
+    return client;
+  }
+
+  static void Send(RecordingStream& client, const std::string& bytes) {
+    client.stream->Write(AsBytes(bytes));
+  }
+
+  std::string Receive(RecordingStream& client, size_t length) {
+    RunUntil([&] { return client.received.size() >= length || client.IsClosed(); });
+    PETAL_CHECK(client.received.size() >= length);
+    std::string bytes = client.received.substr(0, length);
+    client.received.erase(0, length);
+    return bytes;
+  }
+
+  template <typename T>
+  T ReceiveStruct(RecordingStream& client) {
+    return LoadStruct<T>(AsBytes(Receive(client, sizeof(T))));
+  }
+
+  nbd::OptionReply ReceiveFinalOptionReply(RecordingStream& client) {
+    while (true) {
+      const auto header = ReceiveStruct<nbd::OptionReplyHeader>(client);
+      last_option_payload = Receive(client, header.length);
+      const nbd::OptionReply type = header.type;
+      if (type == nbd::OptionReply::kAck || type >= nbd::OptionReply::kErrorUnsupported)
+        return type;
+    }
+  }
+
+  nbd::Error Execute(RecordingStream& client, const std::string& request) {
+    Send(client, request);
+    return ReceiveStruct<nbd::SimpleReply>(client).error;
+  }
+
+  void WaitUntilClosed(RecordingStream& client) {
+    RunUntil([&] { return client.IsClosed(); });
+  }
+
+  std::deque<RecordingStream> clients;
+  std::string last_option_payload;
+};
+
+}  // namespace petal
