@@ -43,7 +43,7 @@ petal_add_module(cli petal_gateway petal_storage petal_metadata CLI11::CLI11
                  nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
 target_compile_definitions(petal_cli PRIVATE PETAL_VERSION="${PROJECT_VERSION}")
 
-add_executable(petal EXCLUDE_FROM_ALL src/cli/main.cc)
+add_executable(petal src/cli/main.cc)
 target_link_libraries(petal PRIVATE petal_cli)
 
 if(PETAL_BUILD_TESTS)
