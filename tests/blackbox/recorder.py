@@ -115,6 +115,8 @@ class Recorder:
             self.disks.append(disk)
             self.load_clients[disk] = self.start_client(
                 "load", disk, gateways[index % len(gateways)])
+        # P8 covers only disks that are in use.
+        self.wait_for_progress(self.disks, TIMEOUT_SECONDS)
 
     def start_client(self, kind: Any, disk: str, gateway: str, *attach_options: str,
                      snapshot_name: str = "") -> Client:
@@ -176,7 +178,7 @@ class Recorder:
         try:
             self.run_petal(*arguments)
         except ClusterError as error:
-            if not any(text in str(error) for text in ("not attached", "does not exist")):
+            if not any(text in str(error) for text in ("not attached", "unknown snapshot")):
                 raise
 
     def wait_for_scan(self, client: Client) -> None:

@@ -82,8 +82,8 @@ def run_and_check(arguments: argparse.Namespace) -> list[Violation]:
         cluster = local_cluster.LocalCluster(output / "cluster", base_port)
         recorder = Recorder([str(local_cluster.PETAL_BINARY), "--config", str(cluster.config_path)],
                             output / "record", arguments.seed, arguments.rate)
-        cluster.create("--gateways", 2, "--device-size", "1G", "--expulsion-timeout",
-                       EXPULSION_SECONDS, server_count=5)
+        cluster.create("--gateways", 2, "--device-size", "256M",
+                       "--expulsion-timeout", EXPULSION_SECONDS, server_count=5)
         try:
             record_run(cluster, recorder, arguments)
         except (ClusterError, ProcessLookupError) as error:
