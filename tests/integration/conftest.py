@@ -23,10 +23,3 @@ def cluster(new_cluster):
     """A running cluster of three storage servers, three metadata servers and a gateway."""
     new_cluster.create()
     return new_cluster
-
-
-def pytest_terminal_summary(terminalreporter):
-    """Prints the measurements that passed tests gave to record_property."""
-    for report in terminalreporter.stats.get("passed", []):
-        for name, value in report.user_properties:
-            terminalreporter.write_line(f"{report.head_line}: {name}: {value}")
