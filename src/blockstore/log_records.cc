@@ -44,14 +44,15 @@ void AppendProgress(ByteVector& output, const ReplicaProgress& progress) {
   if (!progress.gap.has_value()) return;
   AppendVersion(output, progress.gap->base);
   AppendVersion(output, progress.gap->watermark);
-  AppendValues(output, progress.gap->copy_cursor);
+  AppendValues(output, progress.gap->copy_cursor, uint8_t{progress.gap->holds_only_run});
 }
 
 ReplicaProgress ReadProgress(ByteReader& reader) {
   ReplicaProgress progress = {ReadVersion(reader), ReadVersion(reader), ReadVersion(reader),
                               ReadVersion(reader), reader.Read<Epoch>()};
   if (reader.Read<uint8_t>() != 0) {
-    progress.gap = Gap{ReadVersion(reader), ReadVersion(reader), reader.Read<uint64_t>()};
+    progress.gap = Gap{ReadVersion(reader), ReadVersion(reader), reader.Read<uint64_t>(),
+                       reader.Read<uint8_t>() != 0};
   }
   return progress;
 }

@@ -117,7 +117,7 @@ std::vector<CatchUpStep> PlanMerges(const SealEvidence& evidence, const Requirem
       const ReplicaProgress& source = recent.progress;
       if (recent.store != old.store &&
           source.last >= std::max(requirement.version, old.progress.last) &&
-          base >= std::max(source.run_start, source.horizon)) {
+          source.HoldsOnlyRun() && base >= source.run_start) {
         steps.push_back({old.store, recent.store, source.last, /*is_merge=*/true});
       }
     }

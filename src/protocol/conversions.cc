@@ -80,11 +80,12 @@ pb::Gap Encode(const Gap& gap) {
   *message.mutable_base() = Encode(gap.base);
   *message.mutable_watermark() = Encode(gap.watermark);
   message.set_copy_cursor(gap.copy_cursor);
+  message.set_holds_only_run(gap.holds_only_run);
   return message;
 }
 
 Gap Decode(const pb::Gap& message) {
-  return {Decode(message.base()), Decode(message.watermark()), message.copy_cursor()};
+  return {Decode(message.base()), Decode(message.watermark()), message.copy_cursor(), message.holds_only_run()};
 }
 
 pb::ReplicaProgress Encode(const ReplicaProgress& progress) {

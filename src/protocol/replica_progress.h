@@ -17,6 +17,9 @@ struct Gap {
   Version watermark;
   // The content from this block on is unknown. kSegmentBlockLimit unless a full copy is under way.
   uint64_t copy_cursor = kSegmentBlockLimit;
+  // The replica was empty when its run started and has copied nothing, so its records are exactly
+  // the writes of the run. Such a replica can complete one that left during the run.
+  bool holds_only_run = false;
 
   friend bool operator==(const Gap&, const Gap&) = default;
 };
@@ -36,6 +39,7 @@ struct ReplicaProgress {
   std::optional<Gap> gap;
 
   bool IsComplete() const { return !gap.has_value(); }
+  bool HoldsOnlyRun() const { return gap && gap->holds_only_run; }
   friend bool operator==(const ReplicaProgress&, const ReplicaProgress&) = default;
 };
 

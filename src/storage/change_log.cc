@@ -1,7 +1,6 @@
 #include "storage/change_log.h"
 
 #include <algorithm>
-#include <limits>
 
 namespace petal {
 
@@ -30,13 +29,15 @@ std::vector<BlockRange> ClipRanges(std::span<const BlockRange> ranges, BlockRang
 
 bool IsOnHistory(const ReplicaProgress& progress, const ChangeLog& log, Version version) {
   // Entries at or below run_start may be writes that a later generation abandoned.
-  const Version floor = std::max(progress.run_start, progress.horizon);
-  if (version <= floor) return version == floor;
-  // The start of a generation is on every later history.
-  if (version.sequence == 0) return version <= progress.last;
-  return std::any_of(log.begin(), log.end(), [&](const Change& change) {
-    return change.version == version && change.kind != ChangeKind::kRepair;
-  });
+  if (version <= progress.run_start) return version == progress.run_start;
+  // The start of a generation is on every later history, and a generation's writes form one line.
+  const auto is_at_or_after = [&](Version known) {
+    return known >= version && (version.sequence == 0 || known.generation == version.generation);
+  };
+  return is_at_or_after(progress.last) || is_at_or_after(progress.horizon) ||
+         std::any_of(log.begin(), log.end(), [&](const Change& change) {
+           return change.kind != ChangeKind::kRepair && is_at_or_after(change.version);
+         });
 }
 
 std::vector<BlockRange> ListChangedBlocks(const ChangeLog& log, Version from, Version until) {
@@ -61,27 +62,42 @@ std::vector<Change> ListWritesAfter(const ChangeLog& log, Version version) {
   return writes;
 }
 
-std::vector<LayerLimit> SplitByWrites(BlockRange blocks, std::span<const Change> writes) {
-  std::vector<const Change*> overlapping;
-  std::vector<uint64_t> boundaries{blocks.begin, blocks.end};
-  for (const Change& write : writes) {
-    if (write.blocks.begin >= blocks.end || write.blocks.end <= blocks.begin) continue;
-    overlapping.push_back(&write);
-    boundaries.push_back(std::max(write.blocks.begin, blocks.begin));
-    boundaries.push_back(std::min(write.blocks.end, blocks.end));
-  }
-  std::sort(boundaries.begin(), boundaries.end());
-  boundaries.erase(std::unique(boundaries.begin(), boundaries.end()), boundaries.end());
-
-  std::vector<LayerLimit> parts;
-  for (size_t i = 0; i + 1 < boundaries.size(); ++i) {
-    LayerLimit part{{boundaries[i], boundaries[i + 1]}, std::numeric_limits<Layer>::max()};
-    for (const Change* write : overlapping) {
-      if (write->blocks.begin <= part.blocks.begin && part.blocks.end <= write->blocks.end) {
-        part.end_layer = std::min(part.end_layer, write->layer);
+std::vector<Replacement> ListReplacements(std::span<const BlockRange> ranges,
+                                          std::span<const Change> newer_writes) {
+  std::vector<Replacement> parts;
+  for (const BlockRange range : ranges) {
+    std::vector<const Change*> overlapping;
+    std::vector<uint64_t> boundaries{range.begin, range.end};
+    for (const Change& write : newer_writes) {
+      if (write.blocks.begin >= range.end || write.blocks.end <= range.begin) continue;
+      overlapping.push_back(&write);
+      boundaries.push_back(std::max(write.blocks.begin, range.begin));
+      boundaries.push_back(std::min(write.blocks.end, range.end));
+    }
+    std::sort(boundaries.begin(), boundaries.end());
+    boundaries.erase(std::unique(boundaries.begin(), boundaries.end()), boundaries.end());
+    for (size_t i = 0; i + 1 < boundaries.size(); ++i) {
+      Replacement& part = parts.emplace_back(Replacement{{boundaries[i], boundaries[i + 1]}});
+      for (const Change* write : overlapping) {
+        if (write->blocks.begin <= part.blocks.begin && part.blocks.end <= write->blocks.end) {
+          part.layers.end = std::min(part.layers.end, write->layer);
+        }
       }
     }
-    parts.push_back(part);
+  }
+  return parts;
+}
+
+std::vector<Replacement> ListOverlays(std::span<const BlockRecord> records) {
+  std::vector<Replacement> parts;
+  for (const BlockRecord& record : records) {
+    Replacement* last = parts.empty() ? nullptr : &parts.back();
+    if (last != nullptr && record.block < last->blocks.end) continue;
+    if (last != nullptr && record.block == last->blocks.end && record.layer == last->layers.begin) {
+      ++last->blocks.end;
+    } else {
+      parts.push_back({{record.block, record.block + 1}, {.begin = record.layer}});
+    }
   }
   return parts;
 }

@@ -1,12 +1,10 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <span>
 #include <vector>
 
-#include "base/status.h"
-#include "protocol/replica_progress.h"
+#include "blockstore/block_store.h"
 
 namespace petal {
 
@@ -20,8 +18,7 @@ void MergeRanges(std::vector<BlockRange>& ranges);
 // Returns the parts of `ranges`, which are ascending and disjoint, that lie within `bounds`.
 std::vector<BlockRange> ClipRanges(std::span<const BlockRange> ranges, BlockRange bounds);
 
-// Returns whether `version` is provably a point of the history that the replica follows, and the
-// log lists the replica's own write for every version above it.
+// Returns whether `version` is provably a point of the replica's run.
 bool IsOnHistory(const ReplicaProgress& progress, const ChangeLog& log, Version version);
 
 // Returns the blocks that may have changed in (from, until], merged.
@@ -30,14 +27,18 @@ std::vector<BlockRange> ListChangedBlocks(const ChangeLog& log, Version from, Ve
 // Returns the writes above `version`, ascending.
 std::vector<Change> ListWritesAfter(const ChangeLog& log, Version version);
 
-// Blocks, and the lowest layer in which a newer write covers them.
-struct LayerLimit {
+// Records of a replica that a source's records replace.
+struct Replacement {
   BlockRange blocks;
-  Layer end_layer = 0;
+  LayerRange layers;
 };
 
-// Splits `blocks` into consecutive parts with one limit each. A part that no write covers has the
-// maximum layer as its limit.
-std::vector<LayerLimit> SplitByWrites(BlockRange blocks, std::span<const Change> writes);
+// Splits `ranges`, read from a complete source, so that `newer_writes` of the replica stay. Layers
+// only grow, so such a write keeps its own layer and leaves the lower ones to replace.
+std::vector<Replacement> ListReplacements(std::span<const BlockRange> ranges,
+                                          std::span<const Change> newer_writes);
+
+// For a source that holds only recent writes: each block is replaced from its lowest record up.
+std::vector<Replacement> ListOverlays(std::span<const BlockRecord> records);
 
 }  // namespace petal

@@ -1,7 +1,6 @@
 #include "storage/repair_source.h"
 
 #include <algorithm>
-#include <map>
 
 #include "protocol/conversions.h"
 #include "storage/change_log.h"
@@ -9,12 +8,6 @@
 
 namespace petal {
 namespace {
-
-void AddGroup(pb::MissedBlocks& missed, Layer first_layer, std::span<const BlockRange> ranges) {
-  pb::MissedBlocks::Group& group = *missed.add_groups();
-  group.set_first_layer(first_layer);
-  *group.mutable_ranges() = Encode(ranges);
-}
 
 // Shortens `ranges` to the longest prefix with at most `max_record_count` records.
 void LimitRanges(const BlockStore& blocks, SegmentId segment, uint64_t max_record_count,
@@ -38,7 +31,7 @@ CallResult ListMissedBlocks(const Replica& replica, const pb::ListMissed& reques
   const ChangeLog& changes = replica.GetChanges();
   const Gap gap = Decode(request.gap());
   const Version run_start = Decode(request.run_start());
-  const bool is_usable = request.is_merge() ? progress.last == run_start
+  const bool is_usable = request.is_merge() ? progress.last == run_start && progress.HoldsOnlyRun()
                                             : progress.IsComplete() && progress.last >= run_start &&
                                                   progress.last.generation == request.generation();
   if (!is_usable) return absl::UnavailableError("the source is behind the requesting replica");
@@ -46,22 +39,12 @@ CallResult ListMissedBlocks(const Replica& replica, const pb::ListMissed& reques
   pb::Response response;
   pb::MissedBlocks& missed = *response.mutable_missed_blocks();
   const bool knows_base = IsOnHistory(progress, changes, gap.base);
-  const Version from = knows_base ? gap.base : gap.watermark;
+  const Version from =
+      knows_base && (request.is_merge() || gap.base >= progress.horizon) ? gap.base : gap.watermark;
   *missed.mutable_from() = Encode(from);
-  if (request.is_merge() ? !knows_base : from < progress.horizon) {
-    missed.set_needs_full_copy(true);
-  } else if (request.is_merge()) {
-    // This replica may lack the layers below those that it was written in.
-    std::map<Layer, std::vector<BlockRange>> ranges_by_layer;
-    for (const Change& write : ListWritesAfter(changes, from)) {
-      ranges_by_layer[write.layer].push_back(write.blocks);
-    }
-    for (auto& [layer, ranges] : ranges_by_layer) {
-      MergeRanges(ranges);
-      AddGroup(missed, layer, ranges);
-    }
-  } else {
-    AddGroup(missed, 0, ListChangedBlocks(changes, from, run_start));
+  missed.set_needs_full_copy(request.is_merge() ? !knows_base : from < progress.horizon);
+  if (!request.is_merge() && !missed.needs_full_copy()) {
+    *missed.mutable_ranges() = Encode(ListChangedBlocks(changes, from, run_start));
   }
   return response;
 }

@@ -104,7 +104,7 @@ Task<Status> Repairer::Sync() {
   if (cursor != kSegmentBlockLimit) {
     MarkCovered(cursor == 0 ? "repair.full_copy" : "repair.full_copy_resumed");
     std::vector<BlockRange> remainder(1, BlockRange{cursor, kSegmentBlockLimit});
-    PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(remainder), 0, Mode::kFullCopy));
+    PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(remainder), Mode::kFullCopy));
   }
   UpdateProgress([](ReplicaProgress& progress) { progress.gap.reset(); });
   co_return absl::OkStatus();
@@ -123,12 +123,10 @@ Task<Status> Repairer::CopyMissedBlocks() {
     // The replica's own changes may be writes that were never acknowledged, and are reverted.
     std::vector<BlockRange> ranges = ListChangedBlocks(replica_.GetChanges(), from, run_start);
     if (!ranges.empty()) MarkCovered("repair.own_changes");
-    for (const auto& group : missed.groups()) {
-      const std::vector<BlockRange> group_ranges = Decode(group.ranges());
-      ranges.insert(ranges.end(), group_ranges.begin(), group_ranges.end());
-    }
+    const std::vector<BlockRange> missed_ranges = Decode(missed.ranges());
+    ranges.insert(ranges.end(), missed_ranges.begin(), missed_ranges.end());
     MergeRanges(ranges);
-    PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(ranges), 0, Mode::kDelta));
+    PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(ranges), Mode::kDelta));
   }
   UpdateProgress([&](ReplicaProgress& progress) {
     progress.gap->base = progress.gap->watermark = run_start;
@@ -139,12 +137,12 @@ Task<Status> Repairer::CopyMissedBlocks() {
   co_return absl::OkStatus();
 }
 
-Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Layer first_layer, Mode mode) {
+Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Mode mode) {
   std::span<BlockRange> remaining = ranges;
   while (!remaining.empty()) {
     const Semaphore::Permit permit = co_await store_.GetFetchPermits().Acquire(priority_);
     PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(remaining));
-    PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, first_layer, mode));
+    PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, mode));
 
     std::vector<BlockRange> damaged = ListDamagedBlocks(batch.records);
     if (!damaged.empty()) {
@@ -163,7 +161,7 @@ Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Layer first_la
   co_return absl::OkStatus();
 }
 
-Task<Status> Repairer::InstallWhenReady(const Batch& batch, Layer first_layer, Mode mode) {
+Task<Status> Repairer::InstallWhenReady(const Batch& batch, Mode mode) {
   // Data from a write that this replica has not logged could not be reverted later.
   EventLoop& loop = context_.node.loop;
   const Time deadline = loop.GetTime() + kOwnerTimeout;
@@ -178,7 +176,7 @@ Task<Status> Repairer::InstallWhenReady(const Batch& batch, Layer first_layer, M
   replica_.SetStalled(false);
   const Semaphore::Permit turn = co_await store_.GetRepairBudget().WaitForTurn(priority_);
   uint64_t next_block = 0;
-  const auto install = [&] { return Install(batch, first_layer, mode, next_block); };
+  const auto install = [&] { return Install(batch, mode, next_block); };
   PETAL_CO_RETURN_IF_ERROR(co_await RetryWhileBusy(install));
   co_return co_await store_.WaitDurable();
 }
@@ -192,7 +190,7 @@ Task<Status> Repairer::RetryWhileBusy(absl::FunctionRef<Status()> mutate) {
   }
 }
 
-Status Repairer::Install(const Batch& batch, Layer first_layer, Mode mode, uint64_t& next_block) {
+Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
   const ReplicaProgress& own = replica_.GetProgress();
   const Version position = batch.progress.last;
   const bool is_usable = (batch.progress.IsComplete() || mode == Mode::kMerge) &&
@@ -200,37 +198,43 @@ Status Repairer::Install(const Batch& batch, Layer first_layer, Mode mode, uint6
                          position >= own.horizon;
   if (!is_usable) return absl::AbortedError("the source is behind this replica");
 
-  // Layers only grow, so a newer write replaces its own layer and leaves the lower ones to copy.
-  const std::vector<Change> newer_writes = ListWritesAfter(replica_.GetChanges(), position);
+  if (own.HoldsOnlyRun()) {
+    UpdateProgress([](ReplicaProgress& progress) { progress.gap->holds_only_run = false; });
+  }
   auto record = batch.records.records.begin();
   ByteSpan data = AsBytes(batch.records.data);
   std::vector<BlockRecord> kept_records;
   std::string kept_data;
-  for (const BlockRange range : ClipRanges(batch.ranges, {next_block, kSegmentBlockLimit})) {
-    for (const LayerLimit& part : SplitByWrites(range, newer_writes)) {
-      const LayerRange layers{first_layer, std::max(first_layer, part.end_layer)};
-      kept_records.clear();
-      kept_data.clear();
-      for (; record != batch.records.records.end() && record->block < part.blocks.end; ++record) {
-        const size_t size = record->kind == RecordKind::kData ? kBlockSize : 0;
-        if (record->block >= part.blocks.begin && record->layer >= layers.begin &&
-            record->layer < layers.end) {
-          kept_records.push_back(*record);
-          kept_data.append(AsStringView(data.first(size)));
-        }
-        data = data.subspan(size);
+  const std::vector<Replacement> parts =
+      mode == Mode::kMerge
+          ? ListOverlays(batch.records.records)
+          : ListReplacements(batch.ranges, ListWritesAfter(replica_.GetChanges(), position));
+  for (Replacement part : parts) {
+    part.blocks.begin = std::max(part.blocks.begin, next_block);
+    if (part.blocks.begin >= part.blocks.end) continue;
+    const LayerRange layers = part.layers;
+    kept_records.clear();
+    kept_data.clear();
+    for (; record != batch.records.records.end() && record->block < part.blocks.end; ++record) {
+      const size_t size = record->kind == RecordKind::kData ? kBlockSize : 0;
+      if (record->block >= part.blocks.begin && record->layer >= layers.begin &&
+          record->layer < layers.end) {
+        kept_records.push_back(*record);
+        kept_data.append(AsStringView(data.first(size)));
       }
-      const uint64_t data_count = kept_data.size() / kBlockSize;
-      if (mode != Mode::kMerge && store_.IsPastRepairLimit(priority_) &&
-          store_.GetBlocks().FindRangeEnd(replica_.GetId(), part.blocks, data_count).record_count < data_count) {
-        return absl::ResourceExhaustedError("the device is full");
-      }
-      if (part.end_layer != LayerRange().end) MarkCovered("repair.newer_write");
-      PETAL_RETURN_IF_ERROR(store_.GetBlocks().Install(replica_.GetId(), part.blocks, layers,
-                                                       kept_records, AsBytes(kept_data),
-                                                       /*log_change=*/mode != Mode::kFullCopy));
-      next_block = part.blocks.end;
+      data = data.subspan(size);
     }
+    const uint64_t data_count = kept_data.size() / kBlockSize;
+    if (mode != Mode::kMerge && store_.IsPastRepairLimit(priority_) &&
+        store_.GetBlocks().FindRangeEnd(replica_.GetId(), part.blocks, data_count).record_count <
+            data_count) {
+      return absl::ResourceExhaustedError("the device is full");
+    }
+    if (layers.end != LayerRange().end) MarkCovered("repair.newer_write");
+    PETAL_RETURN_IF_ERROR(store_.GetBlocks().Install(replica_.GetId(), part.blocks, layers,
+                                                     kept_records, AsBytes(kept_data),
+                                                     /*log_change=*/mode != Mode::kFullCopy));
+    next_block = part.blocks.end;
   }
   return absl::OkStatus();
 }
@@ -255,10 +259,8 @@ Task<Status> Repairer::Merge(StoreId source, Version target) {
 
   MarkCovered("repair.merge");
   replica_.SkipTo(target);
-  for (const auto& group : missed.groups()) {
-    PETAL_CO_RETURN_IF_ERROR(
-        co_await CopyRanges(Decode(group.ranges()), group.first_layer(), Mode::kMerge));
-  }
+  std::vector<BlockRange> everything(1, BlockRange{0, kSegmentBlockLimit});
+  PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(everything), Mode::kMerge));
   UpdateProgress([](ReplicaProgress& merged) { merged.gap.reset(); });
   co_return absl::OkStatus();
 }
@@ -297,7 +299,8 @@ Task<Status> Repairer::ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Vers
   std::string data;
   const auto apply = [&] {
     BlockStore& store = store_.GetBlocks();
-    return write.is_zero() ? store.Zero(replica_.GetId(), stamp, blocks) : store.Write(replica_.GetId(), stamp, blocks.begin, AsBytes(data));
+    return write.is_zero() ? store.Zero(replica_.GetId(), stamp, blocks)
+                           : store.Write(replica_.GetId(), stamp, blocks.begin, AsBytes(data));
   };
   if (write.is_zero()) co_return co_await RetryWhileBusy(apply);
 
@@ -342,7 +345,9 @@ Task<Status> Repairer::RestoreRanges(std::vector<BlockRange> ranges) {
     for (const BlockRecord& record : batch.records.records) {
       if (record.kind != RecordKind::kData) continue;
       MarkCovered("repair.restore");
-      const auto restore = [&] { return store_.GetBlocks().Restore(replica_.GetId(), record, data.first(kBlockSize)); };
+      const auto restore = [&] {
+        return store_.GetBlocks().Restore(replica_.GetId(), record, data.first(kBlockSize));
+      };
       PETAL_CO_RETURN_IF_ERROR(co_await RetryWhileBusy(restore));
       data = data.subspan(kBlockSize);
     }

@@ -46,11 +46,10 @@ class Repairer {
   // Fetches a non-empty prefix of `ranges`.
   Task<StatusOr<Batch>> Fetch(std::span<const BlockRange> ranges);
   Task<Status> CopyMissedBlocks();
-  // Replaces the layers from `first_layer` up in `ranges`.
-  Task<Status> CopyRanges(std::vector<BlockRange> ranges, Layer first_layer, Mode mode);
-  Task<Status> InstallWhenReady(const Batch& batch, Layer first_layer, Mode mode);
+  Task<Status> CopyRanges(std::vector<BlockRange> ranges, Mode mode);
+  Task<Status> InstallWhenReady(const Batch& batch, Mode mode);
   // Installs the part of `batch` from `next_block` on, and advances it.
-  Status Install(const Batch& batch, Layer first_layer, Mode mode, uint64_t& next_block);
+  Status Install(const Batch& batch, Mode mode, uint64_t& next_block);
   // Repeats a mutation of the block store while that has too much pending work.
   Task<Status> RetryWhileBusy(absl::FunctionRef<Status()> mutate);
   Task<Status> ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Version target);

@@ -89,9 +89,9 @@ void Replica::ApplyLayers(const LayerSet& layers) {
 
 void Replica::SkipTo(Version version) {
   ReplicaProgress progress = GetProgress();
-  if (progress.IsComplete()) {
-    progress.gap = Gap{.base = progress.last, .watermark = progress.acknowledged};
-  }
+  if (!progress.gap) progress.gap = Gap{.base = progress.last, .watermark = progress.acknowledged};
+  progress.gap->holds_only_run =
+      store_.GetBlocks().FindRangeEnd(id_, {0, kSegmentBlockLimit}, 1).record_count == 0;
   progress.last = progress.run_start = version;
   progress.join_epoch = 0;
   store_.GetBlocks().SetProgress(id_, progress);

@@ -178,7 +178,7 @@ void RandomWorkload::SetProgress(SegmentId segment) {
   progress.run_start = {2, next_value_++};
   progress.join_epoch = next_value_++;
   progress.gap.reset();
-  if (random_.DrawChance(0.3)) progress.gap = Gap{{3, next_value_}, {4, 5}, next_value_ + 6};
+  if (random_.DrawChance(0.3)) progress.gap = Gap{{3, next_value_}, {4, 5}, next_value_ + 6, next_value_ % 2 == 0};
   host_.GetStore().SetProgress(segment, progress);
   RecordMutation([=](ModelStore& model) { model.replicas[segment].SetProgress(progress); });
 }
