@@ -1,7 +1,12 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include "cli/commands.h"
 #include "cli/files.h"
 
 int main(int argument_count, char** arguments) {
+  // Standard output carries only results.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("petal"));
   petal::RaiseOpenFileLimit();
   petal::CommandLine command_line;
   petal::AddAllCommands(command_line);

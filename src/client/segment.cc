@@ -101,7 +101,7 @@ void Segment::HandleLinkLoss(const ServerLink& link) {
 }
 
 Version Segment::Seal(Epoch epoch) {
-  writer_.Seal(epoch);
+  write_set_.Seal(epoch);
   return {GetView().config.generation, write_set_.GetWatermark()};
 }
 

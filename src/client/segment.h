@@ -33,7 +33,7 @@ class Segment {
   // Renews the leases that end within `margin`.
   void RenewLease(Duration margin) { RetryUnless(write_set_.RenewLease(margin)); }
 
-  // Acknowledges no more writes under epochs up to `epoch`, and returns the last that it has.
+  // Serves no more requests under epochs up to `epoch`, and returns the last acknowledged version.
   Version Seal(Epoch epoch);
 
   // Returns the oldest report of a member that its store is full; nothing if none is.

@@ -4,17 +4,13 @@
 
 namespace petal {
 
-bool SegmentWriter::IsActive() const {
-  return write_set_.IsOwned() && write_set_.GetView().config.epoch > seal_epoch_;
-}
-
 bool SegmentWriter::Add(SegmentWrite write) {
   writes_.push_back(std::move(write));
   return Send();
 }
 
 bool SegmentWriter::Send() {
-  if (!IsActive()) return true;
+  if (!write_set_.IsActive()) return true;
   const uint64_t watermark = write_set_.GetWatermark();
   bool has_sent_all = true;
   for (Member& member : write_set_.GetMembers()) {
@@ -43,7 +39,7 @@ void SegmentWriter::Rewind(Member& member) {
 
 bool SegmentWriter::HandleReply(Member& member, const IoReply& reply) {
   const uint64_t sequence = reply.tag.sequence;
-  if (!IsActive() || sequence <= member.durable_sequence ||
+  if (!write_set_.IsActive() || sequence <= member.durable_sequence ||
       sequence > write_set_.GetWatermark() + writes_.size()) {
     return true;
   }

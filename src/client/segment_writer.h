@@ -30,8 +30,6 @@ class SegmentWriter {
   // Sends the member's unacknowledged writes again at the next Send.
   void Rewind(Member& member);
 
-  // Completes no write until the view's epoch is above `epoch`.
-  void Seal(Epoch epoch) { seal_epoch_ = std::max(seal_epoch_, epoch); }
   // Moves the unfinished writes to `layer`, before a new generation sends them again.
   void SetLayer(Layer layer);
   void Abort(const Status& status);
@@ -39,13 +37,10 @@ class SegmentWriter {
   bool IsIdle() const { return writes_.empty(); }
 
  private:
-  bool IsActive() const;
-
   ClientContext& context_;
   WriteSet& write_set_;
   // The first has the sequence after the watermark.
   std::deque<SegmentWrite> writes_;
-  Epoch seal_epoch_ = 0;
 };
 
 }  // namespace petal

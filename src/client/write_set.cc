@@ -11,6 +11,7 @@ void WriteSet::SetView(const SegmentView& view) {
   const bool is_same_generation = view.config.generation == view_.config.generation;
   if (!is_same_generation) watermark_ = 0;
   const auto old_members = std::exchange(members_, {});
+  const Epoch old_epoch = view_.config.epoch;
   view_ = view;
   for (const ReplicaEntry& entry : view_.config.replicas) {
     if (!entry.IsInWriteSet()) continue;
@@ -27,7 +28,9 @@ void WriteSet::SetView(const SegmentView& view) {
     }
     // A new member counts in a takeover only after this gateway has contacted it, which is later
     // than now, so reads need not wait for its first reply.
-    if (!entry.IsCurrent() && member.lease_expiry == Time()) {
+    const bool is_new = entry.join_epoch == view_.config.epoch ||
+                        (is_same_generation && entry.join_epoch > old_epoch);
+    if (is_new) {
       member.lease_expiry = context_.GetLoop().GetTime() + GetLeasePeriod();
     }
     members_.push_back(member);
@@ -60,8 +63,8 @@ bool WriteSet::Send(Member& member, IoRequest request, ByteSpan data) {
 
 bool WriteSet::HasLease() const {
   const Time now = context_.GetLoop().GetTime();
-  return IsOwned() && std::all_of(members_.begin(), members_.end(),
-                                  [&](const Member& member) { return member.lease_expiry > now; });
+  return IsActive() && std::all_of(members_.begin(), members_.end(),
+                                   [&](const Member& member) { return member.lease_expiry > now; });
 }
 
 bool WriteSet::RenewLease(Duration margin) {

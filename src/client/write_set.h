@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -44,6 +45,10 @@ class WriteSet {
   // The segment has been handed over to this gateway.
   bool IsOwned() const { return generation_ != 0 && view_.config.generation == generation_; }
 
+  // Completes no write and starts no read until the view's epoch is above `epoch`.
+  void Seal(Epoch epoch) { seal_epoch_ = std::max(seal_epoch_, epoch); }
+  bool IsActive() const { return IsOwned() && view_.config.epoch > seal_epoch_; }
+
   // Every member has acknowledged the writes of the view's generation up to this sequence.
   uint64_t GetWatermark() const { return watermark_; }
   void AdvanceWatermark() { ++watermark_; }
@@ -69,6 +74,7 @@ class WriteSet {
   ClientContext& context_;
   SegmentView view_;
   Generation generation_ = 0;
+  Epoch seal_epoch_ = 0;
   uint64_t watermark_ = 0;
   std::vector<Member> members_;
 };

@@ -106,6 +106,13 @@ void Replica::Attach(Version watermark) {
   if (is_unbroken && is_attached) return;
   if (!is_unbroken) {
     MarkCovered("storage.skip_writes");
+    if (progress.last > watermark) {
+      // An interrupted merge has left data of writes that may never be acknowledged.
+      MarkCovered("storage.discard_merge");
+      const LayerSet layers = store_.GetBlocks().GetLayers(id_);
+      store_.GetBlocks().DeleteReplica(id_);
+      ApplyLayers(layers);
+    }
     // A run from the base also covers a replica that left before this generation began.
     const bool starts_at_base = watermark.sequence == 0 && progress.last <= view_.config.base &&
                                 view_.config.base.generation >= view_.config.reset_generation;

@@ -1,7 +1,6 @@
 #include "cli/bench/bench.h"
 
 #include <fmt/format.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -33,7 +32,6 @@ Measurements RunThread(const BenchOptions& options, RunControl& control, uint32_
 
 StatusOr<Measurements> RunBenchmark(const BenchOptions& options) {
   // The client library logs every attachment, by default to where the report goes.
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("bench"));
   spdlog::set_level(spdlog::level::warn);
   RunControl control(
       options, [] { return std::chrono::system_clock::now().time_since_epoch(); },

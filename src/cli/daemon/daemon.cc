@@ -1,6 +1,5 @@
 #include "cli/daemon/daemon.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -76,7 +75,6 @@ class ServiceThread {
 }  // namespace
 
 Status RunDaemon(const DaemonOptions& options, const std::vector<ServiceStarter>& starters) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("petal"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%f%z %l: %v");
   std::signal(SIGPIPE, SIG_IGN);
   FileDescriptor pid_file;

@@ -55,6 +55,12 @@ StatusOr<Mutation> PrepareCommand(const GlobalState& state, const pb::Command& c
       return PrepareOwnerCommand(state, command.owner());
     case pb::Command::kRevoke:
       return PrepareRevocation(state, command.revoke());
+    case pb::Command::kForgetGateway:
+      return Mutation([&](GlobalState& target) {
+        if (!target.gateway_disks[command.forget_gateway()].empty()) return;
+        target.gateway_disks.erase(command.forget_gateway());
+        target.gateways.erase(command.forget_gateway());
+      });
     case pb::Command::kPlacement:
       return PreparePlacementChange(state, command.placement());
     case pb::Command::kSetExpelled:

@@ -8,6 +8,9 @@
 namespace petal {
 namespace {
 
+constexpr Duration kLibraryClientTimeout = 3s;
+constexpr Duration kGatewayTimeout = 24h;
+
 pb::DiskView DescribeDisk(const DiskState& disk, const std::string& gateway) {
   const pb::DiskRecord& record = disk.record;
   pb::DiskView view;
@@ -60,9 +63,10 @@ Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
     *command.mutable_register_gateway() = request;
     PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
   }
-  const pb::GatewayRecord& gateway = state.gateways.at(request.name());
-  if (!channel->IsOpen() || FindSession(*channel) != nullptr ||
-      gateway.instance() != request.instance() || request.shard_index() >= gateway.shard_count()) {
+  const auto gateway = state.gateways.find(request.name());
+  if (!channel->IsOpen() || FindSession(*channel) != nullptr || gateway == state.gateways.end() ||
+      gateway->second.instance() != request.instance() ||
+      request.shard_index() >= gateway->second.shard_count()) {
     co_return absl::UnavailableError("the registration is outdated");
   }
   const Key key(request.name(), request.shard_index());
@@ -118,6 +122,33 @@ Duration GatewaySessions::GetSilence(const std::string& gateway, DiskId disk) {
 bool GatewaySessions::IsConnected(const std::string& gateway, DiskId disk) {
   return FindSession(gateway, disk) != nullptr &&
          GetSilence(gateway, disk) < 4 * context_.node.GetTiming().heartbeat_interval;
+}
+
+Task<Status> GatewaySessions::ForgetUnusedGateways() {
+  std::vector<std::string> names;
+  for (const auto& [name, gateway] : context_.state.gateways) {
+    // A program that uses the client library is not expected back.
+    const Duration timeout =
+        gateway.uri_template().empty() ? kLibraryClientTimeout : kGatewayTimeout;
+    const auto session = sessions_.lower_bound({name, 0});
+    const bool has_session = session != sessions_.end() && session->first.first == name;
+    if (!has_session && context_.state.gateway_disks[name].empty() &&
+        GetSilence(name, 0) > timeout) {
+      names.push_back(name);
+    }
+  }
+  for (const std::string& name : names) {
+    pb::Command command;
+    command.set_forget_gateway(name);
+    PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
+    close_times_.erase(name);
+    // One that has just registered does so again.
+    for (auto entry = sessions_.lower_bound({name, 0});
+         entry != sessions_.end() && entry->first.first == name;) {
+      Close((entry++)->second);
+    }
+  }
+  co_return absl::OkStatus();
 }
 
 GatewaySession* GatewaySessions::MarkChanged(const std::string& gateway, DiskId disk) {

@@ -43,6 +43,9 @@ class GatewaySessions {
   Duration GetSilence(const std::string& gateway, DiskId disk);
   bool IsConnected(const std::string& gateway, DiskId disk);
 
+  // Forgets the gateways that have no disk and have been away for long.
+  Task<Status> ForgetUnusedGateways();
+
   void OnSegmentActivated(SegmentId id);
   void OnDiskChanged(const DiskState& disk, const std::set<std::string>& old_gateways);
 

@@ -12,6 +12,7 @@ namespace petal {
 namespace {
 
 constexpr Duration kTickInterval = 25ms;
+constexpr Duration kCleanupInterval = 1s;
 constexpr int kTicksPerDetection = 10;
 constexpr Duration kFaultyAvoidanceTime = 1s;
 constexpr Duration kUnreachableAvoidanceTime = 10s;
@@ -45,6 +46,7 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
     if (disk.record.release_requested()) release_times_[id] = context_.GetTime();
   }
   tasks_.Spawn(RunTicks());
+  tasks_.Spawn(RunCleanup());
 }
 
 Leader::~Leader() { context_.state.observer = nullptr; }
@@ -57,6 +59,14 @@ Task<> Leader::RunTicks() {
     reconciler_.Tick();
     RevokeOverdueOwners();
     co_await Sleep(context_.node.loop, kTickInterval);
+  }
+}
+
+Task<> Leader::RunCleanup() {
+  while (true) {
+    co_await Sleep(context_.node.loop, kCleanupInterval);
+    const Status status = co_await gateways_.ForgetUnusedGateways();
+    status.IgnoreError();
   }
 }
 

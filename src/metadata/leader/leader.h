@@ -32,6 +32,7 @@ class Leader final : private StateObserver {
   Task<CallResult> HandleOwnerRequest(pb::Command command);
   void AvoidUnreachableServer(const GatewaySession& session, const std::string& address);
   Task<> RunTicks();
+  Task<> RunCleanup();
   void RevokeOverdueOwners();
   Task<> RevokeOwner(DiskId disk, std::string reason);
 
