@@ -28,8 +28,17 @@ class LocalCluster:
     def run_cluster_command(self, name: str, *arguments: str) -> None:
         host.run_command([self.petal, "cluster", name, "--dir", self.directory, *arguments])
 
+    def run_admin_command(self, *arguments: str) -> str:
+        """Returns the output of a petal command such as `disk list`."""
+        return host.run_command([*self.get_command_prefix(), *arguments])
+
+    def create_attached_disk(self, name: str, size: str) -> str:
+        """Creates a disk, attaches it to gateway-0 and returns its NBD URI."""
+        self.run_admin_command("disk", "create", name, f"--size={size}")
+        return self.run_admin_command("disk", "attach", name, "--gateway=gateway-0").strip()
+
     def get_status(self) -> Any:
-        return json.loads(host.run_command([*self.get_command_prefix(), "status", "--json"]))
+        return json.loads(self.run_admin_command("status", "--json"))
 
     def wait_until_healthy(self, timeout_seconds: float) -> None:
         """Waits until every device is up and every segment has two current replicas."""
