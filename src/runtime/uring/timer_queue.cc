@@ -22,8 +22,11 @@ TimerQueue::TimerId TimerQueue::AddImmediate(Callback callback) {
 
 TimerQueue::TimerId TimerQueue::AddAt(Time deadline, Callback callback) {
   const TimerId id = AllocateSlot(std::move(callback));
-  heap_.emplace_back();
-  SiftEntry(heap_.size() - 1, {deadline, GetSlotIndex(id)});
+  Slot& slot = slots_[GetSlotIndex(id)];
+  slot.location = Location::kUnordered;
+  slot.entry_index = unordered_.size();
+  unordered_.push_back({deadline, GetSlotIndex(id)});
+  unordered_deadline_ = std::min(unordered_deadline_, deadline);
   return id;
 }
 
@@ -40,7 +43,16 @@ void TimerQueue::RunImmediate() {
 }
 
 void TimerQueue::RunExpired(Time time) {
-  while (GetNextDeadline() <= time) ReleaseSlot(heap_.front().slot_index)();
+  if (unordered_deadline_ <= time) {
+    for (const Entry& entry : unordered_) {
+      slots_[entry.slot_index].location = Location::kHeap;
+      heap_.emplace_back();
+      SiftEntry(heap_.size() - 1, entry);
+    }
+    unordered_.clear();
+    unordered_deadline_ = Time::max();
+  }
+  while (!heap_.empty() && heap_.front().deadline <= time) ReleaseSlot(heap_.front().slot_index)();
 }
 
 TimerQueue::TimerId TimerQueue::AllocateSlot(Callback callback) {
@@ -60,8 +72,15 @@ bool TimerQueue::IsPending(TimerId id) const {
 
 Callback TimerQueue::ReleaseSlot(uint32_t slot_index) {
   Slot& slot = slots_[slot_index];
-  if (const uint32_t index = std::exchange(slot.heap_index, kNotInHeap); index != kNotInHeap) {
-    const HeapEntry last = heap_.back();
+  const uint32_t index = slot.entry_index;
+  const Location location = std::exchange(slot.location, Location::kNone);
+  if (location == Location::kUnordered) {
+    unordered_[index] = unordered_.back();
+    slots_[unordered_[index].slot_index].entry_index = index;
+    unordered_.pop_back();
+    if (unordered_.empty()) unordered_deadline_ = Time::max();
+  } else if (location == Location::kHeap) {
+    const Entry last = heap_.back();
     heap_.pop_back();
     if (index < heap_.size()) SiftEntry(index, last);
   }
@@ -70,10 +89,10 @@ Callback TimerQueue::ReleaseSlot(uint32_t slot_index) {
   return std::exchange(slot.callback, nullptr);
 }
 
-void TimerQueue::SiftEntry(size_t index, HeapEntry entry) {
+void TimerQueue::SiftEntry(size_t index, Entry entry) {
   const auto fill_vacancy_from = [&](size_t source_index) {
     heap_[index] = heap_[source_index];
-    slots_[heap_[index].slot_index].heap_index = index;
+    slots_[heap_[index].slot_index].entry_index = index;
     index = source_index;
   };
   while (index > 0 && entry.deadline < heap_[(index - 1) / 2].deadline) {
@@ -85,7 +104,7 @@ void TimerQueue::SiftEntry(size_t index, HeapEntry entry) {
     fill_vacancy_from(child);
   }
   heap_[index] = entry;
-  slots_[entry.slot_index].heap_index = index;
+  slots_[entry.slot_index].entry_index = index;
 }
 
 }  // namespace petal

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -9,6 +10,9 @@ namespace petal {
 
 // The pending timers of a loop. Allocates only when their number reaches a new maximum. Callbacks
 // may add and cancel timers.
+//
+// Most timers are cancelled long before their deadline. New ones therefore go to an unordered list,
+// in constant time, which is moved to the heap only when its earliest deadline has passed.
 class TimerQueue {
  public:
   using TimerId = EventLoop::TimerId;
@@ -23,8 +27,10 @@ class TimerQueue {
   void Cancel(TimerId id);
 
   bool HasImmediate() const { return !immediate_ids_.empty(); }
-  // Returns Time::max() if no timer has a deadline.
-  Time GetNextDeadline() const { return heap_.empty() ? Time::max() : heap_.front().deadline; }
+  // Returns a time at or before every deadline; Time::max() if no timer has one.
+  Time GetNextDeadline() const {
+    return std::min(unordered_deadline_, heap_.empty() ? Time::max() : heap_.front().deadline);
+  }
 
   // Runs, in FIFO order, the immediate timers that were added before this call.
   void RunImmediate();
@@ -32,16 +38,17 @@ class TimerQueue {
   void RunExpired(Time time);
 
  private:
-  static constexpr uint32_t kNotInHeap = UINT32_MAX;
+  enum class Location : uint8_t { kNone, kUnordered, kHeap };
 
   // A TimerId is a slot's generation in the upper 32 bits and its index in the lower 32.
   struct Slot {
     Callback callback;
     uint32_t generation = 1;
-    uint32_t heap_index = kNotInHeap;
+    uint32_t entry_index = 0;
+    Location location = Location::kNone;
   };
 
-  struct HeapEntry {
+  struct Entry {
     Time deadline;
     uint32_t slot_index;
   };
@@ -50,11 +57,14 @@ class TimerQueue {
   bool IsPending(TimerId id) const;
   Callback ReleaseSlot(uint32_t slot_index);
   // Stores `entry` in the heap, in which the position `index` is vacant.
-  void SiftEntry(size_t index, HeapEntry entry);
+  void SiftEntry(size_t index, Entry entry);
 
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_slot_indexes_;
-  std::vector<HeapEntry> heap_;
+  std::vector<Entry> heap_;
+  std::vector<Entry> unordered_;
+  // At or before every deadline in `unordered_`.
+  Time unordered_deadline_ = Time::max();
   // May include cancelled timers.
   std::vector<TimerId> immediate_ids_;
   std::vector<TimerId> running_ids_;

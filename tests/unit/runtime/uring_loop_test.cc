@@ -34,8 +34,11 @@ TEST(TimerQueueTest, MatchesAnOrderedMapUnderRandomOperations) {
       expected.erase(entry);
     }
     queue.Cancel(cancelled_ids[random() % cancelled_ids.size()]);
-    ASSERT_EQ(queue.GetNextDeadline(), expected.empty() ? Time::max() : expected.begin()->first);
+    ASSERT_LE(queue.GetNextDeadline(), expected.empty() ? Time::max() : expected.begin()->first);
   }
+  queue.RunExpired(Time::max());
+  EXPECT_TRUE(expected.empty());
+  EXPECT_EQ(queue.GetNextDeadline(), Time::max());
 }
 
 TEST_F(UringLoopTest, RunsZeroDelayTimersInOrderUnlessCancelled) {
