@@ -29,7 +29,7 @@ struct NbdLimits {
   size_t max_total_bytes = 24 * kMiB;
 
   // After this long, a large write stops counting against those of other disks.
-  Duration large_write_stall_timeout = 250ms;
+  Duration large_write_stall_timeout = 1s;
 };
 
 }  // namespace petal

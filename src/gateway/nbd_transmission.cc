@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "gateway/nbd_messages.h"
 
@@ -111,7 +112,9 @@ NbdTransmission::Step NbdTransmission::ReceivePayload(ByteSpan& input) {
   if (operation != nullptr) {
     if (operation->ticket && !operation->ticket->IsAdmitted()) return Step::kBlocked;
     if (!operation->buffer) operation->buffer = resources_.buffers.Allocate(length);
-    std::ranges::copy(part, operation->GetData().last(request.unassigned_length).begin());
+    // GCC 12 compiles std::ranges::copy from a const span to a loop over single bytes.
+    std::copy(part.begin(), part.end(),
+              operation->GetData().last(request.unassigned_length).begin());
   }
   input = input.subspan(part.size());
   request.unassigned_length -= part.size();
@@ -165,7 +168,7 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
       // The writes that follow only allocate, and their results stand for it.
       disk_->WriteZeroes(header.offset, header.length, [](const Status&) {});
     }
-    std::ranges::fill(operation->GetData(), 0);
+    std::memset(operation->buffer.get(), 0, length);
     disk_->Write(operation->offset, operation->GetData(), BindCompletion(*operation));
   } else {
     disk_->WriteZeroes(operation->offset, length, BindCompletion(*operation));

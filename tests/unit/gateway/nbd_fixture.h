@@ -18,7 +18,7 @@ class NbdFixture : public UringFixture {
 
   NbdFixture() { RestartServer({}); }
 
-  ~NbdFixture() override {
+  void TearDown() override {
     server->Stop();
     disks.disks.clear();
   }
