@@ -4,3 +4,7 @@ add_executable(planner_simulation planner_simulation.cc planner_simulation_risk.
                ${planner_model}_cluster.cc ${planner_model}_growth.cc ${planner_model}_metrics.cc)
 target_include_directories(planner_simulation PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(planner_simulation PRIVATE petal_metadata CLI11::CLI11)
+
+add_executable(nbd_memory_server nbd_memory_server.cc)
+target_include_directories(nbd_memory_server PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(nbd_memory_server PRIVATE petal_gateway CLI11::CLI11)
