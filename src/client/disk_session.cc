@@ -136,7 +136,8 @@ void DiskSession::UpdateOwnership() {
 std::optional<pb::OwnerRequest::Action> DiskSession::ChooseAction() {
   if (view_.owner_instance() != instance_id_) {
     const bool has_work = !deferred_.empty() || !pipeline_.IsIdle();
-    if (HasExport(0) && (has_work || !view_.is_shared())) return pb::OwnerRequest::ACQUIRE;
+    const bool is_free = !view_.is_shared() || view_.owner_instance() == 0;
+    if (HasExport(0) && (has_work || is_free)) return pb::OwnerRequest::ACQUIRE;
     return std::nullopt;
   }
   if (view_.has_pending_snapshot()) {

@@ -39,9 +39,10 @@ Repairer::Repairer(Replica& replica)
     : replica_(replica), store_(replica.GetStore()), context_(store_.GetContext()) {}
 
 Status Repairer::ChooseSource() {
-  std::vector<StoreId> sources;
-  for (const ReplicaEntry& entry : replica_.GetView().config.replicas) {
-    if (entry.IsCurrent()) sources.push_back(entry.store);
+  const SegmentView& view = replica_.GetView();
+  std::vector<Source> sources;
+  for (const ReplicaEntry& entry : view.config.replicas) {
+    if (entry.IsCurrent()) sources.push_back({entry.store, view.GetAddress(entry)});
   }
   if (sources.empty()) return absl::UnavailableError("no current replica");
   source_ = sources[context_.node.loop.GetRandom() % sources.size()];
@@ -51,11 +52,7 @@ Status Repairer::ChooseSource() {
 }
 
 Task<CallResult> Repairer::CallSource(pb::Request request) {
-  const SegmentView& view = replica_.GetView();
-  const ReplicaEntry* source = view.config.FindReplica(source_);
-  if (source == nullptr) co_return absl::UnavailableError("the source was dropped");
-  co_return co_await context_.peers.Call(view.GetAddress(*source), std::move(request),
-                                         kCallTimeout);
+  return context_.peers.Call(source_.address, std::move(request), kCallTimeout);
 }
 
 Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Version run_start, bool is_merge) {
@@ -63,7 +60,7 @@ Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Version run_start, bool is
   const Gap gap = progress.gap.value_or(Gap{progress.last, progress.acknowledged});
   pb::Request request;
   pb::ListMissed& list = *request.mutable_list_missed();
-  list.set_store(source_);
+  list.set_store(source_.store);
   *list.mutable_segment() = Encode(replica_.GetId());
   *list.mutable_gap() = Encode(gap);
   *list.mutable_run_start() = Encode(run_start);
@@ -78,7 +75,7 @@ Task<StatusOr<Repairer::Batch>> Repairer::Fetch(std::span<const BlockRange> rang
   ranges = ranges.first(std::min<size_t>(ranges.size(), max_record_count));
   pb::Request request;
   pb::FetchRecords& fetch = *request.mutable_fetch_records();
-  fetch.set_store(source_);
+  fetch.set_store(source_.store);
   *fetch.mutable_segment() = Encode(replica_.GetId());
   *fetch.mutable_ranges() = Encode(ranges);
   fetch.set_max_record_count(static_cast<uint32_t>(max_record_count));
@@ -239,8 +236,8 @@ Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
   return absl::OkStatus();
 }
 
-Task<Status> Repairer::Merge(StoreId source, Version target) {
-  source_ = source;
+Task<Status> Repairer::Merge(Source source, Version target) {
+  source_ = std::move(source);
   PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed, co_await ListMissed(target, true));
   const ReplicaProgress progress = replica_.GetProgress();
   const Version from = Decode(missed.from());
@@ -265,11 +262,11 @@ Task<Status> Repairer::Merge(StoreId source, Version target) {
   co_return absl::OkStatus();
 }
 
-Task<Status> Repairer::ReplayTail(StoreId source, Version target) {
-  source_ = source;
+Task<Status> Repairer::ReplayTail(Source source, Version target) {
+  source_ = std::move(source);
   pb::Request request;
   pb::ListTail& list = *request.mutable_list_tail();
-  list.set_store(source);
+  list.set_store(source_.store);
   *list.mutable_segment() = Encode(replica_.GetId());
   *list.mutable_after() = Encode(replica_.GetProgress().last);
   *list.mutable_target() = Encode(target);
@@ -324,12 +321,12 @@ Task<Status> Repairer::ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Vers
 
 Task<Status> Repairer::Heal(std::vector<BlockRange> ranges) {
   Status result;
-  const SegmentConfig config = replica_.GetView().config;
+  const SegmentView view = replica_.GetView();
   // Offline replicas come last, because asking them usually ends in a timeout.
   for (const bool is_in_write_set : {true, false}) {
-    for (const ReplicaEntry& entry : config.replicas) {
+    for (const ReplicaEntry& entry : view.config.replicas) {
       if (entry.store == store_.GetId() || entry.IsInWriteSet() != is_in_write_set) continue;
-      source_ = entry.store;
+      source_ = {entry.store, view.GetAddress(entry)};
       const Status status = co_await RestoreRanges(ranges);
       if (entry.IsCurrent()) result.Update(status);
     }

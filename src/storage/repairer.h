@@ -14,17 +14,22 @@ namespace petal {
 // replica's progress truthful, so it can be repeated.
 class Repairer {
  public:
+  struct Source {
+    StoreId store = 0;
+    std::string address;
+  };
+
   explicit Repairer(Replica& replica);
 
   // Closes the gap from a current replica, while the owner's writes keep arriving.
   Task<Status> Sync();
 
   // Applies the last writes of a sealed source to this sealed replica, up to `target`.
-  Task<Status> ReplayTail(StoreId source, Version target);
+  Task<Status> ReplayTail(Source source, Version target);
 
   // Makes this sealed replica complete at `target`, from a sealed source that holds only the writes
   // since this one left.
-  Task<Status> Merge(StoreId source, Version target);
+  Task<Status> Merge(Source source, Version target);
 
   // Rewrites the records in `ranges` from every other replica that has the same checksum. Fails if
   // a current replica could not be asked.
@@ -65,7 +70,7 @@ class Repairer {
   Replica& replica_;
   LocalStore& store_;
   StorageContext& context_;
-  StoreId source_ = 0;
+  Source source_;
   Semaphore::Priority priority_ = Semaphore::Priority::kHigh;
 };
 

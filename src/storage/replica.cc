@@ -76,7 +76,7 @@ void Replica::EnterGeneration() {
       progress.last == config.base || (progress.last.sequence == 0 && progress.last > config.base);
   if (!is_at_base) return;
   const WriteStamp stamp{config.GetStartVersion(), config.GetStartVersion()};
-  // It fails only on a failed store, which takes no further part.
+  // If the store has failed or is full, the replica stays behind and refuses requests.
   blocks.Zero(id_, stamp, {}).IgnoreError();
 }
 
@@ -153,6 +153,10 @@ IoResult Replica::AdmitRequest(const IoRequest& request, const std::string& gate
     return IoResult::kRetry;
   } else {
     Attach(watermark);
+    if (!IsAttached()) {
+      MarkFaulty();
+      return IoResult::kRetry;
+    }
   }
   if (is_snapshot_read) {
     return store_.GetBlocks().GetLayers(id_).IsLive(request.layer) ? IoResult::kOk
@@ -250,8 +254,9 @@ void Replica::StartCatchUp(const pb::CatchUp& request, Responder responder) {
 Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
   Repairer repairer(*this);
   const Version target = Decode(request.target());
-  Task<Status> catch_up = request.is_merge() ? repairer.Merge(request.source_store(), target)
-                                             : repairer.ReplayTail(request.source_store(), target);
+  const Repairer::Source source{request.source_store(), request.source_address()};
+  Task<Status> catch_up =
+      request.is_merge() ? repairer.Merge(source, target) : repairer.ReplayTail(source, target);
   const Status status = co_await catch_up;
   if (!status.ok()) {
     spdlog::info("catch-up of segment {}.{} failed: {}", id_.disk, id_.index, GetMessage(status));

@@ -66,8 +66,9 @@ StatusOr<Mutation> PrepareCreateDisk(const GlobalState& state, const pb::Command
   const uint32_t slot_count = ChooseSlotCount(request);
   // Two remaining servers can alternate only around an even ring.
   if (slot_count < kMinSlotCount || slot_count > kMaxSlotCount || slot_count % 2 != 0) {
-    return absl::InvalidArgumentError(fmt::format("invalid slot count {}; use an even number from {} to {}", slot_count,
-                                                  kMinSlotCount, kMaxSlotCount));
+    return absl::InvalidArgumentError(
+        fmt::format("invalid slot count {}; use an even number from {} to {}", slot_count,
+                    kMinSlotCount, kMaxSlotCount));
   }
   PETAL_RETURN_IF_ERROR(ValidateSize(request.size_bytes(), slot_count));
   if (state.FindDisk(request.name()) != nullptr) {
@@ -144,6 +145,14 @@ StatusOr<Mutation> PrepareCreateSnapshot(const GlobalState& state,
   // Otherwise an earlier owner's write could still reach the snapshot's layer.
   if (!disk->IsHandedOver()) {
     return absl::UnavailableError("the disk is changing its owner; check `petal status`");
+  }
+  for (const std::string& gateway : disk->record.attachments()) {
+    // A gateway that lost the disk while it was silent will finish its writes when it returns.
+    if (disk->record.owner().empty() &&
+        state.gateways.at(gateway).instance() == disk->record.previous_instance()) {
+      return absl::UnavailableError(fmt::format(
+          "gateway \"{}\" is not connected; start it, or detach the disk from it", gateway));
+    }
   }
   pb::DiskRecord record = disk->record;
   pb::SnapshotRecord& snapshot = *record.add_snapshots();

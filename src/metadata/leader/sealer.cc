@@ -167,6 +167,8 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
     *request.mutable_segment() = Encode(attempt.id);
     request.set_seal_epoch(attempt.facts.segment.proposal);
     request.set_source_store(step.source);
+    if (const ServerSession* source = servers_.FindSession(step.source))
+      request.set_source_address(source->address);
     *request.mutable_target() = Encode(step.target);
     request.set_is_merge(step.is_merge);
     batch.callbacks.emplace_back(replies.emplace_back(context_.node.loop).GetSetter());
