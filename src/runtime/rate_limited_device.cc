@@ -15,7 +15,7 @@ Duration GetServiceTime(uint64_t amount, uint64_t amount_per_second) {
 class RateLimitedDevice final : public Device {
  public:
   RateLimitedDevice(EventLoop& loop, std::unique_ptr<Device> device, DeviceRateLimit limit)
-      : loop_(loop), limit_(limit), timer_(loop), device_(std::move(device)) {}
+      : loop_(loop), limit_(std::move(limit)), timer_(loop), device_(std::move(device)) {}
 
   uint64_t GetSize() const override { return device_->GetSize(); }
 
@@ -39,7 +39,8 @@ class RateLimitedDevice final : public Device {
 
   Duration GetTransferTime(uint64_t length) const {
     return std::max(GetServiceTime(1, limit_.operations_per_second),
-                    GetServiceTime(length, limit_.bytes_per_second));
+                    GetServiceTime(length, limit_.bytes_per_second)) *
+           (limit_.get_slowdown ? limit_.get_slowdown() : 1);
   }
 
   // Reserves `service_time` and returns a callback that delays `on_done` until it has elapsed.
@@ -74,7 +75,7 @@ class RateLimitedDevice final : public Device {
 std::unique_ptr<Device> LimitDeviceRate(EventLoop& loop, std::unique_ptr<Device> device,
                                         DeviceRateLimit limit) {
   if (limit.operations_per_second == 0 && limit.bytes_per_second == 0) return device;
-  return std::make_unique<RateLimitedDevice>(loop, std::move(device), limit);
+  return std::make_unique<RateLimitedDevice>(loop, std::move(device), std::move(limit));
 }
 
 }  // namespace petal

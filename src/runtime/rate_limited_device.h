@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 
 #include "runtime/device.h"
@@ -12,6 +13,8 @@ namespace petal {
 struct DeviceRateLimit {
   uint64_t operations_per_second = 0;
   uint64_t bytes_per_second = 0;
+  // Optional. Returns the present factor on all service times.
+  std::function<int64_t()> get_slowdown;
 };
 
 // Wraps `device` in a FIFO queue with one server, for capacity experiments. The service time of a

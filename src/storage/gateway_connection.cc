@@ -152,7 +152,7 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
                                         ByteSpan payload) {
   LocalStore& store = *operation.store;
   pending_bytes_ -= operation.byte_count;
-  store.GetLoadMeter().EndRequest(store.GetContext().node.loop.GetTime());
+  store.GetLoadMeter().EndRequest(store.GetContext().node.loop.GetTime(), operation.byte_count);
   store.GetRepairBudget().OnForegroundDone();
   if (result == IoResult::kRetry) store.CheckHealth();
   if (const auto channel = channel_.lock()) {

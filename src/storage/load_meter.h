@@ -7,24 +7,47 @@
 
 namespace petal {
 
-// Measures a store's foreground load from the mean number of outstanding requests.
+// Measures a store's foreground load from the number of outstanding requests.
 class LoadMeter {
  public:
+  // Sums since the start. Differences between two readings describe the time in between.
+  struct Totals {
+    // Time with at least one request outstanding, and the sum of all requests' latencies.
+    double busy_seconds = 0;
+    double request_seconds = 0;
+    double request_count = 0;
+    // Completed requests, where a large one counts as several.
+    double work = 0;
+  };
+
   void BeginRequest(Time now) {
     Advance(now);
     ++outstanding_count_;
   }
 
-  void EndRequest(Time now) {
+  void EndRequest(Time now, uint64_t byte_count) {
     Advance(now);
     --outstanding_count_;
+    ++totals_.request_count;
+    totals_.work += 1 + static_cast<double>(byte_count) / kBytesPerWorkUnit;
+    completion_rate_ += 1 / kAveragingSeconds;
   }
 
   uint32_t GetOutstandingCount() const { return outstanding_count_; }
 
+  const Totals& GetTotals(Time now) {
+    Advance(now);
+    return totals_;
+  }
+
   double GetMeanCount(Time now) {
     Advance(now);
     return mean_count_;
+  }
+
+  // Of recent requests, by Little's law.
+  double GetMeanLatencySeconds(Time now) {
+    return GetMeanCount(now) / std::max(1.0, completion_rate_);
   }
 
   // From 0 to 1. It equals the utilization of a single queue with random arrivals, and still orders
@@ -35,16 +58,24 @@ class LoadMeter {
   }
 
  private:
-  static constexpr Duration kAveragingTime = 100ms;
+  static constexpr double kAveragingSeconds = 0.1;
+  static constexpr double kBytesPerWorkUnit = 32 * kKiB;
 
   void Advance(Time now) {
-    const double weight = std::min(1.0, ToSeconds(now - time_) / ToSeconds(kAveragingTime));
+    if (now == time_) return;
+    const double seconds = ToSeconds(now - time_);
+    const double weight = std::min(1.0, seconds / kAveragingSeconds);
     mean_count_ += weight * (outstanding_count_ - mean_count_);
+    completion_rate_ -= weight * completion_rate_;
+    if (outstanding_count_ != 0) totals_.busy_seconds += seconds;
+    totals_.request_seconds += seconds * outstanding_count_;
     time_ = now;
   }
 
   uint32_t outstanding_count_ = 0;
   double mean_count_ = 0;
+  double completion_rate_ = 0;
+  Totals totals_;
   Time time_;
 };
 

@@ -141,6 +141,26 @@ void LocalStore::CheckHealth() {
   context_.request_heartbeat();
 }
 
+void LocalStore::CheckSpeed() {
+  EventLoop& loop = context_.node.loop;
+  const Time now = loop.GetTime();
+  const bool was_slow = speed_.IsSlow();
+  speed_.AddSample(now, load_.GetTotals(now));
+  if (!speed_.IsSlow() || !health_.ok()) return;
+  if (!was_slow) {
+    MarkCovered("storage.device_slow");
+    spdlog::warn("device {} has become much slower", device_.label);
+    context_.request_heartbeat();
+  }
+  if (std::exchange(is_testing_speed_, true)) return;
+  SaveProperties();
+  GetBlocks().WaitDurable([this, &loop, now](const Status&) {
+    is_testing_speed_ = false;
+    speed_.AddTestWrite(loop.GetTime() - now);
+    if (!speed_.IsSlow()) context_.request_heartbeat();
+  });
+}
+
 void LocalStore::Sweep(Epoch epoch) {
   if (!health_.ok()) return;
   if (epoch > properties_.highest_epoch()) {
@@ -169,6 +189,7 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
   message.set_commit_counter(GetBlocks().GetCommitCounter());
   message.set_used_bytes(GetBlocks().GetUsage().used_bytes);
   message.set_repair_bytes(repair_bytes_);
+  message.set_is_slow(speed_.IsSlow());
   message.set_failure(GetMessage(health_));
   message.set_utilization(static_cast<float>(load_.GetLoad(context_.node.loop.GetTime())));
   for (const SegmentId segment : reported_) FindReplica(segment)->ReportCondition(message);

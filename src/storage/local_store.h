@@ -12,6 +12,7 @@
 #include "storage/load_meter.h"
 #include "storage/peer_pool.h"
 #include "storage/repair_budget.h"
+#include "storage/speed_monitor.h"
 #include "storage/storage_server.h"
 #include "storage/store_properties.pb.h"
 
@@ -56,6 +57,8 @@ class LocalStore {
 
   // Notices a failed, hung or recovered device.
   void CheckHealth();
+  // Notices a device that crawls. Call it every SpeedMonitor::kSampleInterval.
+  void CheckSpeed();
   const Status& GetHealth() const { return health_; }
   // Trims change logs and does other periodic work. `epoch` is 0 if the leader is unreachable.
   void Sweep(Epoch epoch);
@@ -95,6 +98,8 @@ class LocalStore {
   Status health_;
   uint64_t repair_bytes_ = 0;
   LoadMeter load_;
+  SpeedMonitor speed_;
+  bool is_testing_speed_ = false;
   RepairBudget repair_budget_;
   Semaphore fetch_permits_;
   std::set<SegmentId> reported_;

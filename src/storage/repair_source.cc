@@ -77,19 +77,25 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
   std::vector<BlockRange> ranges = Decode(request.ranges());
   if (ranges.empty() || !responder.IsCallerConnected()) co_return;
   BlockStore& blocks = store.GetBlocks();
+  RepairBudget& budget = store.GetRepairBudget();
+  const uint64_t max_record_count =
+      std::clamp<uint64_t>(request.max_record_count(), 1, BlockStore::kMaxTransferBlocks);
   LimitRanges(blocks, segment,
-              std::clamp<uint64_t>(request.max_record_count(), 1, BlockStore::kMaxTransferBlocks),
-              ranges);
+              budget.GetTransferSize(RepairBudget::Direction::kRead, max_record_count), ranges);
 
   pb::Response response;
   pb::Records& message = *response.mutable_records();
   *message.mutable_progress() = Encode(blocks.GetProgress(segment));
   *message.mutable_layers() = Encode(blocks.GetLayers(segment));
   message.set_end_block(ranges.back().end);
-  Future<StatusOr<RecordSet>> read(store.GetContext().node.loop);
+  EventLoop& loop = store.GetContext().node.loop;
+  const Time start_time = loop.GetTime();
+  Future<StatusOr<RecordSet>> read(loop);
   blocks.ReadRecords(segment, ranges, read.GetSetter());
   StatusOr<RecordSet> records = co_await read;
   if (!records.ok()) co_return responder.Send(records.status());
+  budget.RecordTransfer(RepairBudget::Direction::kRead, records->records.size(),
+                        loop.GetTime() - start_time);
   EncodeRecords(*std::move(records), message);
   responder.Send(std::move(response));
 }

@@ -71,7 +71,8 @@ Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Version run_start, bool is
 }
 
 Task<StatusOr<Repairer::Batch>> Repairer::Fetch(std::span<const BlockRange> ranges) {
-  const uint64_t max_record_count = context_.options.repair_batch_records;
+  const uint64_t max_record_count = store_.GetRepairBudget().GetTransferSize(
+      RepairBudget::Direction::kWrite, context_.options.repair_batch_records);
   ranges = ranges.first(std::min<size_t>(ranges.size(), max_record_count));
   pb::Request request;
   pb::FetchRecords& fetch = *request.mutable_fetch_records();
@@ -172,10 +173,14 @@ Task<Status> Repairer::InstallWhenReady(const Batch& batch, Mode mode) {
   }
   replica_.SetStalled(false);
   const Semaphore::Permit turn = co_await store_.GetRepairBudget().WaitForTurn(priority_);
+  const Time start_time = loop.GetTime();
   uint64_t next_block = 0;
   const auto install = [&] { return Install(batch, mode, next_block); };
   PETAL_CO_RETURN_IF_ERROR(co_await RetryWhileBusy(install));
-  co_return co_await store_.WaitDurable();
+  PETAL_CO_RETURN_IF_ERROR(co_await store_.WaitDurable());
+  store_.GetRepairBudget().RecordTransfer(
+      RepairBudget::Direction::kWrite, batch.records.records.size(), loop.GetTime() - start_time);
+  co_return absl::OkStatus();
 }
 
 Task<Status> Repairer::RetryWhileBusy(absl::FunctionRef<Status()> mutate) {

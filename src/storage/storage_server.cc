@@ -13,7 +13,6 @@
 namespace petal {
 namespace {
 
-constexpr Duration kHealthCheckInterval = 200ms;
 constexpr Duration kSweepInterval = 5s;
 constexpr Duration kDiskUsageInterval = 5s;
 constexpr Duration kHandOverPollInterval = 5ms;
@@ -62,8 +61,11 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
 
     Time sweep_time = node_.loop.GetTime() + kSweepInterval;
     while (true) {
-      co_await Sleep(node_.loop, kHealthCheckInterval);
-      for (LocalStore* store : booted_stores_) store->CheckHealth();
+      co_await Sleep(node_.loop, SpeedMonitor::kSampleInterval);
+      for (LocalStore* store : booted_stores_) {
+        store->CheckHealth();
+        store->CheckSpeed();
+      }
       if (node_.loop.GetTime() < sweep_time) continue;
       sweep_time = node_.loop.GetTime() + kSweepInterval;
       for (LocalStore* store : booted_stores_) {

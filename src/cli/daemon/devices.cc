@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <utility>
 
 #include "blockstore/device_format.h"
@@ -13,6 +14,9 @@
 
 namespace petal {
 namespace {
+
+constexpr Duration kSlowdownPollInterval = 50ms;
+constexpr int64_t kMaxSlowdown = 10000;
 
 using StoreResult = StatusOr<std::unique_ptr<BlockStore>>;
 
@@ -39,6 +43,16 @@ Status WriteZeros(const std::filesystem::path& path, uint64_t size) {
   PETAL_RETURN_IF_ERROR(SyncPath(path));
   posix_fadvise(file.Get(), 0, 0, POSIX_FADV_DONTNEED);
   return absl::OkStatus();
+}
+
+// Experiments slow a rate-limited device down by writing a factor to the file at `path`.
+std::function<int64_t()> WatchSlowdownFile(EventLoop& loop, std::string path) {
+  return [&loop, path = std::move(path), factor = int64_t{1}, read_time = Time()]() mutable {
+    if (loop.GetTime() < read_time) return factor;
+    read_time = loop.GetTime() + kSlowdownPollInterval;
+    if (!(std::ifstream(path) >> factor)) factor = 1;
+    return factor = std::clamp<int64_t>(factor, 1, kMaxSlowdown);
+  };
 }
 
 bool IsConfigurationMistake(const Status& status) {
@@ -108,7 +122,9 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
     result.label = device.label;
     result.device = *std::move(opened);
     if (config.rate_limit.operations_per_second != 0 || config.rate_limit.bytes_per_second != 0) {
-      result.device = LimitDeviceRate(loop, std::move(result.device), config.rate_limit);
+      DeviceRateLimit limit = config.rate_limit;
+      limit.get_slowdown = WatchSlowdownFile(loop, device.path.string() + ".slowdown");
+      result.device = LimitDeviceRate(loop, std::move(result.device), std::move(limit));
     }
     StoreResult store =
         co_await OpenOrFormatStore(loop, *result.device, device.path, config.device_files);

@@ -80,6 +80,9 @@ Task<> MembershipManager::UpdateExpulsions() {
     } else if (health.liveness == Liveness::kDown) {
       down_servers.insert(server);
       if (context_.GetTime() - health.change_time > timeout) overdue[server].push_back(id);
+    } else if (health.is_bypassed_as_slow &&
+               context_.GetTime() - health.slow_time.value_or(Time()) > timeout) {
+      overdue[server].push_back(id);
     }
   }
   std::erase_if(down_servers, [&](ServerId server) { return up_servers.contains(server); });

@@ -71,10 +71,17 @@ Task<bool> Sealer::ChangeSegment(SegmentId id) {
 Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   const SegmentFacts& facts = attempt.facts;
   const SealEvidence& evidence = attempt.evidence;
-  co_await SealReplicas(attempt, /*is_in_write_set=*/true);
+  // The others may be slow to answer, and are asked only if the staying replicas do not suffice.
+  std::vector<StoreId> staying;
+  std::vector<StoreId> others;
+  for (const ReplicaEntry& entry : facts.segment.config.replicas) {
+    const bool is_staying = entry.IsInWriteSet() && !facts.get_store(entry.store).is_avoided;
+    (is_staying ? staying : others).push_back(entry.store);
+  }
+  co_await SealReplicas(attempt, std::move(staying));
   std::optional<Requirement> requirement = FindRequirement(facts, evidence);
   if (!requirement || !CanContinue(facts, evidence, *requirement)) {
-    co_await SealReplicas(attempt, /*is_in_write_set=*/false);
+    co_await SealReplicas(attempt, std::move(others));
     requirement = FindRequirement(facts, evidence);
     if (!facts.ChangesGeneration() && !(requirement && requirement->is_continuous)) {
       co_await SealOwner(attempt);
@@ -117,12 +124,8 @@ Task<bool> Sealer::WaitForLease(Attempt& attempt, Time lease_end) {
   }
 }
 
-Task<> Sealer::SealReplicas(Attempt& attempt, bool is_in_write_set) {
+Task<> Sealer::SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed) {
   const Time deadline = context_.GetTime() + kSessionTimeout;
-  std::vector<StoreId> unsealed;
-  for (const ReplicaEntry& entry : attempt.facts.segment.config.replicas) {
-    if (entry.IsInWriteSet() == is_in_write_set) unsealed.push_back(entry.store);
-  }
   while (true) {
     std::erase_if(unsealed, [&](StoreId store) { return monitor_.IsDown(store); });
     if (unsealed.empty() || context_.GetTime() > deadline) co_return;

@@ -44,8 +44,8 @@ class Sealer {
   };
 
   Task<std::optional<SegmentConfig>> ChooseConfig(Attempt& attempt);
-  // Seals the replicas in the write set, or else the offline ones, and adds their reports.
-  Task<> SealReplicas(Attempt& attempt, bool is_in_write_set);
+  // Adds the reports of those that can be reached.
+  Task<> SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed);
   Task<> SealOwner(Attempt& attempt);
   Task<> CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps);
   // Returns false if the change has become pointless in the meantime.

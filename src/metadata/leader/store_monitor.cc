@@ -15,6 +15,8 @@ constexpr uint32_t kToleratedFailureCount = 2;
 constexpr Duration kFirstRejoinDelay = 1s;
 // Each period for which it then stays up forgets one failure.
 constexpr Duration kFailureMemory = 30s;
+// Long enough for other devices with the same trouble to report it.
+constexpr Duration kSlowConfirmationTime = 150ms;
 constexpr Duration kBootQuietTime = 1500ms;
 constexpr Duration kMaxBootWait = 20s;
 constexpr double kMaxSpareUsage = 0.85;
@@ -38,13 +40,14 @@ StoreFacts StoreMonitor::GetFacts(StoreId store) const {
   const pb::StoreRecord& record = context_.state.stores.at(store).record;
   const StoreHealth& health = GetHealth(store);
   const Duration long_down_time = context_.node.GetTiming().expulsion_timeout / 10;
-  return {.server = record.server(),
-          .incarnation = record.incarnation(),
-          .trusted_since = record.trusted_since(),
-          .liveness = health.liveness,
-          .is_avoided = health.is_stopping || health.is_waiting_to_rejoin,
-          .is_long_down = health.liveness == Liveness::kDown &&
-                          context_.GetTime() - health.change_time > long_down_time};
+  return {
+      .server = record.server(),
+      .incarnation = record.incarnation(),
+      .trusted_since = record.trusted_since(),
+      .liveness = health.liveness,
+      .is_avoided = health.is_stopping || health.is_waiting_to_rejoin || health.is_bypassed_as_slow,
+      .is_long_down = health.liveness == Liveness::kDown &&
+                      context_.GetTime() - health.change_time > long_down_time};
 }
 
 std::string StoreMonitor::DescribeStores(const std::vector<StoreId>& stores) const {
@@ -64,6 +67,64 @@ void StoreMonitor::SetLiveness(StoreId store, Liveness liveness) {
   on_change_(store);
 }
 
+void StoreMonitor::RecordFailure(StoreHealth& health) const {
+  const Duration up_time = context_.GetTime() - std::max(health.change_time, health.rejoin_time);
+  const int64_t forgotten = std::clamp<int64_t>(up_time / kFailureMemory, 0, health.failure_count);
+  health.failure_count = health.failure_count - static_cast<uint32_t>(forgotten) + 1;
+}
+
+Duration StoreMonitor::DelayRejoining(StoreId store) {
+  StoreHealth& health = stores_[store];
+  health.rejoin_time = context_.GetTime();
+  if (health.failure_count <= kToleratedFailureCount) return Duration::zero();
+  MarkCovered("metadata.rejoin_delayed");
+  const uint32_t exponent = std::min(health.failure_count - kToleratedFailureCount - 1, 20U);
+  const Duration delay = std::min(kFirstRejoinDelay * (int64_t{1} << exponent),
+                                  context_.node.GetTiming().expulsion_timeout / 2);
+  health.rejoin_time += delay;
+  health.is_waiting_to_rejoin = true;
+  waiting_to_rejoin_.insert(store);
+  return delay;
+}
+
+void StoreMonitor::RecordSpeed(StoreId store, bool is_slow) {
+  StoreHealth& health = stores_[store];
+  if (is_slow == health.slow_time.has_value()) return;
+  if (is_slow) {
+    health.slow_time = context_.GetTime();
+    slow_stores_.insert(store);
+    return;
+  }
+  health.slow_time.reset();
+  slow_stores_.erase(store);
+  if (!std::exchange(health.is_bypassed_as_slow, false)) return;
+  DelayRejoining(store);
+  on_change_(store);
+}
+
+void StoreMonitor::BypassSlowStores() {
+  const GlobalState& state = context_.state;
+  std::erase_if(slow_stores_, [&](StoreId store) { return state.FindStore(store) == nullptr; });
+  std::vector<StoreId> overdue;
+  std::set<ServerId> servers;
+  for (const StoreId store : slow_stores_) {
+    const StoreHealth& health = stores_.at(store);
+    if (health.is_bypassed_as_slow) continue;
+    servers.insert(state.stores.at(store).record.server());
+    if (context_.GetTime() - health.slow_time.value_or(Time()) > kSlowConfirmationTime)
+      overdue.push_back(store);
+  }
+  // Devices that slow down together share a cause, which a bypass would not remove.
+  if (servers.size() > std::max<size_t>(1, state.servers.size() / 20)) return;
+  for (const StoreId store : overdue) {
+    MarkCovered("metadata.bypass_slow_store");
+    stores_.at(store).is_bypassed_as_slow = true;
+    RecordFailure(stores_.at(store));
+    context_.log.AddEvent(DescribeStores({store}) + " is bypassed: it has become much slower");
+    on_change_(store);
+  }
+}
+
 void StoreMonitor::MarkUp(const std::vector<StoreId>& stores) {
   std::vector<StoreId> returned;
   Duration delay = Duration::zero();
@@ -71,15 +132,7 @@ void StoreMonitor::MarkUp(const std::vector<StoreId>& stores) {
     if (IsUp(store) || context_.state.FindStore(store) == nullptr) continue;
     StoreHealth& health = stores_[store];
     if (health.liveness == Liveness::kDown) returned.push_back(store);
-    if (health.failure_count > kToleratedFailureCount) {
-      MarkCovered("metadata.rejoin_delayed");
-      const uint32_t exponent = std::min(health.failure_count - kToleratedFailureCount - 1, 20U);
-      delay = std::min(kFirstRejoinDelay * (int64_t{1} << exponent),
-                       context_.node.GetTiming().expulsion_timeout / 2);
-      health.rejoin_time = context_.GetTime() + delay;
-      health.is_waiting_to_rejoin = true;
-      waiting_to_rejoin_.insert(store);
-    }
+    delay = DelayRejoining(store);
     SetLiveness(store, Liveness::kUp);
   }
   if (returned.empty()) return;
@@ -97,13 +150,8 @@ void StoreMonitor::MarkDown(const std::vector<StoreId>& stores, const std::strin
     const StoreState* state = context_.state.FindStore(store);
     if (IsDown(store) || state == nullptr) continue;
     StoreHealth& health = stores_[store];
-    if (health.liveness == Liveness::kUp && !health.is_stopping) {
-      const Duration up_time =
-          context_.GetTime() - std::max(health.change_time, health.rejoin_time);
-      const int64_t forgotten =
-          std::clamp<int64_t>(up_time / kFailureMemory, 0, health.failure_count);
-      health.failure_count = health.failure_count - static_cast<uint32_t>(forgotten) + 1;
-    }
+    if (health.liveness == Liveness::kUp && !health.is_stopping) RecordFailure(health);
+    RecordSpeed(store, false);
     health.reason = health.is_stopping ? "it was stopped" : reason;
     health.is_stopping = false;
     if (!state->record.is_expelled()) failed.push_back(store);
@@ -123,6 +171,7 @@ void StoreMonitor::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, 
   PlacementStore& planned = context_.state.placement.stores.at(store);
   planned.used_bytes = heartbeat.used_bytes();
   planned.utilization += kUtilizationWeight * (heartbeat.utilization() - planned.utilization);
+  RecordSpeed(store, heartbeat.is_slow() && heartbeat.failure().empty());
   if (std::exchange(health.is_stopping, is_stopping) != is_stopping) on_change_(store);
 }
 
@@ -167,6 +216,7 @@ StoreId StoreMonitor::ChooseSpare(const SegmentConfig& config,
 }
 
 void StoreMonitor::Tick() {
+  BypassSlowStores();
   std::erase_if(waiting_to_rejoin_, [&](StoreId store) {
     StoreHealth& health = stores_.at(store);
     if (context_.GetTime() < health.rejoin_time) return false;

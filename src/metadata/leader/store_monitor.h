@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,9 @@ struct StoreHealth {
   Time rejoin_time;
   bool is_waiting_to_rejoin = false;
   bool is_stopping = false;
+  // Since when it has reported that it crawls, and whether it is bypassed for that.
+  std::optional<Time> slow_time;
+  bool is_bypassed_as_slow = false;
 
   // From its last heartbeat, under `incarnation`.
   Epoch incarnation = 0;
@@ -53,10 +57,15 @@ class StoreMonitor {
   // Returns a store that may join, on a server that `config` does not use; 0 if there is none.
   StoreId ChooseSpare(const SegmentConfig& config, const std::function<bool(StoreId)>& is_usable);
 
-  // Ends the rejoin delays that are over.
+  // Ends the rejoin delays that are over, and bypasses slow stores.
   void Tick();
 
  private:
+  void RecordFailure(StoreHealth& health) const;
+  // Keeps a store that has failed repeatedly out of write sets, and returns for how long.
+  Duration DelayRejoining(StoreId store);
+  void RecordSpeed(StoreId store, bool is_slow);
+  void BypassSlowStores();
   void SetLiveness(StoreId store, Liveness liveness);
   std::string DescribeStores(const std::vector<StoreId>& stores) const;
 
@@ -65,6 +74,7 @@ class StoreMonitor {
   const StoreHealth unknown_;
   std::map<StoreId, StoreHealth> stores_;
   std::set<StoreId> waiting_to_rejoin_;
+  std::set<StoreId> slow_stores_;
   Time boot_time_;
   // The stores that are up; rebuilt when empty.
   std::vector<StoreId> up_stores_;
