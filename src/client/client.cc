@@ -45,6 +45,15 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
     on_detached_ = std::move(on_detached);
   }
 
+  void ReportMetrics(MetricSink& sink) override {
+    sink.AddGauge("gateway_exports", "Disks and snapshots that are attached to the gateway.",
+                  {{"gateway", options_.name}}, static_cast<double>(exports_.size()));
+    for (const auto& [id, statistics] : context_.GetStatistics()) {
+      // A deleted disk's name may have been reused while its session ends.
+      if (!sessions_.at(id).GetView().exports().empty()) statistics.Report(sink, options_.name);
+    }
+  }
+
  private:
   Task<> RunPeriodicWork() {
     while (true) {
@@ -53,6 +62,8 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
       std::erase_if(sessions_, [](const auto& entry) {
         return entry.second.GetView().id() == 0 && !entry.second.HasRequests();
       });
+      std::erase_if(context_.GetStatistics(),
+                    [this](const auto& entry) { return !sessions_.contains(entry.first); });
       for (auto& [id, session] : sessions_) session.RenewLeases();
     }
   }
@@ -114,6 +125,8 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
         std::shared_ptr<ExportedDisk>& disk = exports_[description.name()];
         if (disk) continue;
         spdlog::info("attached {}", description.name());
+        context_.GetStatistics()[id].name =
+            description.name().substr(0, description.name().find('@'));
         disk = std::make_shared<ExportedDisk>(context_, session, id, description);
       }
     }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/metrics.h"
 #include "client/disk.h"
 #include "protocol/cluster_options.h"
 #include "runtime/event_loop.h"
@@ -38,6 +39,8 @@ class Client : public DiskDirectory {
 
   // `on_detached` runs after a disk has left the directory. Its requests then fail with Aborted.
   virtual void SetDetachCallback(absl::AnyInvocable<void(const Disk&)> on_detached) = 0;
+
+  virtual void ReportMetrics(MetricSink& sink) = 0;
 };
 
 }  // namespace petal

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "client/disk_statistics.h"
 #include "client/hedge_policy.h"
 #include "client/server_link.h"
 #include "protocol/node.h"
@@ -28,6 +29,8 @@ class ClientContext {
   const Timing& GetTiming() const { return node_.GetTiming(); }
   HedgePolicy& GetHedgePolicy() { return hedge_policy_; }
   StoreCondition& GetCondition(StoreId store) { return conditions_[store]; }
+  // A disk has an entry for as long as it has a session.
+  std::map<DiskId, DiskStatistics>& GetStatistics() { return statistics_; }
   // Unique among all disks, so that a late reply never matches another read.
   uint64_t GetNextReadId() { return ++read_count_; }
 
@@ -49,6 +52,7 @@ class ClientContext {
   HedgePolicy hedge_policy_;
   uint64_t read_count_ = 0;
   std::map<StoreId, StoreCondition> conditions_;
+  std::map<DiskId, DiskStatistics> statistics_;
   std::map<std::string, ServerLink> links_;
   std::vector<Callback> posted_;
   Timer post_timer_;

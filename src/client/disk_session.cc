@@ -28,7 +28,7 @@ DiskSession::DiskSession(ClientContext& context, LeaderLink& leader, uint64_t in
       instance_id_(instance_id),
       id_(id),
       segments_(CreateSegments(context, segment_count)),
-      pipeline_(context, segments_,
+      pipeline_(context, segments_, context.GetStatistics()[id],
                 [this] {
                   if (view_.release_requested() || view_.has_pending_snapshot()) UpdateOwnership();
                 }),

@@ -19,6 +19,7 @@ struct Request {
   MutableByteSpan read_buffer;
   ByteSpan write_data;
   StatusCallback on_done;
+  Time start_time;
   // For kExtents, the allocated disk blocks in any order; `on_done` reads it.
   std::vector<BlockRange>* allocated = nullptr;
 

@@ -48,9 +48,10 @@ void ForEachExtent(ByteSpan payload, BlockRange bounds, Function function) {
 }  // namespace
 
 RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& segments,
-                                 std::function<void()> on_progress)
+                                 DiskStatistics& statistics, std::function<void()> on_progress)
     : context_(context),
       segments_(segments),
+      statistics_(statistics),
       geometry_(static_cast<uint32_t>(segments.size())),
       on_progress_(std::move(on_progress)) {}
 
@@ -62,11 +63,16 @@ Request& RequestPipeline::CreateRequest() {
 }
 
 void RequestPipeline::Recycle(Request& request) {
+  const Duration latency = context_.GetLoop().GetTime() - request.start_time;
+  if (request.kind == Request::Kind::kRead) statistics_.reads.Record(latency, request.length);
+  if (request.kind == Request::Kind::kWrite) statistics_.writes.Record(latency, request.length);
+  if (request.kind == Request::Kind::kZero) statistics_.zeroes.Record(latency, request.length);
   request = Request();
   free_requests_.push_back(&request);
 }
 
 void RequestPipeline::Fail(Request& request, const Status& status) {
+  ++statistics_.error_count;
   context_.Post([on_done = std::move(request.on_done), status]() mutable { on_done(status); });
   Recycle(request);
 }

@@ -17,7 +17,7 @@ namespace petal {
 class RequestPipeline {
  public:
   // `on_progress` runs when the pipeline becomes idle, and when a cut is complete.
-  RequestPipeline(ClientContext& context, std::deque<Segment>& segments,
+  RequestPipeline(ClientContext& context, std::deque<Segment>& segments, DiskStatistics& statistics,
                   std::function<void()> on_progress);
 
   // The request is returned to the pipeline through Submit or Fail.
@@ -61,6 +61,7 @@ class RequestPipeline {
 
   ClientContext& context_;
   std::deque<Segment>& segments_;
+  DiskStatistics& statistics_;
   const Geometry geometry_;
   std::function<void()> on_progress_;
   std::deque<Request> requests_;

@@ -95,6 +95,7 @@ void SegmentReader::HedgeSlowReads() {
     const bool is_suspected = link.GetSilence() >= context_.GetTiming().suspicion_timeout / 2;
     if (remaining <= Duration::zero() && (is_suspected || policy.TakeToken())) {
       MarkCovered("client.hedge");
+      ++context_.GetStatistics()[write_set_.GetView().id.disk].hedge_count;
       SendRead(pending);
     } else {
       next_check =

@@ -25,6 +25,8 @@ class NbdGateway final : public Gateway {
     return absl::OkStatus();
   }
 
+  void ReportMetrics(MetricSink& sink) override { client_->ReportMetrics(sink); }
+
  private:
   EventLoop& loop_;
   // Declared before the client, whose pending requests use its buffers.

@@ -25,6 +25,8 @@ class Gateway {
                                                   GatewayOptions options);
 
   virtual ~Gateway() = default;
+
+  virtual void ReportMetrics(MetricSink& sink) = 0;
 };
 
 }  // namespace petal

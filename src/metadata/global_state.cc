@@ -213,6 +213,7 @@ void GlobalState::ActivateSegment(SegmentId id, SegmentConfig config) {
     stores.at(entry.store).removal_epoch = epoch;
   }
   if (config.generation != segment.config.generation) segment.is_lease_free = false;
+  ++(segment.proposal != 0 ? sealed_change_count : planned_change_count);
   segment.proposal = 0;
   std::swap(segment.config, config);
   if (observer != nullptr) observer->OnSegmentActivated(id, config);

@@ -79,6 +79,9 @@ struct GlobalState {
   DiskId last_disk_id = 0;
   // Copied by store boots that have ended.
   uint64_t earlier_repair_bytes = 0;
+  // Segment activations that followed a proposal, and the others.
+  uint64_t sealed_change_count = 0;
+  uint64_t planned_change_count = 0;
   std::map<ServerId, pb::ServerRecord> servers;
   std::map<StoreId, StoreState> stores;
   std::map<std::string, pb::GatewayRecord> gateways;

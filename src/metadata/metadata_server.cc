@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "metadata/cluster_metrics.h"
 #include "metadata/commands/commands.h"
 #include "metadata/leader/leader.h"
 #include "metadata/paxos_transport.h"
@@ -12,6 +13,8 @@
 
 namespace petal {
 namespace {
+
+constexpr Duration kMeasurementDelayPerByte = 100us;
 
 class MetadataNode final : public MetadataServer, private paxos::StateMachine {
  public:
@@ -36,6 +39,21 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
 
   bool IsLeader() const override { return leader_ != nullptr; }
   void HandOver() override { log_->TransferLeadership(); }
+
+  void ReportMetrics(MetricSink& sink) override {
+    // Measuring serializes the state, so it is repeated less often as the state grows.
+    if (node_.loop.GetTime() >= next_measurement_time_) {
+      state_bytes_ = SaveState(state_).size();
+      next_measurement_time_ =
+          node_.loop.GetTime() + kMeasurementDelayPerByte * static_cast<int64_t>(state_bytes_);
+    }
+    sink.AddGauge("metadata_state_bytes", "The size of a snapshot of the global state.", {},
+                  static_cast<double>(state_bytes_));
+    sink.AddGauge("metadata_leader", "1 if this server leads, otherwise 0.", {},
+                  IsLeader() ? 1 : 0);
+    ReportStateMetrics(state_, sink);
+    if (leader_) ReportClusterMetrics(leader_->DescribeCluster(), sink);
+  }
 
  private:
   std::string ApplyCommand(std::string_view bytes) override {
@@ -100,6 +118,8 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
   MetadataOptions options_;
   Node node_;
   GlobalState state_;
+  size_t state_bytes_ = 0;
+  Time next_measurement_time_;
   PaxosTransport transport_;
   ChannelListener listener_;
   std::unique_ptr<paxos::ReplicatedLog> log_;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "base/metrics.h"
 #include "base/status.h"
 #include "paxos/replicated_log.h"
 #include "protocol/cluster_options.h"
@@ -39,6 +40,8 @@ class MetadataServer {
 
   // Hands leadership to another server, for a planned shutdown.
   virtual void HandOver() = 0;
+
+  virtual void ReportMetrics(MetricSink& sink) = 0;
 };
 
 }  // namespace petal

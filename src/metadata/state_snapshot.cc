@@ -80,6 +80,8 @@ std::string SaveState(const GlobalState& state) {
   snapshot.set_last_store_id(state.last_store_id);
   snapshot.set_last_disk_id(state.last_disk_id);
   snapshot.set_earlier_repair_bytes(state.earlier_repair_bytes);
+  snapshot.set_sealed_change_count(state.sealed_change_count);
+  snapshot.set_planned_change_count(state.planned_change_count);
   for (const auto& [id, server] : state.servers) *snapshot.add_servers() = server;
   for (const auto& [id, store] : state.stores) *snapshot.add_stores() = store.record;
   for (const auto& [name, gateway] : state.gateways) *snapshot.add_gateways() = gateway;
@@ -117,6 +119,8 @@ GlobalState RestoreState(std::string_view bytes) {
   state.last_store_id = snapshot.last_store_id();
   state.last_disk_id = snapshot.last_disk_id();
   state.earlier_repair_bytes = snapshot.earlier_repair_bytes();
+  state.sealed_change_count = snapshot.sealed_change_count();
+  state.planned_change_count = snapshot.planned_change_count();
   for (const pb::ServerRecord& server : snapshot.servers()) state.PutServer(server);
   for (const pb::StoreRecord& store : snapshot.stores()) {
     state.PutStore(store);

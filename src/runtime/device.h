@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "base/metrics.h"
 #include "runtime/event_loop.h"
 
 namespace petal {
@@ -28,6 +29,9 @@ class Device {
 
   // On success, every write that had completed before this call is durable.
   virtual void Flush(StatusCallback on_done) = 0;
+
+  // A decorator adds its own metrics and those of the device that it wraps.
+  virtual void ReportMetrics(MetricSink& /*sink*/, const MetricLabels& /*labels*/) const {}
 };
 
 }  // namespace petal

@@ -31,6 +31,14 @@ class RateLimitedDevice final : public Device {
     device_->Flush(Enqueue(Duration::zero(), std::move(on_done)));
   }
 
+  void ReportMetrics(MetricSink& sink, const MetricLabels& labels) const override {
+    const Duration backlog = std::max(busy_until_ - loop_.GetTime(), Duration::zero());
+    sink.AddCounter("device_busy_seconds_total",
+                    "Service time consumed by the device's rate limit.", labels,
+                    ToSeconds(reserved_time_ - backlog));
+    device_->ReportMetrics(sink, labels);
+  }
+
  private:
   struct Completion {
     StatusCallback on_done;
@@ -46,6 +54,7 @@ class RateLimitedDevice final : public Device {
   // Reserves `service_time` and returns a callback that delays `on_done` until it has elapsed.
   StatusCallback Enqueue(Duration service_time, StatusCallback on_done) {
     busy_until_ = std::max(busy_until_, loop_.GetTime()) + service_time;
+    reserved_time_ += service_time;
     return
         [this, deadline = busy_until_, on_done = std::move(on_done)](const Status& status) mutable {
           const auto entry = completions_.emplace(deadline, Completion{std::move(on_done), status});
@@ -65,6 +74,7 @@ class RateLimitedDevice final : public Device {
   EventLoop& loop_;
   DeviceRateLimit limit_;
   Time busy_until_;
+  Duration reserved_time_{};
   std::multimap<Time, Completion> completions_;
   Timer timer_;
   std::unique_ptr<Device> device_;

@@ -144,15 +144,21 @@ GatewayConnection::Operation GatewayConnection::BeginOperation(LocalStore& store
                                                                uint16_t flags, size_t byte_count) {
   byte_count += kRequestOverheadBytes;
   pending_bytes_ += byte_count;
-  store.GetLoadMeter().BeginRequest(store.GetContext().node.loop.GetTime());
-  return {shared_from_this(), &store, tag, flags, static_cast<uint32_t>(byte_count)};
+  const Time now = store.GetContext().node.loop.GetTime();
+  store.GetLoadMeter().BeginRequest(now);
+  return {shared_from_this(), &store, tag, flags, static_cast<uint32_t>(byte_count), now};
 }
 
 void GatewayConnection::FinishOperation(const Operation& operation, IoResult result,
                                         ByteSpan payload) {
   LocalStore& store = *operation.store;
   pending_bytes_ -= operation.byte_count;
-  store.GetLoadMeter().EndRequest(store.GetContext().node.loop.GetTime(), operation.byte_count);
+  const Time now = store.GetContext().node.loop.GetTime();
+  store.GetLoadMeter().EndRequest(now, operation.byte_count);
+  StoreStatistics& statistics = store.GetStatistics();
+  (operation.tag.operation == IoOperation::kRead ? statistics.reads : statistics.writes)
+      .Record(now - operation.start_time, operation.byte_count - kRequestOverheadBytes);
+  if (result == IoResult::kDataLoss) ++statistics.checksum_error_count;
   store.GetRepairBudget().OnForegroundDone();
   if (result == IoResult::kRetry) store.CheckHealth();
   if (const auto channel = channel_.lock()) {

@@ -26,6 +26,7 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
     IoTag tag;
     uint16_t flags;
     uint32_t byte_count;
+    Time start_time;
   };
 
   Status HandleFrame(Channel& channel, FrameType type, ByteSpan body);

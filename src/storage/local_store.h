@@ -15,6 +15,7 @@
 #include "storage/speed_monitor.h"
 #include "storage/storage_server.h"
 #include "storage/store_properties.pb.h"
+#include "storage/store_statistics.h"
 
 namespace petal {
 
@@ -76,12 +77,15 @@ class LocalStore {
   bool IsPastRepairLimit(Semaphore::Priority priority) const;
 
   StorageContext& GetContext() { return context_; }
+  const StorageDevice& GetDevice() const { return device_; }
+  StoreStatistics& GetStatistics() { return statistics_; }
   BlockStore& GetBlocks() const { return *device_.store; }
   LoadMeter& GetLoadMeter() { return load_; }
   RepairBudget& GetRepairBudget() { return repair_budget_; }
   // Bounds the memory of transfers to this store.
   Semaphore& GetFetchPermits() { return fetch_permits_; }
   void AddRepairBytes(uint64_t byte_count) { repair_bytes_ += byte_count; }
+  uint64_t GetRepairBytes() const { return repair_bytes_; }
 
   Future<Status> WaitDurable();
 
@@ -97,6 +101,7 @@ class LocalStore {
   Epoch incarnation_ = 0;
   Status health_;
   uint64_t repair_bytes_ = 0;
+  StoreStatistics statistics_;
   LoadMeter load_;
   SpeedMonitor speed_;
   bool is_testing_speed_ = false;

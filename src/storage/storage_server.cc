@@ -8,6 +8,7 @@
 #include "storage/gateway_connection.h"
 #include "storage/repair_source.h"
 #include "storage/replica.h"
+#include "storage/store_metrics.h"
 #include "storage/store_set.h"
 
 namespace petal {
@@ -40,6 +41,10 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   }
 
   void HandOver(Callback on_done) override { tasks_.Spawn(RunHandOver(std::move(on_done))); }
+
+  void ReportMetrics(MetricSink& sink) override {
+    for (const auto& store : stores_.GetStores()) ReportStoreMetrics(*store, sink);
+  }
 
  private:
   Task<> Run() {

@@ -52,6 +52,8 @@ class StorageServer {
 
   // Asks the cluster to bypass this server, for a planned shutdown. `on_done` runs once it has.
   virtual void HandOver(Callback on_done) = 0;
+
+  virtual void ReportMetrics(MetricSink& sink) = 0;
 };
 
 }  // namespace petal

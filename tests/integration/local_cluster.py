@@ -15,8 +15,8 @@ from typing import Any
 REPOSITORY = Path(__file__).resolve().parents[2]
 PETAL_BINARY = Path(os.environ.get("PETAL_BINARY", REPOSITORY / "build/petal")).resolve()
 FIRST_PORT = int(os.environ.get("PETAL_TEST_FIRST_PORT", "12000"))
-PORTS_PER_CLUSTER = 25
-PORT_RANGE_COUNT = 40
+PORTS_PER_CLUSTER = 40
+PORT_RANGE_COUNT = 25
 # Detects a hang. It is not a speed target.
 TIMEOUT_SECONDS = 180
 CRASH_REPORT = re.compile(r"Sanitizer|runtime error:|invariant violated|terminate called|Assertion")

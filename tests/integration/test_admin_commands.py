@@ -146,7 +146,7 @@ def test_drained_server_is_removed_without_loss(cluster):
 
 def test_metadata_server_is_replaced(cluster):
     cluster.run("disk", "create", "before", "--size", "1G")
-    old_address, new_address = (f"127.0.0.1:{cluster.base_port + offset}" for offset in (0, 10))
+    old_address, new_address = (f"127.0.0.1:{cluster.base_port + offset}" for offset in (0, 30))
     cluster.stop_node("metadata-0")
     shutil.rmtree(cluster.directory / "metadata-0/data")
     node_config = cluster.directory / "metadata-0/node.toml"

@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
+#include "base/histogram.h"
 #include "base/status.h"
 #include "base/units.h"
-#include "cli/bench/histogram.h"
 
 namespace petal::bench {
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <future>
 #include <list>
@@ -10,6 +11,7 @@
 #include <thread>
 
 #include "base/parse.h"
+#include "cli/daemon/metrics_server.h"
 #include "cli/daemon/pid_file.h"
 #include "cli/files.h"
 #include "runtime/future.h"
@@ -22,6 +24,30 @@ constexpr Duration kHandOverTimeout = 2s;
 // A hung device blocks the destruction of its service, so SIGALRM ends the process after this time.
 constexpr unsigned kShutdownTimeoutSeconds = 10;
 
+// Lets the metrics server reach a service for as long as that runs.
+class ServiceAccess {
+ public:
+  // Called on the service's thread, with null pointers before the service is destroyed.
+  void SetService(UringLoop* loop, Service* service) {
+    const std::lock_guard lock(mutex_);
+    loop_ = loop;
+    service_ = service;
+  }
+
+  void PostCollection(std::function<void(const MetricsReporter&)> collect) {
+    const std::lock_guard lock(mutex_);
+    if (loop_ == nullptr) return;
+    loop_->PostFromAnyThread([this, collect = std::move(collect)] {
+      if (service_ != nullptr) collect([this](MetricSink& sink) { service_->ReportMetrics(sink); });
+    });
+  }
+
+ private:
+  std::mutex mutex_;
+  UringLoop* loop_ = nullptr;
+  Service* service_ = nullptr;
+};
+
 // A thread that starts one service, runs it until Stop and then destroys it.
 class ServiceThread {
  public:
@@ -30,6 +56,11 @@ class ServiceThread {
 
   // Call it once, before Stop.
   Status WaitUntilStarted() { return start_result_.get(); }
+
+  // The result may outlive this object.
+  MetricsSource GetMetricsSource() const {
+    return [access = access_](auto collect) { access->PostCollection(std::move(collect)); };
+  }
 
   // Returns at once. The destructor waits for the thread.
   void Stop(bool hand_over) {
@@ -44,7 +75,9 @@ class ServiceThread {
     UringNetwork network(**loop);
     const ServiceResult service = (*loop)->RunTask(starter(**loop, network));
     if (!service.ok()) return start_promise_.set_value(service.status());
+    access_->SetService(loop->get(), service->get());
     (*loop)->RunTask(Serve(**loop, **service));
+    access_->SetService(nullptr, nullptr);
     // The loop must outlive the PostFromAnyThread call in Stop.
     const std::lock_guard lock(mutex_);
   }
@@ -69,12 +102,23 @@ class ServiceThread {
   std::future<Status> start_result_;
   std::mutex mutex_;
   std::function<void(bool hand_over)> request_stop_;
+  std::shared_ptr<ServiceAccess> access_ = std::make_shared<ServiceAccess>();
   std::jthread thread_;
 };
 
+// A daemon serves its disks even if it cannot serve metrics.
+void ServeMetrics(const std::string& address, const std::list<ServiceThread>& threads) {
+  if (address.empty()) return;
+  std::vector<MetricsSource> sources(threads.size());
+  std::ranges::transform(threads, sources.begin(), &ServiceThread::GetMetricsSource);
+  const Status status = StartMetricsServer(address, std::move(sources));
+  if (!status.ok()) return spdlog::error("{}", GetMessage(status));
+  spdlog::info("serving metrics on http://{}/metrics", address);
+}
+
 }  // namespace
 
-Status RunDaemon(const DaemonOptions& options, const std::vector<ServiceStarter>& starters) {
+Status RunDaemon(const DaemonOptions& options, const DaemonServices& services) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%f%z %l: %v");
   std::signal(SIGPIPE, SIG_IGN);
   FileDescriptor pid_file;
@@ -89,7 +133,7 @@ Status RunDaemon(const DaemonOptions& options, const std::vector<ServiceStarter>
   sigaddset(&stop_signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
   std::list<ServiceThread> threads;
-  for (const ServiceStarter& starter : starters) threads.emplace_back(starter);
+  for (const ServiceStarter& starter : services.starters) threads.emplace_back(starter);
   pthread_sigmask(SIG_UNBLOCK, &stop_signals, nullptr);
   Status status;
   for (ServiceThread& thread : threads) status.Update(thread.WaitUntilStarted());
@@ -97,6 +141,7 @@ Status RunDaemon(const DaemonOptions& options, const std::vector<ServiceStarter>
 
   int signal_number = 0;
   if (status.ok()) {
+    ServeMetrics(services.metrics_address, threads);
     spdlog::info("started as process {}", getpid());
     if (options.ready_descriptor >= 0) {
       // The process that waited for this notification may have exited.

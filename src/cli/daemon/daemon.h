@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/metrics.h"
 #include "base/status.h"
 #include "runtime/network.h"
 #include "runtime/task.h"
@@ -19,10 +20,19 @@ class Service {
 
   // Prepares for a planned shutdown. The service is destroyed after `on_done`, or after a timeout.
   virtual void HandOver(Callback on_done) { on_done(); }
+
+  virtual void ReportMetrics(MetricSink& /*sink*/) {}
 };
 
 using ServiceResult = StatusOr<std::unique_ptr<Service>>;
 using ServiceStarter = std::function<Task<ServiceResult>(UringLoop&, Network&)>;
+
+struct DaemonServices {
+  // One per thread.
+  std::vector<ServiceStarter> starters;
+  // "IP:PORT" of the Prometheus endpoint; empty for none.
+  std::string metrics_address;
+};
 
 struct DaemonOptions {
   // Unless empty, this file receives the process id and is locked until the process exits.
@@ -33,6 +43,6 @@ struct DaemonOptions {
 
 // Runs each service on its own thread until SIGTERM, which hands over first, or SIGINT, which does
 // not. If a service fails to start, stops the others and returns its error. Logs to standard error.
-Status RunDaemon(const DaemonOptions& options, const std::vector<ServiceStarter>& starters);
+Status RunDaemon(const DaemonOptions& options, const DaemonServices& services);
 
 }  // namespace petal

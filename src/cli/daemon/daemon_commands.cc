@@ -30,8 +30,8 @@ CLI::App& AddDaemonCommand(CommandLine& command_line, const std::string& role,
           "cannot find the node configuration file {}; give its path with --node-config",
           *node_path));
     }
-    PETAL_ASSIGN_OR_RETURN(const auto starters, configure(cluster, *node_path));
-    return RunDaemon(*options, starters);
+    PETAL_ASSIGN_OR_RETURN(const DaemonServices services, configure(cluster, *node_path));
+    return RunDaemon(*options, services);
   });
   return command;
 }

@@ -10,6 +10,7 @@
 
 #include "blockstore/device_format.h"
 #include "cli/files.h"
+#include "runtime/metered_device.h"
 #include "runtime/uring/uring_device.h"
 
 namespace petal {
@@ -126,6 +127,7 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
       limit.get_slowdown = WatchSlowdownFile(loop, device.path.string() + ".slowdown");
       result.device = LimitDeviceRate(loop, std::move(result.device), std::move(limit));
     }
+    result.device = std::make_unique<MeteredDevice>(std::move(result.device));
     StoreResult store =
         co_await OpenOrFormatStore(loop, *result.device, device.path, config.device_files);
     if (store.ok()) {

@@ -11,6 +11,8 @@ namespace petal {
 namespace {
 
 struct GatewayService final : Service {
+  void ReportMetrics(MetricSink& sink) override { gateway->ReportMetrics(sink); }
+
   InstanceLock lock;
   std::unique_ptr<Gateway> gateway;  // Destroyed before `lock` is released.
 };
@@ -38,12 +40,13 @@ Task<ServiceResult> StartGatewayService(UringLoop& loop, Network& network,
 
 }  // namespace
 
-StatusOr<std::vector<ServiceStarter>> ConfigureGatewayDaemon(const ClusterOptions& cluster,
-                                                             const std::filesystem::path& path) {
+StatusOr<DaemonServices> ConfigureGatewayDaemon(const ClusterOptions& cluster,
+                                                const std::filesystem::path& path) {
   PETAL_ASSIGN_OR_RETURN(const GatewayConfig config, LoadGatewayConfig(path));
-  return std::vector<ServiceStarter>{[cluster, config](UringLoop& loop, Network& network) {
+  const auto starter = [cluster, config](UringLoop& loop, Network& network) {
     return StartGatewayService(loop, network, cluster, config);
-  }};
+  };
+  return DaemonServices{{starter}, config.metrics_address};
 }
 
 }  // namespace petal

@@ -23,6 +23,8 @@ class MetadataService final : public Service {
     tasks_.Spawn(WaitUntilFollower(std::move(on_done)));
   }
 
+  void ReportMetrics(MetricSink& sink) override { server_->ReportMetrics(sink); }
+
  private:
   Task<> WaitUntilFollower(Callback on_done) {
     do {
@@ -57,12 +59,13 @@ Task<ServiceResult> StartMetadataService(UringLoop& loop, Network& network,
 
 }  // namespace
 
-StatusOr<std::vector<ServiceStarter>> ConfigureMetadataDaemon(const ClusterOptions& cluster,
-                                                              const std::filesystem::path& path) {
+StatusOr<DaemonServices> ConfigureMetadataDaemon(const ClusterOptions& cluster,
+                                                 const std::filesystem::path& path) {
   PETAL_ASSIGN_OR_RETURN(const MetadataConfig config, LoadMetadataConfig(path));
-  return std::vector<ServiceStarter>{[cluster, config](UringLoop& loop, Network& network) {
+  const auto starter = [cluster, config](UringLoop& loop, Network& network) {
     return StartMetadataService(loop, network, cluster, config);
-  }};
+  };
+  return DaemonServices{{starter}, config.metrics_address};
 }
 
 }  // namespace petal

@@ -13,6 +13,7 @@ namespace {
 
 // Indexed by FileAllocation.
 constexpr std::array<const char*, 3> kAllocationNames = {"preallocated", "sparse", "prewritten"};
+constexpr const char* kNoAddress = "off";
 
 void ReadAddress(ConfigReader& reader, TcpAddress& address, std::string& listen_host) {
   std::string text = address.Format();
@@ -24,6 +25,14 @@ void ReadAddress(ConfigReader& reader, TcpAddress& address, std::string& listen_
     reader.Reject("address", "other nodes cannot connect to a wildcard; put it in listen_host");
   }
   reader.Read("listen_host", listen_host);
+}
+
+void ReadMetricsAddress(ConfigReader& reader, std::string& address) {
+  reader.Read("metrics_address", address);
+  if (address == kNoAddress) return address.clear();
+  if (!ParseTcpAddress(address).ok()) {
+    reader.Reject("metrics_address", R"(expected "IP:PORT" or "off")");
+  }
 }
 
 void ReadDirectory(ConfigReader& reader, const std::string& key, std::filesystem::path& directory) {
@@ -66,6 +75,10 @@ std::string FormatKey(const char* key, uint64_t value) {
   return value == 0 ? "" : fmt::format("{} = {}\n", key, value);
 }
 
+std::string FormatMetricsAddress(const std::string& address) {
+  return FormatKey("metrics_address", address.empty() ? kNoAddress : address);
+}
+
 }  // namespace
 
 StatusOr<MetadataConfig> LoadMetadataConfig(const std::filesystem::path& path) {
@@ -73,6 +86,7 @@ StatusOr<MetadataConfig> LoadMetadataConfig(const std::filesystem::path& path) {
   MetadataConfig config;
   ReadAddress(reader, config.address, config.listen_host);
   ReadDirectory(reader, "data_directory", config.data_directory);
+  ReadMetricsAddress(reader, config.metrics_address);
   PETAL_RETURN_IF_ERROR(reader.Finish());
   return config;
 }
@@ -83,6 +97,7 @@ StatusOr<StorageConfig> LoadStorageConfig(const std::filesystem::path& path) {
   reader.ReadRequired("name", config.name);
   reader.Read("rack", config.rack);
   ReadAddress(reader, config.address, config.listen_host);
+  ReadMetricsAddress(reader, config.metrics_address);
   ReadDevices(reader, config.devices);
   ReadDeviceFiles(reader, config.device_files);
   reader.Read("threads", config.thread_count);
@@ -106,6 +121,7 @@ StatusOr<GatewayConfig> LoadGatewayConfig(const std::filesystem::path& path) {
   GatewayConfig config;
   reader.ReadRequired("name", config.name);
   ReadDirectory(reader, "runtime_directory", config.runtime_directory);
+  ReadMetricsAddress(reader, config.metrics_address);
   reader.Read("nbd_address", config.nbd_address);
   constexpr std::string_view kUnixPrefix = "unix:";
   if (config.nbd_address.starts_with(kUnixPrefix)) {
@@ -121,6 +137,7 @@ StatusOr<GatewayConfig> LoadGatewayConfig(const std::filesystem::path& path) {
 std::string FormatNodeConfig(const MetadataConfig& config) {
   return FormatKey("address", config.address.Format()) +
          FormatKey("listen_host", config.listen_host) +
+         FormatMetricsAddress(config.metrics_address) +
          FormatKey("data_directory", config.data_directory);
 }
 
@@ -133,6 +150,7 @@ std::string FormatNodeConfig(const StorageConfig& config) {
   text += FormatKey("rack", config.rack);
   text += FormatKey("address", config.address.Format());
   text += FormatKey("listen_host", config.listen_host);
+  text += FormatMetricsAddress(config.metrics_address);
   text += FormatKey("threads", config.thread_count);
   text += fmt::format("devices = {}\n\n[device_files]\n", FormatToml(labels));
   text += FormatKey("size", files.size);
@@ -145,6 +163,7 @@ std::string FormatNodeConfig(const StorageConfig& config) {
 
 std::string FormatNodeConfig(const GatewayConfig& config) {
   return FormatKey("name", config.name) + FormatKey("runtime_directory", config.runtime_directory) +
+         FormatMetricsAddress(config.metrics_address) +
          FormatKey("nbd_address", config.nbd_address);
 }
 

@@ -19,6 +19,8 @@ struct MetadataConfig {
   // Replaces the host of `address` for listening, unless empty.
   std::string listen_host;
   std::filesystem::path data_directory = "/var/lib/petal/metadata";
+  // "IP:PORT" of the Prometheus endpoint; empty for none. The other roles have the same field.
+  std::string metrics_address = "127.0.0.1:7390";
 };
 
 enum class FileAllocation { kPreallocated, kSparse, kPrewritten };
@@ -48,6 +50,7 @@ struct StorageConfig {
   std::vector<DeviceConfig> devices;
   DeviceFileConfig device_files;
   DeviceRateLimit rate_limit;
+  std::string metrics_address = "127.0.0.1:7391";
 };
 
 struct GatewayConfig {
@@ -55,6 +58,7 @@ struct GatewayConfig {
   std::filesystem::path runtime_directory = "/run/petal";
   // "unix:PATH" or "HOST:PORT". Empty selects a socket in `runtime_directory`.
   std::string nbd_address;
+  std::string metrics_address = "127.0.0.1:7392";
 };
 
 StatusOr<MetadataConfig> LoadMetadataConfig(const std::filesystem::path& path);

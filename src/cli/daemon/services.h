@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <vector>
 
 #include "base/status.h"
 #include "cli/daemon/daemon.h"
@@ -10,11 +9,11 @@
 namespace petal {
 
 // Each reads a node configuration file, and returns the services of that daemon, one per thread.
-StatusOr<std::vector<ServiceStarter>> ConfigureMetadataDaemon(const ClusterOptions& cluster,
-                                                              const std::filesystem::path& path);
-StatusOr<std::vector<ServiceStarter>> ConfigureStorageDaemon(const ClusterOptions& cluster,
-                                                             const std::filesystem::path& path);
-StatusOr<std::vector<ServiceStarter>> ConfigureGatewayDaemon(const ClusterOptions& cluster,
-                                                             const std::filesystem::path& path);
+StatusOr<DaemonServices> ConfigureMetadataDaemon(const ClusterOptions& cluster,
+                                                 const std::filesystem::path& path);
+StatusOr<DaemonServices> ConfigureStorageDaemon(const ClusterOptions& cluster,
+                                                const std::filesystem::path& path);
+StatusOr<DaemonServices> ConfigureGatewayDaemon(const ClusterOptions& cluster,
+                                                const std::filesystem::path& path);
 
 }  // namespace petal

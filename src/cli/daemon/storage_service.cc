@@ -20,6 +20,7 @@ struct StorageDaemon {
 
 struct StorageService final : Service {
   void HandOver(Callback on_done) override { server->HandOver(std::move(on_done)); }
+  void ReportMetrics(MetricSink& sink) override { server->ReportMetrics(sink); }
 
   std::unique_ptr<StorageServer> server;
 };
@@ -88,8 +89,8 @@ Task<ServiceResult> StartStorageService(UringLoop& loop, Network& network, Stora
 
 }  // namespace
 
-StatusOr<std::vector<ServiceStarter>> ConfigureStorageDaemon(const ClusterOptions& cluster,
-                                                             const std::filesystem::path& path) {
+StatusOr<DaemonServices> ConfigureStorageDaemon(const ClusterOptions& cluster,
+                                                const std::filesystem::path& path) {
   const auto daemon = std::make_shared<StorageDaemon>();
   daemon->cluster = cluster;
   PETAL_ASSIGN_OR_RETURN(daemon->config, LoadStorageConfig(path));
@@ -100,7 +101,7 @@ StatusOr<std::vector<ServiceStarter>> ConfigureStorageDaemon(const ClusterOption
       return StartStorageService(loop, network, *daemon, index);
     });
   }
-  return starters;
+  return DaemonServices{std::move(starters), daemon->config.metrics_address};
 }
 
 }  // namespace petal

@@ -9,6 +9,7 @@
 #include "cli/config.h"
 #include "cli/daemon/node_config.h"
 #include "cli/files.h"
+#include "cli/local/metrics_targets.h"
 #include "cli/local/ports.h"
 
 namespace petal {
@@ -20,8 +21,15 @@ Status WriteNode(const LocalNode& node, const Config& config) {
   return WriteFile(node.GetConfigPath(), FormatNodeConfig(config));
 }
 
+std::string FormatLoopbackAddress(uint32_t port) { return TcpAddress{"127.0.0.1", port}.Format(); }
+
+uint32_t CountClusterPorts(const ClusterShape& shape) {
+  return shape.metadata_server_count + shape.server_count * shape.thread_count;
+}
+
 StatusOr<uint32_t> SelectBasePort(const ClusterShape& shape) {
-  const uint32_t port_count = shape.metadata_server_count + shape.server_count * shape.thread_count;
+  const uint32_t port_count = CountClusterPorts(shape) + shape.metadata_server_count +
+                              shape.gateway_count + shape.server_count;
   if (shape.base_port == 0) return ChooseBasePort(port_count);
   if (shape.base_port + port_count - 1 <= kMaxPort) return shape.base_port;
   return absl::InvalidArgumentError(
@@ -30,7 +38,7 @@ StatusOr<uint32_t> SelectBasePort(const ClusterShape& shape) {
 }
 
 Status WriteStorageNodes(const std::filesystem::path& directory, const ClusterShape& shape,
-                         uint32_t first_port) {
+                         uint32_t first_port, uint32_t first_metrics_port) {
   StorageConfig config;
   config.thread_count = shape.thread_count;
   config.rate_limit = shape.rate_limit;
@@ -45,6 +53,7 @@ Status WriteStorageNodes(const std::filesystem::path& directory, const ClusterSh
     const LocalNode node{directory, Role::kStorage, index};
     config.name = node.GetName();
     config.address.port = first_port + index * shape.thread_count;
+    config.metrics_address = FormatLoopbackAddress(first_metrics_port + index);
     if (shape.rack_count != 0) config.rack = fmt::format("rack-{}", index % shape.rack_count);
     PETAL_RETURN_IF_ERROR(WriteNode(node, config));
   }
@@ -60,6 +69,7 @@ Status WriteClusterLayout(const std::filesystem::path& directory, const ClusterS
                     shape.thread_count));
   }
   PETAL_ASSIGN_OR_RETURN(uint32_t port, SelectBasePort(shape));
+  uint32_t metrics_port = port + CountClusterPorts(shape);
   std::random_device random;
   ClusterOptions cluster{
       .cluster_id = fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random()),
@@ -67,15 +77,19 @@ Status WriteClusterLayout(const std::filesystem::path& directory, const ClusterS
   for (uint32_t index = 0; index < shape.metadata_server_count; ++index) {
     MetadataConfig config{.data_directory = "data"};
     config.address.port = port++;
+    config.metrics_address = FormatLoopbackAddress(metrics_port++);
     cluster.metadata_addresses.push_back(config.address.Format());
     PETAL_RETURN_IF_ERROR(WriteNode({directory, Role::kMetadata, index}, config));
   }
-  PETAL_RETURN_IF_ERROR(WriteStorageNodes(directory, shape, port));
   for (uint32_t index = 0; index < shape.gateway_count; ++index) {
     const LocalNode node{directory, Role::kGateway, index};
     PETAL_RETURN_IF_ERROR(
-        WriteNode(node, GatewayConfig{.name = node.GetName(), .runtime_directory = "."}));
+        WriteNode(node, GatewayConfig{.name = node.GetName(),
+                                      .runtime_directory = ".",
+                                      .metrics_address = FormatLoopbackAddress(metrics_port++)}));
   }
+  PETAL_RETURN_IF_ERROR(WriteStorageNodes(directory, shape, port, metrics_port));
+  PETAL_RETURN_IF_ERROR(WriteMetricsTargets(directory));
   // This file marks the layout as complete.
   PETAL_RETURN_IF_ERROR(WriteFile(GetClusterConfigPath(directory), FormatClusterConfig(cluster)));
   return SyncPath(directory);
@@ -83,6 +97,7 @@ Status WriteClusterLayout(const std::filesystem::path& directory, const ClusterS
 
 void RemoveClusterLayout(const std::filesystem::path& directory) {
   std::filesystem::remove(GetClusterConfigPath(directory));
+  std::filesystem::remove(GetMetricsTargetsPath(directory));
   for (const LocalNode& node : ListLocalNodes(directory)) {
     std::filesystem::remove_all(node.GetDirectory());
   }
@@ -102,9 +117,12 @@ StatusOr<std::vector<LocalNode>> AddServersToLayout(const std::filesystem::path&
   for (const LocalNode& node : old_nodes) {
     PETAL_ASSIGN_OR_RETURN(config, LoadStorageConfig(node.GetConfigPath()));
     port = std::max(port, config.address.port + config.thread_count);
+    const StatusOr<TcpAddress> metrics_address = ParseTcpAddress(config.metrics_address);
+    if (metrics_address.ok()) port = std::max(port, metrics_address->port + 1);
     ++server_count_by_rack[config.rack];
   }
-  PETAL_ASSIGN_OR_RETURN(port, FindFreePorts(port, kMaxPort + 1, count * config.thread_count));
+  PETAL_ASSIGN_OR_RETURN(port,
+                         FindFreePorts(port, kMaxPort + 1, count * (config.thread_count + 1)));
 
   std::vector<LocalNode> nodes;
   for (uint32_t offset = 0; offset < count; ++offset) {
@@ -115,8 +133,10 @@ StatusOr<std::vector<LocalNode>> AddServersToLayout(const std::filesystem::path&
     config.rack = rack;
     config.name = nodes.back().GetName();
     config.address.port = port + offset * config.thread_count;
+    config.metrics_address = FormatLoopbackAddress(port + count * config.thread_count + offset);
     PETAL_RETURN_IF_ERROR(WriteNode(nodes.back(), config));
   }
+  PETAL_RETURN_IF_ERROR(WriteMetricsTargets(directory));
   return nodes;
 }
 

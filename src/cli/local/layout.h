@@ -31,6 +31,7 @@ struct ClusterShape {
 
 // Writes petal.toml and the nodes' directories into `directory`, which must hold no node yet.
 // Metadata servers get the first ports, and storage servers one port per thread after them.
+// Then come the metrics ports of the metadata servers, the gateways and the storage servers.
 Status WriteClusterLayout(const std::filesystem::path& directory, const ClusterShape& shape);
 
 // Removes petal.toml and the nodes' directories, with their data.

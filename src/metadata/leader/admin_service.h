@@ -19,6 +19,7 @@ class AdminService {
         reporter_(context, monitor, gateways, reconciler, membership) {}
 
   Task<CallResult> HandleRequest(pb::AdminRequest request);
+  const StatusReporter& GetReporter() const { return reporter_; }
 
  private:
   Task<Status> Dispatch(const pb::AdminRequest& request, pb::AdminResponse& response);

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "cli/bench/histogram.h"
+#include "base/histogram.h"
 #include "cli/bench/workload.h"
 
 namespace petal::bench {

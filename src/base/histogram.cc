@@ -1,10 +1,10 @@
-#include "cli/bench/histogram.h"
+#include "base/histogram.h"
 
 #include <algorithm>
 #include <bit>
 #include <cmath>
 
-namespace petal::bench {
+namespace petal {
 namespace {
 
 constexpr size_t kMantissaBits = 5;
@@ -48,6 +48,14 @@ void Histogram::Merge(const Histogram& other) {
   sum_nanoseconds_ += other.sum_nanoseconds_;
 }
 
+void Histogram::Subtract(const Histogram& earlier) {
+  for (size_t i = 0; i < earlier.counts_.size(); ++i) {
+    counts_[earlier.first_index_ + i - first_index_] -= earlier.counts_[i];
+  }
+  count_ -= earlier.count_;
+  sum_nanoseconds_ -= earlier.sum_nanoseconds_;
+}
+
 Duration Histogram::GetMean() const {
   if (count_ == 0) return {};
   return Duration(std::llround(sum_nanoseconds_ / static_cast<double>(count_)));
@@ -76,4 +84,4 @@ std::vector<Histogram::Bucket> Histogram::GetBuckets() const {
   return buckets;
 }
 
-}  // namespace petal::bench
+}  // namespace petal

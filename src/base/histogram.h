@@ -5,7 +5,7 @@
 
 #include "base/units.h"
 
-namespace petal::bench {
+namespace petal {
 
 // Counts durations in 32 buckets per power of two. Bucket bounds are the same in every histogram,
 // so merging loses nothing. Memory grows with the range of the recorded values.
@@ -20,9 +20,12 @@ class Histogram {
 
   void Record(Duration value);
   void Merge(const Histogram& other);
+  // Removes the values of `earlier`, a past copy of this histogram. The maximum stays.
+  void Subtract(const Histogram& earlier);
 
   uint64_t GetCount() const { return count_; }
   Duration GetMax() const { return max_; }
+  double GetSumSeconds() const { return sum_nanoseconds_ / 1e9; }
   Duration GetMean() const;
   // `fraction` is in (0, 1]. Interpolates within a bucket, so the error is at most 1/32. Returns 0
   // if the histogram is empty.
@@ -40,4 +43,4 @@ class Histogram {
   double sum_nanoseconds_ = 0;
 };
 
-}  // namespace petal::bench
+}  // namespace petal

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+
+#include "base/metrics.h"
+#include "runtime/device.h"
+
+namespace petal {
+
+// Counts the operations that are submitted to a device.
+class MeteredDevice final : public Device {
+ public:
+  explicit MeteredDevice(std::unique_ptr<Device> device) : device_(std::move(device)) {}
+
+  uint64_t GetSize() const override { return device_->GetSize(); }
+  void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) override;
+  void Write(uint64_t offset, ByteSpan data, StatusCallback on_done) override;
+  void Flush(StatusCallback on_done) override;
+  void ReportMetrics(MetricSink& sink, const MetricLabels& labels) const override;
+
+ private:
+  struct Transfers {
+    uint64_t operation_count = 0;
+    uint64_t byte_count = 0;
+  };
+
+  Transfers reads_;
+  Transfers writes_;
+  uint64_t flush_count_ = 0;
+  std::unique_ptr<Device> device_;
+};
+
+}  // namespace petal

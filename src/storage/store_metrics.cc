@@ -1,0 +1,29 @@
+#include "storage/store_metrics.h"
+
+namespace petal {
+
+void ReportStoreMetrics(LocalStore& store, MetricSink& sink) {
+  const MetricLabels labels = {{"server", store.GetContext().options.name},
+                               {"device", store.GetDevice().label}};
+  const auto add_counter = [&](const char* name, const char* help, auto value) {
+    sink.AddCounter(name, help, labels, static_cast<double>(value));
+  };
+  const auto add_gauge = [&](const char* name, const char* help, auto value) {
+    sink.AddGauge(name, help, labels, static_cast<double>(value));
+  };
+  const StoreStatistics& statistics = store.GetStatistics();
+  const StoreUsage usage = store.GetBlocks().GetUsage();
+  statistics.reads.Report(sink, "storage", labels, "read");
+  statistics.writes.Report(sink, "storage", labels, "write");
+  store.GetDevice().device->ReportMetrics(sink, labels);
+  add_gauge("device_up", "1 if the device works, 0 if it has failed or hangs.",
+            store.GetHealth().ok());
+  add_gauge("storage_used_bytes", "Block data on the device.", usage.used_bytes);
+  add_gauge("storage_capacity_bytes", "Space for block data on the device.", usage.capacity_bytes);
+  add_counter("storage_repair_bytes_total", "Bytes copied to the device from other servers.",
+              store.GetRepairBytes());
+  add_counter("storage_checksum_errors_total", "Reads of data that was damaged or unreadable.",
+              statistics.checksum_error_count);
+}
+
+}  // namespace petal

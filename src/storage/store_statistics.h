@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/metrics.h"
+
+namespace petal {
+
+// What one store has done since the server started.
+struct StoreStatistics {
+  RequestStatistics reads;
+  // Includes requests that write zeros, with a length of 0.
+  RequestStatistics writes;
+  // Client reads, and records read by the scrub, that were unreadable or failed verification.
+  uint64_t checksum_error_count = 0;
+};
+
+}  // namespace petal
