@@ -38,25 +38,28 @@ BlockStore::RangeEnd FindRangeEnd(const BlockIndex& index, BlockRange blocks,
 std::vector<AllocatedExtent> GetExtents(const BlockIndex& index, const LayerSet& live_layers,
                                         Layer layer, BlockRange blocks) {
   std::vector<AllocatedExtent> extents;
-  index.VisitDistinctPages(
-      blocks, [&](const IndexPage& page, uint64_t first_block, const BlockMask& mask) {
-        BlockMask allocated;
-        BlockMask shared;
-        for (const PageLayer& page_layer : page.GetLayers()) {
-          if (page_layer.layer > layer) break;
-          allocated = (allocated - page_layer.tombstones) | page_layer.stored;
-          shared = HasLiveLayer(live_layers, page_layer.layer, layer) ? shared | page_layer.stored
-                                                                      : shared - page_layer.stored;
-        }
-        (allocated & mask).ForEach([&](uint32_t offset) {
-          const uint64_t block = first_block + offset;
-          if (extents.empty() || extents.back().blocks.end != block ||
-              extents.back().is_shared != shared.Contains(offset)) {
-            extents.push_back({{block, block}, shared.Contains(offset)});
-          }
-          ++extents.back().blocks.end;
-        });
-      });
+  // The head and the layers above it are live, but are not snapshots.
+  const Layer snapshot_end = std::min(layer, live_layers.head);
+  index.VisitDistinctPages(blocks,
+                           [&](const IndexPage& page, uint64_t first_block, const BlockMask& mask) {
+                             BlockMask allocated;
+                             BlockMask shared;
+                             for (const PageLayer& page_layer : page.GetLayers()) {
+                               if (page_layer.layer > layer) break;
+                               allocated = (allocated - page_layer.tombstones) | page_layer.stored;
+                               shared = HasLiveLayer(live_layers, page_layer.layer, snapshot_end)
+                                            ? shared | page_layer.stored
+                                            : shared - page_layer.stored;
+                             }
+                             (allocated & mask).ForEach([&](uint32_t offset) {
+                               const uint64_t block = first_block + offset;
+                               if (extents.empty() || extents.back().blocks.end != block ||
+                                   extents.back().is_shared != shared.Contains(offset)) {
+                                 extents.push_back({{block, block}, shared.Contains(offset)});
+                               }
+                               ++extents.back().blocks.end;
+                             });
+                           });
   return extents;
 }
 

@@ -178,7 +178,8 @@ void RandomWorkload::SetProgress(SegmentId segment) {
   progress.run_start = {2, next_value_++};
   progress.join_epoch = next_value_++;
   progress.gap.reset();
-  if (random_.DrawChance(0.3)) progress.gap = Gap{{3, next_value_}, {4, 5}, next_value_ + 6, next_value_ % 2 == 0};
+  if (random_.DrawChance(0.3))
+    progress.gap = Gap{{3, next_value_}, {4, 5}, next_value_ + 6, next_value_ % 2 == 0};
   host_.GetStore().SetProgress(segment, progress);
   RecordMutation([=](ModelStore& model) { model.replicas[segment].SetProgress(progress); });
 }
@@ -317,7 +318,8 @@ void RandomWorkload::CheckQueries(SegmentId segment) {
     }
     const auto visible = replica.FindVisible(block, layer);
     if (visible == replica.records.end() || visible->second.kind == RecordKind::kZero) continue;
-    expected_blocks.emplace_back(block, replica.HasLiveLayer(visible->first.second, layer));
+    expected_blocks.emplace_back(
+        block, replica.HasLiveLayer(visible->first.second, std::min(layer, replica.layers.head)));
   }
   const auto actual_end = host_.GetStore().FindRangeEnd(segment, blocks, max_record_count);
   EXPECT_EQ(actual_end.end, expected_end.end);
