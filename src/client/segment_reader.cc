@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <memory>
 
 #include "base/coverage.h"
 
@@ -111,6 +112,35 @@ bool SegmentReader::IsDamagedEverywhere(const PendingRead& pending) const {
          write_set_.GetView().config.replicas.size();
 }
 
+// Reads each block separately, because the replicas may be damaged in different blocks.
+bool SegmentReader::SplitRead(std::vector<PendingRead>::iterator pending) {
+  struct Assembly {
+    SegmentRead read;
+    uint64_t pending_block_count;
+    std::vector<uint8_t> data;
+    Status status;
+  };
+  const BlockRange blocks = pending->read.blocks;
+  const auto assembly = std::make_shared<Assembly>(
+      Assembly{.read = std::move(pending->read),
+               .pending_block_count = blocks.GetCount(),
+               .data = std::vector<uint8_t>(blocks.GetCount() * kBlockSize)});
+  reads_.erase(pending);
+  bool has_sent_all = true;
+  for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
+    const auto on_done = [assembly, offset = (block - blocks.begin) * kBlockSize](
+                             const Status& status, ByteSpan data) {
+      assembly->status.Update(status);
+      std::copy(data.begin(), data.end(), &assembly->data[offset]);
+      if (--assembly->pending_block_count != 0) return;
+      assembly->read.on_done(assembly->status,
+                             assembly->status.ok() ? ByteSpan(assembly->data) : ByteSpan());
+    };
+    has_sent_all &= Add({IoOperation::kRead, {block, block + 1}, assembly->read.layer, on_done});
+  }
+  return has_sent_all;
+}
+
 bool SegmentReader::HandleReply(const Member* member, const IoReply& reply, ByteSpan payload) {
   const auto pending =
       std::lower_bound(reads_.begin(), reads_.end(), reply.tag.sequence,
@@ -132,6 +162,9 @@ bool SegmentReader::HandleReply(const Member* member, const IoReply& reply, Byte
     MarkCovered("client.damaged_replica");
     pending->damaged_mask |= GetMask(*member);
     if (IsDamagedEverywhere(*pending)) {
+      if (pending->read.operation == IoOperation::kRead && pending->read.blocks.GetCount() > 1) {
+        return SplitRead(pending);
+      }
       Finish(pending, absl::DataLossError("no replica has an intact copy of the block"), {});
       return true;
     }

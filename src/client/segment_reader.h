@@ -64,6 +64,7 @@ class SegmentReader {
   bool SendRead(PendingRead& pending);
   bool MayRead(const PendingRead& pending) const;
   bool IsDamagedEverywhere(const PendingRead& pending) const;
+  bool SplitRead(std::vector<PendingRead>::iterator pending);
   void HedgeSlowReads();
   void Finish(std::vector<PendingRead>::iterator pending, const Status& status, ByteSpan payload);
 

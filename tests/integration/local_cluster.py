@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -113,7 +114,11 @@ class LocalCluster:
     def create_attached_disk(self, name: str, size: object) -> str:
         """Returns the disk's NBD URI."""
         self.run("disk", "create", name, "--size", size)
-        return self.run("disk", "attach", name, "--gateway", "gateway-0").strip()
+        return self.attach_disk(name)
+
+    def attach_disk(self, name: str, *options: str, gateway: str = "gateway-0") -> str:
+        """Returns the NBD URI of the disk or snapshot."""
+        return self.run("disk", "attach", name, "--gateway", gateway, *options).strip()
 
     def list_nodes(self, role: str = "*") -> list[str]:
         return sorted(path.parent.name for path in self.directory.glob(f"{role}-*/node.toml"))
@@ -134,6 +139,15 @@ class LocalCluster:
         pid = self.get_pid(node)
         os.kill(pid, signal_number)
         wait_until(lambda: not is_process_running(pid), f"{node} exits")
+
+    def erase_data(self, node: str) -> None:
+        """Empties the data directory of a stopped node."""
+        shutil.rmtree(self.directory / node / "data")
+        (self.directory / node / "data").mkdir()
+
+    def wait_for_used_bytes(self, byte_count: int) -> None:
+        wait_until(lambda: self.run_json("status")["used_bytes"] == byte_count,
+                   f"used_bytes is {byte_count}")
 
     def wait_until_healthy(self) -> None:
         """Waits for health ok with every device, gateway and metadata server present."""

@@ -3,7 +3,6 @@
 import os
 import random
 import re
-import shutil
 import signal
 
 import pytest
@@ -151,8 +150,7 @@ def test_node_with_an_empty_data_directory_rejoins(new_cluster, node):
     write_pattern(uri, seed=1)
     new_cluster.stop_node(node)
     wait_until(lambda: new_cluster.run_json("status")["problems"], "the status shows the failure")
-    shutil.rmtree(new_cluster.directory / node / "data")
-    (new_cluster.directory / node / "data").mkdir()
+    new_cluster.erase_data(node)
     new_cluster.manage("start-node", node)
     new_cluster.wait_until_healthy()
 
