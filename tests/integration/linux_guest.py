@@ -1,0 +1,113 @@
+"""Runs Linux under QEMU's emulation, with its root file system on a petal disk."""
+
+import contextlib
+import json
+import re
+import shutil
+import subprocess
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any
+from urllib.parse import parse_qs, urlsplit
+
+from local_cluster import REPOSITORY, TIMEOUT_SECONDS, run_checked
+
+GUEST_SOURCES = Path(__file__).parent / "guest"
+KERNEL_DIRECTORY = REPOSITORY / "build/guest-kernel"
+ROOT_DISK_SIZE = "128M"
+
+
+def list_module_paths(names: Iterable[str]) -> list[Path]:
+    """Returns the files of the kernel modules `names`, each after those that it depends on."""
+    paths = []
+    for name in names:
+        path = next(KERNEL_DIRECTORY.rglob(f"{name}.ko"))
+        dependencies = re.findall(rb"\0depends=([\w,]*)\0", path.read_bytes())[0].decode()
+        paths += list_module_paths(filter(None, dependencies.split(","))) + [path]
+    return list(dict.fromkeys(paths))
+
+
+def create_busybox_tree(directory: Path, init_script: str) -> Path:
+    for name in ["bin", "dev", "modules", "proc", "root"]:
+        (directory / name).mkdir(parents=True)
+    shutil.copy("/bin/busybox", directory / "bin")
+    shutil.copy(GUEST_SOURCES / init_script, directory / "init")
+    return directory
+
+
+def get_disk_options(uri: str) -> list[str]:
+    """Returns the options of docs/qemu.md, except that errors are reported to the guest."""
+    parts = urlsplit(uri)
+    return ["-blockdev", f"driver=nbd,node-name=root,export={parts.path[1:]},server.type=unix,"
+            f"server.path={parse_qs(parts.query)['socket'][0]},"
+            "reconnect-delay=600,open-timeout=60,cache.direct=on,discard=unmap",
+            "-device", "virtio-blk-pci,drive=root,physical_block_size=4096,"
+            "werror=report,rerror=report"]
+
+
+class Qemu:
+    """A QEMU process with a QMP monitor on its standard input and output."""
+
+    def __init__(self, process: "subprocess.Popen[str]") -> None:
+        self.process = process
+
+    def execute_command(self, name: str, arguments: dict[str, Any] | None = None) -> Any:
+        assert self.process.stdin and self.process.stdout
+        print(json.dumps({"execute": name, "arguments": arguments or {}}),
+              file=self.process.stdin, flush=True)
+        for message in map(json.loads, self.process.stdout):
+            assert "error" not in message, message
+            if "return" in message:
+                return message["return"]
+        raise AssertionError(f"QEMU exited during the command {name}")
+
+
+class Guest:
+    """A virtual machine. Its QEMU processes run in `directory` and share one console log."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.image_path = directory / "root-image"
+        run_checked(GUEST_SOURCES / "download-kernel", KERNEL_DIRECTORY)
+        tree = create_busybox_tree(directory / "initramfs-tree", "initramfs-init")
+        for index, module in enumerate(list_module_paths(["virtio_pci", "virtio_blk"])):
+            shutil.copy(module, tree / f"modules/{index:02}.ko")
+        paths = "\n".join(str(path.relative_to(tree)) for path in sorted(tree.rglob("*")))
+        subprocess.run(["cpio", "--quiet", "--create", "--format=newc", "--file=../initramfs"],
+                       input=paths, text=True, cwd=tree, check=True)
+        (directory / "console").touch()
+
+    def install_root(self, uri: str, init_script: str, programs: Iterable[str] = ()) -> None:
+        """Writes ext4 with busybox, and the host's `programs` and their libraries, to `uri`."""
+        tree = create_busybox_tree(self.directory / "root-tree", init_script)
+        for program in programs:
+            libraries = re.findall(r"(/\S+) \(0x", run_checked("ldd", program))
+            run_checked("cp", "--parents", "--dereference", program, *libraries, tree)
+        run_checked("mkfs.ext4", "-q", "-b", 4096, "-d", tree, self.image_path, ROOT_DISK_SIZE)
+        run_checked("qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", self.image_path, uri)
+
+    @contextlib.contextmanager
+    def run_qemu(self, uri: str, *options: str) -> Iterator[Qemu]:
+        """Starts QEMU, and kills it at the end of the block."""
+        command = [
+            "qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults", "-display", "none",
+            "-qmp", "stdio", "-chardev", "file,id=console,path=console,append=on",
+            "-serial", "chardev:console", "-no-reboot", "-initrd", "initramfs",
+            "-kernel", str(next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*"))),
+            "-append", "console=ttyS0 quiet panic=-1 no_timer_check",
+            *get_disk_options(uri), *options]
+        with subprocess.Popen(command, cwd=self.directory, text=True, stdin=subprocess.PIPE,
+                              stdout=subprocess.PIPE) as process:
+            try:
+                qemu = Qemu(process)
+                qemu.execute_command("qmp_capabilities")
+                yield qemu
+            finally:
+                process.kill()
+
+    def run_until_reboot(self, uri: str) -> None:
+        with self.run_qemu(uri) as qemu:
+            assert qemu.process.wait(TIMEOUT_SECONDS) == 0
+
+    def read_console(self) -> str:
+        return (self.directory / "console").read_text(errors="replace")

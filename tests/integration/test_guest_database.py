@@ -1,0 +1,108 @@
+"""A Linux guest commits SQLite transactions on ext4 through failures and live migrations."""
+
+import contextlib
+import re
+
+import pytest
+
+from linux_guest import ROOT_DISK_SIZE, Guest
+from local_cluster import GIB, run_checked, wait_until
+
+
+def create_database_guest(cluster, directory):
+    uri = cluster.create_attached_disk("root", ROOT_DISK_SIZE)
+    guest = Guest(directory)
+    guest.install_root(uri, "database-init", ["/usr/bin/sqlite3"])
+    return guest, uri
+
+
+def list_commits(guest):
+    """Returns "ID DIGEST" of each transaction that the guest has reported. Fails on any error."""
+    console = guest.read_console()
+    error = re.search("(?i)error|panic|corrupt", console)
+    assert not error, console[max(0, error.start() - 200):][:3000]
+    return re.findall(r"guest: committed (\d+ [0-9A-F]{64})\n", console)
+
+
+def wait_for_commits(guest, commit_count=20):
+    expected_count = len(list_commits(guest)) + commit_count
+    wait_until(lambda: len(list_commits(guest)) >= expected_count,
+               f"the guest commits {commit_count} transactions")
+
+
+def verify_disk(guest, uri):
+    """Checks the file system and the database that a killed guest has left on the disk."""
+    image, database = guest.image_path, guest.directory / "database"
+    run_checked("nbdcopy", uri, image)
+    assert "recovering journal" in run_checked("e2fsck", "-p", "-E", "journal_only", image)
+    run_checked("e2fsck", "-fn", image)
+    run_checked("debugfs", "-R", "rdump /database /database-wal .", image, cwd=guest.directory)
+
+    assert run_checked("sqlite3", database, "PRAGMA integrity_check") == "ok\n"
+    stored = run_checked("sqlite3", database, "SELECT id || ' ' || digest FROM commits ORDER BY id")
+    reported = list_commits(guest)
+    assert stored.splitlines()[:len(reported)] == reported, "a committed transaction is missing"
+    intact_count = run_checked("sqlite3", database, "SELECT count(*) FROM payloads JOIN commits "
+                               "USING (id) WHERE digest = hex(sha3(payload))")
+    assert int(intact_count) == min(200, len(stored.splitlines()))
+
+
+def test_commits_survive_failures_of_every_role(new_cluster, tmp_path, record_property):
+    cluster = new_cluster
+    cluster.create(server_count=4)
+    guest, uri = create_database_guest(cluster, tmp_path)
+    with guest.run_qemu(uri):
+        wait_for_commits(guest)
+        cluster.run("snapshot", "create", "root@early")
+        for index in range(3):
+            nodes = [f"storage-{index}", f"metadata-{index}"]
+            cluster.kill_nodes(*nodes)
+            wait_for_commits(guest)
+            # The gateway dies while the cluster is degraded.
+            cluster.kill_nodes("gateway-0")
+            cluster.manage("start-node", "gateway-0")
+            wait_for_commits(guest)
+            cluster.manage("up")
+        cluster.kill_nodes(*cluster.list_nodes())
+        cluster.manage("up")
+        wait_for_commits(guest)
+    verify_disk(guest, uri)
+    record_property("committed transactions", len(list_commits(guest)))
+
+    # The check detects lost transactions: a snapshot is intact, but lacks the later commits.
+    with pytest.raises(AssertionError, match="a committed transaction is missing"):
+        verify_disk(guest, cluster.attach_disk("root@early"))
+
+
+def migrate_guest(source, destination, address):
+    def is_finished():
+        return source.execute_command("query-migrate")["status"] in ("completed", "failed")
+
+    destination.execute_command("migrate-incoming", {"uri": address})
+    source.execute_command("migrate-set-parameters", {"max-bandwidth": GIB, "downtime-limit": 1000})
+    source.execute_command("migrate", {"uri": address})
+    wait_until(is_finished, "the migration ends")
+    assert source.execute_command("query-migrate")["status"] == "completed"
+
+
+def test_live_migration_to_another_gateway_and_back(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.create("--gateways", 2)
+    guest, uri = create_database_guest(cluster, tmp_path)
+    with contextlib.ExitStack() as stack:
+        source = stack.enter_context(guest.run_qemu(uri))
+        wait_for_commits(guest)
+        for old_gateway, new_gateway in [("gateway-0", "gateway-1"), ("gateway-1", "gateway-0")]:
+            uri = cluster.attach_disk("root", "--shared", gateway=new_gateway)
+            destination = stack.enter_context(guest.run_qemu(uri, "-incoming", "defer"))
+            wait_for_commits(guest)
+            assert cluster.run_json("disk", "show", "root")["owner"] == old_gateway
+
+            migrate_guest(source, destination, f"unix:{new_gateway}.sock")
+            wait_for_commits(guest)
+            assert cluster.run_json("disk", "show", "root")["owner"] == new_gateway
+            source.process.kill()
+            cluster.run("disk", "detach", "root", "--gateway", old_gateway)
+            wait_for_commits(guest)
+            source = destination
+    verify_disk(guest, uri)
