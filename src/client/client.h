@@ -26,6 +26,9 @@ struct ClientOptions {
   // A gateway with several threads runs one Client on each. Every disk belongs to one of them.
   uint32_t shard_index = 0;
   uint32_t shard_count = 1;
+  // False splits reads evenly between two replicas whatever their load. It gains nothing, and
+  // exists as the control of bench/server-death; see journal/read-shifting.md.
+  bool shifts_reads = true;
 };
 
 // The client library: registers as a gateway and serves the disks attached to it, on one event

@@ -22,11 +22,12 @@ struct StoreCondition {
 // What the disks of one client share. References to links and conditions stay valid.
 class ClientContext {
  public:
-  ClientContext(Node& node, ServerLink::Delegate& delegate)
-      : node_(node), delegate_(delegate), post_timer_(node.loop) {}
+  ClientContext(Node& node, ServerLink::Delegate& delegate, bool shifts_reads)
+      : node_(node), delegate_(delegate), shifts_reads_(shifts_reads), post_timer_(node.loop) {}
 
   EventLoop& GetLoop() const { return node_.loop; }
   const Timing& GetTiming() const { return node_.GetTiming(); }
+  bool ShiftsReads() const { return shifts_reads_; }
   HedgePolicy& GetHedgePolicy() { return hedge_policy_; }
   StoreCondition& GetCondition(StoreId store) { return conditions_[store]; }
   // A disk has an entry for as long as it has a session.
@@ -49,6 +50,7 @@ class ClientContext {
  private:
   Node& node_;
   ServerLink::Delegate& delegate_;
+  const bool shifts_reads_;
   HedgePolicy hedge_policy_;
   uint64_t read_count_ = 0;
   std::map<StoreId, StoreCondition> conditions_;

@@ -29,6 +29,7 @@ Member* SegmentReader::ChooseMember(uint32_t excluded_mask) {
     }
   }
   if (responsive.size() < 2) return responsive.empty() ? fallback : responsive[0];
+  if (!context_.ShiftsReads()) return responsive[context_.GetLoop().GetRandom() % 2];
   Member* left = responsive[0];
   Member* right = responsive[1];
   if (right->entry.store == write_set_.GetView().left_store) std::swap(left, right);

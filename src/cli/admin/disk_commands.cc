@@ -17,9 +17,14 @@ void AddCreateCommand(CommandLine& command_line, CLI::App& group) {
   command.AddName("NAME", "The disk's name", action->mutable_name());
   command.AddSize("The size, such as 200G (units are powers of 1024)",
                   [action](uint64_t size) { action->set_size_bytes(size); });
-  command.GetApp().add_option_function<uint32_t>(
+  CLI::Option* slots = command.GetApp().add_option_function<uint32_t>(
       "--slots", [action](uint32_t count) { action->set_slot_count(count); },
-      "The number of slots in the disk's placement ring (default: automatic)");
+      "The even number of slots in the disk's placement ring (default: automatic)");
+  command.GetApp()
+      .add_option("--ring-of", *action->mutable_ring_of(),
+                  "Place it on the same devices as this disk")
+      ->type_name("DISK")
+      ->excludes(slots);
   command.SetFormatter([](const pb::AdminResponse& response) {
     const pb::DiskInfo& disk = GetOnlyDisk(response);
     return CommandOutput{ConvertToJson(disk), fmt::format("Created disk {} ({}).\n", disk.name(),

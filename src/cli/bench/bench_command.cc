@@ -32,6 +32,12 @@ void AddTargetOptions(CLI::App& command, bench::BenchOptions& options) {
   AddSizeOption(command, "--disk-size", target.disk_bytes, "Size of each disk")->excludes(uri);
   command.add_option("--name", target.name_prefix, "Prefix of the disks' names (default: random)")
       ->excludes(uri);
+  command.add_option("--ring-of", target.ring_of, "Place the disks on the ring of this disk")
+      ->excludes(uri);
+  command
+      .add_flag("!--no-read-shifting", target.shifts_reads,
+                "Split reads evenly between replicas whatever their load, as a control")
+      ->excludes(uri);
   command.add_flag("--keep-disks", target.keep_disks, "Detach the disks but do not delete them")
       ->excludes(uri);
   CLI::Option* gateway =

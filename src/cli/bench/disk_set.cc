@@ -86,9 +86,11 @@ std::string CreatedDiskSet::GetGatewayName(uint32_t run_index) const {
 Task<StatusOr<Client*>> CreatedDiskSet::GetReadyClient(std::string gateway) {
   std::unique_ptr<Client>& client = clients_[gateway];
   if (client == nullptr) {
-    client = Client::Start(
-        loop_, network_,
-        {.cluster = target_.cluster, .name = gateway, .instance_id = loop_.GetRandom() | 1});
+    client = Client::Start(loop_, network_,
+                           {.cluster = target_.cluster,
+                            .name = gateway,
+                            .instance_id = loop_.GetRandom() | 1,
+                            .shifts_reads = target_.shifts_reads});
   }
   Future<bool> ready(loop_);
   ready.SetAfter(timeout_, false);
@@ -103,6 +105,7 @@ Task<StatusOr<Disk*>> CreatedDiskSet::OpenDisk(uint32_t run_index) {
   const std::string gateway = GetGatewayName(run_index);
   pb::AdminRequest request;
   request.mutable_create_disk()->set_name(name);
+  request.mutable_create_disk()->set_ring_of(target_.ring_of);
   request.mutable_create_disk()->set_size_bytes(target_.disk_bytes);
   PETAL_CO_ASSIGN_OR_RETURN(pb::AdminResponse response, co_await SendRequest(request));
   created_disks_[run_index] = false;

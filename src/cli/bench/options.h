@@ -43,6 +43,9 @@ struct TargetOptions {
   std::vector<std::string> gateways;
   uint32_t client_count = 1;
   bool keep_disks = false;
+  // Unless empty, the disks are placed like the disk of this name.
+  std::string ring_of;
+  bool shifts_reads = true;
 };
 
 struct BenchOptions {

@@ -176,7 +176,11 @@ Task<Status> Worker::SweepWorkingSets(bool is_read) {
 Task<Status> Worker::TransferChunk(uint64_t chunk_index, bool is_read) {
   VerifiedIo::Request request{.disk_index = chunk_index % run_indices_.size()};
   if (io_.HasFailed(request.disk_index)) co_return absl::OkStatus();
-  const uint64_t offset = chunk_index / run_indices_.size() * kSweepRequestBytes;
+  // Disks start at different stripes, because those on one ring would all use the same servers.
+  const uint64_t chunk_count =
+      DivideRoundingUp(options_.workload.working_set_bytes, kSweepRequestBytes);
+  const uint64_t offset = (chunk_index / run_indices_.size() + run_indices_[request.disk_index]) %
+                          chunk_count * kSweepRequestBytes;
   const uint64_t length =
       std::min(kSweepRequestBytes, options_.workload.working_set_bytes - offset);
   request.operation = {is_read, offset, length};

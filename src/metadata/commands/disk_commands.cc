@@ -63,7 +63,8 @@ uint32_t ChooseSlotCount(const pb::AdminRequest::CreateDisk& request) {
 StatusOr<Mutation> PrepareCreateDisk(const GlobalState& state, const pb::Command::Admin& command) {
   const pb::AdminRequest::CreateDisk& request = command.request().create_disk();
   PETAL_RETURN_IF_ERROR(ValidateName("disk", request.name()));
-  const uint32_t slot_count = ChooseSlotCount(request);
+  const uint32_t slot_count =
+      command.slots().empty() ? ChooseSlotCount(request) : command.slots_size();
   // Two remaining servers can alternate only around an even ring.
   if (slot_count < kMinSlotCount || slot_count > kMaxSlotCount || slot_count % 2 != 0) {
     return absl::InvalidArgumentError(

@@ -21,6 +21,16 @@ pb::Command MakeCommand(const pb::AdminRequest& request) {
   return command;
 }
 
+StatusOr<DiskPlacement> ChooseRing(const GlobalState& state,
+                                   const pb::AdminRequest::CreateDisk& request) {
+  if (request.ring_of().empty()) {
+    return PlaceDisk(state.placement, state.last_disk_id + 1, ChooseSlotCount(request));
+  }
+  PETAL_ASSIGN_OR_RETURN(const DiskState* model, GetDisk(state, request.ring_of()));
+  const PlacementDisk& placed = state.placement.disks.at(model->record.id());
+  return DiskPlacement{.ring_template = placed.ring_template, .slots = placed.slots};
+}
+
 Status CheckFenced(const DiskState& disk) {
   if (disk.IsFenced()) return absl::OkStatus();
   return absl::UnavailableError("the previous owner is not yet fenced; check `petal status`");
@@ -107,9 +117,7 @@ Task<Status> AdminService::CreateDisk(const pb::AdminRequest& request,
   pb::Command command = MakeCommand(request);
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareAdminCommand(state, command.admin()));
   if (mutation) {
-    PETAL_CO_ASSIGN_OR_RETURN(
-        const DiskPlacement ring,
-        PlaceDisk(state.placement, state.last_disk_id + 1, ChooseSlotCount(request.create_disk())));
+    PETAL_CO_ASSIGN_OR_RETURN(const DiskPlacement ring, ChooseRing(state, request.create_disk()));
     pb::Command::Admin& admin = *command.mutable_admin();
     admin.set_ring_template(ring.ring_template);
     admin.mutable_new_template_servers()->Add(ring.new_template_servers.begin(),
