@@ -139,10 +139,9 @@ class Run:
     def get_worst_p99_ms(self, start_unix_s: float, end_unix_s: float) -> float:
         return get_worst_disk_p99_us([self.report], start_unix_s, end_unix_s) / 1000
 
-    def get_longest_stall_ms(self, start_unix_s: float, end_unix_s: float,
-                             kind: str = "total") -> float:
-        """Of the requests that were due in the range. `kind` is "read", "write" or "total"."""
-        return float(max(period[kind]["max_us"] for period in self.report["timeline"]
+    def get_longest_stall_ms(self, start_unix_s: float, end_unix_s: float) -> float:
+        """Of the requests that were due in the range."""
+        return float(max(period["total"]["max_us"] for period in self.report["timeline"]
                          if period["end_unix_s"] > start_unix_s
                          and period["start_unix_s"] < end_unix_s)) / 1000
 
