@@ -1,0 +1,255 @@
+/* The leader: src/metadata/leader/sealer.cc and reconciler.cc. Its failure detector is arbitrary:
+ * each change starts from any set of reachable stores, and the others keep serving. */
+
+#define HAS_RESTARTED(s) \
+  (IN_WRITE_SET(epoch, s) && ENTRY(epoch, s).incarnation != replicas[s].incarnation)
+#define NEEDS_SEAL_FOR(s, stores) \
+  (HAS_RESTARTED(s) || (IN_WRITE_SET(epoch, s) && !HAS_BIT(stores, s)))
+#define NEEDS_SEAL(stores) \
+  (has_proposal || \
+   NEEDS_SEAL_FOR(0, stores) || NEEDS_SEAL_FOR(1, stores) || NEEDS_SEAL_FOR(2, stores))
+
+#define REQUIRED_MASK reachable_digits[epoch - 1 + failure_count]
+#define MAY_REACH(stores) \
+  (reachable_stores == 0 && epoch <= CHANGES && \
+   (REQUIRED_MASK == 0 || REQUIRED_MASK == stores) && \
+   (ROLLBACK != UNDETECTED || !HAS_RESTARTED(0) || HAS_BIT(stores, 1)))
+#define MAY_TAKE_OVER (disk_generation == 1 && TAKEOVER_FROM != 0 && epoch >= TAKEOVER_FROM)
+
+#define MAY_FAIL (failure_count < FAILURES && (FAILING_CHANGE == 0 || FAILING_CHANGE == epoch))
+
+#define IS_REPLAYING \
+  (reports[0].replay_target != 0 || reports[1].replay_target != 0 || reports[2].replay_target != 0)
+#define IS_CATCHING_UP (IS_REPLAYING || merge_target != 0)
+#define CAN_MERGE(s, source) \
+  (IS_MERGE_PLANNED(s, source) && replicas[s].is_sealed && \
+   ACCEPTS_MERGE(s, source, REPORTED(source).last))
+
+inline end_merge() {
+  merge_store = 0;
+  merge_source = 0;
+  merge_target = 0;
+  merge_blocks = 0
+}
+
+inline discard_report(s) {
+  copy_progress(REPORTED(s), empty_device.progress);
+  reports[s].is_present = false;
+  reports[s].incarnation = 0;
+  cancel_replay(s)
+}
+
+inline end_attempt() {
+  FOR_STORES(store) {
+    discard_report(store);
+    reports[store].is_witness = false;
+    reports[store].older_leases = 0
+  };
+  end_merge();
+  reachable_stores = 0;
+  required_version = 0;
+  is_continuous = false
+}
+
+/* If the bounds allow no way to end the attempt, the sealed replicas only refuse requests, so the
+ * state has no behaviour that the state before the seal lacks. */
+inline prune_if_stuck() {
+  is_pruned = !MAY_FAIL && !HAS_AUTHORITY && !IS_CATCHING_UP;
+  FOR_STORES(store) {
+    FOR_STORES(peer) { is_pruned = is_pruned && !(store != peer && IS_MERGE_PLANNED(store, peer)) }
+  };
+  skip
+}
+
+inline activate_config() {
+  printf("leader activates view %d with states %d %d %d\n", epoch + 1,
+         NEXT_ENTRY(0).state, NEXT_ENTRY(1).state, NEXT_ENTRY(2).state);
+  epoch++;
+  copy_config(epoch, NEXT);
+  has_proposal = false;
+  free_configs()
+}
+
+inline seal_replicas(is_in_write_set) {
+  FOR_STORES(store) {
+    if
+    :: HAS_BIT(reachable_stores, store) && ENTRY(epoch, store).state != ABSENT &&
+       IN_WRITE_SET(epoch, store) == is_in_write_set ->
+      if
+      :: replicas[store].view < epoch -> apply_view(store, epoch)
+      :: else
+      fi;
+      replicas[store].is_sealed = true;
+      copy_progress(REPORTED(store), PROGRESS(store));
+      reports[store].is_present = true;
+      reports[store].incarnation = replicas[store].incarnation;
+      reports[store].older_leases = replicas[store].older_leases
+    :: else
+    fi
+  };
+  find_requirement()
+}
+
+inline seal_owner(g) {
+  printf("leader seals owner %d\n", g);
+  if
+  :: OWNER(g).view < epoch -> set_view(g, epoch)
+  :: else
+  fi;
+  OWNER(g).is_sealed = !WITHOUT_owner_seal;
+  required_version = WATERMARK(g);
+  is_continuous = true
+}
+
+/* Sealer::ChooseConfig, up to the catch-up. */
+inline propose_change(stores, is_owner_reachable) {
+  printf("leader reaches mask %d for generation %d\n", stores, disk_generation);
+  has_proposal = true;
+  reachable_stores = stores;
+  seal_replicas(true);
+  if
+  :: !CAN_CONTINUE -> seal_replicas(false)
+  :: else
+  fi;
+  if
+  :: is_owner_reachable && !CHANGES_GENERATION && !is_continuous -> seal_owner(disk_generation)
+  :: else
+  fi;
+  if
+  :: required_version != 0 && !CAN_CONTINUE -> plan_replays()
+  :: else
+  fi;
+  free_configs();
+  prune_if_stuck()
+}
+
+#define IS_ENTRY_UNCHANGED(s) IS_SAME_ENTRY(NEXT, epoch, s)
+
+inline start_change(stores) {
+  if
+  :: d_step { MAY_REACH(stores) && NEEDS_SEAL(stores) -> propose_change(stores, false) }
+  :: d_step { MAY_REACH(stores) && NEEDS_SEAL(stores) -> propose_change(stores, true) }
+  :: d_step {
+      MAY_REACH(stores) && MAY_TAKE_OVER ->
+      disk_generation = 2;
+      propose_change(stores, false)
+    }
+  :: d_step {
+      MAY_REACH(stores) && !NEEDS_SEAL(stores) ->
+      plan_change(stores);
+      if
+      :: IS_ENTRY_UNCHANGED(0) && IS_ENTRY_UNCHANGED(1) && IS_ENTRY_UNCHANGED(2) -> free_configs()
+      :: else -> activate_config()
+      fi
+    }
+  fi
+}
+
+inline replay_tail(s) {
+  peer = reports[s].replay_source;
+  if
+  :: !replicas[s].is_sealed -> discard_report(s)
+  :: replicas[s].is_sealed && HAS_TAIL(peer, PROGRESS(s).last, reports[s].replay_target) ->
+    replay_write(s, peer);
+    copy_progress(REPORTED(s), PROGRESS(s));
+    if
+    :: PROGRESS(s).last == reports[s].replay_target -> cancel_replay(s)
+    :: else
+    fi
+  :: else -> cancel_replay(s)
+  fi
+}
+
+inline start_merge(s, source) {
+  d_step {
+    !IS_CATCHING_UP && CAN_MERGE(s, source) ->
+    printf("store %d merges from store %d\n", s, source);
+    merge_store = s;
+    merge_source = source;
+    merge_target = REPORTED(source).last;
+    FOR_BLOCKS(block) {
+      merge_blocks = merge_blocks | ((devices[source].data[block] != 0) << block)
+    };
+    cancel_sync(s);
+    skip_to(s, merge_target);
+    copy_progress(REPORTED(s), PROGRESS(s))
+  }
+}
+
+#define CAN_COPY_MERGED_BLOCK (merge_target != 0)
+
+inline copy_merged_block() {
+  if
+  :: !replicas[merge_store].is_sealed -> discard_report(merge_store); end_merge()
+  :: merge_blocks == 0 || WITHOUT_merge_copy ->
+    close_gap(merge_store);
+    copy_progress(REPORTED(merge_store), PROGRESS(merge_store));
+    end_merge()
+  :: !IS_MERGE_SOURCE(merge_source, merge_target) -> end_merge()
+  :: else ->
+    block = FIRST_BLOCK(merge_blocks);
+    devices[merge_store].data[block] = devices[merge_source].data[block];
+    PROGRESS(merge_store).holds_only_run = false;
+    log_repair(merge_store, block);
+    merge_blocks = merge_blocks & ~BIT(block)
+  fi
+}
+
+/* ApplySegmentChange refuses a new entry for an incarnation that has ended. */
+#define IS_CLAIM_VALID(s) \
+  (!IN_WRITE_SET(NEXT, s) || IS_ENTRY_UNCHANGED(s) || \
+   NEXT_ENTRY(s).incarnation == replicas[s].incarnation)
+
+/* A takeover waits for the lease of one witness, which may be any of them. */
+#define WAITS_FOR_LEASE (LEASES && CHANGES_GENERATION)
+#define CAN_ACTIVATE(s) \
+  (!IS_CATCHING_UP && HAS_AUTHORITY && (WAITS_FOR_LEASE -> reports[s].is_witness : s == 0))
+
+inline finish_change(witness) {
+  if
+  :: WAITS_FOR_LEASE && !WITHOUT_lease_wait ->
+    valid_leases = valid_leases & ~reports[witness].older_leases
+  :: else
+  fi;
+  build_sealed_config();
+  if
+  :: IS_CLAIM_VALID(0) && IS_CLAIM_VALID(1) && IS_CLAIM_VALID(2) -> activate_config()
+  :: else -> free_configs()
+  fi;
+  end_attempt()
+}
+
+inline continue_change(s) {
+  if
+  :: d_step { reports[s].replay_target != 0 -> replay_tail(s); prune_if_stuck() }
+  :: start_merge(s, (s + 1) % STORE_COUNT)
+  :: start_merge(s, (s + 2) % STORE_COUNT)
+  :: d_step { CAN_ACTIVATE(s) -> finish_change(s) }
+  :: d_step { MAY_FAIL && reports[s].replay_target != 0 -> failure_count++; cancel_replay(s) }
+  /* The store is avoided, or does not answer a catch-up; it still counts as a witness. */
+  :: d_step {
+      MAY_FAIL && reports[s].is_present && merge_target == 0 ->
+      failure_count++;
+      /* The extra bit keeps the mask from 0, which would end the attempt. */
+      reachable_stores = reachable_stores & ~BIT(s) | BIT(STORE_COUNT);
+      discard_report(s);
+      prune_if_stuck()
+    }
+  fi
+}
+
+/* The leader fails or gives up. The replicas stay sealed until the next activation. */
+#define CAN_ABANDON (MAY_FAIL && reachable_stores != 0)
+
+inline abandon_change() {
+  printf("leader abandons its proposal\n");
+  failure_count++;
+  end_attempt()
+}
+
+#define CAN_SUPERSEDE (has_proposal && reachable_stores == 0 && !CHANGES_GENERATION)
+
+inline supersede_proposal() {
+  copy_config(NEXT, epoch);
+  activate_config()
+}

@@ -1,0 +1,63 @@
+/* The bounds of a configuration, and the switches that remove a rule. The verifier reads each from
+ * the environment variable of that name, with a default of 0, so it is compiled only once. */
+
+#define MAX_BLOCKS 2
+#define MAX_CHANGES 5
+#define DETECTED 1
+#define UNDETECTED 2
+
+#define FOR_PARAMETERS(apply) \
+  apply(BLOCKS)          /* 1 or 2. */ \
+  apply(WRITES_1)        /* Writes of the first owner; at most 3. */ \
+  apply(WRITES_2)        /* Writes of the second owner; at most 3. */ \
+  apply(CHANGES)         /* Activated configs after the initial one; at most MAX_CHANGES. */ \
+  apply(TAKEOVER_FROM)   /* The first change that may be the takeover; 0 for no takeover. */ \
+  apply(RESTARTS)        /* Restarts of stores with intact data; at most 2. */ \
+  apply(ROLLBACK)        /* One rollback of store 0, DETECTED or UNDETECTED at registration. */ \
+  apply(FAILURES)        /* Abandoned proposals, interrupted catch-ups and discarded reports. */ \
+  apply(FAILING_CHANGE)  /* The only change in which they happen; 0 for any. */ \
+  apply(TRIMS)           /* Advances of a horizon. */ \
+  apply(LEASES)          /* With 0, the first owner stops reading at the takeover. */ \
+  apply(MIGRATION)       /* With 1, the segment's homes are stores 0 and 2 instead of 0 and 1. */ \
+  apply(REACHABLE)       /* Digit k from the left, from 0, is the mask of the stores that the */ \
+                         /* leader reaches after k changes and failures in all; after the */ \
+                         /* last digit it is any mask. */ \
+  apply(WITHOUT_seal) \
+  apply(WITHOUT_owner_seal) \
+  apply(WITHOUT_consecutive_sequences) \
+  apply(WITHOUT_incarnation_check) \
+  apply(WITHOUT_rollback_witness) \
+  apply(WITHOUT_continuous_witness) \
+  apply(WITHOUT_attach_before_counting) \
+  apply(WITHOUT_exact_agreement) \
+  apply(WITHOUT_base_check) \
+  apply(WITHOUT_revert_own_changes) \
+  apply(WITHOUT_wait_for_source_position) \
+  apply(WITHOUT_keep_newer_writes) \
+  apply(WITHOUT_horizon_check) \
+  apply(WITHOUT_merge_cover_check) \
+  apply(WITHOUT_merge_copy) \
+  apply(WITHOUT_reset_before_rewind) \
+  apply(WITHOUT_promote_only_complete) \
+  apply(WITHOUT_promote_only_attached) \
+  apply(WITHOUT_lease_wait) \
+  apply(WITHOUT_carry_only_confirmed_lease) \
+  apply(WITHOUT_lease_only_for_new_member) \
+  apply(WITHOUT_lease_ends_at_owner_seal)
+
+#define DECLARE_PARAMETER(name) hidden int name;
+#define READ_PARAMETER(name) name = getenv(#name) ? atoi(getenv(#name)) : 0;
+
+FOR_PARAMETERS(DECLARE_PARAMETER)
+
+#define MAX_DIGITS 9
+hidden byte reachable_digits[MAX_DIGITS];
+
+inline read_parameters() {
+  c_code {
+    FOR_PARAMETERS(READ_PARAMETER)
+    for (int i = 0; REACHABLE && i < MAX_DIGITS && getenv("REACHABLE")[i]; ++i) {
+      reachable_digits[i] = getenv("REACHABLE")[i] - '0';
+    }
+  }
+}

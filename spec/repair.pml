@@ -1,0 +1,150 @@
+/* Sync, tail replay and merge: src/storage/repairer.cc, repair_source.cc and change_log.cc. */
+
+#define ALL_BLOCKS (BIT(BLOCKS) - 1)
+#define FIRST_BLOCK(mask) (HAS_BIT(mask, 0) -> 0 : BLOCKS - 1)
+#define GAP_BASE(progress) (progress.has_gap -> progress.gap_base : progress.last)
+
+#define IS_AT_OR_AFTER(known, version) \
+  (known >= version && (SEQUENCE(version) == 0 || GENERATION(known) == GENERATION(version)))
+#define IS_ON_HISTORY(s, version) \
+  (version <= PROGRESS(s).run_start -> version == PROGRESS(s).run_start : \
+   (IS_AT_OR_AFTER(PROGRESS(s).last, version) || IS_AT_OR_AFTER(PROGRESS(s).horizon, version) || \
+    (devices[s].logged_writes & BETWEEN(version - 1, VERSION(GENERATION(version), 3))) != 0))
+
+#define HAS_WRITE(s, b, versions) \
+  ((devices[s].logged_writes & writes_of_block[b] & (versions)) != 0)
+#define HAS_CHANGE(s, b, from, until) \
+  (HAS_WRITE(s, b, BETWEEN(from, until)) || devices[s].repair_version[b] > from)
+
+inline close_gap(s) {
+  PROGRESS(s).has_gap = false;
+  PROGRESS(s).holds_only_run = false;
+  PROGRESS(s).gap_base = 0;
+  PROGRESS(s).gap_watermark = 0
+}
+
+/* Moves to the next phase of Repairer::Sync once the present one has no block left. */
+inline advance_sync(s) {
+  if
+  :: replicas[s].sync_blocks == 0 ->
+    PROGRESS(s).gap_base = PROGRESS(s).run_start;
+    PROGRESS(s).gap_watermark = PROGRESS(s).run_start;
+    replicas[s].sync_phase = SYNC_FULL;
+    replicas[s].sync_blocks = PROGRESS(s).uncopied_blocks;
+    if
+    :: replicas[s].sync_blocks == 0 -> close_gap(s); cancel_sync(s)
+    :: else
+    fi
+  :: else
+  fi
+}
+
+hidden byte delta_start;
+
+inline list_missed_blocks(s, source) {
+  printf("store %d syncs from store %d\n", s, source);
+  replicas[s].sync_phase = SYNC_DELTA;
+  delta_start = (IS_ON_HISTORY(source, PROGRESS(s).gap_base) &&
+                 PROGRESS(s).gap_base >= PROGRESS(source).horizon
+                 -> PROGRESS(s).gap_base : PROGRESS(s).gap_watermark);
+  if
+  :: PROGRESS(s).gap_watermark == PROGRESS(s).run_start
+  :: PROGRESS(s).gap_watermark != PROGRESS(s).run_start && !WITHOUT_horizon_check &&
+     delta_start < MAX(PROGRESS(source).horizon, PROGRESS(s).horizon) ->
+    PROGRESS(s).uncopied_blocks = ALL_BLOCKS;
+    raise_horizon(s, PROGRESS(s).run_start)
+  :: else ->
+    FOR_BLOCKS(block) {
+      if
+      :: (HAS_CHANGE(s, block, delta_start, PROGRESS(s).run_start) &&
+          !WITHOUT_revert_own_changes) ||
+         HAS_CHANGE(source, block, delta_start, PROGRESS(s).run_start) ->
+        replicas[s].sync_blocks = replicas[s].sync_blocks | BIT(block)
+      :: else
+      fi
+    }
+  fi;
+  advance_sync(s)
+}
+
+#define IS_USABLE_SOURCE(s, source) \
+  (IS_CURRENT(replicas[s].view, source) && !PROGRESS(source).has_gap && \
+   PROGRESS(source).last >= PROGRESS(s).run_start && \
+   GENERATION(PROGRESS(source).last) == GENERATION(PROGRESS(s).last))
+
+inline sync_from(s, source) {
+  d_step {
+    IS_ATTACHED(s) && OWN_ENTRY(s).state == SYNCING && PROGRESS(s).has_gap &&
+    replicas[s].batch_position == 0 && IS_USABLE_SOURCE(s, source) ->
+    if
+    :: replicas[s].sync_phase == SYNC_IDLE -> list_missed_blocks(s, source)
+    :: else ->
+      replicas[s].batch_position = PROGRESS(source).last;
+      replicas[s].batch_value = devices[source].data[FIRST_BLOCK(replicas[s].sync_blocks)]
+    fi
+  }
+}
+
+#define CAN_INSTALL(s) \
+  (replicas[s].batch_position != 0 && \
+   (PROGRESS(s).last >= replicas[s].batch_position || WITHOUT_wait_for_source_position))
+
+inline log_repair(s, b) {
+  devices[s].repair_version[b] = MAX(devices[s].repair_version[b], PROGRESS(s).last)
+}
+
+inline install_block(s) {
+  printf("store %d installs value %d\n", s, replicas[s].batch_value);
+  block = FIRST_BLOCK(replicas[s].sync_blocks);
+  if
+  :: replicas[s].batch_position < PROGRESS(s).horizon -> cancel_sync(s)
+  :: else ->
+    PROGRESS(s).holds_only_run = false;
+    if
+    :: HAS_WRITE(s, block, ~UP_TO(replicas[s].batch_position)) && !WITHOUT_keep_newer_writes
+    :: else -> devices[s].data[block] = replicas[s].batch_value
+    fi;
+    replicas[s].sync_blocks = replicas[s].sync_blocks & ~BIT(block);
+    if
+    :: replicas[s].sync_phase == SYNC_DELTA -> log_repair(s, block)
+    :: else -> PROGRESS(s).uncopied_blocks = replicas[s].sync_blocks
+    fi;
+    replicas[s].batch_position = 0;
+    replicas[s].batch_value = 0;
+    advance_sync(s)
+  fi
+}
+
+/* ListTailWrites, and one iteration of ReplayTail. */
+#define HAS_TAIL(source, after, target) \
+  (PROGRESS(source).last == target && \
+   after >= MAX(PROGRESS(source).acknowledged, PROGRESS(source).run_start))
+
+hidden byte replayed_version, replayed_value;
+
+inline replay_write(s, source) {
+  cancel_sync(s);
+  replayed_version = PROGRESS(s).last + 1;
+  replayed_value = devices[source].data[BLOCK_OF(replayed_version)];
+  store_write(s, replayed_version, replayed_value, PROGRESS(source).acknowledged)
+}
+
+/* The checks of Repairer::Merge. */
+#define IS_FOREIGN(version, from, target) \
+  (version > from && (GENERATION(version) != GENERATION(target) || version > target))
+#define HAS_FOREIGN_CHANGE(s, from, target) \
+  ((devices[s].logged_writes & ~UP_TO(from) & \
+    ~BETWEEN(VERSION(GENERATION(target), 0), target)) != 0 || \
+   IS_FOREIGN(devices[s].repair_version[0], from, target) || \
+   IS_FOREIGN(devices[s].repair_version[BLOCKS - 1], from, target))
+
+#define COVERS_GAP(source, from) (IS_ON_HISTORY(source, from) || WITHOUT_merge_cover_check)
+
+#define IS_MERGE_SOURCE(source, target) \
+  (PROGRESS(source).last == target && PROGRESS(source).holds_only_run)
+
+#define ACCEPTS_MERGE(s, source, target) \
+  (IS_MERGE_SOURCE(source, target) && COVERS_GAP(source, GAP_BASE(PROGRESS(s))) && \
+   !HAS_FOREIGN_CHANGE(s, GAP_BASE(PROGRESS(s)), target) && PROGRESS(s).uncopied_blocks == 0 && \
+   (PROGRESS(s).horizon <= GAP_BASE(PROGRESS(s)) || \
+    GENERATION(GAP_BASE(PROGRESS(s))) == GENERATION(target)))

@@ -1,0 +1,168 @@
+/* The leader's pure rules: src/metadata/seal_rules.cc and segment_rules.cc. */
+
+#define REPORTED(s) reports[s].progress
+#define CHANGES_GENERATION (disk_generation != ACTIVE.generation)
+#define NEXT_ENTRY(s) ENTRY(NEXT, s)
+
+#define IS_IN_EVERY_WRITE_SET(s) \
+  (IS_CURRENT(epoch, s) || \
+   (IN_WRITE_SET(epoch, s) && \
+    (REPORTED(s).join_epoch == ENTRY(epoch, s).join_epoch || WITHOUT_attach_before_counting)))
+
+#define MEETS(s, version) \
+  (reports[s].is_present && !REPORTED(s).has_gap && REPORTED(s).last >= version)
+#define HAS_AUTHORITY \
+  (required_version != 0 && \
+   (MEETS(0, required_version) || MEETS(1, required_version) || MEETS(2, required_version)))
+#define CAN_CONTINUE (!CHANGES_GENERATION && is_continuous && HAS_AUTHORITY)
+
+hidden byte witnessed_version, is_bound_continuous, agreed_version, moving_stores;
+
+/* It runs in the event that seals the replicas, so their `witnessed` is the reported one. */
+inline find_requirement() {
+  witnessed_version = START_VERSION(epoch);
+  FOR_STORES(store) {
+    if
+    :: reports[store].is_present ->
+      witnessed_version = MAX(witnessed_version, replicas[store].witnessed);
+      witnessed_version = MAX(witnessed_version, REPORTED(store).acknowledged)
+    :: else
+    fi
+  };
+  required_version = 0;
+  is_continuous = false;
+  FOR_STORES(store) {
+    reports[store].is_witness =
+        reports[store].is_present && ENTRY(epoch, store).incarnation >= trusted_since[store] &&
+        REPORTED(store).last >= witnessed_version && IS_IN_EVERY_WRITE_SET(store);
+    is_bound_continuous =
+        reports[store].incarnation == ENTRY(epoch, store).incarnation || WITHOUT_continuous_witness;
+    if
+    :: reports[store].is_witness &&
+       (required_version == 0 || is_bound_continuous > is_continuous ||
+        (is_bound_continuous == is_continuous && REPORTED(store).last < required_version)) ->
+      required_version = REPORTED(store).last;
+      is_continuous = is_bound_continuous
+    :: else
+    fi
+  };
+  skip
+}
+
+inline cancel_replay(s) {
+  reports[s].replay_source = 0;
+  reports[s].replay_target = 0
+}
+
+inline plan_replays() {
+  moving_stores = 0;
+  FOR_STORES(store) {
+    FOR_STORES(peer) {
+      if
+      :: reports[store].is_present && reports[peer].is_present &&
+         GENERATION(REPORTED(store).last) == ACTIVE.generation &&
+         REPORTED(peer).last > MAX(REPORTED(store).last, reports[store].replay_target) &&
+         REPORTED(store).last >= MAX(REPORTED(peer).acknowledged, REPORTED(peer).run_start) ->
+        reports[store].replay_source = peer;
+        reports[store].replay_target = REPORTED(peer).last;
+        moving_stores = moving_stores | BIT(store)
+      :: else
+      fi
+    }
+  };
+  FOR_STORES(store) {
+    if
+    :: HAS_BIT(moving_stores, reports[store].replay_source) -> cancel_replay(store)
+    :: else
+    fi
+  };
+  skip
+}
+
+/* PlanMerges. Its test of run_start is implied by COVERS_GAP in ACCEPTS_MERGE. */
+#define IS_MERGE_PLANNED(s, source) \
+  (required_version != 0 && !HAS_AUTHORITY && reports[s].is_present && \
+   REPORTED(source).holds_only_run && REPORTED(s).uncopied_blocks == 0 && \
+   REPORTED(source).last >= MAX(required_version, REPORTED(s).last))
+
+#define COUNT_NEXT(lowest_state) \
+  ((NEXT_ENTRY(0).state >= lowest_state) + (NEXT_ENTRY(1).state >= lowest_state) + \
+   (NEXT_ENTRY(2).state >= lowest_state))
+
+/* The one store that is not a home. */
+#define OTHER_STORE (MIGRATION -> 1 : 2)
+
+inline adjust_replicas(joinable_stores) {
+  FOR_STORES(store) {
+    if
+    :: store != OTHER_STORE && !IN_WRITE_SET(NEXT, store) && HAS_BIT(joinable_stores, store) ->
+      set_entry(NEXT_ENTRY(store), SYNCING, replicas[store].incarnation, epoch + 1)
+    :: else
+    fi
+  };
+  if
+  :: COUNT_NEXT(CURRENT) - IS_CURRENT(NEXT, OTHER_STORE) == 2 ->
+    set_entry(NEXT_ENTRY(OTHER_STORE), ABSENT, 0, 0)
+  :: COUNT_NEXT(SPARE) < 2 && NEXT_ENTRY(OTHER_STORE).state == ABSENT &&
+     HAS_BIT(joinable_stores, OTHER_STORE) ->
+    set_entry(NEXT_ENTRY(OTHER_STORE), SPARE, replicas[OTHER_STORE].incarnation, epoch + 1)
+  :: else
+  fi
+}
+
+#define KEEPS_RUN(s) \
+  (!IS_CURRENT(epoch, s) && IS_IN_EVERY_WRITE_SET(s) && \
+   (CHANGES_GENERATION -> REPORTED(s).last == agreed_version : REPORTED(s).last >= agreed_version))
+
+inline build_sealed_config() {
+  agreed_version = required_version;
+  FOR_STORES(store) {
+    if
+    :: !CAN_CONTINUE && MEETS(store, agreed_version) -> agreed_version = REPORTED(store).last
+    :: else
+    fi
+  };
+  copy_config(NEXT, epoch);
+  FOR_STORES(store) {
+    /* Within a d_step, the first executable option is taken. */
+    if
+    :: MEETS(store, (WITHOUT_exact_agreement -> required_version : agreed_version)) ->
+      set_entry(NEXT_ENTRY(store), CURRENT, reports[store].incarnation, 0)
+    :: reports[store].is_present && IN_WRITE_SET(epoch, store) ->
+      set_entry(NEXT_ENTRY(store),
+                (IS_CURRENT(epoch, store) -> SYNCING : ENTRY(epoch, store).state),
+                reports[store].incarnation,
+                (KEEPS_RUN(store) -> ENTRY(epoch, store).join_epoch : epoch + 1))
+    :: store == OTHER_STORE && ENTRY(epoch, store).state != CURRENT &&
+       ENTRY(epoch, store).state != OFFLINE -> set_entry(NEXT_ENTRY(store), ABSENT, 0, 0)
+    :: ENTRY(epoch, store).state != ABSENT ->
+      set_entry(NEXT_ENTRY(store), OFFLINE, ENTRY(epoch, store).incarnation, 0)
+    :: else
+    fi
+  };
+  if
+  :: CHANGES_GENERATION && SEQUENCE(agreed_version) != 0 -> configs[NEXT].base = agreed_version
+  :: else
+  fi;
+  configs[NEXT].generation = disk_generation;
+  adjust_replicas(reachable_stores)
+}
+
+/* The store has reported that it is synced, under the membership of the active config. */
+#define IS_SAME_MEMBERSHIP(s) \
+  (IS_ATTACHED(s) && OWN_ENTRY(s).join_epoch == ENTRY(epoch, s).join_epoch && \
+   OWN_CONFIG(s).generation == ACTIVE.generation)
+#define IS_SYNCED(s) \
+  (ENTRY(epoch, s).join_epoch != 0 && (IS_SAME_MEMBERSHIP(s) || WITHOUT_promote_only_attached) && \
+   (!PROGRESS(s).has_gap || WITHOUT_promote_only_complete))
+
+inline plan_change(joinable_stores) {
+  copy_config(NEXT, epoch);
+  FOR_STORES(store) {
+    if
+    :: IS_SYNCED(store) -> set_entry(NEXT_ENTRY(store), CURRENT, ENTRY(epoch, store).incarnation, 0)
+    :: else
+    fi
+  };
+  adjust_replicas(joinable_stores)
+}

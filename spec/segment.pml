@@ -1,0 +1,67 @@
+/* One segment on three stores, with two successive owners. See README.md.
+ *
+ * Each d_step is one event. The hidden variables are temporaries within one event.
+ */
+
+#include "parameters.pml"
+#include "state.pml"
+#include "replica.pml"
+#include "repair.pml"
+#include "owner.pml"
+#include "seal_rules.pml"
+#include "leader.pml"
+#include "properties.pml"
+
+proctype run_store(byte self) provided (!is_pruned) {
+  do
+  :: deliver_view(self, epoch)
+  :: deliver_view(self, OWNER(1).view)
+  :: deliver_view(self, OWNER(2).view)
+  :: deliver_requests(1, self)
+  :: deliver_requests(2, self)
+  :: sync_from(self, (self + 1) % STORE_COUNT)
+  :: sync_from(self, (self + 2) % STORE_COUNT)
+  :: d_step { CAN_INSTALL(self) -> install_block(self) }
+  :: d_step { CAN_TRIM(self) -> trim_changes(self) }
+  :: d_step { CAN_RESTART(self) -> restart_store(self) }
+  :: d_step { CAN_SAVE_IMAGE(self) -> save_image(self) }
+  :: d_step { CAN_ROLL_BACK(self) -> roll_back_store(self) }
+  od
+}
+
+proctype run_owner(byte self) provided (!is_pruned) {
+  do
+  :: d_step { IS_NEW_VIEW(self, epoch) -> set_view(self, epoch) }
+  :: d_step { IS_NEW_VIEW(self, replicas[0].view) -> set_view(self, replicas[0].view) }
+  :: d_step { IS_NEW_VIEW(self, replicas[1].view) -> set_view(self, replicas[1].view) }
+  :: d_step { IS_NEW_VIEW(self, replicas[2].view) -> set_view(self, replicas[2].view) }
+  :: d_step { CAN_ISSUE(self, 0) -> issue_write(self, 0) }
+  /* The blocks are symmetric until the first write. */
+  :: d_step { BLOCKS > 1 && writes_of_block[0] != 0 && CAN_ISSUE(self, 1) -> issue_write(self, 1) }
+  :: d_step { CAN_COMPLETE(self) -> complete_write(self) }
+  od
+}
+
+proctype run_leader() provided (!is_pruned) {
+  do
+  :: start_change(1) :: start_change(2) :: start_change(3) :: start_change(4)
+  :: start_change(5) :: start_change(6) :: start_change(7)
+  :: continue_change(0) :: continue_change(1) :: continue_change(2)
+  :: d_step { CAN_COPY_MERGED_BLOCK -> copy_merged_block(); prune_if_stuck() }
+  :: d_step { CAN_ABANDON -> abandon_change() }
+  :: d_step { CAN_SUPERSEDE -> supersede_proposal() }
+  od
+}
+
+init {
+  atomic {
+    read_parameters();
+    d_step { initialize_segment() };
+    run run_store(0); run run_store(1); run run_store(2);
+    run run_owner(1); run run_owner(2);
+    run run_leader()
+  };
+  do
+  :: d_step { !is_pruned -> check_properties() }
+  od
+}

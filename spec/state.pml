@@ -1,0 +1,209 @@
+/* The state of all nodes, named after src/protocol/segment_config.h and replica_progress.h. */
+
+#define STORE_COUNT 3
+#define BIT(index) (1 << (index))
+#define HAS_BIT(mask, index) (((mask) >> (index)) & 1)
+#define MAX(left, right) ((left) > (right) -> (left) : (right))
+
+/* A version is one integer, and a set of versions is a mask. A block's value is the version of the
+ * write that produced it, or 0. */
+#define VERSION(generation, sequence) ((generation) * 4 + (sequence))
+#define GENERATION(version) ((version) / 4)
+#define SEQUENCE(version) ((version) % 4)
+#define UP_TO(version) ((2 << (version)) - 1)
+#define BETWEEN(from, until) (UP_TO(until) & ~UP_TO(from))
+
+#define ABSENT 0
+#define OFFLINE 1
+#define SPARE 2
+#define SYNCING 3
+#define CURRENT 4
+
+typedef Entry {
+  unsigned state : 3;
+  unsigned incarnation : 2;
+  unsigned join_epoch : 3
+};
+
+typedef Config {
+  byte generation;
+  byte base;
+  Entry entries[STORE_COUNT]
+};
+
+typedef Progress {
+  unsigned last : 4;
+  unsigned acknowledged : 4;
+  unsigned run_start : 4;
+  unsigned horizon : 4;
+  unsigned join_epoch : 3;
+  unsigned has_gap : 1;
+  unsigned holds_only_run : 1;
+  unsigned gap_base : 4;
+  unsigned gap_watermark : 4;
+  unsigned uncopied_blocks : 2 /* The blocks from Gap::copy_cursor on, as a mask. */
+};
+
+/* What survives a restart. */
+typedef Device {
+  Progress progress;
+  short logged_writes;
+  byte repair_version[MAX_BLOCKS]; /* Of the block's highest kRepair entry in the change log. */
+  byte data[MAX_BLOCKS]
+};
+
+#define SYNC_IDLE 0
+#define SYNC_DELTA 1
+#define SYNC_FULL 2
+
+typedef Replica {
+  unsigned view : 3;
+  unsigned incarnation : 2;
+  unsigned is_sealed : 1;
+  unsigned witnessed : 4;
+  unsigned sync_phase : 2;
+  unsigned sync_blocks : 2;    /* The blocks that this phase has yet to copy. */
+  unsigned batch_position : 4; /* The source's last version at the fetch; 0 without a batch. */
+  unsigned batch_value : 4;
+  unsigned older_leases : 3    /* The leases that began no later than Replica::lease_time_. */
+};
+
+typedef Owner {
+  unsigned view : 3;
+  unsigned is_sealed : 1;
+  unsigned issued : 2;
+  unsigned watermark : 2;
+  byte sent_watermark[4];    /* By sequence: the watermark that the write's request carries. */
+  byte durable[STORE_COUNT]  /* The highest sequence in a reply, which may still be in transit. */
+};
+
+typedef Report {
+  Progress progress;
+  unsigned is_present : 1;
+  unsigned incarnation : 2;
+  unsigned is_witness : 1;
+  unsigned older_leases : 3;
+  unsigned replay_source : 2;
+  unsigned replay_target : 4 /* 0 unless a tail replay is under way. */
+};
+
+/* The global state. Views are indexes into `configs`; the last element is under construction. */
+#define NEXT (MAX_CHANGES + 2)
+Config configs[NEXT + 1];
+byte epoch = 1;
+byte disk_generation = 1;
+bool has_proposal;
+byte trusted_since[STORE_COUNT];
+
+Device devices[STORE_COUNT];
+Replica replicas[STORE_COUNT];
+Owner owners[2];
+
+/* The leader's attempt at a sealed change. */
+Report reports[STORE_COUNT];
+byte reachable_stores;  /* 0 between attempts. */
+byte required_version;  /* 0 without a requirement. */
+bool is_continuous;
+byte merge_store;
+byte merge_source;
+byte merge_target;      /* 0 unless a merge is under way. */
+byte merge_blocks;
+
+/* The first owner's members with a valid lease, and those of them that have yet to reply. */
+byte valid_leases;
+byte unconfirmed_leases;
+
+/* History for the properties, and the use of the bounds. */
+short writes_of_block[MAX_BLOCKS];
+byte acknowledged_value[MAX_BLOCKS];
+byte restart_count;
+byte failure_count;
+byte trim_count;
+bool is_pruned;
+
+#define NO_IMAGE 0
+#define IMAGE_SAVED 1
+#define IMAGE_RESTORED 2
+byte image_state;
+Device image;
+
+#define ACTIVE configs[epoch]
+#define ENTRY(view, store) configs[view].entries[store]
+#define IN_WRITE_SET(view, store) (ENTRY(view, store).state >= SPARE)
+#define IS_CURRENT(view, store) (ENTRY(view, store).state == CURRENT)
+#define IS_SAME_ENTRY(left, right, store) \
+  (ENTRY(left, store).state == ENTRY(right, store).state && \
+   ENTRY(left, store).incarnation == ENTRY(right, store).incarnation && \
+   ENTRY(left, store).join_epoch == ENTRY(right, store).join_epoch)
+#define START_VERSION(view) VERSION(configs[view].generation, 0)
+#define PROGRESS(store) devices[store].progress
+#define OWNER(generation) owners[(generation) - 1]
+#define FOR_STORES(index) for (index : 0 .. STORE_COUNT - 1)
+#define FOR_BLOCKS(index) for (index : 0 .. BLOCKS - 1)
+
+hidden byte store, peer, block, config_index, entry_index;
+
+inline copy_progress(to, from) {
+  to.last = from.last;
+  to.acknowledged = from.acknowledged;
+  to.run_start = from.run_start;
+  to.horizon = from.horizon;
+  to.join_epoch = from.join_epoch;
+  to.has_gap = from.has_gap;
+  to.holds_only_run = from.holds_only_run;
+  to.gap_base = from.gap_base;
+  to.gap_watermark = from.gap_watermark;
+  to.uncopied_blocks = from.uncopied_blocks
+}
+
+hidden Device empty_device;
+
+inline copy_device(target, origin) {
+  copy_progress(target.progress, origin.progress);
+  target.logged_writes = origin.logged_writes;
+  FOR_BLOCKS(block) {
+    target.repair_version[block] = origin.repair_version[block];
+    target.data[block] = origin.data[block]
+  };
+  skip
+}
+
+/* A macro, because Spin cannot pass a structure field with a nested index to an inline. */
+#define set_entry(entry, new_state, new_incarnation, new_join_epoch) \
+  entry.state = new_state; entry.incarnation = new_incarnation; entry.join_epoch = new_join_epoch
+
+inline copy_config(to_view, from_view) {
+  configs[to_view].generation = configs[from_view].generation;
+  configs[to_view].base = configs[from_view].base;
+  FOR_STORES(entry_index) {
+    set_entry(ENTRY(to_view, entry_index), ENTRY(from_view, entry_index).state,
+              ENTRY(from_view, entry_index).incarnation, ENTRY(from_view, entry_index).join_epoch)
+  };
+  skip
+}
+
+/* Clears the configs that no node holds, so that equivalent states are equal. Config 0 is empty. */
+inline free_configs() {
+  for (config_index : 1 .. NEXT) {
+    if
+    :: configs[config_index].generation != 0 && config_index != epoch &&
+       config_index != OWNER(1).view && config_index != OWNER(2).view &&
+       config_index != replicas[0].view && config_index != replicas[1].view &&
+       config_index != replicas[2].view -> copy_config(config_index, 0)
+    :: else
+    fi
+  };
+  skip
+}
+
+inline initialize_segment() {
+  ACTIVE.generation = 1;
+  OWNER(1).view = 1;
+  for (store : 0 .. 1) {
+    ENTRY(1, store).state = CURRENT;
+    replicas[store].view = 1;
+    PROGRESS(store).last = VERSION(1, 0);
+    PROGRESS(store).acknowledged = VERSION(1, 0)
+  };
+  replicas[2].view = 1
+}
