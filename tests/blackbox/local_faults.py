@@ -1,5 +1,6 @@
 """The faults of a run on one machine. Each starts on a healthy cluster, and undoes itself."""
 
+import contextlib
 import random
 import signal
 import time
@@ -75,11 +76,11 @@ class FaultInjector:
     def inject_kill_survivor(self) -> None:
         """P7: the first server returns, and must serve together with its spares."""
         first, second = self.random.sample(self.nodes.storage_servers, 2)
-        first_outage = self.nodes.stop_nodes(self.name, [first])
-        first_outage.__enter__()
+        first_outage = contextlib.ExitStack()
+        first_outage.enter_context(self.nodes.stop_nodes(self.name, [first]))
         self.wait_for_progress()
         with self.nodes.stop_nodes(self.name, [second]):
-            first_outage.__exit__(None, None, None)
+            first_outage.close()
             self.wait_for_progress()
 
     def inject_kill_leader(self) -> None:
@@ -123,6 +124,39 @@ class FaultInjector:
                 self.sleep_randomly(0.7)
             self.sleep_randomly(0.3)
 
+    def toggle_nodes(self, nodes: list[str], step_count: int) -> None:
+        """Kills, pauses and resumes `nodes` at random, without waiting for any recovery."""
+        outages: dict[str, contextlib.ExitStack] = {}
+        for _ in range(step_count):
+            node = self.random.choice(list(outages) if len(outages) > 2 else nodes)
+            if node in outages:
+                outages.pop(node).close()
+            else:
+                outages[node] = contextlib.ExitStack()
+                outages[node].enter_context(
+                    self.nodes.stop_nodes(self.name, [node]) if self.random.random() < 0.6
+                    else self.nodes.pause_nodes(self.name, [node]))
+            self.sleep_randomly(self.random.choice([0.02, 0.1, 0.6]))
+        for outage in outages.values():
+            outage.close()
+
+    def inject_overlap_outages(self) -> None:
+        self.toggle_nodes(
+            self.nodes.storage_servers + self.nodes.gateways + self.nodes.metadata_servers, 24)
+
+    def inject_overlap_during_rebuild(self) -> None:
+        """Other nodes fail while an erased or rolled-back server still lacks its data."""
+        server = self.choose_server()
+        change_data = self.random.choice([self.nodes.erase_data, self.nodes.restore_image])
+        if change_data == self.nodes.restore_image:
+            self.save_image(server)
+        with self.recorder.log_interval("outage", name=self.name, nodes=[server]):
+            with self.nodes.stop_nodes("restart", [server]):
+                change_data(server)
+            self.toggle_nodes(self.nodes.storage_servers + self.nodes.gateways, 8)
+            self.wait_for_progress()
+            self.nodes.wait_until_healthy()
+
     def inject_close_connections(self) -> None:
         for client in self.recorder.load_clients.values():
             client.send_command(RECONNECT_COMMAND)
@@ -137,11 +171,14 @@ class FaultInjector:
             self.wait_for_progress()
             self.nodes.wait_until_healthy()
 
-    def roll_back_node(self, node: str) -> None:
+    def save_image(self, node: str) -> None:
         self.nodes.save_image(node)
         self.nodes.wait_until_healthy()
         self.wait_for_progress()
         self.sleep_randomly(1)
+
+    def roll_back_node(self, node: str) -> None:
+        self.save_image(node)
         self.replace_data(node, self.nodes.restore_image)
 
     def inject_erase_server(self) -> None:
@@ -189,6 +226,13 @@ class FaultInjector:
             old_client = self.recorder.start_move(disk, True)
         self.sleep_randomly(0.5)
         self.recorder.finish_move(old_client)
+
+    def inject_move_without_server(self) -> None:
+        stop = self.random.choice([self.nodes.stop_nodes, self.nodes.pause_nodes])
+        move = self.random.choice([self.inject_move_shared, self.inject_move_forced,
+                                   self.inject_fence_paused_gateway])
+        with stop(self.name, [self.choose_server()]):
+            move()
 
     def interrupt_migration(self, server: str) -> None:
         """Kills `server`, another server, a gateway or the leader while `server` moves data."""

@@ -1,4 +1,6 @@
-from record import read_record
+from cell_data import ZERO
+from check_record import STALL_LIMIT_SECONDS, check_record
+from record import Record, read_record
 from run_local import parse_arguments, run_and_check
 
 
@@ -9,5 +11,11 @@ def test_promises_hold_under_random_faults(tmp_path):
     assert run_and_check(arguments) == []
 
     record = read_record(output_directory / "record")
-    assert any(request.kind == "write" and not request.error for request in record.requests)
     assert any(client.name for client in record.clients.values()), "no snapshot was read"
+
+    # The same record fails once a part of the last read-back has lost its writes.
+    *requests, last_read = sorted(record.requests, key=lambda request: (
+        any(request.read_values) and not record.clients[request.client_id].name, request.end))
+    requests.append(last_read._replace(read_values=(ZERO,) * last_read.cell_count))
+    violations = check_record(Record(record.events, requests), STALL_LIMIT_SECONDS)
+    assert {violation.check for violation in violations} == {"durability"}
