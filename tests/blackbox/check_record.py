@@ -2,6 +2,7 @@
 """Checks a record against the promises. Prints a summary, and exits with 1 on a violation."""
 
 import argparse
+import gc
 import sys
 from collections import Counter
 from pathlib import Path
@@ -13,6 +14,9 @@ from record import MODIFYING_KINDS, Record, Violation, read_record
 # Covers a read lease, a leader election and a repair in sequence, on a busy machine.
 STALL_LIMIT_SECONDS = 15.0
 EXAMPLES_PER_CHECK = 3
+
+# A record is millions of long-lived tuples, which frequent collections would scan again and again.
+gc.set_threshold(1_000_000)
 
 
 def check_record(record: Record, stall_limit_seconds: float) -> list[Violation]:

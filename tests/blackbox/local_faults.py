@@ -59,6 +59,11 @@ class FaultInjector:
             self.wait_for_progress(nodes)
             self.sleep_randomly(1)
 
+    def kill_or_pause_node(self, node: str) -> contextlib.AbstractContextManager[None]:
+        if self.random.random() < 0.6:
+            return self.nodes.stop_nodes(self.name, [node])
+        return self.nodes.pause_nodes(self.name, [node])
+
     def inject_kill_server(self) -> None:
         self.restart_tolerated([self.choose_server()])
 
@@ -133,9 +138,7 @@ class FaultInjector:
                 outages.pop(node).close()
             else:
                 outages[node] = contextlib.ExitStack()
-                outages[node].enter_context(
-                    self.nodes.stop_nodes(self.name, [node]) if self.random.random() < 0.6
-                    else self.nodes.pause_nodes(self.name, [node]))
+                outages[node].enter_context(self.kill_or_pause_node(node))
             self.sleep_randomly(self.random.choice([0.02, 0.1, 0.6]))
         for outage in outages.values():
             outage.close()
@@ -228,10 +231,9 @@ class FaultInjector:
         self.recorder.finish_move(old_client)
 
     def inject_move_without_server(self) -> None:
-        stop = self.random.choice([self.nodes.stop_nodes, self.nodes.pause_nodes])
         move = self.random.choice([self.inject_move_shared, self.inject_move_forced,
                                    self.inject_fence_paused_gateway])
-        with stop(self.name, [self.choose_server()]):
+        with self.kill_or_pause_node(self.choose_server()):
             move()
 
     def interrupt_migration(self, server: str) -> None:
