@@ -16,6 +16,9 @@ class AgreementChecker {
   // before this object.
   std::unique_ptr<paxos::Storage> Observe(std::unique_ptr<paxos::Storage> storage);
 
+  // For a test that rolls back every member, after which slots are chosen again.
+  void ForgetChosenValues() { chosen_values_.clear(); }
+
   const Status& GetViolation() const { return violation_; }
 
  private:

@@ -53,7 +53,8 @@ History::OperationMap History::ListBlockOperations() const {
 }
 
 // A snapshot is a read of every block at one instant during its creation. That instant follows the
-// invocation of every write that the snapshot contains.
+// invocation of every write that the snapshot contains, and also its acknowledgement unless that
+// came after the creation.
 Status History::AddSnapshotReads(const std::string& name, OperationMap& operations) const {
   const Snapshot& snapshot = snapshots_.at(name);
   uint64_t begin_tick = snapshot.begin.tick;
@@ -68,7 +69,10 @@ Status History::AddSnapshotReads(const std::string& name, OperationMap& operatio
       read.observations.push_back(observation);
       for (const RequestId id : observation.write_ids) {
         if (id == 0 || id >= requests_.size()) continue;
-        begin_tick = std::max(begin_tick, requests_[id].begin.tick);
+        const Request& write = requests_[id];
+        const bool is_acknowledged =
+            write.result == StatusCode::kOk && write.end.tick < snapshot.end.tick;
+        begin_tick = std::max(begin_tick, is_acknowledged ? write.end.tick : write.begin.tick);
         if (begin_tick < snapshot.end.tick) continue;
         return absl::InternalError(fmt::format("P5: {}, created at {:.6f} s, contains {}", name,
                                                ToSeconds(snapshot.end.time), DescribeRequest(id)));

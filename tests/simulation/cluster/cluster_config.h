@@ -15,7 +15,8 @@ struct ClusterConfig {
   size_t min_drive_count = 1;  // Drawn for each storage server.
   size_t max_drive_count = 1;
   uint64_t drive_size = 64 * kMiB;
-  size_t rack_count = 0;  // 0 leaves the racks unknown.
+  uint64_t first_drive_size = 0;  // For the drives of storage-0; 0 selects drive_size.
+  size_t rack_count = 0;          // 0 leaves the racks unknown.
   ClusterOptions cluster;
   paxos::LogOptions log;
   StorageOptions storage;

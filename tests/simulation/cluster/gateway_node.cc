@@ -5,8 +5,10 @@
 namespace petal {
 
 GatewayNode::GatewayNode(Simulation& simulation, const ClusterConfig& config, History& history,
-                         size_t index)
-    : SimulatedNode(simulation, config, fmt::format("gateway-{}", index)), history_(history) {}
+                         DurabilityChecker& checker, size_t index)
+    : SimulatedNode(simulation, config, fmt::format("gateway-{}", index)),
+      history_(history),
+      checker_(checker) {}
 
 GatewayNode::Instance::~Instance() {
   for (auto& [id, request] : pending_requests) {
@@ -52,8 +54,10 @@ bool GatewayNode::SubmitRequest(const std::string& export_name, const DiskReques
   if (is_new) session->second = history_.OpenSession(GetName(), export_name);
   const RequestId id = history_.BeginRequest(session->second, request);
   PendingRequest& pending = instance_->pending_requests[id] = {disk, {}, std::move(on_done)};
-  const auto finish = [this, id](const Status& status) {
+  const auto finish = [this, id, request](const Status& status) {
     history_.EndRequest(id, status, instance_->pending_requests.at(id).buffer);
+    if (status.ok() && request.kind == RequestKind::kWrite)
+      checker_.CheckWrite(history_, id, request);
     FinishRequest(id, status);
   };
   switch (request.kind) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/client.h"
+#include "simulation/checker/durability_checker.h"
 #include "simulation/checker/history.h"
 #include "simulation/cluster/simulated_node.h"
 
@@ -13,7 +14,8 @@ namespace petal {
 // A gateway's client library. Every request through it is recorded in the History.
 class GatewayNode final : public SimulatedNode {
  public:
-  GatewayNode(Simulation& simulation, const ClusterConfig& config, History& history, size_t index);
+  GatewayNode(Simulation& simulation, const ClusterConfig& config, History& history,
+              DurabilityChecker& checker, size_t index);
 
   // True if the client has registered and knows its attachments.
   bool IsReady() const { return instance_ != nullptr && instance_->is_ready; }
@@ -56,6 +58,7 @@ class GatewayNode final : public SimulatedNode {
   void FinishRequest(RequestId id, const Status& status);
 
   History& history_;
+  DurabilityChecker& checker_;
   std::vector<uint64_t> exited_instance_ids_;
   Instance* instance_ = nullptr;
 };

@@ -3,7 +3,9 @@
 #include <google/protobuf/text_format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/coverage.h"
 #include "protocol/admin_client.h"
+#include "simulation/environment/simulated_network.h"
 
 namespace petal {
 namespace {
@@ -32,14 +34,11 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, ClusterConfig config)
       admin_process_(simulation, "admin") {
   config_.cluster.cluster_id = "simulated";
   for (size_t index = 0; index < config_.metadata_count; ++index) {
-    MetadataNode& node =
-        metadata_nodes_.emplace_back(simulation, config_, agreement_checker_, index);
-    config_.cluster.metadata_addresses.push_back(node.GetAddress());
-    node.Start();
+    config_.cluster.metadata_addresses.push_back(AddMetadataNode().GetAddress());
   }
   while (storage_nodes_.size() < config_.storage_count) AddStorageNode();
   for (size_t index = 0; index < config_.gateway_count; ++index) {
-    gateway_nodes_.emplace_back(simulation, config_, history_, index).Start();
+    gateway_nodes_.emplace_back(simulation, config_, history_, durability_checker_, index).Start();
   }
 }
 
@@ -64,9 +63,49 @@ MetadataNode* SimulatedCluster::FindLeader() {
 }
 
 StorageNode& SimulatedCluster::AddStorageNode() {
-  StorageNode& node = storage_nodes_.emplace_back(simulation_, config_, storage_nodes_.size());
+  StorageNode& node =
+      storage_nodes_.emplace_back(simulation_, config_, durability_checker_, storage_nodes_.size());
   node.Start();
   return node;
+}
+
+MetadataNode& SimulatedCluster::AddMetadataNode() {
+  MetadataNode& node = metadata_nodes_.emplace_back(simulation_, config_, agreement_checker_,
+                                                    metadata_nodes_.size());
+  node.Start();
+  return node;
+}
+
+Status SimulatedCluster::ReplaceMetadataNode(const MetadataNode& old_node,
+                                             const MetadataNode& new_node) {
+  const std::string fields = fmt::format("old_address: '{}' new_address: '{}'",
+                                         old_node.GetAddress(), new_node.GetAddress());
+  PETAL_RETURN_IF_ERROR(CallAdmin("replace_metadata_server", fields).status());
+  std::ranges::replace(config_.cluster.metadata_addresses, old_node.GetAddress(),
+                       new_node.GetAddress());
+  return absl::OkStatus();
+}
+
+Status SimulatedCluster::WaitForMark(const std::string& name, Duration timeout) {
+  const uint64_t& count = GetCoverageCounts()[name];
+  const uint64_t start_count = count;
+  if (simulation_.RunUntil([&] { return count != start_count; }, timeout)) return absl::OkStatus();
+  return absl::DeadlineExceededError(
+      fmt::format("{} was not reached within {} s", name, ToSeconds(timeout)));
+}
+
+void SimulatedCluster::SplitNetwork(const std::vector<const SimulatedNode*>& nodes) {
+  std::array<std::vector<std::string>, 2> sides;
+  for (const SimulatedNode* node : ListNodes()) {
+    sides[std::ranges::count(nodes, node) != 0 ? 0 : 1].push_back(node->GetName());
+  }
+  simulation_.GetNetwork().Partition(sides[0], sides[1]);
+}
+
+void SimulatedCluster::PartitionFromMetadata(const SimulatedNode& node) {
+  for (const MetadataNode& peer : metadata_nodes_) {
+    simulation_.GetNetwork().Partition({node.GetName()}, {peer.GetName()});
+  }
 }
 
 Task<SimulatedCluster::AdminResult> SimulatedCluster::SendAdminRequest(pb::AdminRequest request) {
@@ -122,7 +161,8 @@ Status SimulatedCluster::WaitUntilHealthy(Duration timeout) {
 Status SimulatedCluster::CheckSafety() {
   for (const SimulatedNode* node : ListNodes()) PETAL_RETURN_IF_ERROR(node->GetStartError());
   PETAL_RETURN_IF_ERROR(agreement_checker_.GetViolation());
-  return history_.Check();
+  PETAL_RETURN_IF_ERROR(history_.Check());
+  return durability_checker_.GetViolation();
 }
 
 bool SimulatedCluster::IsHealthy(const pb::ClusterStatus& status) const {

@@ -32,6 +32,8 @@ class SimulatedCluster {
 
   const ClusterConfig& GetConfig() const { return config_; }
   History& GetHistory() { return history_; }
+  AgreementChecker& GetAgreementChecker() { return agreement_checker_; }
+  DurabilityChecker& GetDurabilityChecker() { return durability_checker_; }
   std::deque<MetadataNode>& GetMetadataNodes() { return metadata_nodes_; }
   std::deque<StorageNode>& GetStorageNodes() { return storage_nodes_; }
   std::deque<GatewayNode>& GetGatewayNodes() { return gateway_nodes_; }
@@ -42,6 +44,17 @@ class SimulatedCluster {
 
   // Adds a storage server and starts it.
   StorageNode& AddStorageNode();
+  // Starts an empty metadata server that is not yet a member.
+  MetadataNode& AddMetadataNode();
+  // Replaces a member, and updates the address list of the nodes that start later.
+  Status ReplaceMetadataNode(const MetadataNode& old_node, const MetadataNode& new_node);
+
+  // Runs the simulation up to the event that next reaches the coverage mark `name`.
+  Status WaitForMark(const std::string& name, Duration timeout = kRequestTimeout);
+  // Blocks the links between `nodes` and all other nodes.
+  void SplitNetwork(const std::vector<const SimulatedNode*>& nodes);
+  // Blocks the links between `node` and the metadata servers.
+  void PartitionFromMetadata(const SimulatedNode& node);
 
   // Sends `request` from the host "admin", which retries until the leader answers.
   Task<AdminResult> SendAdminRequest(pb::AdminRequest request);
@@ -58,7 +71,7 @@ class SimulatedCluster {
   // every running metadata server votes and every running gateway is ready.
   Status WaitUntilHealthy(Duration timeout = kHealthTimeout);
 
-  // Checks everything so far: node starts, Paxos agreement and the History.
+  // Checks everything so far: node starts, Paxos agreement, durability and the History.
   Status CheckSafety();
 
  private:
@@ -69,6 +82,7 @@ class SimulatedCluster {
   ClusterConfig config_;
   History history_;
   AgreementChecker agreement_checker_;
+  DurabilityChecker durability_checker_;
   std::deque<MetadataNode> metadata_nodes_;
   std::deque<StorageNode> storage_nodes_;
   std::deque<GatewayNode> gateway_nodes_;

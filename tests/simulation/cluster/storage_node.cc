@@ -4,12 +4,18 @@
 
 namespace petal {
 
-StorageNode::StorageNode(Simulation& simulation, const ClusterConfig& config, size_t index)
+StorageNode::StorageNode(Simulation& simulation, const ClusterConfig& config,
+                         DurabilityChecker& checker, size_t index)
     : SimulatedNode(simulation, config, fmt::format("storage-{}", index)) {
   if (config.rack_count > 0) rack_ = fmt::format("rack-{}", index % config.rack_count);
   drives_.resize(
       simulation.GetRandom().DrawBetween(config.min_drive_count, config.max_drive_count));
-  for (auto& drive : drives_) drive = &GetProcess().AddDrive(config.drive_size);
+  const bool has_own_size = index == 0 && config.first_drive_size != 0;
+  for (auto& drive : drives_) {
+    drive = &GetProcess().AddDrive(has_own_size ? config.first_drive_size : config.drive_size);
+    drive->SetDurabilityObserver(
+        [&checker, index](ByteSpan block) { checker.RecordDurableBlock(index, block); });
+  }
 }
 
 StorageNode::Image StorageNode::SaveImage() const {
@@ -51,6 +57,8 @@ Task<> StorageNode::OpenStoresAndServe() {
     }
   }
   if (devices.empty()) co_return;
+  stores_.clear();
+  for (const StorageDevice& device : devices) stores_.push_back(device.store.get());
   StorageOptions options = GetConfig().storage;
   options.cluster = GetConfig().cluster;
   options.name = GetName();

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "simulation/checker/durability_checker.h"
 #include "simulation/cluster/simulated_node.h"
 
 namespace petal {
@@ -11,7 +12,8 @@ class StorageNode final : public SimulatedNode {
  public:
   using Image = std::vector<DriveImage>;
 
-  StorageNode(Simulation& simulation, const ClusterConfig& config, size_t index);
+  StorageNode(Simulation& simulation, const ClusterConfig& config, DurabilityChecker& checker,
+              size_t index);
 
   const std::vector<SimulatedDrive*>& GetDrives() const { return drives_; }
 
@@ -27,6 +29,10 @@ class StorageNode final : public SimulatedNode {
 
   // Null until the stores are open.
   StorageServer* GetServer() const { return server_.lock().get(); }
+  // The block stores of the running server; empty if GetServer is null.
+  std::span<const BlockStore* const> GetStores() const {
+    return std::span(stores_).first(server_.expired() ? 0 : stores_.size());
+  }
 
  private:
   void Launch() override;
@@ -34,6 +40,7 @@ class StorageNode final : public SimulatedNode {
 
   std::string rack_;
   std::vector<SimulatedDrive*> drives_;
+  std::vector<const BlockStore*> stores_;
   bool is_damaged_ = false;
   std::weak_ptr<StorageServer> server_;
 };

@@ -120,6 +120,7 @@ void SimulatedDrive::LosePower() {
             std::copy_n(&old_block[offset], kSectorSize, &(*block)[offset]);
         }
       }
+      on_durable_(*write.data);
       durable_blocks_[block_index] = std::move(block);
     }
   }
@@ -175,6 +176,9 @@ bool SimulatedDrive::ExecuteWrite(uint64_t id, const Operation& operation) {
   counters_.written_bytes += data.size();
   if (random_.DrawChance(options_.lost_write_probability)) {
     ++counters_.lost_write_count;
+    for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {
+      on_durable_(data.subspan(offset, kBlockSize));
+    }
     return true;
   }
   uint64_t block_index = operation.offset / kBlockSize;
@@ -204,6 +208,7 @@ bool SimulatedDrive::ExecuteFlush(uint64_t id, const Operation& operation) {
     std::vector<CachedWrite>& writes = entry->second;
     const auto newest = std::find_if(writes.rbegin(), writes.rend(), is_covered);
     if (newest != writes.rend()) {
+      for (auto write = newest; write != writes.rend(); ++write) on_durable_(*write->data);
       durable_blocks_[entry->first] = newest->data;
       writes.erase(writes.begin(), newest.base());
     }

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <array>
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -56,6 +57,11 @@ class SimulatedDrive {
   uint64_t GetSize() const { return size_; }
   DriveOptions& GetOptions() { return options_; }
   const DriveCounters& GetCounters() const { return counters_; }
+
+  // `observer` gets each block that becomes durable, or that a lost write claims to have stored.
+  void SetDurabilityObserver(std::function<void(ByteSpan)> observer) {
+    on_durable_ = std::move(observer);
+  }
 
   // While hung, operations neither take effect nor complete.
   void SetHung(bool is_hung);
@@ -113,6 +119,7 @@ class SimulatedDrive {
   const uint64_t size_;
   DriveOptions options_;
   DriveCounters counters_;
+  std::function<void(ByteSpan)> on_durable_ = [](ByteSpan) {};
   DriveImage durable_blocks_;
   absl::btree_map<uint64_t, std::vector<CachedWrite>> cache_;  // By block index, oldest first.
   std::set<uint64_t> unreadable_blocks_;

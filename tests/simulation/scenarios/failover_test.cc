@@ -23,7 +23,7 @@ TEST_F(FailoverTest, RequestWaitsWhileNoCopyIsReachable) {
 
 TEST_F(FailoverTest, ForcedOutGatewayNeitherWritesNorReadsStaleData) {
   GetGateway(0).Pause();
-  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true"));
+  ASSERT_OK(ForceTakeover());
   ASSERT_OK(WriteDisk(1));
   GetGateway(0).Start();
   ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {RequestKind::kRead}));

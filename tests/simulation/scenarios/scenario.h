@@ -1,8 +1,11 @@
 #pragma once
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "base/coverage.h"
 #include "simulation/cluster/simulated_cluster.h"
+#include "simulation/environment/simulated_network.h"
 
 // `expression` is a Status or a StatusOr.
 #define ASSERT_OK(expression) ASSERT_EQ(::petal::GetStatus(expression), ::absl::OkStatus())
@@ -22,15 +25,18 @@ class Scenario : public ::testing::Test {
  protected:
   static constexpr uint64_t kDiskSize = 2 * kMiB;
 
-  explicit Scenario(const ClusterConfig& config = {}) : cluster_(simulation_, config) {}
+  explicit Scenario(const ClusterConfig& config = {}, int slot_count = 4)
+      : cluster_(simulation_, config), slot_count_(slot_count) {}
 
   void SetUp() override {
     ASSERT_OK(cluster_.WaitUntilHealthy());
     ASSERT_OK(cluster_.CallAdmin(
-        "create_disk", "name: 'disk' slot_count: 4 size_bytes: " + std::to_string(kDiskSize)));
+        "create_disk",
+        fmt::format("name: 'disk' slot_count: {} size_bytes: {}", slot_count_, kDiskSize)));
     ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
     ASSERT_OK(WriteDisk());
     ASSERT_OK(cluster_.WaitUntilHealthy());
+    GetCoverageCounts().clear();
   }
 
   void TearDown() override { ASSERT_OK(cluster_.CheckSafety()); }
@@ -47,8 +53,29 @@ class Scenario : public ::testing::Test {
     return cluster_.RunRequest(GetGateway(gateway_index), name, {RequestKind::kRead, 0, kDiskSize});
   }
 
+  // Makes gateway-1 the owner.
+  Status ForceTakeover() {
+    return GetStatus(
+        cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true"));
+  }
+
+  // Creates "disk@NAME" and attaches it to gateway-0.
+  Status CreateSnapshot(const std::string& name) {
+    PETAL_RETURN_IF_ERROR(
+        GetStatus(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: '" + name + "'")));
+    return GetStatus(
+        cluster_.CallAdmin("attach_disk", "name: 'disk@" + name + "' gateway: 'gateway-0'"));
+  }
+
+  // Returns whether the coverage mark `name` was reached after SetUp.
+  static bool HasReached(const std::string& name) { return GetCoverageCounts()[name] != 0; }
+
   Simulation simulation_{1};
+  SimulatedNetwork& network_ = simulation_.GetNetwork();
   SimulatedCluster cluster_;
+
+ private:
+  const int slot_count_;
 };
 
 }  // namespace petal

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "simulation/checker/history.h"
+
+namespace petal {
+
+// Checks P1 and P7 at the time of each acknowledgement, from what the drives have flushed. It needs
+// no later fault to expose an early acknowledgement, and trusts no state of the servers.
+class DurabilityChecker {
+ public:
+  // The number of servers on which a write must be durable when it is acknowledged; at first 1.
+  void SetRequiredCopyCount(int count) { required_copy_count_ = count; }
+
+  // A drive of storage server `server_index` has made `block` durable.
+  void RecordDurableBlock(size_t server_index, ByteSpan block);
+
+  // Checks the whole blocks of the write `id`, which has just been acknowledged.
+  void CheckWrite(const History& history, RequestId id, const DiskRequest& request);
+
+  const Status& GetViolation() const { return violation_; }
+
+ private:
+  int required_copy_count_ = 1;
+  // The first word of a block identifies its write and offset. Bit i stands for server i.
+  absl::flat_hash_map<uint64_t, uint64_t> server_masks_;
+  Status violation_;
+};
+
+}  // namespace petal

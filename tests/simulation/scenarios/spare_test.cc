@@ -1,0 +1,69 @@
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+using SpareTest = MirrorScenarioWithServers<4>;
+
+TEST_F(SpareTest, SecondSpareDoesNotCoverTheWritesOfTheFirst) {
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  StorageNode* first_spare = FindReplica("spare");
+  first_spare->Kill();
+  ASSERT_OK(RunRequest({RequestKind::kWrite, kBlockSize}));
+  ASSERT_NE(FindReplica("spare"), nullptr);
+  ASSERT_NE(FindReplica("spare"), first_spare);
+  left_->PowerOff();
+  ASSERT_OK(cluster_.WaitForMark("metadata.silent_failure"));
+  right_->Start();
+  EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDeadlineExceeded);
+  ASSERT_OK(ReadEachCopy());
+}
+
+TEST_F(SpareTest, InterruptedMergeLeavesNoDataOfAnUnacknowledgedWrite) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteDisk());
+  StorageNode& spare = *FindReplica("spare");
+  // The second write exceeds the network's window, so it arrives well after the first.
+  ASSERT_OK(WriteToOneReplica(spare, *left_, {RequestKind::kWrite, 2 * kStripeSize}));
+  ASSERT_OK(WriteToOneReplica(spare, *left_, {RequestKind::kWrite, 0, kStripeSize}));
+  left_->Kill();
+  network_.Heal();
+  simulation_.RunFor(1s);
+  right_->Start();
+  ASSERT_OK(cluster_.WaitForMark("repair.merge"));
+  simulation_.RunFor(30ms);
+  spare.Kill();
+  ASSERT_FALSE(GetProgress(*right_).IsComplete());
+
+  left_->Start();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return GetProgress(*right_).join_epoch != 0; }, 30s));
+  CrashOwner();
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(ReadEachCopy(1));
+  EXPECT_TRUE(HasReached("storage.discard_merge"));
+}
+
+class ShortChangeLogTest : public MirrorScenario {
+ protected:
+  ShortChangeLogTest() : MirrorScenario({.storage_count = 3, .storage = {.max_change_count = 4}}) {}
+};
+
+TEST_F(ShortChangeLogTest, SpareCoversAfterItsChangeLogOverflowed) {
+  ASSERT_OK(TakeOffline(*right_));
+  for (uint64_t block = 0; block < 20; ++block) {
+    const RequestKind kind = block % 3 == 0 ? RequestKind::kWriteZeroes : RequestKind::kWrite;
+    ASSERT_OK(RunRequest({kind, block * kBlockSize}));
+  }
+  simulation_.RunFor(6s);
+  const ReplicaProgress spare_progress = GetProgress(*FindReplica("spare"));
+  ASSERT_GT(spare_progress.horizon, spare_progress.run_start);
+  left_->Kill();
+  right_->Start();
+  ASSERT_OK(ReadDisk());
+  EXPECT_TRUE(HasReached("repair.merge"));
+}
+
+}  // namespace
+}  // namespace petal

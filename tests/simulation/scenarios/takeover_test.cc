@@ -1,0 +1,89 @@
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+using TakeoverTest = MirrorScenarioWithServers<2>;
+
+TEST_F(TakeoverTest, UnacknowledgedWriteOfASyncingReplicaReachesBothCopies) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteDisk());
+  right_->Start();
+  ASSERT_OK(cluster_.WaitForMark("repair.delta"));
+  simulation_.RunFor(10ms);
+  ASSERT_OK(WriteToOneReplica(*right_, *left_));
+  ASSERT_EQ(GetState(*right_), "syncing");
+  CrashOwner();
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(ReadEachCopy(1));
+  EXPECT_TRUE(HasReached("repair.replay_tail"));
+}
+
+TEST_F(TakeoverTest, UnacknowledgedWriteOfAnAbsentReplicaIsReverted) {
+  ASSERT_OK(WriteToOneReplica(*right_, *left_));
+  CrashOwner();
+  right_->Kill();
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(ReadDisk(1));
+  ASSERT_OK(ReadEachCopy(1));
+  EXPECT_TRUE(HasReached("repair.own_changes"));
+}
+
+TEST_F(TakeoverTest, DelayedWriteOfTheDeposedOwnerIsRefused) {
+  ASSERT_OK(WriteToOneReplica(*left_, *right_));
+  GetGateway(0).Pause();
+  cluster_.PartitionFromMetadata(GetGateway(0));
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(WriteDisk(1));
+  ASSERT_TRUE(HasReached("repair.replay_tail"));
+  const Version version = GetProgress(*right_).last;
+  network_.UnblockLink(GetGateway(0).GetName(), right_->GetName());
+  GetGateway(0).Start();
+  ASSERT_OK(cluster_.WaitForMark("client.stale_epoch"));
+  EXPECT_EQ(GetProgress(*right_).last, version);
+  ASSERT_OK(ReadEachCopy(1));
+}
+
+TEST_F(TakeoverTest, ReadsNeverReturnAWriteThatReachedOneReplicaAndIsLost) {
+  // Reads alternate between the replicas. The loser of the hedge is still in flight below.
+  network_.BlockLink(GetGateway(0).GetName(), left_->GetName());
+  for (int count = 0; count < 4; ++count) ASSERT_OK(RunRequest(kReadFirstBlock));
+  ASSERT_TRUE(HasReached("client.hedge"));
+  ASSERT_OK(WriteToOneReplica(*right_, *left_));
+  EXPECT_EQ(RunRequest(kReadFirstBlock, 20ms).code(), StatusCode::kDeadlineExceeded);
+  CrashOwner();
+  right_->PowerOff();
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(ReadDisk(1));
+  ASSERT_OK(ReadEachCopy(1));
+}
+
+TEST_F(TakeoverTest, SealedServerRestartsWhileTheMetadataServersAreDown) {
+  cluster_.PartitionFromMetadata(GetGateway(0));
+  cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true", 0s)
+      .IgnoreError();
+  ASSERT_OK(cluster_.WaitForMark("metadata.lease_wait"));
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.PowerOff();
+  for (StorageNode* node : {left_, right_}) {
+    node->Kill();
+    node->Start();
+  }
+  EXPECT_EQ(RunRequest(kWriteFirstBlock, 5s).code(), StatusCode::kDeadlineExceeded);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  ASSERT_OK(ReadEachCopy(1));
+}
+
+TEST_F(TakeoverTest, RevokedOwnerReissuesItsWritesIfNoOtherGatewayWrote) {
+  ASSERT_OK(WriteToOneReplica(*left_, *right_));
+  network_.Isolate(GetGateway(0).GetName());
+  ASSERT_OK(TakeOffline(*right_));
+  right_->Start();
+  ASSERT_OK(cluster_.WaitForMark("metadata.revoke_owner"));
+  simulation_.RunFor(5s);
+  network_.Heal();
+  ASSERT_OK(ReadEachCopy());
+  EXPECT_TRUE(HasReached("client.reissue_writes"));
+}
+
+}  // namespace
+}  // namespace petal
