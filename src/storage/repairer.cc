@@ -71,8 +71,12 @@ Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Version run_start, bool is
 }
 
 Task<StatusOr<Repairer::Batch>> Repairer::Fetch(std::span<const BlockRange> ranges) {
+  // New records take space before the old ones are freed, which a full device has only in reserve.
+  const uint64_t reserve_block_count =
+      store_.GetBlocks().GetUsage().capacity_bytes / kBlockSize / 64;
   const uint64_t max_record_count = store_.GetRepairBudget().GetTransferSize(
-      RepairBudget::Direction::kWrite, context_.options.repair_batch_records);
+      RepairBudget::Direction::kWrite,
+      std::min(context_.options.repair_batch_records, reserve_block_count));
   ranges = ranges.first(std::min<size_t>(ranges.size(), max_record_count));
   pb::Request request;
   pb::FetchRecords& fetch = *request.mutable_fetch_records();
