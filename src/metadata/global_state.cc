@@ -7,6 +7,7 @@
 namespace petal {
 namespace {
 
+constexpr size_t kMaxTermCount = 4096;
 constexpr size_t kMaxKeyCount = 4096;
 constexpr size_t kMaxEventCount = 1000;
 
@@ -222,6 +223,21 @@ void GlobalState::ActivateSegment(SegmentId id, SegmentConfig config) {
 void GlobalState::RememberKey(uint64_t idempotency_key) {
   idempotency_keys.push_back(idempotency_key);
   if (idempotency_keys.size() > kMaxKeyCount) idempotency_keys.pop_front();
+}
+
+bool GlobalState::IsOnHistory(const pb::EpochStamp& stamp) const {
+  if (stamp.epoch() > epoch) return false;
+  const auto next = std::ranges::upper_bound(terms, stamp.epoch(), {}, &pb::EpochStamp::epoch);
+  return next == terms.begin() || std::prev(next)->term_id() == stamp.term_id();
+}
+
+void GlobalState::BeginEpoch(uint64_t term_id) {
+  ++epoch;
+  if (!terms.empty() && terms.back().term_id() == term_id) return;
+  if (terms.size() == kMaxTermCount) terms.pop_front();
+  pb::EpochStamp& term = terms.emplace_back();
+  term.set_epoch(epoch);
+  term.set_term_id(term_id);
 }
 
 void GlobalState::AddEvent(std::string text) {

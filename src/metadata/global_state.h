@@ -92,6 +92,8 @@ struct GlobalState {
   // Of the latest administration requests that succeeded.
   std::deque<uint64_t> idempotency_keys;
   std::deque<pb::Event> events;
+  // The first epoch of each of the latest terms, ascending.
+  std::deque<pb::EpochStamp> terms;
 
   // Indexes.
   std::map<std::string, ServerId> server_ids;
@@ -119,6 +121,8 @@ struct GlobalState {
   const pb::ServerRecord& GetServerOf(StoreId store) const;
   bool HoldsData(StoreId store) const;
   bool HasSeenKey(uint64_t idempotency_key) const;
+  // Returns false if `stamp` is provably not a point of this state's history.
+  bool IsOnHistory(const pb::EpochStamp& stamp) const;
 
   void PutServer(const pb::ServerRecord& record);
   void RemoveServer(ServerId id);
@@ -131,6 +135,8 @@ struct GlobalState {
   void RemoveDisk(DiskId id);
   void ActivateSegment(SegmentId id, SegmentConfig config);
   void RememberKey(uint64_t idempotency_key);
+  // Advances the epoch for a command of the term `term_id`.
+  void BeginEpoch(uint64_t term_id);
   void AddEvent(std::string text);
 };
 

@@ -106,6 +106,7 @@ std::string SaveState(const GlobalState& state) {
   snapshot.mutable_idempotency_keys()->Add(state.idempotency_keys.begin(),
                                            state.idempotency_keys.end());
   snapshot.mutable_events()->Add(state.events.begin(), state.events.end());
+  snapshot.mutable_terms()->Add(state.terms.begin(), state.terms.end());
   return snapshot.SerializeAsString();
 }
 
@@ -142,6 +143,7 @@ GlobalState RestoreState(std::string_view bytes) {
   state.idempotency_keys.assign(snapshot.idempotency_keys().begin(),
                                 snapshot.idempotency_keys().end());
   state.events.assign(snapshot.events().begin(), snapshot.events().end());
+  state.terms.assign(snapshot.terms().begin(), snapshot.terms().end());
   return state;
 }
 

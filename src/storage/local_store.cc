@@ -57,6 +57,7 @@ pb::RegisterServer::Store LocalStore::DescribeBoot() const {
   message.set_label(device_.label);
   message.set_capacity_bytes(GetBlocks().GetUsage().capacity_bytes);
   message.set_was_registered(properties_.highest_epoch() != 0);
+  *message.mutable_last_update() = properties_.last_update();
   message.set_boot_id(properties_.boots().rbegin()->id());
   message.mutable_earlier_boots()->Add(properties_.boots().begin(), properties_.boots().end() - 1);
   return message;
@@ -69,6 +70,13 @@ void LocalStore::SetRegistration(StoreId id, Epoch incarnation) {
   properties_.mutable_boots()->DeleteSubrange(0, properties_.boots_size() - 1);
   properties_.set_highest_epoch(std::max(properties_.highest_epoch(), incarnation));
   SaveProperties();
+}
+
+void LocalStore::RecordUpdate(const pb::MapUpdate& update, bool affects_store) {
+  if (id_ == 0) return;
+  properties_.mutable_last_update()->set_epoch(update.epoch());
+  properties_.mutable_last_update()->set_term_id(update.term_id());
+  if (affects_store) SaveProperties();
 }
 
 void LocalStore::SaveProperties() { GetBlocks().SetProperties(properties_.SerializeAsString()); }

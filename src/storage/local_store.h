@@ -45,6 +45,9 @@ class LocalStore {
   // 0 until the store is registered. It serves nothing before.
   StoreId GetId() const { return id_; }
   Epoch GetIncarnation() const { return incarnation_; }
+  // Records the position of `update` in the history of the global state: ahead of any later write
+  // if `affects_store`, otherwise lazily.
+  void RecordUpdate(const pb::MapUpdate& update, bool affects_store);
   Epoch GetHighestEpoch() const { return properties_.highest_epoch(); }
 
   // Returns null if the store has no view of `segment`.

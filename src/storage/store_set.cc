@@ -45,6 +45,7 @@ void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
     for (const ReplicaEntry& entry : view.config.replicas) listed[entry.store].insert(view.id);
   }
   for (const auto& store : stores_) {
+    store->RecordUpdate(update, listed.contains(store->GetId()));
     if (update.is_complete()) store->DeleteUnlisted(listed[store->GetId()], update.epoch());
     for (const DiskId disk : update.deleted_disks()) store->DeleteDisk(disk);
   }

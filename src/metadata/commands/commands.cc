@@ -118,7 +118,7 @@ StatusOr<Mutation> PrepareAdminCommand(const GlobalState& state,
 
 pb::CommandResult ApplyCommand(GlobalState& state, const pb::Command& command) {
   RequireKnownFormat(command.format_version());
-  ++state.epoch;
+  state.BeginEpoch(command.term_id());
   state.command_time_ms = command.unix_time_ms();
   pb::CommandResult result;
   result.set_epoch(state.epoch);

@@ -15,6 +15,7 @@ constexpr size_t kMaxBatchSize = 2048;
 void CommandLog::Propose(pb::Command command, ResultCallback on_done) {
   if (!halt_reason_.ok()) return on_done(halt_reason_);
   command.set_format_version(kStateFormatVersion);
+  command.set_term_id(term_id_);
   if (get_unix_time_ms_) command.set_unix_time_ms(get_unix_time_ms_());
   log_.Propose(command.SerializeAsString(),
                [on_done = std::move(on_done)](const StatusOr<std::string>& bytes) {

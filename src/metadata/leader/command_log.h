@@ -47,6 +47,7 @@ class CommandLog {
   Node& node_;
   paxos::ReplicatedLog& log_;
   std::function<int64_t()> get_unix_time_ms_;
+  const uint64_t term_id_ = node_.loop.GetRandom();
   Status halt_reason_;
   pb::Command batch_;
   std::vector<std::function<void(Epoch)>> batch_callbacks_;

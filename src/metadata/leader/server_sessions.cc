@@ -56,12 +56,17 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
                                           pb::RegisterServer request) {
   const GlobalState& state = context_.state;
   PETAL_CO_RETURN_IF_ERROR(co_await context_.log.ConfirmLeadership());
-  if (request.highest_epoch() > state.epoch && context_.log.GetHaltReason().ok()) {
+  const bool is_behind =
+      request.highest_epoch() > state.epoch ||
+      std::ranges::any_of(request.stores(), [&](const pb::RegisterServer::Store& store) {
+        return !state.IsOnHistory(store.last_update());
+      });
+  if (is_behind && context_.log.GetHaltReason().ok()) {
     MarkCovered("metadata.leader_behind");
     context_.log.Halt(absl::FailedPreconditionError(
-        fmt::format("the global state has epoch {}, but {} has seen epoch {}; restore the newest "
-                    "data of the metadata servers",
-                    state.epoch, request.name(), request.highest_epoch())));
+        fmt::format("the global state lacks changes that {} has seen; restore the newest data of "
+                    "the metadata servers",
+                    request.name())));
     spdlog::critical("{}", GetMessage(context_.log.GetHaltReason()));
   }
   PETAL_CO_RETURN_IF_ERROR(context_.log.GetHaltReason());
@@ -207,6 +212,7 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
   pb::Request request;
   pb::MapUpdate& update = *request.mutable_map_update();
   update.set_epoch(state.epoch);
+  if (!state.terms.empty()) update.set_term_id(state.terms.back().term_id());
   update.set_is_complete(is_complete);
   for (const SegmentId id : std::exchange(session.changed_segments, {})) {
     session.changed_disks.insert(id.disk);
