@@ -25,7 +25,7 @@ Figures = dict[str, float]
 BLOCK_BYTES = 4096
 REQUESTS = "storage_requests_total"
 BUSY_SECONDS = "device_busy_seconds_total"
-_SKEW_ARGUMENTS = ["--hot-share=0.4", "--zipf=0.8"]
+_SKEW_ARGUMENTS = ["--hot-share=0.4", "--zipf=0.6"]
 _INTERVAL_SECONDS = 0.25
 
 

@@ -24,7 +24,9 @@ void WriteSet::SetView(const SegmentView& view) {
     for (const Member& old : old_members) {
       const bool is_same =
           old.entry.store == entry.store && old.entry.incarnation == entry.incarnation;
-      if (is_same && is_same_generation) member.lease_expiry = old.lease_expiry;
+      // A lease that the gateway granted itself does not cover a member's promotion.
+      const bool is_lease_valid = old.has_accepted || old.entry == entry;
+      if (is_same && is_same_generation && is_lease_valid) member.lease_expiry = old.lease_expiry;
     }
     // A new member counts in a takeover only after this gateway has contacted it, which is later
     // than now, so reads need not wait for its first reply.

@@ -199,9 +199,10 @@ Task<Status> Repairer::RetryWhileBusy(absl::FunctionRef<Status()> mutate) {
 Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
   const ReplicaProgress& own = replica_.GetProgress();
   const Version position = batch.progress.last;
-  const bool is_usable = (batch.progress.IsComplete() || mode == Mode::kMerge) &&
-                         position.generation == own.last.generation && position >= own.run_start &&
-                         position >= own.horizon;
+  const bool is_usable =
+      (mode == Mode::kMerge ? batch.progress.HoldsOnlyRun() : batch.progress.IsComplete()) &&
+      position.generation == own.last.generation && position >= own.run_start &&
+      position >= own.horizon;
   if (!is_usable) return absl::AbortedError("the source is behind this replica");
 
   if (own.HoldsOnlyRun()) {
