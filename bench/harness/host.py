@@ -34,6 +34,12 @@ def get_cpu_seconds(pid: int) -> float:
     return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
 
 
+def get_peak_memory_mib(pid: int) -> float:
+    """Returns the highest resident set size that a process has had."""
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) / 1024
+
+
 def describe_hardware(data_directory: Path) -> str:
     """Names the processor, memory, kernel and the file system of `data_directory`."""
     models = (line.partition(":")[2].strip()
