@@ -1,7 +1,5 @@
 #include "blockstore/block_allocator.h"
 
-#include "base/prototype.h"
-
 namespace petal::blockstore {
 
 BlockAllocator::BlockAllocator(uint64_t begin, uint64_t end)
@@ -39,7 +37,6 @@ Location BlockAllocator::Allocate() {
 }
 
 void BlockAllocator::Free(Location location) {
-  if (kWritesInPlace) return;
   const size_t region_index = location / kRegionSize;
   PETAL_CHECK(!regions_[region_index].Contains(location % kRegionSize));
   regions_[region_index].Add(location % kRegionSize);

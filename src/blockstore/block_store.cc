@@ -5,7 +5,6 @@
 #include <map>
 
 #include "base/coverage.h"
-#include "base/prototype.h"
 #include "blockstore/block_reader.h"
 #include "blockstore/checkpointer.h"
 #include "blockstore/index_queries.h"
@@ -141,10 +140,8 @@ class LoggedBlockStore final : public BlockStore {
     AppendValues(record_, blocks);
     for (uint64_t i = 0; i < count; ++i) {
       const ByteSpan block = data.subspan(i * kBlockSize, kBlockSize);
-      AppendValues(record_,
-                   IndexEntry{kWritesInPlace ? StoreInPlace(segment, first_block + i, count, block)
-                                             : StoreBlock(block),
-                              ComputeDataChecksum(segment, first_block + i, block)});
+      AppendValues(record_, IndexEntry{StoreBlock(block),
+                                       ComputeDataChecksum(segment, first_block + i, block)});
     }
     CommitRecord();
     return absl::OkStatus();
@@ -244,28 +241,6 @@ class LoggedBlockStore final : public BlockStore {
  private:
   const BlockIndex& GetIndex(SegmentId segment) const { return state_.GetReplica(segment).index; }
 
-  // A write of at least a chunk skips the journal, as if it went to a new chunk.
-  Location StoreInPlace(SegmentId segment, uint64_t block, uint64_t write_block_count,
-                        ByteSpan data) {
-    constexpr uint64_t kChunkBlockCount = 16;
-    constexpr uint64_t kJournalBlockCount = 16384;
-    const Location journal = store_->superblock.GetFirstDataLocation();
-    const uint64_t chunk =
-        chunks_.try_emplace({segment.disk, segment.index, block / kChunkBlockCount}, chunks_.size())
-            .first->second;
-    const Location location =
-        journal + kJournalBlockCount + chunk * kChunkBlockCount + block % kChunkBlockCount;
-    InPlaceWriter& writer = log_.GetInPlaceWriter();
-    if (write_block_count >= kChunkBlockCount && !writer.IsWriting(location)) {
-      writer.DiscardBlock(location);
-      log_.AddData(location, data);
-    } else {
-      log_.AddData(journal + journal_position_++ % kJournalBlockCount, data);
-      writer.AddBlock(location, data);
-    }
-    return location;
-  }
-
   Location StoreBlock(ByteSpan block) {
     const Location location = store_->allocator.Allocate();
     log_.AddData(location, block);
@@ -313,8 +288,6 @@ class LoggedBlockStore final : public BlockStore {
   Checkpointer checkpointer_;
   BlockReader reader_;
   SpaceManager space_;
-  absl::flat_hash_map<std::tuple<uint32_t, uint32_t, uint64_t>, uint64_t> chunks_;
-  uint64_t journal_position_ = 0;
   ByteVector record_;
   std::map<SegmentId, uint64_t> collection_cursors_;  // The next block to examine.
   Timer collection_timer_;

@@ -54,7 +54,6 @@ void LogWriter::AddData(Location location, ByteSpan block) {
 }
 
 ByteSpan LogWriter::FindPendingData(Location location) const {
-  if (const ByteSpan block = in_place_.FindBlock(location); !block.empty()) return block;
   const auto pending = pending_data_.find(location);
   return pending == pending_data_.end() ? ByteSpan() : ByteSpan(pending->second, kBlockSize);
 }

@@ -8,7 +8,6 @@
 
 #include "blockstore/block_store.h"
 #include "blockstore/byte_codec.h"
-#include "blockstore/in_place_writer.h"
 #include "blockstore/write_buffer.h"
 
 namespace petal::blockstore {
@@ -34,7 +33,6 @@ class LogWriter {
   // The state that the open batch's commit block will hold.
   CheckpointState& GetCheckpointState() { return open_commit_.checkpoint; }
 
-  InPlaceWriter& GetInPlaceWriter() { return in_place_; }
   void AppendRecord(ByteSpan record);
   void AddData(Location location, ByteSpan block);
   // Returns the block that is still to be written to `location`; empty if there is none.
@@ -71,7 +69,6 @@ class LogWriter {
 
   EventLoop& loop_;
   Device& device_;
-  InPlaceWriter in_place_{device_};
   const Superblock superblock_;
   Status health_;
   Commit durable_commit_;

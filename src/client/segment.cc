@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/coverage.h"
-#include "base/prototype.h"
 
 namespace petal {
 namespace {
@@ -78,10 +77,6 @@ void Segment::HandleReply(const IoReply& reply, ByteSpan payload) {
     case IoOperation::kListExtents:
       return RetryUnless(reader_.HandleReply(member, reply, payload));
     case IoOperation::kWrite:
-      if (kUsesForwarding && member != nullptr) {
-        RetryUnless(writer_.HandleReply(write_set_.GetMembers()[1], reply));
-      }
-      [[fallthrough]];
     case IoOperation::kZero:
       if (member != nullptr) RetryUnless(writer_.HandleReply(*member, reply));
       return;

@@ -66,11 +66,7 @@ Task<> ServerLink::RestoreDirectPath() {
 }
 
 void ServerLink::Send(const IoRequest& request, ByteSpan data) {
-  Send(FrameType::kIoRequest, GetStructBytes(request), data);
-}
-
-void ServerLink::Send(FrameType type, ByteSpan header, ByteSpan data) {
-  channel_->SendFrame(type, header, data);
+  channel_->SendFrame(FrameType::kIoRequest, GetStructBytes(request), data);
   if (outstanding_count_++ != 0) return;
   busy_time_ = node_.loop.GetTime();
   silence_timer_.StartIfIdle(node_.GetTiming().suspicion_timeout / 2, [this] { CheckSilence(); });

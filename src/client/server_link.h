@@ -31,7 +31,6 @@ class ServerLink {
   bool Connect();
   // Only after Connect has returned true.
   void Send(const IoRequest& request, ByteSpan data);
-  void Send(FrameType type, ByteSpan header, ByteSpan data);
   void SendView(const SegmentView& view);
 
   // Changes with every new connection. Never 0.

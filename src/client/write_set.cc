@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/prototype.h"
-
 namespace petal {
 
 // The leader waits a whole period on its own clock, which may run at another rate.
@@ -61,14 +59,6 @@ bool WriteSet::Send(Member& member, IoRequest request, ByteSpan data) {
   request.tag.epoch = view_.config.epoch;
   request.tag.send_time_ns = context_.GetLoop().GetTime().time_since_epoch().count();
   request.watermark = watermark_;
-  if (kUsesForwarding && request.tag.operation == IoOperation::kWrite) {
-    if (&member != members_.data()) return true;
-    ForwardedWrite write{.secondary_store = members_.at(1).entry.store, .request = request};
-    view_.GetAddress(*view_.config.FindReplica(members_[1].entry.store))
-        .copy(write.secondary_address, 27);
-    link.Send(FrameType::kForwardedWrite, GetStructBytes(write), data);
-    return true;
-  }
   link.Send(request, data);
   return true;
 }

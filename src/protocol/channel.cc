@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/coverage.h"
-#include "base/prototype.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -49,25 +48,9 @@ Channel::~Channel() { Close(); }
 void Channel::SendFrame(FrameType type, ByteSpan header, ByteSpan payload) {
   if (!IsOpen()) return;
   const FrameHeader frame{static_cast<uint32_t>(header.size() + payload.size()), type};
-  if (kLinkDelayUs != 0 && (type == FrameType::kIoRequest || type == FrameType::kIoReply ||
-                            type == FrameType::kForwardedWrite)) {
-    std::string bytes(AsStringView(GetStructBytes(frame)));
-    bytes.append(AsStringView(header)).append(AsStringView(payload));
-    delayed_frames_.emplace_back(node_.loop.GetTime() + kLinkDelayUs * 1us, std::move(bytes));
-    return delay_timer_.StartIfIdle(kLinkDelayUs * 1us, [this] { SendDelayedFrames(); });
-  }
   stream_->Write(GetStructBytes(frame));
   stream_->Write(header);
   if (!payload.empty()) stream_->Write(payload);
-}
-
-void Channel::SendDelayedFrames() {
-  const Time now = node_.loop.GetTime();
-  for (; IsOpen() && !delayed_frames_.empty(); delayed_frames_.pop_front()) {
-    const auto& [time, bytes] = delayed_frames_.front();
-    if (time > now) return delay_timer_.Start(time - now, [this] { SendDelayedFrames(); });
-    stream_->Write(AsBytes(bytes));
-  }
 }
 
 void Channel::SendMessage(FrameType type, const google::protobuf::MessageLite& message) {

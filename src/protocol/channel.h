@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -26,7 +25,6 @@ enum class FrameType : uint32_t {
   kIoReply = 6,      // IoReply
   kSegmentView = 7,  // pb::SegmentView
   kPaxos = 8,
-  kForwardedWrite = 9,  // ForwardedWrite
 };
 
 // Precedes each frame's body.
@@ -136,9 +134,6 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
   Channel* relay_partner_ = nullptr;
   // Limits the wait for the peer's hello, and for a goodbye to be sent.
   Timer close_timer_;
-  void SendDelayedFrames();
-  std::deque<std::pair<Time, std::string>> delayed_frames_;
-  Timer delay_timer_{node_.loop};
 };
 
 // Answers one request, at any later time. If it is destroyed first, the caller gets Aborted.

@@ -48,13 +48,6 @@ struct IoRequest {
   uint32_t flags = 0;
 };
 
-// A write for the primary, which answers once both replicas have it.
-struct ForwardedWrite {
-  char secondary_address[28] = {};
-  StoreId secondary_store = 0;
-  IoRequest request;
-};
-
 // A successful kRead is followed by the blocks, and kListExtents by IoExtent structs.
 struct IoReply {
   // The replica accepted the epoch and is not sealed.

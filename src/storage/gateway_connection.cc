@@ -1,10 +1,7 @@
 #include "storage/gateway_connection.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <limits>
 
-#include "base/prototype.h"
 #include "protocol/conversions.h"
 #include "protocol/geometry.h"
 #include "storage/replica.h"
@@ -38,28 +35,7 @@ bool IsValid(const IoRequest& request, ByteSpan data) {
   return false;
 }
 
-// The forwarded writes of this thread, and the first reply to each once it has arrived.
-struct Forwarding {
-  StoreId primary_store = 0;
-  std::optional<IoResult> first_result;
-};
-using ForwardingKey = std::tuple<uint32_t, uint32_t, uint64_t, int64_t>;
-thread_local absl::flat_hash_map<ForwardingKey, Forwarding> forwardings;
-
-ForwardingKey GetKey(const IoTag& tag) {
-  return {tag.segment.disk, tag.segment.index, tag.sequence, tag.send_time_ns};
-}
-
 void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payload = {}) {
-  if (const auto entry = forwardings.find(GetKey(reply.tag)); entry != forwardings.end()) {
-    if (!entry->second.first_result) {
-      entry->second.first_result = reply.result;
-      return;
-    }
-    reply.tag.store = entry->second.primary_store;
-    if (entry->second.first_result != IoResult::kOk) reply.result = IoResult::kRetry;
-    forwardings.erase(entry);
-  }
   if (store != nullptr) {
     if (store->IsPastSoftLimit()) reply.flags |= IoReply::kFullFlag;
     const double load = store->GetLoadMeter().GetLoad(store->GetContext().node.loop.GetTime());
@@ -95,28 +71,6 @@ Status GatewayConnection::HandleFrame(Channel& channel, FrameType type, ByteSpan
     if (!ParseMessage(body, view)) return absl::InvalidArgumentError("malformed segment view");
     stores_.ApplyForwardedView(Decode(view));
     return absl::OkStatus();
-  }
-  if (type == FrameType::kForwardedWrite) {
-    const auto write = LoadStruct<ForwardedWrite>(body);
-    LocalStore* const store = stores_.FindStore(write.request.tag.store);
-    std::shared_ptr<Channel>& secondary = secondaries_[write.secondary_address];
-    if (!secondary) {
-      const Node& own = store->GetContext().node;
-      // The primary connects in the name of the gateway.
-      Node* const node =
-          new Node{own.loop, own.network, own.cluster, pb::ROLE_GATEWAY, channel.GetPeer().name()};
-      secondary = Channel::Connect(*node, write.secondary_address);
-      secondary->SetHandlers({.on_frame = [&channel, store](Channel&, FrameType, ByteSpan reply) {
-        SendReply(channel, store, LoadStruct<IoReply>(reply));
-      }});
-    }
-    forwardings[GetKey(write.request.tag)].primary_store = write.request.tag.store;
-    IoRequest forwarded = write.request;
-    forwarded.tag.store = write.secondary_store;
-    secondary->SendFrame(FrameType::kIoRequest, GetStructBytes(forwarded),
-                         body.subspan(sizeof(write)));
-    type = FrameType::kIoRequest;
-    body = body.subspan(sizeof(write) - sizeof(IoRequest));
   }
   if (type != FrameType::kIoRequest || body.size() < sizeof(IoRequest)) {
     return absl::InvalidArgumentError("unexpected frame");

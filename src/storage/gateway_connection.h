@@ -38,7 +38,6 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
 
   StoreSet& stores_;
   std::weak_ptr<Channel> channel_;
-  std::map<std::string, std::shared_ptr<Channel>> secondaries_;
   size_t pending_bytes_ = 0;
 };
 
