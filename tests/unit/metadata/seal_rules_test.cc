@@ -1,0 +1,115 @@
+#include "metadata/seal_rules.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/metadata/segment_fixture.h"
+
+namespace petal {
+namespace {
+
+class SealRulesTest : public SegmentFixture {
+ protected:
+  // Adds the report of a complete replica whose last write is `sequence` of generation 1.
+  ReplicaReport& AddReport(StoreId store, uint64_t sequence) {
+    return evidence_.reports.emplace_back(
+        ReplicaReport{store, stores_[store].incarnation, {.last = {1, sequence}}});
+  }
+
+  // Adds the report of spare 3, which holds the writes in (first_sequence, last_sequence].
+  void AddSpareReport(uint64_t first_sequence, uint64_t last_sequence) {
+    AddReport(3, last_sequence).progress = {.last = {1, last_sequence},
+                                            .run_start = {1, first_sequence},
+                                            .join_epoch = 10,
+                                            .gap = Gap{.holds_only_run = true}};
+  }
+
+  std::optional<SegmentConfig> BuildConfig() {
+    const std::optional<Requirement> requirement = FindRequirement(facts_, evidence_);
+    return requirement ? BuildSealedConfig(facts_, evidence_, *requirement) : std::nullopt;
+  }
+
+  SealEvidence evidence_;
+};
+
+TEST_F(SealRulesTest, SurvivorContinuesWithACoveringSpare) {
+  stores_[2].liveness = Liveness::kDown;
+  AddReport(1, 5);
+  EXPECT_EQ(FormatReplicas(BuildConfig()), "1:current 2:offline 3:spare");
+  EXPECT_TRUE(BuildConfig().value_or(SegmentConfig()).is_covered);
+}
+
+TEST_F(SealRulesTest, OfflineReplicaServesOnlyAtTheSealedOwnersWatermark) {
+  BypassSecondStore();
+  stores_[1].liveness = Liveness::kDown;
+  AddReport(2, 5);
+  EXPECT_EQ(BuildConfig(), std::nullopt);
+  evidence_.owner_watermark = {1, 6};
+  EXPECT_EQ(BuildConfig(), std::nullopt);
+  evidence_.owner_watermark = {1, 5};
+  EXPECT_EQ(FormatReplicas(BuildConfig()), "1:offline 2:current 3:spare");
+}
+
+TEST_F(SealRulesTest, RolledBackStoreIsNoWitness) {
+  stores_[1].incarnation = stores_[1].trusted_since = 2;
+  AddReport(1, 3);
+  EXPECT_FALSE(FindRequirement(facts_, evidence_).has_value());
+  AddReport(2, 5);
+  EXPECT_EQ(FormatReplicas(BuildConfig()), "1:syncing 2:current");
+}
+
+TEST_F(SealRulesTest, ReplicaBehindAWitnessedWatermarkIsNoWitness) {
+  AddReport(1, 3).witnessed = {1, 4};
+  EXPECT_FALSE(FindRequirement(facts_, evidence_).has_value());
+}
+
+TEST_F(SealRulesTest, SpareThatTheOwnerNeverContactedIsNoWitness) {
+  BypassSecondStore();
+  AddReport(3, 0);
+  EXPECT_FALSE(FindRequirement(facts_, evidence_).has_value());
+}
+
+TEST_F(SealRulesTest, ReplicasMayDifferInPendingWritesOnlyWhileTheOwnerContinues) {
+  AddReport(1, 5);
+  AddReport(2, 7);
+  EXPECT_EQ(FormatReplicas(BuildConfig()), "1:current 2:current");
+  facts_.generation = 2;
+  EXPECT_EQ(FormatReplicas(BuildConfig()), "1:syncing 2:current");
+  EXPECT_EQ(BuildConfig().value_or(SegmentConfig()).base, (Version{1, 7}));
+}
+
+TEST_F(SealRulesTest, ReplayCopiesOnlyUnacknowledgedWrites) {
+  AddReport(1, 5);
+  ReplicaProgress& ahead = AddReport(2, 7).progress;
+  ahead.acknowledged = {1, 5};
+  const std::vector<CatchUpStep> steps = PlanReplays(facts_, evidence_);
+  ASSERT_EQ(steps.size(), 1);
+  EXPECT_EQ(std::tie(steps[0].store, steps[0].source, steps[0].target),
+            std::tuple(1U, 2U, Version{1, 7}));
+  ahead.acknowledged = {1, 6};
+  EXPECT_TRUE(PlanReplays(facts_, evidence_).empty());
+}
+
+TEST_F(SealRulesTest, MergeNeedsASpareWhoseRunStartsWithinTheReplicasData) {
+  BypassSecondStore();
+  AddReport(2, 5);
+  AddSpareReport(5, 9);
+  EXPECT_EQ(BuildConfig(), std::nullopt);
+  EXPECT_EQ(PlanMerges(evidence_, {{1, 9}}).size(), 1);
+  EXPECT_TRUE(PlanMerges(evidence_, {{1, 10}}).empty());
+  evidence_.reports.pop_back();
+  AddSpareReport(6, 9);
+  EXPECT_TRUE(PlanMerges(evidence_, {{1, 9}}).empty());
+}
+
+TEST_F(SealRulesTest, RecoveryPrefersCompleteOldDataToASparesRecentWrites) {
+  BypassSecondStore();
+  facts_.generation = 2;
+  AddReport(2, 5);
+  AddSpareReport(6, 9);
+  const SegmentConfig config = BuildRecoveredConfig(facts_, evidence_).value_or(SegmentConfig());
+  EXPECT_EQ(FormatReplicas(config), "2:current 1:syncing");
+  EXPECT_EQ(config.reset_generation, 2);
+}
+
+}  // namespace
+}  // namespace petal

@@ -1,0 +1,62 @@
+#include "metadata/segment_rules.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/metadata/segment_fixture.h"
+
+namespace petal {
+namespace {
+
+using SegmentRulesTest = SegmentFixture;
+
+TEST_F(SegmentRulesTest, SealIsNeededAfterAFailureARestartOrAChangeOfOwner) {
+  EXPECT_FALSE(NeedsSeal(facts_));
+  EXPECT_EQ(PlanChange(facts_), std::nullopt);
+  stores_[2].liveness = Liveness::kUnknown;
+  EXPECT_FALSE(NeedsSeal(facts_));
+  stores_[2].liveness = Liveness::kDown;
+  EXPECT_TRUE(NeedsSeal(facts_));
+  stores_[2] = {.server = 2, .incarnation = 2, .liveness = Liveness::kUp};
+  EXPECT_TRUE(NeedsSeal(facts_));
+  stores_[2].incarnation = 1;
+  facts_.generation = 2;
+  EXPECT_TRUE(NeedsSeal(facts_));
+}
+
+TEST_F(SegmentRulesTest, AvoidedStoreIsBypassedOnlyIfAnotherCanServe) {
+  stores_[1].is_avoided = true;
+  EXPECT_TRUE(NeedsSeal(facts_));
+  BypassSecondStore();
+  EXPECT_FALSE(NeedsSeal(facts_));
+}
+
+TEST_F(SegmentRulesTest, SpareStaysUntilTheReturningStoreHasSyncedUnderItsJoinEpoch) {
+  BypassSecondStore();
+  EXPECT_EQ(PlanChange(facts_), std::nullopt);
+  stores_[2].liveness = Liveness::kUp;
+  EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:syncing 3:spare");
+  config_.replicas[1] = {2, ReplicaState::kSyncing, 1, 12};
+  stores_[2].synced_join_epoch = 11;
+  EXPECT_EQ(PlanChange(facts_), std::nullopt);
+  stores_[2].synced_join_epoch = 12;
+  EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:current");
+}
+
+TEST_F(SegmentRulesTest, MigrationDropsTheSourceWhenItPromotesTheTarget) {
+  facts_.homes = {1, 3};
+  EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:current 3:syncing");
+  config_.replicas.push_back({3, ReplicaState::kSyncing, 1, 11});
+  stores_[3].synced_join_epoch = 11;
+  EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 3:current");
+}
+
+TEST_F(SegmentRulesTest, SpareCopiesEverythingAfterALongAbsenceUnlessItCovers) {
+  BypassSecondStore();
+  stores_[2].is_long_down = true;
+  EXPECT_EQ(PlanChange(facts_), std::nullopt);
+  config_.is_covered = false;
+  EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:offline 3:syncing");
+}
+
+}  // namespace
+}  // namespace petal
