@@ -27,5 +27,11 @@ add_executable(petal_simulator main.cc)
 target_link_libraries(petal_simulator PRIVATE petal_simulated_cluster petal_seed_pool CLI11::CLI11)
 
 add_test(NAME scenario_test COMMAND scenario_test)
-add_test(NAME simulator_seeds COMMAND petal_simulator --seeds 1-100)
+add_test(NAME simulator_seeds COMMAND petal_simulator --seeds 1-100 --require-marks
+         client.damaged_replica client.hedge client.hold_for_cut client.no_space
+         client.reissue_writes metadata.accept_data_loss metadata.expel metadata.lease_wait
+         metadata.owner_sealed metadata.store_rolled_back paxos.member_replaced repair.full_copy
+         repair.merge repair.newer_write repair.own_changes repair.replay_tail repair.restore
+         storage.behind_watermark storage.change_log_overflow storage.discard_merge
+         storage.out_of_space)
 add_test(NAME simulator_replay COMMAND petal_simulator --seeds 101-108 --check-replay)

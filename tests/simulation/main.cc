@@ -1,6 +1,7 @@
 // petal_simulator: runs whole clusters under seeded faults; see docs/simulator.md.
 
 #include <fmt/core.h>
+#include <malloc.h>
 
 #include <CLI/CLI.hpp>
 #include <cstdlib>
@@ -16,6 +17,7 @@ struct Options {
   uint64_t last_seed = 1;
   size_t job_count = std::max(1U, std::thread::hardware_concurrency());
   bool check_replay = false;
+  std::vector<std::string> required_marks;
 };
 
 int RunSeeds(const Options& options) {
@@ -42,6 +44,11 @@ int RunSeeds(const Options& options) {
   }
   for (const auto& [name, count] : counts) fmt::print("{:>12} {}\n", count, name);
   fmt::print("{} of {} seeds failed\n", failure_count, options.last_seed - options.first_seed + 1);
+  for (const std::string& name : options.required_marks) {
+    if (counts[name] != 0) continue;
+    ++failure_count;
+    fmt::print("FAILED: no seed reached the mark {}\n", name);
+  }
   return failure_count == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
@@ -60,9 +67,13 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", options.job_count, "Seeds to run at a time")->check(CLI::PositiveNumber);
   app.add_flag("-v,--verbose", verbosity, "Print the nodes' logs; twice, every request too");
   app.add_flag("--check-replay", options.check_replay, "Run each seed twice and compare the runs");
+  app.add_option("--require-marks", options.required_marks, "Fail unless these marks are reached");
   CLI11_PARSE(app, argc, argv);
   options.first_seed = std::min(seeds.front(), seeds.back());
   options.last_seed = std::max(seeds.front(), seeds.back());
   if (verbosity > 0) setenv("SPDLOG_LEVEL", verbosity == 1 ? "debug" : "trace", /*replace=*/1);
+  // Returning freed buffers to the kernel costs a page fault at each reuse.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 256 << 20);
   return petal::RunSeeds(options);
 }

@@ -163,9 +163,9 @@ bool SimulatedDrive::ExecuteRead(const Operation& operation) {
     const uint64_t block_index = (operation.offset + offset) / kBlockSize;
     if (unreadable_blocks_.contains(block_index)) return false;
     const auto cached = cache_.find(block_index);
-    std::ranges::copy(
-        cached != cache_.end() ? *cached->second.back().data : GetDurableBlock(block_index),
-        &operation.read_buffer[offset]);
+    const DriveBlock& block =
+        cached != cache_.end() ? *cached->second.back().data : GetDurableBlock(block_index);
+    std::memcpy(&operation.read_buffer[offset], block.data(), kBlockSize);
   }
   return true;
 }

@@ -174,7 +174,11 @@ void SimulatedSocket::NotifyHandler() {
   if (!received_.empty()) {
     peer_->unread_bytes_ -= received_.size();
     peer_->ScheduleSend();
-    input_.append(received_);
+    if (input_.empty()) {
+      input_.swap(received_);
+    } else {
+      input_.append(received_);
+    }
     received_.clear();
     has_unoffered_input_ = true;
   }

@@ -72,9 +72,9 @@ Status RunStorageRollback(Run& run) {
 }
 
 Status RunMetadataRollback(Run& run) {
-  auto& nodes = run.cluster.GetMetadataNodes();
+  const std::vector<MetadataNode*> nodes = run.faults.ListMetadataNodes();
   if (nodes.size() < 3) return absl::OkStatus();
-  return RunRollback(run, run.random.DrawElement(nodes), "metadata server");
+  return RunRollback(run, *run.random.DrawElement(nodes), "metadata server");
 }
 
 // Health does not show damage that no read has found, so the episode ends with new drives.

@@ -17,7 +17,21 @@ Status RunMetadataOutage(Run& run);
 Status RunRollingRestart(Run& run);
 Status RunFullDrives(Run& run);
 
+// In ownership_episodes.cc.
+Status RunTakeover(Run& run);
+Status RunPartitionedOwner(Run& run);
+Status RunRevokedOwner(Run& run);
+Status RunSlowSnapshotCut(Run& run);
+
+// In repair_episodes.cc.
+Status RunInterruptedSync(Run& run);
+Status RunInterruptedMerge(Run& run);
+Status RunUnwitnessedRollback(Run& run);
+Status RunDiskRecovery(Run& run);
+
 // In membership_episodes.cc.
+Status RunMetadataReplacement(Run& run);
+Status RunOutageDuringMigration(Run& run);
 Status RunAddServer(Run& run);
 Status RunDrainServer(Run& run);
 Status RunExpulsion(Run& run);

@@ -35,12 +35,21 @@ std::vector<SimulatedNode*> FaultInjector::ListNodes() const {
   return nodes;
 }
 
-std::vector<StorageNode*> FaultInjector::ListStorageNodes() const {
-  std::vector<StorageNode*> nodes;
-  for (StorageNode& node : cluster_.GetStorageNodes()) {
-    if (!retired_names_.contains(node.GetName())) nodes.push_back(&node);
+template <typename Node>
+std::vector<Node*> FaultInjector::ListUnretired(std::deque<Node>& nodes) const {
+  std::vector<Node*> unretired;
+  for (Node& node : nodes) {
+    if (!retired_names_.contains(node.GetName())) unretired.push_back(&node);
   }
-  return nodes;
+  return unretired;
+}
+
+std::vector<StorageNode*> FaultInjector::ListStorageNodes() const {
+  return ListUnretired(cluster_.GetStorageNodes());
+}
+
+std::vector<MetadataNode*> FaultInjector::ListMetadataNodes() const {
+  return ListUnretired(cluster_.GetMetadataNodes());
 }
 
 SimulatedNode& FaultInjector::DrawNode() {
@@ -56,7 +65,7 @@ StorageNode& FaultInjector::DrawStorageNode() {
   return *random_.DrawElement(nodes);
 }
 
-void FaultInjector::Retire(StorageNode& node) {
+void FaultInjector::Retire(SimulatedNode& node) {
   Crash(node);
   retired_names_.insert(node.GetName());
 }

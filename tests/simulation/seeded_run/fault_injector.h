@@ -20,11 +20,12 @@ class FaultInjector {
   // The nodes that have not been retired.
   std::vector<SimulatedNode*> ListNodes() const;
   std::vector<StorageNode*> ListStorageNodes() const;
+  std::vector<MetadataNode*> ListMetadataNodes() const;
   SimulatedNode& DrawNode();
   StorageNode& DrawStorageNode();
 
   // Stops `node` permanently.
-  void Retire(StorageNode& node);
+  void Retire(SimulatedNode& node);
 
   // Kills `node` or cuts its power.
   void Crash(SimulatedNode& node);
@@ -42,6 +43,8 @@ class FaultInjector {
   enum class NodeFault { kCrash, kPause, kIsolation, kOneWayIsolation, kReset, kHang, kSlowdown };
   enum class ClusterFault { kNone, kSplit, kBlockedLinks, kDelays, kResets, kPowerLoss };
 
+  template <typename Node>
+  std::vector<Node*> ListUnretired(std::deque<Node>& nodes) const;
   void Inject(NodeFault fault, SimulatedNode& node);
   void Inject(ClusterFault fault);
   void HealNode(SimulatedNode& node);

@@ -38,6 +38,15 @@ void IoWorkload::StartBursts() {
   StartBurst(/*remaining_burst_count=*/3);
 }
 
+void IoWorkload::StartDenseWrites() {
+  is_stopped_ = false;
+  for (GatewayNode& gateway : cluster_.GetGatewayNodes()) {
+    for (int depth = 0; depth < 8; ++depth) {
+      ScheduleRequest(gateway, random_.DrawBetween(1, 25), Duration::zero(), /*is_dense=*/true);
+    }
+  }
+}
+
 void IoWorkload::Stop() {
   is_stopped_ = true;
   simulation_.Cancel(next_burst_id_);
@@ -57,17 +66,24 @@ void IoWorkload::StartBurst(int remaining_burst_count) {
 }
 
 void IoWorkload::ScheduleRequest(GatewayNode& gateway, uint64_t remaining_count,
-                                 Duration max_think_time) {
+                                 Duration max_think_time, bool is_dense) {
   if (remaining_count == 0) return;
   gateway.GetProcess().StartTimer(random_.DrawDuration(0s, max_think_time), [=, this, &gateway] {
     if (is_stopped_ || gateway.ListPendingRequests().size() >= kMaxPendingRequestCount) return;
     const auto disks = gateway.ListDisks();
     if (disks.empty()) return;
     const Disk& disk = *random_.DrawElement(disks);
-    gateway.SubmitRequest(disk.GetName(), DrawRequest(disk), [=, this, &gateway](const Status&) {
-      ScheduleRequest(gateway, remaining_count - 1, max_think_time);
+    const DiskRequest request = is_dense ? DrawDenseWrite(disk) : DrawRequest(disk);
+    gateway.SubmitRequest(disk.GetName(), request, [=, this, &gateway](const Status&) {
+      ScheduleRequest(gateway, remaining_count - 1, max_think_time, is_dense);
     });
   });
+}
+
+// The second to ninth blocks of the stripes: writes rarely wait for each other, but soon repeat.
+DiskRequest IoWorkload::DrawDenseWrite(const Disk& disk) {
+  const uint64_t stripe = random_.DrawBelow(std::min<uint64_t>(8, disk.GetSize() / kStripeSize));
+  return {RequestKind::kWrite, stripe * kStripeSize + random_.DrawBetween(1, 8) * kBlockSize};
 }
 
 DiskRequest IoWorkload::DrawRequest(const Disk& disk) {

@@ -17,6 +17,9 @@ class IoWorkload {
   // Starts a burst now, and a few more later.
   void StartBursts();
 
+  // Starts many block writes without think time, on every gateway.
+  void StartDenseWrites();
+
   // Sends no more requests until the next StartBursts.
   void Stop();
 
@@ -24,7 +27,9 @@ class IoWorkload {
   enum class Shape { kBlock, kSubBlock, kUnaligned, kBlocks, kStripes };
 
   void StartBurst(int remaining_burst_count);
-  void ScheduleRequest(GatewayNode& gateway, uint64_t remaining_count, Duration max_think_time);
+  void ScheduleRequest(GatewayNode& gateway, uint64_t remaining_count, Duration max_think_time,
+                       bool is_dense = false);
+  DiskRequest DrawDenseWrite(const Disk& disk);
   DiskRequest DrawRequest(const Disk& disk);
 
   Simulation& simulation_;

@@ -50,6 +50,38 @@ Status RunDrainServer(Run& run) {
   return run.cluster.CallAdmin("remove_server", fields).status();
 }
 
+// P8: the metadata servers fail in the middle of a planned change.
+Status RunOutageDuringMigration(Run& run) {
+  if (!CanLoseServer(run)) return absl::OkStatus();
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  PETAL_ASSIGN_OR_RETURN(const std::set<std::string> shared_names, run.ListSharedDisks());
+  const std::string fields = fmt::format("name: '{}'", run.faults.DrawStorageNode().GetName());
+  PETAL_RETURN_IF_ERROR(run.cluster.CallAdmin("drain_server", fields).status());
+  run.cluster.WaitForMark("metadata.move_slots", 2s).IgnoreError();
+  run.io_workload.StartDenseWrites();
+  run.simulation.RunFor(run.random.DrawDuration(0s, run.random.DrawOneOf({5ms, 50ms})));
+  PETAL_RETURN_IF_ERROR(run.CheckMetadataOutage(shared_names));
+  run.faults.Heal();
+  return run.cluster.CallAdmin("drain_server", fields + " cancel: true").status();
+}
+
+// Once per run, since running nodes keep their lists of metadata addresses.
+Status RunMetadataReplacement(Run& run) {
+  const size_t member_count = run.config.cluster.metadata_count;
+  if (member_count < 3 || run.cluster.GetMetadataNodes().size() > member_count)
+    return absl::OkStatus();
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  MetadataNode& old_node = run.random.DrawElement(run.cluster.GetMetadataNodes());
+  RecordFault("metadata server replacement", old_node.GetName());
+  run.StartLoad();
+  if (run.random.DrawChance(0.5)) run.faults.Crash(old_node);
+  const MetadataNode& new_node = run.cluster.AddMetadataNode();
+  PETAL_RETURN_IF_ERROR(run.cluster.ReplaceMetadataNode(old_node, new_node));
+  run.RunForRandomDuration();
+  run.faults.Retire(old_node);
+  return run.CheckProgress();
+}
+
 Status RunExpulsion(Run& run) {
   const Duration timeout = run.config.cluster.cluster.timing.expulsion_timeout;
   if (!CanLoseServer(run) || timeout > 1min) return absl::OkStatus();

@@ -35,6 +35,35 @@ void Run::RunForRandomDuration() {
   simulation.RunFor(random.DrawDuration(0s, maximum));
 }
 
+void Run::StartPartialWrites(const StorageNode& skipped) {
+  RecordFault("writes that miss a server", skipped.GetName());
+  io_workload.StartDenseWrites();
+  simulation.RunFor(random.DrawDuration(0ms, 3ms));
+  for (const GatewayNode& gateway : cluster.GetGatewayNodes()) {
+    simulation.GetNetwork().BlockLink(gateway.GetName(), skipped.GetName());
+  }
+  simulation.RunFor(random.DrawDuration(0ms, 20ms));
+  io_workload.Stop();
+}
+
+void Run::StartRepair() {
+  StorageNode& node = faults.DrawStorageNode();
+  io_workload.StartDenseWrites();
+  faults.Crash(node);
+  simulation.RunFor(random.DrawDuration(0s, 1s));
+  node.Start();
+  cluster.WaitForMark("storage.skip_writes", 3s).IgnoreError();
+  io_workload.StartDenseWrites();
+}
+
+void Run::InjectFaultAtMark(const std::string& name) {
+  if (!cluster.WaitForMark(name, 3s).ok()) return;
+  simulation.RunFor(random.DrawDuration(0s, random.DrawOneOf({0ms, 1ms, 10ms})));
+  RecordFault("at " + name);
+  faults.InjectNodeFault(faults.DrawNode());
+  RunForRandomDuration();
+}
+
 void Run::RunRandomFaults(uint64_t step_count, bool may_crash) {
   for (uint64_t step = 0; step < step_count; ++step) {
     if (step == 0 || random.DrawChance(0.4)) StartLoad();
@@ -72,6 +101,30 @@ Status Run::CheckProgress(ExportFilter filter) {
 
 Status Run::CheckProgress() { return CheckProgress(SelectAll); }
 
+Status Run::CheckRedundantProgress(ExportFilter filter) {
+  cluster.GetDurabilityChecker().SetRequiredCopyCount(config.has_small_drives ? 1 : 2);
+  Status status = CheckProgress(filter);
+  cluster.GetDurabilityChecker().SetRequiredCopyCount(1);
+  return status;
+}
+
+Status Run::CheckMetadataOutage(const std::set<std::string>& shared_names) {
+  RecordFault("outage of all metadata servers");
+  for (MetadataNode* node : faults.ListMetadataNodes()) faults.Crash(*node);
+  simulation.RunFor(random.DrawDuration(0s, 30s));
+  return CheckRedundantProgress(
+      [&](const GatewayNode&, const Disk& disk) { return !shared_names.contains(disk.GetName()); });
+}
+
+StatusOr<std::set<std::string>> Run::ListSharedDisks() {
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, cluster.CallAdmin("list_disks"));
+  std::set<std::string> names;
+  for (const pb::DiskInfo& disk : listing.disks()) {
+    if (disk.attachments_size() > 1) names.insert(disk.name());
+  }
+  return names;
+}
+
 Status Run::AttachEverything() {
   PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, cluster.CallAdmin("list_disks"));
   std::vector<std::string> names;
@@ -97,6 +150,14 @@ Status Run::ReadEverything() {
       gateway.SubmitRequest(disk.GetName(), {RequestKind::kRead, offset, length});
     }
   });
+}
+
+Status Run::CompareCopies() {
+  io_workload.Stop();
+  PETAL_RETURN_IF_ERROR(Stabilize());
+  PETAL_RETURN_IF_ERROR(ReadEverything());
+  faults.DrawStorageNode().Kill();
+  return ReadEverything();
 }
 
 Status Run::SubmitAndWait(ExportFilter filter,

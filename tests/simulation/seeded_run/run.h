@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <set>
+
 #include "simulation/seeded_run/admin_workload.h"
 #include "simulation/seeded_run/fault_injector.h"
 #include "simulation/seeded_run/io_workload.h"
@@ -22,6 +24,15 @@ struct Run {
   // Runs for a random duration between microseconds and seconds.
   void RunForRandomDuration();
 
+  // Starts writes, and returns while those to `skipped` are held in the network.
+  void StartPartialWrites(const StorageNode& skipped);
+
+  // Lets a server miss writes, and returns when it starts to copy them while new ones arrive.
+  void StartRepair();
+
+  // Injects a fault into any node, shortly after the coverage mark `name` if that is reached soon.
+  void InjectFaultAtMark(const std::string& name);
+
   // Injects and ends overlapping faults under load, and leaves some of them active.
   void RunRandomFaults(uint64_t step_count, bool may_crash = true);
 
@@ -34,11 +45,26 @@ struct Run {
   Status CheckProgress(ExportFilter filter);
   Status CheckProgress();
 
+  // P1, P7: as CheckProgress, and each write must be durable on two servers when acknowledged.
+  // Only while at least two servers are healthy and at most one node has failed.
+  Status CheckRedundantProgress(ExportFilter filter);
+
+  // P8: crashes every metadata server and requires progress. `shared_names` are exempt, because
+  // moving their ownership needs the metadata servers.
+  Status CheckMetadataOutage(const std::set<std::string>& shared_names);
+
+  // The disks with several attachments.
+  StatusOr<std::set<std::string>> ListSharedDisks();
+
   // Attaches every disk and snapshot that has no attachment.
   Status AttachEverything();
 
   // Reads all of every attached export.
   Status ReadEverything();
+
+  // Stabilizes and reads everything, and again without one server, before later writes hide a
+  // difference between copies.
+  Status CompareCopies();
 
   Simulation simulation;
   Random& random;

@@ -6,7 +6,7 @@ namespace petal {
 
 RunConfig RunConfig::Draw(Random& random) {
   RunConfig config;
-  config.has_small_drives = random.DrawChance(0.08);
+  config.has_small_drives = random.DrawChance(0.12);
   config.episode_count = random.DrawBetween(2, 8);
 
   ClusterConfig& cluster = config.cluster;
@@ -17,9 +17,10 @@ RunConfig RunConfig::Draw(Random& random) {
   cluster.drive_size = random.DrawOneOf({64, 128}) * kMiB;
   cluster.rack_count = random.DrawOneOf({0, 0, 2, 3});
   if (config.has_small_drives) {
-    cluster.storage_count = random.DrawBetween(2, 4);
+    cluster.storage_count = random.DrawOneOf({2, 2, 2, 3, 4});
     cluster.max_drive_count = 1;
-    cluster.drive_size = random.DrawOneOf({8, 16}) * kMiB;
+    cluster.drive_size = random.DrawOneOf({8, 16, 16}) * kMiB;
+    cluster.first_drive_size = 8 * kMiB;
   } else {
     cluster.cluster.timing.expulsion_timeout = random.DrawOneOf<Duration>({5s, 20s, 10min, 10min});
   }

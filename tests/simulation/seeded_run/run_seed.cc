@@ -63,6 +63,16 @@ constexpr auto kEpisodes = std::to_array<Episode>({
     {"metadata rollback", RunMetadataRollback},
     {"drive damage", RunDriveDamage},
     {"survivor loss", RunSurvivorLoss},
+    {"takeover", RunTakeover},
+    {"partitioned owner", RunPartitionedOwner},
+    {"revoked owner", RunRevokedOwner},
+    {"slow snapshot cut", RunSlowSnapshotCut},
+    {"interrupted sync", RunInterruptedSync},
+    {"interrupted merge", RunInterruptedMerge},
+    {"unwitnessed rollback", RunUnwitnessedRollback},
+    {"disk recovery", RunDiskRecovery},
+    {"metadata replacement", RunMetadataReplacement},
+    {"outage during migration", RunOutageDuringMigration},
 });
 
 std::vector<Episode> DrawEpisodes(Run& run) {
@@ -70,8 +80,10 @@ std::vector<Episode> DrawEpisodes(Run& run) {
   std::vector<Episode> episodes = {{"create disks", CreateDisks}};
   if (run.config.has_small_drives) episodes.push_back({"full drives", RunFullDrives});
   for (size_t index = 0; index < run.config.episode_count; ++index) {
-    episodes.push_back(run.random.DrawChance(0.3) ? kEpisodes[0] : run.random.DrawElement(swarm));
+    episodes.push_back(run.random.DrawChance(0.25) ? kEpisodes[0] : run.random.DrawElement(swarm));
   }
+  // Few of its runs reach its rarest branch, so it is drawn more often than the swarm would.
+  if (run.random.DrawChance(0.25)) episodes.push_back({"interrupted merge", RunInterruptedMerge});
   if (run.random.DrawChance(0.15)) {
     episodes.push_back(
         run.random.DrawOneOf<Episode>({{"overlapping rollbacks", RunOverlappingRollbacks},

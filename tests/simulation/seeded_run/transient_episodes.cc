@@ -27,8 +27,11 @@ Status RunSingleFault(Run& run) {
   SimulatedNode& node = DrawRedundantNode(run);
   run.faults.InjectNodeFault(node);
   run.RunForRandomDuration();
-  return run.CheckProgress(
-      [&](const GatewayNode& gateway, const Disk&) { return &gateway != &node; });
+  const auto is_unaffected = [&](const GatewayNode& gateway, const Disk&) {
+    return &gateway != &node;
+  };
+  return run.faults.ListStorageNodes().size() >= 3 ? run.CheckRedundantProgress(is_unaffected)
+                                                   : run.CheckProgress(is_unaffected);
 }
 
 Status RunPartialPartition(Run& run) {
@@ -59,20 +62,11 @@ Status RunFlapping(Run& run) {
   return absl::OkStatus();
 }
 
-// P8. A shared disk is exempt, because moving its ownership needs the metadata servers.
 Status RunMetadataOutage(Run& run) {
   PETAL_RETURN_IF_ERROR(run.Stabilize());
-  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, run.cluster.CallAdmin("list_disks"));
-  std::set<std::string> shared_names;
-  for (const pb::DiskInfo& disk : listing.disks()) {
-    if (disk.attachments_size() > 1) shared_names.insert(disk.name());
-  }
+  PETAL_ASSIGN_OR_RETURN(const std::set<std::string> shared_names, run.ListSharedDisks());
   run.io_workload.StartBursts();
-  RecordFault("outage of all metadata servers");
-  for (MetadataNode& node : run.cluster.GetMetadataNodes()) run.faults.Crash(node);
-  run.simulation.RunFor(run.random.DrawDuration(0s, 30s));
-  return run.CheckProgress(
-      [&](const GatewayNode&, const Disk& disk) { return !shared_names.contains(disk.GetName()); });
+  return run.CheckMetadataOutage(shared_names);
 }
 
 Status RunRollingRestart(Run& run) {
@@ -111,6 +105,12 @@ Status RunFullDrives(Run& run) {
       call("create_disk", fmt::format("name: '{}' size_bytes: {} slot_count: 4", name, size)));
   PETAL_RETURN_IF_ERROR(call("attach_disk", attachment));
   Status status;
+  const ClusterConfig& config = run.config.cluster;
+  if (config.storage_count == 2 && config.first_drive_size < config.drive_size) {
+    // One replica commits this write, while the other passes its soft limit and its capacity.
+    status =
+        run.cluster.RunRequest(gateway, name, {RequestKind::kWrite, 0, config.first_drive_size});
+  }
   for (uint64_t offset = 0; status.ok() && offset < size; offset += kMiB) {
     status = run.cluster.RunRequest(gateway, name, {RequestKind::kWrite, offset, kMiB});
   }

@@ -202,5 +202,17 @@ TEST_F(HistoryTest, RejectsSnapshotThatIsNotOneCut) {
   EXPECT_THAT(GetViolation(), HasSubstr("P5"));
 }
 
+TEST_F(HistoryTest, RejectsSnapshotThatIsNotAPrefixOfTheAcknowledgements) {
+  history_.BeginAdminRequest(MakeSnapshot());
+  const RequestId slow_write = BeginWrite(first_);
+  Write(first_, kBlockSize);
+  history_.EndRequest(slow_write, Status());
+  history_.EndAdminRequest(MakeSnapshot(), Status());
+  ReadSnapshot(slow_write);
+  EXPECT_EQ(GetViolation(), "");
+  ReadSnapshot(0, kBlockSize);
+  EXPECT_THAT(GetViolation(), HasSubstr("P5"));
+}
+
 }  // namespace
 }  // namespace petal

@@ -1,0 +1,127 @@
+#include <fmt/format.h>
+
+#include "simulation/seeded_run/episodes.h"
+
+namespace petal {
+namespace {
+
+// Detaches `disk` and deletes its snapshots.
+Status ReleaseDisk(Run& run, const pb::DiskInfo& disk) {
+  const auto detach = [&](const std::string& name, const auto& gateways) {
+    for (const std::string& gateway : gateways) {
+      PETAL_RETURN_IF_ERROR(
+          run.cluster.CallAdmin("detach_disk", FormatAttachmentFields(name, gateway)).status());
+    }
+    return absl::OkStatus();
+  };
+  for (const pb::SnapshotInfo& snapshot : disk.snapshots()) {
+    PETAL_RETURN_IF_ERROR(detach(disk.name() + "@" + snapshot.name(), snapshot.attachments()));
+    const std::string fields =
+        fmt::format("disk: '{}' snapshot: '{}'", disk.name(), snapshot.name());
+    PETAL_RETURN_IF_ERROR(run.cluster.CallAdmin("delete_snapshot", fields).status());
+  }
+  return detach(disk.name(), disk.attachments());
+}
+
+}  // namespace
+
+Status RunInterruptedSync(Run& run) {
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  run.StartRepair();
+  run.InjectFaultAtMark(
+      run.random.DrawOneOf({"repair.newer_write", "repair.source_ahead", "repair.full_copy"}));
+  return run.CompareCopies();
+}
+
+// One server misses writes, and returns after another has failed with writes in flight. Its merge
+// from the spare is interrupted.
+Status RunInterruptedMerge(Run& run) {
+  std::vector<StorageNode*> nodes = run.faults.ListStorageNodes();
+  if (nodes.size() < 3) return absl::OkStatus();
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  StorageNode& absent_node = *run.random.DrawElement(nodes);
+  std::erase(nodes, &absent_node);
+  StorageNode& survivor = *run.random.DrawElement(nodes);
+  std::erase(nodes, &survivor);
+  run.faults.Crash(absent_node);
+  PETAL_RETURN_IF_ERROR(run.CheckProgress());
+  if (run.random.DrawChance(0.4)) {
+    // A spare that replaces another covers nothing.
+    StorageNode& spare = *run.random.DrawElement(nodes);
+    run.faults.Crash(spare);
+    run.simulation.RunFor(1s);
+    spare.Start();
+    run.simulation.RunFor(1s);
+  }
+  run.StartPartialWrites(survivor);
+  run.faults.Crash(survivor);
+  run.simulation.RunFor(run.random.DrawDuration(0s, 1s));
+  absent_node.Start();
+  if (run.cluster.WaitForMark("repair.merge", 5s).ok()) {
+    run.simulation.RunFor(run.random.DrawDuration(0s, run.random.DrawOneOf({0ms, 1ms, 10ms})));
+    RecordFault("interrupted merge");
+    if (run.random.DrawChance(0.7)) {
+      for (StorageNode* node : nodes) run.faults.Crash(*node);
+    } else {
+      run.faults.InjectNodeFault(run.faults.DrawNode());
+    }
+  }
+  run.simulation.GetNetwork().Heal();
+  survivor.Start();
+  run.InjectFaultAtMark("storage.discard_merge");
+  return run.CompareCopies();
+}
+
+// A server returns from an image that is too recent for the leader to know better, while the owners
+// are the only witnesses and cannot be sealed. They must keep their disks, so none may be shared.
+Status RunUnwitnessedRollback(Run& run) {
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  PETAL_ASSIGN_OR_RETURN(const std::set<std::string> shared_names, run.ListSharedDisks());
+  if (!shared_names.empty()) return absl::OkStatus();
+  StorageNode& node = run.faults.DrawStorageNode();
+  const StorageNode::Image image = node.SaveImage();
+  PETAL_RETURN_IF_ERROR(run.CheckProgress());
+  RecordFault("unwitnessed rollback", node.GetName());
+  for (const GatewayNode& gateway : run.cluster.GetGatewayNodes())
+    run.cluster.PartitionFromMetadata(gateway);
+  for (StorageNode* each : run.faults.ListStorageNodes()) each->Kill();
+  node.RestoreImage(image);
+  node.Start();
+  run.simulation.RunFor(3s);
+  run.simulation.GetNetwork().Heal();
+  run.io_workload.StartBursts();
+  run.simulation.RunFor(2s);
+  return run.Stabilize();
+}
+
+// Two servers lose their drives. The operator accepts the loss and zeroes every disk.
+Status RunDiskRecovery(Run& run) {
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  run.io_workload.StartBursts();
+  for (int count = 0; count < 2; ++count) {
+    StorageNode& node = run.faults.DrawStorageNode();
+    run.faults.Crash(node);
+    RecordFault("wiped storage server, with data loss", node.GetName());
+    node.Wipe();
+    run.RunForRandomDuration();
+  }
+  run.io_workload.Stop();
+  run.faults.Heal();
+  run.simulation.RunFor(20s);
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, run.cluster.CallAdmin("list_disks"));
+  for (const pb::DiskInfo& disk : listing.disks()) {
+    if (disk.health() != "unavailable") continue;
+    PETAL_RETURN_IF_ERROR(ReleaseDisk(run, disk));
+    GatewayNode& gateway = run.random.DrawElement(run.cluster.GetGatewayNodes());
+    PETAL_RETURN_IF_ERROR(
+        run.cluster.CallAdmin("recover_disk", fmt::format("name: '{}'", disk.name())).status());
+    PETAL_RETURN_IF_ERROR(
+        run.cluster.CallAdmin("attach_disk", FormatAttachmentFields(disk.name(), gateway.GetName()))
+            .status());
+    PETAL_RETURN_IF_ERROR(run.cluster.RunRequest(
+        gateway, disk.name(), {RequestKind::kWriteZeroes, 0, disk.size_bytes()}));
+  }
+  return run.Stabilize();
+}
+
+}  // namespace petal
