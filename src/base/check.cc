@@ -7,9 +7,13 @@
 
 namespace petal {
 
-void AbortOnFailedCheck(const char* condition, const char* file, int line) {
-  fmt::print(stderr, "{}:{}: invariant violated: {}\n", file, line, condition);
+void AbortWithMessage(std::string_view message) {
+  fmt::print(stderr, "{}\n", message);
   std::abort();
+}
+
+void AbortOnFailedCheck(const char* condition, const char* file, int line) {
+  AbortWithMessage(fmt::format("{}:{}: invariant violated: {}", file, line, condition));
 }
 
 }  // namespace petal

@@ -1,6 +1,11 @@
 #pragma once
 
+#include <string_view>
+
 namespace petal {
+
+// Writes `message` to standard error, past any log queue, and aborts the process.
+[[noreturn]] void AbortWithMessage(std::string_view message);
 
 // Logs the failed condition with its source location and aborts the process.
 [[noreturn]] void AbortOnFailedCheck(const char* condition, const char* file, int line);

@@ -1,8 +1,6 @@
 #include "metadata/state_snapshot.h"
 
-#include <spdlog/spdlog.h>
-
-#include <cstdlib>
+#include <fmt/core.h>
 
 #include "base/check.h"
 
@@ -66,10 +64,9 @@ std::vector<SegmentRecord> RestoreSegments(const GlobalState& state,
 
 void RequireKnownFormat(uint32_t format_version) {
   if (format_version == kStateFormatVersion) return;
-  spdlog::critical(
-      "the global state has format version {}, but this release reads only {}; upgrade",
-      format_version, kStateFormatVersion);
-  std::abort();
+  AbortWithMessage(
+      fmt::format("the global state has format version {}, but this release reads only {}; upgrade",
+                  format_version, kStateFormatVersion));
 }
 
 std::string SaveState(const GlobalState& state) {

@@ -1,12 +1,11 @@
 #include "paxos/sqlite_storage.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <condition_variable>
-#include <cstdlib>
 #include <filesystem>
 #include <mutex>
 #include <thread>
@@ -89,9 +88,7 @@ class SqliteStorage final : public Storage {
   void FinishWrite(const Status& status, Callback on_durable) {
     if (!status.ok()) {
       // After a failed fsync the contents of the file are unknown, so a retry would prove nothing.
-      spdlog::critical("cannot commit the Paxos state: {}", GetMessage(status));
-      spdlog::default_logger()->flush();
-      std::abort();
+      AbortWithMessage(fmt::format("cannot commit the Paxos state: {}", GetMessage(status)));
     }
     post_to_loop_(
         [lifetime = std::weak_ptr(lifetime_), on_durable = std::move(on_durable)]() mutable {

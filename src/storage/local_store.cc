@@ -10,15 +10,11 @@ namespace petal {
 namespace {
 
 constexpr int kMaxBootCount = 64;
-constexpr size_t kMaxConcurrentFetches = 8;
 
 }  // namespace
 
 LocalStore::LocalStore(StorageContext& context, StorageDevice device)
-    : context_(context),
-      device_(std::move(device)),
-      repair_budget_(context.node.loop, load_),
-      fetch_permits_(context.node.loop, kMaxConcurrentFetches) {}
+    : context_(context), device_(std::move(device)), repair_budget_(context.node.loop, load_) {}
 
 LocalStore::~LocalStore() = default;
 
@@ -230,9 +226,9 @@ bool LocalStore::IsPastSoftLimit() const {
   return GetUsedFraction() > context_.options.soft_limit_fraction;
 }
 
-bool LocalStore::IsPastRepairLimit(Semaphore::Priority priority) const {
+bool LocalStore::IsPastRepairLimit(RepairUrgency urgency) const {
   const double reserve = 1 - context_.options.soft_limit_fraction;
-  return GetUsedFraction() > 1 - reserve * (priority == Semaphore::Priority::kHigh ? 0.1 : 0.5);
+  return GetUsedFraction() > 1 - reserve * (urgency == RepairUrgency::kBackground ? 0.5 : 0.1);
 }
 
 Future<Status> LocalStore::WaitDurable() {

@@ -77,7 +77,7 @@ class LocalStore {
   // Owners allocate nothing more.
   bool IsPastSoftLimit() const;
   // Repair allocates nothing more. Restoring redundancy may use most of the reserve.
-  bool IsPastRepairLimit(Semaphore::Priority priority) const;
+  bool IsPastRepairLimit(RepairUrgency urgency) const;
 
   StorageContext& GetContext() { return context_; }
   const StorageDevice& GetDevice() const { return device_; }
@@ -85,8 +85,6 @@ class LocalStore {
   BlockStore& GetBlocks() const { return *device_.store; }
   LoadMeter& GetLoadMeter() { return load_; }
   RepairBudget& GetRepairBudget() { return repair_budget_; }
-  // Bounds the memory of transfers to this store.
-  Semaphore& GetFetchPermits() { return fetch_permits_; }
   void AddRepairBytes(uint64_t byte_count) { repair_bytes_ += byte_count; }
   uint64_t GetRepairBytes() const { return repair_bytes_; }
 
@@ -109,7 +107,6 @@ class LocalStore {
   SpeedMonitor speed_;
   bool is_testing_speed_ = false;
   RepairBudget repair_budget_;
-  Semaphore fetch_permits_;
   std::set<SegmentId> reported_;
   absl::btree_map<SegmentId, std::unique_ptr<Replica>> replicas_;
 };

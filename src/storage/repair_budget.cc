@@ -6,12 +6,17 @@ namespace petal {
 namespace {
 
 constexpr double kNegligibleLoad = 0.02;
-// A device that is never idle still starts a transfer after this many normal latencies.
-constexpr double kMaxWaitLatencyCount = 10;
+// A device that is never idle still starts a transfer after this many normal latencies, by urgency.
+constexpr std::array<double, 4> kMaxWaitLatencyCounts = {0, 2, 12, 30};
 constexpr double kMinTransferSeconds = 200e-6;
 constexpr double kMaxWaitSeconds = 0.5;
 constexpr double kMinTransferSize = 2;
 constexpr double kMaxTransferSize = 1024;
+
+Semaphore::Priority GetPriority(RepairUrgency urgency) {
+  return urgency == RepairUrgency::kBackground ? Semaphore::Priority::kLow
+                                               : Semaphore::Priority::kHigh;
+}
 
 }  // namespace
 
@@ -22,14 +27,20 @@ bool RepairBudget::IsIdle() {
 
 bool RepairBudget::HasForegroundLoad() { return load_.GetLoad(loop_.GetTime()) > kNegligibleLoad; }
 
-Task<Semaphore::Permit> RepairBudget::WaitForTurn(Semaphore::Priority priority) {
+Task<Semaphore::Permit> RepairBudget::AcquireFetchPermit(RepairUrgency urgency) {
+  Semaphore& permits = urgency == RepairUrgency::kBlocking ? blocking_fetches_ : fetches_;
+  co_return co_await permits.Acquire(GetPriority(urgency));
+}
+
+Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency) {
+  if (urgency == RepairUrgency::kBlocking) co_return nullptr;
   turns_.SetLimit(HasForegroundLoad() ? 1 : kIdleConcurrency);
-  Semaphore::Permit permit = co_await turns_.Acquire(priority);
+  Semaphore::Permit permit = co_await turns_.Acquire(GetPriority(urgency));
   if (!IsIdle()) {
     const double latency =
         std::max(kMinTransferSeconds, load_.GetMeanLatencySeconds(loop_.GetTime()));
     const std::chrono::duration<double> timeout(
-        std::min(kMaxWaitSeconds, kMaxWaitLatencyCount * latency));
+        std::min(kMaxWaitSeconds, kMaxWaitLatencyCounts[static_cast<int>(urgency)] * latency));
     Future<bool> idle(loop_);
     idle.SetAfter(std::chrono::duration_cast<Duration>(timeout), false);
     on_idle_ = idle.GetSetter();
@@ -38,8 +49,9 @@ Task<Semaphore::Permit> RepairBudget::WaitForTurn(Semaphore::Priority priority) 
   co_return permit;
 }
 
-uint64_t RepairBudget::GetTransferSize(Direction direction, uint64_t max_record_count) {
-  if (!HasForegroundLoad()) return max_record_count;
+uint64_t RepairBudget::GetTransferSize(Direction direction, RepairUrgency urgency,
+                                       uint64_t max_record_count) {
+  if (urgency == RepairUrgency::kBlocking || !HasForegroundLoad()) return max_record_count;
   return std::min(max_record_count,
                   static_cast<uint64_t>(transfer_sizes_[static_cast<int>(direction)]));
 }

@@ -8,6 +8,14 @@
 
 namespace petal {
 
+// From the most to the least urgent. A more urgent transfer waits less for an idle device.
+enum class RepairUrgency : uint8_t {
+  kBlocking = 0,    // Requests wait for it.
+  kDelta = 1,       // Restores a second copy, and is short.
+  kRedundancy = 2,  // Restores a second copy by copying everything.
+  kBackground = 3,  // Rebalancing and scrubbing.
+};
+
 // Gives background work the capacity of one device that foreground requests leave, with a floor so
 // that it always finishes. A transfer starts when the device is idle, and is sized to delay the
 // next request by about one normal latency.
@@ -16,13 +24,20 @@ class RepairBudget {
   enum class Direction { kRead = 0, kWrite = 1 };
 
   RepairBudget(EventLoop& loop, LoadMeter& load)
-      : loop_(loop), load_(load), turns_(loop, kIdleConcurrency) {}
+      : loop_(loop),
+        load_(load),
+        turns_(loop, kIdleConcurrency),
+        fetches_(loop, kMaxFetchCount),
+        blocking_fetches_(loop, kMaxFetchCount) {}
 
   // Waits for the turn of one device transfer, which lasts while the permit is held.
-  Task<Semaphore::Permit> WaitForTurn(Semaphore::Priority priority);
+  Task<Semaphore::Permit> WaitForTurn(RepairUrgency urgency);
+
+  // Bounds the memory of transfers to this store. A fetch holds the permit until it is installed.
+  Task<Semaphore::Permit> AcquireFetchPermit(RepairUrgency urgency);
 
   // Returns how many records the next transfer should have, up to `max_record_count`.
-  uint64_t GetTransferSize(Direction direction, uint64_t max_record_count);
+  uint64_t GetTransferSize(Direction direction, RepairUrgency urgency, uint64_t max_record_count);
   void RecordTransfer(Direction direction, uint64_t record_count, Duration duration);
 
   void OnForegroundDone() {
@@ -31,6 +46,7 @@ class RepairBudget {
 
  private:
   static constexpr size_t kIdleConcurrency = 2;
+  static constexpr size_t kMaxFetchCount = 16;
 
   bool IsIdle();
   bool HasForegroundLoad();
@@ -38,6 +54,8 @@ class RepairBudget {
   EventLoop& loop_;
   LoadMeter& load_;
   Semaphore turns_;
+  Semaphore fetches_;
+  Semaphore blocking_fetches_;
   std::function<void(bool)> on_idle_;
   // In records, by direction; used only while there is foreground load.
   std::array<double, 2> transfer_sizes_ = {4, 4};

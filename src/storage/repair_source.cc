@@ -71,8 +71,9 @@ CallResult ListTailWrites(const Replica& replica, const pb::ListTail& request) {
 }
 
 Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder responder) {
-  const Semaphore::Permit turn = co_await store.GetRepairBudget().WaitForTurn(
-      request.is_rebalancing() ? Semaphore::Priority::kLow : Semaphore::Priority::kHigh);
+  const auto urgency = static_cast<RepairUrgency>(
+      std::min(request.urgency(), static_cast<uint32_t>(RepairUrgency::kBackground)));
+  const Semaphore::Permit turn = co_await store.GetRepairBudget().WaitForTurn(urgency);
   const SegmentId segment = Decode(request.segment());
   std::vector<BlockRange> ranges = Decode(request.ranges());
   if (ranges.empty() || !responder.IsCallerConnected()) co_return;
@@ -81,7 +82,8 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
   const uint64_t max_record_count =
       std::clamp<uint64_t>(request.max_record_count(), 1, BlockStore::kMaxTransferBlocks);
   LimitRanges(blocks, segment,
-              budget.GetTransferSize(RepairBudget::Direction::kRead, max_record_count), ranges);
+              budget.GetTransferSize(RepairBudget::Direction::kRead, urgency, max_record_count),
+              ranges);
 
   pb::Response response;
   pb::Records& message = *response.mutable_records();

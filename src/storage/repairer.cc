@@ -35,8 +35,11 @@ std::vector<BlockRange> ListDamagedBlocks(const RecordSet& records) {
 
 }  // namespace
 
-Repairer::Repairer(Replica& replica)
-    : replica_(replica), store_(replica.GetStore()), context_(store_.GetContext()) {}
+Repairer::Repairer(Replica& replica, RepairUrgency urgency)
+    : replica_(replica),
+      store_(replica.GetStore()),
+      context_(store_.GetContext()),
+      urgency_(urgency) {}
 
 Status Repairer::ChooseSource() {
   const SegmentView& view = replica_.GetView();
@@ -47,7 +50,7 @@ Status Repairer::ChooseSource() {
   if (sources.empty()) return absl::UnavailableError("no current replica");
   source_ = sources[context_.node.loop.GetRandom() % sources.size()];
   // Restoring redundancy goes before rebalancing.
-  priority_ = sources.size() < 2 ? Semaphore::Priority::kHigh : Semaphore::Priority::kLow;
+  if (sources.size() >= 2) urgency_ = RepairUrgency::kBackground;
   return absl::OkStatus();
 }
 
@@ -75,7 +78,7 @@ Task<StatusOr<Repairer::Batch>> Repairer::Fetch(std::span<const BlockRange> rang
   const uint64_t reserve_block_count =
       store_.GetBlocks().GetUsage().capacity_bytes / kBlockSize / 64;
   const uint64_t max_record_count = store_.GetRepairBudget().GetTransferSize(
-      RepairBudget::Direction::kWrite,
+      RepairBudget::Direction::kWrite, urgency_,
       std::min(context_.options.repair_batch_records, reserve_block_count));
   ranges = ranges.first(std::min<size_t>(ranges.size(), max_record_count));
   pb::Request request;
@@ -84,7 +87,7 @@ Task<StatusOr<Repairer::Batch>> Repairer::Fetch(std::span<const BlockRange> rang
   *fetch.mutable_segment() = Encode(replica_.GetId());
   *fetch.mutable_ranges() = Encode(ranges);
   fetch.set_max_record_count(static_cast<uint32_t>(max_record_count));
-  fetch.set_is_rebalancing(priority_ == Semaphore::Priority::kLow);
+  fetch.set_urgency(static_cast<uint32_t>(urgency_));
   PETAL_CO_ASSIGN_OR_RETURN(pb::Response response, co_await CallSource(std::move(request)));
 
   pb::Records& message = *response.mutable_records();
@@ -104,6 +107,7 @@ Task<Status> Repairer::Sync() {
   PETAL_CO_RETURN_IF_ERROR(co_await CopyMissedBlocks());
   const uint64_t cursor = replica_.GetProgress().gap->copy_cursor;
   if (cursor != kSegmentBlockLimit) {
+    urgency_ = std::max(urgency_, RepairUrgency::kRedundancy);
     MarkCovered(cursor == 0 ? "repair.full_copy" : "repair.full_copy_resumed");
     std::vector<BlockRange> remainder(1, BlockRange{cursor, kSegmentBlockLimit});
     PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(remainder), Mode::kFullCopy));
@@ -120,6 +124,8 @@ Task<Status> Repairer::CopyMissedBlocks() {
 
   const Version from = Decode(missed.from());
   const bool needs_full_copy = missed.needs_full_copy() || replica_.GetProgress().horizon > from;
+  // To a new replica, the changes since the beginning are everything.
+  if (from.sequence == 0) urgency_ = std::max(urgency_, RepairUrgency::kRedundancy);
   if (!needs_full_copy) {
     MarkCovered("repair.delta");
     // The replica's own changes may be writes that were never acknowledged, and are reverted.
@@ -142,14 +148,14 @@ Task<Status> Repairer::CopyMissedBlocks() {
 Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Mode mode) {
   std::span<BlockRange> remaining = ranges;
   while (!remaining.empty()) {
-    const Semaphore::Permit permit = co_await store_.GetFetchPermits().Acquire(priority_);
+    const Semaphore::Permit permit = co_await store_.GetRepairBudget().AcquireFetchPermit(urgency_);
     PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(remaining));
     PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, mode));
 
     std::vector<BlockRange> damaged = ListDamagedBlocks(batch.records);
     if (!damaged.empty()) {
       MarkCovered("repair.damaged_source");
-      Repairer healer(replica_);
+      Repairer healer(replica_, urgency_);
       const Status healed = co_await healer.Heal(std::move(damaged));
       // The only intact copy may be on a replica that is dropped once this one is current.
       if (!healed.ok() && mode != Mode::kMerge) co_return healed;
@@ -176,7 +182,7 @@ Task<Status> Repairer::InstallWhenReady(const Batch& batch, Mode mode) {
     co_await Sleep(loop, kOwnerPollInterval);
   }
   replica_.SetStalled(false);
-  const Semaphore::Permit turn = co_await store_.GetRepairBudget().WaitForTurn(priority_);
+  const Semaphore::Permit turn = co_await store_.GetRepairBudget().WaitForTurn(urgency_);
   const Time start_time = loop.GetTime();
   uint64_t next_block = 0;
   const auto install = [&] { return Install(batch, mode, next_block); };
@@ -232,7 +238,7 @@ Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
       data = data.subspan(size);
     }
     const uint64_t data_count = kept_data.size() / kBlockSize;
-    if (mode != Mode::kMerge && store_.IsPastRepairLimit(priority_) &&
+    if (mode != Mode::kMerge && store_.IsPastRepairLimit(urgency_) &&
         store_.GetBlocks().FindRangeEnd(replica_.GetId(), part.blocks, data_count).record_count <
             data_count) {
       return absl::ResourceExhaustedError("the device is full");

@@ -19,7 +19,7 @@ class Repairer {
     std::string address;
   };
 
-  explicit Repairer(Replica& replica);
+  Repairer(Replica& replica, RepairUrgency urgency);
 
   // Closes the gap from a current replica, while the owner's writes keep arriving.
   Task<Status> Sync();
@@ -71,7 +71,7 @@ class Repairer {
   LocalStore& store_;
   StorageContext& context_;
   Source source_;
-  Semaphore::Priority priority_ = Semaphore::Priority::kHigh;
+  RepairUrgency urgency_;
 };
 
 }  // namespace petal

@@ -228,7 +228,7 @@ Task<> Replica::RunSync() {
   while (!IsAttached() || !GetProgress().IsComplete()) {
     if (entry_->state == ReplicaState::kSpare) co_return;
     if (IsAttached()) {
-      Repairer repairer(*this);
+      Repairer repairer(*this, RepairUrgency::kDelta);
       const Status status = co_await repairer.Sync();
       if (status.ok()) break;
       spdlog::debug("sync of segment {}.{} interrupted: {}", id_.disk, id_.index,
@@ -252,7 +252,7 @@ void Replica::StartCatchUp(const pb::CatchUp& request, Responder responder) {
 }
 
 Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
-  Repairer repairer(*this);
+  Repairer repairer(*this, RepairUrgency::kBlocking);
   const Version target = Decode(request.target());
   const Repairer::Source source{request.source_store(), request.source_address()};
   Task<Status> catch_up =
@@ -279,7 +279,7 @@ Task<> Replica::RunHealing() {
     MergeRanges(ranges);
     spdlog::warn("segment {}.{} has damaged data from block {}; restoring it from a peer", id_.disk,
                  id_.index, ranges.front().begin);
-    Repairer repairer(*this);
+    Repairer repairer(*this, RepairUrgency::kDelta);
     // If it fails, the next read or scrub of these blocks starts another attempt.
     const Status status = co_await repairer.Heal(std::move(ranges));
     status.IgnoreError();

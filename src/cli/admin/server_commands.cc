@@ -36,15 +36,17 @@ std::string FormatDrainProgress(const ServerTotals& totals, uint64_t initial_byt
   return text;
 }
 
-// Polls until the server has left the state "draining", with progress on standard error.
+// Polls until the server is empty or the drain is cancelled, with progress on standard error.
 StatusOr<pb::ServerInfo> WaitWhileDraining(const GlobalOptions& global, const std::string& name) {
   const Time start_time = std::chrono::steady_clock::now();
   Duration next_report = 1s;
   std::optional<uint64_t> initial_bytes;
   while (true) {
     PETAL_ASSIGN_OR_RETURN(pb::ServerInfo server, FetchServer(global, name));
-    if (server.state() != "draining") return server;
     const ServerTotals totals = SumDevices(server);
+    // The data of a server that fails meanwhile is copied from its peers.
+    const bool is_down = server.state() == "down" || server.state() == "expelled";
+    if (is_down ? totals.replica_count == 0 : server.state() != "draining") return server;
     if (!initial_bytes) initial_bytes = totals.used_bytes;
     const Duration elapsed = std::chrono::steady_clock::now() - start_time;
     if (elapsed >= next_report) {
@@ -62,7 +64,7 @@ Status DrainServer(const GlobalOptions& global, const pb::AdminRequest& request,
   const bool wait = !no_wait && !request.drain_server().cancel();
   PETAL_ASSIGN_OR_RETURN(const pb::ServerInfo server,
                          wait ? WaitWhileDraining(global, name) : FetchServer(global, name));
-  if (wait && server.state() != "drained") {
+  if (wait && server.state() == "up") {
     return absl::AbortedError(fmt::format(
         "server {} is {} and not drained; see 'petal events' for the cause", name, server.state()));
   }

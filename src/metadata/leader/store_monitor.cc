@@ -17,6 +17,7 @@ constexpr Duration kFirstRejoinDelay = 1s;
 constexpr Duration kFailureMemory = 30s;
 // Long enough for other devices with the same trouble to report it.
 constexpr Duration kSlowConfirmationTime = 150ms;
+constexpr Duration kSharedCauseTime = 5s;
 constexpr Duration kBootQuietTime = 1500ms;
 constexpr Duration kMaxBootWait = 20s;
 constexpr double kMaxSpareUsage = 0.85;
@@ -93,6 +94,7 @@ void StoreMonitor::RecordSpeed(StoreId store, bool is_slow) {
   if (is_slow) {
     health.slow_time = context_.GetTime();
     slow_stores_.insert(store);
+    slow_server_times_[context_.state.stores.at(store).record.server()] = context_.GetTime();
     return;
   }
   health.slow_time.reset();
@@ -105,21 +107,25 @@ void StoreMonitor::RecordSpeed(StoreId store, bool is_slow) {
 void StoreMonitor::BypassSlowStores() {
   const GlobalState& state = context_.state;
   std::erase_if(slow_stores_, [&](StoreId store) { return state.FindStore(store) == nullptr; });
-  std::vector<StoreId> overdue;
-  std::set<ServerId> servers;
-  for (const StoreId store : slow_stores_) {
-    const StoreHealth& health = stores_.at(store);
-    if (health.is_bypassed_as_slow) continue;
-    servers.insert(state.stores.at(store).record.server());
-    if (context_.GetTime() - health.slow_time.value_or(Time()) > kSlowConfirmationTime)
-      overdue.push_back(store);
-  }
+  const Time now = context_.GetTime();
+  std::erase_if(slow_server_times_,
+                [&](const auto& entry) { return now - entry.second > kSharedCauseTime; });
   // Devices that slow down together share a cause, which a bypass would not remove.
-  if (servers.size() > std::max<size_t>(1, state.servers.size() / 20)) return;
-  for (const StoreId store : overdue) {
+  const bool has_shared_cause =
+      slow_server_times_.size() > std::max<size_t>(1, state.servers.size() / 20);
+  for (const StoreId store : slow_stores_) {
+    StoreHealth& health = stores_.at(store);
+    const Duration slow_duration = now - health.slow_time.value_or(now);
+    if (has_shared_cause && slow_duration < kSharedCauseTime) {
+      health.slow_time = now;
+      slow_server_times_[state.stores.at(store).record.server()] = now;
+      if (std::exchange(health.is_bypassed_as_slow, false)) on_change_(store);
+    }
+    if (has_shared_cause || health.is_bypassed_as_slow || slow_duration < kSlowConfirmationTime)
+      continue;
     MarkCovered("metadata.bypass_slow_store");
-    stores_.at(store).is_bypassed_as_slow = true;
-    RecordFailure(stores_.at(store));
+    health.is_bypassed_as_slow = true;
+    RecordFailure(health);
     context_.log.AddEvent(DescribeStores({store}) + " is bypassed: it has become much slower");
     on_change_(store);
   }

@@ -75,6 +75,8 @@ class StoreMonitor {
   std::map<StoreId, StoreHealth> stores_;
   std::set<StoreId> waiting_to_rejoin_;
   std::set<StoreId> slow_stores_;
+  // When a device of each server last became slow.
+  std::map<ServerId, Time> slow_server_times_;
   Time boot_time_;
   // The stores that are up; rebuilt when empty.
   std::vector<StoreId> up_stores_;
