@@ -18,7 +18,24 @@ bool SpansTwoServers(const SegmentFacts& facts, const SegmentConfig& config, Pre
   return false;
 }
 
+// Returns whether a replica that was current is offline in `config`.
+bool HasReplicaJustLeft(const SegmentFacts& facts, const SegmentConfig& config) {
+  return std::ranges::any_of(facts.segment.config.replicas, [&](const ReplicaEntry& old_entry) {
+    const ReplicaEntry* entry = config.FindReplica(old_entry.store);
+    return old_entry.IsCurrent() && entry != nullptr && !entry->IsInWriteSet();
+  });
+}
+
+// Returns whether the segment would stay available if its one current replica failed now.
+bool ToleratesFailure(const SegmentFacts& facts, const SegmentConfig& config) {
+  const bool has_covering_spare =
+      config.is_covered && std::ranges::count(config.replicas, ReplicaState::kSpare, &ReplicaEntry::state) != 0;
+  return !config.has_owner || has_covering_spare || HasReplicaJustLeft(facts, config) ||
+         SpansTwoServers(facts, config, &ReplicaEntry::IsCurrent);
+}
+
 void AddHomes(const SegmentFacts& facts, SegmentConfig& config) {
+  const bool may_delay = ToleratesFailure(facts, config);
   for (const StoreId home : facts.homes) {
     auto* entry = std::find_if(config.replicas.begin(), config.replicas.end(),
                                [&](const ReplicaEntry& each) { return each.store == home; });
@@ -26,7 +43,7 @@ void AddHomes(const SegmentFacts& facts, SegmentConfig& config) {
     if (is_listed && entry->state == ReplicaState::kSpare) entry->state = ReplicaState::kSyncing;
     if (is_listed && entry->IsInWriteSet()) continue;
     const StoreFacts store = facts.get_store(home);
-    if (!store.MayJoin()) continue;
+    if (!store.MayJoin() || (store.is_delayed && may_delay)) continue;
     if (!is_listed) entry = &config.replicas.emplace_back();
     *entry = {home, ReplicaState::kSyncing, store.incarnation, kNewJoinEpoch};
   }
@@ -50,12 +67,7 @@ void DropSurplusReplicas(const SegmentFacts& facts, SegmentConfig& config) {
 void AdjustSpare(const SegmentFacts& facts, SegmentConfig& config) {
   if (config.has_owner && !SpansTwoServers(facts, config, &ReplicaEntry::IsInWriteSet)) {
     if (const StoreId spare = facts.choose_spare(config); spare != 0) {
-      const auto has_just_left = [&](const ReplicaEntry& old_entry) {
-        const ReplicaEntry* entry = config.FindReplica(old_entry.store);
-        return old_entry.IsCurrent() && entry != nullptr && !entry->IsInWriteSet();
-      };
-      const auto& old_replicas = facts.segment.config.replicas;
-      config.is_covered = std::any_of(old_replicas.begin(), old_replicas.end(), has_just_left);
+      config.is_covered = HasReplicaJustLeft(facts, config);
       config.replicas.push_back(
           {spare, ReplicaState::kSpare, facts.get_store(spare).incarnation, kNewJoinEpoch});
     }

@@ -46,7 +46,8 @@ StoreFacts StoreMonitor::GetFacts(StoreId store) const {
       .incarnation = record.incarnation(),
       .trusted_since = record.trusted_since(),
       .liveness = health.liveness,
-      .is_avoided = health.is_stopping || health.is_waiting_to_rejoin || health.is_bypassed_as_slow,
+      .is_avoided = health.is_stopping || health.is_bypassed_as_slow,
+.is_delayed = health.is_waiting_to_rejoin,
       .is_long_down = health.liveness == Liveness::kDown &&
                       context_.GetTime() - health.change_time > long_down_time};
 }
@@ -206,7 +207,7 @@ StoreId StoreMonitor::ChooseSpare(const SegmentConfig& config,
     const PlacementStore& candidate = planned->second;
     bool is_excluded = static_cast<double>(candidate.used_bytes) >
                        kMaxSpareUsage * static_cast<double>(candidate.capacity_bytes);
-    bool is_second_choice = candidate.is_leaving;
+    bool is_second_choice = candidate.is_leaving || GetHealth(store).is_waiting_to_rejoin;
     for (const ReplicaEntry& entry : config.replicas) {
       const ServerId server = state.stores.at(entry.store).record.server();
       is_excluded |= entry.store == store || (entry.IsInWriteSet() && server == candidate.server);
