@@ -129,6 +129,14 @@ class FaultInjector:
                 self.sleep_randomly(0.7)
             self.sleep_randomly(0.3)
 
+    def inject_flap_all_servers(self) -> None:
+        """Servers that wait to rejoin after flapping must still take over from a failed one."""
+        for _ in range(5):
+            with self.nodes.pause_nodes(self.name, self.nodes.storage_servers):
+                time.sleep(1.5)
+            time.sleep(0.5)
+        self.pause_tolerated([self.choose_server()])
+
     def toggle_nodes(self, nodes: list[str], step_count: int) -> None:
         """Kills, pauses and resumes `nodes` at random, without waiting for any recovery."""
         outages: dict[str, contextlib.ExitStack] = {}

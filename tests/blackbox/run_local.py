@@ -83,7 +83,7 @@ def run_and_check(arguments: argparse.Namespace) -> list[Violation]:
         recorder = Recorder([str(local_cluster.PETAL_BINARY), "--config", str(cluster.config_path)],
                             output / "record", arguments.seed, arguments.rate)
         cluster.create("--gateways", 2, "--device-size", "256M",
-                       "--expulsion-timeout", EXPULSION_SECONDS, server_count=5)
+                       "--expulsion-timeout", arguments.expulsion_timeout, server_count=5)
         try:
             record_run(cluster, recorder, arguments)
         except (ClusterError, ProcessLookupError) as error:
@@ -113,6 +113,8 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
     parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES, default=FAULT_NAMES,
                         metavar="FAULT", help=f"default: all of {', '.join(FAULT_NAMES)}")
     parser.add_argument("--stall-limit", type=float, default=STALL_LIMIT_SECONDS, metavar="SECONDS")
+    parser.add_argument("--expulsion-timeout", default=str(EXPULSION_SECONDS), metavar="DURATION",
+                        help="with more than the default, expel_running_server expels nothing")
     parser.add_argument("--keep-devices", action="store_true", help="keep the device files")
     arguments = parser.parse_args(command_line)
     if arguments.output_directory.exists():
