@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kWitnessCount = 3;
 constexpr int kMaxRoundCount = 4;
 constexpr int kMissedHeartbeatCount = 3;
+constexpr Duration kUnconfirmedTimeout = 3s;
 constexpr Duration kRegistrationTimeout = 15s;
 
 }  // namespace
@@ -19,7 +20,7 @@ struct FailureDetector::Round {
   explicit Round(EventLoop& loop) : verdict(loop) {}
 
   void Decide() {
-    if (direct_status && needed_confirmation_count <= 0) verdict.GetSetter()(Verdict::kSilent);
+    if (direct_status && is_confirmed) verdict.GetSetter()(Verdict::kSilent);
     if (direct_status && pending_witness_count == 0) verdict.GetSetter()(Verdict::kInconclusive);
   }
 
@@ -27,7 +28,7 @@ struct FailureDetector::Round {
   // Set once the direct probe has failed.
   std::optional<Status> direct_status;
   int pending_witness_count = 0;
-  int needed_confirmation_count = 0;
+  bool is_confirmed = false;
 };
 
 std::vector<StoreId> FailureDetector::ListStoresNotDown(const std::string& address) const {
@@ -62,10 +63,12 @@ std::vector<std::shared_ptr<Channel>> FailureDetector::ChooseWitnesses(const std
   if (sessions.empty()) return witnesses;
   auto entry = std::next(sessions.begin(),
                          static_cast<ptrdiff_t>(context_.node.loop.GetRandom() % sessions.size()));
-  for (size_t i = 0; i < sessions.size() && witnesses.size() < kWitnessCount; ++i, ++entry) {
-    if (entry == sessions.end()) entry = sessions.begin();
-    if (entry->first != address && !IsSuspected(entry->first)) {
-      witnesses.push_back(entry->second.channel);
+  for (const bool is_suspected : {false, true}) {
+    for (size_t i = 0; i < sessions.size() && witnesses.size() < kWitnessCount; ++i, ++entry) {
+      if (entry == sessions.end()) entry = sessions.begin();
+      if (entry->first != address && IsSuspected(entry->first) == is_suspected) {
+        witnesses.push_back(entry->second.channel);
+      }
     }
   }
   return witnesses;
@@ -77,7 +80,6 @@ Task<FailureDetector::Verdict> FailureDetector::RunRound(std::string address,
   const auto round = std::make_shared<Round>(context_.node.loop);
   const std::vector<std::shared_ptr<Channel>> witnesses = ChooseWitnesses(address);
   round->pending_witness_count = static_cast<int>(witnesses.size());
-  round->needed_confirmation_count = witnesses.empty() ? 0 : 1;
 
   const ServerSession* session = sessions_.FindSession(address);
   const bool uses_session = session != nullptr && may_use_session;
@@ -100,15 +102,11 @@ Task<FailureDetector::Verdict> FailureDetector::RunRound(std::string address,
     witness->Call(request, 2 * timing.probe_timeout, [round](const CallResult& result) {
       --round->pending_witness_count;
       if (result.ok() && result->is_reachable()) round->verdict.GetSetter()(Verdict::kAlive);
-      if (result.ok()) --round->needed_confirmation_count;
+      if (result.ok()) round->is_confirmed = true;
       round->Decide();
     });
   }
-  const Time start_time = context_.GetTime();
-  const Verdict verdict = co_await round->verdict;
-  // A leader that was paused itself has not given the server a fair time to answer.
-  const bool was_paused = context_.GetTime() - start_time > 3 * timing.probe_timeout;
-  co_return verdict == Verdict::kSilent&& was_paused ? Verdict::kInconclusive : verdict;
+  co_return co_await round->verdict;
 }
 
 Task<> FailureDetector::Probe(std::string address) {
@@ -125,22 +123,23 @@ Task<> FailureDetector::Probe(std::string address) {
   // The verdict is about an earlier process or connection.
   if (session != nullptr && session->epoch != session_epoch) co_return;
 
-  std::string reason;
-  if (verdict == Verdict::kRefused) {
-    reason = "its process has exited";
-  } else if (verdict == Verdict::kSilent) {
-    MarkCovered("metadata.silent_failure");
-    reason = "it does not answer";
-  } else if (session == nullptr) {
-    const Time first_time =
-        unregistered_times_.try_emplace(address, context_.GetTime()).first->second;
-    if (context_.GetTime() - first_time > kRegistrationTimeout)
-      reason = "it does not reach the leader";
+  std::string reason =
+      verdict == Verdict::kRefused ? "its process has exited" : "it does not answer";
+  const bool is_proven = verdict == Verdict::kRefused || verdict == Verdict::kSilent;
+  if (!is_proven) {
+    const Time contact_time =
+        session != nullptr
+            ? session->channel->GetLastReceiveTime()
+            : unregistered_times_.try_emplace(address, context_.GetTime()).first->second;
+    const bool is_alive = verdict == Verdict::kAlive;
+    if (context_.GetTime() - contact_time < (is_alive ? kRegistrationTimeout : kUnconfirmedTimeout))
+      co_return;
+    reason = is_alive ? "it does not reach the leader" : "neither it nor a witness answers";
   }
-  if (reason.empty()) co_return;
+  if (verdict == Verdict::kSilent) MarkCovered("metadata.silent_failure");
   unregistered_times_.erase(address);
   sessions_.Close(address);
-  monitor_.MarkDown(ListStoresNotDown(address), reason);
+  monitor_.MarkDown(ListStoresNotDown(address), reason, /*is_own_fault=*/is_proven);
 }
 
 }  // namespace petal

@@ -36,7 +36,7 @@ class FailureDetector {
   StoreMonitor& monitor_;
   ServerSessions& sessions_;
   std::set<std::string> probing_;
-  // When each server without a session was first found alive.
+  // When each server without a session was first probed.
   std::map<std::string, Time> unregistered_times_;
   TaskScope tasks_;
 };

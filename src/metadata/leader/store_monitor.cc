@@ -151,13 +151,13 @@ void StoreMonitor::MarkUp(const std::vector<StoreId>& stores) {
   context_.log.AddEvent(std::move(text));
 }
 
-void StoreMonitor::MarkDown(const std::vector<StoreId>& stores, const std::string& reason) {
+void StoreMonitor::MarkDown(const std::vector<StoreId>& stores, const std::string& reason, bool is_own_fault) {
   std::vector<StoreId> failed;
   for (const StoreId store : stores) {
     const StoreState* state = context_.state.FindStore(store);
     if (IsDown(store) || state == nullptr) continue;
     StoreHealth& health = stores_[store];
-    if (health.liveness == Liveness::kUp && !health.is_stopping) RecordFailure(health);
+    if (health.liveness == Liveness::kUp && !health.is_stopping && is_own_fault) RecordFailure(health);
     RecordSpeed(store, false);
     health.reason = health.is_stopping ? "it was stopped" : reason;
     health.is_stopping = false;
