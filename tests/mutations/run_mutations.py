@@ -44,9 +44,8 @@ class ScratchTree:
         self.path = path
         self.build_directory = path / "build"
         self.job_count = job_count
-        for name in ("bench", "cmake", "packaging", "src", "tests"):
-            shutil.copytree(SOURCE_DIRECTORY / name, path / name)
-        shutil.copy(SOURCE_DIRECTORY / "CMakeLists.txt", path)
+        shutil.copytree(SOURCE_DIRECTORY, path, dirs_exist_ok=True,
+                        ignore=shutil.ignore_patterns(".*", "build", "build-*"))
         options = ["-DCMAKE_CXX_COMPILER_LAUNCHER=ccache"] if shutil.which("ccache") else []
         options += ["-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold"] if shutil.which("mold") else []
         subprocess.run(["cmake", "-S", path, "-B", self.build_directory, "-G", "Ninja", *options],
