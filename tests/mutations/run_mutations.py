@@ -81,7 +81,7 @@ class ScratchTree:
         """Returns the first failing seed and the first failing test with `edits` applied."""
         mutated_texts = apply_edits(self.path, edits)
         original_texts = {path: path.read_text() for path in mutated_texts}
-        tests = ["scenario_test"] + [edit["unit_test"] for edit in edits if "unit_test" in edit]
+        tests = [edit["unit_test"] for edit in edits if "unit_test" in edit] + ["scenario_test"]
         try:
             for path, text in mutated_texts.items():
                 path.write_text(text)

@@ -67,14 +67,17 @@ class MetadataRollbackTest : public MirrorScenarioWithServers<2> {
     return replaced_images;
   }
 
-  void ExpectNoDeletion(const std::vector<MetadataNode::Image>& old_images,
-                        Duration storage_downtime) {
+  // The old state applies `command_count` commands before the other nodes start.
+  void ExpectNoDeletion(const std::vector<MetadataNode::Image>& old_images, int command_count) {
     ASSERT_OK(cluster_.CallAdmin(
         "create_disk", fmt::format("name: 'newer' slot_count: 2 size_bytes: {}", kDiskSize)));
     ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'newer' gateway: 'gateway-0'"));
     ASSERT_OK(cluster_.RunRequest(GetGateway(0), "newer", {RequestKind::kWrite, 0, kDiskSize}));
     const std::vector<MetadataNode::Image> newest_images = RestartFrom(old_images);
-    simulation_.RunFor(storage_downtime);
+    for (int count = 0; count < command_count; ++count) {
+      ASSERT_OK(
+          cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kDiskSize)));
+    }
     for (SimulatedNode* node : cluster_.ListNodes()) node->Start();
     simulation_.RunFor(30s);
     cluster_.FindLeader()->GetServer()->HandOver();
@@ -91,17 +94,17 @@ class MetadataRollbackTest : public MirrorScenarioWithServers<2> {
 };
 
 TEST_F(MetadataRollbackTest, LeaderWithAnOldStateRefusesToAct) {
-  ExpectNoDeletion(SaveImages(), 0s);
+  ExpectNoDeletion(SaveImages(), /*command_count=*/0);
   EXPECT_TRUE(HasReached("metadata.leader_behind"));
 }
 
 TEST_F(MetadataRollbackTest, LeaderWithAnOldStateRefusesToActAfterItsEpochHasAdvanced) {
-  ExpectNoDeletion(SaveImages(), 30s);
+  ExpectNoDeletion(SaveImages(), /*command_count=*/100);
   EXPECT_TRUE(HasReached("metadata.leader_behind"));
 }
 
 TEST_F(MetadataRollbackTest, LeaderWithAnEmptyStateRefusesToAct) {
-  ExpectNoDeletion(std::vector<MetadataNode::Image>(3), 0s);
+  ExpectNoDeletion(std::vector<MetadataNode::Image>(3), /*command_count=*/0);
 }
 
 }  // namespace

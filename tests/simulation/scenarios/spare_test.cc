@@ -22,15 +22,17 @@ TEST_F(SpareTest, SecondSpareDoesNotCoverTheWritesOfTheFirst) {
 }
 
 TEST_F(SpareTest, InterruptedMergeLeavesNoDataOfAnUnacknowledgedWrite) {
-  ASSERT_OK(TakeOffline(*right_));
-  ASSERT_OK(WriteDisk());
+  ASSERT_OK(WriteToOneReplica(*right_, *left_, {RequestKind::kWrite, 2 * kStripeSize}));
+  right_->Kill();
+  simulation_.RunFor(50ms);
   StorageNode& spare = *FindReplica("spare");
-  // The second write exceeds the network's window, so it arrives well after the first.
-  ASSERT_OK(WriteToOneReplica(spare, *left_, {RequestKind::kWrite, 2 * kStripeSize}));
+  // This write exceeds the network's window, so when both are sent again it arrives much later.
   ASSERT_OK(WriteToOneReplica(spare, *left_, {RequestKind::kWrite, 0, kStripeSize}));
   left_->Kill();
   network_.Heal();
   simulation_.RunFor(1s);
+  // The replay of the spare's last write fails on the direct path, and a relayed merge follows.
+  network_.Partition({right_->GetName()}, {spare.GetName()});
   right_->Start();
   ASSERT_OK(cluster_.WaitForMark("repair.merge"));
   simulation_.RunFor(30ms);

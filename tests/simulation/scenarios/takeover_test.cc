@@ -3,7 +3,16 @@
 namespace petal {
 namespace {
 
-using TakeoverTest = MirrorScenarioWithServers<2>;
+class TakeoverTest : public MirrorScenarioWithServers<2> {
+ protected:
+  // Returns once the replicas are sealed, and the leader waits for the lease of gateway-0.
+  Status StartTakeoverOfPartitionedOwner() {
+    cluster_.PartitionFromMetadata(GetGateway(0));
+    cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true", 0s)
+        .IgnoreError();
+    return cluster_.WaitForMark("metadata.lease_wait");
+  }
+};
 
 TEST_F(TakeoverTest, UnacknowledgedWriteOfASyncingReplicaReachesBothCopies) {
   ASSERT_OK(TakeOffline(*right_));
@@ -58,11 +67,15 @@ TEST_F(TakeoverTest, ReadsNeverReturnAWriteThatReachedOneReplicaAndIsLost) {
   ASSERT_OK(ReadEachCopy(1));
 }
 
+TEST_F(TakeoverTest, SealedReplicasRefuseWritesDuringTheLeaseWait) {
+  ASSERT_OK(StartTakeoverOfPartitionedOwner());
+  EXPECT_EQ(RunRequest(kWriteFirstBlock, 1s).code(), StatusCode::kDeadlineExceeded);
+  network_.Heal();
+  ASSERT_OK(ReadEachCopy(1));
+}
+
 TEST_F(TakeoverTest, SealedServerRestartsWhileTheMetadataServersAreDown) {
-  cluster_.PartitionFromMetadata(GetGateway(0));
-  cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true", 0s)
-      .IgnoreError();
-  ASSERT_OK(cluster_.WaitForMark("metadata.lease_wait"));
+  ASSERT_OK(StartTakeoverOfPartitionedOwner());
   for (MetadataNode& node : cluster_.GetMetadataNodes()) node.PowerOff();
   for (StorageNode* node : {left_, right_}) {
     node->Kill();

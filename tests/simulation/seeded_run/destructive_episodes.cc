@@ -109,7 +109,7 @@ Status RunSurvivorLoss(Run& run) {
   StorageNode& survivor = *run.random.DrawElement(nodes);
   run.io_workload.StartBursts();
   run.faults.Crash(absent_node);
-  PETAL_RETURN_IF_ERROR(run.CheckProgress());
+  PETAL_RETURN_IF_ERROR(run.CheckRedundantProgress());
   run.RunForRandomDuration();
   RecordFault("loss of the survivor", survivor.GetName());
   run.faults.Crash(survivor);

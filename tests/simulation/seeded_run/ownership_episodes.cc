@@ -62,15 +62,23 @@ Status RunTakeover(Run& run) {
   return run.CompareCopies();
 }
 
-// P2, P3: the old owner keeps sending requests to a server that has missed the takeover.
+// P2, P3: the old owner misses the takeover, as may one server, and keeps sending requests.
 Status RunPartitionedOwner(Run& run) {
   PETAL_ASSIGN_OR_RETURN(const OwnedDisk disk, DrawOwnedDisk(run));
   if (disk.owner == disk.successor) return absl::OkStatus();
   RecordFault("partitioned owner", disk.owner->GetName());
   run.io_workload.Stop();
   PETAL_RETURN_IF_ERROR(run.CheckProgress());
-  run.cluster.SplitNetwork({disk.owner, &run.faults.DrawStorageNode()});
+  if (run.random.DrawChance(0.6)) {
+    run.cluster.SplitNetwork({disk.owner, &run.faults.DrawStorageNode()});
+  } else {
+    run.cluster.PartitionFromMetadata(*disk.owner);
+  }
   if (run.random.DrawChance(0.3)) run.cluster.WaitForMark("metadata.expel", 25s).IgnoreError();
+  // These arrive between the seal and the end of the lease.
+  disk.owner->GetProcess().StartTimer(run.random.DrawDuration(0s, 2s), [disk] {
+    SubmitToStripes(*disk.owner, disk.name, RequestKind::kWrite);
+  });
   PETAL_RETURN_IF_ERROR(ForceTakeover(run, disk));
   for (int step = 0; step < 12; ++step) {
     SubmitToStripes(*disk.successor, disk.name, RequestKind::kWrite);

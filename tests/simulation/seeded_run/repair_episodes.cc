@@ -44,7 +44,7 @@ Status RunInterruptedMerge(Run& run) {
   StorageNode& survivor = *run.random.DrawElement(nodes);
   std::erase(nodes, &survivor);
   run.faults.Crash(absent_node);
-  PETAL_RETURN_IF_ERROR(run.CheckProgress());
+  PETAL_RETURN_IF_ERROR(run.CheckRedundantProgress());
   if (run.random.DrawChance(0.4)) {
     // A spare that replaces another covers nothing.
     StorageNode& spare = *run.random.DrawElement(nodes);

@@ -108,6 +108,8 @@ Status Run::CheckRedundantProgress(ExportFilter filter) {
   return status;
 }
 
+Status Run::CheckRedundantProgress() { return CheckRedundantProgress(SelectAll); }
+
 Status Run::CheckMetadataOutage(const std::set<std::string>& shared_names) {
   RecordFault("outage of all metadata servers");
   for (MetadataNode* node : faults.ListMetadataNodes()) faults.Crash(*node);

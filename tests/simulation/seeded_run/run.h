@@ -48,6 +48,7 @@ struct Run {
   // P1, P7: as CheckProgress, and each write must be durable on two servers when acknowledged.
   // Only while at least two servers are healthy and at most one node has failed.
   Status CheckRedundantProgress(ExportFilter filter);
+  Status CheckRedundantProgress();
 
   // P8: crashes every metadata server and requires progress. `shared_names` are exempt, because
   // moving their ownership needs the metadata servers.
