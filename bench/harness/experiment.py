@@ -42,7 +42,8 @@ def create_parser(description: str | None, server_count: int, iops: int) -> argp
                         help="4 KiB blocks that each server's one device transfers per second")
     parser.add_argument("--disks-per-server", type=float, default=1)
     parser.add_argument("--disk-mib", type=int, default=8, help="prewritten size of each disk")
-    parser.add_argument("--load", type=float, default=0.8, help="fraction of the measured maximum")
+    parser.add_argument("--load", type=float, default=0.8,
+                        help="fraction of the measured maximum; 1 is a closed loop")
     parser.add_argument("--skew", action="store_true",
                         help="a tenth of the disks carry 40%% of the load, Zipf within each")
     parser.add_argument("--seconds", type=float, default=10, help="length of each measured phase")
@@ -100,10 +101,13 @@ class Capacity:
     server_iops: float
 
 
+def get_saturating_depth(options: argparse.Namespace) -> str:
+    return f"--depth={math.ceil(64 / options.disks_per_server)}"
+
+
 def measure_capacity(setup: Setup) -> Capacity:
     log_progress("measuring the maximum rate")
-    depth = math.ceil(64 / setup.options.disks_per_server)
-    arguments = [f"--depth={depth}", "--warmup=3s", "--duration=5s"]
+    arguments = [get_saturating_depth(setup.options), "--warmup=3s", "--duration=5s"]
     with setup.run_cluster() as cluster, setup.start_load(cluster, arguments) as load:
         report = load.wait_for_report()
     server_iops = (report["read"]["iops"] + 2 * report["write"]["iops"]) / setup.options.servers
@@ -166,8 +170,11 @@ class Run:
 def run_open_loop(setup: Setup, capacity: Capacity) -> Iterator[Run]:
     """Holds the load until the block ends, then reads every disk back."""
     options = setup.options
-    arguments = [f"--rate={options.load * capacity.client_iops:.0f}", "--depth=1024", "--warmup=3s",
-                 "--duration=2h", f"--interval={_INTERVAL_SECONDS}s", "--window=1s"]
+    arguments = ["--warmup=3s", "--duration=2h", f"--interval={_INTERVAL_SECONDS}s", "--window=1s"]
+    if options.load < 1:
+        arguments += [f"--rate={options.load * capacity.client_iops:.0f}", "--depth=1024"]
+    else:
+        arguments.append(get_saturating_depth(options))
     with setup.run_cluster() as cluster, setup.start_load(cluster, arguments) as load:
         start_unix_s = load.wait_for_measurement()
         with sample_servers(cluster, max(0.5, options.servers / 100)) as samples:
