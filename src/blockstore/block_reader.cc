@@ -79,7 +79,7 @@ void BlockReader::StartRequest(Request& request) {
       std::ranges::fill(request.buffer.GetBlocks(i), 0);
     } else if (const ByteSpan pending = log_.FindPendingData(entry.location); !pending.empty()) {
       read_extent(i);
-      std::ranges::copy(pending, request.buffer.GetBlocks(i).begin());
+      std::copy(pending.begin(), pending.end(), request.buffer.GetBlocks(i).begin());
     } else {
       if (i > 0 && slots[i - 1].entry.location + 1 != entry.location) read_extent(i);
       ++extent_count;

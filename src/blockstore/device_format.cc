@@ -29,8 +29,8 @@ bool HasValidChecksum(uint64_t seed, ByteSpan bytes) {
 
 void FillBlock(ByteSpan header, ByteSpan payload, MutableByteSpan block) {
   std::ranges::fill(block, 0);
-  std::ranges::copy(header, block.begin());
-  std::ranges::copy(payload, block.begin() + kLogPayloadOffset);
+  std::copy(header.begin(), header.end(), block.begin());
+  std::copy(payload.begin(), payload.end(), block.begin() + kLogPayloadOffset);
 }
 
 }  // namespace

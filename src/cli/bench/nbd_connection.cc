@@ -152,7 +152,7 @@ StatusOr<size_t> NbdConnection::ConsumeReplyHeader(ByteSpan data) {
 
 size_t NbdConnection::ConsumeReplyData(ByteSpan data) {
   const size_t length = std::min(data.size(), unfilled_buffer_.size());
-  std::ranges::copy(data.first(length), unfilled_buffer_.begin());
+  std::copy_n(data.begin(), length, unfilled_buffer_.begin());
   unfilled_buffer_ = unfilled_buffer_.subspan(length);
   if (unfilled_buffer_.empty()) {
     state_ = State::kReplyHeader;
