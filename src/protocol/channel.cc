@@ -12,6 +12,8 @@ constexpr uint32_t kMaxHelloSize = 4 * kKiB;
 constexpr Duration kHelloTimeout = 10s;
 constexpr Duration kGoodbyeTimeout = 1s;
 constexpr size_t kMaxRelayQueueBytes = 4 * kMiB;
+// Throttling does not limit notifications, so a peer that reads nothing is closed at this size.
+constexpr size_t kMaxUnsentBytes = Channel::kMaxServerFrameSize + Channel::kMaxUnsentResponseBytes;
 
 Status MakeMalformedError() { return absl::InvalidArgumentError("malformed frame"); }
 
@@ -54,6 +56,10 @@ void Channel::SendFrame(FrameType type, ByteSpan header, ByteSpan payload) {
 }
 
 void Channel::SendMessage(FrameType type, const google::protobuf::MessageLite& message) {
+  if (IsOpen() && is_acceptor_ && GetQueuedBytes() > kMaxUnsentBytes) {
+    close_reason_ = absl::ResourceExhaustedError("the peer does not read its messages");
+    return close_timer_.Start(Duration::zero(), [this] { OnClosed(close_reason_); });
+  }
   SendFrame(type, AsBytes(message.SerializeAsString()));
 }
 
@@ -127,23 +133,47 @@ void Channel::Refuse(const Status& reason) {
   close_reason_ = reason;
   // The peer closes the connection when it reads the goodbye; until then its input is discarded.
   SetReadingPaused(false);
+  UpdateThrottling();
   close_timer_.Start(kGoodbyeTimeout, [this] { OnClosed(close_reason_); });
 }
 
 void Channel::SetReadingPaused(bool paused) {
   if (paused == is_paused_ || !stream_) return;
   is_paused_ = paused;
-  stream_->SetReadingPaused(paused);
+  stream_->SetReadingPaused(is_paused_ || is_throttled_);
+}
+
+bool Channel::IsPeerServer() const {
+  return peer_.role() == pb::ROLE_METADATA || peer_.role() == pb::ROLE_STORAGE;
+}
+
+uint32_t Channel::GetMaxFrameSize(FrameType type) const {
+  if (!is_established_) return kMaxHelloSize;
+  if (IsPeerServer()) return kMaxServerFrameSize;
+  return type == FrameType::kRequest ? kMaxClientRequestSize : kMaxClientFrameSize;
+}
+
+// A connecting channel always reads, so two channels never wait for each other.
+void Channel::UpdateThrottling() {
+  const size_t max_count = IsPeerServer() ? kMaxServerRequestCount : kMaxClientRequestCount;
+  const bool is_throttled =
+      is_acceptor_ && IsOpen() &&
+      (responder_count_ >= max_count || GetQueuedBytes() > kMaxUnsentResponseBytes);
+  if (std::exchange(is_throttled_, is_throttled) == is_throttled || !stream_) return;
+  stream_->SetReadingPaused(is_paused_ || is_throttled_);
 }
 
 size_t Channel::OnData(ByteSpan data) {
   const auto self = shared_from_this();
   last_receive_time_ = node_.loop.GetTime();
   size_t consumed = 0;
-  while (IsOpen() && !is_paused_ && data.size() - consumed >= sizeof(FrameHeader)) {
+  while (IsOpen() && !is_paused_ && !is_throttled_ &&
+         data.size() - consumed >= sizeof(FrameHeader)) {
     const auto frame = LoadStruct<FrameHeader>(data.subspan(consumed));
-    if (frame.body_size > (is_established_ ? kMaxFrameSize : kMaxHelloSize)) {
-      Refuse(absl::InvalidArgumentError("frame too large; the peer is not a petal node"));
+    if (frame.body_size > GetMaxFrameSize(frame.type)) {
+      Refuse(absl::InvalidArgumentError(is_established_
+                                            ? "the message is too large"
+                                            : "frame too large; the peer is not a petal node"));
       break;
     }
     if (data.size() - consumed - sizeof(frame) < frame.body_size) break;
@@ -177,6 +207,7 @@ Status Channel::HandleFrame(FrameType type, ByteSpan body) {
     } else if (handlers->on_request) {
       handlers->on_request(*this, request);
     }
+    UpdateThrottling();
   } else if (type == FrameType::kResponse) {
     pb::Response response;
     if (!ParseMessage(body, response)) return MakeMalformedError();
@@ -220,6 +251,7 @@ void Channel::ForwardFrame(Channel& destination, FrameType type, ByteSpan body) 
 void Channel::OnDrained() {
   const auto self = shared_from_this();
   if (relay_partner_ != nullptr) return relay_partner_->SetReadingPaused(false);
+  UpdateThrottling();
   const std::shared_ptr<Handlers> handlers = handlers_;
   if (IsOpen() && handlers->on_drained) handlers->on_drained(*this);
 }

@@ -39,7 +39,14 @@ using CallResult = StatusOr<pb::Response>;
 // held by shared_ptr; handlers may close or release it.
 class Channel final : public std::enable_shared_from_this<Channel>, private StreamHandler {
  public:
-  static constexpr uint32_t kMaxFrameSize = 32 * kMiB;
+  // A server's largest frame is a complete map update. Clients are gateways and administrators.
+  static constexpr uint32_t kMaxServerFrameSize = 256 * kMiB;
+  static constexpr uint32_t kMaxClientFrameSize = 2 * kMiB;
+  static constexpr uint32_t kMaxClientRequestSize = 64 * kKiB;
+  // An accepted channel stops reading at this many unanswered requests, or unsent bytes.
+  static constexpr size_t kMaxServerRequestCount = 4096;
+  static constexpr size_t kMaxClientRequestCount = 64;
+  static constexpr size_t kMaxUnsentResponseBytes = 16 * kMiB;
 
   // Each is optional.
   struct Handlers {
@@ -102,6 +109,8 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
   Time GetLastReceiveTime() const { return last_receive_time_; }
 
  private:
+  friend class Responder;
+
   struct PendingCall {
     explicit PendingCall(EventLoop& loop) : timer(loop) {}
     Timer timer;
@@ -115,6 +124,9 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
   void SendHello(pb::Role role, const std::string& name, const std::string& relay_target);
   Status HandleFrame(FrameType type, ByteSpan body);
   Status HandleHello(ByteSpan body);
+  bool IsPeerServer() const;
+  uint32_t GetMaxFrameSize(FrameType type) const;
+  void UpdateThrottling();
   void FinishCall(uint64_t id, CallResult result);
   void ForwardFrame(Channel& destination, FrameType type, ByteSpan body);
 
@@ -124,6 +136,8 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
   const bool is_acceptor_;
   bool is_established_ = false;
   bool is_paused_ = false;
+  bool is_throttled_ = false;
+  size_t responder_count_ = 0;
   pb::Hello peer_;
   Status close_reason_;
   Time last_receive_time_;
@@ -140,7 +154,9 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
 class Responder {
  public:
   Responder(Channel& channel, const pb::Request& request)
-      : channel_(channel.weak_from_this()), id_(request.id()) {}
+      : channel_(channel.weak_from_this()), id_(request.id()) {
+    ++channel.responder_count_;
+  }
   Responder(Responder&&) = default;
   Responder& operator=(Responder&&) = delete;
   ~Responder() { Send(absl::AbortedError("the operation was cancelled")); }
@@ -148,7 +164,9 @@ class Responder {
   // Only the first call has an effect.
   void Send(CallResult result) {
     if (const auto channel = std::exchange(channel_, {}).lock()) {
+      --channel->responder_count_;
       channel->Respond(id_, std::move(result));
+      channel->UpdateThrottling();
     }
   }
 

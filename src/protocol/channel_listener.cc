@@ -12,6 +12,9 @@ Status ChannelListener::Listen(const std::string& address) {
 
 void ChannelListener::Disconnect(Channel& channel) {
   channel.Close();
+  if (const auto counted = counted_channels_.extract(&channel)) {
+    if (--counted.mapped()->second == 0) channel_counts_.erase(counted.mapped());
+  }
   if (const auto key = channel_keys_.extract(&channel)) channels_.erase(key.mapped());
 }
 
@@ -25,6 +28,13 @@ void ChannelListener::AcceptStream(std::unique_ptr<Stream> stream) {
 }
 
 Status ChannelListener::HandleHello(Channel& channel) {
+  const auto count =
+      channel_counts_.try_emplace({channel.GetPeer().role(), channel.GetPeer().name()}).first;
+  if (count->second >= kMaxChannelCountPerPeer) {
+    return absl::UnavailableError("this node has too many connections to the server");
+  }
+  ++count->second;
+  counted_channels_[&channel] = count;
   const std::string& relay_target = channel.GetPeer().relay_target();
   if (!relay_target.empty()) {
     if (!may_relay_(relay_target)) return absl::UnavailableError("relay: unknown target address");

@@ -13,6 +13,8 @@ namespace petal {
 class ChannelListener {
  public:
   static constexpr size_t kMaxChannelCount = 16384;
+  // For one role and name, so that no gateway takes them all.
+  static constexpr size_t kMaxChannelCountPerPeer = 1024;
 
   // Returns the handlers for a peer that has introduced itself, or an error to refuse it.
   using AcceptCallback = std::function<StatusOr<Channel::Handlers>(Channel&)>;
@@ -28,6 +30,8 @@ class ChannelListener {
   void Disconnect(Channel& channel);
 
  private:
+  using ChannelCounts = std::map<std::pair<pb::Role, std::string>, size_t>;
+
   void AcceptStream(std::unique_ptr<Stream> stream);
   Status HandleHello(Channel& channel);
 
@@ -37,6 +41,8 @@ class ChannelListener {
   // Keyed by a counter, so that the order of destruction does not depend on addresses.
   std::map<uint64_t, std::shared_ptr<Channel>> channels_;
   std::map<const Channel*, uint64_t> channel_keys_;
+  ChannelCounts channel_counts_;
+  std::map<const Channel*, ChannelCounts::iterator> counted_channels_;
   uint64_t next_key_ = 0;
   std::unique_ptr<Listener> listener_;
 };

@@ -1,0 +1,123 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "protocol/channel_listener.h"
+#include "simulation/environment/simulated_process.h"
+
+namespace petal {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* kAddress = "metadata-0:7000";
+
+// A server that answers requests only when the test tells it to, and a gateway.
+class ChannelLimitsTest : public testing::Test {
+ protected:
+  ChannelLimitsTest() { PETAL_CHECK(listener.Listen(kAddress).ok()); }
+
+  Channel::Handlers AcceptChannel(Channel& channel) {
+    accepted = channel.shared_from_this();
+    return {.on_request = [this](Channel& self, const pb::Request& request) {
+      ++request_count;
+      responders.emplace_back(self, request);
+      if (immediate_response_size == 0) return;
+      pb::Response response;
+      response.mutable_admin()->set_uri(std::string(immediate_response_size, 'x'));
+      responders.back().Send(std::move(response));
+    }};
+  }
+
+  std::shared_ptr<Channel> Connect() { return Channel::Connect(client, kAddress); }
+
+  static pb::Request MakeRequest(size_t size = 0) {
+    pb::Request request;
+    request.set_id(1);
+    request.mutable_suspect()->set_address(std::string(size, 'x'));
+    return request;
+  }
+
+  Simulation simulation{1};
+  SimulatedProcess server_process{simulation, "metadata-0"};
+  SimulatedProcess client_process{simulation, "gateway-0"};
+  Node server{server_process, server_process.GetNetwork(), {}, pb::ROLE_METADATA, kAddress};
+  Node client{client_process, client_process.GetNetwork(), {}, pb::ROLE_GATEWAY, "gateway-0"};
+  ChannelListener listener{server, [this](Channel& channel) { return AcceptChannel(channel); },
+                           [](const std::string&) { return false; }};
+  std::shared_ptr<Channel> accepted;
+  std::deque<Responder> responders;
+  size_t request_count = 0;
+  size_t immediate_response_size = 0;
+};
+
+TEST_F(ChannelLimitsTest, StopsReadingWhileTooManyRequestsAreUnanswered) {
+  const auto channel = Connect();
+  for (int i = 0; i < 1000; ++i) channel->Notify(MakeRequest());
+  simulation.RunFor(1s);
+  EXPECT_EQ(request_count, Channel::kMaxClientRequestCount);
+  responders.pop_front();
+  simulation.RunFor(1s);
+  EXPECT_EQ(request_count, Channel::kMaxClientRequestCount + 1);
+}
+
+TEST_F(ChannelLimitsTest, StopsReadingWhileResponsesAreUnread) {
+  immediate_response_size = kMiB;
+  const auto channel = Connect();
+  channel->SetReadingPaused(true);
+  for (int i = 0; i < 40; ++i) channel->Notify(MakeRequest());
+  simulation.RunFor(1s);
+  EXPECT_LT(accepted->GetQueuedBytes(), Channel::kMaxUnsentResponseBytes + 2 * kMiB);
+  channel->SetReadingPaused(false);
+  simulation.RunFor(10s);
+  EXPECT_EQ(request_count, 40);
+}
+
+TEST_F(ChannelLimitsTest, ClosesAPeerThatReadsNoNotifications) {
+  const auto channel = Connect();
+  channel->SetReadingPaused(true);
+  simulation.RunFor(1s);
+  const pb::Request notification = MakeRequest(16 * kMiB);
+  for (int i = 0; i < 20 && accepted->IsOpen(); ++i) accepted->Notify(notification);
+  simulation.RunFor(1s);
+  EXPECT_TRUE(absl::IsResourceExhausted(accepted->GetCloseReason()));
+  EXPECT_EQ(accepted->GetQueuedBytes(), 0);
+}
+
+TEST_F(ChannelLimitsTest, RefusesALargeRequestFromAClient) {
+  const auto channel = Connect();
+  channel->Notify(MakeRequest(Channel::kMaxClientRequestSize));
+  simulation.RunFor(1s);
+  EXPECT_EQ(request_count, 0);
+  EXPECT_THAT(GetMessage(channel->GetCloseReason()), HasSubstr("too large"));
+}
+
+TEST_F(ChannelLimitsTest, LimitsTheConnectionsOfOnePeer) {
+  std::deque<std::shared_ptr<Channel>> channels(ChannelListener::kMaxChannelCountPerPeer + 5);
+  std::ranges::generate(channels, [this] { return Connect(); });
+  simulation.RunFor(2s);
+  EXPECT_EQ(std::ranges::count_if(channels, &Channel::IsOpen),
+            ChannelListener::kMaxChannelCountPerPeer);
+  channels.clear();
+  simulation.RunFor(1s);
+  const auto channel = Connect();
+  simulation.RunFor(1s);
+  EXPECT_TRUE(channel->IsEstablished());
+}
+
+TEST_F(ChannelLimitsTest, RefusesAnUnknownProtocolVersion) {
+  const auto channel = std::make_shared<Channel>(client, client.network.Connect(kAddress),
+                                                 /*is_acceptor=*/false);
+  pb::Hello hello;
+  hello.set_protocol_version(99);
+  hello.set_role(client.role);
+  hello.set_name(client.name);
+  channel->SendMessage(FrameType::kHello, hello);
+  simulation.RunFor(1s);
+  EXPECT_EQ(GetMessage(channel->GetCloseReason()),
+            "protocol versions 99 and 1 are incompatible; upgrade the older node");
+}
+
+}  // namespace
+}  // namespace petal
