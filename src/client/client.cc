@@ -97,7 +97,7 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
     highest_epoch_ = std::max(highest_epoch_, update.epoch());
     for (const pb::DiskView& view : update.disks()) {
       sessions_.try_emplace(view.id(), context_, leader_, options_.instance_id, view.id(),
-                            std::max(view.slot_count(), 1U));
+                            std::clamp(view.slot_count(), 1U, kMaxSlotCount));
     }
     // A snapshot may be read only through segment views that are at least as new as it is.
     for (const pb::SegmentView& view : update.segments()) ApplySegmentView(Decode(view));

@@ -15,7 +15,6 @@ using TemplateId = uint32_t;
 
 inline constexpr uint32_t kDefaultSlotCount = 32;
 inline constexpr uint32_t kMinSlotCount = 2;
-inline constexpr uint32_t kMaxSlotCount = 1024;
 // The maximum number of other servers that share a segment with one server.
 inline constexpr uint32_t kMaxScatterWidth = 32;
 
@@ -104,9 +103,10 @@ void ApplyPlacementChange(PlacementInput& input, const PlacementChange& change);
 // `disk` must not be in `input`.
 StatusOr<DiskPlacement> PlaceDisk(const PlacementInput& input, DiskId disk, uint32_t slot_count);
 
-// Moves every slot that can move off the leaving devices. In an almost full cluster that takes
-// several calls, so call it again while such a device holds a slot. When only two servers remain,
-// it also moves slots between those two, and may move both slots of one segment.
+// Moves every slot that can move off the leaving devices. With very many slots, or in an
+// almost full cluster, that takes several calls, so call it again while such a device holds a slot.
+// When only two servers remain, it also moves slots between those two, and may move both slots of
+// one segment.
 PlacementChange PlanEvacuation(const PlacementInput& input);
 
 // Returns the next bounded step towards balance, or an empty change. `input` counts the bytes of a

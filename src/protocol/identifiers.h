@@ -52,6 +52,9 @@ struct BlockRange {
   friend auto operator<=>(const BlockRange&, const BlockRange&) = default;
 };
 
+// A disk has at most this many slots, and so segments.
+inline constexpr uint32_t kMaxSlotCount = 1024;
+
 // No segment has a block at or above this index.
 inline constexpr uint64_t kSegmentBlockLimit = uint64_t{1} << 32;
 

@@ -14,6 +14,8 @@ namespace {
 
 // Bounds the time of one call in an almost full cluster, where most positions fit only in parts.
 constexpr int kMaxBisectionsPerCall = 128;
+// A change must fit in one Paxos command, at up to 17 bytes a move.
+constexpr size_t kMaxMovesPerCall = 32768;
 
 // Returns the slots of `position` that are on leaving devices, largest first.
 std::vector<DiskSlot> ListLeavingSlots(const ClusterModel& model, Position position) {
@@ -108,9 +110,11 @@ void Evacuate(ClusterModel& model) {
   int bisection_count = 0;
   // A split appends a ring, which this loop then visits too.
   for (RingIndex ring = 0; ring < model.rings.size(); ++ring) {
+    if (model.GetMoveCount() >= kMaxMovesPerCall) return;
     if (remaining.size() == 2) RecolorRing(model, ring, {remaining[0], remaining[1]});
     for (uint32_t slot = 0; slot < model.rings[ring].servers.size(); ++slot) {
-      if (model.servers[model.rings[ring].servers[slot]].has_leaving_store) {
+      if (model.servers[model.rings[ring].servers[slot]].has_leaving_store &&
+          model.GetMoveCount() < kMaxMovesPerCall) {
         EvacuatePosition(model, {ring, slot}, bisection_count);
       }
     }

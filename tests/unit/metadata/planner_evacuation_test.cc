@@ -1,5 +1,7 @@
 #include <set>
 
+#include "metadata/commands/membership_commands.h"
+#include "paxos/replicated_log.h"
 #include "unit/metadata/planner_checks.h"
 
 namespace petal {
@@ -44,6 +46,18 @@ TEST(PlanEvacuationTest, EvacuatesAWholeRack) {
   const PlacementMetrics metrics = CheckPlacement(cluster);
   EXPECT_EQ(metrics.leaving_slot_count, 0);
   EXPECT_EQ(metrics.rack_conflict_count, 0);
+}
+
+TEST(PlanEvacuationTest, SplitsAChangeThatWouldExceedAPaxosCommand) {
+  PlannerCluster cluster({.server_count = 4});
+  cluster.CreateDisks(640, kMiB, kMaxSlotCount);
+  cluster.MarkLeaving(1);
+  int call_count = 0;
+  for (PlacementChange change; !(change = cluster.Evacuate()).IsEmpty(); ++call_count) {
+    EXPECT_LT(EncodePlacementChange(change).ByteSizeLong(), paxos::kMaxCommandBytes / 2);
+  }
+  EXPECT_GT(call_count, 1);
+  EXPECT_EQ(MeasurePlacement(cluster.input).leaving_slot_count, 0);
 }
 
 TEST(PlanEvacuationTest, KeepsASmallClusterBalanced) {
