@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "metadata/cluster_metrics.h"
 #include "metadata/commands/commands.h"
@@ -15,6 +16,14 @@ namespace petal {
 namespace {
 
 constexpr Duration kMeasurementDelayPerByte = 100us;
+
+// A member that skipped a command or a snapshot would diverge from the others.
+void ExitOnError(const Status& status) {
+  if (status.ok()) return;
+  // The log is asynchronous.
+  fmt::print(stderr, "petal: {}\n", GetMessage(status));
+  std::_Exit(EXIT_FAILURE);
+}
 
 class MetadataNode final : public MetadataServer, private paxos::StateMachine {
  public:
@@ -58,7 +67,9 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
  private:
   std::string ApplyCommand(std::string_view bytes) override {
     pb::Command command;
-    PETAL_CHECK(ParseMessage(AsBytes(bytes), command));
+    ExitOnError(ParseMessage(AsBytes(bytes), command)
+                    ? CheckStateFormat(command.format_version())
+                    : absl::DataLossError("the Paxos log holds a malformed command"));
     return petal::ApplyCommand(state_, command).SerializeAsString();
   }
 
@@ -66,7 +77,9 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
 
   void RestoreSnapshot(std::string_view snapshot) override {
     PETAL_CHECK(leader_ == nullptr);
-    state_ = RestoreState(snapshot);
+    StatusOr<GlobalState> state = RestoreState(snapshot);
+    ExitOnError(state.status());
+    state_ = *std::move(state);
   }
 
   void OnLeadershipChanged(bool is_leader) override {

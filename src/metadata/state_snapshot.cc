@@ -1,8 +1,8 @@
 #include "metadata/state_snapshot.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
-#include "base/check.h"
+#include <algorithm>
 
 namespace petal {
 namespace {
@@ -29,12 +29,18 @@ void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Sna
   }
 }
 
-std::vector<SegmentRecord> RestoreSegments(const GlobalState& state,
-                                           const pb::Snapshot::Disk& disk) {
+Status MakeDamageError() {
+  return absl::DataLossError(
+      "the snapshot of the global state is damaged; if a majority of the other metadata servers is "
+      "intact, empty the data directory and restart to rejoin");
+}
+
+StatusOr<std::vector<SegmentRecord>> RestoreSegments(const GlobalState& state,
+                                                     const pb::Snapshot::Disk& disk) {
+  const int value_count = disk.segment_values_size();
   int position = 0;
   const auto next = [&] {
-    PETAL_CHECK(position < disk.segment_values_size());
-    return disk.segment_values(position++);
+    return position++ < value_count ? disk.segment_values(position - 1) : 0;
   };
   std::vector<SegmentRecord> segments(disk.slots_size());
   for (SegmentRecord& segment : segments) {
@@ -49,23 +55,43 @@ std::vector<SegmentRecord> RestoreSegments(const GlobalState& state,
     config.reset_generation = static_cast<Generation>(next());
     config.base.generation = static_cast<Generation>(next());
     config.base.sequence = next();
-    config.replicas.resize(next());
-    for (ReplicaEntry& entry : config.replicas) {
+    for (uint64_t count = next(); count > 0; --count) {
+      ReplicaEntry& entry = config.replicas.emplace_back();
       entry.store = static_cast<StoreId>(next());
-      entry.state = static_cast<ReplicaState>(next());
+      const uint64_t replica_state = next();
+      if (position > value_count || !state.stores.contains(entry.store) ||
+          replica_state > static_cast<uint64_t>(ReplicaState::kOffline)) {
+        return MakeDamageError();
+      }
+      entry.state = static_cast<ReplicaState>(replica_state);
       entry.incarnation = state.stores.at(entry.store).record.incarnation() - next();
       entry.join_epoch = next();
     }
   }
+  if (position != value_count) return MakeDamageError();
   return segments;
+}
+
+Status RestoreDisk(GlobalState& state, const pb::Snapshot::Disk& disk) {
+  PETAL_ASSIGN_OR_RETURN(std::vector<SegmentRecord> segments, RestoreSegments(state, disk));
+  if (segments.size() < kMinSlotCount || state.disks.contains(disk.record().id()) ||
+      !state.placement.ring_templates.contains(disk.ring_template()) ||
+      !std::ranges::all_of(disk.slots(), [&](StoreId id) { return state.stores.contains(id); })) {
+    return MakeDamageError();
+  }
+  state.AddDisk(
+      {disk.record(), std::move(segments)},
+      {.ring_template = disk.ring_template(), .slots = {disk.slots().begin(), disk.slots().end()}});
+  return absl::OkStatus();
 }
 
 }  // namespace
 
-void RequireKnownFormat(uint32_t format_version) {
-  if (format_version == kStateFormatVersion) return;
-  AbortWithMessage(
-      fmt::format("the global state has format version {}, but this release reads only {}; upgrade",
+Status CheckStateFormat(uint32_t format_version) {
+  if (format_version == kStateFormatVersion) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the global state has format version {}, but this program reads only version {}; "
+                  "run the release that wrote it",
                   format_version, kStateFormatVersion));
 }
 
@@ -107,10 +133,11 @@ std::string SaveState(const GlobalState& state) {
   return snapshot.SerializeAsString();
 }
 
-GlobalState RestoreState(std::string_view bytes) {
+StatusOr<GlobalState> RestoreState(std::string_view bytes) {
   pb::Snapshot snapshot;
-  PETAL_CHECK(snapshot.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
-  RequireKnownFormat(snapshot.format_version());
+  if (!snapshot.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
+    return MakeDamageError();
+  PETAL_RETURN_IF_ERROR(CheckStateFormat(snapshot.format_version()));
   GlobalState state;
   state.epoch = snapshot.epoch();
   state.last_server_id = snapshot.last_server_id();
@@ -121,6 +148,7 @@ GlobalState RestoreState(std::string_view bytes) {
   state.planned_change_count = snapshot.planned_change_count();
   for (const pb::ServerRecord& server : snapshot.servers()) state.PutServer(server);
   for (const pb::StoreRecord& store : snapshot.stores()) {
+    if (!state.servers.contains(store.server())) return MakeDamageError();
     state.PutStore(store);
     state.stores.at(store.id()).removal_epoch = state.epoch;
   }
@@ -130,9 +158,7 @@ GlobalState RestoreState(std::string_view bytes) {
     state.placement.ring_templates[ring.id()].assign(ring.servers().begin(), ring.servers().end());
   }
   for (const pb::Snapshot::Disk& disk : snapshot.disks()) {
-    state.AddDisk({disk.record(), RestoreSegments(state, disk)},
-                  {.ring_template = disk.ring_template(),
-                   .slots = {disk.slots().begin(), disk.slots().end()}});
+    PETAL_RETURN_IF_ERROR(RestoreDisk(state, disk));
   }
   for (const pb::Snapshot::FormerStore& former : snapshot.former_stores()) {
     state.former_stores[former.uuid()] = former.may_return();

@@ -3,16 +3,17 @@
 #include <string>
 #include <string_view>
 
+#include "base/status.h"
 #include "metadata/global_state.h"
 
 namespace petal {
 
 std::string SaveState(const GlobalState& state);
 
-// Aborts the process on a snapshot of an unknown format version.
-GlobalState RestoreState(std::string_view bytes);
+// Fails as CheckStateFormat does, or with DataLoss if the snapshot is malformed or inconsistent.
+StatusOr<GlobalState> RestoreState(std::string_view bytes);
 
-// Aborts the process unless this release can apply a command or snapshot of `format_version`.
-void RequireKnownFormat(uint32_t format_version);
+// Fails unless this release can apply a command or snapshot of `format_version`.
+Status CheckStateFormat(uint32_t format_version);
 
 }  // namespace petal

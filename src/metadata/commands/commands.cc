@@ -4,11 +4,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/membership_commands.h"
 #include "metadata/commands/ownership_commands.h"
-#include "metadata/state_snapshot.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -29,7 +29,8 @@ bool ApplySegmentChange(GlobalState& state, const pb::Command::SegmentChange& ch
     return true;
   }
   SegmentConfig config = Decode(change.config());
-  if (config.generation != disk.record.generation()) return false;
+  if (config.generation != disk.record.generation() || !config.HasOtherCurrentReplica(0))
+    return false;
   for (const ReplicaEntry& entry : config.replicas) {
     // A state that rests on what a store reported does not outlive that store's boot.
     const StoreState* store = state.FindStore(entry.store);
@@ -50,6 +51,10 @@ StatusOr<Mutation> PrepareCommand(const GlobalState& state, const pb::Command& c
     case pb::Command::kRegisterGateway:
       return PrepareGatewayRegistration(state, command.register_gateway());
     case pb::Command::kAdmin:
+      if (command.admin().request().has_create_disk() &&
+          std::cmp_less(command.admin().slots_size(), kMinSlotCount)) {
+        return absl::InvalidArgumentError("the new disk has no placement");
+      }
       return PrepareAdminCommand(state, command.admin());
     case pb::Command::kOwner:
       return PrepareOwnerCommand(state, command.owner());
@@ -117,7 +122,6 @@ StatusOr<Mutation> PrepareAdminCommand(const GlobalState& state,
 }
 
 pb::CommandResult ApplyCommand(GlobalState& state, const pb::Command& command) {
-  RequireKnownFormat(command.format_version());
   state.BeginEpoch(command.term_id());
   state.command_time_ms = command.unix_time_ms();
   pb::CommandResult result;

@@ -15,6 +15,19 @@ constexpr uint64_t kMaxSegmentSize = 8 * kTiB;
 // A larger disk gets more slots, so that a segment fits well on a device.
 constexpr uint64_t kTargetSegmentSize = 256 * kGiB;
 constexpr int kMaxSnapshotCount = 512;
+constexpr size_t kMaxDiskCount = 32768;
+// Keeps a complete map update within one frame.
+constexpr uint64_t kMaxTotalSlotCount = 1 << 20;
+
+Status CheckClusterLimits(const GlobalState& state, uint64_t slot_count) {
+  for (const auto& [store, count] : state.placement.store_slot_counts) slot_count += count;
+  if (state.disks.size() < kMaxDiskCount && slot_count <= kMaxTotalSlotCount) {
+    return absl::OkStatus();
+  }
+  return absl::ResourceExhaustedError(
+      fmt::format("a cluster holds at most {} disks and {} slots; delete a disk", kMaxDiskCount,
+                  kMaxTotalSlotCount));
+}
 
 Status ValidateSize(uint64_t size_bytes, uint64_t slot_count) {
   if (size_bytes == 0 || size_bytes % kSectorSize != 0) {
@@ -76,6 +89,7 @@ StatusOr<Mutation> PrepareCreateDisk(const GlobalState& state, const pb::Command
     return absl::AlreadyExistsError(fmt::format(
         "disk \"{}\" already exists; choose another name or delete it first", request.name()));
   }
+  PETAL_RETURN_IF_ERROR(CheckClusterLimits(state, slot_count));
   const DiskPlacement ring{
       command.ring_template(),
       {command.new_template_servers().begin(), command.new_template_servers().end()},

@@ -211,10 +211,18 @@ StatusOr<Mutation> PreparePlacementChange(const GlobalState& state,
     change.ring_templates[ring.id()].assign(ring.servers().begin(), ring.servers().end());
   }
   for (const auto& message : command.disk_templates()) {
+    if (!state.disks.contains(message.disk()) ||
+        (!state.placement.ring_templates.contains(message.ring_template()) &&
+         !change.ring_templates.contains(message.ring_template()))) {
+      return absl::AbortedError("a disk or a ring template was removed");
+    }
     change.disk_templates[message.disk()] = message.ring_template();
   }
   for (const auto& move : command.slot_moves()) {
     if (!state.stores.contains(move.store())) return absl::AbortedError("a target was removed");
+    if (state.FindSegment({move.disk(), move.slot()}) == nullptr) {
+      return absl::AbortedError("a disk was deleted");
+    }
     change.slot_moves.push_back({move.disk(), move.slot(), move.store()});
   }
   return Mutation([change = std::move(change)](GlobalState& target) {

@@ -10,6 +10,8 @@ namespace petal {
 namespace {
 
 constexpr int kMaxEarlierInstanceCount = 16;
+constexpr uint32_t kMaxShardCount = 256;
+constexpr size_t kMaxUriTemplateLength = 1024;
 
 using Names = google::protobuf::RepeatedPtrField<std::string>;
 
@@ -84,8 +86,10 @@ void ReplaceGatewayInstance(GlobalState& state, const pb::RegisterGateway& reque
 StatusOr<Mutation> PrepareGatewayRegistration(const GlobalState& state,
                                               const pb::RegisterGateway& request) {
   PETAL_RETURN_IF_ERROR(ValidateName("gateway", request.name()));
-  if (request.instance() == 0 || request.shard_index() >= request.shard_count()) {
-    return absl::InvalidArgumentError("invalid gateway instance or shard");
+  if (request.instance() == 0 || request.shard_index() >= request.shard_count() ||
+      request.shard_count() > kMaxShardCount ||
+      request.uri_template().size() > kMaxUriTemplateLength) {
+    return absl::InvalidArgumentError("invalid gateway instance, shard or URI template");
   }
   const auto gateway = state.gateways.find(request.name());
   if (gateway != state.gateways.end()) {

@@ -73,7 +73,7 @@ class CommandsTest : public ::testing::Test {
 };
 
 TEST_F(CommandsTest, RefusedCommandChangesOnlyTheEpoch) {
-  GlobalState expected = RestoreState(SaveState(state_));
+  GlobalState expected = RestoreState(SaveState(state_)).value();
   for (const char* slot_count : {"1", "3"}) {
     EXPECT_EQ(ApplyAdmin(fmt::format(
                   "create_disk {{ name: 'odd' size_bytes: 4096 slot_count: {} }}", slot_count)),
@@ -129,7 +129,7 @@ TEST_F(CommandsTest, RolledBackStateNeverReachesALostEpochStamp) {
   stamp.set_term_id(1);
   ApplyText("term_id: 2");
   EXPECT_TRUE(state_.IsOnHistory(stamp));
-  state_ = RestoreState(backup);
+  state_ = RestoreState(backup).value();
   for (int count = 0; count < 3; ++count) {
     EXPECT_FALSE(state_.IsOnHistory(stamp));
     ApplyText("term_id: 3");
@@ -149,7 +149,7 @@ TEST_F(CommandsTest, SnapshotOfTheStateRestoresRecordsAndIndexes) {
                     true,
                     {{1, ReplicaState::kOffline, 1}, {2, ReplicaState::kSyncing, 3, 5}}};
 
-  const GlobalState restored = RestoreState(SaveState(state_));
+  const GlobalState restored = RestoreState(SaveState(state_)).value();
   EXPECT_EQ(SaveState(restored), SaveState(state_));
   EXPECT_EQ(restored.FindSegment(kSegment)->config, segment.config);
   EXPECT_EQ(restored.FindSegment(kSegment)->proposal, 7);
