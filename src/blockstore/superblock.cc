@@ -64,8 +64,9 @@ bool HasCommittedBatch(const Superblock& superblock, const BlockBuffer& header) 
 Status ValidateSuperblock(const Superblock& superblock, const BlockBuffer& header,
                           uint64_t device_size) {
   if (superblock.version != kFormatVersion) {
-    return absl::FailedPreconditionError(
-        fmt::format("the block store has format version {}; this program reads version {}",
+    return absl::UnimplementedError(
+        fmt::format("the block store has format version {}, but this program reads only version "
+                    "{}; run the release that wrote it",
                     superblock.version, kFormatVersion));
   }
   if (superblock.is_format_complete == 0 && !HasCommittedBatch(superblock, header)) {

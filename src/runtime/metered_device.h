@@ -19,6 +19,10 @@ class MeteredDevice final : public Device {
   void Flush(StatusCallback on_done) override;
   void ReportMetrics(MetricSink& sink, const MetricLabels& labels) const override;
 
+  uint64_t GetOperationCount() const {
+    return reads_.operation_count + writes_.operation_count + flush_count_;
+  }
+
  private:
   struct Transfers {
     uint64_t operation_count = 0;

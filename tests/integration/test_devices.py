@@ -160,3 +160,14 @@ def test_node_with_an_empty_data_directory_rejoins(new_cluster, node):
     assert has_pattern(uri, seed=1)
     write_pattern(uri, seed=2)
     assert has_pattern(uri, seed=2)
+
+
+def test_server_starts_without_a_device_that_hangs(new_cluster):
+    new_cluster.create("--devices", 2, "--device-iops", 100, server_count=2)
+    device = new_cluster.directory / "storage-0/data/device-1"
+    new_cluster.stop_node("storage-0")
+    device.with_suffix(".slowdown").write_text("10000")
+    new_cluster.manage("start-node", "storage-0")
+    assert f"device {device}: no response for 10s" in new_cluster.read_log("storage-0")
+    wait_until(lambda: [device["state"] for device in get_devices(new_cluster, "storage-0")]
+               == ["up", "down"], "only device-0 is up")

@@ -8,15 +8,17 @@
 #include <fstream>
 #include <utility>
 
+#include "base/parse.h"
 #include "blockstore/device_format.h"
 #include "cli/files.h"
-#include "runtime/metered_device.h"
+#include "runtime/future.h"
 #include "runtime/uring/uring_device.h"
 
 namespace petal {
 namespace {
 
 constexpr Duration kSlowdownPollInterval = 50ms;
+constexpr Duration kOpenPollInterval = 5ms;
 constexpr int64_t kMaxSlowdown = 10000;
 
 using StoreResult = StatusOr<std::unique_ptr<BlockStore>>;
@@ -58,7 +60,7 @@ std::function<int64_t()> WatchSlowdownFile(EventLoop& loop, std::string path) {
 
 bool IsConfigurationMistake(const Status& status) {
   return absl::IsFailedPrecondition(status) || absl::IsInvalidArgument(status) ||
-         absl::IsPermissionDenied(status);
+         absl::IsPermissionDenied(status) || absl::IsUnimplemented(status);
 }
 
 // Prefixes the message of `status` with `path`, unless it already names it.
@@ -95,6 +97,26 @@ Task<StoreResult> OpenOrFormatStore(EventLoop& loop, Device& device,
   co_return co_await BlockStore::Format(loop, device, options);
 }
 
+Task<> OpenPendingStore(EventLoop& loop, PendingStore& pending, std::filesystem::path path,
+                        DeviceFileConfig files) {
+  pending.result = co_await OpenOrFormatStore(loop, *pending.device, path, files);
+}
+
+// Recovery has no useful time bound, but each completed operation soon leads to another.
+Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration timeout) {
+  uint64_t operation_count = 0;
+  // Counts polls, so that time in which this thread was busy is not held against the device.
+  for (Duration silence{}; !pending.result.has_value(); silence += kOpenPollInterval) {
+    if (operation_count != pending.device->GetOperationCount()) silence = {};
+    operation_count = pending.device->GetOperationCount();
+    if (silence >= timeout) {
+      co_return absl::DeadlineExceededError("no response for " + FormatDuration(timeout));
+    }
+    co_await Sleep(loop, kOpenPollInterval);
+  }
+  co_return *std::move(pending.result);
+}
+
 }  // namespace
 
 Status CreateMissingDeviceFile(const DeviceConfig& device, const DeviceFileConfig& files) {
@@ -115,26 +137,26 @@ Status CreateMissingDeviceFile(const DeviceConfig& device, const DeviceFileConfi
 
 Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
                                                                const DeviceConfig& device,
-                                                               const StorageConfig& config) {
+                                                               const StorageConfig& config,
+                                                               Duration timeout,
+                                                               PendingStore& pending) {
   StatusOr<std::unique_ptr<Device>> opened = OpenUringDevice(loop, device.path);
   Status status = opened.status();
   if (status.ok()) {
-    StorageDevice result;
-    result.label = device.label;
-    result.device = *std::move(opened);
     if (config.rate_limit.operations_per_second != 0 || config.rate_limit.bytes_per_second != 0) {
       DeviceRateLimit limit = config.rate_limit;
       limit.get_slowdown = WatchSlowdownFile(loop, device.path.string() + ".slowdown");
-      result.device = LimitDeviceRate(loop, std::move(result.device), std::move(limit));
+      opened = LimitDeviceRate(loop, *std::move(opened), std::move(limit));
     }
-    result.device = std::make_unique<MeteredDevice>(std::move(result.device));
-    StoreResult store =
-        co_await OpenOrFormatStore(loop, *result.device, device.path, config.device_files);
+    pending.device = std::make_unique<MeteredDevice>(*std::move(opened));
+    pending.task.Spawn(OpenPendingStore(loop, pending, device.path, config.device_files));
+    StoreResult store = co_await WaitForStore(loop, pending, timeout);
     if (store.ok()) {
-      result.store = *std::move(store);
+      StorageDevice result{device.label, *std::move(store), std::move(pending.device)};
       co_return std::optional(std::move(result));
     }
     status = store.status();
+    if (pending.result.has_value()) pending.device.reset();
   }
   status = AddDevicePath(device.path, status);
   if (IsConfigurationMistake(status)) co_return status;
@@ -151,7 +173,8 @@ Task<Status> FormatStorageDevice(UringLoop& loop, std::filesystem::path path, bo
   const BlockStoreOptions options;
   if (!erase_data && device->GetSize() >= blockstore::kMinDeviceSize) {
     store = co_await BlockStore::Open(loop, *device, options);
-    const bool is_store = store.ok() || absl::IsDataLoss(store.status());
+    const bool is_store =
+        store.ok() || absl::IsDataLoss(store.status()) || absl::IsUnimplemented(store.status());
     if (is_store || absl::IsFailedPrecondition(store.status())) {
       co_return absl::FailedPreconditionError(
           fmt::format("device {} holds {}; to destroy it, add --erase-data", path.string(),

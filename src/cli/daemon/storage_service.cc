@@ -18,24 +18,32 @@ struct StorageDaemon {
   std::atomic<size_t> failed_device_count = 0;
 };
 
+// `server` is null on a thread without a usable device.
 struct StorageService final : Service {
-  void HandOver(Callback on_done) override { server->HandOver(std::move(on_done)); }
-  void ReportMetrics(MetricSink& sink) override { server->ReportMetrics(sink); }
+  void HandOver(Callback on_done) override {
+    server ? server->HandOver(std::move(on_done)) : Service::HandOver(std::move(on_done));
+  }
+  void ReportMetrics(MetricSink& sink) override {
+    if (server) server->ReportMetrics(sink);
+  }
 
+  std::deque<PendingStore> pending_stores;
   std::unique_ptr<StorageServer> server;
 };
 
 using OpenResult = StatusOr<std::optional<StorageDevice>>;
 
-Task<> OpenDeviceInto(UringLoop& loop, const DeviceConfig& device, const StorageConfig& config,
-                      Future<OpenResult>& result) {
-  OpenResult opened = co_await OpenStorageDevice(loop, device, config);
+Task<> OpenDeviceInto(UringLoop& loop, const DeviceConfig& device, const StorageDaemon& daemon,
+                      PendingStore& pending, Future<OpenResult>& result) {
+  const Duration timeout = 5 * daemon.cluster.timing.device_timeout;
+  OpenResult opened = co_await OpenStorageDevice(loop, device, daemon.config, timeout, pending);
   result.GetSetter()(std::move(opened));
 }
 
 // Opens the devices of one thread concurrently.
 Task<StatusOr<std::vector<StorageDevice>>> OpenDevices(UringLoop& loop, StorageDaemon& daemon,
-                                                       uint32_t thread_index) {
+                                                       uint32_t thread_index,
+                                                       std::deque<PendingStore>& pending_stores) {
   const StorageConfig& config = daemon.config;
   std::vector<const DeviceConfig*> own_devices;
   for (size_t index = thread_index; index < config.devices.size(); index += config.thread_count) {
@@ -45,9 +53,9 @@ Task<StatusOr<std::vector<StorageDevice>>> OpenDevices(UringLoop& loop, StorageD
   std::deque<Future<OpenResult>> results;
   TaskScope tasks;
   for (const DeviceConfig* device : own_devices) {
-    tasks.Spawn(OpenDeviceInto(loop, *device, config, results.emplace_back(loop)));
+    tasks.Spawn(OpenDeviceInto(loop, *device, daemon, pending_stores.emplace_back(),
+                               results.emplace_back(loop)));
   }
-  // Every task finishes before an error is returned, because the tasks own device buffers.
   Status status;
   std::vector<StorageDevice> devices;
   for (Future<OpenResult>& result : results) {
@@ -68,8 +76,10 @@ Task<StatusOr<std::vector<StorageDevice>>> OpenDevices(UringLoop& loop, StorageD
 
 Task<ServiceResult> StartStorageService(UringLoop& loop, Network& network, StorageDaemon& daemon,
                                         uint32_t thread_index) {
-  PETAL_CO_ASSIGN_OR_RETURN(auto devices, co_await OpenDevices(loop, daemon, thread_index));
-  if (devices.empty()) co_return std::make_unique<Service>();
+  auto service = std::make_unique<StorageService>();
+  PETAL_CO_ASSIGN_OR_RETURN(
+      auto devices, co_await OpenDevices(loop, daemon, thread_index, service->pending_stores));
+  if (devices.empty()) co_return std::move(service);
   const StorageConfig& config = daemon.config;
   StorageOptions options;
   options.cluster = daemon.cluster;
@@ -79,7 +89,6 @@ Task<ServiceResult> StartStorageService(UringLoop& loop, Network& network, Stora
   options.listen_address =
       GetListenAddress(config.address, config.listen_host).Format(thread_index);
   const size_t device_count = devices.size();
-  auto service = std::make_unique<StorageService>();
   PETAL_CO_ASSIGN_OR_RETURN(service->server,
                             StorageServer::Start(loop, network, std::move(devices), options));
   spdlog::info("storage server {} listening on {}; devices: {}", config.name,

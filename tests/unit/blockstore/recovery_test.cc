@@ -54,7 +54,7 @@ TEST_F(RecoveryTest, RefusesUnknownVersionAndUnsuitableDeviceSize) {
   DriveBlock block;
   EncodeSuperblock(superblock, block);
   ReplaceBlock(0, block);
-  EXPECT_TRUE(absl::IsFailedPrecondition(host.Restart()));
+  EXPECT_TRUE(absl::IsUnimplemented(host.Restart()));
 }
 
 TEST_F(RecoveryTest, InterruptedFormatLeavesTheOldStoreOrNoneOrAnEmptyOne) {
