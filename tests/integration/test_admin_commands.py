@@ -140,6 +140,9 @@ def test_drained_server_is_removed_without_loss(cluster):
     assert [server["name"] for server in cluster.run_json("server", "list")] == [
         "storage-1", "storage-2"]
     assert any("storage-0" in event["text"] for event in cluster.run_json("events"))
+    removed_pid = cluster.get_pid("storage-0")
+    cluster.manage("up")
+    assert cluster.get_pid("storage-0") == removed_pid
     cluster.stop_node("storage-1")
     assert has_pattern(uri, seed=1)
 

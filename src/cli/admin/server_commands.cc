@@ -9,6 +9,7 @@
 #include "cli/address.h"
 #include "cli/admin/admin_command.h"
 #include "cli/admin/format.h"
+#include "cli/local/node.h"
 
 namespace petal {
 namespace {
@@ -108,11 +109,24 @@ void AddDrainCommand(CommandLine& command_line, CLI::App& group) {
 void AddRemoveCommand(CommandLine& command_line, CLI::App& group) {
   AdminCommand command(command_line, group, "remove",
                        "Remove a drained or dead server from the cluster");
-  auto* action = command.GetRequest().mutable_remove_server();
+  pb::AdminRequest& request = command.GetRequest();
+  auto* action = request.mutable_remove_server();
   command.AddName("NODE", "The storage server", action->mutable_name());
-  command.SetFormatter([action](const pb::AdminResponse&) {
-    return CommandOutput{ConvertToJson(*action),
-                         fmt::format("Removed server {}.\n", action->name())};
+  command.GetApp()
+      .add_option("--device", *action->mutable_device(),
+                  "Remove only this dead device of the server")
+      ->type_name("PATH");
+  command.SetAction([&request, action](const GlobalOptions& global) -> Status {
+    PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
+    if (!action->device().empty()) {
+      PrintResult(global.json, ConvertToJson(*action),
+                  fmt::format("Removed device {} of {}.\n", action->device(), action->name()));
+      return absl::OkStatus();
+    }
+    PrintResult(global.json, ConvertToJson(*action),
+                fmt::format("Removed server {}.\n", action->name()));
+    return MarkLocalServerRemoved(std::filesystem::path(global.config_path).parent_path(),
+                                  action->name());
   });
 }
 

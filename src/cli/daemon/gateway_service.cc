@@ -1,10 +1,12 @@
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <utility>
 
 #include "cli/daemon/gateway_runtime.h"
 #include "cli/daemon/node_config.h"
 #include "cli/daemon/services.h"
+#include "cli/files.h"
 #include "gateway/gateway.h"
 
 namespace petal {
@@ -34,6 +36,10 @@ Task<ServiceResult> StartGatewayService(UringLoop& loop, Network& network,
     options.nbd_address = "unix:" + socket_path.string();
   }
   PETAL_CO_ASSIGN_OR_RETURN(service->gateway, Gateway::Start(loop, network, options));
+  if (config.nbd_group_access && options.nbd_address.starts_with("unix:")) {
+    const std::string path = options.nbd_address.substr(options.nbd_address.find(':') + 1);
+    if (chmod(path.c_str(), 0660) != 0) co_return MakeFileError("change the mode of", path);
+  }
   spdlog::info("gateway {} listening on {}", config.name, options.nbd_address);
   co_return std::move(service);
 }

@@ -122,6 +122,7 @@ StatusOr<GatewayConfig> LoadGatewayConfig(const std::filesystem::path& path) {
   reader.ReadRequired("name", config.name);
   ReadDirectory(reader, "runtime_directory", config.runtime_directory);
   ReadMetricsAddress(reader, config.metrics_address);
+  reader.Read("nbd_group_access", config.nbd_group_access);
   reader.Read("nbd_address", config.nbd_address);
   constexpr std::string_view kUnixPrefix = "unix:";
   if (config.nbd_address.starts_with(kUnixPrefix)) {
@@ -164,7 +165,8 @@ std::string FormatNodeConfig(const StorageConfig& config) {
 std::string FormatNodeConfig(const GatewayConfig& config) {
   return FormatKey("name", config.name) + FormatKey("runtime_directory", config.runtime_directory) +
          FormatMetricsAddress(config.metrics_address) +
-         FormatKey("nbd_address", config.nbd_address);
+         FormatKey("nbd_address", config.nbd_address) +
+         (config.nbd_group_access ? "nbd_group_access = true\n" : "");
 }
 
 TcpAddress GetListenAddress(const TcpAddress& address, const std::string& listen_host) {

@@ -58,6 +58,8 @@ struct GatewayConfig {
   std::filesystem::path runtime_directory = "/run/petal";
   // "unix:PATH" or "HOST:PORT". Empty selects a socket in `runtime_directory`.
   std::string nbd_address;
+  // Lets the gateway's group open a unix socket too.
+  bool nbd_group_access = false;
   std::string metrics_address = "127.0.0.1:7392";
 };
 

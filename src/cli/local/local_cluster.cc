@@ -104,7 +104,8 @@ Status LocalCluster::Create(const ClusterShape& shape) const {
 }
 
 Status LocalCluster::Start() const {
-  PETAL_ASSIGN_OR_RETURN(const auto nodes, ListNodes());
+  PETAL_ASSIGN_OR_RETURN(auto nodes, ListNodes());
+  std::erase_if(nodes, std::mem_fn(&LocalNode::IsRemoved));
   PETAL_ASSIGN_OR_RETURN(const auto stopped_nodes, ResumeAndListStoppedNodes(nodes));
   PETAL_RETURN_IF_ERROR(StartNodes(stopped_nodes, timeout_));
   return WaitUntilHealthy(nodes);

@@ -6,7 +6,15 @@
 #include <algorithm>
 #include <array>
 
+#include "cli/files.h"
+
 namespace petal {
+namespace {
+
+// In data/, because a server whose data/ is emptied may join again.
+constexpr const char* kRemovalMarker = "data/removed";
+
+}  // namespace
 
 std::string GetRoleName(Role role) {
   constexpr std::array<const char*, 3> kNames = {"metadata", "storage", "gateway"};
@@ -32,6 +40,18 @@ std::vector<LocalNode> ListLocalNodes(const std::filesystem::path& cluster_direc
   }
   std::ranges::sort(nodes);
   return nodes;
+}
+
+Status MarkLocalServerRemoved(const std::filesystem::path& cluster_directory,
+                              const std::string& name) {
+  const std::filesystem::path directory = cluster_directory / name;
+  std::error_code error;
+  if (!std::filesystem::exists(directory / "node.toml", error)) return absl::OkStatus();
+  return WriteFile(directory / kRemovalMarker, "");
+}
+
+bool LocalNode::IsRemoved() const {
+  return std::filesystem::exists(GetDirectory() / kRemovalMarker);
 }
 
 std::vector<LocalNode> SelectNodes(std::vector<LocalNode> nodes, Role role) {

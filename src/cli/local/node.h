@@ -30,11 +30,18 @@ struct LocalNode {
   std::filesystem::path GetPidPath() const { return GetDirectory() / "pid"; }
   std::filesystem::path GetLogPath() const { return GetDirectory() / "log"; }
 
+  // MarkLocalServerRemoved was called for it, and its data directory has not been emptied since.
+  bool IsRemoved() const;
+
   auto operator<=>(const LocalNode&) const = default;
 };
 
 // Returns the nodes that have a directory in `cluster_directory`, ordered by role and index.
 std::vector<LocalNode> ListLocalNodes(const std::filesystem::path& cluster_directory);
+
+// Keeps `cluster up` from starting the server. Does nothing unless it is a local node.
+Status MarkLocalServerRemoved(const std::filesystem::path& cluster_directory,
+                              const std::string& name);
 
 std::vector<LocalNode> SelectNodes(std::vector<LocalNode> nodes, Role role);
 

@@ -124,6 +124,23 @@ StatusOr<bool> ValidateStore(const GlobalState& state, const std::string& server
       "the metadata servers have lost the record of device {}; restore their data", store.label()));
 }
 
+// The store is forgotten once it holds no data, like one that was replaced.
+StatusOr<Mutation> PrepareRemoveDevice(const GlobalState& state, const pb::ServerRecord& server,
+                                       const std::string& label) {
+  for (const StoreId id : state.server_stores.at(server.id())) {
+    pb::StoreRecord record = state.stores.at(id).record;
+    if (record.label() != label || record.is_replaced()) continue;
+    record.set_is_expelled(true);
+    record.set_is_replaced(true);
+    return Mutation([record, name = server.name()](GlobalState& target) {
+      target.PutStore(record);
+      target.AddEvent(fmt::format("an operator removed device {} of {}", record.label(), name));
+    });
+  }
+  return absl::NotFoundError(fmt::format(
+      "{} has no device {:?}; `petal server list --devices` shows them", server.name(), label));
+}
+
 }  // namespace
 
 StatusOr<Mutation> PrepareStoreRegistration(const GlobalState& state,
@@ -166,6 +183,7 @@ StatusOr<Mutation> PrepareDrain(const GlobalState& state,
 StatusOr<Mutation> PrepareRemoveServer(const GlobalState& state,
                                        const pb::AdminRequest::RemoveServer& request) {
   PETAL_ASSIGN_OR_RETURN(const pb::ServerRecord* server, GetServer(state, request.name()));
+  if (!request.device().empty()) return PrepareRemoveDevice(state, *server, request.device());
   size_t replica_count = 0;
   bool holds_data = false;
   for (const StoreId store : state.server_stores.at(server->id())) {

@@ -237,6 +237,15 @@ Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
   const GlobalState& state = context_.state;
   const std::string& name = request.remove_server().name();
   const Semaphore::Permit lock = co_await membership_.GetPlacementLock().Acquire();
+  for (const auto& [id, store] : state.stores) {
+    const std::string& label = store.record.label();
+    if (label.empty() || label != request.remove_server().device() || store.record.is_replaced() ||
+        state.GetServerOf(id).name() != name || monitor_.IsDown(id)) {
+      continue;
+    }
+    co_return absl::FailedPreconditionError(
+        fmt::format("device {} of {} is in use; restart the server without it first", label, name));
+  }
   Status status = co_await Commit(request);
   const pb::ServerRecord* server = state.FindServer(name);
   if (!absl::IsUnavailable(status) || server == nullptr || server->is_draining()) co_return status;
