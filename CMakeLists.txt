@@ -13,13 +13,18 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 option(PETAL_BUILD_TESTS "Build the tests and the simulator" ON)
 option(PETAL_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+option(PETAL_FUZZ "Build the libFuzzer targets; needs Clang, and implies PETAL_SANITIZE" OFF)
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 reports these inside libstdc++ for correct code (GCC bugs 105329 and 80635).
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
 endif()
-if(PETAL_SANITIZE)
+if(PETAL_FUZZ)
+  # Tracing comparisons costs more than it finds: the seeds already hold every magic number.
+  add_compile_options(-fsanitize=fuzzer-no-link -fno-sanitize-coverage=trace-cmp)
+endif()
+if(PETAL_SANITIZE OR PETAL_FUZZ)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all
                       -D_GLIBCXX_ASSERTIONS)
   set(CMAKE_CXX_FLAGS_RELEASE "-g1 -DNDEBUG")
@@ -45,6 +50,8 @@ target_compile_definitions(petal_cli PRIVATE PETAL_VERSION="${PROJECT_VERSION}")
 
 add_executable(petal src/cli/main.cc)
 target_link_libraries(petal PRIVATE petal_cli)
+
+add_subdirectory(packaging)
 
 if(PETAL_BUILD_TESTS)
   enable_testing()

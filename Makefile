@@ -3,7 +3,9 @@
 #   make build   the optimized build/petal
 #   make run     start a local cluster in .cluster, attach a disk and print its NBD URI
 #   make stop    stop that cluster, and keep its data
-#   make test    every test, also under ASan and UBSan, and make lint
+#   make package the Debian package, in build/
+#   make install install under PREFIX, which is /usr/local by default
+#   make test    every test, also under ASan and UBSan, a short run of each fuzzer, and make lint
 #   make lint    clang-format, clang-tidy, flake8, mypy and shellcheck
 
 # One job per core, and per 1.5 GiB of available memory.
@@ -11,6 +13,7 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" '/^MemAvailable:/ { jobs = int($$2 / 15
 	print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 # Each integration test runs about ten processes.
 TEST_JOBS ?= $(shell echo $$(( $(JOBS) > 32 ? 8 : ($(JOBS) + 3) / 4 )))
+PREFIX ?= /usr/local
 CLUSTER_DIRECTORY ?= .cluster
 CLUSTER_OPTIONS ?= --servers 4 --device-size 16G
 
@@ -18,12 +21,18 @@ PETAL = build/petal --config "$(CLUSTER_DIRECTORY)/petal.toml"
 OPTIONAL_TOOLS = $(if $(shell command -v ccache),-DCMAKE_CXX_COMPILER_LAUNCHER=ccache) \
 	$(if $(shell command -v mold),-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold)
 
-.PHONY: build run stop test test-release test-sanitize lint configure-tests build-packages \
-	test-packages
+.PHONY: build package install run stop test test-release test-sanitize test-fuzz lint \
+	configure-tests build-packages test-packages
 .NOTPARALLEL:
 
 build: build/build.ninja
 	cmake --build build --parallel $(JOBS) --target petal
+
+package: build
+	cd build && cpack
+
+install: build
+	cmake --install build --prefix "$(PREFIX)"
 
 run: build
 	@build/petal cluster up --dir "$(CLUSTER_DIRECTORY)" $(CLUSTER_OPTIONS)
@@ -34,7 +43,7 @@ run: build
 stop:
 	@build/petal cluster down --dir "$(CLUSTER_DIRECTORY)"
 
-test: test-release test-sanitize lint
+test: test-release test-sanitize test-fuzz lint
 
 # Builds the directory $(1), and runs the unit tests, the simulator and the integration tests.
 define run_tests
@@ -49,6 +58,12 @@ test-release: configure-tests
 test-sanitize: test-packages
 	cmake -S . -B build-sanitize -G Ninja -DPETAL_SANITIZE=ON $(OPTIONAL_TOOLS)
 	$(call run_tests,build-sanitize)
+
+test-fuzz: test-packages
+	cmake -S . -B build-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++-16 -DPETAL_FUZZ=ON $(OPTIONAL_TOOLS)
+	cmake --build build-fuzz --parallel $(JOBS) --target fuzzers
+	rm -rf build-fuzz/tests/fuzz/corpus
+	ctest --test-dir build-fuzz/tests/fuzz --parallel $(JOBS) --output-on-failure --no-tests=error
 
 lint: configure-tests
 	.ci/lint $(JOBS)

@@ -26,3 +26,7 @@ add_subdirectory(simulation)
 
 pkg_check_modules(libnbd REQUIRED IMPORTED_TARGET libnbd)
 target_link_libraries(gateway_test PRIVATE PkgConfig::libnbd)
+
+if(PETAL_FUZZ)
+  add_subdirectory(fuzz)
+endif()

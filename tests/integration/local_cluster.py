@@ -29,9 +29,10 @@ GIB = 1 << 30
 
 def run_process(*arguments: object, **options: Any) -> "subprocess.CompletedProcess[str]":
     """Runs a command to its end, and fails on a crash report."""
+    options.setdefault("timeout", TIMEOUT_SECONDS)
     result = subprocess.run(
         [str(argument) for argument in arguments], stdin=subprocess.DEVNULL, capture_output=True,
-        text=True, errors="replace", timeout=TIMEOUT_SECONDS, **options)
+        text=True, errors="replace", **options)
     assert not CRASH_REPORT.search(result.stderr), result.stderr
     return result
 
@@ -70,10 +71,10 @@ def is_process_running(pid: int) -> bool:
 
 
 @contextlib.contextmanager
-def reserve_ports() -> Iterator[int]:
+def reserve_ports(first_port: int = FIRST_PORT, range_count: int = PORT_RANGE_COUNT) -> Iterator[int]:
     """Yields the first of PORTS_PER_CLUSTER - 1 free ports. A listener on the next is the lock."""
-    for index in range(PORT_RANGE_COUNT):
-        base_port = FIRST_PORT + index * PORTS_PER_CLUSTER
+    for index in range(range_count):
+        base_port = first_port + index * PORTS_PER_CLUSTER
         lock_port = base_port + PORTS_PER_CLUSTER - 1
         with contextlib.ExitStack() as stack:
             try:
@@ -84,7 +85,7 @@ def reserve_ports() -> Iterator[int]:
                 continue
             yield base_port
             return
-    raise RuntimeError(f"no free ports from {FIRST_PORT}; set PETAL_TEST_FIRST_PORT")
+    raise RuntimeError(f"no free ports from {first_port}; set PETAL_TEST_FIRST_PORT")
 
 
 class LocalCluster:

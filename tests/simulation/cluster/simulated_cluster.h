@@ -37,6 +37,7 @@ class SimulatedCluster {
   std::deque<MetadataNode>& GetMetadataNodes() { return metadata_nodes_; }
   std::deque<StorageNode>& GetStorageNodes() { return storage_nodes_; }
   std::deque<GatewayNode>& GetGatewayNodes() { return gateway_nodes_; }
+  SimulatedProcess& GetAdminProcess() { return admin_process_; }
   std::vector<SimulatedNode*> ListNodes();
 
   // Null if no running metadata server considers itself the leader.
