@@ -17,8 +17,10 @@ struct NbdLimits {
   // A client that sends an option while this much output is unread is disconnected.
   size_t max_negotiation_output_bytes = 256 * kKiB;
 
-  // Disk operations in flight.
+  // Disk operations in flight. A connection exceeds its reservation only within both maximums.
+  size_t reserved_operations_per_connection = 32;
   size_t max_operations_per_connection = 256;
+  size_t max_operations_per_disk = 256;
 
   // Buffers and unsent replies that a connection may hold whatever the others hold. Longer reads
   // are split into operations of this size, and longer writes are large writes. A power of two.

@@ -37,8 +37,9 @@ struct NbdOperation {
   std::unique_ptr<LargeWriteQueue::Ticket> ticket;
 };
 
-// The memory that the connections of one disk hold.
+// What the connections of one disk hold.
 struct NbdDiskUsage {
+  size_t operation_count = 0;
   size_t bytes = 0;
   size_t large_write_bytes = 0;
 };

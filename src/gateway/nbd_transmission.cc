@@ -186,6 +186,7 @@ NbdOperation* NbdTransmission::CreateOperation(uint32_t length, size_t charged_b
   operation.charged_bytes = charged_bytes;
   ++request.operation_count;
   ++operation_count_;
+  ++disk_usage_.operation_count;
   operation_bytes_ += charged_bytes;
   return &operation;
 }
@@ -255,6 +256,7 @@ bool NbdTransmission::WriteOrderedReadData() {
 void NbdTransmission::ReleaseOperation(NbdOperation& operation) {
   --operation.request->operation_count;
   --operation_count_;
+  --disk_usage_.operation_count;
   operation_bytes_ -= operation.charged_bytes;
   operation.buffer.reset();
   operation.ticket.reset();
@@ -277,7 +279,11 @@ bool NbdTransmission::IsOrderedRead(const nbd::RequestHeader& header) const {
 
 bool NbdTransmission::HasCapacity(size_t bytes) {
   const NbdLimits& limits = resources_.limits;
-  if (operation_count_ >= limits.max_operations_per_connection) return false;
+  if (operation_count_ >= limits.max_operations_per_connection ||
+      (operation_count_ >= limits.reserved_operations_per_connection &&
+       disk_usage_.operation_count >= limits.max_operations_per_disk)) {
+    return false;
+  }
   UpdateUsage();
   return used_bytes_ + bytes <= limits.reserved_bytes_per_connection ||
          (used_bytes_ + bytes <= limits.max_bytes_per_connection &&

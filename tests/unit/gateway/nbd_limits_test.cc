@@ -41,6 +41,17 @@ TEST_F(NbdLimitsTest, BoundsTheOperationsOfAConnection) {
   Receive(client, 1000 * sizeof(nbd::SimpleReply));
 }
 
+TEST_F(NbdLimitsTest, BoundsTheOperationsOfADisk) {
+  disk.SetStalled(true);
+  for (size_t index = 0; index < 3; ++index) {
+    const size_t previous_count = disk.GetPendingCount();
+    Send(Connect("disk"), Repeat(EncodeRequest(Command::kTrim, 0, 1), 1000));
+    RunUntil([&] { return disk.GetPendingCount() > previous_count; });
+    EXPECT_EQ(disk.GetPendingCount(),
+              limits.max_operations_per_disk + index * limits.reserved_operations_per_connection);
+  }
+}
+
 TEST_F(NbdLimitsTest, BoundsTheBytesOfAConnectionADiskAndTheServer) {
   const auto flood = [&](MemoryDisk& target) {
     target.SetStalled(true);

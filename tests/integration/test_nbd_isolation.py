@@ -1,0 +1,94 @@
+"""An NBD client that floods, stalls or reads no replies affects only its own disk."""
+
+import contextlib
+import re
+import socket
+import struct
+import threading
+import time
+from pathlib import Path
+from urllib.parse import unquote
+
+import pytest
+
+from local_cluster import KIB, MIB, PETAL_BINARY, run_process, wait_until
+from nbd_io import write_pattern
+from verified_load import VerifiedLoad
+
+READ, WRITE = 0, 1
+CONNECTION_COUNT = 16
+# docs/nbd.md bounds one disk to 16 MiB, 2 MiB for each connection and one long write of 32 MiB.
+# Replies and writes also pass through the buffers of the storage connections.
+MAX_MEMORY_GROWTH = 256 * MIB
+
+
+def connect_raw(uri):
+    """Returns a socket in the transmission phase."""
+    name, path = re.fullmatch(r"nbd\+unix:///(.*)\?socket=(.*)", uri).groups()
+    client = socket.socket(socket.AF_UNIX)
+    client.connect(unquote(path))
+    assert client.recv(18, socket.MSG_WAITALL).startswith(b"NBDMAGIC")
+    client.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name.encode())
+    assert len(client.recv(10, socket.MSG_WAITALL)) == 10
+    return client
+
+
+def encode_request(command, length):
+    return struct.pack(">IHHQQI", 0x25609513, 0, command, 0, 0, length)
+
+
+def send_until_closed(client, data, repeats):
+    with contextlib.suppress(OSError):
+        client.sendall(data)
+        while repeats:
+            client.sendall(data)
+
+
+def discard_until_closed(client):
+    with contextlib.suppress(OSError):
+        while client.recv(MIB):
+            pass
+
+
+def get_peak_memory(pid):
+    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * KIB
+
+
+@pytest.mark.parametrize("request_bytes, repeats, reads_replies", [
+    pytest.param(encode_request(READ, 32 * MIB) * 1000, True, False, id="unread-large-replies"),
+    pytest.param(encode_request(READ, 1) * 1000, True, False, id="unread-small-replies"),
+    pytest.param(encode_request(WRITE, 32 * MIB) + bytes(31 * MIB), False, False, id="stall"),
+    pytest.param(encode_request(WRITE, MIB) + bytes(MIB), True, True, id="write-flood"),
+])
+def test_bad_client_is_isolated(cluster, request_bytes, repeats, reads_replies):
+    bad_uri = cluster.create_attached_disk("bad", "64M")
+    write_pattern(bad_uri, seed=1, length=MIB)
+    gateway_pid = cluster.get_pid("gateway-0")
+    with VerifiedLoad([cluster.create_attached_disk("good", "1G")]) as load:
+        load.wait_for_progress()
+        idle_stall = load.take_longest_stall()
+        initial_memory = get_peak_memory(gateway_pid)
+        clients = [connect_raw(bad_uri) for _ in range(CONNECTION_COUNT)]
+        threads = [threading.Thread(target=send_until_closed, args=(client, request_bytes, repeats))
+                   for client in clients]
+        if reads_replies:
+            threads += [threading.Thread(target=discard_until_closed, args=(client,))
+                        for client in clients]
+        try:
+            for thread in threads:
+                thread.start()
+            time.sleep(2)
+            load.wait_for_progress()
+            growth = get_peak_memory(gateway_pid) - initial_memory
+            print(f"memory growth {growth // MIB} MiB; longest stall of the other disk "
+                  f"{load.take_longest_stall():.3f} s, before {idle_stall:.3f} s")
+        finally:
+            for client in clients:
+                client.shutdown(socket.SHUT_RDWR)
+            for thread in threads:
+                thread.join()
+    # AddressSanitizer keeps freed memory in quarantine.
+    if b"__asan_init" not in PETAL_BINARY.read_bytes():
+        assert growth < MAX_MEMORY_GROWTH
+    wait_until(lambda: run_process("nbdinfo", "--size", bad_uri).returncode == 0,
+               "the closed connections are released")
