@@ -45,6 +45,8 @@ class Disk {
   // Grows when the disk is resized.
   virtual uint64_t GetSize() const = 0;
   virtual bool IsReadOnly() const = 0;
+  // Requests are waiting for the disk's IOPS or bandwidth limit.
+  virtual bool IsThrottled() const { return false; }
 
   virtual void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) = 0;
 

@@ -32,6 +32,7 @@ DiskSession::DiskSession(ClientContext& context, LeaderLink& leader, uint64_t in
                 [this] {
                   if (view_.release_requested() || view_.has_pending_snapshot()) UpdateOwnership();
                 }),
+      limiter_(context.GetLoop(), [this](Request& request) { SubmitAdmitted(request); }),
       last_request_time_(context.GetLoop().GetTime()),
       chain_timer_(context.GetLoop()),
       action_timer_(context.GetLoop()) {}
@@ -101,6 +102,12 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
     }
     if (generation_ == 0) pipeline_.AbortAll(MakeDetachedError());
   }
+  limiter_.RemoveIf([this](Request* request) {
+    if (HasExport(request->layer == kTopLayer ? 0 : request->layer)) return false;
+    pipeline_.Fail(*request, MakeDetachedError());
+    return true;
+  });
+  limiter_.SetLimits(view.limits());
   for (const pb::DiskView::Export& old_export : old_view.exports()) {
     const Layer layer = old_export.snapshot_layer();
     if (layer == 0 || HasExport(layer)) continue;
@@ -119,7 +126,7 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
   UpdateOwnership();
 }
 
-void DiskSession::Submit(Request& request) {
+void DiskSession::SubmitAdmitted(Request& request) {
   last_request_time_ = context_.GetLoop().GetTime();
   const bool is_snapshot_read = request.layer != kTopLayer;
   if (is_snapshot_read || IsAdmitting()) return pipeline_.Submit(request);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "client/rate_limiter.h"
 #include "client/request_pipeline.h"
 #include "protocol/leader_link.h"
 
@@ -25,8 +26,12 @@ class DiskSession {
   void HandleLinkLoss(const ServerLink& link);
 
   Request& CreateRequest() { return pipeline_.CreateRequest(); }
-  // A request for the writable disk waits until this gateway owns it.
-  void Submit(Request& request);
+  // A request waits for the disk's limits, and one for the writable disk until this gateway owns
+  // it.
+  void Submit(Request& request) {
+    if (limiter_.TryAdmit(request)) SubmitAdmitted(request);
+  }
+  bool IsThrottled() const { return !limiter_.IsEmpty(); }
 
   // Keeps the read leases of a disk in use. Call it three times per lease period.
   void RenewLeases();
@@ -35,6 +40,7 @@ class DiskSession {
   bool HasOwned(Generation generation) const { return generation == last_generation_; }
 
  private:
+  void SubmitAdmitted(Request& request);
   bool HasExport(Layer snapshot_layer) const;
   bool IsAdmitting() const { return generation_ != 0 && !view_.release_requested(); }
   void SetGeneration(Generation generation);
@@ -51,6 +57,7 @@ class DiskSession {
   pb::DiskView view_;
   std::deque<Segment> segments_;
   RequestPipeline pipeline_;
+  RateLimiter limiter_;
   // The generation under which it acts as the owner, or 0; and the last one under which it did.
   Generation generation_ = 0;
   Generation last_generation_ = 0;

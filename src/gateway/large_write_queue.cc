@@ -31,12 +31,14 @@ void LargeWriteQueue::Ticket::Admit() {
   state_ = State::kActive;
   disk_bytes_ += length_;
   queue_.active_bytes_ += length_;
-  stall_timer_.Start(queue_.stall_timeout_, [this] {
-    MarkCovered("nbd.large_write_stalled");
-    ReleaseSharedCapacity();
-    state_ = State::kStalled;
-  });
+  stall_timer_.Start(queue_.stall_timeout_, [this] { MarkStalled(); });
   std::exchange(on_admitted_, nullptr)();
+}
+
+void LargeWriteQueue::Ticket::MarkStalled() {
+  MarkCovered("nbd.large_write_stalled");
+  ReleaseSharedCapacity();
+  state_ = State::kStalled;
 }
 
 void LargeWriteQueue::Ticket::ReleaseSharedCapacity() {

@@ -26,6 +26,8 @@ class LargeWriteQueue {
     ~Ticket();
 
     bool IsAdmitted() const { return state_ != State::kWaiting; }
+    // Stops counting an admitted write against other disks, as `stall_timeout` does.
+    void MarkStalled();
 
    private:
     friend class LargeWriteQueue;

@@ -122,6 +122,7 @@ NbdTransmission::Step NbdTransmission::ReceivePayload(ByteSpan& input) {
   if (operation != nullptr) {
     receiving_operation_ = nullptr;
     disk_->Write(operation->offset, operation->GetData(), BindCompletion(*operation));
+    if (operation->ticket && disk_->IsThrottled()) operation->ticket->MarkStalled();
   }
   return Step::kProgress;
 }

@@ -24,6 +24,7 @@ class MemoryDisk final : public Disk {
   const std::string& GetName() const override { return name_; }
   uint64_t GetSize() const override { return contents.size(); }
   bool IsReadOnly() const override { return is_read_only; }
+  bool IsThrottled() const override { return is_throttled; }
 
   void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) override {
     PETAL_CHECK(buffer.size() <= kMaxTransferBytes);
@@ -71,6 +72,7 @@ class MemoryDisk final : public Disk {
 
   std::string contents;
   bool is_read_only = false;
+  bool is_throttled = false;
   bool completes_in_reverse_order = false;
   // Requests that include `failing_offset` fail with `failure`.
   std::optional<uint64_t> failing_offset;

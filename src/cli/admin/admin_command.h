@@ -14,6 +14,7 @@ namespace petal {
 // Register the commands that talk to the metadata servers.
 void AddStatusCommands(CommandLine& command_line);
 void AddDiskCommands(CommandLine& command_line);
+void AddLimitCommand(CommandLine& command_line, CLI::App& group);
 void AddSnapshotCommands(CommandLine& command_line);
 void AddServerCommands(CommandLine& command_line);
 

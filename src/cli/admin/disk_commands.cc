@@ -145,6 +145,7 @@ void AddDiskCommands(CommandLine& command_line) {
   AddCreateCommand(command_line, group);
   AddQueryCommands(command_line, group);
   AddResizeCommand(command_line, group);
+  AddLimitCommand(command_line, group);
   AddDeleteCommand(command_line, group);
   AddAttachCommand(command_line, group);
   AddDetachCommand(command_line, group);

@@ -89,6 +89,14 @@ std::string FormatDiskList(const pb::AdminResponse& response) {
   return FormatTable(table);
 }
 
+std::string FormatLimits(const pb::DiskLimits& limits) {
+  std::string text;
+  if (limits.iops() != 0) text += fmt::format("{} IOPS, ", limits.iops());
+  if (limits.bytes_per_second() != 0) text += FormatSize(limits.bytes_per_second()) + "/s, ";
+  if (text.empty()) return "none";
+  return text + "burst " + FormatDuration(std::chrono::milliseconds(limits.burst_ms()));
+}
+
 std::string FormatDisk(const pb::DiskInfo& disk) {
   const Table summary = {
       {"Name", disk.name()},
@@ -96,6 +104,7 @@ std::string FormatDisk(const pb::DiskInfo& disk) {
       {"Health", disk.health()},
       {"Epoch", std::to_string(disk.epoch())},
       {"Attached to", absl::StrJoin(disk.attachments(), ", ")},
+      {"Limits", FormatLimits(disk.limits())},
       {"Owner", disk.owner()},
       {"Generation", std::to_string(disk.generation())},
       {"Snapshots", std::to_string(disk.snapshots_size())},

@@ -12,6 +12,7 @@ namespace petal {
 // At most 24 lines, whatever the size of the cluster.
 std::string FormatStatus(const pb::ClusterStatus& status);
 std::string FormatDiskList(const pb::AdminResponse& response);
+std::string FormatLimits(const pb::DiskLimits& limits);
 std::string FormatDisk(const pb::DiskInfo& disk);
 std::string FormatSnapshotList(const pb::DiskInfo& disk);
 std::string FormatServerList(const pb::AdminResponse& response);

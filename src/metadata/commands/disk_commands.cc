@@ -117,6 +117,37 @@ StatusOr<Mutation> PrepareResizeDisk(const GlobalState& state,
   return ReplaceDisk(std::move(record));
 }
 
+StatusOr<Mutation> PrepareLimitDisk(const GlobalState& state,
+                                    const pb::AdminRequest::LimitDisk& request) {
+  constexpr uint64_t kDefaultBurstMs = 1s / 1ms;
+  constexpr uint64_t kMaxBurstMs = 24h / 1ms;
+  // Rejects a value whose unit was forgotten, which would stall the disk.
+  constexpr uint64_t kMinBytesPerSecond = 64 * kKiB;
+
+  PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.name()));
+  pb::DiskRecord record = disk->record;
+  if (!record.has_limits()) record.mutable_limits()->set_burst_ms(kDefaultBurstMs);
+  pb::DiskLimits& limits = *record.mutable_limits();
+  if (request.has_iops()) limits.set_iops(request.iops());
+  if (request.has_bytes_per_second()) limits.set_bytes_per_second(request.bytes_per_second());
+  if (request.has_burst_ms()) limits.set_burst_ms(request.burst_ms());
+  if (limits.burst_ms() == 0 || limits.burst_ms() > kMaxBurstMs) {
+    return absl::InvalidArgumentError("the burst is out of range; choose one from 1ms to 24h");
+  }
+  if (limits.bytes_per_second() != 0 && limits.bytes_per_second() < kMinBytesPerSecond) {
+    return absl::InvalidArgumentError(fmt::format(
+        "a bandwidth of {} bytes per second is below the minimum of 64K; add a unit, as in 100M",
+        limits.bytes_per_second()));
+  }
+  if (limits.iops() == 0 && limits.bytes_per_second() == 0) {
+    if (request.has_burst_ms()) {
+      return absl::InvalidArgumentError("a burst needs a limit; add --iops or --bandwidth");
+    }
+    record.clear_limits();
+  }
+  return ReplaceDisk(std::move(record));
+}
+
 StatusOr<Mutation> PrepareDeleteDisk(const GlobalState& state,
                                      const pb::AdminRequest::DeleteDisk& request) {
   PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.name()));

@@ -10,6 +10,8 @@ namespace petal {
 StatusOr<Mutation> PrepareCreateDisk(const GlobalState& state, const pb::Command::Admin& command);
 StatusOr<Mutation> PrepareResizeDisk(const GlobalState& state,
                                      const pb::AdminRequest::ResizeDisk& request);
+StatusOr<Mutation> PrepareLimitDisk(const GlobalState& state,
+                                    const pb::AdminRequest::LimitDisk& request);
 StatusOr<Mutation> PrepareDeleteDisk(const GlobalState& state,
                                      const pb::AdminRequest::DeleteDisk& request);
 StatusOr<Mutation> PrepareCreateSnapshot(const GlobalState& state,

@@ -73,6 +73,7 @@ Status AdminService::AnswerQuery(const pb::AdminRequest& request,
 
 Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminResponse& response) {
   if (request.has_create_disk()) co_return co_await CreateDisk(request, response);
+  if (request.has_limit_disk()) co_return co_await LimitDisk(request, response);
   if (request.has_attach_disk()) co_return co_await Attach(request, response);
   if (request.has_detach_disk()) co_return co_await Detach(request);
   if (request.has_create_snapshot()) co_return co_await CreateSnapshot(request);
@@ -127,6 +128,14 @@ Task<Status> AdminService::CreateDisk(const pb::AdminRequest& request,
   }
   PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.create_disk().name()));
   *response.add_disks() = reporter_.DescribeDisk(*disk, false);
+  co_return absl::OkStatus();
+}
+
+Task<Status> AdminService::LimitDisk(const pb::AdminRequest& request, pb::AdminResponse& response) {
+  PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk,
+                            GetDisk(context_.state, request.limit_disk().name()));
+  *response.mutable_limits() = disk->record.limits();
   co_return absl::OkStatus();
 }
 

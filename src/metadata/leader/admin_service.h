@@ -28,6 +28,7 @@ class AdminService {
   // Commits `request`, unless it is invalid or already applied.
   Task<Status> Commit(const pb::AdminRequest& request);
   Task<Status> CreateDisk(const pb::AdminRequest& request, pb::AdminResponse& response);
+  Task<Status> LimitDisk(const pb::AdminRequest& request, pb::AdminResponse& response);
   Task<Status> Attach(const pb::AdminRequest& request, pb::AdminResponse& response);
   Task<Status> Detach(const pb::AdminRequest& request);
   Task<Status> CreateSnapshot(const pb::AdminRequest& request);

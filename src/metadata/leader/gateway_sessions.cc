@@ -33,6 +33,7 @@ pb::DiskView DescribeDisk(const DiskState& disk, const std::string& gateway) {
   view.set_head_layer(record.head_layer());
   view.set_has_pending_snapshot(disk.HasPendingSnapshot());
   view.set_release_requested(record.release_requested());
+  if (record.has_limits()) *view.mutable_limits() = record.limits();
   view.set_is_shared(record.attachments_size() > 1);
   return view;
 }

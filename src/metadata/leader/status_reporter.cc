@@ -68,6 +68,7 @@ pb::DiskInfo StatusReporter::DescribeDisk(const DiskState& disk, bool includes_s
   info.set_health(GetHealthName(GetDiskHealth(disk)));
   info.set_generation(record.generation());
   info.set_owner(record.owner());
+  *info.mutable_limits() = record.limits();
   *info.mutable_attachments() = record.attachments();
   for (const pb::SnapshotRecord& snapshot : record.snapshots()) {
     if (snapshot.is_pending()) continue;

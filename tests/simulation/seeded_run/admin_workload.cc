@@ -28,9 +28,9 @@ AdminWorkload::AdminWorkload(Simulation& simulation, SimulatedCluster& cluster)
       timer_process_(simulation, "admin-workload") {
   using enum Change;
   if (random_.DrawChance(0.2)) return;
-  changes_ = DrawSwarm(random_,
-                       std::array{kCreateDisk, kDeleteDisk, kResizeDisk, kDetach, kAttachShared,
-                                  kAttachForce, kCreateSnapshot, kCreateSnapshot, kDeleteSnapshot});
+  changes_ = DrawSwarm(
+      random_, std::array{kCreateDisk, kDeleteDisk, kResizeDisk, kLimitDisk, kDetach, kAttachShared,
+                          kAttachForce, kCreateSnapshot, kCreateSnapshot, kDeleteSnapshot});
 }
 
 std::string AdminWorkload::DrawCreateDiskFields() {
@@ -100,6 +100,11 @@ std::optional<pb::AdminRequest> AdminWorkload::DrawChange(const pb::AdminRespons
       return MakeAdminRequest(
           "detach_disk",
           FormatAttachmentFields(disk.name(), random_.DrawElement(disk.attachments())));
+    case Change::kLimitDisk:
+      return MakeAdminRequest("limit_disk",
+                              fmt::format("name: '{}' iops: {} bytes_per_second: {} burst_ms: 5",
+                                          disk.name(), random_.DrawOneOf<uint64_t>({200, 5000}),
+                                          random_.DrawOneOf<uint64_t>({0, 8 * kMiB})));
     case Change::kResizeDisk:
       if (disk.size_bytes() >= kMaxDiskSize) return std::nullopt;
       return MakeAdminRequest("resize_disk", fmt::format("name: '{}' size_bytes: {}", disk.name(),

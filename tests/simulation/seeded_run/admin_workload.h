@@ -28,6 +28,7 @@ class AdminWorkload {
     kCreateDisk,
     kDeleteDisk,
     kResizeDisk,
+    kLimitDisk,
     kDetach,
     kAttachShared,
     kAttachForce,

@@ -96,6 +96,16 @@ TEST_F(NbdLimitsTest, LargeWritesShareOneBudget) {
   EXPECT_EQ(ReceiveStruct<nbd::SimpleReply>(other_client).error, Error::kNone);
 }
 
+TEST_F(NbdLimitsTest, AThrottledLargeWriteBlocksOnlyItsOwnDisk) {
+  RestartServer({.large_write_stall_timeout = 1h});
+  const std::string write = EncodeWrite(0, std::string(20 * kMiB, 'x'));
+  disk.SetStalled(true);
+  disk.is_throttled = true;
+  Send(Connect("disk"), write);
+  RunUntil([&] { return disk.write_count == 1; });
+  EXPECT_EQ(Execute(Connect("other"), write), Error::kNone);
+}
+
 TEST_F(NbdLimitsTest, AStalledLargeWriteBlocksOnlyItsOwnDisk) {
   RestartServer({.large_write_stall_timeout = 1ms});
   GetCoverageCounts().clear();
