@@ -116,8 +116,21 @@ void RequestPipeline::Finish(Request& request) {
   if (IsIdle()) on_progress_();
 }
 
+template <typename Function>
+void RequestPipeline::ForEachTransfer(BlockRange blocks, Function function) {
+  geometry_.ForEachStripe(blocks, [&](uint32_t segment, BlockRange part, uint64_t disk_block) {
+    const uint64_t limit = segments_[segment].GetBlockLimit();
+    if (limit != 0 && limit < part.GetCount()) MarkCovered("client.split_heavy_request");
+    const uint64_t step = limit == 0 ? kStripeBlocks : limit;
+    for (uint64_t begin = part.begin; begin < part.end; begin += step) {
+      function(segment, BlockRange{begin, std::min(begin + step, part.end)},
+               disk_block + begin - part.begin);
+    }
+  });
+}
+
 void RequestPipeline::IssueRead(Request& request) {
-  geometry_.ForEachStripe(
+  ForEachTransfer(
       request.GetBlocks(), [&](uint32_t segment, BlockRange blocks, uint64_t disk_block) {
         ++request.pending_part_count;
         const auto on_done = [this, &request, disk_block](const Status& status, ByteSpan data) {
@@ -261,7 +274,7 @@ void RequestPipeline::IssueBlocks(Request& request, BlockRange blocks, ByteSpan 
     return geometry_.ForEachSegment(
         blocks, [&](uint32_t segment, BlockRange part) { issue(segment, part, {}); });
   }
-  geometry_.ForEachStripe(blocks, [&](uint32_t segment, BlockRange part, uint64_t disk_block) {
+  ForEachTransfer(blocks, [&](uint32_t segment, BlockRange part, uint64_t disk_block) {
     issue(segment, part,
           data.subspan((disk_block - blocks.begin) * kBlockSize, part.GetCount() * kBlockSize));
   });

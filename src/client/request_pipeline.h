@@ -43,6 +43,9 @@ class RequestPipeline {
  private:
   using Step = void (RequestPipeline::*)(Request&);
 
+  // As Geometry::ForEachStripe, but splits the stripes further where a segment has a block limit.
+  template <typename Function>
+  void ForEachTransfer(BlockRange blocks, Function function);
   void Start(Request& request);
   void IssueRead(Request& request);
   void IssueExtentQuery(Request& request);

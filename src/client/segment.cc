@@ -59,12 +59,23 @@ void Segment::ScheduleRetry() {
 }
 
 void Segment::HandleReply(const IoReply& reply, ByteSpan payload) {
+  const bool may_have_withheld_requests = GetBlockLimit() != 0;
+  ProcessReply(reply, payload);
+  if (!may_have_withheld_requests) return;
+  RetryUnless(writer_.Send());
+  RetryUnless(reader_.Send());
+}
+
+void Segment::ProcessReply(const IoReply& reply, ByteSpan payload) {
   Member* member = write_set_.FindMember(reply.tag);
   const bool grants_lease = member != nullptr && (reply.flags & IoReply::kGrantsLeaseFlag) != 0;
   if (member != nullptr && reply.tag.GetSendTime() >= member->condition->time) {
     *member->condition = {.load = static_cast<double>(reply.load) / IoReply::kLoadScale,
                           .is_full = (reply.flags & IoReply::kFullFlag) != 0,
                           .time = reply.tag.GetSendTime()};
+  }
+  if (member != nullptr && reply.result == IoResult::kOk && UsesDevice(reply.tag.operation)) {
+    member->block_limit = reply.flags >> IoReply::kBlockLimitShift;
   }
   if (grants_lease) {
     write_set_.ExtendLease(*member, reply);

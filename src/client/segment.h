@@ -20,6 +20,8 @@ class Segment {
   // again in `head_layer` once the segment is handed over.
   void SetGeneration(Generation generation, Layer head_layer);
 
+  // If it is not 0, a read or write should have at most this many blocks.
+  uint32_t GetBlockLimit() const { return write_set_.GetBlockLimit(); }
   void Write(SegmentWrite write) { RetryUnless(writer_.Add(std::move(write))); }
   void Read(SegmentRead read) { RetryUnless(reader_.Add(std::move(read))); }
 
@@ -42,6 +44,7 @@ class Segment {
   void SetChainShare(double left_share) { reader_.GetBalancer().SetChainShare(left_share); }
 
  private:
+  void ProcessReply(const IoReply& reply, ByteSpan payload);
   void SendAll();
   void RetryUnless(bool has_sent_all) {
     if (!has_sent_all) ScheduleRetry();

@@ -14,7 +14,9 @@ uint32_t SegmentReader::GetMask(const Member& member) const {
 
 bool SegmentReader::Add(SegmentRead read) {
   reads_.push_back({.read = std::move(read), .id = context_.GetNextReadId()});
-  return SendRead(reads_.back());
+  if (write_set_.GetBlockLimit() == 0) return SendRead(reads_.back());
+  has_unsent_reads_ = true;
+  return Send();
 }
 
 Member* SegmentReader::ChooseMember(uint32_t excluded_mask) {
@@ -41,6 +43,16 @@ Member* SegmentReader::ChooseMember(uint32_t excluded_mask) {
 
 bool SegmentReader::MayRead(const PendingRead& pending) const {
   return pending.read.layer != kTopLayer || write_set_.HasLease();
+}
+
+bool SegmentReader::IsWindowFull() const {
+  if (write_set_.GetBlockLimit() == 0) return false;
+  uint64_t block_count = 0;
+  for (const PendingRead& pending : reads_) {
+    if (pending.asked_mask != 0) block_count += pending.read.blocks.GetCount();
+    if (block_count >= IoReply::kHeavySegmentBlocks) return true;
+  }
+  return false;
 }
 
 bool SegmentReader::SendRead(PendingRead& pending) {
@@ -72,7 +84,12 @@ bool SegmentReader::Send() {
   if (!std::exchange(has_unsent_reads_, false)) return true;
   bool has_sent_all = true;
   for (PendingRead& pending : reads_) {
-    if (pending.asked_mask == 0 && !SendRead(pending)) has_sent_all = false;
+    if (pending.asked_mask != 0) continue;
+    if (IsWindowFull()) {
+      has_unsent_reads_ = true;
+      break;
+    }
+    if (!SendRead(pending)) has_sent_all = false;
   }
   return has_sent_all;
 }

@@ -63,6 +63,8 @@ class SegmentReader {
   Member* ChooseMember(uint32_t excluded_mask);
   bool SendRead(PendingRead& pending);
   bool MayRead(const PendingRead& pending) const;
+  // The disk is heavy, and the segment has its limit of blocks outstanding.
+  bool IsWindowFull() const;
   bool IsDamagedEverywhere(const PendingRead& pending) const;
   bool SplitRead(std::vector<PendingRead>::iterator pending);
   void HedgeSlowReads();

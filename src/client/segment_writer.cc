@@ -9,12 +9,23 @@ bool SegmentWriter::Add(SegmentWrite write) {
   return Send();
 }
 
+size_t SegmentWriter::GetSendableCount() const {
+  if (write_set_.GetBlockLimit() == 0) return writes_.size();
+  size_t count = 0;
+  for (size_t block_count = 0; count < writes_.size() && block_count < IoReply::kHeavySegmentBlocks;
+       ++count) {
+    block_count += std::max<size_t>(1, writes_[count].data.size() / kBlockSize);
+  }
+  return count;
+}
+
 bool SegmentWriter::Send() {
   if (!write_set_.IsActive()) return true;
   const uint64_t watermark = write_set_.GetWatermark();
+  const uint64_t last_sequence = watermark + GetSendableCount();
   bool has_sent_all = true;
   for (Member& member : write_set_.GetMembers()) {
-    while (member.sent_sequence < watermark + writes_.size()) {
+    while (member.sent_sequence < last_sequence) {
       const SegmentWrite& write = writes_[member.sent_sequence - watermark];
       const IoRequest request{
           .tag = {.operation = write.data.empty() ? IoOperation::kZero : IoOperation::kWrite,

@@ -37,6 +37,9 @@ class SegmentWriter {
   bool IsIdle() const { return writes_.empty(); }
 
  private:
+  // Returns how many of the unfinished writes may be outstanding.
+  size_t GetSendableCount() const;
+
   ClientContext& context_;
   WriteSet& write_set_;
   // The first has the sequence after the watermark.

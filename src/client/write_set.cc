@@ -22,6 +22,7 @@ void WriteSet::SetView(const SegmentView& view) {
                   .durable_sequence = watermark_};
     for (const std::string& address : view_.addresses) member.link->AddNeighbour(address);
     for (const Member& old : old_members) {
+      if (old.entry.store == entry.store) member.block_limit = old.block_limit;
       const bool is_same =
           old.entry.store == entry.store && old.entry.incarnation == entry.incarnation;
       // A lease that the gateway granted itself does not cover a member's promotion.

@@ -25,6 +25,9 @@ struct Member {
   // Refusals of requests sent before this time are outdated.
   Time retry_time;
 
+  // See IoReply::kBlockLimitShift.
+  uint32_t block_limit = 0;
+
   Time lease_expiry;
   // It has accepted the present epoch.
   bool has_accepted = false;
@@ -56,6 +59,16 @@ class WriteSet {
   std::span<Member> GetMembers() { return members_; }
   // Returns null if `tag` is from another epoch or names no member.
   Member* FindMember(const IoTag& tag);
+
+  // The most blocks in one request, if a member has reported the disk as heavy; otherwise 0.
+  uint32_t GetBlockLimit() const {
+    uint32_t limit = 0;
+    for (const Member& member : members_) {
+      if (member.block_limit != 0 && (limit == 0 || member.block_limit < limit))
+        limit = member.block_limit;
+    }
+    return limit;
+  }
 
   // Completes the header of `request` and sends it. Returns false if the link is down.
   bool Send(Member& member, IoRequest request, ByteSpan data = {});

@@ -15,6 +15,10 @@ enum class IoOperation : uint32_t {
   kRenewLease = 4,
 };
 
+inline bool UsesDevice(IoOperation operation) {
+  return operation != IoOperation::kListExtents && operation != IoOperation::kRenewLease;
+}
+
 enum class IoResult : uint16_t {
   kOk = 0,
   kStaleEpoch = 1,  // A newer pb::SegmentView follows the header.
@@ -54,6 +58,11 @@ struct IoReply {
   static constexpr uint16_t kGrantsLeaseFlag = 1;
   // The store has passed its soft limit.
   static constexpr uint16_t kFullFlag = 2;
+  // The flags from this bit on are a number. In a reply from the device, unless it is 0, the disk
+  // is heavy there: its requests should have at most that many blocks, and each segment at most
+  // kHeavySegmentBlocks outstanding, so that they do not fill a connection that other disks use.
+  static constexpr int kBlockLimitShift = 8;
+  static constexpr uint32_t kHeavySegmentBlocks = 32;
   static constexpr uint32_t kLoadScale = 65536;
 
   IoTag tag;

@@ -35,6 +35,21 @@ bool IsValid(const IoRequest& request, ByteSpan data) {
   return false;
 }
 
+// The blocks that a kRead, kWrite or kZero transfers.
+uint32_t CountDataBlocks(const IoRequest& request) {
+  return request.tag.operation == IoOperation::kZero ? 0 : request.blocks.GetCount();
+}
+
+uint32_t GetChargedBytes(const IoRequest& request) {
+  return CountDataBlocks(request) * kBlockSize + kRequestOverheadBytes;
+}
+
+FairScheduler::Cost GetCost(const IoRequest& request) {
+  const uint32_t unit_count =
+      DivideRoundingUp(std::max(CountDataBlocks(request), 1U), FairScheduler::kUnitBlocks);
+  return {request.tag.segment.disk, unit_count, request.tag.operation == IoOperation::kRead};
+}
+
 void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payload = {}) {
   if (store != nullptr) {
     if (store->IsPastSoftLimit()) reply.flags |= IoReply::kFullFlag;
@@ -85,9 +100,35 @@ Status GatewayConnection::HandleFrame(Channel& channel, FrameType type, ByteSpan
 
 void GatewayConnection::HandleRequest(Channel& channel, const IoRequest& request, ByteSpan data) {
   const IoTag& tag = request.tag;
-  const std::string& gateway = channel.GetPeer().name();
   LocalStore* store = stores_.FindStore(tag.store);
-  Replica* replica = store == nullptr ? nullptr : store->FindReplica(tag.segment);
+  if (store == nullptr) return SendReply(channel, store, {tag, IoResult::kRetry});
+  if (UsesDevice(tag.operation) && store->GetScheduler().MustQueue(GetCost(request))) {
+    return QueueRequest(*store, request, data);
+  }
+  DispatchRequest(channel, store, request, data, store->GetContext().node.loop.GetTime());
+}
+
+void GatewayConnection::QueueRequest(LocalStore& store, const IoRequest& request, ByteSpan data) {
+  pending_bytes_ += GetChargedBytes(request);
+  auto dispatch = [self = shared_from_this(), &store, request,
+                   copy = std::vector<uint8_t>(data.begin(), data.end()),
+                   arrival_time = store.GetContext().node.loop.GetTime()] {
+    self->pending_bytes_ -= GetChargedBytes(request);
+    const auto channel = self->channel_.lock();
+    if (channel == nullptr || !channel->IsOpen()) return;
+    self->DispatchRequest(*channel, &store, request, copy, arrival_time);
+    self->UpdateFlowControl(*channel);
+  };
+  store.GetScheduler().Enqueue(GetCost(request), std::move(dispatch));
+}
+
+// A request is admitted here, after any queueing, because a seal or a new view may have arrived.
+void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
+                                        const IoRequest& request, ByteSpan data,
+                                        Time arrival_time) {
+  const IoTag& tag = request.tag;
+  const std::string& gateway = channel.GetPeer().name();
+  Replica* replica = store->FindReplica(tag.segment);
   const bool is_snapshot_read = (request.flags & IoRequest::kSnapshotFlag) != 0;
   if (replica == nullptr ||
       (is_snapshot_read && !stores_.MayReadSnapshots(tag.segment.disk, gateway))) {
@@ -105,7 +146,7 @@ void GatewayConnection::HandleRequest(Channel& channel, const IoRequest& request
   const uint16_t flags = replica->IsSealed() || is_snapshot_read ? 0 : IoReply::kGrantsLeaseFlag;
   switch (tag.operation) {
     case IoOperation::kRead:
-      return Read(*replica, request, flags);
+      return Read(*replica, request, flags, arrival_time);
     case IoOperation::kListExtents:
       return SendReply(channel, store, {tag, result, flags},
                        AsBytes(ListExtents(*replica, request)));
@@ -116,37 +157,45 @@ void GatewayConnection::HandleRequest(Channel& channel, const IoRequest& request
       result = replica->ApplyWrite(request, data);
       if (result != IoResult::kOk) return SendReply(channel, store, {tag, result, flags});
       return store->GetBlocks().WaitDurable(
-          [operation = BeginOperation(*store, tag, flags, data.size())](const Status& status) {
+          [operation = BeginOperation(*store, request, flags, arrival_time)](const Status& status) {
             operation.connection->FinishOperation(
                 operation, status.ok() ? IoResult::kOk : IoResult::kRetry, {});
           });
   }
 }
 
-void GatewayConnection::Read(Replica& replica, const IoRequest& request, uint16_t flags) {
+void GatewayConnection::Read(Replica& replica, const IoRequest& request, uint16_t flags,
+                             Time arrival_time) {
   LocalStore& store = replica.GetStore();
   const BlockRange blocks = request.blocks;
-  store.GetBlocks().Read(
-      replica.GetId(), request.layer, blocks,
-      [operation = BeginOperation(store, request.tag, flags, blocks.GetCount() * kBlockSize),
-       blocks](const Status& status, ByteSpan data) {
-        IoResult result = status.ok() ? IoResult::kOk : IoResult::kRetry;
-        if (absl::IsDataLoss(status)) {
-          result = IoResult::kDataLoss;
-          Replica* damaged = operation.store->FindReplica(operation.tag.segment);
-          if (damaged != nullptr) damaged->StartHealing(blocks);
-        }
-        operation.connection->FinishOperation(operation, result, status.ok() ? data : ByteSpan());
-      });
+  store.GetBlocks().Read(replica.GetId(), request.layer, blocks,
+                         [operation = BeginOperation(store, request, flags, arrival_time), blocks](
+                             const Status& status, ByteSpan data) {
+                           IoResult result = status.ok() ? IoResult::kOk : IoResult::kRetry;
+                           if (absl::IsDataLoss(status)) {
+                             result = IoResult::kDataLoss;
+                             Replica* damaged = operation.store->FindReplica(operation.tag.segment);
+                             if (damaged != nullptr) damaged->StartHealing(blocks);
+                           }
+                           operation.connection->FinishOperation(operation, result,
+                                                                 status.ok() ? data : ByteSpan());
+                         });
 }
 
-GatewayConnection::Operation GatewayConnection::BeginOperation(LocalStore& store, const IoTag& tag,
-                                                               uint16_t flags, size_t byte_count) {
-  byte_count += kRequestOverheadBytes;
+GatewayConnection::Operation GatewayConnection::BeginOperation(LocalStore& store,
+                                                               const IoRequest& request,
+                                                               uint16_t flags, Time arrival_time) {
+  const uint32_t byte_count = GetChargedBytes(request);
   pending_bytes_ += byte_count;
   const Time now = store.GetContext().node.loop.GetTime();
   store.GetLoadMeter().BeginRequest(now);
-  return {shared_from_this(), &store, tag, flags, static_cast<uint32_t>(byte_count), now};
+  return {shared_from_this(),
+          &store,
+          request.tag,
+          flags,
+          byte_count,
+          arrival_time,
+          store.GetScheduler().BeginRequest(GetCost(request))};
 }
 
 void GatewayConnection::FinishOperation(const Operation& operation, IoResult result,
@@ -157,12 +206,17 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
   store.GetLoadMeter().EndRequest(now, operation.byte_count);
   StoreStatistics& statistics = store.GetStatistics();
   (operation.tag.operation == IoOperation::kRead ? statistics.reads : statistics.writes)
-      .Record(now - operation.start_time, operation.byte_count - kRequestOverheadBytes);
+      .Record(now - operation.arrival_time, operation.byte_count - kRequestOverheadBytes);
   if (result == IoResult::kDataLoss) ++statistics.checksum_error_count;
+  const uint32_t block_limit =
+      std::min(store.GetScheduler().EndRequest(operation.ticket) * FairScheduler::kUnitBlocks,
+               IoReply::kHeavySegmentBlocks);
+  const auto flags =
+      static_cast<uint16_t>(operation.flags | block_limit << IoReply::kBlockLimitShift);
   store.GetRepairBudget().OnForegroundDone();
   if (result == IoResult::kRetry) store.CheckHealth();
   if (const auto channel = channel_.lock()) {
-    SendReply(*channel, &store, {operation.tag, result, operation.flags}, payload);
+    SendReply(*channel, &store, {operation.tag, result, flags}, payload);
     UpdateFlowControl(*channel);
   }
 }

@@ -26,13 +26,18 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
     IoTag tag;
     uint16_t flags;
     uint32_t byte_count;
-    Time start_time;
+    Time arrival_time;
+    FairScheduler::Ticket ticket;
   };
 
   Status HandleFrame(Channel& channel, FrameType type, ByteSpan body);
   void HandleRequest(Channel& channel, const IoRequest& request, ByteSpan data);
-  void Read(Replica& replica, const IoRequest& request, uint16_t flags);
-  Operation BeginOperation(LocalStore& store, const IoTag& tag, uint16_t flags, size_t byte_count);
+  void QueueRequest(LocalStore& store, const IoRequest& request, ByteSpan data);
+  void DispatchRequest(Channel& channel, LocalStore* store, const IoRequest& request, ByteSpan data,
+                       Time arrival_time);
+  void Read(Replica& replica, const IoRequest& request, uint16_t flags, Time arrival_time);
+  Operation BeginOperation(LocalStore& store, const IoRequest& request, uint16_t flags,
+                           Time arrival_time);
   void FinishOperation(const Operation& operation, IoResult result, ByteSpan payload);
   void UpdateFlowControl(Channel& channel) const;
 

@@ -33,6 +33,14 @@ class LoadMeter {
     completion_rate_ += 1 / kAveragingSeconds;
   }
 
+  // Requests that wait for their turn count only in GetLoad and GetQueuedCount, so that the other
+  // figures describe the device. `count` may be negative.
+  void AddQueuedRequests(Time now, int count) {
+    Advance(now);
+    queued_count_ += count;
+  }
+
+  int GetQueuedCount() const { return queued_count_; }
   uint32_t GetOutstandingCount() const { return outstanding_count_; }
 
   const Totals& GetTotals(Time now) {
@@ -53,7 +61,8 @@ class LoadMeter {
   // From 0 to 1. It equals the utilization of a single queue with random arrivals, and still orders
   // devices that work on many requests in parallel.
   double GetLoad(Time now) {
-    const double mean_count = GetMeanCount(now);
+    Advance(now);
+    const double mean_count = mean_count_ + mean_queued_count_;
     return mean_count / (1 + mean_count);
   }
 
@@ -66,6 +75,9 @@ class LoadMeter {
     const double seconds = ToSeconds(now - time_);
     const double weight = std::min(1.0, seconds / kAveragingSeconds);
     mean_count_ += weight * (outstanding_count_ - mean_count_);
+    mean_queued_count_ += weight * (queued_count_ - mean_queued_count_);
+    // Without this it would decay to a subnormal number, on which arithmetic is slow.
+    if (queued_count_ == 0 && mean_queued_count_ < 1e-6) mean_queued_count_ = 0;
     completion_rate_ -= weight * completion_rate_;
     if (outstanding_count_ != 0) totals_.busy_seconds += seconds;
     totals_.request_seconds += seconds * outstanding_count_;
@@ -73,7 +85,9 @@ class LoadMeter {
   }
 
   uint32_t outstanding_count_ = 0;
+  int queued_count_ = 0;
   double mean_count_ = 0;
+  double mean_queued_count_ = 0;
   double completion_rate_ = 0;
   Totals totals_;
   Time time_;

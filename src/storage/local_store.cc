@@ -14,7 +14,10 @@ constexpr int kMaxBootCount = 64;
 }  // namespace
 
 LocalStore::LocalStore(StorageContext& context, StorageDevice device)
-    : context_(context), device_(std::move(device)), repair_budget_(context.node.loop, load_) {}
+    : context_(context),
+      device_(std::move(device)),
+      scheduler_(context.node.loop, load_),
+      repair_budget_(context.node.loop, load_) {}
 
 LocalStore::~LocalStore() = default;
 
@@ -213,7 +216,17 @@ bool LocalStore::HasReplaceableReplica() const {
   return std::any_of(replicas_.begin(), replicas_.end(), [&](const auto& entry) {
     const SegmentConfig& config = entry.second->GetView().config;
     const ReplicaEntry* own = config.FindReplica(id_);
-    return own != nullptr && own->IsInWriteSet() && config.HasOtherCurrentReplica(id_);
+    const auto is_successor = [&](const ReplicaEntry& peer) {
+      return peer.store != id_ && (peer.IsCurrent() || peer.state == ReplicaState::kSyncing);
+    };
+    return own != nullptr && own->IsInWriteSet() &&
+           std::ranges::any_of(config.replicas, is_successor);
+  });
+}
+
+size_t LocalStore::CountOnlyCopies() const {
+  return std::count_if(replicas_.begin(), replicas_.end(), [&](const auto& entry) {
+    return entry.second->IsCurrent() && !entry.second->GetView().config.HasOtherCurrentReplica(id_);
   });
 }
 

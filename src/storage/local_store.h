@@ -9,6 +9,7 @@
 
 #include "protocol/node.h"
 #include "protocol/segment_config.h"
+#include "storage/fair_scheduler.h"
 #include "storage/load_meter.h"
 #include "storage/peer_pool.h"
 #include "storage/repair_budget.h"
@@ -71,8 +72,11 @@ class LocalStore {
   void SetReported(SegmentId segment, bool is_reported);
   pb::ServerHeartbeat::Store BuildHeartbeat(bool includes_disk_usage);
 
-  // Returns whether a replica is in a write set that could do without it.
+  // Returns whether a replica is in a write set that could do without it, now or once a peer has
+  // finished syncing.
   bool HasReplaceableReplica() const;
+  // Counts the segments that would be unavailable without this store.
+  size_t CountOnlyCopies() const;
 
   // Owners allocate nothing more.
   bool IsPastSoftLimit() const;
@@ -84,6 +88,7 @@ class LocalStore {
   StoreStatistics& GetStatistics() { return statistics_; }
   BlockStore& GetBlocks() const { return *device_.store; }
   LoadMeter& GetLoadMeter() { return load_; }
+  FairScheduler& GetScheduler() { return scheduler_; }
   RepairBudget& GetRepairBudget() { return repair_budget_; }
   void AddRepairBytes(uint64_t byte_count) { repair_bytes_ += byte_count; }
   uint64_t GetRepairBytes() const { return repair_bytes_; }
@@ -104,6 +109,7 @@ class LocalStore {
   uint64_t repair_bytes_ = 0;
   StoreStatistics statistics_;
   LoadMeter load_;
+  FairScheduler scheduler_;
   SpeedMonitor speed_;
   bool is_testing_speed_ = false;
   RepairBudget repair_budget_;

@@ -22,7 +22,8 @@ Semaphore::Priority GetPriority(RepairUrgency urgency) {
 
 bool RepairBudget::IsIdle() {
   // A device that serves many requests in parallel is never empty, but has lulls.
-  return load_.GetOutstandingCount() <= load_.GetMeanCount(loop_.GetTime()) / 16;
+  return load_.GetQueuedCount() == 0 &&
+         load_.GetOutstandingCount() <= load_.GetMeanCount(loop_.GetTime()) / 16;
 }
 
 bool RepairBudget::HasForegroundLoad() { return load_.GetLoad(loop_.GetTime()) > kNegligibleLoad; }

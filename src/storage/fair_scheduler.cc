@@ -1,0 +1,148 @@
+#include "storage/fair_scheduler.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "base/coverage.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kClassificationInterval = 50ms;
+// A disk is active for this long after a request. The demand of one that stops decays by less than
+// kHeavyDemandRatio in that time, so it never looks like a light disk.
+constexpr Duration kActivityTimeout = 2s;
+constexpr double kDemandDecaySeconds = 1;
+// A heavy disk has at least this demand, and this many times that of the lightest active disk.
+constexpr double kMinHeavyDemand = 4;
+constexpr double kHeavyDemandRatio = 16;
+constexpr double kMaxGuaranteedWindow = 16;
+
+}  // namespace
+
+void FairScheduler::Flow::Advance(Time now) {
+  unit_seconds +=
+      ToSeconds(now - std::exchange(time, now)) * (dispatched_unit_count + queued_unit_count);
+}
+
+uint32_t FairScheduler::GetWindow() const {
+  return static_cast<uint32_t>(std::max(min_window_, window_.GetUnitCount()));
+}
+
+bool FairScheduler::FitsWindow(const Flow& flow, uint32_t unit_count) const {
+  if (!flow.is_heavy) return true;
+  const uint32_t window = GetWindow();
+  // The smallest window is still too large, so the light disks get strict priority as well.
+  if (window == 1 && light_unit_count_ != 0) return false;
+  return flow.dispatched_unit_count == 0 || flow.dispatched_unit_count + unit_count <= window;
+}
+
+bool FairScheduler::MustQueue(const Cost& cost) const {
+  if (heavy_flow_count_ == 0 && backlogged_flows_.empty()) return false;
+  const auto flow = flows_.find(cost.disk);
+  return flow != flows_.end() &&
+         (!flow->second.queue.empty() || !FitsWindow(flow->second, cost.unit_count));
+}
+
+void FairScheduler::Enqueue(const Cost& cost, Callback dispatch) {
+  MarkCovered("storage.queue_heavy_disk");
+  const Time now = loop_.GetTime();
+  Flow& flow = flows_.at(cost.disk);
+  flow.Advance(now);
+  if (flow.queue.empty()) backlogged_flows_.push_back(&flow);
+  flow.queue.push_back({cost.unit_count, std::move(dispatch)});
+  flow.queued_unit_count += cost.unit_count;
+  load_.AddQueuedRequests(now, 1);
+}
+
+void FairScheduler::DispatchQueuedRequests() {
+  const Time now = loop_.GetTime();
+  for (Flow* flow : backlogged_flows_) {
+    flow->Advance(now);
+    while (!flow->queue.empty() && FitsWindow(*flow, flow->queue.front().unit_count)) {
+      QueuedRequest request = std::move(flow->queue.front());
+      flow->queue.pop_front();
+      flow->queued_unit_count -= request.unit_count;
+      load_.AddQueuedRequests(now, -1);
+      request.dispatch();
+    }
+  }
+  std::erase_if(backlogged_flows_, [](const Flow* flow) { return flow->queue.empty(); });
+}
+
+FairScheduler::Ticket FairScheduler::BeginRequest(const Cost& cost) {
+  const Time now = loop_.GetTime();
+  Flow& flow = flows_[cost.disk];
+  flow.Advance(now);
+  flow.last_request_time = now;
+  if (!cost.is_read) flow.last_write_time = now;
+  ++request_count_;
+  const Ticket ticket{&flow, cost, now, dispatched_unit_count_ == 0 ? request_count_ : 0};
+  flow.dispatched_unit_count += cost.unit_count;
+  dispatched_unit_count_ += cost.unit_count;
+  if (!flow.is_heavy) light_unit_count_ += cost.unit_count;
+  return ticket;
+}
+
+uint32_t FairScheduler::EndRequest(const Ticket& ticket) {
+  const Time now = loop_.GetTime();
+  const Cost& cost = ticket.cost;
+  Flow& flow = *ticket.flow;
+  flow.Advance(now);
+  flow.dispatched_unit_count -= cost.unit_count;
+  dispatched_unit_count_ -= cost.unit_count;
+  if (!flow.is_heavy) light_unit_count_ -= cost.unit_count;
+
+  // The latencies of larger requests depend too much on their size.
+  if (cost.unit_count == 1) {
+    const Duration latency = now - ticket.start_time;
+    if (ticket.idle_start_number == request_count_)
+      window_.RecordIdleLatency(cost.is_read, latency);
+    if (heavy_flow_count_ != 0 && !flow.is_heavy) {
+      // Writes take longer than reads, so they determine the p99 of a disk that has both.
+      const bool is_read_only = now - flow.last_write_time > kActivityTimeout;
+      window_.RecordLightLatency(cost.is_read && is_read_only, latency, !backlogged_flows_.empty());
+    }
+  }
+  const uint32_t window = flow.is_heavy ? GetWindow() : 0;
+  if (now - classification_time_ >= kClassificationInterval) ClassifyFlows(now);
+  if (!backlogged_flows_.empty()) {
+    timer_.StartIfIdle(Duration::zero(), [this] { DispatchQueuedRequests(); });
+  }
+  return window;
+}
+
+void FairScheduler::ClassifyFlows(Time now) {
+  std::erase_if(flows_, [&](const auto& entry) {
+    const Flow& flow = entry.second;
+    return now - flow.last_request_time > kActivityTimeout && flow.queue.empty() &&
+           flow.dispatched_unit_count == 0;
+  });
+  const double seconds = ToSeconds(now - std::exchange(classification_time_, now));
+  const double decay_factor = std::exp(-seconds / kDemandDecaySeconds);
+  double min_demand = std::numeric_limits<double>::infinity();
+  for (auto& [disk, flow] : flows_) {
+    flow.Advance(now);
+    flow.mean_unit_count = std::exchange(flow.unit_seconds, 0) / seconds;
+    flow.demand = std::max(flow.demand * decay_factor, flow.mean_unit_count);
+    min_demand = std::min(min_demand, flow.demand);
+  }
+
+  heavy_flow_count_ = light_unit_count_ = 0;
+  double light_mean_unit_count = 0;
+  for (auto& [disk, flow] : flows_) {
+    flow.is_heavy = flow.demand >= std::max(kMinHeavyDemand, kHeavyDemandRatio * min_demand);
+    if (flow.is_heavy) {
+      ++heavy_flow_count_;
+    } else {
+      light_unit_count_ += flow.dispatched_unit_count;
+      light_mean_unit_count += flow.mean_unit_count;
+    }
+  }
+  // A device that many disks keep busy cannot reach its idle latency, and needs its group commits.
+  min_window_ = std::min(kMaxGuaranteedWindow,
+                         std::max<double>(heavy_flow_count_, 2 * light_mean_unit_count));
+}
+
+}  // namespace petal

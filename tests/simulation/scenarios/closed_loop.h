@@ -1,0 +1,58 @@
+#pragma once
+
+#include <algorithm>
+#include <string>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace petal {
+
+// Keeps `depth` random reads and writes of `length` bytes in flight on gateway-0, until Stop.
+class ClosedLoop {
+ public:
+  ClosedLoop(Simulation& simulation, SimulatedCluster& cluster, std::string disk, int depth,
+             uint64_t length, uint64_t disk_size)
+      : simulation_(simulation),
+        gateway_(cluster.GetGatewayNodes().front()),
+        disk_(std::move(disk)),
+        length_(length),
+        position_count_(disk_size / length) {
+    for (int i = 0; i < depth; ++i) SubmitRequest();
+  }
+
+  // Returns the first error of any request.
+  Status Stop() {
+    is_stopped_ = true;
+    const bool is_idle = simulation_.RunUntil([&] { return pending_count_ == 0; }, 30s);
+    return is_idle ? status_ : absl::DeadlineExceededError("requests are unanswered");
+  }
+
+  Duration GetMaxLatency() const { return max_latency_; }
+
+ private:
+  void SubmitRequest() {
+    Random& random = simulation_.GetRandom();
+    const DiskRequest request{random.DrawChance(0.5) ? RequestKind::kRead : RequestKind::kWrite,
+                              random.DrawBelow(position_count_) * length_, length_};
+    ++pending_count_;
+    const auto on_done = [this, start_time = simulation_.GetElapsedTime()](const Status& status) {
+      --pending_count_;
+      status_.Update(status);
+      max_latency_ = std::max(max_latency_, simulation_.GetElapsedTime() - start_time);
+      if (!is_stopped_) SubmitRequest();
+    };
+    PETAL_CHECK(gateway_.SubmitRequest(disk_, request, on_done));
+  }
+
+  Simulation& simulation_;
+  GatewayNode& gateway_;
+  const std::string disk_;
+  const uint64_t length_;
+  const uint64_t position_count_;
+  int pending_count_ = 0;
+  bool is_stopped_ = false;
+  Status status_;
+  Duration max_latency_{};
+};
+
+}  // namespace petal

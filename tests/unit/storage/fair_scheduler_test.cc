@@ -1,0 +1,132 @@
+#include "storage/fair_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "simulation/environment/simulated_process.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kServiceTime = 500us;
+constexpr DiskId kLightDisk = 1000;
+
+// A FIFO device that works on several requests in parallel, behind a scheduler.
+class FairSchedulerTest : public ::testing::Test {
+ protected:
+  struct Counters {
+    uint64_t submitted_count = 0;
+    uint64_t dispatched_count = 0;
+    std::vector<Duration> latencies;
+  };
+
+  void Submit(DiskId disk, bool repeats) {
+    const FairScheduler::Cost cost{.disk = disk, .is_read = true};
+    auto dispatch = [=, this, number = disks_[disk].submitted_count++, start = loop_.GetTime()] {
+      EXPECT_EQ(number, disks_[disk].dispatched_count++);
+      Time& free_time = *std::min_element(free_times_.begin(), free_times_.end());
+      free_time = std::max(free_time, loop_.GetTime()) + kServiceTime;
+      loop_.StartTimer(free_time - loop_.GetTime(),
+                       [=, this, ticket = scheduler_.BeginRequest(cost)] {
+                         scheduler_.EndRequest(ticket);
+                         disks_[disk].latencies.push_back(loop_.GetTime() - start);
+                         if (repeats) Submit(disk, true);
+                       });
+    };
+    if (!scheduler_.MustQueue(cost)) return dispatch();
+    ++queued_count_;
+    scheduler_.Enqueue(cost, dispatch);
+  }
+
+  void StartClosedLoop(DiskId disk, int depth) {
+    for (int i = 0; i < depth; ++i) Submit(disk, true);
+  }
+
+  void RunLightDisk(Duration duration) {
+    for (const Time end = loop_.GetTime() + duration; loop_.GetTime() < end;) {
+      Submit(kLightDisk, false);
+      simulation_.RunFor(simulation_.GetRandom().DrawDuration(1ms, 19ms));
+    }
+  }
+
+  void ResetCounters() {
+    queued_count_ = 0;
+    for (auto& [disk, counters] : disks_) counters.latencies.clear();
+  }
+
+  double GetLightP99Ratio() {
+    std::vector<Duration>& latencies = disks_[kLightDisk].latencies;
+    std::sort(latencies.begin(), latencies.end());
+    return ToSeconds(latencies.at(latencies.size() * 99 / 100)) / ToSeconds(kServiceTime);
+  }
+
+  double GetUtilization(DiskId disk, Duration duration) {
+    return ToSeconds(kServiceTime * disks_[disk].latencies.size()) /
+           ToSeconds(duration * free_times_.size());
+  }
+
+  Simulation simulation_{1};
+  SimulatedProcess loop_{simulation_, "storage"};
+  LoadMeter load_;
+  FairScheduler scheduler_{loop_, load_};
+  std::vector<Time> free_times_{1};
+  std::map<DiskId, Counters> disks_;
+  uint64_t queued_count_ = 0;
+};
+
+TEST_F(FairSchedulerTest, QueuesNothingAmongEqualDisks) {
+  for (DiskId disk = 1; disk <= 8; ++disk) StartClosedLoop(disk, 32);
+  simulation_.RunFor(5s);
+  EXPECT_EQ(queued_count_, 0);
+}
+
+TEST_F(FairSchedulerTest, ProtectsALightDiskOnlyWhileItIsActive) {
+  StartClosedLoop(1, 128);
+  simulation_.RunFor(1s);
+  EXPECT_EQ(queued_count_, 0);
+  RunLightDisk(3s);
+  ResetCounters();
+  RunLightDisk(10s);
+  EXPECT_LE(GetLightP99Ratio(), 2.1);
+  EXPECT_GT(GetUtilization(1, 10s), 0.9);
+  EXPECT_GT(load_.GetLoad(loop_.GetTime()), 0.99);
+
+  simulation_.RunFor(3s);
+  ResetCounters();
+  simulation_.RunFor(1s);
+  EXPECT_EQ(queued_count_, 0);
+}
+
+TEST_F(FairSchedulerTest, TheWindowGrowsToTheParallelismOfTheDevice) {
+  free_times_.resize(16);
+  RunLightDisk(1s);
+  StartClosedLoop(1, 256);
+  RunLightDisk(3s);
+  ResetCounters();
+  RunLightDisk(5s);
+  EXPECT_LE(GetLightP99Ratio(), 2);
+  EXPECT_GT(GetUtilization(1, 5s), 0.95);
+}
+
+TEST_F(FairSchedulerTest, HeavyDisksShareEquallyWhateverTheirDepths) {
+  StartClosedLoop(1, 64);
+  StartClosedLoop(2, 512);
+  RunLightDisk(8s);
+  ResetCounters();
+  RunLightDisk(5s);
+  EXPECT_NEAR(GetUtilization(1, 5s), GetUtilization(2, 5s), 0.02);
+}
+
+TEST_F(FairSchedulerTest, AContinuouslyActiveLightDiskDoesNotStarveAHeavyOne) {
+  StartClosedLoop(1, 128);
+  StartClosedLoop(kLightDisk, 1);
+  simulation_.RunFor(1s);
+  ResetCounters();
+  simulation_.RunFor(5s);
+  EXPECT_GT(GetUtilization(1, 5s), 0.45);
+  EXPECT_GT(GetUtilization(kLightDisk, 5s), 0.3);
+}
+
+}  // namespace
+}  // namespace petal
