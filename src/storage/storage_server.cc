@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/coverage.h"
 #include "protocol/channel_listener.h"
 #include "protocol/conversions.h"
 #include "protocol/leader_link.h"
@@ -84,10 +85,26 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     is_stopping_ = true;
     leader_.RequestHeartbeat();
     const auto is_needed = [](LocalStore* store) { return store->HasReplaceableReplica(); };
-    while (std::any_of(booted_stores_.begin(), booted_stores_.end(), is_needed)) {
+    bool has_warned = false;
+    do {
+      // The first pause also lets the heartbeat leave.
       co_await Sleep(node_.loop, kHandOverPollInterval);
-    }
+      has_warned = has_warned || WarnOfOnlyCopies();
+    } while (std::any_of(booted_stores_.begin(), booted_stores_.end(), is_needed));
     node_.loop.StartTimer(Duration::zero(), std::move(on_done));
+  }
+
+  // Returns whether there are any.
+  bool WarnOfOnlyCopies() const {
+    size_t segment_count = 0;
+    for (const LocalStore* store : booted_stores_) segment_count += store->CountOnlyCopies();
+    if (segment_count == 0) return false;
+    MarkCovered("storage.stop_with_only_copy");
+    spdlog::warn(
+        "this server holds the only current copy of {} segments; unless a peer finishes syncing "
+        "first, their requests wait until it is started again",
+        segment_count);
+    return true;
   }
 
   Task<Status> Register(Channel& channel) override {

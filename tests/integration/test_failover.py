@@ -72,6 +72,18 @@ def test_rolling_restart_with_sigterm(new_cluster, uris, record_property):
     record_property("longest stall", format_stalls(stalls))
 
 
+def test_sigterm_reports_the_only_current_copy(new_cluster):
+    new_cluster.create(server_count=2)
+    new_cluster.create_attached_disk("disk", DISK_SIZE)
+    new_cluster.wait_until_healthy()
+    for node in ("storage-0", "storage-1"):
+        new_cluster.stop_node(node, signal.SIGTERM)
+    assert "only current copy" not in new_cluster.read_log("storage-0")
+    assert "only current copy" in new_cluster.read_log("storage-1")
+    wait_until(lambda: "storage-1 is stopping with the only" in new_cluster.run("events"),
+               "the event is listed")
+
+
 def test_paused_server_is_bypassed_and_rejoins(new_cluster, uris, record_property):
     with VerifiedLoad(uris) as load:
         load.wait_for_progress()

@@ -179,7 +179,20 @@ void StoreMonitor::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, 
   planned.used_bytes = heartbeat.used_bytes();
   planned.utilization += kUtilizationWeight * (heartbeat.utilization() - planned.utilization);
   RecordSpeed(store, heartbeat.is_slow() && heartbeat.failure().empty());
-  if (std::exchange(health.is_stopping, is_stopping) != is_stopping) on_change_(store);
+  if (std::exchange(health.is_stopping, is_stopping) == is_stopping) return;
+  if (is_stopping) ReportOnlyCopies(store);
+  on_change_(store);
+}
+
+void StoreMonitor::ReportOnlyCopies(StoreId store) {
+  const GlobalState& state = context_.state;
+  for (const SegmentId id : state.stores.at(store).segments) {
+    const SegmentRecord* segment = state.FindSegment(id);
+    if (segment == nullptr || segment->config.HasOtherCurrentReplica(store)) continue;
+    return context_.log.AddEvent(fmt::format(
+        "{} is stopping with the only current copy of data, such as that of disk \"{}\"",
+        DescribeStores({store}), state.disks.at(id.disk).record.name()));
+  }
 }
 
 bool StoreMonitor::IsStarting(StoreId store) const {

@@ -65,6 +65,7 @@ class StoreMonitor {
   void RecordFailure(StoreHealth& health) const;
   // Keeps a store that has failed repeatedly out of write sets, and returns for how long.
   Duration DelayRejoining(StoreId store);
+  void ReportOnlyCopies(StoreId store);
   void RecordSpeed(StoreId store, bool is_slow);
   void BypassSlowStores();
   void SetLiveness(StoreId store, Liveness liveness);
