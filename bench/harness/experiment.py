@@ -18,7 +18,7 @@ from harness.errors import BenchmarkError
 from harness.load import Load, run_load
 from harness.metrics import ServerSamples, sample_servers
 from harness.plot import draw_timeline
-from harness.reports import Report, get_worst_disk_p99_us, merge_timelines
+from harness.reports import Report, get_longest_stall_us, get_worst_disk_p99_us, merge_timelines
 
 Figures = dict[str, float]
 
@@ -145,9 +145,7 @@ class Run:
 
     def get_longest_stall_ms(self, start_unix_s: float, end_unix_s: float) -> float:
         """Of the requests that were due in the range."""
-        return float(max(period["total"]["max_us"] for period in self.report["timeline"]
-                         if period["end_unix_s"] > start_unix_s
-                         and period["start_unix_s"] < end_unix_s)) / 1000
+        return get_longest_stall_us(self.report, start_unix_s, end_unix_s) / 1000
 
     def get_loads(self, start_unix_s: float, end_unix_s: float) -> dict[str, float]:
         """Returns each server's client requests, as a percentage of its measured maximum."""
@@ -184,8 +182,15 @@ def run_open_loop(setup: Setup, capacity: Capacity) -> Iterator[Run]:
         run.report = load.wait_for_report()
 
 
+def describe_experiment(options: argparse.Namespace) -> str:
+    return (f"{host.describe_hardware(options.dir)}; {options.servers} servers with one device "
+            f"each, rate-limited to {options.device_iops} blocks/s; {options.load:.0%} load, "
+            f"{'skewed' if options.skew else 'uniform'}")
+
+
 def run_main(parser: argparse.ArgumentParser,
-             measure: Callable[[argparse.Namespace], dict[str, Figures]]) -> None:
+             measure: Callable[[argparse.Namespace], dict[str, Figures]],
+             describe_setting: Callable[[argparse.Namespace], str] = describe_experiment) -> None:
     """Runs `measure`, and prints the setting and its figures by scenario."""
     options = parser.parse_args()
     try:
@@ -193,9 +198,7 @@ def run_main(parser: argparse.ArgumentParser,
         results = measure(options)
     except BenchmarkError as error:
         sys.exit(f"{parser.prog}: {error}")
-    print(f"{host.describe_hardware(options.dir)}; {options.servers} servers with one device each, "
-          f"rate-limited to {options.device_iops} blocks/s; {options.load:.0%} load, "
-          f"{'skewed' if options.skew else 'uniform'}")
+    print(describe_setting(options))
     for scenario, figures in results.items():
         print(scenario + ": " + " ".join(f"{name}={value:.4g}" if abs(value) < 1000
                                          else f"{name}={value:.0f}"

@@ -73,3 +73,10 @@ def get_worst_disk_p99_us(reports: Iterable[Report], start_unix_s: float,
     if not histograms:
         raise BenchmarkError(f"no --window between {start_unix_s} and {end_unix_s} has requests")
     return max(histogram.get_percentile_us(0.99) for histogram in histograms.values())
+
+
+def get_longest_stall_us(report: Report, start_unix_s: float, end_unix_s: float) -> float:
+    """Returns the highest latency in the steps of the timeline that overlap the given range."""
+    return float(max(period["total"]["max_us"] for period in report["timeline"]
+                     if period["end_unix_s"] > start_unix_s
+                     and period["start_unix_s"] < end_unix_s))
