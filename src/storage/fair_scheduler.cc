@@ -10,13 +10,15 @@ namespace petal {
 namespace {
 
 constexpr Duration kClassificationInterval = 50ms;
-// A disk is active for this long after a request. The demand of one that stops decays by less than
-// kHeavyDemandRatio in that time, so it never looks like a light disk.
+// A disk is active for this long after a request.
 constexpr Duration kActivityTimeout = 2s;
-constexpr double kDemandDecaySeconds = 1;
+constexpr double kDemandAveragingSeconds = 1;
 // A heavy disk has at least this demand, and this many times that of the lightest active disk.
 constexpr double kMinHeavyDemand = 4;
-constexpr double kHeavyDemandRatio = 16;
+constexpr double kHeavyDemandRatio = 8;
+// It stays heavy down to this fraction of that threshold, because releasing its queue would delay
+// the light disks, which raises their demand.
+constexpr double kHysteresisFactor = 0.25;
 constexpr double kMaxGuaranteedWindow = 16;
 
 }  // namespace
@@ -120,19 +122,22 @@ void FairScheduler::ClassifyFlows(Time now) {
            flow.dispatched_unit_count == 0;
   });
   const double seconds = ToSeconds(now - std::exchange(classification_time_, now));
-  const double decay_factor = std::exp(-seconds / kDemandDecaySeconds);
+  const double decay_factor = std::exp(-seconds / kDemandAveragingSeconds);
   double min_demand = std::numeric_limits<double>::infinity();
   for (auto& [disk, flow] : flows_) {
     flow.Advance(now);
     flow.mean_unit_count = std::exchange(flow.unit_seconds, 0) / seconds;
-    flow.demand = std::max(flow.demand * decay_factor, flow.mean_unit_count);
-    min_demand = std::min(min_demand, flow.demand);
+    flow.demand = std::lerp(flow.mean_unit_count, flow.demand, decay_factor);
+    // A busy disk that has stopped must not look like a light one while its demand decays.
+    if (flow.mean_unit_count != 0) flow.active_demand = flow.demand;
+    min_demand = std::min(min_demand, flow.active_demand);
   }
 
   heavy_flow_count_ = light_unit_count_ = 0;
   double light_mean_unit_count = 0;
+  const double threshold = std::max(kMinHeavyDemand, kHeavyDemandRatio * min_demand);
   for (auto& [disk, flow] : flows_) {
-    flow.is_heavy = flow.demand >= std::max(kMinHeavyDemand, kHeavyDemandRatio * min_demand);
+    flow.is_heavy = flow.demand >= threshold * (flow.is_heavy ? kHysteresisFactor : 1);
     if (flow.is_heavy) {
       ++heavy_flow_count_;
     } else {

@@ -66,9 +66,11 @@ class FairScheduler {
     Time time;
     Time last_request_time;
     Time last_write_time;
-    // The mean of both counts in the last interval, and a decaying maximum of that mean.
+    // The mean of both counts in the last interval, and its exponential moving average.
     double mean_unit_count = 0;
     double demand = 0;
+    // The demand at the end of the last interval in which it had requests.
+    double active_demand = 0;
     bool is_heavy = false;
     std::list<QueuedRequest> queue;
   };

@@ -81,6 +81,13 @@ TEST_F(FairSchedulerTest, QueuesNothingAmongEqualDisks) {
   EXPECT_EQ(queued_count_, 0);
 }
 
+TEST_F(FairSchedulerTest, ADiskThatStopsDoesNotCountAsLight) {
+  StartClosedLoop(1, 512);
+  for (int i = 0; i < 512; ++i) Submit(2, false);
+  simulation_.RunFor(5s);
+  EXPECT_EQ(queued_count_, 0);
+}
+
 TEST_F(FairSchedulerTest, ProtectsALightDiskOnlyWhileItIsActive) {
   StartClosedLoop(1, 128);
   simulation_.RunFor(1s);
@@ -96,6 +103,16 @@ TEST_F(FairSchedulerTest, ProtectsALightDiskOnlyWhileItIsActive) {
   ResetCounters();
   simulation_.RunFor(1s);
   EXPECT_EQ(queued_count_, 0);
+}
+
+TEST_F(FairSchedulerTest, APauseOfTheDeviceDoesNotReleaseTheHeavyDisk) {
+  StartClosedLoop(1, 64);
+  RunLightDisk(3s);
+  free_times_.front() += 200ms;
+  RunLightDisk(600ms);
+  ResetCounters();
+  RunLightDisk(2s);
+  EXPECT_LE(GetLightP99Ratio(), 2.1);
 }
 
 TEST_F(FairSchedulerTest, TheWindowGrowsToTheParallelismOfTheDevice) {
