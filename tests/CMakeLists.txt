@@ -29,4 +29,9 @@ target_link_libraries(gateway_test PRIVATE PkgConfig::libnbd)
 
 if(PETAL_FUZZ)
   add_subdirectory(fuzz)
+else()
+  # Never built. It gives clang-tidy the compile commands.
+  file(GLOB fuzz_sources CONFIGURE_DEPENDS fuzz/*.cc)
+  add_library(petal_fuzz_sources OBJECT EXCLUDE_FROM_ALL ${fuzz_sources})
+  target_link_libraries(petal_fuzz_sources PRIVATE petal_simulated_cluster)
 endif()

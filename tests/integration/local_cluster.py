@@ -71,7 +71,8 @@ def is_process_running(pid: int) -> bool:
 
 
 @contextlib.contextmanager
-def reserve_ports(first_port: int = FIRST_PORT, range_count: int = PORT_RANGE_COUNT) -> Iterator[int]:
+def reserve_ports(first_port: int = FIRST_PORT,
+                  range_count: int = PORT_RANGE_COUNT) -> Iterator[int]:
     """Yields the first of PORTS_PER_CLUSTER - 1 free ports. A listener on the next is the lock."""
     for index in range(range_count):
         base_port = first_port + index * PORTS_PER_CLUSTER
