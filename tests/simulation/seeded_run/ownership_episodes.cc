@@ -50,13 +50,16 @@ Status RunTakeover(Run& run) {
   if (disk.owner == nullptr) return absl::OkStatus();
   run.StartPartialWrites(run.faults.DrawStorageNode());
   run.faults.Crash(*disk.owner);
-  if (run.random.DrawChance(0.6)) run.faults.Crash(run.faults.DrawStorageNode());
+  const bool has_server_failure = run.random.DrawChance(0.6);
+  if (has_server_failure) run.faults.Crash(run.faults.DrawStorageNode());
   disk.owner->Start();
   if (run.random.DrawChance(0.5)) run.simulation.GetNetwork().Heal();
   if (run.random.DrawChance(0.5)) {
     run.InjectFaultAtMark(run.random.DrawOneOf({"repair.replay_tail", "metadata.lease_wait"}));
   } else {
     PETAL_RETURN_IF_ERROR(ForceTakeover(run, disk));
+    // The blocked links may lead to the only copy, with no neighbour to relay: P4 does not apply.
+    if (has_server_failure) run.simulation.GetNetwork().Heal();
     PETAL_RETURN_IF_ERROR(run.ReadEverything());
   }
   return run.CompareCopies();
