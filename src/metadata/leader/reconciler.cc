@@ -104,10 +104,13 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
   if (segment == nullptr) return std::nullopt;
   const pb::DiskRecord& disk = state.disks.at(id.disk).record;
   const auto choose_spare = [this, id](const SegmentConfig& config) {
-    return monitor_.ChooseSpare(config, [&](StoreId store) {
-      return GetStoreFacts(id, store).MayJoin() &&
+    const auto may_join = [&](StoreId store) { return GetStoreFacts(id, store).MayJoin(); };
+    const StoreId spare = monitor_.ChooseSpare(config, [&](StoreId store) {
+      return may_join(store) &&
              !detector_.IsSuspected(context_.state.stores.at(store).record.address());
     });
+    // A suspected store is probably alive, and without a spare writes would get one copy.
+    return spare != 0 ? spare : monitor_.ChooseSpare(config, may_join);
   };
   return SegmentFacts{.segment = *segment,
                       .generation = disk.generation(),

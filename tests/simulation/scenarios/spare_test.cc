@@ -47,6 +47,22 @@ TEST_F(SpareTest, InterruptedMergeLeavesNoDataOfAnUnacknowledgedWrite) {
   EXPECT_TRUE(HasReached("storage.discard_merge"));
 }
 
+using OnlySpareTest = MirrorScenarioWithServers<3>;
+
+TEST_F(OnlySpareTest, WriteWaitsForASpareThatTheLeaderIsProbing) {
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  StorageNode& spare = *std::ranges::find_if(
+      cluster_.GetStorageNodes(),
+      [&](const StorageNode& node) { return &node != left_ && &node != right_; });
+  spare.Pause();
+  network_.ResetConnections(spare.GetName());
+  simulation_.RunFor(5ms);
+  right_->Kill();
+  EXPECT_EQ(RunRequest(kWriteFirstBlock, 50ms).code(), StatusCode::kDeadlineExceeded);
+  spare.Start();
+  ASSERT_OK(ReadDisk());
+}
+
 class ShortChangeLogTest : public MirrorScenario {
  protected:
   ShortChangeLogTest() : MirrorScenario({.storage_count = 3, .storage = {.max_change_count = 4}}) {}
