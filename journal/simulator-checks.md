@@ -41,3 +41,55 @@ has no capacity limit. With one write in 200 silently dropped, 35 of seeds 1 to 
 
 The event queue ran 6.1, 8.4 and 7.5 million events a second in three runs, with 200 pending timers
 (GCC 12, `-O2`, one core of a busy 32-core virtual machine).
+
+## Reaching the rare branches
+
+Random faults almost never put a second fault inside a window of a millisecond. The new episodes
+build the precondition (writes held on one link), run until a coverage mark, and inject there.
+
+| mark, per 100 seeds | before (seeds 1 to 300) | after (seeds 1,001 to 2,500) |
+|---|---|---|
+| `repair.merge` | 36 | 57 |
+| `repair.replay_tail` | 91 | 112 |
+| `repair.own_changes` | 174 | 129 |
+| `repair.newer_write` | 49 | 107 |
+| `client.hold_for_cut` | 16 | 25 |
+| `client.reissue_writes` | 8 | 41 |
+| `storage.behind_watermark` | 0 | 3,308 (every retry counts) |
+| `storage.discard_merge` | 0 | 11 |
+| `storage.out_of_space` | 0 | 16 |
+
+The common marks gained little, because 23 kinds of episode now share a run of the same length. A
+seed took 0.39 s of CPU before and 0.45 s after, on a machine at twice its core count in load. The
+profile is flat after 19% in `memmove`; one copy less per packet and a `malloc` that keeps freed
+memory were not measured by themselves.
+
+## Two stricter checks
+
+**Durability at the acknowledgement.** The drives report each flushed block, and its first word
+identifies the write. A missing spare used to need the loss of the survivor to show (seed 27); it now
+fails seed 1.
+
+**Snapshots.** Starting the cut at the latest invocation accepts a snapshot that holds a slow write
+and lacks a later one acknowledged before it, which is exactly what holding acknowledgements
+prevents. The cut now starts at the latest acknowledgement among the contained writes.
+
+## Bugs found
+
+| symptom | found by | cause | fix |
+|---|---|---|---|
+| Storage servers deleted a disk after all metadata servers were rolled back | scenario | Stores recorded the highest epoch only every 5 s, and the old state's epoch can overtake it. | Stores record (epoch, term) with each map change. Comparing with the leader's first epoch was rejected on paper: the next leader forgets it. |
+| A sync never finished on a full 8 MiB device | scenario | A batch of 256 blocks needs its space before the old blocks are freed. | A batch is at most 1/64 of the device. |
+| One copy of an acknowledged write, with two servers up | durability check, 1 of 1,500 seeds | The only possible spare was being probed, and so excluded. | It is the second choice. |
+
+Three more of those 1,500 seeds failed by the test's error: the takeover episode required progress
+while the only live copy was unreachable and no neighbour could relay.
+
+## Planted bugs
+
+22 of 24 were caught at once. The two others showed scenarios that reached their mark without the
+harm. The interrupted merge was repaired anyway by the delta sync of the missed writes; the harm needs
+a replica that missed no acknowledged write, and a failed replay before the merge. The rolled-back
+leader's epoch did not overtake the stores' in 30 idle seconds; the scenario now sends 100 commands.
+14 of the 24 fail one of seeds 1 to 100. Those that need four or more steps in order, such as the two
+stale leases, are caught only by their scenarios.
