@@ -13,9 +13,9 @@ struct Timing {
   // Between a node's reports to the leader.
   Duration heartbeat_interval = 500ms;
   // A gateway reports a server that has left requests unanswered for this long.
-  Duration suspicion_timeout = 100ms;
+  Duration suspicion_timeout = 80ms;
   // The leader declares a suspected server down if no probe is answered within this time.
-  Duration probe_timeout = 180ms;
+  Duration probe_timeout = 150ms;
   // A device with an operation outstanding for this long goes offline.
   Duration device_timeout = 2s;
   // A server that has been down for this long is expelled, and its data is re-mirrored.

@@ -41,15 +41,14 @@ StoreFacts StoreMonitor::GetFacts(StoreId store) const {
   const pb::StoreRecord& record = context_.state.stores.at(store).record;
   const StoreHealth& health = GetHealth(store);
   const Duration long_down_time = context_.node.GetTiming().expulsion_timeout / 10;
-  return {
-      .server = record.server(),
-      .incarnation = record.incarnation(),
-      .trusted_since = record.trusted_since(),
-      .liveness = health.liveness,
-      .is_avoided = health.is_stopping || health.is_bypassed_as_slow,
-.is_delayed = health.is_waiting_to_rejoin,
-      .is_long_down = health.liveness == Liveness::kDown &&
-                      context_.GetTime() - health.change_time > long_down_time};
+  return {.server = record.server(),
+          .incarnation = record.incarnation(),
+          .trusted_since = record.trusted_since(),
+          .liveness = health.liveness,
+          .is_avoided = health.is_stopping || health.is_bypassed_as_slow,
+          .is_delayed = health.is_waiting_to_rejoin,
+          .is_long_down = health.liveness == Liveness::kDown &&
+                          context_.GetTime() - health.change_time > long_down_time};
 }
 
 std::string StoreMonitor::DescribeStores(const std::vector<StoreId>& stores) const {
@@ -116,6 +115,7 @@ void StoreMonitor::BypassSlowStores() {
       slow_server_times_.size() > std::max<size_t>(1, state.servers.size() / 20);
   for (const StoreId store : slow_stores_) {
     StoreHealth& health = stores_.at(store);
+    if (health.liveness != Liveness::kUp) continue;
     const Duration slow_duration = now - health.slow_time.value_or(now);
     if (has_shared_cause && slow_duration < kSharedCauseTime) {
       health.slow_time = now;
@@ -151,14 +151,15 @@ void StoreMonitor::MarkUp(const std::vector<StoreId>& stores) {
   context_.log.AddEvent(std::move(text));
 }
 
-void StoreMonitor::MarkDown(const std::vector<StoreId>& stores, const std::string& reason, bool is_own_fault) {
+void StoreMonitor::MarkDown(const std::vector<StoreId>& stores, const std::string& reason,
+                            bool is_own_fault) {
   std::vector<StoreId> failed;
   for (const StoreId store : stores) {
     const StoreState* state = context_.state.FindStore(store);
     if (IsDown(store) || state == nullptr) continue;
     StoreHealth& health = stores_[store];
-    if (health.liveness == Liveness::kUp && !health.is_stopping && is_own_fault) RecordFailure(health);
-    RecordSpeed(store, false);
+    if (health.liveness == Liveness::kUp && !health.is_stopping && is_own_fault)
+      RecordFailure(health);
     health.reason = health.is_stopping ? "it was stopped" : reason;
     health.is_stopping = false;
     if (!state->record.is_expelled()) failed.push_back(store);
@@ -178,7 +179,7 @@ void StoreMonitor::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, 
   PlacementStore& planned = context_.state.placement.stores.at(store);
   planned.used_bytes = heartbeat.used_bytes();
   planned.utilization += kUtilizationWeight * (heartbeat.utilization() - planned.utilization);
-  RecordSpeed(store, heartbeat.is_slow() && heartbeat.failure().empty());
+  RecordSpeed(store, heartbeat.is_slow());
   if (std::exchange(health.is_stopping, is_stopping) == is_stopping) return;
   if (is_stopping) ReportOnlyCopies(store);
   on_change_(store);
