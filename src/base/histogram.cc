@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <functional>
+#include <span>
 
 namespace petal {
 namespace {
@@ -48,12 +50,18 @@ void Histogram::Merge(const Histogram& other) {
   sum_nanoseconds_ += other.sum_nanoseconds_;
 }
 
-void Histogram::Subtract(const Histogram& earlier) {
-  for (size_t i = 0; i < earlier.counts_.size(); ++i) {
-    counts_[earlier.first_index_ + i - first_index_] -= earlier.counts_[i];
+bool Histogram::Subtract(const Histogram& earlier) {
+  if (earlier.counts_.empty()) return true;
+  const size_t offset = earlier.first_index_ - first_index_;
+  if (earlier.first_index_ < first_index_ || offset + earlier.counts_.size() > counts_.size()) {
+    return false;
   }
+  const std::span<uint64_t> counts = std::span(counts_).subspan(offset, earlier.counts_.size());
+  if (!std::ranges::equal(counts, earlier.counts_, std::greater_equal())) return false;
+  std::ranges::transform(counts, earlier.counts_, counts.begin(), std::minus());
   count_ -= earlier.count_;
   sum_nanoseconds_ -= earlier.sum_nanoseconds_;
+  return true;
 }
 
 Duration Histogram::GetMean() const {

@@ -20,8 +20,9 @@ class Histogram {
 
   void Record(Duration value);
   void Merge(const Histogram& other);
-  // Removes the values of `earlier`, a past copy of this histogram. The maximum stays.
-  void Subtract(const Histogram& earlier);
+  // Removes the values of `earlier`, a past copy of this histogram. The maximum stays. Returns
+  // false, and changes nothing, if `earlier` has values that this histogram lacks.
+  bool Subtract(const Histogram& earlier);
 
   uint64_t GetCount() const { return count_; }
   Duration GetMax() const { return max_; }

@@ -35,6 +35,11 @@ struct RequestStatistics {
     byte_count += length;
   }
 
+  void Merge(const RequestStatistics& other) {
+    latency.Merge(other.latency);
+    byte_count += other.byte_count;
+  }
+
   // Adds PREFIX_requests_total, PREFIX_request_bytes_total and PREFIX_request_duration_seconds.
   void Report(MetricSink& sink, const std::string& prefix, MetricLabels labels,
               const char* operation) const;

@@ -138,7 +138,7 @@ std::pair<BlockRange, bool> BlockIndex::FindHidden(uint64_t first_block,
     const std::vector<PageLayer>& layers = run->second.page.GetLayers();
     BlockMask lower_records;  // Those that no live layer has seen yet.
     for (size_t i = 1; i < layers.size(); ++i) {
-      lower_records = HasLiveLayer(live_layers, layers[i - 1].layer, layers[i].layer)
+      lower_records = live_layers.HasLiveLayer(layers[i - 1].layer, layers[i].layer)
                           ? BlockMask()
                           : lower_records | layers[i - 1].GetRecordMask();
       has_hidden_record |= !(lower_records & layers[i].GetRecordMask()).IsEmpty();

@@ -229,6 +229,14 @@ class LoggedBlockStore final : public BlockStore {
     std::ranges::transform(ranges, clamped.begin(), ClampRange);
     reader_.ReadRecords(segment, GetIndex(segment), clamped, std::move(on_done));
   }
+  std::vector<BlockRecord> ListRecords(SegmentId segment, BlockRange blocks) const override {
+    std::vector<BlockRecord> records;
+    VisitRecords(GetIndex(segment), ClampRange(blocks),
+                 [&](uint64_t block, Layer layer, IndexEntry entry) {
+                   records.push_back({block, layer, entry.GetKind(), entry.checksum});
+                 });
+    return records;
+  }
   RangeEnd FindRangeEnd(SegmentId segment, BlockRange blocks,
                         uint64_t max_record_count) const override {
     return blockstore::FindRangeEnd(GetIndex(segment), ClampRange(blocks), max_record_count);

@@ -192,6 +192,9 @@ class BlockStore {
   virtual void ReadRecords(SegmentId segment, std::span<const BlockRange> ranges,
                            RecordsCallback on_done) = 0;
 
+  // As ReadRecords, from the index alone: it neither reads nor verifies data.
+  virtual std::vector<BlockRecord> ListRecords(SegmentId segment, BlockRange blocks) const = 0;
+
   struct RangeEnd {
     uint64_t end = 0;
     uint64_t record_count = 0;

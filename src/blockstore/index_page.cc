@@ -45,13 +45,6 @@ void EraseRecords(PageLayer& page_layer, const BlockMask& mask, FreeQueue& freed
 
 }  // namespace
 
-bool HasLiveLayer(const LayerSet& live_layers, Layer begin, Layer end) {
-  if (begin >= end) return false;
-  if (end > live_layers.head) return true;
-  const auto snapshot = std::ranges::lower_bound(live_layers.snapshots, begin);
-  return snapshot != live_layers.snapshots.end() && *snapshot < end;
-}
-
 std::optional<IndexEntry> PageLayer::Find(uint32_t offset) const {
   if (stored.Contains(offset)) return entries[stored.CountBelow(offset)];
   if (tombstones.Contains(offset)) return IndexEntry{};
@@ -182,7 +175,7 @@ void IndexPage::EraseHidden(const BlockMask& mask, const LayerSet& live_layers, 
   Layer upper_layer = layers_.back().layer;
   for (size_t i = layers_.size() - 1; i-- > 0;) {
     const Layer layer = layers_[i].layer;
-    if (HasLiveLayer(live_layers, layer, upper_layer)) {
+    if (live_layers.HasLiveLayer(layer, upper_layer)) {
       if (layer < changed_layer) return;
       hidden = {};
     }

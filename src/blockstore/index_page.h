@@ -11,9 +11,6 @@ namespace petal::blockstore {
 
 inline constexpr uint64_t kPageBlockCount = BlockMask::kSize;
 
-// Returns whether one of the layers [begin, end) is live.
-bool HasLiveLayer(const LayerSet& live_layers, Layer begin, Layer end);
-
 // The records of one layer within one page. A tombstone takes a bit, and other records 8 bytes.
 struct PageLayer {
   Layer layer = 0;

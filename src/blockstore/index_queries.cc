@@ -47,7 +47,7 @@ std::vector<AllocatedExtent> GetExtents(const BlockIndex& index, const LayerSet&
                              for (const PageLayer& page_layer : page.GetLayers()) {
                                if (page_layer.layer > layer) break;
                                allocated = (allocated - page_layer.tombstones) | page_layer.stored;
-                               shared = HasLiveLayer(live_layers, page_layer.layer, snapshot_end)
+                               shared = live_layers.HasLiveLayer(page_layer.layer, snapshot_end)
                                             ? shared | page_layer.stored
                                             : shared - page_layer.stored;
                              }

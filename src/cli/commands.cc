@@ -11,6 +11,7 @@ void AddAllCommands(CommandLine& command_line) {
   command_line.GetRoot().set_version_flag("--version", "petal " PETAL_VERSION);
   AddClusterCommands(command_line);
   AddStatusCommands(command_line);
+  AddTopCommand(command_line);
   AddDiskCommands(command_line);
   AddSnapshotCommands(command_line);
   AddServerCommands(command_line);

@@ -9,6 +9,7 @@
 #include "base/coverage.h"
 #include "client/exported_disk.h"
 #include "protocol/conversions.h"
+#include "protocol/load_report.h"
 
 namespace petal {
 namespace {
@@ -163,8 +164,22 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
     return session == sessions_.end() ? nullptr : session->second.FindSegment(id.index);
   }
 
+  LoadSample SampleLoad() {
+    LoadSample sample;
+    for (const auto& [name, disk] : exports_) {
+      const DiskStatistics& statistics = context_.GetStatistics().at(disk->GetId());
+      sample[statistics.name] = {statistics.reads, statistics.writes};
+    }
+    return sample;
+  }
+
   void HandleLeaderRequest(Channel& channel, const pb::Request& request) override {
     Responder responder(channel, request);
+    if (request.has_measure_load()) {
+      return tasks_.Spawn(AnswerMeasureLoad(
+          node_.loop, request.measure_load(), [this] { return SampleLoad(); },
+          std::move(responder)));
+    }
     if (!request.has_seal_owner()) return;
     const SegmentView view = Decode(request.seal_owner().view());
     ApplySegmentView(view);

@@ -58,6 +58,10 @@ void ReportClusterMetrics(const pb::ClusterStatus& status, MetricSink& sink) {
   ReportUpAndDown(sink, "cluster_gateways", "Gateways; one that is connected to the leader is up.",
                   std::ranges::count_if(status.gateways(), &pb::GatewayInfo::connected),
                   status.gateways_size());
+  add_gauge("cluster_disks_at_risk", "Disks that are degraded or unavailable.",
+            status.at_risk_disk_count());
+  add_gauge("cluster_repair_remaining_bytes", "An estimate for the copies under way.",
+            status.repair_bytes_left());
   add_gauge("cluster_disks", "Virtual disks.", status.disk_count());
   add_gauge("cluster_capacity_bytes", "Space on the devices that are up.", status.capacity_bytes());
   add_gauge("cluster_used_bytes", "Data on the devices that are up.", status.used_bytes());

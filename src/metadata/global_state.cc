@@ -177,6 +177,8 @@ void GlobalState::PutDisk(pb::DiskRecord record) {
   DiskState& disk = disks.at(record.id());
   const std::set<std::string> old_gateways = disk.ListGateways();
   record.set_epoch(epoch);
+  disk_ids.erase(disk.record.name());
+  disk_ids[record.name()] = record.id();
   disk.record = std::move(record);
   for (const std::string& gateway : old_gateways) gateway_disks[gateway].erase(disk.record.id());
   for (const std::string& gateway : disk.ListGateways()) {

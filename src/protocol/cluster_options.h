@@ -22,6 +22,8 @@ struct Timing {
   Duration expulsion_timeout = 10min;
   // How long an owner may read after a segment's write set has accepted its epoch.
   Duration read_lease = 3s;
+  // Each device verifies all of its data once in this time.
+  Duration scrub_period = 168h;
 };
 
 // What every node and command needs to find its cluster.

@@ -67,6 +67,14 @@ struct LayerSet {
     return layer >= head || std::binary_search(snapshots.begin(), snapshots.end(), layer);
   }
 
+  // Returns whether one of the layers [begin, end) is live.
+  bool HasLiveLayer(Layer begin, Layer end) const {
+    if (begin >= end) return false;
+    if (end > head) return true;
+    const auto snapshot = std::ranges::lower_bound(snapshots, begin);
+    return snapshot != snapshots.end() && *snapshot < end;
+  }
+
   // Returns the layers that are live in both sets, which is the newer knowledge of the two.
   LayerSet Intersect(const LayerSet& other) const {
     const bool is_higher = head >= other.head;

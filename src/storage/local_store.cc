@@ -4,7 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.h"
+#include "protocol/conversions.h"
 #include "storage/replica.h"
+#include "storage/scrubber.h"
 
 namespace petal {
 namespace {
@@ -47,6 +49,7 @@ Status LocalStore::BeginBoot() {
   if (properties_.boots_size() >= kMaxBootCount) properties_.mutable_boots()->DeleteSubrange(1, 1);
   properties_.add_boots()->set_id(context_.node.loop.GetRandom());
   SaveProperties();
+  scrubber_ = std::make_unique<Scrubber>(*this);
   return absl::OkStatus();
 }
 
@@ -82,6 +85,11 @@ void LocalStore::SaveProperties() { GetBlocks().SetProperties(properties_.Serial
 
 Replica* LocalStore::FindReplica(SegmentId segment) {
   const auto replica = replicas_.find(segment);
+  return replica == replicas_.end() ? nullptr : replica->second.get();
+}
+
+Replica* LocalStore::FindReplicaFrom(SegmentId segment) {
+  const auto replica = replicas_.lower_bound(segment);
   return replica == replicas_.end() ? nullptr : replica->second.get();
 }
 
@@ -174,6 +182,12 @@ void LocalStore::Sweep(Epoch epoch) {
     properties_.set_highest_epoch(epoch);
     SaveProperties();
   }
+  auto& mismatched = *GetScrubState().mutable_mismatched_segments();
+  const auto is_dropped = [&](const pb::SegmentId& segment) {
+    return epoch != 0 && FindReplica(Decode(segment)) == nullptr;
+  };
+  mismatched.erase(std::remove_if(mismatched.begin(), mismatched.end(), is_dropped),
+                   mismatched.end());
   for (auto entry = replicas_.begin(); entry != replicas_.end();) {
     entry->second->TrimChanges();
     const bool may_forget = epoch != 0 && entry->second->IsLongDropped();
@@ -200,7 +214,14 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
   message.set_failure(GetMessage(health_));
   message.set_utilization(static_cast<float>(load_.GetLoad(context_.node.loop.GetTime())));
   for (const SegmentId segment : reported_) FindReplica(segment)->ReportCondition(message);
+  message.set_scrub_progress(static_cast<float>(scrubber_->GetProgress()));
+  *message.mutable_mismatched_segments() = GetScrubState().mismatched_segments();
+  for (const auto& [segment, replica] : replicas_) {
+    if (replica->IsCurrent()) continue;
+    message.set_syncing_bytes(message.syncing_bytes() + GetBlocks().GetUsedBytes(segment));
+  }
   if (!includes_disk_usage) return message;
+  message.set_includes_disk_usages(true);
   pb::ServerHeartbeat::DiskUsage* usage = nullptr;
   for (const auto& [segment, replica] : replicas_) {
     if (!replica->IsCurrent()) continue;

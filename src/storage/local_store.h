@@ -21,6 +21,7 @@
 namespace petal {
 
 class Replica;
+class Scrubber;
 
 // What the stores of one server share.
 struct StorageContext {
@@ -53,6 +54,9 @@ class LocalStore {
 
   // Returns null if the store has no view of `segment`.
   Replica* FindReplica(SegmentId segment);
+  // Returns the first replica at or after `segment`, or null.
+  Replica* FindReplicaFrom(SegmentId segment);
+  size_t GetReplicaCount() const { return replicas_.size(); }
   // Returns the replica if the view names this store or replaces one that did; otherwise null.
   Replica* ApplyView(const SegmentView& view);
   void ApplyLayers(DiskId disk, const LayerSet& layers);
@@ -93,10 +97,14 @@ class LocalStore {
   void AddRepairBytes(uint64_t byte_count) { repair_bytes_ += byte_count; }
   uint64_t GetRepairBytes() const { return repair_bytes_; }
 
+  // Both are valid after BeginBoot. SaveProperties stores changes to the state.
+  Scrubber& GetScrubber() { return *scrubber_; }
+  pb::ScrubState& GetScrubState() { return *properties_.mutable_scrub(); }
+  void SaveProperties();
+
   Future<Status> WaitDurable();
 
  private:
-  void SaveProperties();
   void DeleteReplica(SegmentId segment);
   double GetUsedFraction() const;
 
@@ -115,6 +123,7 @@ class LocalStore {
   RepairBudget repair_budget_;
   std::set<SegmentId> reported_;
   absl::btree_map<SegmentId, std::unique_ptr<Replica>> replicas_;
+  std::unique_ptr<Scrubber> scrubber_;
 };
 
 }  // namespace petal

@@ -1,5 +1,6 @@
 #include "storage/record_transfer.h"
 
+#include <algorithm>
 #include <tuple>
 
 namespace petal {
@@ -19,25 +20,32 @@ void EncodeRecords(RecordSet records, pb::Records& message) {
   message.set_data(std::move(records.data));
 }
 
-StatusOr<RecordSet> DecodeRecords(pb::Records& message) {
+StatusOr<std::vector<BlockRecord>> DecodeRecordFields(const pb::Records& message) {
   const Status malformed = absl::InvalidArgumentError("malformed records");
   if (message.fields_size() % kFieldsPerRecord != 0) return malformed;
-  RecordSet result;
-  size_t data_size = 0;
+  std::vector<BlockRecord> records;
   for (int i = 0; i < message.fields_size(); i += kFieldsPerRecord) {
     if (message.fields(i + 2) > static_cast<uint32_t>(RecordKind::kDamaged)) return malformed;
     const BlockRecord record{message.fields(i), message.fields(i + 1),
                              static_cast<RecordKind>(message.fields(i + 2)), message.fields(i + 3)};
-    if (!result.records.empty()) {
-      const BlockRecord& previous = result.records.back();
+    if (!records.empty()) {
+      const BlockRecord& previous = records.back();
       if (std::tie(previous.block, previous.layer) >= std::tie(record.block, record.layer)) {
         return malformed;
       }
     }
-    if (record.kind == RecordKind::kData) data_size += kBlockSize;
-    result.records.push_back(record);
+    records.push_back(record);
   }
-  if (data_size != message.data().size()) return malformed;
+  return records;
+}
+
+StatusOr<RecordSet> DecodeRecords(pb::Records& message) {
+  RecordSet result;
+  PETAL_ASSIGN_OR_RETURN(result.records, DecodeRecordFields(message));
+  const auto data_count = std::ranges::count(result.records, RecordKind::kData, &BlockRecord::kind);
+  if (data_count * kBlockSize != message.data().size()) {
+    return absl::InvalidArgumentError("the size of the data does not match the records");
+  }
   result.data = std::move(*message.mutable_data());
   return result;
 }

@@ -6,9 +6,12 @@
 #include "protocol/channel_listener.h"
 #include "protocol/conversions.h"
 #include "protocol/leader_link.h"
+#include "protocol/load_report.h"
 #include "storage/gateway_connection.h"
 #include "storage/repair_source.h"
 #include "storage/replica.h"
+#include "storage/replica_comparison.h"
+#include "storage/scrubber.h"
 #include "storage/store_metrics.h"
 #include "storage/store_set.h"
 
@@ -174,6 +177,14 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       if (replica != nullptr) replica->StartCatchUp(catch_up, std::move(responder));
     } else if (request.has_probe()) {
       tasks_.Spawn(ProbePeer(request.probe().address(), std::move(responder)));
+    } else if (request.has_scrub()) {
+      LocalStore* store = stores_.FindStore(request.scrub().store());
+      if (store != nullptr)
+        store->GetScrubber().HandleRequest(request.scrub(), std::move(responder));
+    } else if (request.has_measure_load()) {
+      tasks_.Spawn(AnswerMeasureLoad(
+          node_.loop, request.measure_load(), [this] { return SampleLoad(); },
+          std::move(responder)));
     } else if (request.has_announce_leader()) {
       leader_.FollowLeader(request.announce_leader());
       responder.SendStatus(absl::OkStatus());
@@ -192,11 +203,23 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     } else if (request.has_list_tail()) {
       const Replica* source = find_source(request.list_tail());
       if (source != nullptr) responder.Send(ListTailWrites(*source, request.list_tail()));
+    } else if (request.has_list_records()) {
+      const Replica* source = find_source(request.list_records());
+      if (source != nullptr) responder.Send(ListRecords(*source, request.list_records()));
     } else if (request.has_fetch_records()) {
       const Replica* source = find_source(request.fetch_records());
       if (source == nullptr) return;
       tasks_.Spawn(SendRecords(source->GetStore(), request.fetch_records(), std::move(responder)));
     }
+  }
+
+  LoadSample SampleLoad() {
+    LoadSample sample;
+    for (const auto& store : stores_.GetStores()) {
+      sample[options_.name].reads.Merge(store->GetStatistics().reads);
+      sample[options_.name].writes.Merge(store->GetStatistics().writes);
+    }
+    return sample;
   }
 
   Task<> SealReplicas(pb::Seal request, Responder responder) {

@@ -1,5 +1,7 @@
 #include "storage/store_metrics.h"
 
+#include "storage/scrubber.h"
+
 namespace petal {
 
 void ReportStoreMetrics(LocalStore& store, MetricSink& sink) {
@@ -24,6 +26,13 @@ void ReportStoreMetrics(LocalStore& store, MetricSink& sink) {
               store.GetRepairBytes());
   add_counter("storage_checksum_errors_total", "Reads of data that was damaged or unreadable.",
               statistics.checksum_error_count);
+  add_counter("scrub_bytes_total", "Bytes that the scrub has verified.", statistics.scrubbed_bytes);
+  add_counter("scrub_passes_total", "Scrub passes since the device was formatted.",
+              store.GetScrubState().pass_count());
+  add_gauge("scrub_progress_ratio", "The finished part of the present scrub pass.",
+            store.GetScrubber().GetProgress());
+  add_gauge("scrub_mismatched_replicas", "Replicas that differ from an intact copy elsewhere.",
+            store.GetScrubState().mismatched_segments_size());
 }
 
 }  // namespace petal

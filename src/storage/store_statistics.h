@@ -13,6 +13,7 @@ struct StoreStatistics {
   RequestStatistics writes;
   // Client reads, and records read by the scrub, that were unreadable or failed verification.
   uint64_t checksum_error_count = 0;
+  uint64_t scrubbed_bytes = 0;
 };
 
 }  // namespace petal

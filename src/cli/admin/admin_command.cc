@@ -15,6 +15,17 @@ StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
   return CallAdminBlocking(cluster, request, global.timeout);
 }
 
+const pb::DiskInfo& GetOnlyDisk(const pb::AdminResponse& response) {
+  return response.disks().empty() ? pb::DiskInfo::default_instance() : response.disks(0);
+}
+
+StatusOr<pb::DiskInfo> FetchDisk(const GlobalOptions& global, const std::string& name) {
+  pb::AdminRequest request;
+  request.mutable_show_disk()->set_name(name);
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
+  return GetOnlyDisk(response);
+}
+
 AdminCommand::AdminCommand(CommandLine& command_line, CLI::App& parent, const std::string& name,
                            const std::string& description)
     : command_line_(command_line), app_(*parent.add_subcommand(name, description)) {}

@@ -13,14 +13,19 @@ namespace petal {
 
 // Register the commands that talk to the metadata servers.
 void AddStatusCommands(CommandLine& command_line);
+void AddTopCommand(CommandLine& command_line);
 void AddDiskCommands(CommandLine& command_line);
 void AddLimitCommand(CommandLine& command_line, CLI::App& group);
+void AddScrubCommand(CommandLine& command_line, CLI::App& disk_group);
 void AddSnapshotCommands(CommandLine& command_line);
 void AddServerCommands(CommandLine& command_line);
 
 // Sends `request` to the cluster that --config names.
 StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
                                              const pb::AdminRequest& request);
+
+const pb::DiskInfo& GetOnlyDisk(const pb::AdminResponse& response);
+StatusOr<pb::DiskInfo> FetchDisk(const GlobalOptions& global, const std::string& name);
 
 // The result of a command, for --json and for people.
 struct CommandOutput {

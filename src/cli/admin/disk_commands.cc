@@ -3,13 +3,10 @@
 #include "base/parse.h"
 #include "cli/admin/admin_command.h"
 #include "cli/admin/format.h"
+#include "cli/image/image_commands.h"
 
 namespace petal {
 namespace {
-
-const pb::DiskInfo& GetOnlyDisk(const pb::AdminResponse& response) {
-  return response.disks().empty() ? pb::DiskInfo::default_instance() : response.disks(0);
-}
 
 void AddCreateCommand(CommandLine& command_line, CLI::App& group) {
   AdminCommand command(command_line, group, "create", "Create a thin-provisioned disk");
@@ -149,6 +146,8 @@ void AddDiskCommands(CommandLine& command_line) {
   AddDeleteCommand(command_line, group);
   AddAttachCommand(command_line, group);
   AddDetachCommand(command_line, group);
+  AddImageCommands(command_line, group);
+  AddScrubCommand(command_line, group);
   AddRecoverCommand(command_line, group);
 }
 

@@ -9,6 +9,7 @@
 
 #include "base/parse.h"
 #include "cli/output.h"
+#include "cli/progress.h"
 
 namespace petal {
 namespace {
@@ -26,6 +27,8 @@ std::string JoinFirst(const Items& items, int max_count, const std::string& sepa
 std::string FormatUsage(uint64_t used_bytes, uint64_t capacity_bytes) {
   return fmt::format("{} of {}", FormatSize(used_bytes), FormatSize(capacity_bytes));
 }
+
+std::string FormatPercent(double fraction) { return fmt::format("{:.0f}%", 100 * fraction); }
 
 std::string FormatMetadataServers(const pb::ClusterStatus& status) {
   std::vector<std::string> exceptions;
@@ -51,6 +54,18 @@ std::string FormatGateways(const pb::ClusterStatus& status) {
 
 }  // namespace
 
+std::string FormatRepairProgress(const pb::ClusterStatus& status) {
+  if (status.repair_bytes_left() == 0 && status.repair_bytes_per_second() == 0) {
+    return "no copy under way";
+  }
+  std::string text = fmt::format("{} left at {}/s", FormatSize(status.repair_bytes_left()),
+                                 FormatSize(status.repair_bytes_per_second()));
+  if (status.repair_seconds_left() != 0) {
+    text += ", about " + FormatTimeLeft(static_cast<double>(status.repair_seconds_left()));
+  }
+  return text;
+}
+
 std::string FormatStatus(const pb::ClusterStatus& status) {
   Table table = {
       {"Health", status.health()},
@@ -67,23 +82,32 @@ std::string FormatStatus(const pb::ClusterStatus& status) {
        fmt::format("{} ({} rebalancing, {} degraded, {} unavailable)", status.segment_count(),
                    status.rebalancing_segment_count(), status.degraded_segment_count(),
                    status.unavailable_segment_count())},
-      {"Copied by repair", FormatSize(status.repair_bytes_total())},
+      {"Repair", fmt::format("{}; {} copied so far", FormatRepairProgress(status),
+                             FormatSize(status.repair_bytes_total()))},
+      {"Scrub", FormatPercent(status.scrub_progress()) + " of the present pass"},
   };
   if (!status.disks_at_risk().empty()) {
-    table.push_back({"Disks at risk", JoinFirst(status.disks_at_risk(), 5, ", ")});
+    const int name_count = std::min(3, status.disks_at_risk_size());
+    table.push_back(
+        {"Disks at risk",
+         fmt::format(
+             "{}: {}{}", status.at_risk_disk_count(),
+             absl::StrJoin(status.disks_at_risk().begin(),
+                           status.disks_at_risk().begin() + name_count, ", "),
+             name_count < status.disks_at_risk_size() ? " and others (petal disk list)" : "")});
   }
   std::string text = FormatTable(table);
   if (!status.problems().empty()) {
-    text += fmt::format("\nProblems:\n  {}\n", JoinFirst(status.problems(), 6, "\n  "));
+    text += fmt::format("\nProblems:\n  {}\n", JoinFirst(status.problems(), 4, "\n  "));
   }
   return text;
 }
 
 std::string FormatDiskList(const pb::AdminResponse& response) {
-  Table table = {{"NAME", "SIZE", "HEALTH", "SNAPSHOTS", "ATTACHED TO"}};
+  Table table = {{"NAME", "SIZE", "USED", "HEALTH", "SNAPSHOTS", "ATTACHED TO"}};
   for (const pb::DiskInfo& disk : response.disks()) {
-    table.push_back({disk.name(), FormatSize(disk.size_bytes()), disk.health(),
-                     std::to_string(disk.snapshots_size()),
+    table.push_back({disk.name(), FormatSize(disk.size_bytes()), FormatSize(disk.used_bytes()),
+                     disk.health(), std::to_string(disk.snapshots_size()),
                      absl::StrJoin(disk.attachments(), ",")});
   }
   return FormatTable(table);
@@ -101,6 +125,7 @@ std::string FormatDisk(const pb::DiskInfo& disk) {
   const Table summary = {
       {"Name", disk.name()},
       {"Size", fmt::format("{} ({} bytes)", FormatSize(disk.size_bytes()), disk.size_bytes())},
+      {"Used", FormatSize(disk.used_bytes())},
       {"Health", disk.health()},
       {"Epoch", std::to_string(disk.epoch())},
       {"Attached to", absl::StrJoin(disk.attachments(), ", ")},
@@ -155,12 +180,13 @@ std::string FormatServerList(const pb::AdminResponse& response) {
 }
 
 std::string FormatDeviceList(const pb::AdminResponse& response) {
-  Table table = {{"SERVER", "DEVICE", "STATE", "ADDRESS", "USED", "REPLICAS"}};
+  Table table = {{"SERVER", "DEVICE", "STATE", "ADDRESS", "USED", "REPLICAS", "SCRUB"}};
   for (const pb::ServerInfo& server : response.servers()) {
     for (const pb::DeviceInfo& device : server.devices()) {
       table.push_back({server.name(), device.label(), device.state(), device.address(),
                        FormatUsage(device.used_bytes(), device.capacity_bytes()),
-                       std::to_string(device.replica_count())});
+                       std::to_string(device.replica_count()),
+                       FormatPercent(device.scrub_progress())});
     }
   }
   return FormatTable(table);

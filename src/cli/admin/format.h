@@ -11,6 +11,8 @@ namespace petal {
 
 // At most 24 lines, whatever the size of the cluster.
 std::string FormatStatus(const pb::ClusterStatus& status);
+// The bytes left, the rate and the time left.
+std::string FormatRepairProgress(const pb::ClusterStatus& status);
 std::string FormatDiskList(const pb::AdminResponse& response);
 std::string FormatLimits(const pb::DiskLimits& limits);
 std::string FormatDisk(const pb::DiskInfo& disk);

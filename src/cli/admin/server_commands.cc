@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
-#include <optional>
+#include <random>
 #include <thread>
 
 #include "base/parse.h"
@@ -10,6 +10,7 @@
 #include "cli/admin/admin_command.h"
 #include "cli/admin/format.h"
 #include "cli/local/node.h"
+#include "cli/progress.h"
 
 namespace petal {
 namespace {
@@ -23,39 +24,56 @@ StatusOr<pb::ServerInfo> FetchServer(const GlobalOptions& global, const std::str
   return absl::NotFoundError(fmt::format("server {} was removed; see 'petal events'", name));
 }
 
-// Estimates the remaining time from the bytes that have left the server in `elapsed`.
-std::string FormatDrainProgress(const ServerTotals& totals, uint64_t initial_bytes,
-                                Duration elapsed) {
-  std::string text =
-      fmt::format("{} replicas and {} left", totals.replica_count, FormatSize(totals.used_bytes));
-  if (totals.used_bytes < initial_bytes) {
-    const double seconds = ToSeconds(elapsed) * static_cast<double>(totals.used_bytes) /
-                           static_cast<double>(initial_bytes - totals.used_bytes);
-    text += seconds < 120 ? fmt::format(", about {:.0f} s", seconds)
-                          : fmt::format(", about {:.0f} min", seconds / 60);
-  }
-  return text;
+// The bytes and the time are those of all copies in the cluster, which compete for its devices.
+Status PrintEvacuationProgress(const GlobalOptions& global, const pb::ServerInfo& server,
+                               ProgressPrinter& progress) {
+  if (!progress.IsDue()) return absl::OkStatus();
+  pb::AdminRequest request;
+  request.mutable_get_status();
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
+  progress.PrintText(fmt::format("{} replicas to move; {}", SumDevices(server).replica_count,
+                                 FormatRepairProgress(response.status())));
+  return absl::OkStatus();
 }
 
-// Polls until the server is empty or the drain is cancelled, with progress on standard error.
+// Polls until the server is empty or the drain is cancelled.
 StatusOr<pb::ServerInfo> WaitWhileDraining(const GlobalOptions& global, const std::string& name) {
-  const Time start_time = std::chrono::steady_clock::now();
-  Duration next_report = 1s;
-  std::optional<uint64_t> initial_bytes;
-  while (true) {
+  ProgressPrinter progress("Draining " + name);
+  for (Duration delay = 50ms;; delay = std::min<Duration>(delay + 20ms, 1s)) {
     PETAL_ASSIGN_OR_RETURN(pb::ServerInfo server, FetchServer(global, name));
-    const ServerTotals totals = SumDevices(server);
     // The data of a server that fails meanwhile is copied from its peers.
     const bool is_down = server.state() == "down" || server.state() == "expelled";
-    if (is_down ? totals.replica_count == 0 : server.state() != "draining") return server;
-    if (!initial_bytes) initial_bytes = totals.used_bytes;
-    const Duration elapsed = std::chrono::steady_clock::now() - start_time;
-    if (elapsed >= next_report) {
-      fmt::print(stderr, "Draining {}: {}\n", name,
-                 FormatDrainProgress(totals, *initial_bytes, elapsed));
-      next_report = elapsed + 5s;
-    }
-    std::this_thread::sleep_for(elapsed < 5s ? 100ms : 1s);
+    if (is_down ? SumDevices(server).replica_count == 0 : server.state() != "draining")
+      return server;
+    PETAL_RETURN_IF_ERROR(PrintEvacuationProgress(global, server, progress));
+    std::this_thread::sleep_for(delay);
+  }
+}
+
+// Repeats `request` until the server holds no replica. Returns false if `no_wait` ends that early.
+StatusOr<bool> RemoveServer(const GlobalOptions& global, pb::AdminRequest request, bool no_wait) {
+  const std::string name = request.remove_server().name();
+  const std::string label = request.remove_server().device();
+  request.set_idempotency_key(uint64_t{std::random_device()()} << 32 | std::random_device()());
+  ProgressPrinter progress("Removing " + name);
+  GlobalOptions attempt = global;
+  attempt.timeout = 1s;
+  while (true) {
+    const Status status = SendAdminRequest(attempt, request).status();
+    if (status.ok()) return true;
+    if (!absl::IsDeadlineExceeded(status)) return status;
+    StatusOr<pb::ServerInfo> server = FetchServer(global, name);
+    // The next attempt tells whether this request has removed it.
+    if (absl::IsNotFound(server.status())) continue;
+    PETAL_RETURN_IF_ERROR(server.status());
+    auto& devices = *server->mutable_devices();
+    const auto is_kept = [&](const pb::DeviceInfo& device) {
+      return !label.empty() && device.label() != label;
+    };
+    devices.erase(std::remove_if(devices.begin(), devices.end(), is_kept), devices.end());
+    if (no_wait && (server->state() == "draining" || SumDevices(*server).up_device_count == 0))
+      return false;
+    PETAL_RETURN_IF_ERROR(PrintEvacuationProgress(global, *server, progress));
   }
 }
 
@@ -107,8 +125,9 @@ void AddDrainCommand(CommandLine& command_line, CLI::App& group) {
 }
 
 void AddRemoveCommand(CommandLine& command_line, CLI::App& group) {
-  AdminCommand command(command_line, group, "remove",
-                       "Remove a drained or dead server from the cluster");
+  AdminCommand command(
+      command_line, group, "remove",
+      "Remove a drained or dead server, and wait until its data has two copies elsewhere");
   pb::AdminRequest& request = command.GetRequest();
   auto* action = request.mutable_remove_server();
   command.AddName("NODE", "The storage server", action->mutable_name());
@@ -116,15 +135,25 @@ void AddRemoveCommand(CommandLine& command_line, CLI::App& group) {
       .add_option("--device", *action->mutable_device(),
                   "Remove only this dead device of the server")
       ->type_name("PATH");
-  command.SetAction([&request, action](const GlobalOptions& global) -> Status {
-    PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
-    if (!action->device().empty()) {
-      PrintResult(global.json, ConvertToJson(*action),
-                  fmt::format("Removed device {} of {}.\n", action->device(), action->name()));
-      return absl::OkStatus();
-    }
-    PrintResult(global.json, ConvertToJson(*action),
-                fmt::format("Removed server {}.\n", action->name()));
+  const CLI::Option* no_wait =
+      command.GetApp()
+          .add_flag("--no-wait")
+          ->description("Return once the copying has started; repeat the command later");
+  command.SetAction([&request, action, no_wait](const GlobalOptions& global) -> Status {
+    PETAL_ASSIGN_OR_RETURN(const bool is_removed,
+                           RemoveServer(global, request, no_wait->count() > 0));
+    const bool is_server = action->device().empty();
+    const std::string subject =
+        is_server ? "server " + action->name()
+                  : fmt::format("device {} of {}", action->device(), action->name());
+    Json document = ConvertToJson(*action);
+    document["removed"] = is_removed;
+    PrintResult(
+        global.json, document,
+        is_removed
+            ? fmt::format("Removed {}.\n", subject)
+            : fmt::format("The data of {} is being copied. Repeat this command later.\n", subject));
+    if (!is_removed || !is_server) return absl::OkStatus();
     return MarkLocalServerRemoved(std::filesystem::path(global.config_path).parent_path(),
                                   action->name());
   });

@@ -3,14 +3,14 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "cli/bench/nbd_disk.h"
-#include "client/client.h"
+#include "cli/temporary_gateway.h"
 #include "protocol/admin_client.h"
-#include "runtime/future.h"
 
 namespace petal::bench {
 namespace {
@@ -56,7 +56,6 @@ class CreatedDiskSet final : public DiskSet {
     return fmt::format("{}-{}", target_.name_prefix, run_index);
   }
   std::string GetGatewayName(uint32_t run_index) const;
-  Task<StatusOr<Client*>> GetReadyClient(std::string gateway);
   Task<StatusOr<pb::AdminResponse>> SendRequest(const pb::AdminRequest& request) {
     return CallAdmin(loop_, network_, target_.cluster, request, timeout_);
   }
@@ -66,10 +65,10 @@ class CreatedDiskSet final : public DiskSet {
   const TargetOptions& target_;
   Duration timeout_;
   uint32_t thread_count_;
-  // By run index, whether an attachment was requested. Holds only the disks that this set created.
-  std::map<uint32_t, bool> created_disks_;
+  // The run indexes of the disks that this set created.
+  std::set<uint32_t> created_disks_;
   ExportSet exports_;
-  std::map<std::string, std::unique_ptr<Client>> clients_;
+  std::map<std::string, TemporaryGateway> clients_;
   std::vector<std::shared_ptr<Disk>> client_disks_;
 };
 
@@ -83,23 +82,6 @@ std::string CreatedDiskSet::GetGatewayName(uint32_t run_index) const {
                      run_index / thread_count_ % client_count * thread_count_ + thread_index);
 }
 
-Task<StatusOr<Client*>> CreatedDiskSet::GetReadyClient(std::string gateway) {
-  std::unique_ptr<Client>& client = clients_[gateway];
-  if (client == nullptr) {
-    client = Client::Start(loop_, network_,
-                           {.cluster = target_.cluster,
-                            .name = gateway,
-                            .instance_id = loop_.GetRandom() | 1,
-                            .shifts_reads = target_.shifts_reads});
-  }
-  Future<bool> ready(loop_);
-  ready.SetAfter(timeout_, false);
-  client->WaitUntilReady([set_ready = ready.GetSetter()] { set_ready(true); });
-  if (co_await ready) co_return client.get();
-  co_return absl::DeadlineExceededError(
-      fmt::format("gateway {} could not register within --timeout; check `petal status`", gateway));
-}
-
 Task<StatusOr<Disk*>> CreatedDiskSet::OpenDisk(uint32_t run_index) {
   const std::string name = GetDiskName(run_index);
   const std::string gateway = GetGatewayName(run_index);
@@ -108,36 +90,29 @@ Task<StatusOr<Disk*>> CreatedDiskSet::OpenDisk(uint32_t run_index) {
   request.mutable_create_disk()->set_ring_of(target_.ring_of);
   request.mutable_create_disk()->set_size_bytes(target_.disk_bytes);
   PETAL_CO_ASSIGN_OR_RETURN(pb::AdminResponse response, co_await SendRequest(request));
-  created_disks_[run_index] = false;
+  created_disks_.insert(run_index);
 
-  Client* client = nullptr;
   if (target_.gateways.empty()) {
-    PETAL_CO_ASSIGN_OR_RETURN(client, co_await GetReadyClient(gateway));
+    const ClientOptions options{
+        .cluster = target_.cluster, .name = gateway, .shifts_reads = target_.shifts_reads};
+    TemporaryGateway& client =
+        clients_.try_emplace(gateway, loop_, network_, options, timeout_).first->second;
+    PETAL_CO_ASSIGN_OR_RETURN(std::shared_ptr<Disk> disk, co_await client.AttachDisk(name));
+    co_return client_disks_.emplace_back(std::move(disk)).get();
   }
   request.mutable_attach_disk()->set_name(name);
   request.mutable_attach_disk()->set_gateway(gateway);
-  created_disks_[run_index] = true;
   PETAL_CO_ASSIGN_OR_RETURN(response, co_await SendRequest(request));
-  if (client == nullptr) co_return co_await exports_.OpenUri(response.uri());
-
-  std::shared_ptr<Disk> disk = client->FindDisk(name);
-  if (disk == nullptr) {
-    co_return absl::AbortedError(fmt::format("disk {} was detached from {}", name, gateway));
-  }
-  co_return client_disks_.emplace_back(std::move(disk)).get();
+  co_return co_await exports_.OpenUri(response.uri());
 }
 
 Task<Status> CreatedDiskSet::CloseDisk(uint32_t run_index) {
-  const auto entry = created_disks_.find(run_index);
-  if (entry == created_disks_.end()) co_return absl::OkStatus();
+  if (!created_disks_.contains(run_index)) co_return absl::OkStatus();
   const std::string name = GetDiskName(run_index);
   pb::AdminRequest request;
-  StatusOr<pb::AdminResponse> response = pb::AdminResponse();
-  if (entry->second) {
-    request.mutable_detach_disk()->set_name(name);
-    request.mutable_detach_disk()->set_gateway(GetGatewayName(run_index));
-    response = co_await SendRequest(request);
-  }
+  request.mutable_detach_disk()->set_name(name);
+  request.mutable_detach_disk()->set_gateway(GetGatewayName(run_index));
+  StatusOr<pb::AdminResponse> response = co_await SendRequest(request);
   // If the attachment had failed, so has the detachment, and the deletion still succeeds.
   if (!target_.keep_disks && !absl::IsDeadlineExceeded(response.status())) {
     request.mutable_delete_disk()->set_name(name);

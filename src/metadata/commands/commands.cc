@@ -86,6 +86,8 @@ StatusOr<Mutation> PrepareAdminAction(const GlobalState& state, const pb::Comman
       return PrepareResizeDisk(state, request.resize_disk());
     case pb::AdminRequest::kLimitDisk:
       return PrepareLimitDisk(state, request.limit_disk());
+    case pb::AdminRequest::kPublishDisk:
+      return PreparePublishDisk(state, request.publish_disk());
     case pb::AdminRequest::kDeleteDisk:
       return PrepareDeleteDisk(state, request.delete_disk());
     case pb::AdminRequest::kDeleteSnapshot:

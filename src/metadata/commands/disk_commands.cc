@@ -42,6 +42,12 @@ Status ValidateSize(uint64_t size_bytes, uint64_t slot_count) {
   return absl::OkStatus();
 }
 
+Status CheckNameIsFree(const GlobalState& state, const std::string& name) {
+  if (state.FindDisk(name) == nullptr) return absl::OkStatus();
+  return absl::AlreadyExistsError(
+      fmt::format("disk \"{}\" already exists; choose another name or delete it first", name));
+}
+
 void CreateDisk(GlobalState& state, const pb::AdminRequest::CreateDisk& request,
                 const DiskPlacement& ring) {
   DiskState disk;
@@ -85,10 +91,7 @@ StatusOr<Mutation> PrepareCreateDisk(const GlobalState& state, const pb::Command
                     kMinSlotCount, kMaxSlotCount));
   }
   PETAL_RETURN_IF_ERROR(ValidateSize(request.size_bytes(), slot_count));
-  if (state.FindDisk(request.name()) != nullptr) {
-    return absl::AlreadyExistsError(fmt::format(
-        "disk \"{}\" already exists; choose another name or delete it first", request.name()));
-  }
+  PETAL_RETURN_IF_ERROR(CheckNameIsFree(state, request.name()));
   PETAL_RETURN_IF_ERROR(CheckClusterLimits(state, slot_count));
   const DiskPlacement ring{
       command.ring_template(),
@@ -145,6 +148,22 @@ StatusOr<Mutation> PrepareLimitDisk(const GlobalState& state,
     }
     record.clear_limits();
   }
+  return ReplaceDisk(std::move(record));
+}
+
+StatusOr<Mutation> PreparePublishDisk(const GlobalState& state,
+                                      const pb::AdminRequest::PublishDisk& request) {
+  PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.temporary_name()));
+  PETAL_RETURN_IF_ERROR(ValidateName("disk", request.name()));
+  PETAL_RETURN_IF_ERROR(CheckNameIsFree(state, request.name()));
+  PETAL_RETURN_IF_ERROR(ValidateSize(request.size_bytes(), disk->segments.size()));
+  if (!disk->ListGateways().empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("disk \"{}\" is attached; detach it first", request.temporary_name()));
+  }
+  pb::DiskRecord record = disk->record;
+  record.set_name(request.name());
+  record.set_size_bytes(request.size_bytes());
   return ReplaceDisk(std::move(record));
 }
 

@@ -12,6 +12,8 @@ StatusOr<Mutation> PrepareResizeDisk(const GlobalState& state,
                                      const pb::AdminRequest::ResizeDisk& request);
 StatusOr<Mutation> PrepareLimitDisk(const GlobalState& state,
                                     const pb::AdminRequest::LimitDisk& request);
+StatusOr<Mutation> PreparePublishDisk(const GlobalState& state,
+                                      const pb::AdminRequest::PublishDisk& request);
 StatusOr<Mutation> PrepareDeleteDisk(const GlobalState& state,
                                      const pb::AdminRequest::DeleteDisk& request);
 StatusOr<Mutation> PrepareCreateSnapshot(const GlobalState& state,

@@ -7,6 +7,7 @@
 
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/ownership_commands.h"
+#include "metadata/leader/node_queries.h"
 
 namespace petal {
 namespace {
@@ -57,9 +58,11 @@ Status AdminService::AnswerQuery(const pb::AdminRequest& request,
     for (const auto& [name, id] : state.disk_ids) {
       *response.add_disks() = reporter_.DescribeDisk(state.disks.at(id), false);
     }
+    reporter_.SetUsedBytes(response);
   } else if (request.has_show_disk()) {
     PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.show_disk().name()));
     *response.add_disks() = reporter_.DescribeDisk(*disk, true);
+    reporter_.SetUsedBytes(response);
   } else if (request.has_list_servers()) {
     for (const auto& [id, server] : state.servers)
       *response.add_servers() = reporter_.DescribeServer(server);
@@ -80,12 +83,25 @@ Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminRe
   if (request.has_recover_disk()) co_return co_await Recover(request);
   if (request.has_drain_server()) co_return co_await Drain(request);
   if (request.has_remove_server()) co_return co_await RemoveServer(request);
+  if (request.has_measure_load()) {
+    *response.mutable_load() = co_await MeasureLoad(servers_, gateways_, request.measure_load());
+    co_return absl::OkStatus();
+  }
+  if (request.has_scrub_disk()) {
+    PETAL_CO_ASSIGN_OR_RETURN(*response.mutable_scrub(),
+                              co_await ScrubDisk(context_.state, servers_, request.scrub_disk()));
+    co_return absl::OkStatus();
+  }
   if (request.has_replace_metadata_server()) {
     Future<Status> replaced(context_.node.loop);
     context_.log.GetLog().ReplaceMember(request.replace_metadata_server().old_address(),
                                         request.replace_metadata_server().new_address(),
                                         replaced.GetSetter());
-    co_return co_await replaced;
+    PETAL_CO_RETURN_IF_ERROR(co_await replaced);
+    context_.log.AddRecurringEvent(fmt::format("an operator replaced metadata server {} by {}",
+                                               request.replace_metadata_server().old_address(),
+                                               request.replace_metadata_server().new_address()));
+    co_return absl::OkStatus();
   }
   Semaphore::Permit lock;
   if (request.has_delete_disk()) lock = co_await membership_.GetPlacementLock().Acquire();

@@ -10,13 +10,15 @@ namespace petal {
 // message says what the request is waiting for.
 class AdminService {
  public:
-  AdminService(LeaderContext& context, StoreMonitor& monitor, GatewaySessions& gateways,
-               const Reconciler& reconciler, MembershipManager& membership)
+  AdminService(LeaderContext& context, StoreMonitor& monitor, const StoreReports& reports,
+               ServerSessions& servers, GatewaySessions& gateways, const Reconciler& reconciler,
+               MembershipManager& membership)
       : context_(context),
         monitor_(monitor),
+        servers_(servers),
         gateways_(gateways),
         membership_(membership),
-        reporter_(context, monitor, gateways, reconciler, membership) {}
+        reporter_(context, monitor, reports, gateways, reconciler, membership) {}
 
   Task<CallResult> HandleRequest(pb::AdminRequest request);
   const StatusReporter& GetReporter() const { return reporter_; }
@@ -42,6 +44,7 @@ class AdminService {
 
   LeaderContext& context_;
   StoreMonitor& monitor_;
+  ServerSessions& servers_;
   GatewaySessions& gateways_;
   MembershipManager& membership_;
   StatusReporter reporter_;

@@ -9,6 +9,7 @@ namespace petal {
 namespace {
 
 constexpr size_t kMaxBatchSize = 2048;
+constexpr Duration kRecurringEventInterval = 1min;
 
 }  // namespace
 
@@ -50,6 +51,14 @@ void CommandLog::AddEvent(std::string text) {
   spdlog::info("{}", text);
   batch_.add_events(std::move(text));
   flush_timer_.StartIfIdle(Duration::zero(), [this] { FlushBatch(); });
+}
+
+void CommandLog::AddRecurringEvent(const std::string& text) {
+  if (node_.loop.GetTime() >= recurring_events_expiry_) {
+    recurring_events_.clear();
+    recurring_events_expiry_ = node_.loop.GetTime() + kRecurringEventInterval;
+  }
+  if (recurring_events_.insert(text).second) AddEvent(text);
 }
 
 void CommandLog::FlushBatch() {

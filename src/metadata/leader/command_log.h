@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "metadata/global_state.h"
@@ -28,6 +29,8 @@ class CommandLog {
 
   // Logs `text`, and adds it to the replicated event log.
   void AddEvent(std::string text);
+  // As AddEvent, but adds the same text about once a minute at most.
+  void AddRecurringEvent(const std::string& text);
 
   // Succeeds once the state reflects every command chosen before the call.
   Future<Status> ConfirmLeadership();
@@ -51,6 +54,8 @@ class CommandLog {
   Status halt_reason_;
   pb::Command batch_;
   std::vector<std::function<void(Epoch)>> batch_callbacks_;
+  std::set<std::string> recurring_events_;
+  Time recurring_events_expiry_;
   Timer flush_timer_;
 };
 

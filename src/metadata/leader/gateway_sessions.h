@@ -27,6 +27,9 @@ struct GatewaySession {
 // Registers gateways and keeps them informed of their disks.
 class GatewaySessions {
  public:
+  // The gateway's name and the shard index.
+  using Key = std::pair<std::string, uint32_t>;
+
   GatewaySessions(LeaderContext& context, std::function<void(Channel&)> disconnect);
   ~GatewaySessions();
 
@@ -39,6 +42,8 @@ class GatewaySessions {
   // Only a subscribed session of the gateway's present instance.
   GatewaySession* FindSession(const std::string& gateway, DiskId disk);
 
+  const std::map<Key, GatewaySession>& GetSessions() const { return sessions_; }
+
   // Returns for how long the gateway thread that serves `disk` has not been heard from.
   Duration GetSilence(const std::string& gateway, DiskId disk);
   bool IsConnected(const std::string& gateway, DiskId disk);
@@ -50,8 +55,6 @@ class GatewaySessions {
   void OnDiskChanged(const DiskState& disk, const std::set<std::string>& old_gateways);
 
  private:
-  using Key = std::pair<std::string, uint32_t>;
-
   GatewaySession* MarkChanged(const std::string& gateway, DiskId disk);
   void SendUpdate(GatewaySession& session);
 

@@ -34,12 +34,13 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
     : log_(node, log, std::move(get_unix_time_ms)),
       context_{node, state, log_},
       monitor_(context_, [this](StoreId store) { reconciler_.MarkStore(store); }),
+      reports_(context_, monitor_),
       servers_(context_, monitor_, disconnect),
       gateways_(context_, disconnect),
       detector_(context_, monitor_, servers_),
       reconciler_(context_, monitor_, servers_, gateways_, detector_),
       membership_(context_, monitor_, reconciler_),
-      admin_(context_, monitor_, gateways_, reconciler_, membership_) {
+      admin_(context_, monitor_, reports_, servers_, gateways_, reconciler_, membership_) {
   state.observer = this;
   for (auto& [id, store] : state.placement.stores) store.is_up = true;
   for (const auto& [id, disk] : state.disks) {
@@ -140,6 +141,7 @@ Status Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat
     if (servers_.FindSession(store.id()) != session) {
       return absl::UnavailableError("a device was removed or registered again");
     }
+    reports_.RecordHeartbeat(store);
     monitor_.RecordHeartbeat(store, heartbeat.is_stopping());
     if (!store.failure().empty()) {
       monitor_.MarkDown({store.id()}, store.failure());
@@ -167,6 +169,9 @@ void Leader::HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat) {
   }
   for (const auto& report : heartbeat.faulty()) {
     if (!is_up_to_date(report)) continue;
+    log_.AddRecurringEvent(fmt::format(
+        "replicas on device {} of {} are bypassed: they lack acknowledged writes or space",
+        state.stores.at(store).record.label(), state.GetServerOf(store).name()));
     reconciler_.AvoidReplica(Decode(report.segment()), store, kFaultyAvoidanceTime);
   }
   for (const auto& report : heartbeat.stalled()) {
@@ -233,6 +238,9 @@ void Leader::AvoidUnreachableServer(const GatewaySession& session, const std::st
           continue;
         }
         MarkCovered("metadata.avoid_unreachable");
+        log_.AddRecurringEvent(
+            fmt::format("{} is bypassed for the disks of {}, which cannot reach it",
+                        state.GetServerOf(entry.store).name(), session.name));
         reconciler_.AvoidReplica({disk_id, index}, entry.store, kUnreachableAvoidanceTime);
       }
     }

@@ -40,6 +40,7 @@ class Leader final : private StateObserver {
   CommandLog log_;
   LeaderContext context_;
   StoreMonitor monitor_;
+  StoreReports reports_;
   ServerSessions servers_;
   GatewaySessions gateways_;
   FailureDetector detector_;

@@ -75,7 +75,8 @@ Task<> MembershipManager::UpdateExpulsions() {
     const ServerId server = store.record.server();
     if (health.liveness == Liveness::kUp) up_servers.insert(server);
     if (store.record.is_expelled()) {
-      if (monitor_.GetFacts(id).MayJoin() && !health.is_waiting_to_rejoin && !store.record.is_replaced())
+      if (monitor_.GetFacts(id).MayJoin() && !health.is_waiting_to_rejoin &&
+          !store.record.is_replaced())
         returned[server].push_back(id);
     } else if (health.liveness == Liveness::kDown) {
       down_servers.insert(server);
@@ -148,6 +149,7 @@ Task<> MembershipManager::RunPlanner() {
   const Semaphore::Permit lock = co_await placement_lock_.Acquire();
   UpdatePlacementInput();
   PlacementChange change = PlanEvacuation(state.placement);
+  const bool is_evacuation = !change.IsEmpty();
   if (change.IsEmpty() && held_servers_.empty()) change = PlanRebalancing(state.placement);
   if (change.IsEmpty()) {
     // While copies are under way, the planner may only be holding back.
@@ -157,6 +159,10 @@ Task<> MembershipManager::RunPlanner() {
     co_return;
   }
   MarkCovered("metadata.move_slots");
+  if (!change.slot_moves.empty()) {
+    context_.log.AddRecurringEvent(is_evacuation ? "data is moving off draining or expelled devices"
+                                                 : "data is moving to balance the devices");
+  }
   is_balanced_ = false;
   pb::Command command;
   *command.mutable_placement() = EncodePlacementChange(change);

@@ -59,6 +59,15 @@ void Reconciler::MarkStore(StoreId store) {
   if (!is_down) sweep_time_ = std::min(sweep_time_, context_.GetTime() + kMinRetryDelay);
 }
 
+std::set<DiskId> Reconciler::ListUnsettledDisks() const {
+  std::set<DiskId> disks;
+  for (const auto* segments : {&unsettled_, &marked_[0], &marked_[1]}) {
+    for (const SegmentId id : *segments) disks.insert(id.disk);
+  }
+  for (const auto& [id, notes] : notes_) disks.insert(id.disk);
+  return disks;
+}
+
 void Reconciler::RecordSynced(StoreId store, const pb::ServerHeartbeat::Replica& report) {
   const SegmentId id = Decode(report.segment());
   const Epoch incarnation = context_.state.stores.at(store).record.incarnation();

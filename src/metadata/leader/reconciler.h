@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <map>
+#include <set>
 
 #include "metadata/leader/sealer.h"
 
@@ -30,6 +31,8 @@ class Reconciler {
 
   // The segments that are not just their two homes, both current, or that have a change under way.
   const absl::btree_set<SegmentId>& GetUnsettledSegments() const { return unsettled_; }
+  // Returns the disks with a segment that is unsettled or is waiting to be examined.
+  std::set<DiskId> ListUnsettledDisks() const;
 
  private:
   // What the leader remembers about an unsettled segment.

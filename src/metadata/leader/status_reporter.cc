@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace petal {
 namespace {
@@ -94,6 +95,15 @@ pb::DiskInfo StatusReporter::DescribeDisk(const DiskState& disk, bool includes_s
   return info;
 }
 
+void StatusReporter::SetUsedBytes(pb::AdminResponse& response) const {
+  auto replica_bytes = reports_.EstimateReplicaBytes();
+  for (pb::DiskInfo& disk : *response.mutable_disks()) {
+    const auto segment_count =
+        static_cast<double>(context_.state.disks.at(disk.id()).segments.size());
+    disk.set_used_bytes(std::llround(replica_bytes[disk.id()] * segment_count));
+  }
+}
+
 bool StatusReporter::IsOutOfMembership(const StoreState& store) const {
   return store.record.is_expelled() &&
          std::none_of(store.segments.begin(), store.segments.end(), [&](SegmentId id) {
@@ -124,6 +134,7 @@ pb::ServerInfo StatusReporter::DescribeServer(const pb::ServerRecord& server) co
     device.set_state(is_out ? "expelled" : monitor_.IsUp(id) ? "up" : "down");
     device.set_capacity_bytes(store.record.capacity_bytes());
     device.set_used_bytes(state.placement.stores.at(id).used_bytes);
+    device.set_scrub_progress(reports_.GetScrubProgress(id));
     device.set_replica_count(static_cast<uint32_t>(store.segments.size()));
   }
   if (!is_up) {
@@ -140,16 +151,25 @@ void StatusReporter::AddSegmentCounts(pb::ClusterStatus& status) const {
   std::array<uint64_t, 4> counts = {};
   Health cluster_health =
       membership_.IsBalanced() || context_.state.disks.empty() ? Health::kOk : Health::kRebalancing;
+  // Every other disk is ok. Examining all segments would block the leader of a large cluster.
+  std::set<DiskId> affected_disks = reconciler_.ListUnsettledDisks();
+  for (const auto& [id, store] : context_.state.stores) {
+    if (monitor_.IsUp(id)) continue;
+    for (const SegmentId segment : store.segments) affected_disks.insert(segment.disk);
+  }
   for (const auto& [id, disk] : context_.state.disks) {
     Health disk_health = Health::kOk;
-    for (uint32_t index = 0; index < disk.segments.size(); ++index) {
+    const size_t examined_count = affected_disks.contains(id) ? disk.segments.size() : 0;
+    for (uint32_t index = 0; index < examined_count; ++index) {
       const Health health = GetSegmentHealth({id, index});
       ++counts[static_cast<int>(health)];
       disk_health = std::max(disk_health, health);
     }
     cluster_health = std::max(cluster_health, disk_health);
-    if (disk_health >= Health::kDegraded && status.disks_at_risk_size() < kMaxListedDiskCount) {
-      status.add_disks_at_risk(disk.record.name());
+    if (disk_health >= Health::kDegraded) {
+      status.set_at_risk_disk_count(status.at_risk_disk_count() + 1);
+      if (status.disks_at_risk_size() < kMaxListedDiskCount)
+        status.add_disks_at_risk(disk.record.name());
     }
     status.set_provisioned_bytes(status.provisioned_bytes() + disk.record.size_bytes());
     status.set_segment_count(status.segment_count() + disk.segments.size());
@@ -163,6 +183,49 @@ void StatusReporter::AddSegmentCounts(pb::ClusterStatus& status) const {
   status.add_problems(fmt::format(
       "{} segments have no usable copy, and their requests wait; start the servers that are down.",
       status.unavailable_segment_count()));
+}
+
+void StatusReporter::AddRepairProgress(pb::ClusterStatus& status) const {
+  const GlobalState& state = context_.state;
+  if (reconciler_.GetUnsettledSegments().empty()) return;
+  auto replica_bytes = reports_.EstimateReplicaBytes();
+  std::map<StoreId, double> expected_bytes;
+  for (const SegmentId id : reconciler_.GetUnsettledSegments()) {
+    const SegmentRecord* segment = state.FindSegment(id);
+    if (segment == nullptr) continue;
+    for (const StoreId home : state.GetHomes(id)) {
+      const ReplicaEntry* entry = segment->config.FindReplica(home);
+      if ((entry != nullptr && entry->IsCurrent()) || !monitor_.IsUp(home)) continue;
+      expected_bytes[home] += replica_bytes[id.disk];
+    }
+  }
+  double bytes_left = 0;
+  for (const auto& [store, bytes] : expected_bytes) {
+    bytes_left += std::max(0.0, bytes - static_cast<double>(reports_.GetSyncingBytes(store)));
+  }
+  const double rate = reports_.GetRepairBytesPerSecond();
+  status.set_repair_bytes_left(std::llround(bytes_left));
+  status.set_repair_bytes_per_second(std::llround(rate));
+  if (rate > 0) status.set_repair_seconds_left(std::llround(std::ceil(bytes_left / rate)));
+}
+
+void StatusReporter::AddScrubFindings(pb::ClusterStatus& status) const {
+  double progress_sum = 0;
+  int store_count = 0;
+  for (const auto& [id, store] : context_.state.stores) {
+    if (!monitor_.IsUp(id)) continue;
+    progress_sum += reports_.GetScrubProgress(id);
+    ++store_count;
+  }
+  status.set_scrub_progress(progress_sum / std::max(1, store_count));
+  const std::set<SegmentId> segments = reports_.ListMismatchedSegments();
+  status.set_mismatched_segment_count(static_cast<uint32_t>(segments.size()));
+  if (segments.empty()) return;
+  status.add_problems(fmt::format(
+      "The intact copies of {} segments differ, such as segment {} of disk {}. Check the data on "
+      "the disks that `petal events` names, and report this as a bug.",
+      segments.size(), segments.begin()->index,
+      context_.state.disks.at(segments.begin()->disk).record.name()));
 }
 
 void StatusReporter::AddServers(pb::ClusterStatus& status) const {
@@ -236,6 +299,8 @@ pb::ClusterStatus StatusReporter::DescribeCluster() const {
   pb::ClusterStatus status;
   status.set_epoch(context_.state.epoch);
   AddSegmentCounts(status);
+  AddRepairProgress(status);
+  AddScrubFindings(status);
   AddMetadataServers(status);
   AddServers(status);
   for (const auto& [name, gateway] : context_.state.gateways) {

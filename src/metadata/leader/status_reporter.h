@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/leader/membership_manager.h"
+#include "metadata/leader/store_reports.h"
 
 namespace petal {
 
@@ -10,16 +11,20 @@ enum class Health { kOk, kRebalancing, kDegraded, kUnavailable };
 // Describes the cluster for administration requests.
 class StatusReporter {
  public:
-  StatusReporter(LeaderContext& context, const StoreMonitor& monitor, GatewaySessions& gateways,
-                 const Reconciler& reconciler, const MembershipManager& membership)
+  StatusReporter(LeaderContext& context, const StoreMonitor& monitor, const StoreReports& reports,
+                 GatewaySessions& gateways, const Reconciler& reconciler,
+                 const MembershipManager& membership)
       : context_(context),
         monitor_(monitor),
+        reports_(reports),
         gateways_(gateways),
         reconciler_(reconciler),
         membership_(membership) {}
 
   pb::ClusterStatus DescribeCluster() const;
   pb::DiskInfo DescribeDisk(const DiskState& disk, bool includes_segments) const;
+  // Completes the disks of `response`.
+  void SetUsedBytes(pb::AdminResponse& response) const;
   pb::ServerInfo DescribeServer(const pb::ServerRecord& server) const;
 
   Health GetSegmentHealth(SegmentId id) const;
@@ -29,11 +34,14 @@ class StatusReporter {
   // Expelled, and no longer in any write set.
   bool IsOutOfMembership(const StoreState& store) const;
   void AddSegmentCounts(pb::ClusterStatus& status) const;
+  void AddRepairProgress(pb::ClusterStatus& status) const;
+  void AddScrubFindings(pb::ClusterStatus& status) const;
   void AddServers(pb::ClusterStatus& status) const;
   void AddMetadataServers(pb::ClusterStatus& status) const;
 
   LeaderContext& context_;
   const StoreMonitor& monitor_;
+  const StoreReports& reports_;
   GatewaySessions& gateways_;
   const Reconciler& reconciler_;
   const MembershipManager& membership_;

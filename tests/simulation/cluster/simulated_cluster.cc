@@ -162,7 +162,11 @@ Status SimulatedCluster::CheckSafety() {
   for (const SimulatedNode* node : ListNodes()) PETAL_RETURN_IF_ERROR(node->GetStartError());
   PETAL_RETURN_IF_ERROR(agreement_checker_.GetViolation());
   PETAL_RETURN_IF_ERROR(history_.Check());
-  return durability_checker_.GetViolation();
+  PETAL_RETURN_IF_ERROR(durability_checker_.GetViolation());
+  if (GetCoverageCounts().erase("scrub.mismatch") != 0) {
+    return absl::DataLossError("the scrub found two intact copies of a block that differ");
+  }
+  return absl::OkStatus();
 }
 
 bool SimulatedCluster::IsHealthy(const pb::ClusterStatus& status) const {

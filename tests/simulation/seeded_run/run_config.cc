@@ -29,6 +29,8 @@ RunConfig RunConfig::Draw(Random& random) {
   cluster.storage.repair_batch_records = random.DrawOneOf({1, 8, 256});
   cluster.block_store.max_pending_bytes = random.DrawOneOf({16 * kKiB, 512 * kKiB, 64 * kMiB});
 
+  cluster.cluster.timing.scrub_period = random.DrawOneOf<Duration>({1s, 10s, 168h});
+
   config.network.min_latency = random.DrawOneOf<Duration>({10us, 50us, 500us});
   config.network.max_jitter = random.DrawOneOf<Duration>({10us, 200us, 2ms});
   config.network.fragment_probability = random.DrawOneOf({0.0, 0.1, 0.5});
@@ -40,12 +42,12 @@ std::string RunConfig::Describe() const {
   return fmt::format(
       "metadata_count={} storage_count={} gateway_count={} max_drive_count={} drive_size={} MiB "
       "rack_count={} expulsion_timeout={} s snapshot_interval={} max_change_count={} "
-      "repair_batch_records={} max_pending_bytes={}",
+      "repair_batch_records={} max_pending_bytes={} scrub_period={} s",
       cluster.metadata_count, cluster.storage_count, cluster.gateway_count, cluster.max_drive_count,
       cluster.drive_size / kMiB, cluster.rack_count,
       ToSeconds(cluster.cluster.timing.expulsion_timeout), cluster.log.snapshot_interval,
       cluster.storage.max_change_count, cluster.storage.repair_batch_records,
-      cluster.block_store.max_pending_bytes);
+      cluster.block_store.max_pending_bytes, ToSeconds(cluster.cluster.timing.scrub_period));
 }
 
 }  // namespace petal

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/units.h"
 #include "cli/admin/format.h"
 
 namespace petal {
@@ -33,9 +34,14 @@ TEST(FormatStatusTest, FitsOneScreenForALargeCluster) {
     status.add_disks_at_risk("vm-" + std::to_string(index));
     status.add_problems("Server storage-" + std::to_string(index) + " is down.");
   }
+  status.set_at_risk_disk_count(12500);
+  status.set_repair_bytes_left(5 * kTiB);
+  status.set_repair_bytes_per_second(kGiB);
+  status.set_repair_seconds_left(5120);
   const std::string text = FormatStatus(status);
+  EXPECT_THAT(text, testing::HasSubstr("5 TiB left at 1 GiB/s, about 85 min"));
   EXPECT_LE(std::ranges::count(text, '\n'), 24);
-  EXPECT_THAT(text, testing::HasSubstr("vm-4, and 395 more"));
+  EXPECT_THAT(text, testing::HasSubstr("12500: vm-0, vm-1, vm-2 and others"));
   EXPECT_THAT(text, testing::HasSubstr("0 of 400 connected"));
 }
 

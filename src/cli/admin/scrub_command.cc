@@ -1,0 +1,60 @@
+#include <fmt/format.h>
+
+#include "base/parse.h"
+#include "cli/admin/admin_command.h"
+#include "cli/progress.h"
+#include "protocol/scrub_result.h"
+
+namespace petal {
+namespace {
+
+StatusOr<pb::ScrubResult> ScrubAllReplicas(const GlobalOptions& global, pb::AdminRequest request) {
+  const std::string name = request.scrub_disk().name();
+  PETAL_ASSIGN_OR_RETURN(const pb::DiskInfo disk, FetchDisk(global, name));
+  ProgressPrinter progress("Scrubbing " + name);
+  pb::ScrubResult total;
+  do {
+    PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
+    AddScrubResult(response.scrub(), total);
+    *request.mutable_scrub_disk()->mutable_cursors() = std::exchange(*total.mutable_cursors(), {});
+    progress.PrintBytes(total.verified_bytes(), 2 * disk.used_bytes());
+  } while (!request.scrub_disk().cursors().empty());
+  return total;
+}
+
+Status ScrubDisk(const GlobalOptions& global, const pb::AdminRequest& request) {
+  const std::string& name = request.scrub_disk().name();
+  PETAL_ASSIGN_OR_RETURN(const pb::ScrubResult total, ScrubAllReplicas(global, request));
+  std::string text = fmt::format("Verified {} in the replicas of disk {}.\n",
+                                 FormatSize(total.verified_bytes()), name);
+  if (total.damaged_block_count() != 0) {
+    text += fmt::format(
+        "{} damaged blocks are being restored from their other copy. Scrub again to confirm it.\n",
+        total.damaged_block_count());
+  }
+  if (total.partly_compared_replica_count() + total.skipped_replica_count() != 0) {
+    text += fmt::format(
+        "{} replicas were unreachable and {} not fully compared. Scrub again when health is ok.\n",
+        total.skipped_replica_count(), total.partly_compared_replica_count());
+  }
+  Json document = ConvertToJson(total);
+  document.erase("cursors");
+  PrintResult(global.json, document, text);
+  if (total.mismatched_replica_count() == 0) return absl::OkStatus();
+  return absl::DataLossError(
+      fmt::format("{} replicas of disk {} differ from another intact copy; see 'petal status'",
+                  total.mismatched_replica_count(), name));
+}
+
+}  // namespace
+
+void AddScrubCommand(CommandLine& command_line, CLI::App& disk_group) {
+  AdminCommand command(
+      command_line, disk_group, "scrub",
+      "Verify, compare and repair the copies of a disk now, and wait for the result");
+  pb::AdminRequest& request = command.GetRequest();
+  command.AddName("NAME", "The disk", request.mutable_scrub_disk()->mutable_name());
+  command.SetAction([&request](const GlobalOptions& global) { return ScrubDisk(global, request); });
+}
+
+}  // namespace petal

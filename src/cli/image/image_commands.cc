@@ -1,0 +1,200 @@
+#include "cli/image/image_commands.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/parse.h"
+#include "cli/admin/admin_command.h"
+#include "cli/image/image_copy.h"
+
+namespace petal {
+namespace {
+
+constexpr uint64_t kSectorSize = 512;
+// An image from a pipe goes to a disk of this shape, which gets its real size at the end.
+constexpr uint64_t kPipeDiskSize = 256 * kTiB;
+constexpr uint32_t kPipeSlotCount = 32;
+
+struct ImageOptions {
+  std::string path;
+  std::string name;
+  // 0 if any size is accepted.
+  uint64_t expected_size = 0;
+  bool overwrite = false;
+};
+
+using CopyFunction = std::function<StatusOr<CopyResult>(ThreadedDisk&)>;
+
+// Names the temporary gateway, and the temporary disk or snapshot.
+std::string MakeTemporaryName(const char* prefix) {
+  return fmt::format("{}-{:08x}", prefix, std::random_device()());
+}
+
+uint64_t RoundUpToSectors(uint64_t size) {
+  return DivideRoundingUp(size, kSectorSize) * kSectorSize;
+}
+
+// Sends a request that removes something temporary, and names `command` if that may have failed.
+void CleanUp(const GlobalOptions& global, const pb::AdminRequest& request,
+             const std::string& command) {
+  const Status status = SendAdminRequest(global, request).status();
+  if (status.ok() || absl::IsNotFound(status)) return;
+  fmt::print(stderr, "petal: cannot clean up: {}; run `petal {}`\n", GetMessage(status), command);
+}
+
+// Runs `copy` while `name` is attached to the temporary gateway `gateway`.
+StatusOr<CopyResult> CopyWhileAttached(const GlobalOptions& global, const std::string& name,
+                                       const std::string& gateway, const CopyFunction& copy) {
+  PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
+  spdlog::set_level(spdlog::level::off);
+  const auto disk =
+      ThreadedDisk::Attach({.cluster = cluster, .name = gateway}, name, global.timeout);
+  StatusOr<CopyResult> result = disk.ok() ? copy(**disk) : disk.status();
+  pb::AdminRequest request;
+  request.mutable_detach_disk()->set_name(name);
+  request.mutable_detach_disk()->set_gateway(gateway);
+  CleanUp(global, request, fmt::format("disk detach {} --gateway {}", name, gateway));
+  return result;
+}
+
+Status CheckImageSize(const ImageOptions& options, uint64_t size) {
+  if (size == 0) return absl::InvalidArgumentError(fmt::format("{} is empty", options.path));
+  if (options.expected_size == 0 || options.expected_size == size) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("{} has {} bytes, but --expected-size is {}",
+                                                options.path, size, options.expected_size));
+}
+
+StatusOr<CopyResult> FillAndPublishDisk(const GlobalOptions& global, const ImageOptions& options,
+                                        ImageReader& image, const std::string& temporary_name) {
+  pb::AdminRequest request;
+  pb::AdminRequest::CreateDisk& create = *request.mutable_create_disk();
+  create.set_name(temporary_name);
+  create.set_size_bytes(RoundUpToSectors(image.GetSize().value_or(kPipeDiskSize)));
+  if (!image.GetSize()) create.set_slot_count(kPipeSlotCount);
+  PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
+  const auto copy = [&](ThreadedDisk& disk) {
+    ProgressPrinter progress("Importing " + options.name);
+    return CopyImageToDisk(image, disk, progress);
+  };
+  PETAL_ASSIGN_OR_RETURN(CopyResult result,
+                         CopyWhileAttached(global, temporary_name, temporary_name, copy));
+  PETAL_RETURN_IF_ERROR(CheckInterruption());
+  PETAL_RETURN_IF_ERROR(CheckImageSize(options, result.size_bytes));
+  result.size_bytes = RoundUpToSectors(result.size_bytes);
+  pb::AdminRequest::PublishDisk& publish = *request.mutable_publish_disk();
+  publish.set_temporary_name(temporary_name);
+  publish.set_name(options.name);
+  publish.set_size_bytes(result.size_bytes);
+  PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
+  return result;
+}
+
+StatusOr<CopyResult> ImportImage(const GlobalOptions& global, const ImageOptions& options) {
+  PETAL_RETURN_IF_ERROR(global.LoadCluster().status());
+  PETAL_ASSIGN_OR_RETURN(ImageReader image, ImageReader::Open(options.path));
+  if (const auto size = image.GetSize()) PETAL_RETURN_IF_ERROR(CheckImageSize(options, *size));
+  const Status existing = FetchDisk(global, options.name).status();
+  if (existing.ok()) {
+    return absl::AlreadyExistsError(
+        fmt::format("disk \"{}\" already exists; import under another name", options.name));
+  }
+  if (!absl::IsNotFound(existing)) return existing;
+
+  CatchInterruptions();
+  const std::string temporary_name = MakeTemporaryName("import");
+  StatusOr<CopyResult> result = FillAndPublishDisk(global, options, image, temporary_name);
+  if (result.ok()) return result;
+  pb::AdminRequest request;
+  request.mutable_delete_disk()->set_name(temporary_name);
+  CleanUp(global, request, "disk delete " + temporary_name);
+  return result;
+}
+
+StatusOr<CopyResult> ExportSnapshot(const GlobalOptions& global, const ImageOptions& options,
+                                    const std::string& snapshot, const std::string& gateway) {
+  return CopyWhileAttached(
+      global, snapshot, gateway, [&](ThreadedDisk& disk) -> StatusOr<CopyResult> {
+        PETAL_ASSIGN_OR_RETURN(const auto image,
+                               ImageWriter::Open(options.path, disk.GetSize(), options.overwrite));
+        ProgressPrinter progress("Exporting " + options.name);
+        return CopyDiskToImage(disk, *image, progress);
+      });
+}
+
+StatusOr<CopyResult> ExportImage(const GlobalOptions& global, const ImageOptions& options) {
+  PETAL_RETURN_IF_ERROR(FetchDisk(global, options.name.substr(0, options.name.find('@'))).status());
+  CatchInterruptions();
+  const std::string temporary_name = MakeTemporaryName("export");
+  if (options.name.find('@') != std::string::npos) {
+    return ExportSnapshot(global, options, options.name, temporary_name);
+  }
+  // Even a detached disk could be attached and written during the export.
+  const std::string snapshot = options.name + "@" + temporary_name;
+  pb::AdminRequest request;
+  request.mutable_create_snapshot()->set_disk(options.name);
+  request.mutable_create_snapshot()->set_snapshot(temporary_name);
+  const Status created = SendAdminRequest(global, request).status();
+  StatusOr<CopyResult> result =
+      created.ok() ? ExportSnapshot(global, options, snapshot, temporary_name) : created;
+  request.mutable_delete_snapshot()->set_disk(options.name);
+  request.mutable_delete_snapshot()->set_snapshot(temporary_name);
+  CleanUp(global, request, "snapshot delete " + snapshot);
+  return result;
+}
+
+void PrintCopyResult(const GlobalOptions& global, const char* past_tense, const std::string& name,
+                     const CopyResult& result) {
+  PrintResult(
+      global.json,
+      {{"name", name}, {"size_bytes", result.size_bytes}, {"data_bytes", result.data_bytes}},
+      fmt::format("{} {} ({}, with {} of data).\n", past_tense, name, FormatSize(result.size_bytes),
+                  FormatSize(result.data_bytes)));
+}
+
+void AddImportCommand(CommandLine& command_line, CLI::App& group) {
+  const auto options = std::make_shared<ImageOptions>();
+  AdminCommand command(command_line, group, "import",
+                       "Create a disk from a raw image, without its holes and zero blocks");
+  command.GetApp()
+      .add_option("FILE", options->path, "A file, a block device, or - for standard input")
+      ->required();
+  command.AddName("NAME", "The new disk, which appears only if the import succeeds",
+                  &options->name);
+  AddSizeOption(command.GetApp(), "--expected-size", options->expected_size,
+                "Fail unless the image has this size; it detects a pipe that ends early");
+  command.SetAction([options](const GlobalOptions& global) -> Status {
+    PETAL_ASSIGN_OR_RETURN(const CopyResult result, ImportImage(global, *options));
+    PrintCopyResult(global, "Imported", options->name, result);
+    return absl::OkStatus();
+  });
+}
+
+void AddExportCommand(CommandLine& command_line, CLI::App& group) {
+  const auto options = std::make_shared<ImageOptions>();
+  AdminCommand command(command_line, group, "export", "Copy a disk or snapshot to a raw image");
+  command.AddName("NAME", "DISK, which is read through a temporary snapshot, or DISK@SNAPSHOT",
+                  &options->name);
+  command.GetApp()
+      .add_option("FILE", options->path, "A new file, a block device, or - for standard output")
+      ->required();
+  command.GetApp().add_flag("--overwrite", options->overwrite,
+                            "Replace an existing file, or the content of a block device");
+  command.SetAction([options](const GlobalOptions& global) -> Status {
+    PETAL_ASSIGN_OR_RETURN(const CopyResult result, ExportImage(global, *options));
+    const bool is_standard_output = options->path == "-" || options->path == "/dev/stdout";
+    if (!is_standard_output) PrintCopyResult(global, "Exported", options->name, result);
+    return absl::OkStatus();
+  });
+}
+
+}  // namespace
+
+void AddImageCommands(CommandLine& command_line, CLI::App& disk_group) {
+  AddImportCommand(command_line, disk_group);
+  AddExportCommand(command_line, disk_group);
+}
+
+}  // namespace petal

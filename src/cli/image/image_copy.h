@@ -1,0 +1,23 @@
+#pragma once
+
+#include "cli/image/image_file.h"
+#include "cli/image/threaded_disk.h"
+#include "cli/progress.h"
+
+namespace petal {
+
+struct CopyResult {
+  uint64_t size_bytes = 0;
+  // Without holes and blocks of zeros.
+  uint64_t data_bytes = 0;
+};
+
+// `disk` must be empty.
+StatusOr<CopyResult> CopyImageToDisk(ImageReader& image, ThreadedDisk& disk,
+                                     ProgressPrinter& progress);
+
+// Also finishes `image`.
+StatusOr<CopyResult> CopyDiskToImage(ThreadedDisk& disk, ImageWriter& image,
+                                     ProgressPrinter& progress);
+
+}  // namespace petal

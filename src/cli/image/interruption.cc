@@ -1,0 +1,28 @@
+#include "cli/image/interruption.h"
+
+#include <atomic>
+#include <csignal>
+
+namespace petal {
+namespace {
+
+std::atomic<bool> is_interrupted = false;
+
+}  // namespace
+
+void CatchInterruptions() {
+  struct sigaction action {};
+  action.sa_handler = [](int) { is_interrupted = true; };
+  action.sa_flags = static_cast<int>(SA_RESETHAND);
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    // A signal that the caller ignores, as nohup does, stays ignored.
+    if (std::signal(signal_number, SIG_IGN) != SIG_IGN) sigaction(signal_number, &action, nullptr);
+  }
+  std::signal(SIGPIPE, SIG_IGN);
+}
+
+Status CheckInterruption() {
+  return is_interrupted ? absl::CancelledError("interrupted by a signal") : absl::OkStatus();
+}
+
+}  // namespace petal

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/status.h"
+
+namespace petal {
+
+// From now on the first SIGINT, SIGTERM or SIGHUP only interrupts a blocking system call and makes
+// CheckInterruption fail, so that the command can clean up. SIGPIPE is ignored.
+void CatchInterruptions();
+
+Status CheckInterruption();
+
+}  // namespace petal

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <future>
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "cli/image/interruption.h"
+#include "cli/temporary_gateway.h"
+#include "runtime/uring/uring_loop.h"
+
+namespace petal {
+
+// A disk on a temporary gateway with a thread of its own, for a caller that blocks on files.
+class ThreadedDisk {
+ public:
+  using Extents = std::vector<DiskExtent>;
+
+  // Attaches `name` to the gateway `options.name`. The caller detaches it, even if this fails.
+  static StatusOr<std::unique_ptr<ThreadedDisk>> Attach(const ClientOptions& options,
+                                                        const std::string& name, Duration timeout);
+  // Drops the pending requests.
+  ~ThreadedDisk();
+
+  uint64_t GetSize() const { return size_; }
+
+  // See Disk. Pass the results to WaitForResult.
+  std::future<Status> Write(uint64_t offset, std::string data);
+  std::future<StatusOr<std::string>> Read(uint64_t offset, uint64_t length);
+  std::future<StatusOr<Extents>> GetExtents(uint64_t offset, uint64_t length);
+
+ private:
+  ThreadedDisk() = default;
+  void Run(const ClientOptions& options, const std::string& name, Duration timeout,
+           std::promise<Status> attached);
+  // Runs `start(deliver)` on the thread, and returns what is passed to `deliver`.
+  template <typename Result, typename Function>
+  std::future<Result> PostRequest(Function start);
+
+  // Set by the thread before Attach returns. They stay null if it fails.
+  UringLoop* loop_ = nullptr;
+  Disk* disk_ = nullptr;
+  uint64_t size_ = 0;
+  std::promise<void> stop_posted_;
+  std::thread thread_;
+};
+
+// Waits through failures of the cluster, until the result arrives or the command is interrupted.
+template <typename Result>
+Result WaitForResult(std::future<Result> future) {
+  do {
+    PETAL_RETURN_IF_ERROR(CheckInterruption());
+  } while (future.wait_for(50ms) != std::future_status::ready);
+  return future.get();
+}
+
+}  // namespace petal

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/client.h"
+#include "runtime/task.h"
+
+namespace petal {
+
+// The client library, registered as a gateway for the duration of one command. The leader forgets
+// the gateway soon after it has exited with no disk attached.
+class TemporaryGateway {
+ public:
+  // Sets `options.instance_id`. `timeout` bounds each step of AttachDisk.
+  TemporaryGateway(EventLoop& loop, Network& network, ClientOptions options, Duration timeout);
+
+  // Attaches "DISK" or "DISK@SNAPSHOT". The caller detaches it, even if this fails.
+  Task<StatusOr<std::shared_ptr<Disk>>> AttachDisk(std::string name);
+
+ private:
+  EventLoop& loop_;
+  Network& network_;
+  ClientOptions options_;
+  Duration timeout_;
+  std::unique_ptr<Client> client_;
+};
+
+}  // namespace petal

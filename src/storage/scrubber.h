@@ -1,0 +1,53 @@
+#pragma once
+
+#include "storage/replica.h"
+
+namespace petal {
+
+// Scrubs the replicas of one store within its repair budget: it verifies the checksum of every
+// record, has damaged ones restored from a peer, and compares each current replica with the others.
+// A difference between two intact copies is only reported, because nothing tells which is right.
+//
+// In the background it makes one pass per Timing::scrub_period. Its position and its findings are
+// in the store's properties, so a restart continues the pass.
+class Scrubber {
+ public:
+  explicit Scrubber(LocalStore& store);
+
+  // Scrubs from the position in `request` for a short time, without pacing.
+  void HandleRequest(const pb::ScrubCursor& request, Responder responder);
+
+  // Of the present pass, from 0 to 1.
+  double GetProgress() const;
+
+ private:
+  struct Step {
+    uint64_t end_block = 0;
+    uint64_t data_block_count = 0;
+    uint64_t damaged_block_count = 0;
+    bool is_compared = false;
+    bool is_mismatched = false;
+  };
+
+  Task<> RunPasses();
+  // Scrubs the next blocks of the pass, and returns their cost in blocks.
+  Task<uint64_t> AdvancePass();
+  Task<> AnswerRequest(pb::ScrubCursor request, Responder responder);
+
+  // Scrubs a non-empty range from `first_block`. Fails if the replica is gone or the device failed.
+  Task<StatusOr<Step>> RunStep(SegmentId segment, uint64_t first_block);
+  // Each extends or completes `step`.
+  Task<Status> VerifyRecords(SegmentId segment, Step& step);
+  Task<Status> CompareWithPeer(SegmentId segment, StoreId peer, BlockRange blocks, Step& step);
+  void SetMismatched(SegmentId segment, bool is_mismatched);
+  Replica* FindMember(SegmentId segment) const;
+
+  LocalStore& store_;
+  EventLoop& loop_;
+  pb::ScrubState& state_;
+  // Every step of this pass through the present segment has found the copies equal.
+  bool is_equal_so_far_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace petal
