@@ -83,7 +83,9 @@ prevents. The cut now starts at the latest acknowledgement among the contained w
 | One copy of an acknowledged write, with two servers up | durability check, 1 of 1,500 seeds | The only possible spare was being probed, and so excluded. | It is the second choice. |
 
 Three more of those 1,500 seeds failed by the test's error: the takeover episode required progress
-while the only live copy was unreachable and no neighbour could relay.
+while the only live copy was unreachable and no neighbour could relay. So did two of seeds 2,001 to
+2,800: one required two copies of more data than the smaller drive holds, and one took a detached
+gateway's old export for the new attachment that was still pending.
 
 ## Planted bugs
 

@@ -21,15 +21,18 @@ class AttachmentModel {
 
   // True if no other gateway can take the disk from `gateway`.
   bool IsExclusive(const std::string& gateway) const {
-    return !is_detaching_ && gateways_.size() == 1 && !IsFenced(gateway);
+    return !is_detaching_ && !is_reattaching_ && gateways_.size() == 1 && !IsFenced(gateway);
   }
 
   // Counts the changes begun.
   uint64_t GetChangeCount() const { return change_count_; }
 
  private:
-  std::set<std::string> gateways_;  // Those that may be attached.
+  std::set<std::string> gateways_;        // Those that may be attached.
+  std::set<std::string> known_gateways_;  // Those that have ever been attached.
   bool is_detaching_ = false;
+  // Until this attach ends, the gateway may still export the disk of its revoked attachment.
+  bool is_reattaching_ = false;
   uint64_t change_count_ = 0;
 };
 

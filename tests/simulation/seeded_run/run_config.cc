@@ -20,7 +20,11 @@ RunConfig RunConfig::Draw(Random& random) {
     cluster.storage_count = random.DrawOneOf({2, 2, 2, 3, 4});
     cluster.max_drive_count = 1;
     cluster.drive_size = random.DrawOneOf({8, 16, 16}) * kMiB;
-    cluster.first_drive_size = 8 * kMiB;
+    if (cluster.storage_count == 2 && cluster.drive_size > 8 * kMiB) {
+      // In further episodes, the larger drive alone could take more than the other can ever copy.
+      cluster.first_drive_size = 8 * kMiB;
+      config.episode_count = 0;
+    }
   } else {
     cluster.cluster.timing.expulsion_timeout = random.DrawOneOf<Duration>({5s, 20s, 10min, 10min});
   }

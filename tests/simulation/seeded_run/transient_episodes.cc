@@ -106,7 +106,7 @@ Status RunFullDrives(Run& run) {
   PETAL_RETURN_IF_ERROR(call("attach_disk", attachment));
   Status status;
   const ClusterConfig& config = run.config.cluster;
-  if (config.storage_count == 2 && config.first_drive_size < config.drive_size) {
+  if (config.first_drive_size != 0) {
     // One replica commits this write, while the other passes its soft limit and its capacity.
     status =
         run.cluster.RunRequest(gateway, name, {RequestKind::kWrite, 0, config.first_drive_size});
