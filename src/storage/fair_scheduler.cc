@@ -55,6 +55,7 @@ void FairScheduler::Enqueue(const Cost& cost, Callback dispatch) {
   if (flow.queue.empty()) backlogged_flows_.push_back(&flow);
   flow.queue.push_back({cost.unit_count, std::move(dispatch)});
   flow.queued_unit_count += cost.unit_count;
+  has_queued_ = true;
   load_.AddQueuedRequests(now, 1);
 }
 
@@ -104,7 +105,8 @@ uint32_t FairScheduler::EndRequest(const Ticket& ticket) {
     if (heavy_flow_count_ != 0 && !flow.is_heavy) {
       // Writes take longer than reads, so they determine the p99 of a disk that has both.
       const bool is_read_only = now - flow.last_write_time > kActivityTimeout;
-      window_.RecordLightLatency(cost.is_read && is_read_only, latency, !backlogged_flows_.empty());
+      window_.RecordLightLatency(cost.is_read && is_read_only, latency,
+                                 std::exchange(has_queued_, false));
     }
   }
   const uint32_t window = flow.is_heavy ? GetWindow() : 0;

@@ -91,6 +91,8 @@ class FairScheduler {
   uint32_t light_unit_count_ = 0;
   uint64_t request_count_ = 0;
   LatencyWindow window_;
+  // A request was queued since the last latency that `window_` was given.
+  bool has_queued_ = false;
   double min_window_ = 1;
   Time classification_time_;
   Timer timer_;

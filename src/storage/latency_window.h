@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 
 #include "base/units.h"
 
@@ -16,43 +15,40 @@ class LatencyWindow {
 
   // Records a small request that had the device to itself.
   void RecordIdleLatency(bool is_read, Duration latency) {
-    Estimate& idle = idle_latencies_[is_read ? 1 : 0];
-    if (idle.mean == 0) idle.mean = ToSeconds(latency);
-    const double error = ToSeconds(latency) - idle.mean;
-    idle.mean += kSampleWeight * error;
-    idle.deviation += kSampleWeight * (std::abs(error) - idle.deviation);
+    double& idle_seconds = idle_p99_seconds_[is_read ? 1 : 0];
+    const double seconds = ToSeconds(latency);
+    if (idle_seconds == 0) idle_seconds = seconds;
+    // The two steps balance when 1% of the samples exceed the estimate.
+    idle_seconds *= seconds > idle_seconds ? 1.1 : 0.999;
   }
 
   // Records a small request of a light disk, to be compared with idle reads or idle writes. The
   // window grows only if it `is_limiting`.
   void RecordLightLatency(bool is_read, Duration latency, bool is_limiting) {
-    const Estimate& idle = idle_latencies_[is_read ? 1 : 0];
-    const double idle_seconds = idle.mean + 2 * idle.deviation + kNetworkSeconds;
+    const double idle_seconds = idle_p99_seconds_[is_read ? 1 : 0] + kNetworkSeconds;
     if (ToSeconds(latency) + kNetworkSeconds > kTargetFactor * idle_seconds) {
       unit_count_ = std::max(1.0, unit_count_ * kDecreaseFactor);
+      growth_rate_ = 0;
     } else if (is_limiting) {
-      unit_count_ = std::min(kMaxUnitCount, unit_count_ * kIncreaseFactor);
+      growth_rate_ = std::min(kMaxGrowthRate, growth_rate_ + kGrowthAcceleration);
+      unit_count_ = std::min(kMaxUnitCount, unit_count_ * (1 + growth_rate_));
     }
   }
 
  private:
-  // The two steps balance when 5% of the requests exceed the target.
   static constexpr double kTargetFactor = 1.5;
+  // Growth accelerates until a request exceeds the target. The steps balance when 3% of them do.
   static constexpr double kDecreaseFactor = 0.75;
-  static constexpr double kIncreaseFactor = 1.015;
+  static constexpr double kGrowthAcceleration = 0.0005;
+  static constexpr double kMaxGrowthRate = 0.05;
   static constexpr double kMaxUnitCount = 1024;
-  static constexpr double kSampleWeight = 1.0 / 32;
   // A lower bound on the part of a client's latency that a server does not see.
   static constexpr double kNetworkSeconds = 100e-6;
 
-  // In seconds.
-  struct Estimate {
-    double mean = 0;
-    double deviation = 0;
-  };
-
-  std::array<Estimate, 2> idle_latencies_;
+  // Of writes and of reads.
+  std::array<double, 2> idle_p99_seconds_ = {};
   double unit_count_ = 4;
+  double growth_rate_ = 0;
 };
 
 }  // namespace petal
