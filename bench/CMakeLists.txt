@@ -8,3 +8,6 @@ target_link_libraries(planner_simulation PRIVATE petal_metadata CLI11::CLI11)
 add_executable(nbd_memory_server nbd_memory_server.cc)
 target_include_directories(nbd_memory_server PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(nbd_memory_server PRIVATE petal_gateway CLI11::CLI11)
+
+add_executable(tls_cost tls_cost.cc)
+target_link_libraries(tls_cost PRIVATE petal_protocol)

@@ -6,7 +6,7 @@
 #include <filesystem>
 
 #include "base/parse.h"
-#include "cli/config.h"
+#include "cli/credentials/credential_files.h"
 
 namespace petal {
 namespace {
@@ -50,7 +50,8 @@ CLI::Option* AddParsedOption(CLI::App& command, const std::string& name, T& valu
 
 }  // namespace
 
-StatusOr<ClusterOptions> GlobalOptions::LoadCluster() const {
+StatusOr<ClusterOptions> GlobalOptions::LoadCluster(
+    const std::string& default_credential_path) const {
   std::error_code error;
   if (!std::filesystem::exists(config_path, error) || std::filesystem::is_directory(config_path)) {
     return absl::NotFoundError(fmt::format(
@@ -58,19 +59,26 @@ StatusOr<ClusterOptions> GlobalOptions::LoadCluster() const {
         "--config or PETAL_CONFIG",
         config_path));
   }
-  return LoadClusterConfig(config_path);
+  return LoadClusterWithCredential(
+      config_path, credential_path.empty() ? default_credential_path : credential_path);
 }
 
 CommandLine::CommandLine() : root_("Replicated virtual disks, served over NBD.", "petal") {
   // Subcommands inherit these three settings.
   root_.fallthrough();
   root_.require_subcommand(0, 1);
-  root_.footer("Every command accepts --config FILE, --timeout DURATION and --json.");
+  root_.footer(
+      "Every command accepts --config FILE, --credential FILE, --timeout DURATION and --json.");
 
   root_.add_option("-c,--config", options_.config_path, "The cluster's petal.toml")
       ->type_name("FILE")
       ->envname("PETAL_CONFIG")
       ->capture_default_str();
+  root_
+      .add_option("--credential", options_.credential_path,
+                  "Default: admin.pem beside petal.toml; for a daemon, its --node-config with the "
+                  "extension .pem")
+      ->type_name("FILE");
   AddDurationOption(root_, "--timeout", options_.timeout, "How long to wait for the cluster");
   root_.add_flag("--json", options_.json, "Print the result as JSON");
 }

@@ -17,14 +17,17 @@ namespace petal {
 struct GlobalOptions {
   // --config or PETAL_CONFIG.
   std::string config_path = "/etc/petal/petal.toml";
+  // --credential.
+  std::string credential_path;
   // --timeout: how long to wait for the cluster.
   Duration timeout = 10s;
   bool is_timeout_explicit = false;
   // --json: print one JSON document in place of text.
   bool json = false;
 
-  // Reads the file at `config_path`.
-  StatusOr<ClusterOptions> LoadCluster() const;
+  // Reads the file at `config_path`, and the credential at `credential_path`, or else at
+  // `default_credential_path`, or else admin.pem beside the configuration file.
+  StatusOr<ClusterOptions> LoadCluster(const std::string& default_credential_path = "") const;
 };
 
 // The tree of commands. A group of commands registers itself with one function:

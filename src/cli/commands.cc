@@ -2,6 +2,7 @@
 
 #include "cli/admin/admin_command.h"
 #include "cli/bench/bench_command.h"
+#include "cli/credentials/credential_commands.h"
 #include "cli/daemon/daemon_commands.h"
 #include "cli/local/cluster_commands.h"
 
@@ -15,6 +16,7 @@ void AddAllCommands(CommandLine& command_line) {
   AddDiskCommands(command_line);
   AddSnapshotCommands(command_line);
   AddServerCommands(command_line);
+  AddCredentialCommands(command_line);
   AddBenchCommand(command_line);
   AddDaemonCommands(command_line);
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <random>
 #include <set>
 #include <utility>
 
@@ -30,18 +31,28 @@ StatusOr<ClusterOptions> LoadClusterConfig(const std::filesystem::path& path) {
   ClusterOptions cluster;
   reader.ReadRequired("cluster_id", cluster.cluster_id);
   reader.ReadRequired("metadata_servers", cluster.metadata_addresses);
-  std::set<std::string> addresses;
-  for (const std::string& address : cluster.metadata_addresses) {
-    reader.Check("metadata_servers", ParseTcpAddress(address).status());
-    if (!addresses.insert(address).second) {
-      reader.Reject("metadata_servers", fmt::format("'{}' appears twice; remove one", address));
-    }
-  }
+  reader.Check("metadata_servers", CheckMetadataAddresses(cluster.metadata_addresses));
   for (const auto& [key, member] : kTimingKeys) {
     reader.Read(fmt::format("timing.{}", key), cluster.timing.*member);
   }
   PETAL_RETURN_IF_ERROR(reader.Finish());
   return cluster;
+}
+
+std::string GenerateClusterId() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+}
+
+Status CheckMetadataAddresses(const std::vector<std::string>& addresses) {
+  std::set<std::string> seen_addresses;
+  for (const std::string& address : addresses) {
+    PETAL_RETURN_IF_ERROR(ParseTcpAddress(address).status());
+    if (!seen_addresses.insert(address).second) {
+      return absl::InvalidArgumentError(fmt::format("'{}' appears twice; remove one", address));
+    }
+  }
+  return absl::OkStatus();
 }
 
 std::string FormatClusterConfig(const ClusterOptions& cluster) {

@@ -55,6 +55,12 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
     }
   }
 
+  Status CheckNotRevoked(const Identity& credential) const override {
+    return node_.revocations.Check(credential);
+  }
+
+  void SetRevocationCallback(Callback on_revoked) override { on_revoked_ = std::move(on_revoked); }
+
  private:
   Task<> RunPeriodicWork() {
     while (true) {
@@ -103,6 +109,7 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
     // A snapshot may be read only through segment views that are at least as new as it is.
     for (const pb::SegmentView& view : update.segments()) ApplySegmentView(Decode(view));
     ApplyDiskViews(update);
+    if (on_revoked_ && !update.revoked_serials().empty()) context_.Post([this] { on_revoked_(); });
     for (Callback& on_ready : std::exchange(ready_callbacks_, {}))
       context_.Post(std::move(on_ready));
   }
@@ -222,6 +229,7 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
   std::map<std::string, std::shared_ptr<ExportedDisk>> exports_;
   std::vector<Callback> ready_callbacks_;
   absl::AnyInvocable<void(const Disk&)> on_detached_;
+  Callback on_revoked_;
   TaskScope tasks_;
 };
 

@@ -44,6 +44,11 @@ class Client : public DiskDirectory {
   virtual void SetDetachCallback(absl::AnyInvocable<void(const Disk&)> on_detached) = 0;
 
   virtual void ReportMetrics(MetricSink& sink) = 0;
+
+  // Fails if the cluster has revoked `credential`, as far as this client knows.
+  virtual Status CheckNotRevoked(const Identity& credential) const = 0;
+  // `on_revoked` runs, from the event loop, after the client has learned of revocations.
+  virtual void SetRevocationCallback(Callback on_revoked) = 0;
 };
 
 }  // namespace petal

@@ -1,15 +1,11 @@
 #pragma once
 
-#include <limits>
 #include <vector>
 
 #include "client/read_balancer.h"
 #include "client/write_set.h"
 
 namespace petal {
-
-// Reads of the writable disk see every layer.
-inline constexpr Layer kTopLayer = std::numeric_limits<Layer>::max();
 
 // Part of a client's read or extent query that lies in one segment.
 struct SegmentRead {

@@ -37,7 +37,7 @@ bool ServerLink::Connect() {
   if (channel_) return true;
   if (node_.loop.GetTime() < reconnect_time_) return false;
   const std::string relay = ChooseRelay();
-  UseChannel(Channel::Connect(node_, address_, relay));
+  UseChannel(Channel::Connect(node_, pb::ROLE_STORAGE, address_, relay));
   tasks_.CancelAll();
   if (!relay.empty()) tasks_.Spawn(RestoreDirectPath());
   return true;
@@ -53,7 +53,7 @@ void ServerLink::UseChannel(std::shared_ptr<Channel> channel) {
 Task<> ServerLink::RestoreDirectPath() {
   while (true) {
     co_await Sleep(node_.loop, kDirectRetryInterval);
-    const auto direct = Channel::Connect(node_, address_);
+    const auto direct = Channel::Connect(node_, pb::ROLE_STORAGE, address_);
     const CallResult result = co_await direct->Call(MakePing(), node_.GetTiming().probe_timeout);
     if (!channel_) co_return;
     if (!result.ok() || !direct->IsOpen()) continue;

@@ -13,6 +13,8 @@ using nbd::OptionReply;
 
 constexpr std::array<uint8_t, 124> kExportNamePadding{};
 constexpr std::string_view kMalformedOption = "the option's data does not match its length";
+constexpr std::string_view kTlsRequired =
+    "this gateway requires TLS: use nbds:// with an nbd-client credential";
 
 // Reads the fields of an option. After the end it returns empty values and becomes invalid.
 class FieldReader {
@@ -52,9 +54,19 @@ std::string DescribeUnknownExport(std::string_view name) {
 }  // namespace
 
 NbdNegotiation::NbdNegotiation(Stream& stream, DiskDirectory& directory, const NbdLimits& limits,
-                               AdmitCallback admit)
-    : stream_(stream), directory_(directory), limits_(limits), admit_(std::move(admit)) {
-  stream_.Write(GetStructBytes(nbd::Greeting()));
+                               bool requires_tls, AdmitCallback admit)
+    : stream_(&stream),
+      directory_(directory),
+      limits_(limits),
+      requires_tls_(requires_tls),
+      admit_(std::move(admit)) {
+  stream_->Write(GetStructBytes(nbd::Greeting()));
+}
+
+void NbdNegotiation::ContinueOverTls(Stream& stream) {
+  stream_ = &stream;
+  has_tls_ = true;
+  state_ = State::kAwaitingOption;
 }
 
 nbd::Features NbdNegotiation::GetFeatures() const {
@@ -87,7 +99,7 @@ size_t NbdNegotiation::ConsumeOption(ByteSpan data) {
   option_ = header.option;
   if (header.magic != nbd::kOptionMagic) {
     Fail("invalid option magic number");
-  } else if (stream_.GetQueuedBytes() > limits_.max_negotiation_output_bytes) {
+  } else if (stream_->GetQueuedBytes() > limits_.max_negotiation_output_bytes) {
     Fail("the client sends options without reading the replies");
   } else if (header.length > limits_.max_option_bytes) {
     if (option_ != Option::kExportName) {
@@ -103,7 +115,14 @@ size_t NbdNegotiation::ConsumeOption(ByteSpan data) {
 }
 
 void NbdNegotiation::HandleOption(ByteSpan payload) {
+  if (requires_tls_ && !has_tls_ && option_ != Option::kStartTls && option_ != Option::kAbort) {
+    // NBD_OPT_EXPORT_NAME has no error reply.
+    if (option_ == Option::kExportName) return Fail(kTlsRequired);
+    return ReplyError(OptionReply::kErrorTlsRequired, kTlsRequired);
+  }
   switch (option_) {
+    case Option::kStartTls:
+      return HandleStartTls(payload);
     case Option::kExportName:
       return HandleExportName(AsStringView(payload));
     case Option::kAbort:
@@ -132,9 +151,17 @@ void NbdNegotiation::HandleExportName(std::string_view name) {
   if (disk_ == nullptr) return Fail(DescribeUnknownExport(name));
   if (!admit_(*disk_))
     return Fail(fmt::format("disk {} has too many connections", disk_->GetName()));
-  stream_.Write(GetStructBytes(DescribeExport(*disk_)));
-  if ((client_flags_ & nbd::kFlagNoZeroes) == 0) stream_.Write(kExportNamePadding);
+  stream_->Write(GetStructBytes(DescribeExport(*disk_)));
+  if ((client_flags_ & nbd::kFlagNoZeroes) == 0) stream_->Write(kExportNamePadding);
   state_ = State::kSucceeded;
+}
+
+void NbdNegotiation::HandleStartTls(ByteSpan payload) {
+  if (!requires_tls_) return ReplyError(OptionReply::kErrorUnsupported, "this address has no TLS");
+  if (has_tls_) return ReplyError(OptionReply::kErrorInvalid, "TLS is already in use");
+  if (!payload.empty()) return ReplyError(OptionReply::kErrorInvalid, kMalformedOption);
+  Reply(OptionReply::kAck);
+  state_ = State::kStartingTls;
 }
 
 void NbdNegotiation::HandleList() {
@@ -207,9 +234,9 @@ nbd::ExportInfo NbdNegotiation::DescribeExport(const Disk& disk) const {
 void NbdNegotiation::Reply(OptionReply type, ByteSpan prefix, ByteSpan suffix) {
   const nbd::OptionReplyHeader header{
       .option = option_, .type = type, .length = prefix.size() + suffix.size()};
-  stream_.Write(GetStructBytes(header));
-  stream_.Write(prefix);
-  stream_.Write(suffix);
+  stream_->Write(GetStructBytes(header));
+  stream_->Write(prefix);
+  stream_->Write(suffix);
 }
 
 void NbdNegotiation::ReplyError(OptionReply type, std::string_view message) {

@@ -18,6 +18,8 @@ class NbdNegotiation {
   enum class State {
     kAwaitingClientFlags,
     kAwaitingOption,
+    // NBD_OPT_STARTTLS is acknowledged, and ContinueOverTls is to be called.
+    kStartingTls,
     kSucceeded,
     // The connection is to be closed once its output is sent.
     kEnded,
@@ -28,9 +30,11 @@ class NbdNegotiation {
   // Returns whether the connection may enter the transmission phase on a disk.
   using AdmitCallback = absl::AnyInvocable<bool(const Disk&)>;
 
-  // Writes the greeting.
+  // Writes the greeting. `requires_tls` selects the specification's FORCEDTLS mode over NOTLS.
   NbdNegotiation(Stream& stream, DiskDirectory& directory, const NbdLimits& limits,
-                 AdmitCallback admit);
+                 bool requires_tls, AdmitCallback admit);
+
+  void ContinueOverTls(Stream& stream);
 
   // Returns how many bytes it consumed. Consumes none after the negotiation's last option.
   size_t Consume(ByteSpan data);
@@ -46,6 +50,7 @@ class NbdNegotiation {
   size_t ConsumeOption(ByteSpan data);
   void HandleOption(ByteSpan payload);
   void HandleExportName(std::string_view name);
+  void HandleStartTls(ByteSpan payload);
   void HandleList();
   void HandleInfoOrGo(ByteSpan payload);
   void HandleMetaContext(ByteSpan payload);
@@ -56,9 +61,11 @@ class NbdNegotiation {
   void ReplyError(nbd::OptionReply type, std::string_view message);
   void Fail(std::string_view reason);
 
-  Stream& stream_;
+  Stream* stream_;
   DiskDirectory& directory_;
   const NbdLimits& limits_;
+  const bool requires_tls_;
+  bool has_tls_ = false;
   AdmitCallback admit_;
   State state_ = State::kAwaitingClientFlags;
   uint32_t client_flags_ = 0;

@@ -23,7 +23,7 @@ class NbdServer::Connection final : public StreamHandler {
   void StartNegotiation() {
     if (stream_ == nullptr) return;
     const NbdLimits& limits = server_.resources_.limits;
-    negotiation_.emplace(*stream_, *server_.directory_, limits,
+    negotiation_.emplace(*stream_, *server_.directory_, limits, server_.tls_policy_.has_value(),
                          [this](const Disk& disk) { return server_.AdmitToDisk(disk.GetName()); });
     timer_.Start(limits.negotiation_timeout, [this] { Close(); });
   }
@@ -31,6 +31,15 @@ class NbdServer::Connection final : public StreamHandler {
   bool HasEnteredTransmission() const { return transmission_.has_value(); }
   bool IsFinished() const { return !stream_ && (!transmission_ || transmission_->IsIdle()); }
   bool IsPeerClosed() const { return stream_ && stream_->IsPeerClosed(); }
+
+  bool IsRejected() const {
+    const Identity* client = stream_ ? stream_->GetPeerIdentity() : nullptr;
+    return client != nullptr && !CheckPeer(*client).ok();
+  }
+
+  Status CheckPeer(const Identity& client) const override {
+    return server_.tls_policy_ ? server_.tls_policy_->check_client(client) : absl::OkStatus();
+  }
 
   void Close() {
     if (transmission_) transmission_->Abandon();
@@ -55,6 +64,13 @@ class NbdServer::Connection final : public StreamHandler {
       case NbdNegotiation::State::kAwaitingClientFlags:
       case NbdNegotiation::State::kAwaitingOption:
         break;
+      case NbdNegotiation::State::kStartingTls:
+        // Unconsumed bytes go to the TLS handshake, so none of them can pass for an option.
+        PETAL_CHECK(server_.tls_policy_.has_value());
+        stream_ = server_.tls_policy_->accept_tls(std::move(stream_));
+        stream_->SetHandler(this);
+        negotiation_->ContinueOverTls(*stream_);
+        break;
       case NbdNegotiation::State::kSucceeded:
         StartTransmission();
         return length + transmission_->Consume(data.subspan(length));
@@ -77,7 +93,11 @@ class NbdServer::Connection final : public StreamHandler {
     }
   }
 
-  void OnClosed(const Status& /*status*/) override { Close(); }
+  void OnClosed(const Status& status) override {
+    if (absl::IsUnauthenticated(status))
+      spdlog::warn("refusing an NBD client: {}", GetMessage(status));
+    Close();
+  }
 
  private:
   void StartTransmission() {
@@ -143,6 +163,12 @@ void NbdServer::CloseConnections(const std::string& disk_name) {
   const auto entry = exports_.find(disk_name);
   if (entry == exports_.end()) return;
   for (Connection* connection : entry->second.connections) connection->Close();
+}
+
+void NbdServer::CloseRejectedConnections() {
+  for (Connection& connection : connections_) {
+    if (connection.IsRejected()) connection.Close();
+  }
 }
 
 size_t NbdServer::GetConnectionCount() const { return connections_.size(); }

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,6 +14,12 @@
 #include "runtime/network.h"
 
 namespace petal {
+
+// How a server that requires TLS starts it, and which clients it accepts.
+struct NbdTlsPolicy {
+  std::function<std::unique_ptr<Stream>(std::unique_ptr<Stream>)> accept_tls;
+  std::function<Status(const Identity&)> check_client;
+};
 
 // Serves the disks of a directory over NBD, on the streams that it is given.
 //
@@ -24,6 +32,9 @@ class NbdServer {
   NbdServer& operator=(const NbdServer&) = delete;
   ~NbdServer();
 
+  // Call it before Start.
+  void RequireTls(NbdTlsPolicy policy) { tls_policy_ = std::move(policy); }
+
   // Until this is called, connections wait for their greeting without a timeout.
   void Start(DiskDirectory& directory);
 
@@ -33,6 +44,9 @@ class NbdServer {
   void AddConnection(std::unique_ptr<Stream> stream);
 
   void CloseConnections(const std::string& disk_name);
+
+  // Closes the connections whose clients the TLS policy no longer accepts.
+  void CloseRejectedConnections();
 
   // Includes closed connections whose requests are still with the disk.
   size_t GetConnectionCount() const;
@@ -50,6 +64,7 @@ class NbdServer {
 
   EventLoop& loop_;
   DiskDirectory* directory_ = nullptr;
+  std::optional<NbdTlsPolicy> tls_policy_;
   // Declared before `resources_`, whose large write tickets point into it.
   std::map<std::string, Export> exports_;
   NbdResources resources_;

@@ -25,8 +25,12 @@ std::string PercentEncodePath(const std::string& path) {
 
 }  // namespace
 
-StatusOr<std::string> MakeNbdUriTemplate(const std::string& nbd_address) {
+StatusOr<std::string> MakeNbdUriTemplate(const std::string& nbd_address, bool uses_tls) {
   PETAL_ASSIGN_OR_RETURN(const Address address, ParseAddress(nbd_address));
+  if (uses_tls) {
+    if (!address.IsUnix()) return fmt::format("nbds://{}/{{}}", nbd_address);
+    return absl::InvalidArgumentError("nbd_tls needs a TCP address: set nbd_address to HOST:PORT");
+  }
   if (!address.IsLocal()) {
     return absl::InvalidArgumentError(fmt::format(
         "NBD address {} would expose disks without authentication: use unix:PATH or 127.0.0.1:PORT",

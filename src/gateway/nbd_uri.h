@@ -7,7 +7,7 @@
 namespace petal {
 
 // Returns the NBD URI of the exports at `nbd_address`, with "{}" in place of the export name.
-// Refuses an address that other hosts can reach, and a relative socket path.
-StatusOr<std::string> MakeNbdUriTemplate(const std::string& nbd_address);
+// Refuses a relative socket path, TLS on a unix socket, and no TLS where other hosts can connect.
+StatusOr<std::string> MakeNbdUriTemplate(const std::string& nbd_address, bool uses_tls = false);
 
 }  // namespace petal

@@ -67,6 +67,7 @@ class StateObserver {
   virtual void OnSlotMoved(DiskId disk, uint32_t slot) = 0;
   // It was added, restarted, expelled, readmitted or removed, or its server drains.
   virtual void OnStoreChanged(StoreId store) = 0;
+  virtual void OnCredentialsRevoked() = 0;
 };
 
 // Petal's global state: membership, the disk directory, attachments and placement maps. Only
@@ -94,6 +95,10 @@ struct GlobalState {
   std::deque<pb::Event> events;
   // The first epoch of each of the latest terms, ascending.
   std::deque<pb::EpochStamp> terms;
+  // In the order of revocation.
+  std::vector<uint64_t> revoked_serials;
+  // The key of view signatures. Gateways must never learn it.
+  std::string view_key;
 
   // Indexes.
   std::map<std::string, ServerId> server_ids;

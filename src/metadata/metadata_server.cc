@@ -70,7 +70,11 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
     ExitOnError(ParseMessage(AsBytes(bytes), command)
                     ? CheckStateFormat(command.format_version())
                     : absl::DataLossError("the Paxos log holds a malformed command"));
-    return petal::ApplyCommand(state_, command).SerializeAsString();
+    const pb::CommandResult result = petal::ApplyCommand(state_, command);
+    if (command.admin().request().has_revoke_credentials()) {
+      node_.revocations.Add(state_.revoked_serials);
+    }
+    return result.SerializeAsString();
   }
 
   std::string SaveSnapshot() const override { return SaveState(state_); }
@@ -80,6 +84,7 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
     StatusOr<GlobalState> state = RestoreState(snapshot);
     ExitOnError(state.status());
     state_ = *std::move(state);
+    node_.revocations.Add(state_.revoked_serials);
   }
 
   void OnLeadershipChanged(bool is_leader) override {

@@ -12,7 +12,7 @@ constexpr size_t kMaxQueuedBytes = 16 * kMiB;
 void PaxosTransport::Connect(const std::string& address, Peer& peer) {
   peer.connect_time = node_.loop.GetTime();
   peer.watcher.CancelAll();
-  peer.channel = Channel::Connect(node_, address);
+  peer.channel = Channel::Connect(node_, pb::ROLE_METADATA, address);
   peer.channel->SetHandlers({.on_closed = [this, address](Channel& channel, const Status& status) {
     if (absl::IsFailedPrecondition(status)) on_refused_(address);
     if (absl::IsAborted(status) && channel.IsEstablished()) CheckMember(address);

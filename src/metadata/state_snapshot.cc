@@ -130,6 +130,9 @@ std::string SaveState(const GlobalState& state) {
                                            state.idempotency_keys.end());
   snapshot.mutable_events()->Add(state.events.begin(), state.events.end());
   snapshot.mutable_terms()->Add(state.terms.begin(), state.terms.end());
+  snapshot.mutable_revoked_serials()->Add(state.revoked_serials.begin(),
+                                          state.revoked_serials.end());
+  snapshot.set_view_key(state.view_key);
   return snapshot.SerializeAsString();
 }
 
@@ -167,6 +170,9 @@ StatusOr<GlobalState> RestoreState(std::string_view bytes) {
                                 snapshot.idempotency_keys().end());
   state.events.assign(snapshot.events().begin(), snapshot.events().end());
   state.terms.assign(snapshot.terms().begin(), snapshot.terms().end());
+  state.revoked_serials.assign(snapshot.revoked_serials().begin(),
+                               snapshot.revoked_serials().end());
+  state.view_key = snapshot.view_key();
   return state;
 }
 

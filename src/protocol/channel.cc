@@ -1,7 +1,5 @@
 #include "protocol/channel.h"
 
-#include <fmt/format.h>
-
 #include "base/coverage.h"
 #include "protocol/conversions.h"
 
@@ -19,17 +17,32 @@ Status MakeMalformedError() { return absl::InvalidArgumentError("malformed frame
 
 }  // namespace
 
-std::shared_ptr<Channel> Channel::Connect(Node& node, const std::string& address,
+std::shared_ptr<Channel> Channel::Create(Node& node, std::unique_ptr<Stream> stream,
+                                         bool is_acceptor) {
+  auto channel = std::make_shared<Channel>(node, std::move(stream), is_acceptor);
+  node.revocations.Watch(channel);
+  return channel;
+}
+
+std::shared_ptr<Channel> Channel::Connect(Node& node, pb::Role peer_role,
+                                          const std::string& address,
                                           const std::string& relay_address) {
-  const bool is_relayed = !relay_address.empty();
-  auto channel = std::make_shared<Channel>(
-      node, node.network.Connect(is_relayed ? relay_address : address), /*is_acceptor=*/false);
-  channel->SendHello(node.role, node.name, is_relayed ? address : "");
+  const bool uses_relay = !relay_address.empty();
+  auto channel = Create(node, node.network.Connect(uses_relay ? relay_address : address),
+                        /*is_acceptor=*/false);
+  channel->expected_role_ = peer_role;
+  channel->uses_relay_ = uses_relay;
+  pb::Hello hello = channel->BuildHello();
+  if (uses_relay) {
+    hello.set_relay_target(address);
+    hello.set_relay_target_role(peer_role);
+  }
+  channel->SendMessage(FrameType::kHello, hello);
   return channel;
 }
 
 std::shared_ptr<Channel> Channel::Accept(Node& node, std::unique_ptr<Stream> stream) {
-  auto channel = std::make_shared<Channel>(node, std::move(stream), /*is_acceptor=*/true);
+  auto channel = Create(node, std::move(stream), /*is_acceptor=*/true);
   channel->close_timer_.Start(kHelloTimeout, [self = channel.get()] {
     self->OnClosed(absl::DeadlineExceededError("the peer sent no hello"));
   });
@@ -61,16 +74,6 @@ void Channel::SendMessage(FrameType type, const google::protobuf::MessageLite& m
     return close_timer_.Start(Duration::zero(), [this] { OnClosed(close_reason_); });
   }
   SendFrame(type, AsBytes(message.SerializeAsString()));
-}
-
-void Channel::SendHello(pb::Role role, const std::string& name, const std::string& relay_target) {
-  pb::Hello hello;
-  hello.set_protocol_version(kProtocolVersion);
-  hello.set_cluster_id(node_.cluster.cluster_id);
-  hello.set_role(role);
-  hello.set_name(name);
-  hello.set_relay_target(relay_target);
-  SendMessage(FrameType::kHello, hello);
 }
 
 Future<CallResult> Channel::Call(pb::Request request, Duration timeout) {
@@ -107,13 +110,15 @@ void Channel::Respond(uint64_t request_id, CallResult result) {
   SendMessage(FrameType::kResponse, response);
 }
 
-void Channel::StartRelay(const std::string& address) {
+Status Channel::StartRelay() {
+  if (peer_.has_relayed_credential()) return absl::UnauthenticatedError("relays cannot be chained");
   MarkCovered("channel.relay");
-  relay_output_ =
-      std::make_shared<Channel>(node_, node_.network.Connect(address), /*is_acceptor=*/false);
-  relay_output_->SendHello(peer_.role(), peer_.name(), "");
+  relay_output_ = Create(node_, node_.network.Connect(peer_.relay_target()), /*is_acceptor=*/false);
+  relay_output_->expected_role_ = peer_.relay_target_role();
+  relay_output_->SendMessage(FrameType::kHello, BuildRelayedHello());
   relay_output_->relay_partner_ = this;
   relay_partner_ = relay_output_.get();
+  return absl::OkStatus();
 }
 
 void Channel::Close(const Status& reason) {
@@ -217,29 +222,6 @@ Status Channel::HandleFrame(FrameType type, ByteSpan body) {
   } else if (handlers->on_frame) {
     handlers->on_frame(*this, type, body);
   }
-  return absl::OkStatus();
-}
-
-Status Channel::HandleHello(ByteSpan body) {
-  if (!ParseMessage(body, peer_)) return MakeMalformedError();
-  if (peer_.protocol_version() != kProtocolVersion) {
-    return absl::UnauthenticatedError(
-        fmt::format("protocol versions {} and {} are incompatible; upgrade the older node",
-                    peer_.protocol_version(), kProtocolVersion));
-  }
-  if (peer_.cluster_id() != node_.cluster.cluster_id) {
-    return absl::UnauthenticatedError(
-        "the node belongs to another cluster; check the addresses in the configuration file");
-  }
-  is_established_ = true;
-  close_timer_.Cancel();
-  if (relay_partner_ != nullptr) {
-    ForwardFrame(*relay_partner_, FrameType::kHello, body);
-    return absl::OkStatus();
-  }
-  const std::shared_ptr<Handlers> handlers = handlers_;
-  if (handlers->on_hello) PETAL_RETURN_IF_ERROR(handlers->on_hello(*this));
-  if (is_acceptor_ && relay_partner_ == nullptr) SendHello(node_.role, node_.name, "");
   return absl::OkStatus();
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/bytes.h"
@@ -36,7 +37,7 @@ struct FrameHeader {
 using CallResult = StatusOr<pb::Response>;
 
 // A connection between two nodes of one cluster that carries frames, requests and responses. It is
-// held by shared_ptr; handlers may close or release it.
+// held by shared_ptr; handlers may close or release it. Its stream must authenticate the peer.
 class Channel final : public std::enable_shared_from_this<Channel>, private StreamHandler {
  public:
   // A server's largest frame is a complete map update. Clients are gateways and administrators.
@@ -61,8 +62,10 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
     std::function<void(Channel&, const Status&)> on_closed;
   };
 
-  // Frames may be sent at once. With a `relay_address`, that node forwards the connection.
-  static std::shared_ptr<Channel> Connect(Node& node, const std::string& address,
+  // Frames may be sent at once. The node at `address` must have `peer_role`. With a
+  // `relay_address`, that node forwards the connection.
+  static std::shared_ptr<Channel> Connect(Node& node, pb::Role peer_role,
+                                          const std::string& address,
                                           const std::string& relay_address = "");
   static std::shared_ptr<Channel> Accept(Node& node, std::unique_ptr<Stream> stream);
 
@@ -88,8 +91,8 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
 
   void Respond(uint64_t request_id, CallResult result);
 
-  // Forwards all further frames to `address` and back. Only for an on_hello handler.
-  void StartRelay(const std::string& address);
+  // Forwards all further frames to the hello's relay target and back. Only for an on_hello handler.
+  Status StartRelay();
 
   // Drops queued output and fails pending calls.
   void Close(const Status& reason = absl::CancelledError("closed locally"));
@@ -103,7 +106,10 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
   const Status& GetCloseReason() const { return close_reason_; }
   // True once the peer's hello has arrived.
   bool IsEstablished() const { return is_established_; }
+  // The peer's credential permits the role and the name in it.
   const pb::Hello& GetPeer() const { return peer_; }
+  // Fails if the peer's credential or its relay's is revoked.
+  Status CheckNotRevoked() const;
   size_t GetQueuedBytes() const { return stream_ ? stream_->GetQueuedBytes() : 0; }
   // The time of the last received byte, or of the channel's creation.
   Time GetLastReceiveTime() const { return last_receive_time_; }
@@ -120,8 +126,14 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
   size_t OnData(ByteSpan data) override;
   void OnClosed(const Status& status) override;
   void OnDrained() override;
+  Status CheckPeer(const Identity& peer) const override;
 
-  void SendHello(pb::Role role, const std::string& name, const std::string& relay_target);
+  static std::shared_ptr<Channel> Create(Node& node, std::unique_ptr<Stream> stream,
+                                         bool is_acceptor);
+  pb::Hello BuildHello() const;
+  // Returns the peer's hello, with the credential for which this node vouches.
+  pb::Hello BuildRelayedHello() const;
+  Status AuthenticateHello();
   Status HandleFrame(FrameType type, ByteSpan body);
   Status HandleHello(ByteSpan body);
   bool IsPeerServer() const;
@@ -138,7 +150,12 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
   bool is_paused_ = false;
   bool is_throttled_ = false;
   size_t responder_count_ = 0;
+  // For a connecting channel.
+  pb::Role expected_role_ = pb::ROLE_UNKNOWN;
+  bool uses_relay_ = false;
   pb::Hello peer_;
+  // The peer's, once its hello has arrived. With a relay, it differs from the stream's.
+  std::optional<Identity> credential_;
   Status close_reason_;
   Time last_receive_time_;
   uint64_t next_call_id_ = 1;

@@ -38,8 +38,7 @@ Status ChannelListener::HandleHello(Channel& channel) {
   const std::string& relay_target = channel.GetPeer().relay_target();
   if (!relay_target.empty()) {
     if (!may_relay_(relay_target)) return absl::UnavailableError("relay: unknown target address");
-    channel.StartRelay(relay_target);
-    return absl::OkStatus();
+    return channel.StartRelay();
   }
   PETAL_ASSIGN_OR_RETURN(Channel::Handlers handlers, on_accept_(channel));
   handlers.on_closed = [this, on_closed = std::move(handlers.on_closed)](Channel& self,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -26,12 +27,16 @@ struct Timing {
   Duration scrub_period = 168h;
 };
 
+class TlsContext;
+
 // What every node and command needs to find its cluster.
 struct ClusterOptions {
   // Nodes with another identifier are refused.
   std::string cluster_id;
   std::vector<std::string> metadata_addresses;
   Timing timing;
+  // This process's credential, from which it creates its networks. Null in a simulation.
+  std::shared_ptr<const TlsContext> tls;
 };
 
 }  // namespace petal

@@ -62,6 +62,7 @@ pb::SegmentView Encode(const SegmentView& view) {
   message.mutable_addresses()->Assign(view.addresses.begin(), view.addresses.end());
   message.set_left_store(view.left_store);
   message.set_owner(view.owner);
+  message.set_signature(view.signature);
   return message;
 }
 
@@ -70,7 +71,8 @@ SegmentView Decode(const pb::SegmentView& message) {
                    .config = Decode(message.config()),
                    .addresses = {message.addresses().begin(), message.addresses().end()},
                    .left_store = message.left_store(),
-                   .owner = message.owner()};
+                   .owner = message.owner(),
+                   .signature = message.signature()};
   view.addresses.resize(view.config.replicas.size());
   return view;
 }
@@ -85,7 +87,8 @@ pb::Gap Encode(const Gap& gap) {
 }
 
 Gap Decode(const pb::Gap& message) {
-  return {Decode(message.base()), Decode(message.watermark()), message.copy_cursor(), message.holds_only_run()};
+  return {Decode(message.base()), Decode(message.watermark()), message.copy_cursor(),
+          message.holds_only_run()};
 }
 
 pb::ReplicaProgress Encode(const ReplicaProgress& progress) {

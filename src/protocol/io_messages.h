@@ -1,11 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 
 #include "base/units.h"
 #include "protocol/identifiers.h"
 
 namespace petal {
+
+// A read of this layer sees every write.
+inline constexpr Layer kTopLayer = std::numeric_limits<Layer>::max();
 
 enum class IoOperation : uint32_t {
   kRead = 0,
@@ -21,7 +25,7 @@ inline bool UsesDevice(IoOperation operation) {
 
 enum class IoResult : uint16_t {
   kOk = 0,
-  kStaleEpoch = 1,  // A newer pb::SegmentView follows the header.
+  kStaleEpoch = 1,  // A newer pb::SegmentView follows, if the gateway may use the segment.
   kRetry = 2,       // The replica is sealed, not ready or busy, or it missed an earlier write.
   kDataLoss = 3,    // This replica has no intact copy of a block.
 };

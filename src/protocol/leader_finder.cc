@@ -45,7 +45,9 @@ void LeaderFinder::AskServer(Search& search, const std::string& address,
   request.mutable_find_leader();
   const size_t index = search.channels.size();
   Channel* channel =
-      search.channels.emplace_back(Channel::Connect(node_, address, relay_address)).get();
+      search.channels
+          .emplace_back(Channel::Connect(node_, pb::ROLE_METADATA, address, relay_address))
+          .get();
   ++search.pending_count;
   channel->Call(request, timeout_, [&search, channel, index, address](const CallResult& result) {
     if (result.ok()) {

@@ -4,6 +4,7 @@
 
 #include "protocol/cluster_options.h"
 #include "protocol/messages.pb.h"
+#include "protocol/revocation_list.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 
@@ -16,6 +17,7 @@ struct Node {
   ClusterOptions cluster;
   pb::Role role;
   std::string name;
+  RevocationList revocations;
 
   const Timing& GetTiming() const { return cluster.timing; }
 };

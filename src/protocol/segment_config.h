@@ -79,6 +79,8 @@ struct SegmentView {
   StoreId left_store = 0;
   // The gateway that may write.
   std::string owner;
+  // Lets a storage server accept the view from a gateway.
+  std::string signature;
 
   // `entry` must be an element of config.replicas.
   const std::string& GetAddress(const ReplicaEntry& entry) const {

@@ -34,6 +34,9 @@ class EventLoop {
 
   // Uniform 64 bits, suitable for unique identifiers but not for keys.
   virtual uint64_t GetRandom() = 0;
+
+  // Unpredictable 64 bits, for keys.
+  virtual uint64_t GetSecretRandom() = 0;
 };
 
 // A one-shot timer that is cancelled on destruction. Its callback may restart or destroy it.

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
+#include "runtime/identity.h"
 
 namespace petal {
 
@@ -27,6 +28,9 @@ class StreamHandler {
 
   // GetQueuedBytes() has fallen to 0.
   virtual void OnDrained() {}
+
+  // Runs before an authenticating stream sends or delivers any byte. An error closes the stream.
+  virtual Status CheckPeer(const Identity& /*peer*/) const { return absl::OkStatus(); }
 };
 
 // An ordered, reliable byte stream. Destruction closes it, drops queued output and ends its events.
@@ -52,6 +56,9 @@ class Stream {
   // True if the peer is known to have closed the stream, even if OnClosed is still behind bytes
   // that have not been consumed. Costs a system call.
   virtual bool IsPeerClosed() const { return false; }
+
+  // Null unless the peer has been authenticated.
+  virtual const Identity* GetPeerIdentity() const { return nullptr; }
 };
 
 // Accepts connections until destroyed.

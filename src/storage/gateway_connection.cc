@@ -1,7 +1,6 @@
 #include "storage/gateway_connection.h"
 
-#include <limits>
-
+#include "base/coverage.h"
 #include "protocol/conversions.h"
 #include "protocol/geometry.h"
 #include "storage/replica.h"
@@ -18,17 +17,20 @@ bool IsValid(const IoRequest& request, ByteSpan data) {
   if (blocks.begin > blocks.end || blocks.end > kSegmentBlockLimit) return false;
   const uint64_t count = blocks.GetCount();
   const bool is_transfer = count >= 1 && count <= kStripeBlocks;
-  const bool has_version = request.watermark < request.tag.sequence && request.layer != 0 &&
-                           request.layer < std::numeric_limits<Layer>::max();
+  const bool has_version =
+      request.watermark < request.tag.sequence && request.layer != 0 && request.layer < kTopLayer;
+  // Only a snapshot read, which needs an attachment of its own, may select a layer.
+  const bool has_read_layer =
+      request.layer == kTopLayer || (request.flags & IoRequest::kSnapshotFlag) != 0;
   switch (request.tag.operation) {
     case IoOperation::kRead:
-      return is_transfer && data.empty();
+      return is_transfer && has_read_layer && data.empty();
     case IoOperation::kWrite:
       return is_transfer && has_version && data.size() == count * kBlockSize;
     case IoOperation::kZero:
       return has_version && data.empty();
     case IoOperation::kListExtents:
-      return count <= kMaxExtentQueryBlocks && data.empty();
+      return count <= kMaxExtentQueryBlocks && has_read_layer && data.empty();
     case IoOperation::kRenewLease:
       return data.empty();
   }
@@ -84,7 +86,7 @@ Status GatewayConnection::HandleFrame(Channel& channel, FrameType type, ByteSpan
   if (type == FrameType::kSegmentView) {
     pb::SegmentView view;
     if (!ParseMessage(body, view)) return absl::InvalidArgumentError("malformed segment view");
-    stores_.ApplyForwardedView(Decode(view));
+    stores_.ApplyGatewayView(view);
     return absl::OkStatus();
   }
   if (type != FrameType::kIoRequest || body.size() < sizeof(IoRequest)) {
@@ -131,13 +133,16 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
   Replica* replica = store->FindReplica(tag.segment);
   const bool is_snapshot_read = (request.flags & IoRequest::kSnapshotFlag) != 0;
   if (replica == nullptr ||
-      (is_snapshot_read && !stores_.MayReadSnapshots(tag.segment.disk, gateway))) {
+      (is_snapshot_read && !stores_.MayReadSnapshot(tag.segment.disk, request.layer, gateway))) {
     return SendReply(channel, store, {tag, IoResult::kRetry});
   }
   IoResult result = replica->AdmitRequest(request, gateway);
   if (result == IoResult::kStaleEpoch) {
+    // Only a gateway that may use the segment learns its view.
+    if (!is_snapshot_read && gateway != replica->GetView().owner)
+      return SendReply(channel, store, {tag, result});
     return SendReply(channel, store, {tag, result},
-                     AsBytes(Encode(replica->GetView()).SerializeAsString()));
+                     AsBytes(stores_.SignView(replica->GetView()).SerializeAsString()));
   }
   if (result != IoResult::kOk || !store->GetHealth().ok()) {
     return SendReply(channel, store, {tag, IoResult::kRetry});
@@ -154,6 +159,12 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
       return SendReply(channel, store, {tag, result, flags});
     case IoOperation::kWrite:
     case IoOperation::kZero:
+      // A retry of a write that is already applied changes nothing.
+      if (stores_.IsLayerFrozen(tag.segment.disk, request.layer) &&
+          tag.sequence > replica->GetProgress().last.sequence) {
+        MarkCovered("storage.write_to_snapshot");
+        return SendReply(channel, store, {tag, IoResult::kRetry});
+      }
       result = replica->ApplyWrite(request, data);
       if (result != IoResult::kOk) return SendReply(channel, store, {tag, result, flags});
       return store->GetBlocks().WaitDurable(

@@ -14,7 +14,7 @@ std::shared_ptr<Channel> PeerPool::GetChannel(const std::string& address) {
   if (peer.channel) ++peer.failure_count;
   const std::vector<std::string>& relays = node_.cluster.metadata_addresses;
   const bool uses_relay = peer.failure_count % 2 == 1;
-  peer.channel = Channel::Connect(node_, address,
+  peer.channel = Channel::Connect(node_, pb::ROLE_STORAGE, address,
                                   uses_relay ? relays[peer.failure_count / 2 % relays.size()] : "");
   return peer.channel;
 }

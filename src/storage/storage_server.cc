@@ -242,7 +242,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   }
 
   Task<> ProbePeer(std::string address, Responder responder) {
-    const auto channel = Channel::Connect(node_, address);
+    const auto channel = Channel::Connect(node_, pb::ROLE_STORAGE, address);
     const CallResult result = co_await channel->Call(MakePing(), node_.GetTiming().probe_timeout);
     pb::Response response;
     response.set_is_reachable(result.ok());

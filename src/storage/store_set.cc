@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/coverage.h"
 #include "protocol/conversions.h"
 #include "storage/replica.h"
 
@@ -29,13 +30,17 @@ Replica* StoreSet::FindReplica(StoreId store, SegmentId segment) const {
 
 void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
   update_epoch_ = update.epoch();
+  view_signer_.SetKey(update.view_key());
   highest_epoch_ = std::max(highest_epoch_, update_epoch_);
   if (update.is_complete()) disks_.clear();
   for (const pb::DiskLayers& message : update.layers()) {
     DiskState& disk = disks_[message.disk()];
     disk.layers = Decode(message.layers());
-    disk.snapshot_readers.assign(message.snapshot_readers().begin(),
-                                 message.snapshot_readers().end());
+    disk.min_write_layer = message.min_write_layer();
+    disk.snapshot_readers.clear();
+    for (const pb::SnapshotReader& reader : message.snapshot_readers()) {
+      disk.snapshot_readers.emplace(reader.layer(), reader.gateway());
+    }
     for (const auto& store : stores_) store->ApplyLayers(message.disk(), disk.layers);
   }
   std::map<StoreId, std::set<SegmentId>> listed;
@@ -57,6 +62,18 @@ void StoreSet::ApplyForwardedView(const SegmentView& view) {
   if (update_epoch_ != 0 && view.config.epoch > update_epoch_) ApplyView(view);
 }
 
+void StoreSet::ApplyGatewayView(const pb::SegmentView& view) {
+  // Most views are known already, and need no verification.
+  if (update_epoch_ == 0 || view.config().epoch() <= update_epoch_) return;
+  if (!view_signer_.IsAuthentic(view)) return MarkCovered("storage.unauthentic_view");
+  MarkCovered("storage.forwarded_view");
+  ApplyForwardedView(Decode(view));
+}
+
+pb::SegmentView StoreSet::SignView(const SegmentView& view) {
+  return view_signer_.Sign(Encode(view));
+}
+
 void StoreSet::ApplyView(const SegmentView& view) {
   highest_epoch_ = std::max(highest_epoch_, view.config.epoch);
   addresses_.insert(view.addresses.begin(), view.addresses.end());
@@ -67,11 +84,14 @@ void StoreSet::ApplyView(const SegmentView& view) {
   }
 }
 
-bool StoreSet::MayReadSnapshots(DiskId disk, const std::string& gateway) const {
+bool StoreSet::MayReadSnapshot(DiskId disk, Layer layer, const std::string& gateway) const {
   const auto entry = disks_.find(disk);
-  if (entry == disks_.end()) return false;
-  const std::vector<std::string>& readers = entry->second.snapshot_readers;
-  return std::find(readers.begin(), readers.end(), gateway) != readers.end();
+  return entry != disks_.end() && entry->second.snapshot_readers.contains({layer, gateway});
+}
+
+bool StoreSet::IsLayerFrozen(DiskId disk, Layer layer) const {
+  const auto entry = disks_.find(disk);
+  return entry != disks_.end() && layer < entry->second.min_write_layer;
 }
 
 Epoch StoreSet::GetHighestEpoch() const {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/view_signer.h"
 #include "storage/local_store.h"
 
 namespace petal {
@@ -23,8 +24,14 @@ class StoreSet {
   void ApplyUpdate(const pb::MapUpdate& update);
   // Applies a view that arrived ahead of the leader's updates.
   void ApplyForwardedView(const SegmentView& view);
+  // As above, for a view that a gateway has sent. It is ignored unless it is authentic.
+  void ApplyGatewayView(const pb::SegmentView& view);
+  pb::SegmentView SignView(const SegmentView& view);
 
-  bool MayReadSnapshots(DiskId disk, const std::string& gateway) const;
+  // Returns whether the snapshot of `layer` is attached to `gateway`.
+  bool MayReadSnapshot(DiskId disk, Layer layer, const std::string& gateway) const;
+  // Returns whether a write to `layer` could change a finished snapshot.
+  bool IsLayerFrozen(DiskId disk, Layer layer) const;
   // Returns whether a view has named a store at `address`.
   bool IsKnownAddress(const std::string& address) const { return addresses_.contains(address); }
 
@@ -33,7 +40,8 @@ class StoreSet {
  private:
   struct DiskState {
     LayerSet layers;
-    std::vector<std::string> snapshot_readers;
+    std::set<std::pair<Layer, std::string>> snapshot_readers;
+    Layer min_write_layer = 0;
   };
 
   void ApplyView(const SegmentView& view);
@@ -41,6 +49,7 @@ class StoreSet {
   std::vector<std::unique_ptr<LocalStore>> stores_;
   std::map<DiskId, DiskState> disks_;
   std::set<std::string> addresses_;
+  ViewSigner view_signer_;
   // The epoch of the leader's last update, and the highest in any view.
   Epoch update_epoch_ = 0;
   Epoch highest_epoch_ = 0;

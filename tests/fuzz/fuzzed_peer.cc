@@ -38,7 +38,8 @@ Channel& FuzzedPeer::GetChannel(const std::string& address) {
   if (channel == nullptr || !channel->IsOpen()) {
     const bool is_relayed = generator_.DrawOneIn(8);
     const std::string& relay = peer_addresses_[generator_.DrawBelow(peer_addresses_.size())];
-    channel = Channel::Connect(node_, address, is_relayed ? relay : "");
+    const pb::Role role = address.starts_with("metadata") ? pb::ROLE_METADATA : pb::ROLE_STORAGE;
+    channel = Channel::Connect(node_, role, address, is_relayed ? relay : "");
     SetHandlers(*channel);
   }
   return *channel;
@@ -98,8 +99,10 @@ void FuzzedPeer::SendIoRequest() {
   request.watermark = draw_near(uint64_t{0});
   request.blocks.begin = generator_.DrawNumber();
   request.blocks.end = request.blocks.begin + 1 + generator_.DrawNumber();
-  request.layer = draw_near(Layer{2});
   request.flags = draw_near(0U);
+  const bool is_read = request.tag.operation == IoOperation::kRead ||
+                       request.tag.operation == IoOperation::kListExtents;
+  request.layer = draw_near(is_read && request.flags == 0 ? kTopLayer : Layer{2});
   const bool is_write = request.tag.operation == IoOperation::kWrite;
   const uint64_t size = draw_near(is_write ? request.blocks.GetCount() * kBlockSize : 0);
   GetChannel(address).SendFrame(FrameType::kIoRequest, GetStructBytes(request),

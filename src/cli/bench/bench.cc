@@ -10,8 +10,8 @@
 
 #include "cli/bench/run_control.h"
 #include "cli/bench/worker.h"
+#include "runtime/tls/tls_network.h"
 #include "runtime/uring/uring_loop.h"
-#include "runtime/uring/uring_network.h"
 
 namespace petal::bench {
 namespace {
@@ -23,7 +23,8 @@ Measurements RunThread(const BenchOptions& options, RunControl& control, uint32_
     return {.failures = {.messages = {GetMessage(result.status())}}};
   }
   UringLoop& loop = **result;
-  UringNetwork network(loop);
+  // Without a cluster, the run uses only NBD URIs and has no credential.
+  TlsNetwork network(loop, options.target.cluster.tls);
   return loop.RunTask(
       RunWorker(loop, options, control, thread_index, CreateDiskSet(loop, network, options)));
 }

@@ -40,13 +40,13 @@ class ExportSet final : public DiskSet {
 
 class CreatedDiskSet final : public DiskSet {
  public:
-  CreatedDiskSet(EventLoop& loop, Network& network, const BenchOptions& options)
+  CreatedDiskSet(EventLoop& loop, TlsNetwork& network, const BenchOptions& options)
       : loop_(loop),
         network_(network),
         target_(options.target),
         timeout_(options.timeout),
         thread_count_(options.thread_count),
-        exports_(loop, network, options) {}
+        exports_(loop, network.GetTransport(), options) {}
 
   Task<StatusOr<Disk*>> OpenDisk(uint32_t run_index) override;
   Task<Status> CloseDisk(uint32_t run_index) override;
@@ -126,9 +126,10 @@ Task<Status> CreatedDiskSet::CloseDisk(uint32_t run_index) {
 
 }  // namespace
 
-std::unique_ptr<DiskSet> CreateDiskSet(EventLoop& loop, Network& network,
+std::unique_ptr<DiskSet> CreateDiskSet(EventLoop& loop, TlsNetwork& network,
                                        const BenchOptions& options) {
-  if (!options.target.uris.empty()) return std::make_unique<ExportSet>(loop, network, options);
+  if (!options.target.uris.empty())
+    return std::make_unique<ExportSet>(loop, network.GetTransport(), options);
   return std::make_unique<CreatedDiskSet>(loop, network, options);
 }
 

@@ -7,8 +7,8 @@
 #include "cli/bench/options.h"
 #include "client/disk.h"
 #include "runtime/event_loop.h"
-#include "runtime/network.h"
 #include "runtime/task.h"
+#include "runtime/tls/tls_network.h"
 
 namespace petal::bench {
 
@@ -26,7 +26,7 @@ class DiskSet {
 
 // Returns the NBD exports in `options.target.uris` if there are any. Otherwise the set creates and
 // attaches its disks, and never touches a disk that existed before. `options` must outlive it.
-std::unique_ptr<DiskSet> CreateDiskSet(EventLoop& loop, Network& network,
+std::unique_ptr<DiskSet> CreateDiskSet(EventLoop& loop, TlsNetwork& network,
                                        const BenchOptions& options);
 
 }  // namespace petal::bench

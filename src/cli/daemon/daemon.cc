@@ -16,7 +16,6 @@
 #include "cli/daemon/pid_file.h"
 #include "cli/files.h"
 #include "runtime/future.h"
-#include "runtime/uring/uring_network.h"
 
 namespace petal {
 namespace {
@@ -75,8 +74,10 @@ class BackgroundLog {
 // A thread that starts one service, runs it until Stop and then destroys it.
 class ServiceThread {
  public:
-  explicit ServiceThread(const ServiceStarter& starter)
-      : start_result_(start_promise_.get_future()), thread_([this, &starter] { Run(starter); }) {}
+  ServiceThread(const ServiceStarter& starter, std::shared_ptr<const TlsContext> tls)
+      : tls_(std::move(tls)),
+        start_result_(start_promise_.get_future()),
+        thread_([this, &starter] { Run(starter); }) {}
 
   // Call it once, before Stop.
   Status WaitUntilStarted() { return start_result_.get(); }
@@ -96,7 +97,7 @@ class ServiceThread {
   void Run(const ServiceStarter& starter) {
     const StatusOr<std::unique_ptr<UringLoop>> loop = UringLoop::Create();
     if (!loop.ok()) return start_promise_.set_value(loop.status());
-    UringNetwork network(**loop);
+    TlsNetwork network(**loop, tls_);
     const ServiceResult service = (*loop)->RunTask(starter(**loop, network));
     if (!service.ok()) return start_promise_.set_value(service.status());
     access_->SetService(loop->get(), service->get());
@@ -122,6 +123,7 @@ class ServiceThread {
     if (!is_complete) spdlog::warn("no handover within {}", FormatDuration(kHandOverTimeout));
   }
 
+  std::shared_ptr<const TlsContext> tls_;
   std::promise<Status> start_promise_;
   std::future<Status> start_result_;
   std::mutex mutex_;
@@ -157,7 +159,8 @@ Status RunDaemon(const DaemonOptions& options, const DaemonServices& services) {
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
   const BackgroundLog log;
   std::list<ServiceThread> threads;
-  for (const ServiceStarter& starter : services.starters) threads.emplace_back(starter);
+  for (const ServiceStarter& starter : services.starters)
+    threads.emplace_back(starter, options.tls);
   pthread_sigmask(SIG_UNBLOCK, &stop_signals, nullptr);
   Status status;
   for (ServiceThread& thread : threads) status.Update(thread.WaitUntilStarted());

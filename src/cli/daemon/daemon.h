@@ -7,8 +7,8 @@
 
 #include "base/metrics.h"
 #include "base/status.h"
-#include "runtime/network.h"
 #include "runtime/task.h"
+#include "runtime/tls/tls_network.h"
 #include "runtime/uring/uring_loop.h"
 
 namespace petal {
@@ -25,7 +25,7 @@ class Service {
 };
 
 using ServiceResult = StatusOr<std::unique_ptr<Service>>;
-using ServiceStarter = std::function<Task<ServiceResult>(UringLoop&, Network&)>;
+using ServiceStarter = std::function<Task<ServiceResult>(UringLoop&, TlsNetwork&)>;
 
 struct DaemonServices {
   // One per thread.
@@ -35,6 +35,7 @@ struct DaemonServices {
 };
 
 struct DaemonOptions {
+  std::shared_ptr<const TlsContext> tls;
   // Unless empty, this file receives the process id and is locked until the process exits.
   std::string pid_path;
   // Unless negative, this descriptor receives a newline once the daemon has started, and is closed.

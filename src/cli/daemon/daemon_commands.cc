@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/credentials/credential_files.h"
 #include "cli/daemon/devices.h"
 #include "cli/daemon/services.h"
 #include "cli/output.h"
@@ -24,12 +25,14 @@ CLI::App& AddDaemonCommand(CommandLine& command_line, const std::string& role,
   command.add_option("--ready-fd", options->ready_descriptor,
                      "Write a newline to this file descriptor once started");
   command_line.SetAction(command, [=](const GlobalOptions& global) -> Status {
-    PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
     if (!std::filesystem::exists(*node_path)) {
       return absl::NotFoundError(fmt::format(
           "cannot find the node configuration file {}; give its path with --node-config",
           *node_path));
     }
+    PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster,
+                           global.LoadCluster(GetNodeCredentialPath(*node_path)));
+    options->tls = cluster.tls;
     PETAL_ASSIGN_OR_RETURN(const DaemonServices services, configure(cluster, *node_path));
     return RunDaemon(*options, services);
   });

@@ -3,6 +3,7 @@
 
 #include <utility>
 
+#include "cli/credentials/credential_files.h"
 #include "cli/daemon/gateway_runtime.h"
 #include "cli/daemon/node_config.h"
 #include "cli/daemon/services.h"
@@ -19,7 +20,7 @@ struct GatewayService final : Service {
   std::unique_ptr<Gateway> gateway;  // Destroyed before `lock` is released.
 };
 
-Task<ServiceResult> StartGatewayService(UringLoop& loop, Network& network,
+Task<ServiceResult> StartGatewayService(UringLoop& loop, TlsNetwork& network,
                                         const ClusterOptions& cluster,
                                         const GatewayConfig& config) {
   auto service = std::make_unique<GatewayService>();
@@ -31,6 +32,7 @@ Task<ServiceResult> StartGatewayService(UringLoop& loop, Network& network,
       service->lock, LockGatewayInstance(config.runtime_directory, options.client.instance_id));
   options.client.exited_instance_ids = service->lock.exited_instance_ids;
   options.nbd_address = config.nbd_address;
+  options.nbd_tls = config.nbd_tls;
   if (options.nbd_address.empty()) {
     PETAL_CO_ASSIGN_OR_RETURN(const auto socket_path, ChooseSocketPath(config.runtime_directory));
     options.nbd_address = "unix:" + socket_path.string();
@@ -49,7 +51,8 @@ Task<ServiceResult> StartGatewayService(UringLoop& loop, Network& network,
 StatusOr<DaemonServices> ConfigureGatewayDaemon(const ClusterOptions& cluster,
                                                 const std::filesystem::path& path) {
   PETAL_ASSIGN_OR_RETURN(const GatewayConfig config, LoadGatewayConfig(path));
-  const auto starter = [cluster, config](UringLoop& loop, Network& network) {
+  PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_GATEWAY, config.name));
+  const auto starter = [cluster, config](UringLoop& loop, TlsNetwork& network) {
     return StartGatewayService(loop, network, cluster, config);
   };
   return DaemonServices{{starter}, config.metrics_address};

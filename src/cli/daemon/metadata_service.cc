@@ -3,6 +3,7 @@
 
 #include <utility>
 
+#include "cli/credentials/credential_files.h"
 #include "cli/daemon/node_config.h"
 #include "cli/daemon/services.h"
 #include "metadata/metadata_server.h"
@@ -62,6 +63,7 @@ Task<ServiceResult> StartMetadataService(UringLoop& loop, Network& network,
 StatusOr<DaemonServices> ConfigureMetadataDaemon(const ClusterOptions& cluster,
                                                  const std::filesystem::path& path) {
   PETAL_ASSIGN_OR_RETURN(const MetadataConfig config, LoadMetadataConfig(path));
+  PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_METADATA, config.address.Format()));
   const auto starter = [cluster, config](UringLoop& loop, Network& network) {
     return StartMetadataService(loop, network, cluster, config);
   };

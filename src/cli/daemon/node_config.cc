@@ -124,6 +124,7 @@ StatusOr<GatewayConfig> LoadGatewayConfig(const std::filesystem::path& path) {
   ReadMetricsAddress(reader, config.metrics_address);
   reader.Read("nbd_group_access", config.nbd_group_access);
   reader.Read("nbd_address", config.nbd_address);
+  reader.Read("nbd_tls", config.nbd_tls);
   constexpr std::string_view kUnixPrefix = "unix:";
   if (config.nbd_address.starts_with(kUnixPrefix)) {
     config.nbd_address =
@@ -165,7 +166,7 @@ std::string FormatNodeConfig(const StorageConfig& config) {
 std::string FormatNodeConfig(const GatewayConfig& config) {
   return FormatKey("name", config.name) + FormatKey("runtime_directory", config.runtime_directory) +
          FormatMetricsAddress(config.metrics_address) +
-         FormatKey("nbd_address", config.nbd_address) +
+         FormatKey("nbd_address", config.nbd_address) + (config.nbd_tls ? "nbd_tls = true\n" : "") +
          (config.nbd_group_access ? "nbd_group_access = true\n" : "");
 }
 

@@ -60,6 +60,8 @@ struct GatewayConfig {
   std::string nbd_address;
   // Lets the gateway's group open a unix socket too.
   bool nbd_group_access = false;
+  // Requires TLS from NBD clients on a loopback address too.
+  bool nbd_tls = false;
   std::string metrics_address = "127.0.0.1:7392";
 };
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <utility>
 
+#include "cli/credentials/credential_files.h"
 #include "cli/daemon/devices.h"
 #include "cli/daemon/services.h"
 #include "runtime/future.h"
@@ -103,6 +104,7 @@ StatusOr<DaemonServices> ConfigureStorageDaemon(const ClusterOptions& cluster,
   const auto daemon = std::make_shared<StorageDaemon>();
   daemon->cluster = cluster;
   PETAL_ASSIGN_OR_RETURN(daemon->config, LoadStorageConfig(path));
+  PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_STORAGE, daemon->config.name));
   std::vector<ServiceStarter> starters;
   starters.reserve(daemon->config.thread_count);
   for (uint32_t index = 0; index < daemon->config.thread_count; ++index) {

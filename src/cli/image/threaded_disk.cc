@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "runtime/uring/uring_network.h"
+#include "runtime/tls/tls_network.h"
 
 namespace petal {
 
@@ -33,7 +33,7 @@ void ThreadedDisk::Run(const ClientOptions& options, const std::string& name, Du
   const std::future<void> stop_posted = stop_posted_.get_future();
   const StatusOr<std::unique_ptr<UringLoop>> loop = UringLoop::Create();
   if (!loop.ok()) return attached.set_value(loop.status());
-  UringNetwork network(**loop);
+  TlsNetwork network(**loop, options.cluster.tls);
   TemporaryGateway gateway(**loop, network, options, timeout);
   const StatusOr<std::shared_ptr<Disk>> disk = (*loop)->RunTask(gateway.AttachDisk(name));
   if (!disk.ok()) return attached.set_value(disk.status());

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/credentials/credential_commands.h"
 #include "cli/local/local_cluster.h"
 #include "cli/output.h"
 
@@ -92,8 +93,9 @@ Status AddServers(const LocalCluster& cluster, uint32_t count, bool as_json) {
 }  // namespace
 
 void AddClusterCommands(CommandLine& command_line) {
-  CLI::App& group =
-      *command_line.GetRoot().add_subcommand("cluster", "Run a cluster on this machine");
+  CLI::App& group = *command_line.GetRoot().add_subcommand(
+      "cluster", "Run a cluster on this machine, or set one up for several");
+  AddClusterInitCommand(command_line, group);
 
   const auto shape = std::make_shared<ClusterShape>();
   CLI::App& up = AddClusterCommand(command_line, group, "up",

@@ -4,9 +4,10 @@
 
 #include <algorithm>
 #include <map>
-#include <random>
 
 #include "cli/config.h"
+#include "cli/credentials/authority.h"
+#include "cli/credentials/credential_files.h"
 #include "cli/daemon/node_config.h"
 #include "cli/files.h"
 #include "cli/local/metrics_targets.h"
@@ -16,8 +17,12 @@ namespace petal {
 namespace {
 
 template <typename Config>
-Status WriteNode(const LocalNode& node, const Config& config) {
+Status WriteNode(const Authority& authority, const LocalNode& node, const Config& config) {
   PETAL_RETURN_IF_ERROR(CreateDirectories(node.GetDirectory() / "data"));
+  PETAL_RETURN_IF_ERROR(authority
+                            .IssueToPath(GetRoleName(node.role), node.GetName(),
+                                         GetNodeCredentialPath(node.GetConfigPath()))
+                            .status());
   return WriteFile(node.GetConfigPath(), FormatNodeConfig(config));
 }
 
@@ -37,8 +42,9 @@ StatusOr<uint32_t> SelectBasePort(const ClusterShape& shape) {
                   port_count, shape.base_port));
 }
 
-Status WriteStorageNodes(const std::filesystem::path& directory, const ClusterShape& shape,
-                         uint32_t first_port, uint32_t first_metrics_port) {
+Status WriteStorageNodes(const Authority& authority, const std::filesystem::path& directory,
+                         const ClusterShape& shape, uint32_t first_port,
+                         uint32_t first_metrics_port) {
   StorageConfig config;
   config.thread_count = shape.thread_count;
   config.rate_limit = shape.rate_limit;
@@ -55,7 +61,7 @@ Status WriteStorageNodes(const std::filesystem::path& directory, const ClusterSh
     config.address.port = first_port + index * shape.thread_count;
     config.metrics_address = FormatLoopbackAddress(first_metrics_port + index);
     if (shape.rack_count != 0) config.rack = fmt::format("rack-{}", index % shape.rack_count);
-    PETAL_RETURN_IF_ERROR(WriteNode(node, config));
+    PETAL_RETURN_IF_ERROR(WriteNode(authority, node, config));
   }
   return absl::OkStatus();
 }
@@ -70,25 +76,24 @@ Status WriteClusterLayout(const std::filesystem::path& directory, const ClusterS
   }
   PETAL_ASSIGN_OR_RETURN(uint32_t port, SelectBasePort(shape));
   uint32_t metrics_port = port + CountClusterPorts(shape);
-  std::random_device random;
-  ClusterOptions cluster{
-      .cluster_id = fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random()),
-      .timing = shape.timing};
+  PETAL_ASSIGN_OR_RETURN(const Authority authority, Authority::Create(directory));
+  ClusterOptions cluster{.cluster_id = GenerateClusterId(), .timing = shape.timing};
   for (uint32_t index = 0; index < shape.metadata_server_count; ++index) {
     MetadataConfig config{.data_directory = "data"};
     config.address.port = port++;
     config.metrics_address = FormatLoopbackAddress(metrics_port++);
     cluster.metadata_addresses.push_back(config.address.Format());
-    PETAL_RETURN_IF_ERROR(WriteNode({directory, Role::kMetadata, index}, config));
+    PETAL_RETURN_IF_ERROR(WriteNode(authority, {directory, Role::kMetadata, index}, config));
   }
   for (uint32_t index = 0; index < shape.gateway_count; ++index) {
     const LocalNode node{directory, Role::kGateway, index};
     PETAL_RETURN_IF_ERROR(
-        WriteNode(node, GatewayConfig{.name = node.GetName(),
-                                      .runtime_directory = ".",
-                                      .metrics_address = FormatLoopbackAddress(metrics_port++)}));
+        WriteNode(authority, node,
+                  GatewayConfig{.name = node.GetName(),
+                                .runtime_directory = ".",
+                                .metrics_address = FormatLoopbackAddress(metrics_port++)}));
   }
-  PETAL_RETURN_IF_ERROR(WriteStorageNodes(directory, shape, port, metrics_port));
+  PETAL_RETURN_IF_ERROR(WriteStorageNodes(authority, directory, shape, port, metrics_port));
   PETAL_RETURN_IF_ERROR(WriteMetricsTargets(directory));
   // This file marks the layout as complete.
   PETAL_RETURN_IF_ERROR(WriteFile(GetClusterConfigPath(directory), FormatClusterConfig(cluster)));
@@ -98,6 +103,7 @@ Status WriteClusterLayout(const std::filesystem::path& directory, const ClusterS
 void RemoveClusterLayout(const std::filesystem::path& directory) {
   std::filesystem::remove(GetClusterConfigPath(directory));
   std::filesystem::remove(GetMetricsTargetsPath(directory));
+  Authority::Remove(directory);
   for (const LocalNode& node : ListLocalNodes(directory)) {
     std::filesystem::remove_all(node.GetDirectory());
   }
@@ -124,6 +130,7 @@ StatusOr<std::vector<LocalNode>> AddServersToLayout(const std::filesystem::path&
   PETAL_ASSIGN_OR_RETURN(port,
                          FindFreePorts(port, kMaxPort + 1, count * (config.thread_count + 1)));
 
+  PETAL_ASSIGN_OR_RETURN(const Authority authority, Authority::Open(directory));
   std::vector<LocalNode> nodes;
   for (uint32_t offset = 0; offset < count; ++offset) {
     nodes.push_back({directory, Role::kStorage, old_nodes.back().index + 1 + offset});
@@ -134,7 +141,7 @@ StatusOr<std::vector<LocalNode>> AddServersToLayout(const std::filesystem::path&
     config.name = nodes.back().GetName();
     config.address.port = port + offset * config.thread_count;
     config.metrics_address = FormatLoopbackAddress(port + count * config.thread_count + offset);
-    PETAL_RETURN_IF_ERROR(WriteNode(nodes.back(), config));
+    PETAL_RETURN_IF_ERROR(WriteNode(authority, nodes.back(), config));
   }
   PETAL_RETURN_IF_ERROR(WriteMetricsTargets(directory));
   return nodes;

@@ -29,12 +29,12 @@ struct ClusterShape {
   Timing timing;
 };
 
-// Writes petal.toml and the nodes' directories into `directory`, which must hold no node yet.
+// Writes petal.toml, the keys and the nodes' directories into `directory`, which must hold no node.
 // Metadata servers get the first ports, and storage servers one port per thread after them.
 // Then come the metrics ports of the metadata servers, the gateways and the storage servers.
 Status WriteClusterLayout(const std::filesystem::path& directory, const ClusterShape& shape);
 
-// Removes petal.toml and the nodes' directories, with their data.
+// Removes petal.toml, the keys and the nodes' directories, with their data.
 void RemoveClusterLayout(const std::filesystem::path& directory);
 
 // Writes the directories of `count` more storage servers. They copy the settings of the last one,

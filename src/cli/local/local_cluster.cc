@@ -12,7 +12,8 @@
 #include "base/parse.h"
 #include "cli/admin/admin_call.h"
 #include "cli/admin/format.h"
-#include "cli/config.h"
+#include "cli/credentials/authority.h"
+#include "cli/credentials/credential_files.h"
 #include "cli/daemon/node_config.h"
 #include "cli/files.h"
 #include "cli/local/supervisor.h"
@@ -26,8 +27,9 @@ using ResponseCheck = std::function<std::string(const pb::AdminResponse&)>;
 // Repeats `request` until `check` passes. Fails if one of `nodes` exits.
 Status PollCluster(const std::vector<LocalNode>& nodes, const pb::AdminRequest& request,
                    const ResponseCheck& check, Duration timeout) {
-  PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster,
-                         LoadClusterConfig(GetClusterConfigPath(nodes.front().cluster_directory)));
+  PETAL_ASSIGN_OR_RETURN(
+      const ClusterOptions cluster,
+      LoadClusterWithCredential(GetClusterConfigPath(nodes.front().cluster_directory)));
   std::vector<std::string> seen_states;
   Time deadline = std::chrono::steady_clock::now() + timeout;
   while (true) {
@@ -90,6 +92,7 @@ Status LocalCluster::Create(const ClusterShape& shape) const {
     return absl::AlreadyExistsError(fmt::format(
         "{} already exists; use another --dir, or remove it", nodes[0].GetDirectory().string()));
   }
+  PETAL_RETURN_IF_ERROR(Authority::CheckAbsent(directory_));
   if (Status status = WriteClusterLayout(directory_, shape); !status.ok()) {
     RemoveClusterLayout(directory_);
     return status;
@@ -127,7 +130,8 @@ StatusOr<std::vector<LocalNode>> LocalCluster::AddServers(uint32_t count) const 
   PETAL_RETURN_IF_ERROR(ListNodes().status());
   PETAL_ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory_));
   // Nothing is added to a cluster that is down.
-  PETAL_ASSIGN_OR_RETURN(const auto cluster, LoadClusterConfig(GetClusterConfigPath(directory_)));
+  PETAL_ASSIGN_OR_RETURN(const auto cluster,
+                         LoadClusterWithCredential(GetClusterConfigPath(directory_)));
   pb::AdminRequest request;
   request.mutable_get_status();
   PETAL_RETURN_IF_ERROR(

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "metadata/commands/credential_commands.h"
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/membership_commands.h"
 #include "metadata/commands/ownership_commands.h"
@@ -100,6 +101,8 @@ StatusOr<Mutation> PrepareAdminAction(const GlobalState& state, const pb::Comman
       return PrepareRecovery(state, request.recover_disk());
     case pb::AdminRequest::kDrainServer:
       return PrepareDrain(state, request.drain_server());
+    case pb::AdminRequest::kRevokeCredentials:
+      return PrepareRevokeCredentials(state, command);
     case pb::AdminRequest::kRemoveServer:
       return PrepareRemoveServer(state, request.remove_server());
     default:
@@ -137,6 +140,7 @@ pb::CommandResult ApplyCommand(GlobalState& state, const pb::Command& command) {
   }
   for (const std::string& text : command.events()) state.AddEvent(text);
   if (*mutation) (*mutation)(state);
+  if (state.view_key.empty()) state.view_key = command.register_stores().view_key();
   for (const pb::Command::SegmentChange& change : command.segment_changes().changes()) {
     result.add_is_applied(ApplySegmentChange(state, change));
   }

@@ -1,5 +1,6 @@
 #include "metadata/commands/ownership_commands.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -12,6 +13,7 @@ namespace {
 constexpr int kMaxEarlierInstanceCount = 16;
 constexpr uint32_t kMaxShardCount = 256;
 constexpr size_t kMaxUriTemplateLength = 1024;
+constexpr size_t kMaxRegistrationBytes = 4096;
 
 using Names = google::protobuf::RepeatedPtrField<std::string>;
 
@@ -91,12 +93,24 @@ StatusOr<Mutation> PrepareGatewayRegistration(const GlobalState& state,
       request.uri_template().size() > kMaxUriTemplateLength) {
     return absl::InvalidArgumentError("invalid gateway instance, shard or URI template");
   }
+  const auto is_uri_character = [](char character) { return absl::ascii_isgraph(character); };
+  if (request.ByteSizeLong() > kMaxRegistrationBytes ||
+      !std::ranges::all_of(request.uri_template(), is_uri_character)) {
+    return absl::InvalidArgumentError("the registration is too large, or its URI is invalid");
+  }
   const auto gateway = state.gateways.find(request.name());
   if (gateway != state.gateways.end()) {
     if (gateway->second.instance() == request.instance()) return Mutation();
     if (Contains(gateway->second.earlier_instances(), request.instance())) {
       return absl::AlreadyExistsError(fmt::format(
           "a newer process runs as gateway \"{}\"; stop this one or rename it", request.name()));
+    }
+  }
+  // Ownership is recorded by instance, so another gateway's instance could release its disks.
+  for (const auto& [name, other] : state.gateways) {
+    if (other.instance() == request.instance() ||
+        Contains(other.earlier_instances(), request.instance())) {
+      return absl::PermissionDeniedError("the instance identifier belongs to another gateway");
     }
   }
   return Mutation([request](GlobalState& target) { ReplaceGatewayInstance(target, request); });

@@ -66,6 +66,9 @@ Status AdminService::AnswerQuery(const pb::AdminRequest& request,
   } else if (request.has_list_servers()) {
     for (const auto& [id, server] : state.servers)
       *response.add_servers() = reporter_.DescribeServer(server);
+  } else if (request.has_list_revocations()) {
+    response.mutable_revoked_serials()->Add(state.revoked_serials.begin(),
+                                            state.revoked_serials.end());
   } else if (request.has_list_events()) {
     response.mutable_events()->Add(state.events.begin(), state.events.end());
   } else {
@@ -110,6 +113,9 @@ Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminRe
 
 Task<Status> AdminService::Commit(const pb::AdminRequest& request) {
   pb::Command command = MakeCommand(request);
+  if (request.has_revoke_credentials()) {
+    command.mutable_admin()->set_view_key(ViewSigner::GenerateKey(context_.node.loop));
+  }
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation,
                             PrepareAdminCommand(context_.state, command.admin()));
   if (!mutation) co_return absl::OkStatus();

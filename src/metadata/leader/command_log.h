@@ -7,6 +7,7 @@
 #include "metadata/global_state.h"
 #include "paxos/replicated_log.h"
 #include "protocol/node.h"
+#include "protocol/view_signer.h"
 #include "runtime/future.h"
 #include "runtime/task.h"
 
@@ -65,8 +66,22 @@ struct LeaderContext {
   // Only the volatile fields of state.placement may be written directly.
   GlobalState& state;
   CommandLog& log;
+  ViewSigner view_signer;
 
   Time GetTime() const { return node.loop.GetTime(); }
+
+  // Every view for a gateway needs this.
+  pb::SegmentView SignView(pb::SegmentView view) {
+    view_signer.SetKey(state.view_key);
+    return view_signer.Sign(std::move(view));
+  }
+
+  // Adds to `update` the revocations from index `sent_count` on, and advances `sent_count`.
+  void AddRevocations(pb::MapUpdate& update, size_t& sent_count) const {
+    for (; sent_count < state.revoked_serials.size(); ++sent_count) {
+      update.add_revoked_serials(state.revoked_serials[sent_count]);
+    }
+  }
 };
 
 }  // namespace petal

@@ -83,7 +83,8 @@ Task<FailureDetector::Verdict> FailureDetector::RunRound(std::string address,
 
   const ServerSession* session = sessions_.FindSession(address);
   const bool uses_session = session != nullptr && may_use_session;
-  const auto channel = uses_session ? session->channel : Channel::Connect(context_.node, address);
+  const auto channel =
+      uses_session ? session->channel : Channel::Connect(context_.node, pb::ROLE_STORAGE, address);
   pb::Request request = MakePing();
   if (session == nullptr) request.set_announce_leader(context_.node.name);
   channel->Call(request, timing.probe_timeout,

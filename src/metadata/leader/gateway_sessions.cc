@@ -155,14 +155,22 @@ Task<Status> GatewaySessions::ForgetUnusedGateways() {
 GatewaySession* GatewaySessions::MarkChanged(const std::string& gateway, DiskId disk) {
   GatewaySession* session = FindSession(gateway, disk);
   if (session == nullptr) return nullptr;
-  changed_sessions_.emplace(gateway, session->shard_index);
+  ScheduleUpdate({gateway, session->shard_index});
+  return session;
+}
+
+void GatewaySessions::UpdateAllSessions() {
+  for (const auto& [key, session] : sessions_) ScheduleUpdate(key);
+}
+
+void GatewaySessions::ScheduleUpdate(const Key& session_key) {
+  changed_sessions_.insert(session_key);
   update_timer_.StartIfIdle(Duration::zero(), [this] {
     for (const Key& key : std::exchange(changed_sessions_, {})) {
       const auto entry = sessions_.find(key);
       if (entry != sessions_.end() && entry->second.is_subscribed) SendUpdate(entry->second);
     }
   });
-  return session;
 }
 
 void GatewaySessions::OnSegmentActivated(SegmentId id) {
@@ -191,6 +199,7 @@ void GatewaySessions::SendUpdate(GatewaySession& session) {
   pb::Request request;
   pb::MapUpdate& update = *request.mutable_map_update();
   update.set_epoch(state.epoch);
+  context_.AddRevocations(update, session.sent_revocation_count);
   for (const DiskId id : state.gateway_disks[session.name]) {
     if (FindSession(session.name, id) != &session) continue;
     update.add_disk_ids(id);
@@ -203,7 +212,8 @@ void GatewaySessions::SendUpdate(GatewaySession& session) {
     }
   }
   for (const SegmentId id : std::exchange(session.changed_segments, {})) {
-    if (session.known_disks.contains(id.disk)) *update.add_segments() = Encode(state.BuildView(id));
+    if (!session.known_disks.contains(id.disk)) continue;
+    *update.add_segments() = context_.SignView(Encode(state.BuildView(id)));
   }
   session.changed_disks.clear();
   session.channel->Notify(request);

@@ -22,6 +22,7 @@ struct GatewaySession {
   std::set<DiskId> known_disks;
   std::set<DiskId> changed_disks;
   std::set<SegmentId> changed_segments;
+  size_t sent_revocation_count = 0;
 };
 
 // Registers gateways and keeps them informed of their disks.
@@ -53,9 +54,11 @@ class GatewaySessions {
 
   void OnSegmentActivated(SegmentId id);
   void OnDiskChanged(const DiskState& disk, const std::set<std::string>& old_gateways);
+  void UpdateAllSessions();
 
  private:
   GatewaySession* MarkChanged(const std::string& gateway, DiskId disk);
+  void ScheduleUpdate(const Key& session_key);
   void SendUpdate(GatewaySession& session);
 
   LeaderContext& context_;

@@ -105,6 +105,11 @@ void Leader::OnStoreChanged(StoreId store) {
   membership_.RequestPlanning();
 }
 
+void Leader::OnCredentialsRevoked() {
+  servers_.UpdateAllSessions();
+  gateways_.UpdateAllSessions();
+}
+
 void Leader::HandleRequest(Channel& channel, const pb::Request& request) {
   Responder responder(channel, request);
   const pb::Role role = channel.GetPeer().role();

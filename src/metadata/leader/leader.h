@@ -26,6 +26,7 @@ class Leader final : private StateObserver {
   void OnDiskDeleting(const DiskState& disk) override;
   void OnSlotMoved(DiskId disk, uint32_t slot) override;
   void OnStoreChanged(StoreId store) override;
+  void OnCredentialsRevoked() override;
 
   Status HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat& heartbeat);
   void HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat);

@@ -153,7 +153,7 @@ Task<> Sealer::SealOwner(Attempt& attempt) {
   const GatewaySession* session = gateways_.FindSession(attempt.view.owner(), attempt.id.disk);
   if (session == nullptr || attempt.evidence.reports.empty()) co_return;
   pb::Request request;
-  *request.mutable_seal_owner()->mutable_view() = attempt.view;
+  *request.mutable_seal_owner()->mutable_view() = context_.SignView(attempt.view);
   request.mutable_seal_owner()->set_epoch(attempt.facts.segment.proposal);
   const CallResult result = co_await session->channel->Call(request, kOwnerTimeout);
   if (!result.ok()) co_return;

@@ -16,12 +16,15 @@ pb::DiskLayers DescribeLayers(const pb::DiskRecord& disk) {
   pb::DiskLayers message;
   message.set_disk(disk.id());
   message.mutable_layers()->set_head(disk.head_layer());
-  std::set<std::string> readers;
   for (const pb::SnapshotRecord& snapshot : disk.snapshots()) {
     message.mutable_layers()->add_snapshots(snapshot.layer());
-    readers.insert(snapshot.attachments().begin(), snapshot.attachments().end());
+    if (!snapshot.is_pending()) message.set_min_write_layer(snapshot.layer() + 1);
+    for (const std::string& gateway : snapshot.attachments()) {
+      pb::SnapshotReader& reader = *message.add_snapshot_readers();
+      reader.set_gateway(gateway);
+      reader.set_layer(snapshot.layer());
+    }
   }
-  message.mutable_snapshot_readers()->Add(readers.begin(), readers.end());
   return message;
 }
 
@@ -74,6 +77,8 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   pb::Command command;
   pb::Command::RegisterStores& registration = *command.mutable_register_stores();
   *registration.mutable_request() = request;
+  if (state.view_key.empty())
+    registration.set_view_key(ViewSigner::GenerateKey(context_.node.loop));
   for (const pb::RegisterServer::Store& store : request.stores()) {
     pb::Boot& witnessed = *registration.add_witnessed();
     const auto id = state.store_ids.find(store.uuid());
@@ -200,6 +205,11 @@ void ServerSessions::OnDiskChanged(const DiskState& disk) {
   }
 }
 
+void ServerSessions::UpdateAllSessions() {
+  for (const auto& [address, session] : sessions_) changed_sessions_.insert(address);
+  update_timer_.StartIfIdle(Duration::zero(), [this] { SendUpdates(); });
+}
+
 void ServerSessions::SendUpdates() {
   for (const std::string& address : std::exchange(changed_sessions_, {})) {
     ServerSession* session = FindSession(address);
@@ -214,6 +224,8 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
   update.set_epoch(state.epoch);
   if (!state.terms.empty()) update.set_term_id(state.terms.back().term_id());
   update.set_is_complete(is_complete);
+  update.set_view_key(state.view_key);
+  context_.AddRevocations(update, session.sent_revocation_count);
   for (const SegmentId id : std::exchange(session.changed_segments, {})) {
     session.changed_disks.insert(id.disk);
     if (state.disks.contains(id.disk)) *update.add_segments() = Encode(state.BuildView(id));

@@ -22,6 +22,7 @@ struct ServerSession {
   bool is_subscribed = false;
   std::set<SegmentId> changed_segments;
   std::set<DiskId> changed_disks;
+  size_t sent_revocation_count = 0;
 };
 
 // Registers storage servers and keeps them informed of the segments that they hold.
@@ -51,6 +52,7 @@ class ServerSessions {
   void OnSegmentActivated(SegmentId id, const SegmentConfig& old_config);
   // The disk's layers have changed, or it is being deleted.
   void OnDiskChanged(const DiskState& disk);
+  void UpdateAllSessions();
 
  private:
   ServerSession* MarkChanged(StoreId store);

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/signalfd.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -50,6 +51,12 @@ class UringLoopImpl final : public UringLoop {
   uint64_t GetRandom() override { return random_generator_(); }
   Ring& GetRing() override { return *ring_; }
   void Stop() override { is_stopping_ = true; }
+
+  uint64_t GetSecretRandom() override {
+    uint64_t bits = 0;
+    PETAL_CHECK(getentropy(&bits, sizeof(bits)) == 0);
+    return bits;
+  }
 
   void Run() override {
     PETAL_CHECK(!is_running_);

@@ -103,7 +103,13 @@ void SimulatedNetwork::StopHost(const std::string& name, bool is_powered) {
 }
 
 SimulatedHost& SimulatedNetwork::GetHost(const std::string& name) {
-  return hosts_.try_emplace(name, SimulatedHost{.name = name}).first->second;
+  const auto [entry, is_new] = hosts_.try_emplace(name, SimulatedHost{.name = name});
+  if (is_new) {
+    const std::string prefix = name.substr(0, name.find('-'));
+    const bool is_node = prefix == "metadata" || prefix == "storage" || prefix == "gateway";
+    entry->second.identity = {is_node ? prefix : "admin", name, hosts_.size()};
+  }
+  return entry->second;
 }
 
 SimulatedNetwork::Link SimulatedNetwork::GetLink(const std::string& source,

@@ -34,6 +34,8 @@ struct NetworkCounters {
 // What the sockets of one host share.
 struct SimulatedHost {
   std::string name;
+  // What its peers see in place of a TLS certificate.
+  Identity identity;
   SimulatedProcess* process = nullptr;  // Null unless running.
   bool is_powered = true;
   std::map<std::string, std::weak_ptr<Network::AcceptCallback>> listeners_by_port;
@@ -48,6 +50,10 @@ class SimulatedNetwork {
 
   NetworkOptions& GetOptions() { return options_; }
   const NetworkCounters& GetCounters() const { return counters_; }
+
+  // By default, a host named ROLE-N has that role, any other host is an administrator, and each has
+  // its own serial. A change applies to later connections.
+  Identity& GetIdentity(const std::string& host) { return GetHost(host).identity; }
 
   // Overrides NetworkOptions::min_latency in one direction.
   void SetLinkLatency(const std::string& source, const std::string& destination, Duration latency);

@@ -29,6 +29,7 @@ class SimulatedProcess final : public EventLoop {
   TimerId StartTimer(Duration delay, Callback callback) override;
   void CancelTimer(TimerId id) override { simulation_.Cancel(id); }
   uint64_t GetRandom() override { return simulation_.GetRandom().DrawBits(); }
+  uint64_t GetSecretRandom() override { return GetRandom(); }
 
   const std::string& GetHost() const { return host_; }
   Simulation& GetSimulation() { return simulation_; }

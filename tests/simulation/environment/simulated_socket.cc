@@ -16,6 +16,7 @@ class SimulatedSocket::SocketStream final : public Stream {
 
   void SetHandler(StreamHandler* handler) override { socket_->handler_ = handler; }
   size_t GetQueuedBytes() const override { return socket_->output_.size(); }
+  const Identity* GetPeerIdentity() const override { return &socket_->peer_->identity_; }
 
   void Write(ByteSpan data) override {
     if (!socket_->is_open_) return;
@@ -41,6 +42,7 @@ std::unique_ptr<Stream> SimulatedSocket::Connect(SimulatedNetwork& network, Simu
     socket.network_ = &network;
     socket.host_ = &host;
     socket.peer_ = &peer;
+    socket.identity_ = host.identity;
     socket.connection_ = connection;
     network.sockets_.push_back(socket.Share());
   };

@@ -54,6 +54,7 @@ class SimulatedSocket {
   SimulatedNetwork* network_ = nullptr;
   SimulatedHost* host_ = nullptr;
   SimulatedSocket* peer_ = nullptr;
+  Identity identity_;
   std::weak_ptr<Connection> connection_;
   StreamHandler* handler_ = nullptr;
   bool is_open_ = false;

@@ -30,7 +30,9 @@ class ChannelLimitsTest : public testing::Test {
     }};
   }
 
-  std::shared_ptr<Channel> Connect() { return Channel::Connect(client, kAddress); }
+  std::shared_ptr<Channel> Connect() {
+    return Channel::Connect(client, pb::ROLE_METADATA, kAddress);
+  }
 
   static pb::Request MakeRequest(size_t size = 0) {
     pb::Request request;

@@ -16,10 +16,14 @@ class ChannelTest : public ::testing::Test, private StreamHandler {
  protected:
   static constexpr const char* kAddress = "server:1";
 
-  void SetUp() override { ASSERT_TRUE(listener_.Listen(kAddress).ok()); }
+  void SetUp() override {
+    simulation_.GetNetwork().GetIdentity("server").role = "storage";
+    simulation_.GetNetwork().GetIdentity("client").role = "gateway";
+    ASSERT_TRUE(listener_.Listen(kAddress).ok());
+  }
 
   Status CallServer(const pb::Request& request) {
-    const auto channel = Channel::Connect(client_, kAddress);
+    const auto channel = Channel::Connect(client_, pb::ROLE_STORAGE, kAddress);
     Status status = absl::UnknownError("no result");
     channel->Call(request, 1s, [&](const CallResult& result) { status = result.status(); });
     simulation_.RunFor(2s);
@@ -72,7 +76,7 @@ class ChannelTest : public ::testing::Test, private StreamHandler {
 TEST_F(ChannelTest, ReassemblesFragmentedFramesInOrder) {
   simulation_.GetNetwork().GetOptions().fragment_probability = 0.9;
   const std::vector<std::string> bodies = {"a", "", std::string(kMiB, 'b'), "cd"};
-  const auto channel = Channel::Connect(client_, kAddress);
+  const auto channel = Channel::Connect(client_, pb::ROLE_STORAGE, kAddress);
   for (const std::string& body : bodies) channel->SendFrame(FrameType::kIoRequest, AsBytes(body));
   simulation_.RunFor(1s);
   EXPECT_TRUE(frames_ == bodies);

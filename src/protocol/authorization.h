@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/status.h"
+#include "protocol/messages.pb.h"
+#include "runtime/identity.h"
+
+namespace petal {
+
+// The role of a credential that may use the NBD exports of the gateway with the same name.
+inline constexpr const char* kNbdClientRole = "nbd-client";
+
+// Returns the name of `role` in credentials, such as "storage".
+std::string GetRoleName(pb::Role role);
+
+// Returns 16 hexadecimal digits.
+std::string FormatSerial(uint64_t serial);
+
+// A storage server or gateway acts only under its credential's name. An administrator may also act
+// as any gateway.
+Status CheckMayActAs(const Identity& credential, pb::Role role, const std::string& name);
+
+// Checks that the holder of `relay` may vouch for one end of a connection to the other end. A
+// metadata server always may, and a storage server only between a gateway and a storage server.
+Status CheckMayRelay(const Identity& relay, pb::Role first_role, pb::Role second_role);
+
+}  // namespace petal

@@ -1,0 +1,79 @@
+#include "runtime/tls/tls_network.h"
+
+#include <deque>
+#include <utility>
+
+#include "runtime/tls/tls_stream.h"
+#include "runtime/uring/ring.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kAdmissionInterval = 1ms;
+constexpr int kAdmissionsPerInterval = 4;
+constexpr size_t kMaxWaitingCount = 16384;
+
+class TlsListener final : public Listener {
+ public:
+  TlsListener(EventLoop& loop, TlsNetwork& network, Network::AcceptCallback on_accept)
+      : network_(network), on_accept_(std::move(on_accept)), timer_(loop) {}
+
+  Status Listen(const std::string& address) {
+    PETAL_ASSIGN_OR_RETURN(
+        listener_, network_.GetTransport().Listen(address, [this](std::unique_ptr<Stream> stream) {
+          if (waiting_.size() >= kMaxWaitingCount) return;
+          // A paused stream without output has no events.
+          stream->SetReadingPaused(true);
+          waiting_.push_back(std::move(stream));
+          AdmitStreams();
+        }));
+    return absl::OkStatus();
+  }
+
+ private:
+  void AdmitStreams() {
+    while (!waiting_.empty() && admitted_count_ < kAdmissionsPerInterval) {
+      std::unique_ptr<Stream> stream = std::move(waiting_.front());
+      waiting_.pop_front();
+      if (stream->IsPeerClosed()) continue;
+      ++admitted_count_;
+      timer_.StartIfIdle(kAdmissionInterval, [this] {
+        admitted_count_ = 0;
+        AdmitStreams();
+      });
+      stream->SetReadingPaused(false);
+      on_accept_(network_.AcceptTls(std::move(stream)));
+    }
+  }
+
+  TlsNetwork& network_;
+  Network::AcceptCallback on_accept_;
+  std::deque<std::unique_ptr<Stream>> waiting_;
+  int admitted_count_ = 0;
+  Timer timer_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+TlsNetwork::TlsNetwork(UringLoop& loop, std::shared_ptr<const TlsContext> context)
+    : loop_(loop), transport_(loop), context_(std::move(context)) {}
+
+StatusOr<std::unique_ptr<Listener>> TlsNetwork::Listen(const std::string& address,
+                                                       AcceptCallback on_accept) {
+  auto listener = std::make_unique<TlsListener>(loop_, *this, std::move(on_accept));
+  PETAL_RETURN_IF_ERROR(listener->Listen(address));
+  return listener;
+}
+
+std::unique_ptr<Stream> TlsNetwork::Connect(const std::string& address) {
+  return std::make_unique<TlsStream>(loop_, loop_.GetRing().GetBufferPool(), *context_,
+                                     TlsStream::Side::kClient, transport_.Connect(address));
+}
+
+std::unique_ptr<Stream> TlsNetwork::AcceptTls(std::unique_ptr<Stream> stream) {
+  return std::make_unique<TlsStream>(loop_, loop_.GetRing().GetBufferPool(), *context_,
+                                     TlsStream::Side::kServer, std::move(stream));
+}
+
+}  // namespace petal

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "runtime/network.h"
+#include "runtime/tls/tls_context.h"
+#include "runtime/uring/uring_network.h"
+
+namespace petal {
+
+// A UringNetwork whose streams are TlsStreams. Streams may outlive it, but listeners may not, and
+// an accept callback must not destroy its listener.
+class TlsNetwork final : public Network {
+ public:
+  TlsNetwork(UringLoop& loop, std::shared_ptr<const TlsContext> context);
+
+  // In a burst of connections, handshakes start a few at a time, so that they do not delay the
+  // loop's other work, and connections that the peer has abandoned meanwhile are dropped.
+  StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                             AcceptCallback on_accept) override;
+  std::unique_ptr<Stream> Connect(const std::string& address) override;
+
+  // The network without TLS, for protocols that negotiate it or do not use it.
+  Network& GetTransport() { return transport_; }
+
+  const Credential& GetCredential() const { return context_->GetCredential(); }
+
+  // Starts the server's side of a handshake on a stream of the transport.
+  std::unique_ptr<Stream> AcceptTls(std::unique_ptr<Stream> stream);
+
+ private:
+  UringLoop& loop_;
+  UringNetwork transport_;
+  std::shared_ptr<const TlsContext> context_;
+};
+
+}  // namespace petal
