@@ -47,8 +47,9 @@ Task<> Scrubber::RunPasses() {
   double credit = 0;
   while (true) {
     co_await Sleep(loop_, interval);
-    const auto pass_cost = static_cast<double>(
-        store_.GetBlocks().GetUsage().used_bytes / kBlockSize + store_.GetReplicaCount());
+    const auto pass_cost =
+        static_cast<double>(DivideRoundingUp(store_.GetBlocks().GetUsage().used_bytes, kBlockSize) +
+                            store_.GetReplicaCount());
     const double rate = pass_cost / ToSeconds(period);
     const double step_cost = std::min<double>(kStepRecordCount, pass_cost);
     const Duration elapsed = loop_.GetTime() - std::exchange(credit_time, loop_.GetTime());
