@@ -12,7 +12,7 @@ namespace petal {
 enum class RepairUrgency : uint8_t {
   kBlocking = 0,    // Requests wait for it.
   kDelta = 1,       // Restores a second copy, and is short.
-  kRedundancy = 2,  // Restores a second copy by copying everything.
+  kRedundancy = 2,  // Restores a second copy and is long.
   kBackground = 3,  // Rebalancing and scrubbing.
 };
 
