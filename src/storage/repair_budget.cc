@@ -6,8 +6,8 @@ namespace petal {
 namespace {
 
 constexpr double kNegligibleLoad = 0.02;
-// A device that is never idle still starts a transfer after this many normal latencies, by urgency.
-constexpr std::array<double, 4> kMaxWaitLatencyCounts = {0, 2, 12, 30};
+// A device that is never idle still starts a transfer after this many normal latencies.
+constexpr double kMaxWaitLatencyCount = 30;
 constexpr double kMinTransferSeconds = 200e-6;
 constexpr double kMaxWaitSeconds = 0.5;
 constexpr double kMinTransferSize = 2;
@@ -37,11 +37,11 @@ Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency) {
   if (urgency == RepairUrgency::kBlocking) co_return nullptr;
   turns_.SetLimit(HasForegroundLoad() ? 1 : kIdleConcurrency);
   Semaphore::Permit permit = co_await turns_.Acquire(GetPriority(urgency));
-  if (!IsIdle()) {
+  if (urgency != RepairUrgency::kDelta && !IsIdle()) {
     const double latency =
         std::max(kMinTransferSeconds, load_.GetMeanLatencySeconds(loop_.GetTime()));
     const std::chrono::duration<double> timeout(
-        std::min(kMaxWaitSeconds, kMaxWaitLatencyCounts[static_cast<int>(urgency)] * latency));
+        std::min(kMaxWaitSeconds, kMaxWaitLatencyCount * latency));
     Future<bool> idle(loop_);
     idle.SetAfter(std::chrono::duration_cast<Duration>(timeout), false);
     on_idle_ = idle.GetSetter();

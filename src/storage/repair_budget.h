@@ -8,7 +8,8 @@
 
 namespace petal {
 
-// From the most to the least urgent. A more urgent transfer waits less for an idle device.
+// From the most to the least urgent. The first two do not wait for an idle device, and the first
+// has no budget at all.
 enum class RepairUrgency : uint8_t {
   kBlocking = 0,    // Requests wait for it.
   kDelta = 1,       // Restores a second copy, and is short.
