@@ -30,7 +30,10 @@ TEST_F(ReadLeaseTest, SealedOwnerLosesTheLeaseThatAnUnsealedReplicaRenews) {
   cluster_.PartitionFromMetadata(*left_);
   simulation_.RunFor(5s);
   right_->Start();
-  ASSERT_OK(cluster_.WaitForMark("metadata.owner_sealed"));
+  // A segment whose owner is not sealed before the split stays unavailable.
+  for (int segment = 0; segment < 2; ++segment) {
+    ASSERT_OK(cluster_.WaitForMark("metadata.owner_sealed"));
+  }
   cluster_.SplitNetwork({&GetGateway(0), left_});
   ASSERT_OK(WaitForState(*right_, "current"));
   ExpectNoReadAfterTakeover();
