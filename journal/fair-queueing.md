@@ -1,0 +1,94 @@
+# Fair queueing between disks
+
+## Problem
+
+A device serves requests in arrival order, and a storage server passed each one on at once. Beside a
+disk at depth 256, a light disk's p99 was 18 to 27 times its idle value; beside 1 MiB sequential
+writes, 20 to 49 times. The target is 2, at no cost to equally busy disks.
+
+Unless noted, figures are from `bench/noisy-neighbor` on 6 servers with rate-limited devices in memory
+(2,000 IOPS, 32 MiB/s) under `chrt -r 1`, on a 32-core machine with a load average of 30 to 100 from
+other work. Those for options are single runs. "Ratio" is the light disk's p99 over its idle p99, and
+"share" is what the heavy load keeps of its rate alone. `docs/fairness.md` has the final figures.
+
+## Design
+
+Reordering a queue in front of the device is useless unless the device's own queue is short, and a
+short queue for everybody would end group commit for the main job. So only a disk with far more
+outstanding work than another active disk is bounded, with a window that follows that other disk's
+latency. Nothing else is queued or copied. A deficit round robin was not built: one window per heavy
+disk in front of a FIFO gives them equal shares already (a unit test shows it at depths 64 and 512).
+
+## What each part gains
+
+| option | load | ratio | share |
+|---|---|---|---|
+| none | `1m` | 31 | 0.99 |
+| window at the server only, so one 256 KiB write at a time | `1m` | 3.4 | 0.92 |
+| and the gateway splits requests to the window, counted in blocks | `1m` | 1.9 | 0.12 |
+| and the window counted in units of 16 KiB (kept) | `1m` | 2.0 | 0.43 |
+| fixed window of 4 | `4k` | 2.9 | 0.61 |
+| fixed window of 2 | `4k` | 1.9 | 0.40 |
+| adaptive window, which settles at 1 | `4k` | 1.15 | 0.35 |
+| and strict priority at a window of 1 (kept) | `4k` | 1.07 | 0.35 |
+
+The second row came from a build whose client was out of date by accident, and showed that the server
+cannot do this alone: a write is one log entry, so only its owner can split it.
+
+The share is low because a write that is committed alone costs two device operations, and because
+the device is idle while the server wakes up, which was slow on this machine.
+
+A light disk that only reads had ratios of 2.2 to 2.9. It waits for one write, which takes twice as
+long as its read, so only idling the device could meet the target. Reads of a disk that also writes
+are compared with idle writes, since those determine its p99.
+
+## Classification
+
+The first rule held each disk's peak demand, and required a factor of 16.
+
+- With eight clusters running at once, the ratio was 14. A pause raised the light disk's demand, the
+  heavy disk lost its class and emptied its queue into the device, and that raised the light disk's
+  demand again. A unit test with a 200 ms pause gave a ratio of 69. A moving average with
+  hysteresis passes it.
+- In a FIFO, demands are proportional to throughputs. A factor of 16 therefore left a disk with a
+  tenth of the requests unprotected. It is now 8.
+
+## Several heavy disks
+
+Eight disks at depth 32, beside a light disk with 50 requests per second:
+
+| smallest window | light p50, ms | light p99, ms | share |
+|---|---|---|---|
+| 1 | 2.9 | 26 | 0.79 |
+| 2 | 4.6 | 14 | 0.91 |
+| 4 | 7.1 | 24 | 0.98 |
+| 8, the number of heavy disks (kept) | 10.2 | 41 | 1.00 |
+
+None meets the target. A real cluster always has some light disk, and one that loses a fifth of its
+capacity at 80% load never drains a backlog, so throughput wins here.
+
+## The idle latency
+
+The first estimate was the mean plus two deviations of requests that had the device to themselves.
+On rate-limited devices it gave ratios of 1.1 to 1.5 in seven runs and 3.1 in one. On real files the
+window stayed at its minimum: the heavy disk kept 8 to 12%, and the light disk's median was below its
+idle one. Tracking the p99 directly gave 16% in one run; a trace showed the window growing only from 4
+to 7 in seven seconds. With accelerating growth, runs gave 5 to 81%. The rate-limited ratios rose to about 1.7.
+All six servers shared one physical disk with other work, so this choice needs a quiet machine to confirm it.
+
+## Cost
+
+Driving the scheduler alone, a request costs 36 to 48 ns with 8 disks, 56 to 73 ns with 100 and 141 to
+183 ns with 3,000. The main job through NBD on devices in memory, alternately without and with it:
+155,000 and 162,000, 95,000 and 106,000, 138,000 and 121,000 IOPS, which is noise.
+
+One disk alone on rate-limited devices gave 14,089 to 14,124 IOPS without, and 14,106 to 14,128 with. In the seconds
+after a light disk left, it was 1 to 6% slower than without fair queueing; the cause was not found.
+
+## Handover
+
+The guess was that stalls of 16 to 160 ms in a rolling restart came from the protocol. They did not.
+In the simulator the longest request of a rolling restart takes 1.8 ms. With devices in memory a stop
+stalled at most 11 ms, against 22 ms in phases without any restart. On real files, phases without a
+restart stalled for 57 to 199 ms and stops for 44 to 166 ms: the shared disk's flushes. A handover puts
+three flushes in sequence (seal, activation, the repeated write), so it needs them under about 15 ms.
