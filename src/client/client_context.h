@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <map>
 #include <string>
 #include <vector>
@@ -15,6 +16,7 @@ namespace petal {
 struct StoreCondition {
   double load = 0;
   bool is_full = false;
+  uint64_t free_bytes = std::numeric_limits<uint64_t>::max();
   // When the request that it answered was sent.
   Time time;
 };
@@ -28,6 +30,8 @@ class ClientContext {
   EventLoop& GetLoop() const { return node_.loop; }
   const Timing& GetTiming() const { return node_.GetTiming(); }
   bool ShiftsReads() const { return shifts_reads_; }
+  // The data of all disks' writes that are issued and not yet durable.
+  uint64_t& GetPendingWriteBytes() { return pending_write_bytes_; }
   HedgePolicy& GetHedgePolicy() { return hedge_policy_; }
   StoreCondition& GetCondition(StoreId store) { return conditions_[store]; }
   // A disk has an entry for as long as it has a session.
@@ -52,6 +56,7 @@ class ClientContext {
   ServerLink::Delegate& delegate_;
   const bool shifts_reads_;
   HedgePolicy hedge_policy_;
+  uint64_t pending_write_bytes_ = 0;
   uint64_t read_count_ = 0;
   std::map<StoreId, StoreCondition> conditions_;
   std::map<DiskId, DiskStatistics> statistics_;

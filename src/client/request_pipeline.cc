@@ -53,7 +53,8 @@ RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& se
       segments_(segments),
       statistics_(statistics),
       geometry_(static_cast<uint32_t>(segments.size())),
-      on_progress_(std::move(on_progress)) {}
+      on_progress_(std::move(on_progress)),
+      space_lock_(context.GetLoop(), 1) {}
 
 Request& RequestPipeline::CreateRequest() {
   if (free_requests_.empty()) return requests_.emplace_back();
@@ -89,7 +90,7 @@ void RequestPipeline::Start(Request& request) {
   }
   if (request.kind == Request::Kind::kRead) return IssueRead(request);
   if (request.kind == Request::Kind::kExtents) return IssueExtentQuery(request);
-  if (request.kind == Request::Kind::kWrite && GetFullReportTime(request.GetBlocks())) {
+  if (request.kind == Request::Kind::kWrite && NeedsSpaceCheck(request)) {
     return tasks_.Spawn(CheckSpace(request));
   }
   ReadEdges(request);
@@ -163,18 +164,34 @@ void RequestPipeline::IssueExtentQuery(Request& request) {
   });
 }
 
-std::optional<Time> RequestPipeline::GetFullReportTime(BlockRange blocks) {
-  std::optional<Time> oldest;
-  geometry_.ForEachStripe(blocks, [&](uint32_t segment, BlockRange, uint64_t) {
-    const std::optional<Time> time = segments_[segment].GetFullReportTime();
-    if (time) oldest = std::min(oldest.value_or(*time), *time);
+bool RequestPipeline::MayExhaustDevice(const Request& request) {
+  bool may_exhaust = false;
+  geometry_.ForEachStripe(request.GetBlocks(), [&](uint32_t segment, BlockRange, uint64_t) {
+    may_exhaust |= segments_[segment].GetSpace().min_free_bytes <
+                   context_.GetPendingWriteBytes() + request.length;
   });
-  return oldest;
+  return may_exhaust;
+}
+
+bool RequestPipeline::NeedsSpaceCheck(const Request& request) {
+  bool needs_check = false;
+  geometry_.ForEachStripe(request.GetBlocks(), [&](uint32_t segment, BlockRange, uint64_t) {
+    const SegmentSpace space = segments_[segment].GetSpace();
+    needs_check |=
+        space.is_full || space.min_free_bytes < context_.GetPendingWriteBytes() + request.length;
+  });
+  return needs_check;
 }
 
 // Lets the write proceed if it only replaces data on the full devices, or if they have room again.
 Task<> RequestPipeline::CheckSpace(Request& request) {
   EventLoop& loop = context_.GetLoop();
+  // A write that has been sent cannot be refused, so near the end of a device they go one by one.
+  Semaphore::Permit lock;
+  if (MayExhaustDevice(request)) lock = co_await space_lock_.Acquire();
+  while (lock && context_.GetPendingWriteBytes() != 0 && MayExhaustDevice(request)) {
+    co_await Sleep(loop, kSpacePollInterval);
+  }
   const Time start_time = loop.GetTime();
   std::vector<std::pair<uint32_t, BlockRange>> parts;
   geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange blocks) {
@@ -183,7 +200,8 @@ Task<> RequestPipeline::CheckSpace(Request& request) {
   for (const auto& part : parts) {
     Segment& segment = segments_[part.first];
     const BlockRange blocks = part.second;
-    if (!segment.GetFullReportTime()) continue;
+    const auto is_refused = [&] { return segment.GetSpace().RefusesAllocation(request.length); };
+    if (!is_refused()) continue;
     Future<StatusOr<uint64_t>> replaceable(loop);
     const auto on_done = [blocks, deliver = replaceable.GetSetter()](const Status& status,
                                                                      ByteSpan payload) {
@@ -201,11 +219,11 @@ Task<> RequestPipeline::CheckSpace(Request& request) {
 
     // A trim or a deletion may have made room since the store's last reply.
     for (int poll_count = 0; poll_count < kMaxSpacePollCount; ++poll_count) {
-      if (segment.GetFullReportTime().value_or(start_time) >= start_time) break;
+      if (!is_refused() || segment.GetSpace().report_time >= start_time) break;
       segment.RenewLease(context_.GetTiming().read_lease);
       co_await Sleep(loop, kSpacePollInterval);
     }
-    if (!segment.GetFullReportTime()) continue;
+    if (!is_refused()) continue;
     MarkCovered("client.no_space");
     request.status =
         absl::ResourceExhaustedError("a device is full; trim or delete data, or add servers");
@@ -248,6 +266,7 @@ void RequestPipeline::MergeEdges(Request& request) {
 void RequestPipeline::IssueWrite(Request& request) {
   request.layer = head_layer_;
   ++head_write_count_;
+  context_.GetPendingWriteBytes() += request.write_data.size();
   const bool is_zero = request.kind == Request::Kind::kZero;
   ForEachEdge(request, [&](uint64_t disk_block, ByteSpan data) {
     const bool is_hole =
@@ -281,6 +300,7 @@ void RequestPipeline::IssueBlocks(Request& request, BlockRange blocks, ByteSpan 
 }
 
 void RequestPipeline::FinishWrite(Request& request) {
+  context_.GetPendingWriteBytes() -= request.write_data.size();
   if (request.layer == head_layer_) {
     --head_write_count_;
     if (IsCutComplete()) return Finish(request);

@@ -8,6 +8,7 @@
 #include "client/range_lock.h"
 #include "client/segment.h"
 #include "protocol/geometry.h"
+#include "runtime/semaphore.h"
 #include "runtime/task.h"
 
 namespace petal {
@@ -50,7 +51,9 @@ class RequestPipeline {
   void IssueRead(Request& request);
   void IssueExtentQuery(Request& request);
   Task<> CheckSpace(Request& request);
-  std::optional<Time> GetFullReportTime(BlockRange blocks);
+  // Returns whether the write and those in flight could fill a device completely.
+  bool MayExhaustDevice(const Request& request);
+  bool NeedsSpaceCheck(const Request& request);
   void ReadEdges(Request& request);
   void MergeEdges(Request& request);
   void IssueWrite(Request& request);
@@ -81,6 +84,8 @@ class RequestPipeline {
   uint64_t head_write_count_ = 0;
   uint64_t older_write_count_ = 0;
   std::vector<Request*> held_writes_;
+  // Held by the write that waits for room.
+  Semaphore space_lock_;
   TaskScope tasks_;
 };
 

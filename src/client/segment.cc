@@ -69,9 +69,10 @@ void Segment::HandleReply(const IoReply& reply, ByteSpan payload) {
 void Segment::ProcessReply(const IoReply& reply, ByteSpan payload) {
   Member* member = write_set_.FindMember(reply.tag);
   const bool grants_lease = member != nullptr && (reply.flags & IoReply::kGrantsLeaseFlag) != 0;
-  if (member != nullptr && reply.tag.GetSendTime() >= member->condition->time) {
+  if (grants_lease && reply.tag.GetSendTime() >= member->condition->time) {
     *member->condition = {.load = static_cast<double>(reply.load) / IoReply::kLoadScale,
                           .is_full = (reply.flags & IoReply::kFullFlag) != 0,
+                          .free_bytes = reply.free_space * IoReply::kFreeSpaceUnit,
                           .time = reply.tag.GetSendTime()};
   }
   if (member != nullptr && reply.result == IoResult::kOk && UsesDevice(reply.tag.operation)) {
@@ -116,13 +117,17 @@ Version Segment::Seal(Epoch epoch) {
   return {GetView().config.generation, write_set_.GetWatermark()};
 }
 
-std::optional<Time> Segment::GetFullReportTime() {
-  std::optional<Time> oldest;
+SegmentSpace Segment::GetSpace() {
+  SegmentSpace space;
   for (const Member& member : write_set_.GetMembers()) {
     const StoreCondition& condition = *member.condition;
-    if (condition.is_full) oldest = std::min(oldest.value_or(condition.time), condition.time);
+    space.is_full = space.is_full || condition.is_full;
+    space.min_free_bytes = std::min(space.min_free_bytes, condition.free_bytes);
+    if (member.entry.IsCurrent())
+      space.max_free_bytes = std::max(space.max_free_bytes, condition.free_bytes);
+    space.report_time = std::min(space.report_time, condition.time);
   }
-  return oldest;
+  return space;
 }
 
 }  // namespace petal

@@ -6,6 +6,21 @@
 
 namespace petal {
 
+// What the stores of a segment's write set last reported.
+struct SegmentSpace {
+  // One of them has passed its soft limit.
+  bool is_full = false;
+  // On the fullest member, and on the emptiest current one.
+  uint64_t min_free_bytes = std::numeric_limits<uint64_t>::max();
+  uint64_t max_free_bytes = 0;
+  // Of the oldest report.
+  Time report_time = Time::max();
+
+  bool RefusesAllocation(uint64_t byte_count) const {
+    return is_full || max_free_bytes < byte_count;
+  }
+};
+
 // One segment of a disk as a gateway uses it. It holds requests through every failure, and retries
 // until they succeed or are aborted. The caller keeps overlapping requests apart.
 class Segment {
@@ -38,8 +53,7 @@ class Segment {
   // Serves no more requests under epochs up to `epoch`, and returns the last acknowledged version.
   Version Seal(Epoch epoch);
 
-  // Returns the oldest report of a member that its store is full; nothing if none is.
-  std::optional<Time> GetFullReportTime();
+  SegmentSpace GetSpace();
 
   void SetChainShare(double left_share) { reader_.GetBalancer().SetChainShare(left_share); }
 

@@ -67,13 +67,16 @@ struct IoReply {
   // kHeavySegmentBlocks outstanding, so that they do not fill a connection that other disks use.
   static constexpr int kBlockLimitShift = 8;
   static constexpr uint32_t kHeavySegmentBlocks = 32;
-  static constexpr uint32_t kLoadScale = 65536;
+  static constexpr uint32_t kLoadScale = 65535;
+  static constexpr uint64_t kFreeSpaceUnit = 64 * kKiB;
 
   IoTag tag;
   IoResult result = IoResult::kOk;
   uint16_t flags = 0;
   // The store's recent load, from 0 to kLoadScale.
-  uint32_t load = 0;
+  uint16_t load = 0;
+  // In kFreeSpaceUnit. The maximum value means at least that much.
+  uint16_t free_space = 0;
 };
 
 struct IoExtent {

@@ -56,7 +56,12 @@ void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payl
   if (store != nullptr) {
     if (store->IsPastSoftLimit()) reply.flags |= IoReply::kFullFlag;
     const double load = store->GetLoadMeter().GetLoad(store->GetContext().node.loop.GetTime());
-    reply.load = static_cast<uint32_t>(load * IoReply::kLoadScale);
+    reply.load = static_cast<uint16_t>(load * IoReply::kLoadScale);
+    const StoreUsage usage = store->GetBlocks().GetUsage();
+    const uint64_t free_bytes =
+        usage.capacity_bytes - std::min(usage.used_bytes, usage.capacity_bytes);
+    reply.free_space = static_cast<uint16_t>(std::min<uint64_t>(
+        free_bytes / IoReply::kFreeSpaceUnit, std::numeric_limits<uint16_t>::max()));
   }
   channel.SendFrame(FrameType::kIoReply, GetStructBytes(reply), payload);
 }

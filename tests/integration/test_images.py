@@ -159,3 +159,11 @@ def test_deleting_a_disk_returns_its_space(new_cluster, tmp_path):
                    "both copies are counted")
         new_cluster.run("disk", "delete", "vm")
         wait_until(lambda: new_cluster.run_json("status")["used_bytes"] == 0, "the space is free")
+
+
+def test_import_into_a_full_cluster_fails_instead_of_waiting(new_cluster, tmp_path):
+    new_cluster.create("--device-size", "64M", server_count=2)
+    source = tmp_path / "source.raw"
+    source.write_bytes(DATA * 40)
+    assert "a device is full" in new_cluster.get_error("disk", "import", source, "vm")
+    assert list_disk_names(new_cluster) == []
