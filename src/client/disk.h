@@ -22,8 +22,8 @@ struct DiskExtent {
 // An attached disk or snapshot, used from one event loop.
 //
 // Offsets and lengths are in bytes and need no alignment; a length is never 0. Requests that
-// overlap take effect in the order of the calls. A buffer must stay valid until its callback runs.
-// Callbacks come from the event loop, never from inside a method.
+// overlap take effect in the order of the calls, unless both only read. A buffer must stay valid
+// until its callback runs. Callbacks come from the event loop, never from inside a method.
 //
 // Requests wait through failures of the cluster. They fail only with
 //   OutOfRange:        the range exceeds GetSize();

@@ -10,6 +10,12 @@ namespace {
 
 constexpr Duration kSpacePollInterval = 2ms;
 constexpr int kMaxSpacePollCount = 250;
+constexpr uint64_t kSpaceSafetyFactor = 4;
+
+// Returns whether other gateways could have used up the free space since it was reported.
+bool IsOutdated(const SegmentSpace& space, Time now) {
+  return space.min_free_bytes < 16 * kMiB && now - space.report_time > 20ms;
+}
 
 // The part of the byte range of `request` that lies in `blocks`.
 struct Overlap {
@@ -165,22 +171,24 @@ void RequestPipeline::IssueExtentQuery(Request& request) {
 }
 
 bool RequestPipeline::MayExhaustDevice(const Request& request) {
+  // Other gateways write to the same devices.
+  const uint64_t needed_bytes =
+      kSpaceSafetyFactor * (context_.GetPendingWriteBytes() + request.length);
   bool may_exhaust = false;
   geometry_.ForEachStripe(request.GetBlocks(), [&](uint32_t segment, BlockRange, uint64_t) {
-    may_exhaust |= segments_[segment].GetSpace().min_free_bytes <
-                   context_.GetPendingWriteBytes() + request.length;
+    may_exhaust |= segments_[segment].GetSpace().min_free_bytes < needed_bytes;
   });
   return may_exhaust;
 }
 
 bool RequestPipeline::NeedsSpaceCheck(const Request& request) {
+  const Time now = context_.GetLoop().GetTime();
   bool needs_check = false;
   geometry_.ForEachStripe(request.GetBlocks(), [&](uint32_t segment, BlockRange, uint64_t) {
     const SegmentSpace space = segments_[segment].GetSpace();
-    needs_check |=
-        space.is_full || space.min_free_bytes < context_.GetPendingWriteBytes() + request.length;
+    needs_check |= space.is_full || IsOutdated(space, now);
   });
-  return needs_check;
+  return needs_check || MayExhaustDevice(request);
 }
 
 // Lets the write proceed if it only replaces data on the full devices, or if they have room again.
@@ -201,6 +209,14 @@ Task<> RequestPipeline::CheckSpace(Request& request) {
     Segment& segment = segments_[part.first];
     const BlockRange blocks = part.second;
     const auto is_refused = [&] { return segment.GetSpace().RefusesAllocation(request.length); };
+    // A trim, a deletion or another gateway may have changed the space since the last reply.
+    for (int poll_count = 0; poll_count < kMaxSpacePollCount; ++poll_count) {
+      const SegmentSpace space = segment.GetSpace();
+      if (space.report_time >= start_time || !(is_refused() || IsOutdated(space, start_time)))
+        break;
+      segment.RenewLease(context_.GetTiming().read_lease);
+      co_await Sleep(loop, kSpacePollInterval);
+    }
     if (!is_refused()) continue;
     Future<StatusOr<uint64_t>> replaceable(loop);
     const auto on_done = [blocks, deliver = replaceable.GetSetter()](const Status& status,
@@ -216,14 +232,6 @@ Task<> RequestPipeline::CheckSpace(Request& request) {
     request.status = replaceable_count.status();
     if (!request.status.ok()) break;
     if (*replaceable_count == blocks.GetCount()) continue;
-
-    // A trim or a deletion may have made room since the store's last reply.
-    for (int poll_count = 0; poll_count < kMaxSpacePollCount; ++poll_count) {
-      if (!is_refused() || segment.GetSpace().report_time >= start_time) break;
-      segment.RenewLease(context_.GetTiming().read_lease);
-      co_await Sleep(loop, kSpacePollInterval);
-    }
-    if (!is_refused()) continue;
     MarkCovered("client.no_space");
     request.status =
         absl::ResourceExhaustedError("a device is full; trim or delete data, or add servers");

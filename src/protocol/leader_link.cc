@@ -35,6 +35,11 @@ void LeaderLink::SendUrgent(pb::Request request) {
   channel_->Call(std::move(request), urgent_timeout_, on_done);
 }
 
+void LeaderLink::RegisterAgain() {
+  if (channel_) channel_->Close(absl::UnavailableError("the registration has changed"));
+  RequestHeartbeat();
+}
+
 void LeaderLink::FollowLeader(const std::string& address) {
   finder_.AddAddress(address);
   if (channel_ && finder_.GetLeaderAddress() != address) {

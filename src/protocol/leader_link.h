@@ -43,6 +43,9 @@ class LeaderLink {
   // Sends a request that the leader answers at once, and looks for a new leader if it does not.
   void SendUrgent(pb::Request request);
 
+  // Ends the present session, because what the node registers has changed.
+  void RegisterAgain();
+
   // Connects to the leader at `address`, unless it already is.
   void FollowLeader(const std::string& address);
 

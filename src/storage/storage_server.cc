@@ -51,21 +51,22 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   }
 
  private:
+  // A registered boot must be on the device, or the next one would look like a rollback.
+  Task<> FinishBoot(LocalStore& store) {
+    const Status status = co_await store.WaitDurable();
+    store.CheckHealth();
+    --booting_count_;
+    if (!status.ok()) co_return;
+    booted_stores_.push_back(&store);
+    leader_.RegisterAgain();
+  }
+
   Task<> Run() {
-    // A registered boot must be on the device, or the next one would look like a rollback.
-    std::vector<Future<Status>> boots;
-    for (const auto& store : stores_.GetStores()) {
-      boots.push_back(store->WaitDurable());
-      boots.back().SetAfter(5 * node_.GetTiming().device_timeout,
-                            absl::UnavailableError("timeout"));
-    }
-    for (size_t i = 0; i < boots.size(); ++i) {
-      Future<Status>& boot = boots[i];
-      const Status status = co_await boot;
-      LocalStore* store = stores_.GetStores()[i].get();
-      store->CheckHealth();
-      if (status.ok()) booted_stores_.push_back(store);
-    }
+    booting_count_ = stores_.GetStores().size();
+    for (const auto& store : stores_.GetStores()) tasks_.Spawn(FinishBoot(*store));
+    // A device that hangs joins later, if it recovers.
+    const Time deadline = node_.loop.GetTime() + node_.GetTiming().device_timeout;
+    while (booting_count_ != 0 && node_.loop.GetTime() < deadline) co_await Sleep(node_.loop, 1ms);
     leader_.Start();
 
     Time sweep_time = node_.loop.GetTime() + kSweepInterval;
@@ -254,6 +255,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   PeerPool peers_;
   StorageContext context_;
   StoreSet stores_;
+  size_t booting_count_ = 0;
   std::vector<LocalStore*> booted_stores_;
   ChannelListener listener_;
   LeaderLink leader_;

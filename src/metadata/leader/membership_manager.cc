@@ -75,8 +75,7 @@ Task<> MembershipManager::UpdateExpulsions() {
     const ServerId server = store.record.server();
     if (health.liveness == Liveness::kUp) up_servers.insert(server);
     if (store.record.is_expelled()) {
-      if (monitor_.GetFacts(id).MayJoin() && !health.is_waiting_to_rejoin &&
-          !store.record.is_replaced())
+      if (monitor_.GetFacts(id).MayJoin() && !store.record.is_replaced())
         returned[server].push_back(id);
     } else if (health.liveness == Liveness::kDown) {
       down_servers.insert(server);

@@ -52,7 +52,11 @@ void Reconciler::MarkStore(StoreId store) {
   if (state == nullptr) return;
   const bool is_down = !monitor_.GetFacts(store).MayJoin();
   for (const SegmentId id : state->segments) {
-    if (const auto notes = notes_.find(id); notes != notes_.end()) notes->second.retry_time = {};
+    if (const auto notes = notes_.find(id); notes != notes_.end()) {
+      notes->second.retry_time = {};
+      // A store that it avoided may now be its only second copy, and gets another chance.
+      if (monitor_.IsDown(store)) notes->second.avoided.clear();
+    }
     if (is_down || !context_.state.IsSettled(id)) MarkSegment(id);
   }
   // It may be the home or the only possible spare of a segment that does not name it.

@@ -136,7 +136,9 @@ Status ServerSessions::Subscribe(Channel& channel, Epoch known_epoch) {
   const bool is_complete =
       known_epoch == 0 ||
       std::any_of(session->stores.begin(), session->stores.end(), [&](StoreId id) {
-        return !state.stores.contains(id) || state.stores.at(id).removal_epoch > known_epoch;
+        return !state.stores.contains(id) ||
+               std::max(state.stores.at(id).removal_epoch,
+                        state.stores.at(id).record.incarnation()) > known_epoch;
       });
   if (is_complete) known_epoch = 0;
   for (const StoreId store : session->stores) {

@@ -61,11 +61,15 @@ class Search {
       return;
     }
     if (operations_[target].is_indeterminate) configurations_.insert(start);
-    std::set<uint32_t> blocked_sessions;
+    // Whether a session's earlier operations that have yet to take effect include a write.
+    std::map<uint32_t, bool> has_earlier_write;
     for (const size_t index : pending_) {
       const BlockOperation& operation = operations_[index];
       if (start.linearized.contains(index)) continue;
-      if (!blocked_sessions.insert(operation.session_id).second) continue;
+      const bool is_write = operation.observations.empty();
+      const auto [earlier, is_first] = has_earlier_write.try_emplace(operation.session_id, false);
+      earlier->second = earlier->second || is_write;
+      if (!is_first && earlier->second) continue;
       Configuration next = start;
       next.linearized.insert(index);
       if (operation.is_indeterminate) Explore(next, target, visited);

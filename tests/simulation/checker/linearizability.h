@@ -24,7 +24,7 @@ struct Observation {
 // One request's access to one block. Ticks order all invocations and completions of a history.
 struct BlockOperation {
   RequestId request_id = 0;
-  // Operations of one session take effect in the order of their invocations.
+  // Operations of one session take effect in the order of their invocations, unless both are reads.
   uint32_t session_id = 0;
   uint64_t begin_tick = 0;
   uint64_t end_tick = 0;

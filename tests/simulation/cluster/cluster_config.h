@@ -16,7 +16,9 @@ struct ClusterConfig {
   size_t max_drive_count = 1;
   uint64_t drive_size = 64 * kMiB;
   uint64_t first_drive_size = 0;  // For the drives of storage-0; 0 selects drive_size.
-  size_t rack_count = 0;          // 0 leaves the racks unknown.
+  // Two copies need space, so when status keeps asking for servers, the operator adds one.
+  bool grows_when_full = false;
+  size_t rack_count = 0;  // 0 leaves the racks unknown.
   ClusterOptions cluster;
   paxos::LogOptions log;
   StorageOptions storage;

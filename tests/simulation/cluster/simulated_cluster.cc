@@ -146,16 +146,31 @@ Status SimulatedCluster::WaitUntilHealthy(Duration timeout) {
   // The leader learns of a fault through heartbeats, so one answer may predate it.
   const Duration poll_interval = config_.cluster.timing.heartbeat_interval + 100ms;
   const Duration deadline = simulation_.GetElapsedTime() + timeout;
+  Duration growth_time = simulation_.GetElapsedTime() + kFullClusterTimeout;
   for (bool was_healthy = false;; simulation_.RunFor(poll_interval)) {
     PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, CallAdmin("get_status", "", timeout));
     const bool is_healthy = IsHealthy(response.status());
     if (is_healthy && was_healthy) return absl::OkStatus();
     was_healthy = is_healthy;
+    if (config_.grows_when_full && simulation_.GetElapsedTime() > growth_time && HasFullDevice()) {
+      MarkCovered("operator: added a server to a full cluster");
+      AddStorageNode();
+      growth_time = simulation_.GetElapsedTime() + kFullClusterTimeout;
+    }
     if (simulation_.GetElapsedTime() > deadline) {
       return absl::DeadlineExceededError(fmt::format(
           "not healthy after {} s: {}", ToSeconds(timeout), response.status().ShortDebugString()));
     }
   }
+}
+
+bool SimulatedCluster::HasFullDevice() {
+  const auto listing = CallAdmin("list_servers").value_or(pb::AdminResponse());
+  return std::ranges::any_of(listing.servers(), [](const pb::ServerInfo& server) {
+    return std::ranges::any_of(server.devices(), [](const pb::DeviceInfo& device) {
+      return device.state() == "up" && device.used_bytes() * 100 >= device.capacity_bytes() * 94;
+    });
+  });
 }
 
 Status SimulatedCluster::CheckSafety() {

@@ -76,6 +76,10 @@ class SimulatedCluster {
   Status CheckSafety();
 
  private:
+  static constexpr Duration kFullClusterTimeout = 2min;
+
+  // Returns whether a device is too full for repair to copy to it.
+  bool HasFullDevice();
   bool IsHealthy(const pb::ClusterStatus& status) const;
 
   Simulation& simulation_;

@@ -19,6 +19,7 @@ RunConfig RunConfig::Draw(Random& random) {
   if (config.has_small_drives) {
     cluster.storage_count = random.DrawOneOf({2, 2, 2, 3, 4});
     cluster.max_drive_count = 1;
+    cluster.grows_when_full = true;
     cluster.drive_size = random.DrawOneOf({8, 16, 16}) * kMiB;
     if (cluster.storage_count == 2 && cluster.drive_size > 8 * kMiB) {
       // In further episodes, the larger drive alone could take more than the other can ever copy.
