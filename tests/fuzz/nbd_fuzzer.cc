@@ -4,6 +4,7 @@
 
 #include "fuzz/driver.h"
 #include "gateway/nbd_server.h"
+#include "simulation/environment/simulated_network.h"
 #include "simulation/environment/simulated_process.h"
 #include "support/memory_disk.h"
 #include "support/nbd_encoding.h"
@@ -81,6 +82,11 @@ void RunInput(ByteSpan input) {
   client->SetReadingPaused((options & kIgnoresReplies) != 0);
   client->Write(input.subspan(1));
   simulation.RunFor((options & kClosesEarly) != 0 ? 1ms : 2s);
+  // Unlike a real socket, a simulated one that is paused does not report a failed send, so the
+  // window must not hold the server's output back.
+  simulation.GetNetwork().GetOptions().window_size = kGiB;
+  client->SetReadingPaused(false);
+  simulation.RunFor(0ms);
   client.reset();
   disk.SetStalled(false);
   simulation.RunFor(1min);
