@@ -5,7 +5,8 @@ install(TARGETS petal)
 install(FILES petal.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions
         RENAME petal)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME petal.conf)
-install(DIRECTORY config DESTINATION ${CMAKE_INSTALL_DATADIR}/petal)
+install(DIRECTORY config monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/petal
+        PATTERN "*-test.yml" EXCLUDE)
 install(DIRECTORY ../docs/ TYPE DOC)
 install(FILES ../CHANGELOG.md debian/copyright TYPE DOC)
 

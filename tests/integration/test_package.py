@@ -83,6 +83,7 @@ def test_debian_package(public_directory):
     run_checked("lintian", "--allow-root", "--fail-on", "error", package)
     run_checked("dpkg", "--extract", package, public_directory / "root")
     prefix = public_directory / "root/usr"
+    assert sorted(os.listdir(prefix / "share/petal/monitoring")) == ["alerts.yml", "dashboard.json"]
     verify_units(prefix, "/usr")
     run_main_job(prefix / "bin/petal", public_directory)
 
