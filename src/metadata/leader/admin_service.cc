@@ -237,12 +237,31 @@ Task<Status> AdminService::Recover(const pb::AdminRequest& request) {
         fmt::format("disk \"{}\" has a usable copy of every segment; nothing was changed", name));
   }
   PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
+  PETAL_CO_RETURN_IF_ERROR(co_await ExpelLostHomes(name));
   const auto check = [](const DiskState& present) {
     if (present.IsHandedOver()) return absl::OkStatus();
-    return absl::UnavailableError(
-        "a segment has no server to continue on; remove the lost servers");
+    return absl::UnavailableError("a segment has no server to continue on; add a server");
   };
   co_return co_await WaitForDisk(name, check);
+}
+
+// A segment whose two ring slots are both down can continue only after they have moved.
+Task<Status> AdminService::ExpelLostHomes(std::string disk_name) {
+  const GlobalState& state = context_.state;
+  const Semaphore::Permit lock = co_await membership_.GetPlacementLock().Acquire();
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, disk_name));
+  std::set<StoreId> stores;
+  for (uint32_t index = 0; index < disk->segments.size(); ++index) {
+    const std::array<StoreId, 2> homes = state.GetHomes({disk->record.id(), index});
+    if (!monitor_.IsDown(homes[0]) || !monitor_.IsDown(homes[1])) continue;
+    for (const StoreId store : homes) {
+      if (!state.stores.at(store).record.is_expelled()) stores.insert(store);
+    }
+  }
+  if (stores.empty()) co_return absl::OkStatus();
+  const std::vector<StoreId> store_list(stores.begin(), stores.end());
+  std::string event = fmt::format("expelled {} devices to recover {}", stores.size(), disk_name);
+  co_return co_await membership_.SetExpelled(store_list, true, std::move(event));
 }
 
 Task<Status> AdminService::Drain(const pb::AdminRequest& request) {

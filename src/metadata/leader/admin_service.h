@@ -35,6 +35,7 @@ class AdminService {
   Task<Status> Detach(const pb::AdminRequest& request);
   Task<Status> CreateSnapshot(const pb::AdminRequest& request);
   Task<Status> Recover(const pb::AdminRequest& request);
+  Task<Status> ExpelLostHomes(std::string disk_name);
   Task<Status> Drain(const pb::AdminRequest& request);
   Task<Status> RemoveServer(const pb::AdminRequest& request);
   Status CheckGatewayConnected(const std::string& gateway, DiskId disk);
