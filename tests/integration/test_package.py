@@ -119,7 +119,7 @@ def test_completion_offers_every_command():
         expected = re.search(r"expected a command \((.*?)\)", error)[1].split(", ")
         assert sorted(list_completions(*group, "")) == sorted(expected)
         if not group:
-            groups += [(name,) for name in ("cluster", "disk", "server", "snapshot")]
+            groups += [(name,) for name in ("cluster", "credential", "disk", "server", "snapshot")]
     assert list_completions("--json", "disk", "create", "vm", "--s") == ["--size", "--slots"]
     assert list_completions("storage", "") == ["format"]
     assert list_completions("status", "--j") == ["--json"]

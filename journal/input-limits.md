@@ -1,0 +1,45 @@
+# Bad input: fuzzers and limits
+
+## Problem
+
+Gateways, NBD clients and administrators must not be able to crash a daemon, exhaust its memory or
+stall another disk, and a damaged device must not crash its server.
+
+## How to fuzz the cluster protocol
+
+| option | result |
+|---|---|
+| Raw bytes into one handler | Not built: each handler needs a registered session and a matching epoch first. |
+| Changing frames between real nodes | Not built: it cannot tell a lying gateway from a lying server, and only the first must be harmless. |
+| One node of a simulated cluster replaced by a peer that generates messages by reflection | Chosen. It starts from messages that it has received, so epochs and identifiers are mostly valid. |
+
+The cost is speed: 1 to 2 inputs a second, of up to 400 frames each, at a load average of 60 to 90 on
+32 cores. In a profile, libFuzzer's comparison tracing took 28% of the samples. Without it, and with a
+byte loop removed from the simulated drive's reads, the rates went from 837 to 2,025 inputs a second
+(NBD), 44 to 421 (block store) and 15 to 59 (Paxos); the machine's load differed between the runs.
+
+The block store's fuzzer replaces the checksum function by a constant at link time. Recomputing the
+chained checksums would have repeated the format in the fuzzer.
+
+## What was found, and by what
+
+| defect | found by |
+|---|---|
+| A gateway allocated as many segments as a disk view named. | `metadata_peer`, within 8 inputs |
+| A gateway's frames made another gateway's disk unavailable. | `gateway_peer`, after 320 inputs |
+| Responses to a peer that never reads, its pending requests and its connections had no limit. | review |
+| A snapshot or command with a wrong reference threw, aborted or allocated without bound. | review, while writing `global_state` |
+| A complete map update could exceed the 32 MiB frame, and an evacuation the 2 MiB command. Both would have been retried forever. | review |
+| 16 connections with 256 one-byte reads each stalled another disk for 0.7 s in one run and 16 s in the next. | `test_nbd_isolation.py` |
+
+The last was a wrong guess: the NBD limits bounded memory, and that was assumed to bound work. The
+client's range lock and read list are linear in the requests of one disk, so 4,096 of them kept the
+gateway's thread busy. With 256 for each disk, plus 32 for each connection, the longest stall was 0.06,
+0.12 and 0.23 s in three runs at a load average of 63; without a bad client it was 0.01 to 0.97 s. The
+gateway's peak memory grew by 12 to 57 MiB over the four kinds of bad client.
+
+## Large map updates
+
+Splitting an update into several frames needs a rule for a subscriber that has applied half of one.
+Raising the frame limit for servers only, to 256 MiB, and limiting a cluster to 2^20 slots needs none.
+Gateways and administrators, which are less trusted, got lower limits than before.
