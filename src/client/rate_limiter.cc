@@ -22,7 +22,7 @@ double RateLimiter::TokenBucket::GetWaitSeconds(double cost) const {
 
 void RateLimiter::SetLimits(const pb::DiskLimits& limits) {
   RefillBuckets();
-  const double burst_seconds = ToSeconds(std::chrono::milliseconds(limits.burst_ms()));
+  const double burst_seconds = static_cast<double>(limits.burst_ms()) / std::milli::den;
   operations_.Configure(static_cast<double>(limits.iops()), burst_seconds);
   bytes_.Configure(static_cast<double>(limits.bytes_per_second()), burst_seconds);
   has_limit_ = limits.iops() != 0 || limits.bytes_per_second() != 0;
