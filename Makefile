@@ -6,7 +6,8 @@
 #   make package the Debian package, in build/
 #   make install install under PREFIX, which is /usr/local by default
 #   make test    every test, also under ASan and UBSan, a short run of each fuzzer, and make lint
-#   make lint    clang-format, clang-tidy, flake8, mypy and shellcheck
+#   make lint    clang-format, clang-tidy, flake8, mypy and shellcheck; FILES="A B" or
+#                SINCE=COMMIT limits them to those files or to the files changed since COMMIT
 
 # One job per core, and per 1.5 GiB of available memory.
 JOBS ?= $(shell awk -v cores="$$(nproc)" '/^MemAvailable:/ { jobs = int($$2 / 1572864); \
@@ -18,11 +19,14 @@ CLUSTER_DIRECTORY ?= .cluster
 CLUSTER_OPTIONS ?= --servers 4 --device-size 16G
 
 PETAL = build/petal --config "$(CLUSTER_DIRECTORY)/petal.toml"
+CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
+PYTEST = /usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) tests
 OPTIONAL_TOOLS = $(if $(shell command -v ccache),-DCMAKE_CXX_COMPILER_LAUNCHER=ccache) \
 	$(if $(shell command -v mold),-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold)
 
 .PHONY: build package install run stop test test-release test-sanitize test-fuzz lint \
-	configure-tests build-packages test-packages
+	build-release build-sanitize build-fuzz unit-release unit-sanitize integration-release \
+	integration-sanitize generated-headers configure-tests build-packages test-packages
 .NOTPARALLEL:
 
 build: build/build.ninja
@@ -43,30 +47,45 @@ run: build
 stop:
 	@build/petal cluster down --dir "$(CLUSTER_DIRECTORY)"
 
-test: test-release test-sanitize test-fuzz lint
+test: test-packages
+	@tests/run-stages
 
-# Builds the directory $(1), and runs the unit tests, the simulator and the integration tests.
-define run_tests
-	cmake --build $(1) --parallel $(JOBS)
-	ctest --test-dir $(1) --parallel $(JOBS) --output-on-failure --no-tests=error
-	PETAL_BINARY=$(1)/petal /usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) tests
-endef
+build-release: configure-tests
+	cmake --build build --parallel $(JOBS)
 
-test-release: configure-tests
-	$(call run_tests,build)
-
-test-sanitize: test-packages
+build-sanitize: test-packages
 	cmake -S . -B build-sanitize -G Ninja -DPETAL_SANITIZE=ON $(OPTIONAL_TOOLS)
-	$(call run_tests,build-sanitize)
+	cmake --build build-sanitize --parallel $(JOBS)
 
-test-fuzz: test-packages
+build-fuzz: test-packages
 	cmake -S . -B build-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++-16 -DPETAL_FUZZ=ON $(OPTIONAL_TOOLS)
 	cmake --build build-fuzz --parallel $(JOBS) --target fuzzers
-	rm -rf build-fuzz/tests/fuzz/corpus
-	ctest --test-dir build-fuzz/tests/fuzz --parallel $(JOBS) --output-on-failure --no-tests=error
 
-lint: configure-tests
-	.ci/lint $(JOBS)
+# test-VARIANT is the unit tests, the simulator and the integration tests of one build.
+test-release: unit-release integration-release
+test-sanitize: unit-sanitize integration-sanitize
+
+unit-release: build-release
+	$(CTEST) --test-dir build
+
+unit-sanitize: build-sanitize
+	$(CTEST) --test-dir build-sanitize
+
+integration-release: build-release
+	PETAL_BINARY=build/petal $(PYTEST)
+
+integration-sanitize: build-sanitize
+	PETAL_BINARY=build-sanitize/petal $(PYTEST)
+
+test-fuzz: build-fuzz
+	rm -rf build-fuzz/tests/fuzz/corpus
+	$(CTEST) --test-dir build-fuzz/tests/fuzz
+
+lint: generated-headers
+	.ci/lint $(JOBS) $(if $(SINCE),--since $(SINCE),$(FILES))
+
+generated-headers: configure-tests
+	ninja -C build -t targets all | sed -n 's/^\(generated\/.*\.pb\.h\):.*/\1/p' | xargs ninja -C build
 
 configure-tests: test-packages build/build.ninja
 	cmake -S . -B build -DPETAL_BUILD_TESTS=ON

@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import Mapping, Sequence
 
-from matplotlib.figure import Figure  # type: ignore[import]
+from matplotlib.figure import Figure
 
 from harness.reports import Interval
 
