@@ -148,7 +148,8 @@ void FuzzedPeer::HandleFrame(Channel& channel, FrameType type, ByteSpan body) {
     const auto request = LoadStruct<IoRequest>(body);
     IoReply reply{request.tag, static_cast<IoResult>(generator_.DrawNear(0)),
                   static_cast<uint16_t>(generator_.DrawNear(IoReply::kGrantsLeaseFlag)),
-                  static_cast<uint32_t>(generator_.DrawNumber())};
+                  static_cast<uint16_t>(generator_.DrawNumber()),
+                  static_cast<uint16_t>(generator_.DrawNumber())};
     reply.tag.operation =
         static_cast<IoOperation>(generator_.DrawNear(static_cast<uint32_t>(reply.tag.operation)));
     reply.tag.sequence = generator_.DrawNear(reply.tag.sequence);
