@@ -111,8 +111,9 @@ void StoreMonitor::BypassSlowStores() {
   std::erase_if(slow_server_times_,
                 [&](const auto& entry) { return now - entry.second > kSharedCauseTime; });
   // Devices that slow down together share a cause, which a bypass would not remove.
+  const size_t server_count = state.servers.size();
   const bool has_shared_cause =
-      slow_server_times_.size() > std::max<size_t>(1, state.servers.size() / 20);
+      slow_server_times_.size() > std::max<size_t>(server_count < 8 ? 1 : 2, server_count / 20);
   for (const StoreId store : slow_stores_) {
     StoreHealth& health = stores_.at(store);
     if (health.liveness != Liveness::kUp) continue;

@@ -1,0 +1,123 @@
+#include <absl/strings/match.h>
+
+#include "simulation/scenarios/closed_loop.h"
+
+namespace petal {
+namespace {
+
+// Twelve servers in three racks. Server i is in rack i % 3.
+class FailureDetectionTest : public Scenario {
+ protected:
+  FailureDetectionTest()
+      : Scenario({.storage_count = 12,
+                  .rack_count = 3,
+                  .cluster = {.timing = {.expulsion_timeout = 20s}}},
+                 /*slot_count=*/12) {}
+
+  pb::ClusterStatus GetClusterStatus() { return cluster_.CallAdmin("get_status")->status(); }
+
+  int64_t CountEvents(const std::string& text) {
+    const auto response = cluster_.CallAdmin("list_events");
+    return std::ranges::count_if(response->events(), [&](const pb::Event& event) {
+      return absl::StrContains(event.text(), text);
+    });
+  }
+
+  // Returns a server that holds the first segment.
+  StorageNode& GetFirstHome() {
+    const auto response = cluster_.CallAdmin("show_disk", "name: 'disk'");
+    const std::string& name = response->disks(0).segments(0).replicas(0).server();
+    return *std::ranges::find(cluster_.GetStorageNodes(), name, &StorageNode::GetName);
+  }
+
+  ClosedLoop StartLoad() { return {simulation_, cluster_, "disk", 4, kBlockSize, kDiskSize}; }
+};
+
+TEST_F(FailureDetectionTest, LostRackLeavesTheDiskAvailableAndStartsNoRemirroring) {
+  for (size_t index = 0; index < 12; index += 3) GetStorage(index).PowerOff();
+  ASSERT_OK(WriteDisk());
+  simulation_.RunFor(1min);
+  ASSERT_OK(ReadDisk());
+  EXPECT_EQ(GetClusterStatus().health(), "degraded");
+  EXPECT_EQ(GetClusterStatus().repair_bytes_total(), 0);
+  EXPECT_FALSE(HasReached("metadata.expel"));
+}
+
+TEST_F(FailureDetectionTest, SingleLostServerIsExpelledAndRemirrored) {
+  GetFirstHome().PowerOff();
+  ASSERT_OK(cluster_.WaitForMark("metadata.expel"));
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  EXPECT_GT(GetClusterStatus().repair_bytes_total(), 0);
+}
+
+TEST_F(FailureDetectionTest, BadLinkToTheLeaderDemotesNoServer) {
+  const std::string server = GetFirstHome().GetName();
+  const std::string leader = cluster_.FindLeader()->GetName();
+  // As with heavy packet loss, each direction delivers nothing for seconds at a time.
+  for (int round = 0; round < 20; ++round) {
+    round % 2 == 0 ? network_.BlockLink(server, leader) : network_.BlockLink(leader, server);
+    simulation_.RunFor(round * 300ms);
+    ASSERT_OK(WriteDisk());
+    network_.Heal();
+    simulation_.RunFor(100ms);
+  }
+  EXPECT_EQ(CountEvents(" is down"), 0);
+}
+
+TEST_F(FailureDetectionTest, PausedLeaderDemotesNoServer) {
+  for (const Duration pause : {100ms, 300ms, 600ms, 2000ms, 5000ms}) {
+    MetadataNode& leader = *cluster_.FindLeader();
+    leader.Pause();
+    ASSERT_OK(WriteDisk());
+    simulation_.RunFor(pause);
+    leader.Start();
+    simulation_.RunFor(2s);
+  }
+  EXPECT_EQ(CountEvents(" is down"), 0);
+}
+
+TEST_F(FailureDetectionTest, FlappingServerRejoinsEverMoreRarely) {
+  StorageNode& node = GetFirstHome();
+  int stall_count = 0;
+  for (int round = 0; round < 40; ++round) {
+    node.Pause();
+    const Duration start_time = simulation_.GetElapsedTime();
+    ASSERT_OK(WriteDisk());
+    if (simulation_.GetElapsedTime() - start_time > 200ms) ++stall_count;
+    simulation_.RunFor(2s);
+    node.Start();
+    simulation_.RunFor(1500ms);
+  }
+  EXPECT_GE(stall_count, 1);
+  EXPECT_LE(stall_count, 5);
+  EXPECT_FALSE(HasReached("metadata.expel"));
+}
+
+TEST_F(FailureDetectionTest, CrawlingDeviceIsBypassedWithinASecondAndReturnsWhenItRecovers) {
+  DriveOptions& drive = GetFirstHome().GetDrives().front()->GetOptions();
+  const DriveOptions normal = drive;
+  ClosedLoop load = StartLoad();
+  simulation_.RunFor(1s);
+  drive.min_latency = drive.max_latency = 100ms;
+  ASSERT_OK(cluster_.WaitForMark("metadata.bypass_slow_store", 1s));
+  ASSERT_OK(load.Stop());
+  EXPECT_EQ(GetClusterStatus().health(), "degraded");
+  drive = normal;
+  ASSERT_OK(cluster_.WaitUntilHealthy(15s));
+}
+
+TEST_F(FailureDetectionTest, DevicesThatSlowDownTogetherAreNotBypassed) {
+  ClosedLoop load(simulation_, cluster_, "disk", 64, kBlockSize, kDiskSize);
+  simulation_.RunFor(600ms);
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    DriveOptions& drive = node.GetDrives().front()->GetOptions();
+    drive.min_latency = drive.max_latency = 100ms;
+  }
+  simulation_.RunFor(10s);
+  ASSERT_OK(load.Stop());
+  EXPECT_TRUE(HasReached("storage.device_slow"));
+  EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
+}
+
+}  // namespace
+}  // namespace petal
