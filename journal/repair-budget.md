@@ -1,0 +1,54 @@
+# How much of a device repair may take
+
+## Problem
+
+Repair has three jobs with different needs: catching up under a seal while requests wait, a delta
+after a short pause, and copying everything after an expulsion. The first version gave all three one
+budget: 256 records at a time, whenever the device was idle or 20 ms had passed.
+
+All figures are from `bench/server-death` and `bench/flapping` at 80% load, on devices limited to
+700 or 1,000 blocks a second, one run each on 8-core virtual machines.
+
+## Size
+
+On such a device 256 scattered reads take a quarter of a second, which every request behind them
+pays. A transfer is now sized by feedback to take one mean foreground latency.
+
+## Long copies: the floor hardly matters, the size does
+
+| longest wait, in latencies | transfer time, in latencies | idle capacity used | seconds | worst p99 over its value before the failure |
+|---|---|---|---|---|
+| 12 | 1 | 0.92, 0.88 | 20, 20 | 1.64, 1.73 |
+| **30** | **1** | 0.93 | 21 | 1.56 |
+| 30 | 0.5 | 0.45 | 42 | 1.56 |
+| 30 | 0.3 | 0.18 | 70 | 1.41 |
+| 100 | 0.5 | 0.18 | 49 | 1.51 |
+| 100 | 0.25 | 0.23 | 68 | 1.65 |
+
+Repairing three times more slowly buys almost nothing. The failure alone makes the ratio 1.2 to 1.45,
+and during re-mirroring each write to an affected segment goes to three servers: the survivor, the
+spare and the new home. Dropping the spare would remove that third write, but also the cover for the
+expelled server if the survivor dies, so it stays. The target of 1.5 is missed by about 0.1.
+
+## Short pauses
+
+With a random server paused for 3 s every few seconds, the longest stall was 6.0 s. The plot showed
+a straight line down from each peak, which is one segment being unavailable. A returning server
+needs about 3 s to catch up at this load. If its neighbour pauses meanwhile, the returning server
+must merge the spare's records under a seal, and that merge was queueing in the background budget.
+
+| change, cumulative | longest stall in ms |
+|---|---|
+| one budget (48 servers, on a busy machine) | 6,035 |
+| no budget under a seal | 739, 996 |
+| silence detected after 230 ms, not 280 | 774, 3,159 |
+| a delta does not wait for an idle device | 486, 682 |
+| the same with transfers 2 and 4 times as long (not kept) | 546, 775, 813 |
+
+The run with 3,159 ms fits a third failure: the spare paused before the delta had finished, and then
+the survivor. Finishing deltas sooner shortens that window. After 5 s a delta counts as a long copy,
+so that a server that was away for minutes does not hold p99 up.
+
+What remains is detection (230 ms) plus the merge, which rewrites several seconds of one neighbour's
+writes on a device that is already 94% busy. Skipping blocks whose checksums agree would shorten it,
+and was rejected: it would make correctness rest on a 32-bit comparison.
