@@ -97,6 +97,7 @@ void RequestPipeline::Start(Request& request) {
   if (request.kind == Request::Kind::kRead) return IssueRead(request);
   if (request.kind == Request::Kind::kExtents) return IssueExtentQuery(request);
   if (request.kind == Request::Kind::kWrite && NeedsSpaceCheck(request)) {
+    space_checks_.push_back(&request);
     return tasks_.Spawn(CheckSpace(request));
   }
   ReadEdges(request);
@@ -237,6 +238,7 @@ Task<> RequestPipeline::CheckSpace(Request& request) {
         absl::ResourceExhaustedError("a device is full; trim or delete data, or add servers");
     break;
   }
+  std::erase(space_checks_, &request);
   request.status.ok() ? ReadEdges(request) : Finish(request);
 }
 
@@ -351,6 +353,12 @@ void RequestPipeline::EndTenure(const Status& status) {
 
 void RequestPipeline::AbortAll(const Status& status) {
   abort_status_ = status;
+  // No segment holds these writes yet, so a later attachment would send them.
+  tasks_.CancelAll();
+  for (Request* request : std::exchange(space_checks_, {})) {
+    request->status = status;
+    Finish(*request);
+  }
   EndTenure(status);
   for (Segment& segment : segments_) segment.AbortReads(kTopLayer, status);
   abort_status_ = absl::OkStatus();

@@ -84,7 +84,9 @@ class RequestPipeline {
   uint64_t head_write_count_ = 0;
   uint64_t older_write_count_ = 0;
   std::vector<Request*> held_writes_;
-  // Held by the write that waits for room.
+  // The writes for which CheckSpace runs in tasks_.
+  std::vector<Request*> space_checks_;
+  // Held by the write that waits for free space.
   Semaphore space_lock_;
   TaskScope tasks_;
 };

@@ -98,5 +98,26 @@ TEST_F(TakeoverTest, RevokedOwnerReissuesItsWritesIfNoOtherGatewayWrote) {
   EXPECT_TRUE(HasReached("client.reissue_writes"));
 }
 
+// On drives this small, a write first waits for a recent report of the free space.
+class SmallDriveTakeoverTest : public MirrorScenario {
+ protected:
+  SmallDriveTakeoverTest() : MirrorScenario({.storage_count = 2, .drive_size = 16 * kMiB}) {}
+};
+
+TEST_F(SmallDriveTakeoverTest, WriteThatWaitsForSpaceIsAbortedAndNeverSent) {
+  for (const StorageNode* node : {left_, right_}) network_.BlockLink("gateway-0", node->GetName());
+  simulation_.RunFor(100ms);
+  const auto result = std::make_shared<Status>(absl::UnknownError("the write is pending"));
+  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", kWriteFirstBlock,
+                                          [result](const Status& status) { *result = status; }));
+  ASSERT_OK(ForceTakeover());
+  network_.Heal();
+  ASSERT_OK(WriteDisk(1));
+  EXPECT_EQ(result->code(), StatusCode::kAborted) << *result;
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0' force: true"));
+  ASSERT_OK(ReadDisk());
+  EXPECT_EQ(GetProgress(*left_).last.sequence, 0) << "the new generation contains a write";
+}
+
 }  // namespace
 }  // namespace petal
