@@ -63,6 +63,12 @@ class HistoryTest : public ::testing::Test {
     ReadMixed(session, 0, 0, pattern, offset);
   }
 
+  void EndRead(RequestId id, RequestId pattern) {
+    std::vector<uint8_t> data(kBlockSize);
+    FillWritePattern(pattern, 0, data);
+    history_.EndRequest(id, Status(), data);
+  }
+
   void ReadSnapshot(RequestId pattern, uint64_t offset = 0) {
     Read(history_.OpenSession("first", "disk@snapshot"), pattern, offset);
   }
@@ -110,6 +116,45 @@ TEST_F(HistoryTest, OrdersOverlappingRequestsOnlyWithinSession) {
   const RequestId next = BeginWrite(first_);
   Read(first_, id);
   history_.EndRequest(next, Status());
+  EXPECT_THAT(GetViolation(), HasSubstr("not linearizable"));
+}
+
+TEST_F(HistoryTest, OrdersReadsOfOneSessionOnlyIfTheyAreSequential) {
+  const auto writer = history_.OpenSession("first", "disk");
+  const RequestId write = BeginWrite(writer);
+  const RequestId earlier_read = history_.BeginRequest(first_, {});
+  Read(first_, 0);
+  EndRead(earlier_read, write);
+  history_.EndRequest(write, Status());
+  EXPECT_EQ(GetViolation(), "");
+  const RequestId next_write = BeginWrite(writer);
+  Read(first_, next_write);
+  Read(first_, write);
+  history_.EndRequest(next_write, Status());
+  EXPECT_THAT(GetViolation(), HasSubstr("not linearizable"));
+}
+
+TEST_F(HistoryTest, RejectsReadThatReturnsALaterWriteOfItsSession) {
+  const RequestId read = history_.BeginRequest(first_, {});
+  EndRead(read, Write(first_));
+  EXPECT_THAT(GetViolation(), HasSubstr("not linearizable"));
+}
+
+TEST_F(HistoryTest, RejectsReadThatOvertakesAWriteBehindAPendingRead) {
+  const RequestId earlier_read = history_.BeginRequest(first_, {});
+  const RequestId write = BeginWrite(first_);
+  Read(first_, 0);
+  EndRead(earlier_read, 0);
+  history_.EndRequest(write, Status());
+  EXPECT_THAT(GetViolation(), HasSubstr("not linearizable"));
+}
+
+TEST_F(HistoryTest, RejectsReorderedWritesOfOneSession) {
+  const RequestId earlier_write = BeginWrite(first_);
+  Write(first_);
+  history_.EndRequest(earlier_write, Status());
+  EXPECT_EQ(GetViolation(), "");
+  Read(first_, earlier_write);
   EXPECT_THAT(GetViolation(), HasSubstr("not linearizable"));
 }
 
@@ -166,6 +211,24 @@ TEST_F(HistoryTest, RejectsStaleReadOfForcedOutGateway) {
 
 TEST_F(HistoryTest, RejectsAbortOnExclusiveAttachment) {
   history_.EndRequest(BeginWrite(first_), absl::AbortedError("deposed"));
+  EXPECT_THAT(GetViolation(), HasSubstr("unexpected error ABORTED"));
+}
+
+TEST_F(HistoryTest, AcceptsAbortDuringReattachmentButNotAfterIt) {
+  ForceSecondGateway();
+  pb::AdminRequest detach;
+  detach.mutable_detach_disk()->set_name("disk");
+  detach.mutable_detach_disk()->set_gateway("second");
+  CompleteAdmin(detach);
+  const auto abort_write = [&] {
+    history_.EndRequest(BeginWrite(history_.OpenSession("first", "disk")),
+                        absl::AbortedError("detached"));
+  };
+  history_.BeginAdminRequest(MakeAttach("first"));
+  abort_write();
+  history_.EndAdminRequest(MakeAttach("first"), Status());
+  EXPECT_EQ(GetViolation(), "");
+  abort_write();
   EXPECT_THAT(GetViolation(), HasSubstr("unexpected error ABORTED"));
 }
 
