@@ -318,8 +318,10 @@ void RandomWorkload::CheckQueries(SegmentId segment) {
     }
     const auto visible = replica.FindVisible(block, layer);
     if (visible == replica.records.end() || visible->second.kind == RecordKind::kZero) continue;
-    expected_blocks.emplace_back(
-        block, replica.HasLiveLayer(visible->first.second, std::min(layer, replica.layers.head)));
+    const bool is_shared = std::ranges::any_of(replica.layers.snapshots, [&](Layer snapshot) {
+      return snapshot < layer && replica.FindVisible(block, snapshot) == visible;
+    });
+    expected_blocks.emplace_back(block, is_shared);
   }
   const auto actual_end = host_.GetStore().FindRangeEnd(segment, blocks, max_record_count);
   EXPECT_EQ(actual_end.end, expected_end.end);
