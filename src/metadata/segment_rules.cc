@@ -29,7 +29,8 @@ bool HasReplicaJustLeft(const SegmentFacts& facts, const SegmentConfig& config) 
 // Returns whether the segment would stay available if its one current replica failed now.
 bool ToleratesFailure(const SegmentFacts& facts, const SegmentConfig& config) {
   const bool has_covering_spare =
-      config.is_covered && std::ranges::count(config.replicas, ReplicaState::kSpare, &ReplicaEntry::state) != 0;
+      config.is_covered &&
+      std::ranges::count(config.replicas, ReplicaState::kSpare, &ReplicaEntry::state) != 0;
   return !config.has_owner || has_covering_spare || HasReplicaJustLeft(facts, config) ||
          SpansTwoServers(facts, config, &ReplicaEntry::IsCurrent);
 }

@@ -198,10 +198,12 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
                 std::move(responder)));
   }
   GatewaySession* session = gateways_.FindSession(channel);
+  const auto deny_request = [&responder] {
+    responder.SendStatus(absl::PermissionDeniedError("this credential does not allow the request"));
+  };
+  if (session == nullptr) return deny_request();
   Status status;
-  if (session == nullptr) {
-    status = absl::PermissionDeniedError("this credential does not allow the request");
-  } else if (request.has_subscribe()) {
+  if (request.has_subscribe()) {
     status = gateways_.Subscribe(channel);
   } else if (request.has_gateway_heartbeat()) {
     session->applied_epoch = request.gateway_heartbeat().applied_epoch();
@@ -216,7 +218,7 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
     *command.mutable_owner()->mutable_request() = request.owner_request();
     return tasks_.Spawn(Respond(HandleOwnerRequest(std::move(command)), std::move(responder)));
   } else {
-    status = absl::PermissionDeniedError("this credential does not allow the request");
+    return deny_request();
   }
   responder.SendStatus(status);
 }

@@ -48,7 +48,8 @@ class StoreMonitor {
   // All `stores` belong to one server.
   void MarkUp(const std::vector<StoreId>& stores);
   // Unless `is_own_fault`, the failure does not lengthen the rejoin delay.
-  void MarkDown(const std::vector<StoreId>& stores, const std::string& reason, bool is_own_fault = true);
+  void MarkDown(const std::vector<StoreId>& stores, const std::string& reason,
+                bool is_own_fault = true);
   void RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, bool is_stopping);
 
   // Servers are still starting, so a segment whose replicas have all restarted waits for the rest.
