@@ -216,7 +216,9 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
   void ReportSuspect(const std::string& address, bool is_persistent) override {
     pb::Request request;
     request.mutable_suspect()->set_address(address);
-    request.mutable_suspect()->set_is_persistent(is_persistent);
+    // Until recently, it may have been this gateway that was cut off.
+    request.mutable_suspect()->set_is_persistent(
+        is_persistent && leader_.GetSessionAge() > ServerLink::kPersistentFailureTime);
     leader_.SendUrgent(std::move(request));
   }
 

@@ -11,7 +11,7 @@ namespace petal {
 namespace {
 
 constexpr Duration kReconnectDelay = 10ms;
-constexpr Duration kPersistentFailureTime = 3s;
+constexpr Duration kFailureMemory = 500ms;
 constexpr Duration kDirectRetryInterval = 5s;
 constexpr uint32_t kMaxBackoffFactor = 8;
 constexpr size_t kMaxNeighbourCount = 64;
@@ -36,6 +36,11 @@ std::string ServerLink::ChooseRelay() {
 bool ServerLink::Connect() {
   if (channel_) return true;
   if (node_.loop.GetTime() < reconnect_time_) return false;
+  // Failures before a time without requests say nothing about the present.
+  if (node_.loop.GetTime() - reconnect_time_ > kFailureMemory) {
+    failure_count_ = 0;
+    prefers_relay_ = false;
+  }
   const std::string relay = ChooseRelay();
   UseChannel(Channel::Connect(node_, pb::ROLE_STORAGE, address_, relay));
   tasks_.CancelAll();
@@ -131,8 +136,6 @@ void ServerLink::DropConnection() {
 
 void ServerLink::HandleFailure(const Status& status) {
   const Time now = node_.loop.GetTime();
-  // A failure long after the last one starts a new series.
-  if (now - reconnect_time_ > 2 * kPersistentFailureTime) failure_count_ = 0;
   if (failure_count_ == 0) {
     failure_time_ = now;
     spdlog::warn("lost the connection to storage server {}: {}", address_, GetMessage(status));

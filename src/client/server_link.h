@@ -25,6 +25,9 @@ class ServerLink {
     virtual void ReportSuspect(const std::string& address, bool is_persistent) = 0;
   };
 
+  // A server that no path reaches for this long is reported as persistently unreachable.
+  static constexpr Duration kPersistentFailureTime = 3s;
+
   ServerLink(Node& node, Delegate& delegate, std::string address);
 
   // Opens a connection if needed. Returns false while it waits to reconnect.

@@ -91,6 +91,7 @@ Task<Status> LeaderLink::RunSession() {
   const CallResult subscribed = co_await channel_->Call(subscribe, kCallTimeout);
   if (!subscribed.ok()) co_return subscribed.status();
   is_subscribed_ = true;
+  subscribe_time_ = node_.loop.GetTime();
   spdlog::info("connected to the leader at {}", finder_.GetLeaderAddress());
 
   while (true) {

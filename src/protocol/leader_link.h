@@ -34,6 +34,11 @@ class LeaderLink {
   // Returns null unless the node is registered and subscribed.
   std::shared_ptr<Channel> GetChannel() const { return is_subscribed_ ? channel_ : nullptr; }
 
+  // How long the present session has lasted; zero without one.
+  Duration GetSessionAge() const {
+    return is_subscribed_ ? node_.loop.GetTime() - subscribe_time_ : Duration::zero();
+  }
+
   // The epoch of the last update applied; 0 before the first.
   Epoch GetEpoch() const { return epoch_; }
 
@@ -61,6 +66,7 @@ class LeaderLink {
   LeaderFinder finder_;
   std::shared_ptr<Channel> channel_;
   bool is_subscribed_ = false;
+  Time subscribe_time_;
   Epoch epoch_ = 0;
   bool has_work_ = false;
   std::function<void(bool)> wake_;

@@ -17,6 +17,7 @@ constexpr Duration kIdlePlanningInterval = 10s;
 constexpr Duration kCounterInterval = 5s;
 // From this many servers down at once, the cause is probably shared and temporary.
 constexpr size_t kMassFailureCount = 3;
+constexpr double kFullFraction = 0.94;
 // The weight of one report in the estimate of a disk's size.
 constexpr double kUsageWeight = 0.1;
 
@@ -126,7 +127,12 @@ void MembershipManager::UpdatePlacementInput() {
     std::set<StoreId> involved;
     for (const StoreId home : state.GetHomes(id)) {
       const ReplicaEntry* entry = segment->config.FindReplica(home);
-      if ((entry == nullptr || !entry->IsCurrent()) && monitor_.IsUp(home)) involved.insert(home);
+      // A copy to a full device makes no progress, and must not keep the planner from moving it.
+      const PlacementStore& target = state.placement.stores.at(home);
+      const bool is_full = static_cast<double>(target.used_bytes) >
+                           kFullFraction * static_cast<double>(target.capacity_bytes);
+      if ((entry == nullptr || !entry->IsCurrent()) && monitor_.IsUp(home) && !is_full)
+        involved.insert(home);
     }
     if (involved.empty()) continue;
     for (const ReplicaEntry& entry : segment->config.replicas) {

@@ -125,6 +125,8 @@ Status RunFullDrives(Run& run) {
   run.RunForRandomDuration();
   run.faults.Heal();
   PETAL_RETURN_IF_ERROR(run.ReadEverything());
+  // Otherwise the workload could fill the drives again.
+  run.io_workload.Stop();
   PETAL_RETURN_IF_ERROR(
       run.cluster.RunRequest(gateway, name, {RequestKind::kWriteZeroes, 0, size}));
   PETAL_RETURN_IF_ERROR(run.Stabilize());
