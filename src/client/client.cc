@@ -42,13 +42,15 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
     ready_callbacks_.push_back(std::move(on_ready));
   }
 
+  void SetExportsCallback(Callback on_changed) override {
+    on_exports_changed_ = std::move(on_changed);
+  }
+
   void SetDetachCallback(absl::AnyInvocable<void(const Disk&)> on_detached) override {
     on_detached_ = std::move(on_detached);
   }
 
   void ReportMetrics(MetricSink& sink) override {
-    sink.AddGauge("gateway_exports", "Disks and snapshots that are attached to the gateway.",
-                  {{"gateway", options_.name}}, static_cast<double>(exports_.size()));
     for (const auto& [id, statistics] : context_.GetStatistics()) {
       // A deleted disk's name may have been reused while its session ends.
       if (!sessions_.at(id).GetView().exports().empty()) statistics.Report(sink, options_.name);
@@ -138,6 +140,7 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
         disk = std::make_shared<ExportedDisk>(context_, session, id, description);
       }
     }
+    if (on_exports_changed_) on_exports_changed_();
     // An attach command waits for this.
     leader_.RequestHeartbeat();
   }
@@ -230,6 +233,7 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
   std::map<DiskId, DiskSession> sessions_;
   std::map<std::string, std::shared_ptr<ExportedDisk>> exports_;
   std::vector<Callback> ready_callbacks_;
+  Callback on_exports_changed_;
   absl::AnyInvocable<void(const Disk&)> on_detached_;
   Callback on_revoked_;
   TaskScope tasks_;

@@ -40,6 +40,9 @@ class Client : public DiskDirectory {
   // Runs `on_ready` once the client has registered and knows its attachments.
   virtual void WaitUntilReady(Callback on_ready) = 0;
 
+  // `on_changed` runs as soon as ListDisks may have changed, before the cluster learns of it.
+  virtual void SetExportsCallback(Callback on_changed) = 0;
+
   // `on_detached` runs after a disk has left the directory. Its requests then fail with Aborted.
   virtual void SetDetachCallback(absl::AnyInvocable<void(const Disk&)> on_detached) = 0;
 

@@ -68,6 +68,8 @@ class DiskDirectory {
   // Returns null if no such disk is attached. A Disk must not outlive its directory.
   virtual std::shared_ptr<Disk> FindDisk(const std::string& name) = 0;
   virtual std::vector<std::string> ListDisks() const = 0;
+  // Whether `name` is attached to the gateway, but in the directory of another of its threads.
+  virtual bool IsOnOtherThread(const std::string& /*name*/) { return false; }
 };
 
 }  // namespace petal

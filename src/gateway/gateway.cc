@@ -6,14 +6,32 @@
 #include "gateway/nbd_uri.h"
 #include "protocol/authorization.h"
 #include "runtime/address.h"
+#include "runtime/uring/uring_stream.h"
 
 namespace petal {
 namespace {
 
-class NbdGateway final : public Gateway {
+NbdLimits GetThreadLimits(uint32_t thread_count) {
+  NbdLimits limits;
+  limits.max_total_bytes /= thread_count;
+  return limits;
+}
+
+class NbdGateway final : public Gateway, private DiskDirectory, private GatewayThreads::Member {
  public:
-  explicit NbdGateway(EventLoop& loop) : loop_(loop), server_(loop) {}
-  ~NbdGateway() override { server_.Stop(); }
+  NbdGateway(UringLoop& loop, const GatewayOptions& options)
+      : loop_(loop),
+        name_(options.client.name),
+        threads_(options.threads),
+        thread_index_(options.client.shard_index),
+        server_(loop, GetThreadLimits(threads_->GetCount())) {
+    threads_->AddThread(thread_index_, loop, *this);
+  }
+
+  ~NbdGateway() override {
+    threads_->RemoveThread(thread_index_);
+    server_.Stop();
+  }
 
   Status Open(TlsNetwork& network, GatewayOptions options) {
     PETAL_ASSIGN_OR_RETURN(const Address address, ParseAddress(options.nbd_address));
@@ -21,23 +39,56 @@ class NbdGateway final : public Gateway {
     PETAL_ASSIGN_OR_RETURN(options.client.uri_template,
                            MakeNbdUriTemplate(options.nbd_address, uses_tls));
     if (uses_tls) PETAL_RETURN_IF_ERROR(RequireTls(network, options.client.name, address.host));
+    PETAL_CHECK(!uses_tls || threads_->GetCount() == 1);
     // Listening comes first: a second process for this address must fail before it registers.
-    PETAL_ASSIGN_OR_RETURN(
-        listener_,
-        network.GetTransport().Listen(options.nbd_address, [this](std::unique_ptr<Stream> stream) {
-          server_.AddConnection(std::move(stream));
-        }));
+    if (thread_index_ == 0) {
+      PETAL_ASSIGN_OR_RETURN(
+          listener_, network.GetTransport().Listen(options.nbd_address,
+                                                   [this](std::unique_ptr<Stream> stream) {
+                                                     server_.AddConnection(std::move(stream));
+                                                   }));
+    }
+    server_.SetHandoverCallback([this](Stream& stream, NbdNegotiation::Handover handover) {
+      // Thread 0 reports a disk that has been detached meanwhile.
+      const uint32_t index = threads_->FindThread(handover.disk_name).value_or(0);
+      threads_->MoveConnection(index, dynamic_cast<UringStream&>(stream).ReleaseSocket(),
+                               std::move(handover));
+    });
+    options.client.shard_count = threads_->GetCount();
     client_ = Client::Start(loop_, network, std::move(options.client));
     client_->SetDetachCallback(
         [this](const Disk& disk) { server_.CloseConnections(disk.GetName()); });
     client_->SetRevocationCallback([this] { server_.CloseRejectedConnections(); });
-    client_->WaitUntilReady([this] { server_.Start(*client_); });
+    client_->SetExportsCallback(
+        [this] { threads_->SetExports(thread_index_, client_->ListDisks()); });
+    client_->WaitUntilReady([this] { threads_->ReportReady(); });
     return absl::OkStatus();
   }
 
-  void ReportMetrics(MetricSink& sink) override { client_->ReportMetrics(sink); }
+  void ReportMetrics(MetricSink& sink) override {
+    if (thread_index_ == 0) {
+      sink.AddGauge("gateway_exports", "Disks and snapshots that are attached to the gateway.",
+                    {{"gateway", name_}}, static_cast<double>(ListDisks().size()));
+    }
+    client_->ReportMetrics(sink);
+  }
 
  private:
+  std::shared_ptr<Disk> FindDisk(const std::string& name) override {
+    return client_->FindDisk(name);
+  }
+  std::vector<std::string> ListDisks() const override { return threads_->ListExports(); }
+  bool IsOnOtherThread(const std::string& name) override {
+    return FindDisk(name) == nullptr && threads_->FindThread(name).has_value();
+  }
+
+  void OnAllReady() override { server_.Start(*this); }
+  void AdoptConnection(FileDescriptor socket, NbdNegotiation::Handover handover) override {
+    server_.AddConnection(
+        std::make_unique<UringStream>(loop_, std::move(socket), AsBytes(handover.input)),
+        &handover);
+  }
+
   Status RequireTls(TlsNetwork& network, const std::string& name, const std::string& host) {
     if (!network.GetCredential().IsValidForHost(host)) {
       return absl::InvalidArgumentError(
@@ -61,7 +112,10 @@ class NbdGateway final : public Gateway {
     return absl::OkStatus();
   }
 
-  EventLoop& loop_;
+  UringLoop& loop_;
+  const std::string name_;
+  const std::shared_ptr<GatewayThreads> threads_;
+  const uint32_t thread_index_;
   // Declared before the client, whose pending requests use its buffers.
   NbdServer server_;
   std::unique_ptr<Client> client_;
@@ -70,9 +124,9 @@ class NbdGateway final : public Gateway {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<Gateway>> Gateway::Start(EventLoop& loop, TlsNetwork& network,
+StatusOr<std::unique_ptr<Gateway>> Gateway::Start(UringLoop& loop, TlsNetwork& network,
                                                   GatewayOptions options) {
-  auto gateway = std::make_unique<NbdGateway>(loop);
+  auto gateway = std::make_unique<NbdGateway>(loop, options);
   PETAL_RETURN_IF_ERROR(gateway->Open(network, std::move(options)));
   return gateway;
 }

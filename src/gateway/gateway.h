@@ -5,25 +5,29 @@
 
 #include "base/status.h"
 #include "client/client.h"
-#include "runtime/event_loop.h"
+#include "gateway/gateway_threads.h"
 #include "runtime/tls/tls_network.h"
 
 namespace petal {
 
 struct GatewayOptions {
-  // Gateway::Start sets `client.uri_template`.
+  // Gateway::Start sets `client.uri_template` and `client.shard_count`.
   ClientOptions client;
   // "unix:PATH" with an absolute PATH, or "HOST:PORT".
   std::string nbd_address;
   // Requires TLS on a loopback address too. Every other TCP address always does.
   bool nbd_tls = false;
+  // Shared by the Gateway objects of all threads, which differ in `client.shard_index`. A gateway
+  // with TLS for NBD has one thread.
+  std::shared_ptr<GatewayThreads> threads = std::make_shared<GatewayThreads>(1);
 };
 
-// Exports over NBD the disks that are attached to one gateway name, until destroyed.
+// Exports over NBD one thread's share of the disks attached to a gateway name, until destroyed.
 class Gateway {
  public:
-  // Returns once the NBD listener is open. Negotiations wait until the client is ready.
-  static StatusOr<std::unique_ptr<Gateway>> Start(EventLoop& loop, TlsNetwork& network,
+  // Thread 0 returns once the NBD listener is open, and must start before the others.
+  // Negotiations wait until all threads are ready.
+  static StatusOr<std::unique_ptr<Gateway>> Start(UringLoop& loop, TlsNetwork& network,
                                                   GatewayOptions options);
 
   virtual ~Gateway() = default;

@@ -59,8 +59,20 @@ NbdNegotiation::NbdNegotiation(Stream& stream, DiskDirectory& directory, const N
       directory_(directory),
       limits_(limits),
       requires_tls_(requires_tls),
-      admit_(std::move(admit)) {
-  stream_->Write(GetStructBytes(nbd::Greeting()));
+      admit_(std::move(admit)) {}
+
+void NbdNegotiation::WriteGreeting() { stream_->Write(GetStructBytes(nbd::Greeting())); }
+
+NbdNegotiation::Handover NbdNegotiation::CreateHandover(ByteSpan input) const {
+  return {requested_disk_name_, client_flags_, has_structured_replies_, allocation_disk_name_,
+          std::string(AsStringView(input))};
+}
+
+void NbdNegotiation::ContinueAfterHandover(const Handover& handover) {
+  client_flags_ = handover.client_flags;
+  has_structured_replies_ = handover.has_structured_replies;
+  allocation_disk_name_ = handover.allocation_disk_name;
+  state_ = State::kAwaitingOption;
 }
 
 void NbdNegotiation::ContinueOverTls(Stream& stream) {
@@ -74,6 +86,7 @@ nbd::Features NbdNegotiation::GetFeatures() const {
 }
 
 size_t NbdNegotiation::Consume(ByteSpan data) {
+  if (state_ == State::kChangingThread) state_ = State::kAwaitingOption;
   size_t total = state_ == State::kAwaitingClientFlags ? ConsumeClientFlags(data) : 0;
   while (state_ == State::kAwaitingOption) {
     const size_t length = ConsumeOption(data.subspan(total));
@@ -108,10 +121,26 @@ size_t NbdNegotiation::ConsumeOption(ByteSpan data) {
     }
     state_ = State::kEnded;
   } else if (data.size() >= sizeof(header) + header.length) {
-    HandleOption(data.subspan(sizeof(header), header.length));
+    const ByteSpan payload = data.subspan(sizeof(header), header.length);
+    if (NamesDiskOfOtherThread(payload)) {
+      state_ = State::kChangingThread;
+      return 0;
+    }
+    HandleOption(payload);
     return sizeof(header) + header.length;
   }
   return 0;
+}
+
+bool NbdNegotiation::NamesDiskOfOtherThread(ByteSpan payload) {
+  if (option_ == Option::kExportName) {
+    requested_disk_name_ = AsStringView(payload);
+  } else if (option_ == Option::kInfo || option_ == Option::kGo) {
+    requested_disk_name_ = FieldReader(payload).ReadString();
+  } else {
+    return false;
+  }
+  return directory_.IsOnOtherThread(requested_disk_name_);
 }
 
 void NbdNegotiation::HandleOption(ByteSpan payload) {

@@ -20,6 +20,8 @@ class NbdNegotiation {
     kAwaitingOption,
     // NBD_OPT_STARTTLS is acknowledged, and ContinueOverTls is to be called.
     kStartingTls,
+    // The next option names a disk of another thread. A later Consume examines it again.
+    kChangingThread,
     kSucceeded,
     // The connection is to be closed once its output is sent.
     kEnded,
@@ -27,12 +29,26 @@ class NbdNegotiation {
     kFailed,
   };
 
+  // What another thread needs to continue a negotiation without TLS.
+  struct Handover {
+    std::string disk_name;
+    uint32_t client_flags = 0;
+    bool has_structured_replies = false;
+    std::optional<std::string> allocation_disk_name;
+    // The received bytes, from the option that names the disk.
+    std::string input;
+  };
+
   // Returns whether the connection may enter the transmission phase on a disk.
   using AdmitCallback = absl::AnyInvocable<bool(const Disk&)>;
 
-  // Writes the greeting. `requires_tls` selects the specification's FORCEDTLS mode over NOTLS.
+  // `requires_tls` selects the specification's FORCEDTLS mode over NOTLS.
   NbdNegotiation(Stream& stream, DiskDirectory& directory, const NbdLimits& limits,
                  bool requires_tls, AdmitCallback admit);
+
+  // One of these two comes first.
+  void WriteGreeting();
+  void ContinueAfterHandover(const Handover& handover);
 
   void ContinueOverTls(Stream& stream);
 
@@ -41,6 +57,9 @@ class NbdNegotiation {
 
   State GetState() const { return state_; }
 
+  // Valid in the state kChangingThread. `input` is what Consume left.
+  Handover CreateHandover(ByteSpan input) const;
+
   // Valid in the state kSucceeded.
   const std::shared_ptr<Disk>& GetDisk() const { return disk_; }
   nbd::Features GetFeatures() const;
@@ -48,6 +67,7 @@ class NbdNegotiation {
  private:
   size_t ConsumeClientFlags(ByteSpan data);
   size_t ConsumeOption(ByteSpan data);
+  bool NamesDiskOfOtherThread(ByteSpan payload);
   void HandleOption(ByteSpan payload);
   void HandleExportName(std::string_view name);
   void HandleStartTls(ByteSpan payload);
@@ -73,6 +93,7 @@ class NbdNegotiation {
   bool has_structured_replies_ = false;
   // The disk for which base:allocation is selected.
   std::optional<std::string> allocation_disk_name_;
+  std::string requested_disk_name_;
   std::shared_ptr<Disk> disk_;
 };
 

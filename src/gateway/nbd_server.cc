@@ -6,7 +6,6 @@
 #include <optional>
 
 #include "base/coverage.h"
-#include "gateway/nbd_negotiation.h"
 #include "gateway/nbd_transmission.h"
 
 namespace petal {
@@ -20,11 +19,16 @@ class NbdServer::Connection final : public StreamHandler {
     stream_->SetHandler(this);
   }
 
-  void StartNegotiation() {
+  void StartNegotiation(const NbdNegotiation::Handover* handover = nullptr) {
     if (stream_ == nullptr) return;
     const NbdLimits& limits = server_.resources_.limits;
     negotiation_.emplace(*stream_, *server_.directory_, limits, server_.tls_policy_.has_value(),
                          [this](const Disk& disk) { return server_.AdmitToDisk(disk.GetName()); });
+    if (handover != nullptr) {
+      negotiation_->ContinueAfterHandover(*handover);
+    } else {
+      negotiation_->WriteGreeting();
+    }
     timer_.Start(limits.negotiation_timeout, [this] { Close(); });
   }
 
@@ -71,6 +75,14 @@ class NbdServer::Connection final : public StreamHandler {
         stream_->SetHandler(this);
         negotiation_->ContinueOverTls(*stream_);
         break;
+      case NbdNegotiation::State::kChangingThread:
+        if (stream_->GetQueuedBytes() != 0) {
+          stream_->SetReadingPaused(true);  // Until OnDrained.
+          break;
+        }
+        server_.on_handover_(*stream_, negotiation_->CreateHandover(data.subspan(length)));
+        Close();
+        break;
       case NbdNegotiation::State::kSucceeded:
         StartTransmission();
         return length + transmission_->Consume(data.subspan(length));
@@ -90,6 +102,8 @@ class NbdServer::Connection final : public StreamHandler {
       transmission_->Resume();
     } else if (negotiation_ && negotiation_->GetState() == NbdNegotiation::State::kEnded) {
       Close();
+    } else {
+      stream_->SetReadingPaused(false);
     }
   }
 
@@ -143,7 +157,8 @@ void NbdServer::Stop() {
   for (Connection& connection : connections_) connection.CloseAndReleaseDisk();
 }
 
-void NbdServer::AddConnection(std::unique_ptr<Stream> stream) {
+void NbdServer::AddConnection(std::unique_ptr<Stream> stream,
+                              const NbdNegotiation::Handover* handover) {
   const bool is_at_limit = connections_.size() >= resources_.limits.max_connections;
   if (!std::exchange(is_at_connection_limit_, is_at_limit) && is_at_limit) {
     spdlog::warn("the limit of {} NBD connections is reached: close some, or add a gateway",
@@ -156,7 +171,7 @@ void NbdServer::AddConnection(std::unique_ptr<Stream> stream) {
     connections_.erase(oldest);
   }
   Connection& connection = connections_.emplace_back(*this, std::move(stream));
-  if (directory_ != nullptr) connection.StartNegotiation();
+  if (directory_ != nullptr) connection.StartNegotiation(handover);
 }
 
 void NbdServer::CloseConnections(const std::string& disk_name) {

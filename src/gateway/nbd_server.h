@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/disk.h"
+#include "gateway/nbd_negotiation.h"
 #include "gateway/nbd_resources.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
@@ -35,13 +36,20 @@ class NbdServer {
   // Call it before Start.
   void RequireTls(NbdTlsPolicy policy) { tls_policy_ = std::move(policy); }
 
+  // Receives a stream whose client names a disk of another thread, from the stream's OnData and
+  // with no output queued. Required if the directory has such disks.
+  using HandoverCallback = std::function<void(Stream&, NbdNegotiation::Handover)>;
+  void SetHandoverCallback(HandoverCallback on_handover) { on_handover_ = std::move(on_handover); }
+
   // Until this is called, connections wait for their greeting without a timeout.
   void Start(DiskDirectory& directory);
 
   // Closes every connection and releases every disk. No connection may be added afterwards.
   void Stop();
 
-  void AddConnection(std::unique_ptr<Stream> stream);
+  // With `handover`, which requires Start, the stream continues another thread's negotiation.
+  void AddConnection(std::unique_ptr<Stream> stream,
+                     const NbdNegotiation::Handover* handover = nullptr);
 
   void CloseConnections(const std::string& disk_name);
 
@@ -65,6 +73,7 @@ class NbdServer {
   EventLoop& loop_;
   DiskDirectory* directory_ = nullptr;
   std::optional<NbdTlsPolicy> tls_policy_;
+  HandoverCallback on_handover_;
   // Declared before `resources_`, whose large write tickets point into it.
   std::map<std::string, Export> exports_;
   NbdResources resources_;

@@ -11,6 +11,8 @@
 namespace petal {
 namespace {
 
+constexpr uint32_t kMaxGatewayThreadCount = 64;
+
 // Indexed by FileAllocation.
 constexpr std::array<const char*, 3> kAllocationNames = {"preallocated", "sparse", "prewritten"};
 constexpr const char* kNoAddress = "off";
@@ -125,6 +127,10 @@ StatusOr<GatewayConfig> LoadGatewayConfig(const std::filesystem::path& path) {
   reader.Read("nbd_group_access", config.nbd_group_access);
   reader.Read("nbd_address", config.nbd_address);
   reader.Read("nbd_tls", config.nbd_tls);
+  reader.Read("threads", config.thread_count);
+  if (config.thread_count > kMaxGatewayThreadCount) {
+    reader.Reject("threads", fmt::format("use at most {}", kMaxGatewayThreadCount));
+  }
   constexpr std::string_view kUnixPrefix = "unix:";
   if (config.nbd_address.starts_with(kUnixPrefix)) {
     config.nbd_address =

@@ -62,6 +62,8 @@ struct GatewayConfig {
   bool nbd_group_access = false;
   // Requires TLS from NBD clients on a loopback address too.
   bool nbd_tls = false;
+  // 0 chooses by the number of cores.
+  uint32_t thread_count = 0;
   std::string metrics_address = "127.0.0.1:7392";
 };
 

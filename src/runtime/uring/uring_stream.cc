@@ -17,9 +17,11 @@ bool IsRetryable(int result) { return result == -EAGAIN || result == -EINTR; }
 
 }  // namespace
 
-UringStream::UringStream(UringLoop& loop, FileDescriptor connected_socket)
+UringStream::UringStream(UringLoop& loop, FileDescriptor connected_socket, ByteSpan input)
     : ring_(loop.GetRing()), socket_(std::move(connected_socket)), delivery_timer_(loop) {
   ring_.ScheduleHook(*this);
+  input_.Append(input);
+  if (!input.empty()) delivery_timer_.Start(Duration::zero(), [this] { DeliverInput({}); });
 }
 
 UringStream::UringStream(UringLoop& loop, const std::string& address)
@@ -48,6 +50,11 @@ void UringStream::SetReadingPaused(bool paused) {
 bool UringStream::IsPeerClosed() const {
   pollfd request{.fd = socket_.Get(), .events = POLLRDHUP};
   return is_closed_ || poll(&request, 1, 0) > 0;
+}
+
+FileDescriptor UringStream::ReleaseSocket() {
+  PETAL_CHECK(!send_.IsPending() && !receive_.IsPending());
+  return std::move(socket_);
 }
 
 void UringStream::OnConnected(StatusOr<FileDescriptor> socket) {

@@ -18,7 +18,8 @@ namespace petal {
 // failed send is reported even then.
 class UringStream final : public Stream, private SubmissionHook {
  public:
-  UringStream(UringLoop& loop, FileDescriptor connected_socket);
+  // `input` is offered to the handler before the socket's own data.
+  UringStream(UringLoop& loop, FileDescriptor connected_socket, ByteSpan input = {});
   UringStream(UringLoop& loop, const std::string& address);
   ~UringStream() override;
 
@@ -27,6 +28,10 @@ class UringStream final : public Stream, private SubmissionHook {
   size_t GetQueuedBytes() const override { return output_.GetSize(); }
   void SetReadingPaused(bool paused) override;
   bool IsPeerClosed() const override;
+
+  // Gives up the socket, after which the stream must be destroyed. Call it from OnData, with no
+  // output queued.
+  FileDescriptor ReleaseSocket();
 
  private:
   void OnConnected(StatusOr<FileDescriptor> socket);
