@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <vector>
 
@@ -30,6 +31,17 @@ class RangeLock {
       if (!position->Conflicts(released) || --position->request->blocker_count != 0) continue;
       --waiter_count_;
       ready.push_back(position->request);
+    }
+  }
+
+  // Calls `function(waiter)` for the requests that wait for `request`, in order, until it returns
+  // false.
+  template <typename Function>
+  void VisitWaiters(const Request& request, Function function) const {
+    if (waiter_count_ == 0) return;
+    const auto own = std::ranges::find(entries_, &request, &Entry::request);
+    for (auto later = own + 1; later != entries_.end(); ++later) {
+      if (later->Conflicts(*own) && !function(*later->request)) return;
     }
   }
 

@@ -31,6 +31,9 @@ struct Request {
   std::vector<uint8_t> edge_blocks;
   // The tenure in which edge_blocks was read.
   uint64_t tenure = 0;
+  // Later writes within the same block, whose data this one carries and whose result it decides.
+  std::vector<Request*> merged_writes;
+  bool is_merged = false;
 
   bool IsWrite() const { return kind == Kind::kWrite || kind == Kind::kZero; }
   // The blocks that it touches.

@@ -30,6 +30,16 @@ Overlap GetOverlap(const Request& request, BlockRange blocks) {
   return {begin - request.offset, begin - blocks.begin * kBlockSize, end - begin};
 }
 
+// Changes `buffer`, the content of `disk_block`, as the write `request` does.
+void ApplyToBlock(const Request& request, uint64_t disk_block, MutableByteSpan buffer) {
+  const Overlap part = GetOverlap(request, {disk_block, disk_block + 1});
+  if (request.kind == Request::Kind::kZero) {
+    std::memset(&buffer[part.blocks_offset], 0, part.length);
+  } else {
+    std::memcpy(&buffer[part.blocks_offset], &request.write_data[part.request_offset], part.length);
+  }
+}
+
 // Calls function(disk_block, buffer) for each block that `request` covers only partly.
 template <typename Function>
 void ForEachEdge(Request& request, Function function) {
@@ -94,6 +104,7 @@ void RequestPipeline::Start(Request& request) {
     request.status = abort_status_;
     return Finish(request);
   }
+  if (request.is_merged) return Finish(request);
   if (request.kind == Request::Kind::kRead) return IssueRead(request);
   if (request.kind == Request::Kind::kExtents) return IssueExtentQuery(request);
   if (request.kind == Request::Kind::kWrite && NeedsSpaceCheck(request)) {
@@ -109,6 +120,7 @@ void RequestPipeline::FinishPart(Request& request, const Status& status, Step ne
 }
 
 void RequestPipeline::Finish(Request& request) {
+  for (Request* merged : request.merged_writes) merged->status = request.status;
   if (request.IsWrite() || request.layer == kTopLayer) lock_.Release(request, ready_);
   if (request.status.ok()) {
     StatusCallback on_done = std::move(request.on_done);
@@ -266,15 +278,29 @@ void RequestPipeline::MergeEdges(Request& request) {
   if (!request.status.ok()) return Finish(request);
   if (request.tenure != tenure_) return ReadEdges(request);
   ForEachEdge(request, [&](uint64_t disk_block, MutableByteSpan buffer) {
-    const Overlap part = GetOverlap(request, {disk_block, disk_block + 1});
-    if (request.kind == Request::Kind::kZero) {
-      std::memset(&buffer[part.blocks_offset], 0, part.length);
-    } else {
-      std::memcpy(&buffer[part.blocks_offset], &request.write_data[part.request_offset],
-                  part.length);
-    }
+    ApplyToBlock(request, disk_block, buffer);
   });
+  MergeWaitingWrites(request);
   IssueWrite(request);
+}
+
+// A log that appends sectors would otherwise need a read and a commit for each of them in turn. The
+// merged writes finish directly after `request`, so no snapshot's cut falls between them.
+void RequestPipeline::MergeWaitingWrites(Request& request) {
+  const BlockRange blocks = request.GetBlocks();
+  if (request.kind != Request::Kind::kWrite || blocks.GetCount() != 1) return;
+  lock_.VisitWaiters(request, [&](Request& waiter) {
+    // A write of the whole block needs no read, and is stored as it is.
+    if (waiter.kind != Request::Kind::kWrite || waiter.GetBlocks() != blocks ||
+        waiter.length == kBlockSize) {
+      return false;
+    }
+    MarkCovered("client.merge_writes");
+    ApplyToBlock(waiter, blocks.begin, MutableByteSpan(request.edge_blocks).first(kBlockSize));
+    waiter.is_merged = true;
+    request.merged_writes.push_back(&waiter);
+    return true;
+  });
 }
 
 void RequestPipeline::IssueWrite(Request& request) {

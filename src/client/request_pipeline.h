@@ -56,6 +56,7 @@ class RequestPipeline {
   bool NeedsSpaceCheck(const Request& request);
   void ReadEdges(Request& request);
   void MergeEdges(Request& request);
+  void MergeWaitingWrites(Request& request);
   void IssueWrite(Request& request);
   void IssueBlocks(Request& request, BlockRange blocks, ByteSpan data);
   void FinishWrite(Request& request);
