@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <vector>
 
@@ -14,8 +15,14 @@ class RangeLock {
  public:
   // Returns true if `request` may start now.
   bool Acquire(Request& request) {
-    const Entry entry{request.GetBlocks(), request.IsWrite(), &request};
-    for (const Entry& earlier : entries_) request.blocker_count += entry.Conflicts(earlier) ? 1 : 0;
+    request.lock_number = next_number_++;
+    const Entry entry{request.GetBlocks(), request.IsWrite(), &request, request.lock_number};
+    bool may_overlap = false;
+    ForEachCounter(entry.blocks, [&](uint32_t& count) { may_overlap |= count++ != 0; });
+    if (may_overlap) {
+      request.blocker_count += std::ranges::count_if(
+          entries_, [&](const Entry& earlier) { return entry.Conflicts(earlier); });
+    }
     entries_.push_back(entry);
     if (request.blocker_count != 0) ++waiter_count_;
     return request.blocker_count == 0;
@@ -23,11 +30,12 @@ class RangeLock {
 
   // Appends the requests that may start now to `ready`.
   void Release(const Request& request, std::deque<Request*>& ready) {
-    auto position = entries_.begin();
-    while (position->request != &request) ++position;
+    auto position = FindEntry(request);
     const Entry released = *position;
     position = entries_.erase(position);
-    for (; waiter_count_ != 0 && position != entries_.end(); ++position) {
+    bool may_overlap = false;
+    ForEachCounter(released.blocks, [&](uint32_t& count) { may_overlap |= --count != 0; });
+    for (; may_overlap && waiter_count_ != 0 && position != entries_.end(); ++position) {
       if (!position->Conflicts(released) || --position->request->blocker_count != 0) continue;
       --waiter_count_;
       ready.push_back(position->request);
@@ -39,7 +47,7 @@ class RangeLock {
   template <typename Function>
   void VisitWaiters(const Request& request, Function function) const {
     if (waiter_count_ == 0) return;
-    const auto own = std::ranges::find(entries_, &request, &Entry::request);
+    const auto own = FindEntry(request);
     for (auto later = own + 1; later != entries_.end(); ++later) {
       if (later->Conflicts(*own) && !function(*later->request)) return;
     }
@@ -57,6 +65,7 @@ class RangeLock {
     BlockRange blocks;
     bool is_write;
     Request* request;
+    uint64_t number;
 
     bool Conflicts(const Entry& other) const {
       return blocks.begin < other.blocks.end && other.blocks.begin < blocks.end &&
@@ -64,6 +73,23 @@ class RangeLock {
     }
   };
 
+  static constexpr uint64_t kCounterCount = 2048;
+
+  std::vector<Entry>::const_iterator FindEntry(const Request& request) const {
+    return std::ranges::lower_bound(entries_, request.lock_number, {}, &Entry::number);
+  }
+
+  template <typename Function>
+  void ForEachCounter(BlockRange blocks, Function function) {
+    const uint64_t end = std::min(blocks.end, blocks.begin + kCounterCount);
+    for (uint64_t block = blocks.begin; block < end; ++block)
+      function(counters_[block % kCounterCount]);
+  }
+
+  // The entries that contain a block, by its index modulo kCounterCount. Most requests share no
+  // counter, and so need no scan of `entries_`.
+  std::array<uint32_t, kCounterCount> counters_ = {};
+  uint64_t next_number_ = 0;
   // In the order of Acquire.
   std::vector<Entry> entries_;
   size_t waiter_count_ = 0;

@@ -25,6 +25,8 @@ struct Request {
 
   // Earlier requests that overlap this one and must finish first.
   uint32_t blocker_count = 0;
+  // Ascending in the order of RangeLock::Acquire.
+  uint64_t lock_number = 0;
   uint32_t pending_part_count = 0;
   Status status;
   // The first and the last block of a write that covers them partly.
