@@ -76,7 +76,7 @@ def measure_lifecycle(options: argparse.Namespace) -> Results:
 
 def measure_aging(options: argparse.Namespace) -> Results:
     """The same disks on large and on 85% full devices, after three random overwrites."""
-    disk_count, disk_mib = 8, 73
+    disk_count, disk_mib = 8, 76
     for device_mib in (2048, 256):
         with run_cluster(options, "--servers=6", f"--device-size={device_mib}M") as cluster:
             disks = systems.create_petal_system(cluster, disk_count, disk_mib).disks
