@@ -59,6 +59,7 @@ def test_twelve_devices_on_three_threads_all_store_data(new_cluster):
     assert all(has_pattern(uri, seed) for seed, uri in enumerate(uris))
     devices = get_devices(new_cluster, "storage-0")
     assert (len(devices), len({device["address"] for device in devices})) == (12, 3)
+    assert [device["label"] for device in devices] == [f"data/device-{n}" for n in range(12)]
     wait_until(lambda: all(device["used_bytes"] > 0
                            for device in get_devices(new_cluster, "storage-0")),
                "every device reports data")

@@ -103,6 +103,12 @@ void AddListCommand(CommandLine& command_line, CLI::App& group) {
     std::sort(servers.pointer_begin(), servers.pointer_end(), [](auto* left, auto* right) {
       return strverscmp(left->name().c_str(), right->name().c_str()) < 0;
     });
+    for (pb::ServerInfo& server : servers) {
+      auto& infos = *server.mutable_devices();
+      std::stable_sort(infos.pointer_begin(), infos.pointer_end(), [](auto* left, auto* right) {
+        return strverscmp(left->label().c_str(), right->label().c_str()) < 0;
+      });
+    }
     return CommandOutput{ConvertToJson(response)["servers"], devices->count() > 0
                                                                  ? FormatDeviceList(response)
                                                                  : FormatServerList(response)};
