@@ -26,7 +26,7 @@ chained checksums would have repeated the format in the fuzzer.
 | defect | found by |
 |---|---|
 | A gateway allocated as many segments as a disk view named. | `metadata_peer`, within 8 inputs |
-| A gateway's frames made another gateway's disk unavailable. | `gateway_peer`, after 320 inputs |
+| A gateway made another gateway's disk unavailable with a forged segment view. Views are now signed. | `gateway_peer`, after 320 inputs |
 | Responses to a peer that never reads, its pending requests and its connections had no limit. | review |
 | A snapshot or command with a wrong reference threw, aborted or allocated without bound. | review, while writing `global_state` |
 | A complete map update could exceed the 32 MiB frame, and an evacuation the 2 MiB command. Both would have been retried forever. | review |
