@@ -170,5 +170,5 @@ def test_server_starts_without_a_device_that_hangs(new_cluster):
     device.with_suffix(".slowdown").write_text("10000")
     new_cluster.manage("start-node", "storage-0")
     assert f"device {device}: no response for 10s" in new_cluster.read_log("storage-0")
-    wait_until(lambda: [device["state"] for device in get_devices(new_cluster, "storage-0")]
-               == ["up", "down"], "only device-0 is up")
+    wait_until(lambda: [device["label"] for device in get_devices(new_cluster, "storage-0")
+                        if device["state"] == "up"] == ["data/device-0"], "only device-0 is up")
