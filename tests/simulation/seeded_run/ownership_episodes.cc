@@ -48,10 +48,11 @@ void SubmitToStripes(GatewayNode& gateway, const std::string& name, RequestKind 
 Status RunTakeover(Run& run) {
   PETAL_ASSIGN_OR_RETURN(const OwnedDisk disk, DrawOwnedDisk(run));
   if (disk.owner == nullptr) return absl::OkStatus();
-  run.StartPartialWrites(run.faults.DrawStorageNode());
+  const StorageNode& unreachable = run.faults.DrawStorageNode();
+  run.StartPartialWrites(unreachable);
   run.faults.Crash(*disk.owner);
-  const bool has_server_failure = run.random.DrawChance(0.6);
-  if (has_server_failure) run.faults.Crash(run.faults.DrawStorageNode());
+  StorageNode* crashed = run.random.DrawChance(0.6) ? &run.faults.DrawStorageNode() : nullptr;
+  if (crashed != nullptr) run.faults.Crash(*crashed);
   disk.owner->Start();
   if (run.random.DrawChance(0.5)) run.simulation.GetNetwork().Heal();
   if (run.random.DrawChance(0.5)) {
@@ -59,7 +60,7 @@ Status RunTakeover(Run& run) {
   } else {
     PETAL_RETURN_IF_ERROR(ForceTakeover(run, disk));
     // The blocked links may lead to the only copy, with no neighbour to relay: P4 does not apply.
-    if (has_server_failure) run.simulation.GetNetwork().Heal();
+    if (crashed != nullptr && crashed != &unreachable) run.simulation.GetNetwork().Heal();
     PETAL_RETURN_IF_ERROR(run.ReadEverything());
   }
   return run.CompareCopies();

@@ -22,9 +22,7 @@ RunConfig RunConfig::Draw(Random& random) {
     cluster.grows_when_full = true;
     cluster.drive_size = random.DrawOneOf({8, 16, 16}) * kMiB;
     if (cluster.storage_count == 2 && cluster.drive_size > 8 * kMiB) {
-      // In further episodes, the larger drive alone could take more than the other can ever copy.
       cluster.first_drive_size = 8 * kMiB;
-      config.episode_count = 0;
     }
   } else {
     cluster.cluster.timing.expulsion_timeout = random.DrawOneOf<Duration>({5s, 20s, 10min, 10min});

@@ -97,7 +97,8 @@ Status RunFullDrives(Run& run) {
   GatewayNode& gateway = run.cluster.GetGatewayNodes().front();
   const std::string name = fmt::format("filler{}", run.simulation.GetEventCount());
   const std::string attachment = FormatAttachmentFields(name, gateway.GetName());
-  const uint64_t size = run.config.cluster.drive_size * run.cluster.GetStorageNodes().size();
+  const size_t server_count = run.cluster.GetStorageNodes().size();
+  const uint64_t size = run.config.cluster.drive_size * server_count;
   const auto call = [&](const std::string& action, const std::string& fields) {
     return run.cluster.CallAdmin(action, fields).status();
   };
@@ -130,6 +131,9 @@ Status RunFullDrives(Run& run) {
   PETAL_RETURN_IF_ERROR(
       run.cluster.RunRequest(gateway, name, {RequestKind::kWriteZeroes, 0, size}));
   PETAL_RETURN_IF_ERROR(run.Stabilize());
+  if (run.cluster.GetStorageNodes().size() != server_count) {
+    return absl::InternalError("the cluster needed another server after its data was zeroed");
+  }
   PETAL_RETURN_IF_ERROR(run.cluster.RunRequest(gateway, name, {RequestKind::kWrite}));
   PETAL_RETURN_IF_ERROR(call("detach_disk", attachment));
   return call("delete_disk", fmt::format("name: '{}'", name));
