@@ -209,10 +209,8 @@ Task<> RequestPipeline::CheckSpace(Request& request) {
   EventLoop& loop = context_.GetLoop();
   // A write that has been sent cannot be refused, so near the end of a device they go one by one.
   Semaphore::Permit lock;
-  const auto is_aborted = [this, old_count = abort_count_] { return abort_count_ != old_count; };
   if (MayExhaustDevice(request)) lock = co_await space_lock_.Acquire();
-  while (lock && !is_aborted() && context_.GetPendingWriteBytes() != 0 &&
-         MayExhaustDevice(request)) {
+  while (lock && context_.GetPendingWriteBytes() != 0 && MayExhaustDevice(request)) {
     co_await Sleep(loop, kSpacePollInterval);
   }
   const Time start_time = loop.GetTime();
@@ -225,14 +223,13 @@ Task<> RequestPipeline::CheckSpace(Request& request) {
     const BlockRange blocks = part.second;
     const auto is_refused = [&] { return segment.GetSpace().RefusesAllocation(request.length); };
     // A trim, a deletion or another gateway may have changed the space since the last reply.
-    for (int poll_count = 0; poll_count < kMaxSpacePollCount && !is_aborted(); ++poll_count) {
+    for (int poll_count = 0; poll_count < kMaxSpacePollCount; ++poll_count) {
       const SegmentSpace space = segment.GetSpace();
       if (space.report_time >= start_time || !(is_refused() || IsOutdated(space, start_time)))
         break;
       segment.RenewLease(context_.GetTiming().read_lease);
       co_await Sleep(loop, kSpacePollInterval);
     }
-    if (is_aborted()) break;
     if (!is_refused()) continue;
     Future<StatusOr<uint64_t>> replaceable(loop);
     const auto on_done = [blocks, deliver = replaceable.GetSetter()](const Status& status,
@@ -254,7 +251,6 @@ Task<> RequestPipeline::CheckSpace(Request& request) {
     break;
   }
   std::erase(space_checks_, &request);
-  if (is_aborted()) request.status = absl::AbortedError("the disk was detached from this gateway");
   request.status.ok() ? ReadEdges(request) : Finish(request);
 }
 
@@ -383,7 +379,6 @@ void RequestPipeline::EndTenure(const Status& status) {
 
 void RequestPipeline::AbortAll(const Status& status) {
   abort_status_ = status;
-  ++abort_count_;
   // No segment holds these writes yet, so a later attachment would send them.
   tasks_.CancelAll();
   for (Request* request : std::exchange(space_checks_, {})) {

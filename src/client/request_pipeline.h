@@ -78,7 +78,6 @@ class RequestPipeline {
   bool is_starting_ready_ = false;
   // Not OK during AbortAll.
   Status abort_status_;
-  uint64_t abort_count_ = 0;
   uint64_t tenure_ = 0;
 
   Layer head_layer_ = 0;
