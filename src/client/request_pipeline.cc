@@ -72,20 +72,13 @@ RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& se
       on_progress_(std::move(on_progress)),
       space_lock_(context.GetLoop(), 1) {}
 
-Request& RequestPipeline::CreateRequest() {
-  if (free_requests_.empty()) return requests_.emplace_back();
-  Request& request = *free_requests_.back();
-  free_requests_.pop_back();
-  return request;
-}
-
 void RequestPipeline::Recycle(Request& request) {
   const Duration latency = context_.GetLoop().GetTime() - request.start_time;
   if (request.kind == Request::Kind::kRead) statistics_.reads.Record(latency, request.length);
   if (request.kind == Request::Kind::kWrite) statistics_.writes.Record(latency, request.length);
   if (request.kind == Request::Kind::kZero) statistics_.zeroes.Record(latency, request.length);
   request = Request();
-  free_requests_.push_back(&request);
+  requests_.Release(request);
 }
 
 void RequestPipeline::Fail(Request& request, const Status& status) {

@@ -8,6 +8,7 @@
 #include "client/range_lock.h"
 #include "client/segment.h"
 #include "protocol/geometry.h"
+#include "runtime/object_pool.h"
 #include "runtime/semaphore.h"
 #include "runtime/task.h"
 
@@ -22,7 +23,7 @@ class RequestPipeline {
                   std::function<void()> on_progress);
 
   // The request is returned to the pipeline through Submit or Fail.
-  Request& CreateRequest();
+  Request& CreateRequest() { return requests_.Acquire(); }
   void Submit(Request& request);
   void Fail(Request& request, const Status& status);
 
@@ -39,7 +40,7 @@ class RequestPipeline {
 
   // No request for the writable disk is in progress.
   bool IsIdle() const { return lock_.IsEmpty(); }
-  bool HasRequests() const { return free_requests_.size() != requests_.size(); }
+  bool HasRequests() const { return requests_.GetUsedCount() != 0; }
 
  private:
   using Step = void (RequestPipeline::*)(Request&);
@@ -71,8 +72,7 @@ class RequestPipeline {
   DiskStatistics& statistics_;
   const Geometry geometry_;
   std::function<void()> on_progress_;
-  std::deque<Request> requests_;
-  std::vector<Request*> free_requests_;
+  ObjectPool<Request> requests_;
   RangeLock lock_;
   std::deque<Request*> ready_;
   bool is_starting_ready_ = false;
