@@ -234,10 +234,11 @@ Task<CallResult> Leader::HandleOwnerRequest(pb::Command command) {
 void Leader::AvoidUnreachableServer(const GatewaySession& session, const std::string& address) {
   const GlobalState& state = context_.state;
   for (const DiskId disk_id : session.known_disks) {
-    const DiskState& disk = state.disks.at(disk_id);
-    if (disk.record.owner_instance() != session.instance) continue;
-    for (uint32_t index = 0; index < disk.segments.size(); ++index) {
-      const SegmentConfig& config = disk.segments[index].config;
+    // The known_disks of a superseded instance are not updated, and may name a deleted disk.
+    const DiskState* disk = state.FindDisk(disk_id);
+    if (disk == nullptr || disk->record.owner_instance() != session.instance) continue;
+    for (uint32_t index = 0; index < disk->segments.size(); ++index) {
+      const SegmentConfig& config = disk->segments[index].config;
       for (const ReplicaEntry& entry : config.replicas) {
         if (!entry.IsInWriteSet() || !monitor_.IsUp(entry.store) ||
             state.stores.at(entry.store).record.address() != address ||
