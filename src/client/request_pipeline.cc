@@ -197,7 +197,7 @@ bool RequestPipeline::NeedsSpaceCheck(const Request& request) {
   return needs_check || MayExhaustDevice(request);
 }
 
-// Lets the write proceed if it only replaces data on the full devices, or if they have room again.
+// Lets the write proceed if it only replaces data on the full devices, or if they have free space.
 Task<> RequestPipeline::CheckSpace(Request& request) {
   EventLoop& loop = context_.GetLoop();
   // A write that has been sent cannot be refused, so near the end of a device they go one by one.

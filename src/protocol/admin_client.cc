@@ -24,7 +24,7 @@ Task<StatusOr<pb::AdminResponse>> CallAdmin(EventLoop& loop, Network& network,
   }
   const Time deadline = loop.GetTime() + timeout;
   // Unavailable asks for a retry, and its message says what the request is waiting for.
-  Status obstacle =
+  Status last_error =
       absl::UnavailableError("the leader did not answer in time; check `petal status`");
   while (loop.GetTime() < deadline) {
     const auto channel = co_await finder.Connect();
@@ -42,10 +42,10 @@ Task<StatusOr<pb::AdminResponse>> CallAdmin(EventLoop& loop, Network& network,
     if (!absl::IsUnavailable(result.status()) && !absl::IsAborted(result.status())) {
       co_return result.status();
     }
-    obstacle = result.status();
+    last_error = result.status();
     co_await Sleep(loop, kRetryDelay);
   }
-  co_return absl::DeadlineExceededError(obstacle.message());
+  co_return absl::DeadlineExceededError(last_error.message());
 }
 
 }  // namespace petal

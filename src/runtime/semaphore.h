@@ -25,7 +25,6 @@ class Semaphore {
   // A lower limit takes effect as permits are returned.
   void SetLimit(size_t limit);
 
-  size_t GetHolderCount() const { return holder_count_; }
   bool HasWaiters() const { return !waiters_[0].empty() || !waiters_[1].empty(); }
 
  private:

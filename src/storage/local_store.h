@@ -64,9 +64,9 @@ class LocalStore {
   // Deletes the replicas that a complete map of `epoch` omits.
   void DeleteUnlisted(const std::set<SegmentId>& listed, Epoch epoch);
 
-  // Notices a failed, hung or recovered device.
+  // Detects a failed, hung or recovered device.
   void CheckHealth();
-  // Notices a device that crawls. Call it every SpeedMonitor::kSampleInterval.
+  // Detects a slow device. Call it every SpeedMonitor::kSampleInterval.
   void CheckSpeed();
   const Status& GetHealth() const { return health_; }
   // Trims change logs and does other periodic work. `epoch` is 0 if the leader is unreachable.

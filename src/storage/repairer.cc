@@ -14,7 +14,7 @@ namespace petal {
 namespace {
 
 constexpr Duration kCallTimeout = 30s;
-// A delta that takes longer is no longer hurried.
+// A delta sync that takes longer drops from RepairUrgency::kDelta to kRedundancy.
 constexpr Duration kShortDeltaTime = 5s;
 constexpr Duration kOwnerTimeout = 2s;
 constexpr Duration kBusyRetryDelay = 100us;

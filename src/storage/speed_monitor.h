@@ -6,7 +6,7 @@
 
 namespace petal {
 
-// Notices a device that crawls. It compares the work done per busy second with the device's own
+// Detects a slow device. It compares the work done per busy second with the device's own
 // history, so a device that is merely overloaded does not count as slow.
 class SpeedMonitor {
  public:

@@ -98,7 +98,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     node_.loop.StartTimer(Duration::zero(), std::move(on_done));
   }
 
-  // Returns whether there are any.
+  // Returns whether this server holds the only current copy of a segment.
   bool WarnOfOnlyCopies() const {
     size_t segment_count = 0;
     for (const LocalStore* store : booted_stores_) segment_count += store->CountOnlyCopies();

@@ -54,7 +54,7 @@ void Reconciler::MarkStore(StoreId store) {
   for (const SegmentId id : state->segments) {
     if (const auto notes = notes_.find(id); notes != notes_.end()) {
       notes->second.retry_time = {};
-      // A store that it avoided may now be its only second copy, and gets another chance.
+      // An avoided store may now be the segment's only possible second copy.
       if (monitor_.IsDown(store)) notes->second.avoided.clear();
     }
     if (is_down || !context_.state.IsSettled(id)) MarkSegment(id);

@@ -23,7 +23,7 @@ struct StoreHealth {
   Time rejoin_time;
   bool is_waiting_to_rejoin = false;
   bool is_stopping = false;
-  // Since when it has reported that it crawls, and whether it is bypassed for that.
+  // Since when it has reported that it is slow, and whether it is bypassed for that.
   std::optional<Time> slow_time;
   bool is_bypassed_as_slow = false;
 

@@ -25,7 +25,8 @@ void AddWidthPenalty(const ClusterModel& model, Neighbors neighbors, ServerIndex
                      ServerIndex target, Penalty& penalty) {
   const auto widths = model.graph.PredictWidths(neighbors, source, target);
   int width = std::max(widths.target, widths.neighbor);
-  // The first server of a new ring needs room for two edges, or the ring may not close.
+  // The first server of a new ring needs spare scatter width for two edges, or the ring may not
+  // close.
   if (neighbors.left == kNoServer && neighbors.right == kNoServer) {
     width = model.graph.GetWidth(target) + 2;
   }

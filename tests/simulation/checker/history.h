@@ -98,7 +98,7 @@ class History {
   OperationMap ListBlockOperations() const;
   Status AddSnapshotReads(const std::string& name, OperationMap& operations) const;
   std::string DescribeViolation(const BlockKey& key, std::span<const BlockOperation> operations,
-                                const BlockOperation& culprit) const;
+                                const BlockOperation& violation) const;
 
   const Simulation& simulation_;
   uint64_t tick_ = 0;

@@ -90,11 +90,11 @@ Status History::AddSnapshotReads(const std::string& name, OperationMap& operatio
 
 std::string History::DescribeViolation(const BlockKey& key,
                                        std::span<const BlockOperation> operations,
-                                       const BlockOperation& culprit) const {
+                                       const BlockOperation& violation) const {
   constexpr size_t kMaxLineCount = 16;
   std::vector<std::string> lines;
   for (const BlockOperation& operation : operations) {
-    if (operation.begin_tick > culprit.end_tick) continue;
+    if (operation.begin_tick > violation.end_tick) continue;
     std::string& line = lines.emplace_back(DescribeRequest(operation.request_id));
     const std::string& name = sessions_[requests_[operation.request_id].session_id].export_name;
     if (const auto snapshot = snapshots_.find(name); snapshot != snapshots_.end()) {
@@ -108,7 +108,7 @@ std::string History::DescribeViolation(const BlockKey& key,
   }
   return fmt::format(
       "P1/P2: block {} of {} is not linearizable at request #{}; its last requests:\n  {}",
-      key.second, key.first, culprit.request_id,
+      key.second, key.first, violation.request_id,
       fmt::join(std::span(lines).last(std::min(lines.size(), kMaxLineCount)), "\n  "));
 }
 
