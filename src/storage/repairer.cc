@@ -211,10 +211,12 @@ Task<Status> Repairer::RetryWhileBusy(absl::FunctionRef<Status()> mutate) {
 Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
   const ReplicaProgress& own = replica_.GetProgress();
   const Version position = batch.progress.last;
-  const bool is_usable =
-      (mode == Mode::kMerge ? batch.progress.HoldsOnlyRun() : batch.progress.IsComplete()) &&
-      position.generation == own.last.generation && position >= own.run_start &&
-      position >= own.horizon;
+  // The source of a merge may have been dropped and added again since the last batch.
+  const bool covers_gap =
+      batch.progress.HoldsOnlyRun() && batch.progress.run_start <= own.gap->base;
+  const bool is_usable = (mode == Mode::kMerge ? covers_gap : batch.progress.IsComplete()) &&
+                         position.generation == own.last.generation && position >= own.run_start &&
+                         position >= own.horizon;
   if (!is_usable) return absl::AbortedError("the source is behind this replica");
 
   if (own.HoldsOnlyRun()) {
@@ -326,7 +328,9 @@ Task<Status> Repairer::ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Vers
   std::span<BlockRange> remaining = ranges;
   while (!remaining.empty()) {
     PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(remaining));
-    if (batch.progress.last != target) co_return absl::AbortedError("the source has moved on");
+    if (batch.progress.last != target || batch.progress.run_start >= stamp.version) {
+      co_return absl::AbortedError("the source has moved on");
+    }
     size_t offset = 0;
     for (const BlockRecord& record : batch.records.records) {
       if (record.kind != RecordKind::kData) continue;

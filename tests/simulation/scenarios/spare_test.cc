@@ -21,6 +21,40 @@ TEST_F(SpareTest, SecondSpareDoesNotCoverTheWritesOfTheFirst) {
   ASSERT_OK(ReadEachCopy());
 }
 
+TEST_F(SpareTest, MergeFailsIfItsSourceStartsANewRunAtTheSameVersion) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteDisk());
+  StorageNode& spare = *FindReplica("spare");
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_ && &node != &spare) node.Kill();
+  }
+  left_->Pause();
+  simulation_.RunFor(1s);
+  right_->Start();
+  ASSERT_OK(cluster_.WaitForMark("repair.merge"));
+  simulation_.RunFor(3ms);
+  ASSERT_FALSE(GetProgress(*right_).IsComplete());
+  right_->Pause();
+  cluster_.PartitionFromMetadata(*right_);
+  network_.Partition({right_->GetName()}, {GetGateway(0).GetName()});
+
+  // The spare is dropped and added again, empty, while the merge is suspended.
+  left_->Start();
+  simulation_.RunFor(2s);
+  spare.Pause();
+  ASSERT_OK(WaitForState(spare, ""));
+  spare.Start();
+  ASSERT_OK(WaitForState(spare, "spare"));
+  ASSERT_TRUE(simulation_.RunUntil(
+      [&] { return GetProgress(spare).run_start == GetProgress(*right_).last; }, 5s));
+  right_->Start();
+  simulation_.RunFor(1s);
+  EXPECT_FALSE(GetProgress(*right_).IsComplete());
+
+  network_.Heal();
+  ASSERT_OK(ReadEachCopy());
+}
+
 TEST_F(SpareTest, InterruptedMergeLeavesNoDataOfAnUnacknowledgedWrite) {
   ASSERT_OK(WriteToOneReplica(*right_, *left_, {RequestKind::kWrite, 2 * kStripeSize}));
   right_->Kill();
