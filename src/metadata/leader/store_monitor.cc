@@ -104,6 +104,16 @@ void StoreMonitor::RecordSpeed(StoreId store, bool is_slow) {
   on_change_(store);
 }
 
+bool StoreMonitor::HasTwoServersWithout(StoreId excluded_store) const {
+  std::optional<ServerId> first_server;
+  for (const auto& [store, state] : context_.state.stores) {
+    if (store == excluded_store || !IsUp(store) || GetHealth(store).is_bypassed_as_slow) continue;
+    if (first_server && *first_server != state.record.server()) return true;
+    first_server = state.record.server();
+  }
+  return false;
+}
+
 void StoreMonitor::BypassSlowStores() {
   const GlobalState& state = context_.state;
   std::erase_if(slow_stores_, [&](StoreId store) { return state.FindStore(store) == nullptr; });
@@ -125,6 +135,7 @@ void StoreMonitor::BypassSlowStores() {
     }
     if (has_shared_cause || health.is_bypassed_as_slow || slow_duration < kSlowConfirmationTime)
       continue;
+    if (!HasTwoServersWithout(store)) continue;
     MarkCovered("metadata.bypass_slow_store");
     health.is_bypassed_as_slow = true;
     RecordFailure(health);

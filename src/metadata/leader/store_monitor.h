@@ -68,6 +68,8 @@ class StoreMonitor {
   Duration DelayRejoining(StoreId store);
   void ReportOnlyCopies(StoreId store);
   void RecordSpeed(StoreId store, bool is_slow);
+  // Whether two servers would still have a usable store, for two copies of each new write.
+  bool HasTwoServersWithout(StoreId excluded_store) const;
   void BypassSlowStores();
   void SetLiveness(StoreId store, Liveness liveness);
   std::string DescribeStores(const std::vector<StoreId>& stores) const;

@@ -119,5 +119,22 @@ TEST_F(FailureDetectionTest, DevicesThatSlowDownTogetherAreNotBypassed) {
   EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
 }
 
+class TwoServerFailureDetectionTest : public Scenario {
+ protected:
+  TwoServerFailureDetectionTest() : Scenario({.storage_count = 2}, /*slot_count=*/2) {}
+};
+
+TEST_F(TwoServerFailureDetectionTest, SlowDeviceKeepsItsCopyWhenNoSpareExists) {
+  ClosedLoop load(simulation_, cluster_, "disk", 4, kBlockSize, kDiskSize);
+  simulation_.RunFor(1s);
+  DriveOptions& drive = cluster_.GetStorageNodes().front().GetDrives().front()->GetOptions();
+  drive.min_latency = drive.max_latency = 100ms;
+  simulation_.RunFor(3s);
+  ASSERT_OK(load.Stop());
+  EXPECT_TRUE(HasReached("storage.device_slow"));
+  EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
+  EXPECT_EQ(cluster_.CallAdmin("get_status")->status().health(), "ok");
+}
+
 }  // namespace
 }  // namespace petal
