@@ -46,9 +46,17 @@ must merge the spare's records under a seal, and that merge was queueing in the 
 | the same with transfers 2 and 4 times as long (not kept) | 546, 775, 813 |
 
 The run with 3,159 ms fits a third failure: the spare paused before the delta had finished, and then
-the survivor. Finishing deltas sooner shortens that window. After 5 s a delta counts as a long copy,
-so that a server that was away for minutes does not hold p99 up.
+the survivor. Finishing deltas sooner shortens that window. A delta never waits for an idle
+device, however long it is.
 
 What remains is detection (230 ms) plus the merge, which rewrites several seconds of one neighbour's
 writes on a device that is already 94% busy. Skipping blocks whose checksums agree would shorten it,
 and was rejected: it would make correctness rest on a 32-bit comparison.
+
+## Saturated devices
+
+The figures above predate this rule. Under a closed loop with hundreds of requests queued, every
+transfer takes a whole foreground latency whatever its size, so the feedback shrank it to two
+records, and `bench/run` never saw the killed server catch up. A transfer is now at least a quarter
+of the mean foreground queue, and the longest wait is derived from a floor of 4% of the foreground
+rate. At 80% load that is close to the former 30 latencies.

@@ -6,8 +6,10 @@ namespace petal {
 namespace {
 
 constexpr double kNegligibleLoad = 0.02;
-// A device that is never idle still starts a transfer after this many normal latencies.
-constexpr double kMaxWaitLatencyCount = 30;
+// On a device that is never idle, a transfer is at least this fraction of the foreground queue,
+// and transfers amount to at least this fraction of the foreground requests.
+constexpr double kMinQueueFraction = 0.25;
+constexpr double kMinRateFraction = 0.04;
 constexpr double kMinTransferSeconds = 200e-6;
 constexpr double kMaxWaitSeconds = 0.5;
 constexpr double kMinTransferSize = 2;
@@ -40,8 +42,10 @@ Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency) {
   if (urgency != RepairUrgency::kDelta && !IsIdle()) {
     const double latency =
         std::max(kMinTransferSeconds, load_.GetMeanLatencySeconds(loop_.GetTime()));
+    const double queue_count = GetLoadedTransferSize(Direction::kRead) /
+                               std::max(1.0, load_.GetMeanCount(loop_.GetTime()));
     const std::chrono::duration<double> timeout(
-        std::min(kMaxWaitSeconds, kMaxWaitLatencyCount * latency));
+        std::min(kMaxWaitSeconds, latency * queue_count / kMinRateFraction));
     Future<bool> idle(loop_);
     idle.SetAfter(std::chrono::duration_cast<Duration>(timeout), false);
     on_idle_ = idle.GetSetter();
@@ -50,11 +54,16 @@ Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency) {
   co_return permit;
 }
 
+double RepairBudget::GetLoadedTransferSize(Direction direction) {
+  // Behind a long queue every transfer takes a whole latency, so feedback alone would starve it.
+  return std::max(transfer_sizes_[static_cast<int>(direction)],
+                  kMinQueueFraction * load_.GetMeanCount(loop_.GetTime()));
+}
+
 uint64_t RepairBudget::GetTransferSize(Direction direction, RepairUrgency urgency,
                                        uint64_t max_record_count) {
   if (urgency == RepairUrgency::kBlocking || !HasForegroundLoad()) return max_record_count;
-  return std::min(max_record_count,
-                  static_cast<uint64_t>(transfer_sizes_[static_cast<int>(direction)]));
+  return std::min(max_record_count, static_cast<uint64_t>(GetLoadedTransferSize(direction)));
 }
 
 void RepairBudget::RecordTransfer(Direction direction, uint64_t record_count, Duration duration) {

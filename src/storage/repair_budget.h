@@ -12,8 +12,8 @@ namespace petal {
 // has no budget at all.
 enum class RepairUrgency : uint8_t {
   kBlocking = 0,    // Requests wait for it.
-  kDelta = 1,       // Restores a second copy, and is short.
-  kRedundancy = 2,  // Restores a second copy and is long.
+  kDelta = 1,       // Restores a second copy by copying the missed writes.
+  kRedundancy = 2,  // Restores a second copy by copying everything.
   kBackground = 3,  // Rebalancing and scrubbing.
 };
 
@@ -51,6 +51,7 @@ class RepairBudget {
 
   bool IsIdle();
   bool HasForegroundLoad();
+  double GetLoadedTransferSize(Direction direction);
 
   EventLoop& loop_;
   LoadMeter& load_;

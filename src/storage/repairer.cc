@@ -14,8 +14,6 @@ namespace petal {
 namespace {
 
 constexpr Duration kCallTimeout = 30s;
-// A delta sync that takes longer drops from RepairUrgency::kDelta to kRedundancy.
-constexpr Duration kShortDeltaTime = 5s;
 constexpr Duration kOwnerTimeout = 2s;
 constexpr Duration kBusyRetryDelay = 100us;
 constexpr Duration kOwnerPollInterval = 1ms;
@@ -148,12 +146,8 @@ Task<Status> Repairer::CopyMissedBlocks() {
 }
 
 Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Mode mode) {
-  const Time delta_deadline = context_.node.loop.GetTime() + kShortDeltaTime;
   std::span<BlockRange> remaining = ranges;
   while (!remaining.empty()) {
-    if (urgency_ == RepairUrgency::kDelta && context_.node.loop.GetTime() > delta_deadline) {
-      urgency_ = RepairUrgency::kRedundancy;
-    }
     const Semaphore::Permit permit = co_await store_.GetRepairBudget().AcquireFetchPermit(urgency_);
     PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(remaining));
     PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, mode));
