@@ -99,8 +99,8 @@ void BuildRing(ClusterModel& model, uint32_t slot_count) {
   const RingIndex ring = model.rings.size();
   model.rings.push_back({.id = model.GetUnusedTemplateId(),
                          .servers = std::vector<ServerIndex>(slot_count, kNoServer)});
-  // The last position has little choice. If a server is needed there but has no space for these
-  // neighbors, such as the only server of a third rack, the ring starts from it instead.
+  // The last position has little choice. If a server is needed there but these neighbors would
+  // exceed its scatter width, as for the only server of a third rack, the ring starts from it.
   ServerIndex first_server = kNoServer;
   for (int attempt = 0; attempt < kMaxBuildAttempts; ++attempt) {
     for (uint32_t slot = 0; slot < slot_count; ++slot) {
