@@ -32,7 +32,7 @@ _INTERVAL_SECONDS = 0.25
 def create_parser(description: str | None, server_count: int, iops: int) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--petal", type=Path, help="measure this executable, and build nothing")
+    host.add_executable_option(parser)
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"),
                         help="put the cluster in a new subdirectory of this one")
     parser.add_argument("--plots", type=Path, default=host.CHECKOUT_ROOT / "build" / "plots")

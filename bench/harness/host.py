@@ -1,5 +1,6 @@
 """The checkout, processes and hardware of the local machine."""
 
+import argparse
 import os
 import platform
 import subprocess
@@ -18,6 +19,11 @@ def run_command(command: Sequence[str | Path]) -> str:
     if result.returncode != 0:
         raise BenchmarkError(f"`{' '.join(map(str, command))}` failed: {result.stderr.strip()}")
     return result.stdout
+
+
+def add_executable_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--petal", type=lambda text: Path(text).absolute(),
+                        help="measure this executable, and build nothing")
 
 
 def build_petal() -> Path:

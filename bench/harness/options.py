@@ -11,7 +11,7 @@ from harness.cluster import LocalCluster, run_local_cluster
 def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--petal", type=Path, help="measure this executable, and build nothing")
+    host.add_executable_option(parser)
     parser.add_argument("--dir", type=Path, default=host.CHECKOUT_ROOT / "build",
                         help="put device files in new subdirectories of this one")
     parser.add_argument("--base-port", type=int, help="the cluster's first port, or any free one")
