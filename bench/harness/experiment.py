@@ -54,10 +54,6 @@ def log_progress(message: str) -> None:
     print(f"{Path(sys.argv[0]).name}: {message}", file=sys.stderr, flush=True)
 
 
-def sleep_until(unix_s: float) -> None:
-    time.sleep(max(0.0, unix_s - time.time()))
-
-
 @dataclass
 class Setup:
     """The cluster and workload of one experiment."""

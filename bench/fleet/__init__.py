@@ -1,0 +1,1 @@
+"""Runs a cluster and its load on many machines. docs/scale.md describes the steps."""

@@ -1,0 +1,94 @@
+"""Assigns nodes to hosts, and writes their configuration files and credentials."""
+
+import argparse
+import json
+from collections import Counter
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+from harness.errors import BenchmarkError
+from harness.host import run_command
+
+# A "joining" node is a storage server that starts later. A "load" node is a `petal bench`.
+GROUPS = ("metadata", "storage", "joining", "load")
+_NODES_FILE = "nodes.json"
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    group: str
+    host: str
+    port: int
+    rack: str
+
+    def get_role(self) -> str:
+        return "storage" if self.group == "joining" else self.group
+
+    def get_address(self) -> str:
+        return f"{self.host}:{self.port}"
+
+    def get_metrics_address(self) -> str:
+        return f"127.0.0.1:{self.port + 1}"
+
+
+def parse_hosts(text: str, base_port: int) -> list[Node]:
+    """Each line of `text` is `IP GROUP NODE_COUNT RACK`."""
+    nodes = []
+    group_counts: Counter[str] = Counter()
+    host_counts: Counter[str] = Counter()
+    for line in filter(str.strip, text.splitlines()):
+        match line.split():
+            case [host, group, node_count, rack] if group in GROUPS and node_count.isdigit():
+                for _ in range(int(node_count)):
+                    nodes.append(Node(f"{group}-{group_counts[group]}", group, host,
+                                      base_port + 2 * host_counts[host], rack))
+                    group_counts[group] += 1
+                    host_counts[host] += 1
+            case _:
+                raise BenchmarkError(
+                    f"expected `IP {'|'.join(GROUPS)} NODE_COUNT RACK`, found {line!r}")
+    return nodes
+
+
+def read_nodes(directory: Path) -> list[Node]:
+    return [Node(**fields) for fields in json.loads((directory / _NODES_FILE).read_text())]
+
+
+def get_command_prefix(options: argparse.Namespace) -> list[str]:
+    return [options.petal, "--config", str(options.directory / "petal.toml")]
+
+
+def format_node_config(node: Node, options: argparse.Namespace) -> str:
+    data_directory = options.data_directory / node.name
+    settings: dict[str, object] = {"address": node.get_address(),
+                                   "metrics_address": node.get_metrics_address()}
+    if node.group == "metadata":
+        settings["data_directory"] = str(data_directory)
+    else:
+        settings |= {
+            "name": node.name,
+            "rack": node.rack,
+            "devices": [f"{data_directory}-device-{index}" for index in range(options.devices)],
+            "device_files.size": options.device_size,
+            "device_files.allocation": options.allocation,
+        }
+    return "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
+
+
+def prepare_cluster(options: argparse.Namespace) -> None:
+    """Creates the cluster directory, which must then be copied to every host."""
+    nodes = parse_hosts(options.hosts_file.read_text(), options.base_port)
+    metadata_addresses = [node.get_address() for node in nodes if node.group == "metadata"]
+    run_command([options.petal, "cluster", "init", "--dir", str(options.directory),
+                 "--metadata-servers", ",".join(metadata_addresses)])
+    with (options.directory / "petal.toml").open("a") as config:
+        # The file ends in its [timing] table.
+        config.write(f'expulsion_timeout = "{options.expulsion_timeout}"\n')
+    for node in nodes:
+        if node.group == "load":
+            continue
+        (options.directory / f"{node.name}.toml").write_text(format_node_config(node, options))
+        run_command([*get_command_prefix(options), "credential", "issue", node.get_role(),
+                     node.name, "--output", str(options.directory / f"{node.name}.pem")])
+    (options.directory / _NODES_FILE).write_text(json.dumps([asdict(node) for node in nodes]))
