@@ -11,6 +11,10 @@ namespace {
 
 constexpr Duration kMinTimeout = 100ms;
 constexpr Duration kMaxTimeout = 2s;
+// A silent connection is replaced after a time that doubles from the first to the second of these,
+// with a random extra so that the connections in a server's queue do not all expire together.
+constexpr Duration kMinSilenceTimeout = 500ms;
+constexpr Duration kMaxSilenceTimeout = 3s;
 constexpr size_t kMaxAddressCount = 16;
 
 }  // namespace
@@ -18,11 +22,8 @@ constexpr size_t kMaxAddressCount = 16;
 // One round of questions. It ends with the first claim of leadership or the last answer.
 struct LeaderFinder::Search {
   explicit Search(EventLoop& loop) : done(loop) {}
-  // Pending calls fail while the other members still exist.
-  ~Search() { channels.clear(); }
 
   Future<bool> done;
-  std::vector<std::shared_ptr<Channel>> channels;
   size_t pending_count = 0;
   size_t answer_count = 0;
   size_t timeout_count = 0;
@@ -39,61 +40,80 @@ void LeaderFinder::AddAddress(const std::string& address) {
   if (!is_known && addresses_.size() < kMaxAddressCount) addresses_.push_back(address);
 }
 
-void LeaderFinder::AskServer(Search& search, const std::string& address,
+std::shared_ptr<Channel> LeaderFinder::GetChannel(const std::string& address,
+                                                  const std::string& relay_address) {
+  Connection& connection = connections_[{address, relay_address}];
+  const Time now = node_.loop.GetTime();
+  Duration silence_timeout = kMinSilenceTimeout;
+  if (connection.channel && connection.channel->IsOpen()) {
+    if (connection.channel->GetLastReceiveTime() > connection.request_time) {
+      connection.request_time = now;
+    }
+    if (now - connection.request_time < connection.silence_timeout) return connection.channel;
+    silence_timeout = std::min(kMaxSilenceTimeout, 2 * connection.silence_timeout);
+  }
+  const Duration jitter(node_.loop.GetRandom() % silence_timeout.count());
+  connection = {Channel::Connect(node_, pb::ROLE_METADATA, address, relay_address), now,
+                silence_timeout + jitter};
+  return connection.channel;
+}
+
+void LeaderFinder::AskServer(const std::shared_ptr<Search>& round, const std::string& address,
                              const std::string& relay_address) {
   pb::Request request;
   request.mutable_find_leader();
-  const size_t index = search.channels.size();
-  Channel* channel =
-      search.channels
-          .emplace_back(Channel::Connect(node_, pb::ROLE_METADATA, address, relay_address))
-          .get();
-  ++search.pending_count;
-  channel->Call(request, timeout_, [&search, channel, index, address](const CallResult& result) {
-    if (result.ok()) {
-      ++search.answer_count;
-      const pb::LeaderHint& hint = result->leader_hint();
-      if (hint.is_leader() && !search.leader) {
-        search.leader = search.channels[index];
-        search.leader_address = address;
-      } else if (!hint.leader_address().empty()) {
-        search.follower_address = address;
-        search.hinted_address = hint.leader_address();
-      }
-    } else if (absl::IsDeadlineExceeded(result.status())) {
-      ++search.timeout_count;
-    } else if (absl::IsUnauthenticated(channel->GetCloseReason())) {
-      search.refusal = absl::UnauthenticatedError(fmt::format(
-          "cannot use metadata server {}: {}", address, GetMessage(channel->GetCloseReason())));
-    }
-    if (--search.pending_count == 0 || search.leader) search.done.GetSetter()(true);
-  });
+  Channel* channel = GetChannel(address, relay_address).get();
+  ++round->pending_count;
+  channel->Call(
+      request, timeout_,
+      [weak_search = std::weak_ptr(round), channel, address](const CallResult& result) {
+        const std::shared_ptr<Search> search = weak_search.lock();
+        if (!search) return;
+        if (result.ok()) {
+          ++search->answer_count;
+          const pb::LeaderHint& hint = result->leader_hint();
+          if (hint.is_leader() && !search->leader) {
+            search->leader = channel->shared_from_this();
+            search->leader_address = address;
+          } else if (!hint.leader_address().empty()) {
+            search->follower_address = address;
+            search->hinted_address = hint.leader_address();
+          }
+        } else if (absl::IsDeadlineExceeded(result.status())) {
+          ++search->timeout_count;
+        } else if (absl::IsUnauthenticated(channel->GetCloseReason())) {
+          search->refusal = absl::UnauthenticatedError(fmt::format(
+              "cannot use metadata server {}: {}", address, GetMessage(channel->GetCloseReason())));
+        }
+        if (--search->pending_count == 0 || search->leader) search->done.GetSetter()(true);
+      });
 }
 
 Task<StatusOr<std::shared_ptr<Channel>>> LeaderFinder::Connect() {
-  Search search(node_.loop);
+  const auto search = std::make_shared<Search>(node_.loop);
   for (const std::string& address : addresses_) AskServer(search, address, "");
-  co_await search.done;
-  if (!search.leader && !search.hinted_address.empty()) {
-    AddAddress(search.hinted_address);
-    Search relayed(node_.loop);
-    AskServer(relayed, search.hinted_address, "");
-    AskServer(relayed, search.hinted_address, search.follower_address);
-    co_await relayed.done;
-    if (relayed.leader) MarkCovered("leader_finder.second_round");
-    search.leader = relayed.leader;
-    search.leader_address = relayed.leader_address;
+  co_await search->done;
+  if (!search->leader && !search->hinted_address.empty()) {
+    AddAddress(search->hinted_address);
+    const auto relayed = std::make_shared<Search>(node_.loop);
+    AskServer(relayed, search->hinted_address, "");
+    AskServer(relayed, search->hinted_address, search->follower_address);
+    co_await relayed->done;
+    if (relayed->leader) MarkCovered("leader_finder.second_round");
+    search->leader = relayed->leader;
+    search->leader_address = relayed->leader_address;
   }
-  if (search.leader) {
+  if (search->leader) {
     timeout_ = std::max(kMinTimeout, timeout_ / 2);
-    leader_address_ = search.leader_address;
-    co_return search.leader;
+    leader_address_ = search->leader_address;
+    connections_.clear();
+    co_return search->leader;
   }
-  if (search.timeout_count != 0) timeout_ = std::min(kMaxTimeout, timeout_ * 5 / 4);
-  if (search.answer_count == 0 && !search.refusal.ok()) co_return search.refusal;
+  if (search->timeout_count != 0) timeout_ = std::min(kMaxTimeout, timeout_ * 5 / 4);
+  if (search->answer_count == 0 && !search->refusal.ok()) co_return search->refusal;
   co_return absl::UnavailableError(fmt::format(
       "no quorum: {} of {} metadata servers answer and none leads; start a majority of them ({})",
-      search.answer_count, addresses_.size(), fmt::join(addresses_, ", ")));
+      search->answer_count, addresses_.size(), fmt::join(addresses_, ", ")));
 }
 
 }  // namespace petal

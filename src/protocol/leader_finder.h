@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "protocol/channel.h"
@@ -17,6 +19,8 @@ class LeaderFinder {
   // Asks all metadata servers at once, and returns a channel to the one that leads. A leader that
   // only the other metadata servers can reach is connected through one of them. Fails with
   // Unavailable if there is none now, and with Unauthenticated if they refuse this node.
+  // A call that fails leaves its connections, even those in a handshake, to the next call: a large
+  // cluster would otherwise start more TLS handshakes than the servers can finish in time.
   Task<StatusOr<std::shared_ptr<Channel>>> Connect();
 
   // Remembers a metadata server that the configuration may not list.
@@ -27,12 +31,23 @@ class LeaderFinder {
 
  private:
   struct Search;
+  struct Connection {
+    std::shared_ptr<Channel> channel;
+    // Of the oldest request that may be unanswered.
+    Time request_time;
+    Duration silence_timeout = Duration::zero();
+  };
 
-  void AskServer(Search& search, const std::string& address, const std::string& relay_address);
+  // Returns the kept connection, or a new one if that has closed or stayed silent.
+  std::shared_ptr<Channel> GetChannel(const std::string& address, const std::string& relay_address);
+  void AskServer(const std::shared_ptr<Search>& round, const std::string& address,
+                 const std::string& relay_address);
 
   Node& node_;
   std::vector<std::string> addresses_;
   std::string leader_address_;
+  // By address and relay address.
+  std::map<std::pair<std::string, std::string>, Connection> connections_;
   // Grows while no server answers in time, so that a slow network or leader is still found.
   Duration timeout_ = 100ms;
 };

@@ -76,6 +76,21 @@ TEST_F(FailureDetectionTest, PausedLeaderDemotesNoServer) {
   EXPECT_EQ(CountEvents(" is down"), 0);
 }
 
+TEST_F(FailureDetectionTest, SearchForALeaderReusesItsConnections) {
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Pause();
+  simulation_.RunFor(10s);
+  MetadataNode& survivor = cluster_.GetMetadataNodes().front();
+  survivor.Start();
+  simulation_.RunFor(10s);
+  const uint64_t connection_count = network_.GetCounters().connection_count;
+  simulation_.RunFor(30s);
+  // Each of 14 nodes replaces its connections to the two silent members at most every 3 s, and the
+  // survivor replaces its own every second.
+  EXPECT_LE(network_.GetCounters().connection_count - connection_count, 14 * 2 * 10 + 2 * 30);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+}
+
 TEST_F(FailureDetectionTest, FlappingServerRejoinsEverMoreRarely) {
   StorageNode& node = GetFirstHome();
   int stall_count = 0;
