@@ -8,6 +8,8 @@ namespace petal {
 namespace {
 
 constexpr size_t kWitnessCount = 3;
+// A new leader has no sessions, and each probe without one costs it a TLS handshake.
+constexpr size_t kMaxProbesPerTick = 32;
 constexpr int kMaxRoundCount = 4;
 constexpr int kMissedHeartbeatCount = 3;
 constexpr Duration kUnconfirmedTimeout = 3s;
@@ -47,14 +49,20 @@ void FailureDetector::Suspect(const std::string& address) {
 
 void FailureDetector::Tick() {
   const Duration timeout = kMissedHeartbeatCount * context_.node.GetTiming().heartbeat_interval;
+  std::vector<std::string> addresses;
   for (const auto& [address, stores] : sessions_.GetEndpoints()) {
     const ServerSession* session = sessions_.FindSession(address);
     if (session != nullptr) unregistered_times_.erase(address);
     if (session == nullptr ||
         context_.GetTime() - session->channel->GetLastReceiveTime() > timeout) {
-      Suspect(address);
+      if (!IsSuspected(address) && !ListStoresNotDown(address).empty())
+        addresses.push_back(address);
     }
   }
+  std::ranges::rotate(addresses, std::ranges::upper_bound(addresses, last_suspected_address_));
+  addresses.resize(std::min(addresses.size(), kMaxProbesPerTick));
+  for (const std::string& address : addresses) Suspect(address);
+  if (!addresses.empty()) last_suspected_address_ = addresses.back();
 }
 
 std::vector<std::shared_ptr<Channel>> FailureDetector::ChooseWitnesses(const std::string& address) {

@@ -20,7 +20,7 @@ class FailureDetector {
   void Suspect(const std::string& address);
   bool IsSuspected(const std::string& address) const { return probing_.contains(address); }
 
-  // Suspects the servers that have missed their heartbeats.
+  // Suspects the servers that have missed their heartbeats, a limited number per call.
   void Tick();
 
  private:
@@ -36,6 +36,8 @@ class FailureDetector {
   StoreMonitor& monitor_;
   ServerSessions& sessions_;
   std::set<std::string> probing_;
+  // The next Tick continues after this address.
+  std::string last_suspected_address_;
   // When each server without a session was first probed.
   std::map<std::string, Time> unregistered_times_;
   TaskScope tasks_;
