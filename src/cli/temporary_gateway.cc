@@ -2,19 +2,19 @@
 
 #include <fmt/format.h>
 
-#include "protocol/admin_client.h"
 #include "runtime/future.h"
 
 namespace petal {
 
 TemporaryGateway::TemporaryGateway(EventLoop& loop, Network& network, ClientOptions options,
                                    Duration timeout)
-    : loop_(loop), network_(network), options_(std::move(options)), timeout_(timeout) {
+    : loop_(loop), options_(std::move(options)), timeout_(timeout) {
   options_.instance_id = loop.GetRandom() | 1;
   client_ = Client::Start(loop, network, options_);
 }
 
-Task<StatusOr<std::shared_ptr<Disk>>> TemporaryGateway::AttachDisk(std::string name) {
+Task<StatusOr<std::shared_ptr<Disk>>> TemporaryGateway::AttachDisk(AdminClient& admin,
+                                                                   std::string name) {
   Future<bool> ready(loop_);
   ready.SetAfter(timeout_, false);
   client_->WaitUntilReady([set_ready = ready.GetSetter()] { set_ready(true); });
@@ -26,8 +26,7 @@ Task<StatusOr<std::shared_ptr<Disk>>> TemporaryGateway::AttachDisk(std::string n
   pb::AdminRequest request;
   request.mutable_attach_disk()->set_name(name);
   request.mutable_attach_disk()->set_gateway(options_.name);
-  const StatusOr<pb::AdminResponse> response =
-      co_await CallAdmin(loop_, network_, options_.cluster, request, timeout_);
+  const StatusOr<pb::AdminResponse> response = co_await admin.Call(request, timeout_);
   PETAL_CO_RETURN_IF_ERROR(response.status());
   std::shared_ptr<Disk> disk = client_->FindDisk(name);
   if (disk != nullptr) co_return disk;

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "client/client.h"
+#include "protocol/admin_client.h"
 #include "runtime/task.h"
 
 namespace petal {
@@ -16,11 +17,10 @@ class TemporaryGateway {
   TemporaryGateway(EventLoop& loop, Network& network, ClientOptions options, Duration timeout);
 
   // Attaches "DISK" or "DISK@SNAPSHOT". The caller detaches it, even if this fails.
-  Task<StatusOr<std::shared_ptr<Disk>>> AttachDisk(std::string name);
+  Task<StatusOr<std::shared_ptr<Disk>>> AttachDisk(AdminClient& admin, std::string name);
 
  private:
   EventLoop& loop_;
-  Network& network_;
   ClientOptions options_;
   Duration timeout_;
   std::unique_ptr<Client> client_;

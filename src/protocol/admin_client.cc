@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/leader_finder.h"
-
 namespace petal {
 namespace {
 
@@ -12,11 +10,17 @@ constexpr Duration kSilenceTimeout = 1s;
 
 }  // namespace
 
-Task<StatusOr<pb::AdminResponse>> CallAdmin(EventLoop& loop, Network& network,
-                                            ClusterOptions cluster, pb::AdminRequest request,
-                                            Duration timeout) {
-  Node node{loop, network, std::move(cluster), pb::ROLE_ADMIN, "admin"};
-  LeaderFinder finder(node);
+Task<StatusOr<std::shared_ptr<Channel>>> AdminClient::GetChannel(Time deadline) {
+  const Semaphore::Permit lock = co_await connect_lock_.Acquire();
+  if (node_.loop.GetTime() >= deadline) co_return absl::DeadlineExceededError("timeout");
+  if (!channel_ || !channel_->IsOpen()) {
+    PETAL_CO_ASSIGN_OR_RETURN(channel_, co_await finder_.Connect());
+  }
+  co_return channel_;
+}
+
+Task<StatusOr<pb::AdminResponse>> AdminClient::Call(pb::AdminRequest request, Duration timeout) {
+  EventLoop& loop = node_.loop;
   pb::Request call;
   *call.mutable_admin() = std::move(request);
   if (call.admin().idempotency_key() == 0) {
@@ -27,7 +31,7 @@ Task<StatusOr<pb::AdminResponse>> CallAdmin(EventLoop& loop, Network& network,
   Status last_error =
       absl::UnavailableError("the leader did not answer in time; check `petal status`");
   while (loop.GetTime() < deadline) {
-    const auto channel = co_await finder.Connect();
+    const auto channel = co_await GetChannel(deadline);
     CallResult result = pb::Response();
     if (channel.ok()) {
       TaskScope watcher;
@@ -43,9 +47,18 @@ Task<StatusOr<pb::AdminResponse>> CallAdmin(EventLoop& loop, Network& network,
       co_return result.status();
     }
     last_error = result.status();
+    // The server may no longer lead. Other calls keep the connection until they finish.
+    if (channel.ok() && *channel == channel_) channel_.reset();
     co_await Sleep(loop, kRetryDelay);
   }
   co_return absl::DeadlineExceededError(last_error.message());
+}
+
+Task<StatusOr<pb::AdminResponse>> CallAdmin(EventLoop& loop, Network& network,
+                                            ClusterOptions cluster, pb::AdminRequest request,
+                                            Duration timeout) {
+  AdminClient client(loop, network, std::move(cluster));
+  co_return co_await client.Call(std::move(request), timeout);
 }
 
 }  // namespace petal

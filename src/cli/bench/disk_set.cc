@@ -46,6 +46,7 @@ class CreatedDiskSet final : public DiskSet {
         target_(options.target),
         timeout_(options.timeout),
         thread_count_(options.thread_count),
+        admin_(loop, network, target_.cluster),
         exports_(loop, network.GetTransport(), options) {}
 
   Task<StatusOr<Disk*>> OpenDisk(uint32_t run_index) override;
@@ -57,7 +58,7 @@ class CreatedDiskSet final : public DiskSet {
   }
   std::string GetGatewayName(uint32_t run_index) const;
   Task<StatusOr<pb::AdminResponse>> SendRequest(const pb::AdminRequest& request) {
-    return CallAdmin(loop_, network_, target_.cluster, request, timeout_);
+    return admin_.Call(request, timeout_);
   }
 
   EventLoop& loop_;
@@ -65,6 +66,7 @@ class CreatedDiskSet final : public DiskSet {
   const TargetOptions& target_;
   Duration timeout_;
   uint32_t thread_count_;
+  AdminClient admin_;
   // The run indexes of the disks that this set created.
   std::set<uint32_t> created_disks_;
   ExportSet exports_;
@@ -97,7 +99,7 @@ Task<StatusOr<Disk*>> CreatedDiskSet::OpenDisk(uint32_t run_index) {
         .cluster = target_.cluster, .name = gateway, .shifts_reads = target_.shifts_reads};
     TemporaryGateway& client =
         clients_.try_emplace(gateway, loop_, network_, options, timeout_).first->second;
-    PETAL_CO_ASSIGN_OR_RETURN(std::shared_ptr<Disk> disk, co_await client.AttachDisk(name));
+    PETAL_CO_ASSIGN_OR_RETURN(std::shared_ptr<Disk> disk, co_await client.AttachDisk(admin_, name));
     co_return client_disks_.emplace_back(std::move(disk)).get();
   }
   request.mutable_attach_disk()->set_name(name);

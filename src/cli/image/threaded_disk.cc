@@ -35,7 +35,8 @@ void ThreadedDisk::Run(const ClientOptions& options, const std::string& name, Du
   if (!loop.ok()) return attached.set_value(loop.status());
   TlsNetwork network(**loop, options.cluster.tls);
   TemporaryGateway gateway(**loop, network, options, timeout);
-  const StatusOr<std::shared_ptr<Disk>> disk = (*loop)->RunTask(gateway.AttachDisk(name));
+  AdminClient admin(**loop, network, options.cluster);
+  const StatusOr<std::shared_ptr<Disk>> disk = (*loop)->RunTask(gateway.AttachDisk(admin, name));
   if (!disk.ok()) return attached.set_value(disk.status());
   loop_ = loop->get();
   disk_ = disk->get();
