@@ -55,10 +55,7 @@ Status AdminService::AnswerQuery(const pb::AdminRequest& request,
   if (request.has_get_status()) {
     *response.mutable_status() = reporter_.DescribeCluster();
   } else if (request.has_list_disks()) {
-    for (const auto& [name, id] : state.disk_ids) {
-      *response.add_disks() = reporter_.DescribeDisk(state.disks.at(id), false);
-    }
-    reporter_.SetUsedBytes(response);
+    reporter_.ListDisks(response);
   } else if (request.has_show_disk()) {
     PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.show_disk().name()));
     *response.add_disks() = reporter_.DescribeDisk(*disk, true);

@@ -59,14 +59,38 @@ Health StatusReporter::GetDiskHealth(const DiskState& disk) const {
   return health;
 }
 
+std::set<DiskId> StatusReporter::ListAffectedDisks() const {
+  std::set<DiskId> affected_disks = reconciler_.ListUnsettledDisks();
+  for (const auto& [id, store] : context_.state.stores) {
+    if (monitor_.IsUp(id)) continue;
+    for (const SegmentId segment : store.segments) affected_disks.insert(segment.disk);
+  }
+  return affected_disks;
+}
+
+void StatusReporter::ListDisks(pb::AdminResponse& response) const {
+  const std::set<DiskId> affected_disks = ListAffectedDisks();
+  for (const auto& [name, id] : context_.state.disk_ids) {
+    const DiskState& disk = context_.state.disks.at(id);
+    const Health health = affected_disks.contains(id) ? GetDiskHealth(disk) : Health::kOk;
+    *response.add_disks() = DescribeDisk(disk, health, false);
+  }
+  SetUsedBytes(response);
+}
+
 pb::DiskInfo StatusReporter::DescribeDisk(const DiskState& disk, bool includes_segments) const {
+  return DescribeDisk(disk, GetDiskHealth(disk), includes_segments);
+}
+
+pb::DiskInfo StatusReporter::DescribeDisk(const DiskState& disk, Health health,
+                                          bool includes_segments) const {
   const GlobalState& state = context_.state;
   const pb::DiskRecord& record = disk.record;
   pb::DiskInfo info;
   info.set_name(record.name());
   info.set_id(record.id());
   info.set_size_bytes(record.size_bytes());
-  info.set_health(GetHealthName(GetDiskHealth(disk)));
+  info.set_health(GetHealthName(health));
   info.set_generation(record.generation());
   info.set_owner(record.owner());
   *info.mutable_limits() = record.limits();
@@ -151,12 +175,7 @@ void StatusReporter::AddSegmentCounts(pb::ClusterStatus& status) const {
   std::array<uint64_t, 4> counts = {};
   Health cluster_health =
       membership_.IsBalanced() || context_.state.disks.empty() ? Health::kOk : Health::kRebalancing;
-  // Every other disk is ok. Examining all segments would block the leader of a large cluster.
-  std::set<DiskId> affected_disks = reconciler_.ListUnsettledDisks();
-  for (const auto& [id, store] : context_.state.stores) {
-    if (monitor_.IsUp(id)) continue;
-    for (const SegmentId segment : store.segments) affected_disks.insert(segment.disk);
-  }
+  const std::set<DiskId> affected_disks = ListAffectedDisks();
   for (const auto& [id, disk] : context_.state.disks) {
     Health disk_health = Health::kOk;
     const size_t examined_count = affected_disks.contains(id) ? disk.segments.size() : 0;

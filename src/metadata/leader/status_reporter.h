@@ -23,6 +23,7 @@ class StatusReporter {
 
   pb::ClusterStatus DescribeCluster() const;
   pb::DiskInfo DescribeDisk(const DiskState& disk, bool includes_segments) const;
+  void ListDisks(pb::AdminResponse& response) const;
   // Completes the disks of `response`.
   void SetUsedBytes(pb::AdminResponse& response) const;
   pb::ServerInfo DescribeServer(const pb::ServerRecord& server) const;
@@ -31,6 +32,9 @@ class StatusReporter {
 
  private:
   Health GetDiskHealth(const DiskState& disk) const;
+  pb::DiskInfo DescribeDisk(const DiskState& disk, Health health, bool includes_segments) const;
+  // Every other disk is ok. Examining all segments would block the leader of a large cluster.
+  std::set<DiskId> ListAffectedDisks() const;
   // Expelled, and no longer in any write set.
   bool IsOutOfMembership(const StoreState& store) const;
   void AddSegmentCounts(pb::ClusterStatus& status) const;
