@@ -22,16 +22,6 @@ pb::Command MakeCommand(const pb::AdminRequest& request) {
   return command;
 }
 
-StatusOr<DiskPlacement> ChooseRing(const GlobalState& state,
-                                   const pb::AdminRequest::CreateDisk& request) {
-  if (request.ring_of().empty()) {
-    return PlaceDisk(state.placement, state.last_disk_id + 1, ChooseSlotCount(request));
-  }
-  PETAL_ASSIGN_OR_RETURN(const DiskState* model, GetDisk(state, request.ring_of()));
-  const PlacementDisk& placed = state.placement.disks.at(model->record.id());
-  return DiskPlacement{.ring_template = placed.ring_template, .slots = placed.slots};
-}
-
 Status CheckFenced(const DiskState& disk) {
   if (disk.IsFenced()) return absl::OkStatus();
   return absl::UnavailableError("the previous owner is not yet fenced; check `petal status`");
@@ -133,18 +123,7 @@ Task<Status> AdminService::WaitForDisk(std::string name,
 Task<Status> AdminService::CreateDisk(const pb::AdminRequest& request,
                                       pb::AdminResponse& response) {
   const GlobalState& state = context_.state;
-  const Semaphore::Permit lock = co_await membership_.GetPlacementLock().Acquire();
-  pb::Command command = MakeCommand(request);
-  PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareAdminCommand(state, command.admin()));
-  if (mutation) {
-    PETAL_CO_ASSIGN_OR_RETURN(const DiskPlacement ring, ChooseRing(state, request.create_disk()));
-    pb::Command::Admin& admin = *command.mutable_admin();
-    admin.set_ring_template(ring.ring_template);
-    admin.mutable_new_template_servers()->Add(ring.new_template_servers.begin(),
-                                              ring.new_template_servers.end());
-    admin.mutable_slots()->Add(ring.slots.begin(), ring.slots.end());
-    PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
-  }
+  PETAL_CO_RETURN_IF_ERROR(co_await creator_.CreateDisk(MakeCommand(request)));
   PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.create_disk().name()));
   *response.add_disks() = reporter_.DescribeDisk(*disk, false);
   co_return absl::OkStatus();

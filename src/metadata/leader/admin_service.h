@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "metadata/leader/disk_creator.h"
 #include "metadata/leader/status_reporter.h"
 
 namespace petal {
@@ -18,6 +19,7 @@ class AdminService {
         servers_(servers),
         gateways_(gateways),
         membership_(membership),
+        creator_(context, membership.GetPlacementLock()),
         reporter_(context, monitor, reports, gateways, reconciler, membership) {}
 
   Task<CallResult> HandleRequest(pb::AdminRequest request);
@@ -48,6 +50,7 @@ class AdminService {
   ServerSessions& servers_;
   GatewaySessions& gateways_;
   MembershipManager& membership_;
+  DiskCreator creator_;
   StatusReporter reporter_;
 };
 
