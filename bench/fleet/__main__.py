@@ -35,7 +35,7 @@ def create_parser() -> argparse.ArgumentParser:
     command.add_argument("--devices", type=int, default=12)
     command.add_argument("--device-size", default="256M")
     command.add_argument("--allocation", default="prewritten")
-    command.add_argument("--expulsion-timeout", default="10min")
+    command.add_argument("--timing", action="append", default=[], metavar="KEY=DURATION")
 
     command = add_command("run", processes.run_steps)
     command.add_argument("steps", type=processes.parse_step, nargs="+",

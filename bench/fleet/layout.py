@@ -84,7 +84,8 @@ def prepare_cluster(options: argparse.Namespace) -> None:
                  "--metadata-servers", ",".join(metadata_addresses)])
     with (options.directory / "petal.toml").open("a") as config:
         # The file ends in its [timing] table.
-        config.write(f'expulsion_timeout = "{options.expulsion_timeout}"\n')
+        for key, _, value in (setting.partition("=") for setting in options.timing):
+            config.write(f'{key} = "{value}"\n')
     for node in nodes:
         if node.group == "load":
             continue

@@ -14,10 +14,11 @@
 namespace petal {
 namespace {
 
-constexpr std::array<std::pair<const char*, Duration Timing::*>, 7> kTimingKeys = {{
+constexpr std::array<std::pair<const char*, Duration Timing::*>, 8> kTimingKeys = {{
     {"heartbeat_interval", &Timing::heartbeat_interval},
     {"suspicion_timeout", &Timing::suspicion_timeout},
     {"probe_timeout", &Timing::probe_timeout},
+    {"election_timeout", &Timing::election_timeout},
     {"device_timeout", &Timing::device_timeout},
     {"expulsion_timeout", &Timing::expulsion_timeout},
     {"read_lease", &Timing::read_lease},

@@ -174,7 +174,7 @@ Task<> DiskSession::SendOwnerRequests() {
     if (!action) co_return;
     if (const auto channel = leader_.GetChannel()) {
       const pb::Request request = BuildOwnerRequest(*action, view_.generation());
-      const CallResult result = co_await channel->Call(request, LeaderLink::kCallTimeout);
+      const CallResult result = co_await channel->Call(request, leader_.GetCallTimeout());
       result.IgnoreError();
     }
     co_await Sleep(context_.GetLoop(), kOwnerRetryInterval);

@@ -39,6 +39,8 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
   Status Start(paxos::Storage& storage) {
     PETAL_RETURN_IF_ERROR(listener_.Listen(
         options_.listen_address.empty() ? options_.address : options_.listen_address));
+    options_.log.election_timeout =
+        node_.GetTiming().ScaleLeaderTimeout(options_.log.election_timeout);
     options_.log.address = options_.address;
     options_.log.addresses = options_.cluster.metadata_addresses;
     PETAL_ASSIGN_OR_RETURN(

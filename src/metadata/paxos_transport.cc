@@ -18,7 +18,8 @@ void PaxosTransport::Connect(const std::string& address, Peer& peer) {
     if (absl::IsAborted(status) && channel.IsEstablished()) CheckMember(address);
   }});
   // After a partition, a new connection works at once where TCP would still be backing off.
-  peer.watcher.Spawn(CloseWhenSilent(node_.loop, peer.channel, kSilenceTimeout));
+  peer.watcher.Spawn(CloseWhenSilent(node_.loop, peer.channel,
+                                     node_.GetTiming().ScaleLeaderTimeout(kSilenceTimeout)));
 }
 
 void PaxosTransport::CheckMember(const std::string& address) {

@@ -35,7 +35,8 @@ Task<StatusOr<pb::AdminResponse>> AdminClient::Call(pb::AdminRequest request, Du
     CallResult result = pb::Response();
     if (channel.ok()) {
       TaskScope watcher;
-      watcher.Spawn(CloseWhenSilent(loop, *channel, kSilenceTimeout));
+      watcher.Spawn(
+          CloseWhenSilent(loop, *channel, node_.GetTiming().ScaleLeaderTimeout(kSilenceTimeout)));
       const Duration remaining = std::max<Duration>(deadline - loop.GetTime(), kRetryDelay);
       result = co_await (*channel)->Call(call, remaining);
     } else {

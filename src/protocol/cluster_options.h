@@ -11,6 +11,8 @@ namespace petal {
 // Timers that all nodes of a cluster share. None of them affects safety, except that `read_lease`
 // must be the same on gateways and metadata servers.
 struct Timing {
+  static constexpr Duration kDefaultElectionTimeout = 350ms;
+
   // Between a node's reports to the leader.
   Duration heartbeat_interval = 500ms;
   // A gateway reports a server that has left requests unanswered for this long.
@@ -25,6 +27,16 @@ struct Timing {
   Duration read_lease = 3s;
   // Each device verifies all of its data once in this time.
   Duration scrub_period = 168h;
+  // The metadata servers replace a leader that is silent for one to two times this long. The
+  // default hides a leader's failure within a second, but a leader of thousands of nodes pauses for
+  // longer than that while they register. See journal/scale.md.
+  Duration election_timeout = kDefaultElectionTimeout;
+
+  // Scales a timeout that involves the leader, given for the default `election_timeout`.
+  Duration ScaleLeaderTimeout(Duration timeout) const {
+    return std::chrono::round<Duration>(
+        timeout * (ToSeconds(election_timeout) / ToSeconds(kDefaultElectionTimeout)));
+  }
 };
 
 class TlsContext;

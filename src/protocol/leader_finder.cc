@@ -44,13 +44,14 @@ std::shared_ptr<Channel> LeaderFinder::GetChannel(const std::string& address,
                                                   const std::string& relay_address) {
   Connection& connection = connections_[{address, relay_address}];
   const Time now = node_.loop.GetTime();
-  Duration silence_timeout = kMinSilenceTimeout;
+  Duration silence_timeout = node_.GetTiming().ScaleLeaderTimeout(kMinSilenceTimeout);
   if (connection.channel && connection.channel->IsOpen()) {
     if (connection.channel->GetLastReceiveTime() > connection.request_time) {
       connection.request_time = now;
     }
     if (now - connection.request_time < connection.silence_timeout) return connection.channel;
-    silence_timeout = std::min(kMaxSilenceTimeout, 2 * connection.silence_timeout);
+    silence_timeout = std::min(node_.GetTiming().ScaleLeaderTimeout(kMaxSilenceTimeout),
+                               2 * connection.silence_timeout);
   }
   const Duration jitter(node_.loop.GetRandom() % silence_timeout.count());
   connection = {Channel::Connect(node_, pb::ROLE_METADATA, address, relay_address), now,
@@ -104,12 +105,13 @@ Task<StatusOr<std::shared_ptr<Channel>>> LeaderFinder::Connect() {
     search->leader_address = relayed->leader_address;
   }
   if (search->leader) {
-    timeout_ = std::max(kMinTimeout, timeout_ / 2);
+    timeout_ = std::max(node_.GetTiming().ScaleLeaderTimeout(kMinTimeout), timeout_ / 2);
     leader_address_ = search->leader_address;
     connections_.clear();
     co_return search->leader;
   }
-  if (search->timeout_count != 0) timeout_ = std::min(kMaxTimeout, timeout_ * 5 / 4);
+  if (search->timeout_count != 0)
+    timeout_ = std::min(node_.GetTiming().ScaleLeaderTimeout(kMaxTimeout), timeout_ * 5 / 4);
   if (search->answer_count == 0 && !search->refusal.ok()) co_return search->refusal;
   co_return absl::UnavailableError(fmt::format(
       "no quorum: {} of {} metadata servers answer and none leads; start a majority of them ({})",

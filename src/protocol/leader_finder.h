@@ -49,7 +49,7 @@ class LeaderFinder {
   // By address and relay address.
   std::map<std::pair<std::string, std::string>, Connection> connections_;
   // Grows while no server answers in time, so that a slow network or leader is still found.
-  Duration timeout_ = 100ms;
+  Duration timeout_ = node_.GetTiming().ScaleLeaderTimeout(100ms);
 };
 
 }  // namespace petal

@@ -23,12 +23,13 @@ void LeaderLink::SendUrgent(pb::Request request) {
   if (!is_subscribed_) return;
   const Time send_time = node_.loop.GetTime();
   const auto on_done = [this, channel = channel_.get(), send_time](const CallResult& result) {
-    if (result.ok()) urgent_timeout_ = kMinUrgentTimeout;
+    if (result.ok()) urgent_timeout_ = node_.GetTiming().ScaleLeaderTimeout(kMinUrgentTimeout);
     const bool is_silent =
         absl::IsDeadlineExceeded(result.status()) && channel->GetLastReceiveTime() <= send_time;
     if (!is_silent) return;
     // A leader that is merely slow must not be dropped again and again.
-    urgent_timeout_ = std::min(kHeartbeatTimeout, urgent_timeout_ * 2);
+    urgent_timeout_ =
+        std::min(node_.GetTiming().ScaleLeaderTimeout(kHeartbeatTimeout), urgent_timeout_ * 2);
     channel->Close(absl::UnavailableError("the leader is silent"));
     RequestHeartbeat();
   };
@@ -88,7 +89,7 @@ Task<Status> LeaderLink::RunSession() {
 
   pb::Request subscribe;
   subscribe.mutable_subscribe()->set_known_epoch(epoch_);
-  const CallResult subscribed = co_await channel_->Call(subscribe, kCallTimeout);
+  const CallResult subscribed = co_await channel_->Call(subscribe, GetCallTimeout());
   if (!subscribed.ok()) co_return subscribed.status();
   is_subscribed_ = true;
   subscribe_time_ = node_.loop.GetTime();
@@ -96,8 +97,8 @@ Task<Status> LeaderLink::RunSession() {
 
   while (true) {
     has_work_ = false;
-    const CallResult result =
-        co_await channel_->Call(delegate_.BuildHeartbeat(), kHeartbeatTimeout);
+    const CallResult result = co_await channel_->Call(
+        delegate_.BuildHeartbeat(), node_.GetTiming().ScaleLeaderTimeout(kHeartbeatTimeout));
     if (!result.ok()) co_return result.status();
     co_await WaitForWork(node_.GetTiming().heartbeat_interval);
   }

@@ -24,9 +24,6 @@ class LeaderLink {
     virtual void HandleLeaderRequest(Channel& channel, const pb::Request& request) = 0;
   };
 
-  // How long a call that commits a command may take.
-  static constexpr Duration kCallTimeout = 5s;
-
   LeaderLink(Node& node, Delegate& delegate) : node_(node), delegate_(delegate), finder_(node) {}
 
   void Start() { tasks_.Spawn(MaintainSession()); }
@@ -38,6 +35,9 @@ class LeaderLink {
   Duration GetSessionAge() const {
     return is_subscribed_ ? node_.loop.GetTime() - subscribe_time_ : Duration::zero();
   }
+
+  // How long a call that commits a command may take.
+  Duration GetCallTimeout() const { return node_.GetTiming().ScaleLeaderTimeout(5s); }
 
   // The epoch of the last update applied; 0 before the first.
   Epoch GetEpoch() const { return epoch_; }
@@ -70,7 +70,7 @@ class LeaderLink {
   Epoch epoch_ = 0;
   bool has_work_ = false;
   std::function<void(bool)> wake_;
-  Duration urgent_timeout_ = 150ms;
+  Duration urgent_timeout_ = node_.GetTiming().ScaleLeaderTimeout(150ms);
   TaskScope tasks_;
 };
 

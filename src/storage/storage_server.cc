@@ -121,7 +121,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     for (const LocalStore* store : booted_stores_)
       *registration.add_stores() = store->DescribeBoot();
     PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response,
-                              co_await channel.Call(request, LeaderLink::kCallTimeout));
+                              co_await channel.Call(request, leader_.GetCallTimeout()));
     const auto& results = response.server_registration().stores();
     if (results.size() != registration.stores_size()) {
       co_return absl::InvalidArgumentError("malformed registration");

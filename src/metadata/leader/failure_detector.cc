@@ -141,7 +141,9 @@ Task<> FailureDetector::Probe(std::string address) {
             ? session->channel->GetLastReceiveTime()
             : unregistered_times_.try_emplace(address, context_.GetTime()).first->second;
     const bool is_alive = verdict == Verdict::kAlive;
-    if (context_.GetTime() - contact_time < (is_alive ? kRegistrationTimeout : kUnconfirmedTimeout))
+    if (context_.GetTime() - contact_time <
+        context_.node.GetTiming().ScaleLeaderTimeout(is_alive ? kRegistrationTimeout
+                                                              : kUnconfirmedTimeout))
       co_return;
     reason = is_alive ? "it does not reach the leader" : "neither it nor a witness answers";
   }

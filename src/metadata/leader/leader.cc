@@ -183,7 +183,8 @@ void Leader::HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat) {
     if (!is_up_to_date(report)) continue;
     const pb::DiskRecord& disk = state.disks.at(report.segment().disk()).record;
     if (disk.generation() == report.generation() && !disk.owner().empty() &&
-        gateways_.GetSilence(disk.owner(), disk.id()) > kOwnerSilenceTimeout) {
+        gateways_.GetSilence(disk.owner(), disk.id()) >
+            context_.node.GetTiming().ScaleLeaderTimeout(kOwnerSilenceTimeout)) {
       tasks_.Spawn(RevokeOwner(disk.id(), "it is silent and repair has to proceed"));
     }
   }
@@ -260,8 +261,10 @@ void Leader::RevokeOverdueOwners() {
     const pb::DiskRecord& disk = context_.state.disks.at(id).record;
     const bool is_attached =
         std::count(disk.attachments().begin(), disk.attachments().end(), disk.owner()) != 0;
-    if (gateways_.GetSilence(disk.owner(), id) > kOwnerSilenceTimeout ||
-        (!is_attached && context_.GetTime() - request_time > kDetachTimeout)) {
+    if (gateways_.GetSilence(disk.owner(), id) >
+            context_.node.GetTiming().ScaleLeaderTimeout(kOwnerSilenceTimeout) ||
+        (!is_attached && context_.GetTime() - request_time >
+                             context_.node.GetTiming().ScaleLeaderTimeout(kDetachTimeout))) {
       tasks_.Spawn(RevokeOwner(id, "it did not release the disk"));
     }
   }
