@@ -16,6 +16,10 @@ constexpr Duration kCleanupInterval = 1s;
 constexpr int kTicksPerDetection = 10;
 constexpr Duration kFaultyAvoidanceTime = 1s;
 constexpr Duration kUnreachableAvoidanceTime = 10s;
+// A gateway with a bad network reports every server many times a second, and each report costs a
+// scan of its segments. This many servers are handled per gateway and interval.
+constexpr size_t kMaxUnreachableReportCount = 8;
+constexpr Duration kUnreachableReportInterval = 1s;
 // An owner that is asked to release a disk loses it after this much silence.
 constexpr Duration kOwnerSilenceTimeout = 2s;
 // A detached owner that cannot finish its requests loses the disk after this time.
@@ -232,7 +236,14 @@ Task<CallResult> Leader::HandleOwnerRequest(pb::Command command) {
 }
 
 // The server is alive, but this gateway cannot reach it by any path.
-void Leader::AvoidUnreachableServer(const GatewaySession& session, const std::string& address) {
+void Leader::AvoidUnreachableServer(GatewaySession& session, const std::string& address) {
+  const Time now = context_.GetTime();
+  std::erase_if(session.unreachable_times,
+                [&](const auto& entry) { return now - entry.second > kUnreachableReportInterval; });
+  if (session.unreachable_times.size() >= kMaxUnreachableReportCount ||
+      !session.unreachable_times.try_emplace(address, now).second) {
+    return;
+  }
   const GlobalState& state = context_.state;
   for (const DiskId disk_id : session.known_disks) {
     // The known_disks of a superseded instance are not updated, and may name a deleted disk.

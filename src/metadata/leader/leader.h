@@ -32,7 +32,7 @@ class Leader final : private StateObserver {
   void HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat);
   void HandleGatewayRequest(Channel& channel, const pb::Request& request, Responder responder);
   Task<CallResult> HandleOwnerRequest(pb::Command command);
-  void AvoidUnreachableServer(const GatewaySession& session, const std::string& address);
+  void AvoidUnreachableServer(GatewaySession& session, const std::string& address);
   Task<> RunTicks();
   Task<> RunCleanup();
   void RevokeOverdueOwners();

@@ -105,7 +105,7 @@ Task<> MembershipManager::UpdateExpulsions() {
 
 void MembershipManager::RecordDiskUsage(const pb::ServerHeartbeat::Store& heartbeat) {
   for (const pb::ServerHeartbeat::DiskUsage& usage : heartbeat.disk_usages()) {
-    if (usage.replica_count() == 0 || !context_.state.disks.contains(usage.disk())) continue;
+    if (usage.replica_count() == 0) continue;
     const double bytes = static_cast<double>(usage.used_bytes()) / usage.replica_count();
     double& estimate = replica_bytes_.try_emplace(usage.disk(), bytes).first->second;
     estimate += kUsageWeight * (bytes - estimate);
@@ -114,7 +114,7 @@ void MembershipManager::RecordDiskUsage(const pb::ServerHeartbeat::Store& heartb
 
 void MembershipManager::UpdatePlacementInput() {
   GlobalState& state = context_.state;
-  std::erase_if(replica_bytes_, [&](const auto& entry) {
+  absl::erase_if(replica_bytes_, [&](const auto& entry) {
     const auto disk = state.placement.disks.find(entry.first);
     if (disk == state.placement.disks.end()) return true;
     disk->second.used_bytes = static_cast<uint64_t>(entry.second) * disk->second.slots.size();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "metadata/leader/reconciler.h"
 #include "runtime/semaphore.h"
 
@@ -39,7 +41,7 @@ class MembershipManager {
   bool is_balanced_ = false;
   Time planning_time_;
   // The mean bytes of one replica of each disk, as the reports arrive.
-  std::map<DiskId, double> replica_bytes_;
+  absl::flat_hash_map<DiskId, double> replica_bytes_;
   TaskScope tasks_;
 };
 

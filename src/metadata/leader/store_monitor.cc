@@ -221,6 +221,8 @@ StoreId StoreMonitor::ChooseSpare(const SegmentConfig& config,
     for (const auto& [store, health] : stores_) {
       if (health.liveness == Liveness::kUp) up_stores_.push_back(store);
     }
+    // The order of a hash table differs between runs.
+    std::ranges::sort(up_stores_);
   }
   // A few random candidates spread the spares almost as evenly as a search of all stores would.
   std::optional<std::tuple<bool, size_t, StoreId>> best;

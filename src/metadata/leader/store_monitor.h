@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <functional>
 #include <map>
 #include <optional>
@@ -77,7 +79,7 @@ class StoreMonitor {
   LeaderContext& context_;
   std::function<void(StoreId)> on_change_;
   const StoreHealth unknown_;
-  std::map<StoreId, StoreHealth> stores_;
+  absl::node_hash_map<StoreId, StoreHealth> stores_;
   std::set<StoreId> waiting_to_rejoin_;
   std::set<StoreId> slow_stores_;
   // When a device of each server last became slow.
