@@ -10,6 +10,7 @@
 namespace petal {
 namespace {
 
+constexpr Duration kToleratedTimerLag = 10ms;
 constexpr Duration kReconnectDelay = 10ms;
 constexpr Duration kFailureMemory = 500ms;
 constexpr Duration kDirectRetryInterval = 5s;
@@ -74,7 +75,7 @@ void ServerLink::Send(const IoRequest& request, ByteSpan data) {
   channel_->SendFrame(FrameType::kIoRequest, GetStructBytes(request), data);
   if (outstanding_count_++ != 0) return;
   busy_time_ = node_.loop.GetTime();
-  silence_timer_.StartIfIdle(node_.GetTiming().suspicion_timeout / 2, [this] { CheckSilence(); });
+  if (!silence_timer_.IsPending()) ScheduleSilenceCheck(node_.GetTiming().suspicion_timeout / 2);
 }
 
 void ServerLink::SendView(const SegmentView& view) {
@@ -93,6 +94,20 @@ void ServerLink::HandleFrame(FrameType type, ByteSpan body) {
 Duration ServerLink::GetSilence() const {
   if (outstanding_count_ == 0) return Duration::zero();
   return node_.loop.GetTime() - std::max(busy_time_, channel_->GetLastReceiveTime());
+}
+
+void ServerLink::ScheduleSilenceCheck(Duration delay) {
+  silence_timer_.Start(delay, [this, due_time = node_.loop.GetTime() + delay] {
+    // The time for which this thread was blocked is not the server's silence. An overloaded gateway
+    // would otherwise drop all its connections, and stay overloaded by their handshakes.
+    const Time now = node_.loop.GetTime();
+    if (const Duration lag = now - due_time; lag > kToleratedTimerLag) {
+      const Duration silence = GetSilence();
+      busy_time_ = now - silence + std::min(lag, silence);
+      ping_time_ += std::min(lag, silence);
+    }
+    CheckSilence();
+  });
 }
 
 void ServerLink::CheckSilence() {
@@ -116,7 +131,7 @@ void ServerLink::CheckSilence() {
     }
     ReportSuspect();
   }
-  silence_timer_.Start(next_check, [this] { CheckSilence(); });
+  ScheduleSilenceCheck(next_check);
 }
 
 void ServerLink::ReportSuspect() {

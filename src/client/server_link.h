@@ -50,6 +50,7 @@ class ServerLink {
   void UseChannel(std::shared_ptr<Channel> channel);
   std::string ChooseRelay();
   void HandleFrame(FrameType type, ByteSpan body);
+  void ScheduleSilenceCheck(Duration delay);
   void CheckSilence();
   void HandleFailure(const Status& status);
   void DropConnection();
