@@ -60,6 +60,8 @@ Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
   }
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareGatewayRegistration(state, request));
   if (mutation) {
+    // A new gateway is in the state before it has a session, and must not be forgotten in between.
+    if (!state.gateways.contains(request.name())) close_times_[request.name()] = context_.GetTime();
     pb::Command command;
     *command.mutable_register_gateway() = request;
     PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
