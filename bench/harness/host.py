@@ -25,6 +25,8 @@ def run_command(command: Sequence[str | Path]) -> str:
 def add_executable_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--petal", type=lambda text: Path(text).absolute(),
                         help="measure this executable, and build nothing")
+
+
 def sleep_until(unix_s: float) -> None:
     time.sleep(max(0.0, unix_s - time.time()))
 
