@@ -8,6 +8,7 @@ import resource
 import signal
 import subprocess
 import time
+from operator import attrgetter
 from pathlib import Path
 from typing import NamedTuple
 
@@ -86,7 +87,7 @@ def run_steps(options: argparse.Namespace) -> None:
     known = {"leader"}.union(*({node.name, node.group, node.rack} for node in host.all_nodes))
     if unknown := frozenset().union(*(step.selectors for step in options.steps)) - known:
         raise BenchmarkError(f"no node, group or rack is named {', '.join(sorted(unknown))}")
-    for step in sorted(options.steps, key=lambda step: step.offset_s):
+    for step in sorted(options.steps, key=attrgetter("offset_s")):
         sleep_until(options.start_at + step.offset_s - _LEADER_LOOKUP_SECONDS)
         nodes = host.select_nodes(step.selectors)
         sleep_until(options.start_at + step.offset_s)
