@@ -31,14 +31,17 @@ bool RepairBudget::IsIdle() {
 bool RepairBudget::HasForegroundLoad() { return load_.GetLoad(loop_.GetTime()) > kNegligibleLoad; }
 
 Task<Semaphore::Permit> RepairBudget::AcquireFetchPermit(RepairUrgency urgency) {
-  Semaphore& permits = urgency == RepairUrgency::kBlocking ? blocking_fetches_ : fetches_;
+  Semaphore& permits = urgency == RepairUrgency::kBlocking ? blocking_fetches_
+                       : urgency == RepairUrgency::kDelta  ? delta_fetches_
+                                                           : fetches_;
   co_return co_await permits.Acquire(GetPriority(urgency));
 }
 
 Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency) {
   if (urgency == RepairUrgency::kBlocking) co_return nullptr;
-  turns_.SetLimit(HasForegroundLoad() ? 1 : kIdleConcurrency);
-  Semaphore::Permit permit = co_await turns_.Acquire(GetPriority(urgency));
+  Semaphore& turns = urgency == RepairUrgency::kDelta ? delta_turns_ : turns_;
+  turns.SetLimit(HasForegroundLoad() ? 1 : kIdleConcurrency);
+  Semaphore::Permit permit = co_await turns.Acquire(GetPriority(urgency));
   if (urgency != RepairUrgency::kDelta && !IsIdle()) {
     const double latency =
         std::max(kMinTransferSeconds, load_.GetMeanLatencySeconds(loop_.GetTime()));
@@ -73,7 +76,11 @@ void RepairBudget::RecordTransfer(Direction direction, uint64_t record_count, Du
       std::max(kMinTransferSeconds, load_.GetMeanLatencySeconds(loop_.GetTime()));
   // A short transfer says nothing about whether a longer one would fit.
   if (ToSeconds(duration) > allowed) {
-    size = std::max(kMinTransferSize, size * 0.9);
+    // A commit on a parallel device outlasts the mean latency at any size.
+    const double foreground_count =
+        load_.GetMeanCount(loop_.GetTime()) * ToSeconds(duration) / allowed;
+    size = std::max(
+        {kMinTransferSize, size * 0.9, std::min(size * 1.1, kMinQueueFraction * foreground_count)});
   } else if (static_cast<double>(record_count) >= size / 2) {
     size = std::min(kMaxTransferSize, size * 1.1);
   }

@@ -28,7 +28,9 @@ class RepairBudget {
       : loop_(loop),
         load_(load),
         turns_(loop, kIdleConcurrency),
+        delta_turns_(loop, kIdleConcurrency),
         fetches_(loop, kMaxFetchCount),
+        delta_fetches_(loop, kMaxFetchCount),
         blocking_fetches_(loop, kMaxFetchCount) {}
 
   // Waits for the turn of one device transfer, which lasts while the permit is held.
@@ -55,8 +57,11 @@ class RepairBudget {
 
   EventLoop& loop_;
   LoadMeter& load_;
+  // Long copies hold their permits while they wait for an idle device, so deltas have their own.
   Semaphore turns_;
+  Semaphore delta_turns_;
   Semaphore fetches_;
+  Semaphore delta_fetches_;
   Semaphore blocking_fetches_;
   std::function<void(bool)> on_idle_;
   // In records, by direction; used only while there is foreground load.
