@@ -5,6 +5,7 @@ import json
 import signal
 import subprocess
 import tempfile
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import IO, Iterator, Sequence
 
 from harness.errors import BenchmarkError
@@ -21,12 +22,15 @@ class Load:
         self._process = process
         self._messages = process.stderr
         self._report_file = report_file
+        self._later_messages: Future[str] | None = None
 
     def wait_for_measurement(self) -> float:
         """Waits until the measured period starts, and returns that Unix time."""
         lines = []
         for line in self._messages:
             if line.startswith(_START_PREFIX):
+                # A full pipe would block the load at its next log line.
+                self._later_messages = ThreadPoolExecutor(1).submit(self._messages.read)
                 return float(line.removeprefix(_START_PREFIX))
             lines.append(line)
         raise BenchmarkError(f"petal bench failed to start:\n{''.join(lines)}")
@@ -37,7 +41,7 @@ class Load:
 
     def wait_for_report(self) -> Report:
         """Waits for the process to exit. Any wrong read or error raises BenchmarkError."""
-        messages = self._messages.read()
+        messages = self._later_messages.result() if self._later_messages else self._messages.read()
         if (exit_code := self._process.wait()) != 0:
             raise BenchmarkError(f"petal bench exited with {exit_code}:\n{messages}")
         self._report_file.seek(0)
