@@ -1,0 +1,36 @@
+#include "simulation/scenarios/scenario.h"
+
+namespace petal {
+namespace {
+
+class ScaleTest : public Scenario {
+ protected:
+  ScaleTest() : Scenario({.cluster = {.timing = {.election_timeout = 3s}}}) {}
+};
+
+TEST_F(ScaleTest, ConcurrentCreationsSurviveDuplicateNamesInTheirBatch) {
+  constexpr int kNameCount = 30;
+  for (int index = 0; index < 2 * kNameCount; ++index) {
+    // The requests continue in the background. Every second one repeats a name, and is refused.
+    const std::string fields =
+        fmt::format("name: 'new-{}' slot_count: 4 size_bytes: 4096", index / 2);
+    cluster_.CallAdmin("create_disk", fields, 0s).IgnoreError();
+  }
+  simulation_.RunFor(10s);
+  EXPECT_EQ(cluster_.CallAdmin("list_disks")->disks_size(), kNameCount + 1);
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+}
+
+TEST_F(ScaleTest, PauseBelowTheElectionTimeoutCostsNoConnection) {
+  MetadataNode& leader = *cluster_.FindLeader();
+  const uint64_t connection_count = network_.GetCounters().connection_count;
+  leader.Pause();
+  simulation_.RunFor(1200ms);
+  leader.Start();
+  simulation_.RunFor(5s);
+  EXPECT_EQ(cluster_.FindLeader(), &leader);
+  EXPECT_EQ(network_.GetCounters().connection_count, connection_count);
+}
+
+}  // namespace
+}  // namespace petal
