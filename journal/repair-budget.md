@@ -60,3 +60,16 @@ transfer takes a whole foreground latency whatever its size, so the feedback shr
 records, and `bench/run` never saw the killed server catch up. A transfer is now at least a quarter
 of the mean foreground queue, and the longest wait is derived from a floor of 4% of the foreground
 rate. At 80% load that is close to the former 30 latencies.
+
+Two more causes showed in `bench/run` on real files. A commit outlasts the mean latency at any size,
+because reads lower that mean, so the size still fell to its floor. And a rebalancing copy held the
+device's one turn while it waited for an idle moment. Deltas now have their own permits, and the floor
+counts the requests that complete during a transfer. A returning server then caught up in 3.8 to
+4.7 s, against 7.0 to 7.4 s (four alternating runs each, `--seconds 2 --disk-mib 64`). One of seven
+runs before this change did not finish within 60 s; its cause was not found.
+
+## A stall that was not the product's
+
+Every ten-minute run of random pauses showed a stall of 230 to 330 s, and every run of 200 s none.
+The plot had all servers drop to zero load at once, and resume when the script asked for the report.
+The script did not read the generator's standard error in between, and the pipe had filled.

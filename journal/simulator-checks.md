@@ -95,3 +95,13 @@ a replica that missed no acknowledged write, and a failed replay before the merg
 leader's epoch did not overtake the stores' in 30 idle seconds; the scenario now sends 100 commands.
 14 of the 24 fail one of seeds 1 to 100. Those that need four or more steps in order, such as the two
 stale leases, are caught only by their scenarios.
+
+## Runs of 100,000 fresh seeds
+
+| seeds from | completed | failed | causes, all fixed |
+|---|---|---|---|
+| 1,000,001 | 100,100 | about 25 | One copy while a store was avoided as unreachable; very small full drives; a device that booted late; a refused drain; two errors of the checker, which ordered one gateway's reads. |
+| 2,000,001 | about 100,000 | about 18 | A write that waited for space hung a detach; false reports of unreachable servers; the planner did not relieve a full device. |
+| 3,000,001 | 92,400 | 1 | **Data loss.** A merge's source was dropped and added again at the same version, between two batches. Each batch now checks that the source still covers the gap. |
+
+The last bug needed one seed in 300,000, and now has a scenario.
