@@ -28,7 +28,7 @@ def create_parser() -> argparse.ArgumentParser:
         return command
 
     command = add_command("prepare", layout.prepare_cluster)
-    command.add_argument("hosts_file", type=Path, help="lines of `IP GROUP NODE_COUNT RACK`; "
+    command.add_argument("hosts_file", type=Path, help="lines of `IP GROUP PROCESSES RACK`; "
                          f"GROUP is one of {', '.join(layout.GROUPS)}")
     command.add_argument("--data-directory", type=Path, required=True, help="exists on each host")
     command.add_argument("--base-port", type=int, default=7400)

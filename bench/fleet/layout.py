@@ -33,7 +33,7 @@ class Node:
 
 
 def parse_hosts(text: str, base_port: int) -> list[Node]:
-    """Each line of `text` is `IP GROUP NODE_COUNT RACK`."""
+    """Each line of `text` is `IP GROUP PROCESSES RACK`."""
     nodes = []
     group_counts: Counter[str] = Counter()
     host_counts: Counter[str] = Counter()
@@ -47,7 +47,7 @@ def parse_hosts(text: str, base_port: int) -> list[Node]:
                     host_counts[host] += 1
             case _:
                 raise BenchmarkError(
-                    f"expected `IP {'|'.join(GROUPS)} NODE_COUNT RACK`, found {line!r}")
+                    f"expected `IP {'|'.join(GROUPS)} PROCESSES RACK`, found {line!r}")
     return nodes
 
 
