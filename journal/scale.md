@@ -24,7 +24,7 @@ leadership took 10%. We infer that single iterations of the event loop exceeded 
 |---|---|
 | Run timers between completions | Not built. It breaks the rule that ready I/O is delivered before a timer, on which failure detection relies. |
 | Paxos heartbeats on their own thread, or TLS session resumption | Not built; either is the better long-term answer. |
-| `timing.election_timeout`, which scales every timeout that involves the leader | Chosen. With 3 s, one leader lasted through every later run, even when saturated. |
+| `timing.election_timeout`, which scales every timeout that involves the leader | Chosen. With 3 s, no log that we examined had an unplanned change of leader, even under saturation. |
 
 The default stays 350 ms, because a silent leader is replaced only after that time.
 
@@ -65,5 +65,18 @@ is now closed, and the next run started all 60.
 
 With the gateways running, the leader stayed saturated for the 100 s that we waited: 30% in gateway
 requests, 10% in choosing spares for servers that had not yet registered. With the gateways paused it
-took 72 s. Gateways now limit their reports, which is untested at this size. The next steps would be
-to seal by store instead of by segment, and to choose no spares while servers are still registering.
+took 72 s. Resuming all 400 gateways within 12 s then made the leader unreachable again.
+
+Wrong guess: that the gateways' reports of suspects were the cause. With a limit of 8 per gateway and
+`suspicion_timeout`, `status` still got no answer for the 70 s that we waited.
+
+## Losing a rack
+
+Killing 40 servers stalled requests for up to 27 s. With the limit on reports, the leader was still
+saturated and left `status` unanswered for two polls; we did not collect that run's latencies. Its
+profile is flat: 17% in scans for unreachability reports about servers that were already down, 16% in
+examining and sealing segments, and 8% in `status`.
+
+Not yet tried: skipping reports about servers that are down, admitting connections in proportion to
+elapsed time instead of four per loop iteration, sealing by store instead of by segment, and choosing
+no spares while servers are still registering.
