@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/coverage.h"
 #include "metadata/commands/commands.h"
 #include "protocol/conversions.h"
 
@@ -10,6 +11,7 @@ namespace {
 
 constexpr Duration kLibraryClientTimeout = 3s;
 constexpr Duration kGatewayTimeout = 24h;
+constexpr Duration kReplacementPingTimeout = 3s;
 
 pb::DiskView DescribeDisk(const DiskState& disk, const std::string& gateway) {
   const pb::DiskRecord& record = disk.record;
@@ -60,6 +62,7 @@ Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
   }
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareGatewayRegistration(state, request));
   if (mutation) {
+    PETAL_CO_RETURN_IF_ERROR(co_await ConfirmReplacement(channel, request));
     // A new gateway is in the state before it has a session, and must not be forgotten in between.
     if (!state.gateways.contains(request.name())) close_times_[request.name()] = context_.GetTime();
     pb::Command command;
@@ -67,20 +70,43 @@ Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
     PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
   }
   const auto gateway = state.gateways.find(request.name());
+  // Also if this instance has exited since: a replaced session would get no more updates.
+  if (gateway != state.gateways.end())
+    CloseReplacedSessions(request.name(), gateway->second.instance());
   if (!channel->IsOpen() || FindSession(*channel) != nullptr || gateway == state.gateways.end() ||
       gateway->second.instance() != request.instance() ||
       request.shard_index() >= gateway->second.shard_count()) {
     co_return absl::UnavailableError("the registration is outdated");
   }
   const Key key(request.name(), request.shard_index());
-  for (auto entry = sessions_.lower_bound({request.name(), 0});
-       entry != sessions_.end() && entry->first.first == request.name();) {
-    const auto other = entry++;
-    if (other->first == key || other->second.instance != request.instance()) Close(other->second);
-  }
+  if (const auto old = sessions_.find(key); old != sessions_.end()) Close(old->second);
   GatewaySession& session = sessions_[key] = {key.first, key.second, request.instance(), channel};
   channel_sessions_[channel.get()] = &session;
   co_return pb::Response();
+}
+
+Task<Status> GatewaySessions::ConfirmReplacement(std::shared_ptr<Channel> channel,
+                                                 pb::RegisterGateway request) {
+  const auto get_instance = [&] {
+    const auto gateway = context_.state.gateways.find(request.name());
+    return gateway == context_.state.gateways.end() ? 0 : gateway->second.instance();
+  };
+  const uint64_t old_instance = get_instance();
+  if (old_instance == 0) co_return absl::OkStatus();
+  const CallResult answer = co_await channel->Call(MakePing(), kReplacementPingTimeout);
+  if (answer.ok() && (get_instance() == old_instance || get_instance() == request.instance())) {
+    co_return absl::OkStatus();
+  }
+  MarkCovered("metadata.late_registration");
+  co_return absl::UnavailableError("the registration is outdated");
+}
+
+void GatewaySessions::CloseReplacedSessions(const std::string& gateway, uint64_t instance) {
+  for (auto entry = sessions_.lower_bound({gateway, 0});
+       entry != sessions_.end() && entry->first.first == gateway;) {
+    const GatewaySession& session = (entry++)->second;
+    if (session.instance != instance) Close(session);
+  }
 }
 
 Status GatewaySessions::Subscribe(Channel& channel) {

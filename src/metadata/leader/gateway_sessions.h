@@ -60,6 +60,11 @@ class GatewaySessions {
 
  private:
   GatewaySession* MarkChanged(const std::string& gateway, DiskId disk);
+  // Fails unless the sender of `request` still runs after the recorded instance has registered. A
+  // delayed registration of an exited process would otherwise lock out its successor.
+  Task<Status> ConfirmReplacement(std::shared_ptr<Channel> channel, pb::RegisterGateway request);
+  // Closes the sessions of `gateway` that are not of `instance`.
+  void CloseReplacedSessions(const std::string& gateway, uint64_t instance);
   void ScheduleUpdate(const Key& session_key);
   void SendUpdate(GatewaySession& session);
 
