@@ -103,5 +103,8 @@ stale leases, are caught only by their scenarios.
 | 1,000,001 | 100,100 | about 25 | One copy while a store was avoided as unreachable; very small full drives; a device that booted late; a refused drain; two errors of the checker, which ordered one gateway's reads. |
 | 2,000,001 | about 100,000 | about 18 | A write that waited for space hung a detach; false reports of unreachable servers; the planner did not relieve a full device. |
 | 3,000,001 | 92,400 | 1 | **Data loss.** A merge's source was dropped and added again at the same version, between two batches. Each batch now checks that the source still covers the gap. |
+| 4,000,001 | 101,200 | 1 | **A frozen disk.** The delayed registration of a gateway that had lost power replaced its running successor. The leader now pings a gateway before it replaces an instance. |
+| 5,000,001 | 101,200 | 0 | The check for a late registration refused 345. |
 
-The last bug needed one seed in 300,000, and now has a scenario.
+The merge bug has a scenario. The late registration has none: it needs one connection delayed while
+another between the same hosts is not.
