@@ -71,8 +71,7 @@ Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
   }
   const auto gateway = state.gateways.find(request.name());
   // Also if this instance has exited since: a replaced session would get no more updates.
-  if (gateway != state.gateways.end())
-    CloseReplacedSessions(request.name(), gateway->second.instance());
+  if (gateway != state.gateways.end()) CloseSessions(request.name(), gateway->second.instance());
   if (!channel->IsOpen() || FindSession(*channel) != nullptr || gateway == state.gateways.end() ||
       gateway->second.instance() != request.instance() ||
       request.shard_index() >= gateway->second.shard_count()) {
@@ -101,11 +100,11 @@ Task<Status> GatewaySessions::ConfirmReplacement(std::shared_ptr<Channel> channe
   co_return absl::UnavailableError("the registration is outdated");
 }
 
-void GatewaySessions::CloseReplacedSessions(const std::string& gateway, uint64_t instance) {
+void GatewaySessions::CloseSessions(const std::string& gateway, uint64_t kept_instance) {
   for (auto entry = sessions_.lower_bound({gateway, 0});
        entry != sessions_.end() && entry->first.first == gateway;) {
     const GatewaySession& session = (entry++)->second;
-    if (session.instance != instance) Close(session);
+    if (session.instance != kept_instance) Close(session);
   }
 }
 
@@ -172,10 +171,7 @@ Task<Status> GatewaySessions::ForgetUnusedGateways() {
     PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
     close_times_.erase(name);
     // One that has just registered does so again.
-    for (auto entry = sessions_.lower_bound({name, 0});
-         entry != sessions_.end() && entry->first.first == name;) {
-      Close((entry++)->second);
-    }
+    CloseSessions(name, /*kept_instance=*/0);
   }
   co_return absl::OkStatus();
 }

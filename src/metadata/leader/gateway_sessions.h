@@ -63,8 +63,8 @@ class GatewaySessions {
   // Fails unless the sender of `request` still runs after the recorded instance has registered. A
   // delayed registration of an exited process would otherwise lock out its successor.
   Task<Status> ConfirmReplacement(std::shared_ptr<Channel> channel, pb::RegisterGateway request);
-  // Closes the sessions of `gateway` that are not of `instance`.
-  void CloseReplacedSessions(const std::string& gateway, uint64_t instance);
+  // Closes the sessions of `gateway` that are not of `kept_instance`. No instance is 0.
+  void CloseSessions(const std::string& gateway, uint64_t kept_instance);
   void ScheduleUpdate(const Key& session_key);
   void SendUpdate(GatewaySession& session);
 
