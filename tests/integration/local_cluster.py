@@ -52,10 +52,8 @@ def get_petal_error(*arguments: object) -> str:
     """Runs a petal command that must fail with a one-line error, and returns that line."""
     result = run_process(PETAL_BINARY, *arguments)
     assert result.returncode in (1, 2), result
-    # A transfer that lasts over a second prints its progress first.
-    match = re.fullmatch(r"(?:(?:Im|Ex)porting [^\n]+\n)*(petal: [^\n]+\n)", result.stderr)
-    assert match, result.stderr
-    return match[1]
+    assert re.fullmatch(r"petal: [^\n]+\n", result.stderr), result.stderr
+    return result.stderr
 
 
 def wait_until(condition: Callable[[], object], description: str) -> None:

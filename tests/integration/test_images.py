@@ -1,6 +1,7 @@
 """Importing and exporting raw images, growth, and the return of space."""
 
 import random
+import re
 import signal
 import subprocess
 
@@ -165,5 +166,9 @@ def test_import_into_a_full_cluster_fails_instead_of_waiting(new_cluster, tmp_pa
     new_cluster.create("--device-size", "64M", server_count=2)
     source = tmp_path / "source.raw"
     source.write_bytes(DATA * 40)
-    assert "a device is full" in new_cluster.get_error("disk", "import", source, "vm")
+    result = run_process(PETAL_BINARY, "--config", new_cluster.config_path,
+                         "disk", "import", source, "vm")
+    assert result.returncode in (1, 2), result
+    # An import that lasts over a second prints its progress first.
+    assert re.fullmatch(r"(Importing vm: .+\n)*petal: a device is full.*\n", result.stderr), result
     assert list_disk_names(new_cluster) == []
