@@ -126,10 +126,10 @@ Status RunFullDrives(Run& run) {
   run.RunForRandomDuration();
   run.faults.Heal();
   PETAL_RETURN_IF_ERROR(run.ReadEverything());
-  // Otherwise the workload could fill the drives again.
-  run.io_workload.Stop();
   PETAL_RETURN_IF_ERROR(
       run.cluster.RunRequest(gateway, name, {RequestKind::kWriteZeroes, 0, size}));
+  // Otherwise the workload could fill the drives again.
+  run.io_workload.Stop();
   PETAL_RETURN_IF_ERROR(run.Stabilize());
   if (run.cluster.GetStorageNodes().size() != server_count) {
     return absl::InternalError("the cluster needed another server after its data was zeroed");
