@@ -5,6 +5,7 @@
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
+#include "protocol/fill_limits.h"
 #include "storage/replica.h"
 #include "storage/scrubber.h"
 
@@ -256,13 +257,11 @@ double LocalStore::GetUsedFraction() const {
   return static_cast<double>(usage.used_bytes) / static_cast<double>(usage.capacity_bytes);
 }
 
-bool LocalStore::IsPastSoftLimit() const {
-  return GetUsedFraction() > context_.options.soft_limit_fraction;
-}
+bool LocalStore::IsPastSoftLimit() const { return GetUsedFraction() > kMaxWriteFill; }
 
 bool LocalStore::IsPastRepairLimit(RepairUrgency urgency) const {
-  const double reserve = 1 - context_.options.soft_limit_fraction;
-  return GetUsedFraction() > 1 - reserve * (urgency == RepairUrgency::kBackground ? 0.5 : 0.1);
+  return GetUsedFraction() >
+         (urgency == RepairUrgency::kBackground ? kMaxBackgroundRepairFill : kMaxUrgentRepairFill);
 }
 
 Future<Status> LocalStore::WaitDurable() {

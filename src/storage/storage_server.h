@@ -31,8 +31,6 @@ struct StorageOptions {
   std::string address;
   // Where it listens, if that differs from `address`.
   std::string listen_address;
-  // Owners refuse new allocations on a device that is fuller than this.
-  double soft_limit_fraction = 0.9;
   // The most change log entries kept per replica; a peer that misses more copies everything.
   size_t max_change_count = 1 << 18;
   // The most records in one repair transfer.

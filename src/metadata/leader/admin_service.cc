@@ -8,13 +8,13 @@
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/ownership_commands.h"
 #include "metadata/leader/node_queries.h"
+#include "protocol/fill_limits.h"
 
 namespace petal {
 namespace {
 
 constexpr Duration kPollInterval = 1ms;
 constexpr Duration kMaxWait = 500ms;
-constexpr double kMaxUsageAfterDrain = 0.85;
 
 pb::Command MakeCommand(const pb::AdminRequest& request) {
   pb::Command command;
@@ -251,8 +251,7 @@ Task<Status> AdminService::Drain(const pb::AdminRequest& request) {
     if (store.is_leaving || store.server == server->id()) continue;
     remaining_capacity += static_cast<double>(store.capacity_bytes);
   }
-  if (!drain.cancel() && !server->is_draining() &&
-      used_bytes > kMaxUsageAfterDrain * remaining_capacity) {
+  if (!drain.cancel() && !server->is_draining() && used_bytes > kMaxFill * remaining_capacity) {
     co_return absl::FailedPreconditionError(fmt::format(
         "the other servers have no room for the data of {}; add a server first", drain.name()));
   }

@@ -6,6 +6,7 @@
 
 #include "base/coverage.h"
 #include "metadata/commands/membership_commands.h"
+#include "protocol/fill_limits.h"
 
 namespace petal {
 namespace {
@@ -17,7 +18,6 @@ constexpr Duration kIdlePlanningInterval = 10s;
 constexpr Duration kCounterInterval = 5s;
 // From this many servers down at once, the cause is probably shared and temporary.
 constexpr size_t kMassFailureCount = 3;
-constexpr double kFullFraction = 0.94;
 // The weight of one report in the estimate of a disk's size.
 constexpr double kUsageWeight = 0.1;
 
@@ -130,7 +130,7 @@ void MembershipManager::UpdatePlacementInput() {
       // A copy to a full device makes no progress, and must not keep the planner from moving it.
       const PlacementStore& target = state.placement.stores.at(home);
       const bool is_full = static_cast<double>(target.used_bytes) >
-                           kFullFraction * static_cast<double>(target.capacity_bytes);
+                           kStalledCopyFill * static_cast<double>(target.capacity_bytes);
       if ((entry == nullptr || !entry->IsCurrent()) && monitor_.IsUp(home) && !is_full)
         involved.insert(home);
     }

@@ -5,12 +5,13 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/fill_limits.h"
+
 namespace petal {
 namespace {
 
 constexpr int kMaxListedDiskCount = 100;
 constexpr size_t kMaxListedProblemCount = 5;
-constexpr double kNearlyFullFraction = 0.85;
 
 const char* GetHealthName(Health health) {
   constexpr const char* kNames[] = {"ok", "rebalancing", "degraded", "unavailable"};
@@ -281,7 +282,7 @@ void StatusReporter::AddServers(pb::ClusterStatus& status) const {
       status.set_used_bytes(status.used_bytes() + used_bytes);
       const double fraction =
           static_cast<double>(used_bytes) / static_cast<double>(store.capacity_bytes());
-      if (fraction < kNearlyFullFraction) continue;
+      if (fraction < kMaxFill) continue;
       full_devices.push_back(
           fmt::format("Device {} of {} is {:.0f}% full. Add servers or delete data.", store.label(),
                       server.name(), 100 * fraction));

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/coverage.h"
+#include "protocol/fill_limits.h"
 
 namespace petal {
 namespace {
@@ -20,7 +21,6 @@ constexpr Duration kSlowConfirmationTime = 150ms;
 constexpr Duration kSharedCauseTime = 5s;
 constexpr Duration kBootQuietTime = 1500ms;
 constexpr Duration kMaxBootWait = 20s;
-constexpr double kMaxSpareUsage = 0.85;
 constexpr size_t kSpareCandidateCount = 4;
 // The weight of one heartbeat in the planner's long-term utilization.
 constexpr double kUtilizationWeight = 0.002;
@@ -234,7 +234,7 @@ StoreId StoreMonitor::ChooseSpare(const SegmentConfig& config,
     if (planned == state.placement.stores.end() || !is_usable(store)) continue;
     const PlacementStore& candidate = planned->second;
     bool is_excluded = static_cast<double>(candidate.used_bytes) >
-                       kMaxSpareUsage * static_cast<double>(candidate.capacity_bytes);
+                       kMaxFill * static_cast<double>(candidate.capacity_bytes);
     bool is_second_choice = candidate.is_leaving || GetHealth(store).is_waiting_to_rejoin;
     for (const ReplicaEntry& entry : config.replicas) {
       const ServerId server = state.stores.at(entry.store).record.server();

@@ -9,6 +9,7 @@
 
 #include "metadata/placement.h"
 #include "metadata/planner/neighbor_graph.h"
+#include "protocol/fill_limits.h"
 
 namespace petal::planner {
 
@@ -17,10 +18,6 @@ using StoreIndex = uint32_t;
 using RingIndex = uint32_t;
 using DiskIndex = uint32_t;
 
-// No slot is planned onto a device beyond this fraction of its capacity; a fuller one sheds slots.
-inline constexpr double kMaxFill = 0.85;
-// The limit for optional moves. The gap to kMaxFill keeps a shed slot from returning.
-inline constexpr double kMaxOptionalFill = 0.80;
 // Rebalancing starts no move at a device with this many segment copies under way.
 inline constexpr uint32_t kMaxCopiesPerStore = 8;
 

@@ -1,0 +1,27 @@
+#pragma once
+
+// The fractions of a device's capacity at which the cluster's behaviour changes.
+namespace petal {
+
+// The planner's limit for optional moves. The gap to kMaxFill keeps a shed slot from returning.
+inline constexpr double kMaxOptionalFill = 0.80;
+// A fuller device gets no slot and no spare, sheds slots, and is a problem in the cluster status.
+// A drain that would fill the remaining devices beyond it is refused.
+inline constexpr double kMaxFill = 0.85;
+// The soft limit: owners refuse writes that need new space on a fuller device.
+inline constexpr double kMaxWriteFill = 0.90;
+// The leader counts a copy to a fuller device as stalled, so that the planner may move its slot.
+inline constexpr double kStalledCopyFill = 0.94;
+// Repair allocates nothing on a fuller device. Restoring redundancy may use most of the reserve.
+inline constexpr double kMaxBackgroundRepairFill = 0.95;
+inline constexpr double kMaxUrgentRepairFill = 0.99;
+
+static_assert(kMaxOptionalFill < kMaxFill && kMaxFill < kMaxWriteFill,
+              "a device must shed slots before it refuses writes");
+static_assert(kStalledCopyFill < kMaxBackgroundRepairFill,
+              "the leader must recognize every copy that repair has stopped");
+static_assert(kMaxWriteFill < kMaxBackgroundRepairFill &&
+                  kMaxBackgroundRepairFill < kMaxUrgentRepairFill,
+              "writes must leave space for repair");
+
+}  // namespace petal
