@@ -230,7 +230,7 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
   const auto flags =
       static_cast<uint16_t>(operation.flags | block_limit << IoReply::kBlockLimitShift);
   store.GetRepairBudget().OnForegroundDone();
-  if (result == IoResult::kRetry) store.CheckHealth();
+  if (result == IoResult::kRetry) store.GetMonitor().CheckHealth();
   if (const auto channel = channel_.lock()) {
     SendReply(*channel, &store, {operation.tag, result, flags}, payload);
     UpdateFlowControl(*channel);

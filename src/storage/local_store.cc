@@ -1,7 +1,6 @@
 #include "storage/local_store.h"
 
-#include <fmt/format.h>
-#include <spdlog/spdlog.h>
+#include <algorithm>
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
@@ -10,79 +9,21 @@
 #include "storage/scrubber.h"
 
 namespace petal {
-namespace {
-
-constexpr int kMaxBootCount = 64;
-
-}  // namespace
-
 LocalStore::LocalStore(StorageContext& context, StorageDevice device)
     : context_(context),
       device_(std::move(device)),
+      properties_(context, device_),
+      monitor_(context, device_, load_, properties_),
       scheduler_(context.node.loop, load_),
       repair_budget_(context.node.loop, load_) {}
 
 LocalStore::~LocalStore() = default;
 
 Status LocalStore::BeginBoot() {
-  const StorageOptions& options = context_.options;
-  if (!properties_.ParseFromString(GetBlocks().GetProperties())) {
-    return absl::DataLossError(
-        fmt::format("device {} has malformed properties; format it again", device_.label));
-  }
-  if (properties_.boots().empty()) {
-    properties_.set_cluster_id(options.cluster.cluster_id);
-    properties_.set_server(options.name);
-  } else {
-    properties_.mutable_boots()->rbegin()->set_commit_counter(GetBlocks().GetCommitCounter());
-  }
-  if (properties_.cluster_id() != options.cluster.cluster_id) {
-    return absl::FailedPreconditionError(fmt::format(
-        "device {} belongs to another cluster; remove it from the configuration or format it",
-        device_.label));
-  }
-  if (properties_.server() != options.name) {
-    return absl::FailedPreconditionError(
-        fmt::format("device {} belongs to server {:?}; start it under that name or format it",
-                    device_.label, properties_.server()));
-  }
-  // The first entry is the last that is known to be registered.
-  if (properties_.boots_size() >= kMaxBootCount) properties_.mutable_boots()->DeleteSubrange(1, 1);
-  properties_.add_boots()->set_id(context_.node.loop.GetRandom());
-  SaveProperties();
+  PETAL_RETURN_IF_ERROR(properties_.BeginBoot());
   scrubber_ = std::make_unique<Scrubber>(*this);
   return absl::OkStatus();
 }
-
-pb::RegisterServer::Store LocalStore::DescribeBoot() const {
-  pb::RegisterServer::Store message;
-  message.set_uuid(GetBlocks().GetUuid());
-  message.set_label(device_.label);
-  message.set_capacity_bytes(GetBlocks().GetUsage().capacity_bytes);
-  message.set_was_registered(properties_.highest_epoch() != 0);
-  *message.mutable_last_update() = properties_.last_update();
-  message.set_boot_id(properties_.boots().rbegin()->id());
-  message.mutable_earlier_boots()->Add(properties_.boots().begin(), properties_.boots().end() - 1);
-  return message;
-}
-
-void LocalStore::SetRegistration(StoreId id, Epoch incarnation) {
-  if (id == id_ && incarnation == incarnation_) return;
-  id_ = id;
-  incarnation_ = incarnation;
-  properties_.mutable_boots()->DeleteSubrange(0, properties_.boots_size() - 1);
-  properties_.set_highest_epoch(std::max(properties_.highest_epoch(), incarnation));
-  SaveProperties();
-}
-
-void LocalStore::RecordUpdate(const pb::MapUpdate& update, bool affects_store) {
-  if (id_ == 0) return;
-  properties_.mutable_last_update()->set_epoch(update.epoch());
-  properties_.mutable_last_update()->set_term_id(update.term_id());
-  if (affects_store) SaveProperties();
-}
-
-void LocalStore::SaveProperties() { GetBlocks().SetProperties(properties_.SerializeAsString()); }
 
 Replica* LocalStore::FindReplica(SegmentId segment) {
   const auto replica = replicas_.find(segment);
@@ -97,7 +38,7 @@ Replica* LocalStore::FindReplicaFrom(SegmentId segment) {
 Replica* LocalStore::ApplyView(const SegmentView& view) {
   Replica* replica = FindReplica(view.id);
   if (replica == nullptr) {
-    if (id_ == 0 || view.config.FindReplica(id_) == nullptr) return nullptr;
+    if (GetId() == 0 || view.config.FindReplica(GetId()) == nullptr) return nullptr;
     replica = (replicas_[view.id] = std::make_unique<Replica>(*this, view.id)).get();
   }
   replica->ApplyView(view);
@@ -126,7 +67,7 @@ void LocalStore::DeleteDisk(DiskId disk) {
 }
 
 void LocalStore::DeleteUnlisted(const std::set<SegmentId>& listed, Epoch epoch) {
-  if (id_ == 0) return;
+  if (GetId() == 0) return;
   std::vector<SegmentId> segments = GetBlocks().ListReplicas();
   for (const auto& [segment, replica] : replicas_) segments.push_back(segment);
   for (const SegmentId segment : segments) {
@@ -139,51 +80,10 @@ void LocalStore::DeleteUnlisted(const std::set<SegmentId>& listed, Epoch epoch) 
   }
 }
 
-void LocalStore::CheckHealth() {
-  Status health = GetBlocks().GetHealth();
-  const Duration timeout = context_.node.GetTiming().device_timeout;
-  if (health.ok() && GetBlocks().GetOldestOperationAge() > timeout) {
-    health = absl::UnavailableError(
-        fmt::format("a device operation has taken over {:g} s", ToSeconds(timeout)));
-  }
-  if (health.ok() == health_.ok()) return;
-  health_ = health;
-  if (health.ok()) {
-    spdlog::info("device {} responds again", device_.label);
-  } else {
-    MarkCovered("storage.device_offline");
-    spdlog::error("device {} is offline: {}", device_.label, GetMessage(health));
-  }
-  context_.request_heartbeat();
-}
-
-void LocalStore::CheckSpeed() {
-  EventLoop& loop = context_.node.loop;
-  const Time now = loop.GetTime();
-  const bool was_slow = speed_.IsSlow();
-  speed_.AddSample(now, load_.GetTotals(now));
-  if (!speed_.IsSlow() || !health_.ok()) return;
-  if (!was_slow) {
-    MarkCovered("storage.device_slow");
-    spdlog::warn("device {} has become much slower", device_.label);
-    context_.request_heartbeat();
-  }
-  if (std::exchange(is_testing_speed_, true)) return;
-  SaveProperties();
-  GetBlocks().WaitDurable([this, &loop, now](const Status&) {
-    is_testing_speed_ = false;
-    speed_.AddTestWrite(loop.GetTime() - now);
-    if (!speed_.IsSlow()) context_.request_heartbeat();
-  });
-}
-
 void LocalStore::Sweep(Epoch epoch) {
-  if (!health_.ok()) return;
-  if (epoch > properties_.highest_epoch()) {
-    properties_.set_highest_epoch(epoch);
-    SaveProperties();
-  }
-  auto& mismatched = *GetScrubState().mutable_mismatched_segments();
+  if (!GetHealth().ok()) return;
+  properties_.RaiseHighestEpoch(epoch);
+  auto& mismatched = *properties_.GetScrubState().mutable_mismatched_segments();
   const auto is_dropped = [&](const pb::SegmentId& segment) {
     return epoch != 0 && FindReplica(Decode(segment)) == nullptr;
   };
@@ -207,16 +107,16 @@ void LocalStore::SetReported(SegmentId segment, bool is_reported) {
 
 pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) {
   pb::ServerHeartbeat::Store message;
-  message.set_id(id_);
+  message.set_id(GetId());
   message.set_commit_counter(GetBlocks().GetCommitCounter());
   message.set_used_bytes(GetBlocks().GetUsage().used_bytes);
   message.set_repair_bytes(repair_bytes_);
-  message.set_is_slow(speed_.IsSlow());
-  message.set_failure(GetMessage(health_));
+  message.set_is_slow(monitor_.IsSlow());
+  message.set_failure(GetMessage(GetHealth()));
   message.set_utilization(static_cast<float>(load_.GetLoad(context_.node.loop.GetTime())));
   for (const SegmentId segment : reported_) FindReplica(segment)->ReportCondition(message);
   message.set_scrub_progress(static_cast<float>(scrubber_->GetProgress()));
-  *message.mutable_mismatched_segments() = GetScrubState().mismatched_segments();
+  *message.mutable_mismatched_segments() = properties_.GetScrubState().mismatched_segments();
   for (const auto& [segment, replica] : replicas_) {
     if (replica->IsCurrent()) continue;
     message.set_syncing_bytes(message.syncing_bytes() + GetBlocks().GetUsedBytes(segment));
@@ -237,9 +137,9 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
 bool LocalStore::HasReplaceableReplica() const {
   return std::any_of(replicas_.begin(), replicas_.end(), [&](const auto& entry) {
     const SegmentConfig& config = entry.second->GetView().config;
-    const ReplicaEntry* own = config.FindReplica(id_);
+    const ReplicaEntry* own = config.FindReplica(GetId());
     const auto is_successor = [&](const ReplicaEntry& peer) {
-      return peer.store != id_ && (peer.IsCurrent() || peer.state == ReplicaState::kSyncing);
+      return peer.store != GetId() && (peer.IsCurrent() || peer.state == ReplicaState::kSyncing);
     };
     return own != nullptr && own->IsInWriteSet() &&
            std::ranges::any_of(config.replicas, is_successor);
@@ -248,7 +148,8 @@ bool LocalStore::HasReplaceableReplica() const {
 
 size_t LocalStore::CountOnlyCopies() const {
   return std::count_if(replicas_.begin(), replicas_.end(), [&](const auto& entry) {
-    return entry.second->IsCurrent() && !entry.second->GetView().config.HasOtherCurrentReplica(id_);
+    return entry.second->IsCurrent() &&
+           !entry.second->GetView().config.HasOtherCurrentReplica(GetId());
   });
 }
 

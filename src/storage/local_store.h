@@ -2,20 +2,16 @@
 
 #include <absl/container/btree_map.h>
 
-#include <functional>
 #include <memory>
 #include <set>
-#include <string>
 
-#include "protocol/node.h"
 #include "protocol/segment_config.h"
+#include "storage/device_monitor.h"
 #include "storage/fair_scheduler.h"
 #include "storage/load_meter.h"
-#include "storage/peer_pool.h"
 #include "storage/repair_budget.h"
-#include "storage/speed_monitor.h"
-#include "storage/storage_server.h"
-#include "storage/store_properties.pb.h"
+#include "storage/storage_context.h"
+#include "storage/store_properties.h"
 #include "storage/store_statistics.h"
 
 namespace petal {
@@ -23,16 +19,7 @@ namespace petal {
 class Replica;
 class Scrubber;
 
-// What the stores of one server share.
-struct StorageContext {
-  Node& node;
-  const StorageOptions& options;
-  PeerPool& peers;
-  // Sends the next heartbeat at once.
-  std::function<void()> request_heartbeat;
-};
-
-// One device of this server: its identity in the cluster, its health and its replicas.
+// One device of this server: its replicas, and the objects that they share.
 class LocalStore {
  public:
   LocalStore(StorageContext& context, StorageDevice device);
@@ -40,17 +27,11 @@ class LocalStore {
 
   // Records a new boot in the store. Fails if it belongs to another cluster or server.
   Status BeginBoot();
-  // Valid once the boot is durable.
-  pb::RegisterServer::Store DescribeBoot() const;
-  void SetRegistration(StoreId id, Epoch incarnation);
 
   // 0 until the store is registered. It serves nothing before.
-  StoreId GetId() const { return id_; }
-  Epoch GetIncarnation() const { return incarnation_; }
-  // Records the position of `update` in the history of the global state: ahead of any later write
-  // if `affects_store`, otherwise lazily.
-  void RecordUpdate(const pb::MapUpdate& update, bool affects_store);
-  Epoch GetHighestEpoch() const { return properties_.highest_epoch(); }
+  StoreId GetId() const { return properties_.GetId(); }
+  Epoch GetIncarnation() const { return properties_.GetIncarnation(); }
+  const Status& GetHealth() const { return monitor_.GetHealth(); }
 
   // Returns null if the store has no view of `segment`.
   Replica* FindReplica(SegmentId segment);
@@ -64,11 +45,6 @@ class LocalStore {
   // Deletes the replicas that a complete map of `epoch` omits.
   void DeleteUnlisted(const std::set<SegmentId>& listed, Epoch epoch);
 
-  // Detects a failed, hung or recovered device.
-  void CheckHealth();
-  // Detects a slow device. Call it every SpeedMonitor::kSampleInterval.
-  void CheckSpeed();
-  const Status& GetHealth() const { return health_; }
   // Trims change logs and does other periodic work. `epoch` is 0 if the leader is unreachable.
   void Sweep(Epoch epoch);
 
@@ -91,16 +67,16 @@ class LocalStore {
   const StorageDevice& GetDevice() const { return device_; }
   StoreStatistics& GetStatistics() { return statistics_; }
   BlockStore& GetBlocks() const { return *device_.store; }
+  StoreProperties& GetProperties() { return properties_; }
+  DeviceMonitor& GetMonitor() { return monitor_; }
   LoadMeter& GetLoadMeter() { return load_; }
   FairScheduler& GetScheduler() { return scheduler_; }
   RepairBudget& GetRepairBudget() { return repair_budget_; }
   void AddRepairBytes(uint64_t byte_count) { repair_bytes_ += byte_count; }
   uint64_t GetRepairBytes() const { return repair_bytes_; }
 
-  // Both are valid after BeginBoot. SaveProperties stores changes to the state.
+  // Valid after BeginBoot.
   Scrubber& GetScrubber() { return *scrubber_; }
-  pb::ScrubState& GetScrubState() { return *properties_.mutable_scrub(); }
-  void SaveProperties();
 
   Future<Status> WaitDurable();
 
@@ -110,16 +86,12 @@ class LocalStore {
 
   StorageContext& context_;
   StorageDevice device_;
-  pb::StoreProperties properties_;
-  StoreId id_ = 0;
-  Epoch incarnation_ = 0;
-  Status health_;
+  StoreProperties properties_;
   uint64_t repair_bytes_ = 0;
   StoreStatistics statistics_;
   LoadMeter load_;
+  DeviceMonitor monitor_;
   FairScheduler scheduler_;
-  SpeedMonitor speed_;
-  bool is_testing_speed_ = false;
   RepairBudget repair_budget_;
   std::set<SegmentId> reported_;
   absl::btree_map<SegmentId, std::unique_ptr<Replica>> replicas_;

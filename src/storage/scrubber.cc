@@ -23,7 +23,9 @@ constexpr int kMaxMismatchCount = 16;
 }  // namespace
 
 Scrubber::Scrubber(LocalStore& store)
-    : store_(store), loop_(store.GetContext().node.loop), state_(store.GetScrubState()) {
+    : store_(store),
+      loop_(store.GetContext().node.loop),
+      state_(store.GetProperties().GetScrubState()) {
   tasks_.Spawn(RunPasses());
 }
 
@@ -61,7 +63,7 @@ Task<> Scrubber::RunPasses() {
       credit -= static_cast<double>(cost);
       if (loop_.GetTime() < save_time) continue;
       save_time = loop_.GetTime() + kSaveInterval;
-      store_.SaveProperties();
+      store_.GetProperties().Save();
     }
   }
 }
@@ -223,7 +225,7 @@ void Scrubber::SetMismatched(SegmentId segment, bool is_mismatched) {
   } else if (segments.size() < kMaxMismatchCount) {
     *segments.Add() = Encode(segment);
   }
-  store_.SaveProperties();
+  store_.GetProperties().Save();
   store_.GetContext().request_heartbeat();
 }
 

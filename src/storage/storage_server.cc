@@ -54,7 +54,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   // A registered boot must be on the device, or the next one would look like a rollback.
   Task<> FinishBoot(LocalStore& store) {
     const Status status = co_await store.WaitDurable();
-    store.CheckHealth();
+    store.GetMonitor().CheckHealth();
     --booting_count_;
     if (!status.ok()) co_return;
     booted_stores_.push_back(&store);
@@ -73,8 +73,8 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     while (true) {
       co_await Sleep(node_.loop, SpeedMonitor::kSampleInterval);
       for (LocalStore* store : booted_stores_) {
-        store->CheckHealth();
-        store->CheckSpeed();
+        store->GetMonitor().CheckHealth();
+        store->GetMonitor().CheckSpeed();
       }
       if (node_.loop.GetTime() < sweep_time) continue;
       sweep_time = node_.loop.GetTime() + kSweepInterval;
@@ -118,8 +118,8 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     registration.set_rack(options_.rack);
     registration.set_address(options_.address);
     registration.set_highest_epoch(stores_.GetHighestEpoch());
-    for (const LocalStore* store : booted_stores_)
-      *registration.add_stores() = store->DescribeBoot();
+    for (LocalStore* store : booted_stores_)
+      *registration.add_stores() = store->GetProperties().DescribeBoot();
     PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response,
                               co_await channel.Call(request, leader_.GetCallTimeout()));
     const auto& results = response.server_registration().stores();
@@ -127,7 +127,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       co_return absl::InvalidArgumentError("malformed registration");
     }
     for (int i = 0; i < results.size(); ++i) {
-      booted_stores_[i]->SetRegistration(results[i].id(), results[i].incarnation());
+      booted_stores_[i]->GetProperties().SetRegistration(results[i].id(), results[i].incarnation());
       if (results[i].id() != 0) continue;
       spdlog::error("device {} was removed from the cluster; format it to use it again",
                     registration.stores(i).label());

@@ -28,11 +28,11 @@ void ReportStoreMetrics(LocalStore& store, MetricSink& sink) {
               statistics.checksum_error_count);
   add_counter("scrub_bytes_total", "Bytes that the scrub has verified.", statistics.scrubbed_bytes);
   add_counter("scrub_passes_total", "Scrub passes since the device was formatted.",
-              store.GetScrubState().pass_count());
+              store.GetProperties().GetScrubState().pass_count());
   add_gauge("scrub_progress_ratio", "The finished part of the present scrub pass.",
             store.GetScrubber().GetProgress());
   add_gauge("scrub_mismatched_replicas", "Replicas that differ from an intact copy elsewhere.",
-            store.GetScrubState().mismatched_segments_size());
+            store.GetProperties().GetScrubState().mismatched_segments_size());
 }
 
 }  // namespace petal

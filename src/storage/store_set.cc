@@ -50,7 +50,7 @@ void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
     for (const ReplicaEntry& entry : view.config.replicas) listed[entry.store].insert(view.id);
   }
   for (const auto& store : stores_) {
-    store->RecordUpdate(update, listed.contains(store->GetId()));
+    store->GetProperties().RecordUpdate(update, listed.contains(store->GetId()));
     if (update.is_complete()) store->DeleteUnlisted(listed[store->GetId()], update.epoch());
     for (const DiskId disk : update.deleted_disks()) store->DeleteDisk(disk);
   }
@@ -96,7 +96,8 @@ bool StoreSet::IsLayerFrozen(DiskId disk, Layer layer) const {
 
 Epoch StoreSet::GetHighestEpoch() const {
   Epoch epoch = highest_epoch_;
-  for (const auto& store : stores_) epoch = std::max(epoch, store->GetHighestEpoch());
+  for (const auto& store : stores_)
+    epoch = std::max(epoch, store->GetProperties().GetHighestEpoch());
   return epoch;
 }
 

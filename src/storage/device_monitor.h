@@ -1,0 +1,35 @@
+#pragma once
+
+#include "storage/load_meter.h"
+#include "storage/speed_monitor.h"
+#include "storage/store_properties.h"
+
+namespace petal {
+
+// Decides whether one device has failed, hangs or is slow, and requests a heartbeat on each change.
+class DeviceMonitor {
+ public:
+  // The arguments must outlive this object. Saving `properties` is the test write to a slow device.
+  DeviceMonitor(const StorageContext& context, const StorageDevice& device, LoadMeter& load,
+                StoreProperties& properties)
+      : context_(context), device_(device), load_(load), properties_(properties) {}
+
+  // Detects a failed, hung or recovered device.
+  void CheckHealth();
+  // Detects a slow device. Call it every SpeedMonitor::kSampleInterval.
+  void CheckSpeed();
+
+  const Status& GetHealth() const { return health_; }
+  bool IsSlow() const { return speed_.IsSlow(); }
+
+ private:
+  const StorageContext& context_;
+  const StorageDevice& device_;
+  LoadMeter& load_;
+  StoreProperties& properties_;
+  Status health_;
+  SpeedMonitor speed_;
+  bool is_testing_speed_ = false;
+};
+
+}  // namespace petal

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/node.h"
+#include "storage/peer_pool.h"
+#include "storage/storage_server.h"
+
+namespace petal {
+
+// What the stores of one server share.
+struct StorageContext {
+  Node& node;
+  const StorageOptions& options;
+  PeerPool& peers;
+  // Sends the next heartbeat at once.
+  std::function<void()> request_heartbeat;
+};
+
+}  // namespace petal

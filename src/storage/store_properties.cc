@@ -1,0 +1,79 @@
+#include "storage/store_properties.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace petal {
+namespace {
+
+constexpr int kMaxBootCount = 64;
+
+}  // namespace
+
+Status StoreProperties::BeginBoot() {
+  const StorageOptions& options = context_.options;
+  if (!message_.ParseFromString(device_.store->GetProperties())) {
+    return absl::DataLossError(
+        fmt::format("device {} has malformed properties; format it again", device_.label));
+  }
+  if (message_.boots().empty()) {
+    message_.set_cluster_id(options.cluster.cluster_id);
+    message_.set_server(options.name);
+  } else {
+    message_.mutable_boots()->rbegin()->set_commit_counter(device_.store->GetCommitCounter());
+  }
+  if (message_.cluster_id() != options.cluster.cluster_id) {
+    return absl::FailedPreconditionError(fmt::format(
+        "device {} belongs to another cluster; remove it from the configuration or format it",
+        device_.label));
+  }
+  if (message_.server() != options.name) {
+    return absl::FailedPreconditionError(
+        fmt::format("device {} belongs to server {:?}; start it under that name or format it",
+                    device_.label, message_.server()));
+  }
+  // The first entry is the last that is known to be registered.
+  if (message_.boots_size() >= kMaxBootCount) message_.mutable_boots()->DeleteSubrange(1, 1);
+  message_.add_boots()->set_id(context_.node.loop.GetRandom());
+  Save();
+  return absl::OkStatus();
+}
+
+pb::RegisterServer::Store StoreProperties::DescribeBoot() const {
+  pb::RegisterServer::Store boot;
+  boot.set_uuid(device_.store->GetUuid());
+  boot.set_label(device_.label);
+  boot.set_capacity_bytes(device_.store->GetUsage().capacity_bytes);
+  boot.set_was_registered(message_.highest_epoch() != 0);
+  *boot.mutable_last_update() = message_.last_update();
+  boot.set_boot_id(message_.boots().rbegin()->id());
+  boot.mutable_earlier_boots()->Add(message_.boots().begin(), message_.boots().end() - 1);
+  return boot;
+}
+
+void StoreProperties::SetRegistration(StoreId id, Epoch incarnation) {
+  if (id == id_ && incarnation == incarnation_) return;
+  id_ = id;
+  incarnation_ = incarnation;
+  message_.mutable_boots()->DeleteSubrange(0, message_.boots_size() - 1);
+  message_.set_highest_epoch(std::max(message_.highest_epoch(), incarnation));
+  Save();
+}
+
+void StoreProperties::RecordUpdate(const pb::MapUpdate& update, bool affects_store) {
+  if (id_ == 0) return;
+  message_.mutable_last_update()->set_epoch(update.epoch());
+  message_.mutable_last_update()->set_term_id(update.term_id());
+  if (affects_store) Save();
+}
+
+void StoreProperties::RaiseHighestEpoch(Epoch epoch) {
+  if (epoch <= message_.highest_epoch()) return;
+  message_.set_highest_epoch(epoch);
+  Save();
+}
+
+void StoreProperties::Save() { device_.store->SetProperties(message_.SerializeAsString()); }
+
+}  // namespace petal

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "storage/storage_context.h"
+#include "storage/store_properties.pb.h"
+
+namespace petal {
+
+// A store's identity in the cluster, and what it keeps on its device besides replicas: its boots,
+// its position in the history of the global state, and the scrubber's progress.
+class StoreProperties {
+ public:
+  // Both arguments must outlive this object.
+  StoreProperties(const StorageContext& context, const StorageDevice& device)
+      : context_(context), device_(device) {}
+
+  // Loads the properties and records a new boot. Fails if the store belongs to another cluster or
+  // server.
+  Status BeginBoot();
+  // Valid once the boot is durable.
+  pb::RegisterServer::Store DescribeBoot() const;
+  void SetRegistration(StoreId id, Epoch incarnation);
+
+  // 0 until the store is registered.
+  StoreId GetId() const { return id_; }
+  Epoch GetIncarnation() const { return incarnation_; }
+
+  // Records the position of `update` in the history of the global state: ahead of any later write
+  // if `affects_store`, otherwise lazily.
+  void RecordUpdate(const pb::MapUpdate& update, bool affects_store);
+  void RaiseHighestEpoch(Epoch epoch);
+  Epoch GetHighestEpoch() const { return message_.highest_epoch(); }
+
+  // Valid after BeginBoot. Save stores changes to it.
+  pb::ScrubState& GetScrubState() { return *message_.mutable_scrub(); }
+
+  // Adds the properties to the block store's next commit.
+  void Save();
+
+ private:
+  const StorageContext& context_;
+  const StorageDevice& device_;
+  pb::StoreProperties message_;
+  StoreId id_ = 0;
+  Epoch incarnation_ = 0;
+};
+
+}  // namespace petal
