@@ -1,8 +1,6 @@
 #include "cli/daemon/devices.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
@@ -10,7 +8,6 @@
 
 #include "base/parse.h"
 #include "blockstore/device_format.h"
-#include "cli/files.h"
 #include "runtime/future.h"
 #include "runtime/uring/uring_device.h"
 
@@ -22,31 +19,6 @@ constexpr Duration kOpenPollInterval = 5ms;
 constexpr int64_t kMaxSlowdown = 10000;
 
 using StoreResult = StatusOr<std::unique_ptr<BlockStore>>;
-
-Status CreateSparseFile(const std::filesystem::path& path, uint64_t size) {
-  // The rename makes the file appear with its full size or not at all.
-  const std::filesystem::path temporary_path = path.string() + ".new";
-  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file,
-                         OpenFile(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
-  if (ftruncate(file.Get(), static_cast<off_t>(size)) != 0) {
-    return MakeFileError("set the size of", temporary_path);
-  }
-  PETAL_RETURN_IF_ERROR(SyncPath(temporary_path));
-  if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeFileError("create", path);
-  return SyncPath(path.parent_path());
-}
-
-// After this, a write to the file needs no update of the file system's metadata.
-Status WriteZeros(const std::filesystem::path& path, uint64_t size) {
-  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_WRONLY));
-  const std::string zeros(4 * kMiB, '\0');
-  for (uint64_t offset = 0; offset < size; offset += zeros.size()) {
-    PETAL_RETURN_IF_ERROR(WriteAll(file, path, std::string_view(zeros).substr(0, size - offset)));
-  }
-  PETAL_RETURN_IF_ERROR(SyncPath(path));
-  posix_fadvise(file.Get(), 0, 0, POSIX_FADV_DONTNEED);
-  return absl::OkStatus();
-}
 
 // Experiments slow a rate-limited device down by writing a factor to the file at `path`.
 std::function<int64_t()> WatchSlowdownFile(EventLoop& loop, std::string path) {
@@ -118,22 +90,6 @@ Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration 
 }
 
 }  // namespace
-
-Status CreateMissingDeviceFile(const DeviceConfig& device, const DeviceFileConfig& files) {
-  std::error_code error;
-  // A missing path under /dev is a failed device, which a file must not replace.
-  if (files.size == 0 || device.path.string().starts_with("/dev/disk/") ||
-      device.path.parent_path() == "/dev" ||
-      std::filesystem::exists(std::filesystem::symlink_status(device.path, error))) {
-    return absl::OkStatus();
-  }
-  const uint64_t size = files.size / kBlockSize * kBlockSize;
-  PETAL_RETURN_IF_ERROR(CreateDirectories(device.path.parent_path()));
-  if (files.allocation == FileAllocation::kSparse) return CreateSparseFile(device.path, size);
-  PETAL_RETURN_IF_ERROR(CreateDeviceFile(device.path, size));
-  if (files.allocation == FileAllocation::kPrewritten) return WriteZeros(device.path, size);
-  return absl::OkStatus();
-}
 
 Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
                                                                const DeviceConfig& device,

@@ -12,9 +12,6 @@
 
 namespace petal {
 
-// Creates the file of `device` if it is missing and `files.size` is set. Blocks.
-Status CreateMissingDeviceFile(const DeviceConfig& device, const DeviceFileConfig& files);
-
 // Owns the buffers of a store that is being opened. Destruction waits for a hung device.
 struct PendingStore {
   std::optional<StatusOr<std::unique_ptr<BlockStore>>> result;

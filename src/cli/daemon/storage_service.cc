@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cli/credentials/credential_files.h"
+#include "cli/daemon/device_files.h"
 #include "cli/daemon/devices.h"
 #include "cli/daemon/services.h"
 #include "runtime/future.h"

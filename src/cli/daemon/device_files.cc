@@ -1,0 +1,57 @@
+#include "cli/daemon/device_files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "cli/files.h"
+#include "runtime/uring/uring_device.h"
+
+namespace petal {
+namespace {
+
+Status CreateSparseFile(const std::filesystem::path& path, uint64_t size) {
+  // The rename makes the file appear with its full size or not at all.
+  const std::filesystem::path temporary_path = path.string() + ".new";
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file,
+                         OpenFile(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
+  if (ftruncate(file.Get(), static_cast<off_t>(size)) != 0) {
+    return MakeFileError("set the size of", temporary_path);
+  }
+  PETAL_RETURN_IF_ERROR(SyncPath(temporary_path));
+  if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeFileError("create", path);
+  return SyncPath(path.parent_path());
+}
+
+// After this, a write to the file needs no update of the file system's metadata.
+Status WriteZeros(const std::filesystem::path& path, uint64_t size) {
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_WRONLY));
+  const std::string zeros(4 * kMiB, '\0');
+  for (uint64_t offset = 0; offset < size; offset += zeros.size()) {
+    PETAL_RETURN_IF_ERROR(WriteAll(file, path, std::string_view(zeros).substr(0, size - offset)));
+  }
+  PETAL_RETURN_IF_ERROR(SyncPath(path));
+  posix_fadvise(file.Get(), 0, 0, POSIX_FADV_DONTNEED);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+bool IsDeviceNodePath(const std::filesystem::path& path) {
+  return path.native().starts_with("/dev/") && !path.native().starts_with("/dev/shm/");
+}
+
+Status CreateMissingDeviceFile(const DeviceConfig& device, const DeviceFileConfig& files) {
+  std::error_code error;
+  if (files.size == 0 || IsDeviceNodePath(device.path) ||
+      std::filesystem::exists(std::filesystem::symlink_status(device.path, error))) {
+    return absl::OkStatus();
+  }
+  const uint64_t size = files.size / kBlockSize * kBlockSize;
+  PETAL_RETURN_IF_ERROR(CreateDirectories(device.path.parent_path()));
+  if (files.allocation == FileAllocation::kSparse) return CreateSparseFile(device.path, size);
+  PETAL_RETURN_IF_ERROR(CreateDeviceFile(device.path, size));
+  if (files.allocation == FileAllocation::kPrewritten) return WriteZeros(device.path, size);
+  return absl::OkStatus();
+}
+
+}  // namespace petal
