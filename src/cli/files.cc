@@ -1,5 +1,6 @@
 #include "cli/files.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
@@ -8,6 +9,8 @@
 
 #include <array>
 #include <cerrno>
+#include <cstdlib>
+#include <utility>
 
 #include "base/units.h"
 
@@ -60,12 +63,14 @@ Status SyncPath(const std::filesystem::path& path) {
 }
 
 Status WriteFile(const std::filesystem::path& path, std::string_view content) {
-  const std::filesystem::path temporary_path = path.string() + ".new";
-  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file,
-                         OpenFile(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
-  PETAL_RETURN_IF_ERROR(WriteAll(file, temporary_path, content));
-  PETAL_RETURN_IF_ERROR(SyncPath(temporary_path));
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!file.IsOpen()) return MakeFileError("create", path);
+  absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
+  PETAL_RETURN_IF_ERROR(WriteAll(file, path, content));
+  if (fsync(file.Get()) != 0) return MakeFileError("synchronize", path);
   if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeFileError("replace", path);
+  std::move(remove_temporary_file).Cancel();
   return absl::OkStatus();
 }
 

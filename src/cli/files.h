@@ -25,7 +25,7 @@ Status WriteAll(const FileDescriptor& file, const std::filesystem::path& path,
 // Makes the content of a file, or the entries of a directory, durable.
 Status SyncPath(const std::filesystem::path& path);
 
-// Replaces the file atomically.
+// Replaces the file atomically, by one that only its owner can read.
 Status WriteFile(const std::filesystem::path& path, std::string_view content);
 
 // Creates `path` and its missing parents, accessible to their owner only.
