@@ -36,6 +36,16 @@ int ReportUsageError(const CLI::App& command, const std::string& message) {
   return kUsageExitCode;
 }
 
+// An empty value, usually from an unset shell variable, must not select the option's default.
+void RejectEmptyValues(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_items_expected_max() == 0) continue;
+    option->check(
+        [](const std::string& value) { return value.empty() ? "the value is empty" : ""; });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) RejectEmptyValues(*subcommand);
+}
+
 template <typename T>
 CLI::Option* AddParsedOption(CLI::App& command, const std::string& name, T& value,
                              const std::string& description,
@@ -88,6 +98,7 @@ void CommandLine::SetAction(CLI::App& command, Action action) {
 }
 
 int CommandLine::Run(int argument_count, const char* const* arguments) {
+  RejectEmptyValues(root_);
   try {
     root_.parse(argument_count, arguments);
   } catch (const CLI::Success& request) {

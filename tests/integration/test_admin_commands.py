@@ -72,6 +72,14 @@ def test_usage_mistake(tmp_path, command, expected_text):
     assert not list(tmp_path.iterdir())
 
 
+@pytest.mark.parametrize("command", [
+    "server remove storage-0 --device", "disk create new --size 1G --ring-of",
+    "disk list --credential", "cluster down --dir"])
+def test_empty_value_is_refused(shared_cluster, command):
+    arguments = command.split()
+    assert f"{arguments[-1]}: the value is empty" in shared_cluster.get_error(*arguments, "")
+
+
 def test_status_as_text_and_json(shared_cluster):
     text = run_petal("status", env={**os.environ, "PETAL_CONFIG": str(shared_cluster.config_path)})
     assert re.search(r"Storage servers +3 of 3 up", text)
