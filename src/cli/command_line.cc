@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <filesystem>
 
 #include "base/parse.h"
 #include "cli/credentials/credential_files.h"
+#include "cli/files.h"
 
 namespace petal {
 namespace {
@@ -122,6 +124,9 @@ int CommandLine::RunAction(const CLI::App& command) const {
       status = action(options_);
     } catch (const std::system_error& error) {  // From std::filesystem, std::thread or output.
       status = absl::UnknownError(error.what());
+    }
+    if (status.ok() && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
+      status = MakeFileError("write", "standard output");
     }
     if (status.ok()) return 0;
     PrintError(GetMessage(status));

@@ -80,6 +80,13 @@ def test_empty_value_is_refused(shared_cluster, command):
     assert f"{arguments[-1]}: the value is empty" in shared_cluster.get_error(*arguments, "")
 
 
+def test_lost_output_is_an_error(shared_cluster):
+    result = run_process("sh", "-c", '"$@" >/dev/full', "sh", PETAL_BINARY, "--config",
+                         shared_cluster.config_path, "disk", "list")
+    assert result.returncode == 1
+    assert "cannot write standard output" in result.stderr
+
+
 def test_status_as_text_and_json(shared_cluster):
     text = run_petal("status", env={**os.environ, "PETAL_CONFIG": str(shared_cluster.config_path)})
     assert re.search(r"Storage servers +3 of 3 up", text)
