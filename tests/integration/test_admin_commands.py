@@ -4,12 +4,13 @@ import json
 import os
 import re
 import shutil
+import subprocess
 
 import nbd
 import pytest
 
-from local_cluster import (GIB, PETAL_BINARY, get_petal_error, manage_cluster, run_petal,
-                           run_process, wait_until)
+from local_cluster import (GIB, PETAL_BINARY, TIMEOUT_SECONDS, get_petal_error, manage_cluster,
+                           run_petal, run_process, wait_until)
 from nbd_io import connect_nbd, has_pattern, write_pattern
 
 
@@ -188,3 +189,16 @@ def test_without_a_quorum(cluster):
     assert result.returncode == 1
     assert json.loads(result.stdout)["health"] == "unavailable"
     assert re.search("majority|quorum", cluster.get_error("disk", "list", "--timeout", "2s"))
+
+
+def test_status_waits_for_a_quorum(cluster):
+    cluster.stop_node("metadata-0")
+    cluster.stop_node("metadata-1")
+    with subprocess.Popen([PETAL_BINARY, "--config", cluster.config_path, "status", "--wait"],
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as waiter:
+        try:
+            assert waiter.stderr.readline().startswith("Waiting: ")
+            cluster.manage("up")
+            assert waiter.wait(TIMEOUT_SECONDS) == 0
+        finally:
+            waiter.kill()

@@ -13,4 +13,11 @@ StatusOr<pb::AdminResponse> CallAdminBlocking(const ClusterOptions& cluster,
   return loop->RunTask(CallAdmin(*loop, network, cluster, request, timeout));
 }
 
+StatusOr<pb::ClusterStatus> FetchClusterStatus(const ClusterOptions& cluster, Duration timeout) {
+  pb::AdminRequest request;
+  request.mutable_get_status();
+  PETAL_ASSIGN_OR_RETURN(const auto response, CallAdminBlocking(cluster, request, timeout));
+  return response.status();
+}
+
 }  // namespace petal

@@ -11,4 +11,6 @@ namespace petal {
 StatusOr<pb::AdminResponse> CallAdminBlocking(const ClusterOptions& cluster,
                                               const pb::AdminRequest& request, Duration timeout);
 
+StatusOr<pb::ClusterStatus> FetchClusterStatus(const ClusterOptions& cluster, Duration timeout);
+
 }  // namespace petal

@@ -34,7 +34,7 @@ std::string FormatMetadataServers(const pb::ClusterStatus& status) {
   std::vector<std::string> exceptions;
   int voter_count = 0;
   for (const pb::MetadataServerInfo& server : status.metadata_servers()) {
-    if (server.state() == "leader" || server.state() == "follower") ++voter_count;
+    if (IsVoting(server)) ++voter_count;
     if (server.state() != "follower") exceptions.push_back(server.state() + " " + server.address());
   }
   return fmt::format("{} of {} up ({})", voter_count, status.metadata_servers_size(),
@@ -53,6 +53,10 @@ std::string FormatGateways(const pb::ClusterStatus& status) {
 }
 
 }  // namespace
+
+bool IsVoting(const pb::MetadataServerInfo& server) {
+  return server.state() == "leader" || server.state() == "follower";
+}
 
 std::string FormatRepairProgress(const pb::ClusterStatus& status) {
   if (status.repair_bytes_left() == 0 && status.repair_bytes_per_second() == 0) {

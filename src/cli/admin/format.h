@@ -30,4 +30,7 @@ struct ServerTotals {
 };
 ServerTotals SumDevices(const pb::ServerInfo& server);
 
+// Whether the server is reachable and votes.
+bool IsVoting(const pb::MetadataServerInfo& server);
+
 }  // namespace petal

@@ -7,6 +7,7 @@
 
 #include "base/parse.h"
 #include "cli/address.h"
+#include "cli/admin/admin_call.h"
 #include "cli/admin/admin_command.h"
 #include "cli/admin/format.h"
 #include "cli/local/node.h"
@@ -28,11 +29,10 @@ StatusOr<pb::ServerInfo> FetchServer(const GlobalOptions& global, const std::str
 Status PrintEvacuationProgress(const GlobalOptions& global, const pb::ServerInfo& server,
                                ProgressPrinter& progress) {
   if (!progress.IsDue()) return absl::OkStatus();
-  pb::AdminRequest request;
-  request.mutable_get_status();
-  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
+  PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
+  PETAL_ASSIGN_OR_RETURN(const auto status, FetchClusterStatus(cluster, global.timeout));
   progress.PrintText(fmt::format("{} replicas to move; {}", SumDevices(server).replica_count,
-                                 FormatRepairProgress(response.status())));
+                                 FormatRepairProgress(status)));
   return absl::OkStatus();
 }
 

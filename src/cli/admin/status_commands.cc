@@ -4,41 +4,49 @@
 #include "cli/admin/admin_call.h"
 #include "cli/admin/admin_command.h"
 #include "cli/admin/format.h"
+#include "cli/progress.h"
 
 namespace petal {
 namespace {
 
+// Monitoring needs a prompt answer; an election takes under a second.
+constexpr Duration kDefaultTimeout = 5s;
+
 bool IsFullyRedundant(const pb::ClusterStatus& status) {
   return status.health() == "ok" && status.up_device_count() == status.device_count() &&
-         std::ranges::all_of(status.metadata_servers(), [](const pb::MetadataServerInfo& server) {
-           return server.state() == "leader" || server.state() == "follower";
-         });
+         std::ranges::all_of(status.metadata_servers(), IsVoting);
+}
+
+// Returns the last result, which is not fully redundant if --timeout has passed.
+StatusOr<pb::ClusterStatus> WaitForRedundancy(const GlobalOptions& global,
+                                              const ClusterOptions& cluster) {
+  const Time deadline =
+      global.is_timeout_explicit ? std::chrono::steady_clock::now() + global.timeout : Time::max();
+  ProgressPrinter progress("Waiting");
+  while (true) {
+    StatusOr<pb::ClusterStatus> status =
+        FetchClusterStatus(cluster, std::min(global.timeout, kDefaultTimeout));
+    const bool is_final =
+        status.ok() ? IsFullyRedundant(*status) : !absl::IsDeadlineExceeded(status.status());
+    if (is_final || std::chrono::steady_clock::now() >= deadline) return status;
+    if (!status.ok()) progress.PrintText(GetMessage(status.status()));
+    std::this_thread::sleep_for(500ms);
+  }
 }
 
 Status PrintStatus(const GlobalOptions& global, bool wait) {
   PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
-  pb::AdminRequest request;
-  request.mutable_get_status();
-  // Monitoring needs a prompt answer; an election takes under a second.
-  const Duration timeout = global.is_timeout_explicit ? global.timeout : 5s;
-  const Time deadline = std::chrono::steady_clock::now() + timeout;
-  StatusOr<pb::AdminResponse> response = CallAdminBlocking(cluster, request, timeout);
-  const auto must_wait = [&] {
-    return wait && response.ok() && !IsFullyRedundant(response->status());
-  };
-  while (must_wait() &&
-         (!global.is_timeout_explicit || std::chrono::steady_clock::now() < deadline)) {
-    std::this_thread::sleep_for(500ms);
-    response = CallAdminBlocking(cluster, request, timeout);
-  }
-  if (response.ok()) {
-    PrintResult(global.json, ConvertToJson(response->status()), FormatStatus(response->status()));
-  } else {
-    const Json problems = Json::array({GetMessage(response.status())});
+  const Duration timeout = global.is_timeout_explicit ? global.timeout : kDefaultTimeout;
+  const StatusOr<pb::ClusterStatus> status =
+      wait ? WaitForRedundancy(global, cluster) : FetchClusterStatus(cluster, timeout);
+  if (!status.ok()) {
+    const Json problems = Json::array({GetMessage(status.status())});
     PrintResult(global.json, {{"health", "unavailable"}, {"problems", problems}}, "");
+    return status.status();
   }
-  if (must_wait()) return absl::DeadlineExceededError("the cluster is not healthy yet");
-  return response.status();
+  PrintResult(global.json, ConvertToJson(*status), FormatStatus(*status));
+  if (!wait || IsFullyRedundant(*status)) return absl::OkStatus();
+  return absl::DeadlineExceededError("the cluster is not healthy yet");
 }
 
 }  // namespace

@@ -132,10 +132,7 @@ StatusOr<std::vector<LocalNode>> LocalCluster::AddServers(uint32_t count) const 
   // Nothing is added to a cluster that is down.
   PETAL_ASSIGN_OR_RETURN(const auto cluster,
                          LoadClusterWithCredential(GetClusterConfigPath(directory_)));
-  pb::AdminRequest request;
-  request.mutable_get_status();
-  PETAL_RETURN_IF_ERROR(
-      CallAdminBlocking(cluster, request, std::min<Duration>(timeout_, 10s)).status());
+  PETAL_RETURN_IF_ERROR(FetchClusterStatus(cluster, std::min<Duration>(timeout_, 10s)).status());
 
   PETAL_ASSIGN_OR_RETURN(auto servers, AddServersToLayout(directory_, count));
   PETAL_RETURN_IF_ERROR(StartNodes(servers, timeout_));
@@ -163,7 +160,7 @@ Status LocalCluster::WaitUntilHealthy(const std::vector<LocalNode>& nodes) const
   const auto check = [&](const pb::AdminResponse& response) -> std::string {
     const pb::ClusterStatus& status = response.status();
     for (const pb::MetadataServerInfo& server : status.metadata_servers()) {
-      if (server.state() == "leader" || server.state() == "follower") continue;
+      if (IsVoting(server)) continue;
       return fmt::format("the state of metadata server {} is {}", server.address(), server.state());
     }
     std::string missing = DescribeMissingDevices(status.up_device_count(), device_count);
