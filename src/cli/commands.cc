@@ -16,6 +16,7 @@ void AddAllCommands(CommandLine& command_line) {
   AddDiskCommands(command_line);
   AddSnapshotCommands(command_line);
   AddServerCommands(command_line);
+  AddMetadataServerCommands(command_line);
   AddCredentialCommands(command_line);
   AddBenchCommand(command_line);
   AddDaemonCommands(command_line);

@@ -172,7 +172,10 @@ def test_metadata_server_is_replaced(cluster):
     node_config.write_text(node_config.read_text().replace(old_address, new_address))
     cluster.manage("start-node", "metadata-0")
 
-    cluster.run("metadata-server", "replace", old_address, new_address)
+    replace = ("metadata-server", "replace")
+    assert "not a member" in cluster.get_error(*replace, new_address, old_address)
+    assert "are equal" in cluster.get_error(*replace, old_address, old_address)
+    cluster.run(*replace, old_address, new_address)
     cluster.config_path.write_text(
         cluster.config_path.read_text().replace(old_address, new_address))
     cluster.wait_until_healthy()

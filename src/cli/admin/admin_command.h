@@ -19,6 +19,7 @@ void AddLimitCommand(CommandLine& command_line, CLI::App& group);
 void AddScrubCommand(CommandLine& command_line, CLI::App& disk_group);
 void AddSnapshotCommands(CommandLine& command_line);
 void AddServerCommands(CommandLine& command_line);
+void AddMetadataServerCommands(CommandLine& command_line);
 
 // Sends `request` to the cluster that --config names.
 StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,

@@ -5,8 +5,6 @@
 #include <random>
 #include <thread>
 
-#include "base/parse.h"
-#include "cli/address.h"
 #include "cli/admin/admin_call.h"
 #include "cli/admin/admin_command.h"
 #include "cli/admin/format.h"
@@ -165,34 +163,13 @@ void AddRemoveCommand(CommandLine& command_line, CLI::App& group) {
   });
 }
 
-void AddReplaceCommand(CommandLine& command_line, CLI::App& group) {
-  AdminCommand command(command_line, group, "replace",
-                       "Replace a metadata server by a running one with an empty data directory");
-  auto* action = command.GetRequest().mutable_replace_metadata_server();
-  command.AddName("OLD", "HOST:PORT of the server that leaves", action->mutable_old_address());
-  command.AddName("NEW", "HOST:PORT of the server that joins", [action](const std::string& text) {
-    const Status status = ParseTcpAddress(text).status();
-    if (!status.ok()) throw CLI::ValidationError(GetMessage(status));
-    action->set_new_address(text);
-  });
-  command.SetFormatter([action](const pb::AdminResponse&) {
-    return CommandOutput{
-        ConvertToJson(*action),
-        fmt::format("Replaced {} by {}. Update metadata_servers in every petal.toml.\n",
-                    action->old_address(), action->new_address())};
-  });
-}
-
 }  // namespace
 
 void AddServerCommands(CommandLine& command_line) {
-  CLI::App& root = command_line.GetRoot();
-  CLI::App& group = *root.add_subcommand("server", "Manage storage servers");
+  CLI::App& group = *command_line.GetRoot().add_subcommand("server", "Manage storage servers");
   AddListCommand(command_line, group);
   AddDrainCommand(command_line, group);
   AddRemoveCommand(command_line, group);
-  AddReplaceCommand(command_line,
-                    *root.add_subcommand("metadata-server", "Manage metadata servers"));
 }
 
 }  // namespace petal

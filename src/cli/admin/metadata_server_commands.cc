@@ -1,0 +1,58 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/address.h"
+#include "cli/admin/admin_call.h"
+#include "cli/admin/admin_command.h"
+
+namespace petal {
+namespace {
+
+// The leader cannot make this check: it must let the retry of a finished replacement succeed.
+Status CheckIsMember(const pb::ClusterStatus& status, const std::string& address) {
+  std::vector<std::string> addresses(status.metadata_servers_size());
+  std::ranges::transform(status.metadata_servers(), addresses.begin(),
+                         &pb::MetadataServerInfo::address);
+  if (std::ranges::count(addresses, address) != 0) return absl::OkStatus();
+  return absl::NotFoundError(fmt::format("{} is not a member; OLD must be one of {}", address,
+                                         fmt::join(addresses, ", ")));
+}
+
+Status ReplaceMetadataServer(const GlobalOptions& global, const pb::AdminRequest& request) {
+  const pb::AdminRequest::ReplaceMetadataServer& action = request.replace_metadata_server();
+  if (action.old_address() == action.new_address()) {
+    return absl::InvalidArgumentError(
+        "OLD and NEW are equal; to reuse an address, start its server with an empty data "
+        "directory, and it rejoins by itself");
+  }
+  PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
+  PETAL_ASSIGN_OR_RETURN(const auto status, FetchClusterStatus(cluster, global.timeout));
+  PETAL_RETURN_IF_ERROR(CheckIsMember(status, action.old_address()));
+  PETAL_RETURN_IF_ERROR(CallAdminBlocking(cluster, request, global.timeout).status());
+  PrintResult(global.json, ConvertToJson(action),
+              fmt::format("Replaced {} by {}. Update metadata_servers in every petal.toml.\n",
+                          action.old_address(), action.new_address()));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void AddMetadataServerCommands(CommandLine& command_line) {
+  CLI::App& group =
+      *command_line.GetRoot().add_subcommand("metadata-server", "Manage metadata servers");
+  AdminCommand command(command_line, group, "replace",
+                       "Replace a metadata server by a running one with an empty data directory");
+  pb::AdminRequest& request = command.GetRequest();
+  auto* action = request.mutable_replace_metadata_server();
+  command.AddName("OLD", "HOST:PORT of the server that leaves", action->mutable_old_address());
+  command.AddName("NEW", "HOST:PORT of the server that joins", [action](const std::string& text) {
+    const Status status = ParseTcpAddress(text).status();
+    if (!status.ok()) throw CLI::ValidationError(GetMessage(status));
+    action->set_new_address(text);
+  });
+  command.SetAction(
+      [&request](const GlobalOptions& global) { return ReplaceMetadataServer(global, request); });
+}
+
+}  // namespace petal
