@@ -152,6 +152,7 @@ def test_drained_server_is_removed_without_loss(cluster):
     server = cluster.run_json("server", "drain", "storage-0")
     assert (server["state"], server["devices"][0]["replica_count"]) == ("drained", 0)
     cluster.stop_node("storage-0")
+    shutil.rmtree(cluster.directory / "storage-0/data")
     cluster.run("server", "remove", "storage-0")
     assert [server["name"] for server in cluster.run_json("server", "list")] == [
         "storage-1", "storage-2"]

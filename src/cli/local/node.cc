@@ -47,7 +47,9 @@ Status MarkLocalServerRemoved(const std::filesystem::path& cluster_directory,
   const std::filesystem::path directory = cluster_directory / name;
   std::error_code error;
   if (!std::filesystem::exists(directory / "node.toml", error)) return absl::OkStatus();
-  return WriteFile(directory / kRemovalMarker, "");
+  const std::filesystem::path marker = directory / kRemovalMarker;
+  PETAL_RETURN_IF_ERROR(CreateDirectories(marker.parent_path()));
+  return WriteFile(marker, "");
 }
 
 bool LocalNode::IsRemoved() const {
