@@ -1,7 +1,8 @@
 #include "cli/address.h"
 
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
+
+#include "runtime/address.h"
 
 namespace petal {
 
@@ -10,16 +11,12 @@ std::string TcpAddress::Format(uint32_t port_offset) const {
 }
 
 StatusOr<TcpAddress> ParseTcpAddress(const std::string& text) {
-  const size_t colon = text.rfind(':');
-  TcpAddress address{.host = text.substr(0, colon)};
-  if (colon == std::string::npos || address.host.empty() ||
-      text.find_first_of(" /,") != std::string::npos ||
-      !absl::SimpleAtoi(text.substr(colon + 1), &address.port) || address.port == 0 ||
-      address.port > kMaxPort) {
-    return absl::InvalidArgumentError(
-        fmt::format("'{}' is not an address; use HOST:PORT, such as 127.0.0.1:7400", text));
+  const StatusOr<Address> address = ParseAddress(text);
+  if (!address.ok() || address->IsUnix() || text.find_first_of(" /,") != std::string::npos) {
+    return absl::InvalidArgumentError(fmt::format(
+        "'{}' is not an address; use HOST:PORT or [IPV6]:PORT, such as 127.0.0.1:7400", text));
   }
-  return address;
+  return TcpAddress{.host = text.substr(0, text.rfind(':')), .port = address->port};
 }
 
 }  // namespace petal

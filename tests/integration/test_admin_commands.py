@@ -64,6 +64,7 @@ def test_refused_request(shared_cluster, command, expected_text):
     ("cluster up --dir {directory} --servers 1", "--servers"),
     ("cluster up --dir {directory} --servers 3 --metadata-servers 2", "--metadata-servers"),
     ("cluster up --dir {directory} --servers 3 --threads 2", "--devices"),
+    ("cluster init --dir {directory} --metadata-servers 127.0.0.1:1,127.0.0.1:2", "1, 3 or 5"),
     ("cluster down --dir {directory}", "holds no local cluster"),
     ("storage format {directory}/absent", "absent"),
 ])

@@ -7,7 +7,8 @@ import stat
 import subprocess
 from urllib.parse import unquote
 
-from local_cluster import MIB, get_petal_error, is_process_running, manage_cluster, wait_until
+from local_cluster import (MIB, get_petal_error, is_process_running, manage_cluster, run_petal,
+                           wait_until)
 from nbd_io import has_pattern, write_pattern
 
 
@@ -125,3 +126,8 @@ def test_unknown_node_is_reported(cluster):
 def test_second_gateway_in_a_runtime_directory_is_refused(cluster):
     error = cluster.get_error("gateway", "--node-config", cluster.directory / "gateway-0/node.toml")
     assert "another gateway is running" in error
+
+
+def test_up_in_the_directory_of_cluster_init_is_refused(tmp_path):
+    run_petal("cluster", "init", "--dir", tmp_path, "--metadata-servers", "127.0.0.1:1")
+    assert "another --dir" in get_petal_error("cluster", "up", "--dir", tmp_path, "--servers", 3)

@@ -7,7 +7,4 @@ namespace petal {
 // Adds `petal credential`.
 void AddCredentialCommands(CommandLine& command_line);
 
-// Adds `init` to the `cluster` group.
-void AddClusterInitCommand(CommandLine& command_line, CLI::App& group);
-
 }  // namespace petal

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "cli/credentials/credential_commands.h"
 #include "cli/local/local_cluster.h"
 #include "cli/output.h"
 

@@ -148,6 +148,9 @@ Status LocalCluster::Stop() const {
 StatusOr<std::vector<LocalNode>> LocalCluster::ListNodes() const {
   if (IsCreated()) {
     if (std::vector<LocalNode> nodes = ListLocalNodes(directory_); !nodes.empty()) return nodes;
+    return absl::FailedPreconditionError(fmt::format(
+        "{} has a petal.toml but no local nodes; for a local cluster, use another --dir",
+        directory_.string()));
   }
   return absl::NotFoundError(fmt::format(
       "{0} holds no local cluster; create one with 'petal cluster up --dir {0} --servers 3'",

@@ -42,6 +42,8 @@ TEST_F(ConfigTest, ClusterConfigErrorNamesFileLineAndKey) {
       {"metadata_servers = ['one:1', 2]", "test.toml:1: metadata_servers: expected an array"},
       {"metadata_servers = ['one']", "'one' is not an address"},
       {"metadata_servers = ['one:70000']", "'one:70000' is not an address"},
+      {"metadata_servers = ['::1:7400']", "'::1:7400' is not an address"},
+      {"metadata_servers = ['one:+1']", "'one:+1' is not an address"},
       {"metadata_servers = ['one:1', 'one:1']", "'one:1' appears twice"},
       {valid + "[timing]\nlease = '1s'", "test.toml:4: timing.lease: unknown key"},
       {valid + "'timing.read_lease' = '1s'", "test.toml:3: timing.read_lease: unknown key"},
