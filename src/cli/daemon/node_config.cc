@@ -171,7 +171,7 @@ std::string FormatNodeConfig(const StorageConfig& config) {
 
 std::string FormatNodeConfig(const GatewayConfig& config) {
   return FormatKey("name", config.name) + FormatKey("runtime_directory", config.runtime_directory) +
-         FormatMetricsAddress(config.metrics_address) +
+         FormatMetricsAddress(config.metrics_address) + FormatKey("threads", config.thread_count) +
          FormatKey("nbd_address", config.nbd_address) + (config.nbd_tls ? "nbd_tls = true\n" : "") +
          (config.nbd_group_access ? "nbd_group_access = true\n" : "");
 }

@@ -23,6 +23,13 @@ TEST_F(ConfigTest, ClusterConfigSurvivesFormatting) {
   EXPECT_EQ(actual->timing.read_lease, Timing().read_lease);
 }
 
+TEST_F(ConfigTest, GatewayThreadCountSurvivesFormatting) {
+  const GatewayConfig expected{.name = "g", .thread_count = 3};
+  const auto actual = LoadGatewayConfig(WriteConfig(FormatNodeConfig(expected)));
+  ASSERT_TRUE(actual.ok()) << actual.status();
+  EXPECT_EQ(actual->thread_count, 3);
+}
+
 TEST_F(ConfigTest, AcceptsByteOrderMarkAndCarriageReturns) {
   const auto cluster =
       LoadClusterConfig(WriteConfig("\xEF\xBB\xBF"
