@@ -61,6 +61,11 @@ def test_pipe_round_trip(cluster):
     assert list_disk_names(cluster) == ["vm"]
 
 
+def test_export_to_another_name_of_standard_output_writes_only_the_image(cluster):
+    cluster.run("disk", "create", "vm", "--size", "4K")
+    assert cluster.run("disk", "export", "vm", "/dev/fd/1") == "\0" * 4 * KIB
+
+
 def test_block_device_round_trip(cluster, tmp_path):
     backing_file = tmp_path / "device"
     backing_file.write_bytes(IMAGE)

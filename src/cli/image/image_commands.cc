@@ -183,8 +183,8 @@ void AddExportCommand(CommandLine& command_line, CLI::App& group) {
   command.GetApp().add_flag("--overwrite", options->overwrite,
                             "Replace an existing file, or the content of a block device");
   command.SetAction([options](const GlobalOptions& global) -> Status {
+    const bool is_standard_output = IsStandardOutput(options->path);
     PETAL_ASSIGN_OR_RETURN(const CopyResult result, ExportImage(global, *options));
-    const bool is_standard_output = options->path == "-" || options->path == "/dev/stdout";
     if (!is_standard_output) PrintCopyResult(global, "Exported", options->name, result);
     return absl::OkStatus();
   });

@@ -48,6 +48,13 @@ Status WriteInterruptibly(const FileDescriptor& file, const std::filesystem::pat
 
 }  // namespace
 
+bool IsStandardOutput(const std::filesystem::path& path) {
+  struct stat target {};
+  struct stat output {};
+  return path == "-" || (stat(path.c_str(), &target) == 0 && fstat(STDOUT_FILENO, &output) == 0 &&
+                         target.st_dev == output.st_dev && target.st_ino == output.st_ino);
+}
+
 std::vector<std::string_view> ListNonzeroRuns(std::string_view data) {
   std::vector<std::string_view> runs;
   for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {

@@ -14,6 +14,9 @@ namespace petal {
 
 // Raw disk images in files, block devices and pipes. The path "-" is standard input or output.
 
+// Whether `path` is "-", or another name for the file or pipe of standard output.
+bool IsStandardOutput(const std::filesystem::path& path);
+
 // Returns the runs of blocks of `data` that hold a non-zero byte.
 std::vector<std::string_view> ListNonzeroRuns(std::string_view data);
 
