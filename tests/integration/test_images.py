@@ -1,5 +1,7 @@
 """Importing and exporting raw images, growth, and the return of space."""
 
+import gzip
+import lzma
 import random
 import re
 import signal
@@ -8,7 +10,8 @@ import subprocess
 import nbd
 import pytest
 
-from local_cluster import GIB, KIB, MIB, PETAL_BINARY, TIMEOUT_SECONDS, run_process, wait_until
+from local_cluster import (GIB, KIB, MIB, PETAL_BINARY, TIMEOUT_SECONDS, run_checked, run_process,
+                           wait_until)
 from nbd_io import PATTERN_LENGTH, connect_nbd, has_pattern, write_pattern
 
 DATA = random.Random(1).randbytes(3 * MIB)
@@ -64,6 +67,22 @@ def test_pipe_round_trip(cluster):
 def test_export_to_another_name_of_standard_output_writes_only_the_image(cluster):
     cluster.run("disk", "create", "vm", "--size", "4K")
     assert cluster.run("disk", "export", "vm", "/dev/fd/1") == "\0" * 4 * KIB
+
+
+def test_import_of_another_format_needs_the_raw_flag(cluster, tmp_path):
+    source = tmp_path / "image"
+    contents = {"gzip": gzip.compress(DATA), "xz": lzma.compress(DATA[:KIB])}
+    for name in ["qcow2", "VMDK", "VHDX"]:
+        run_checked("qemu-img", "create", "-f", name.lower(), source, "1M")
+        contents[name] = source.read_bytes()
+    for name, content in contents.items():
+        source.write_bytes(content)
+        result = run_process(PETAL_BINARY, "--config", cluster.config_path,
+                             "disk", "import", source, "vm")
+        assert result.returncode == 1 and f"has the {name} format" in result.stderr, result
+    assert list_disk_names(cluster) == []
+    cluster.run("disk", "import", source, "vm", "--raw")
+    assert list_disk_names(cluster) == ["vm"]
 
 
 def test_block_device_round_trip(cluster, tmp_path):

@@ -23,6 +23,7 @@ struct ImageOptions {
   std::string name;
   // 0 if any size is accepted.
   uint64_t expected_size = 0;
+  bool assume_raw = false;
   bool overwrite = false;
 };
 
@@ -94,7 +95,7 @@ StatusOr<CopyResult> FillAndPublishDisk(const GlobalOptions& global, const Image
 
 StatusOr<CopyResult> ImportImage(const GlobalOptions& global, const ImageOptions& options) {
   PETAL_RETURN_IF_ERROR(global.LoadCluster().status());
-  PETAL_ASSIGN_OR_RETURN(ImageReader image, ImageReader::Open(options.path));
+  PETAL_ASSIGN_OR_RETURN(ImageReader image, ImageReader::Open(options.path, options.assume_raw));
   if (const auto size = image.GetSize()) PETAL_RETURN_IF_ERROR(CheckImageSize(options, *size));
   const Status existing = FetchDisk(global, options.name).status();
   if (existing.ok()) {
@@ -165,6 +166,9 @@ void AddImportCommand(CommandLine& command_line, CLI::App& group) {
                   &options->name);
   AddSizeOption(command.GetApp(), "--expected-size", options->expected_size,
                 "Fail unless the image has this size; it detects a pipe that ends early");
+  command.GetApp().add_flag(
+      "--raw", options->assume_raw,
+      "Accept an image that starts like a qcow2, VMDK, VHDX or compressed file");
   command.SetAction([options](const GlobalOptions& global) -> Status {
     PETAL_ASSIGN_OR_RETURN(const CopyResult result, ImportImage(global, *options));
     PrintCopyResult(global, "Imported", options->name, result);

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstdio>
 
@@ -27,6 +28,31 @@ StatusOr<FileDescriptor> DuplicateStream(int descriptor) {
   FileDescriptor file(dup(descriptor));
   if (file.Get() < 0) return MakeFileError("open", "-");
   return file;
+}
+
+// Fails if `first_bytes` has the magic number of a container or of a compressed file.
+Status CheckIsRawImage(const std::filesystem::path& path, std::string_view first_bytes) {
+  struct Format {
+    std::string_view magic;
+    const char* name;
+    const char* converter;
+  };
+  constexpr std::array<Format, 6> kFormats = {{
+      {"QFI\xfb", "qcow2", "qemu-img convert -O raw"},
+      {"KDMV", "VMDK", "qemu-img convert -O raw"},
+      {"vhdxfile", "VHDX", "qemu-img convert -O raw"},
+      {"\x1f\x8b\x08", "gzip", "gzip -d"},
+      {"\xfd\x37zXZ", "xz", "xz -d"},
+      {"\x28\xb5\x2f\xfd", "zstd", "zstd -d"},
+  }};
+  for (const Format& format : kFormats) {
+    if (!first_bytes.starts_with(format.magic)) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("{} has the {} format, not raw; convert it with `{}`, or add --raw to import "
+                    "its bytes unchanged",
+                    path.string(), format.name, format.converter));
+  }
+  return absl::OkStatus();
 }
 
 Status MakeExistsError(const std::filesystem::path& path) {
@@ -69,8 +95,9 @@ std::vector<std::string_view> ListNonzeroRuns(std::string_view data) {
   return runs;
 }
 
-StatusOr<ImageReader> ImageReader::Open(const std::filesystem::path& path) {
+StatusOr<ImageReader> ImageReader::Open(const std::filesystem::path& path, bool assume_raw) {
   ImageReader reader;
+  reader.assume_raw_ = assume_raw;
   reader.path_ = path;
   PETAL_ASSIGN_OR_RETURN(reader.file_,
                          path == "-" ? DuplicateStream(STDIN_FILENO) : OpenFile(path, O_RDONLY));
@@ -108,6 +135,7 @@ StatusOr<ImageReader::Chunk> ImageReader::ReadChunk(uint64_t max_length) {
     length += count;
   }
   chunk.data.resize(length);
+  if (offset_ == 0 && !assume_raw_) PETAL_RETURN_IF_ERROR(CheckIsRawImage(path_, chunk.data));
   offset_ += length;
   return chunk;
 }

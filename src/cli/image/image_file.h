@@ -27,7 +27,8 @@ class ImageReader {
     std::string data;
   };
 
-  static StatusOr<ImageReader> Open(const std::filesystem::path& path);
+  // Without `assume_raw`, ReadChunk fails for a known format that is not raw, such as qcow2.
+  static StatusOr<ImageReader> Open(const std::filesystem::path& path, bool assume_raw);
 
   // Unknown for a pipe.
   std::optional<uint64_t> GetSize() const { return size_; }
@@ -38,6 +39,7 @@ class ImageReader {
  private:
   std::filesystem::path path_;
   FileDescriptor file_;
+  bool assume_raw_ = false;
   std::optional<uint64_t> size_;
   uint64_t offset_ = 0;
 };
