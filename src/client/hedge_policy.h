@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/units.h"
+#include "base/p99_estimator.h"
 
 namespace petal {
 
@@ -10,12 +10,10 @@ namespace petal {
 // read latencies, and for at most one read in twenty.
 class HedgePolicy {
  public:
-  Duration GetDelay() const { return Duration(static_cast<int64_t>(delay_ns_)); }
+  Duration GetDelay() const { return latency_.GetEstimate(); }
 
   void RecordRead(Duration latency) {
-    // The steps balance where one read in 100 is slower than the estimate.
-    delay_ns_ *= latency > GetDelay() ? 1 + kStep * 0.99 : 1 - kStep * 0.01;
-    delay_ns_ = std::clamp(delay_ns_, kMinDelayNs, kMaxDelayNs);
+    latency_.RecordLatency(latency);
     token_count_ = std::min(kMaxTokenCount, token_count_ + kTokensPerRead);
   }
 
@@ -27,13 +25,10 @@ class HedgePolicy {
   }
 
  private:
-  static constexpr double kStep = 0.05;
-  static constexpr double kMinDelayNs = 2e6;
-  static constexpr double kMaxDelayNs = 50e6;
   static constexpr double kTokensPerRead = 0.05;
   static constexpr double kMaxTokenCount = 256;
 
-  double delay_ns_ = 10e6;
+  P99Estimator latency_{{.step = 0.05, .initial = 10ms, .min = 2ms, .max = 50ms}};
   double token_count_ = kMaxTokenCount;
 };
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "base/units.h"
+#include "base/p99_estimator.h"
 
 namespace petal {
 
@@ -15,17 +15,14 @@ class LatencyWindow {
 
   // Records a small request that had the device to itself.
   void RecordIdleLatency(bool is_read, Duration latency) {
-    double& idle_seconds = idle_p99_seconds_[is_read ? 1 : 0];
-    const double seconds = ToSeconds(latency);
-    if (idle_seconds == 0) idle_seconds = seconds;
-    // The two steps balance when 1% of the samples exceed the estimate.
-    idle_seconds *= seconds > idle_seconds ? 1.1 : 0.999;
+    idle_latencies_[is_read ? 1 : 0].RecordLatency(latency);
   }
 
   // Records a small request of a light disk, to be compared with idle reads or idle writes. The
   // window grows only if it `is_limiting`.
   void RecordLightLatency(bool is_read, Duration latency, bool is_limiting) {
-    const double idle_seconds = idle_p99_seconds_[is_read ? 1 : 0] + kNetworkSeconds;
+    const double idle_seconds =
+        ToSeconds(idle_latencies_[is_read ? 1 : 0].GetEstimate()) + kNetworkSeconds;
     if (ToSeconds(latency) + kNetworkSeconds > kTargetFactor * idle_seconds) {
       unit_count_ = std::max(1.0, unit_count_ * kDecreaseFactor);
       growth_rate_ = 0;
@@ -46,7 +43,7 @@ class LatencyWindow {
   static constexpr double kNetworkSeconds = 100e-6;
 
   // Of writes and of reads.
-  std::array<double, 2> idle_p99_seconds_ = {};
+  std::array<P99Estimator, 2> idle_latencies_;
   double unit_count_ = 4;
   double growth_rate_ = 0;
 };
