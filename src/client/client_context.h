@@ -39,6 +39,13 @@ class ClientContext {
   // Unique among all disks, so that a late reply never matches another read.
   uint64_t GetNextReadId() { return ++read_count_; }
 
+  // Makes this thread poll for `duration`, and the servers for the requests sent meanwhile.
+  void StartPolling(Duration duration) {
+    polling_deadline_ = GetLoop().GetTime() + duration;
+    GetLoop().SetPollingDeadline(polling_deadline_);
+  }
+  bool IsPolling(Time now) const { return now < polling_deadline_; }
+
   ServerLink& GetLink(const std::string& address) {
     return links_.try_emplace(address, node_, delegate_, address).first->second;
   }
@@ -58,6 +65,7 @@ class ClientContext {
   HedgePolicy hedge_policy_;
   uint64_t pending_write_bytes_ = 0;
   uint64_t read_count_ = 0;
+  Time polling_deadline_;
   std::map<StoreId, StoreCondition> conditions_;
   std::map<DiskId, DiskStatistics> statistics_;
   std::map<std::string, ServerLink> links_;

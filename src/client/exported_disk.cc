@@ -68,7 +68,6 @@ Request* ExportedDisk::CreateRequest(Request::Kind kind, uint64_t offset, uint64
     return nullptr;
   }
   Request& request = session_->CreateRequest();
-  request.start_time = context_.GetLoop().GetTime();
   request.kind = kind;
   request.offset = offset;
   request.length = length;

@@ -72,8 +72,19 @@ RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& se
       on_progress_(std::move(on_progress)),
       space_lock_(context.GetLoop(), 1) {}
 
+Request& RequestPipeline::CreateRequest() {
+  Request& request = requests_.Acquire();
+  request.start_time = context_.GetLoop().GetTime();
+  serial_io_.BeginRequest(request.start_time);
+  if (serial_io_.IsSerial()) context_.StartPolling(SerialIoDetector::kMaxLatency);
+  return request;
+}
+
 void RequestPipeline::Recycle(Request& request) {
-  const Duration latency = context_.GetLoop().GetTime() - request.start_time;
+  const Time now = context_.GetLoop().GetTime();
+  serial_io_.EndRequest(now);
+  if (serial_io_.IsSerial()) context_.StartPolling(SerialIoDetector::kMaxThinkTime);
+  const Duration latency = now - request.start_time;
   if (request.kind == Request::Kind::kRead) statistics_.reads.Record(latency, request.length);
   if (request.kind == Request::Kind::kWrite) statistics_.writes.Record(latency, request.length);
   if (request.kind == Request::Kind::kZero) statistics_.zeroes.Record(latency, request.length);

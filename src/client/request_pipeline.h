@@ -7,6 +7,7 @@
 
 #include "client/range_lock.h"
 #include "client/segment.h"
+#include "client/serial_io_detector.h"
 #include "protocol/geometry.h"
 #include "runtime/object_pool.h"
 #include "runtime/semaphore.h"
@@ -23,7 +24,7 @@ class RequestPipeline {
                   std::function<void()> on_progress);
 
   // The request is returned to the pipeline through Submit or Fail.
-  Request& CreateRequest() { return requests_.Acquire(); }
+  Request& CreateRequest();
   void Submit(Request& request);
   void Fail(Request& request, const Status& status);
 
@@ -74,6 +75,7 @@ class RequestPipeline {
   std::function<void()> on_progress_;
   ObjectPool<Request> requests_;
   RangeLock lock_;
+  SerialIoDetector serial_io_;
   std::deque<Request*> ready_;
   bool is_starting_ready_ = false;
   // Not OK during AbortAll.

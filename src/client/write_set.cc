@@ -58,7 +58,9 @@ bool WriteSet::Send(Member& member, IoRequest request, ByteSpan data) {
   request.tag.segment = view_.id;
   request.tag.store = member.entry.store;
   request.tag.epoch = view_.config.epoch;
-  request.tag.send_time_ns = context_.GetLoop().GetTime().time_since_epoch().count();
+  const Time now = context_.GetLoop().GetTime();
+  request.tag.send_time_ns = now.time_since_epoch().count();
+  if (context_.IsPolling(now)) request.flags |= IoRequest::kPollingFlag;
   request.watermark = watermark_;
   link.Send(request, data);
   return true;

@@ -47,6 +47,8 @@ struct IoTag {
 struct IoRequest {
   // Reads a snapshot, which needs no ownership.
   static constexpr uint32_t kSnapshotFlag = 1;
+  // The gateway polls for the reply, and asks the server to poll for its device.
+  static constexpr uint32_t kPollingFlag = 2;
 
   IoTag tag;
   // Every replica has acknowledged the owner's writes up to this sequence.

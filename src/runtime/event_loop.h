@@ -32,6 +32,10 @@ class EventLoop {
   // Does nothing if the timer has fired or was cancelled.
   virtual void CancelTimer(TimerId id) = 0;
 
+  // Makes the thread poll instead of sleeping until `deadline`, which replaces any earlier one. It
+  // trades CPU time for latency, and changes no order of events.
+  virtual void SetPollingDeadline(Time /*deadline*/) {}
+
   // Uniform 64 bits, suitable for unique identifiers but not for keys.
   virtual uint64_t GetRandom() = 0;
 

@@ -9,6 +9,7 @@ namespace petal {
 namespace {
 
 constexpr size_t kMaxConnectionBytes = 8 * kMiB;
+constexpr Duration kMaxPollingTime = 600us;
 // Charged for a request without data.
 constexpr size_t kRequestOverheadBytes = 256;
 
@@ -205,6 +206,9 @@ GatewayConnection::Operation GatewayConnection::BeginOperation(LocalStore& store
   pending_bytes_ += byte_count;
   const Time now = store.GetContext().node.loop.GetTime();
   store.GetLoadMeter().BeginRequest(now);
+  if ((request.flags & IoRequest::kPollingFlag) != 0) {
+    store.GetContext().node.loop.SetPollingDeadline(now + kMaxPollingTime);
+  }
   return {shared_from_this(),
           &store,
           request.tag,
@@ -219,6 +223,7 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
   LocalStore& store = *operation.store;
   pending_bytes_ -= operation.byte_count;
   const Time now = store.GetContext().node.loop.GetTime();
+  if (pending_bytes_ == 0) store.GetContext().node.loop.SetPollingDeadline(now);
   store.GetLoadMeter().EndRequest(now, operation.byte_count);
   StoreStatistics& statistics = store.GetStatistics();
   (operation.tag.operation == IoOperation::kRead ? statistics.reads : statistics.writes)

@@ -112,12 +112,13 @@ io_uring_sqe* Ring::GetEntry() {
   return entry;
 }
 
-void Ring::Poll(bool may_sleep) {
+bool Ring::Poll(bool may_sleep) {
   while (!hooks_.IsEmpty()) hooks_.PopFront().StartOperations();
   unsigned count = SubmitAndReap(may_sleep && completed_.IsEmpty() ? 1 : 0);
   while (count >= kPossiblyTruncatedBatchSize) count = SubmitAndReap(0);
 
   // Completions that the callbacks add wait for the next call, so they cannot starve timers.
+  if (completed_.IsEmpty()) return false;
   IntrusiveList<Operation> batch;
   while (!completed_.IsEmpty()) batch.PushBack(completed_.PopFront());
   while (!batch.IsEmpty()) {
@@ -129,6 +130,7 @@ void Ring::Poll(bool may_sleep) {
     operation.on_completion_(operation.result_);
     RecycleSelectedBuffer(flags);
   }
+  return true;
 }
 
 unsigned Ring::SubmitAndReap(unsigned min_completion_count) {

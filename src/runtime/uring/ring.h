@@ -75,8 +75,8 @@ class Ring {
   }
 
   // Submits the started operations, and runs the callbacks of all that have completed. If
-  // `may_sleep`, waits for at least one completion or a signal.
-  void Poll(bool may_sleep);
+  // `may_sleep`, waits for at least one completion or a signal. Returns whether any callback ran.
+  bool Poll(bool may_sleep);
 
   // Enters the kernel once and returns the number of completions. The next Poll runs their
   // callbacks.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/signalfd.h>
 #include <unistd.h>
@@ -48,6 +49,7 @@ class UringLoopImpl final : public UringLoop {
   }
 
   void CancelTimer(TimerId id) override { timers_.Cancel(id); }
+  void SetPollingDeadline(Time deadline) override { polling_deadline_ = deadline; }
   uint64_t GetRandom() override { return random_generator_(); }
   Ring& GetRing() override { return *ring_; }
   void Stop() override { is_stopping_ = true; }
@@ -94,9 +96,12 @@ class UringLoopImpl final : public UringLoop {
     // was ready at a timer's deadline is therefore delivered before that timer.
     const Time poll_time = GetTime();
     const Time deadline = timers_.GetNextDeadline();
-    const bool may_sleep = !is_stopping_ && !timers_.HasImmediate() && deadline > poll_time;
+    const bool is_idle = !is_stopping_ && !timers_.HasImmediate() && deadline > poll_time;
+    const bool may_sleep = is_idle && poll_time >= polling_deadline_;
     if (may_sleep) ScheduleWakeup(deadline);
-    ring_->Poll(may_sleep);
+    const bool has_completions = ring_->Poll(may_sleep);
+    // The thread that will answer may be waiting for this CPU.
+    if (is_idle && !may_sleep && !has_completions) sched_yield();
     timers_.RunExpired(poll_time);
 
     timers_.RunImmediate();
@@ -151,6 +156,7 @@ class UringLoopImpl final : public UringLoop {
   std::mt19937_64 random_generator_ = CreateRandomGenerator();
   bool is_running_ = false;
   bool is_stopping_ = false;
+  Time polling_deadline_;
 
   Time wakeup_time_ = Time::max();
   __kernel_timespec wakeup_timespec_{};
