@@ -13,6 +13,8 @@ find_package(tomlplusplus REQUIRED)
 pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-pull)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+# Optional, because it exists only for x86-64. Without it, OpenSSL encrypts the records.
+find_library(IPSEC_MB_LIBRARY IPSec_MB)
 
 # The libraries that every module may use.
 add_library(petal_libraries INTERFACE)

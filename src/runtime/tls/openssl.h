@@ -1,6 +1,7 @@
 #pragma once
 
 #include <openssl/err.h>
+#include <openssl/kdf.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
@@ -11,6 +12,8 @@ namespace petal {
 
 struct OpenSslDeleter {
   void operator()(BIO* object) const { BIO_free(object); }
+  void operator()(EVP_CIPHER_CTX* object) const { EVP_CIPHER_CTX_free(object); }
+  void operator()(EVP_KDF_CTX* object) const { EVP_KDF_CTX_free(object); }
   void operator()(EVP_MAC* object) const { EVP_MAC_free(object); }
   void operator()(EVP_MAC_CTX* object) const { EVP_MAC_CTX_free(object); }
   void operator()(EVP_PKEY* object) const { EVP_PKEY_free(object); }

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "runtime/tls/tls_handshake.h"
 
 namespace petal {
 namespace {
@@ -27,8 +28,9 @@ TlsContext::TlsContext(Credential credential, uint64_t key_update_bytes)
   X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_NO_CHECK_TIME);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
-  // An idle session holds no record buffer. The peer already has the authority's certificate.
+  // A waiting session holds no record buffer. The peer already has the authority's certificate.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_keylog_callback(context, TlsHandshake::StoreSecret);
 }
 
 StatusOr<std::shared_ptr<const TlsContext>> TlsContext::Create(Credential credential,

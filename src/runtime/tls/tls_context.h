@@ -22,7 +22,7 @@ class TlsContext {
   // A stream changes its sending key after this many bytes.
   uint64_t GetKeyUpdateBytes() const { return key_update_bytes_; }
 
-  // The result may outlive this object.
+  // Only for TlsHandshake. The result may outlive this object.
   OpenSslPointer<SSL> CreateSession() const;
 
  private:

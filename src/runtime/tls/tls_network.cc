@@ -68,12 +68,12 @@ StatusOr<std::unique_ptr<Listener>> TlsNetwork::Listen(const std::string& addres
 
 std::unique_ptr<Stream> TlsNetwork::Connect(const std::string& address) {
   return std::make_unique<TlsStream>(loop_, loop_.GetRing().GetBufferPool(), *context_,
-                                     TlsStream::Side::kClient, transport_.Connect(address));
+                                     TlsSide::kClient, transport_.Connect(address));
 }
 
 std::unique_ptr<Stream> TlsNetwork::AcceptTls(std::unique_ptr<Stream> stream) {
   return std::make_unique<TlsStream>(loop_, loop_.GetRing().GetBufferPool(), *context_,
-                                     TlsStream::Side::kServer, std::move(stream));
+                                     TlsSide::kServer, std::move(stream));
 }
 
 }  // namespace petal

@@ -5,7 +5,7 @@
 
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
-#include "runtime/tls/tls_context.h"
+#include "runtime/tls/tls_handshake.h"
 #include "runtime/uring/stream_buffers.h"
 
 namespace petal {
@@ -17,55 +17,64 @@ namespace petal {
 // handshake, and DataLoss for a damaged record.
 class TlsStream final : public Stream, private StreamHandler {
  public:
-  enum class Side { kClient, kServer };
-
-  TlsStream(EventLoop& loop, BufferPool& pool, const TlsContext& context, Side side,
+  TlsStream(EventLoop& loop, BufferPool& pool, const TlsContext& context, TlsSide side,
             std::unique_ptr<Stream> transport);
   ~TlsStream() override;
 
   void SetHandler(StreamHandler* handler) override { handler_ = handler; }
   void Write(ByteSpan data) override;
   size_t GetQueuedBytes() const override {
-    return output_.GetSize() + transport_->GetQueuedBytes();
+    return early_output_.GetSize() + content_size_ + transport_->GetQueuedBytes();
   }
   void SetReadingPaused(bool paused) override;
   bool IsPeerClosed() const override { return !close_status_.ok() || transport_->IsPeerClosed(); }
   const Identity* GetPeerIdentity() const override { return peer_ ? &*peer_ : nullptr; }
 
  private:
-  static const BIO_METHOD* GetBioMethod();
-
   size_t OnData(ByteSpan data) override;
   void OnClosed(const Status& status) override;
   void OnDrained() override;
 
-  Status ContinueHandshake();
-  Status DecryptInput();
-  // Encrypts for as long as at least `min_size` bytes are queued.
-  void EncryptOutput(size_t min_size);
+  // Both remove what they use from the start of `input`.
+  Status ContinueHandshake(ByteSpan& input);
+  Status DecryptRecords(ByteSpan& input);
+  Status HandleContent(const RecordCipher::Content& content);
+  Status RejectRecord(uint8_t alert);
+
+  // Sends what `record_` holds.
+  void SendContent();
+  template <size_t kSize>
+  void SendControlMessage(RecordType type, const std::array<uint8_t, kSize>& message);
+  void SendRecord(RecordType type, MutableByteSpan record);
+
   // Offers `input_` to the handler, and then reports `close_status_`.
   void DeliverInput();
   void ReportClosed();
 
   BufferPool& pool_;
   std::unique_ptr<Stream> transport_;
-  OpenSslPointer<SSL> session_;
+  std::unique_ptr<TlsHandshake> handshake_;
   StreamHandler* handler_ = nullptr;
-  // Set once the handshake is complete.
+  // These three replace `handshake_`.
   std::optional<Identity> peer_;
+  std::unique_ptr<RecordCipher> sender_;
+  std::unique_ptr<RecordCipher> receiver_;
   // Set during the handler's OnData, to detect that it destroyed the stream.
   bool* is_destroyed_ = nullptr;
   bool is_paused_ = false;
   bool is_close_reported_ = false;
   Status close_status_;
   const uint64_t key_update_bytes_;
-  uint64_t key_usage_bytes_ = 0;
+  uint64_t remaining_key_bytes_ = key_update_bytes_;
+  size_t max_content_bytes_ = 0;
 
-  // During OnData, the bytes that OpenSSL has not yet read.
-  ByteSpan ciphertext_;
-  // Both hold plaintext.
+  // Plaintext for the handler.
   InputBuffer input_{pool_};
-  OutputQueue output_{pool_};
+  // What is written before the handshake is complete.
+  OutputQueue early_output_{pool_};
+  // The record that is being filled; null while `content_size_` is 0.
+  BufferPool::Buffer record_;
+  size_t content_size_ = 0;
   Timer encryption_timer_;
   Timer delivery_timer_;
   // Limits the wait for an alert to be sent.

@@ -148,9 +148,9 @@ TEST_F(TlsStreamTest, RefusesPlaintext) {
 TEST_F(TlsStreamTest, RefusesAnInsertedRecord) {
   std::unique_ptr<Stream> transport = network.Connect(address);
   Stream& socket = *transport;
-  RecordingStream client(std::make_unique<TlsStream>(
-      *loop, loop->GetRing().GetBufferPool(), *CreateContext(authority, "gateway"),
-      TlsStream::Side::kClient, std::move(transport)));
+  RecordingStream client(std::make_unique<TlsStream>(*loop, loop->GetRing().GetBufferPool(),
+                                                     *CreateContext(authority, "gateway"),
+                                                     TlsSide::kClient, std::move(transport)));
   client.stream->Write(AsBytes("abc"));
   RecordingStream& server = WaitForServer();
   RunUntil([&] { return server.received == "abc"; });
