@@ -19,7 +19,7 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
   ClientNode(EventLoop& loop, Network& network, ClientOptions options)
       : options_(std::move(options)),
         node_{loop, network, options_.cluster, pb::ROLE_GATEWAY, options_.name},
-        context_(node_, *this, options_.shifts_reads),
+        context_(node_, *this, options_.shifts_reads, options_.allows_polling),
         leader_(node_, *this) {
     leader_.Start();
     tasks_.Spawn(RunPeriodicWork());

@@ -29,6 +29,8 @@ struct ClientOptions {
   // False splits reads evenly between two replicas whatever their load. It gains nothing, and
   // exists as the control of bench/server-death; see journal/read-shifting.md.
   bool shifts_reads = true;
+  // Whether threads poll for a disk with serial requests; see SerialIoDetector.
+  bool allows_polling = true;
 };
 
 // The client library: registers as a gateway and serves the disks attached to it, on one event

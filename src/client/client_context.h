@@ -24,8 +24,12 @@ struct StoreCondition {
 // What the disks of one client share. References to links and conditions stay valid.
 class ClientContext {
  public:
-  ClientContext(Node& node, ServerLink::Delegate& delegate, bool shifts_reads)
-      : node_(node), delegate_(delegate), shifts_reads_(shifts_reads), post_timer_(node.loop) {}
+  ClientContext(Node& node, ServerLink::Delegate& delegate, bool shifts_reads, bool allows_polling)
+      : node_(node),
+        delegate_(delegate),
+        shifts_reads_(shifts_reads),
+        allows_polling_(allows_polling),
+        post_timer_(node.loop) {}
 
   EventLoop& GetLoop() const { return node_.loop; }
   const Timing& GetTiming() const { return node_.GetTiming(); }
@@ -41,6 +45,7 @@ class ClientContext {
 
   // Makes this thread poll for `duration`, and the servers for the requests sent meanwhile.
   void StartPolling(Duration duration) {
+    if (!allows_polling_) return;
     polling_deadline_ = GetLoop().GetTime() + duration;
     GetLoop().SetPollingDeadline(polling_deadline_);
   }
@@ -62,6 +67,7 @@ class ClientContext {
   Node& node_;
   ServerLink::Delegate& delegate_;
   const bool shifts_reads_;
+  const bool allows_polling_;
   HedgePolicy hedge_policy_;
   uint64_t pending_write_bytes_ = 0;
   uint64_t read_count_ = 0;

@@ -99,6 +99,7 @@ StatusOr<DaemonServices> ConfigureGatewayDaemon(const ClusterOptions& cluster,
   daemon->config = config;
   daemon->options.client.cluster = cluster;
   daemon->options.client.name = config.name;
+  daemon->options.client.allows_polling = config.allows_polling;
   daemon->options.nbd_address = config.nbd_address;
   daemon->options.nbd_tls = config.nbd_tls;
   daemon->options.threads = std::make_shared<GatewayThreads>(thread_count);

@@ -125,6 +125,7 @@ StatusOr<GatewayConfig> LoadGatewayConfig(const std::filesystem::path& path) {
   ReadDirectory(reader, "runtime_directory", config.runtime_directory);
   ReadMetricsAddress(reader, config.metrics_address);
   reader.Read("nbd_group_access", config.nbd_group_access);
+  reader.Read("polling", config.allows_polling);
   reader.Read("nbd_address", config.nbd_address);
   reader.Read("nbd_tls", config.nbd_tls);
   reader.Read("threads", config.thread_count);
@@ -173,7 +174,8 @@ std::string FormatNodeConfig(const GatewayConfig& config) {
   return FormatKey("name", config.name) + FormatKey("runtime_directory", config.runtime_directory) +
          FormatMetricsAddress(config.metrics_address) + FormatKey("threads", config.thread_count) +
          FormatKey("nbd_address", config.nbd_address) + (config.nbd_tls ? "nbd_tls = true\n" : "") +
-         (config.nbd_group_access ? "nbd_group_access = true\n" : "");
+         (config.nbd_group_access ? "nbd_group_access = true\n" : "") +
+         (config.allows_polling ? "" : "polling = false\n");
 }
 
 TcpAddress GetListenAddress(const TcpAddress& address, const std::string& listen_host) {

@@ -64,6 +64,7 @@ struct GatewayConfig {
   bool nbd_tls = false;
   // 0 chooses by the number of cores.
   uint32_t thread_count = 0;
+  bool allows_polling = true;
   std::string metrics_address = "127.0.0.1:7392";
 };
 
