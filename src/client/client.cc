@@ -93,6 +93,11 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
       MarkCovered("client.superseded");
       ApplyDiskViews(pb::MapUpdate());
     }
+    if (result.ok() && result->read_lease_ns() != 0) {
+      // A lease that outlasted the leader's wait would allow stale reads after a takeover.
+      Duration& read_lease = node_.cluster.timing.read_lease;
+      read_lease = Duration(std::min<uint64_t>(read_lease.count(), result->read_lease_ns()));
+    }
     co_return result.status();
   }
 

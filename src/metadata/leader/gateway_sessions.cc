@@ -81,7 +81,9 @@ Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
   if (const auto old = sessions_.find(key); old != sessions_.end()) Close(old->second);
   GatewaySession& session = sessions_[key] = {key.first, key.second, request.instance(), channel};
   channel_sessions_[channel.get()] = &session;
-  co_return pb::Response();
+  pb::Response response;
+  response.set_read_lease_ns(context_.node.GetTiming().read_lease.count());
+  co_return response;
 }
 
 Task<Status> GatewaySessions::ConfirmReplacement(std::shared_ptr<Channel> channel,

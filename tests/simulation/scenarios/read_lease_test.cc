@@ -21,6 +21,16 @@ TEST_F(ReadLeaseTest, TakeoverWaitsForTheLeaseOfAPartitionedOwner) {
   ExpectNoReadAfterTakeover();
 }
 
+TEST_F(ReadLeaseTest, OwnerWithALongerConfiguredLeaseUsesThatOfTheLeader) {
+  GetGateway(0).Kill();
+  GetGateway(0).SetReadLease(10 * Timing().read_lease);
+  GetGateway(0).Start();
+  simulation_.RunFor(5s);
+  ASSERT_OK(RunRequest(kReadFirstBlock));
+  cluster_.SplitNetwork({&GetGateway(0), left_});
+  ExpectNoReadAfterTakeover();
+}
+
 TEST_F(ReadLeaseTest, SealedOwnerLosesTheLeaseThatAnUnsealedReplicaRenews) {
   for (StorageNode& node : cluster_.GetStorageNodes()) {
     if (&node != left_) node.Kill();
