@@ -37,14 +37,16 @@ Status Learner::Recover(std::string snapshot) {
   if (snapshot.empty() && context_.GetChosenSlot() == 0) return absl::OkStatus();
   Snapshot parsed;
   if (!parsed.ParseFromString(snapshot) || !parsed.has_configuration()) {
-    return absl::DataLossError("the Paxos snapshot is missing or cannot be parsed");
+    return absl::DataLossError(
+        fmt::format("the Paxos snapshot is missing or cannot be parsed; {}", kCorruptionRemedy));
   }
   RestoreSnapshot(parsed);
   snapshot_ = MakeSnapshotFile(std::move(snapshot), parsed.slot());
   for (uint64_t slot = parsed.slot() + 1; slot <= context_.GetChosenSlot(); ++slot) {
     const Entry* entry = context_.store.FindEntry(slot);
     if (entry == nullptr) {
-      return absl::DataLossError(fmt::format("the Paxos entry of slot {} is missing", slot));
+      return absl::DataLossError(
+          fmt::format("the Paxos entry of slot {} is missing; {}", slot, kCorruptionRemedy));
     }
     ApplyValue(entry->value());
   }

@@ -15,13 +15,15 @@ constexpr size_t kMaxBacklog = 8192;
 
 Status LogStore::Recover(const StorageImage& image) {
   if (!state_.ParseFromString(image.member_state)) {
-    return absl::DataLossError("the Paxos member state cannot be parsed");
+    return absl::DataLossError(
+        fmt::format("the Paxos member state cannot be parsed; {}", kCorruptionRemedy));
   }
   durable_history_ = state_.history();
   for (const auto& [slot, bytes] : image.entries) {
     Entry& entry = entries_[slot];
     if (!entry.ParseFromString(bytes) || entry.slot() != slot) {
-      return absl::DataLossError(fmt::format("the Paxos entry of slot {} cannot be parsed", slot));
+      return absl::DataLossError(
+          fmt::format("the Paxos entry of slot {} cannot be parsed; {}", slot, kCorruptionRemedy));
     }
   }
   return absl::OkStatus();

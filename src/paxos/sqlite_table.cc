@@ -4,12 +4,12 @@
 #include <sqlite3.h>
 #include <xxhash.h>
 
+#include "paxos/storage.h"
+
 namespace petal::paxos {
 namespace {
 
 constexpr int kFormatVersion = 1;
-constexpr const char* kCorruptionRemedy =
-    "if a majority of the other members is intact, empty this directory and restart to rejoin";
 
 using Statement = std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)>;
 

@@ -10,6 +10,10 @@
 
 namespace petal::paxos {
 
+// Ends the message of every DataLoss error.
+inline constexpr const char* kCorruptionRemedy =
+    "if a majority of the other members is intact, empty the data directory and restart to rejoin";
+
 // Everything that one member has stored. The values are opaque to the storage, and a value that
 // was never written is empty.
 struct StorageImage {

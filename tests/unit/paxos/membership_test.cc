@@ -98,22 +98,23 @@ TEST_F(FoundingTest, StartRejectsBadOptionsAndTheStorageOfAnotherAddress) {
   StartGroup(3);
   TestNode& node = group_->nodes[0];
   node.Crash();
-  const auto get_start_code = [&](const LogOptions& options) {
+  const auto start_member = [&](const LogOptions& options) {
     const auto storage = node.storage.Open(node.process);
     CheckedStateMachine state_machine(group_->history);
-    return ReplicatedLog::Start(node.process, *storage, node, state_machine, options)
-        .status()
-        .code();
+    return ReplicatedLog::Start(node.process, *storage, node, state_machine, options).status();
   };
   node.process.Restart();
-  EXPECT_EQ(get_start_code({"a", {}}), StatusCode::kInvalidArgument);
-  EXPECT_EQ(get_start_code({"a", {"a", "b", "a"}}), StatusCode::kInvalidArgument);
-  EXPECT_EQ(get_start_code({"a", {"a"}, /*heartbeat_interval=*/0s}), StatusCode::kInvalidArgument);
-  EXPECT_EQ(get_start_code({"b", {"a", "b", "c"}}), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(start_member({"a", {}}).code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(start_member({"a", {"a", "b", "a"}}).code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(start_member({"a", {"a"}, /*heartbeat_interval=*/0s}).code(),
+            StatusCode::kInvalidArgument);
+  EXPECT_EQ(start_member({"b", {"a", "b", "c"}}).code(), StatusCode::kFailedPrecondition);
   StorageImage image = node.storage.CopyImage();
   image.entries.clear();
   node.storage.RestoreImage(image);
-  EXPECT_EQ(get_start_code(node.options), StatusCode::kDataLoss);
+  const Status status = start_member(node.options);
+  EXPECT_EQ(status.code(), StatusCode::kDataLoss);
+  EXPECT_THAT(GetMessage(status), testing::HasSubstr("empty the data directory"));
 }
 
 TEST_F(ReplacementTest, NewMemberTakesTheVoteOfADeadOne) {
