@@ -30,8 +30,8 @@ successor's commands. Values therefore carry their origin, and take effect only 
 that leader's barrier. In the first 300 seeds the rule skipped a batch 494 times, counted per member
 and replay.
 
-**Founding in two rounds.** After one round, the founder can hold an old "empty" answer from a member
-that has since founded a group and committed with another, now wiped. Two equal rounds prove an instant at
+**Bootstrap in two rounds.** After one round, the bootstrapper can hold an old "empty" answer from a member
+that has since bootstrapped a group and committed with another, now wiped. Two equal rounds prove an instant at
 which all were empty.
 
 **Two SQLite files.** One file has one writer, so a 20 MB snapshot would queue ahead of a failover's
@@ -47,8 +47,8 @@ agreement, durability or read freshness; all failures were of liveness.
 | 160 rounds without a leader | Each page of a promise cost a sync, and a peer that had finished timed out and stood. | Only the first page counts as a vote; the candidate keeps writing to all peers; progress extends its timeout. |
 | No leader with 1 s commits (scripted test) | Heartbeats carried retransmitted entries, so their replies waited for the sync, and the leader lost its quorum. | Heartbeats carry no entries. |
 | A restarted member never voted | It waited for a chosen slot that only a since-wiped peer had known. | A peer's report is dropped when its identity changes or its chosen slot falls. |
-| Two groups, one without a majority | A non-member copied a group whose founder was wiped before anyone else joined. | Non-members may join only a group that has chosen a value. |
-| A member ignored for good | It was restored to an image from an abandoned founding. | Storage that never voted or chose counts as empty. |
+| Two groups, one without a majority | A non-member copied a group whose bootstrapper was wiped before anyone else joined. | Non-members may join only a group that has chosen a value. |
+| A member ignored for good | It was restored to an image from an abandoned bootstrap. | Storage that never voted or chose counts as empty. |
 
 Nine of the first 11 failures were the test's: it wiped a member, restored its original storage, and took
 it for repaired while the promotion of the wiped identity was still in flight. The next wipe was then a

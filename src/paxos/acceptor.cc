@@ -57,14 +57,14 @@ EntryPage ReadAcceptedPage(const Context& context, uint64_t first_slot) {
 
 void HandlePrepare(Context& context, const Header& header, const Prepare& prepare) {
   // The header alone tells the candidate of the higher ballot or the newer configuration.
-  if (!CanVote(context, prepare.ballot())) return context.Send(header.address(), {});
+  if (!CanVote(context, prepare.ballot())) return context.SendMessage(header.address(), {});
   if (prepare.first_slot() == 0) CountVote(context);
   context.store.Sync([&context, address = header.address(), prepare] {
     if (!CanVote(context, prepare.ballot())) return;
     Message reply;
     *reply.mutable_promise()->mutable_ballot() = prepare.ballot();
     *reply.mutable_promise()->mutable_page() = ReadAcceptedPage(context, prepare.first_slot());
-    context.Send(address, std::move(reply));
+    context.SendMessage(address, std::move(reply));
   });
 }
 
@@ -84,9 +84,9 @@ void HandleAccept(Context& context, const Header& header, const Accept& accept) 
   } else if (IsLearner(context)) {
     accepted.set_outcome(Accepted::LEARNER);
   }
-  if (accepted.slots().empty()) return context.Send(header.address(), std::move(reply));
+  if (accepted.slots().empty()) return context.SendMessage(header.address(), std::move(reply));
   context.store.Sync([&context, address = header.address(), reply = std::move(reply)]() mutable {
-    context.Send(address, std::move(reply));
+    context.SendMessage(address, std::move(reply));
   });
 }
 

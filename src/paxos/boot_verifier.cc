@@ -42,7 +42,7 @@ void BootVerifier::SendProbe(const std::string& address, const Peer& peer) const
   message.mutable_probe()->set_nonce(nonce_);
   message.mutable_probe()->set_records_boot(state_ == State::kRecording);
   message.mutable_probe()->set_first_slot(peer.cursor.next_slot);
-  context_.Send(address, std::move(message));
+  context_.SendMessage(address, std::move(message));
 }
 
 void BootVerifier::HandleProbeReply(const Header& header, const ProbeReply& reply) {

@@ -28,7 +28,7 @@ void Candidate::SendPrepare(const std::string& address, const PageCursor& cursor
   Message message;
   *message.mutable_prepare()->mutable_ballot() = ballot_;
   message.mutable_prepare()->set_first_slot(cursor.next_slot);
-  context_.Send(address, std::move(message));
+  context_.SendMessage(address, std::move(message));
 }
 
 bool Candidate::HandlePromise(const Header& header, const Promise& promise) {

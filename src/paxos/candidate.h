@@ -14,7 +14,7 @@ class Candidate {
   explicit Candidate(Context& context);
 
   const Ballot& GetBallot() const { return ballot_; }
-  // Repeats the requests, also to peers that have promised, which keeps them from standing.
+  // Repeats the requests, also to peers that have promised, which keeps them from campaigning.
   void SendPrepares() const;
   // The sender must be a current voter. Returns whether the promise holds a new page.
   bool HandlePromise(const Header& header, const Promise& promise);

@@ -39,12 +39,13 @@ void CatchUp::SendFetch() {
   fetch.set_nonce(nonce_);
   fetch.set_first_slot(context_.GetChosenSlot() + 1);
   receiver_.DescribeProgress(fetch);
-  context_.Send(source_, std::move(message));
+  context_.SendMessage(source_, std::move(message));
 }
 
 void CatchUp::HandleFetch(const Header& header, const Fetch& fetch) {
-  // A group that has chosen nothing may yet be founded again, if its founder is wiped. The new
-  // founder asks only the founding addresses, so no other member may keep a copy of this group.
+  // A group that has chosen nothing may yet be bootstrapped again, if its bootstrapper is wiped.
+  // The new bootstrapper asks only the bootstrap addresses, so no other member may keep a copy of
+  // this group.
   if (context_.GetChosenSlot() == 0 && context_.FindVoter(header.address()) == nullptr) return;
   Message message;
   FetchReply& reply = *message.mutable_fetch_reply();
@@ -57,7 +58,7 @@ void CatchUp::HandleFetch(const Header& header, const Fetch& fetch) {
     context_.store.CopyEntries(fetch.first_slot(), context_.GetChosenSlot(),
                                context_.options.page_bytes, *reply.mutable_entries());
   }
-  context_.Send(header.address(), std::move(message));
+  context_.SendMessage(header.address(), std::move(message));
 }
 
 void CatchUp::HandleFetchReply(const FetchReply& reply) {

@@ -35,7 +35,7 @@ uint64_t Context::ToTicks(Duration duration) const {
   return DivideRoundingUp(duration.count(), options.heartbeat_interval.count());
 }
 
-void Context::Send(const std::string& address, Message message) const {
+void Context::SendMessage(const std::string& address, Message message) const {
   Header& header = *message.mutable_header();
   header.set_address(options.address);
   header.set_member_id(GetMemberId());
@@ -49,7 +49,7 @@ void Context::Send(const std::string& address, Message message) const {
   transport.SendMessage(address, message.SerializeAsString());
 }
 
-void Context::Defer(Callback callback) {
+void Context::DeferCallback(Callback callback) {
   deferred_callbacks_.push_back(std::move(callback));
   defer_timer_.StartIfIdle(Duration::zero(), [this] {
     for (Callback& deferred : std::exchange(deferred_callbacks_, {})) deferred();
@@ -57,7 +57,7 @@ void Context::Defer(Callback callback) {
 }
 
 void Context::DeferStatus(StatusCallback callback, Status status) {
-  Defer(
+  DeferCallback(
       [callback = std::move(callback), status = std::move(status)]() mutable { callback(status); });
 }
 

@@ -42,9 +42,9 @@ struct Context {
   uint64_t GetTimeoutTicks() const { return ToTicks(options.election_timeout); }
 
   // Adds the header.
-  void Send(const std::string& address, Message message) const;
+  void SendMessage(const std::string& address, Message message) const;
   // Runs `callback` from the event loop. Callbacks keep their order.
-  void Defer(Callback callback);
+  void DeferCallback(Callback callback);
   void DeferStatus(StatusCallback callback, Status status);
 
   EventLoop& loop;

@@ -48,7 +48,7 @@ void Election::HandleTick() {
   if (context_.is_leading) return RestartTimeout();
   if (++leader_silent_ticks_ > context_.GetTimeoutTicks()) leader_address_.clear();
   if (!leader_address_.empty() && leader_silent_ticks_ >= kSuspicionTicks) {
-    context_.Send(leader_address_, {});
+    context_.SendMessage(leader_address_, {});
   }
   if (remaining_ticks_ > 0) --remaining_ticks_;
   if (remaining_ticks_ == 0) return;
@@ -58,14 +58,14 @@ void Election::HandleTick() {
 
 void Election::Advance() {
   if (context_.is_leading) return;
-  const bool can_stand = context_.IsVoter() && !context_.store.IsBacklogged();
-  if (!can_stand || (candidate_ && candidate_->GetBallot().configuration_version() !=
-                                       context_.configuration.version())) {
+  const bool can_campaign = context_.IsVoter() && !context_.store.IsBacklogged();
+  if (!can_campaign || (candidate_ && candidate_->GetBallot().configuration_version() !=
+                                          context_.configuration.version())) {
     if (candidate_) remaining_ticks_ = 0;
     candidate_.reset();
     pre_vote_nonce_ = 0;
   }
-  if (can_stand && remaining_ticks_ == 0) StartPreVote();
+  if (can_campaign && remaining_ticks_ == 0) StartPreVote();
   if (pre_vote_nonce_ != 0 && granting_addresses_.size() + 1 >= context_.GetQuorumSize()) {
     StartCandidacy();
   }
@@ -86,7 +86,7 @@ void Election::StartPreVote() {
 void Election::SendPreVotes() const {
   Message message;
   message.mutable_pre_vote()->set_nonce(pre_vote_nonce_);
-  for (const std::string& address : context_.ListPeers()) context_.Send(address, message);
+  for (const std::string& address : context_.ListPeers()) context_.SendMessage(address, message);
 }
 
 void Election::HandlePreVote(const Header& header, const PreVote& pre_vote) {
@@ -95,7 +95,7 @@ void Election::HandlePreVote(const Header& header, const PreVote& pre_vote) {
       !context_.IsListed(header.address(), header.member_id()) ||
       header.chosen_slot() + kMaxLagSlots < context_.GetChosenSlot()) {
     MarkCovered("paxos.pre_vote_refused");
-    return context_.Send(header.address(), {});
+    return context_.SendMessage(header.address(), {});
   }
   // Of two simultaneous pre-votes, that of the higher address starts over at the next tick. It does
   // so only once, since the other member may be unable to win.
@@ -106,7 +106,7 @@ void Election::HandlePreVote(const Header& header, const PreVote& pre_vote) {
   }
   Message reply;
   reply.mutable_pre_vote_grant()->set_nonce(pre_vote.nonce());
-  context_.Send(header.address(), std::move(reply));
+  context_.SendMessage(header.address(), std::move(reply));
 }
 
 void Election::HandlePreVoteGrant(const Header& header, const PreVoteGrant& grant) {

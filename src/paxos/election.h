@@ -9,7 +9,7 @@
 
 namespace petal::paxos {
 
-// Tracks the leader, and stands for election without one. A member raises its ballot only after a
+// Tracks the leader, and starts an election without one. A member raises its ballot only after a
 // pre-vote in which a quorum reports no leader either, so one that merely cannot hear a healthy
 // leader does not depose it.
 class Election {

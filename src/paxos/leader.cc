@@ -21,7 +21,6 @@ constexpr uint64_t kRetransmissionTicks = 2;
 // As the first slot of an Accept, makes it a heartbeat.
 constexpr uint64_t kNoEntries = LogStore::kLastSlot;
 
-Status MakeNotLeaderError() { return absl::UnavailableError("this member is not the leader"); }
 Status MakeQueueFullError() { return absl::ResourceExhaustedError("the leader's queue is full"); }
 
 }  // namespace
@@ -113,7 +112,7 @@ void Leader::SendTakeOver() const {
   if (!successor || !proposals_.empty()) return;
   Message message;
   message.mutable_take_over();
-  context_.Send(*successor, std::move(message));
+  context_.SendMessage(*successor, std::move(message));
 }
 
 bool Leader::CanAppend() const {
@@ -204,7 +203,7 @@ uint64_t Leader::SendAccept(const std::string& address, uint64_t first_slot) {
   accept.set_sequence(sequence_);
   const uint64_t next_slot = context_.store.CopyEntries(
       first_slot, GetLastSlot(), context_.options.page_bytes, *accept.mutable_entries());
-  context_.Send(address, std::move(message));
+  context_.SendMessage(address, std::move(message));
   return next_slot;
 }
 
@@ -247,7 +246,7 @@ void Leader::CommitFrontProposal() {
   const bool is_own_barrier = is_own_value && value.is_barrier();
   std::vector<std::string> results = learner_.ChooseNextEntry();
   for (size_t index = 0; index < callbacks.size(); ++index) {
-    context_.Defer(
+    context_.DeferCallback(
         [on_done = std::move(callbacks[index]), result = std::move(results.at(index))]() mutable {
           on_done(std::move(result));
         });

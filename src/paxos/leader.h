@@ -12,6 +12,10 @@
 
 namespace petal::paxos {
 
+inline Status MakeNotLeaderError() {
+  return absl::UnavailableError("this member is not the leader");
+}
+
 // Phase 2. Batches the commands of one event loop iteration into a slot, keeps several slots in
 // flight, and writes each to its own storage while the followers write it to theirs.
 class Leader {

@@ -90,7 +90,7 @@ std::vector<std::string> Learner::ApplyValue(const Value& value) {
   return results;
 }
 
-void Learner::FoundGroup(const Configuration& configuration) {
+void Learner::CreateGroup(const Configuration& configuration) {
   PETAL_CHECK(!context_.HasGroup());
   TakeSnapshot(configuration);
 }
@@ -116,7 +116,7 @@ void Learner::SaveSnapshot(std::string bytes, uint64_t slot) {
   is_saving_ = true;
   command_count_ = 0;
   command_bytes_ = 0;
-  // A founder's identity must be durable before the configuration that lists it.
+  // A bootstrapper's identity must be durable before the configuration that lists it.
   context_.store.Sync([this, file = MakeSnapshotFile(std::move(bytes), slot)] {
     context_.storage.SaveSnapshot(file.bytes, [this, lifetime = std::weak_ptr(lifetime_), file] {
       if (!lifetime.expired()) FinishSave(file);

@@ -37,7 +37,7 @@ class Learner {
   void ChooseAcceptedEntries(const Ballot& ballot, uint64_t chosen_slot);
 
   // Joins a new group: its first snapshot holds `configuration` and the initial state.
-  void FoundGroup(const Configuration& configuration);
+  void CreateGroup(const Configuration& configuration);
   // Saves and then restores a peer's snapshot, if it is valid and ahead of this member.
   void InstallSnapshot(std::string bytes);
   bool IsSavingSnapshot() const { return is_saving_; }

@@ -19,7 +19,7 @@ Member::Member(EventLoop& loop, Storage& storage, Transport& transport, StateMac
       leader_(context_, learner_, state_machine),
       election_(context_, leader_),
       catch_up_(context_, learner_, leader_),
-      founder_(context_, learner_),
+      bootstrapper_(context_, learner_),
       boot_verifier_(context_),
       membership_(context_, leader_),
       tick_timer_(loop) {
@@ -71,7 +71,7 @@ void Member::ReceiveMessage(std::string_view bytes) {
   }
   if (message.has_probe()) HandleProbe(header, message.probe());
   if (message.has_probe_reply()) {
-    founder_.HandleProbeReply(header, message.probe_reply());
+    bootstrapper_.HandleProbeReply(header, message.probe_reply());
     boot_verifier_.HandleProbeReply(header, message.probe_reply());
   }
   if (message.has_fetch()) catch_up_.HandleFetch(header, message.fetch());
@@ -85,7 +85,7 @@ void Member::HandleOtherGroup(const Header& header) {
   const bool is_unused = context_.GetChosenSlot() == 0 && !learner_.IsSavingSnapshot() &&
                          context_.store.GetState().history().boot_count() == 0;
   if (is_unused && header.chosen_slot() != 0) {
-    // An image from an abandoned founding is as good as empty.
+    // An image from an abandoned bootstrap is as good as empty.
     context_.configuration.Clear();
     catch_up_.CancelRequests();
     TakeNewIdentity();
@@ -140,8 +140,8 @@ void Member::DispatchGroupMessage(const Message& message) {
 void Member::HandleProbe(const Header& header, const Probe& probe) {
   // A leader sends no probe, so this one comes from a new process.
   election_.HandlePeerExit(header.address());
-  // Having told a founder that it has no group, this member must not join one through a reply that
-  // was sent earlier: the last member of that group may have been wiped since.
+  // Having told a bootstrapper that it has no group, this member must not join one through a reply
+  // that was sent earlier: the last member of that group may have been wiped since.
   if (!context_.HasGroup() && header.group_id() == 0 && probe.nonce() != 0) {
     catch_up_.CancelRequests();
   }
@@ -161,10 +161,10 @@ void Member::SendProbeReply(const std::string& address, const Probe& probe, bool
   reply.set_nonce(probe.nonce());
   *reply.mutable_page() = ReadAcceptedPage(context_, probe.first_slot());
   reply.set_is_boot_recorded(is_boot_recorded);
-  for (const std::string& founding_address : context_.options.addresses) {
-    reply.add_founding_addresses(founding_address);
+  for (const std::string& bootstrap_address : context_.options.addresses) {
+    reply.add_bootstrap_addresses(bootstrap_address);
   }
-  context_.Send(address, std::move(message));
+  context_.SendMessage(address, std::move(message));
 }
 
 void Member::HandleTick() {
@@ -172,7 +172,7 @@ void Member::HandleTick() {
   leader_.HandleTick();
   election_.HandleTick();
   catch_up_.HandleTick();
-  founder_.HandleTick();
+  bootstrapper_.HandleTick();
   boot_verifier_.HandleTick();
   membership_.HandleTick();
   if (tick_count_++ % context_.GetTimeoutTicks() == 0) SearchForGroup();
@@ -188,7 +188,7 @@ void Member::SearchForGroup() {
   addresses.erase(context_.options.address);
   Message message;
   message.mutable_probe()->set_first_slot(LogStore::kLastSlot);
-  for (const std::string& address : addresses) context_.Send(address, message);
+  for (const std::string& address : addresses) context_.SendMessage(address, message);
 }
 
 void Member::Advance() {
@@ -203,7 +203,7 @@ void Member::Advance() {
 }
 
 void Member::ReportConnectionRefused(const std::string& address) {
-  context_.Defer([this, address] {
+  context_.DeferCallback([this, address] {
     election_.HandlePeerExit(address);
     boot_verifier_.HandleConnectionRefused(address);
     Advance();

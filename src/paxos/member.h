@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "paxos/boot_verifier.h"
+#include "paxos/bootstrapper.h"
 #include "paxos/catch_up.h"
 #include "paxos/election.h"
-#include "paxos/founder.h"
 #include "paxos/membership.h"
 #include "paxos/replicated_log.h"
 
@@ -50,7 +50,7 @@ class Member final : public ReplicatedLog {
   Leader leader_;
   Election election_;
   CatchUp catch_up_;
-  Founder founder_;
+  Bootstrapper bootstrapper_;
   BootVerifier boot_verifier_;
   Membership membership_;
   uint64_t tick_count_ = 0;

@@ -25,7 +25,7 @@ void Membership::ReplaceMember(const std::string& old_address, const std::string
 
 Status Membership::ValidateReplacement(const std::string& old_address,
                                        const std::string& new_address) const {
-  if (!leader_.IsReady()) return absl::UnavailableError("this member is not the leader");
+  if (!leader_.IsReady()) return MakeNotLeaderError();
   if (replacement_) {
     return absl::FailedPreconditionError(fmt::format(
         "{} is still being replaced; retry once that has finished", replacement_->old_address));

@@ -44,10 +44,10 @@ class Transport {
 struct LogOptions {
   // The address of this member, as it appears in `addresses`.
   std::string address;
-  // The members with which the cluster is founded, or through which a new member finds it.
+  // The members with which the cluster is bootstrapped, or through which a new member finds it.
   std::vector<std::string> addresses;
   Duration heartbeat_interval = 50ms;
-  // A follower stands for election after between one and two times this long without a leader.
+  // A follower starts an election after between one and two times this long without a leader.
   Duration election_timeout = 350ms;
   // Commands applied between snapshots.
   uint64_t snapshot_interval = 4096;
@@ -72,7 +72,7 @@ class ReplicatedLog {
  public:
   using ProposalCallback = absl::AnyInvocable<void(StatusOr<std::string> result)>;
 
-  // Recovers from `storage`. A member with empty storage founds the group if all of
+  // Recovers from `storage`. A member with empty storage bootstraps the group if all of
   // options.addresses are empty too. A member whose storage is empty or older than its peers know
   // it to be catches up without voting, and then replaces its former identity.
   static StatusOr<std::unique_ptr<ReplicatedLog>> Start(EventLoop& loop, Storage& storage,

@@ -1,6 +1,7 @@
-// The input lists messages that are injected into a group of three members while it is founded,
-// chooses commands and replaces its leader. Each is a 16-bit time in milliseconds, a byte that
-// selects the receiver, a 16-bit size and the serialized message. The seeds are the group's own.
+// The input lists messages that are injected into a group of three members while it is
+// bootstrapped, chooses commands and replaces its leader. Each is a 16-bit time in milliseconds, a
+// byte that selects the receiver, a 16-bit size and the serialized message. The seeds are the
+// group's own.
 
 #include <deque>
 

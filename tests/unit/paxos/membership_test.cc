@@ -3,7 +3,7 @@
 namespace petal::paxos {
 namespace {
 
-using FoundingTest = Scenario;
+using BootstrapTest = Scenario;
 using ReplacementTest = Scenario;
 using testing::Contains;
 using testing::ElementsAre;
@@ -12,7 +12,7 @@ using testing::Not;
 
 bool HasGroup(const TestNode& node) { return !node.storage.CopyImage().snapshot.empty(); }
 
-TEST_F(FoundingTest, NeedsEveryMember) {
+TEST_F(BootstrapTest, NeedsEveryMember) {
   CreateGroup(3);
   group_->nodes[0].Start();
   group_->nodes[1].Start();
@@ -22,7 +22,7 @@ TEST_F(FoundingTest, NeedsEveryMember) {
   EXPECT_LT(MeasureTimeUntil([&] { return group_->HasConverged(); }), 300ms);
 }
 
-TEST_F(FoundingTest, SurvivesACrashOrAWipeAtAnyTime) {
+TEST_F(BootstrapTest, SurvivesACrashOrAWipeAtAnyTime) {
   for (const std::string victims : {"a", "b", "bc", "abc"}) {
     for (Duration delay = 0ms; delay < 20ms; delay += 100us) {
       for (const bool is_wiped : {false, victims.size() == 1}) {
@@ -39,7 +39,7 @@ TEST_F(FoundingTest, SurvivesACrashOrAWipeAtAnyTime) {
   }
 }
 
-TEST_F(FoundingTest, WipedMajorityDoesNotFoundASecondGroup) {
+TEST_F(BootstrapTest, WipedMajorityDoesNotFoundASecondGroup) {
   StartGroup(3);
   Isolate(group_->nodes[2]);
   group_->nodes[0].RestartFrom({});
@@ -52,7 +52,7 @@ TEST_F(FoundingTest, WipedMajorityDoesNotFoundASecondGroup) {
   EXPECT_EQ(group_->FindLeader(), nullptr);
 }
 
-TEST_F(FoundingTest, AbandonedGroupDoesNotReturn) {
+TEST_F(BootstrapTest, AbandonedGroupDoesNotReturn) {
   CreateGroup(3);
   TestNode& outsider = group_->AddNode({"a", "b", "c"});
   for (TestNode& node : group_->nodes) node.Start();
@@ -73,7 +73,7 @@ TEST_F(FoundingTest, AbandonedGroupDoesNotReturn) {
   EXPECT_TRUE(WaitForConvergence());
 }
 
-TEST_F(FoundingTest, NeedsEqualAddressLists) {
+TEST_F(BootstrapTest, NeedsEqualAddressLists) {
   CreateGroup(3);
   group_->nodes[2].options.addresses = {"a", "c"};
   for (TestNode& node : group_->nodes) node.Start();
@@ -81,7 +81,7 @@ TEST_F(FoundingTest, NeedsEqualAddressLists) {
   EXPECT_FALSE(HasGroup(group_->nodes[0]));
 }
 
-TEST_F(FoundingTest, MemberOfAnotherGroupIsIgnored) {
+TEST_F(BootstrapTest, MemberOfAnotherGroupIsIgnored) {
   StartGroup(3);
   const StorageImage foreign_image = group_->nodes[2].storage.CopyImage();
   for (TestNode& node : group_->nodes) node.RestartFrom({});
@@ -94,7 +94,7 @@ TEST_F(FoundingTest, MemberOfAnotherGroupIsIgnored) {
   EXPECT_THAT(group_->nodes[2].state_machine->GetCommands(), ElementsAre());
 }
 
-TEST_F(FoundingTest, StartRejectsBadOptionsAndTheStorageOfAnotherAddress) {
+TEST_F(BootstrapTest, StartRejectsBadOptionsAndTheStorageOfAnotherAddress) {
   StartGroup(3);
   TestNode& node = group_->nodes[0];
   node.Crash();

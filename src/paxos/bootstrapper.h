@@ -7,18 +7,18 @@
 
 namespace petal::paxos {
 
-// Founds the group. Only the member with the lowest address does so, and only after two
+// Bootstraps the group. Only the member with the lowest address does so, and only after two
 // consecutive rounds of probes in which every address answered with the same durable identity and
 // no group. At the instant between the rounds, no member of any earlier group was left.
-class Founder {
+class Bootstrapper {
  public:
-  Founder(Context& context, Learner& learner) : context_(context), learner_(learner) {}
+  Bootstrapper(Context& context, Learner& learner) : context_(context), learner_(learner) {}
 
   void HandleTick();
   void HandleProbeReply(const Header& header, const ProbeReply& reply);
 
  private:
-  bool CanFound() const;
+  bool CanBootstrap() const;
   void StartRound();
   void ContinueRound();
 
