@@ -70,7 +70,7 @@ Status StartCluster(const LocalCluster& cluster, const ClusterShape& shape, bool
 
   const std::vector<LocalNode> nodes = ListLocalNodes(directory);
   const std::string config_path = GetClusterConfigPath(directory);
-  const size_t server_count = SelectNodes(nodes, Role::kStorage).size();
+  const size_t server_count = SelectNodes(nodes, pb::ROLE_STORAGE).size();
   Json document = {{"config", config_path}, {"created", is_new}};
   for (const LocalNode& node : nodes) document["nodes"].push_back(node.GetName());
   PrintResult(as_json, document,

@@ -56,7 +56,7 @@ Status WriteStorageNodes(const Authority& authority, const std::filesystem::path
     config.devices.push_back({.label = fmt::format("data/device-{}", index)});
   }
   for (uint32_t index = 0; index < shape.server_count; ++index) {
-    const LocalNode node{directory, Role::kStorage, index};
+    const LocalNode node{directory, pb::ROLE_STORAGE, index};
     config.name = node.GetName();
     config.address.port = first_port + index * shape.thread_count;
     config.metrics_address = FormatLoopbackAddress(first_metrics_port + index);
@@ -83,10 +83,10 @@ Status WriteClusterLayout(const std::filesystem::path& directory, const ClusterS
     config.address.port = port++;
     config.metrics_address = FormatLoopbackAddress(metrics_port++);
     cluster.metadata_addresses.push_back(config.address.Format());
-    PETAL_RETURN_IF_ERROR(WriteNode(authority, {directory, Role::kMetadata, index}, config));
+    PETAL_RETURN_IF_ERROR(WriteNode(authority, {directory, pb::ROLE_METADATA, index}, config));
   }
   for (uint32_t index = 0; index < shape.gateway_count; ++index) {
-    const LocalNode node{directory, Role::kGateway, index};
+    const LocalNode node{directory, pb::ROLE_GATEWAY, index};
     PETAL_RETURN_IF_ERROR(
         WriteNode(authority, node,
                   GatewayConfig{.name = node.GetName(),
@@ -111,7 +111,7 @@ void RemoveClusterLayout(const std::filesystem::path& directory) {
 
 StatusOr<std::vector<LocalNode>> AddServersToLayout(const std::filesystem::path& directory,
                                                     uint32_t count) {
-  const std::vector<LocalNode> old_nodes = SelectNodes(ListLocalNodes(directory), Role::kStorage);
+  const std::vector<LocalNode> old_nodes = SelectNodes(ListLocalNodes(directory), pb::ROLE_STORAGE);
   if (old_nodes.empty()) {
     return absl::FailedPreconditionError(
         fmt::format("{} has no storage server whose settings to copy; create a new cluster",
@@ -133,7 +133,7 @@ StatusOr<std::vector<LocalNode>> AddServersToLayout(const std::filesystem::path&
   PETAL_ASSIGN_OR_RETURN(const Authority authority, Authority::Open(directory));
   std::vector<LocalNode> nodes;
   for (uint32_t offset = 0; offset < count; ++offset) {
-    nodes.push_back({directory, Role::kStorage, old_nodes.back().index + 1 + offset});
+    nodes.push_back({directory, pb::ROLE_STORAGE, old_nodes.back().index + 1 + offset});
     auto& [rack, server_count] = *std::ranges::min_element(
         server_count_by_rack, {}, [](const auto& entry) { return entry.second; });
     ++server_count;

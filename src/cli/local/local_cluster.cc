@@ -56,7 +56,7 @@ Status PollCluster(const std::vector<LocalNode>& nodes, const pb::AdminRequest& 
 
 StatusOr<size_t> CountDevices(const std::vector<LocalNode>& nodes) {
   size_t device_count = 0;
-  for (const LocalNode& node : SelectNodes(nodes, Role::kStorage)) {
+  for (const LocalNode& node : SelectNodes(nodes, pb::ROLE_STORAGE)) {
     PETAL_ASSIGN_OR_RETURN(const StorageConfig config, LoadStorageConfig(node.GetConfigPath()));
     device_count += config.devices.size();
   }
@@ -159,7 +159,7 @@ StatusOr<std::vector<LocalNode>> LocalCluster::ListNodes() const {
 
 Status LocalCluster::WaitUntilHealthy(const std::vector<LocalNode>& nodes) const {
   PETAL_ASSIGN_OR_RETURN(const size_t device_count, CountDevices(nodes));
-  const std::vector<LocalNode> gateways = SelectNodes(nodes, Role::kGateway);
+  const std::vector<LocalNode> gateways = SelectNodes(nodes, pb::ROLE_GATEWAY);
   const auto check = [&](const pb::AdminResponse& response) -> std::string {
     const pb::ClusterStatus& status = response.status();
     for (const pb::MetadataServerInfo& server : status.metadata_servers()) {

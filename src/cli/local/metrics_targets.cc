@@ -13,8 +13,8 @@ StatusOr<std::string> LoadMetricsAddress(const LocalNode& node) {
     if (!config.ok()) return config.status();
     return config->metrics_address;
   };
-  if (node.role == Role::kMetadata) return get_address(LoadMetadataConfig(node.GetConfigPath()));
-  if (node.role == Role::kStorage) return get_address(LoadStorageConfig(node.GetConfigPath()));
+  if (node.role == pb::ROLE_METADATA) return get_address(LoadMetadataConfig(node.GetConfigPath()));
+  if (node.role == pb::ROLE_STORAGE) return get_address(LoadStorageConfig(node.GetConfigPath()));
   return get_address(LoadGatewayConfig(node.GetConfigPath()));
 }
 

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 
 #include "cli/files.h"
 
@@ -15,11 +14,6 @@ namespace {
 constexpr const char* kRemovalMarker = "data/removed";
 
 }  // namespace
-
-std::string GetRoleName(Role role) {
-  constexpr std::array<const char*, 3> kNames = {"metadata", "storage", "gateway"};
-  return kNames[static_cast<size_t>(role)];
-}
 
 std::filesystem::path GetClusterConfigPath(const std::filesystem::path& cluster_directory) {
   return cluster_directory / "petal.toml";
@@ -33,7 +27,7 @@ std::vector<LocalNode> ListLocalNodes(const std::filesystem::path& cluster_direc
     const std::string name = entry.path().filename();
     uint32_t index = 0;
     if (!absl::SimpleAtoi(name.substr(name.find('-') + 1), &index)) continue;
-    for (const Role role : {Role::kMetadata, Role::kStorage, Role::kGateway}) {
+    for (const pb::Role role : {pb::ROLE_METADATA, pb::ROLE_STORAGE, pb::ROLE_GATEWAY}) {
       const LocalNode node{.cluster_directory = cluster_directory, .role = role, .index = index};
       if (node.GetName() == name) nodes.push_back(node);
     }
@@ -56,7 +50,7 @@ bool LocalNode::IsRemoved() const {
   return std::filesystem::exists(GetDirectory() / kRemovalMarker);
 }
 
-std::vector<LocalNode> SelectNodes(std::vector<LocalNode> nodes, Role role) {
+std::vector<LocalNode> SelectNodes(std::vector<LocalNode> nodes, pb::Role role) {
   std::erase_if(nodes, [role](const LocalNode& node) { return node.role != role; });
   return nodes;
 }

@@ -7,20 +7,16 @@
 #include <vector>
 
 #include "base/status.h"
+#include "protocol/authorization.h"
 
 namespace petal {
-
-enum class Role { kMetadata, kStorage, kGateway };
-
-// Returns the daemon's command: "metadata", "storage" or "gateway".
-std::string GetRoleName(Role role);
 
 std::filesystem::path GetClusterConfigPath(const std::filesystem::path& cluster_directory);
 
 // A node of a local cluster, and the paths of its files.
 struct LocalNode {
   std::filesystem::path cluster_directory;
-  Role role = Role::kStorage;
+  pb::Role role = pb::ROLE_STORAGE;
   uint32_t index = 0;
 
   // Such as "storage-0".
@@ -43,6 +39,6 @@ std::vector<LocalNode> ListLocalNodes(const std::filesystem::path& cluster_direc
 Status MarkLocalServerRemoved(const std::filesystem::path& cluster_directory,
                               const std::string& name);
 
-std::vector<LocalNode> SelectNodes(std::vector<LocalNode> nodes, Role role);
+std::vector<LocalNode> SelectNodes(std::vector<LocalNode> nodes, pb::Role role);
 
 }  // namespace petal

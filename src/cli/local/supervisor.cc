@@ -80,7 +80,7 @@ Status StopNodes(const std::vector<LocalNode>& nodes, int signal_number) {
 Status StopCluster(const std::vector<LocalNode>& nodes) {
   // SIGINT skips the handover, and no metadata server is left to see the storage servers exit.
   Status status;
-  for (const Role role : {Role::kMetadata, Role::kGateway, Role::kStorage}) {
+  for (const pb::Role role : {pb::ROLE_METADATA, pb::ROLE_GATEWAY, pb::ROLE_STORAGE}) {
     status.Update(StopNodes(SelectNodes(nodes, role), SIGINT));
   }
   return status;
