@@ -1,6 +1,5 @@
 #include "cli/daemon/daemon.h"
 
-#include <spdlog/async.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -12,6 +11,7 @@
 #include <thread>
 
 #include "base/parse.h"
+#include "cli/daemon/background_log.h"
 #include "cli/daemon/metrics_server.h"
 #include "cli/daemon/pid_file.h"
 #include "cli/files.h"
@@ -20,7 +20,6 @@
 namespace petal {
 namespace {
 
-constexpr size_t kMaxQueuedLogLines = 1024;
 constexpr Duration kHandOverTimeout = 2s;
 // A hung device blocks the destruction of its service, so SIGALRM ends the process after this time.
 constexpr unsigned kShutdownTimeoutSeconds = 10;
@@ -47,28 +46,6 @@ class ServiceAccess {
   std::mutex mutex_;
   UringLoop* loop_ = nullptr;
   Service* service_ = nullptr;
-};
-
-// Writes the log from its own thread while it exists, because the log may be on a slow disk, which
-// must not stall an event loop. A flood loses old lines.
-class BackgroundLog {
- public:
-  BackgroundLog() {
-    const std::vector<spdlog::sink_ptr>& sinks = direct_logger_->sinks();
-    spdlog::set_default_logger(
-        std::make_shared<spdlog::async_logger>("daemon", sinks.begin(), sinks.end(), thread_,
-                                               spdlog::async_overflow_policy::overrun_oldest));
-    spdlog::set_level(direct_logger_->level());
-    spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%f%z %l: %v");
-  }
-  BackgroundLog(const BackgroundLog&) = delete;
-  BackgroundLog& operator=(const BackgroundLog&) = delete;
-  ~BackgroundLog() { spdlog::set_default_logger(direct_logger_); }
-
- private:
-  std::shared_ptr<spdlog::logger> direct_logger_ = spdlog::default_logger();
-  std::shared_ptr<spdlog::details::thread_pool> thread_ =
-      std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLogLines, 1);
 };
 
 // A thread that starts one service, runs it until Stop and then destroys it.

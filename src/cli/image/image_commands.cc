@@ -9,6 +9,7 @@
 #include "base/parse.h"
 #include "cli/admin/admin_command.h"
 #include "cli/image/image_copy.h"
+#include "cli/image/image_file.h"
 
 namespace petal {
 namespace {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <deque>
 
+#include "cli/image/image_file.h"
+
 namespace petal {
 namespace {
 

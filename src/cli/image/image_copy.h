@@ -1,6 +1,7 @@
 #pragma once
 
-#include "cli/image/image_file.h"
+#include "cli/image/image_reader.h"
+#include "cli/image/image_writer.h"
 #include "cli/image/threaded_disk.h"
 #include "cli/progress.h"
 

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "cli/files.h"
+
+namespace petal {
+
+// Reads a raw image in ascending order.
+class ImageReader {
+ public:
+  struct Chunk {
+    uint64_t offset = 0;
+    std::string data;
+  };
+
+  // Without `assume_raw`, ReadChunk fails for a known format that is not raw, such as qcow2.
+  static StatusOr<ImageReader> Open(const std::filesystem::path& path, bool assume_raw);
+
+  // Unknown for a pipe.
+  std::optional<uint64_t> GetSize() const { return size_; }
+
+  // Skips holes. At the end of the image, the data is empty and the offset is the image's size.
+  StatusOr<Chunk> ReadChunk(uint64_t max_length);
+
+ private:
+  std::filesystem::path path_;
+  FileDescriptor file_;
+  bool assume_raw_ = false;
+  std::optional<uint64_t> size_;
+  uint64_t offset_ = 0;
+};
+
+}  // namespace petal
