@@ -96,6 +96,21 @@ void LocalStore::Sweep(Epoch epoch) {
   }
 }
 
+bool LocalStore::IsMetadataScarce() const {
+  const StoreUsage usage = GetBlocks().GetUsage();
+  return usage.metadata_used_bytes > usage.metadata_capacity_bytes * 3 / 4;
+}
+
+void LocalStore::TrimChangesIfScarce() {
+  const StoreUsage usage = GetBlocks().GetUsage();
+  trimmed_metadata_bytes_ = std::min(trimmed_metadata_bytes_, usage.metadata_used_bytes);
+  // The index alone may be that large, so the replicas are visited only after further growth.
+  const uint64_t growth_bytes = usage.metadata_used_bytes - trimmed_metadata_bytes_;
+  if (growth_bytes < usage.metadata_capacity_bytes / 64 || !IsMetadataScarce()) return;
+  for (const auto& [segment, replica] : replicas_) replica->TrimChanges();
+  trimmed_metadata_bytes_ = GetBlocks().GetUsage().metadata_used_bytes;
+}
+
 void LocalStore::SetReported(SegmentId segment, bool is_reported) {
   if (!is_reported) {
     reported_.erase(segment);

@@ -47,6 +47,9 @@ class LocalStore {
 
   // Trims change logs and does other periodic work. `epoch` is 0 if the leader is unreachable.
   void Sweep(Epoch epoch);
+  // Trims the change logs if fast writes are about to fill the device's metadata before a sweep.
+  void TrimChangesIfScarce();
+  bool IsMetadataScarce() const;
 
   // Replicas whose condition goes into every heartbeat until it ends.
   void SetReported(SegmentId segment, bool is_reported);
@@ -88,6 +91,8 @@ class LocalStore {
   StorageDevice device_;
   StoreProperties properties_;
   uint64_t repair_bytes_ = 0;
+  // The least metadata since TrimChangesIfScarce last trimmed.
+  uint64_t trimmed_metadata_bytes_ = 0;
   StoreStatistics statistics_;
   LoadMeter load_;
   DeviceMonitor monitor_;

@@ -171,6 +171,7 @@ IoResult Replica::ApplyWrite(const IoRequest& request, ByteSpan data) {
   if (request.tag.sequence <= last_sequence) return IoResult::kOk;
   if (request.tag.sequence != last_sequence + 1) return IoResult::kRetry;
 
+  store_.TrimChangesIfScarce();
   const Generation generation = view_.config.generation;
   const WriteStamp stamp{
       .version = {generation, request.tag.sequence},
@@ -301,10 +302,8 @@ void Replica::TrimChanges() {
     sampled_last_ = progress.last;
     sampled_acknowledged_ = progress.acknowledged;
   }
-  const StoreUsage usage = store_.GetBlocks().GetUsage();
-  const bool is_log_scarce = usage.metadata_used_bytes > usage.metadata_capacity_bytes * 3 / 4;
   const size_t max_count =
-      is_log_scarce ? changes.size() / 2 : store_.GetContext().options.max_change_count;
+      store_.IsMetadataScarce() ? changes.size() / 2 : store_.GetContext().options.max_change_count;
   if (changes.size() > max_count) {
     MarkCovered("storage.change_log_overflow");
     const Version excess = changes[changes.size() - max_count / 2 - 1].version;
