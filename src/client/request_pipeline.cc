@@ -4,64 +4,9 @@
 #include <cstring>
 
 #include "base/coverage.h"
+#include "client/partial_blocks.h"
 
 namespace petal {
-namespace {
-
-constexpr Duration kSpacePollInterval = 2ms;
-constexpr int kMaxSpacePollCount = 250;
-constexpr uint64_t kSpaceSafetyFactor = 4;
-
-// Returns whether other gateways could have used up the free space since it was reported.
-bool IsOutdated(const SegmentSpace& space, Time now) {
-  return space.min_free_bytes < 16 * kMiB && now - space.report_time > 20ms;
-}
-
-// The part of the byte range of `request` that lies in `blocks`.
-struct Overlap {
-  uint64_t request_offset;
-  uint64_t blocks_offset;
-  uint64_t length;
-};
-
-Overlap GetOverlap(const Request& request, BlockRange blocks) {
-  const uint64_t begin = std::max(request.offset, blocks.begin * kBlockSize);
-  const uint64_t end = std::min(request.offset + request.length, blocks.end * kBlockSize);
-  return {begin - request.offset, begin - blocks.begin * kBlockSize, end - begin};
-}
-
-// Changes `buffer`, the content of `disk_block`, as the write `request` does.
-void ApplyToBlock(const Request& request, uint64_t disk_block, MutableByteSpan buffer) {
-  const Overlap part = GetOverlap(request, {disk_block, disk_block + 1});
-  if (request.kind == Request::Kind::kZero) {
-    std::memset(&buffer[part.blocks_offset], 0, part.length);
-  } else {
-    std::memcpy(&buffer[part.blocks_offset], &request.write_data[part.request_offset], part.length);
-  }
-}
-
-// Calls function(disk_block, buffer) for each block that `request` covers only partly.
-template <typename Function>
-void ForEachEdge(Request& request, Function function) {
-  const BlockRange blocks = request.GetBlocks();
-  for (uint64_t edge = 0; edge < std::min<uint64_t>(2, blocks.GetCount()); ++edge) {
-    const uint64_t block = edge == 0 ? blocks.begin : blocks.end - 1;
-    if (GetOverlap(request, {block, block + 1}).length == kBlockSize) continue;
-    function(block, MutableByteSpan(request.edge_blocks).subspan(edge * kBlockSize, kBlockSize));
-  }
-}
-
-template <typename Function>
-void ForEachExtent(ByteSpan payload, BlockRange bounds, Function function) {
-  for (; !payload.empty(); payload = payload.subspan(sizeof(IoExtent))) {
-    IoExtent extent = LoadStruct<IoExtent>(payload);
-    extent.blocks = {std::max(extent.blocks.begin, bounds.begin),
-                     std::min(extent.blocks.end, bounds.end)};
-    if (extent.blocks.begin < extent.blocks.end) function(extent);
-  }
-}
-
-}  // namespace
 
 RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& segments,
                                  DiskStatistics& statistics, std::function<void()> on_progress)
@@ -70,7 +15,9 @@ RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& se
       statistics_(statistics),
       geometry_(static_cast<uint32_t>(segments.size())),
       on_progress_(std::move(on_progress)),
-      space_lock_(context.GetLoop(), 1) {}
+      space_checker_(context, segments, [this](Request& request) {
+        request.status.ok() ? ReadEdges(request) : Finish(request);
+      }) {}
 
 Request& RequestPipeline::CreateRequest() {
   Request& request = requests_.Acquire();
@@ -111,9 +58,8 @@ void RequestPipeline::Start(Request& request) {
   if (request.is_merged) return Finish(request);
   if (request.kind == Request::Kind::kRead) return IssueRead(request);
   if (request.kind == Request::Kind::kExtents) return IssueExtentQuery(request);
-  if (request.kind == Request::Kind::kWrite && NeedsSpaceCheck(request)) {
-    space_checks_.push_back(&request);
-    return tasks_.Spawn(CheckSpace(request));
+  if (request.kind == Request::Kind::kWrite && space_checker_.NeedsCheck(request)) {
+    return space_checker_.StartCheck(request);
   }
   ReadEdges(request);
 }
@@ -185,77 +131,6 @@ void RequestPipeline::IssueExtentQuery(Request& request) {
     };
     segments_[segment].Read({IoOperation::kListExtents, blocks, request.layer, on_done});
   });
-}
-
-bool RequestPipeline::MayExhaustDevice(const Request& request) {
-  // Other gateways write to the same devices.
-  const uint64_t needed_bytes =
-      kSpaceSafetyFactor * (context_.GetPendingWriteBytes() + request.length);
-  bool may_exhaust = false;
-  geometry_.ForEachStripe(request.GetBlocks(), [&](uint32_t segment, BlockRange, uint64_t) {
-    may_exhaust |= segments_[segment].GetSpace().min_free_bytes < needed_bytes;
-  });
-  return may_exhaust;
-}
-
-bool RequestPipeline::NeedsSpaceCheck(const Request& request) {
-  const Time now = context_.GetLoop().GetTime();
-  bool needs_check = false;
-  geometry_.ForEachStripe(request.GetBlocks(), [&](uint32_t segment, BlockRange, uint64_t) {
-    const SegmentSpace space = segments_[segment].GetSpace();
-    needs_check |= space.is_full || IsOutdated(space, now);
-  });
-  return needs_check || MayExhaustDevice(request);
-}
-
-// Lets the write proceed if it only replaces data on the full devices, or if they have free space.
-Task<> RequestPipeline::CheckSpace(Request& request) {
-  EventLoop& loop = context_.GetLoop();
-  // A write that has been sent cannot be refused, so near the end of a device they go one by one.
-  Semaphore::Permit lock;
-  if (MayExhaustDevice(request)) lock = co_await space_lock_.Acquire();
-  while (lock && context_.GetPendingWriteBytes() != 0 && MayExhaustDevice(request)) {
-    co_await Sleep(loop, kSpacePollInterval);
-  }
-  const Time start_time = loop.GetTime();
-  std::vector<std::pair<uint32_t, BlockRange>> parts;
-  geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange blocks) {
-    parts.emplace_back(segment, blocks);
-  });
-  for (const auto& part : parts) {
-    Segment& segment = segments_[part.first];
-    const BlockRange blocks = part.second;
-    const auto is_refused = [&] { return segment.GetSpace().RefusesAllocation(request.length); };
-    // A trim, a deletion or another gateway may have changed the space since the last reply.
-    for (int poll_count = 0; poll_count < kMaxSpacePollCount; ++poll_count) {
-      const SegmentSpace space = segment.GetSpace();
-      if (space.report_time >= start_time || !(is_refused() || IsOutdated(space, start_time)))
-        break;
-      segment.RenewLease(context_.GetTiming().read_lease);
-      co_await Sleep(loop, kSpacePollInterval);
-    }
-    if (!is_refused()) continue;
-    Future<StatusOr<uint64_t>> replaceable(loop);
-    const auto on_done = [blocks, deliver = replaceable.GetSetter()](const Status& status,
-                                                                     ByteSpan payload) {
-      uint64_t block_count = 0;
-      ForEachExtent(payload, blocks, [&](const IoExtent& extent) {
-        if (extent.is_shared == 0) block_count += extent.blocks.GetCount();
-      });
-      deliver(status.ok() ? StatusOr<uint64_t>(block_count) : status);
-    };
-    segment.Read({IoOperation::kListExtents, blocks, kTopLayer, on_done});
-    const StatusOr<uint64_t> replaceable_count = co_await replaceable;
-    request.status = replaceable_count.status();
-    if (!request.status.ok()) break;
-    if (*replaceable_count == blocks.GetCount()) continue;
-    MarkCovered("client.no_space");
-    request.status =
-        absl::ResourceExhaustedError("a device is full; trim or delete data, or add servers");
-    break;
-  }
-  std::erase(space_checks_, &request);
-  request.status.ok() ? ReadEdges(request) : Finish(request);
 }
 
 void RequestPipeline::ReadEdges(Request& request) {
@@ -384,8 +259,7 @@ void RequestPipeline::EndTenure(const Status& status) {
 void RequestPipeline::AbortAll(const Status& status) {
   abort_status_ = status;
   // No segment holds these writes yet, so a later attachment would send them.
-  tasks_.CancelAll();
-  for (Request* request : std::exchange(space_checks_, {})) {
+  for (Request* request : space_checker_.CancelAll()) {
     request->status = status;
     Finish(*request);
   }

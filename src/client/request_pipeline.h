@@ -8,15 +8,14 @@
 #include "client/range_lock.h"
 #include "client/segment.h"
 #include "client/serial_io_detector.h"
+#include "client/space_checker.h"
 #include "protocol/geometry.h"
 #include "runtime/object_pool.h"
-#include "runtime/semaphore.h"
-#include "runtime/task.h"
 
 namespace petal {
 
 // Turns one disk's byte requests into segment requests. It orders overlapping requests, completes
-// partial blocks, refuses allocations on full devices and makes snapshot cuts.
+// partial blocks and makes snapshot cuts.
 class RequestPipeline {
  public:
   // `on_progress` runs when the pipeline becomes idle, and when a cut is complete.
@@ -52,10 +51,6 @@ class RequestPipeline {
   void Start(Request& request);
   void IssueRead(Request& request);
   void IssueExtentQuery(Request& request);
-  Task<> CheckSpace(Request& request);
-  // Returns whether the write and those in flight could fill a device completely.
-  bool MayExhaustDevice(const Request& request);
-  bool NeedsSpaceCheck(const Request& request);
   void ReadEdges(Request& request);
   void MergeEdges(Request& request);
   void MergeWaitingWrites(Request& request);
@@ -87,11 +82,7 @@ class RequestPipeline {
   uint64_t head_write_count_ = 0;
   uint64_t older_write_count_ = 0;
   std::vector<Request*> held_writes_;
-  // The writes for which CheckSpace runs in tasks_.
-  std::vector<Request*> space_checks_;
-  // Held by the write that waits for free space.
-  Semaphore space_lock_;
-  TaskScope tasks_;
+  SpaceChecker space_checker_;
 };
 
 }  // namespace petal

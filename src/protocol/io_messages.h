@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 
+#include "base/bytes.h"
 #include "base/units.h"
 #include "protocol/identifiers.h"
 
@@ -86,6 +88,17 @@ struct IoExtent {
   // 1 if a snapshot sees the data too.
   uint64_t is_shared = 0;
 };
+
+// Calls function(extent) for the part within `bounds` of each extent of a kListExtents reply.
+template <typename Function>
+void ForEachExtent(ByteSpan payload, BlockRange bounds, Function function) {
+  for (; !payload.empty(); payload = payload.subspan(sizeof(IoExtent))) {
+    IoExtent extent = LoadStruct<IoExtent>(payload);
+    extent.blocks = {std::max(extent.blocks.begin, bounds.begin),
+                     std::min(extent.blocks.end, bounds.end)};
+    if (extent.blocks.begin < extent.blocks.end) function(extent);
+  }
+}
 
 // The most blocks in one kListExtents request.
 inline constexpr uint64_t kMaxExtentQueryBlocks = 16384;
