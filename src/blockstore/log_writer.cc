@@ -89,9 +89,12 @@ void LogWriter::ScheduleSubmit() {
 void LogWriter::SubmitBatch() {
   if (batches_.size() == 1) SealBatch();
   const Batch& batch = batches_.front();
+  // If this batch tears, recovery verifies the durable batch, which may begin before its own replay
+  // start.
+  const uint64_t first_needed_position = std::min(durable_commit_.checkpoint.replay_start.position,
+                                                  durable_commit_.batch_begin.position);
   const uint64_t log_block_count =
-      batch.commit.end.position / kLogPayloadSize -
-      durable_commit_.checkpoint.replay_start.position / kLogPayloadSize;
+      batch.commit.end.position / kLogPayloadSize - first_needed_position / kLogPayloadSize;
   if (log_block_count > superblock_.log_block_count) {
     MarkCovered("blockstore.log_overflow");
     Fail(absl::ResourceExhaustedError(

@@ -9,9 +9,9 @@ namespace petal::blockstore {
 
 // Decides whether a mutation fits on the device, and when freed locations can be reused.
 //
-// With a checkpoint image of S bytes, the log holds up to two checkpoints of 9/8 S and the interval
-// between them, at most 1/16 of the log. So S must stay below 0.41 of the log. Write and Install
-// stop at 1/4 and Zero at 1/3, which leaves room for the mutations that cannot fail.
+// With a checkpoint image of S bytes, the log holds up to two checkpoints of 9/8 S, each after an
+// interval of at most 1/16 of the log. So S must stay below 0.38 of the log. Write and Install stop
+// at 1/4 and Zero at 1/3, which leaves room for the mutations that cannot fail.
 class SpaceManager {
  public:
   SpaceManager(RecoveredStore& store, LogWriter& log, const BlockReader& reader,

@@ -121,6 +121,33 @@ TEST_F(RecoveryTest, UnreadableCommitBlockFailsOpenOnlyIfItMayBeTheLast) {
   EXPECT_TRUE(absl::IsDataLoss(host.Restart()));
 }
 
+// Each batch of a burst holds one checkpoint interval and one checkpoint. With enough metadata, two
+// such batches exceed the log, although the second does not reach the first's replay start.
+TEST_F(RecoveryTest, TornBatchNeverOverwritesTheLogOfTheBatchBefore) {
+  for (DiskId disk = 100; GetStore().GetHealth().ok();) {
+    for (int i = 0; i < 100; ++i) GetStore().SetProgress({disk++, 0}, {});
+    if (!host.WaitDurable().ok()) break;
+    const StoreUsage usage = GetStore().GetUsage();
+    if (usage.metadata_used_bytes < usage.metadata_capacity_bytes * 3 / 2) continue;
+    for (int i = 0; i < 8000; ++i) GetStore().SetProgress(kSegment, {});
+    std::optional<Status> result;
+    GetStore().WaitDurable([&result](const Status& status) { result = status; });
+    while (!result.has_value()) {
+      const uint64_t commit_counter = GetStore().GetCommitCounter();
+      const DriveImage before = host.GetDrive().CopyImage();
+      host.GetSimulation().RunUntil(
+          [&] { return result.has_value() || GetStore().GetCommitCounter() > commit_counter; }, 1s);
+      DriveImage torn = host.GetDrive().CopyImage();
+      for (Location i = kSuperblockCount; i < kFirstLogLocation; ++i) torn[i] = before.at(i);
+      StoreHost crashed(1, host.GetDrive().GetSize());
+      crashed.GetDrive().RestoreImage(std::move(torn));
+      ASSERT_EQ(crashed.Open(), absl::OkStatus());
+      ASSERT_EQ(crashed.GetStore().GetCommitCounter(), commit_counter);
+    }
+  }
+  EXPECT_GT(GetCoverageCounts()["blockstore.log_overflow"], 0);
+}
+
 // The mutated bytes get a valid checksum, so that they reach the parsers.
 TEST_F(RecoveryTest, SurvivesArbitraryCommitsAndRecords) {
   host.GetOptions().checkpoint_interval_bytes = 600;
