@@ -3,6 +3,7 @@
 #include <list>
 
 #include "blockstore/block_index.h"
+#include "blockstore/block_store.h"
 #include "blockstore/log_writer.h"
 
 namespace petal::blockstore {

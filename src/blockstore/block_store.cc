@@ -2,11 +2,10 @@
 
 #include <fmt/core.h>
 
-#include <map>
-
-#include "base/coverage.h"
+#include "blockstore/argument_checks.h"
 #include "blockstore/block_reader.h"
 #include "blockstore/checkpointer.h"
+#include "blockstore/hidden_record_collector.h"
 #include "blockstore/index_queries.h"
 #include "blockstore/recovery.h"
 #include "blockstore/space_manager.h"
@@ -17,51 +16,9 @@ namespace blockstore {
 namespace {
 
 constexpr size_t kMaxPropertiesSize = 2 * kKiB;
-constexpr Duration kCollectionInterval = 1ms;
 
 BlockRange ClampRange(BlockRange blocks) {
   return {std::min(blocks.begin, kSegmentBlockLimit), std::min(blocks.end, kSegmentBlockLimit)};
-}
-
-Status CheckWrite(const WriteStamp& stamp, BlockRange blocks) {
-  if (IsValidRange(blocks) && stamp.layer < LayerRange().end) return absl::OkStatus();
-  return absl::InvalidArgumentError(fmt::format("blocks [{}, {}) of layer {} are out of range",
-                                                blocks.begin, blocks.end, stamp.layer));
-}
-
-Status CheckDataSize(ByteSpan data) {
-  if (data.size() % kBlockSize == 0 && data.size() <= BlockStore::kMaxTransferBlocks * kBlockSize) {
-    return absl::OkStatus();
-  }
-  return absl::InvalidArgumentError(fmt::format("{} bytes are not 0 to {} whole blocks",
-                                                data.size(), BlockStore::kMaxTransferBlocks));
-}
-
-Status CheckInstall(SegmentId segment, BlockRange blocks, LayerRange layers,
-                    std::span<const BlockRecord> records, ByteSpan data) {
-  PETAL_RETURN_IF_ERROR(CheckWrite({}, blocks));
-  PETAL_RETURN_IF_ERROR(CheckDataSize(data));
-  if (std::ranges::count(records, RecordKind::kData, &BlockRecord::kind) * kBlockSize !=
-      data.size()) {
-    return absl::InvalidArgumentError("the data size does not match the number of data records");
-  }
-  const BlockRecord* previous = nullptr;
-  for (const BlockRecord& record : records) {
-    if (record.block < blocks.begin || record.block >= blocks.end || record.layer < layers.begin ||
-        record.layer >= layers.end || record.kind > RecordKind::kDamaged ||
-        (previous != nullptr &&
-         std::tie(previous->block, previous->layer) >= std::tie(record.block, record.layer))) {
-      return absl::InvalidArgumentError(fmt::format(
-          "the record of block {}, layer {} is out of range or order", record.block, record.layer));
-    }
-    previous = &record;
-    if (record.kind != RecordKind::kData) continue;
-    if (ComputeDataChecksum(segment, record.block, data.first(kBlockSize)) != record.checksum) {
-      return absl::DataLossError(fmt::format("block {} does not match its checksum", record.block));
-    }
-    data = data.subspan(kBlockSize);
-  }
-  return absl::OkStatus();
 }
 
 // Each mutation builds one record, applies it to the state and appends it to the log.
@@ -76,16 +33,15 @@ class LoggedBlockStore final : public BlockStore {
         uuid_(
             fmt::format("{:016x}{:016x}", store_->superblock.uuid[0], store_->superblock.uuid[1])),
         log_(loop, device, store_->superblock, store_->last.commit, store_->last.log_tail),
-        checkpointer_(state_, log_,
-                      std::min(options.checkpoint_interval_bytes,
-                               SpaceManager::GetLogCapacity(store_->superblock) / 16),
-                      options.image_record_bytes),
+        checkpointer_(
+            state_, log_,
+            std::min(options.checkpoint_interval_bytes, store_->superblock.GetLogCapacity() / 16),
+            options.image_record_bytes),
         reader_(loop, device, log_),
-        space_(*store_, log_, reader_, options.max_pending_bytes),
-        collection_timer_(loop) {
-    for (const auto& [segment, replica] : state_.GetReplicas()) {
-      if (replica->layers.head > 0) StartCollection(segment);
-    }
+        space_(store_->superblock, state_, store_->allocator, log_, reader_,
+               options.max_pending_bytes),
+        collector_(loop, state_, options.collection_slice_size,
+                   [this](SegmentId segment, BlockRange blocks) { EraseHidden(segment, blocks); }) {
   }
 
   const std::string& GetUuid() const override { return uuid_; }
@@ -132,7 +88,7 @@ class LoggedBlockStore final : public BlockStore {
     const BlockRange blocks = {first_block, first_block + count};
     PETAL_RETURN_IF_ERROR(log_.GetHealth());
     PETAL_RETURN_IF_ERROR(CheckDataSize(data));
-    PETAL_RETURN_IF_ERROR(CheckWrite(stamp, blocks));
+    PETAL_RETURN_IF_ERROR(CheckRange(blocks, stamp.layer));
     PETAL_RETURN_IF_ERROR(space_.AdmitRecords(GetIndex(segment), blocks,
                                               {stamp.layer, stamp.layer + 1}, {count, count}));
     BeginRecord(record_, RecordType::kWrite, segment);
@@ -149,7 +105,7 @@ class LoggedBlockStore final : public BlockStore {
 
   Status Zero(SegmentId segment, const WriteStamp& stamp, BlockRange blocks) override {
     PETAL_RETURN_IF_ERROR(log_.GetHealth());
-    PETAL_RETURN_IF_ERROR(CheckWrite(stamp, blocks));
+    PETAL_RETURN_IF_ERROR(CheckRange(blocks, stamp.layer));
     PETAL_RETURN_IF_ERROR(space_.AdmitZero(state_.GetReplica(segment), blocks, stamp.layer));
     BeginRecord(record_, RecordType::kZero, segment);
     AppendStamp(record_, stamp);
@@ -185,15 +141,13 @@ class LoggedBlockStore final : public BlockStore {
   }
 
   Status Restore(SegmentId segment, const BlockRecord& record, ByteSpan data) override {
-    const BlockRange blocks = ClampRange({record.block, record.block + 1});
-    bool has_record = false;
-    VisitRecords(GetIndex(segment), blocks, [&](uint64_t, Layer layer, IndexEntry entry) {
-      has_record |= layer == record.layer && entry.GetKind() != RecordKind::kZero &&
-                    entry.checksum == record.checksum;
-    });
-    if (!has_record) return absl::OkStatus();
-    return Install(segment, blocks, {record.layer, record.layer + 1}, {&record, 1}, data,
-                   /*log_change=*/false);
+    if (record.block >= kSegmentBlockLimit) return absl::OkStatus();
+    const IndexEntry entry = FindRecord(GetIndex(segment), record.block, record.layer);
+    if (entry.GetKind() == RecordKind::kZero || entry.checksum != record.checksum) {
+      return absl::OkStatus();
+    }
+    return Install(segment, {record.block, record.block + 1}, {record.layer, record.layer + 1},
+                   {&record, 1}, data, /*log_change=*/false);
   }
 
   void SetProgress(SegmentId segment, const ReplicaProgress& progress) override {
@@ -208,7 +162,7 @@ class LoggedBlockStore final : public BlockStore {
   }
 
   void SetLayers(SegmentId segment, const LayerSet& layers) override {
-    if (layers != GetLayers(segment)) StartCollection(segment);
+    if (layers != GetLayers(segment)) collector_.StartCollection(segment);
     BeginRecord(record_, RecordType::kSetLayers, segment);
     AppendLayers(record_, layers);
     CommitRecord();
@@ -265,26 +219,10 @@ class LoggedBlockStore final : public BlockStore {
     if (log_.GetOpenBytes() >= options_.max_batch_bytes) log_.SealBatch();
   }
 
-  // Collection frees the records that no live layer sees, one slice of an index at a time.
-  void StartCollection(SegmentId segment) {
-    collection_cursors_[segment] = 0;
-    collection_timer_.StartIfIdle(kCollectionInterval, [this] { CollectSlice(); });
-  }
-
-  void CollectSlice() {
-    auto& [segment, first_block] = *collection_cursors_.begin();
-    const auto [blocks, has_hidden_record] = GetIndex(segment).FindHidden(
-        first_block, GetLayers(segment), options_.collection_slice_size);
-    if (has_hidden_record) {
-      MarkCovered("blockstore.hidden_records_collected");
-      BeginRecord(record_, RecordType::kEraseHidden, segment);
-      AppendValues(record_, blocks);
-      CommitRecord();
-    }
-    first_block = blocks.end;
-    if (first_block == kSegmentBlockLimit) collection_cursors_.erase(collection_cursors_.begin());
-    if (collection_cursors_.empty()) return;
-    collection_timer_.Start(kCollectionInterval, [this] { CollectSlice(); });
+  void EraseHidden(SegmentId segment, BlockRange blocks) {
+    BeginRecord(record_, RecordType::kEraseHidden, segment);
+    AppendValues(record_, blocks);
+    CommitRecord();
   }
 
   EventLoop& loop_;
@@ -297,8 +235,7 @@ class LoggedBlockStore final : public BlockStore {
   BlockReader reader_;
   SpaceManager space_;
   ByteVector record_;
-  std::map<SegmentId, uint64_t> collection_cursors_;  // The next block to examine.
-  Timer collection_timer_;
+  HiddenRecordCollector collector_;
 };
 
 }  // namespace

@@ -24,6 +24,10 @@ inline constexpr Location kSuperblockCount = 2;
 inline constexpr Location kCommitSlotCount = 4;
 inline constexpr Location kFirstLogLocation = kSuperblockCount + kCommitSlotCount;
 
+// The log bytes in one log block or commit block, and their offset within it.
+inline constexpr uint64_t kLogPayloadOffset = 128;
+inline constexpr uint64_t kLogPayloadSize = kBlockSize - kLogPayloadOffset;
+
 // Every later version keeps the first four fields and the checksum's definition.
 struct Superblock {
   uint64_t checksum = 0;  // Of the rest of the first 512-byte sector, which cannot tear.
@@ -35,6 +39,7 @@ struct Superblock {
   uint64_t log_block_count = 0;
 
   uint64_t GetFirstDataLocation() const { return kFirstLogLocation + log_block_count; }
+  uint64_t GetLogCapacity() const { return log_block_count * kLogPayloadSize; }
   // Seeds the metadata checksums, so that those of another store never match.
   uint64_t GetChecksumSeed() const { return uuid[0] ^ uuid[1]; }
   Location GetLogLocation(uint64_t log_block_index) const {
@@ -76,9 +81,6 @@ struct Commit {
   Location GetLocation() const { return kSuperblockCount + sequence % kCommitSlotCount; }
 };
 
-// The log bytes in one log block or commit block, and their offset within it.
-inline constexpr uint64_t kLogPayloadOffset = 128;
-inline constexpr uint64_t kLogPayloadSize = kBlockSize - kLogPayloadOffset;
 static_assert(sizeof(Commit) == kLogPayloadOffset);
 
 // Returns the checksum of the data of `block` in `segment`.

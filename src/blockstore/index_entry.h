@@ -1,7 +1,7 @@
 #pragma once
 
-#include "blockstore/block_store.h"
 #include "blockstore/device_format.h"
+#include "blockstore/store_types.h"
 
 namespace petal::blockstore {
 

@@ -12,6 +12,14 @@ uint64_t CountRecords(const IndexPage& page, const BlockMask& mask) {
 
 }  // namespace
 
+IndexEntry FindRecord(const BlockIndex& index, uint64_t block, Layer layer) {
+  IndexEntry found;
+  VisitRecords(index, {block, block + 1}, [&](uint64_t, Layer record_layer, IndexEntry entry) {
+    if (record_layer == layer) found = entry;
+  });
+  return found;
+}
+
 BlockStore::RangeEnd FindRangeEnd(const BlockIndex& index, BlockRange blocks,
                                   uint64_t max_record_count) {
   BlockStore::RangeEnd result = {.end = blocks.end};
@@ -40,26 +48,26 @@ std::vector<AllocatedExtent> GetExtents(const BlockIndex& index, const LayerSet&
   std::vector<AllocatedExtent> extents;
   // The head and the layers above it are live, but are not snapshots.
   const Layer snapshot_end = std::min(layer, live_layers.head);
-  index.VisitDistinctPages(blocks,
-                           [&](const IndexPage& page, uint64_t first_block, const BlockMask& mask) {
-                             BlockMask allocated;
-                             BlockMask shared;
-                             for (const PageLayer& page_layer : page.GetLayers()) {
-                               if (page_layer.layer > layer) break;
-                               allocated = (allocated - page_layer.tombstones) | page_layer.stored;
-                               shared = live_layers.HasLiveLayer(page_layer.layer, snapshot_end)
-                                            ? shared | page_layer.stored
-                                            : shared - page_layer.stored;
-                             }
-                             (allocated & mask).ForEach([&](uint32_t offset) {
-                               const uint64_t block = first_block + offset;
-                               if (extents.empty() || extents.back().blocks.end != block ||
-                                   extents.back().is_shared != shared.Contains(offset)) {
-                                 extents.push_back({{block, block}, shared.Contains(offset)});
-                               }
-                               ++extents.back().blocks.end;
-                             });
-                           });
+  const auto add_page = [&](const IndexPage& page, uint64_t first_block, const BlockMask& mask) {
+    BlockMask allocated;
+    BlockMask shared;
+    for (const PageLayer& page_layer : page.GetLayers()) {
+      if (page_layer.layer > layer) break;
+      allocated = (allocated - page_layer.tombstones) | page_layer.stored;
+      shared = live_layers.HasLiveLayer(page_layer.layer, snapshot_end)
+                   ? shared | page_layer.stored
+                   : shared - page_layer.stored;
+    }
+    (allocated & mask).ForEach([&](uint32_t offset) {
+      const uint64_t block = first_block + offset;
+      if (extents.empty() || extents.back().blocks.end != block ||
+          extents.back().is_shared != shared.Contains(offset)) {
+        extents.push_back({{block, block}, shared.Contains(offset)});
+      }
+      ++extents.back().blocks.end;
+    });
+  };
+  index.VisitDistinctPages(blocks, add_page);
   return extents;
 }
 

@@ -3,6 +3,7 @@
 // Read-only questions about a BlockIndex.
 
 #include "blockstore/block_index.h"
+#include "blockstore/block_store.h"
 
 namespace petal::blockstore {
 
@@ -20,6 +21,9 @@ void VisitRecords(const BlockIndex& index, BlockRange blocks, Function function)
     return true;
   });
 }
+
+// Returns the record of `block` in exactly `layer`; a tombstone if there is none.
+IndexEntry FindRecord(const BlockIndex& index, uint64_t block, Layer layer);
 
 // See the BlockStore methods of the same names.
 BlockStore::RangeEnd FindRangeEnd(const BlockIndex& index, BlockRange blocks,

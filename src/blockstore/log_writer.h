@@ -6,9 +6,9 @@
 #include <list>
 #include <optional>
 
-#include "blockstore/block_store.h"
 #include "blockstore/byte_codec.h"
 #include "blockstore/write_buffer.h"
+#include "runtime/device.h"
 
 namespace petal::blockstore {
 

@@ -7,15 +7,16 @@
 
 namespace petal::blockstore {
 
-SpaceManager::SpaceManager(RecoveredStore& store, LogWriter& log, const BlockReader& reader,
+SpaceManager::SpaceManager(const Superblock& superblock, const StoreState& state,
+                           BlockAllocator& allocator, LogWriter& log, const BlockReader& reader,
                            uint64_t max_pending_bytes)
-    : state_(store.state),
-      allocator_(store.allocator),
+    : state_(state),
+      allocator_(allocator),
       log_(log),
       reader_(reader),
       max_pending_bytes_(max_pending_bytes),
-      log_capacity_(GetLogCapacity(store.superblock)),
-      total_block_count_(store.superblock.block_count - store.superblock.GetFirstDataLocation()),
+      log_capacity_(superblock.GetLogCapacity()),
+      total_block_count_(superblock.block_count - superblock.GetFirstDataLocation()),
       capacity_block_count_(
           total_block_count_ -
           std::clamp<uint64_t>(total_block_count_ / 64, 64, 4 * BlockStore::kMaxTransferBlocks)) {}

@@ -3,7 +3,7 @@
 #include "blockstore/block_reader.h"
 #include "blockstore/free_queue.h"
 #include "blockstore/log_writer.h"
-#include "blockstore/recovery.h"
+#include "blockstore/store_state.h"
 
 namespace petal::blockstore {
 
@@ -14,12 +14,8 @@ namespace petal::blockstore {
 // at 1/4 and Zero at 1/3, which leaves room for the mutations that cannot fail.
 class SpaceManager {
  public:
-  SpaceManager(RecoveredStore& store, LogWriter& log, const BlockReader& reader,
-               uint64_t max_pending_bytes);
-
-  static uint64_t GetLogCapacity(const Superblock& superblock) {
-    return superblock.log_block_count * kLogPayloadSize;
-  }
+  SpaceManager(const Superblock& superblock, const StoreState& state, BlockAllocator& allocator,
+               LogWriter& log, const BlockReader& reader, uint64_t max_pending_bytes);
 
   StoreUsage GetUsage() const;
   // Where the open batch puts the entries that it removes from the index.

@@ -14,13 +14,8 @@ uint64_t GetReplicaImageSize(const Replica& replica) {
 
 // Moves an existing record with the checksum of the kDamaged `record` from `index` to `record`.
 void TakeMatchingEntry(BlockIndex& index, InstalledRecord& record) {
-  bool is_match = false;
-  VisitRecords(index, {record.block, uint64_t{record.block} + 1},
-               [&](uint64_t, Layer layer, IndexEntry entry) {
-                 is_match |= layer == record.layer && entry.HasData() &&
-                             entry.checksum == record.entry.checksum;
-               });
-  if (!is_match) return;
+  const IndexEntry entry = FindRecord(index, record.block, record.layer);
+  if (!entry.HasData() || entry.checksum != record.entry.checksum) return;
   MarkCovered("blockstore.damaged_record_keeps_data");
   record.entry = index.Put(record.block, record.layer, record.entry);
 }

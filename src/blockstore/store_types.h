@@ -1,0 +1,64 @@
+#pragma once
+
+// The values that a BlockStore takes and returns.
+
+#include <cstdint>
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "protocol/replica_progress.h"
+
+namespace petal {
+
+enum class RecordKind : uint8_t {
+  kData = 0,
+  kZero = 1,     // A tombstone: reads as zeros and hides lower layers.
+  kDamaged = 2,  // Data that cannot be read back: reads fail.
+};
+
+// The content of one block in one layer, as it is copied between replicas.
+struct BlockRecord {
+  uint64_t block = 0;
+  Layer layer = 0;
+  RecordKind kind = RecordKind::kData;
+  // For kData and kDamaged. It depends on the segment, the block and the data, not on the store.
+  uint32_t checksum = 0;
+};
+
+// Records ascending by (block, layer), and kBlockSize bytes for each kData record in that order.
+struct RecordSet {
+  std::vector<BlockRecord> records;
+  std::string data;
+};
+
+// The layers [begin, end).
+struct LayerRange {
+  Layer begin = 0;
+  Layer end = std::numeric_limits<Layer>::max();
+};
+
+// Consecutive blocks that read as data, not as a hole, in some layer.
+struct AllocatedExtent {
+  BlockRange blocks;
+  // A live snapshot below that layer sees the data too, so overwriting it frees nothing.
+  bool is_shared = false;
+};
+
+// Identifies an owner's write.
+struct WriteStamp {
+  Version version;
+  Version acknowledged;
+  Layer layer = 0;
+};
+
+struct StoreUsage {
+  uint64_t capacity_bytes = 0;  // Space for block data.
+  uint64_t used_bytes = 0;
+  // Space for the index and the change logs (33 bytes a change). At its capacity, Write and Install
+  // fail as on a full device, so raise the replicas' horizons well before.
+  uint64_t metadata_capacity_bytes = 0;
+  uint64_t metadata_used_bytes = 0;
+};
+
+}  // namespace petal
