@@ -34,7 +34,12 @@ class NbdServer::Connection final : public StreamHandler {
 
   bool HasEnteredTransmission() const { return transmission_.has_value(); }
   bool IsFinished() const { return !stream_ && (!transmission_ || transmission_->IsIdle()); }
-  bool IsPeerClosed() const { return stream_ && stream_->IsPeerClosed(); }
+
+  // After NBD_CMD_DISC, a client may have closed only its sending side, and is owed its replies.
+  bool IsClosedWithoutDisconnect() const {
+    return stream_ && !(transmission_ && transmission_->IsDisconnecting()) &&
+           stream_->IsPeerClosed();
+  }
 
   bool IsRejected() const {
     const Identity* client = stream_ ? stream_->GetPeerIdentity() : nullptr;
@@ -195,7 +200,7 @@ bool NbdServer::AdmitToDisk(const std::string& disk_name) {
   for (Connection* connection : entry->second.connections) {
     // A client that reconnects replays its unanswered requests and continues. Requests still in the
     // old socket would then overwrite newer data.
-    if (connection->IsPeerClosed()) {
+    if (connection->IsClosedWithoutDisconnect()) {
       MarkCovered("nbd.closed_connection_fenced");
       connection->Close();
     }

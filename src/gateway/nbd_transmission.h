@@ -36,6 +36,8 @@ class NbdTransmission {
   void ReleaseDisk() { disk_.reset(); }
 
   bool IsIdle() const { return operation_count_ == 0; }
+  // Whether NBD_CMD_DISC has been read, so that every request has been submitted.
+  bool IsDisconnecting() const { return is_disconnecting_; }
 
  private:
   enum class Step { kProgress, kNeedsInput, kBlocked, kFatal };

@@ -6,7 +6,7 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 
 from local_cluster import GIB, KIB, MIB, REPOSITORY, run_checked, wait_until
-from nbd_io import connect_nbd, has_pattern, write_pattern
+from nbd_io import connect_nbd, has_pattern, open_nbd, send_read, write_pattern
 
 
 def test_ext4_image_comes_out_identical(cluster, tmp_path):
@@ -75,3 +75,16 @@ def test_gateway_serves_hundreds_of_disks(cluster):
     for seed, uri in enumerate(uris):
         assert has_pattern(uri, seed, offset=seed * 256 * KIB, length=8 * KIB), uri
     assert sorted(disk["name"] for disk in cluster.run_json("disk", "list")) == sorted(names)
+
+
+def test_requests_before_a_disconnect_are_answered_while_another_client_connects(cluster):
+    cluster.run("disk", "create", "disk", "--size", "8M")
+    cluster.run("disk", "limit", "disk", "--bandwidth", "64K")
+    uri = cluster.attach_disk("disk")
+    handle = open_nbd(uri)
+    requests = [send_read(handle, 0, 2 * MIB) for _ in range(2)]
+    # libnbd shuts down its sending side after NBD_CMD_DISC, and keeps reading replies.
+    handle.aio_disconnect()
+    run_checked("nbdinfo", "--size", uri)
+    cluster.run("disk", "limit", "disk", "--clear")
+    assert all(request.wait_for_reply() for request in requests)
