@@ -208,6 +208,8 @@ StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::st
   if (size < 0 || (!is_in_memory && fcntl(file.Get(), F_SETFL, O_DIRECT) != 0)) {
     return MakeFileError("open", path, errno);
   }
+  // Otherwise reads make the next flush write the inode. Only the file's owner may set it.
+  if (is_regular) fcntl(file.Get(), F_SETFL, fcntl(file.Get(), F_GETFL) | O_NOATIME);
   return std::make_unique<UringDevice>(loop.GetRing(), path, std::move(file),
                                        size / kBlockSize * kBlockSize, is_in_memory);
 }
