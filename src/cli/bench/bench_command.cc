@@ -17,6 +17,7 @@ constexpr uint32_t kOpenLoopDepth = 128;
 struct BenchArguments {
   bench::BenchOptions options = {.target = {.client_count = 0}, .depth = 0};
   std::string size_mix = "4K";
+  std::vector<double> rates = {0};
   double start_at_seconds = 0;
 };
 
@@ -73,8 +74,11 @@ void AddWorkloadOptions(CLI::App& command, BenchArguments& arguments) {
 
 void AddRunOptions(CLI::App& command, BenchArguments& arguments) {
   bench::BenchOptions& options = arguments.options;
-  command.add_option("--rate", options.rate,
-                     "Open loop at this many requests per second (default: closed loop)");
+  command
+      .add_option("--rate", arguments.rates,
+                  "Open loop at this many requests per second (default: closed loop); several "
+                  "rates are equal steps of --duration")
+      ->delimiter(',');
   command
       .add_option("--depth", options.depth,
                   "Requests in flight per disk (default: 32, or at most 128 with --rate)")
@@ -99,6 +103,7 @@ StatusOr<bench::BenchOptions> ResolveOptions(const BenchArguments& arguments,
   bench::BenchOptions options = arguments.options;
   bench::TargetOptions& target = options.target;
   PETAL_ASSIGN_OR_RETURN(options.workload.sizes, bench::ParseSizeMix(arguments.size_mix));
+  options.SetRates(arguments.rates);
   options.timeout = global.timeout;
   if (options.depth == 0) {
     options.depth = options.rate > 0 ? kOpenLoopDepth : bench::BenchOptions().depth;

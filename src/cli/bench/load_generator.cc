@@ -6,15 +6,6 @@
 #include <cmath>
 
 namespace petal::bench {
-namespace {
-
-template <typename T>
-T& GetOrAppend(std::vector<T>& elements, size_t index) {
-  if (index >= elements.size()) elements.resize(index + 1);
-  return elements[index];
-}
-
-}  // namespace
 
 LoadGenerator::LoadGenerator(EventLoop& loop, const BenchOptions& options,
                              const std::vector<uint32_t>& run_indices, VerifiedIo& io,
@@ -30,7 +21,7 @@ LoadGenerator::LoadGenerator(EventLoop& loop, const BenchOptions& options,
   for (const uint32_t run_index : run_indices) {
     const double share = GetLoadShare(options, run_index);
     shares.push_back(share);
-    rate_ += share * options.rate;
+    load_share_ += share;
     const double relative_depth = options.rate > 0 ? 1 : share * options.target.disk_count;
     disks_.push_back({Workload(options.workload, HashWords(options.seed, run_index)),
                       std::max<uint32_t>(1, std::lround(relative_depth * options.depth))});
@@ -41,7 +32,8 @@ LoadGenerator::LoadGenerator(EventLoop& loop, const BenchOptions& options,
 void LoadGenerator::Start() {
   last_answer_time_ = loop_.GetTime();
   if (options_.rate > 0) {
-    next_due_time_ = schedule_.warmup_start + DrawArrivalGap();
+    next_due_time_ = schedule_.warmup_start;
+    AdvanceDueTime();
     AdmitDueRequests();
     return;
   }
@@ -50,16 +42,14 @@ void LoadGenerator::Start() {
   }
 }
 
-Duration LoadGenerator::DrawArrivalGap() {
-  constexpr double kMaxGapSeconds = 1e9;
-  const double seconds = std::exponential_distribution<>(rate_)(random_);
-  return std::chrono::round<Duration>(
-      std::chrono::duration<double>(std::min(seconds, kMaxGapSeconds)));
+void LoadGenerator::AdvanceDueTime() {
+  const double rate = GetOfferedRate(options_, next_due_time_ - schedule_.start);
+  next_due_time_ += DrawArrivalGap(load_share_ * rate, random_);
 }
 
 void LoadGenerator::AdmitDueRequests() {
   const Time now = loop_.GetTime();
-  for (; next_due_time_ < schedule_.end; next_due_time_ += DrawArrivalGap()) {
+  for (; next_due_time_ < schedule_.end; AdvanceDueTime()) {
     if (next_due_time_ > now) {
       arrival_timer_.Start(next_due_time_ - now, [this] { AdmitDueRequests(); });
       return;
@@ -96,7 +86,10 @@ void LoadGenerator::SendRequest(size_t disk_index, Time due_time) {
 void LoadGenerator::HandleAnswer(const VerifiedIo::Request& request, bool succeeded) {
   last_answer_time_ = loop_.GetTime();
   RecordLatency(request);
-  if (succeeded) RecordCompletion(request.operation);
+  if (succeeded) {
+    measurements_.RecordCompletion(request.operation.is_read, request.operation.length,
+                                   last_answer_time_, options_.interval);
+  }
 
   DiskLoad& disk = disks_[request.disk_index];
   --disk.in_flight_count;
@@ -119,30 +112,11 @@ void LoadGenerator::RecordLatency(const VerifiedIo::Request& request) {
   }
   if (!schedule_.IsMeasured(request.due_time)) return;
 
-  const bool is_read = request.operation.is_read;
-  measurements_.total.GetTraffic(is_read).latency.Record(latency);
+  measurements_.RecordLatency(request.operation.is_read, request.due_time, now, options_.interval);
   disk.latency.Record(latency);
-  if (options_.interval > 0s) {
-    const size_t index = schedule_.GetPeriodIndex(request.due_time, options_.interval);
-    GetOrAppend(measurements_.timeline, index).GetTraffic(is_read).latency.Record(latency);
-  }
   if (options_.window > 0s) {
     const size_t index = schedule_.GetPeriodIndex(request.due_time, options_.window);
     GetOrAppend(disk.windows, index).Record(latency);
-  }
-}
-
-void LoadGenerator::RecordCompletion(const Operation& operation) {
-  if (!schedule_.IsMeasured(last_answer_time_)) return;
-  const auto add_to_period = [&](Period& period) {
-    Traffic& traffic = period.GetTraffic(operation.is_read);
-    ++traffic.completed_count;
-    traffic.completed_bytes += operation.length;
-  };
-  add_to_period(measurements_.total);
-  if (options_.interval > 0s) {
-    const size_t index = schedule_.GetPeriodIndex(last_answer_time_, options_.interval);
-    add_to_period(GetOrAppend(measurements_.timeline, index));
   }
 }
 

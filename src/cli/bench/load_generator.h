@@ -41,13 +41,12 @@ class LoadGenerator {
     std::deque<Time> backlog;
   };
 
-  Duration DrawArrivalGap();
+  void AdvanceDueTime();
   void AdmitDueRequests();
   void AdmitRequest(size_t disk_index, Time due_time);
   void SendRequest(size_t disk_index, Time due_time);
   void HandleAnswer(const VerifiedIo::Request& request, bool succeeded);
   void RecordLatency(const VerifiedIo::Request& request);
-  void RecordCompletion(const Operation& operation);
 
   EventLoop& loop_;
   const BenchOptions& options_;
@@ -59,7 +58,8 @@ class LoadGenerator {
 
   // The open loop's arrivals.
   Random random_;
-  double rate_ = 0;
+  // This thread's fraction of the offered rate.
+  double load_share_ = 0;
   std::discrete_distribution<size_t> disk_distribution_;
   Time next_due_time_;
   Timer arrival_timer_;

@@ -37,6 +37,27 @@ void Failures::Merge(const Failures& other) {
   for (const std::string& message : other.messages) AddMessage(message);
 }
 
+void Measurements::RecordLatency(bool is_read, Time due_time, Time answer_time, Duration interval) {
+  if (!schedule.IsMeasured(due_time)) return;
+  total.GetTraffic(is_read).latency.Record(answer_time - due_time);
+  if (interval == 0s) return;
+  Period& period = GetOrAppend(timeline, schedule.GetPeriodIndex(due_time, interval));
+  period.GetTraffic(is_read).latency.Record(answer_time - due_time);
+}
+
+void Measurements::RecordCompletion(bool is_read, uint64_t byte_count, Time answer_time,
+                                    Duration interval) {
+  if (!schedule.IsMeasured(answer_time)) return;
+  const auto add_to_period = [&](Period& period) {
+    Traffic& traffic = period.GetTraffic(is_read);
+    ++traffic.completed_count;
+    traffic.completed_bytes += byte_count;
+  };
+  add_to_period(total);
+  if (interval == 0s) return;
+  add_to_period(GetOrAppend(timeline, schedule.GetPeriodIndex(answer_time, interval)));
+}
+
 void Measurements::Merge(Measurements other) {
   if (other.schedule.end > schedule.end) schedule = other.schedule;
   total.Merge(other.total);

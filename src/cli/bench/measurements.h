@@ -10,6 +10,12 @@
 
 namespace petal::bench {
 
+template <typename T>
+T& GetOrAppend(std::vector<T>& elements, size_t index) {
+  if (index >= elements.size()) elements.resize(index + 1);
+  return elements[index];
+}
+
 // The times of a run, which all of its threads share.
 struct Schedule {
   Time warmup_start;
@@ -99,6 +105,10 @@ struct Measurements {
   uint64_t read_back_bytes = 0;
   Failures failures;
 
+  // These update `total` and, unless `interval` is 0, `timeline`. They ignore a `due_time` and an
+  // `answer_time`, respectively, outside the measured period.
+  void RecordLatency(bool is_read, Time due_time, Time answer_time, Duration interval);
+  void RecordCompletion(bool is_read, uint64_t byte_count, Time answer_time, Duration interval);
   void Merge(Measurements other);
 };
 

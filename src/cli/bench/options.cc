@@ -59,6 +59,10 @@ Status ValidateOptions(const BenchOptions& options) {
       {options.hot_share == 0 || (options.hot_share >= 0.1 && options.hot_share < 1),
        "--hot-share must be at least 0.1 and below 1"},
       {options.rate >= 0 && options.rate <= 1e8, "--rate must be between 0 and 100000000"},
+      {std::ranges::all_of(
+           options.later_rates,
+           [&](double rate) { return options.rate > 0 && rate > 0 && rate <= 1e8; }),
+       "each of several --rate values must be above 0 and at most 100000000"},
       {options.thread_count <= target.disk_count, "--threads must not exceed the number of disks"},
       {options.thread_count <= target.client_count && target.client_count <= target.disk_count,
        "--clients must be between --threads and --disks"},
@@ -88,6 +92,13 @@ StatusOr<std::vector<WeightedSize>> ParseSizeMix(const std::string& text) {
     }
   }
   return sizes;
+}
+
+double GetOfferedRate(const BenchOptions& options, Duration elapsed) {
+  const auto later_count = static_cast<double>(options.later_rates.size());
+  const double step = (later_count + 1) * ToSeconds(elapsed) / ToSeconds(options.duration);
+  const auto step_index = static_cast<size_t>(std::clamp(step, 0.0, later_count));
+  return step_index == 0 ? options.rate : options.later_rates[step_index - 1];
 }
 
 double GetLoadShare(const BenchOptions& options, uint32_t disk_index) {

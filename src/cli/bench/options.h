@@ -56,6 +56,8 @@ struct BenchOptions {
 
   // Poisson arrivals per second over all disks; 0 selects a closed loop.
   double rate = 0;
+  // The measured period has equal steps: one at `rate`, and then one at each of these.
+  std::vector<double> later_rates;
   // Requests in flight per disk: the mean in a closed loop, the limit in an open loop.
   uint32_t depth = 32;
   // The most due requests per disk that wait for `depth`. Further ones are counted as dropped.
@@ -74,6 +76,12 @@ struct BenchOptions {
   // The resolutions of the timeline and of the per-disk histograms; 0 records none.
   Duration interval{};
   Duration window{};
+
+  // Sets `rate` and `later_rates`. `rates` must not be empty.
+  void SetRates(const std::vector<double>& rates) {
+    rate = rates.front();
+    later_rates.assign(rates.begin() + 1, rates.end());
+  }
 };
 
 // Checks the constraints between options. The message names the command-line flags.
@@ -81,6 +89,9 @@ Status ValidateOptions(const BenchOptions& options);
 
 // Parses "SIZE[:WEIGHT],...", such as "4K:80,64K:20".
 StatusOr<std::vector<WeightedSize>> ParseSizeMix(const std::string& text);
+
+// Returns the arrivals per second at `elapsed` after the start of the measured period.
+double GetOfferedRate(const BenchOptions& options, Duration elapsed);
 
 // Returns the fraction of the load that goes to one disk. The first disks are the busy ones.
 double GetLoadShare(const BenchOptions& options, uint32_t disk_index);

@@ -1,7 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
+#include <random>
+
+#include "base/units.h"
 
 namespace petal::bench {
 
@@ -36,5 +40,13 @@ class Random {
  private:
   uint64_t state_;
 };
+
+// Returns the time between two Poisson arrivals at `rate` per second.
+inline Duration DrawArrivalGap(double rate, Random& random) {
+  constexpr double kMaxGapSeconds = 1e9;
+  const double seconds = std::exponential_distribution<>(rate)(random);
+  return std::chrono::round<Duration>(
+      std::chrono::duration<double>(std::min(seconds, kMaxGapSeconds)));
+}
 
 }  // namespace petal::bench

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 namespace petal::bench {
 namespace {
@@ -148,8 +149,10 @@ Json BuildReport(const BenchOptions& options, const Measurements& measurements) 
   const Schedule& schedule = measurements.schedule;
   const Failures& failures = measurements.failures;
   const Stall& stall = measurements.longest_stall;
+  const double rate_sum =
+      std::accumulate(options.later_rates.begin(), options.later_rates.end(), options.rate);
   Json report = {{"ok", failures.messages.empty()},
-                 {"offered_iops", options.rate},
+                 {"offered_iops", rate_sum / static_cast<double>(options.later_rates.size() + 1)},
                  {"depth", options.depth},
                  {"seed", options.seed}};
   report.update(DescribePeriod(measurements.total, schedule.ToUnixTime(schedule.start),

@@ -133,6 +133,16 @@ TEST_F(BenchWorkerTest, OpenLoopHoldsItsRateAndSkew) {
   EXPECT_THAT(FormatReport(report), HasSubstr("10 disks, open loop at 5000 IOPS, 2.0 s"));
 }
 
+TEST_F(BenchWorkerTest, OpenLoopStepsThroughItsRates) {
+  options_.SetRates({2000, 8000});
+  options_.interval = 1s;
+  const auto report = RunBenchmark();
+  EXPECT_THAT(messages_, IsEmpty());
+  EXPECT_EQ(report["offered_iops"], 5000);
+  EXPECT_NEAR(report["timeline"][0]["total"]["iops"], 2000, 150);
+  EXPECT_NEAR(report["timeline"][1]["total"]["iops"], 8000, 300);
+}
+
 TEST_F(BenchWorkerTest, ClosedLoopVerifiesOverlappingMisalignedRequests) {
   options_.rate = 0;
   options_.depth = 3;
