@@ -5,8 +5,10 @@ import time
 from pathlib import Path
 from typing import Callable
 
-from fleet import figures, layout, processes
+from fleet import control, figures, layout, monitor, processes
 from harness.errors import exit_on_error
+
+_RATE_HELP = "over all hosts; several, separated by commas, are equal steps of the duration"
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -44,9 +46,25 @@ def create_parser() -> argparse.ArgumentParser:
                          "nodes, groups, racks or `leader`, separated by commas")
 
     command = add_command("load", processes.start_load)
-    for total in ("--disks", "--clients", "--rate"):
+    command.add_argument("--rate", required=True, help=_RATE_HELP)
+    for total in ("--disks", "--clients"):
         command.add_argument(total, type=int, required=True, help="over all hosts")
     command.add_argument("--bench-arguments", default="", help="further `petal bench` options")
+
+    command = add_command("echo", control.run_echo)
+    command.add_argument("--tcp-echo", default="tcp_echo", help="the binary")
+    command.add_argument("--rate", required=True, help=_RATE_HELP)
+    command.add_argument("--connections", type=int, required=True, help="over all hosts")
+    command.add_argument("--seconds", type=int, required=True)
+
+    command = add_command("monitor", monitor.record_host)
+    command.add_argument("output", type=Path, help="a file of JSON lines, one per second")
+    command.add_argument("--seconds", type=int, required=True)
+
+    command = add_command("hosts", monitor.print_hosts)
+    command.add_argument("records", type=Path, nargs="+", help="outputs of `monitor`")
+    command.add_argument("--phase", type=figures.parse_phase, action="append", required=True,
+                         metavar="NAME:START_SECONDS:END_SECONDS")
 
     command = add_command("usage", processes.print_usage)
     command.add_argument("--seconds", type=float, default=5)

@@ -4,7 +4,6 @@ import argparse
 import contextlib
 import json
 import os
-import resource
 import signal
 import subprocess
 import time
@@ -54,7 +53,7 @@ class Host:
                 return pid
         return None
 
-    def start_process(self, node: Node, arguments: list[str], output_extension: str) -> None:
+    def start_petal(self, node: Node, arguments: list[str], output_extension: str) -> None:
         if self.find_pid(node) is not None:
             return
         with (self.get_path(node, "log").open("a") as log,
@@ -66,7 +65,7 @@ class Host:
     def apply_action(self, node: Node, action: str) -> None:
         if action == "start":
             config = self.options.directory / f"{node.name}.toml"
-            self.start_process(node, [node.get_role(), "--node-config", str(config)], "log")
+            self.start_petal(node, [node.get_role(), "--node-config", str(config)], "log")
         elif (pid := self.find_pid(node)) is not None:
             os.kill(pid, SIGNALS[action])
 
@@ -95,11 +94,14 @@ def run_steps(options: argparse.Namespace) -> None:
             host.apply_action(node, step.action)
 
 
+def divide_rates(rates: str, process_count: int) -> str:
+    """Returns one process's share of comma-separated rates."""
+    return ",".join(str(float(rate) / process_count) for rate in rates.split(","))
+
+
 def start_load(options: argparse.Namespace) -> None:
     """Starts this host's `petal bench` processes, each with an equal share of the totals."""
     host = Host(options)
-    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     generators = [node for node in host.all_nodes if node.group == "load"]
     for index, node in enumerate(generators):
         if node not in host.nodes:
@@ -107,10 +109,11 @@ def start_load(options: argparse.Namespace) -> None:
         disk_count, client_count = (len(range(index, total, len(generators)))
                                     for total in (options.disks, options.clients))
         host.get_path(node, "report").unlink(missing_ok=True)
-        host.start_process(node, [
+        host.start_petal(node, [
             "bench", "--json", "--interval=1s", f"--name={node.name}", f"--seed={index + 1}",
             f"--disks={disk_count}", f"--clients={client_count}",
-            f"--rate={options.rate / len(generators)}", *options.bench_arguments.split()], "report")
+            f"--rate={divide_rates(options.rate, len(generators))}",
+            *options.bench_arguments.split()], "report")
 
 
 def count_sockets(pid: int) -> int:
