@@ -33,8 +33,11 @@ struct Request {
   std::vector<uint8_t> edge_blocks;
   // The tenure in which edge_blocks was read.
   uint64_t tenure = 0;
-  // Later writes within the same block, whose data this one carries and whose result it decides.
-  std::vector<Request*> merged_writes;
+  // Later requests within the same block, which this write carries out. They finish directly after
+  // it, so no snapshot's cut falls between them.
+  std::vector<Request*> merged_requests;
+  // Its share of ClientContext::GetPendingWriteBytes.
+  uint64_t issued_byte_count = 0;
   bool is_merged = false;
 
   bool IsWrite() const { return kind == Kind::kWrite || kind == Kind::kZero; }

@@ -70,7 +70,11 @@ void RequestPipeline::FinishPart(Request& request, const Status& status, Step ne
 }
 
 void RequestPipeline::Finish(Request& request) {
-  for (Request* merged : request.merged_writes) merged->status = request.status;
+  for (Request* merged : request.merged_requests) {
+    if (merged->IsWrite()) merged->status = request.status;
+    // The data of a failed write may not be stored, so a read has to ask a replica.
+    merged->is_merged = merged->IsWrite() || request.status.ok();
+  }
   if (request.IsWrite() || request.layer == kTopLayer) lock_.Release(request, ready_);
   if (request.status.ok()) {
     StatusCallback on_done = std::move(request.on_done);
@@ -159,8 +163,7 @@ void RequestPipeline::MergeEdges(Request& request) {
   IssueWrite(request);
 }
 
-// A log that appends sectors would otherwise need a read and a commit for each of them in turn. The
-// merged writes finish directly after `request`, so no snapshot's cut falls between them.
+// A log that appends sectors would otherwise need a read and a commit for each of them in turn.
 void RequestPipeline::MergeWaitingWrites(Request& request) {
   const BlockRange blocks = request.GetBlocks();
   if (request.kind != Request::Kind::kWrite || blocks.GetCount() != 1) return;
@@ -173,7 +176,7 @@ void RequestPipeline::MergeWaitingWrites(Request& request) {
     MarkCovered("client.merge_writes");
     ApplyToBlock(waiter, blocks.begin, MutableByteSpan(request.edge_blocks).first(kBlockSize));
     waiter.is_merged = true;
-    request.merged_writes.push_back(&waiter);
+    request.merged_requests.push_back(&waiter);
     return true;
   });
 }
@@ -181,7 +184,8 @@ void RequestPipeline::MergeWaitingWrites(Request& request) {
 void RequestPipeline::IssueWrite(Request& request) {
   request.layer = head_layer_;
   ++head_write_count_;
-  context_.GetPendingWriteBytes() += request.write_data.size();
+  request.issued_byte_count = request.write_data.size();
+  context_.GetPendingWriteBytes() += request.issued_byte_count;
   const bool is_zero = request.kind == Request::Kind::kZero;
   ForEachEdge(request, [&](uint64_t disk_block, ByteSpan data) {
     const bool is_hole =
@@ -194,6 +198,34 @@ void RequestPipeline::IssueWrite(Request& request) {
   const Overlap part = GetOverlap(request, whole);
   IssueBlocks(request, whole,
               is_zero ? ByteSpan() : request.write_data.subspan(part.request_offset, part.length));
+  if (!is_zero && request.length == kBlockSize) PipelineWaitingRequests(request);
+}
+
+// Requests for one block would otherwise take a round trip each, and if they arrived faster, their
+// queue would grow until it stalled the disk. Replicas apply a segment's writes in order, so the
+// waiting writes are sent at once, and a read between them gets the data of the preceding one.
+void RequestPipeline::PipelineWaitingRequests(Request& request) {
+  const BlockRange blocks = request.GetBlocks();
+  ByteSpan content = request.write_data;
+  lock_.VisitWaiters(request, [&](Request& waiter) {
+    if (waiter.GetBlocks() != blocks) return false;
+    if (waiter.kind == Request::Kind::kRead) {
+      MarkCovered("client.forward_to_read");
+      std::memcpy(waiter.read_buffer.data(), &content[waiter.offset % kBlockSize], waiter.length);
+    } else if (waiter.kind == Request::Kind::kWrite && waiter.length == kBlockSize &&
+               !space_checker_.NeedsCheck(waiter)) {
+      MarkCovered("client.pipeline_writes");
+      content = waiter.write_data;
+      request.issued_byte_count += kBlockSize;
+      context_.GetPendingWriteBytes() += kBlockSize;
+      IssueBlocks(request, blocks, content);
+    } else {
+      return false;
+    }
+    waiter.is_merged = true;
+    request.merged_requests.push_back(&waiter);
+    return true;
+  });
 }
 
 void RequestPipeline::IssueBlocks(Request& request, BlockRange blocks, ByteSpan data) {
@@ -215,7 +247,7 @@ void RequestPipeline::IssueBlocks(Request& request, BlockRange blocks, ByteSpan 
 }
 
 void RequestPipeline::FinishWrite(Request& request) {
-  context_.GetPendingWriteBytes() -= request.write_data.size();
+  context_.GetPendingWriteBytes() -= request.issued_byte_count;
   if (request.layer == head_layer_) {
     --head_write_count_;
     if (IsCutComplete()) return Finish(request);

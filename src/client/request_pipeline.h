@@ -55,6 +55,7 @@ class RequestPipeline {
   void MergeEdges(Request& request);
   void MergeWaitingWrites(Request& request);
   void IssueWrite(Request& request);
+  void PipelineWaitingRequests(Request& request);
   void IssueBlocks(Request& request, BlockRange blocks, ByteSpan data);
   void FinishWrite(Request& request);
   void FinishHeldWrites();
