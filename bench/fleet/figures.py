@@ -2,10 +2,15 @@
 
 import argparse
 import json
-from typing import NamedTuple
+import statistics
+from collections import defaultdict
+from typing import Any, NamedTuple
 
 from harness.errors import BenchmarkError
-from harness.reports import Histogram, Report, get_worst_disk_p99_us, merge_timelines
+from harness.reports import Histogram, Report, merge_timelines
+
+# The (start, end) Unix times of each part of a phase.
+Ranges = list[tuple[float, float]]
 
 
 class Phase(NamedTuple):
@@ -19,44 +24,67 @@ def parse_phase(text: str) -> Phase:
     return Phase(name, float(start_s), float(end_s))
 
 
+def get_phase_ranges(options: argparse.Namespace) -> dict[str, Ranges]:
+    """Several --phase options with one name make one phase."""
+    ranges: dict[str, Ranges] = defaultdict(list)
+    for phase in options.phase:
+        ranges[phase.name].append((options.start_at + phase.start_s,
+                                   options.start_at + phase.end_s))
+    return ranges
+
+
+def is_in_ranges(unix_s: float, ranges: Ranges) -> bool:
+    return any(start <= unix_s < end for start, end in ranges)
+
+
+def select_periods(periods: list[dict[str, Any]], ranges: Ranges) -> list[dict[str, Any]]:
+    return [period for period in periods
+            if is_in_ranges((period["start_unix_s"] + period["end_unix_s"]) / 2, ranges)]
+
+
+def get_disk_p99_us(disk: dict[str, Any], ranges: Ranges) -> float:
+    histogram = Histogram()
+    for window in select_periods(disk["windows"], ranges):
+        histogram.merge(window["histogram"])
+    return histogram.get_percentile_us(0.99)
+
+
 def summarize_reports(options: argparse.Namespace) -> None:
     """Replaces each report's per-disk windows, most of its size, by one p99 per phase."""
     for path in options.reports:
         report = json.loads(path.read_text())
-        report["phases"] = {}
-        for phase in options.phase:
-            start, end = options.start_at + phase.start_s, options.start_at + phase.end_s
-            has_windows = any(disk.get("windows") for disk in report["disks"])
-            report["phases"][phase.name] = {
-                "start_unix_s": start, "end_unix_s": end,
-                "worst_disk_p99_us": has_windows and get_worst_disk_p99_us([report], start, end)}
-        del report["disks"]
+        disks = report.pop("disks")
+        report["phases"] = {
+            name: {"ranges": ranges,
+                   "disk_p99s_us": [get_disk_p99_us(disk, ranges) for disk in disks]}
+            for name, ranges in get_phase_ranges(options).items()}
         (options.output_directory / f"{path.stem}.summary").write_text(json.dumps(report))
 
 
 def format_phase(summaries: list[Report], name: str) -> str:
-    start, end = (summaries[0]["phases"][name][key] for key in ("start_unix_s", "end_unix_s"))
+    ranges = summaries[0]["phases"][name]["ranges"]
     reads, writes = Histogram(), Histogram()
     completed_count = 0
     for summary in summaries:
-        for period in summary["timeline"]:
-            if start <= (period["start_unix_s"] + period["end_unix_s"]) / 2 < end:
-                completed_count += period["total"]["completed"]
-                reads.merge(period["read"]["histogram"])
-                writes.merge(period["write"]["histogram"])
+        for period in select_periods(summary["timeline"], ranges):
+            completed_count += period["total"]["completed"]
+            reads.merge(period["read"]["histogram"])
+            writes.merge(period["write"]["histogram"])
+    disk_p99s_us = [value for summary in summaries
+                    for value in summary["phases"][name]["disk_p99s_us"]] or [0]
     latencies_us = [histogram.get_percentile_us(fraction)
                     for histogram in (reads, writes) for fraction in (0.5, 0.99)]
-    latencies_us += [max(summary["phases"][name]["worst_disk_p99_us"] for summary in summaries),
+    latencies_us += [statistics.median(disk_p99s_us), max(disk_p99s_us),
                      max(reads.max_ns, writes.max_ns) / 1000]
-    return (f"| {name} | {completed_count / (end - start):,.0f} | "
+    return (f"| {name} | {completed_count / sum(end - start for start, end in ranges):,.0f} | "
             + " | ".join(f"{value / 1000:,.1f}" if value else "" for value in latencies_us) + " |")
 
 
 def print_figures(options: argparse.Namespace) -> None:
     """Prints each phase's rate and latencies in ms. Fails if any report has an error."""
     summaries = [json.loads(path.read_text()) for path in options.summaries]
-    print("| phase | IOPS | read p50 | read p99 | write p50 | write p99 | worst disk's p99 "
-          "| longest |\n" + "|---" * 8 + "|")
+    print("| phase | IOPS | read p50 | read p99 | write p50 | write p99 | median disk's p99 "
+          "| worst disk's p99 | longest |\n" + "|---" * 9 + "|")
     for name in summaries[0]["phases"]:
         print(format_phase(summaries, name))
     print(f"{len(summaries)} reports;", ", ".join(
@@ -68,7 +96,7 @@ def print_figures(options: argparse.Namespace) -> None:
     if options.plot:
         # Only the machine that draws needs matplotlib.
         from harness.plot import draw_timeline
-        events = {name: phase["start_unix_s"] for name, phase in summaries[0]["phases"].items()
+        events = {name: phase["ranges"][0][0] for name, phase in summaries[0]["phases"].items()
                   if name in options.mark}
         draw_timeline(options.plot, options.title, merge_timelines(summaries, 1), {}, events)
     if failed := [summary for summary in summaries if not summary["ok"]]:

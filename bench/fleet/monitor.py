@@ -13,6 +13,7 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
+from fleet.figures import get_phase_ranges, is_in_ranges
 from fleet.processes import Host
 from harness.host import get_cpu_seconds, sleep_until
 
@@ -105,10 +106,10 @@ def print_hosts(options: argparse.Namespace) -> None:
     print("| phase | group | busy cores | petal cores | stolen cores | TCP segments/s "
           "| retransmissions/s | UDP drops/s | longest stall (ms) | flush p50 (ms) "
           "| flush p99 (ms) |\n" + "|---" * 11 + "|")
-    for phase in options.phase:
+    for name, ranges in get_phase_ranges(options).items():
         groups: dict[str, dict[str, list[dict[str, Any]]]] = defaultdict(lambda: defaultdict(list))
         for sample in samples:
-            if phase.start_s <= sample["unix_s"] - options.start_at < phase.end_s:
+            if is_in_ranges(sample["unix_s"], ranges):
                 groups[sample["group"]][sample["host"]].append(sample)
         for group, hosts in sorted(groups.items()):
-            print(f"| {phase.name} | {group} | {format_group(hosts)} |")
+            print(f"| {name} | {group} | {format_group(hosts)} |")
