@@ -1,64 +1,53 @@
 #include "blockstore/block_allocator.h"
 
+#include <algorithm>
+
 namespace petal::blockstore {
+namespace {
 
-BlockAllocator::BlockAllocator(uint64_t begin, uint64_t end)
-    : regions_(DivideRoundingUp(end, kRegionSize)) {
-  for (size_t i = begin / kRegionSize; i < regions_.size(); ++i) {
-    const uint64_t base = i * kRegionSize;
-    regions_[i] =
-        BlockMask::MakeRange(std::max(begin, base) - base, std::min(end - base, kRegionSize));
+// Long runs are scarce if none has this length, and at least half of the blocks are used.
+constexpr uint32_t kLongRunLength = 32;
+// Large writes are common above this share of about the last kShareWindow writes.
+constexpr double kCommonShare = 0.1;
+constexpr double kShareWindow = 256;
+
+}  // namespace
+
+const std::vector<Location>& BlockAllocator::Allocate(uint32_t block_count, uint64_t batch_number) {
+  locations_.clear();
+  if (block_count > 0) RecordWrite(block_count, batch_number);
+  while (locations_.size() < block_count) {
+    const Extent extent = ChooseExtent(block_count - locations_.size());
+    free_space_.Take(extent);
+    next_location_ = extent.GetEnd();
+    for (uint32_t i = 0; i < extent.count; ++i) locations_.push_back(extent.location + i);
   }
+  return locations_;
 }
 
-void BlockAllocator::FinishReserving() {
-  leaf_count_ = std::bit_ceil(regions_.size());
-  free_count_tree_.resize(2 * leaf_count_);
-  for (size_t i = 0; i < regions_.size(); ++i) {
-    free_count_ += free_count_tree_[leaf_count_ + i] = regions_[i].GetCount();
-    UpdateAncestors(i);
+void BlockAllocator::RecordWrite(uint32_t block_count, uint64_t batch_number) {
+  if (std::exchange(batch_number_, batch_number) != batch_number) {
+    previous_batch_write_count_ = std::exchange(batch_write_count_, 0);
+    next_location_ = 0;
   }
+  ++batch_write_count_;
+  // The floor keeps the average out of the slow subnormal range.
+  large_write_share_ = std::max(
+      1e-9, large_write_share_ + ((block_count > 1 ? 1 : 0) - large_write_share_) / kShareWindow);
 }
 
-Location BlockAllocator::Allocate() {
-  PETAL_CHECK(free_count_ > 0);
-  uint32_t offset = regions_[region_index_].FindNext(next_offset_);
-  if (offset == kRegionSize) {
-    UpdateAncestors(region_index_);
-    region_index_ = FindEmptiestRegion();
-    offset = regions_[region_index_].FindNext(0);
-    PETAL_CHECK(offset < kRegionSize);
+Extent BlockAllocator::ChooseExtent(uint32_t block_count) const {
+  if (free_space_.CountFreeBlocksAt(next_location_, block_count) == block_count) {
+    return {static_cast<Location>(next_location_), block_count};
   }
-  regions_[region_index_].Remove(offset);
-  --free_count_tree_[leaf_count_ + region_index_];
-  --free_count_;
-  next_offset_ = offset + 1;
-  return region_index_ * kRegionSize + offset;
-}
-
-void BlockAllocator::Free(Location location) {
-  const size_t region_index = location / kRegionSize;
-  PETAL_CHECK(!regions_[region_index].Contains(location % kRegionSize));
-  regions_[region_index].Add(location % kRegionSize);
-  ++free_count_tree_[leaf_count_ + region_index];
-  ++free_count_;
-  UpdateAncestors(region_index);
-}
-
-void BlockAllocator::UpdateAncestors(size_t region_index) {
-  for (size_t node = (leaf_count_ + region_index) / 2; node > 0; node /= 2) {
-    const uint16_t maximum = std::max(free_count_tree_[2 * node], free_count_tree_[2 * node + 1]);
-    if (free_count_tree_[node] == maximum) return;
-    free_count_tree_[node] = maximum;
+  Extent run = free_space_.FindLongestRun();
+  const bool may_merge = batch_write_count_ > 1 || previous_batch_write_count_ > 1;
+  const bool are_runs_scarce =
+      run.count < kLongRunLength && free_space_.GetFreeCount() <= total_block_count_ / 2;
+  if (!may_merge || (are_runs_scarce && large_write_share_ > kCommonShare)) {
+    run = free_space_.FindBestRun(block_count);
   }
-}
-
-size_t BlockAllocator::FindEmptiestRegion() const {
-  size_t node = 1;
-  while (node < leaf_count_) {
-    node = 2 * node + (free_count_tree_[2 * node] >= free_count_tree_[2 * node + 1] ? 0 : 1);
-  }
-  return node - leaf_count_;
+  return {run.location, free_space_.CountFreeBlocksAt(run.location, block_count)};
 }
 
 }  // namespace petal::blockstore

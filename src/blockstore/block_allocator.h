@@ -1,50 +1,37 @@
 #pragma once
 
-#include <vector>
-
-#include "blockstore/block_mask.h"
-#include "blockstore/device_format.h"
+#include "blockstore/free_space_map.h"
 
 namespace petal::blockstore {
 
-// Tracks the free data blocks. It allocates in ascending order within one 2 MiB region and then
-// moves to the region with the most free blocks, where consecutive allocations are most often
-// adjacent.
+// Chooses the locations of new data, to minimize the device requests of writes and later reads.
+//
+// The writes of a batch follow each other in the longest free run, which merges them. But that
+// splits the runs that large writes need. So a write takes the shortest run that holds it if it has
+// nothing to merge with, or if long runs are scarce and large writes are common. The numbers behind
+// these rules are in journal/block-allocation.md.
 class BlockAllocator {
  public:
-  // The locations [begin, end) are free.
-  BlockAllocator(uint64_t begin, uint64_t end);
+  BlockAllocator(FreeSpaceMap& free_space, uint64_t total_block_count)
+      : free_space_(free_space), total_block_count_(total_block_count) {}
 
-  // For recovery: marks `location` as used. Returns false if it is not a free location.
-  bool Reserve(Location location) {
-    if (location / kRegionSize >= regions_.size()) return false;
-    BlockMask& region = regions_[location / kRegionSize];
-    const bool is_free = region.Contains(location % kRegionSize);
-    region.Remove(location % kRegionSize);
-    return is_free;
-  }
-  // Must be called once, after the last Reserve and before any method below.
-  void FinishReserving();
-
-  uint64_t GetFreeCount() const { return free_count_; }
-  // Requires a free block.
-  Location Allocate();
-  void Free(Location location);
+  // Returns the locations of one write of the batch `batch_number`, valid until the next call.
+  // Requires `block_count` free blocks.
+  const std::vector<Location>& Allocate(uint32_t block_count, uint64_t batch_number);
 
  private:
-  static constexpr uint64_t kRegionSize = BlockMask::kSize;
+  void RecordWrite(uint32_t block_count, uint64_t batch_number);
+  // Returns a free extent of 1 to `block_count` blocks.
+  Extent ChooseExtent(uint32_t block_count) const;
 
-  void UpdateAncestors(size_t region_index);
-  size_t FindEmptiestRegion() const;
-
-  std::vector<BlockMask> regions_;  // The free blocks.
-  // A binary heap layout: leaf leaf_count_ + i is the free count of region i, and each inner node
-  // is the maximum of its children. Allocations reach the inner nodes when their region ends.
-  std::vector<uint16_t> free_count_tree_;
-  size_t leaf_count_ = 0;
-  uint64_t free_count_ = 0;
-  size_t region_index_ = 0;
-  uint32_t next_offset_ = BlockMask::kSize;
+  FreeSpaceMap& free_space_;
+  const uint64_t total_block_count_;
+  uint64_t batch_number_ = 0;
+  uint64_t batch_write_count_ = 0;
+  uint64_t previous_batch_write_count_ = 0;
+  double large_write_share_ = 0;  // A moving average. A large write has more than one block.
+  uint64_t next_location_ = 0;    // After the batch's last extent. Location 0 is never free.
+  std::vector<Location> locations_;
 };
 
 }  // namespace petal::blockstore

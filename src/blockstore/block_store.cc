@@ -38,7 +38,7 @@ class LoggedBlockStore final : public BlockStore {
             std::min(options.checkpoint_interval_bytes, store_->superblock.GetLogCapacity() / 16),
             options.image_record_bytes),
         reader_(loop, device, log_),
-        space_(store_->superblock, state_, store_->allocator, log_, reader_,
+        space_(store_->superblock, state_, store_->free_space, log_, reader_,
                options.max_pending_bytes),
         collector_(loop, state_, options.collection_slice_size,
                    [this](SegmentId segment, BlockRange blocks) { EraseHidden(segment, blocks); }) {
@@ -94,10 +94,11 @@ class LoggedBlockStore final : public BlockStore {
     BeginRecord(record_, RecordType::kWrite, segment);
     AppendStamp(record_, stamp);
     AppendValues(record_, blocks);
+    const std::span<const Location> locations = StoreData(data);
     for (uint64_t i = 0; i < count; ++i) {
       const ByteSpan block = data.subspan(i * kBlockSize, kBlockSize);
-      AppendValues(record_, IndexEntry{StoreBlock(block),
-                                       ComputeDataChecksum(segment, first_block + i, block)});
+      AppendValues(record_,
+                   IndexEntry{locations[i], ComputeDataChecksum(segment, first_block + i, block)});
     }
     CommitRecord();
     return absl::OkStatus();
@@ -125,11 +126,11 @@ class LoggedBlockStore final : public BlockStore {
                             {records.size(), data.size() / kBlockSize, damaged_count}));
     BeginRecord(record_, RecordType::kInstall, segment);
     AppendValues(record_, blocks, layers, uint8_t{log_change});
+    auto next_location = StoreData(data).begin();
     for (const BlockRecord& record : records) {
       IndexEntry entry;
       if (record.kind == RecordKind::kData) {
-        entry = {StoreBlock(data.first(kBlockSize)), record.checksum};
-        data = data.subspan(kBlockSize);
+        entry = {*next_location++, record.checksum};
       } else if (record.kind == RecordKind::kDamaged) {
         entry = {IndexEntry::kDamagedLocation, record.checksum};
       }
@@ -203,10 +204,13 @@ class LoggedBlockStore final : public BlockStore {
  private:
   const BlockIndex& GetIndex(SegmentId segment) const { return state_.GetReplica(segment).index; }
 
-  Location StoreBlock(ByteSpan block) {
-    const Location location = store_->allocator.Allocate();
-    log_.AddData(location, block);
-    return location;
+  // Adds whole blocks to the open batch, and returns their locations.
+  std::span<const Location> StoreData(ByteSpan data) {
+    const std::span<const Location> locations = space_.Allocate(data.size() / kBlockSize);
+    for (size_t i = 0; i < locations.size(); ++i) {
+      log_.AddData(locations[i], data.subspan(i * kBlockSize, kBlockSize));
+    }
+    return locations;
   }
 
   void CommitRecord() {

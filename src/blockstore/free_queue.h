@@ -3,7 +3,8 @@
 #include <deque>
 #include <vector>
 
-#include "blockstore/block_allocator.h"
+#include "blockstore/block_mask.h"
+#include "blockstore/free_space_map.h"
 #include "blockstore/index_entry.h"
 
 namespace petal::blockstore {
@@ -30,12 +31,12 @@ class FreeQueue {
   }
 
   // Frees the locations of the oldest group, if its batch is below `batch_number_limit`.
-  bool ReleaseOldestGroup(uint64_t batch_number_limit, BlockAllocator& allocator) {
+  bool ReleaseOldestGroup(uint64_t batch_number_limit, FreeSpaceMap& free_space) {
     if (groups_.empty() || groups_.front().batch_number >= batch_number_limit) return false;
     spare_entries_ = std::move(groups_.front().entries);
     groups_.pop_front();
     for (const IndexEntry& entry : spare_entries_) {
-      if (entry.HasData()) allocator.Free(entry.location);
+      if (entry.HasData()) free_space.Free(entry.location);
     }
     spare_entries_.clear();
     return true;

@@ -103,9 +103,9 @@ void LogWriter::SubmitBatch() {
   }
   submit_time_ = loop_.GetTime();
   for (const WriteBuffer* buffer : {&batch.data, &batch.metadata}) {
-    for (const WriteBuffer::Extent& extent : buffer->GetExtents()) {
+    for (const WriteBuffer::Transfer& transfer : buffer->GetTransfers()) {
       ++pending_write_count_;
-      device_.Write(extent.location * kBlockSize, extent.bytes,
+      device_.Write(transfer.location * kBlockSize, transfer.bytes,
                     [this](const Status& status) { FinishWrite(status); });
     }
   }
@@ -130,9 +130,9 @@ void LogWriter::FinishFlush(const Status& status) {
   }
   Batch& batch = batches_.front();
   durable_commit_ = batch.commit;
-  for (const WriteBuffer::Extent& extent : batch.data.GetExtents()) {
-    for (uint64_t i = 0; i < extent.bytes.size() / kBlockSize; ++i) {
-      pending_data_.erase(extent.location + i);
+  for (const WriteBuffer::Transfer& transfer : batch.data.GetTransfers()) {
+    for (uint64_t i = 0; i < transfer.bytes.size() / kBlockSize; ++i) {
+      pending_data_.erase(transfer.location + i);
     }
   }
   pending_bytes_ -= std::exchange(batch.size, 0);

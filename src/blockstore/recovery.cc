@@ -108,7 +108,7 @@ Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superb
 
 Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store) {
   const CheckpointState& checkpoint = store.last.commit.checkpoint;
-  FreeQueue freed;  // Unused: the allocator is rebuilt from the final index.
+  FreeQueue freed;  // Unused: the free space is rebuilt from the final index.
   const RecordVisitor visitor = [&](uint64_t position, ByteSpan record) {
     if (position >= checkpoint.image_end && LoadStruct<RecordHeader>(record).IsImage()) return true;
     freed.Clear();
@@ -130,19 +130,19 @@ bool IsValidCheckpoint(const CheckpointState& checkpoint, const StoreState& stat
 }
 
 // Returns false if a location is outside the data area or is used twice.
-bool ReserveLocations(const StoreState& state, BlockAllocator& allocator) {
+bool ReserveLocations(const StoreState& state, FreeSpaceMap& free_space) {
   bool is_valid = true;
   const auto reserve_page = [&](const IndexPage& page, uint64_t, const BlockMask&) {
     for (const PageLayer& layer : page.GetLayers()) {
       for (const IndexEntry& entry : layer.entries) {
-        if (entry.HasData()) is_valid &= allocator.Reserve(entry.location);
+        if (entry.HasData()) is_valid &= free_space.Reserve(entry.location);
       }
     }
   };
   for (const auto& [segment, replica] : state.GetReplicas()) {
     replica->index.VisitDistinctPages({0, kSegmentBlockLimit}, reserve_page);
   }
-  allocator.FinishReserving();
+  free_space.FinishReserving();
   return is_valid;
 }
 
@@ -158,7 +158,7 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io) {
   PETAL_CO_RETURN_IF_ERROR(co_await ReplayLog(io, *store));
   Commit& commit = store->last.commit;
   if (!IsValidCheckpoint(commit.checkpoint, store->state) ||
-      !ReserveLocations(store->state, store->allocator)) {
+      !ReserveLocations(store->state, store->free_space)) {
     co_return absl::DataLossError("the log describes an inconsistent state");
   }
 

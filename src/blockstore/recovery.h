@@ -1,6 +1,6 @@
 #pragma once
 
-#include "blockstore/block_allocator.h"
+#include "blockstore/free_space_map.h"
 #include "blockstore/log_reader.h"
 #include "blockstore/store_state.h"
 
@@ -8,12 +8,12 @@ namespace petal::blockstore {
 
 struct RecoveredStore {
   explicit RecoveredStore(const Superblock& loaded)
-      : superblock(loaded), allocator(loaded.GetFirstDataLocation(), loaded.block_count) {}
+      : superblock(loaded), free_space(loaded.GetFirstDataLocation(), loaded.block_count) {}
 
   Superblock superblock;
   CommitBlock last;  // Durable.
   StoreState state;
-  BlockAllocator allocator;
+  FreeSpaceMap free_space;
 };
 
 // Rebuilds the state from the device. See BlockStore::Open.

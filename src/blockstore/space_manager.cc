@@ -8,10 +8,10 @@
 namespace petal::blockstore {
 
 SpaceManager::SpaceManager(const Superblock& superblock, const StoreState& state,
-                           BlockAllocator& allocator, LogWriter& log, const BlockReader& reader,
+                           FreeSpaceMap& free_space, LogWriter& log, const BlockReader& reader,
                            uint64_t max_pending_bytes)
     : state_(state),
-      allocator_(allocator),
+      free_space_(free_space),
       log_(log),
       reader_(reader),
       max_pending_bytes_(max_pending_bytes),
@@ -82,11 +82,11 @@ bool SpaceManager::ReleaseLocations(uint64_t block_count) {
     batch_number_limit = std::min(batch_number_limit, start->batch_number);
   }
   // Twice the demand drains the queue without a long pause after a large deletion.
-  const uint64_t target_count = allocator_.GetFreeCount() + 2 * block_count;
-  while (allocator_.GetFreeCount() < target_count &&
-         free_queue_.ReleaseOldestGroup(batch_number_limit, allocator_)) {
+  const uint64_t target_count = free_space_.GetFreeCount() + 2 * block_count;
+  while (free_space_.GetFreeCount() < target_count &&
+         free_queue_.ReleaseOldestGroup(batch_number_limit, free_space_)) {
   }
-  return allocator_.GetFreeCount() >= block_count;
+  return free_space_.GetFreeCount() >= block_count;
 }
 
 }  // namespace petal::blockstore

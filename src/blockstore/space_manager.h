@@ -1,5 +1,6 @@
 #pragma once
 
+#include "blockstore/block_allocator.h"
 #include "blockstore/block_reader.h"
 #include "blockstore/free_queue.h"
 #include "blockstore/log_writer.h"
@@ -14,7 +15,7 @@ namespace petal::blockstore {
 // at 1/4 and Zero at 1/3, which leaves room for the mutations that cannot fail.
 class SpaceManager {
  public:
-  SpaceManager(const Superblock& superblock, const StoreState& state, BlockAllocator& allocator,
+  SpaceManager(const Superblock& superblock, const StoreState& state, FreeSpaceMap& free_space,
                LogWriter& log, const BlockReader& reader, uint64_t max_pending_bytes);
 
   StoreUsage GetUsage() const;
@@ -33,13 +34,18 @@ class SpaceManager {
                       RecordCounts counts);
   Status AdmitZero(const Replica& replica, BlockRange blocks, Layer layer) const;
 
+  // Returns the locations for the data of an admitted mutation, valid until the next call.
+  std::span<const Location> Allocate(uint32_t block_count) {
+    return allocator_.Allocate(block_count, log_.GetOpenBatchNumber());
+  }
+
  private:
   Status CheckImageSize(uint64_t added_size, uint64_t limit) const;
   // Returns whether `block_count` locations are free afterwards.
   bool ReleaseLocations(uint64_t block_count);
 
   const StoreState& state_;
-  BlockAllocator& allocator_;
+  FreeSpaceMap& free_space_;
   LogWriter& log_;
   const BlockReader& reader_;
   const uint64_t max_pending_bytes_;
@@ -48,6 +54,7 @@ class SpaceManager {
   // Leaves enough of the total for an overwrite on a full device.
   const uint64_t capacity_block_count_;
   FreeQueue free_queue_;
+  BlockAllocator allocator_{free_space_, total_block_count_};
 };
 
 }  // namespace petal::blockstore

@@ -10,14 +10,14 @@ namespace petal::blockstore {
 // Blocks that wait to be written. Those added at consecutive locations become one device write.
 class WriteBuffer {
  public:
-  struct Extent {
+  struct Transfer {
     Location location = 0;
     MutableByteSpan bytes;
   };
 
   explicit WriteBuffer(uint64_t chunk_block_count) : chunk_block_count_(chunk_block_count) {}
 
-  const std::vector<Extent>& GetExtents() const { return extents_; }
+  const std::vector<Transfer>& GetTransfers() const { return transfers_; }
 
   // Returns the memory for the block at `location`, which is valid until Clear.
   MutableByteSpan AddBlock(Location location) {
@@ -26,17 +26,17 @@ class WriteBuffer {
     if (chunk_index == chunks_.size()) chunks_.emplace_back(chunk_block_count_);
     const MutableByteSpan block = chunks_[chunk_index].GetBlocks(block_index);
     if (block_index > 0 &&
-        extents_.back().location + extents_.back().bytes.size() / kBlockSize == location) {
-      extents_.back().bytes = {extents_.back().bytes.data(), block.data() + kBlockSize};
+        transfers_.back().location + transfers_.back().bytes.size() / kBlockSize == location) {
+      transfers_.back().bytes = {transfers_.back().bytes.data(), block.data() + kBlockSize};
     } else {
-      extents_.push_back({location, block});
+      transfers_.push_back({location, block});
     }
     return block;
   }
 
   void Clear() {
     if (chunks_.size() > kRetainedChunkCount) chunks_.resize(kRetainedChunkCount);
-    extents_.clear();
+    transfers_.clear();
     block_count_ = 0;
   }
 
@@ -45,7 +45,7 @@ class WriteBuffer {
 
   const uint64_t chunk_block_count_;
   std::vector<BlockBuffer> chunks_;
-  std::vector<Extent> extents_;
+  std::vector<Transfer> transfers_;
   uint64_t block_count_ = 0;
 };
 

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <vector>
+
+#include "blockstore/device_format.h"
+
+namespace petal::blockstore {
+
+// Consecutive blocks of the device.
+struct Extent {
+  Location location = 0;
+  uint32_t count = 0;
+
+  uint64_t GetEnd() const { return uint64_t{location} + count; }
+  friend bool operator==(const Extent&, const Extent&) = default;
+};
+
+// The free blocks, indexed by the length of their runs. A run is a maximal free extent within one
+// aligned group of kMaxRunLength blocks. It takes 10 bits for 8 blocks.
+class FreeSpaceMap {
+ public:
+  static constexpr uint32_t kMaxRunLength = 64;
+
+  // The locations [begin, end) are free.
+  FreeSpaceMap(uint64_t begin, uint64_t end);
+
+  // For recovery: marks `location` as used. Returns false if it is not a free location.
+  bool Reserve(Location location) {
+    if (location / kMaxRunLength >= groups_.size()) return false;
+    uint64_t& group = groups_[location / kMaxRunLength];
+    const uint64_t bit = uint64_t{1} << location % kMaxRunLength;
+    return (std::exchange(group, group & ~bit) & bit) != 0;
+  }
+  // Must be called once, after the last Reserve and before any method below.
+  void FinishReserving();
+
+  uint64_t GetFreeCount() const { return free_count_; }
+  // Returns the number of consecutive free blocks from `location` on, up to `limit`.
+  uint32_t CountFreeBlocksAt(uint64_t location, uint32_t limit) const;
+
+  // The searches require a free block. They compare lengths above 8 after rounding them down by up
+  // to a third, and prefer the lowest location.
+
+  Extent FindLongestRun() const;
+  // Returns the shortest run of at least `count` blocks, or else the longest.
+  Extent FindBestRun(uint32_t count) const;
+
+  // `extent` must be free, and `location` must not be.
+  void Take(Extent extent);
+  void Free(Location location);
+
+ private:
+  using ClassMask = uint16_t;  // A set of length classes.
+  static constexpr size_t kFanOut = 32;
+
+  Extent FindRunOfClass(int length_class) const;
+  void UpdateSummaries(size_t group_index);
+  ClassMask CombineChildren(size_t level, size_t parent_index) const;
+
+  std::vector<uint64_t> groups_;  // A bit for each free block.
+  // A tree. Level 0 has the classes of each group's runs, and each higher level has the union of
+  // kFanOut elements of the level below. The last level has one element.
+  std::vector<std::vector<ClassMask>> levels_;
+  uint64_t free_count_ = 0;
+};
+
+}  // namespace petal::blockstore

@@ -1,0 +1,103 @@
+#include "blockstore/block_allocator.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+namespace petal::blockstore {
+namespace {
+
+using Locations = std::vector<Location>;
+
+TEST(FreeSpaceMapTest, SearchesAgreeWithAScanOfTheBlocks) {
+  constexpr uint32_t kBegin = 70;
+  constexpr uint32_t kEnd = 64 * 40 + 5;  // The tree has three levels.
+  std::mt19937 random(1);
+  FreeSpaceMap map(kBegin, kEnd);
+  map.FinishReserving();
+  std::vector<bool> is_free(kEnd + 64);
+  std::fill(is_free.begin() + kBegin, is_free.begin() + kEnd, true);
+  for (int step = 0; step < 5000; ++step) {
+    const uint32_t begin = kBegin + random() % (kEnd - kBegin);
+    const uint32_t end = std::min<uint32_t>(kEnd, begin + 1 + random() % 100);
+    const uint32_t free_count = map.CountFreeBlocksAt(begin, end - begin);
+    ASSERT_EQ(begin + free_count,
+              std::find(is_free.begin() + begin, is_free.begin() + end, false) - is_free.begin());
+    map.Take({begin, free_count});
+    std::fill_n(is_free.begin() + begin, free_count, false);
+    for (uint32_t i = begin; free_count == 0 && i < end && !is_free[i] && random() % 8 != 0; ++i) {
+      map.Free(i);
+      is_free[i] = true;
+    }
+    ASSERT_EQ(map.GetFreeCount(), std::count(is_free.begin(), is_free.end(), true));
+
+    std::map<uint32_t, Extent> first_runs;  // By length.
+    for (uint32_t location = 0, count = 0; location < kEnd; ++location) {
+      count = is_free[location] ? count + 1 : 0;
+      if (count == 0 || (is_free[location + 1] && location % 64 != 63)) continue;
+      first_runs.emplace(count, Extent{location + 1 - count, count});
+      count = 0;
+    }
+    const uint32_t longest = first_runs.rbegin()->first;
+    ASSERT_GT(map.FindLongestRun().count * 3, longest * 2);
+    const uint32_t count = 1 + random() % 7;
+    const auto best = first_runs.lower_bound(count);
+    if (best != first_runs.end() && best->first < 8) {
+      ASSERT_EQ(map.FindBestRun(count), best->second);
+    }
+    ASSERT_GE(map.FindBestRun(count).count, std::min(count, longest));
+  }
+}
+
+// A device of 4096 blocks, of which only the given extents are free.
+class BlockAllocatorTest : public testing::Test {
+ protected:
+  void FreeExtents(std::initializer_list<Extent> extents) {
+    for (const Extent& extent : extents) {
+      for (uint32_t i = 0; i < extent.count; ++i) map.Free(extent.location + i);
+    }
+  }
+
+  void SetUp() override {
+    map.FinishReserving();
+    map.Take({64, 4096});
+  }
+
+  FreeSpaceMap map{64, 64 + 4096};
+  BlockAllocator allocator{map, 4096};
+};
+
+TEST_F(BlockAllocatorTest, LoneWritesTakeTheShortestRunThatHoldsThem) {
+  FreeExtents({{64, 64}, {200, 3}, {300, 1}, {400, 2}});
+  EXPECT_EQ(allocator.Allocate(1, 1), Locations({300}));
+  EXPECT_EQ(allocator.Allocate(3, 2), Locations({200, 201, 202}));
+  EXPECT_EQ(allocator.Allocate(1, 3), Locations({400}));
+}
+
+TEST_F(BlockAllocatorTest, WritesOfBatchesMergeInTheLongestRun) {
+  FreeExtents({{100, 1}, {200, 1}, {300, 5}});
+  EXPECT_EQ(allocator.Allocate(1, 1), Locations({100}));
+  EXPECT_EQ(allocator.Allocate(1, 1), Locations({300}));
+  EXPECT_EQ(allocator.Allocate(1, 2), Locations({301}));
+  EXPECT_EQ(allocator.Allocate(2, 2), Locations({302, 303}));
+}
+
+TEST_F(BlockAllocatorTest, ScarceRunsAreKeptForCommonLargeWrites) {
+  for (int i = 0; i < 50; ++i) {
+    FreeExtents({{64, 2}});
+    allocator.Allocate(2, 1);
+  }
+  FreeExtents({{100, 4}, {200, 1}});
+  EXPECT_EQ(allocator.Allocate(1, 2), Locations({200}));
+  EXPECT_EQ(allocator.Allocate(4, 2), Locations({100, 101, 102, 103}));
+}
+
+TEST_F(BlockAllocatorTest, WriteThatFitsNoRunTakesTheLongestFirst) {
+  FreeExtents({{100, 1}, {200, 3}, {300, 2}});
+  EXPECT_EQ(allocator.Allocate(6, 1), Locations({200, 201, 202, 300, 301, 100}));
+  EXPECT_EQ(map.GetFreeCount(), 0);
+}
+
+}  // namespace
+}  // namespace petal::blockstore
