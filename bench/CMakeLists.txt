@@ -19,3 +19,7 @@ target_link_libraries(block_store_bench PRIVATE petal_blockstore CLI11::CLI11)
 
 add_executable(tcp_echo tcp_echo.cc)
 target_link_libraries(tcp_echo PRIVATE petal_cli)
+
+file(GLOB leader_load_sources CONFIGURE_DEPENDS leader_load/*.cc)
+add_executable(leader_load ${leader_load_sources})
+target_link_libraries(leader_load PRIVATE petal_cli)

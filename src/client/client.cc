@@ -8,6 +8,7 @@
 
 #include "base/coverage.h"
 #include "client/exported_disk.h"
+#include "client/suspect_reporter.h"
 #include "protocol/conversions.h"
 #include "protocol/load_report.h"
 
@@ -222,29 +223,14 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
   }
 
   void ReportSuspect(const std::string& address, bool is_persistent) override {
-    // After a restart of the whole cluster, reports for every link would saturate the leader.
-    constexpr int kMaxReportCount = 8;
-    if (node_.loop.GetTime() >= report_period_end_) {
-      report_period_end_ = node_.loop.GetTime() + node_.GetTiming().suspicion_timeout;
-      report_count_ = 0;
-    }
-    if (report_count_ == kMaxReportCount) return;
-    ++report_count_;
-    pb::Request request;
-    request.mutable_suspect()->set_address(address);
-    // Until recently, it may have been this gateway that was cut off.
-    request.mutable_suspect()->set_is_persistent(
-        is_persistent && leader_.GetSessionAge() > ServerLink::kPersistentFailureTime);
-    leader_.SendUrgent(std::move(request));
+    suspect_reporter_.Report(address, is_persistent);
   }
 
   const ClientOptions options_;
   Node node_;
   ClientContext context_;
   LeaderLink leader_;
-  // The suspects reported in the period that ends then.
-  int report_count_ = 0;
-  Time report_period_end_;
+  SuspectReporter suspect_reporter_{node_, leader_};
   Epoch highest_epoch_ = 0;
   std::map<DiskId, DiskSession> sessions_;
   std::map<std::string, std::shared_ptr<ExportedDisk>> exports_;

@@ -1,0 +1,107 @@
+#include "emulated_fleet.h"
+
+#include <fmt/format.h>
+
+#include <latch>
+
+#include "cli/credentials/authority.h"
+#include "cli/credentials/credential_files.h"
+
+namespace petal::leader_load {
+namespace {
+
+std::string GetServerName(uint32_t index) { return fmt::format("storage-{}", index); }
+
+}  // namespace
+
+EmulatedFleet::EmulatedFleet(const std::filesystem::path& directory, const ClusterOptions& cluster,
+                             const FleetShape& shape)
+    : cluster_(cluster), shape_(shape), shared_(shape.server_count) {
+  const Authority authority = Authority::Open(directory).value();
+  std::vector<std::shared_ptr<const TlsContext>> contexts;
+  for (uint32_t index = 0; index < shape.server_count; ++index) {
+    const std::filesystem::path path = directory / (GetServerName(index) + ".pem");
+    PETAL_CHECK(authority.IssueToPath("storage", GetServerName(index), path).ok());
+    shared_.is_running.try_emplace(GetAddress(index));
+    contexts.push_back(TlsContext::Create(ReadCredentialFile(path, "").value()).value());
+  }
+  std::latch created(shape.thread_count);
+  for (uint32_t index = 0; index < shape.thread_count; ++index) {
+    Worker& worker = workers_.emplace_back();
+    worker.index = index;
+    worker.thread = std::jthread([&worker, &created] {
+      worker.loop = UringLoop::Create().value();
+      created.count_down();
+      worker.loop->Run();
+      worker.gateways.clear();
+      worker.hosts.clear();
+      worker.loop.reset();
+    });
+  }
+  created.wait();
+  RunOnWorkers([&](Worker& worker) {
+    for (uint32_t index = worker.index; index < shape.server_count; index += shape.thread_count) {
+      worker.hosts.push_back(
+          {.index = index, .network = std::make_unique<TlsNetwork>(*worker.loop, contexts[index])});
+    }
+    worker.gateway_network = std::make_unique<TlsNetwork>(*worker.loop, cluster.tls);
+    for (uint32_t index = worker.index; index < shape.gateway_count; index += shape.thread_count) {
+      worker.gateways.emplace_back(Node{*worker.loop, *worker.gateway_network, cluster,
+                                        pb::ROLE_GATEWAY, GetGatewayName(index)},
+                                   shared_);
+    }
+  });
+}
+
+EmulatedFleet::~EmulatedFleet() {
+  for (Worker& worker : workers_) {
+    worker.loop->PostFromAnyThread([&worker] { worker.loop->Stop(); });
+  }
+}
+
+std::string EmulatedFleet::GetAddress(uint32_t server_index) const {
+  return fmt::format("127.0.0.1:{}", shape_.base_port + server_index);
+}
+
+void EmulatedFleet::RunOnWorkers(const std::function<void(Worker&)>& function) {
+  std::latch finished(std::ssize(workers_));
+  for (Worker& worker : workers_) {
+    worker.loop->PostFromAnyThread([&] {
+      function(worker);
+      finished.count_down();
+    });
+  }
+  finished.wait();
+}
+
+void EmulatedFleet::StartServers(uint32_t server_count) {
+  RunOnWorkers([&](Worker& worker) {
+    for (ServerHost& host : worker.hosts) {
+      if (host.index >= server_count) break;
+      host.server = std::make_unique<EmulatedServer>(
+          Node{*worker.loop, *host.network, cluster_, pb::ROLE_STORAGE, GetServerName(host.index)},
+          shared_, GetAddress(host.index), fmt::format("rack-{}", host.index / shape_.rack_size),
+          ++host.boot_id);
+    }
+  });
+}
+
+void EmulatedFleet::KillServers(uint32_t server_count) {
+  RunOnWorkers([&](Worker& worker) {
+    for (ServerHost& host : worker.hosts) {
+      if (host.index < server_count) host.server.reset();
+    }
+  });
+}
+
+size_t EmulatedFleet::CountServedSegments() {
+  std::atomic<size_t> served_count = 0;
+  RunOnWorkers([&](Worker& worker) {
+    for (const EmulatedGateway& gateway : worker.gateways) {
+      served_count += gateway.CountServedSegments();
+    }
+  });
+  return served_count;
+}
+
+}  // namespace petal::leader_load

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/suspect_reporter.h"
+#include "protocol/channel_listener.h"
+#include "protocol/leader_link.h"
+#include "protocol/segment_config.h"
+
+// Storage servers and gateways that send the leader what real ones do, but have no devices and no
+// connections to each other.
+namespace petal::leader_load {
+
+inline constexpr uint32_t kDevicesPerServer = 12;
+
+// What all threads share.
+struct SharedState {
+  explicit SharedState(size_t server_count) : incarnations(server_count * kDevicesPerServer + 1) {}
+
+  // By StoreId; 0 while the store's process does not run.
+  std::vector<std::atomic<Epoch>> incarnations;
+  // By address.
+  std::map<std::string, std::atomic<bool>> is_running;
+  std::atomic<uint64_t> registration_count = 0;
+};
+
+// Every replica is empty, so it is synced as soon as it joins.
+class EmulatedServer final : private LeaderLink::Delegate {
+ public:
+  // `boot_id` must be one more than that of the server's previous process.
+  EmulatedServer(Node node, SharedState& shared, const std::string& address, std::string rack,
+                 uint64_t boot_id);
+  ~EmulatedServer() override;
+
+ private:
+  struct Store {
+    std::map<SegmentId, SegmentConfig> configs;
+    std::set<SegmentId> synced;
+  };
+
+  Task<Status> Register(Channel& channel) override;
+  pb::Request BuildHeartbeat() override;
+  void ApplyUpdate(const pb::MapUpdate& update) override;
+  void HandleLeaderRequest(Channel& channel, const pb::Request& request) override;
+  void ApplyConfig(StoreId id, SegmentId segment, const SegmentConfig& config);
+
+  Node node_;
+  SharedState& shared_;
+  pb::Request registration_;
+  std::map<StoreId, Store> stores_;
+  uint64_t commit_counter_ = 0;
+  Time disk_usage_time_;
+  ChannelListener listener_;
+  LeaderLink leader_{node_, *this};
+};
+
+// Suspects every server in a write set that does not run, as a gateway with busy disks does.
+class EmulatedGateway final : private LeaderLink::Delegate {
+ public:
+  EmulatedGateway(Node node, SharedState& shared);
+
+  // Counts the segments whose whole write set runs under the incarnations in the gateway's view.
+  size_t CountServedSegments() const;
+
+ private:
+  Task<Status> Register(Channel& channel) override;
+  pb::Request BuildHeartbeat() override;
+  void ApplyUpdate(const pb::MapUpdate& update) override;
+  void HandleLeaderRequest(Channel& channel, const pb::Request& request) override;
+  Task<> ReportSuspects();
+
+  Node node_;
+  SharedState& shared_;
+  const uint64_t instance_ = node_.loop.GetRandom();
+  std::map<SegmentId, SegmentView> views_;
+  // When each server that does not run was first noticed.
+  std::map<std::string, Time> failure_times_;
+  LeaderLink leader_{node_, *this};
+  SuspectReporter reporter_{node_, leader_};
+  TaskScope tasks_;
+};
+
+}  // namespace petal::leader_load

@@ -1,0 +1,140 @@
+#include <fmt/format.h>
+
+#include <limits>
+
+#include "emulated_nodes.h"
+#include "protocol/conversions.h"
+
+namespace petal::leader_load {
+namespace {
+
+constexpr Duration kDiskUsageInterval = 5s;
+
+pb::Response BuildSealReports(const pb::Seal& seal) {
+  pb::Response response;
+  for (const pb::Seal::Segment& segment : seal.segments()) {
+    const SegmentConfig config = Decode(segment.view().config());
+    const ReplicaProgress progress{.last = config.GetStartVersion(),
+                                   .join_epoch = config.FindReplica(seal.store())->join_epoch};
+    *response.mutable_seal_reports()->add_reports()->mutable_progress() = Encode(progress);
+  }
+  return response;
+}
+
+}  // namespace
+
+EmulatedServer::EmulatedServer(Node node, SharedState& shared, const std::string& address,
+                               std::string rack, uint64_t boot_id)
+    : node_(std::move(node)),
+      shared_(shared),
+      listener_(
+          node_,
+          [this](Channel&) {
+            return Channel::Handlers{.on_request = [this](Channel& channel, const auto& request) {
+              HandleLeaderRequest(channel, request);
+            }};
+          },
+          [](const std::string&) { return false; }) {
+  pb::RegisterServer& request = *registration_.mutable_register_server();
+  request.set_name(node_.name);
+  request.set_rack(std::move(rack));
+  request.set_address(address);
+  for (uint32_t index = 0; index < kDevicesPerServer; ++index) {
+    pb::RegisterServer::Store& store = *request.add_stores();
+    store.set_label(fmt::format("device-{}", index));
+    store.set_uuid(fmt::format("{:>24}{:>12}", node_.name, store.label()));
+    store.set_capacity_bytes(1024 * kGiB);
+    store.set_boot_id(boot_id);
+    pb::Boot& earlier_boot = *store.add_earlier_boots();
+    earlier_boot.set_id(boot_id - 1);
+    earlier_boot.set_commit_counter(std::numeric_limits<uint32_t>::max());
+  }
+  if (const Status status = listener_.Listen(address); !status.ok()) {
+    AbortWithMessage(GetMessage(status));
+  }
+  shared_.is_running.at(address) = true;
+  leader_.Start();
+}
+
+EmulatedServer::~EmulatedServer() {
+  shared_.is_running.at(registration_.register_server().address()) = false;
+  for (const auto& [id, store] : stores_) shared_.incarnations.at(id) = 0;
+}
+
+Task<Status> EmulatedServer::Register(Channel& channel) {
+  ++shared_.registration_count;
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response,
+                            co_await channel.Call(registration_, leader_.GetCallTimeout()));
+  for (const pb::ServerRegistration::Store& store : response.server_registration().stores()) {
+    stores_.try_emplace(store.id());
+    shared_.incarnations.at(store.id()) = store.incarnation();
+  }
+  disk_usage_time_ = {};
+  co_return absl::OkStatus();
+}
+
+pb::Request EmulatedServer::BuildHeartbeat() {
+  const bool includes_disk_usages = node_.loop.GetTime() >= disk_usage_time_;
+  if (includes_disk_usages) disk_usage_time_ = node_.loop.GetTime() + kDiskUsageInterval;
+  pb::Request request;
+  for (const auto& [id, store] : stores_) {
+    pb::ServerHeartbeat::Store& message = *request.mutable_server_heartbeat()->add_stores();
+    message.set_id(id);
+    message.set_commit_counter(++commit_counter_);
+    for (const SegmentId segment : store.synced) {
+      const SegmentConfig& config = store.configs.at(segment);
+      pb::ServerHeartbeat::Replica& report = *message.add_synced();
+      *report.mutable_segment() = Encode(segment);
+      report.set_join_epoch(config.FindReplica(id)->join_epoch);
+      report.set_generation(config.generation);
+    }
+    if (!includes_disk_usages) continue;
+    message.set_includes_disk_usages(true);
+    pb::ServerHeartbeat::DiskUsage* usage = nullptr;
+    for (const auto& [segment, config] : store.configs) {
+      if (usage == nullptr || usage->disk() != segment.disk) usage = message.add_disk_usages();
+      usage->set_disk(segment.disk);
+      usage->set_replica_count(usage->replica_count() + 1);
+    }
+  }
+  return request;
+}
+
+void EmulatedServer::ApplyUpdate(const pb::MapUpdate& update) {
+  for (const pb::SegmentView& view : update.segments()) {
+    const SegmentConfig config = Decode(view.config());
+    for (const auto& [id, store] : stores_) ApplyConfig(id, Decode(view.id()), config);
+  }
+}
+
+void EmulatedServer::ApplyConfig(StoreId id, SegmentId segment, const SegmentConfig& config) {
+  Store& store = stores_.at(id);
+  const ReplicaEntry* entry = config.FindReplica(id);
+  store.synced.erase(segment);
+  if (entry == nullptr) {
+    store.configs.erase(segment);
+    return;
+  }
+  store.configs[segment] = config;
+  if (entry->state != ReplicaState::kSyncing || entry->incarnation != shared_.incarnations[id]) {
+    return;
+  }
+  store.synced.insert(segment);
+  leader_.RequestHeartbeat();
+}
+
+void EmulatedServer::HandleLeaderRequest(Channel& channel, const pb::Request& request) {
+  Responder responder(channel, request);
+  if (request.has_seal()) {
+    responder.Send(BuildSealReports(request.seal()));
+  } else if (request.has_probe()) {
+    pb::Response response;
+    response.set_is_reachable(shared_.is_running.at(request.probe().address()));
+    responder.Send(std::move(response));
+  } else if (request.has_announce_leader()) {
+    leader_.FollowLeader(request.announce_leader());
+    responder.SendStatus(absl::OkStatus());
+  }
+}
+
+}  // namespace petal::leader_load

@@ -1,0 +1,247 @@
+// Measures real metadata servers under a large fleet of emulated storage servers and gateways, on
+// one machine. docs/scale.md explains the columns.
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <future>
+
+#include "cli/bench/parallel.h"
+#include "cli/credentials/credential_files.h"
+#include "cli/files.h"
+#include "cli/local/layout.h"
+#include "emulated_fleet.h"
+#include "metadata/placement.h"
+#include "metadata_process.h"
+#include "protocol/admin_client.h"
+
+namespace petal::leader_load {
+namespace {
+
+constexpr uint32_t kMetadataServerCount = 5;
+constexpr Duration kPollInterval = 20ms;
+constexpr Duration kStatusInterval = 1s;
+constexpr Duration kSteadyTime = 10s;
+constexpr Duration kOutageTime = 5s;
+
+struct Options {
+  std::string executable = "build/petal";
+  std::filesystem::path directory;
+  FleetShape fleet;
+  uint32_t disk_count = 12500;
+  uint32_t base_port = 7400;
+  uint32_t timeout_seconds = 120;
+  uint32_t election_timeout_ms = Timing::kDefaultElectionTimeout / 1ms;
+};
+
+class Experiment {
+ public:
+  Experiment(UringLoop& loop, const Options& options, const ClusterOptions& cluster)
+      : options_(options),
+        network_(loop, cluster.tls),
+        node_{loop, network_, cluster, pb::ROLE_ADMIN, "admin"},
+        admin_(loop, network_, cluster),
+        fleet_(options.directory, cluster, options.fleet) {
+    for (uint32_t index = 0; index < kMetadataServerCount; ++index) {
+      processes_.emplace_back(node_, options.executable,
+                              LocalNode{options.directory, Role::kMetadata, index});
+    }
+  }
+
+  Task<Status> Run() {
+    const uint32_t server_count = options_.fleet.server_count;
+    const uint32_t rack_size = options_.fleet.rack_size;
+    fmt::print("{:<24}{:>10}{:>11}{:>8}{:>9}{:>11}{:>15}\n", "phase", "served s", "settled s",
+               "CPU s", "ping ms", "elections", "registrations");
+    PETAL_CO_RETURN_IF_ERROR(co_await StartServers(server_count));
+    PETAL_CO_RETURN_IF_ERROR(co_await WaitUntilSettled());
+    PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("create disks", CreateDisks()));
+    PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("steady", Wait(kSteadyTime)));
+    PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("kill a server", KillServers(1)));
+    PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("it returns", StartServers(1)));
+    PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("kill a rack", KillServers(rack_size)));
+    PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("it returns", StartServers(rack_size)));
+    for (const bool is_silent : {true, false}) {
+      const char* name = is_silent ? "pause leader, kill one" : "kill leader, kill one";
+      PETAL_CO_RETURN_IF_ERROR(co_await RunPhase(name, FailLeader(is_silent)));
+      PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("they return", RestartFailedLeader()));
+    }
+    for (MetadataProcess& process : processes_) process.Kill();
+    co_await RunInBackground([&] { fleet_.KillServers(server_count); });
+    co_await Sleep(node_.loop, kOutageTime);
+    co_return co_await RunPhase("cold start", StartServers(server_count));
+  }
+
+ private:
+  // Keeps this loop, which times the pings, running while `function` waits for the fleet.
+  Task<> RunInBackground(std::function<void()> function) {
+    const std::future<void> finished = std::async(std::launch::async, std::move(function));
+    while (finished.wait_for(0s) != std::future_status::ready) co_await Sleep(node_.loop, 1ms);
+  }
+
+  Task<Status> Wait(Duration duration) {
+    co_await Sleep(node_.loop, duration);
+    co_return absl::OkStatus();
+  }
+
+  Task<Status> StartServers(uint32_t server_count) {
+    for (MetadataProcess& process : processes_) process.Start();
+    co_await RunInBackground([&] { fleet_.StartServers(server_count); });
+    up_server_count_ += server_count;
+    up_server_count_ = std::min(up_server_count_, options_.fleet.server_count);
+    co_return absl::OkStatus();
+  }
+
+  Task<Status> KillServers(uint32_t server_count) {
+    up_server_count_ -= server_count;
+    co_await RunInBackground([&] { fleet_.KillServers(server_count); });
+    co_return absl::OkStatus();
+  }
+
+  // A storage server fails with it, so that serving needs the next leader.
+  Task<Status> FailLeader(bool is_silent) {
+    const auto leader = std::ranges::find_if(processes_, &MetadataProcess::IsLeader);
+    if (leader == processes_.end()) co_return absl::UnavailableError("no metadata server leads");
+    failed_leader_ = &*leader;
+    is_silent ? leader->Pause() : leader->Kill();
+    co_return co_await KillServers(1);
+  }
+
+  Task<Status> RestartFailedLeader() {
+    failed_leader_->Kill();
+    PETAL_CO_RETURN_IF_ERROR(co_await StartServers(1));
+    co_return co_await Wait(kSteadyTime);
+  }
+
+  Task<Status> CreateDisks() {
+    co_return co_await bench::RunInParallel(node_.loop, options_.disk_count,
+                                            Channel::kMaxClientRequestCount - 1,
+                                            [this](uint64_t index) { return CreateDisk(index); });
+  }
+
+  Task<Status> CreateDisk(uint64_t index) {
+    const std::string name = fmt::format("disk-{}", index);
+    pb::AdminRequest request;
+    request.mutable_create_disk()->set_name(name);
+    request.mutable_create_disk()->set_size_bytes(200 * kGiB);
+    PETAL_CO_RETURN_IF_ERROR((co_await admin_.Call(request, GetTimeout())).status());
+    request.mutable_attach_disk()->set_name(name);
+    request.mutable_attach_disk()->set_gateway(
+        EmulatedFleet::GetGatewayName(index % options_.fleet.gateway_count));
+    co_return (co_await admin_.Call(request, GetTimeout())).status();
+  }
+
+  Duration GetTimeout() const { return options_.timeout_seconds * 1s; }
+
+  // Every running node is registered, and no segment is worse off than the failures require.
+  bool IsSettled(const pb::ClusterStatus& status) const {
+    const bool is_complete = up_server_count_ == options_.fleet.server_count;
+    return status.up_server_count() == up_server_count_ &&
+           status.unavailable_segment_count() == 0 && (!is_complete || status.health() == "ok") &&
+           std::ranges::count_if(status.gateways(), &pb::GatewayInfo::connected) ==
+               options_.fleet.gateway_count;
+  }
+
+  Task<Status> WaitUntilSettled() {
+    pb::AdminRequest request;
+    request.mutable_get_status();
+    for (const Time deadline = node_.loop.GetTime() + GetTimeout();
+         node_.loop.GetTime() < deadline;) {
+      const StatusOr<pb::AdminResponse> response = co_await admin_.Call(request, kStatusInterval);
+      if (response.ok() && IsSettled(response->status())) co_return absl::OkStatus();
+      co_await Sleep(node_.loop, kStatusInterval);
+    }
+    co_return absl::DeadlineExceededError("the cluster did not settle");
+  }
+
+  Task<> RecordServedTime(std::optional<Time>& served_time) {
+    size_t served_count = 0;
+    while (true) {
+      co_await RunInBackground([&] { served_count = fleet_.CountServedSegments(); });
+      if (served_count == size_t{options_.disk_count} * kDefaultSlotCount) break;
+      co_await Sleep(node_.loop, kPollInterval);
+    }
+    served_time = node_.loop.GetTime();
+  }
+
+  Task<Status> RunPhase(const char* name, Task<Status> action) {
+    for (MetadataProcess& process : processes_) process.TakeUsage();
+    const uint64_t registration_count = fleet_.GetRegistrationCount();
+    const Time start_time = node_.loop.GetTime();
+    PETAL_CO_RETURN_IF_ERROR(co_await action);
+    std::optional<Time> served_time;
+    TaskScope watcher;
+    watcher.Spawn(RecordServedTime(served_time));
+    const Status status = co_await WaitUntilSettled();
+    while (!served_time && node_.loop.GetTime() - start_time < GetTimeout()) {
+      co_await Sleep(node_.loop, kPollInterval);
+    }
+    MetadataProcess::Usage total;
+    for (MetadataProcess& process : processes_) {
+      const MetadataProcess::Usage usage = process.TakeUsage();
+      total.cpu_time = std::max(total.cpu_time, usage.cpu_time);
+      total.longest_ping = std::max(total.longest_ping, usage.longest_ping);
+      total.election_count += usage.election_count;
+    }
+    fmt::print("{:<24}{:>10.2f}{:>11.1f}{:>8.2f}{:>9}{:>11}{:>15}\n", name,
+               served_time ? ToSeconds(*served_time - start_time) : NAN,
+               ToSeconds(node_.loop.GetTime() - start_time), ToSeconds(total.cpu_time),
+               total.longest_ping / 1ms, total.election_count,
+               fleet_.GetRegistrationCount() - registration_count);
+    std::fflush(stdout);
+    co_return served_time ? status : absl::DeadlineExceededError("some segments are not served");
+  }
+
+  const Options& options_;
+  TlsNetwork network_;
+  Node node_;
+  AdminClient admin_;
+  EmulatedFleet fleet_;
+  std::deque<MetadataProcess> processes_;
+  MetadataProcess* failed_leader_ = nullptr;
+  uint32_t up_server_count_ = 0;
+};
+
+Status RunExperiment(Options& options) {
+  RaiseOpenFileLimit();
+  // The metadata servers use two ports each.
+  options.fleet.base_port = options.base_port + 2 * kMetadataServerCount;
+  const ClusterShape shape{.metadata_server_count = kMetadataServerCount,
+                           .gateway_count = 0,
+                           .base_port = options.base_port,
+                           .timing = {.election_timeout = options.election_timeout_ms * 1ms}};
+  PETAL_RETURN_IF_ERROR(CreateDirectories(options.directory));
+  PETAL_RETURN_IF_ERROR(WriteClusterLayout(options.directory, shape));
+  PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster,
+                         LoadClusterWithCredential(GetClusterConfigPath(options.directory)));
+  PETAL_ASSIGN_OR_RETURN(const std::unique_ptr<UringLoop> loop, UringLoop::Create());
+  Experiment experiment(*loop, options, cluster);
+  return loop->RunTask(experiment.Run());
+}
+
+}  // namespace
+}  // namespace petal::leader_load
+
+int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  petal::leader_load::Options options;
+  CLI::App app("Measures the metadata servers under emulated storage servers and gateways.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--petal", options.executable)->check(CLI::ExistingFile);
+  app.add_option("--directory", options.directory, "for the metadata servers' data and logs")
+      ->required()
+      ->check(CLI::NonexistentPath);
+  app.add_option("--servers", options.fleet.server_count)->check(CLI::Range(4, 10000));
+  app.add_option("--rack-size", options.fleet.rack_size)->check(CLI::PositiveNumber);
+  app.add_option("--gateways", options.fleet.gateway_count)->check(CLI::PositiveNumber);
+  app.add_option("--disks", options.disk_count)->check(CLI::PositiveNumber);
+  app.add_option("--threads", options.fleet.thread_count)->check(CLI::PositiveNumber);
+  app.add_option("--base-port", options.base_port, "each server takes a port above it");
+  app.add_option("--timeout-seconds", options.timeout_seconds, "for each phase");
+  app.add_option("--election-timeout-ms", options.election_timeout_ms);
+  CLI11_PARSE(app, argc, argv);
+  spdlog::set_level(spdlog::level::err);
+  const petal::Status status = petal::leader_load::RunExperiment(options);
+  if (!status.ok()) fmt::print(stderr, "leader_load: {}\n", petal::GetMessage(status));
+  return status.ok() ? EXIT_SUCCESS : EXIT_FAILURE;
+}
