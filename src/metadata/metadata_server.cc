@@ -95,6 +95,9 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
     if (!is_leader) return;
     leader_ = std::make_unique<Leader>(node_, state_, *log_, options_.get_unix_time_ms,
                                        [this](Channel& channel) { listener_.Disconnect(channel); });
+    pb::Request announcement;
+    announcement.set_announce_leader(options_.address);
+    listener_.NotifyNodes(announcement);
   }
 
   bool IsClusterAddress(const std::string& address) const {

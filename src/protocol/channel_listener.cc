@@ -18,6 +18,15 @@ void ChannelListener::Disconnect(Channel& channel) {
   if (const auto key = channel_keys_.extract(&channel)) channels_.erase(key.mapped());
 }
 
+void ChannelListener::NotifyNodes(const pb::Request& request) {
+  for (const auto& [key, channel] : channels_) {
+    const pb::Hello& peer = channel->GetPeer();
+    const bool is_node = peer.role() == pb::ROLE_STORAGE || peer.role() == pb::ROLE_GATEWAY;
+    if (channel->IsEstablished() && is_node && peer.relay_target().empty())
+      channel->Notify(request);
+  }
+}
+
 void ChannelListener::AcceptStream(std::unique_ptr<Stream> stream) {
   if (channels_.size() >= kMaxChannelCount) return;
   auto channel = Channel::Accept(node_, std::move(stream));

@@ -29,6 +29,9 @@ class ChannelListener {
   // Closes an accepted channel without an on_closed event.
   void Disconnect(Channel& channel);
 
+  // Sends `request`, which has no response, to every storage server and gateway that is connected.
+  void NotifyNodes(const pb::Request& request);
+
  private:
   using ChannelCounts = std::map<std::pair<pb::Role, std::string>, size_t>;
 

@@ -56,7 +56,28 @@ std::shared_ptr<Channel> LeaderFinder::GetChannel(const std::string& address,
   const Duration jitter(node_.loop.GetRandom() % silence_timeout.count());
   connection = {Channel::Connect(node_, pb::ROLE_METADATA, address, relay_address), now,
                 silence_timeout + jitter};
+  const auto on_request = [this, address](Channel& channel, const pb::Request& request) {
+    if (request.has_announce_leader()) HandleAnnouncement(channel, address);
+  };
+  if (on_announcement_) connection.channel->SetHandlers({.on_request = on_request});
   return connection.channel;
+}
+
+void LeaderFinder::HandleAnnouncement(Channel& channel, const std::string& address) {
+  MarkCovered("leader_finder.announcement");
+  // The search need not wait for the timeout of a silent former leader.
+  if (const std::shared_ptr<Search> search = search_.lock(); search && !search->leader) {
+    search->leader = channel.shared_from_this();
+    search->leader_address = address;
+    search->done.GetSetter()(true);
+  }
+  on_announcement_(address);
+}
+
+void LeaderFinder::RefreshConnections() {
+  for (const std::string& address : addresses_) {
+    GetChannel(address, "")->Call(MakePing(), timeout_, [](const CallResult&) {});
+  }
 }
 
 void LeaderFinder::AskServer(const std::shared_ptr<Search>& round, const std::string& address,
@@ -92,13 +113,18 @@ void LeaderFinder::AskServer(const std::shared_ptr<Search>& round, const std::st
 
 Task<StatusOr<std::shared_ptr<Channel>>> LeaderFinder::Connect() {
   const auto search = std::make_shared<Search>(node_.loop);
+  search_ = search;
   for (const std::string& address : addresses_) AskServer(search, address, "");
   co_await search->done;
   if (!search->leader && !search->hinted_address.empty()) {
     AddAddress(search->hinted_address);
     const auto relayed = std::make_shared<Search>(node_.loop);
+    search_ = relayed;
     AskServer(relayed, search->hinted_address, "");
-    AskServer(relayed, search->hinted_address, search->follower_address);
+    // A leader that is merely busy would be slowed further by the handshakes of relays.
+    if (!GetChannel(search->hinted_address, "")->IsEstablished()) {
+      AskServer(relayed, search->hinted_address, search->follower_address);
+    }
     co_await relayed->done;
     if (relayed->leader) MarkCovered("leader_finder.second_round");
     search->leader = relayed->leader;
@@ -107,7 +133,7 @@ Task<StatusOr<std::shared_ptr<Channel>>> LeaderFinder::Connect() {
   if (search->leader) {
     timeout_ = std::max(node_.GetTiming().ScaleLeaderTimeout(kMinTimeout), timeout_ / 2);
     leader_address_ = search->leader_address;
-    connections_.clear();
+    std::erase_if(connections_, [](const auto& entry) { return !entry.first.second.empty(); });
     co_return search->leader;
   }
   if (search->timeout_count != 0)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -11,17 +12,26 @@
 
 namespace petal {
 
-// Finds the leader of the metadata servers.
+// Finds the leader of the metadata servers. It keeps a connection to each of them, so that a change
+// of leader costs no TLS handshakes; the nodes of a large cluster would need seconds for those.
 class LeaderFinder {
  public:
-  explicit LeaderFinder(Node& node) : node_(node), addresses_(node.cluster.metadata_addresses) {}
+  using AnnouncementCallback = std::function<void(const std::string& leader_address)>;
+
+  // `on_announcement` runs when a new leader announces itself on a kept connection.
+  explicit LeaderFinder(Node& node, AnnouncementCallback on_announcement = nullptr)
+      : node_(node),
+        on_announcement_(std::move(on_announcement)),
+        addresses_(node.cluster.metadata_addresses) {}
 
   // Asks all metadata servers at once, and returns a channel to the one that leads. A leader that
   // only the other metadata servers can reach is connected through one of them. Fails with
   // Unavailable if there is none now, and with Unauthenticated if they refuse this node.
-  // A call that fails leaves its connections, even those in a handshake, to the next call: a large
-  // cluster would otherwise start more TLS handshakes than the servers can finish in time.
+  // The next call returns the same channel if it is still open and its server still leads.
   Task<StatusOr<std::shared_ptr<Channel>>> Connect();
+
+  // Replaces the kept connections that have closed, or have been silent since the previous call.
+  void RefreshConnections();
 
   // Remembers a metadata server that the configuration may not list.
   void AddAddress(const std::string& address);
@@ -42,8 +52,11 @@ class LeaderFinder {
   std::shared_ptr<Channel> GetChannel(const std::string& address, const std::string& relay_address);
   void AskServer(const std::shared_ptr<Search>& round, const std::string& address,
                  const std::string& relay_address);
+  void HandleAnnouncement(Channel& channel, const std::string& address);
 
   Node& node_;
+  AnnouncementCallback on_announcement_;
+  std::weak_ptr<Search> search_;
   std::vector<std::string> addresses_;
   std::string leader_address_;
   // By address and relay address.

@@ -10,9 +10,31 @@ namespace {
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 400ms;
 constexpr Duration kHeartbeatTimeout = 2s;
-constexpr Duration kMinUrgentTimeout = 150ms;
+// A successor announces itself, so this only has to detect a broken path to the leader.
+constexpr Duration kMinUrgentTimeout = 500ms;
+// The connections to the other metadata servers are checked after one to two times this long.
+constexpr Duration kRefreshInterval = 10s;
 
 }  // namespace
+
+LeaderLink::LeaderLink(Node& node, Delegate& delegate)
+    : node_(node),
+      delegate_(delegate),
+      finder_(node, [this](const std::string& address) { FollowLeader(address); }),
+      urgent_timeout_(node.GetTiming().ScaleLeaderTimeout(kMinUrgentTimeout)) {}
+
+void LeaderLink::Start() {
+  tasks_.Spawn(MaintainSession());
+  tasks_.Spawn(RefreshConnections());
+}
+
+Task<> LeaderLink::RefreshConnections() {
+  while (true) {
+    const Duration jitter(node_.loop.GetRandom() % kRefreshInterval.count());
+    co_await Sleep(node_.loop, kRefreshInterval + jitter);
+    if (is_subscribed_) finder_.RefreshConnections();
+  }
+}
 
 void LeaderLink::RequestHeartbeat() {
   has_work_ = true;
@@ -75,7 +97,7 @@ Task<> LeaderLink::MaintainSession() {
     has_work_ = false;
     const Duration jitter(node_.loop.GetRandom() % delay.count());
     co_await WaitForWork((delay + jitter) / 2);
-    delay = std::min(kMaxRetryDelay, delay * 5 / 4);
+    delay = std::min(kMaxRetryDelay, delay * 2);
   }
 }
 

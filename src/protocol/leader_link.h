@@ -24,9 +24,9 @@ class LeaderLink {
     virtual void HandleLeaderRequest(Channel& channel, const pb::Request& request) = 0;
   };
 
-  LeaderLink(Node& node, Delegate& delegate) : node_(node), delegate_(delegate), finder_(node) {}
+  LeaderLink(Node& node, Delegate& delegate);
 
-  void Start() { tasks_.Spawn(MaintainSession()); }
+  void Start();
 
   // Returns null unless the node is registered and subscribed.
   std::shared_ptr<Channel> GetChannel() const { return is_subscribed_ ? channel_ : nullptr; }
@@ -57,6 +57,7 @@ class LeaderLink {
  private:
   Task<> MaintainSession();
   Task<Status> RunSession();
+  Task<> RefreshConnections();
   // Returns after `timeout`, or earlier if there is something to do.
   Task<> WaitForWork(Duration timeout);
   void HandleRequest(Channel& channel, const pb::Request& request);
@@ -70,7 +71,7 @@ class LeaderLink {
   Epoch epoch_ = 0;
   bool has_work_ = false;
   std::function<void(bool)> wake_;
-  Duration urgent_timeout_ = node_.GetTiming().ScaleLeaderTimeout(150ms);
+  Duration urgent_timeout_;
   TaskScope tasks_;
 };
 
