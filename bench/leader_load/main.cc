@@ -45,7 +45,7 @@ class Experiment {
         fleet_(options.directory, cluster, options.fleet) {
     for (uint32_t index = 0; index < kMetadataServerCount; ++index) {
       processes_.emplace_back(node_, options.executable,
-                              LocalNode{options.directory, Role::kMetadata, index});
+                              LocalNode{options.directory, pb::ROLE_METADATA, index});
     }
   }
 
@@ -148,7 +148,7 @@ class Experiment {
     request.mutable_get_status();
     for (const Time deadline = node_.loop.GetTime() + GetTimeout();
          node_.loop.GetTime() < deadline;) {
-      const StatusOr<pb::AdminResponse> response = co_await admin_.Call(request, kStatusInterval);
+      const StatusOr<pb::AdminResponse> response = co_await admin_.Call(request, GetTimeout());
       if (response.ok() && IsSettled(response->status())) co_return absl::OkStatus();
       co_await Sleep(node_.loop, kStatusInterval);
     }

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/indexed_map.h"
 #include "metadata/placement.h"
 #include "metadata/state.pb.h"
 #include "protocol/segment_config.h"
@@ -84,9 +85,9 @@ struct GlobalState {
   uint64_t sealed_change_count = 0;
   uint64_t planned_change_count = 0;
   std::map<ServerId, pb::ServerRecord> servers;
-  std::map<StoreId, StoreState> stores;
-  std::map<std::string, pb::GatewayRecord> gateways;
-  std::map<DiskId, DiskState> disks;
+  IndexedMap<StoreId, StoreState> stores;
+  IndexedMap<std::string, pb::GatewayRecord> gateways;
+  IndexedMap<DiskId, DiskState> disks;
   PlacementInput placement;
   // The UUIDs of forgotten stores, and whether each may register again as a new one.
   std::map<std::string, bool> former_stores;
@@ -102,10 +103,10 @@ struct GlobalState {
 
   // Indexes.
   std::map<std::string, ServerId> server_ids;
-  std::map<std::string, StoreId> store_ids;  // By UUID.
+  IndexedMap<std::string, StoreId> store_ids;  // By UUID.
   std::map<ServerId, std::set<StoreId>> server_stores;
   std::map<std::string, DiskId> disk_ids;
-  std::map<std::string, std::set<DiskId>> gateway_disks;
+  IndexedMap<std::string, std::set<DiskId>> gateway_disks;
 
   // Not part of the state.
   StateObserver* observer = nullptr;

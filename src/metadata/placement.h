@@ -6,6 +6,7 @@
 #include <map>
 #include <vector>
 
+#include "base/indexed_map.h"
 #include "base/status.h"
 #include "protocol/identifiers.h"
 
@@ -45,12 +46,12 @@ struct PlacementDisk {
 // and the server of every store in `server_racks`. docs/placement.md describes the policy.
 struct PlacementInput {
   // Servers in one rack have the same number; a server without a rack has a number of its own.
-  std::map<ServerId, uint32_t> server_racks;
+  IndexedMap<ServerId, uint32_t> server_racks;
   // A B-tree, because every planner call scans it. Insertion and erasure invalidate references.
   absl::btree_map<StoreId, PlacementStore> stores;
   // The rings of servers that disks share.
   std::map<TemplateId, std::vector<ServerId>> ring_templates;
-  std::map<DiskId, PlacementDisk> disks;
+  IndexedMap<DiskId, PlacementDisk> disks;
   // Devices that are the source or target of a copy still under way, with the number of segments.
   std::map<StoreId, uint32_t> active_copy_counts;
 

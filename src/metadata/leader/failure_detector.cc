@@ -67,7 +67,7 @@ void FailureDetector::Tick() {
 
 std::vector<std::shared_ptr<Channel>> FailureDetector::ChooseWitnesses(const std::string& address) {
   std::vector<std::shared_ptr<Channel>> witnesses;
-  const std::map<std::string, ServerSession>& sessions = sessions_.GetSessions();
+  const auto& sessions = sessions_.GetSessions();
   if (sessions.empty()) return witnesses;
   auto entry = std::next(sessions.begin(),
                          static_cast<ptrdiff_t>(context_.node.loop.GetRandom() % sessions.size()));

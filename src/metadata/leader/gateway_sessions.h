@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <map>
 #include <memory>
@@ -45,7 +47,7 @@ class GatewaySessions {
   // Only a subscribed session of the gateway's present instance.
   GatewaySession* FindSession(const std::string& gateway, DiskId disk);
 
-  const std::map<Key, GatewaySession>& GetSessions() const { return sessions_; }
+  const IndexedMap<Key, GatewaySession>& GetSessions() const { return sessions_; }
 
   // Returns for how long the gateway thread that serves `disk` has not been heard from.
   Duration GetSilence(const std::string& gateway, DiskId disk);
@@ -71,8 +73,8 @@ class GatewaySessions {
   LeaderContext& context_;
   std::function<void(Channel&)> disconnect_;
   const Time start_time_;
-  std::map<Key, GatewaySession> sessions_;
-  std::map<const Channel*, GatewaySession*> channel_sessions_;
+  IndexedMap<Key, GatewaySession> sessions_;
+  absl::flat_hash_map<const Channel*, GatewaySession*> channel_sessions_;
   std::map<std::string, Time> close_times_;
   std::set<Key> changed_sessions_;
   Timer update_timer_;

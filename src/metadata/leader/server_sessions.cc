@@ -155,9 +155,9 @@ Status ServerSessions::Subscribe(Channel& channel, Epoch known_epoch) {
 }
 
 void ServerSessions::Close(const std::string& address) {
-  const auto entry = sessions_.extract(address);
-  if (!entry) return;
-  const ServerSession& session = entry.mapped();
+  if (!sessions_.contains(address)) return;
+  const ServerSession session = std::move(sessions_.at(address));
+  sessions_.erase(session.address);
   for (const StoreId store : session.stores) store_sessions_.erase(store);
   channel_sessions_.erase(session.channel.get());
   disconnect_(*session.channel);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <map>
 #include <memory>
@@ -44,9 +46,9 @@ class ServerSessions {
   // Only a subscribed session of the store's present incarnation.
   ServerSession* FindSession(StoreId store);
 
-  const std::map<std::string, ServerSession>& GetSessions() const { return sessions_; }
+  const IndexedMap<std::string, ServerSession>& GetSessions() const { return sessions_; }
   // The stores last registered at each address.
-  const std::map<std::string, std::set<StoreId>>& GetEndpoints() const { return endpoints_; }
+  const IndexedMap<std::string, std::set<StoreId>>& GetEndpoints() const { return endpoints_; }
 
   void OnStoreChanged(StoreId store);
   void OnSegmentActivated(SegmentId id, const SegmentConfig& old_config);
@@ -62,10 +64,10 @@ class ServerSessions {
   LeaderContext& context_;
   StoreMonitor& monitor_;
   std::function<void(Channel&)> disconnect_;
-  std::map<std::string, ServerSession> sessions_;
-  std::map<const Channel*, ServerSession*> channel_sessions_;
-  std::map<StoreId, ServerSession*> store_sessions_;
-  std::map<std::string, std::set<StoreId>> endpoints_;
+  IndexedMap<std::string, ServerSession> sessions_;
+  absl::flat_hash_map<const Channel*, ServerSession*> channel_sessions_;
+  absl::flat_hash_map<StoreId, ServerSession*> store_sessions_;
+  IndexedMap<std::string, std::set<StoreId>> endpoints_;
   std::map<StoreId, std::string> store_addresses_;
   std::set<std::string> changed_sessions_;
   Timer update_timer_;

@@ -19,8 +19,8 @@ void StoreReports::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat) 
     RecordRepair(heartbeat.repair_bytes() - health.repair_bytes);
   }
   if (reports_.size() > context_.state.stores.size()) {
-    std::erase_if(reports_,
-                  [&](const auto& entry) { return !context_.state.stores.contains(entry.first); });
+    absl::erase_if(reports_,
+                   [&](const auto& entry) { return !context_.state.stores.contains(entry.first); });
   }
   Report& report = reports_[heartbeat.id()];
   report.syncing_bytes = heartbeat.syncing_bytes();

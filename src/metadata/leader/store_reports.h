@@ -48,7 +48,7 @@ class StoreReports {
 
   LeaderContext& context_;
   const StoreMonitor& monitor_;
-  std::map<StoreId, Report> reports_;
+  absl::flat_hash_map<StoreId, Report> reports_;
   // The start and the repair bytes of recent intervals.
   std::deque<std::pair<Time, uint64_t>> repair_intervals_;
 };
