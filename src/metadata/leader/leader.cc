@@ -37,7 +37,7 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
                const std::function<void(Channel&)>& disconnect)
     : log_(node, log, std::move(get_unix_time_ms)),
       context_{node, state, log_},
-      monitor_(context_, [this](StoreId store) { reconciler_.MarkStore(store); }),
+      monitor_(context_, [this](StoreId store) { reconciler_.HandleHealthChange(store); }),
       reports_(context_, monitor_),
       servers_(context_, monitor_, disconnect),
       gateways_(context_, disconnect),

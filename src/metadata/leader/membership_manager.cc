@@ -127,12 +127,12 @@ void MembershipManager::UpdatePlacementInput() {
     std::set<StoreId> involved;
     for (const StoreId home : state.GetHomes(id)) {
       const ReplicaEntry* entry = segment->config.FindReplica(home);
+      if ((entry != nullptr && entry->IsCurrent()) || !monitor_.IsUp(home)) continue;
       // A copy to a full device makes no progress, and must not keep the planner from moving it.
       const PlacementStore& target = state.placement.stores.at(home);
       const bool is_full = static_cast<double>(target.used_bytes) >
                            kStalledCopyFill * static_cast<double>(target.capacity_bytes);
-      if ((entry == nullptr || !entry->IsCurrent()) && monitor_.IsUp(home) && !is_full)
-        involved.insert(home);
+      if (!is_full) involved.insert(home);
     }
     if (involved.empty()) continue;
     for (const ReplicaEntry& entry : segment->config.replicas) {
@@ -149,7 +149,7 @@ Task<> MembershipManager::RunPlanner() {
       std::all_of(state.stores.begin(), state.stores.end(), [&](const auto& entry) {
         return monitor_.GetHealth(entry.first).liveness != Liveness::kUnknown;
       });
-  if (!knows_all_stores) co_return;
+  if (!knows_all_stores || reconciler_.IsBacklogged()) co_return;
 
   const Semaphore::Permit lock = co_await placement_lock_.Acquire();
   UpdatePlacementInput();

@@ -8,8 +8,10 @@ namespace petal {
 namespace {
 
 constexpr size_t kMaxChangeCount = 8192;
-// Examined before other events get a turn.
-constexpr size_t kExamineBatchSize = 2048;
+// Examined per loop iteration. A change costs the leader tens of microseconds in all.
+constexpr size_t kBatchSize = 512;
+constexpr size_t kMinDeferrableCount = 32;
+constexpr Duration kBatchInterval = 1ms;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kStartPollInterval = 200ms;
@@ -27,15 +29,23 @@ Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSess
       examine_timer_(context.node.loop) {
   for (const auto& [disk_id, disk] : context.state.disks) {
     for (uint32_t index = 0; index < disk.segments.size(); ++index) {
-      if (!context.state.IsSettled({disk_id, index})) MarkSegment({disk_id, index});
+      if (!context.state.IsSettled({disk_id, index})) {
+        Mark({disk_id, index}, /*may_block_requests=*/true);
+      }
     }
   }
 }
 
-void Reconciler::MarkSegment(SegmentId id) {
+void Reconciler::Mark(SegmentId id, bool may_block_requests) {
+  // The end of a change examines the segment.
+  if (const auto notes = notes_.find(id); notes != notes_.end() && notes->second.is_changing) return;
   const DiskState* disk = context_.state.FindDisk(id.disk);
-  marked_[disk != nullptr && !disk->record.owner().empty() ? 0 : 1].insert(id);
-  examine_timer_.StartIfIdle(Duration::zero(), [this] { ExamineMarkedSegments(); });
+  const bool is_urgent = may_block_requests && disk != nullptr && !disk->record.owner().empty();
+  const TemplateId ring_template =
+      disk == nullptr ? 0 : context_.state.placement.disks.at(id.disk).ring_template;
+  (is_urgent ? urgent_ : deferrable_).Add(ring_template, id);
+  unsettled_.insert(id);
+  ScheduleBatch(Duration::zero());
 }
 
 void Reconciler::MarkDisk(DiskId disk) {
@@ -43,40 +53,41 @@ void Reconciler::MarkDisk(DiskId disk) {
     if (const auto notes = notes_.find({disk, index}); notes != notes_.end()) {
       notes->second.retry_time = {};
     }
-    MarkSegment({disk, index});
+    Mark({disk, index}, /*may_block_requests=*/true);
   }
 }
 
-void Reconciler::MarkStore(StoreId store) {
+void Reconciler::HandleHealthChange(StoreId store) {
+  if (context_.state.FindStore(store) == nullptr) return;
+  MarkSegmentsOf(store, /*includes_settled=*/!monitor_.GetFacts(store).MayJoin());
+}
+
+void Reconciler::MarkSegmentsOf(StoreId store, bool includes_settled) {
   const StoreState* state = context_.state.FindStore(store);
   if (state == nullptr) return;
-  const bool is_down = !monitor_.GetFacts(store).MayJoin();
+  // It may be the home or the only possible spare of a segment that does not name it.
+  if (monitor_.GetFacts(store).MayJoin()) ScheduleSweep(kMinRetryDelay);
   for (const SegmentId id : state->segments) {
+    if (!includes_settled && !unsettled_.contains(id)) continue;
     if (const auto notes = notes_.find(id); notes != notes_.end()) {
       notes->second.retry_time = {};
       // An avoided store may now be the segment's only possible second copy.
       if (monitor_.IsDown(store)) notes->second.avoided.clear();
     }
-    if (is_down || !context_.state.IsSettled(id)) MarkSegment(id);
+    Mark(id, /*may_block_requests=*/true);
   }
-  // It may be the home or the only possible spare of a segment that does not name it.
-  if (!is_down) sweep_time_ = std::min(sweep_time_, context_.GetTime() + kMinRetryDelay);
 }
 
-std::set<DiskId> Reconciler::ListUnsettledDisks() const {
-  std::set<DiskId> disks;
-  for (const auto* segments : {&unsettled_, &marked_[0], &marked_[1]}) {
-    for (const SegmentId id : *segments) disks.insert(id.disk);
-  }
-  for (const auto& [id, notes] : notes_) disks.insert(id.disk);
-  return disks;
+void Reconciler::ScheduleSweep(Duration delay) {
+  sweep_time_ = std::min(sweep_time_, context_.GetTime() + delay);
 }
 
 void Reconciler::RecordSynced(StoreId store, const pb::ServerHeartbeat::Replica& report) {
   const SegmentId id = Decode(report.segment());
   const Epoch incarnation = context_.state.stores.at(store).record.incarnation();
-  notes_[id].synced[store] = {report.join_epoch(), incarnation, report.generation()};
-  MarkSegment(id);
+  // Heartbeats repeat the report until the promotion.
+  const Notes::Synced synced{report.join_epoch(), incarnation, report.generation()};
+  if (std::exchange(notes_[id].synced[store], synced) != synced) MarkSegment(id);
 }
 
 bool Reconciler::IsAvoided(SegmentId id, StoreId store) const {
@@ -92,7 +103,7 @@ void Reconciler::AvoidReplica(SegmentId id, StoreId store, Duration duration) {
   notes.avoided[store] = context_.GetTime() + duration;
   notes.needs_check = true;
   retries_.emplace(notes.avoided[store], id);
-  MarkSegment(id);
+  Mark(id, /*may_block_requests=*/true);
 }
 
 StoreFacts Reconciler::GetStoreFacts(SegmentId id, StoreId store) const {
@@ -137,22 +148,44 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
 void Reconciler::Tick() {
   const Time now = context_.GetTime();
   for (; !retries_.empty() && retries_.begin()->first <= now; retries_.erase(retries_.begin())) {
-    MarkSegment(retries_.begin()->second);
+    Mark(retries_.begin()->second, /*may_block_requests=*/true);
   }
-  if (now < sweep_time_) return;
+  if (now < sweep_time_ || sweep_cursor_) return;
   sweep_time_ = now + kSweepInterval;
-  for (const SegmentId id : unsettled_) MarkSegment(id);
+  sweep_cursor_ = SegmentId();
+  ScheduleBatch(Duration::zero());
 }
 
-void Reconciler::ExamineMarkedSegments() {
-  for (size_t count = 0; changes_.GetTaskCount() < kMaxChangeCount; ++count) {
-    absl::btree_set<SegmentId>& marked = marked_[0].empty() ? marked_[1] : marked_[0];
-    if (marked.empty()) return;
-    if (count == kExamineBatchSize)
-      return examine_timer_.Start(1ms, [this] { ExamineMarkedSegments(); });
-    const SegmentId id = *marked.begin();
-    marked.erase(marked.begin());
-    Examine(id);
+void Reconciler::ScheduleBatch(Duration delay) {
+  examine_timer_.StartIfIdle(delay, [this] { ExamineBatch(); });
+}
+
+void Reconciler::ExamineBatch() {
+  size_t count = ExamineMarked(urgent_, kBatchSize - kMinDeferrableCount);
+  count += ExamineMarked(deferrable_, kBatchSize - count);
+  ContinueSweep(kBatchSize - count);
+  is_backlogged_ = !urgent_.IsEmpty() || !deferrable_.IsEmpty();
+  // At the limit, the next change that ends starts the next batch.
+  if ((is_backlogged_ || sweep_cursor_) && changes_.GetTaskCount() < kMaxChangeCount) {
+    ScheduleBatch(kBatchInterval);
+  }
+}
+
+size_t Reconciler::ExamineMarked(SegmentQueue& queue, size_t max_count) {
+  size_t count = 0;
+  for (; count < max_count && !queue.IsEmpty() && changes_.GetTaskCount() < kMaxChangeCount;
+       ++count) {
+    Examine(queue.TakeNext());
+  }
+  return count;
+}
+
+void Reconciler::ContinueSweep(size_t max_count) {
+  for (; sweep_cursor_ && max_count > 0 && changes_.GetTaskCount() < kMaxChangeCount; --max_count) {
+    const auto next = unsettled_.upper_bound(*sweep_cursor_);
+    if (next == unsettled_.end()) return sweep_cursor_.reset();
+    sweep_cursor_ = *next;
+    Examine(*sweep_cursor_);
   }
 }
 
@@ -180,8 +213,9 @@ void Reconciler::Examine(SegmentId id) {
   std::erase_if(notes.avoided, [&](const auto& entry) { return entry.second <= now; });
   const bool needs_seal = facts && (notes.needs_check || NeedsSeal(*facts));
   if (!facts || (!needs_seal && context_.state.IsSettled(id))) {
+    if (facts && !notes.avoided.empty()) return;
     unsettled_.erase(id);
-    if (!facts || notes.avoided.empty()) notes_.erase(id);
+    notes_.erase(id);
     return;
   }
   unsettled_.insert(id);
@@ -193,10 +227,7 @@ void Reconciler::Examine(SegmentId id) {
         std::any_of(replicas.begin(), replicas.end(),
                     [&](const ReplicaEntry& entry) { return monitor_.IsUp(entry.store); });
     if (!can_seal && !facts->accepts_data_loss) return;
-    if (ShouldWaitForReplicas(*facts)) {
-      retries_.emplace(now + kStartPollInterval, id);
-      return;
-    }
+    if (ShouldWaitForReplicas(*facts)) return ScheduleSweep(kStartPollInterval);
     notes.needs_check = false;
   } else {
     planned_config = PlanChange(*facts);
@@ -222,7 +253,8 @@ Task<> Reconciler::RunChange(SegmentId id, std::optional<SegmentConfig> planned_
                           ? Duration::zero()
                           : std::clamp(2 * notes.retry_delay, kMinRetryDelay, kMaxRetryDelay);
   if (!has_changed) retries_.emplace(notes.retry_time, id);
-  MarkSegment(id);
+  Examine(id);
+  if (is_backlogged_ || sweep_cursor_) ScheduleBatch(Duration::zero());
 }
 
 }  // namespace petal

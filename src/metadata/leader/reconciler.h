@@ -1,12 +1,13 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include <map>
 #include <set>
 
 #include "metadata/leader/sealer.h"
+#include "metadata/leader/segment_queue.h"
 
 namespace petal {
 
@@ -17,9 +18,13 @@ class Reconciler {
   Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSessions& servers,
              GatewaySessions& gateways, FailureDetector& detector);
 
-  void MarkSegment(SegmentId id);
+  // For a change that no request waits for.
+  void MarkSegment(SegmentId id) { Mark(id, /*may_block_requests=*/false); }
   void MarkDisk(DiskId disk);
-  void MarkStore(StoreId store);
+  // The store's record has changed, or it may have to leave its write sets.
+  void MarkStore(StoreId store) { MarkSegmentsOf(store, /*includes_settled=*/true); }
+  // The monitor's facts about the store have changed.
+  void HandleHealthChange(StoreId store);
 
   void RecordSynced(StoreId store, const pb::ServerHeartbeat::Replica& report);
   // Checks the segment under a seal, and keeps `store` out of its write set for `duration`.
@@ -29,10 +34,11 @@ class Reconciler {
   // Examines the segments that wait for time to pass.
   void Tick();
 
-  // The segments that are not just their two homes, both current, or that have a change under way.
+  // The segments that are not just their two homes, both current, that have a change under way or
+  // an avoided replica, or that wait to be examined.
   const absl::btree_set<SegmentId>& GetUnsettledSegments() const { return unsettled_; }
-  // Returns the disks with a segment that is unsettled or is waiting to be examined.
-  std::set<DiskId> ListUnsettledDisks() const;
+  // More segments are marked than one batch could examine.
+  bool IsBacklogged() const { return is_backlogged_; }
 
  private:
   // What the leader remembers about an unsettled segment.
@@ -41,6 +47,8 @@ class Reconciler {
       Epoch join_epoch;
       Epoch incarnation;
       Generation generation;
+
+      friend bool operator==(const Synced&, const Synced&) = default;
     };
 
     std::map<StoreId, Synced> synced;
@@ -54,7 +62,14 @@ class Reconciler {
 
   std::optional<SegmentFacts> GetFacts(SegmentId id);
   StoreFacts GetStoreFacts(SegmentId id, StoreId store) const;
-  void ExamineMarkedSegments();
+  void Mark(SegmentId id, bool may_block_requests);
+  void MarkSegmentsOf(StoreId store, bool includes_settled);
+  void ScheduleSweep(Duration delay);
+  void ScheduleBatch(Duration delay);
+  void ExamineBatch();
+  // Returns how many segments it examined.
+  size_t ExamineMarked(SegmentQueue& queue, size_t max_count);
+  void ContinueSweep(size_t max_count);
   void Examine(SegmentId id);
   bool ShouldWaitForReplicas(const SegmentFacts& facts) const;
   Task<> RunChange(SegmentId id, std::optional<SegmentConfig> planned_config);
@@ -63,13 +78,18 @@ class Reconciler {
   StoreMonitor& monitor_;
   FailureDetector& detector_;
   Sealer sealer_;
-  // Segments of disks with an owner are examined first.
-  absl::btree_set<SegmentId> marked_[2];
+  // The marked segments whose owner may be waiting, and the others.
+  SegmentQueue urgent_;
+  SegmentQueue deferrable_;
+  bool is_backlogged_ = false;
   absl::btree_set<SegmentId> unsettled_;
-  std::map<SegmentId, Notes> notes_;
+  absl::node_hash_map<SegmentId, Notes> notes_;
   // By the time of their next examination.
   std::set<std::pair<Time, SegmentId>> retries_;
+  // A sweep examines all of unsettled_, for the changes that mark no segment. While one is under
+  // way, it continues at sweep_cursor_.
   Time sweep_time_;
+  std::optional<SegmentId> sweep_cursor_;
   Timer examine_timer_;
   TaskScope changes_;
 };

@@ -60,8 +60,9 @@ Health StatusReporter::GetDiskHealth(const DiskState& disk) const {
   return health;
 }
 
-std::set<DiskId> StatusReporter::ListAffectedDisks() const {
-  std::set<DiskId> affected_disks = reconciler_.ListUnsettledDisks();
+absl::flat_hash_set<DiskId> StatusReporter::ListAffectedDisks() const {
+  absl::flat_hash_set<DiskId> affected_disks;
+  for (const SegmentId id : reconciler_.GetUnsettledSegments()) affected_disks.insert(id.disk);
   for (const auto& [id, store] : context_.state.stores) {
     if (monitor_.IsUp(id)) continue;
     for (const SegmentId segment : store.segments) affected_disks.insert(segment.disk);
@@ -70,7 +71,7 @@ std::set<DiskId> StatusReporter::ListAffectedDisks() const {
 }
 
 void StatusReporter::ListDisks(pb::AdminResponse& response) const {
-  const std::set<DiskId> affected_disks = ListAffectedDisks();
+  const absl::flat_hash_set<DiskId> affected_disks = ListAffectedDisks();
   for (const auto& [name, id] : context_.state.disk_ids) {
     const DiskState& disk = context_.state.disks.at(id);
     const Health health = affected_disks.contains(id) ? GetDiskHealth(disk) : Health::kOk;
@@ -176,7 +177,7 @@ void StatusReporter::AddSegmentCounts(pb::ClusterStatus& status) const {
   std::array<uint64_t, 4> counts = {};
   Health cluster_health =
       membership_.IsBalanced() || context_.state.disks.empty() ? Health::kOk : Health::kRebalancing;
-  const std::set<DiskId> affected_disks = ListAffectedDisks();
+  const absl::flat_hash_set<DiskId> affected_disks = ListAffectedDisks();
   for (const auto& [id, disk] : context_.state.disks) {
     Health disk_health = Health::kOk;
     const size_t examined_count = affected_disks.contains(id) ? disk.segments.size() : 0;
@@ -209,7 +210,7 @@ void StatusReporter::AddRepairProgress(pb::ClusterStatus& status) const {
   const GlobalState& state = context_.state;
   if (reconciler_.GetUnsettledSegments().empty()) return;
   auto replica_bytes = reports_.EstimateReplicaBytes();
-  std::map<StoreId, double> expected_bytes;
+  IndexedMap<StoreId, double> expected_bytes;
   for (const SegmentId id : reconciler_.GetUnsettledSegments()) {
     const SegmentRecord* segment = state.FindSegment(id);
     if (segment == nullptr) continue;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "metadata/leader/membership_manager.h"
 #include "metadata/leader/store_reports.h"
 
@@ -34,7 +36,7 @@ class StatusReporter {
   Health GetDiskHealth(const DiskState& disk) const;
   pb::DiskInfo DescribeDisk(const DiskState& disk, Health health, bool includes_segments) const;
   // Every other disk is ok. Examining all segments would block the leader of a large cluster.
-  std::set<DiskId> ListAffectedDisks() const;
+  absl::flat_hash_set<DiskId> ListAffectedDisks() const;
   // Expelled, and no longer in any write set.
   bool IsOutOfMembership(const StoreState& store) const;
   void AddSegmentCounts(pb::ClusterStatus& status) const;
