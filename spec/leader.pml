@@ -167,11 +167,22 @@ inline start_merge(s, source) {
     merge_store = s;
     merge_source = source;
     merge_target = REPORTED(source).last;
-    FOR_BLOCKS(block) {
-      merge_blocks = merge_blocks | ((devices[source].data[block] != 0) << block)
-    };
     cancel_sync(s);
-    skip_to(s, merge_target);
+    if
+    :: PROGRESS(s).has_gap && PROGRESS(s).last == merge_target
+    :: PROGRESS(s).has_gap && PROGRESS(s).last < merge_target && WITHOUT_merge_run_check ->
+      PROGRESS(s).last = merge_target
+    :: else -> skip_to(s, merge_target)
+    fi;
+    FOR_BLOCKS(block) {
+      if
+      :: block >= replicas[s].delta_cursor && devices[source].data[block] != 0 &&
+         (PROGRESS(source).horizon > PROGRESS(s).gap_base ||
+          HAS_CHANGE(source, block, PROGRESS(s).gap_base, PROGRESS(s).run_start)) ->
+        merge_blocks = merge_blocks | BIT(block)
+      :: else
+      fi
+    };
     copy_progress(REPORTED(s), PROGRESS(s))
   }
 }

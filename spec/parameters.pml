@@ -37,6 +37,7 @@
   apply(WITHOUT_horizon_check) \
   apply(WITHOUT_merge_cover_check) \
   apply(WITHOUT_merge_copy) \
+  apply(WITHOUT_merge_run_check) \
   apply(WITHOUT_reset_before_rewind) \
   apply(WITHOUT_promote_only_complete) \
   apply(WITHOUT_promote_only_attached) \

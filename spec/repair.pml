@@ -20,7 +20,8 @@ inline close_gap(s) {
   PROGRESS(s).has_gap = false;
   PROGRESS(s).holds_only_run = false;
   PROGRESS(s).gap_base = 0;
-  PROGRESS(s).gap_watermark = 0
+  PROGRESS(s).gap_watermark = 0;
+  replicas[s].delta_cursor = 0
 }
 
 /* Moves to the next phase of Repairer::Sync once the present one has no block left. */
@@ -56,9 +57,10 @@ inline list_missed_blocks(s, source) {
   :: else ->
     FOR_BLOCKS(block) {
       if
-      :: (HAS_CHANGE(s, block, delta_start, PROGRESS(s).run_start) &&
-          !WITHOUT_revert_own_changes) ||
-         HAS_CHANGE(source, block, delta_start, PROGRESS(s).run_start) ->
+      :: block >= replicas[s].delta_cursor &&
+         ((HAS_CHANGE(s, block, delta_start, PROGRESS(s).run_start) &&
+           !WITHOUT_revert_own_changes) ||
+          HAS_CHANGE(source, block, delta_start, PROGRESS(s).run_start)) ->
         replicas[s].sync_blocks = replicas[s].sync_blocks | BIT(block)
       :: else
       fi
@@ -106,7 +108,7 @@ inline install_block(s) {
     fi;
     replicas[s].sync_blocks = replicas[s].sync_blocks & ~BIT(block);
     if
-    :: replicas[s].sync_phase == SYNC_DELTA -> log_repair(s, block)
+    :: replicas[s].sync_phase == SYNC_DELTA -> log_repair(s, block); replicas[s].delta_cursor = 1
     :: else -> PROGRESS(s).uncopied_blocks = replicas[s].sync_blocks
     fi;
     replicas[s].batch_position = 0;

@@ -43,7 +43,9 @@ inline apply_view(s, new_view) {
   if
   :: ENTRY(new_view, s).state != OWN_ENTRY(s).state ||
      ENTRY(new_view, s).join_epoch != OWN_ENTRY(s).join_epoch ||
-     configs[new_view].generation != OWN_CONFIG(s).generation -> cancel_sync(s)
+     configs[new_view].generation != OWN_CONFIG(s).generation ->
+    cancel_sync(s);
+    replicas[s].delta_cursor = 0
   :: else
   fi;
   replicas[s].view = new_view;
@@ -71,7 +73,8 @@ inline skip_to(s, version) {
   PROGRESS(s).holds_only_run = devices[s].data[0] == 0 && devices[s].data[1] == 0;
   PROGRESS(s).run_start = version;
   PROGRESS(s).last = PROGRESS(s).run_start;
-  PROGRESS(s).join_epoch = 0
+  PROGRESS(s).join_epoch = 0;
+  replicas[s].delta_cursor = 0
 }
 
 hidden byte is_unbroken, skip_target;
@@ -150,6 +153,7 @@ inline boot_store(s) {
   printf("store %d restarts\n", s);
   replicas[s].incarnation++;
   replicas[s].witnessed = 0;
+  replicas[s].delta_cursor = 0;
   cancel_sync(s);
   apply_view(s, epoch);
   free_configs()

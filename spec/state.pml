@@ -63,6 +63,7 @@ typedef Replica {
   unsigned witnessed : 4;
   unsigned sync_phase : 2;
   unsigned sync_blocks : 2;    /* The blocks that this phase has yet to copy. */
+  unsigned delta_cursor : 1;   /* 1 once a delta has copied block 0 of two. */
   unsigned batch_position : 4; /* The source's last version at the fetch; 0 without a batch. */
   unsigned batch_value : 4;
   unsigned older_leases : 3    /* The leases that began no later than Replica::lease_time_. */

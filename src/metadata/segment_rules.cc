@@ -86,9 +86,27 @@ void AdjustSpare(const SegmentFacts& facts, SegmentConfig& config) {
 
 }  // namespace
 
+StoreId FindSilentSurvivor(const SegmentFacts& facts) {
+  const SegmentConfig& config = facts.segment.config;
+  if (!config.is_covered || facts.ChangesGeneration()) return 0;
+  StoreId survivor = 0;
+  bool has_returned_replica = false;
+  for (const ReplicaEntry& entry : config.replicas) {
+    const StoreFacts store = facts.get_store(entry.store);
+    if (entry.IsCurrent()) {
+      if (!store.is_silent || survivor != 0) return 0;
+      survivor = entry.store;
+    } else if (entry.state != ReplicaState::kSpare) {
+      has_returned_replica = has_returned_replica || store.liveness == Liveness::kUp;
+    }
+  }
+  return has_returned_replica ? survivor : 0;
+}
+
 bool NeedsSeal(const SegmentFacts& facts) {
   const SegmentConfig& config = facts.segment.config;
   if (facts.segment.proposal != 0 || facts.ChangesGeneration()) return true;
+  if (FindSilentSurvivor(facts) != 0) return true;
   const bool has_preferred_current =
       std::any_of(config.replicas.begin(), config.replicas.end(), [&](const ReplicaEntry& entry) {
         return entry.IsCurrent() && !facts.get_store(entry.store).is_avoided;

@@ -20,6 +20,8 @@ struct StoreFacts {
   Epoch incarnation = 0;
   Epoch trusted_since = 0;
   Liveness liveness = Liveness::kUnknown;
+  // It is up, but has not answered a gateway or the first probes, and the verdict is pending.
+  bool is_silent = false;
   // It works, but is to stay out of the write set unless the segment cannot do without it.
   bool is_avoided = false;
   // It has failed repeatedly, and joins a write set only where a write would otherwise be at risk.
@@ -46,6 +48,10 @@ struct SegmentFacts {
 
   bool ChangesGeneration() const { return generation != segment.config.generation; }
 };
+
+// Returns the segment's only current replica if it is silent and another replica can be completed
+// from the spare; otherwise 0. That merge starts at once, to be done when the verdict arrives.
+StoreId FindSilentSurvivor(const SegmentFacts& facts);
 
 bool NeedsSeal(const SegmentFacts& facts);
 

@@ -45,6 +45,9 @@ CallResult ListMissedBlocks(const Replica& replica, const pb::ListMissed& reques
   missed.set_needs_full_copy(request.is_merge() ? !knows_base : from < progress.horizon);
   if (!request.is_merge() && !missed.needs_full_copy()) {
     *missed.mutable_ranges() = Encode(ListChangedBlocks(changes, from, run_start));
+  } else if (request.has_merge_end() && from >= progress.horizon) {
+    *missed.mutable_ranges() =
+        Encode(ListChangedBlocks(changes, from, Decode(request.merge_end())));
   }
   return response;
 }

@@ -24,6 +24,11 @@ void RemovePrefix(std::span<BlockRange>& ranges, uint64_t end) {
   if (!ranges.empty()) ranges.front().begin = std::max(ranges.front().begin, end);
 }
 
+// Returns whether a replica lacks only writes from before its run, to be complete at `target`.
+bool HasRunUpTo(const ReplicaProgress& progress, Version target) {
+  return progress.gap && progress.last == target;
+}
+
 std::vector<BlockRange> ListDamagedBlocks(const RecordSet& records) {
   std::vector<BlockRange> ranges;
   for (const BlockRecord& record : records.records) {
@@ -68,6 +73,10 @@ Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Version run_start, bool is
   *list.mutable_gap() = Encode(gap);
   *list.mutable_run_start() = Encode(run_start);
   list.set_is_merge(is_merge);
+  if (is_merge) {
+    *list.mutable_merge_end() =
+        Encode(HasRunUpTo(progress, run_start) ? progress.run_start : run_start);
+  }
   list.set_generation(progress.last.generation);
   PETAL_CO_ASSIGN_OR_RETURN(pb::Response response, co_await CallSource(std::move(request)));
   co_return std::move(*response.mutable_missed_blocks());
@@ -147,6 +156,10 @@ Task<Status> Repairer::CopyMissedBlocks() {
 
 Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Mode mode) {
   std::span<BlockRange> remaining = ranges;
+  if (mode != Mode::kFullCopy && replica_.GetDeltaCursor() != 0) {
+    MarkCovered("repair.delta_resumed");
+    RemovePrefix(remaining, replica_.GetDeltaCursor());
+  }
   while (!remaining.empty()) {
     const Semaphore::Permit permit = co_await store_.GetRepairBudget().AcquireFetchPermit(urgency_);
     PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(remaining));
@@ -162,6 +175,7 @@ Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Mode mode) {
     }
     const uint64_t end = batch.ranges.back().end;
     RemovePrefix(remaining, end);
+    if (mode == Mode::kDelta) replica_.SetDeltaCursor(end);
     if (mode == Mode::kFullCopy) {
       UpdateProgress([&](ReplicaProgress& progress) { progress.gap->copy_cursor = end; });
     }
@@ -187,6 +201,8 @@ Task<Status> Repairer::InstallWhenReady(const Batch& batch, Mode mode) {
   uint64_t next_block = 0;
   const auto install = [&] { return Install(batch, mode, next_block); };
   PETAL_CO_RETURN_IF_ERROR(co_await RetryWhileBusy(install));
+  // A catch-up becomes durable as a whole before it is reported, which saves a commit per batch.
+  if (urgency_ == RepairUrgency::kBlocking) co_return absl::OkStatus();
   PETAL_CO_RETURN_IF_ERROR(co_await store_.WaitDurable());
   store_.GetRepairBudget().RecordTransfer(
       RepairBudget::Direction::kWrite, batch.records.records.size(), loop.GetTime() - start_time);
@@ -273,9 +289,14 @@ Task<Status> Repairer::Merge(Source source, Version target) {
   }
 
   MarkCovered("repair.merge");
-  replica_.SkipTo(target);
-  std::vector<BlockRange> everything(1, BlockRange{0, kSegmentBlockLimit});
-  PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(everything), Mode::kMerge));
+  if (HasRunUpTo(progress, target)) {
+    MarkCovered("repair.merge_below_run");
+  } else {
+    replica_.SkipTo(target);
+  }
+  std::vector<BlockRange> ranges(1, BlockRange{0, kSegmentBlockLimit});
+  if (missed.has_ranges()) ranges = Decode(missed.ranges());
+  PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(ranges), Mode::kMerge));
   UpdateProgress([](ReplicaProgress& merged) { merged.gap.reset(); });
   co_return absl::OkStatus();
 }

@@ -28,7 +28,7 @@ class Repairer {
   Task<Status> ReplayTail(Source source, Version target);
 
   // Makes this sealed replica complete at `target`, from a sealed source that holds only the writes
-  // since this one left.
+  // since this one left. It skips what the replica has received or copied since it returned.
   Task<Status> Merge(Source source, Version target);
 
   // Rewrites the records in `ranges` from every other replica that has the same checksum. Fails if

@@ -35,9 +35,11 @@ bool Replica::IsAttached() const {
 void Replica::ApplyView(const SegmentView& view) {
   if (view.config.epoch <= view_.config.epoch) return;
   const ReplicaEntry* new_entry = view.config.FindReplica(store_.GetId());
-  const bool keeps_syncing = is_syncing_ && new_entry != nullptr && *new_entry == *entry_ &&
-                             view.config.generation == view_.config.generation;
-  if (!keeps_syncing) CancelRepair();
+  const bool keeps_membership = new_entry != nullptr && entry_ != nullptr &&
+                                *new_entry == *entry_ &&
+                                view.config.generation == view_.config.generation;
+  if (!keeps_membership || !is_syncing_) CancelRepair();
+  if (!keeps_membership) delta_cursor_ = 0;
   view_ = view;
   entry_ = view_.config.FindReplica(store_.GetId());
   // A lease that an earlier write set granted ends within one period from now.
@@ -94,6 +96,7 @@ void Replica::SkipTo(Version version) {
       store_.GetBlocks().FindRangeEnd(id_, {0, kSegmentBlockLimit}, 1).record_count == 0;
   progress.last = progress.run_start = version;
   progress.join_epoch = 0;
+  delta_cursor_ = 0;
   store_.GetBlocks().SetProgress(id_, progress);
 }
 

@@ -53,6 +53,9 @@ class Replica {
 
   // Continues from `version` without the writes up to it, which opens or widens the gap.
   void SkipTo(Version version);
+  // The blocks below this one lack none of the skipped writes. It is forgotten at a restart.
+  uint64_t GetDeltaCursor() const { return delta_cursor_; }
+  void SetDeltaCursor(uint64_t block) { delta_cursor_ = block; }
 
  private:
   // In the write set, under this incarnation of the store.
@@ -82,6 +85,7 @@ class Replica {
   // RunSync has been started for the present membership, and has made it ready for promotion.
   bool is_syncing_ = false;
   bool is_synced_ = false;
+  uint64_t delta_cursor_ = 0;
   // The progress at an earlier TrimChanges.
   Version sampled_last_;
   Version sampled_acknowledged_;

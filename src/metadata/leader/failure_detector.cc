@@ -12,6 +12,7 @@ constexpr size_t kWitnessCount = 3;
 constexpr size_t kMaxProbesPerTick = 32;
 constexpr int kMaxRoundCount = 4;
 constexpr int kMissedHeartbeatCount = 3;
+constexpr Duration kPromptAnswerTime = 10ms;
 constexpr Duration kUnconfirmedTimeout = 3s;
 constexpr Duration kRegistrationTimeout = 15s;
 
@@ -43,8 +44,32 @@ std::vector<StoreId> FailureDetector::ListStoresNotDown(const std::string& addre
 }
 
 void FailureDetector::Suspect(const std::string& address) {
-  if (ListStoresNotDown(address).empty() || !probing_.insert(address).second) return;
+  if (ListStoresNotDown(address).empty() || IsSuspected(address)) return;
+  probing_[address] = Suspicion::kProbing;
   tasks_.Spawn(Probe(address));
+}
+
+void FailureDetector::HandleGatewayReport(const std::string& address) {
+  Suspect(address);
+  const auto suspicion = probing_.find(address);
+  if (suspicion == probing_.end() || suspicion->second != Suspicion::kProbing) return;
+  suspicion->second = Suspicion::kReported;
+  tasks_.Spawn(ConfirmSilence(address));
+}
+
+Task<> FailureDetector::ConfirmSilence(std::string address) {
+  co_await Sleep(context_.node.loop, kPromptAnswerTime);
+  const auto suspicion = probing_.find(address);
+  if (suspicion == probing_.end() || suspicion->second != Suspicion::kReported) co_return;
+  suspicion->second = Suspicion::kSilent;
+  for (const StoreId store : ListStoresNotDown(address)) on_silent_(store);
+}
+
+bool FailureDetector::IsSilent(StoreId store) const {
+  const StoreState* state = context_.state.FindStore(store);
+  if (state == nullptr || !monitor_.IsUp(store)) return false;
+  const auto suspicion = probing_.find(state->record.address());
+  return suspicion != probing_.end() && suspicion->second == Suspicion::kSilent;
 }
 
 void FailureDetector::Tick() {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <functional>
 #include <map>
-#include <set>
 #include <string>
 
 #include "metadata/leader/server_sessions.h"
@@ -13,21 +13,33 @@ namespace petal {
 // leader takes a healthy server out.
 class FailureDetector {
  public:
-  FailureDetector(LeaderContext& context, StoreMonitor& monitor, ServerSessions& sessions)
-      : context_(context), monitor_(monitor), sessions_(sessions) {}
+  // `on_silent` runs for each store of a server that becomes silent.
+  FailureDetector(LeaderContext& context, StoreMonitor& monitor, ServerSessions& sessions,
+                  std::function<void(StoreId)> on_silent)
+      : context_(context),
+        monitor_(monitor),
+        sessions_(sessions),
+        on_silent_(std::move(on_silent)) {}
 
   // Probes the server at `address`, unless it is down or being probed.
   void Suspect(const std::string& address);
   bool IsSuspected(const std::string& address) const { return probing_.contains(address); }
+
+  // As Suspect, for a gateway's report. If no probe is answered promptly, the server is silent from
+  // then until the verdict.
+  void HandleGatewayReport(const std::string& address);
+  bool IsSilent(StoreId store) const;
 
   // Suspects the servers that have missed their heartbeats, a limited number per call.
   void Tick();
 
  private:
   enum class Verdict { kAlive, kRefused, kSilent, kInconclusive };
+  enum class Suspicion { kProbing, kReported, kSilent };
   struct Round;
 
   Task<> Probe(std::string address);
+  Task<> ConfirmSilence(std::string address);
   Task<Verdict> RunRound(std::string address, bool may_use_session);
   std::vector<std::shared_ptr<Channel>> ChooseWitnesses(const std::string& address);
   std::vector<StoreId> ListStoresNotDown(const std::string& address) const;
@@ -35,7 +47,8 @@ class FailureDetector {
   LeaderContext& context_;
   StoreMonitor& monitor_;
   ServerSessions& sessions_;
-  std::set<std::string> probing_;
+  std::function<void(StoreId)> on_silent_;
+  std::map<std::string, Suspicion> probing_;
   // The next Tick continues after this address.
   std::string last_suspected_address_;
   // When each server without a session was first probed.

@@ -41,7 +41,8 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
       reports_(context_, monitor_),
       servers_(context_, monitor_, disconnect),
       gateways_(context_, disconnect),
-      detector_(context_, monitor_, servers_),
+      detector_(context_, monitor_, servers_,
+                [this](StoreId store) { reconciler_.MarkStore(store); }),
       reconciler_(context_, monitor_, servers_, gateways_, detector_),
       membership_(context_, monitor_, reconciler_),
       admin_(context_, monitor_, reports_, servers_, gateways_, reconciler_, membership_) {
@@ -213,7 +214,7 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
   } else if (request.has_gateway_heartbeat()) {
     session->applied_epoch = request.gateway_heartbeat().applied_epoch();
   } else if (request.has_suspect()) {
-    detector_.Suspect(request.suspect().address());
+    detector_.HandleGatewayReport(request.suspect().address());
     if (request.suspect().is_persistent())
       AvoidUnreachableServer(*session, request.suspect().address());
   } else if (request.has_owner_request()) {

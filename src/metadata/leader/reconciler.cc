@@ -110,6 +110,7 @@ StoreFacts Reconciler::GetStoreFacts(SegmentId id, StoreId store) const {
   // A change in progress may still name a store of a deleted disk that has since been removed.
   if (context_.state.FindStore(store) == nullptr) return {.liveness = Liveness::kDown};
   StoreFacts facts = monitor_.GetFacts(store);
+  facts.is_silent = detector_.IsSilent(store);
   const auto notes = notes_.find(id);
   const SegmentRecord* segment = context_.state.FindSegment(id);
   if (notes == notes_.end() || segment == nullptr) return facts;

@@ -74,7 +74,9 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   // The others may be slow to answer, and are asked only if the staying replicas do not suffice.
   std::vector<StoreId> staying;
   std::vector<StoreId> others;
+  attempt.silent_store = FindSilentSurvivor(facts);
   for (const ReplicaEntry& entry : facts.segment.config.replicas) {
+    if (entry.store == attempt.silent_store) continue;
     const bool is_staying = entry.IsInWriteSet() && !facts.get_store(entry.store).is_avoided;
     (is_staying ? staying : others).push_back(entry.store);
   }
@@ -91,10 +93,15 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   if (requirement && !CanContinue(facts, evidence, *requirement)) {
     co_await CatchUp(attempt, PlanReplays(facts, evidence));
     for (const CatchUpStep& merge : PlanMerges(evidence, *requirement)) {
-      if (PlanMerges(evidence, *requirement).empty()) break;
+      if (PlanMerges(evidence, *requirement).empty() || HasAnsweredAfterAll(attempt.silent_store))
+        break;
       co_await CatchUp(attempt, std::vector<CatchUpStep>(1, merge));
     }
   }
+  if (attempt.silent_store != 0) MarkCovered("metadata.early_seal");
+  while (detector_.IsSilent(attempt.silent_store))
+    co_await Sleep(context_.node.loop, kPollInterval);
+  if (HasAnsweredAfterAll(attempt.silent_store)) co_return std::nullopt;
   if (!requirement && !facts.accepts_data_loss) co_return std::nullopt;
 
   const Time lease_end = requirement ? requirement->lease_end
@@ -105,6 +112,10 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   if (requirement) config = BuildSealedConfig(facts, evidence, *requirement);
   if (!config && facts.accepts_data_loss) config = BuildRecoveredConfig(facts, evidence);
   co_return config;
+}
+
+bool Sealer::HasAnsweredAfterAll(StoreId silent_store) const {
+  return silent_store != 0 && !detector_.IsSilent(silent_store) && !monitor_.IsDown(silent_store);
 }
 
 Task<bool> Sealer::WaitForLease(Attempt& attempt, Time lease_end) {
@@ -165,6 +176,7 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
   std::vector<Future<OptionalReport>> replies;
   for (const CatchUpStep& step : steps) {
     Batch batch;
+    batch.silent_store = attempt.silent_store;
     pb::CatchUp& request = *batch.request.mutable_catch_up();
     request.set_store(step.store);
     *request.mutable_segment() = Encode(attempt.id);
@@ -208,7 +220,7 @@ Task<> Sealer::CallStore(StoreId store, Batch batch, Duration timeout) {
       *result = std::move(answer);
       (*wake)(true);
     });
-    while (!*result && !monitor_.IsDown(store)) {
+    while (!*result && !monitor_.IsDown(store) && !HasAnsweredAfterAll(batch.silent_store)) {
       Future<bool> is_answered(context_.node.loop);
       *wake = is_answered.GetSetter();
       is_answered.SetAfter(timing.suspicion_timeout / 2, false);

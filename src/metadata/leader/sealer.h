@@ -35,12 +35,16 @@ class Sealer {
     SegmentFacts facts;
     pb::SegmentView view;
     SealEvidence evidence;
+    // The attempt treats this store as down, and is abandoned unless the verdict agrees; or 0.
+    StoreId silent_store = 0;
   };
 
   // The seals for one store that share a request.
   struct Batch {
     pb::Request request;
     std::vector<std::function<void(OptionalReport)>> callbacks;
+    // The call is abandoned if this store answers after all; or 0.
+    StoreId silent_store = 0;
   };
 
   Task<std::optional<SegmentConfig>> ChooseConfig(Attempt& attempt);
@@ -48,6 +52,7 @@ class Sealer {
   Task<> SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed);
   Task<> SealOwner(Attempt& attempt);
   Task<> CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps);
+  bool HasAnsweredAfterAll(StoreId silent_store) const;
   // Returns false if the change has become pointless in the meantime.
   Task<bool> WaitForLease(Attempt& attempt, Time lease_end);
 
