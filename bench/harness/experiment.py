@@ -162,6 +162,13 @@ class Run:
 
 @contextlib.contextmanager
 def run_open_loop(setup: Setup, capacity: Capacity) -> Iterator[Run]:
+    """As `hold_open_loop`, on a new cluster."""
+    with setup.run_cluster() as cluster, hold_open_loop(setup, capacity, cluster) as run:
+        yield run
+
+
+@contextlib.contextmanager
+def hold_open_loop(setup: Setup, capacity: Capacity, cluster: LocalCluster) -> Iterator[Run]:
     """Holds the load until the block ends, then reads every disk back."""
     options = setup.options
     arguments = ["--warmup=3s", "--duration=2h", f"--interval={_INTERVAL_SECONDS}s", "--window=1s"]
@@ -169,7 +176,7 @@ def run_open_loop(setup: Setup, capacity: Capacity) -> Iterator[Run]:
         arguments += [f"--rate={options.load * capacity.client_iops:.0f}", "--depth=1024"]
     else:
         arguments.append(get_saturating_depth(options))
-    with setup.run_cluster() as cluster, setup.start_load(cluster, arguments) as load:
+    with setup.start_load(cluster, arguments) as load:
         start_unix_s = load.wait_for_measurement()
         with sample_servers(cluster, max(0.5, options.servers / 100)) as samples:
             run = Run(cluster, capacity, samples, start_unix_s)
