@@ -11,6 +11,10 @@ constexpr double kNegligibleLoad = 0.02;
 constexpr double kMinQueueFraction = 0.25;
 constexpr double kMinRateFraction = 0.04;
 constexpr double kMinTransferSeconds = 200e-6;
+// A seal waits for the transfer in progress, so this bounds what repair adds to a failover.
+constexpr double kMaxTransferSeconds = 0.04;
+// Other transfers pause for this long after each step of a catch-up under a seal.
+constexpr Duration kCatchUpPriorityTime = 300ms;
 constexpr double kMaxWaitSeconds = 0.5;
 constexpr double kMinTransferSize = 2;
 constexpr double kMaxTransferSize = 1024;
@@ -31,6 +35,7 @@ bool RepairBudget::IsIdle() {
 bool RepairBudget::HasForegroundLoad() { return load_.GetLoad(loop_.GetTime()) > kNegligibleLoad; }
 
 Task<Semaphore::Permit> RepairBudget::AcquireFetchPermit(RepairUrgency urgency) {
+  if (urgency == RepairUrgency::kBlocking) resume_time_ = loop_.GetTime() + kCatchUpPriorityTime;
   Semaphore& permits = urgency == RepairUrgency::kBlocking ? blocking_fetches_
                        : urgency == RepairUrgency::kDelta  ? delta_fetches_
                                                            : fetches_;
@@ -42,6 +47,7 @@ Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency) {
   Semaphore& turns = urgency == RepairUrgency::kDelta ? delta_turns_ : turns_;
   turns.SetLimit(HasForegroundLoad() ? 1 : kIdleConcurrency);
   Semaphore::Permit permit = co_await turns.Acquire(GetPriority(urgency));
+  if (loop_.GetTime() < resume_time_) co_await Sleep(loop_, resume_time_ - loop_.GetTime());
   if (urgency != RepairUrgency::kDelta && !IsIdle()) {
     const double latency =
         std::max(kMinTransferSeconds, load_.GetMeanLatencySeconds(loop_.GetTime()));
@@ -72,13 +78,14 @@ uint64_t RepairBudget::GetTransferSize(Direction direction, RepairUrgency urgenc
 void RepairBudget::RecordTransfer(Direction direction, uint64_t record_count, Duration duration) {
   if (!HasForegroundLoad()) return;
   double& size = transfer_sizes_[static_cast<int>(direction)];
-  const double allowed =
+  const double latency =
       std::max(kMinTransferSeconds, load_.GetMeanLatencySeconds(loop_.GetTime()));
+  const double allowed = std::min(latency, kMaxTransferSeconds);
   // A short transfer says nothing about whether a longer one would fit.
   if (ToSeconds(duration) > allowed) {
     // A commit on a parallel device outlasts the mean latency at any size.
     const double foreground_count =
-        load_.GetMeanCount(loop_.GetTime()) * ToSeconds(duration) / allowed;
+        load_.GetMeanCount(loop_.GetTime()) * ToSeconds(duration) / latency;
     size = std::max(
         {kMinTransferSize, size * 0.9, std::min(size * 1.1, kMinQueueFraction * foreground_count)});
   } else if (static_cast<double>(record_count) >= size / 2) {

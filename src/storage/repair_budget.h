@@ -64,6 +64,7 @@ class RepairBudget {
   Semaphore delta_fetches_;
   Semaphore blocking_fetches_;
   std::function<void(bool)> on_idle_;
+  Time resume_time_;
   // In records, by direction; used only while there is foreground load.
   std::array<double, 2> transfer_sizes_ = {4, 4};
 };
