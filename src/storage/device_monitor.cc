@@ -6,8 +6,16 @@
 #include <utility>
 
 #include "base/coverage.h"
+#include "blockstore/block_buffer.h"
 
 namespace petal {
+namespace {
+
+// One operation on an idle slow device takes no longer than one on a loaded healthy device.
+constexpr uint64_t kTestReadCount = 8;
+constexpr int kMaxPendingTestCount = 16;
+
+}  // namespace
 
 void DeviceMonitor::CheckHealth() {
   Status health = device_.store->GetHealth();
@@ -28,23 +36,40 @@ void DeviceMonitor::CheckHealth() {
 }
 
 void DeviceMonitor::CheckSpeed() {
-  EventLoop& loop = context_.node.loop;
-  const Time now = loop.GetTime();
+  const Time now = context_.node.loop.GetTime();
   const bool was_slow = speed_.IsSlow();
   speed_.AddSample(now, load_.GetTotals(now));
-  if (!speed_.IsSlow() || !health_.ok()) return;
-  if (!was_slow) {
-    MarkCovered("storage.device_slow");
-    spdlog::warn("device {} has become much slower", device_.label);
-    context_.request_heartbeat();
+  if (was_slow || !speed_.IsSlow() || !health_.ok()) return;
+  MarkCovered("storage.device_slow");
+  spdlog::warn("device {} has become much slower", device_.label);
+  context_.request_heartbeat();
+}
+
+void DeviceMonitor::StartTest(StatusCallback on_done) {
+  if (pending_test_count_ == kMaxPendingTestCount) {
+    return on_done(absl::ResourceExhaustedError("earlier tests of the device are still pending"));
   }
-  if (std::exchange(is_testing_speed_, true)) return;
+  struct Test {
+    blockstore::BlockBuffer buffer{kTestReadCount};
+    uint64_t pending_count = kTestReadCount + 1;
+    StatusCallback on_done;
+  };
+  ++pending_test_count_;
+  const auto test = std::make_shared<Test>();
+  test->on_done = std::move(on_done);
+  // Only the time counts. CheckHealth and the scrub deal with errors.
+  const auto finish_operation = [this, test](const Status&) {
+    if (--test->pending_count != 0) return;
+    --pending_test_count_;
+    test->on_done(absl::OkStatus());
+  };
   properties_.Save();
-  device_.store->WaitDurable([this, &loop, now](const Status&) {
-    is_testing_speed_ = false;
-    speed_.AddTestWrite(loop.GetTime() - now);
-    if (!speed_.IsSlow()) context_.request_heartbeat();
-  });
+  device_.store->WaitDurable(finish_operation);
+  Device& device = *device_.device;
+  for (uint64_t index = 0; index < kTestReadCount; ++index) {
+    const uint64_t location = context_.node.loop.GetRandom() % (device.GetSize() / kBlockSize);
+    device.Read(location * kBlockSize, test->buffer.GetBlocks(index), finish_operation);
+  }
 }
 
 }  // namespace petal

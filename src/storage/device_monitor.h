@@ -9,7 +9,7 @@ namespace petal {
 // Decides whether one device has failed, hangs or is slow, and requests a heartbeat on each change.
 class DeviceMonitor {
  public:
-  // The arguments must outlive this object. Saving `properties` is the test write to a slow device.
+  // The arguments must outlive this object. Saving `properties` is the write of a test.
   DeviceMonitor(const StorageContext& context, const StorageDevice& device, LoadMeter& load,
                 StoreProperties& properties)
       : context_(context), device_(device), load_(load), properties_(properties) {}
@@ -18,6 +18,9 @@ class DeviceMonitor {
   void CheckHealth();
   // Detects a slow device. Call it every SpeedMonitor::kSampleInterval.
   void CheckSpeed();
+  // Commits once and reads a few random blocks, for a comparison with other devices. `on_done` may
+  // run inside this method.
+  void StartTest(StatusCallback on_done);
 
   const Status& GetHealth() const { return health_; }
   bool IsSlow() const { return speed_.IsSlow(); }
@@ -29,7 +32,7 @@ class DeviceMonitor {
   StoreProperties& properties_;
   Status health_;
   SpeedMonitor speed_;
-  bool is_testing_speed_ = false;
+  int pending_test_count_ = 0;
 };
 
 }  // namespace petal

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "base/units.h"
 
@@ -16,22 +17,29 @@ class LoadMeter {
     double busy_seconds = 0;
     double request_seconds = 0;
     double request_count = 0;
-    // Completed requests, where a large one counts as several.
-    double work = 0;
+    double byte_count = 0;
+    // These two are not sums: the outstanding writes of several blocks, and when repair last began
+    // a transfer that was not sized for the foreground load.
+    double pending_large_write_bytes = 0;
+    std::optional<Time> bulk_transfer_time;
   };
 
-  void BeginRequest(Time now) {
+  void BeginRequest(Time now, uint64_t byte_count, bool is_write) {
     Advance(now);
+    totals_.pending_large_write_bytes += GetLargeWriteBytes(byte_count, is_write);
     ++outstanding_count_;
   }
 
-  void EndRequest(Time now, uint64_t byte_count) {
+  void EndRequest(Time now, uint64_t byte_count, bool is_write) {
     Advance(now);
     --outstanding_count_;
     ++totals_.request_count;
-    totals_.work += 1 + static_cast<double>(byte_count) / kBytesPerWorkUnit;
+    totals_.byte_count += static_cast<double>(byte_count);
+    totals_.pending_large_write_bytes -= GetLargeWriteBytes(byte_count, is_write);
     completion_rate_ += 1 / kAveragingSeconds;
   }
+
+  void RecordBulkTransfer(Time now) { totals_.bulk_transfer_time = now; }
 
   // Requests that wait for their turn count only in GetLoad and GetQueuedCount, so that the other
   // figures describe the device. `count` may be negative.
@@ -68,7 +76,10 @@ class LoadMeter {
 
  private:
   static constexpr double kAveragingSeconds = 0.1;
-  static constexpr double kBytesPerWorkUnit = 32 * kKiB;
+
+  static double GetLargeWriteBytes(uint64_t byte_count, bool is_write) {
+    return is_write && byte_count >= 2 * kBlockSize ? static_cast<double>(byte_count) : 0;
+  }
 
   void Advance(Time now) {
     if (now == time_) return;

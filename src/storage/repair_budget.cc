@@ -71,7 +71,10 @@ double RepairBudget::GetLoadedTransferSize(Direction direction) {
 
 uint64_t RepairBudget::GetTransferSize(Direction direction, RepairUrgency urgency,
                                        uint64_t max_record_count) {
-  if (urgency == RepairUrgency::kBlocking || !HasForegroundLoad()) return max_record_count;
+  if (urgency == RepairUrgency::kBlocking || !HasForegroundLoad()) {
+    load_.RecordBulkTransfer(loop_.GetTime());
+    return max_record_count;
+  }
   return std::min(max_record_count, static_cast<uint64_t>(GetLoadedTransferSize(direction)));
 }
 

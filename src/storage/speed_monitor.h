@@ -6,8 +6,9 @@
 
 namespace petal {
 
-// Detects a slow device. It compares the work done per busy second with the device's own
-// history, so a device that is merely overloaded does not count as slow.
+// Detects that a device has slowed down. It compares the requests and the bytes completed per busy
+// second with the device's own history. Overload lowers neither rate, and a change of the request
+// size lowers only one.
 class SpeedMonitor {
  public:
   static constexpr Duration kSampleInterval = 100ms;
@@ -15,23 +16,29 @@ class SpeedMonitor {
   // Call it every kSampleInterval.
   void AddSample(Time now, const LoadMeter::Totals& totals);
 
-  // A slow store gets no requests, so small test writes show when it has recovered.
-  void AddTestWrite(Duration latency);
-
+  // As of the last sample. An idle device is not slow.
   bool IsSlow() const { return is_slow_; }
 
  private:
+  // Sums that decay with the device's busy time.
+  struct History {
+    double busy_seconds = 0;
+    double request_count = 0;
+    double byte_count = 0;
+  };
+
   struct Sample {
     Time time;
     LoadMeter::Totals totals;
+    History history;
   };
 
-  std::deque<Sample> window_;
-  // Decaying sums over the time in which the device was not slow.
-  double normal_work_ = 0;
-  double normal_busy_seconds_ = 0;
+  // Judges the time from samples_[index] to the last sample.
+  bool IsSlowSince(size_t index) const;
+
+  std::deque<Sample> samples_;
+  History history_;
   bool is_slow_ = false;
-  int fast_test_count_ = 0;
 };
 
 }  // namespace petal

@@ -178,6 +178,13 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       if (replica != nullptr) replica->StartCatchUp(catch_up, std::move(responder));
     } else if (request.has_probe()) {
       tasks_.Spawn(ProbePeer(request.probe().address(), std::move(responder)));
+    } else if (request.has_test_store()) {
+      LocalStore* store = stores_.FindStore(request.test_store());
+      if (store == nullptr || !store->GetHealth().ok()) return;
+      store->GetMonitor().StartTest(
+          [responder = std::move(responder)](const Status& status) mutable {
+            responder.SendStatus(status);
+          });
     } else if (request.has_scrub()) {
       LocalStore* store = stores_.FindStore(request.scrub().store());
       if (store != nullptr)

@@ -43,6 +43,7 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
       gateways_(context_, disconnect),
       detector_(context_, monitor_, servers_,
                 [this](StoreId store) { reconciler_.MarkStore(store); }),
+      slow_detector_(context_, monitor_, servers_),
       reconciler_(context_, monitor_, servers_, gateways_, detector_),
       membership_(context_, monitor_, reconciler_),
       admin_(context_, monitor_, reports_, servers_, gateways_, reconciler_, membership_) {
@@ -158,6 +159,7 @@ Status Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat
       continue;
     }
     healthy.push_back(store.id());
+    if (store.is_slow()) slow_detector_.Suspect(store.id());
     membership_.RecordDiskUsage(store);
     HandleReplicaReports(store);
   }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "metadata/leader/admin_service.h"
+#include "metadata/leader/slow_store_detector.h"
 
 namespace petal {
 
@@ -45,6 +46,7 @@ class Leader final : private StateObserver {
   ServerSessions servers_;
   GatewaySessions gateways_;
   FailureDetector detector_;
+  SlowStoreDetector slow_detector_;
   Reconciler reconciler_;
   MembershipManager membership_;
   AdminService admin_;

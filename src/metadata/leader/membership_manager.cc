@@ -81,8 +81,7 @@ Task<> MembershipManager::UpdateExpulsions() {
     } else if (health.liveness == Liveness::kDown) {
       down_servers.insert(server);
       if (context_.GetTime() - health.change_time > timeout) overdue[server].push_back(id);
-    } else if (health.is_bypassed_as_slow &&
-               context_.GetTime() - health.slow_time.value_or(Time()) > timeout) {
+    } else if (health.slow_bypass_time && context_.GetTime() - *health.slow_bypass_time > timeout) {
       overdue[server].push_back(id);
     }
   }

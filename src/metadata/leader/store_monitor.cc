@@ -16,9 +16,9 @@ constexpr uint32_t kToleratedFailureCount = 2;
 constexpr Duration kFirstRejoinDelay = 1s;
 // Each period for which it then stays up forgets one failure.
 constexpr Duration kFailureMemory = 30s;
-// Long enough for other devices with the same trouble to report it.
-constexpr Duration kSlowConfirmationTime = 150ms;
-constexpr Duration kSharedCauseTime = 5s;
+// Bypassing more servers as slow would overload the others.
+constexpr size_t kMinSlowServerLimit = 2;
+constexpr size_t kServersPerSlowServer = 20;
 constexpr Duration kBootQuietTime = 1500ms;
 constexpr Duration kMaxBootWait = 20s;
 constexpr size_t kSpareCandidateCount = 4;
@@ -41,14 +41,15 @@ StoreFacts StoreMonitor::GetFacts(StoreId store) const {
   const pb::StoreRecord& record = context_.state.stores.at(store).record;
   const StoreHealth& health = GetHealth(store);
   const Duration long_down_time = context_.node.GetTiming().expulsion_timeout / 10;
+  const std::optional<Time> absence_time =
+      health.liveness == Liveness::kDown ? health.change_time : health.slow_bypass_time;
   return {.server = record.server(),
           .incarnation = record.incarnation(),
           .trusted_since = record.trusted_since(),
           .liveness = health.liveness,
-          .is_avoided = health.is_stopping || health.is_bypassed_as_slow,
+          .is_avoided = health.is_stopping || health.slow_bypass_time.has_value(),
           .is_delayed = health.is_waiting_to_rejoin,
-          .is_long_down = health.liveness == Liveness::kDown &&
-                          context_.GetTime() - health.change_time > long_down_time};
+          .is_long_down = absence_time && context_.GetTime() - *absence_time > long_down_time};
 }
 
 std::string StoreMonitor::DescribeStores(const std::vector<StoreId>& stores) const {
@@ -88,59 +89,54 @@ Duration StoreMonitor::DelayRejoining(StoreId store) {
   return delay;
 }
 
-void StoreMonitor::RecordSpeed(StoreId store, bool is_slow) {
-  StoreHealth& health = stores_[store];
-  if (is_slow == health.slow_time.has_value()) return;
-  if (is_slow) {
-    health.slow_time = context_.GetTime();
-    slow_stores_.insert(store);
-    slow_server_times_[context_.state.stores.at(store).record.server()] = context_.GetTime();
-    return;
-  }
-  health.slow_time.reset();
-  slow_stores_.erase(store);
-  if (!std::exchange(health.is_bypassed_as_slow, false)) return;
-  DelayRejoining(store);
-  on_change_(store);
-}
-
 bool StoreMonitor::HasTwoServersWithout(StoreId excluded_store) const {
   std::optional<ServerId> first_server;
   for (const auto& [store, state] : context_.state.stores) {
-    if (store == excluded_store || !IsUp(store) || GetHealth(store).is_bypassed_as_slow) continue;
+    if (store == excluded_store || !GetFacts(store).MayJoin()) continue;
     if (first_server && *first_server != state.record.server()) return true;
     first_server = state.record.server();
   }
   return false;
 }
 
-void StoreMonitor::BypassSlowStores() {
+bool StoreMonitor::MayBypassAsSlow(StoreId store) const {
   const GlobalState& state = context_.state;
-  std::erase_if(slow_stores_, [&](StoreId store) { return state.FindStore(store) == nullptr; });
-  const Time now = context_.GetTime();
-  std::erase_if(slow_server_times_,
-                [&](const auto& entry) { return now - entry.second > kSharedCauseTime; });
-  // Devices that slow down together share a cause, which a bypass would not remove.
-  const size_t server_count = state.servers.size();
-  const bool has_shared_cause =
-      slow_server_times_.size() > std::max<size_t>(server_count < 8 ? 1 : 2, server_count / 20);
-  for (const StoreId store : slow_stores_) {
-    StoreHealth& health = stores_.at(store);
-    if (health.liveness != Liveness::kUp) continue;
-    const Duration slow_duration = now - health.slow_time.value_or(now);
-    if (has_shared_cause && slow_duration < kSharedCauseTime) {
-      health.slow_time = now;
-      slow_server_times_[state.stores.at(store).record.server()] = now;
-      if (std::exchange(health.is_bypassed_as_slow, false)) on_change_(store);
+  if (state.FindStore(store) == nullptr || !IsUp(store)) return false;
+  std::set<ServerId> slow_servers = {state.stores.at(store).record.server()};
+  for (const StoreId slow_store : slow_stores_) {
+    const StoreState* slow = state.FindStore(slow_store);
+    if (slow != nullptr && !slow->record.is_expelled()) slow_servers.insert(slow->record.server());
+  }
+  return slow_servers.size() <=
+             std::max(kMinSlowServerLimit, state.servers.size() / kServersPerSlowServer) &&
+         HasTwoServersWithout(store);
+}
+
+void StoreMonitor::BypassAsSlow(StoreId store) {
+  MarkCovered("metadata.bypass_slow_store");
+  StoreHealth& health = stores_.at(store);
+  health.slow_bypass_time = context_.GetTime();
+  slow_stores_.insert(store);
+  RecordFailure(health);
+  context_.log.AddEvent(DescribeStores({store}) + " is bypassed: it has become much slower");
+  on_change_(store);
+}
+
+void StoreMonitor::EndSlowBypass(StoreId store, const std::string& reason) {
+  if (slow_stores_.erase(store) == 0) return;
+  stores_.at(store).slow_bypass_time.reset();
+  if (context_.state.FindStore(store) == nullptr) return;
+  DelayRejoining(store);
+  context_.log.AddEvent(fmt::format("{} is used again: {}", DescribeStores({store}), reason));
+  on_change_(store);
+}
+
+void StoreMonitor::EndUnaffordableSlowBypasses() {
+  for (const StoreId store : std::set(slow_stores_)) {
+    const bool is_removed = context_.state.FindStore(store) == nullptr;
+    if (is_removed || (IsUp(store) && !HasTwoServersWithout(store))) {
+      EndSlowBypass(store, "although it is slow, new writes need it for their second copy");
     }
-    if (has_shared_cause || health.is_bypassed_as_slow || slow_duration < kSlowConfirmationTime)
-      continue;
-    if (!HasTwoServersWithout(store)) continue;
-    MarkCovered("metadata.bypass_slow_store");
-    health.is_bypassed_as_slow = true;
-    RecordFailure(health);
-    context_.log.AddEvent(DescribeStores({store}) + " is bypassed: it has become much slower");
-    on_change_(store);
   }
 }
 
@@ -180,6 +176,7 @@ void StoreMonitor::MarkDown(const std::vector<StoreId>& stores, const std::strin
   if (failed.empty()) return;
   context_.log.AddEvent(
       fmt::format("{} is down: {}", DescribeStores(failed), GetHealth(failed.front()).reason));
+  EndUnaffordableSlowBypasses();
 }
 
 void StoreMonitor::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, bool is_stopping) {
@@ -191,10 +188,10 @@ void StoreMonitor::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, 
   PlacementStore& planned = context_.state.placement.stores.at(store);
   planned.used_bytes = heartbeat.used_bytes();
   planned.utilization += kUtilizationWeight * (heartbeat.utilization() - planned.utilization);
-  RecordSpeed(store, heartbeat.is_slow());
   if (std::exchange(health.is_stopping, is_stopping) == is_stopping) return;
   if (is_stopping) ReportOnlyCopies(store);
   on_change_(store);
+  EndUnaffordableSlowBypasses();
 }
 
 void StoreMonitor::ReportOnlyCopies(StoreId store) {
@@ -214,9 +211,7 @@ bool StoreMonitor::IsStarting(StoreId store) const {
          now - GetHealth(store).change_time < kMaxBootWait;
 }
 
-StoreId StoreMonitor::ChooseSpare(const SegmentConfig& config,
-                                  const std::function<bool(StoreId)>& is_usable) {
-  const GlobalState& state = context_.state;
+void StoreMonitor::VisitUpStores(absl::FunctionRef<bool(StoreId)> visit) {
   if (up_stores_.empty()) {
     for (const auto& [store, health] : stores_) {
       if (health.liveness == Liveness::kUp) up_stores_.push_back(store);
@@ -224,14 +219,21 @@ StoreId StoreMonitor::ChooseSpare(const SegmentConfig& config,
     // The order of a hash table differs between runs.
     std::ranges::sort(up_stores_);
   }
+  for (size_t remaining = up_stores_.size(); remaining != 0; --remaining) {
+    std::swap(up_stores_[context_.node.loop.GetRandom() % remaining], up_stores_[remaining - 1]);
+    if (!visit(up_stores_[remaining - 1])) return;
+  }
+}
+
+StoreId StoreMonitor::ChooseSpare(const SegmentConfig& config,
+                                  const std::function<bool(StoreId)>& is_usable) {
+  const GlobalState& state = context_.state;
   // A few random candidates spread the spares almost as evenly as a search of all stores would.
   std::optional<std::tuple<bool, size_t, StoreId>> best;
   size_t candidate_count = 0;
-  for (size_t remaining = up_stores_.size(); remaining != 0; --remaining) {
-    std::swap(up_stores_[context_.node.loop.GetRandom() % remaining], up_stores_[remaining - 1]);
-    const StoreId store = up_stores_[remaining - 1];
+  VisitUpStores([&](StoreId store) {
     const auto planned = state.placement.stores.find(store);
-    if (planned == state.placement.stores.end() || !is_usable(store)) continue;
+    if (planned == state.placement.stores.end() || !is_usable(store)) return true;
     const PlacementStore& candidate = planned->second;
     bool is_excluded = static_cast<double>(candidate.used_bytes) >
                        kMaxFill * static_cast<double>(candidate.capacity_bytes);
@@ -242,16 +244,16 @@ StoreId StoreMonitor::ChooseSpare(const SegmentConfig& config,
       is_second_choice |= state.placement.server_racks.at(server) ==
                           state.placement.server_racks.at(candidate.server);
     }
-    if (is_excluded) continue;
+    if (is_excluded) return true;
     const std::tuple rank(is_second_choice, state.stores.at(store).segments.size(), store);
     if (!best || rank < *best) best = rank;
-    if (++candidate_count >= kSpareCandidateCount * (std::get<0>(*best) ? 8 : 1)) break;
-  }
+    return ++candidate_count < kSpareCandidateCount * (std::get<0>(*best) ? 8 : 1);
+  });
   return best ? std::get<2>(*best) : 0;
 }
 
 void StoreMonitor::Tick() {
-  BypassSlowStores();
+  EndUnaffordableSlowBypasses();
   std::erase_if(waiting_to_rejoin_, [&](StoreId store) {
     StoreHealth& health = stores_.at(store);
     if (context_.GetTime() < health.rejoin_time) return false;

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <functional>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,9 +25,8 @@ struct StoreHealth {
   Time rejoin_time;
   bool is_waiting_to_rejoin = false;
   bool is_stopping = false;
-  // Since when it has reported that it is slow, and whether it is bypassed for that.
-  std::optional<Time> slow_time;
-  bool is_bypassed_as_slow = false;
+  // Set while it is bypassed as slow.
+  std::optional<Time> slow_bypass_time;
 
   // From its last heartbeat, under `incarnation`.
   Epoch incarnation = 0;
@@ -54,14 +53,25 @@ class StoreMonitor {
                 bool is_own_fault = true);
   void RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, bool is_stopping);
 
+  // False if new writes would lose their second copy, or too many servers are bypassed already.
+  bool MayBypassAsSlow(StoreId store) const;
+  // The bypass also ends by itself once the store is needed for a second copy.
+  void BypassAsSlow(StoreId store);
+  // Does nothing unless `store` is bypassed as slow.
+  void EndSlowBypass(StoreId store, const std::string& reason);
+  bool IsBypassedAsSlow(StoreId store) const { return slow_stores_.contains(store); }
+
   // Servers are still starting, so a segment whose replicas have all restarted waits for the rest.
   void RecordBoot() { boot_time_ = context_.GetTime(); }
   bool IsStarting(StoreId store) const;
 
+  // Visits the stores that are up in random order, until `visit` returns false.
+  void VisitUpStores(absl::FunctionRef<bool(StoreId)> visit);
+
   // Returns a store that may join, on a server that `config` does not use; 0 if there is none.
   StoreId ChooseSpare(const SegmentConfig& config, const std::function<bool(StoreId)>& is_usable);
 
-  // Ends the rejoin delays that are over, and bypasses slow stores.
+  // Ends the rejoin delays that are over.
   void Tick();
 
  private:
@@ -69,10 +79,9 @@ class StoreMonitor {
   // Keeps a store that has failed repeatedly out of write sets, and returns for how long.
   Duration DelayRejoining(StoreId store);
   void ReportOnlyCopies(StoreId store);
-  void RecordSpeed(StoreId store, bool is_slow);
   // Whether two servers would still have a usable store, for two copies of each new write.
   bool HasTwoServersWithout(StoreId excluded_store) const;
-  void BypassSlowStores();
+  void EndUnaffordableSlowBypasses();
   void SetLiveness(StoreId store, Liveness liveness);
   std::string DescribeStores(const std::vector<StoreId>& stores) const;
 
@@ -82,8 +91,6 @@ class StoreMonitor {
   absl::node_hash_map<StoreId, StoreHealth> stores_;
   std::set<StoreId> waiting_to_rejoin_;
   std::set<StoreId> slow_stores_;
-  // When a device of each server last became slow.
-  std::map<ServerId, Time> slow_server_times_;
   Time boot_time_;
   // The stores that are up; rebuilt when empty.
   std::vector<StoreId> up_stores_;

@@ -1,6 +1,6 @@
 #include <absl/strings/match.h>
 
-#include "simulation/scenarios/closed_loop.h"
+#include "simulation/scenarios/scenario.h"
 
 namespace petal {
 namespace {
@@ -29,8 +29,6 @@ class FailureDetectionTest : public Scenario {
     const std::string& name = response->disks(0).segments(0).replicas(0).server();
     return *std::ranges::find(cluster_.GetStorageNodes(), name, &StorageNode::GetName);
   }
-
-  ClosedLoop StartLoad() { return {simulation_, cluster_, "disk", 4, kBlockSize, kDiskSize}; }
 };
 
 TEST_F(FailureDetectionTest, LostRackLeavesTheDiskAvailableAndStartsNoRemirroring) {
@@ -106,49 +104,6 @@ TEST_F(FailureDetectionTest, FlappingServerRejoinsEverMoreRarely) {
   EXPECT_GE(stall_count, 1);
   EXPECT_LE(stall_count, 5);
   EXPECT_FALSE(HasReached("metadata.expel"));
-}
-
-TEST_F(FailureDetectionTest, CrawlingDeviceIsBypassedWithinASecondAndReturnsWhenItRecovers) {
-  DriveOptions& drive = GetFirstHome().GetDrives().front()->GetOptions();
-  const DriveOptions normal = drive;
-  ClosedLoop load = StartLoad();
-  simulation_.RunFor(1s);
-  drive.min_latency = drive.max_latency = 100ms;
-  ASSERT_OK(cluster_.WaitForMark("metadata.bypass_slow_store", 1s));
-  ASSERT_OK(load.Stop());
-  EXPECT_EQ(GetClusterStatus().health(), "degraded");
-  drive = normal;
-  ASSERT_OK(cluster_.WaitUntilHealthy(15s));
-}
-
-TEST_F(FailureDetectionTest, DevicesThatSlowDownTogetherAreNotBypassed) {
-  ClosedLoop load(simulation_, cluster_, "disk", 64, kBlockSize, kDiskSize);
-  simulation_.RunFor(600ms);
-  for (StorageNode& node : cluster_.GetStorageNodes()) {
-    DriveOptions& drive = node.GetDrives().front()->GetOptions();
-    drive.min_latency = drive.max_latency = 100ms;
-  }
-  simulation_.RunFor(10s);
-  ASSERT_OK(load.Stop());
-  EXPECT_TRUE(HasReached("storage.device_slow"));
-  EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
-}
-
-class TwoServerFailureDetectionTest : public Scenario {
- protected:
-  TwoServerFailureDetectionTest() : Scenario({.storage_count = 2}, /*slot_count=*/2) {}
-};
-
-TEST_F(TwoServerFailureDetectionTest, SlowDeviceKeepsItsCopyWhenNoSpareExists) {
-  ClosedLoop load(simulation_, cluster_, "disk", 4, kBlockSize, kDiskSize);
-  simulation_.RunFor(1s);
-  DriveOptions& drive = cluster_.GetStorageNodes().front().GetDrives().front()->GetOptions();
-  drive.min_latency = drive.max_latency = 100ms;
-  simulation_.RunFor(3s);
-  ASSERT_OK(load.Stop());
-  EXPECT_TRUE(HasReached("storage.device_slow"));
-  EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
-  EXPECT_EQ(cluster_.CallAdmin("get_status")->status().health(), "ok");
 }
 
 }  // namespace

@@ -1,0 +1,95 @@
+#include "simulation/scenarios/closed_loop.h"
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+// Only two of the servers have load, so only those can notice that their devices are slow.
+template <size_t kStorageCount>
+class SlowDeviceScenario : public MirrorScenario {
+ protected:
+  SlowDeviceScenario() : MirrorScenario({.storage_count = kStorageCount}) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());
+    load_.emplace(simulation_, cluster_, "disk", 4, kBlockSize, kDiskSize);
+    simulation_.RunFor(1s);
+  }
+
+  void TearDown() override {
+    EXPECT_EQ(load_ ? load_->Stop() : Status(), absl::OkStatus());
+    MirrorScenario::TearDown();
+  }
+
+  static void SetLatency(StorageNode& node, Duration latency) {
+    DriveOptions& drive = node.GetDrives().front()->GetOptions();
+    drive.min_latency = drive.max_latency = latency;
+  }
+
+  void SetAllLatencies(Duration latency) {
+    for (StorageNode& node : cluster_.GetStorageNodes()) SetLatency(node, latency);
+  }
+
+  Status SlowDownUntilBypassed(StorageNode& node) {
+    SetLatency(node, 100ms);
+    PETAL_RETURN_IF_ERROR(cluster_.WaitForMark("metadata.bypass_slow_store", 1s));
+    return WaitForState(node, "offline");
+  }
+
+ private:
+  std::optional<ClosedLoop> load_;
+};
+
+using SlowDeviceTest = SlowDeviceScenario<8>;
+
+TEST_F(SlowDeviceTest, SlowDeviceIsBypassedWithinASecondUntilItRecovers) {
+  ASSERT_OK(SlowDownUntilBypassed(*left_));
+  simulation_.RunFor(3s);
+  EXPECT_EQ(GetState(*left_), "offline");
+  SetLatency(*left_, 200us);
+  ASSERT_OK(cluster_.WaitUntilHealthy(15s));
+}
+
+TEST_F(SlowDeviceTest, DevicesThatSlowDownTogetherAreNotBypassed) {
+  SetAllLatencies(100ms);
+  simulation_.RunFor(10s);
+  EXPECT_TRUE(HasReached("metadata.slowness_unconfirmed"));
+  EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
+}
+
+TEST_F(SlowDeviceTest, StallOfASharedDiskBypassesNoDevice) {
+  for (const bool is_hung : {true, false}) {
+    for (StorageNode& node : cluster_.GetStorageNodes()) node.GetDrives().front()->SetHung(is_hung);
+    simulation_.RunFor(1s);
+  }
+  EXPECT_TRUE(HasReached("storage.device_slow"));
+  EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
+}
+
+TEST_F(SlowDeviceTest, BypassEndsWhenTheOtherDevicesAreNoFaster) {
+  ASSERT_OK(SlowDownUntilBypassed(*left_));
+  SetAllLatencies(20ms);
+  ASSERT_OK(cluster_.WaitUntilHealthy(30s));
+}
+
+using ThreeServerSlowDeviceTest = SlowDeviceScenario<3>;
+
+TEST_F(ThreeServerSlowDeviceTest, BypassEndsWhenAnotherServerDies) {
+  ASSERT_OK(SlowDownUntilBypassed(*left_));
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  FindReplica("spare")->Kill();
+  ASSERT_OK(WaitForState(*left_, "current"));
+}
+
+using TwoServerSlowDeviceTest = SlowDeviceScenario<2>;
+
+TEST_F(TwoServerSlowDeviceTest, SlowDeviceKeepsItsCopyWhenNoSpareExists) {
+  SetLatency(*left_, 100ms);
+  simulation_.RunFor(3s);
+  EXPECT_TRUE(HasReached("storage.device_slow"));
+  EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
+  EXPECT_EQ(GetState(*left_), "current");
+}
+
+}  // namespace
+}  // namespace petal
