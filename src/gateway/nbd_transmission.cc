@@ -19,7 +19,7 @@ NbdTransmission::NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd
       disk_(std::move(disk)),
       features_(features),
       resources_(resources),
-      disk_usage_(disk_usage),
+      usage_(resources, disk_usage),
       on_finished_(std::move(on_finished)) {}
 
 size_t NbdTransmission::Consume(ByteSpan data) {
@@ -33,7 +33,8 @@ size_t NbdTransmission::Consume(ByteSpan data) {
     is_blocked_ = !is_blocked_;
     stream_->SetReadingPaused(is_blocked_);
   }
-  if (step == Step::kFatal || (is_disconnecting_ && IsIdle() && used_bytes_ == 0)) on_finished_();
+  if (step == Step::kFatal || (is_disconnecting_ && IsIdle() && usage_.GetBytes() == 0))
+    on_finished_();
   return data.size() - input.size();
 }
 
@@ -102,7 +103,8 @@ NbdTransmission::Step NbdTransmission::ReceivePayload(ByteSpan& input) {
     if (receiving_operation_ == nullptr) return Step::kBlocked;
     if (is_large) {
       receiving_operation_->ticket = std::make_unique<LargeWriteQueue::Ticket>(
-          resources_.large_writes, disk_usage_.large_write_bytes, length, [this] { Resume(); });
+          resources_.large_writes, usage_.GetDiskUsage().large_write_bytes, length,
+          [this] { Resume(); });
     }
   }
 
@@ -186,9 +188,7 @@ NbdOperation* NbdTransmission::CreateOperation(uint32_t length, size_t charged_b
   operation.length = length;
   operation.charged_bytes = charged_bytes;
   ++request.operation_count;
-  ++operation_count_;
-  ++disk_usage_.operation_count;
-  operation_bytes_ += charged_bytes;
+  usage_.AddOperation(charged_bytes);
   return &operation;
 }
 
@@ -256,9 +256,7 @@ bool NbdTransmission::WriteOrderedReadData() {
 
 void NbdTransmission::ReleaseOperation(NbdOperation& operation) {
   --operation.request->operation_count;
-  --operation_count_;
-  --disk_usage_.operation_count;
-  operation_bytes_ -= operation.charged_bytes;
+  usage_.RemoveOperation(operation.charged_bytes);
   operation.buffer.reset();
   operation.ticket.reset();
   resources_.operations.Release(operation);
@@ -279,24 +277,12 @@ bool NbdTransmission::IsOrderedRead(const nbd::RequestHeader& header) const {
 }
 
 bool NbdTransmission::HasCapacity(size_t bytes) {
-  const NbdLimits& limits = resources_.limits;
-  if (operation_count_ >= limits.max_operations_per_connection ||
-      (operation_count_ >= limits.reserved_operations_per_connection &&
-       disk_usage_.operation_count >= limits.max_operations_per_disk)) {
-    return false;
-  }
   UpdateUsage();
-  return used_bytes_ + bytes <= limits.reserved_bytes_per_connection ||
-         (used_bytes_ + bytes <= limits.max_bytes_per_connection &&
-          disk_usage_.bytes + bytes <= limits.max_bytes_per_disk &&
-          resources_.total_bytes + bytes <= limits.max_total_bytes);
+  return usage_.HasCapacity(bytes);
 }
 
 void NbdTransmission::UpdateUsage() {
-  const size_t bytes = operation_bytes_ + (stream_ != nullptr ? stream_->GetQueuedBytes() : 0);
-  disk_usage_.bytes = disk_usage_.bytes - used_bytes_ + bytes;
-  resources_.total_bytes = resources_.total_bytes - used_bytes_ + bytes;
-  used_bytes_ = bytes;
+  usage_.SetOutputBytes(stream_ != nullptr ? stream_->GetQueuedBytes() : 0);
 }
 
 }  // namespace petal

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "client/disk.h"
-#include "gateway/nbd_resources.h"
+#include "gateway/nbd_connection_usage.h"
 #include "runtime/network.h"
 
 namespace petal {
@@ -35,7 +35,7 @@ class NbdTransmission {
   // Drops the reference that keeps the disk alive. Requires Abandon().
   void ReleaseDisk() { disk_.reset(); }
 
-  bool IsIdle() const { return operation_count_ == 0; }
+  bool IsIdle() const { return usage_.GetOperationCount() == 0; }
   // Whether NBD_CMD_DISC has been read, so that every request has been submitted.
   bool IsDisconnecting() const { return is_disconnecting_; }
 
@@ -67,7 +67,7 @@ class NbdTransmission {
   std::shared_ptr<Disk> disk_;
   nbd::Features features_;
   NbdResources& resources_;
-  NbdDiskUsage& disk_usage_;
+  NbdConnectionUsage usage_;
   Callback on_finished_;
 
   // The request that must be fully submitted before the next header is read.
@@ -78,11 +78,6 @@ class NbdTransmission {
   std::map<uint64_t, NbdOperation*> reordered_operations_;
   bool is_blocked_ = false;
   bool is_disconnecting_ = false;
-
-  size_t operation_count_ = 0;
-  size_t operation_bytes_ = 0;
-  // `operation_bytes_` plus unsent output, as included in the usage of the disk and the server.
-  size_t used_bytes_ = 0;
 };
 
 }  // namespace petal
