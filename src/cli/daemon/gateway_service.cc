@@ -16,9 +16,9 @@
 namespace petal {
 namespace {
 
-// One thread serves about 100,000 requests or 500 MiB of writes per second. See
-// journal/gateway-threads.md.
-constexpr uint32_t kMaxDefaultThreadCount = 4;
+// One thread serves about 100,000 requests or 500 MiB of writes per second. Each further
+// one splits the batches, which costs CPU. See journal/gateway-threads.md.
+constexpr uint32_t kMaxDefaultThreadCount = 2;
 constexpr uint32_t kCoresPerDefaultThread = 8;
 
 // What the threads of one gateway daemon share. It outlives them.
