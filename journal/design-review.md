@@ -43,8 +43,6 @@ same shape. `RequestPipeline` had its own copy of `ObjectPool`, and now uses it.
 
 ### Left as it is
 
-- `RequestPipeline` has three jobs: ordering, space checks and snapshot cuts. The space check should be
-  its own class, which would own the waiting writes.
 - A gateway keeps a `ServerLink` and a `StoreCondition`, and a storage server an address, for every
   server that it has ever seen. They grow with the cluster's history, not with load.
 - `RangeLock` is linear in the requests in flight. NBD bounds those; the client library does not.
@@ -126,7 +124,9 @@ bounds, which a busy machine cannot break. Nothing was changed.
 
 ### Left as it is
 
-- `NbdTransmission` has three jobs: the request states, memory accounting, and the ordering of long reads.
+- `NbdTransmission` has the request states and the ordering of long reads, which share the current
+  request. Its memory accounting became `NbdConnectionUsage`, as `RequestPipeline`'s space check became
+  `SpaceChecker`.
 - Moving an NBD connection to another thread restarts its negotiation timeout. The connection limit
   still evicts it.
 - `paxos::Context` has three public fields that different roles write.

@@ -47,7 +47,7 @@ Through NBD at depth 1, without TLS, three runs:
 | `RWF_DSYNC` for a lone write | 561, 578, 602 | no gain |
 | the same without the commit block: an upper bound for storing it beside the data | 502, 510, 553 | within the range; not worth a chain of commit blocks in recovery |
 | poll for 100 µs before sleeping | 700, 725, 766 | worse |
-| poll for 1 ms | 1,565, 1,581, 1,597 | worse; probably the woken thread waits behind the polling one |
+| poll for 1 ms | 1,565, 1,581, 1,597 | worse; the woken thread waits behind the polling one. With `sched_yield` it [gains](polling.md). |
 
 A minimum time between loop iterations while more than 16 requests are queued, to share wake-ups and
 TLS records; 60/40 at depth 256, TLS, four gateway threads, three runs:
@@ -58,6 +58,31 @@ TLS records; 60/40 at depth 256, TLS, four gateway threads, three runs:
 | 4 µs, 200 µs | 97,000 to 104,000 | 68 to 75 |
 | 8 µs, 400 µs | 92,000 to 98,000 | 63 to 69 |
 | 16 µs, 800 µs | 79,000 to 85,000 | 59 to 65 |
+
+A server that has several device requests in flight can instead ask io_uring to wake it only after that
+many completions, or a timeout. Two gateway threads, a shared machine, two runs:
+
+| wait | IOPS | servers' context switches per second | CPU per operation, storage + gateway (µs) |
+|---|---|---|---|
+| none (**kept**) | 85,000, 91,000 | 29,000, 32,000 | 37 + 18, 35 + 16 |
+| up to 300 µs | 91,000, 89,000 | 21,000, 21,000 | 33 + 20, 35 + 21 |
+| up to 600 µs, for three times as many | 65,000, 65,000 | 14,000, 15,000 | 37 + 26, 36 + 26 |
+
+What the servers save, the gateway spends: it is less busy, so its own batches shrink.
+
+## What a file costs
+
+A trace of scheduler and block events showed two costs that the roofline's loop over one file hides.
+
+- ext4 without a journal writes the inode before every flush for which a timestamp has changed. That is
+  a third serial device request, of 50 to 100 µs. At depth 1 it occurred in 126 of about 250 commits,
+  because each of six files is written about once per timer tick. `O_NOATIME` removes the reads' share.
+  Nothing in user space suppresses the modification time. A raw device has neither.
+- The first write to a block of a sparse or preallocated file goes through a worker thread, and changes
+  the extent tree. The benchmarks use prewritten files, as the peers did.
+
+A server at 2,500 client IOPS makes 1,500 reads and 1,900 commits a second, with 9,300 context switches.
+88% of its profile is the kernel, 46 points of it wake-ups and 7 virtio notifications; petal's code is 9%.
 
 ## Two small gains
 

@@ -8,9 +8,8 @@ guests, so it must be assumed to send anything.
 
 ## The stream
 
-`TlsStream` wraps a `Stream`. Writes collect in pooled 64 KiB chunks, which are encrypted when full
-and at the end of the loop iteration, so a header and its payload, or many requests, share a record.
-A custom BIO reads from the socket's receive buffer and appends to its output queue.
+`TlsStream` wraps a `Stream`. Writes collect in a record, which is encrypted when full and at the end
+of the loop iteration, so a header and its payload, or many requests, share one.
 
 `build/tls_cost`, three runs on a 32-core AMD EPYC VM with a load average of 22, OpenSSL 3.0.22. One
 thread runs both ends over a unix socket, so each figure is the CPU time of both. An exchange is a
@@ -35,11 +34,36 @@ before, and 62, 46 and 54 µs after. Other work shared the machine (load average
 from 24,000 to 64,000, so this agrees with the prediction but is no more exact. Depth-1 runs were
 too noisy to show a difference.
 
-Not built:
+### Our own record layer
 
-- A record layer of our own on keys exported from the handshake. It would save two copies and
-  OpenSSL's cost per record, at most the 0.6 to 7.6 µs between these figures and the cipher's limit.
-  It is the next step if the CPU target needs one, and it is security-critical code.
+The figures above are for OpenSSL's record layer, which was the first version. At 256 requests in flight
+libcrypto and libssl were 12% of the servers' profile and 15% of the gateway's, and most of `malloc` and
+`strcmp` was theirs too: OpenSSL 3.0 looks parameters up by name for each record, and has no VAES code.
+
+| option | outcome |
+|---|---|
+| kernel TLS | The kernel lacks it. |
+| an OpenSSL provider around intel-ipsec-mb | Not built. It is as much code, and keeps the cost per record and 39 kB per connection. |
+| **records framed by `RecordCipher`, on secrets from OpenSSL's key log callback** | Chosen. The wire format is unchanged. |
+
+`build/tls_cost`, three alternating runs on one core, what TLS adds:
+
+| | OpenSSL's records | ours, with VAES |
+|---|---|---|
+| exchange at depth 1 (µs) | 6.9, 6.3, 6.1 | 2.8, 1.1, 2.1 |
+| exchange at depth 32 (µs) | 3.1, 2.9, 2.9 | 0.6, 0.8, 0.7 |
+| new connection (µs) | 1,084, 1,107, 1,113 | 1,298, 1,218, 1,274 |
+| idle connection (kB) | 38.8 | 5.6 |
+
+The whole system, with fio at 60/40 and depth 256, four gateway threads and three alternating runs on an
+idle machine, went from 61, 72 and 72 µs of CPU per operation to 65, 64 and 63. With one thread it went
+from 43, 49 and 46 to 38, 43 and 44. The two parts of the change were not measured apart.
+
+It is security-critical, so the tests put OpenSSL's record layer at the other end, with key updates in
+both directions, padding and a reduced record size; the NBD tests add GnuTLS.
+
+### Not built
+
 - A switch that turns TLS off. The benchmark and the earlier commit give its cost without one.
 - Session resumption. It brings lifetimes, and so the wall clock, and does not help a first contact.
 
