@@ -90,7 +90,7 @@ uint64_t FillStore(StoreDriver& driver, uint64_t percent) {
 // Writes each block once, in an order that scatters every index page over the whole device.
 void FillStoreScattered(StoreDriver& driver, uint64_t block_count) {
   constexpr uint64_t kPrime = 2'654'435'761;
-  driver.RunLoad({block_count, 4096, 0, [block_count](uint64_t index) {
+  driver.RunLoad({block_count, 256, 0, [block_count](uint64_t index) {
                     const uint64_t block = index * kPrime % block_count;
                     return BlockRange{block, block + 1};
                   }});
@@ -98,7 +98,7 @@ void FillStoreScattered(StoreDriver& driver, uint64_t block_count) {
 
 void MeasureCpu(const Options& options) {
   const uint64_t block_count = options.index_gib * kGiB / kBlockSize;
-  StoreDriver driver(options.memory_directory, options.index_gib * kGiB / 4 * 5,
+  StoreDriver driver(options.memory_directory, options.index_gib * kGiB / 8 * 9,
                      DataMode::kDiscarded);
   Load fill = MakeSequentialLoad(block_count, 0);
   fill.choose_blocks = [](uint64_t index) { return BlockRange{index, index + 1}; };
@@ -143,10 +143,10 @@ void MeasureMemory(const Options& options) {
 // Restarts at 9 points from the end of one checkpoint to just before the end of the next.
 void MeasureRestart(const Options& options) {
   const uint64_t block_count = options.index_gib * kGiB / kBlockSize;
-  StoreDriver driver(options.directory, options.index_gib * kGiB / 4 * 5, DataMode::kDiscarded);
+  StoreDriver driver(options.directory, options.index_gib * kGiB / 8 * 9, DataMode::kDiscarded);
   FillStoreScattered(driver, block_count);
   const auto choose_block = ChooseRandomBlock(driver, block_count);
-  constexpr uint64_t kStepWriteCount = 2048;
+  constexpr uint64_t kStepWriteCount = 256;
   const auto finish_checkpoint = [&] {
     const uint64_t finished_count = driver.GetDevice().GetFinishedCheckpointCount();
     uint64_t write_count = 0;

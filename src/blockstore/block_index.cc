@@ -87,20 +87,18 @@ IndexEntry BlockIndex::Put(uint64_t block, Layer layer, IndexEntry entry) {
   return entry;
 }
 
-void BlockIndex::Write(uint64_t first_block, Layer layer, std::span<const IndexEntry> entries,
-                       const LayerSet& live_layers, FreeQueue& freed) {
-  while (!entries.empty()) {
-    const uint32_t offset = first_block % kPageBlockCount;
-    const uint32_t count = std::min(entries.size(), kPageBlockCount - offset);
-    UpdatePage(first_block / kPageBlockCount, [&](IndexPage& page) {
-      for (uint32_t i = 0; i < count; ++i) {
-        const IndexEntry former = page.Put(offset + i, layer, entries[i]);
-        if (former.HasData()) freed.Add(former);
-      }
-      page.EraseHidden(BlockMask::MakeRange(offset, offset + count), live_layers, layer, freed);
+void BlockIndex::Write(std::span<const IndexRecord> records, const LayerSet& live_layers,
+                       FreeQueue& freed) {
+  while (!records.empty()) {
+    const uint32_t page_index = records.front().block / kPageBlockCount;
+    const Layer layer = records.front().layer;
+    const auto end = std::ranges::find_if(records, [&](const IndexRecord& record) {
+      return record.block / kPageBlockCount != page_index || record.layer != layer;
     });
-    first_block += count;
-    entries = entries.subspan(count);
+    UpdatePage(page_index, [&](IndexPage& page) {
+      page.Write({records.begin(), end}, live_layers, freed);
+    });
+    records = {end, records.end()};
   }
 }
 

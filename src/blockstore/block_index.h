@@ -43,9 +43,9 @@ class BlockIndex {
 
   // Replaces one record and returns the former one; a tombstone if there was none.
   IndexEntry Put(uint64_t block, Layer layer, IndexEntry entry);
-  // Stores `entries` in consecutive blocks, and erases the records that they hide.
-  void Write(uint64_t first_block, Layer layer, std::span<const IndexEntry> entries,
-             const LayerSet& live_layers, FreeQueue& freed);
+  // Stores `records` in order, and erases the records that they hide. Adjacent ones of the same
+  // page and layer share one lookup.
+  void Write(std::span<const IndexRecord> records, const LayerSet& live_layers, FreeQueue& freed);
   // See BlockStore::Zero.
   void Zero(BlockRange blocks, Layer layer, bool has_gap, const LayerSet& live_layers,
             FreeQueue& freed);

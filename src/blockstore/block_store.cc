@@ -134,8 +134,7 @@ class LoggedBlockStore final : public BlockStore {
       } else if (record.kind == RecordKind::kDamaged) {
         entry = {IndexEntry::kDamagedLocation, record.checksum};
       }
-      AppendValues(record_,
-                   InstalledRecord{static_cast<uint32_t>(record.block), record.layer, entry});
+      AppendValues(record_, IndexRecord{static_cast<uint32_t>(record.block), record.layer, entry});
     }
     CommitRecord();
     return absl::OkStatus();

@@ -21,4 +21,11 @@ struct IndexEntry {
   }
 };
 
+// An entry with its key.
+struct IndexRecord {
+  uint32_t block = 0;
+  Layer layer = 0;
+  IndexEntry entry;
+};
+
 }  // namespace petal::blockstore

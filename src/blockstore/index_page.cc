@@ -17,6 +17,24 @@ void InsertCompactly(std::vector<T>& values, size_t index, T value, size_t max_s
   values.insert(values.begin() + index, std::move(value));
 }
 
+// Returns the former record; a tombstone if there was none.
+IndexEntry PutRecord(PageLayer& page_layer, uint32_t offset, IndexEntry entry) {
+  const uint32_t index = page_layer.GetEntryIndex(offset);
+  if (!page_layer.stored.Contains(offset)) {
+    InsertCompactly(page_layer.entries, index, {}, kPageBlockCount);
+    page_layer.stored.Add(offset);
+    page_layer.tombstones.Remove(offset);
+  }
+  const IndexEntry former = std::exchange(page_layer.entries[index], entry);
+  page_layer.data_block_count += int{entry.HasData()} - int{former.HasData()};
+  if (entry.GetKind() == RecordKind::kZero) {
+    page_layer.entries.erase(page_layer.entries.begin() + index);
+    page_layer.stored.Remove(offset);
+    page_layer.tombstones.Add(offset);
+  }
+  return former;
+}
+
 void EraseRecords(PageLayer& page_layer, const BlockMask& mask, FreeQueue& freed) {
   page_layer.tombstones = page_layer.tombstones - mask;
   const BlockMask kept = page_layer.stored - mask;
@@ -46,7 +64,7 @@ void EraseRecords(PageLayer& page_layer, const BlockMask& mask, FreeQueue& freed
 }  // namespace
 
 std::optional<IndexEntry> PageLayer::Find(uint32_t offset) const {
-  if (stored.Contains(offset)) return entries[stored.CountBelow(offset)];
+  if (stored.Contains(offset)) return entries[GetEntryIndex(offset)];
   if (tombstones.Contains(offset)) return IndexEntry{};
   return std::nullopt;
 }
@@ -126,22 +144,26 @@ IndexEntry IndexPage::Put(uint32_t offset, Layer layer, IndexEntry entry) {
   IndexEntry former;
   const size_t layer_index = FindOrInsertLayer(layer);
   RaiseLayerBound(offset, layer_index);
+  UpdateLayer(layer_index,
+              [&](PageLayer& page_layer) { former = PutRecord(page_layer, offset, entry); });
+  return former;
+}
+
+void IndexPage::Write(std::span<const IndexRecord> records, const LayerSet& live_layers,
+                      FreeQueue& freed) {
+  const Layer layer = records.front().layer;
+  const size_t layer_index = FindOrInsertLayer(layer);
+  BlockMask mask;
   UpdateLayer(layer_index, [&](PageLayer& page_layer) {
-    const uint32_t index = page_layer.stored.CountBelow(offset);
-    if (!page_layer.stored.Contains(offset)) {
-      InsertCompactly(page_layer.entries, index, {}, kPageBlockCount);
-      page_layer.stored.Add(offset);
-      page_layer.tombstones.Remove(offset);
-    }
-    former = std::exchange(page_layer.entries[index], entry);
-    page_layer.data_block_count += int{entry.HasData()} - int{former.HasData()};
-    if (entry.GetKind() == RecordKind::kZero) {
-      page_layer.entries.erase(page_layer.entries.begin() + index);
-      page_layer.stored.Remove(offset);
-      page_layer.tombstones.Add(offset);
+    for (const IndexRecord& record : records) {
+      const uint32_t offset = record.block % kPageBlockCount;
+      mask.Add(offset);
+      RaiseLayerBound(offset, layer_index);
+      const IndexEntry former = PutRecord(page_layer, offset, record.entry);
+      if (former.HasData()) freed.Add(former);
     }
   });
-  return former;
+  EraseHidden(mask, live_layers, layer, freed);
 }
 
 void IndexPage::PutTombstones(const BlockMask& mask, Layer layer, FreeQueue& freed) {

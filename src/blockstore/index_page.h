@@ -20,6 +20,10 @@ struct PageLayer {
   std::vector<IndexEntry> entries;  // One for each member of `stored`, ascending.
 
   BlockMask GetRecordMask() const { return stored | tombstones; }
+  // Returns the number of entries below `offset`.
+  uint32_t GetEntryIndex(uint32_t offset) const {
+    return entries.size() == kPageBlockCount ? offset : stored.CountBelow(offset);
+  }
   std::optional<IndexEntry> Find(uint32_t offset) const;
   uint32_t GetEncodedSize() const;
 };
@@ -42,6 +46,8 @@ class IndexPage {
 
   // Replaces the record in `layer`, and returns the former one; a tombstone if there was none.
   IndexEntry Put(uint32_t offset, Layer layer, IndexEntry entry);
+  // Stores `records`, which have one layer, in order, and erases the records that they hide.
+  void Write(std::span<const IndexRecord> records, const LayerSet& live_layers, FreeQueue& freed);
   void PutTombstones(const BlockMask& mask, Layer layer, FreeQueue& freed);
   void Erase(const BlockMask& mask, LayerRange layers, FreeQueue& freed);
   void Clear(FreeQueue& freed);

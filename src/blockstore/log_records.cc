@@ -92,7 +92,7 @@ void ListDataReferences(ByteSpan record, std::vector<DataReference>& references)
   } else if (header.type == RecordType::kInstall) {
     reader.ReadBytes(sizeof(BlockRange) + sizeof(LayerRange) + sizeof(uint8_t));
     while (reader.GetRemainingSize() > 0) {
-      const auto installed = reader.Read<InstalledRecord>();
+      const auto installed = reader.Read<IndexRecord>();
       add_reference(installed.block, installed.entry);
     }
   }

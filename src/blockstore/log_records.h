@@ -10,7 +10,7 @@ namespace petal::blockstore {
 enum class RecordType : uint32_t {
   kWrite = 1,          // WriteStamp, BlockRange, and an IndexEntry for each block.
   kZero = 2,           // WriteStamp, BlockRange.
-  kInstall = 3,        // BlockRange, LayerRange, uint8_t log_change, InstalledRecords.
+  kInstall = 3,        // BlockRange, LayerRange, uint8_t log_change, IndexRecords.
   kSetProgress = 4,    // ReplicaProgress, uint64_t number of trailing changes to keep.
   kSetLayers = 5,      // LayerSet.
   kEraseHidden = 6,    // BlockRange.
@@ -30,12 +30,6 @@ struct RecordHeader {
   bool IsImage() const {
     return type >= RecordType::kReplicaImage && type <= RecordType::kPagesImage;
   }
-};
-
-struct InstalledRecord {
-  uint32_t block = 0;
-  Layer layer = 0;
-  IndexEntry entry;
 };
 
 inline constexpr uint64_t kEncodedChangeSize = 33;

@@ -1,5 +1,7 @@
 #include "blockstore/store_state.h"
 
+#include <numeric>
+
 #include "base/coverage.h"
 #include "blockstore/index_queries.h"
 
@@ -13,11 +15,34 @@ uint64_t GetReplicaImageSize(const Replica& replica) {
 }
 
 // Moves an existing record with the checksum of the kDamaged `record` from `index` to `record`.
-void TakeMatchingEntry(BlockIndex& index, InstalledRecord& record) {
+void TakeMatchingEntry(BlockIndex& index, IndexRecord& record) {
   const IndexEntry entry = FindRecord(index, record.block, record.layer);
   if (!entry.HasData() || entry.checksum != record.entry.checksum) return;
   MarkCovered("blockstore.damaged_record_keeps_data");
   record.entry = index.Put(record.block, record.layer, record.entry);
+}
+
+// The other types leave the index and the layers alone, or, as kReplicaImage, replace them whole.
+bool DependsOnDeferredWrites(RecordType type) {
+  return type != RecordType::kWrite && type != RecordType::kSetProgress &&
+         type != RecordType::kReplicaImage && type != RecordType::kChangesImage;
+}
+
+// A stable radix sort.
+void SortByPage(std::vector<IndexRecord>& records) {
+  constexpr uint64_t kRadix = 256;
+  const uint64_t max_block = std::ranges::max(records, {}, &IndexRecord::block).block;
+  std::vector<IndexRecord> sorted(records.size());
+  for (int shift = std::countr_zero(kPageBlockCount); max_block >> shift != 0;
+       shift += std::countr_zero(kRadix)) {
+    std::array<size_t, kRadix> positions = {};
+    for (const IndexRecord& record : records) ++positions[(record.block >> shift) % kRadix];
+    std::exclusive_scan(positions.begin(), positions.end(), positions.begin(), size_t{0});
+    for (const IndexRecord& record : records) {
+      sorted[positions[(record.block >> shift) % kRadix]++] = record;
+    }
+    records.swap(sorted);
+  }
 }
 
 }  // namespace
@@ -39,9 +64,7 @@ bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
   if (is_new) position->second = std::make_unique<Replica>();
   Replica& replica = *position->second;
   if (!is_new) AddToTotals(replica, -1);
-  if (header.type != RecordType::kWrite && header.type != RecordType::kSetProgress) {
-    ApplyDeferredWrites(replica, freed);
-  }
+  if (DependsOnDeferredWrites(header.type)) ApplyDeferredWrites(replica, freed);
   if (header.type == RecordType::kDeleteReplica) {
     replica.index.Clear({0, kSegmentBlockLimit}, freed);
     replicas_.erase(position);
@@ -66,21 +89,12 @@ void StoreState::AddToTotals(const Replica& replica, int sign) {
   image_size_ += sign * GetReplicaImageSize(replica);
 }
 
-// Writes to different blocks commute, and the sort keeps the order of those to the same block.
+// Writes to different pages commute, and the sort keeps the order of those to the same page.
 void StoreState::ApplyDeferredWrites(Replica& replica, FreeQueue& freed) {
-  std::vector<InstalledRecord> writes = std::exchange(replica.deferred_writes, {});
-  std::ranges::stable_sort(
-      writes, [](const auto& left, const auto& right) { return left.block < right.block; });
-  for (auto write = writes.begin(); write != writes.end();) {
-    const InstalledRecord first = *write;
-    write_entries_.clear();
-    for (; write != writes.end() && write->layer == first.layer &&
-           write->block == first.block + write_entries_.size();
-         ++write) {
-      write_entries_.push_back(write->entry);
-    }
-    replica.index.Write(first.block, first.layer, write_entries_, replica.layers, freed);
-  }
+  if (replica.deferred_writes.empty()) return;
+  std::vector<IndexRecord> writes = std::exchange(replica.deferred_writes, {});
+  SortByPage(writes);
+  replica.index.Write(writes, replica.layers, freed);
 }
 
 // Recovery applies mutations to replicas whose images are still to come. Their effect on such a
@@ -133,15 +147,13 @@ bool StoreState::ApplyWrite(RecordType type, ByteReader& reader, Replica& replic
     replica.index.Zero(blocks, stamp.layer, !replica.progress.IsComplete(), replica.layers, freed);
   } else if (reader.GetRemainingSize() != blocks.GetCount() * sizeof(IndexEntry)) {
     return false;
-  } else if (is_replaying_) {
-    for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
-      replica.deferred_writes.push_back(
-          {static_cast<uint32_t>(block), stamp.layer, reader.Read<IndexEntry>()});
-    }
   } else {
-    write_entries_.resize(blocks.GetCount());
-    for (IndexEntry& entry : write_entries_) entry = reader.Read<IndexEntry>();
-    replica.index.Write(blocks.begin, stamp.layer, write_entries_, replica.layers, freed);
+    written_records_.clear();
+    std::vector<IndexRecord>& records = is_replaying_ ? replica.deferred_writes : written_records_;
+    for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
+      records.push_back({static_cast<uint32_t>(block), stamp.layer, reader.Read<IndexEntry>()});
+    }
+    replica.index.Write(written_records_, replica.layers, freed);
   }
   replica.progress.last = stamp.version;
   replica.progress.acknowledged = stamp.acknowledged;
@@ -154,17 +166,16 @@ bool StoreState::ApplyInstall(ByteReader& reader, Replica& replica, FreeQueue& f
   const auto blocks = reader.Read<BlockRange>();
   const auto layers = reader.Read<LayerRange>();
   const bool log_change = reader.Read<uint8_t>() != 0;
-  auto records =
-      reader.ReadArray<InstalledRecord>(reader.GetRemainingSize() / sizeof(InstalledRecord));
+  auto records = reader.ReadArray<IndexRecord>(reader.GetRemainingSize() / sizeof(IndexRecord));
   if (!IsValidRange(blocks)) return false;
 
   // Removing a record must not reveal a hidden one that the background has yet to free.
   replica.index.EraseHidden(blocks, replica.layers, freed);
-  for (InstalledRecord& record : records) {
+  for (IndexRecord& record : records) {
     if (record.entry.GetKind() == RecordKind::kDamaged) TakeMatchingEntry(replica.index, record);
   }
   replica.index.Erase(blocks, layers, freed);
-  for (const InstalledRecord& record : records) {
+  for (const IndexRecord& record : records) {
     replica.index.Put(record.block, record.layer, record.entry);
   }
   replica.index.EraseHidden(blocks, replica.layers, freed);

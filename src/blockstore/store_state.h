@@ -16,7 +16,7 @@ struct Replica {
   LayerSet layers;
   std::deque<Change> changes;
   BlockIndex index;
-  std::vector<InstalledRecord> deferred_writes;  // Only during recovery; not in `index` yet.
+  std::vector<IndexRecord> deferred_writes;  // Only during recovery; not in `index` yet.
 };
 
 // Everything that the log describes. It changes only by applying records, so a running store and
@@ -36,7 +36,7 @@ class StoreState {
   // Returns false if `record` is malformed; it may then be partly applied.
   bool Apply(ByteSpan record, FreeQueue& freed);
 
-  // Between these calls, writes reach an index late and sorted by block, which avoids most cache
+  // Between these calls, writes reach an index late and sorted by page, which avoids most cache
   // misses of a replay. Only Apply may be called meanwhile.
   void BeginReplay() { is_replaying_ = true; }
   void FinishReplay(FreeQueue& freed);
@@ -54,7 +54,7 @@ class StoreState {
   uint64_t data_block_count_ = 0;
   uint64_t image_size_ = 0;
   bool is_replaying_ = false;
-  std::vector<IndexEntry> write_entries_;  // Reused by each write.
+  std::vector<IndexRecord> written_records_;  // Reused by each write.
 };
 
 }  // namespace petal::blockstore
