@@ -45,16 +45,7 @@ uint16_t GetRunClasses(uint64_t group) {
 
 }  // namespace
 
-FreeSpaceMap::FreeSpaceMap(uint64_t begin, uint64_t end)
-    : groups_(DivideRoundingUp(end, kGroupSize)) {
-  for (uint64_t location = begin; location < end;) {
-    const uint32_t count = std::min(end - location, kGroupSize - location % kGroupSize);
-    groups_[location / kGroupSize] = MakeBits(location % kGroupSize, count);
-    location += count;
-  }
-}
-
-void FreeSpaceMap::FinishReserving() {
+FreeSpaceMap::FreeSpaceMap(std::vector<uint64_t> groups) : groups_(std::move(groups)) {
   levels_.emplace_back(groups_.size());
   for (size_t i = 0; i < groups_.size(); ++i) {
     free_count_ += std::popcount(groups_[i]);

@@ -21,18 +21,9 @@ class FreeSpaceMap {
  public:
   static constexpr uint32_t kMaxRunLength = 64;
 
-  // The locations [begin, end) are free.
-  FreeSpaceMap(uint64_t begin, uint64_t end);
-
-  // For recovery: marks `location` as used. Returns false if it is not a free location.
-  bool Reserve(Location location) {
-    if (location / kMaxRunLength >= groups_.size()) return false;
-    uint64_t& group = groups_[location / kMaxRunLength];
-    const uint64_t bit = uint64_t{1} << location % kMaxRunLength;
-    return (std::exchange(group, group & ~bit) & bit) != 0;
-  }
-  // Must be called once, after the last Reserve and before any method below.
-  void FinishReserving();
+  FreeSpaceMap() : FreeSpaceMap(std::vector<uint64_t>(1)) {}
+  // Bit i of groups[k] is set if location k * kMaxRunLength + i is free. Requires a group.
+  explicit FreeSpaceMap(std::vector<uint64_t> groups);
 
   uint64_t GetFreeCount() const { return free_count_; }
   // Returns the number of consecutive free blocks from `location` on, up to `limit`.

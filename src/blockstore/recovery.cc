@@ -1,6 +1,7 @@
 #include "blockstore/recovery.h"
 
 #include "base/coverage.h"
+#include "blockstore/free_space_builder.h"
 #include "blockstore/superblock.h"
 
 namespace petal::blockstore {
@@ -129,21 +130,26 @@ bool IsValidCheckpoint(const CheckpointState& checkpoint, const StoreState& stat
          checkpoint.next_page_index < kPageIndexLimit;
 }
 
-// Returns false if a location is outside the data area or is used twice.
-bool ReserveLocations(const StoreState& state, FreeSpaceMap& free_space) {
+// Returns nullopt if a location is outside the data area or is used twice.
+std::optional<FreeSpaceMap> FindFreeSpace(const Superblock& superblock, const StoreState& state) {
+  const uint64_t end = superblock.block_count;
+  FreeSpaceBuilder builder(superblock.GetFirstDataLocation(), end);
   bool is_valid = true;
-  const auto reserve_page = [&](const IndexPage& page, uint64_t, const BlockMask&) {
+  const auto add_page = [&, end](const IndexPage& page, uint64_t, const BlockMask&) {
     for (const PageLayer& layer : page.GetLayers()) {
       for (const IndexEntry& entry : layer.entries) {
-        if (entry.HasData()) is_valid &= free_space.Reserve(entry.location);
+        if (entry.location >= end) {
+          is_valid = false;
+        } else if (entry.HasData()) {
+          builder.AddUsed(entry.location);
+        }
       }
     }
   };
   for (const auto& [segment, replica] : state.GetReplicas()) {
-    replica->index.VisitDistinctPages({0, kSegmentBlockLimit}, reserve_page);
+    replica->index.VisitDistinctPages({0, kSegmentBlockLimit}, add_page);
   }
-  free_space.FinishReserving();
-  return is_valid;
+  return is_valid ? std::move(builder).Finish() : std::nullopt;
 }
 
 }  // namespace
@@ -153,14 +159,16 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io) {
   // are durable.
   PETAL_CO_RETURN_IF_ERROR(co_await io.Flush());
   PETAL_CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await LoadSuperblock(io));
-  auto store = std::make_unique<RecoveredStore>(superblock);
+  auto store = std::make_unique<RecoveredStore>();
+  store->superblock = superblock;
   PETAL_CO_ASSIGN_OR_RETURN(store->last, co_await FindLastCommit(io, superblock));
   PETAL_CO_RETURN_IF_ERROR(co_await ReplayLog(io, *store));
   Commit& commit = store->last.commit;
-  if (!IsValidCheckpoint(commit.checkpoint, store->state) ||
-      !ReserveLocations(store->state, store->free_space)) {
+  std::optional<FreeSpaceMap> free_space = FindFreeSpace(superblock, store->state);
+  if (!IsValidCheckpoint(commit.checkpoint, store->state) || !free_space.has_value()) {
     co_return absl::DataLossError("the log describes an inconsistent state");
   }
+  store->free_space = *std::move(free_space);
 
   // An empty batch supersedes a dropped one for good, and ends the verification of a kept one, so
   // that all free locations can be reused.

@@ -7,9 +7,6 @@
 namespace petal::blockstore {
 
 struct RecoveredStore {
-  explicit RecoveredStore(const Superblock& loaded)
-      : superblock(loaded), free_space(loaded.GetFirstDataLocation(), loaded.block_count) {}
-
   Superblock superblock;
   CommitBlock last;  // Durable.
   StoreState state;

@@ -5,6 +5,8 @@
 #include <map>
 #include <random>
 
+#include "blockstore/free_space_builder.h"
+
 namespace petal::blockstore {
 namespace {
 
@@ -14,8 +16,7 @@ TEST(FreeSpaceMapTest, SearchesAgreeWithAScanOfTheBlocks) {
   constexpr uint32_t kBegin = 70;
   constexpr uint32_t kEnd = 64 * 40 + 5;  // The tree has three levels.
   std::mt19937 random(1);
-  FreeSpaceMap map(kBegin, kEnd);
-  map.FinishReserving();
+  FreeSpaceMap map = FreeSpaceBuilder(kBegin, kEnd).Finish().value();
   std::vector<bool> is_free(kEnd + 64);
   std::fill(is_free.begin() + kBegin, is_free.begin() + kEnd, true);
   for (int step = 0; step < 5000; ++step) {
@@ -50,6 +51,23 @@ TEST(FreeSpaceMapTest, SearchesAgreeWithAScanOfTheBlocks) {
   }
 }
 
+TEST(FreeSpaceBuilderTest, FindsTheUnusedLocationsAndRefusesInvalidOnes) {
+  constexpr uint32_t kEnd = 2'200'001;  // Three regions.
+  const auto build = [](Location extra_location) {
+    FreeSpaceBuilder builder(100, kEnd);
+    for (Location location = 102; location < kEnd; location += 3) builder.AddUsed(location);
+    builder.AddUsed(extra_location);
+    return std::move(builder).Finish();
+  };
+  const FreeSpaceMap map = build(100).value();
+  for (Location location = 0; location < kEnd + 100; ++location) {
+    ASSERT_EQ(map.CountFreeBlocksAt(location, 1),
+              location > 100 && location < kEnd && location % 3 != 0 ? 1 : 0);
+  }
+  EXPECT_FALSE(build(99).has_value());
+  EXPECT_FALSE(build(102).has_value());
+}
+
 // A device of 4096 blocks, of which only the given extents are free.
 class BlockAllocatorTest : public testing::Test {
  protected:
@@ -59,12 +77,7 @@ class BlockAllocatorTest : public testing::Test {
     }
   }
 
-  void SetUp() override {
-    map.FinishReserving();
-    map.Take({64, 4096});
-  }
-
-  FreeSpaceMap map{64, 64 + 4096};
+  FreeSpaceMap map{std::vector<uint64_t>(64)};
   BlockAllocator allocator{map, 4096};
 };
 

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "blockstore/free_space_map.h"
+
+namespace petal::blockstore {
+
+// Derives the free space from the used locations, in any order.
+//
+// After random writes, each location of an index page lies in another cache line of the bitmap. So
+// locations are first collected by region, and a region's bits are cleared while they are cached.
+class FreeSpaceBuilder {
+ public:
+  // The data area is the nonempty range [begin, end).
+  FreeSpaceBuilder(uint64_t begin, uint64_t end);
+
+  // `location` must be below `end`.
+  void AddUsed(Location location) {
+    const size_t region_index = location / kRegionSize;
+    Location* const locations = &locations_[region_index * kQueueCapacity];
+    const size_t size = queue_sizes_[region_index]++;
+    locations[size] = location;
+    if (size + 1 == kQueueCapacity) DrainQueue(region_index);
+  }
+
+  // Returns nullopt if a location was added twice, or lies before the data area.
+  std::optional<FreeSpaceMap> Finish() &&;
+
+ private:
+  // 128 KiB of the bitmap.
+  static constexpr uint64_t kRegionSize = 1 << 20;
+  // Not a power of two, so that the ends of the queues fall into different cache sets.
+  static constexpr size_t kQueueCapacity = 16 * 1024 + 16;
+
+  void DrainQueue(size_t region_index);
+
+  std::vector<uint64_t> groups_;
+  std::vector<size_t> queue_sizes_;
+  std::unique_ptr<Location[]> locations_;  // A queue for each region.
+  uint64_t expected_free_count_;
+};
+
+}  // namespace petal::blockstore
