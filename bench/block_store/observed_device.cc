@@ -13,6 +13,18 @@ void ObservedDevice::Read(uint64_t offset, MutableByteSpan buffer, StatusCallbac
 }
 
 void ObservedDevice::Write(uint64_t offset, ByteSpan data, StatusCallback on_done) {
+  RecordWrite(offset, data);
+  if (IsDiscarded(offset)) return CompleteOperation(std::move(on_done));
+  file_->Write(offset, data, std::move(on_done));
+}
+
+void ObservedDevice::WriteDurably(uint64_t offset, ByteSpan data, StatusCallback on_done) {
+  RecordWrite(offset, data);
+  if (IsDiscarded(offset)) return CompleteOperation(std::move(on_done));
+  file_->WriteDurably(offset, data, std::move(on_done));
+}
+
+void ObservedDevice::RecordWrite(uint64_t offset, ByteSpan data) {
   ++counters_.write_count;
   counters_.written_bytes += data.size();
   const uint64_t location = offset / kBlockSize;
@@ -25,8 +37,6 @@ void ObservedDevice::Write(uint64_t offset, ByteSpan data, StatusCallback on_don
     finished_checkpoint_count_ += is_finished ? 1 : 0;
     is_checkpointing_ = is_finished || checkpoint.phase != CheckpointPhase::kIdle;
   }
-  if (IsDiscarded(offset)) return CompleteOperation(std::move(on_done));
-  file_->Write(offset, data, std::move(on_done));
 }
 
 void ObservedDevice::Flush(StatusCallback on_done) {

@@ -27,6 +27,8 @@ class ObservedDevice final : public Device {
   void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) override;
   void Write(uint64_t offset, ByteSpan data, StatusCallback on_done) override;
   void Flush(StatusCallback on_done) override;
+  void WriteDurably(uint64_t offset, ByteSpan data, StatusCallback on_done) override;
+  bool HasNativeDurableWrite() const override { return file_->HasNativeDurableWrite(); }
 
   // Returns the counts since the previous call.
   DeviceCounters TakeCounters() { return std::exchange(counters_, {}); }
@@ -35,6 +37,7 @@ class ObservedDevice final : public Device {
   uint64_t GetFinishedCheckpointCount() const { return finished_checkpoint_count_; }
 
  private:
+  void RecordWrite(uint64_t offset, ByteSpan data);
   bool IsDiscarded(uint64_t offset) const;
   void CompleteOperation(StatusCallback on_done);
 

@@ -21,6 +21,14 @@ double GetCpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_S
 
 uint64_t GetHeapBytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
+Task<> PrewriteDevice(DeviceIo io, ByteSpan data) {
+  for (uint64_t offset = 0; offset < io.device.GetSize(); offset += data.size()) {
+    const Status status = co_await io.WriteDurably(
+        offset / kBlockSize, data.first(std::min(data.size(), io.device.GetSize() - offset)));
+    PETAL_CHECK(status.ok());
+  }
+}
+
 }  // namespace
 
 StoreDriver::StoreDriver(const std::string& directory, uint64_t device_size, DataMode mode,
@@ -33,11 +41,7 @@ StoreDriver::StoreDriver(const std::string& directory, uint64_t device_size, Dat
   std::filesystem::resize_file(path, device_size);
   std::unique_ptr<Device> file = OpenUringDevice(*loop_, path).value();
   std::filesystem::remove(path);
-  for (uint64_t offset = 0; mode == DataMode::kStored && offset < device_size;
-       offset += data.size()) {
-    PETAL_CHECK(
-        loop_->RunTask(DeviceIo{*loop_, *file}.WriteDurably(offset / kBlockSize, data)).ok());
-  }
+  if (mode == DataMode::kStored) loop_->RunTask(PrewriteDevice({*loop_, *file}, data));
   device_ = std::make_unique<ObservedDevice>(
       *loop_, std::move(file), mode == DataMode::kStored ? ByteSpan() : data_.GetBlocks(0));
   store_ = loop_->RunTask(BlockStore::Format(*loop_, *device_, options_)).value();

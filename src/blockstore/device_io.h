@@ -21,11 +21,10 @@ struct DeviceIo {
     return result;
   }
 
-  Task<Status> WriteDurably(uint64_t location, ByteSpan data) const {
+  Future<Status> WriteDurably(uint64_t location, ByteSpan data) const {
     Future<Status> result(loop);
-    device.Write(location * kBlockSize, data, result.GetSetter());
-    PETAL_CO_RETURN_IF_ERROR(co_await result);
-    co_return co_await Flush();
+    device.WriteDurably(location * kBlockSize, data, result.GetSetter());
+    return result;
   }
 
   EventLoop& loop;

@@ -4,6 +4,10 @@
 
 namespace petal::blockstore {
 
+// A few durable writes save the flush and its two thread wake-ups. Many would each wait for the
+// medium, where one flush covers them all.
+constexpr size_t kMaxDurableWriteCount = 4;
+
 LogWriter::LogWriter(EventLoop& loop, Device& device, const Superblock& superblock,
                      const Commit& commit, ByteVector log_tail)
     : loop_(loop),
@@ -102,11 +106,13 @@ void LogWriter::SubmitBatch() {
     return;
   }
   submit_time_ = loop_.GetTime();
+  pending_write_count_ = batch.data.GetTransfers().size() + batch.metadata.GetTransfers().size();
+  needs_flush_ = pending_write_count_ > kMaxDurableWriteCount || !device_.HasNativeDurableWrite();
+  const auto write = needs_flush_ ? &Device::Write : &Device::WriteDurably;
   for (const WriteBuffer* buffer : {&batch.data, &batch.metadata}) {
     for (const WriteBuffer::Transfer& transfer : buffer->GetTransfers()) {
-      ++pending_write_count_;
-      device_.Write(transfer.location * kBlockSize, transfer.bytes,
-                    [this](const Status& status) { FinishWrite(status); });
+      (device_.*write)(transfer.location * kBlockSize, transfer.bytes,
+                       [this](const Status& status) { FinishWrite(status); });
     }
   }
 }
@@ -118,16 +124,19 @@ void LogWriter::FinishWrite(const Status& status) {
     submit_time_.reset();
     return;
   }
+  if (!needs_flush_) return FinishBatch();
   submit_time_ = loop_.GetTime();
   device_.Flush([this](const Status& flush_status) { FinishFlush(flush_status); });
 }
 
 void LogWriter::FinishFlush(const Status& status) {
+  if (status.ok()) return FinishBatch();
   submit_time_.reset();
-  if (!status.ok()) {
-    Fail(absl::InternalError("device flush failed: " + GetMessage(status)));
-    return;
-  }
+  Fail(absl::InternalError("device flush failed: " + GetMessage(status)));
+}
+
+void LogWriter::FinishBatch() {
+  submit_time_.reset();
   Batch& batch = batches_.front();
   durable_commit_ = batch.commit;
   for (const WriteBuffer::Transfer& transfer : batch.data.GetTransfers()) {

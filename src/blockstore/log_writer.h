@@ -13,7 +13,8 @@
 namespace petal::blockstore {
 
 // Group commit. Records and data join the open batch. One batch at a time goes to the device: its
-// data, full log blocks and commit block in parallel, and then one flush.
+// data, full log blocks and commit block in parallel, and then one flush. A small
+// batch uses durable writes instead of the flush, if the device has them.
 class LogWriter {
  public:
   // Continues after the durable `commit`, whose block holds `log_tail`.
@@ -63,6 +64,7 @@ class LogWriter {
   void SubmitBatch();
   void FinishWrite(const Status& status);
   void FinishFlush(const Status& status);
+  void FinishBatch();
   void Fail(Status status);
   // Runs the callbacks that are due, which may destroy this object.
   void RunWaiters();
@@ -80,6 +82,7 @@ class LogWriter {
   uint64_t pending_bytes_ = 0;
   uint64_t required_batch_number_ = 0;
   uint64_t pending_write_count_ = 0;
+  bool needs_flush_ = true;
   std::optional<Time> submit_time_;
   std::deque<Waiter> waiters_;
   Timer submit_timer_;

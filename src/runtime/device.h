@@ -30,6 +30,17 @@ class Device {
   // On success, every write that had completed before this call is durable.
   virtual void Flush(StatusCallback on_done) = 0;
 
+  // On success, `data` is durable. Other writes need not be.
+  virtual void WriteDurably(uint64_t offset, ByteSpan data, StatusCallback on_done) {
+    Write(offset, data, [this, on_done = std::move(on_done)](const Status& status) mutable {
+      if (!status.ok()) return on_done(status);
+      Flush(std::move(on_done));
+    });
+  }
+
+  // Whether WriteDurably is one request without a flush: the device has FUA, or no volatile cache.
+  virtual bool HasNativeDurableWrite() const { return false; }
+
   // A decorator adds its own metrics and those of the device that it wraps.
   virtual void ReportMetrics(MetricSink& /*sink*/, const MetricLabels& /*labels*/) const {}
 };

@@ -19,6 +19,12 @@ void MeteredDevice::Flush(StatusCallback on_done) {
   device_->Flush(std::move(on_done));
 }
 
+void MeteredDevice::WriteDurably(uint64_t offset, ByteSpan data, StatusCallback on_done) {
+  ++writes_.operation_count;
+  writes_.byte_count += data.size();
+  device_->WriteDurably(offset, data, std::move(on_done));
+}
+
 void MeteredDevice::ReportMetrics(MetricSink& sink, const MetricLabels& labels) const {
   const auto report = [&](const char* operation, const Transfers& transfers) {
     MetricLabels operation_labels = labels;

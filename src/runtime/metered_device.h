@@ -17,6 +17,8 @@ class MeteredDevice final : public Device {
   void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) override;
   void Write(uint64_t offset, ByteSpan data, StatusCallback on_done) override;
   void Flush(StatusCallback on_done) override;
+  void WriteDurably(uint64_t offset, ByteSpan data, StatusCallback on_done) override;
+  bool HasNativeDurableWrite() const override { return device_->HasNativeDurableWrite(); }
   void ReportMetrics(MetricSink& sink, const MetricLabels& labels) const override;
 
   uint64_t GetOperationCount() const {

@@ -6,12 +6,14 @@
 #include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include "runtime/object_pool.h"
@@ -28,12 +30,14 @@ constexpr size_t kMaxTransferBytes = 1 * kGiB;
 
 class UringDevice final : public Device {
  public:
-  UringDevice(Ring& ring, std::string path, FileDescriptor file, uint64_t size, bool is_in_memory)
+  UringDevice(Ring& ring, std::string path, FileDescriptor file, uint64_t size, bool is_in_memory,
+              bool has_native_durable_write)
       : ring_(ring),
         path_(std::move(path)),
         file_(std::move(file)),
         size_(size),
-        is_in_memory_(is_in_memory) {}
+        is_in_memory_(is_in_memory),
+        has_native_durable_write_(has_native_durable_write) {}
 
   ~UringDevice() override {
     requests_ = {};  // Waits for the kernel.
@@ -48,16 +52,21 @@ class UringDevice final : public Device {
   }
 
   void Write(uint64_t offset, ByteSpan data, StatusCallback on_done) override {
-    const MutableByteSpan buffer(const_cast<uint8_t*>(data.data()), data.size());
-    StartRequest(Type::kWrite, offset, buffer, std::move(on_done));
+    StartWrite(Type::kWrite, offset, data, std::move(on_done));
   }
+
+  void WriteDurably(uint64_t offset, ByteSpan data, StatusCallback on_done) override {
+    StartWrite(Type::kDurableWrite, offset, data, std::move(on_done));
+  }
+
+  bool HasNativeDurableWrite() const override { return has_native_durable_write_; }
 
   void Flush(StatusCallback on_done) override {
     StartRequest(Type::kFlush, 0, {}, std::move(on_done));
   }
 
  private:
-  enum class Type { kRead, kWrite, kFlush };
+  enum class Type { kRead, kWrite, kDurableWrite, kFlush };
 
   struct Request {
     explicit Request(UringDevice& device)
@@ -71,6 +80,11 @@ class UringDevice final : public Device {
     StatusCallback on_done;
     Operation operation;
   };
+
+  void StartWrite(Type type, uint64_t offset, ByteSpan data, StatusCallback on_done) {
+    StartRequest(type, offset, {const_cast<uint8_t*>(data.data()), data.size()},
+                 std::move(on_done));
+  }
 
   void StartRequest(Type type, uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) {
     PETAL_CHECK(
@@ -92,17 +106,20 @@ class UringDevice final : public Device {
   void Submit(Request& request) {
     uint8_t* data = request.buffer.data();
     const size_t length = std::min(request.buffer.size(), kMaxTransferBytes);
+    const bool is_write = request.type == Type::kWrite || request.type == Type::kDurableWrite;
     if (is_in_memory_) {
       // tmpfs has no asynchronous path: io_uring would run each copy on a worker thread.
       const auto offset = static_cast<off_t>(request.offset);
       ssize_t result = 0;
       if (request.type == Type::kRead) result = pread(file_.Get(), data, length, offset);
-      if (request.type == Type::kWrite) result = pwrite(file_.Get(), data, length, offset);
+      if (is_write) result = pwrite(file_.Get(), data, length, offset);
       request.operation.CompleteWith(result < 0 ? -errno : static_cast<int>(result));
     } else if (request.type == Type::kRead) {
       io_uring_prep_read(request.operation.Start(), file_.Get(), data, length, request.offset);
-    } else if (request.type == Type::kWrite) {
-      io_uring_prep_write(request.operation.Start(), file_.Get(), data, length, request.offset);
+    } else if (is_write) {
+      io_uring_sqe* const entry = request.operation.Start();
+      io_uring_prep_write(entry, file_.Get(), data, length, request.offset);
+      entry->rw_flags = request.type == Type::kDurableWrite ? RWF_DSYNC : 0;
     } else {
       io_uring_prep_fsync(request.operation.Start(), file_.Get(), IORING_FSYNC_DATASYNC);
     }
@@ -142,6 +159,7 @@ class UringDevice final : public Device {
   FileDescriptor file_;
   uint64_t size_;
   bool is_in_memory_;
+  bool has_native_durable_write_;
   int flush_error_ = 0;
   ObjectPool<Request> requests_;
 };
@@ -174,6 +192,21 @@ Status MakeFileError(const char* action, const std::string& path, int error) {
       return absl::InvalidArgumentError(
           describe("use a block device, or a file on a file system with O_DIRECT and fallocate"));
   }
+}
+
+// Whether the block device `number` has FUA or no volatile cache. Only speed depends on the answer:
+// on any other device, the kernel follows an RWF_DSYNC write with a flush.
+bool DetectNativeDurableWrite(dev_t number) {
+  std::filesystem::path directory =
+      fmt::format("/sys/dev/block/{}:{}", major(number), minor(number));
+  if (access((directory / "partition").c_str(), F_OK) == 0) directory /= "..";
+  const auto read_attribute = [&directory](const char* name) {
+    std::ifstream file(directory / "queue" / name);
+    std::string line;
+    std::getline(file, line);
+    return line;
+  };
+  return read_attribute("fua") == "1" || read_attribute("write_cache") == "write through";
 }
 
 // Returns an errno, or 0. On a block device, O_EXCL also excludes mounts.
@@ -210,8 +243,11 @@ StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::st
   }
   // Otherwise reads make the next flush write the inode. Only the file's owner may set it.
   if (is_regular) fcntl(file.Get(), F_SETFL, fcntl(file.Get(), F_GETFL) | O_NOATIME);
+  const bool has_native_durable_write =
+      is_in_memory || DetectNativeDurableWrite(is_regular ? attributes.st_dev : attributes.st_rdev);
   return std::make_unique<UringDevice>(loop.GetRing(), path, std::move(file),
-                                       size / kBlockSize * kBlockSize, is_in_memory);
+                                       size / kBlockSize * kBlockSize, is_in_memory,
+                                       has_native_durable_write);
 }
 
 Status CreateDeviceFile(const std::string& path, uint64_t size) {

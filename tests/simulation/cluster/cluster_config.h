@@ -16,6 +16,7 @@ struct ClusterConfig {
   size_t max_drive_count = 1;
   uint64_t drive_size = 64 * kMiB;
   uint64_t first_drive_size = 0;  // For the drives of storage-0; 0 selects drive_size.
+  bool has_native_durable_write = false;
   // Two copies need space, so when status keeps asking for servers, the operator adds one.
   bool grows_when_full = false;
   size_t rack_count = 0;  // 0 leaves the racks unknown.

@@ -13,6 +13,7 @@ StorageNode::StorageNode(Simulation& simulation, const ClusterConfig& config,
   const bool has_own_size = index == 0 && config.first_drive_size != 0;
   for (auto& drive : drives_) {
     drive = &GetProcess().AddDrive(has_own_size ? config.first_drive_size : config.drive_size);
+    drive->SetNativeDurableWrite(config.has_native_durable_write);
     drive->SetDurabilityObserver(
         [&checker, index](ByteSpan block) { checker.RecordDurableBlock(index, block); });
   }

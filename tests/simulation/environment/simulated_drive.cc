@@ -29,6 +29,16 @@ class SimulatedDrive::OpenDevice final : public Device {
     Submit({OperationKind::kWrite, offset, {}, data, std::move(on_done)});
   }
 
+  void WriteDurably(uint64_t offset, ByteSpan data, StatusCallback on_done) override {
+    if (!HasNativeDurableWrite()) return Device::WriteDurably(offset, data, std::move(on_done));
+    CheckRange(offset, data);
+    Operation operation{OperationKind::kWrite, offset, {}, data, std::move(on_done)};
+    operation.is_durable_write = true;
+    Submit(std::move(operation));
+  }
+
+  bool HasNativeDurableWrite() const override { return drive_.has_native_durable_write_; }
+
   void Flush(StatusCallback on_done) override {
     Operation operation{OperationKind::kFlush, 0, {}, {}, std::move(on_done)};
     for (const auto& entry : drive_.operations_) operation.concurrent_ids.push_back(entry.first);
@@ -148,6 +158,9 @@ void SimulatedDrive::Execute(uint64_t id) {
                      : operation.kind == OperationKind::kWrite ? ExecuteWrite(id, operation)
                                                                : ExecuteFlush(id, operation);
   if (!is_ok) ++counters_.error_count;
+  if (is_ok && operation.is_durable_write) {
+    PersistWrites([id](const CachedWrite& write) { return write.operation_id == id; });
+  }
   loop_.StartTimer(DrawHalfLatency(), [this, id, is_ok] {
     if (auto node = operations_.extract(id)) {
       node.mapped().on_done(is_ok ? Status() : absl::InternalError("simulated I/O error"));
@@ -200,10 +213,14 @@ bool SimulatedDrive::ExecuteWrite(uint64_t id, const Operation& operation) {
 bool SimulatedDrive::ExecuteFlush(uint64_t id, const Operation& operation) {
   ++counters_.flush_count;
   if (random_.DrawChance(options_.flush_error_probability)) return false;
-  const auto is_covered = [&](const CachedWrite& write) {
+  PersistWrites([&](const CachedWrite& write) {
     return write.operation_id < id &&
            !std::ranges::binary_search(operation.concurrent_ids, write.operation_id);
-  };
+  });
+  return true;
+}
+
+void SimulatedDrive::PersistWrites(const std::function<bool(const CachedWrite&)>& is_covered) {
   for (auto entry = cache_.begin(); entry != cache_.end();) {
     std::vector<CachedWrite>& writes = entry->second;
     const auto newest = std::find_if(writes.rbegin(), writes.rend(), is_covered);
@@ -214,7 +231,6 @@ bool SimulatedDrive::ExecuteFlush(uint64_t id, const Operation& operation) {
     }
     entry = writes.empty() ? cache_.erase(entry) : std::next(entry);
   }
-  return true;
 }
 
 const DriveBlock& SimulatedDrive::GetDurableBlock(uint64_t block_index) const {

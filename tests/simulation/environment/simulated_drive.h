@@ -63,6 +63,9 @@ class SimulatedDrive {
     on_durable_ = std::move(observer);
   }
 
+  // With `is_enabled`, Device::WriteDurably makes only its own blocks durable, as FUA does.
+  void SetNativeDurableWrite(bool is_enabled) { has_native_durable_write_ = is_enabled; }
+
   // While hung, operations neither take effect nor complete.
   void SetHung(bool is_hung);
 
@@ -93,6 +96,7 @@ class SimulatedDrive {
     StatusCallback on_done;
     std::vector<uint64_t> concurrent_ids;  // For a flush: the operations that it does not cover.
     bool is_executed = false;
+    bool is_durable_write = false;
   };
 
   struct CachedWrite {
@@ -110,6 +114,8 @@ class SimulatedDrive {
   bool ExecuteRead(const Operation& operation);
   bool ExecuteWrite(uint64_t id, const Operation& operation);
   bool ExecuteFlush(uint64_t id, const Operation& operation);
+  // Makes the newest cached write of each block for which `is_covered` holds durable.
+  void PersistWrites(const std::function<bool(const CachedWrite&)>& is_covered);
   const DriveBlock& GetDurableBlock(uint64_t block_index) const;
   Duration DrawHalfLatency();
 
@@ -128,6 +134,7 @@ class SimulatedDrive {
   uint64_t next_operation_id_ = 0;
   const OpenDevice* open_device_ = nullptr;
   bool is_hung_ = false;
+  bool has_native_durable_write_ = false;
   // Lets a scheduled event detect that the drive was destroyed.
   const std::shared_ptr<SimulatedDrive*> self_ = std::make_shared<SimulatedDrive*>(this);
 };

@@ -38,6 +38,7 @@ RunConfig RunConfig::Draw(Random& random) {
   config.network.max_jitter = random.DrawOneOf<Duration>({10us, 200us, 2ms});
   config.network.fragment_probability = random.DrawOneOf({0.0, 0.1, 0.5});
   config.network.window_size = random.DrawOneOf({64 * kKiB, kMiB});
+  cluster.has_native_durable_write = random.DrawChance(0.3);
   return config;
 }
 
@@ -45,12 +46,13 @@ std::string RunConfig::Describe() const {
   return fmt::format(
       "metadata_count={} storage_count={} gateway_count={} max_drive_count={} drive_size={} MiB "
       "rack_count={} expulsion_timeout={} s snapshot_interval={} max_change_count={} "
-      "repair_batch_records={} max_pending_bytes={} scrub_period={} s",
+      "repair_batch_records={} max_pending_bytes={} scrub_period={} s has_native_durable_write={}",
       cluster.metadata_count, cluster.storage_count, cluster.gateway_count, cluster.max_drive_count,
       cluster.drive_size / kMiB, cluster.rack_count,
       ToSeconds(cluster.cluster.timing.expulsion_timeout), cluster.log.snapshot_interval,
       cluster.storage.max_change_count, cluster.storage.repair_batch_records,
-      cluster.block_store.max_pending_bytes, ToSeconds(cluster.cluster.timing.scrub_period));
+      cluster.block_store.max_pending_bytes, ToSeconds(cluster.cluster.timing.scrub_period),
+      cluster.has_native_durable_write);
 }
 
 }  // namespace petal

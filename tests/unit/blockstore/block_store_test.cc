@@ -14,6 +14,17 @@ TEST_F(BlockStoreTest, LoneWriteTakesTwoBlocksAndOneFlush) {
   EXPECT_EQ(GetStore().GetCommitCounter(), 1);
 }
 
+TEST_F(BlockStoreTest, OnlyLargeBatchesFlushADeviceWithNativeDurableWrites) {
+  host.GetDrive().SetNativeDurableWrite(true);
+  const uint64_t flush_count = host.GetDrive().GetCounters().flush_count;
+  ASSERT_TRUE(WriteDurably(0, MakeBlocks(1)).ok());
+  EXPECT_EQ(host.GetDrive().GetCounters().flush_count, flush_count);
+  ASSERT_TRUE(WriteDurably(1, MakeBlocks(2, 512)).ok());
+  EXPECT_EQ(host.GetDrive().GetCounters().flush_count, flush_count + 1);
+  ASSERT_TRUE(host.Restart().ok());
+  EXPECT_TRUE(host.Read(kSegment, 0, {0, 513}).value() == MakeBlocks(1, 513));
+}
+
 TEST_F(BlockStoreTest, BatchOfScatteredBlocksIsOneDataWrite) {
   const DriveCounters before = host.GetDrive().GetCounters();
   for (uint64_t i = 1; i <= 32; ++i) ASSERT_TRUE(Write(i * 1000, MakeBlocks(i)).ok());

@@ -20,6 +20,7 @@ RandomWorkload::RandomWorkload(uint64_t seed)
       .checkpoint_interval_bytes = random_.DrawOneOf<uint64_t>({0, 0, 4 * kKiB, 32 * kMiB}),
       .image_record_bytes = random_.DrawOneOf<uint64_t>({1, 200, 2 * kKiB}),
       .collection_slice_size = random_.DrawOneOf<uint64_t>({1, 256})};
+  host_.GetDrive().SetNativeDurableWrite(seed % 4 == 3);
   EXPECT_EQ(host_.Format(), absl::OkStatus());
 }
 

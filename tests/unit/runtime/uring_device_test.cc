@@ -58,7 +58,8 @@ TEST_P(UringDeviceTest, ReadsBackConcurrentWritesAfterReopening) {
   const std::string expected = MakeRandomBytes(kDeviceSize, 1);
   std::ranges::copy(expected, image->bytes.begin());
   for (size_t block = 0; block < kBlockCount; ++block) {
-    device->Write(block * kBlockSize, image->GetBlocks(block), Track());
+    const auto write = block % 64 == 0 ? &Device::WriteDurably : &Device::Write;
+    (*device.*write)(block * kBlockSize, image->GetBlocks(block), Track());
   }
   EXPECT_EQ(pending_count, kBlockCount);
   ASSERT_EQ(WaitForAll(), absl::OkStatus());
