@@ -11,6 +11,10 @@ namespace petal::blockstore {
 // The most buffer blocks that finished requests keep for reuse.
 constexpr uint64_t kMaxSpareBlockCount = 1024;
 
+// One device read may include this many consecutive unneeded blocks, which overwrites have left
+// within an extent. They cost about as much as another read.
+constexpr uint32_t kMaxGapBlockCount = 4;
+
 std::optional<BlockReader::Start> BlockReader::GetOldestStart() const {
   if (requests_.empty()) return std::nullopt;
   return requests_.front().start;
@@ -66,48 +70,83 @@ BlockReader::Request& BlockReader::CreateRequest(SegmentId segment) {
 void BlockReader::StartRequest(Request& request) {
   std::vector<Slot>& slots = request.slots;
   if (!request.status.ok()) slots.clear();
-  if (request.buffer.GetBlockCount() < slots.size()) request.buffer = BlockBuffer(slots.size());
-  uint32_t extent_count = 0;  // The slots before `i` that are adjacent on the device.
-  const auto read_extent = [&](uint32_t end_index) {
-    if (extent_count > 0) ReadSlots(request, end_index - extent_count, extent_count);
-    extent_count = 0;
-  };
+  for (Slot& slot : slots) {
+    slot.is_on_device = slot.entry.HasData() && log_.FindPendingData(slot.entry.location).empty();
+  }
+  const uint32_t block_count = AssignBufferIndexes(slots);
+  if (request.buffer.GetBlockCount() < block_count) request.buffer = BlockBuffer(block_count);
+  Transfer direct_transfer;
+  Transfer displaced_transfer;
   for (uint32_t i = 0; i < slots.size(); ++i) {
-    const IndexEntry entry = slots[i].entry;
-    if (!entry.HasData()) {
-      read_extent(i);
-      std::ranges::fill(request.buffer.GetBlocks(i), 0);
-    } else if (const ByteSpan pending = log_.FindPendingData(entry.location); !pending.empty()) {
-      read_extent(i);
-      std::copy(pending.begin(), pending.end(), request.buffer.GetBlocks(i).begin());
+    const Slot& slot = slots[i];
+    const MutableByteSpan block = request.buffer.GetBlocks(slot.buffer_index);
+    if (!slot.entry.HasData()) {
+      std::ranges::fill(block, 0);
+    } else if (!slot.is_on_device) {
+      std::memcpy(block.data(), log_.FindPendingData(slot.entry.location).data(), kBlockSize);
     } else {
-      if (i > 0 && slots[i - 1].entry.location + 1 != entry.location) read_extent(i);
-      ++extent_count;
+      Transfer& transfer = slot.buffer_index == i ? direct_transfer : displaced_transfer;
+      const uint32_t distance = slot.buffer_index - transfer.buffer_index;
+      const bool follows_gap = i > 0 && slot.buffer_index == i && slots[i - 1].buffer_index >= i;
+      if (uint64_t{transfer.location} + distance == slot.entry.location &&
+          (distance == transfer.count || follows_gap)) {
+        transfer.count = distance + 1;
+      } else {
+        StartTransfer(request,
+                      std::exchange(transfer, {slot.entry.location, slot.buffer_index, 1}));
+      }
     }
   }
-  read_extent(slots.size());
+  StartTransfer(request, direct_transfer);
+  StartTransfer(request, displaced_transfer);
   if (request.pending_read_count == 0) {
     request.timer.Start(Duration::zero(), [&request] { request.reader.FinishRequest(request); });
   }
 }
 
-void BlockReader::ReadSlots(Request& request, uint32_t first_index, uint32_t count) {
-  ++request.pending_read_count;
-  // The captures fit in the callback's inline storage.
-  device_.Read(request.slots[first_index].entry.location * kBlockSize,
-               request.buffer.GetBlocks(first_index, count),
-               [&request, first_index, count](const Status& status) {
-                 request.reader.FinishSlots(request, first_index, count, status);
-               });
+uint32_t BlockReader::AssignBufferIndexes(std::span<Slot> slots) {
+  // Returns the next slot that one read can cover together with slot `first`; else the next slot.
+  const auto find_next = [slots](uint32_t first) {
+    const size_t end = std::min<size_t>(first + kMaxGapBlockCount + 2, slots.size());
+    for (uint32_t i = first + 1; slots[first].is_on_device && i < end; ++i) {
+      if (slots[i].is_on_device &&
+          slots[i].entry.location == uint64_t{slots[first].entry.location} + (i - first)) {
+        return i;
+      }
+    }
+    return first + 1;
+  };
+  uint32_t block_count = slots.size();
+  for (uint32_t i = 0; i < slots.size();) {
+    slots[i].buffer_index = i;
+    for (const uint32_t next = find_next(i++); i < next; ++i) slots[i].buffer_index = block_count++;
+  }
+  return block_count;
 }
 
-void BlockReader::FinishSlots(Request& request, uint32_t first_index, uint32_t count,
-                              const Status& status) {
-  if (!status.ok() && count > 1) {
-    MarkCovered("blockstore.read_retried_by_block");
-    for (uint32_t i = 0; i < count; ++i) ReadSlots(request, first_index + i, 1);
-  } else if (!status.ok()) {
-    request.slots[first_index].has_read_error = true;
+void BlockReader::StartTransfer(Request& request, Transfer transfer) {
+  if (transfer.count == 0) return;
+  ++request.pending_read_count;
+  // The captures fit in the callback's inline storage.
+  device_.Read(
+      transfer.location * kBlockSize,
+      request.buffer.GetBlocks(transfer.buffer_index, transfer.count),
+      [&request, index = transfer.buffer_index, count = transfer.count](const Status& status) {
+        request.reader.FinishTransfer(request, index, count, status);
+      });
+}
+
+void BlockReader::FinishTransfer(Request& request, uint32_t buffer_index, uint32_t count,
+                                 const Status& status) {
+  for (size_t i = 0; !status.ok() && i < request.slots.size(); ++i) {
+    Slot& slot = request.slots[i];
+    if (slot.buffer_index < buffer_index || slot.buffer_index >= buffer_index + count) continue;
+    if (count == 1) {
+      slot.has_read_error = true;
+    } else {
+      MarkCovered("blockstore.read_retried_by_block");
+      StartTransfer(request, {slot.entry.location, slot.buffer_index, 1});
+    }
   }
   if (--request.pending_read_count == 0) FinishRequest(request);
 }
@@ -117,6 +156,12 @@ void BlockReader::FinishRequest(Request& request) {
   std::list<Request> finished;
   finished.splice(finished.end(), requests_, request.position);
   const std::weak_ptr<bool> lifetime = lifetime_token_;
+  for (uint32_t i = 0; i < request.slots.size(); ++i) {
+    const uint32_t buffer_index = request.slots[i].buffer_index;
+    if (buffer_index == i) continue;
+    std::memcpy(request.buffer.GetBlocks(i).data(), request.buffer.GetBlocks(buffer_index).data(),
+                kBlockSize);
+  }
   Status status = request.status.ok() ? log_.GetHealth() : request.status;
   if (request.on_data) {
     if (status.ok()) status = VerifySlots(request);

@@ -30,11 +30,22 @@ class BlockReader {
                    BlockStore::RecordsCallback on_done);
 
  private:
-  // One block of a request's buffer.
+  // One block of a request's result.
   struct Slot {
     uint64_t block = 0;
     IndexEntry entry;
+    // Where the block arrives in the buffer: at the slot's index, or after all slots if one device
+    // read covers the slots on both sides. FinishRequest then moves it.
+    uint32_t buffer_index = 0;
+    bool is_on_device = false;
     bool has_read_error = false;
+  };
+
+  // One device read.
+  struct Transfer {
+    Location location = 0;
+    uint32_t buffer_index = 0;
+    uint32_t count = 0;
   };
 
   struct Request {
@@ -57,8 +68,11 @@ class BlockReader {
 
   Request& CreateRequest(SegmentId segment);
   void StartRequest(Request& request);
-  void ReadSlots(Request& request, uint32_t first_index, uint32_t count);
-  void FinishSlots(Request& request, uint32_t first_index, uint32_t count, const Status& status);
+  // Returns the number of buffer blocks.
+  static uint32_t AssignBufferIndexes(std::span<Slot> slots);
+  void StartTransfer(Request& request, Transfer transfer);
+  void FinishTransfer(Request& request, uint32_t buffer_index, uint32_t count,
+                      const Status& status);
   void FinishRequest(Request& request);
   static bool IsIntact(const Request& request, size_t slot_index);
   static Status VerifySlots(const Request& request);

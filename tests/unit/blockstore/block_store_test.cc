@@ -35,6 +35,32 @@ TEST_F(BlockStoreTest, BatchOfScatteredBlocksIsOneDataWrite) {
   EXPECT_EQ(after.read_count, before.read_count);
 }
 
+TEST_F(BlockStoreTest, OneReadCoversAnExtentWithShortGaps) {
+  std::string expected = MakeBlocks(1, 32);
+  ASSERT_TRUE(WriteDurably(0, expected).ok());
+  const uint64_t replaced_offset = FindOffset(3);
+  const auto overwrite = [&](uint64_t block, const std::string& data) {
+    expected.replace(block * kBlockSize, data.size(), data);
+    ASSERT_TRUE(Write(block, data).ok());
+  };
+  overwrite(10, MakeBlocks(100, 4));
+  overwrite(2, MakeBlocks(200));
+  ASSERT_TRUE(GetStore().Zero(kSegment, MakeStamp(), {20, 21}).ok());
+  expected.replace(20 * kBlockSize, kBlockSize, MakeBlocks(0));
+  ASSERT_TRUE(host.WaitDurable().ok());
+  overwrite(25, MakeBlocks(300));  // Read from memory.
+  const uint64_t read_count = host.GetDrive().GetCounters().read_count;
+  EXPECT_TRUE(host.Read(kSegment, 0, {0, 32}).value() == expected);
+  EXPECT_EQ(host.GetDrive().GetCounters().read_count - read_count, 3);
+
+  host.GetDrive().MakeUnreadable(replaced_offset);
+  EXPECT_TRUE(host.Read(kSegment, 0, {0, 32}).value() == expected);
+  host.GetDrive().MakeUnreadable(FindOffset(101));
+  const RecordSet set = host.ReadRecords(kSegment, {0, 32}).value();
+  EXPECT_EQ(std::ranges::count(set.records, RecordKind::kDamaged, &BlockRecord::kind), 1);
+  EXPECT_EQ(set.records.at(11).kind, RecordKind::kDamaged);
+}
+
 TEST_F(BlockStoreTest, FullDeviceAcceptsOverwritesAndRegainsSpace) {
   const uint64_t capacity = GetStore().GetUsage().capacity_bytes / kBlockSize;
   const std::function<void()> free_space[] = {
