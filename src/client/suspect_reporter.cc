@@ -3,21 +3,32 @@
 #include "client/server_link.h"
 
 namespace petal {
+namespace {
+
+constexpr int kMaxReportsPerMessage = 40;
+constexpr Duration kPausePerReport = 25ms;
+
+}  // namespace
 
 void SuspectReporter::Report(const std::string& address, bool is_persistent) {
-  // After a restart of the whole cluster, reports for every link would saturate the leader.
-  constexpr int kMaxReportCount = 8;
-  if (node_.loop.GetTime() >= report_period_end_) {
-    report_period_end_ = node_.loop.GetTime() + node_.GetTiming().suspicion_timeout;
-    report_count_ = 0;
-  }
-  if (report_count_ == kMaxReportCount) return;
-  ++report_count_;
-  pb::Request request;
-  request.mutable_suspect()->set_address(address);
+  if (is_persistent_.insert_or_assign(address, is_persistent).second) addresses_.push_back(address);
+  timer_.StartIfIdle(std::max(next_send_time_ - node_.loop.GetTime(), Duration::zero()),
+                     [this] { SendReports(); });
+}
+
+void SuspectReporter::SendReports() {
   // Until recently, it may have been this gateway that was cut off.
-  request.mutable_suspect()->set_is_persistent(
-      is_persistent && leader_.GetSessionAge() > ServerLink::kPersistentFailureTime);
+  const bool was_connected = leader_.GetSessionAge() > ServerLink::kPersistentFailureTime;
+  pb::Request request;
+  int count = 0;
+  for (; count < kMaxReportsPerMessage && !addresses_.empty(); ++count, addresses_.pop_front()) {
+    pb::Suspect& report =
+        count == 0 ? *request.mutable_suspect() : *request.mutable_suspect()->add_others();
+    report.set_address(addresses_.front());
+    report.set_is_persistent(is_persistent_.extract(report.address()).mapped() && was_connected);
+  }
+  next_send_time_ = node_.loop.GetTime() + count * kPausePerReport;
+  if (!addresses_.empty()) timer_.Start(count * kPausePerReport, [this] { SendReports(); });
   leader_.SendUrgent(std::move(request));
 }
 

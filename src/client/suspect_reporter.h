@@ -1,25 +1,35 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
 #include <string>
 
 #include "protocol/leader_link.h"
 
 namespace petal {
 
-// Tells the leader which storage servers a gateway suspects, at a bounded rate.
+// Tells the leader which storage servers a gateway suspects. A single suspect is reported at once.
+// Many share a message, and the pause after it grows with their number, so that the gateways of a
+// large cluster do not saturate the leader when many servers fail.
 class SuspectReporter {
  public:
-  SuspectReporter(Node& node, LeaderLink& leader) : node_(node), leader_(leader) {}
+  SuspectReporter(Node& node, LeaderLink& leader)
+      : node_(node), leader_(leader), timer_(node.loop) {}
 
-  // A report may be dropped, so the caller repeats it for as long as it applies.
+  // A report may be lost, so the caller repeats it for as long as it applies.
   void Report(const std::string& address, bool is_persistent);
 
  private:
+  void SendReports();
+
   Node& node_;
   LeaderLink& leader_;
-  // The suspects reported in the period that ends then.
-  int report_count_ = 0;
-  Time report_period_end_;
+  // The waiting reports, oldest first, and by address whether the failure is persistent.
+  std::deque<std::string> addresses_;
+  absl::flat_hash_map<std::string, bool> is_persistent_;
+  Time next_send_time_;
+  Timer timer_;
 };
 
 }  // namespace petal

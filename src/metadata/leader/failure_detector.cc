@@ -10,6 +10,10 @@ namespace {
 constexpr size_t kWitnessCount = 3;
 // A new leader has no sessions, and each probe without one costs it a TLS handshake.
 constexpr size_t kMaxProbesPerTick = 32;
+constexpr size_t kMaxConnectingCount = 64;
+constexpr Duration kAnswerMemory = 10s;
+constexpr Duration kRepeatInterval = 10ms;
+constexpr int kRepeatBurstCount = 32;
 constexpr int kMaxRoundCount = 4;
 constexpr int kMissedHeartbeatCount = 3;
 constexpr Duration kPromptAnswerTime = 10ms;
@@ -44,13 +48,14 @@ std::vector<StoreId> FailureDetector::ListStoresNotDown(const std::string& addre
 }
 
 void FailureDetector::Suspect(const std::string& address) {
+  if (connecting_count_ >= kMaxConnectingCount && sessions_.FindSession(address) == nullptr) return;
   if (ListStoresNotDown(address).empty() || IsSuspected(address)) return;
   probing_[address] = Suspicion::kProbing;
   tasks_.Spawn(Probe(address));
 }
 
 void FailureDetector::HandleGatewayReport(const std::string& address) {
-  Suspect(address);
+  if (AdmitReport(address)) Suspect(address);
   const auto suspicion = probing_.find(address);
   if (suspicion == probing_.end() || suspicion->second != Suspicion::kProbing) return;
   suspicion->second = Suspicion::kReported;
@@ -70,6 +75,18 @@ bool FailureDetector::IsSilent(StoreId store) const {
   if (state == nullptr || !monitor_.IsUp(store)) return false;
   const auto suspicion = probing_.find(state->record.address());
   return suspicion != probing_.end() && suspicion->second == Suspicion::kSilent;
+}
+
+bool FailureDetector::AdmitReport(const std::string& address) {
+  const Time now = context_.GetTime();
+  const auto answer = answer_times_.find(address);
+  if (answer == answer_times_.end() || now - answer->second > kAnswerMemory ||
+      IsSuspected(address)) {
+    return true;
+  }
+  if (next_repeat_time_ > now + kRepeatBurstCount * kRepeatInterval) return false;
+  next_repeat_time_ = std::max(next_repeat_time_, now) + kRepeatInterval;
+  return true;
 }
 
 void FailureDetector::Tick() {
@@ -146,13 +163,17 @@ Task<FailureDetector::Verdict> FailureDetector::RunRound(std::string address,
 Task<> FailureDetector::Probe(std::string address) {
   Verdict verdict = Verdict::kInconclusive;
   Epoch session_epoch = 0;
+  const size_t connection_count = sessions_.FindSession(address) == nullptr ? 1 : 0;
+  connecting_count_ += connection_count;
   for (int round = 0; round < kMaxRoundCount && verdict == Verdict::kInconclusive; ++round) {
     if (round > 1) co_await Sleep(context_.node.loop, round * 2ms);
     const ServerSession* session = sessions_.FindSession(address);
     session_epoch = session == nullptr ? 0 : session->epoch;
     verdict = co_await RunRound(address, /*may_use_session=*/round == 0);
   }
+  connecting_count_ -= connection_count;
   probing_.erase(address);
+  if (verdict == Verdict::kAlive) answer_times_[address] = context_.GetTime();
   const ServerSession* session = sessions_.FindSession(address);
   // The verdict is about an earlier process or connection.
   if (session != nullptr && session->epoch != session_epoch) co_return;
@@ -174,6 +195,7 @@ Task<> FailureDetector::Probe(std::string address) {
   }
   if (verdict == Verdict::kSilent) MarkCovered("metadata.silent_failure");
   unregistered_times_.erase(address);
+  answer_times_.erase(address);
   sessions_.Close(address);
   monitor_.MarkDown(ListStoresNotDown(address), reason, /*is_own_fault=*/is_proven);
 }

@@ -30,6 +30,11 @@ class FailureDetector {
   void HandleGatewayReport(const std::string& address);
   bool IsSilent(StoreId store) const;
 
+  // Returns whether to act on the report of a gateway or a slow seal. In an overloaded cluster
+  // these name every server all the time, so probes of servers that have recently answered one
+  // share a limited rate.
+  bool AdmitReport(const std::string& address);
+
   // Suspects the servers that have missed their heartbeats, a limited number per call.
   void Tick();
 
@@ -48,9 +53,14 @@ class FailureDetector {
   StoreMonitor& monitor_;
   ServerSessions& sessions_;
   std::function<void(StoreId)> on_silent_;
-  std::map<std::string, Suspicion> probing_;
+  absl::flat_hash_map<std::string, Suspicion> probing_;
   // The next Tick continues after this address.
   std::string last_suspected_address_;
+  // The probes that began without a session.
+  size_t connecting_count_ = 0;
+  // When each server last answered a probe, and the token bucket for probing those again.
+  absl::flat_hash_map<std::string, Time> answer_times_;
+  Time next_repeat_time_;
   // When each server without a session was first probed.
   std::map<std::string, Time> unregistered_times_;
   TaskScope tasks_;

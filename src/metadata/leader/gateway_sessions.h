@@ -25,8 +25,6 @@ struct GatewaySession {
   std::set<DiskId> changed_disks;
   std::set<SegmentId> changed_segments;
   size_t sent_revocation_count = 0;
-  // The servers that it has recently reported as unreachable, with the times.
-  std::map<std::string, Time> unreachable_times = {};
 };
 
 // Registers gateways and keeps them informed of their disks.

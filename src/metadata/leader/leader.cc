@@ -16,10 +16,8 @@ constexpr Duration kCleanupInterval = 1s;
 constexpr int kTicksPerDetection = 10;
 constexpr Duration kFaultyAvoidanceTime = 1s;
 constexpr Duration kUnreachableAvoidanceTime = 10s;
-// A gateway with a bad network reports every server many times a second, and each report costs a
-// scan of its segments. This many servers are handled per gateway and interval.
-constexpr size_t kMaxUnreachableReportCount = 8;
-constexpr Duration kUnreachableReportInterval = 1s;
+// A gateway's persistent failure to reach a store that is up for less may predate its start.
+constexpr Duration kMinUpTimeForAvoidance = 3s;
 // An owner that is asked to release a disk loses it after this much silence.
 constexpr Duration kOwnerSilenceTimeout = 2s;
 // A detached owner that cannot finish its requests loses the disk after this time.
@@ -42,7 +40,7 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
       servers_(context_, monitor_, disconnect),
       gateways_(context_, disconnect),
       detector_(context_, monitor_, servers_,
-                [this](StoreId store) { reconciler_.MarkStore(store); }),
+                [this](StoreId store) { reconciler_.HandleHealthChange(store); }),
       slow_detector_(context_, monitor_, servers_),
       reconciler_(context_, monitor_, servers_, gateways_, detector_),
       membership_(context_, monitor_, reconciler_),
@@ -216,9 +214,7 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
   } else if (request.has_gateway_heartbeat()) {
     session->applied_epoch = request.gateway_heartbeat().applied_epoch();
   } else if (request.has_suspect()) {
-    detector_.HandleGatewayReport(request.suspect().address());
-    if (request.suspect().is_persistent())
-      AvoidUnreachableServer(*session, request.suspect().address());
+    HandleSuspects(*session, request.suspect());
   } else if (request.has_owner_request()) {
     pb::Command command;
     command.mutable_owner()->set_gateway(session->name);
@@ -238,15 +234,25 @@ Task<CallResult> Leader::HandleOwnerRequest(pb::Command command) {
   co_return pb::Response();
 }
 
-// The server is alive, but this gateway cannot reach it by any path.
-void Leader::AvoidUnreachableServer(GatewaySession& session, const std::string& address) {
-  const Time now = context_.GetTime();
-  std::erase_if(session.unreachable_times,
-                [&](const auto& entry) { return now - entry.second > kUnreachableReportInterval; });
-  if (session.unreachable_times.size() >= kMaxUnreachableReportCount ||
-      !session.unreachable_times.try_emplace(address, now).second) {
-    return;
-  }
+void Leader::HandleSuspects(const GatewaySession& session, const pb::Suspect& message) {
+  std::set<StoreId> unreachable;
+  const auto handle_report = [&](const pb::Suspect& report) {
+    detector_.HandleGatewayReport(report.address());
+    const auto endpoint = servers_.GetEndpoints().find(report.address());
+    if (!report.is_persistent() || endpoint == servers_.GetEndpoints().end()) return;
+    for (const StoreId store : endpoint->second) {
+      const Duration up_time = context_.GetTime() - monitor_.GetHealth(store).change_time;
+      if (monitor_.IsUp(store) && up_time >= kMinUpTimeForAvoidance) unreachable.insert(store);
+    }
+  };
+  handle_report(message);
+  std::ranges::for_each(message.others(), handle_report);
+  if (!unreachable.empty()) AvoidUnreachableStores(session, unreachable);
+}
+
+// The stores are up, but this gateway cannot reach them by any path.
+void Leader::AvoidUnreachableStores(const GatewaySession& session,
+                                    const std::set<StoreId>& stores) {
   const GlobalState& state = context_.state;
   for (const DiskId disk_id : session.known_disks) {
     // The known_disks of a superseded instance are not updated, and may name a deleted disk.
@@ -255,8 +261,7 @@ void Leader::AvoidUnreachableServer(GatewaySession& session, const std::string& 
     for (uint32_t index = 0; index < disk->segments.size(); ++index) {
       const SegmentConfig& config = disk->segments[index].config;
       for (const ReplicaEntry& entry : config.replicas) {
-        if (!entry.IsInWriteSet() || !monitor_.IsUp(entry.store) ||
-            state.stores.at(entry.store).record.address() != address ||
+        if (!entry.IsInWriteSet() || !stores.contains(entry.store) ||
             !config.HasOtherCurrentReplica(entry.store)) {
           continue;
         }

@@ -33,7 +33,8 @@ class Leader final : private StateObserver {
   void HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat);
   void HandleGatewayRequest(Channel& channel, const pb::Request& request, Responder responder);
   Task<CallResult> HandleOwnerRequest(pb::Command command);
-  void AvoidUnreachableServer(GatewaySession& session, const std::string& address);
+  void HandleSuspects(const GatewaySession& session, const pb::Suspect& message);
+  void AvoidUnreachableStores(const GatewaySession& session, const std::set<StoreId>& stores);
   Task<> RunTicks();
   Task<> RunCleanup();
   void RevokeOverdueOwners();

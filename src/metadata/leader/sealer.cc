@@ -225,7 +225,7 @@ Task<> Sealer::CallStore(StoreId store, Batch batch, Duration timeout) {
       *wake = is_answered.GetSetter();
       is_answered.SetAfter(timing.suspicion_timeout / 2, false);
       const bool has_answer = co_await is_answered;
-      if (!has_answer) detector_.Suspect(address);
+      if (!has_answer && detector_.AdmitReport(address)) detector_.Suspect(address);
     }
   }
   const pb::SealReports& reports =
