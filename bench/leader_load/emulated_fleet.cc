@@ -21,7 +21,7 @@ EmulatedFleet::EmulatedFleet(const std::filesystem::path& directory, const Clust
   std::vector<std::shared_ptr<const TlsContext>> contexts;
   for (uint32_t index = 0; index < shape.server_count; ++index) {
     const std::filesystem::path path = directory / (GetServerName(index) + ".pem");
-    PETAL_CHECK(authority.IssueToPath("storage", GetServerName(index), path).ok());
+    PETAL_CHECK(exists(path) || authority.IssueToPath("storage", GetServerName(index), path).ok());
     shared_.is_running.try_emplace(GetAddress(index));
     contexts.push_back(TlsContext::Create(ReadCredentialFile(path, "").value()).value());
   }
@@ -42,7 +42,9 @@ EmulatedFleet::EmulatedFleet(const std::filesystem::path& directory, const Clust
   RunOnWorkers([&](Worker& worker) {
     for (uint32_t index = worker.index; index < shape.server_count; index += shape.thread_count) {
       worker.hosts.push_back(
-          {.index = index, .network = std::make_unique<TlsNetwork>(*worker.loop, contexts[index])});
+          {.index = index,
+           .boot_id = worker.loop->GetRandom(),
+           .network = std::make_unique<TlsNetwork>(*worker.loop, contexts[index])});
     }
     worker.gateway_network = std::make_unique<TlsNetwork>(*worker.loop, cluster.tls);
     for (uint32_t index = worker.index; index < shape.gateway_count; index += shape.thread_count) {

@@ -39,7 +39,7 @@ class EmulatedFleet {
  private:
   struct ServerHost {
     uint32_t index = 0;
-    uint64_t boot_id = 1;
+    uint64_t boot_id = 0;
     std::unique_ptr<TlsNetwork> network;
     std::unique_ptr<EmulatedServer> server;
   };

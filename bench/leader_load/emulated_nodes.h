@@ -76,7 +76,7 @@ class EmulatedGateway final : private LeaderLink::Delegate {
 
   Node node_;
   SharedState& shared_;
-  const uint64_t instance_ = node_.loop.GetRandom();
+  const uint64_t instance_ = std::hash<std::string>()(node_.name);
   std::map<SegmentId, SegmentView> views_;
   // When each server that does not run was first noticed.
   std::map<std::string, Time> failure_times_;

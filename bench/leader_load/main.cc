@@ -28,6 +28,8 @@ constexpr Duration kOutageTime = 5s;
 struct Options {
   std::string executable = "build/petal";
   std::filesystem::path directory;
+  // The directory holds the disks of an earlier run.
+  bool is_reused = false;
   FleetShape fleet;
   uint32_t disk_count = 12500;
   uint32_t base_port = 7400;
@@ -54,9 +56,7 @@ class Experiment {
     const uint32_t rack_size = options_.fleet.rack_size;
     fmt::print("{:<24}{:>10}{:>11}{:>8}{:>9}{:>11}{:>15}\n", "phase", "served s", "settled s",
                "CPU s", "ping ms", "elections", "registrations");
-    PETAL_CO_RETURN_IF_ERROR(co_await StartServers(server_count));
-    PETAL_CO_RETURN_IF_ERROR(co_await WaitUntilSettled());
-    PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("create disks", CreateDisks()));
+    PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("set-up", SetUp()));
     PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("steady", Wait(kSteadyTime)));
     PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("kill a server", KillServers(1)));
     PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("it returns", StartServers(1)));
@@ -114,7 +114,10 @@ class Experiment {
     co_return co_await Wait(kSteadyTime);
   }
 
-  Task<Status> CreateDisks() {
+  Task<Status> SetUp() {
+    PETAL_CO_RETURN_IF_ERROR(co_await StartServers(options_.fleet.server_count));
+    PETAL_CO_RETURN_IF_ERROR(co_await WaitUntilSettled());
+    if (options_.is_reused) co_return absl::OkStatus();
     co_return co_await bench::RunInParallel(node_.loop, options_.disk_count,
                                             Channel::kMaxClientRequestCount - 1,
                                             [this](uint64_t index) { return CreateDisk(index); });
@@ -211,8 +214,13 @@ Status RunExperiment(Options& options) {
                            .gateway_count = 0,
                            .base_port = options.base_port,
                            .timing = {.election_timeout = options.election_timeout_ms * 1ms}};
-  PETAL_RETURN_IF_ERROR(CreateDirectories(options.directory));
-  PETAL_RETURN_IF_ERROR(WriteClusterLayout(options.directory, shape));
+  if (!options.is_reused) {
+    if (std::filesystem::exists(options.directory)) {
+      return absl::AlreadyExistsError("the directory exists; remove it, or pass --reuse");
+    }
+    PETAL_RETURN_IF_ERROR(CreateDirectories(options.directory));
+    PETAL_RETURN_IF_ERROR(WriteClusterLayout(options.directory, shape));
+  }
   PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster,
                          LoadClusterWithCredential(GetClusterConfigPath(options.directory)));
   PETAL_ASSIGN_OR_RETURN(const std::unique_ptr<UringLoop> loop, UringLoop::Create());
@@ -229,8 +237,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.option_defaults()->always_capture_default();
   app.add_option("--petal", options.executable)->check(CLI::ExistingFile);
   app.add_option("--directory", options.directory, "for the metadata servers' data and logs")
-      ->required()
-      ->check(CLI::NonexistentPath);
+      ->required();
+  app.add_flag("--reuse", options.is_reused, "continue from an earlier run with the same options");
   app.add_option("--servers", options.fleet.server_count)->check(CLI::Range(4, 10000));
   app.add_option("--rack-size", options.fleet.rack_size)->check(CLI::PositiveNumber);
   app.add_option("--gateways", options.fleet.gateway_count)->check(CLI::PositiveNumber);
