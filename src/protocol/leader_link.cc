@@ -90,6 +90,8 @@ Task<> LeaderLink::MaintainSession() {
       delay = kMinRetryDelay;
       last_logged = absl::OkStatus();
     }
+    // A process that has been superseded drops its maps.
+    if (absl::IsAlreadyExists(status)) epoch_ = 0;
     is_subscribed_ = false;
     if (channel_) std::exchange(channel_, nullptr)->Close();
     if (status != last_logged) spdlog::warn("not connected to a leader: {}", GetMessage(status));

@@ -110,11 +110,11 @@ void GatewaySessions::CloseSessions(const std::string& gateway, uint64_t kept_in
   }
 }
 
-Status GatewaySessions::Subscribe(Channel& channel) {
+Status GatewaySessions::Subscribe(Channel& channel, Epoch known_epoch) {
   GatewaySession* session = FindSession(channel);
   if (session == nullptr) return absl::UnavailableError("not registered");
   session->is_subscribed = true;
-  SendUpdate(*session);
+  SendUpdate(*session, known_epoch);
   return absl::OkStatus();
 }
 
@@ -220,7 +220,7 @@ void GatewaySessions::OnDiskChanged(const DiskState& disk,
   }
 }
 
-void GatewaySessions::SendUpdate(GatewaySession& session) {
+void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
   GlobalState& state = context_.state;
   pb::Request request;
   pb::MapUpdate& update = *request.mutable_map_update();
@@ -234,6 +234,8 @@ void GatewaySessions::SendUpdate(GatewaySession& session) {
     const DiskState& disk = state.disks.at(id);
     *update.add_disks() = DescribeDisk(disk, session.name);
     for (uint32_t index = 0; is_new && index < disk.segments.size(); ++index) {
+      // A changed record may be a new attachment.
+      if (std::max(disk.record.epoch(), disk.segments[index].config.epoch) <= known_epoch) continue;
       session.changed_segments.insert({id, index});
     }
   }

@@ -37,7 +37,7 @@ class GatewaySessions {
   ~GatewaySessions();
 
   Task<CallResult> Register(std::shared_ptr<Channel> channel, pb::RegisterGateway request);
-  Status Subscribe(Channel& channel);
+  Status Subscribe(Channel& channel, Epoch known_epoch);
   void Close(const GatewaySession& session);
 
   // These return null if there is no such session.
@@ -66,7 +66,8 @@ class GatewaySessions {
   // Closes the sessions of `gateway` that are not of `kept_instance`. No instance is 0.
   void CloseSessions(const std::string& gateway, uint64_t kept_instance);
   void ScheduleUpdate(const Key& session_key);
-  void SendUpdate(GatewaySession& session);
+  // The gateway has the segment views of the disks that it had at `known_epoch`, as of then.
+  void SendUpdate(GatewaySession& session, Epoch known_epoch = 0);
 
   LeaderContext& context_;
   std::function<void(Channel&)> disconnect_;

@@ -14,6 +14,10 @@ namespace {
 constexpr Duration kTickInterval = 25ms;
 constexpr Duration kCleanupInterval = 1s;
 constexpr int kTicksPerDetection = 10;
+// A registration or subscription counts as the bytes that it sends plus a fixed amount. These
+// limits keep the loop iterations near 10 ms.
+constexpr size_t kSessionBytesPerIteration = 256 * kKiB;
+constexpr size_t kSessionRequestBytes = 4 * kKiB;
 constexpr Duration kFaultyAvoidanceTime = 1s;
 constexpr Duration kUnreachableAvoidanceTime = 10s;
 // A gateway's persistent failure to reach a store that is up for less may predate its start.
@@ -44,7 +48,8 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
       slow_detector_(context_, monitor_, servers_),
       reconciler_(context_, monitor_, servers_, gateways_, detector_),
       membership_(context_, monitor_, reconciler_),
-      admin_(context_, monitor_, reports_, servers_, gateways_, reconciler_, membership_) {
+      admin_(context_, monitor_, reports_, servers_, gateways_, reconciler_, membership_),
+      session_requests_(node.loop, kSessionBytesPerIteration) {
   state.observer = this;
   for (auto& [id, store] : state.placement.stores) store.is_up = true;
   for (const auto& [id, disk] : state.disks) {
@@ -116,6 +121,19 @@ void Leader::OnCredentialsRevoked() {
 
 void Leader::HandleRequest(Channel& channel, const pb::Request& request) {
   Responder responder(channel, request);
+  if (!request.has_register_server() && !request.has_register_gateway() &&
+      !request.has_subscribe()) {
+    return DispatchRequest(channel, request, std::move(responder));
+  }
+  session_requests_.Submit([this, sender = channel.shared_from_this(), request,
+                            responder = std::move(responder)]() mutable -> size_t {
+    if (!sender->IsOpen()) return 0;
+    DispatchRequest(*sender, request, std::move(responder));
+    return kSessionRequestBytes + sender->GetQueuedBytes();
+  });
+}
+
+void Leader::DispatchRequest(Channel& channel, const pb::Request& request, Responder responder) {
   const pb::Role role = channel.GetPeer().role();
   if (role == pb::ROLE_GATEWAY) return HandleGatewayRequest(channel, request, std::move(responder));
   if (role == pb::ROLE_ADMIN && request.has_admin()) {
@@ -210,7 +228,7 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
   if (session == nullptr) return deny_request();
   Status status;
   if (request.has_subscribe()) {
-    status = gateways_.Subscribe(channel);
+    status = gateways_.Subscribe(channel, request.subscribe().known_epoch());
   } else if (request.has_gateway_heartbeat()) {
     session->applied_epoch = request.gateway_heartbeat().applied_epoch();
   } else if (request.has_suspect()) {

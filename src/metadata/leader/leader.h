@@ -5,6 +5,7 @@
 
 #include "metadata/leader/admin_service.h"
 #include "metadata/leader/slow_store_detector.h"
+#include "metadata/leader/work_queue.h"
 
 namespace petal {
 
@@ -29,6 +30,7 @@ class Leader final : private StateObserver {
   void OnStoreChanged(StoreId store) override;
   void OnCredentialsRevoked() override;
 
+  void DispatchRequest(Channel& channel, const pb::Request& request, Responder responder);
   Status HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat& heartbeat);
   void HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat);
   void HandleGatewayRequest(Channel& channel, const pb::Request& request, Responder responder);
@@ -54,6 +56,8 @@ class Leader final : private StateObserver {
   // Since when each disk's owner has been asked to release it.
   std::map<DiskId, Time> release_times_;
   std::set<DiskId> revoking_;
+  // Registrations and subscriptions.
+  WorkQueue session_requests_;
   TaskScope tasks_;
 };
 
