@@ -14,13 +14,18 @@ constexpr Duration kToleratedTimerLag = 10ms;
 constexpr Duration kReconnectDelay = 10ms;
 constexpr Duration kFailureMemory = 500ms;
 constexpr Duration kDirectRetryInterval = 5s;
+constexpr Duration kMaxSuspension = 30s;
 constexpr uint32_t kMaxBackoffFactor = 8;
 constexpr size_t kMaxNeighbourCount = 64;
 
 }  // namespace
 
 ServerLink::ServerLink(Node& node, Delegate& delegate, std::string address)
-    : node_(node), delegate_(delegate), address_(std::move(address)), silence_timer_(node.loop) {}
+    : node_(node),
+      delegate_(delegate),
+      address_(std::move(address)),
+      suspension_timer_(node.loop),
+      silence_timer_(node.loop) {}
 
 void ServerLink::AddNeighbour(const std::string& address) {
   if (address == address_ || neighbours_.contains(address)) return;
@@ -43,17 +48,23 @@ bool ServerLink::Connect() {
     prefers_relay_ = false;
   }
   const std::string relay = ChooseRelay();
-  UseChannel(Channel::Connect(node_, pb::ROLE_STORAGE, address_, relay));
+  UseChannel(Channel::Connect(node_, pb::ROLE_STORAGE, address_, relay), !relay.empty());
   tasks_.CancelAll();
   if (!relay.empty()) tasks_.Spawn(RestoreDirectPath());
   return true;
 }
 
-void ServerLink::UseChannel(std::shared_ptr<Channel> channel) {
+void ServerLink::UseChannel(std::shared_ptr<Channel> channel, bool is_relayed) {
+  is_relayed_ = is_relayed;
   channel_ = std::move(channel);
-  channel_->SetHandlers(
-      {.on_frame = [this](Channel&, FrameType type, ByteSpan body) { HandleFrame(type, body); },
-       .on_closed = [this](Channel&, const Status& status) { HandleFailure(status); }});
+  const auto on_frame = [this](Channel& source, FrameType type, ByteSpan body) {
+    &source == suspended_channel_.get() ? ResumeConnection() : CloseSuspendedConnection();
+    HandleFrame(type, body);
+  };
+  const auto on_closed = [this](Channel& source, const Status& status) {
+    &source == suspended_channel_.get() ? CloseSuspendedConnection() : HandleFailure(status);
+  };
+  channel_->SetHandlers({.on_frame = on_frame, .on_closed = on_closed});
 }
 
 Task<> ServerLink::RestoreDirectPath() {
@@ -66,7 +77,7 @@ Task<> ServerLink::RestoreDirectPath() {
     MarkCovered("client.direct_path_restored");
     prefers_relay_ = false;
     DropConnection();
-    UseChannel(direct);
+    UseChannel(direct, /*is_relayed=*/false);
     co_return delegate_.HandleLinkLoss(*this);
   }
 }
@@ -127,6 +138,7 @@ void ServerLink::CheckSilence() {
     // By then the leader has bypassed a server that is really down.
     const Duration failover_time = 2 * timing.suspicion_timeout + timing.probe_timeout;
     if (silence >= failover_time * std::min(failure_count_ / 2 + 1, kMaxBackoffFactor)) {
+      SuspendConnection();
       return HandleFailure(absl::DeadlineExceededError("the server is silent"));
     }
     ReportSuspect();
@@ -142,8 +154,36 @@ void ServerLink::ReportSuspect() {
                           failure_count_ >= 4 && now - failure_time_ > kPersistentFailureTime);
 }
 
+// A server that was paused or overloaded would otherwise get a TLS handshake from every gateway at
+// once, which would keep it silent for long enough that they all started again.
+void ServerLink::SuspendConnection() {
+  if (is_relayed_ || suspended_channel_) return;
+  suspended_channel_ = std::exchange(channel_, nullptr);
+  suspended_request_count_ = outstanding_count_;
+  suspension_timer_.Start(kMaxSuspension, [this] { CloseSuspendedConnection(); });
+}
+
+void ServerLink::ResumeConnection() {
+  MarkCovered("client.resume_connection");
+  DropConnection();
+  tasks_.CancelAll();
+  suspension_timer_.Cancel();
+  channel_ = std::exchange(suspended_channel_, nullptr);
+  is_relayed_ = prefers_relay_ = false;
+  outstanding_count_ = suspended_request_count_;
+  busy_time_ = node_.loop.GetTime();
+  ScheduleSilenceCheck(node_.GetTiming().suspicion_timeout / 2);
+  delegate_.HandleLinkLoss(*this);
+}
+
+void ServerLink::CloseSuspendedConnection() {
+  if (!suspended_channel_) return;
+  suspension_timer_.Cancel();
+  std::exchange(suspended_channel_, nullptr)->Close();
+}
+
 void ServerLink::DropConnection() {
-  std::exchange(channel_, nullptr)->Close();
+  if (channel_) std::exchange(channel_, nullptr)->Close();
   ++connection_number_;
   outstanding_count_ = 0;
   silence_timer_.Cancel();

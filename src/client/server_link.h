@@ -20,7 +20,7 @@ class ServerLink {
     virtual ~Delegate() = default;
 
     virtual void HandleReply(const IoReply& reply, ByteSpan payload) = 0;
-    // The requests sent on `link` so far will not be answered.
+    // The requests sent on `link` so far may never be answered.
     virtual void HandleLinkLoss(ServerLink& link) = 0;
     virtual void ReportSuspect(const std::string& address, bool is_persistent) = 0;
   };
@@ -47,11 +47,14 @@ class ServerLink {
   void AddNeighbour(const std::string& address);
 
  private:
-  void UseChannel(std::shared_ptr<Channel> channel);
+  void UseChannel(std::shared_ptr<Channel> channel, bool is_relayed);
   std::string ChooseRelay();
   void HandleFrame(FrameType type, ByteSpan body);
   void ScheduleSilenceCheck(Duration delay);
   void CheckSilence();
+  void SuspendConnection();
+  void ResumeConnection();
+  void CloseSuspendedConnection();
   void HandleFailure(const Status& status);
   void DropConnection();
   void ReportSuspect();
@@ -62,6 +65,7 @@ class ServerLink {
   const std::string address_;
   std::set<std::string> neighbours_;
   std::shared_ptr<Channel> channel_;
+  bool is_relayed_ = false;
   uint64_t connection_number_ = 1;
   uint64_t outstanding_count_ = 0;
   // Since when outstanding_count_ has been positive.
@@ -74,6 +78,11 @@ class ServerLink {
   Time reconnect_time_;
   bool prefers_relay_ = false;
   size_t relay_count_ = 0;
+  // A direct connection that was given up as silent, and its unanswered requests. It is used again
+  // if it answers before another one does.
+  std::shared_ptr<Channel> suspended_channel_;
+  uint64_t suspended_request_count_ = 0;
+  Timer suspension_timer_;
   Timer silence_timer_;
   TaskScope tasks_;
 };

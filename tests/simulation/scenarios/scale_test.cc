@@ -1,4 +1,4 @@
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
 namespace {
@@ -30,6 +30,22 @@ TEST_F(ScaleTest, PauseBelowTheElectionTimeoutCostsNoConnection) {
   simulation_.RunFor(5s);
   EXPECT_EQ(cluster_.FindLeader(), &leader);
   EXPECT_EQ(network_.GetCounters().connection_count, connection_count);
+}
+
+using ReconnectionTest = MirrorScenarioWithServers<3>;
+
+TEST_F(ReconnectionTest, PausedServerIsUsedAgainWithoutAHandshake) {
+  left_->Pause();
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  // The gateway gives the connection up, and would otherwise close it.
+  simulation_.RunFor(2s);
+  left_->Start();
+  ASSERT_OK(cluster_.WaitForMark("client.resume_connection"));
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  const uint64_t connection_count = network_.GetCounters().connection_count;
+  ASSERT_OK(WriteDisk());
+  EXPECT_EQ(network_.GetCounters().connection_count, connection_count);
+  ASSERT_OK(ReadEachCopy());
 }
 
 }  // namespace
