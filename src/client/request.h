@@ -36,8 +36,6 @@ struct Request {
   // Later requests within the same block, which this write carries out. They finish directly after
   // it, so no snapshot's cut falls between them.
   std::vector<Request*> merged_requests;
-  // Its share of ClientContext::GetPendingWriteBytes.
-  uint64_t issued_byte_count = 0;
   bool is_merged = false;
 
   bool IsWrite() const { return kind == Kind::kWrite || kind == Kind::kZero; }

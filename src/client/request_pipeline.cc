@@ -138,7 +138,10 @@ void RequestPipeline::IssueExtentQuery(Request& request) {
 }
 
 void RequestPipeline::ReadEdges(Request& request) {
-  if ((request.offset | request.length) % kBlockSize == 0) return IssueWrite(request);
+  if ((request.offset | request.length) % kBlockSize == 0) {
+    MergeWaitingRequests(request);
+    return IssueWrite(request);
+  }
   request.edge_blocks.resize(2 * kBlockSize);
   request.tenure = tenure_;
   ForEachEdge(request, [&](uint64_t disk_block, MutableByteSpan buffer) {
@@ -181,11 +184,34 @@ void RequestPipeline::MergeWaitingWrites(Request& request) {
   });
 }
 
+// Requests for one block would otherwise take a round trip each, and if they arrived faster, their
+// queue would grow until it stalled the disk. They all take effect at once: only the last write's
+// data is sent, and each read gets the data of the write before it. Sending every write would break
+// Repairer::ReplayWrite, which needs the writes in flight not to overlap.
+void RequestPipeline::MergeWaitingRequests(Request& request) {
+  if (request.kind != Request::Kind::kWrite || request.length != kBlockSize) return;
+  lock_.VisitWaiters(request, [&](Request& waiter) {
+    if (waiter.GetBlocks() != request.GetBlocks()) return false;
+    if (waiter.kind == Request::Kind::kRead) {
+      MarkCovered("client.forward_to_read");
+      std::memcpy(waiter.read_buffer.data(), &request.write_data[waiter.offset % kBlockSize],
+                  waiter.length);
+    } else if (waiter.kind == Request::Kind::kWrite && waiter.length == kBlockSize) {
+      MarkCovered("client.coalesce_writes");
+      request.write_data = waiter.write_data;
+    } else {
+      return false;
+    }
+    waiter.is_merged = true;
+    request.merged_requests.push_back(&waiter);
+    return true;
+  });
+}
+
 void RequestPipeline::IssueWrite(Request& request) {
   request.layer = head_layer_;
   ++head_write_count_;
-  request.issued_byte_count = request.write_data.size();
-  context_.GetPendingWriteBytes() += request.issued_byte_count;
+  context_.GetPendingWriteBytes() += request.write_data.size();
   const bool is_zero = request.kind == Request::Kind::kZero;
   ForEachEdge(request, [&](uint64_t disk_block, ByteSpan data) {
     const bool is_hole =
@@ -198,34 +224,6 @@ void RequestPipeline::IssueWrite(Request& request) {
   const Overlap part = GetOverlap(request, whole);
   IssueBlocks(request, whole,
               is_zero ? ByteSpan() : request.write_data.subspan(part.request_offset, part.length));
-  if (!is_zero && request.length == kBlockSize) PipelineWaitingRequests(request);
-}
-
-// Requests for one block would otherwise take a round trip each, and if they arrived faster, their
-// queue would grow until it stalled the disk. Replicas apply a segment's writes in order, so the
-// waiting writes are sent at once, and a read between them gets the data of the preceding one.
-void RequestPipeline::PipelineWaitingRequests(Request& request) {
-  const BlockRange blocks = request.GetBlocks();
-  ByteSpan content = request.write_data;
-  lock_.VisitWaiters(request, [&](Request& waiter) {
-    if (waiter.GetBlocks() != blocks) return false;
-    if (waiter.kind == Request::Kind::kRead) {
-      MarkCovered("client.forward_to_read");
-      std::memcpy(waiter.read_buffer.data(), &content[waiter.offset % kBlockSize], waiter.length);
-    } else if (waiter.kind == Request::Kind::kWrite && waiter.length == kBlockSize &&
-               !space_checker_.NeedsCheck(waiter)) {
-      MarkCovered("client.pipeline_writes");
-      content = waiter.write_data;
-      request.issued_byte_count += kBlockSize;
-      context_.GetPendingWriteBytes() += kBlockSize;
-      IssueBlocks(request, blocks, content);
-    } else {
-      return false;
-    }
-    waiter.is_merged = true;
-    request.merged_requests.push_back(&waiter);
-    return true;
-  });
 }
 
 void RequestPipeline::IssueBlocks(Request& request, BlockRange blocks, ByteSpan data) {
@@ -247,7 +245,7 @@ void RequestPipeline::IssueBlocks(Request& request, BlockRange blocks, ByteSpan 
 }
 
 void RequestPipeline::FinishWrite(Request& request) {
-  context_.GetPendingWriteBytes() -= request.issued_byte_count;
+  context_.GetPendingWriteBytes() -= request.write_data.size();
   if (request.layer == head_layer_) {
     --head_write_count_;
     if (IsCutComplete()) return Finish(request);

@@ -54,8 +54,8 @@ class RequestPipeline {
   void ReadEdges(Request& request);
   void MergeEdges(Request& request);
   void MergeWaitingWrites(Request& request);
+  void MergeWaitingRequests(Request& request);
   void IssueWrite(Request& request);
-  void PipelineWaitingRequests(Request& request);
   void IssueBlocks(Request& request, BlockRange blocks, ByteSpan data);
   void FinishWrite(Request& request);
   void FinishHeldWrites();

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <span>
 #include <string>
 
 #include "base/bytes.h"
@@ -20,12 +21,16 @@ class DurabilityChecker {
   // A drive of storage server `server_index` has made `block` durable.
   void RecordDurableBlock(size_t server_index, ByteSpan block);
 
-  // Checks the whole blocks of the write `id`, which has just been acknowledged.
-  void CheckWrite(const History& history, RequestId id, const DiskRequest& request);
+  // Checks the whole blocks of the write `id`, which has just been acknowledged. `overwrites` are
+  // the later writes of the same range that are in progress; the data of one of them also counts.
+  void CheckWrite(const History& history, RequestId id, const DiskRequest& request,
+                  std::span<const RequestId> overwrites);
 
   const Status& GetViolation() const { return violation_; }
 
  private:
+  int CountCopies(RequestId id, uint64_t block);
+
   int required_copy_count_ = 1;
   // The first word of a block identifies its write and offset. Bit i stands for server i.
   absl::flat_hash_map<uint64_t, uint64_t> server_masks_;

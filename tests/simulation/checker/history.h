@@ -24,6 +24,8 @@ struct DiskRequest {
   bool IsMutation() const {
     return kind == RequestKind::kWrite || kind == RequestKind::kWriteZeroes;
   }
+
+  friend bool operator==(const DiskRequest&, const DiskRequest&) = default;
 };
 
 // Records what clients send and receive, and checks the record against the safety promises:

@@ -54,11 +54,12 @@ bool GatewayNode::SubmitRequest(const std::string& export_name, const DiskReques
   const auto [session, is_new] = instance_->sessions.try_emplace(disk);
   if (is_new) session->second = history_.OpenSession(GetName(), export_name);
   const RequestId id = history_.BeginRequest(session->second, request);
-  PendingRequest& pending = instance_->pending_requests[id] = {disk, {}, std::move(on_done)};
+  PendingRequest& pending =
+      instance_->pending_requests[id] = {disk, request, {}, std::move(on_done)};
   const auto finish = [this, id, request](const Status& status) {
     history_.EndRequest(id, status, instance_->pending_requests.at(id).buffer);
     if (status.ok() && request.kind == RequestKind::kWrite)
-      checker_.CheckWrite(history_, id, request);
+      checker_.CheckWrite(history_, id, request, ListOverwrites(id));
     FinishRequest(id, status);
   };
   switch (request.kind) {
@@ -89,6 +90,19 @@ std::vector<RequestId> GatewayNode::ListPendingRequests(const std::string& expor
   if (instance_ == nullptr) return ids;
   for (const auto& [id, request] : instance_->pending_requests) {
     if (export_name.empty() || request.disk->GetName() == export_name) ids.push_back(id);
+  }
+  return ids;
+}
+
+std::vector<RequestId> GatewayNode::ListOverwrites(RequestId id) const {
+  const auto& requests = instance_->pending_requests;
+  const PendingRequest& write = requests.at(id);
+  std::vector<RequestId> ids;
+  if (write.parameters.length != kBlockSize) return ids;
+  for (auto later = requests.upper_bound(id); later != requests.end(); ++later) {
+    if (later->second.disk == write.disk && later->second.parameters == write.parameters) {
+      ids.push_back(later->first);
+    }
   }
   return ids;
 }

@@ -42,6 +42,7 @@ class GatewayNode final : public SimulatedNode {
  private:
   struct PendingRequest {
     std::shared_ptr<Disk> disk;
+    DiskRequest parameters;
     std::vector<uint8_t> buffer;
     StatusCallback on_done;
   };
@@ -59,6 +60,8 @@ class GatewayNode final : public SimulatedNode {
   };
 
   void Launch() override;
+  // Returns the later pending writes that replace the 4 KiB write `id`; none for another length.
+  std::vector<RequestId> ListOverwrites(RequestId id) const;
   void FinishRequest(RequestId id, const Status& status);
 
   History& history_;
