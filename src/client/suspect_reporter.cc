@@ -6,7 +6,9 @@ namespace petal {
 namespace {
 
 constexpr int kMaxReportsPerMessage = 40;
-constexpr Duration kPausePerReport = 25ms;
+// The pause after a message is this times the square of its number of reports.
+constexpr Duration kPauseUnit = 20ms;
+constexpr Duration kMaxPause = 1s;
 
 }  // namespace
 
@@ -27,8 +29,9 @@ void SuspectReporter::SendReports() {
     report.set_address(addresses_.front());
     report.set_is_persistent(is_persistent_.extract(report.address()).mapped() && was_connected);
   }
-  next_send_time_ = node_.loop.GetTime() + count * kPausePerReport;
-  if (!addresses_.empty()) timer_.Start(count * kPausePerReport, [this] { SendReports(); });
+  const Duration pause = std::min(count * count * kPauseUnit, kMaxPause);
+  next_send_time_ = node_.loop.GetTime() + pause;
+  if (!addresses_.empty()) timer_.Start(pause, [this] { SendReports(); });
   leader_.SendUrgent(std::move(request));
 }
 

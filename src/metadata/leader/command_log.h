@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "metadata/global_state.h"
+#include "metadata/leader/work_queue.h"
 #include "paxos/replicated_log.h"
 #include "protocol/node.h"
 #include "protocol/view_signer.h"
@@ -67,6 +68,8 @@ struct LeaderContext {
   GlobalState& state;
   CommandLog& log;
   ViewSigner view_signer;
+  // A session has at most one job here. While it waits, further changes join its update.
+  WorkQueue map_updates{node.loop};
 
   Time GetTime() const { return node.loop.GetTime(); }
 

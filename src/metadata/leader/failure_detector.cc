@@ -49,7 +49,7 @@ std::vector<StoreId> FailureDetector::ListStoresNotDown(const std::string& addre
 
 void FailureDetector::Suspect(const std::string& address) {
   if (connecting_count_ >= kMaxConnectingCount && sessions_.FindSession(address) == nullptr) return;
-  if (ListStoresNotDown(address).empty() || IsSuspected(address)) return;
+  if (IsSuspected(address) || ListStoresNotDown(address).empty()) return;
   probing_[address] = Suspicion::kProbing;
   tasks_.Spawn(Probe(address));
 }

@@ -43,10 +43,7 @@ pb::DiskView DescribeDisk(const DiskState& disk, const std::string& gateway) {
 }  // namespace
 
 GatewaySessions::GatewaySessions(LeaderContext& context, std::function<void(Channel&)> disconnect)
-    : context_(context),
-      disconnect_(std::move(disconnect)),
-      start_time_(context.GetTime()),
-      update_timer_(context.node.loop) {}
+    : context_(context), disconnect_(std::move(disconnect)), start_time_(context.GetTime()) {}
 
 GatewaySessions::~GatewaySessions() {
   for (auto& [key, session] : sessions_) disconnect_(*session.channel);
@@ -180,22 +177,22 @@ Task<Status> GatewaySessions::ForgetUnusedGateways() {
 
 GatewaySession* GatewaySessions::MarkChanged(const std::string& gateway, DiskId disk) {
   GatewaySession* session = FindSession(gateway, disk);
-  if (session == nullptr) return nullptr;
-  ScheduleUpdate({gateway, session->shard_index});
+  if (session != nullptr) ScheduleUpdate(*session);
   return session;
 }
 
 void GatewaySessions::UpdateAllSessions() {
-  for (const auto& [key, session] : sessions_) ScheduleUpdate(key);
+  for (auto& [key, session] : sessions_) ScheduleUpdate(session);
 }
 
-void GatewaySessions::ScheduleUpdate(const Key& session_key) {
-  changed_sessions_.insert(session_key);
-  update_timer_.StartIfIdle(Duration::zero(), [this] {
-    for (const Key& key : std::exchange(changed_sessions_, {})) {
-      const auto entry = sessions_.find(key);
-      if (entry != sessions_.end() && entry->second.is_subscribed) SendUpdate(entry->second);
+void GatewaySessions::ScheduleUpdate(GatewaySession& session) {
+  if (!session.is_subscribed || std::exchange(session.has_scheduled_update, true)) return;
+  context_.map_updates.Submit([this, channel = session.channel] {
+    if (GatewaySession* open_session = FindSession(*channel)) {
+      open_session->has_scheduled_update = false;
+      SendUpdate(*open_session);
     }
+    return channel->GetQueuedBytes();
   });
 }
 
@@ -226,8 +223,10 @@ void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
   pb::MapUpdate& update = *request.mutable_map_update();
   update.set_epoch(state.epoch);
   context_.AddRevocations(update, session.sent_revocation_count);
+  const bool is_present = FindSession(session.name, session.shard_index) == &session;
+  const uint32_t shard_count = is_present ? state.gateways.at(session.name).shard_count() : 1;
   for (const DiskId id : state.gateway_disks[session.name]) {
-    if (FindSession(session.name, id) != &session) continue;
+    if (!is_present || id % shard_count != session.shard_index) continue;
     update.add_disk_ids(id);
     const bool is_new = session.known_disks.insert(id).second;
     if (!is_new && !session.changed_disks.contains(id)) continue;

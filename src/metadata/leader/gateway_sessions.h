@@ -20,10 +20,11 @@ struct GatewaySession {
   uint64_t instance = 0;
   std::shared_ptr<Channel> channel;
   bool is_subscribed = false;
+  bool has_scheduled_update = false;
   Epoch applied_epoch = 0;
-  std::set<DiskId> known_disks;
+  absl::btree_set<DiskId> known_disks;
   std::set<DiskId> changed_disks;
-  std::set<SegmentId> changed_segments;
+  absl::btree_set<SegmentId> changed_segments;
   size_t sent_revocation_count = 0;
 };
 
@@ -65,7 +66,7 @@ class GatewaySessions {
   Task<Status> ConfirmReplacement(std::shared_ptr<Channel> channel, pb::RegisterGateway request);
   // Closes the sessions of `gateway` that are not of `kept_instance`. No instance is 0.
   void CloseSessions(const std::string& gateway, uint64_t kept_instance);
-  void ScheduleUpdate(const Key& session_key);
+  void ScheduleUpdate(GatewaySession& session);
   // The gateway has the segment views of the disks that it had at `known_epoch`, as of then.
   void SendUpdate(GatewaySession& session, Epoch known_epoch = 0);
 
@@ -75,8 +76,6 @@ class GatewaySessions {
   IndexedMap<Key, GatewaySession> sessions_;
   absl::flat_hash_map<const Channel*, GatewaySession*> channel_sessions_;
   std::map<std::string, Time> close_times_;
-  std::set<Key> changed_sessions_;
-  Timer update_timer_;
 };
 
 }  // namespace petal

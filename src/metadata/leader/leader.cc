@@ -14,10 +14,6 @@ namespace {
 constexpr Duration kTickInterval = 25ms;
 constexpr Duration kCleanupInterval = 1s;
 constexpr int kTicksPerDetection = 10;
-// A registration or subscription counts as the bytes that it sends plus a fixed amount. These
-// limits keep the loop iterations near 10 ms.
-constexpr size_t kSessionBytesPerIteration = 256 * kKiB;
-constexpr size_t kSessionRequestBytes = 4 * kKiB;
 constexpr Duration kFaultyAvoidanceTime = 1s;
 constexpr Duration kUnreachableAvoidanceTime = 10s;
 // A gateway's persistent failure to reach a store that is up for less may predate its start.
@@ -49,7 +45,7 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
       reconciler_(context_, monitor_, servers_, gateways_, detector_),
       membership_(context_, monitor_, reconciler_),
       admin_(context_, monitor_, reports_, servers_, gateways_, reconciler_, membership_),
-      session_requests_(node.loop, kSessionBytesPerIteration) {
+      session_requests_(node.loop) {
   state.observer = this;
   for (auto& [id, store] : state.placement.stores) store.is_up = true;
   for (const auto& [id, disk] : state.disks) {
@@ -129,7 +125,7 @@ void Leader::HandleRequest(Channel& channel, const pb::Request& request) {
                             responder = std::move(responder)]() mutable -> size_t {
     if (!sender->IsOpen()) return 0;
     DispatchRequest(*sender, request, std::move(responder));
-    return kSessionRequestBytes + sender->GetQueuedBytes();
+    return sender->GetQueuedBytes();
   });
 }
 

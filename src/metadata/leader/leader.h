@@ -5,7 +5,6 @@
 
 #include "metadata/leader/admin_service.h"
 #include "metadata/leader/slow_store_detector.h"
-#include "metadata/leader/work_queue.h"
 
 namespace petal {
 

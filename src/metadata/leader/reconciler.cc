@@ -9,8 +9,8 @@ namespace {
 
 constexpr size_t kMaxChangeCount = 8192;
 // Examined per loop iteration. A change costs the leader tens of microseconds in all.
-constexpr size_t kBatchSize = 512;
-constexpr size_t kMinDeferrableCount = 32;
+constexpr size_t kBatchSize = 256;
+constexpr size_t kMinDeferrableCount = 16;
 constexpr Duration kBatchInterval = 1ms;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
@@ -38,7 +38,8 @@ Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSess
 
 void Reconciler::Mark(SegmentId id, bool may_block_requests) {
   // The end of a change examines the segment.
-  if (const auto notes = notes_.find(id); notes != notes_.end() && notes->second.is_changing) return;
+  if (const auto notes = notes_.find(id); notes != notes_.end() && notes->second.is_changing)
+    return;
   const DiskState* disk = context_.state.FindDisk(id.disk);
   const bool is_urgent = may_block_requests && disk != nullptr && !disk->record.owner().empty();
   const TemplateId ring_template =

@@ -32,10 +32,7 @@ pb::DiskLayers DescribeLayers(const pb::DiskRecord& disk) {
 
 ServerSessions::ServerSessions(LeaderContext& context, StoreMonitor& monitor,
                                std::function<void(Channel&)> disconnect)
-    : context_(context),
-      monitor_(monitor),
-      disconnect_(std::move(disconnect)),
-      update_timer_(context.node.loop) {
+    : context_(context), monitor_(monitor), disconnect_(std::move(disconnect)) {
   for (const auto& [id, store] : context.state.stores) OnStoreChanged(id);
 }
 
@@ -183,9 +180,7 @@ ServerSession* ServerSessions::FindSession(StoreId store) {
 
 ServerSession* ServerSessions::MarkChanged(StoreId store) {
   ServerSession* session = FindSession(store);
-  if (session == nullptr) return nullptr;
-  changed_sessions_.insert(session->address);
-  update_timer_.StartIfIdle(Duration::zero(), [this] { SendUpdates(); });
+  if (session != nullptr) ScheduleUpdate(*session);
   return session;
 }
 
@@ -208,15 +203,18 @@ void ServerSessions::OnDiskChanged(const DiskState& disk) {
 }
 
 void ServerSessions::UpdateAllSessions() {
-  for (const auto& [address, session] : sessions_) changed_sessions_.insert(address);
-  update_timer_.StartIfIdle(Duration::zero(), [this] { SendUpdates(); });
+  for (auto& [address, session] : sessions_) ScheduleUpdate(session);
 }
 
-void ServerSessions::SendUpdates() {
-  for (const std::string& address : std::exchange(changed_sessions_, {})) {
-    ServerSession* session = FindSession(address);
-    if (session != nullptr && session->is_subscribed) SendUpdate(*session, /*is_complete=*/false);
-  }
+void ServerSessions::ScheduleUpdate(ServerSession& session) {
+  if (!session.is_subscribed || std::exchange(session.has_scheduled_update, true)) return;
+  context_.map_updates.Submit([this, channel = session.channel] {
+    if (ServerSession* open_session = FindSession(*channel)) {
+      open_session->has_scheduled_update = false;
+      SendUpdate(*open_session, /*is_complete=*/false);
+    }
+    return channel->GetQueuedBytes();
+  });
 }
 
 void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {

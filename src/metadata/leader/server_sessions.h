@@ -22,8 +22,9 @@ struct ServerSession {
   // Of its registration. A store with a later incarnation belongs to another process.
   Epoch epoch = 0;
   bool is_subscribed = false;
-  std::set<SegmentId> changed_segments;
-  std::set<DiskId> changed_disks;
+  bool has_scheduled_update = false;
+  absl::btree_set<SegmentId> changed_segments;
+  absl::btree_set<DiskId> changed_disks;
   size_t sent_revocation_count = 0;
 };
 
@@ -58,7 +59,7 @@ class ServerSessions {
 
  private:
   ServerSession* MarkChanged(StoreId store);
-  void SendUpdates();
+  void ScheduleUpdate(ServerSession& session);
   void SendUpdate(ServerSession& session, bool is_complete);
 
   LeaderContext& context_;
@@ -69,8 +70,6 @@ class ServerSessions {
   absl::flat_hash_map<StoreId, ServerSession*> store_sessions_;
   IndexedMap<std::string, std::set<StoreId>> endpoints_;
   std::map<StoreId, std::string> store_addresses_;
-  std::set<std::string> changed_sessions_;
-  Timer update_timer_;
 };
 
 }  // namespace petal

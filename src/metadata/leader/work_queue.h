@@ -8,41 +8,35 @@
 
 namespace petal {
 
-// Runs jobs in order, and only a bounded amount of them in one loop iteration. Thousands of nodes
-// may register at once, and Paxos heartbeats must pass between their requests.
+// Runs jobs that each send one message, in order, for about 10 ms of a loop iteration at most.
+// Thousands of nodes may need a message at once, and Paxos heartbeats must pass between them.
 class WorkQueue {
  public:
-  // Returns its cost.
+  // Returns the bytes that it has sent.
   using Job = absl::AnyInvocable<size_t()>;
 
-  WorkQueue(EventLoop& loop, size_t cost_per_iteration)
-      : cost_per_iteration_(cost_per_iteration), timer_(loop) {}
+  explicit WorkQueue(EventLoop& loop) : timer_(loop) {}
 
-  // May run `job` before it returns. The caller bounds the number of waiting jobs.
+  // `job` runs from the event loop. The caller bounds the number of waiting jobs.
   void Submit(Job job) {
     jobs_.push_back(std::move(job));
-    RunJobs();
+    timer_.StartIfIdle(Duration::zero(), [this] { RunJobs(); });
   }
 
  private:
-  // A timer runs at most once in each loop iteration.
-  static constexpr Duration kInterval = 1ms;
+  static constexpr size_t kBytesPerIteration = 256 * kKiB;
+  static constexpr size_t kOverheadBytesPerJob = 4 * kKiB;
 
   void RunJobs() {
-    while (!jobs_.empty() && cost_ < cost_per_iteration_) {
-      timer_.StartIfIdle(kInterval, [this] {
-        cost_ = 0;
-        RunJobs();
-      });
-      Job job = std::move(jobs_.front());
-      jobs_.pop_front();
-      cost_ += job();
+    // Unlike a zero delay, this lets the loop poll in between.
+    timer_.Start(1ms, [this] { RunJobs(); });
+    for (size_t bytes = 0; !jobs_.empty() && bytes < kBytesPerIteration; jobs_.pop_front()) {
+      bytes += kOverheadBytesPerJob + jobs_.front()();
     }
+    if (jobs_.empty()) timer_.Cancel();
   }
 
-  const size_t cost_per_iteration_;
   std::deque<Job> jobs_;
-  size_t cost_ = 0;
   Timer timer_;
 };
 
