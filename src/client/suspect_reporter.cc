@@ -32,7 +32,7 @@ void SuspectReporter::SendReports() {
   const Duration pause = std::min(count * count * kPauseUnit, kMaxPause);
   next_send_time_ = node_.loop.GetTime() + pause;
   if (!addresses_.empty()) timer_.Start(pause, [this] { SendReports(); });
-  leader_.SendUrgent(std::move(request));
+  leader_.SendUrgent(request);
 }
 
 }  // namespace petal

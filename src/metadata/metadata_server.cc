@@ -10,6 +10,7 @@
 #include "metadata/leader/leader.h"
 #include "metadata/paxos_transport.h"
 #include "metadata/state_snapshot.h"
+#include "protocol/arena_message.h"
 #include "protocol/channel_listener.h"
 
 namespace petal {
@@ -68,7 +69,8 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
 
  private:
   std::string ApplyCommand(std::string_view bytes) override {
-    pb::Command command;
+    ArenaMessage<pb::Command> arena;
+    pb::Command& command = *arena;
     ExitOnError(ParseMessage(AsBytes(bytes), command)
                     ? CheckStateFormat(command.format_version())
                     : absl::DataLossError("the Paxos log holds a malformed command"));

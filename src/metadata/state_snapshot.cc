@@ -4,12 +4,16 @@
 
 #include <algorithm>
 
+#include "protocol/arena_message.h"
+
 namespace petal {
 namespace {
 
 constexpr uint64_t kHasOwnerFlag = 1;
 constexpr uint64_t kCoveredFlag = 2;
 constexpr uint64_t kLeaseFreeFlag = 4;
+// For a segment with two replicas.
+constexpr size_t kUsualValueCount = 16;
 
 // Segments are most of the state, so they are stored as bare numbers: about 20 bytes each.
 void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Snapshot::Disk& disk) {
@@ -96,7 +100,8 @@ Status CheckStateFormat(uint32_t format_version) {
 }
 
 std::string SaveState(const GlobalState& state) {
-  pb::Snapshot snapshot;
+  ArenaMessage<pb::Snapshot> arena;
+  pb::Snapshot& snapshot = *arena;
   snapshot.set_format_version(kStateFormatVersion);
   snapshot.set_epoch(state.epoch);
   snapshot.set_last_server_id(state.last_server_id);
@@ -119,6 +124,7 @@ std::string SaveState(const GlobalState& state) {
     *saved.mutable_record() = disk.record;
     saved.set_ring_template(placed.ring_template);
     saved.mutable_slots()->Add(placed.slots.begin(), placed.slots.end());
+    saved.mutable_segment_values()->Reserve(kUsualValueCount * placed.slots.size());
     for (const SegmentRecord& segment : disk.segments) SaveSegment(state, segment, saved);
   }
   for (const auto& [uuid, may_return] : state.former_stores) {

@@ -1,6 +1,7 @@
 #include "protocol/channel.h"
 
 #include "base/coverage.h"
+#include "protocol/arena_message.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -69,20 +70,25 @@ void Channel::SendFrame(FrameType type, ByteSpan header, ByteSpan payload) {
 }
 
 void Channel::SendMessage(FrameType type, const google::protobuf::MessageLite& message) {
+  SendBytes(type, message.SerializeAsString());
+}
+
+void Channel::SendBytes(FrameType type, std::string_view bytes) {
   if (IsOpen() && is_acceptor_ && GetQueuedBytes() > kMaxUnsentBytes) {
     close_reason_ = absl::ResourceExhaustedError("the peer does not read its messages");
     return close_timer_.Start(Duration::zero(), [this] { OnClosed(close_reason_); });
   }
-  SendFrame(type, AsBytes(message.SerializeAsString()));
+  SendFrame(type, AsBytes(bytes));
 }
 
-Future<CallResult> Channel::Call(pb::Request request, Duration timeout) {
+Future<CallResult> Channel::Call(const pb::Request& request, Duration timeout) {
   Future<CallResult> future(node_.loop);
-  Call(std::move(request), timeout, future.GetSetter());
+  Call(request, timeout, future.GetSetter());
   return future;
 }
 
-void Channel::Call(pb::Request request, Duration timeout, std::function<void(CallResult)> on_done) {
+void Channel::Call(const pb::Request& request, Duration timeout,
+                   std::function<void(CallResult)> on_done) {
   if (!IsOpen()) return on_done(absl::UnavailableError(close_reason_.message()));
   const uint64_t id = next_call_id_++;
   PendingCall& call = calls_.try_emplace(id, node_.loop).first->second;
@@ -90,8 +96,12 @@ void Channel::Call(pb::Request request, Duration timeout, std::function<void(Cal
   call.timer.Start(timeout, [this, id] {
     FinishCall(id, absl::DeadlineExceededError("no response within the timeout"));
   });
-  request.set_id(id);
-  Notify(request);
+  // Concatenated messages are parsed as one, which saves a copy of `request`.
+  pb::Request identifier;
+  identifier.set_id(id);
+  std::string bytes = request.SerializeAsString();
+  identifier.AppendToString(&bytes);
+  SendBytes(FrameType::kRequest, bytes);
 }
 
 void Channel::FinishCall(uint64_t id, CallResult result) {
@@ -205,7 +215,8 @@ Status Channel::HandleFrame(FrameType type, ByteSpan body) {
   // A handler may replace the handlers.
   const std::shared_ptr<Handlers> handlers = handlers_;
   if (type == FrameType::kRequest) {
-    pb::Request request;
+    ArenaMessage<pb::Request> arena;
+    pb::Request& request = *arena;
     if (!ParseMessage(body, request)) return MakeMalformedError();
     if (request.has_ping()) {
       Respond(request.id(), pb::Response());

@@ -85,9 +85,9 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
 
   // Fails with the peer's error, with DeadlineExceeded after `timeout`, or with Unavailable if the
   // channel closes.
-  Future<CallResult> Call(pb::Request request, Duration timeout);
+  Future<CallResult> Call(const pb::Request& request, Duration timeout);
   // As above. `on_done` may run inside this method or Close(), so it must only record the result.
-  void Call(pb::Request request, Duration timeout, std::function<void(CallResult)> on_done);
+  void Call(const pb::Request& request, Duration timeout, std::function<void(CallResult)> on_done);
 
   void Respond(uint64_t request_id, CallResult result);
 
@@ -139,6 +139,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
   bool IsPeerServer() const;
   uint32_t GetMaxFrameSize(FrameType type) const;
   void UpdateThrottling();
+  void SendBytes(FrameType type, std::string_view bytes);
   void FinishCall(uint64_t id, CallResult result);
   void ForwardFrame(Channel& destination, FrameType type, ByteSpan body);
 

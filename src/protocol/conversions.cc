@@ -3,31 +3,43 @@
 #include <algorithm>
 
 namespace petal {
+namespace {
 
-pb::SegmentId Encode(SegmentId id) {
-  pb::SegmentId message;
+template <typename Message, typename Value>
+Message EncodeAs(const Value& value) {
+  Message message;
+  EncodeInto(value, message);
+  return message;
+}
+
+}  // namespace
+
+pb::SegmentId Encode(SegmentId id) { return EncodeAs<pb::SegmentId>(id); }
+pb::Version Encode(Version version) { return EncodeAs<pb::Version>(version); }
+pb::SegmentConfig Encode(const SegmentConfig& config) {
+  return EncodeAs<pb::SegmentConfig>(config);
+}
+pb::SegmentView Encode(const SegmentView& view) { return EncodeAs<pb::SegmentView>(view); }
+
+void EncodeInto(SegmentId id, pb::SegmentId& message) {
   message.set_disk(id.disk);
   message.set_index(id.index);
-  return message;
 }
 
 SegmentId Decode(const pb::SegmentId& message) { return {message.disk(), message.index()}; }
 
-pb::Version Encode(Version version) {
-  pb::Version message;
+void EncodeInto(Version version, pb::Version& message) {
   message.set_generation(version.generation);
   message.set_sequence(version.sequence);
-  return message;
 }
 
 Version Decode(const pb::Version& message) { return {message.generation(), message.sequence()}; }
 
-pb::SegmentConfig Encode(const SegmentConfig& config) {
-  pb::SegmentConfig message;
+void EncodeInto(const SegmentConfig& config, pb::SegmentConfig& message) {
   message.set_epoch(config.epoch);
   message.set_generation(config.generation);
   message.set_reset_generation(config.reset_generation);
-  if (config.base != Version()) *message.mutable_base() = Encode(config.base);
+  if (config.base != Version()) EncodeInto(config.base, *message.mutable_base());
   message.set_has_owner(config.has_owner);
   message.set_is_covered(config.is_covered);
   for (const ReplicaEntry& entry : config.replicas) {
@@ -37,7 +49,6 @@ pb::SegmentConfig Encode(const SegmentConfig& config) {
     replica.set_incarnation(entry.incarnation);
     replica.set_join_epoch(entry.join_epoch);
   }
-  return message;
 }
 
 SegmentConfig Decode(const pb::SegmentConfig& message) {
@@ -55,15 +66,13 @@ SegmentConfig Decode(const pb::SegmentConfig& message) {
   return config;
 }
 
-pb::SegmentView Encode(const SegmentView& view) {
-  pb::SegmentView message;
-  *message.mutable_id() = Encode(view.id);
-  *message.mutable_config() = Encode(view.config);
+void EncodeInto(const SegmentView& view, pb::SegmentView& message) {
+  EncodeInto(view.id, *message.mutable_id());
+  EncodeInto(view.config, *message.mutable_config());
   message.mutable_addresses()->Assign(view.addresses.begin(), view.addresses.end());
   message.set_left_store(view.left_store);
   message.set_owner(view.owner);
-  message.set_signature(view.signature);
-  return message;
+  if (!view.signature.empty()) message.set_signature(view.signature);
 }
 
 SegmentView Decode(const pb::SegmentView& message) {

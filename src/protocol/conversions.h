@@ -41,4 +41,10 @@ std::vector<BlockRange> Decode(const pb::Ranges& message);
 pb::Error Encode(const Status& status);
 Status Decode(const pb::Error& message);
 
+// As Encode, into an empty `message`, which may be part of an ArenaMessage.
+void EncodeInto(SegmentId id, pb::SegmentId& message);
+void EncodeInto(Version version, pb::Version& message);
+void EncodeInto(const SegmentConfig& config, pb::SegmentConfig& message);
+void EncodeInto(const SegmentView& view, pb::SegmentView& message);
+
 }  // namespace petal

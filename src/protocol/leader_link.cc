@@ -41,7 +41,7 @@ void LeaderLink::RequestHeartbeat() {
   if (wake_) wake_(true);
 }
 
-void LeaderLink::SendUrgent(pb::Request request) {
+void LeaderLink::SendUrgent(const pb::Request& request) {
   if (!is_subscribed_) return;
   const Time send_time = node_.loop.GetTime();
   const auto on_done = [this, channel = channel_.get(), send_time](const CallResult& result) {
@@ -55,7 +55,7 @@ void LeaderLink::SendUrgent(pb::Request request) {
     channel->Close(absl::UnavailableError("the leader is silent"));
     RequestHeartbeat();
   };
-  channel_->Call(std::move(request), urgent_timeout_, on_done);
+  channel_->Call(request, urgent_timeout_, on_done);
 }
 
 void LeaderLink::RegisterAgain() {

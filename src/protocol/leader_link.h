@@ -46,7 +46,7 @@ class LeaderLink {
   void RequestHeartbeat();
 
   // Sends a request that the leader answers at once, and looks for a new leader if it does not.
-  void SendUrgent(pb::Request request);
+  void SendUrgent(const pb::Request& request);
 
   // Ends the present session, because what the node registers has changed.
   void RegisterAgain();

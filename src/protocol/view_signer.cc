@@ -38,8 +38,13 @@ void ViewSigner::SetKey(const std::string& key) {
 }
 
 pb::SegmentView ViewSigner::Sign(pb::SegmentView view) {
+  SignInPlace(view);
+  return view;
+}
+
+void ViewSigner::SignInPlace(pb::SegmentView& view) {
   view.clear_signature();
-  if (!context_) return view;
+  if (!context_) return;
   const std::string bytes = view.SerializeAsString();
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
   size_t length = 0;
@@ -47,7 +52,6 @@ pb::SegmentView ViewSigner::Sign(pb::SegmentView view) {
               EVP_MAC_update(context_.get(), AsBytes(bytes).data(), bytes.size()) == 1 &&
               EVP_MAC_final(context_.get(), digest.data(), &length, digest.size()) == 1);
   view.set_signature(digest.data(), kSignatureBytes);
-  return view;
 }
 
 bool ViewSigner::IsAuthentic(const pb::SegmentView& view) {

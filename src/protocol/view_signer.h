@@ -21,6 +21,7 @@ class ViewSigner {
 
   // Returns `view` with its signature set.
   pb::SegmentView Sign(pb::SegmentView view);
+  void SignInPlace(pb::SegmentView& view);
   bool IsAuthentic(const pb::SegmentView& view);
 
  private:

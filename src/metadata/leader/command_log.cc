@@ -13,7 +13,7 @@ constexpr Duration kRecurringEventInterval = 1min;
 
 }  // namespace
 
-void CommandLog::Propose(pb::Command command, ResultCallback on_done) {
+void CommandLog::Propose(pb::Command& command, ResultCallback on_done) {
   if (!halt_reason_.ok()) return on_done(halt_reason_);
   command.set_format_version(kStateFormatVersion);
   command.set_term_id(term_id_);
@@ -30,14 +30,19 @@ void CommandLog::Propose(pb::Command command, ResultCallback on_done) {
 Task<Status> CommandLog::Commit(pb::Command command) {
   for (const std::string& text : command.events()) spdlog::info("{}", text);
   Future<StatusOr<pb::CommandResult>> committed(node_.loop);
-  Propose(std::move(command), committed.GetSetter());
+  Propose(command, committed.GetSetter());
   const StatusOr<pb::CommandResult> result = co_await committed;
   co_return result.ok() ? Decode(result->error()) : result.status();
 }
 
-Future<Epoch> CommandLog::CommitSegmentChange(pb::Command::SegmentChange change) {
+Future<Epoch> CommandLog::CommitSegmentChange(SegmentId id, const SegmentRecord& segment,
+                                              const SegmentConfig* config) {
   Future<Epoch> committed(node_.loop);
-  *batch_.mutable_segment_changes()->add_changes() = std::move(change);
+  pb::Command::SegmentChange& change = *(*batch_)->mutable_segment_changes()->add_changes();
+  EncodeInto(id, *change.mutable_segment());
+  change.set_expected_epoch(segment.config.epoch);
+  change.set_expected_proposal(segment.proposal);
+  if (config != nullptr) EncodeInto(*config, *change.mutable_config());
   batch_callbacks_.emplace_back(committed.GetSetter());
   if (batch_callbacks_.size() >= kMaxBatchSize) {
     FlushBatch();
@@ -49,7 +54,7 @@ Future<Epoch> CommandLog::CommitSegmentChange(pb::Command::SegmentChange change)
 
 void CommandLog::AddEvent(std::string text) {
   spdlog::info("{}", text);
-  batch_.add_events(std::move(text));
+  (*batch_)->add_events(std::move(text));
   flush_timer_.StartIfIdle(Duration::zero(), [this] { FlushBatch(); });
 }
 
@@ -63,8 +68,9 @@ void CommandLog::AddRecurringEvent(const std::string& text) {
 
 void CommandLog::FlushBatch() {
   flush_timer_.Cancel();
-  Propose(std::exchange(batch_, {}), [callbacks = std::exchange(batch_callbacks_, {})](
-                                         const StatusOr<pb::CommandResult>& result) {
+  const auto batch = std::exchange(batch_, std::make_unique<ArenaMessage<pb::Command>>());
+  Propose(**batch, [callbacks = std::exchange(batch_callbacks_, {})](
+                       const StatusOr<pb::CommandResult>& result) {
     for (size_t i = 0; i < callbacks.size(); ++i) {
       callbacks[i](result.ok() && result->is_applied(static_cast<int>(i)) ? result->epoch() : 0);
     }

@@ -7,6 +7,8 @@
 #include "metadata/global_state.h"
 #include "metadata/leader/work_queue.h"
 #include "paxos/replicated_log.h"
+#include "protocol/arena_message.h"
+#include "protocol/conversions.h"
 #include "protocol/node.h"
 #include "protocol/view_signer.h"
 #include "runtime/future.h"
@@ -26,8 +28,10 @@ class CommandLog {
   // Returns once the command has been applied, with its error if it was refused.
   Task<Status> Commit(pb::Command command);
 
-  // Changes of one loop iteration share a command. Yields the epoch, or 0 if it did not apply.
-  Future<Epoch> CommitSegmentChange(pb::Command::SegmentChange change);
+  // Commits `config` as the successor of `segment`, or a new proposal if `config` is null. Changes
+  // of one loop iteration share a command. Yields the epoch, or 0 if the change did not apply.
+  Future<Epoch> CommitSegmentChange(SegmentId id, const SegmentRecord& segment,
+                                    const SegmentConfig* config);
 
   // Logs `text`, and adds it to the replicated event log.
   void AddEvent(std::string text);
@@ -46,7 +50,7 @@ class CommandLog {
  private:
   using ResultCallback = std::function<void(StatusOr<pb::CommandResult>)>;
 
-  void Propose(pb::Command command, ResultCallback on_done);
+  void Propose(pb::Command& command, ResultCallback on_done);
   void FlushBatch();
 
   Node& node_;
@@ -54,7 +58,7 @@ class CommandLog {
   std::function<int64_t()> get_unix_time_ms_;
   const uint64_t term_id_ = node_.loop.GetRandom();
   Status halt_reason_;
-  pb::Command batch_;
+  std::unique_ptr<ArenaMessage<pb::Command>> batch_ = std::make_unique<ArenaMessage<pb::Command>>();
   std::vector<std::function<void(Epoch)>> batch_callbacks_;
   std::set<std::string> recurring_events_;
   Time recurring_events_expiry_;
@@ -74,9 +78,10 @@ struct LeaderContext {
   Time GetTime() const { return node.loop.GetTime(); }
 
   // Every view for a gateway needs this.
-  pb::SegmentView SignView(pb::SegmentView view) {
+  void EncodeSignedView(const SegmentView& view, pb::SegmentView& message) {
+    EncodeInto(view, message);
     view_signer.SetKey(state.view_key);
-    return view_signer.Sign(std::move(view));
+    view_signer.SignInPlace(message);
   }
 
   // Adds to `update` the revocations from index `sent_count` on, and advances `sent_count`.

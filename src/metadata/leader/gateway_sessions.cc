@@ -219,8 +219,8 @@ void GatewaySessions::OnDiskChanged(const DiskState& disk,
 
 void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
   GlobalState& state = context_.state;
-  pb::Request request;
-  pb::MapUpdate& update = *request.mutable_map_update();
+  ArenaMessage<pb::Request> request;
+  pb::MapUpdate& update = *request->mutable_map_update();
   update.set_epoch(state.epoch);
   context_.AddRevocations(update, session.sent_revocation_count);
   const bool is_present = FindSession(session.name, session.shard_index) == &session;
@@ -240,10 +240,10 @@ void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
   }
   for (const SegmentId id : std::exchange(session.changed_segments, {})) {
     if (!session.known_disks.contains(id.disk)) continue;
-    *update.add_segments() = context_.SignView(Encode(state.BuildView(id)));
+    context_.EncodeSignedView(state.BuildView(id), *update.add_segments());
   }
   session.changed_disks.clear();
-  session.channel->Notify(request);
+  session.channel->Notify(*request);
 }
 
 }  // namespace petal

@@ -15,14 +15,6 @@ constexpr Duration kLeasePollInterval = 50ms;
 constexpr Duration kOwnerTimeout = 500ms;
 constexpr Duration kCatchUpTimeout = 30min;
 
-pb::Command::SegmentChange MakeChange(SegmentId id, const SegmentRecord& segment) {
-  pb::Command::SegmentChange change;
-  *change.mutable_segment() = Encode(id);
-  change.set_expected_epoch(segment.config.epoch);
-  change.set_expected_proposal(segment.proposal);
-  return change;
-}
-
 }  // namespace
 
 Sealer::Sealer(LeaderContext& context, StoreMonitor& monitor, ServerSessions& servers,
@@ -37,18 +29,16 @@ Sealer::Sealer(LeaderContext& context, StoreMonitor& monitor, ServerSessions& se
 
 Future<Epoch> Sealer::Activate(SegmentId id, const SegmentRecord& segment,
                                const SegmentConfig& config) {
-  pb::Command::SegmentChange change = MakeChange(id, segment);
-  *change.mutable_config() = Encode(config);
-  return context_.log.CommitSegmentChange(std::move(change));
+  return context_.log.CommitSegmentChange(id, segment, &config);
 }
 
 Task<bool> Sealer::ChangeSegment(SegmentId id) {
   const Epoch proposal =
-      co_await context_.log.CommitSegmentChange(MakeChange(id, *context_.state.FindSegment(id)));
+      co_await context_.log.CommitSegmentChange(id, *context_.state.FindSegment(id), nullptr);
   std::optional<SegmentFacts> facts = get_facts_(id);
   if (proposal == 0 || !facts || facts->segment.proposal != proposal) co_return false;
 
-  Attempt attempt{id, *std::move(facts), Encode(context_.state.BuildView(id))};
+  Attempt attempt{id, *std::move(facts), context_.state.BuildView(id)};
   const std::optional<SegmentConfig> config = co_await ChooseConfig(attempt);
   const SegmentRecord& segment = attempt.facts.segment;
   if (config) {
@@ -144,9 +134,7 @@ Task<> Sealer::SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed) {
     for (const StoreId store : unsealed) {
       if (servers_.FindSession(store) == nullptr) continue;
       Batch& batch = batches_[store];
-      pb::Seal::Segment& segment = *batch.request.mutable_seal()->add_segments();
-      *segment.mutable_view() = attempt.view;
-      segment.set_epoch(attempt.facts.segment.proposal);
+      batch.attempts.push_back(&attempt);
       batch.callbacks.emplace_back(replies.emplace_back(context_.node.loop).GetSetter());
       flush_timer_.StartIfIdle(Duration::zero(), [this] { FlushBatches(); });
     }
@@ -161,12 +149,14 @@ Task<> Sealer::SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed) {
 }
 
 Task<> Sealer::SealOwner(Attempt& attempt) {
-  const GatewaySession* session = gateways_.FindSession(attempt.view.owner(), attempt.id.disk);
+  const GatewaySession* session = gateways_.FindSession(attempt.view.owner, attempt.id.disk);
   if (session == nullptr || attempt.evidence.reports.empty()) co_return;
   pb::Request request;
-  *request.mutable_seal_owner()->mutable_view() = context_.SignView(attempt.view);
+  context_.EncodeSignedView(attempt.view, *request.mutable_seal_owner()->mutable_view());
   request.mutable_seal_owner()->set_epoch(attempt.facts.segment.proposal);
-  const CallResult result = co_await session->channel->Call(request, kOwnerTimeout);
+  Future<CallResult> answer = session->channel->Call(request, kOwnerTimeout);
+  request.Clear();
+  const CallResult result = co_await answer;
   if (!result.ok()) co_return;
   MarkCovered("metadata.owner_sealed");
   attempt.evidence.owner_watermark = Decode(result->owner_watermark());
@@ -175,9 +165,8 @@ Task<> Sealer::SealOwner(Attempt& attempt) {
 Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
   std::vector<Future<OptionalReport>> replies;
   for (const CatchUpStep& step : steps) {
-    Batch batch;
-    batch.silent_store = attempt.silent_store;
-    pb::CatchUp& request = *batch.request.mutable_catch_up();
+    pb::Request call;
+    pb::CatchUp& request = *call.mutable_catch_up();
     request.set_store(step.store);
     *request.mutable_segment() = Encode(attempt.id);
     request.set_seal_epoch(attempt.facts.segment.proposal);
@@ -186,8 +175,9 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
       request.set_source_address(source->address);
     *request.mutable_target() = Encode(step.target);
     request.set_is_merge(step.is_merge);
-    batch.callbacks.emplace_back(replies.emplace_back(context_.node.loop).GetSetter());
-    tasks_.Spawn(CallStore(step.store, std::move(batch), kCatchUpTimeout));
+    tasks_.Spawn(CallStore(step.store, call, kCatchUpTimeout,
+                           {replies.emplace_back(context_.node.loop).GetSetter()},
+                           attempt.silent_store));
   }
   for (size_t i = 0; i < steps.size(); ++i) {
     Future<OptionalReport>& reply = replies[i];
@@ -202,12 +192,20 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
 
 void Sealer::FlushBatches() {
   for (auto& [store, batch] : std::exchange(batches_, {})) {
-    batch.request.mutable_seal()->set_store(store);
-    tasks_.Spawn(CallStore(store, std::move(batch), 2 * context_.node.GetTiming().device_timeout));
+    ArenaMessage<pb::Request> request;
+    request->mutable_seal()->set_store(store);
+    for (const Attempt* attempt : batch.attempts) {
+      pb::Seal::Segment& segment = *request->mutable_seal()->add_segments();
+      EncodeInto(attempt->view, *segment.mutable_view());
+      segment.set_epoch(attempt->facts.segment.proposal);
+    }
+    tasks_.Spawn(CallStore(store, *request, 2 * context_.node.GetTiming().device_timeout,
+                           std::move(batch.callbacks)));
   }
 }
 
-Task<> Sealer::CallStore(StoreId store, Batch batch, Duration timeout) {
+Task<> Sealer::CallStore(StoreId store, const pb::Request& request, Duration timeout,
+                         std::vector<ReportCallback> callbacks, StoreId silent_store) {
   const Timing& timing = context_.node.GetTiming();
   // A store that goes down while its server stays up never answers.
   const auto result = std::make_shared<std::optional<CallResult>>();
@@ -216,11 +214,11 @@ Task<> Sealer::CallStore(StoreId store, Batch batch, Duration timeout) {
     incarnation = context_.state.stores.at(store).record.incarnation();
     const std::string address = session->address;
     const auto wake = std::make_shared<std::function<void(bool)>>([](bool) {});
-    session->channel->Call(std::move(batch.request), timeout, [result, wake](CallResult answer) {
+    session->channel->Call(request, timeout, [result, wake](CallResult answer) {
       *result = std::move(answer);
       (*wake)(true);
     });
-    while (!*result && !monitor_.IsDown(store) && !HasAnsweredAfterAll(batch.silent_store)) {
+    while (!*result && !monitor_.IsDown(store) && !HasAnsweredAfterAll(silent_store)) {
       Future<bool> is_answered(context_.node.loop);
       *wake = is_answered.GetSetter();
       is_answered.SetAfter(timing.suspicion_timeout / 2, false);
@@ -230,7 +228,7 @@ Task<> Sealer::CallStore(StoreId store, Batch batch, Duration timeout) {
   }
   const pb::SealReports& reports =
       *result && (*result)->ok() ? (**result)->seal_reports() : pb::SealReports::default_instance();
-  for (int i = 0; i < static_cast<int>(batch.callbacks.size()); ++i) {
+  for (int i = 0; i < static_cast<int>(callbacks.size()); ++i) {
     OptionalReport report;
     if (i < reports.reports_size() && reports.reports(i).has_progress()) {
       const pb::SealReports::Report& message = reports.reports(i);
@@ -239,7 +237,7 @@ Task<> Sealer::CallStore(StoreId store, Batch batch, Duration timeout) {
       report = {store, incarnation, Decode(message.progress()), Decode(message.witnessed()),
                 context_.GetTime() + timing.read_lease - lease_age};
     }
-    batch.callbacks[i](report);
+    callbacks[i](report);
   }
 }
 

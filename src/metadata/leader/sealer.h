@@ -33,18 +33,18 @@ class Sealer {
   struct Attempt {
     SegmentId id;
     SegmentFacts facts;
-    pb::SegmentView view;
+    SegmentView view;
     SealEvidence evidence;
     // The attempt treats this store as down, and is abandoned unless the verdict agrees; or 0.
     StoreId silent_store = 0;
   };
 
-  // The seals for one store that share a request.
+  using ReportCallback = std::function<void(OptionalReport)>;
+
+  // The seals for one store that share a request. Each attempt waits for its callback.
   struct Batch {
-    pb::Request request;
-    std::vector<std::function<void(OptionalReport)>> callbacks;
-    // The call is abandoned if this store answers after all; or 0.
-    StoreId silent_store = 0;
+    std::vector<const Attempt*> attempts;
+    std::vector<ReportCallback> callbacks;
   };
 
   Task<std::optional<SegmentConfig>> ChooseConfig(Attempt& attempt);
@@ -56,8 +56,10 @@ class Sealer {
   // Returns false if the change has become pointless in the meantime.
   Task<bool> WaitForLease(Attempt& attempt, Time lease_end);
 
-  // Calls a store, and reports one result for each callback.
-  Task<> CallStore(StoreId store, Batch batch, Duration timeout);
+  // Calls a store, and reports one result for each callback. It uses `request` only until it first
+  // suspends. The call is abandoned if `silent_store` is not 0 and answers after all.
+  Task<> CallStore(StoreId store, const pb::Request& request, Duration timeout,
+                   std::vector<ReportCallback> callbacks, StoreId silent_store = 0);
   void FlushBatches();
 
   LeaderContext& context_;

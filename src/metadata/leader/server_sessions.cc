@@ -12,8 +12,7 @@
 namespace petal {
 namespace {
 
-pb::DiskLayers DescribeLayers(const pb::DiskRecord& disk) {
-  pb::DiskLayers message;
+void DescribeLayers(const pb::DiskRecord& disk, pb::DiskLayers& message) {
   message.set_disk(disk.id());
   message.mutable_layers()->set_head(disk.head_layer());
   for (const pb::SnapshotRecord& snapshot : disk.snapshots()) {
@@ -25,7 +24,6 @@ pb::DiskLayers DescribeLayers(const pb::DiskRecord& disk) {
       reader.set_layer(snapshot.layer());
     }
   }
-  return message;
 }
 
 }  // namespace
@@ -219,8 +217,8 @@ void ServerSessions::ScheduleUpdate(ServerSession& session) {
 
 void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
   const GlobalState& state = context_.state;
-  pb::Request request;
-  pb::MapUpdate& update = *request.mutable_map_update();
+  ArenaMessage<pb::Request> request;
+  pb::MapUpdate& update = *request->mutable_map_update();
   update.set_epoch(state.epoch);
   if (!state.terms.empty()) update.set_term_id(state.terms.back().term_id());
   update.set_is_complete(is_complete);
@@ -228,16 +226,16 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
   context_.AddRevocations(update, session.sent_revocation_count);
   for (const SegmentId id : std::exchange(session.changed_segments, {})) {
     session.changed_disks.insert(id.disk);
-    if (state.disks.contains(id.disk)) *update.add_segments() = Encode(state.BuildView(id));
+    if (state.disks.contains(id.disk)) EncodeInto(state.BuildView(id), *update.add_segments());
   }
   for (const DiskId id : std::exchange(session.changed_disks, {})) {
     if (const DiskState* disk = state.FindDisk(id)) {
-      *update.add_layers() = DescribeLayers(disk->record);
+      DescribeLayers(disk->record, *update.add_layers());
     } else {
       update.add_deleted_disks(id);
     }
   }
-  session.channel->Notify(request);
+  session.channel->Notify(*request);
 }
 
 }  // namespace petal
