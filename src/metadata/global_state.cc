@@ -81,7 +81,7 @@ bool GlobalState::IsSettled(SegmentId id) const {
          replicas.size() == 2 &&
          std::all_of(replicas.begin(), replicas.end(), [&](const ReplicaEntry& entry) {
            return entry.IsCurrent() && (entry.store == homes[0] || entry.store == homes[1]) &&
-                  entry.incarnation == stores.at(entry.store).record.incarnation();
+                  entry.incarnation == store_boots.at(entry.store).incarnation;
          });
 }
 
@@ -89,6 +89,7 @@ SegmentView GlobalState::BuildView(SegmentId id) const {
   const DiskState& disk = disks.at(id.disk);
   SegmentView view{
       .id = id, .config = disk.segments[id.index].config, .left_store = GetHomes(id)[0]};
+  view.addresses.reserve(view.config.replicas.size());
   for (const ReplicaEntry& entry : view.config.replicas) {
     view.addresses.push_back(stores.at(entry.store).record.address());
   }
@@ -138,6 +139,7 @@ void GlobalState::RemoveServer(ServerId id) {
 void GlobalState::PutStore(const pb::StoreRecord& record) {
   stores[record.id()].record = record;
   store_ids[record.uuid()] = record.id();
+  store_boots[record.id()] = {record.server(), record.incarnation(), record.trusted_since()};
   server_stores[record.server()].insert(record.id());
   PlacementStore& planned = placement.stores[record.id()];
   planned.server = record.server();
@@ -152,6 +154,7 @@ void GlobalState::RemoveStore(StoreId id, bool may_return) {
   earlier_repair_bytes += record.repair_bytes();
   former_stores[record.uuid()] = may_return;
   store_ids.erase(record.uuid());
+  store_boots.erase(id);
   server_stores.at(record.server()).erase(id);
   placement.stores.erase(id);
   placement.active_copy_counts.erase(id);
@@ -208,7 +211,7 @@ void GlobalState::ActivateSegment(SegmentId id, SegmentConfig config) {
   config.epoch = epoch;
   for (ReplicaEntry& entry : config.replicas) {
     if (entry.join_epoch == kNewJoinEpoch) entry.join_epoch = epoch;
-    stores.at(entry.store).segments.insert(id);
+    if (!segment.config.FindReplica(entry.store)) stores.at(entry.store).segments.insert(id);
   }
   for (const ReplicaEntry& entry : segment.config.replicas) {
     if (config.FindReplica(entry.store) != nullptr) continue;

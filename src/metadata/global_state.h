@@ -56,6 +56,14 @@ struct StoreState {
   Epoch removal_epoch = 0;
 };
 
+// The fields of a StoreRecord that are read for every replica. All stores' copies fit in the CPU's
+// cache, unlike their records.
+struct StoreBoot {
+  ServerId server = 0;
+  Epoch incarnation = 0;
+  Epoch trusted_since = 0;
+};
+
 // Learns of changes while a command is applied, and must only record them.
 class StateObserver {
  public:
@@ -104,6 +112,7 @@ struct GlobalState {
   // Indexes.
   std::map<std::string, ServerId> server_ids;
   IndexedMap<std::string, StoreId> store_ids;  // By UUID.
+  absl::flat_hash_map<StoreId, StoreBoot> store_boots;
   std::map<ServerId, std::set<StoreId>> server_stores;
   std::map<std::string, DiskId> disk_ids;
   IndexedMap<std::string, std::set<DiskId>> gateway_disks;

@@ -27,8 +27,7 @@ void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Sna
   add({flags, segment.proposal, config.epoch, config.generation, config.reset_generation,
        config.base.generation, config.base.sequence, config.replicas.size()});
   for (const ReplicaEntry& entry : config.replicas) {
-    const Epoch incarnation_age =
-        state.stores.at(entry.store).record.incarnation() - entry.incarnation;
+    const Epoch incarnation_age = state.store_boots.at(entry.store).incarnation - entry.incarnation;
     add({entry.store, static_cast<uint64_t>(entry.state), incarnation_age, entry.join_epoch});
   }
 }

@@ -34,10 +34,11 @@ bool ApplySegmentChange(GlobalState& state, const pb::Command::SegmentChange& ch
     return false;
   for (const ReplicaEntry& entry : config.replicas) {
     // A state that rests on what a store reported does not outlive that store's boot.
-    const StoreState* store = state.FindStore(entry.store);
+    const auto boot = state.store_boots.find(entry.store);
     const ReplicaEntry* old_entry = segment->config.FindReplica(entry.store);
     const bool is_new_claim = entry.IsInWriteSet() && (old_entry == nullptr || *old_entry != entry);
-    if (store == nullptr || (is_new_claim && store->record.incarnation() != entry.incarnation)) {
+    if (boot == state.store_boots.end() ||
+        (is_new_claim && boot->second.incarnation != entry.incarnation)) {
       return false;
     }
   }

@@ -71,6 +71,7 @@ Task<> FailureDetector::ConfirmSilence(std::string address) {
 }
 
 bool FailureDetector::IsSilent(StoreId store) const {
+  if (probing_.empty()) return false;
   const StoreState* state = context_.state.FindStore(store);
   if (state == nullptr || !monitor_.IsUp(store)) return false;
   const auto suspicion = probing_.find(state->record.address());

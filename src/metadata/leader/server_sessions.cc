@@ -170,10 +170,10 @@ ServerSession* ServerSessions::FindSession(const std::string& address) {
 
 ServerSession* ServerSessions::FindSession(StoreId store) {
   const auto entry = store_sessions_.find(store);
-  const StoreState* state = context_.state.FindStore(store);
-  if (entry == store_sessions_.end() || state == nullptr) return nullptr;
+  const auto boot = context_.state.store_boots.find(store);
+  if (entry == store_sessions_.end() || boot == context_.state.store_boots.end()) return nullptr;
   ServerSession& session = *entry->second;
-  return session.is_subscribed && state->record.incarnation() <= session.epoch ? &session : nullptr;
+  return session.is_subscribed && boot->second.incarnation <= session.epoch ? &session : nullptr;
 }
 
 ServerSession* ServerSessions::MarkChanged(StoreId store) {

@@ -38,14 +38,14 @@ Health StatusReporter::GetSegmentHealth(SegmentId id) const {
   bool has_source = false;
   for (const ReplicaEntry& entry : segment.config.replicas) {
     if (!entry.IsCurrent() || monitor_.IsDown(entry.store)) continue;
-    const pb::StoreRecord& store = state.stores.at(entry.store).record;
-    has_source = has_source || entry.incarnation == store.incarnation();
-    if (entry.incarnation != store.incarnation() || !monitor_.IsUp(entry.store) ||
+    const StoreBoot& store = state.store_boots.at(entry.store);
+    has_source = has_source || entry.incarnation == store.incarnation;
+    if (entry.incarnation != store.incarnation || !monitor_.IsUp(entry.store) ||
         reconciler_.IsAvoided(id, entry.store)) {
       continue;
     }
-    has_two_copies = has_two_copies || (first_server != 0 && first_server != store.server());
-    first_server = store.server();
+    has_two_copies = has_two_copies || (first_server != 0 && first_server != store.server);
+    first_server = store.server;
   }
   if (!has_source) return Health::kUnavailable;
   if (!has_two_copies) return Health::kDegraded;

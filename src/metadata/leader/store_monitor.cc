@@ -32,20 +32,20 @@ StoreMonitor::StoreMonitor(LeaderContext& context, std::function<void(StoreId)> 
       on_change_(std::move(on_change)),
       unknown_{.change_time = context.GetTime()} {}
 
-const StoreHealth& StoreMonitor::GetHealth(StoreId store) const {
-  const auto health = stores_.find(store);
-  return health == stores_.end() ? unknown_ : health->second;
+StoreHealth& StoreMonitor::EditHealth(StoreId store) {
+  if (store >= stores_.size()) stores_.resize(store + size_t{1}, unknown_);
+  return stores_.at(store);
 }
 
 StoreFacts StoreMonitor::GetFacts(StoreId store) const {
-  const pb::StoreRecord& record = context_.state.stores.at(store).record;
+  const StoreBoot& boot = context_.state.store_boots.at(store);
   const StoreHealth& health = GetHealth(store);
   const Duration long_down_time = context_.node.GetTiming().expulsion_timeout / 10;
   const std::optional<Time> absence_time =
       health.liveness == Liveness::kDown ? health.change_time : health.slow_bypass_time;
-  return {.server = record.server(),
-          .incarnation = record.incarnation(),
-          .trusted_since = record.trusted_since(),
+  return {.server = boot.server,
+          .incarnation = boot.incarnation,
+          .trusted_since = boot.trusted_since,
           .liveness = health.liveness,
           .is_avoided = health.is_stopping || health.slow_bypass_time.has_value(),
           .is_delayed = health.is_waiting_to_rejoin,
@@ -61,7 +61,7 @@ std::string StoreMonitor::DescribeStores(const std::vector<StoreId>& stores) con
 }
 
 void StoreMonitor::SetLiveness(StoreId store, Liveness liveness) {
-  StoreHealth& health = stores_[store];
+  StoreHealth& health = EditHealth(store);
   health.liveness = liveness;
   health.change_time = context_.GetTime();
   context_.state.placement.stores.at(store).is_up = liveness == Liveness::kUp;
@@ -76,7 +76,7 @@ void StoreMonitor::RecordFailure(StoreHealth& health) const {
 }
 
 Duration StoreMonitor::DelayRejoining(StoreId store) {
-  StoreHealth& health = stores_[store];
+  StoreHealth& health = EditHealth(store);
   health.rejoin_time = context_.GetTime();
   if (health.failure_count <= kToleratedFailureCount) return Duration::zero();
   MarkCovered("metadata.rejoin_delayed");
@@ -145,7 +145,7 @@ void StoreMonitor::MarkUp(const std::vector<StoreId>& stores) {
   Duration delay = Duration::zero();
   for (const StoreId store : stores) {
     if (IsUp(store) || context_.state.FindStore(store) == nullptr) continue;
-    StoreHealth& health = stores_[store];
+    StoreHealth& health = EditHealth(store);
     if (health.liveness == Liveness::kDown) returned.push_back(store);
     delay = DelayRejoining(store);
     SetLiveness(store, Liveness::kUp);
@@ -165,7 +165,7 @@ void StoreMonitor::MarkDown(const std::vector<StoreId>& stores, const std::strin
   for (const StoreId store : stores) {
     const StoreState* state = context_.state.FindStore(store);
     if (IsDown(store) || state == nullptr) continue;
-    StoreHealth& health = stores_[store];
+    StoreHealth& health = EditHealth(store);
     if (health.liveness == Liveness::kUp && !health.is_stopping && is_own_fault)
       RecordFailure(health);
     health.reason = health.is_stopping ? "it was stopped" : reason;
@@ -181,7 +181,7 @@ void StoreMonitor::MarkDown(const std::vector<StoreId>& stores, const std::strin
 
 void StoreMonitor::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, bool is_stopping) {
   const StoreId store = heartbeat.id();
-  StoreHealth& health = stores_[store];
+  StoreHealth& health = EditHealth(store);
   health.incarnation = context_.state.stores.at(store).record.incarnation();
   health.commit_counter = heartbeat.commit_counter();
   health.repair_bytes = heartbeat.repair_bytes();
@@ -213,11 +213,9 @@ bool StoreMonitor::IsStarting(StoreId store) const {
 
 void StoreMonitor::VisitUpStores(absl::FunctionRef<bool(StoreId)> visit) {
   if (up_stores_.empty()) {
-    for (const auto& [store, health] : stores_) {
-      if (health.liveness == Liveness::kUp) up_stores_.push_back(store);
+    for (StoreId store = 0; store < stores_.size(); ++store) {
+      if (IsUp(store)) up_stores_.push_back(store);
     }
-    // The order of a hash table differs between runs.
-    std::ranges::sort(up_stores_);
   }
   for (size_t remaining = up_stores_.size(); remaining != 0; --remaining) {
     std::swap(up_stores_[context_.node.loop.GetRandom() % remaining], up_stores_[remaining - 1]);
@@ -239,7 +237,7 @@ StoreId StoreMonitor::ChooseSpare(const SegmentConfig& config,
                        kMaxFill * static_cast<double>(candidate.capacity_bytes);
     bool is_second_choice = candidate.is_leaving || GetHealth(store).is_waiting_to_rejoin;
     for (const ReplicaEntry& entry : config.replicas) {
-      const ServerId server = state.stores.at(entry.store).record.server();
+      const ServerId server = state.store_boots.at(entry.store).server;
       is_excluded |= entry.store == store || (entry.IsInWriteSet() && server == candidate.server);
       is_second_choice |= state.placement.server_racks.at(server) ==
                           state.placement.server_racks.at(candidate.server);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <functional>
@@ -40,7 +39,9 @@ class StoreMonitor {
   // `on_change` runs when a store's liveness or its readiness to join changes.
   StoreMonitor(LeaderContext& context, std::function<void(StoreId)> on_change);
 
-  const StoreHealth& GetHealth(StoreId store) const;
+  const StoreHealth& GetHealth(StoreId store) const {
+    return store < stores_.size() ? stores_[store] : unknown_;
+  }
   bool IsUp(StoreId store) const { return GetHealth(store).liveness == Liveness::kUp; }
   bool IsDown(StoreId store) const { return GetHealth(store).liveness == Liveness::kDown; }
   // All but the facts that depend on the segment.
@@ -75,6 +76,8 @@ class StoreMonitor {
   void Tick();
 
  private:
+  // May invalidate the references to other stores' entries.
+  StoreHealth& EditHealth(StoreId store);
   void RecordFailure(StoreHealth& health) const;
   // Keeps a store that has failed repeatedly out of write sets, and returns for how long.
   Duration DelayRejoining(StoreId store);
@@ -88,7 +91,8 @@ class StoreMonitor {
   LeaderContext& context_;
   std::function<void(StoreId)> on_change_;
   const StoreHealth unknown_;
-  absl::node_hash_map<StoreId, StoreHealth> stores_;
+  // By StoreId.
+  std::vector<StoreHealth> stores_;
   std::set<StoreId> waiting_to_rejoin_;
   std::set<StoreId> slow_stores_;
   Time boot_time_;
