@@ -182,7 +182,9 @@ void StoreMonitor::MarkDown(const std::vector<StoreId>& stores, const std::strin
 void StoreMonitor::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, bool is_stopping) {
   const StoreId store = heartbeat.id();
   StoreHealth& health = EditHealth(store);
-  health.incarnation = context_.state.stores.at(store).record.incarnation();
+  // The first heartbeat may come seconds after the registration, if many servers start together.
+  const Epoch incarnation = context_.state.store_boots.at(store).incarnation;
+  if (std::exchange(health.incarnation, incarnation) != incarnation) RecordBoot();
   health.commit_counter = heartbeat.commit_counter();
   health.repair_bytes = heartbeat.repair_bytes();
   PlacementStore& planned = context_.state.placement.stores.at(store);
