@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 100ms;
+constexpr Duration kIdleRetryDelay = 1s;
 constexpr size_t kMaxReplicaCount = 32;
 
 }  // namespace
@@ -19,7 +20,8 @@ Segment::Segment(ClientContext& context)
       writer_(context, write_set_),
       reader_(context, write_set_),
       retry_delay_(kMinRetryDelay),
-      retry_timer_(context.GetLoop()) {}
+      retry_timer_(context.GetLoop()),
+      idle_retry_timer_(context.GetLoop()) {}
 
 void Segment::ApplyView(const SegmentView& view) {
   if (view.config.epoch <= GetView().config.epoch) return;
@@ -48,6 +50,10 @@ void Segment::SendAll() {
 }
 
 void Segment::ScheduleRetry() {
+  // In a long outage, most segments have nothing to send but the renewal of their lease.
+  if (retry_delay_ == kMaxRetryDelay && writer_.IsIdle() && reader_.IsIdle()) {
+    return idle_retry_timer_.StartIfIdle(kIdleRetryDelay, [this] { RenewLease(Duration::zero()); });
+  }
   retry_timer_.StartIfIdle(retry_delay_, [this] {
     retry_delay_ = std::min(kMaxRetryDelay, retry_delay_ * 2);
     for (Member& member : write_set_.GetMembers()) {

@@ -12,6 +12,9 @@ namespace {
 
 constexpr Duration kToleratedTimerLag = 10ms;
 constexpr Duration kReconnectDelay = 10ms;
+constexpr Duration kMaxReconnectDelay = 2s;
+// A refusal almost always means that the process has exited, but a firewall may cause it too.
+constexpr uint32_t kRefusalsPerRelay = 8;
 constexpr Duration kFailureMemory = 500ms;
 constexpr Duration kDirectRetryInterval = 5s;
 constexpr Duration kMaxSuspension = 30s;
@@ -37,6 +40,10 @@ std::string ServerLink::ChooseRelay() {
   if (!prefers_relay_ || neighbours_.empty()) return "";
   return *std::next(neighbours_.begin(),
                     static_cast<ptrdiff_t>(relay_count_++ % neighbours_.size()));
+}
+
+void ServerLink::EndReconnectDelay() {
+  reconnect_time_ = std::min(reconnect_time_, node_.loop.GetTime());
 }
 
 bool ServerLink::Connect() {
@@ -195,10 +202,18 @@ void ServerLink::HandleFailure(const Status& status) {
     failure_time_ = now;
     spdlog::warn("lost the connection to storage server {}: {}", address_, GetMessage(status));
   }
-  reconnect_time_ = now + kReconnectDelay * std::min(failure_count_++, kMaxBackoffFactor);
+  Duration delay = kReconnectDelay * std::min(failure_count_++, kMaxBackoffFactor);
+  // Attempts that fail at once would keep a gateway busy while many servers are down.
+  const Duration long_delay = std::min((now - failure_time_) / 4, kMaxReconnectDelay);
+  if (!absl::IsDeadlineExceeded(status) && long_delay > 2 * delay + kReconnectDelay) {
+    delay = long_delay - Duration(node_.loop.GetRandom() % long_delay.count()) / 2;
+  }
+  reconnect_time_ = now + delay;
   // One reset says nothing about the path. After that, direct and relayed attempts alternate.
   const bool is_first_reset = failure_count_ == 1 && absl::IsAborted(status);
-  prefers_relay_ = !prefers_relay_ && !is_first_reset;
+  const bool skips_relay =
+      absl::IsFailedPrecondition(status) && failure_count_ % kRefusalsPerRelay != 0;
+  prefers_relay_ = !prefers_relay_ && !is_first_reset && !skips_relay;
   DropConnection();
   ReportSuspect();
   delegate_.HandleLinkLoss(*this);

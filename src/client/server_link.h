@@ -32,6 +32,8 @@ class ServerLink {
 
   // Opens a connection if needed. Returns false while it waits to reconnect.
   bool Connect();
+  // For a server that the leader has just heard from.
+  void EndReconnectDelay();
   // Only after Connect has returned true.
   void Send(const IoRequest& request, ByteSpan data);
   void SendView(const SegmentView& view);

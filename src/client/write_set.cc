@@ -21,14 +21,17 @@ void WriteSet::SetView(const SegmentView& view) {
                   .sent_sequence = watermark_,
                   .durable_sequence = watermark_};
     for (const std::string& address : view_.addresses) member.link->AddNeighbour(address);
+    bool was_member = false;
     for (const Member& old : old_members) {
       if (old.entry.store == entry.store) member.block_limit = old.block_limit;
       const bool is_same =
           old.entry.store == entry.store && old.entry.incarnation == entry.incarnation;
+      was_member = was_member || is_same;
       // A lease that the gateway granted itself does not cover a member's promotion.
       const bool is_lease_valid = old.has_accepted || old.entry == entry;
       if (is_same && is_same_generation && is_lease_valid) member.lease_expiry = old.lease_expiry;
     }
+    if (!was_member) member.link->EndReconnectDelay();
     // A new member counts in a takeover only after this gateway has contacted it, which is later
     // than now, so reads need not wait for its first reply.
     const bool is_new = entry.join_epoch == view_.config.epoch ||
