@@ -99,7 +99,7 @@ void EmulatedFleet::KillServers(uint32_t server_count) {
 size_t EmulatedFleet::CountServedSegments() {
   std::atomic<size_t> served_count = 0;
   RunOnWorkers([&](Worker& worker) {
-    for (const EmulatedGateway& gateway : worker.gateways) {
+    for (EmulatedGateway& gateway : worker.gateways) {
       served_count += gateway.CountServedSegments();
     }
   });

@@ -12,14 +12,25 @@ EmulatedGateway::EmulatedGateway(Node node, SharedState& shared)
   tasks_.Spawn(ReportSuspects());
 }
 
-size_t EmulatedGateway::CountServedSegments() const {
-  const auto is_blocking = [this](const ReplicaEntry& entry) {
-    return entry.IsInWriteSet() && shared_.incarnations[entry.store] != entry.incarnation;
-  };
-  return std::ranges::count_if(views_, [&](const auto& entry) {
-    const SegmentConfig& config = entry.second.config;
-    return config.has_owner && std::ranges::none_of(config.replicas, is_blocking);
+const std::vector<EmulatedGateway::Member>& EmulatedGateway::ListMembers() {
+  if (!members_.empty()) return members_;
+  owned_count_ = 0;
+  for (const auto& [id, view] : views_) {
+    if (!view.config.has_owner) continue;
+    ++owned_count_;
+    for (const ReplicaEntry& entry : view.config.replicas) {
+      if (!entry.IsInWriteSet()) continue;
+      members_.push_back({entry.store, entry.incarnation, &view.GetAddress(entry)});
+    }
+  }
+  return members_;
+}
+
+size_t EmulatedGateway::CountServedSegments() {
+  const bool is_served = std::ranges::all_of(ListMembers(), [this](const Member& member) {
+    return shared_.incarnations[member.store] == member.incarnation;
   });
+  return is_served ? owned_count_ : 0;
 }
 
 Task<Status> EmulatedGateway::Register(Channel& channel) {
@@ -40,6 +51,7 @@ pb::Request EmulatedGateway::BuildHeartbeat() {
 }
 
 void EmulatedGateway::ApplyUpdate(const pb::MapUpdate& update) {
+  members_.clear();
   for (const pb::SegmentView& view : update.segments()) views_[Decode(view.id())] = Decode(view);
   if (!update.disks().empty()) leader_.RequestHeartbeat();
 }
@@ -59,15 +71,12 @@ Task<> EmulatedGateway::ReportSuspects() {
     co_await Sleep(node_.loop, interval);
     const Time now = node_.loop.GetTime();
     const std::map<std::string, Time> earlier_times = std::exchange(failure_times_, {});
-    for (const auto& [id, view] : views_) {
-      for (const ReplicaEntry& entry : view.config.replicas) {
-        if (!entry.IsInWriteSet() || shared_.incarnations[entry.store] != 0) continue;
-        const std::string& address = view.GetAddress(entry);
-        const auto earlier = earlier_times.find(address);
-        const Time failure_time = earlier == earlier_times.end() ? now : earlier->second;
-        if (!failure_times_.emplace(address, failure_time).second) continue;
-        reporter_.Report(address, now - failure_time > ServerLink::kPersistentFailureTime);
-      }
+    for (const Member& member : ListMembers()) {
+      if (shared_.incarnations[member.store] != 0) continue;
+      const auto earlier = earlier_times.find(*member.address);
+      const Time failure_time = earlier == earlier_times.end() ? now : earlier->second;
+      if (!failure_times_.emplace(*member.address, failure_time).second) continue;
+      reporter_.Report(*member.address, now - failure_time > ServerLink::kPersistentFailureTime);
     }
   }
 }

@@ -64,20 +64,32 @@ class EmulatedGateway final : private LeaderLink::Delegate {
  public:
   EmulatedGateway(Node node, SharedState& shared);
 
-  // Counts the segments whose whole write set runs under the incarnations in the gateway's view.
-  size_t CountServedSegments() const;
+  // Returns how many segments it owns, or 0 unless all members of their write sets run under the
+  // incarnations in its views.
+  size_t CountServedSegments();
 
  private:
+  struct Member {
+    StoreId store;
+    Epoch incarnation;
+    const std::string* address;
+  };
+
   Task<Status> Register(Channel& channel) override;
   pb::Request BuildHeartbeat() override;
   void ApplyUpdate(const pb::MapUpdate& update) override;
   void HandleLeaderRequest(Channel& channel, const pb::Request& request) override;
+  const std::vector<Member>& ListMembers();
   Task<> ReportSuspects();
 
   Node node_;
   SharedState& shared_;
   const uint64_t instance_ = std::hash<std::string>()(node_.name);
   std::map<SegmentId, SegmentView> views_;
+  // Of the owned segments; rebuilt when empty. Scans of views_ would evict the leader from the
+  // cache.
+  std::vector<Member> members_;
+  size_t owned_count_ = 0;
   // When each server that does not run was first noticed.
   std::map<std::string, Time> failure_times_;
   LeaderLink leader_{node_, *this};

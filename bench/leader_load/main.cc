@@ -159,11 +159,12 @@ class Experiment {
   }
 
   Task<> RecordServedTime(std::optional<Time>& served_time) {
+    const Time start_time = node_.loop.GetTime();
     size_t served_count = 0;
     while (true) {
       co_await RunInBackground([&] { served_count = fleet_.CountServedSegments(); });
       if (served_count == size_t{options_.disk_count} * kDefaultSlotCount) break;
-      co_await Sleep(node_.loop, kPollInterval);
+      co_await Sleep(node_.loop, kPollInterval + (node_.loop.GetTime() - start_time) / 50);
     }
     served_time = node_.loop.GetTime();
   }
