@@ -1,6 +1,6 @@
 #include <absl/strings/match.h>
 
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/closed_loop.h"
 
 namespace petal {
 namespace {
@@ -104,6 +104,32 @@ TEST_F(FailureDetectionTest, FlappingServerRejoinsEverMoreRarely) {
   EXPECT_GE(stall_count, 1);
   EXPECT_LE(stall_count, 5);
   EXPECT_FALSE(HasReached("metadata.expel"));
+}
+
+TEST_F(FailureDetectionTest, OneSlowDeviceOfALoadedRingIsBypassedWithinASecond) {
+  DriveOptions& drive = GetFirstHome().GetDrives().front()->GetOptions();
+  const DriveOptions normal = drive;
+  ClosedLoop load(simulation_, cluster_, "disk", 4, kBlockSize, kDiskSize);
+  simulation_.RunFor(1s);
+  drive.min_latency = drive.max_latency = 100ms;
+  ASSERT_OK(cluster_.WaitForMark("metadata.bypass_slow_store", 1s));
+  ASSERT_OK(load.Stop());
+  EXPECT_EQ(GetClusterStatus().health(), "degraded");
+  drive = normal;
+  ASSERT_OK(cluster_.WaitUntilHealthy(15s));
+}
+
+TEST_F(FailureDetectionTest, LoadedDevicesThatSlowDownTogetherAreNotBypassed) {
+  ClosedLoop load(simulation_, cluster_, "disk", 64, kBlockSize, kDiskSize);
+  simulation_.RunFor(600ms);
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    DriveOptions& drive = node.GetDrives().front()->GetOptions();
+    drive.min_latency = drive.max_latency = 100ms;
+  }
+  simulation_.RunFor(10s);
+  ASSERT_OK(load.Stop());
+  EXPECT_TRUE(HasReached("storage.device_slow"));
+  EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
 }
 
 }  // namespace
