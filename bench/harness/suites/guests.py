@@ -29,6 +29,7 @@ _PATTERNS = {
     "boot, 20 disks": f"--disks=20 {_BOOT}",
     "boot, 200 disks": f"--disks=200 {_BOOT}",
 }
+_AGING_SIZES = {"4K": "--bs=4k", "4K-64K": "--bssplit=4k/60:16k/25:64k/15"}
 _DISK_BYTES = 200 << 30
 _TRIM_BYTES = 2 << 30
 
@@ -74,17 +75,22 @@ def measure_lifecycle(options: argparse.Namespace) -> Results:
             yield from _measure_lifecycle(cluster, options.seconds / 2, written_mib)
 
 
+def _measure_aging(cluster: LocalCluster, seconds: float, sizes_name: str) -> Results:
+    disk_count, disk_mib = 8, 76
+    disks = systems.create_petal_system(cluster, disk_count, disk_mib).disks
+    run_fio(disks, ["--rw=write", "--bs=1M"])
+    random_io = [_AGING_SIZES[sizes_name], "--iodepth=32"]
+    run_fio(disks, [*random_io, "--rw=randwrite", f"--io_size={3 * disk_mib}M"])
+    result = run_fio(disks, [*random_io, "--rw=randrw", "--rwmixread=60"], seconds)
+    status = cluster.get_status()
+    yield f"{status['used_bytes'] / status['capacity_bytes']:.0%} full, {sizes_name} 60/40", {
+        "iops": result.get_iops(), "write_p999_us": result.get_latency_us("write", 99.9),
+        "gateway_mib": host.get_peak_memory_mib(cluster.get_pid("gateway-0"))}
+
+
 def measure_aging(options: argparse.Namespace) -> Results:
     """The same disks on large and on 85% full devices, after three random overwrites."""
-    disk_count, disk_mib = 8, 76
-    for device_mib in (2048, 256):
-        with run_cluster(options, "--servers=6", f"--device-size={device_mib}M") as cluster:
-            disks = systems.create_petal_system(cluster, disk_count, disk_mib).disks
-            run_fio(disks, ["--rw=write", "--bs=1M"])
-            random_io = ["--bs=4k", "--iodepth=32"]
-            run_fio(disks, [*random_io, "--rw=randwrite", f"--io_size={3 * disk_mib}M"])
-            result = run_fio(disks, [*random_io, "--rw=randrw", "--rwmixread=60"], options.seconds)
-            status = cluster.get_status()
-            yield f"{status['used_bytes'] / status['capacity_bytes']:.0%} full, 60/40", {
-                "iops": result.get_iops(), "write_p999_us": result.get_latency_us("write", 99.9),
-                "gateway_mib": host.get_peak_memory_mib(cluster.get_pid("gateway-0"))}
+    for sizes_name in _AGING_SIZES:
+        for device_mib in (1024, 256):
+            with run_cluster(options, "--servers=6", f"--device-size={device_mib}M") as cluster:
+                yield from _measure_aging(cluster, options.seconds, sizes_name)
