@@ -4,7 +4,8 @@ import itertools
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from record import CLOSED_BY_CLIENT, DISCONNECTED, UNANSWERED, Event, Record, Request, Violation
+from record import (CLOSED_BY_CLIENT, DISCONNECTED, NO_SPACE, UNANSWERED, Event, Record, Request,
+                    Violation)
 
 Interval = tuple[float, float]
 
@@ -98,7 +99,11 @@ def check_availability(record: Record, stall_limit_seconds: float) -> Iterator[V
                         f"{stall.seconds:.1f} s after {find_stall_cause(record, stall)}")
 
 
-def is_error_expected(record: Record, request: Request, crashes: list[Event]) -> bool:
+def is_error_expected(record: Record, request: Request, crashes: list[Event],
+                      full_intervals: list[Event]) -> bool:
+    if request.error == NO_SPACE:
+        return request.kind in ("write", "zero") and any(
+            full.overlaps(request.start, request.end) for full in full_intervals)
     if request.error in (CLOSED_BY_CLIENT, UNANSWERED):
         return request.error == CLOSED_BY_CLIENT
     fence = record.fences.get(request.client_id)
@@ -110,9 +115,9 @@ def is_error_expected(record: Record, request: Request, crashes: list[Event]) ->
 
 
 def check_errors(record: Record) -> Iterator[Violation]:
-    crashes = record.list_events("crash")
+    crashes, full_intervals = record.list_events("crash"), record.list_events("full")
     for request in record.requests:
-        if request.error and not is_error_expected(record, request, crashes):
+        if request.error and not is_error_expected(record, request, crashes, full_intervals):
             yield Violation("unexpected error",
                             f"{request.error}: the {record.describe_request(request)}")
     # Only a change of a disk's owner aborts a snapshot.

@@ -6,6 +6,8 @@ holds the id of the write that produced it, followed by a hash of that id and th
 
 import hashlib
 
+from nbd import STATE_ZERO
+
 BLOCK_SIZE = 4096
 # The offset 1531 makes requests that are not even sector-aligned.
 CELL_OFFSETS = (0, 512, 1531, 3584)
@@ -14,6 +16,8 @@ CELLS_PER_BLOCK = len(CELL_OFFSETS)
 # The values of a cell other than a write id, which is positive and unique across all disks.
 ZERO = 0
 CORRUPT = -1
+# A block status reply did not say that the cell reads as zeros.
+UNKNOWN = -2
 
 ID_SIZE = 8
 
@@ -45,3 +49,16 @@ def decode_cells(data: bytes, cells: range) -> list[int]:
     return [
         decode_cell(data[get_cell_offset(index) - base:get_cell_offset(index + 1) - base], index)
         for index in cells]
+
+
+def decode_extents(extents: list[int], cells: range) -> list[int]:
+    """Returns ZERO or UNKNOWN for each of `cells`, which are whole blocks.
+
+    `extents` alternates lengths and flags of base:allocation, and may end early or late.
+    """
+    values: list[int] = []
+    for length, flags in zip(extents[::2], extents[1::2]):
+        assert length % BLOCK_SIZE == 0, f"extent length {length} is not a multiple of a block"
+        values += [ZERO if flags & STATE_ZERO else UNKNOWN] * (
+            length // BLOCK_SIZE * CELLS_PER_BLOCK)
+    return (values + [UNKNOWN] * len(cells))[:len(cells)]

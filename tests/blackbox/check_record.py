@@ -9,7 +9,7 @@ from pathlib import Path
 
 from availability_checks import check_availability, check_errors, find_stall_cause, list_stalls
 from data_checks import check_disk_data, check_fences, check_read_back
-from record import MODIFYING_KINDS, Record, Violation, read_record
+from record import MODIFYING_KINDS, NO_SPACE, Record, Violation, read_record
 
 # Covers a read lease, a leader election and a repair in sequence, on a busy machine.
 STALL_LIMIT_SECONDS = 15.0
@@ -42,7 +42,8 @@ def format_report(record: Record, violations: list[Violation]) -> str:
     lines = [
         f"requests: {len(record.requests)} "
         f"({format_counts(Counter(request.kind for request in record.requests))})",
-        f"writes without a successful reply: {indeterminate_count}",
+        f"writes without a successful reply: {indeterminate_count}, of which "
+        f"{sum(request.error == NO_SPACE for request in record.requests)} got {NO_SPACE}",
         f"snapshots read: {len(snapshot_names)}; fences: {len(record.fences)}",
         f"outages: {len(outages)} ({format_counts(Counter(event.name for event in outages))})",
         "longest stalls: " + ", ".join(

@@ -3,9 +3,9 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from cell_data import CELLS_PER_BLOCK, CORRUPT, ZERO
+from cell_data import CELLS_PER_BLOCK, CORRUPT, UNKNOWN, ZERO
 from linearizability import Operation, find_unexplained_operation
-from record import MODIFYING_KINDS, Event, Record, Request, Violation
+from record import MODIFYING_KINDS, NO_SPACE, Event, Record, Request, Violation
 
 CONTEXT_OPERATION_COUNT = 8
 
@@ -18,8 +18,9 @@ def split_request(request: Request, start: float, end: float) -> Iterator[tuple[
     while offset < request.cell_count:
         block, first = divmod(request.first_cell + offset, CELLS_PER_BLOCK)
         block_values = values[offset:offset + CELLS_PER_BLOCK - first]
-        yield block, Operation(start, end, is_write, bool(request.error), first, block_values,
-                               request)
+        if UNKNOWN not in block_values:
+            yield block, Operation(start, end, is_write, bool(request.error), first, block_values,
+                                   request)
         offset += len(block_values)
 
 
@@ -35,10 +36,13 @@ def build_histories(record: Record, disk: str,
     """Returns each block's operations. A snapshot is a read of every block at its cut.
 
     A write that failed may take effect, but not after a request that started after its failure.
-    Likewise, a fenced client's write may not take effect after the fence.
+    Likewise, a fenced client's write may not take effect after the fence, and one that was
+    refused for lack of space may not take effect at all.
     """
     intervals = []
     for request in record.list_requests(disk):
+        if request.error == NO_SPACE:
+            continue
         fence = record.fences.get(request.client_id)
         if request.kind not in MODIFYING_KINDS:
             if not request.error:
@@ -135,7 +139,8 @@ def check_read_back(record: Record) -> Iterator[Violation]:
         requests = record.list_requests(disk.disk)
         last_write = max((request.end for request in requests if request.kind in MODIFYING_KINDS),
                          default=disk.end)
-        cells = {cell for request in requests if request.read_values and request.start > last_write
+        cells = {cell for request in requests
+                 if request.kind == "read" and not request.error and request.start > last_write
                  for cell in request.cells}
         if len(cells) < disk.cell_count:
             yield Violation("durability", f"{len(cells)} of {disk.cell_count} cells of "

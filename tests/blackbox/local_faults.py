@@ -6,6 +6,7 @@ import signal
 import time
 from collections.abc import Callable
 
+from device_filler import fill_devices
 from nbd_client import RECONNECT_COMMAND
 from node_control import NodeControl
 
@@ -116,6 +117,12 @@ class FaultInjector:
     def inject_pause_server(self) -> None:
         self.pause_tolerated([self.choose_server()])
 
+    def inject_pause_during_catch_up(self) -> None:
+        """Each server pauses while the previous one is still copying the writes that it missed."""
+        for server in self.random.sample(self.nodes.storage_servers, MINIMUM_SERVER_COUNT):
+            self.pause_tolerated([server])
+            self.sleep_randomly(self.random.choice([0.01, 0.1]))
+
     def inject_pause_leader_and_server(self) -> None:
         self.pause_tolerated([self.nodes.find_leader(), self.choose_server()])
 
@@ -221,6 +228,13 @@ class FaultInjector:
         with self.nodes.pause_nodes(self.name, nodes):
             time.sleep(EXPULSION_SECONDS + 1)
             self.wait_for_progress(nodes)
+
+    def inject_fill_devices(self) -> None:
+        with fill_devices(self.recorder):
+            self.wait_for_progress()
+            self.random.choice([self.inject_kill_server, self.inject_kill_all_servers,
+                                self.inject_pause_server, self.inject_move_forced])()
+            self.wait_for_progress()
 
     def inject_move_shared(self) -> None:
         old_client = self.recorder.start_move(self.random.choice(self.recorder.disks), False)

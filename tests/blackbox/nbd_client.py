@@ -20,16 +20,19 @@ from typing import Any, TextIO
 
 import nbd
 
-from cell_data import ZERO, decode_cells, encode_cells, get_cell_offset
+from cell_data import (CELLS_PER_BLOCK, ZERO, decode_cells, decode_extents, encode_cells,
+                       get_cell_offset)
 from record import CLOSED_BY_CLIENT, DISCONNECTED, UNANSWERED, Request, RequestKind
-from workload import Workload, generate_load, generate_scan
+from workload import PROFILES, list_hot_blocks
 
 PROGRESS_COMMAND = b"p"
 RECONNECT_COMMAND = b"r"
 PROGRESS_REQUEST_COUNT = 200
 CONNECTION_COUNT = 3
-QUEUE_DEPTH = 16
 RECONNECT_SECONDS = 0.05
+STALLED_READ_SECONDS = 0.05
+# Below a gateway's limit for one disk.
+MAXIMUM_IN_FLIGHT_COUNT = 200
 STANDARD_INPUT = 0
 
 
@@ -39,9 +42,8 @@ class ClientSettings:
     uri: str
     output_path: str
     cell_count: int
-    is_scan: bool
+    profile_name: str
     seed: int
-    # Requests are sent in bursts of QUEUE_DEPTH, so that they overlap at any rate.
     requests_per_second: float
     drain_seconds: float
 
@@ -59,8 +61,8 @@ class RecordingClient:
     def __init__(self, settings: ClientSettings, output: TextIO) -> None:
         self.settings = settings
         self.output = output
-        self.workload: Workload = (generate_scan(settings.cell_count) if settings.is_scan
-                                   else generate_load(settings.seed, settings.cell_count))
+        self.profile = PROFILES[settings.profile_name]
+        self.workload = self.profile.generate_workload(settings.seed, settings.cell_count)
         self.connections = [Connection() for _ in range(CONNECTION_COUNT)]
         # By sequence number, in ascending order.
         self.in_flight: dict[int, Request] = {}
@@ -76,6 +78,7 @@ class RecordingClient:
                 for connection in self.connections:
                     self.maintain_connection(connection)
                 self.send_requests()
+                self.send_read_if_stalled()
             self.report_progress()
             self.poll_descriptors()
         for request in self.in_flight.values():
@@ -106,14 +109,32 @@ class RecordingClient:
             connection.retry_time = now + RECONNECT_SECONDS
             connection.closed_by_client = False
             connection.handle = nbd.NBD()
+            connection.handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
             try:
                 connection.handle.aio_connect_uri(self.settings.uri)
             except nbd.Error:
                 connection.handle = None
 
+    def list_usable_connections(self) -> list[Connection]:
+        return [entry for entry in self.connections if entry.connect_start is None
+                and not entry.handle.aio_is_dead() and not entry.handle.aio_is_closed()]
+
+    def send_read_if_stalled(self) -> None:
+        """A deposed gateway's writes fill the queue, but only later reads can prove it stale."""
+        usable = self.list_usable_connections()
+        if (not usable or self.settings.profile_name == "scan"
+                or not self.profile.queue_depth <= len(self.in_flight) < MAXIMUM_IN_FLIGHT_COUNT):
+            return
+        if time.monotonic() - next(reversed(self.in_flight.values())).start > STALLED_READ_SECONDS:
+            blocks = list_hot_blocks(self.settings.cell_count // CELLS_PER_BLOCK)
+            first = blocks[self.sent_count % len(blocks)] * CELLS_PER_BLOCK
+            self.send_request(usable[self.sent_count % len(usable)], "read",
+                              range(first, first + CELLS_PER_BLOCK))
+
     def send_requests(self) -> None:
-        usable = [entry for entry in self.connections if entry.connect_start is None]
-        while usable and len(self.in_flight) < QUEUE_DEPTH and time.monotonic() >= self.burst_time:
+        usable = self.list_usable_connections()
+        while (usable and len(self.in_flight) < self.profile.queue_depth
+               and time.monotonic() >= self.burst_time):
             connection = usable[self.sent_count % len(usable)]
             if connection.handle.aio_is_dead() or connection.handle.aio_is_closed():
                 return
@@ -122,8 +143,9 @@ class RecordingClient:
                 self.start_draining()
                 return
             self.send_request(connection, *kind_and_cells)
-            if self.sent_count % QUEUE_DEPTH == 0 and not self.settings.is_scan:
-                self.burst_time = time.monotonic() + QUEUE_DEPTH / self.settings.requests_per_second
+            if self.sent_count % self.profile.burst_length == 0:
+                self.burst_time = (time.monotonic()
+                                   + self.profile.burst_length / self.settings.requests_per_second)
 
     def send_request(self, connection: Connection, kind: RequestKind, cells: range) -> None:
         self.sent_count += 1
@@ -133,6 +155,10 @@ class RecordingClient:
         value = self.settings.client_id * 10**9 + sequence if kind == "write" else ZERO
         data = bytearray(encode_cells(value, cells) if kind == "write" else size)
         buffer = nbd.Buffer.from_buffer(data)
+        extents: list[int] = []
+
+        def collect_extents(_context: str, _offset: int, entries: list[int], _error: Any) -> None:
+            extents.extend(entries)
 
         def complete_request(error_number: int) -> int:
             end = time.monotonic()
@@ -141,6 +167,8 @@ class RecordingClient:
                 if error == DISCONNECTED and connection.closed_by_client:
                     error = CLOSED_BY_CLIENT
                 values = decode_cells(bytes(data), cells) if kind == "read" and not error else []
+                if kind == "status" and not error:
+                    values = decode_extents(extents, cells)
                 self.record_request(
                     request._replace(end=end, error=error, read_values=tuple(values)))
             return 1  # Retires the command in libnbd.
@@ -161,6 +189,8 @@ class RecordingClient:
                 handle.aio_zero(size, offset, handle_completion, flags)
             elif kind == "trim":
                 handle.aio_trim(size, offset, handle_completion)
+            elif kind == "status":
+                handle.aio_block_status(size, offset, collect_extents, handle_completion)
             else:
                 handle.aio_flush(handle_completion)
         except nbd.Error as error:
@@ -209,13 +239,10 @@ class RecordingClient:
             self.start_draining()
 
     def close_connections(self) -> None:
-        for connection in self.connections:
-            handle = connection.handle
-            if connection.connect_start is None and not (
-                    handle.aio_is_dead() or handle.aio_is_closed()):
-                connection.closed_by_client = True
-                with socket.socket(fileno=os.dup(handle.aio_get_fd())) as duplicate:
-                    duplicate.shutdown(socket.SHUT_RDWR)
+        for connection in self.list_usable_connections():
+            connection.closed_by_client = True
+            with socket.socket(fileno=os.dup(connection.handle.aio_get_fd())) as duplicate:
+                duplicate.shutdown(socket.SHUT_RDWR)
 
     def start_draining(self) -> None:
         self.drain_deadline = time.monotonic() + self.settings.drain_seconds

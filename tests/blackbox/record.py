@@ -9,13 +9,15 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-RequestKind = Literal["connect", "read", "write", "zero", "trim", "flush"]
+RequestKind = Literal["connect", "read", "write", "zero", "trim", "flush", "status"]
 MODIFYING_KINDS = ("write", "zero", "trim")
 
 # The values of Request.error other than an errno name.
 DISCONNECTED = "ENOTCONN"
 CLOSED_BY_CLIENT = "closed by the client"
 UNANSWERED = "unanswered"
+# A write that fails with this errno name was refused before it was sent.
+NO_SPACE = "ENOSPC"
 
 EVENT_FILE_NAME = "events.jsonl"
 
@@ -32,7 +34,7 @@ class Request(NamedTuple):
     error: str = ""
     # What a modifying request stores in its cells: a write id or ZERO.
     written_value: int = 0
-    # What a successful read returned, for each cell.
+    # What a successful read or block status query returned, for each cell.
     read_values: tuple[int, ...] = ()
 
     @property
@@ -53,9 +55,10 @@ class Event:
     fence     `disk attach --force` took `disk` from client `client_id`.
     outage    Fault `name` stopped or isolated `nodes`, or invalidated their data.
     crash     An outage that also closes the nodes' connections.
+    full      Another disk filled the devices up to their limit.
     """
 
-    kind: Literal["cluster", "disk", "load", "scan", "snapshot", "fence", "outage", "crash"]
+    kind: Literal["cluster", "disk", "load", "scan", "snapshot", "fence", "outage", "crash", "full"]
     start: float
     end: float
     disk: str = ""

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import itertools
 import json
+import math
 import os
 import select
 import subprocess
@@ -17,6 +18,7 @@ from typing import Any
 import nbd_client
 from cell_data import BLOCK_SIZE, CELLS_PER_BLOCK
 from record import EVENT_FILE_NAME, Event, get_request_path
+from workload import LOAD_PROFILE_NAMES
 
 # Detects a hang of a command, a scan or a repair. The checker has its own bound for requests.
 TIMEOUT_SECONDS = 120
@@ -118,6 +120,9 @@ class Recorder:
         # P8 covers only disks that are in use.
         self.wait_for_progress(self.disks, TIMEOUT_SECONDS)
 
+    def get_profile_name(self, disk: str) -> str:
+        return LOAD_PROFILE_NAMES[self.disks.index(disk) % len(LOAD_PROFILE_NAMES)]
+
     def start_client(self, kind: Any, disk: str, gateway: str, *attach_options: str,
                      snapshot_name: str = "") -> Client:
         export = f"{disk}@{snapshot_name}" if snapshot_name else disk
@@ -125,8 +130,9 @@ class Recorder:
         client_id = next(self.ids)
         settings = nbd_client.ClientSettings(
             client_id, uri, str(get_request_path(self.directory, client_id)), CELL_COUNT,
-            kind == "scan", self.seed * 100_000 + client_id, self.requests_per_second,
-            TIMEOUT_SECONDS)
+            "scan" if kind == "scan" else self.get_profile_name(disk),
+            self.seed * 100_000 + client_id,
+            math.inf if kind == "scan" else self.requests_per_second, TIMEOUT_SECONDS)
         event = Event(kind, time.monotonic(), 0, disk, snapshot_name, [gateway], client_id)
         process = subprocess.Popen(
             [sys.executable, nbd_client.__file__, json.dumps(dataclasses.asdict(settings))],

@@ -108,7 +108,7 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
     parser.add_argument("output_directory", type=Path, help="a directory that does not exist")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=600, help="how long to inject faults")
-    parser.add_argument("--disks", type=int, default=4)
+    parser.add_argument("--disks", type=int, default=6)
     parser.add_argument("--rate", type=float, default=1000, help="requests per second and disk")
     parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES, default=FAULT_NAMES,
                         metavar="FAULT", help=f"default: all of {', '.join(FAULT_NAMES)}")

@@ -14,7 +14,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from device_filler import fill_devices
 from recorder import Recorder
+
+FULL_SECONDS = 15
 
 
 def cycle_moves(recorder: Recorder, stop: threading.Event, interval_seconds: float) -> None:
@@ -26,6 +29,12 @@ def cycle_moves(recorder: Recorder, stop: threading.Event, interval_seconds: flo
         recorder.finish_move(recorder.start_move(disk, is_forced=index % 3 < 2))
 
 
+def cycle_fills(recorder: Recorder, stop: threading.Event, interval_seconds: float) -> None:
+    while not stop.wait(interval_seconds):
+        with fill_devices(recorder):
+            stop.wait(FULL_SECONDS)
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record_directory", type=Path, help="a directory that does not exist")
@@ -35,10 +44,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--metadata-servers", nargs="+", required=True, metavar="NAME",
                         help="the names that the outage events use")
     parser.add_argument("--seed", type=int, default=1, help="also a part of the disks' names")
-    parser.add_argument("--disks", type=int, default=4)
+    parser.add_argument("--disks", type=int, default=6)
     parser.add_argument("--rate", type=float, default=500, help="requests per second and disk")
     parser.add_argument("--snapshot-interval", type=float, default=3, metavar="SECONDS")
     parser.add_argument("--move-interval", type=float, default=5, metavar="SECONDS")
+    parser.add_argument("--fill-interval", type=float, metavar="SECONDS",
+                        help="fill the devices this often; default: never")
     return parser.parse_args()
 
 
@@ -54,6 +65,8 @@ def main() -> None:
     with ThreadPoolExecutor() as executor:
         tasks = [executor.submit(recorder.cycle_snapshots, stop, arguments.snapshot_interval),
                  executor.submit(cycle_moves, recorder, stop, arguments.move_interval)]
+        if arguments.fill_interval is not None:
+            tasks.append(executor.submit(cycle_fills, recorder, stop, arguments.fill_interval))
         for task in tasks:
             task.add_done_callback(
                 lambda ended: print(f"a task ended; error: {ended.exception()!r}", flush=True))

@@ -5,10 +5,10 @@ import random
 
 import pytest
 
-from cell_data import CORRUPT, ZERO, decode_cells, encode_cells
+from cell_data import CORRUPT, UNKNOWN, ZERO, decode_cells, decode_extents, encode_cells
 from check_record import check_record
 from linearizability import Operation, find_unexplained_operation
-from record import DISCONNECTED, UNANSWERED, Event, Record, Request
+from record import DISCONNECTED, NO_SPACE, UNANSWERED, Event, Record, Request
 
 OWNER, NEW_OWNER, SNAPSHOT_READER, SCANNER = 1, 2, 3, 4
 METADATA_SERVERS = ["metadata-0", "metadata-1", "metadata-2"]
@@ -83,6 +83,13 @@ def test_write_without_reply_is_decided_by_the_next_read(first_value, second_val
     assert find_failed_checks(requests, [GATEWAY_CRASH]) == expected
 
 
+def test_block_status_may_not_hide_data():
+    assert decode_extents([4096, 3, 4096, 0], range(4, 16)) == [ZERO] * 4 + [UNKNOWN] * 8
+    for value, expected in [(UNKNOWN, set()), (ZERO, {"linearizability"})]:
+        status = make_read(value, 2, 3)._replace(kind="status")
+        assert find_failed_checks([make_write(1, 0, 1), status]) == expected
+
+
 def test_read_back_must_cover_the_disk():
     requests = [make_write(1, 0, 1), make_read(1, 2, 3, SCANNER)]
     assert find_failed_checks(requests, cell_count=4) == set()
@@ -127,6 +134,15 @@ def test_fencing(requests, expected):
     ("", [Event("snapshot", 10, 15, "disk", "first", error="aborted")])])
 def test_unexpected_errors(error, events):
     assert find_failed_checks([make_write(1, 2, 4, error=error)], events) == {"unexpected error"}
+
+
+@pytest.mark.parametrize("requests, expected", [
+    ([make_write(1, 2, 3, error=NO_SPACE), make_read(ZERO, 6, 7)], set()),
+    ([make_write(1, 2, 3, error=NO_SPACE), make_read(1, 6, 7)], {"linearizability"}),
+    ([make_write(1, 6, 7, error=NO_SPACE)], {"unexpected error"}),
+    ([Request(OWNER, "trim", 0, 4, 2, 3, NO_SPACE)], {"unexpected error"})])
+def test_full_devices(requests, expected):
+    assert find_failed_checks(requests, [Event("full", 1, 5)]) == expected
 
 
 @pytest.mark.parametrize("stopped_nodes, outage_end, is_exempt", [

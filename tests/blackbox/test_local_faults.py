@@ -7,7 +7,7 @@ from run_local import parse_arguments, run_and_check
 def test_promises_hold_under_random_faults(tmp_path):
     output_directory = tmp_path / "run"
     arguments = parse_arguments(
-        [str(output_directory), "--seconds", "45", "--disks", "2", "--rate", "400"])
+        [str(output_directory), "--seconds", "45", "--disks", "3", "--rate", "400"])
     assert run_and_check(arguments) == []
 
     record = read_record(output_directory / "record")
@@ -15,7 +15,8 @@ def test_promises_hold_under_random_faults(tmp_path):
 
     # The same record fails once a part of the last read-back has lost its writes.
     *requests, last_read = sorted(record.requests, key=lambda request: (
-        any(request.read_values) and not record.clients[request.client_id].name, request.end))
+        request.kind == "read" and any(request.read_values)
+        and not record.clients[request.client_id].name, request.end))
     requests.append(last_read._replace(read_values=(ZERO,) * last_read.cell_count))
     violations = check_record(Record(record.events, requests), STALL_LIMIT_SECONDS)
     assert {violation.check for violation in violations} == {"durability"}
