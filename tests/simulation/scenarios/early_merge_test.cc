@@ -63,6 +63,8 @@ TEST_F(EarlyMergeTest, SecondAbsenceRestartsTheDelta) {
   right_->Pause();
   ASSERT_OK(WriteDisk());
   ASSERT_EQ(GetState(*right_), "offline");
+  // The first write still reaches `right_` when it resumes, through the old connection.
+  ASSERT_OK(WriteDisk());
   left_->Pause();
   right_->Start();
   ASSERT_OK(ReadDisk());
