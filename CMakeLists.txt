@@ -53,7 +53,8 @@ petal_add_module(storage petal_blockstore)
 petal_add_module(client petal_protocol)
 petal_add_module(gateway petal_client)
 petal_add_module(cli petal_gateway petal_storage petal_metadata CLI11::CLI11
-                 nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus PkgConfig::prometheus)
+                 nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus PkgConfig::prometheus
+                 PkgConfig::systemd)
 target_compile_definitions(petal_cli PRIVATE PETAL_VERSION="${PROJECT_VERSION}")
 
 add_executable(petal src/cli/main.cc)

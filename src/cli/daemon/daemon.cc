@@ -1,6 +1,7 @@
 #include "cli/daemon/daemon.h"
 
 #include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -147,6 +148,7 @@ Status RunDaemon(const DaemonOptions& options, const DaemonServices& services) {
   if (status.ok()) {
     ServeMetrics(services.metrics_address, threads);
     spdlog::info("started as process {}", getpid());
+    sd_notify(/*unset_environment=*/0, "READY=1");
     if (options.ready_descriptor >= 0) {
       // The process that waited for this notification may have exited.
       WriteAll(FileDescriptor(options.ready_descriptor), "--ready-fd", "\n").IgnoreError();
