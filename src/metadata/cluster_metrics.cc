@@ -62,6 +62,8 @@ void ReportClusterMetrics(const pb::ClusterStatus& status, MetricSink& sink) {
             status.at_risk_disk_count());
   add_gauge("cluster_repair_remaining_bytes", "An estimate for the copies under way.",
             status.repair_bytes_left());
+  sink.AddCounter("cluster_repair_bytes_total", "Bytes copied between servers.", {},
+                  static_cast<double>(status.repair_bytes_total()));
   add_gauge("cluster_disks", "Virtual disks.", status.disk_count());
   add_gauge("cluster_capacity_bytes", "Space on the devices that are up.", status.capacity_bytes());
   add_gauge("cluster_used_bytes", "Data on the devices that are up.", status.used_bytes());
