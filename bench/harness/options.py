@@ -25,3 +25,19 @@ def run_cluster(options: argparse.Namespace, *up_arguments: str,
     port_arguments = [f"--base-port={options.base_port}"] if options.base_port else []
     return run_local_cluster(options.petal, directory or options.dir,
                              [*up_arguments, *port_arguments])
+
+
+def add_rate_limit_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--device-iops", type=int, default=0, help="0 sets no rate limit")
+    parser.add_argument("--device-bandwidth", default="32M", help="with --device-iops")
+
+
+def get_rate_limit_arguments(options: argparse.Namespace) -> list[str]:
+    """Returns options of `petal cluster up`."""
+    return [f"--device-iops={options.device_iops}",
+            f"--device-bandwidth={options.device_bandwidth}"] if options.device_iops else []
+
+
+def describe_rate_limit(options: argparse.Namespace) -> str:
+    return (f"rate-limited to {options.device_iops} IOPS and {options.device_bandwidth}/s"
+            if options.device_iops else "not rate-limited")
