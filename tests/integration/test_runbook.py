@@ -15,6 +15,7 @@ from pathlib import Path
 import nbd
 import pytest
 
+from documented_commands import list_shell_commands
 from local_cluster import (CRASH_REPORT, MIB, PETAL_BINARY, REPOSITORY, TIMEOUT_SECONDS,
                            get_petal_error, reserve_ports, run_checked, run_petal, wait_until)
 from nbd_io import connect_nbd, has_pattern, write_pattern
@@ -24,10 +25,8 @@ DEVICE_SIZE = 64 * MIB
 
 
 def list_documented_commands():
-    text = "".join((REPOSITORY / f"docs/{name}.md").read_text()
-                   for name in ("deployment", "runbook"))
-    blocks = "".join(re.findall(r"(?s)```sh(.*?)```", text))
-    return set(re.findall(r"(?m)^(?:sudo )?(petal .*?) *(?:#.*)?$", blocks))
+    commands = {text.removeprefix("sudo ") for text in list_shell_commands("deployment", "runbook")}
+    return {command for command in commands if command.startswith("petal ")}
 
 
 class Deployment:

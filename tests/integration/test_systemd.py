@@ -1,0 +1,375 @@
+"""Runs every command of the deployment guide, the runbook and the QEMU page, as written there.
+
+Six emulated Debian machines install the package, and a guest writes to a disk throughout. It takes
+about half an hour and needs root, so it runs only with PETAL_TEST_SYSTEMD=1. PETAL_OLD_PACKAGE
+names the package to upgrade from; by default, the present one is installed twice.
+"""
+
+import contextlib
+import json
+import os
+import random
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from debian_machines import start_machines
+from documented_commands import list_code_blocks, list_shell_commands
+from linux_guest import GUEST_SOURCES
+from local_cluster import (MIB, PETAL_BINARY, TIMEOUT_SECONDS, reserve_ports, run_checked,
+                           wait_until)
+
+pytestmark = pytest.mark.skipif("PETAL_TEST_SYSTEMD" not in os.environ,
+                                reason="boots six machines; set PETAL_TEST_SYSTEMD=1")
+
+IMAGE_DIRECTORY = Path(os.environ.get("PETAL_TEST_IMAGE", PETAL_BINARY.parent / "debian-image"))
+COMMANDS = list_shell_commands("deployment", "runbook", "qemu")
+QEMU_COMMAND = next(command for command in COMMANDS if "-blockdev" in command)
+INSTALL_COMMAND = "sudo apt install ./build/petal_*.deb"
+STATIC_DATA = random.Random(1).randbytes(8 * MIB)
+
+
+class Guest:
+    """QEMU on `machine`, with its monitor on standard input and output."""
+
+    def __init__(self, machine, command):
+        self.process = subprocess.Popen(machine.get_shell_command(command), bufsize=0,
+                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.read_until_prompt()
+        # QEMU answers once it has finished starting.
+        self.run("info status")
+
+    def read_until_prompt(self):
+        output = b""
+        while not output.endswith(b"(qemu) "):
+            data = self.process.stdout.read(4096)
+            assert data, f"QEMU exited: {output}"
+            output += data
+        return output.decode()
+
+    def run(self, command):
+        self.process.stdin.write(f"{command}\n".encode())
+        return self.read_until_prompt()
+
+    def stop(self):
+        # The monitor drops its input if the pipe is closed first.
+        self.process.stdin.write(b"quit\n")
+        self.process.wait(TIMEOUT_SECONDS)
+
+
+def wait_for_writes(run_monitor_command):
+    def get_write_count():
+        return max(map(int, re.findall(r" wr_operations=(\d+)",
+                                       run_monitor_command("info blockstats"))))
+
+    # The guest has then verified each of its blocks.
+    expected_count = get_write_count() + 130
+    wait_until(lambda: get_write_count() >= expected_count, "the guest writes")
+
+
+class Site:
+    """Machine server-N has the addresses of metadata-N and storage-N."""
+
+    def __init__(self, machines):
+        self.machines = machines
+        self.servers = dict(enumerate(machines[:4], 1))
+        self.compute_hosts = dict(enumerate(machines[4:], 1))
+        self.admin = self.compute_hosts[1]
+        self.executed_commands = {"make package"}
+        self.guest = None
+
+    def run_documented(self, *commands, machine=None, replacements=None, prefix="", answer=""):
+        """Returns the output of the last command."""
+        assert set(commands) <= COMMANDS
+        self.executed_commands |= set(commands)
+        for command in commands:
+            for old, new in (replacements or {}).items():
+                command = command.replace(old, new)
+            output = (machine or self.admin).run(prefix + command, answer)
+        return output
+
+    def get_status(self):
+        return json.loads(self.admin.run("petal status --json --timeout 120"))
+
+    def wait_until_healthy(self, device_count):
+        wait_until(lambda: self.get_status()["up_device_count"] == device_count,
+                   f"{device_count} devices are up")
+        self.run_documented("petal status --wait")
+        if self.guest:
+            wait_for_writes(self.guest.run)
+
+    def install_package(self, machine, package):
+        machine.run("rm -rf build")
+        machine.write_file(f"build/{package.name}", package.read_bytes())
+        self.run_documented(INSTALL_COMMAND, machine=machine, answer="y\n")
+
+    def prepare_machine(self, machine, package):
+        kind, number = machine.directory.name.split("-")
+        machine.set_addresses(*(f"10.0.{network}.{number}"
+                                for network in ((0, 1) if kind == "server" else (2,))))
+        self.install_package(machine, package)
+
+    def edit_config(self, machine, role, edit_text):
+        machine.write_file("edited", edit_text(machine.run(f"cat /etc/petal/{role}.toml")))
+        self.run_documented("sudoedit /etc/petal/storage.toml", machine=machine,
+                            replacements={"storage": role}, prefix="SUDO_EDITOR='cp edited' ")
+
+    def start_daemon(self, machine, role, name, format_options=""):
+        number = machine.directory.name[-1]
+        example_name = "compute-1" if role == "gateway" else f"{role}-1"
+        self.run_documented(
+            f"petal credential issue {role} {example_name} --output {example_name}.pem",
+            replacements={example_name: name})
+        machine.write_file("petal.toml", self.admin.run("cat petal/petal.toml"))
+        machine.write_file(f"{name}.pem", self.admin.run(f"cat {name}.pem"))
+        options = {"machine": machine, "replacements": {"storage-1": name, "storage.": f"{role}.",
+                                                        "petal-storage": f"petal-{role}"}}
+        self.run_documented("sudo install -D -m 644 petal.toml /etc/petal/petal.toml",
+                            "sudo install -o petal -m 600 storage-1.pem /etc/petal/storage.pem",
+                            "sudo cp /usr/share/petal/config/storage.toml /etc/petal/", **options)
+        self.edit_config(machine, role, lambda text: (
+            text.replace(example_name, name).replace("rack-1", f"rack-{number}")
+            .replace(".1:74", f".{number}:74")
+            .replace("#nbd_group_access = false", "nbd_group_access = true")))
+        for letter in "AB" if role == "storage" else "":
+            self.run_documented("sudo petal storage format /dev/disk/by-id/nvme-A", machine=machine,
+                                replacements={"-A": f"-{letter}{format_options}"})
+        self.run_documented("sudo systemctl enable --now petal-storage", **options)
+
+    def restart_daemon(self, machine, role):
+        self.run_documented("sudo systemctl restart petal-storage", machine=machine,
+                            replacements={"storage": role})
+
+    def start_guest(self, machine, options=""):
+        self.executed_commands.add(QEMU_COMMAND)
+        # A new login would be a member of the group too.
+        return Guest(machine, f"sudo -u admin {QEMU_COMMAND} {options}")
+
+
+def form_cluster(site, boot_sector):
+    site.run_documented("petal cluster init --dir ~/petal --metadata-servers "
+                        "10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400")
+    site.run_documented("export PETAL_CONFIG=~/petal/petal.toml", prefix="echo >>.profile ")
+    for number, machine in site.compute_hosts.items():
+        site.start_daemon(machine, "gateway", f"compute-{number}")
+        machine.run("sudo adduser admin petal && sudo adduser libvirt-qemu petal")
+    for number, machine in site.servers.items():
+        site.start_daemon(machine, "storage", f"storage-{number}")
+    for number in (1, 2, 3):
+        site.start_daemon(site.servers[number], "metadata", f"metadata-{number}")
+    site.wait_until_healthy(8)
+    assert site.servers[1].run("stat -c %U /proc/$(pidof -s petal)") == "petal\n"
+    uri = site.run_documented("petal status", "petal disk create vm-1 --size 200G",
+                              "petal disk attach vm-1 --gateway compute-1").strip()
+    site.admin.write_file("image", boot_sector.ljust(MIB, b"\0") + STATIC_DATA)
+    site.admin.run(f"sudo -u admin qemu-img convert -n -O raw image '{uri}'")
+    site.guest = site.start_guest(site.admin)
+    wait_for_writes(site.guest.run)
+
+
+def upgrade_cluster(site, package):
+    for role, machines in (("metadata", list(site.servers.values())[:3]),
+                           ("storage", site.servers.values()),
+                           ("gateway", site.compute_hosts.values())):
+        for machine in machines:
+            site.install_package(machine, package)
+            site.restart_daemon(machine, role)
+            site.wait_until_healthy(8)
+    for machine in site.machines:
+        assert "deleted" not in machine.run("for pid in $(pidof petal); do "
+                                            "sudo readlink /proc/$pid/exe; done")
+
+
+def restrict_devices(site):
+    machine = site.servers[4]
+    machine.write_file("edited", list_code_blocks("ini", "deployment")[0])
+    # The command needs a terminal.
+    machine.run("script -qec \"sudo SYSTEMD_EDITOR='cp edited' systemctl edit petal-storage\" -")
+    site.restart_daemon(machine, "storage")
+    site.wait_until_healthy(8)
+    assert "nvme-A" in machine.run("systemctl show --property DeviceAllow petal-storage")
+
+
+def recover_from_crashes(site):
+    site.servers[1].run("sudo systemctl kill --signal KILL petal-storage petal-metadata")
+    site.admin.run("sudo systemctl kill --signal KILL petal-gateway")
+    site.wait_until_healthy(8)
+    site.servers[4].power_off()
+    site.servers[4].power_on()
+    site.servers[4].wait_until_booted()
+    site.wait_until_healthy(8)
+
+
+def migrate_guest(site):
+    site.run_documented("petal disk attach vm-1 --gateway compute-2 --shared")
+    site.executed_commands |= {"qemu-system-x86_64 ... -incoming tcp:10.0.2.2:4444",
+                               "(qemu) migrate tcp:10.0.2.2:4444", "(qemu) quit"}
+    source, site.guest = site.guest, site.start_guest(site.compute_hosts[2],
+                                                      "-incoming tcp:10.0.2.2:4444")
+    source.run("migrate tcp:10.0.2.2:4444")
+    wait_until(lambda: "completed" in source.run("info migrate"), "the migration completes")
+    source.stop()
+    site.run_documented("petal disk detach vm-1 --gateway compute-1")
+    wait_for_writes(site.guest.run)
+    site.guest.stop()
+    site.guest = None
+
+
+def run_libvirt_guests(site):
+    disk, domain = list_code_blocks("xml", "qemu")
+    site.admin.run("petal disk attach vm-1 --gateway compute-1 --force")
+    domain_with_disk = re.sub(r"(?s)<qemu:commandline>.*</qemu:commandline>",
+                              f"<devices>{disk}</devices>", domain)
+
+    def start_domain(machine, text):
+        machine.write_file("domain.xml", text.replace("type='kvm'", "type='qemu'"))
+        machine.run("virt-xml-validate domain.xml && sudo virsh create domain.xml")
+        return lambda command: machine.run(f"sudo virsh qemu-monitor-command vm-1 --hmp {command}")
+
+    run_monitor_command = start_domain(site.admin, domain_with_disk)
+    wait_for_writes(run_monitor_command)
+    site.restart_daemon(site.admin, "gateway")
+    wait_until(lambda: "paused" in site.admin.run("sudo virsh domstate vm-1"), "the guest pauses")
+    wait_until(lambda: "running" in site.admin.run("sudo virsh resume vm-1 && sleep 5 && "
+                                                   "sudo virsh domstate vm-1"), "the guest runs")
+    wait_for_writes(run_monitor_command)
+    site.admin.run("sudo virsh destroy vm-1")
+
+    site.run_documented("petal disk attach vm-1 --gateway compute-2 --force")
+    run_monitor_command = start_domain(site.compute_hosts[2], domain)
+    wait_for_writes(run_monitor_command)
+    site.restart_daemon(site.compute_hosts[2], "gateway")
+    wait_for_writes(run_monitor_command)
+    site.compute_hosts[2].run("sudo virsh destroy vm-1")
+    site.admin.run("petal disk attach vm-1 --gateway compute-1 --force")
+    site.guest = site.start_guest(site.admin)
+
+
+def replace_dead_machine(site, package):
+    machine = site.servers[2]
+    machine.power_off()
+    wait_until(lambda: site.get_status()["up_device_count"] == 6, "the server is down")
+    assert "storage-2" in site.run_documented("petal events")
+    site.run_documented("petal server remove storage-2 --timeout 2h",
+                        "petal credential revoke storage-2")
+    machine.reset_disks()
+    machine.power_on()
+    machine.wait_until_booted()
+    site.prepare_machine(machine, package)
+    site.admin.run("rm metadata-2.pem")
+    site.start_daemon(machine, "metadata", "metadata-2")
+    site.start_daemon(machine, "storage", "storage-5")
+    site.wait_until_healthy(8)
+    assert "storage-5" in site.run_documented("petal server list")
+
+
+def replace_dead_device(site):
+    machine = site.servers[1]
+    machine.run("echo 1 | sudo tee /sys/block/$(basename $(readlink /dev/disk/by-id/nvme-B))"
+                "/device/device/remove")
+    wait_until(lambda: "nvme-B" in str(site.get_status()["problems"]), "the device is down")
+    site.run_documented("petal server list --devices",
+                        "petal server remove storage-1 --device /dev/disk/by-id/nvme-B")
+    site.wait_until_healthy(7)
+    site.edit_config(machine, "storage", lambda text: text.replace("nvme-B", "nvme-C"))
+    site.run_documented("sudo petal storage format /dev/disk/by-id/nvme-C", machine=machine)
+    site.restart_daemon(machine, "storage")
+    site.wait_until_healthy(8)
+
+
+def replace_metadata_server(site):
+    site.servers[3].run("sudo systemctl disable --now petal-metadata")
+    site.start_daemon(site.servers[4], "metadata", "metadata-4")
+    site.run_documented("petal metadata-server replace 10.0.0.3:7400 10.0.0.4:7400",
+                        "petal credential revoke metadata-3")
+    edit_command = "sudo sed -i s/10.0.0.3:/10.0.0.4:/ "
+    site.admin.run(edit_command + "petal/petal.toml")
+    for machine in site.machines:
+        machine.run(edit_command + "/etc/petal/petal.toml")
+    site.wait_until_healthy(8)
+
+
+def retire_and_reuse_server(site):
+    machine = site.servers[3]
+    site.run_documented("petal server drain storage-3")
+    site.run_documented("sudo systemctl disable --now petal-storage", machine=machine)
+    site.run_documented("petal server remove storage-3")
+    site.wait_until_healthy(6)
+    assert "--erase-data" in machine.run("! sudo petal storage format /dev/disk/by-id/nvme-A 2>&1")
+    site.start_daemon(machine, "storage", "storage-6", " --erase-data")
+    site.wait_until_healthy(8)
+
+
+def free_space(site):
+    site.admin.run("petal disk create vm-2 --size 1G && petal snapshot create vm-2@monday")
+    uri = site.admin.run("petal disk attach vm-2 --gateway compute-1").strip()
+    assert "No space" in site.admin.run(
+        f"! sudo qemu-img bench -w -f raw -s 1M -c 1024 -d 1 --pattern 1 '{uri}' 2>&1")
+    site.run_documented(
+        "petal disk list", "petal snapshot list vm-2", "petal snapshot delete vm-2@monday",
+        "petal disk detach vm-2 --gateway compute-1", "petal disk delete vm-2")
+    wait_until(lambda: site.get_status()["used_bytes"] < 32 * MIB, "the space returns")
+    site.guest.run("cont")
+    site.wait_until_healthy(8)
+
+
+def accept_data_loss(site):
+    site.guest.stop()
+    site.guest = None
+    compare_command = ("sudo qemu-img dd -f raw bs=1M count=9 of=copy "
+                       "'if=nbd+unix:///vm-1?socket=/run/petal/nbd.sock' && cmp image copy")
+    site.admin.run(compare_command)
+    segment = json.loads(site.admin.run("petal disk show vm-1 --json"))["segments"][0]
+    names = [replica["server"] for replica in segment["replicas"]]
+    numbers = {"storage-1": 1, "storage-5": 2, "storage-6": 3, "storage-4": 4}
+    for name in names:
+        site.servers[numbers[name]].run("sudo systemctl stop petal-storage")
+    wait_until(lambda: site.get_status()["health"] == "unavailable", "both copies are away")
+    site.run_documented("petal disk show vm-1", "petal disk detach vm-1 --gateway compute-1",
+                        "petal disk recover vm-1 --accept-data-loss",
+                        "petal disk attach vm-1 --gateway compute-1")
+    for name in names:
+        site.admin.run(f"petal server remove {name}")
+    site.wait_until_healthy(4)
+    assert "differ" in site.admin.run(f"{compare_command} || true")
+
+
+def remove_package(site):
+    machine = site.servers[1]
+    machine.run("sudo apt purge --yes petal && ! pidof petal")
+    machine.run("sudo ls /etc/petal/storage.pem /var/lib/petal/metadata/*")
+    assert not machine.run("find /etc/systemd -name 'petal*' -xtype l")
+
+
+def test_documented_procedures(tmp_path):
+    run_checked("cpack", "--config", PETAL_BINARY.parent / "CPackConfig.cmake", "-B", tmp_path)
+    (package,) = tmp_path.glob("*.deb")
+    old_package = Path(os.environ.get("PETAL_OLD_PACKAGE", package))
+    if not (IMAGE_DIRECTORY / "root.img").exists():
+        run_checked(GUEST_SOURCES / "build-debian-image", IMAGE_DIRECTORY, package, timeout=3600)
+    run_checked("as", GUEST_SOURCES / "write-loop.s", "-o", "boot.o", cwd=tmp_path)
+    run_checked("ld", "-Ttext=0x7c00", "--entry=0x7c00", "--oformat=binary", "boot.o", "-o", "boot",
+                cwd=tmp_path)
+    names = ["server-1", "server-2", "server-3", "server-4", "compute-1", "compute-2"]
+    with reserve_ports() as base_port, contextlib.ExitStack() as stack:
+        site = Site(start_machines(stack, tmp_path, IMAGE_DIRECTORY, names, base_port))
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda machine: site.prepare_machine(machine, old_package),
+                          site.machines))
+        form_cluster(site, (tmp_path / "boot").read_bytes())
+        upgrade_cluster(site, package)
+        restrict_devices(site)
+        recover_from_crashes(site)
+        migrate_guest(site)
+        run_libvirt_guests(site)
+        replace_dead_machine(site, package)
+        replace_dead_device(site)
+        replace_metadata_server(site)
+        retire_and_reuse_server(site)
+        free_space(site)
+        accept_data_loss(site)
+        remove_package(site)
+    assert site.executed_commands == COMMANDS
