@@ -13,7 +13,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 option(PETAL_BUILD_TESTS "Build the tests and the simulator" ON)
 option(PETAL_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
-option(PETAL_FUZZ "Build the libFuzzer targets; needs Clang, and implies PETAL_SANITIZE" OFF)
+option(PETAL_FUZZ "Build the libFuzzer targets; needs Clang" OFF)
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
@@ -22,9 +22,10 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
 endif()
 if(PETAL_FUZZ)
   # Tracing comparisons costs more than it finds: the seeds already hold every magic number.
-  add_compile_options(-fsanitize=fuzzer-no-link -fno-sanitize-coverage=trace-cmp)
+  add_compile_options(-fsanitize=fuzzer-no-link -fno-sanitize-coverage=trace-cmp
+                      -D_GLIBCXX_ASSERTIONS)
 endif()
-if(PETAL_SANITIZE OR PETAL_FUZZ)
+if(PETAL_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all
                       -D_GLIBCXX_ASSERTIONS)
   set(CMAKE_CXX_FLAGS_RELEASE "-g1 -DNDEBUG")

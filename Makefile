@@ -58,7 +58,8 @@ build-sanitize: test-packages
 	cmake --build build-sanitize --parallel $(JOBS)
 
 build-fuzz: test-packages
-	cmake -S . -B build-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++-16 -DPETAL_FUZZ=ON $(OPTIONAL_TOOLS)
+	cmake -S . -B build-fuzz -G Ninja -DCMAKE_CXX_COMPILER=clang++-16 -DPETAL_FUZZ=ON \
+		-DPETAL_SANITIZE=ON $(OPTIONAL_TOOLS)
 	cmake --build build-fuzz --parallel $(JOBS) --target fuzzers
 
 # test-VARIANT is the unit tests, the simulator and the integration tests of one build.

@@ -24,8 +24,15 @@ petal_add_fuzzer(paxos 1000 SOURCES paxos_fuzzer.cc LIBRARIES petal_paxos)
 petal_add_fuzzer(global_state 5000 SOURCES global_state_fuzzer.cc LIBRARIES petal_metadata)
 
 # One program for each role that the fuzzer plays; it reads the role from its name.
-add_library(petal_cluster_fuzzer OBJECT cluster_fuzzer.cc fuzzed_peer.cc)
+add_library(petal_cluster_fuzzer OBJECT cluster_fuzzer.cc fuzzed_cluster.cc fuzzed_peer.cc)
 target_link_libraries(petal_cluster_fuzzer PUBLIC petal_simulated_cluster)
 foreach(role gateway admin storage metadata)
   petal_add_fuzzer(${role}_peer 100 LIBRARIES petal_cluster_fuzzer)
+endforeach()
+
+# Likewise for the role whose frames the fuzzer changes.
+add_library(petal_traffic_fuzzer OBJECT traffic_fuzzer.cc frame_mutator.cc fuzzed_cluster.cc)
+target_link_libraries(petal_traffic_fuzzer PUBLIC petal_simulated_cluster)
+foreach(role gateway storage metadata)
+  petal_add_fuzzer(${role}_traffic 100 LIBRARIES petal_traffic_fuzzer)
 endforeach()

@@ -11,6 +11,26 @@ using google::protobuf::Message;
 constexpr size_t kMaxSampleCount = 8;
 constexpr int kMaxDepth = 6;
 
+using FieldList = std::vector<std::pair<Message*, const google::protobuf::FieldDescriptor*>>;
+
+// Lists the fields of `message` and its submessages, except the alternatives that are not set.
+void ListFields(Message& message, FieldList& fields) {
+  const auto& reflection = *message.GetReflection();
+  for (int i = 0; i < message.GetDescriptor()->field_count(); ++i) {
+    const auto* field = message.GetDescriptor()->field(i);
+    if (field->real_containing_oneof() && !reflection.HasField(message, field)) continue;
+    fields.emplace_back(&message, field);
+    if (field->message_type() == nullptr) continue;
+    if (field->is_repeated()) {
+      for (int j = 0; j < reflection.FieldSize(message, field); ++j) {
+        ListFields(*reflection.MutableRepeatedMessage(&message, field, j), fields);
+      }
+    } else if (reflection.HasField(message, field)) {
+      ListFields(*reflection.MutableMessage(&message, field), fields);
+    }
+  }
+}
+
 }  // namespace
 
 uint64_t MessageGenerator::DrawNumber() {
@@ -28,6 +48,11 @@ uint64_t MessageGenerator::DrawNear(uint64_t value) {
          : selector < 30  ? DrawNumber()
          : selector == 30 ? value - 1
                           : value + 1;
+}
+
+uint64_t MessageGenerator::DrawChanged(uint64_t value) {
+  const size_t selector = DrawBelow(8);
+  return selector < 2 ? value + 1 : selector < 4 ? value - 1 : DrawNumber();
 }
 
 std::string MessageGenerator::DrawString() {
@@ -94,6 +119,46 @@ void MessageGenerator::Mutate(Message& message, int depth) {
     } else {
       AddOrSetValue(message, field, depth);
     }
+  }
+}
+
+void MessageGenerator::MutateOneField(Message& message) {
+  FieldList fields;
+  ListFields(message, fields);
+  if (fields.empty()) return;
+  const auto [parent, field] = fields[DrawBelow(fields.size())];
+  const auto& reflection = *parent->GetReflection();
+  const bool is_32_bits = field->cpp_type() == Field::CPPTYPE_UINT32;
+  const bool is_64_bits = field->cpp_type() == Field::CPPTYPE_UINT64;
+  if (DrawOneIn(8)) return reflection.ClearField(parent, field);
+  if (!field->is_repeated()) {
+    if (is_32_bits) {
+      reflection.SetUInt32(parent, field, DrawChanged(reflection.GetUInt32(*parent, field)));
+    } else if (is_64_bits) {
+      reflection.SetUInt64(parent, field, DrawChanged(reflection.GetUInt64(*parent, field)));
+    } else {
+      AddOrSetValue(*parent, *field, 0);
+    }
+    return;
+  }
+  const int size = reflection.FieldSize(*parent, field);
+  if (size == 0 || DrawOneIn(4)) return AddOrSetValue(*parent, *field, 0);
+  const auto index = static_cast<int>(DrawBelow(size));
+  if (DrawOneIn(4)) {
+    reflection.SwapElements(parent, field, index, size - 1);
+    if (DrawOneIn(2)) reflection.RemoveLast(parent, field);
+  } else if (is_32_bits) {
+    reflection.SetRepeatedUInt32(parent, field, index,
+                                 DrawChanged(reflection.GetRepeatedUInt32(*parent, field, index)));
+  } else if (is_64_bits) {
+    reflection.SetRepeatedUInt64(parent, field, index,
+                                 DrawChanged(reflection.GetRepeatedUInt64(*parent, field, index)));
+  } else if (field->message_type() != nullptr) {
+    reflection.AddMessage(parent, field)
+        ->CopyFrom(reflection.GetRepeatedMessage(*parent, field, index));
+  } else {
+    reflection.RemoveLast(parent, field);
+    AddOrSetValue(*parent, *field, 0);
   }
 }
 

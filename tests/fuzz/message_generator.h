@@ -28,6 +28,8 @@ class MessageGenerator {
   uint64_t DrawNumber();
   // Mostly returns `value`.
   uint64_t DrawNear(uint64_t value);
+  // Rarely returns `value`.
+  uint64_t DrawChanged(uint64_t value);
   std::string DrawString();
 
   // Keeps `message` and its submessages as starting points for later messages of their types.
@@ -35,6 +37,9 @@ class MessageGenerator {
 
   // Changes some fields of `message`.
   void Mutate(google::protobuf::Message& message, int depth = 0);
+
+  // Changes one field of `message` or of a submessage, mostly to a value near its present one.
+  void MutateOneField(google::protobuf::Message& message);
 
   template <typename T>
   T DrawMessage() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -23,6 +24,9 @@ struct NetworkOptions {
   double reset_probability = 0;           // Per packet.
   size_t window_size = 256 * kKiB;        // Bytes sent that the receiving process has not read.
   Duration max_retransmit_delay = 200ms;  // From the end of a partition to delivery.
+  // If set, it removes a prefix of the bytes that `host` has written to one connection, and returns
+  // the bytes to send in its place.
+  std::function<std::string(const std::string& host, std::string& bytes)> filter_output;
 };
 
 struct NetworkCounters {

@@ -20,7 +20,12 @@ class SimulatedSocket::SocketStream final : public Stream {
 
   void Write(ByteSpan data) override {
     if (!socket_->is_open_) return;
-    socket_->output_.append(AsStringView(data));
+    if (const auto& filter = socket_->network_->options_.filter_output) {
+      socket_->output_ +=
+          filter(socket_->host_->name, socket_->unfiltered_output_.append(AsStringView(data)));
+    } else {
+      socket_->output_.append(AsStringView(data));
+    }
     socket_->ScheduleSend();
   }
 

@@ -64,6 +64,7 @@ class SimulatedSocket {
   bool is_notify_scheduled_ = false;
   bool is_delivery_scheduled_ = false;
   std::optional<Status> close_status_;  // Received, and reported after the data before it.
+  std::string unfiltered_output_;       // Left by NetworkOptions::filter_output.
   std::string output_;                  // Written and not yet sent.
   std::list<Packet> packets_;           // In flight to the peer.
   size_t unread_bytes_ = 0;             // In `packets_` or in the peer's `received_`.
