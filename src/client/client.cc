@@ -67,7 +67,8 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
  private:
   Task<> RunPeriodicWork() {
     while (true) {
-      co_await Sleep(node_.loop, node_.GetTiming().read_lease / 3);
+      // The leader may name any lease, and a tiny one must not make this a busy loop.
+      co_await Sleep(node_.loop, std::max<Duration>(node_.GetTiming().read_lease / 3, 10ms));
       // A session that no longer concerns this gateway has a default view.
       std::erase_if(sessions_, [](const auto& entry) {
         return entry.second.GetView().id() == 0 && !entry.second.HasRequests();
@@ -130,7 +131,10 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
         views[id] = &pb::DiskView::default_instance();
       }
     }
-    for (const pb::DiskView& view : update.disks()) views[view.id()] = &view;
+    for (const pb::DiskView& view : update.disks()) {
+      // The identifier 0 marks a session as unused, so it must not get an export.
+      if (view.id() != 0) views[view.id()] = &view;
+    }
     if (views.empty()) return;
 
     RemoveExports(views);
