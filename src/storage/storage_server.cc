@@ -118,8 +118,10 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     registration.set_rack(options_.rack);
     registration.set_address(options_.address);
     registration.set_highest_epoch(stores_.GetHighestEpoch());
-    for (LocalStore* store : booted_stores_)
-      *registration.add_stores() = store->GetProperties().DescribeBoot();
+    for (LocalStore* store : booted_stores_) {
+      auto& description = *registration.add_stores() = store->GetProperties().DescribeBoot();
+      description.set_has_failed(!store->GetHealth().ok());
+    }
     PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response,
                               co_await channel.Call(request, leader_.GetCallTimeout()));
     const auto& results = response.server_registration().stores();

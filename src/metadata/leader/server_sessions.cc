@@ -72,11 +72,18 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   pb::Command command;
   pb::Command::RegisterStores& registration = *command.mutable_register_stores();
   *registration.mutable_request() = request;
+  registration.mutable_request()->clear_stores();
   if (state.view_key.empty())
     registration.set_view_key(ViewSigner::GenerateKey(context_.node.loop));
   for (const pb::RegisterServer::Store& store : request.stores()) {
-    pb::Boot& witnessed = *registration.add_witnessed();
     const auto id = state.store_ids.find(store.uuid());
+    // A server keeps a dead device open after an operator has removed it from the cluster.
+    if (store.has_failed() && id == state.store_ids.end() &&
+        state.former_stores.contains(store.uuid())) {
+      continue;
+    }
+    *registration.mutable_request()->add_stores() = store;
+    pb::Boot& witnessed = *registration.add_witnessed();
     if (id == state.store_ids.end()) continue;
     const pb::StoreRecord& record = state.stores.at(id->second).record;
     if (monitor_.GetHealth(id->second).incarnation != record.incarnation()) continue;

@@ -32,6 +32,27 @@ TEST_F(MembershipTest, ExpelledServerCompletesNoWriteOfAGatewayWithTheOldMap) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(MembershipTest, RemovedDeadDeviceStaysRemovedWhenItsServerReconnects) {
+  left_->GetDrives().front()->GetOptions().write_error_probability = 1;
+  ASSERT_OK(WriteDisk());
+  const auto find_device = [&]() -> std::string {
+    const pb::AdminResponse response = cluster_.CallAdmin("list_servers").value();
+    for (const pb::ServerInfo& server : response.servers()) {
+      if (server.name() == left_->GetName() && !server.devices().empty()) {
+        return server.devices(0).label();
+      }
+    }
+    return "";
+  };
+  ASSERT_OK(cluster_.CallAdmin(
+      "remove_server", fmt::format("name: '{}' device: '{}'", left_->GetName(), find_device())));
+  simulation_.RunFor(2min);
+  ASSERT_EQ(find_device(), "");
+  network_.ResetConnections(left_->GetName());
+  simulation_.RunFor(5s);
+  EXPECT_EQ(find_device(), "");
+}
+
 TEST_F(MembershipTest, ReplacementOfADeadMetadataServerRestoresTheFaultTolerance) {
   MetadataNode& old_node = *cluster_.FindLeader();
   old_node.PowerOff();
