@@ -103,9 +103,8 @@ uint32_t FairScheduler::EndRequest(const Ticket& ticket) {
     if (ticket.idle_start_number == request_count_)
       window_.RecordIdleLatency(cost.is_read, latency);
     if (heavy_flow_count_ != 0 && !flow.is_heavy) {
-      // Writes take longer than reads, so they determine the p99 of a disk that has both.
       const bool is_read_only = now - flow.last_write_time > kActivityTimeout;
-      window_.RecordLightLatency(cost.is_read && is_read_only, latency,
+      window_.RecordLightLatency(cost.is_read, cost.is_read && is_read_only, latency,
                                  std::exchange(has_queued_, false));
     }
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "base/p99_estimator.h"
 
@@ -15,16 +16,30 @@ class LatencyWindow {
 
   // Records a small request that had the device to itself.
   void RecordIdleLatency(bool is_read, Duration latency) {
-    idle_latencies_[is_read ? 1 : 0].RecordLatency(latency);
+    IdleLatency& idle = idle_latencies_[is_read ? 1 : 0];
+    idle.p99.RecordLatency(latency);
+    const double seconds = ToSeconds(std::min(latency, idle.p99.GetEstimate()));
+    idle.mean_seconds = std::lerp(idle.mean_seconds, seconds, kSampleWeight);
   }
 
-  // Records a small request of a light disk, to be compared with idle reads or idle writes. The
-  // window grows only if it `is_limiting`.
-  void RecordLightLatency(bool is_read, Duration latency, bool is_limiting) {
-    const double idle_seconds =
-        ToSeconds(idle_latencies_[is_read ? 1 : 0].GetEstimate()) + kNetworkSeconds;
-    if (ToSeconds(latency) + kNetworkSeconds > kTargetFactor * idle_seconds) {
+  // Records a small request of a light disk. The window grows only if it `is_limiting`.
+  void RecordLightLatency(bool is_read, bool is_read_only_disk, Duration latency,
+                          bool is_limiting) {
+    // Writes take longer than reads, so they determine the p99 of a disk that has both.
+    const double idle_p99_seconds =
+        ToSeconds(idle_latencies_[is_read_only_disk ? 1 : 0].p99.GetEstimate());
+    const double max_seconds =
+        kTargetFactor * (idle_p99_seconds + kNetworkSeconds) - kNetworkSeconds;
+    const double seconds = ToSeconds(latency);
+    const double delay_seconds =
+        std::min(seconds, max_seconds) - idle_latencies_[is_read ? 1 : 0].mean_seconds;
+    unit_delay_seconds_ =
+        std::lerp(unit_delay_seconds_, delay_seconds / std::floor(unit_count_), kSampleWeight);
+    if (seconds > max_seconds) {
       unit_count_ = std::max(1.0, unit_count_ * kDecreaseFactor);
+      growth_rate_ = 0;
+    } else if (seconds + unit_delay_seconds_ > max_seconds) {
+      // One more unit would exceed the target. Trying it would cost the light disk its p99.
       growth_rate_ = 0;
     } else if (is_limiting) {
       growth_rate_ = std::min(kMaxGrowthRate, growth_rate_ + kGrowthAcceleration);
@@ -33,6 +48,13 @@ class LatencyWindow {
   }
 
  private:
+  struct IdleLatency {
+    P99Estimator p99;
+    double mean_seconds = 0;
+  };
+
+  // In the moving averages.
+  static constexpr double kSampleWeight = 0.02;
   static constexpr double kTargetFactor = 1.5;
   // Growth accelerates until a request exceeds the target. The steps balance when 3% of them do.
   static constexpr double kDecreaseFactor = 0.75;
@@ -43,7 +65,9 @@ class LatencyWindow {
   static constexpr double kNetworkSeconds = 100e-6;
 
   // Of writes and of reads.
-  std::array<P99Estimator, 2> idle_latencies_;
+  std::array<IdleLatency, 2> idle_latencies_;
+  // What one unit of the window adds to a light request; near 0 while the device has parallelism.
+  double unit_delay_seconds_ = 0;
   double unit_count_ = 4;
   double growth_rate_ = 0;
 };
