@@ -193,6 +193,16 @@ def restrict_devices(site):
     assert "nvme-A" in machine.run("systemctl show --property DeviceAllow petal-storage")
 
 
+def correct_configuration(site):
+    machine = site.servers[4]
+    site.edit_config(machine, "storage", lambda text: text.replace("rack =", "rak ="))
+    machine.run("! sudo systemctl restart petal-storage")
+    wait_until(lambda: "rak: unknown key" in machine.run("sudo journalctl -u petal-storage"),
+               "the journal names the cause")
+    site.edit_config(machine, "storage", lambda text: text.replace("rak =", "rack ="))
+    site.wait_until_healthy(8)
+
+
 def recover_from_crashes(site):
     site.servers[1].run("sudo systemctl kill --signal KILL petal-storage petal-metadata")
     site.admin.run("sudo systemctl kill --signal KILL petal-gateway")
@@ -337,11 +347,18 @@ def accept_data_loss(site):
     assert "differ" in site.admin.run(f"{compare_command} || true")
 
 
-def remove_package(site):
+def replace_package_by_installation(site, directory):
     machine = site.servers[1]
     machine.run("sudo apt purge --yes petal && ! pidof petal")
     machine.run("sudo ls /etc/petal/storage.pem /var/lib/petal/metadata/*")
     assert not machine.run("find /etc/systemd -name 'petal*' -xtype l")
+    run_checked("cmake", "--install", PETAL_BINARY.parent, "--prefix", "/usr/local", "--strip",
+                env=os.environ | {"DESTDIR": str(directory)})
+    run_checked("tar", "--create", "--file", "files.tar", "usr", cwd=directory)
+    machine.run("sudo tar --extract --directory / && sudo systemd-sysusers && "
+                "sudo systemctl enable --now petal-metadata petal-storage",
+                (directory / "files.tar").read_bytes())
+    site.wait_until_healthy(4)
 
 
 def test_documented_procedures(tmp_path):
@@ -362,6 +379,7 @@ def test_documented_procedures(tmp_path):
         form_cluster(site, (tmp_path / "boot").read_bytes())
         upgrade_cluster(site, package)
         restrict_devices(site)
+        correct_configuration(site)
         recover_from_crashes(site)
         migrate_guest(site)
         run_libvirt_guests(site)
@@ -371,5 +389,5 @@ def test_documented_procedures(tmp_path):
         retire_and_reuse_server(site)
         free_space(site)
         accept_data_loss(site)
-        remove_package(site)
+        replace_package_by_installation(site, tmp_path)
     assert site.executed_commands == COMMANDS
