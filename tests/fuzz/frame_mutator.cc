@@ -101,7 +101,7 @@ std::string FrameMutator::FilterFrames(std::string& bytes, bool may_mutate) {
   return output;
 }
 
-std::string FrameMutator::MutateFrame(std::string frame) {
+std::string FrameMutator::MutateFrame(const std::string& frame) {
   auto header = LoadStruct<FrameHeader>(AsBytes(frame));
   std::string body = frame.substr(sizeof(header));
   const std::string kind = GetKind(header.type, AsBytes(body));

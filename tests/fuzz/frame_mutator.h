@@ -36,7 +36,7 @@ class FrameMutator {
     ByteSpan input;
   };
 
-  std::string MutateFrame(std::string frame);
+  std::string MutateFrame(const std::string& frame);
 
   std::vector<Mutation> mutations_;
   FrameCounts frame_counts_;
