@@ -25,7 +25,6 @@ from local_cluster import (MIB, PETAL_BINARY, TIMEOUT_SECONDS, reserve_ports, ru
 pytestmark = pytest.mark.skipif("PETAL_TEST_SYSTEMD" not in os.environ,
                                 reason="boots six machines; set PETAL_TEST_SYSTEMD=1")
 
-IMAGE_DIRECTORY = Path(os.environ.get("PETAL_TEST_IMAGE", PETAL_BINARY.parent / "debian-image"))
 COMMANDS = list_shell_commands("deployment", "runbook", "qemu")
 QEMU_COMMAND = next(command for command in COMMANDS if "-blockdev" in command)
 INSTALL_COMMAND = "sudo apt install ./build/petal_*.deb"
@@ -365,14 +364,15 @@ def test_documented_procedures(tmp_path):
     run_checked("cpack", "--config", PETAL_BINARY.parent / "CPackConfig.cmake", "-B", tmp_path)
     (package,) = tmp_path.glob("*.deb")
     old_package = Path(os.environ.get("PETAL_OLD_PACKAGE", package))
-    if not (IMAGE_DIRECTORY / "root.img").exists():
-        run_checked(GUEST_SOURCES / "build-debian-image", IMAGE_DIRECTORY, package, timeout=3600)
+    image_directory = tmp_path / "image"
+    run_checked(GUEST_SOURCES / "build-debian-image", image_directory, old_package, package,
+                timeout=3600)
     run_checked("as", GUEST_SOURCES / "write-loop.s", "-o", "boot.o", cwd=tmp_path)
     run_checked("ld", "-Ttext=0x7c00", "--entry=0x7c00", "--oformat=binary", "boot.o", "-o", "boot",
                 cwd=tmp_path)
     names = ["server-1", "server-2", "server-3", "server-4", "compute-1", "compute-2"]
     with reserve_ports() as base_port, contextlib.ExitStack() as stack:
-        site = Site(start_machines(stack, tmp_path, IMAGE_DIRECTORY, names, base_port))
+        site = Site(start_machines(stack, tmp_path, image_directory, names, base_port))
         with ThreadPoolExecutor() as pool:
             list(pool.map(lambda machine: site.prepare_machine(machine, old_package),
                           site.machines))
