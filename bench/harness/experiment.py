@@ -27,6 +27,8 @@ REQUESTS = "storage_requests_total"
 BUSY_SECONDS = "device_busy_seconds_total"
 _SKEW_ARGUMENTS = ["--hot-share=0.4", "--zipf=0.6"]
 _INTERVAL_SECONDS = 0.25
+# Device operations per thread of the load generator, which must not become the bottleneck.
+_IOPS_PER_THREAD = 8000
 
 
 def create_parser(description: str | None, server_count: int, iops: int) -> argparse.ArgumentParser:
@@ -47,6 +49,7 @@ def create_parser(description: str | None, server_count: int, iops: int) -> argp
     parser.add_argument("--skew", action="store_true",
                         help="a tenth of the disks carry 40%% of the load, Zipf within each")
     parser.add_argument("--seconds", type=float, default=10, help="length of each measured phase")
+    parser.add_argument("--seed", type=int, default=1, help="of the requests and the faults")
     return parser
 
 
@@ -81,11 +84,12 @@ class Setup:
                    arguments: Sequence[str]) -> contextlib.AbstractContextManager[Load]:
         options = self.options
         disk_count = round(options.servers * options.disks_per_server)
-        thread_count = min(8, math.ceil(options.servers / 16))
+        thread_count = min(8, math.ceil(options.servers * options.device_iops / _IOPS_PER_THREAD))
         return run_load(cluster.get_command_prefix(), [
             f"--disks={disk_count}", f"--working-set={options.disk_mib}M", "--timeout=120s",
             f"--threads={thread_count}", f"--clients={min(disk_count, max(8, 4 * thread_count))}",
-            *(_SKEW_ARGUMENTS if options.skew else []), *self.bench_arguments, *arguments])
+            f"--seed={options.seed}", *(_SKEW_ARGUMENTS if options.skew else []),
+            *self.bench_arguments, *arguments])
 
 
 @dataclass
