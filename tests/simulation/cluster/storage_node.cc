@@ -6,17 +6,21 @@ namespace petal {
 
 StorageNode::StorageNode(Simulation& simulation, const ClusterConfig& config,
                          DurabilityChecker& checker, size_t index)
-    : SimulatedNode(simulation, config, fmt::format("storage-{}", index)) {
+    : SimulatedNode(simulation, config, fmt::format("storage-{}", index)),
+      on_durable_([&checker, index](ByteSpan block) { checker.RecordDurableBlock(index, block); }) {
   if (config.rack_count > 0) rack_ = fmt::format("rack-{}", index % config.rack_count);
-  drives_.resize(
-      simulation.GetRandom().DrawBetween(config.min_drive_count, config.max_drive_count));
+  const size_t drive_count =
+      simulation.GetRandom().DrawBetween(config.min_drive_count, config.max_drive_count);
   const bool has_own_size = index == 0 && config.first_drive_size != 0;
-  for (auto& drive : drives_) {
-    drive = &GetProcess().AddDrive(has_own_size ? config.first_drive_size : config.drive_size);
-    drive->SetNativeDurableWrite(config.has_native_durable_write);
-    drive->SetDurabilityObserver(
-        [&checker, index](ByteSpan block) { checker.RecordDurableBlock(index, block); });
+  while (drives_.size() < drive_count) {
+    AddDrive(has_own_size ? config.first_drive_size : config.drive_size);
   }
+}
+
+void StorageNode::AddDrive(uint64_t size) {
+  drives_.push_back(&GetProcess().AddDrive(size));
+  drives_.back()->SetNativeDurableWrite(GetConfig().has_native_durable_write);
+  drives_.back()->SetDurabilityObserver(on_durable_);
 }
 
 StorageNode::Image StorageNode::SaveImage() const {

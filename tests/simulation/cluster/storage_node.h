@@ -17,6 +17,9 @@ class StorageNode final : public SimulatedNode {
 
   const std::vector<SimulatedDrive*>& GetDrives() const { return drives_; }
 
+  // The server uses the blank drive from its next start.
+  void AddDrive(uint64_t size);
+
   // A crash-consistent copy of every drive.
   Image SaveImage() const;
 
@@ -38,6 +41,7 @@ class StorageNode final : public SimulatedNode {
   void Launch() override;
   Task<> OpenStoresAndServe();
 
+  std::function<void(ByteSpan)> on_durable_;
   std::string rack_;
   std::vector<SimulatedDrive*> drives_;
   std::vector<const BlockStore*> stores_;

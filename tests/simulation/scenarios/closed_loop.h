@@ -11,12 +11,13 @@ namespace petal {
 class ClosedLoop {
  public:
   ClosedLoop(Simulation& simulation, SimulatedCluster& cluster, std::string disk, int depth,
-             uint64_t length, uint64_t disk_size)
+             uint64_t length, uint64_t range_size, uint64_t range_offset = 0)
       : simulation_(simulation),
         gateway_(cluster.GetGatewayNodes().front()),
         disk_(std::move(disk)),
         length_(length),
-        position_count_(disk_size / length) {
+        position_count_(range_size / length),
+        range_offset_(range_offset) {
     for (int i = 0; i < depth; ++i) SubmitRequest();
   }
 
@@ -33,7 +34,7 @@ class ClosedLoop {
   void SubmitRequest() {
     Random& random = simulation_.GetRandom();
     const DiskRequest request{random.DrawChance(0.5) ? RequestKind::kRead : RequestKind::kWrite,
-                              random.DrawBelow(position_count_) * length_, length_};
+                              range_offset_ + random.DrawBelow(position_count_) * length_, length_};
     ++pending_count_;
     const auto on_done = [this, start_time = simulation_.GetElapsedTime()](const Status& status) {
       --pending_count_;
@@ -49,6 +50,7 @@ class ClosedLoop {
   const std::string disk_;
   const uint64_t length_;
   const uint64_t position_count_;
+  const uint64_t range_offset_;
   int pending_count_ = 0;
   bool is_stopped_ = false;
   Status status_;

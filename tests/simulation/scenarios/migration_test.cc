@@ -1,0 +1,156 @@
+#include "protocol/fill_limits.h"
+#include "simulation/scenarios/closed_loop.h"
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+using DrainTest = MirrorScenarioWithServers<3>;
+
+class InterruptedMoveTest : public DrainTest, public ::testing::WithParamInterface<std::string> {};
+
+TEST_P(InterruptedMoveTest, DiskAndSnapshotArriveIntact) {
+  ASSERT_OK(CreateSnapshot("old"));
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + left_->GetName() + "'"));
+  ASSERT_OK(cluster_.WaitForMark("repair.delta"));
+  simulation_.RunFor(20ms);
+  StorageNode* target = FindReplica("syncing");
+  ASSERT_NE(target, nullptr);
+  ASSERT_GT(target->GetStores().front()->GetUsage().used_bytes, 0);
+  const std::map<std::string, SimulatedNode*> victims = {{"old_home", left_},
+                                                         {"other_home", right_},
+                                                         {"target", target},
+                                                         {"gateway", &GetGateway(0)},
+                                                         {"leader", cluster_.FindLeader()}};
+  victims.at(GetParam())->PowerOff();
+  simulation_.RunFor(2s);
+  victims.at(GetParam())->Start();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  ASSERT_OK(WaitForState(*left_, ""));
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+
+  left_->Kill();
+  right_->Kill();
+  ASSERT_OK(ReadDisk());
+  ASSERT_OK(ReadDisk(0, "disk@old"));
+}
+
+INSTANTIATE_TEST_SUITE_P(, InterruptedMoveTest,
+                         ::testing::Values("old_home", "other_home", "target", "gateway", "leader"),
+                         [](const auto& info) { return info.param; });
+
+TEST_F(DrainTest, DeadServerWithTheOnlyCopyIsNotRemoved) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteDisk());
+  left_->Kill();
+  simulation_.RunFor(1s);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    EXPECT_FALSE(cluster_.CallAdmin("remove_server", "name: '" + left_->GetName() + "'").ok());
+  }
+  ASSERT_OK(ReadEachCopy());
+}
+
+TEST_F(DrainTest, DrainMustLeaveTwoServers) {
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + left_->GetName() + "'"));
+  EXPECT_EQ(cluster_.CallAdmin("drain_server", "name: '" + right_->GetName() + "'").status().code(),
+            StatusCode::kFailedPrecondition);
+}
+
+// Four servers with two drives each. Every one of the disk's 64 segments gets one stripe.
+class DeviceShareTest : public Scenario {
+ protected:
+  static constexpr int kSlotCount = 64;
+  static constexpr uint64_t kWideDiskSize = kSlotCount * kStripeSize;
+  static constexpr uint64_t kDriveSize = 16 * kMiB;
+
+  DeviceShareTest()
+      : Scenario({.min_drive_count = 2,
+                  .max_drive_count = 2,
+                  .drive_size = kDriveSize,
+                  .cluster = {.timing = {.expulsion_timeout = 5s}}},
+                 kSlotCount) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(Scenario::SetUp());
+    ASSERT_OK(cluster_.CallAdmin("resize_disk",
+                                 fmt::format("name: 'disk' size_bytes: {}", 8 * kWideDiskSize)));
+    simulation_.RunFor(1s);
+    for (int index = 0; index < kSlotCount; ++index) ASSERT_OK(WriteStripe(index));
+    simulation_.RunFor(30s);
+  }
+
+  Status WriteStripe(uint64_t index) {
+    return cluster_.RunRequest(GetGateway(0), "disk",
+                               {RequestKind::kWrite, index * kStripeSize, kStripeSize});
+  }
+
+  uint64_t GetRepairBytes() {
+    return cluster_.CallAdmin("get_status")->status().repair_bytes_total();
+  }
+
+  StoreUsage GetUsage(size_t drive_index) {
+    return GetStorage(0).GetStores()[drive_index]->GetUsage();
+  }
+
+  // Of the first drive of storage-0.
+  std::vector<SegmentId> ListSegments() { return GetStorage(0).GetStores()[0]->ListReplicas(); }
+};
+
+// The server is then above its share, and passes at most as much on to other servers.
+TEST_F(DeviceShareTest, FailedDeviceIsRemirroredOnItsSibling) {
+  const uint64_t failed_bytes = GetUsage(0).used_bytes;
+  const uint64_t server_bytes = failed_bytes + GetUsage(1).used_bytes;
+  const uint64_t start_bytes = GetRepairBytes();
+  GetStorage(0).GetDrives()[0]->SetHung(true);
+  ASSERT_OK(WriteStripe(ListSegments().front().index));
+  ASSERT_OK(cluster_.WaitForMark("metadata.expel"));
+  ASSERT_TRUE(simulation_.RunUntil([&] { return GetUsage(1).used_bytes == server_bytes; }, 5s));
+  simulation_.RunFor(1min);
+  EXPECT_EQ(cluster_.CallAdmin("get_status")->status().degraded_segment_count(), 0);
+  EXPECT_LE(GetRepairBytes() - start_bytes, 2 * failed_bytes);
+}
+
+TEST_F(DeviceShareTest, AddedDeviceReceivesOnlyItsShare) {
+  const uint64_t start_bytes = GetRepairBytes();
+  GetStorage(0).Kill();
+  GetStorage(0).AddDrive(kDriveSize);
+  GetStorage(0).Start();
+  simulation_.RunFor(1min);
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  const double share = 2.0 * kWideDiskSize / 9;
+  EXPECT_NEAR(GetUsage(2).used_bytes, share, share / 4);
+  EXPECT_LE(GetRepairBytes() - start_bytes, 1.1 * share);
+}
+
+TEST_F(DeviceShareTest, FillingDeviceShedsSlots) {
+  const auto is_filling = [&] {
+    return GetUsage(0).used_bytes > kMaxFill * GetUsage(0).capacity_bytes;
+  };
+  const std::vector<SegmentId> segments = ListSegments();
+  for (size_t count = segments.size(); !is_filling(); ++count) {
+    ASSERT_OK(WriteStripe(count / segments.size() * kSlotCount +
+                          segments[count % segments.size()].index));
+  }
+  simulation_.RunFor(1min);
+  EXPECT_FALSE(is_filling());
+}
+
+TEST_F(DeviceShareTest, PersistentlyHotDeviceShedsSlots) {
+  const std::vector<SegmentId> segments = ListSegments();
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    for (SimulatedDrive* drive : node.GetDrives()) {
+      drive->GetOptions().min_latency = drive->GetOptions().max_latency = 250ms;
+    }
+  }
+  ClosedLoop load(simulation_, cluster_, "disk", 16, kBlockSize, kStripeSize,
+                  segments.front().index * kStripeSize);
+  simulation_.RunFor(1min);
+  EXPECT_EQ(ListSegments(), segments);
+  simulation_.RunFor(7min);
+  ASSERT_OK(load.Stop());
+  EXPECT_LT(ListSegments().size(), segments.size());
+}
+
+}  // namespace
+}  // namespace petal
