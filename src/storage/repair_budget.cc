@@ -6,22 +6,32 @@ namespace petal {
 namespace {
 
 constexpr double kNegligibleLoad = 0.02;
-// On a device that is never idle, a transfer is at least this fraction of the foreground queue,
-// and transfers amount to at least this fraction of the foreground requests.
+// On a device that is never idle, a transfer is at least this fraction of the foreground queue.
 constexpr double kMinQueueFraction = 0.25;
-constexpr double kMinRateFraction = 0.04;
+// A transfer of a delta may take this many mean latencies; that of a long copy may take one.
+constexpr double kDeltaLatencyFactor = 2;
 constexpr double kMinTransferSeconds = 200e-6;
 // A seal waits for the transfer in progress, so this bounds what repair adds to a failover.
 constexpr double kMaxTransferSeconds = 0.04;
+// Above this mean latency, a delta with a covering spare waits some latencies between transfers.
+// Reads return as its segments are promoted, and the sum would exceed the device's capacity.
+constexpr double kBacklogSeconds = 0.03;
+constexpr double kBacklogWaitFactor = 3;
 // Other transfers pause for this long after each step of a catch-up under a seal.
 constexpr Duration kCatchUpPriorityTime = 300ms;
 constexpr double kMaxWaitSeconds = 0.5;
 constexpr double kMinTransferSize = 2;
 constexpr double kMaxTransferSize = 1024;
 
-Semaphore::Priority GetPriority(RepairUrgency urgency) {
-  return urgency == RepairUrgency::kBackground ? Semaphore::Priority::kLow
-                                               : Semaphore::Priority::kHigh;
+Duration ConvertWaitTime(double seconds) {
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(std::min(kMaxWaitSeconds, seconds)));
+}
+
+Semaphore::Priority GetPriority(RepairUrgency urgency, bool is_covered) {
+  const bool is_low =
+      urgency == RepairUrgency::kBackground || (urgency == RepairUrgency::kDelta && is_covered);
+  return is_low ? Semaphore::Priority::kLow : Semaphore::Priority::kHigh;
 }
 
 }  // namespace
@@ -34,38 +44,54 @@ bool RepairBudget::IsIdle() {
 
 bool RepairBudget::HasForegroundLoad() { return load_.GetLoad(loop_.GetTime()) > kNegligibleLoad; }
 
-Task<Semaphore::Permit> RepairBudget::AcquireFetchPermit(RepairUrgency urgency) {
-  if (urgency == RepairUrgency::kBlocking) resume_time_ = loop_.GetTime() + kCatchUpPriorityTime;
-  Semaphore& permits = urgency == RepairUrgency::kBlocking ? blocking_fetches_
-                       : urgency == RepairUrgency::kDelta  ? delta_fetches_
-                                                           : fetches_;
-  co_return co_await permits.Acquire(GetPriority(urgency));
+double RepairBudget::GetLatencySeconds() {
+  return std::max(kMinTransferSeconds, load_.GetMeanLatencySeconds(loop_.GetTime()));
 }
 
-Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency) {
+RepairBudget::Lane& RepairBudget::GetLane(RepairUrgency urgency) {
+  return urgency == RepairUrgency::kDelta ? deltas_ : copies_;
+}
+
+Task<Semaphore::Permit> RepairBudget::AcquireFetchPermit(RepairUrgency urgency, bool is_covered) {
+  const bool is_blocking = urgency == RepairUrgency::kBlocking;
+  if (is_blocking) resume_time_ = loop_.GetTime() + kCatchUpPriorityTime;
+  Semaphore& permits = is_blocking ? blocking_fetches_ : GetLane(urgency).fetches;
+  co_return co_await permits.Acquire(GetPriority(urgency, is_covered));
+}
+
+Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency, bool is_covered) {
   if (urgency == RepairUrgency::kBlocking) co_return nullptr;
-  Semaphore& turns = urgency == RepairUrgency::kDelta ? delta_turns_ : turns_;
+  Semaphore& turns = GetLane(urgency).turns;
   turns.SetLimit(HasForegroundLoad() ? 1 : kIdleConcurrency);
-  Semaphore::Permit permit = co_await turns.Acquire(GetPriority(urgency));
+  Semaphore::Permit permit = co_await turns.Acquire(GetPriority(urgency, is_covered));
   if (loop_.GetTime() < resume_time_) co_await Sleep(loop_, resume_time_ - loop_.GetTime());
-  if (urgency != RepairUrgency::kDelta && !IsIdle()) {
-    const double latency =
-        std::max(kMinTransferSeconds, load_.GetMeanLatencySeconds(loop_.GetTime()));
-    const double queue_count = GetLoadedTransferSize(Direction::kRead) /
-                               std::max(1.0, load_.GetMeanCount(loop_.GetTime()));
-    const std::chrono::duration<double> timeout(
-        std::min(kMaxWaitSeconds, latency * queue_count / kMinRateFraction));
-    Future<bool> idle(loop_);
-    idle.SetAfter(std::chrono::duration_cast<Duration>(timeout), false);
-    on_idle_ = idle.GetSetter();
-    co_await idle;
+  if (urgency != RepairUrgency::kDelta) {
+    co_await WaitUntilIdleOrOverdue();
+  } else if (const double latency = GetLatencySeconds(); is_covered && latency > kBacklogSeconds) {
+    co_await Sleep(loop_, ConvertWaitTime(kBacklogWaitFactor * latency));
   }
   co_return permit;
 }
 
-double RepairBudget::GetLoadedTransferSize(Direction direction) {
+Task<> RepairBudget::WaitUntilIdleOrOverdue() {
+  const Time now = loop_.GetTime();
+  const double queue_count =
+      GetLoadedTransferSize(copies_, Direction::kRead) / std::max(1.0, load_.GetMeanCount(now));
+  // The time that a copy spends on the other device counts too.
+  const Time deadline =
+      copy_turn_time_ + ConvertWaitTime(GetLatencySeconds() * queue_count / kMinRateFraction);
+  if (!IsIdle() && now < deadline) {
+    Future<bool> idle(loop_);
+    idle.SetAfter(deadline - now, false);
+    on_idle_ = idle.GetSetter();
+    co_await idle;
+  }
+  copy_turn_time_ = loop_.GetTime();
+}
+
+double RepairBudget::GetLoadedTransferSize(const Lane& lane, Direction direction) {
   // Behind a long queue every transfer takes a whole latency, so feedback alone would starve it.
-  return std::max(transfer_sizes_[static_cast<int>(direction)],
+  return std::max(lane.transfer_sizes[static_cast<int>(direction)],
                   kMinQueueFraction * load_.GetMeanCount(loop_.GetTime()));
 }
 
@@ -75,15 +101,17 @@ uint64_t RepairBudget::GetTransferSize(Direction direction, RepairUrgency urgenc
     load_.RecordBulkTransfer(loop_.GetTime());
     return max_record_count;
   }
-  return std::min(max_record_count, static_cast<uint64_t>(GetLoadedTransferSize(direction)));
+  return std::min(max_record_count,
+                  static_cast<uint64_t>(GetLoadedTransferSize(GetLane(urgency), direction)));
 }
 
-void RepairBudget::RecordTransfer(Direction direction, uint64_t record_count, Duration duration) {
-  if (!HasForegroundLoad()) return;
-  double& size = transfer_sizes_[static_cast<int>(direction)];
-  const double latency =
-      std::max(kMinTransferSeconds, load_.GetMeanLatencySeconds(loop_.GetTime()));
-  const double allowed = std::min(latency, kMaxTransferSeconds);
+void RepairBudget::RecordTransfer(Direction direction, RepairUrgency urgency, uint64_t record_count,
+                                  Duration duration) {
+  if (urgency == RepairUrgency::kBlocking || !HasForegroundLoad()) return;
+  double& size = GetLane(urgency).transfer_sizes[static_cast<int>(direction)];
+  const double latency = GetLatencySeconds();
+  const double allowed = std::min(
+      latency * (urgency == RepairUrgency::kDelta ? kDeltaLatencyFactor : 1), kMaxTransferSeconds);
   // A short transfer says nothing about whether a longer one would fit.
   if (ToSeconds(duration) > allowed) {
     // A commit on a parallel device outlasts the mean latency at any size.

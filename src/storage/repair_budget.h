@@ -24,24 +24,27 @@ class RepairBudget {
  public:
   enum class Direction { kRead = 0, kWrite = 1 };
 
+  // On a device that is never idle, long copies amount to this fraction of the foreground requests.
+  static constexpr double kMinRateFraction = 0.05;
+
   RepairBudget(EventLoop& loop, LoadMeter& load)
       : loop_(loop),
         load_(load),
-        turns_(loop, kIdleConcurrency),
-        delta_turns_(loop, kIdleConcurrency),
-        fetches_(loop, kMaxFetchCount),
-        delta_fetches_(loop, kMaxFetchCount),
+        deltas_(loop),
+        copies_(loop),
         blocking_fetches_(loop, kMaxFetchCount) {}
 
-  // Waits for the turn of one device transfer, which lasts while the permit is held.
-  Task<Semaphore::Permit> WaitForTurn(RepairUrgency urgency);
+  // Waits for the turn of one device transfer, which lasts while the permit is held. Among deltas,
+  // those whose segment `is_covered` by a spare go last, because it survives another failure.
+  Task<Semaphore::Permit> WaitForTurn(RepairUrgency urgency, bool is_covered = false);
 
   // Bounds the memory of transfers to this store. A fetch holds the permit until it is installed.
-  Task<Semaphore::Permit> AcquireFetchPermit(RepairUrgency urgency);
+  Task<Semaphore::Permit> AcquireFetchPermit(RepairUrgency urgency, bool is_covered);
 
   // Returns how many records the next transfer should have, up to `max_record_count`.
   uint64_t GetTransferSize(Direction direction, RepairUrgency urgency, uint64_t max_record_count);
-  void RecordTransfer(Direction direction, uint64_t record_count, Duration duration);
+  void RecordTransfer(Direction direction, RepairUrgency urgency, uint64_t record_count,
+                      Duration duration);
 
   void OnForegroundDone() {
     if (on_idle_ && IsIdle()) std::exchange(on_idle_, nullptr)(true);
@@ -51,22 +54,32 @@ class RepairBudget {
   static constexpr size_t kIdleConcurrency = 2;
   static constexpr size_t kMaxFetchCount = 16;
 
+  struct Lane {
+    explicit Lane(EventLoop& loop) : turns(loop, kIdleConcurrency), fetches(loop, kMaxFetchCount) {}
+
+    Semaphore turns;
+    Semaphore fetches;
+    // In records, by direction; used only while there is foreground load.
+    std::array<double, 2> transfer_sizes = {4, 4};
+  };
+
   bool IsIdle();
   bool HasForegroundLoad();
-  double GetLoadedTransferSize(Direction direction);
+  double GetLatencySeconds();
+  Lane& GetLane(RepairUrgency urgency);
+  double GetLoadedTransferSize(const Lane& lane, Direction direction);
+  Task<> WaitUntilIdleOrOverdue();
 
   EventLoop& loop_;
   LoadMeter& load_;
   // Long copies hold their permits while they wait for an idle device, so deltas have their own.
-  Semaphore turns_;
-  Semaphore delta_turns_;
-  Semaphore fetches_;
-  Semaphore delta_fetches_;
+  Lane deltas_;
+  Lane copies_;
   Semaphore blocking_fetches_;
   std::function<void(bool)> on_idle_;
+  // When a long copy last got its turn, and until when a catch-up has the device to itself.
+  Time copy_turn_time_;
   Time resume_time_;
-  // In records, by direction; used only while there is foreground load.
-  std::array<double, 2> transfer_sizes_ = {4, 4};
 };
 
 }  // namespace petal

@@ -99,7 +99,7 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
   blocks.ReadRecords(segment, ranges, read.GetSetter());
   StatusOr<RecordSet> records = co_await read;
   if (!records.ok()) co_return responder.Send(records.status());
-  budget.RecordTransfer(RepairBudget::Direction::kRead, records->records.size(),
+  budget.RecordTransfer(RepairBudget::Direction::kRead, urgency, records->records.size(),
                         loop.GetTime() - start_time);
   EncodeRecords(*std::move(records), message);
   responder.Send(std::move(response));

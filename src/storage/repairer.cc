@@ -161,7 +161,8 @@ Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Mode mode) {
     RemovePrefix(remaining, replica_.GetDeltaCursor());
   }
   while (!remaining.empty()) {
-    const Semaphore::Permit permit = co_await store_.GetRepairBudget().AcquireFetchPermit(urgency_);
+    const Semaphore::Permit permit = co_await store_.GetRepairBudget().AcquireFetchPermit(
+        urgency_, replica_.GetView().config.is_covered);
     PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(remaining));
     PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, mode));
 
@@ -196,7 +197,8 @@ Task<Status> Repairer::InstallWhenReady(const Batch& batch, Mode mode) {
     co_await Sleep(loop, kOwnerPollInterval);
   }
   replica_.SetStalled(false);
-  const Semaphore::Permit turn = co_await store_.GetRepairBudget().WaitForTurn(urgency_);
+  const Semaphore::Permit turn =
+      co_await store_.GetRepairBudget().WaitForTurn(urgency_, replica_.GetView().config.is_covered);
   const Time start_time = loop.GetTime();
   uint64_t next_block = 0;
   const auto install = [&] { return Install(batch, mode, next_block); };
@@ -204,8 +206,9 @@ Task<Status> Repairer::InstallWhenReady(const Batch& batch, Mode mode) {
   // A catch-up becomes durable as a whole before it is reported, which saves a commit per batch.
   if (urgency_ == RepairUrgency::kBlocking) co_return absl::OkStatus();
   PETAL_CO_RETURN_IF_ERROR(co_await store_.WaitDurable());
-  store_.GetRepairBudget().RecordTransfer(
-      RepairBudget::Direction::kWrite, batch.records.records.size(), loop.GetTime() - start_time);
+  store_.GetRepairBudget().RecordTransfer(RepairBudget::Direction::kWrite, urgency_,
+                                          batch.records.records.size(),
+                                          loop.GetTime() - start_time);
   co_return absl::OkStatus();
 }
 

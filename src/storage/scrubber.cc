@@ -163,7 +163,7 @@ Task<Status> Scrubber::VerifyRecords(SegmentId segment, Step& step) {
     Future<StatusOr<RecordSet>> read(loop_);
     blocks.ReadRecords(segment, {&range, 1}, read.GetSetter());
     PETAL_CO_ASSIGN_OR_RETURN(const RecordSet result, co_await read);
-    budget.RecordTransfer(kRead, result.records.size(), loop_.GetTime() - start_time);
+    budget.RecordTransfer(kRead, kUrgency, result.records.size(), loop_.GetTime() - start_time);
 
     BlockRange damaged{range.end, 0};
     for (const BlockRecord& record : result.records) {

@@ -1,0 +1,77 @@
+#include "storage/repair_budget.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+#include "simulation/environment/simulated_process.h"
+
+namespace petal {
+namespace {
+
+// A device that is never idle: 8 requests are outstanding, and one completes every millisecond.
+class RepairBudgetTest : public ::testing::Test {
+ protected:
+  RepairBudgetTest() {
+    for (int i = 0; i < 8; ++i) load_.BeginRequest(loop_.GetTime(), kBlockSize, false);
+    tasks_.Spawn(RunForeground());
+    simulation_.RunFor(1s);
+  }
+
+  Task<> RunForeground() {
+    while (true) {
+      co_await Sleep(loop_, 1ms);
+      load_.EndRequest(loop_.GetTime(), kBlockSize, false);
+      budget_.OnForegroundDone();
+      load_.BeginRequest(loop_.GetTime(), kBlockSize, false);
+    }
+  }
+
+  // Each transfer takes 10 ms on this device, and `remote_time` on the other one.
+  Task<> RunTransfers(RepairUrgency urgency, bool is_covered, Duration remote_time,
+                      uint64_t& record_count) {
+    while (true) {
+      co_await Sleep(loop_, remote_time);
+      const Semaphore::Permit turn = co_await budget_.WaitForTurn(urgency, is_covered);
+      record_count += budget_.GetTransferSize(RepairBudget::Direction::kRead, urgency, 256);
+      co_await Sleep(loop_, 10ms);
+    }
+  }
+
+  Simulation simulation_{1};
+  SimulatedProcess loop_{simulation_, "storage-0"};
+  LoadMeter load_;
+  RepairBudget budget_{loop_, load_};
+  std::array<uint64_t, 2> record_counts_ = {};
+  TaskScope tasks_;
+};
+
+TEST_F(RepairBudgetTest, CopyGetsItsFloorAlthoughItAlsoWaitsForAnotherDevice) {
+  tasks_.Spawn(RunTransfers(RepairUrgency::kRedundancy, false, 40ms, record_counts_[0]));
+  simulation_.RunFor(10s);
+  EXPECT_NEAR(record_counts_[0], 10000 * RepairBudget::kMinRateFraction, 50);
+}
+
+TEST_F(RepairBudgetTest, DeltaWithoutACoveringSpareGoesFirst) {
+  for (const bool is_covered : {true, true, true, false, false}) {
+    tasks_.Spawn(
+        RunTransfers(RepairUrgency::kDelta, is_covered, 1ms, record_counts_[is_covered ? 1 : 0]));
+  }
+  simulation_.RunFor(1s);
+  EXPECT_GT(record_counts_[0], 10 * record_counts_[1]);
+}
+
+TEST_F(RepairBudgetTest, DeltaPausesDuringACatchUp) {
+  const auto start_catch_up = [](RepairBudget& budget) -> Task<> {
+    co_await budget.AcquireFetchPermit(RepairUrgency::kBlocking, false);
+  };
+  tasks_.Spawn(start_catch_up(budget_));
+  tasks_.Spawn(RunTransfers(RepairUrgency::kDelta, false, 1ms, record_counts_[0]));
+  simulation_.RunFor(200ms);
+  EXPECT_EQ(record_counts_[0], 0);
+  simulation_.RunFor(200ms);
+  EXPECT_GT(record_counts_[0], 0);
+}
+
+}  // namespace
+}  // namespace petal
