@@ -71,7 +71,12 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
 
     Time sweep_time = node_.loop.GetTime() + kSweepInterval;
     while (true) {
+      const Time sleep_time = node_.loop.GetTime();
       co_await Sleep(node_.loop, SpeedMonitor::kSampleInterval);
+      // After a pause of the process, completions are waiting and their operations look overdue.
+      if (node_.loop.GetTime() - sleep_time > 2 * SpeedMonitor::kSampleInterval) {
+        co_await Sleep(node_.loop, SpeedMonitor::kSampleInterval);
+      }
       for (LocalStore* store : booted_stores_) {
         store->GetMonitor().CheckHealth();
         store->GetMonitor().CheckSpeed();

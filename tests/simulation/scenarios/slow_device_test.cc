@@ -72,6 +72,17 @@ TEST_F(SlowDeviceTest, BypassEndsWhenTheOtherDevicesAreNoFaster) {
   ASSERT_OK(cluster_.WaitUntilHealthy(30s));
 }
 
+TEST_F(SlowDeviceTest, PauseOfTheProcessTakesNoDeviceOffline) {
+  SetAllLatencies(120ms);
+  for (int round = 0; round < 5; ++round) {
+    simulation_.RunFor(1s);
+    for (SimulatedNode* node : cluster_.ListNodes()) node->Pause();
+    simulation_.RunFor(3s);
+    for (SimulatedNode* node : cluster_.ListNodes()) node->Start();
+  }
+  EXPECT_FALSE(HasReached("storage.device_offline"));
+}
+
 using ThreeServerSlowDeviceTest = SlowDeviceScenario<3>;
 
 TEST_F(ThreeServerSlowDeviceTest, BypassEndsWhenAnotherServerDies) {
