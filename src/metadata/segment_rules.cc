@@ -26,12 +26,14 @@ bool HasReplicaJustLeft(const SegmentFacts& facts, const SegmentConfig& config) 
   });
 }
 
+bool HasCoveringSpare(const SegmentConfig& config) {
+  return config.is_covered &&
+         std::ranges::count(config.replicas, ReplicaState::kSpare, &ReplicaEntry::state) != 0;
+}
+
 // Returns whether the segment would stay available if its one current replica failed now.
 bool ToleratesFailure(const SegmentFacts& facts, const SegmentConfig& config) {
-  const bool has_covering_spare =
-      config.is_covered &&
-      std::ranges::count(config.replicas, ReplicaState::kSpare, &ReplicaEntry::state) != 0;
-  return !config.has_owner || has_covering_spare || HasReplicaJustLeft(facts, config) ||
+  return !config.has_owner || HasCoveringSpare(config) || HasReplicaJustLeft(facts, config) ||
          SpansTwoServers(facts, config, &ReplicaEntry::IsCurrent);
 }
 
@@ -45,6 +47,7 @@ void AddHomes(const SegmentFacts& facts, SegmentConfig& config) {
     if (is_listed && entry->IsInWriteSet()) continue;
     const StoreFacts store = facts.get_store(home);
     if (!store.MayJoin() || (store.is_delayed && may_delay)) continue;
+    if (!is_listed && HasCoveringSpare(config) && !facts.admit_copy(home)) continue;
     if (!is_listed) entry = &config.replicas.emplace_back();
     *entry = {home, ReplicaState::kSyncing, store.incarnation, kNewJoinEpoch};
   }
@@ -86,27 +89,31 @@ void AdjustSpare(const SegmentFacts& facts, SegmentConfig& config) {
 
 }  // namespace
 
-StoreId FindSilentSurvivor(const SegmentFacts& facts) {
+StoreId FindSilentMember(const SegmentFacts& facts) {
   const SegmentConfig& config = facts.segment.config;
-  if (!config.is_covered || facts.ChangesGeneration()) return 0;
-  StoreId survivor = 0;
-  bool has_returned_replica = false;
+  if (!config.has_owner || facts.ChangesGeneration()) return 0;
+  StoreId silent_store = 0;
+  bool has_successor = false;
   for (const ReplicaEntry& entry : config.replicas) {
     const StoreFacts store = facts.get_store(entry.store);
-    if (entry.IsCurrent()) {
-      if (!store.is_silent || survivor != 0) return 0;
-      survivor = entry.store;
-    } else if (entry.state != ReplicaState::kSpare) {
-      has_returned_replica = has_returned_replica || store.liveness == Liveness::kUp;
+    if (store.is_silent && entry.IsInWriteSet()) {
+      if (silent_store != 0) return 0;
+      silent_store = entry.store;
+    } else if (store.liveness == Liveness::kUp) {
+      const bool may_merge = config.is_covered && entry.state != ReplicaState::kSpare;
+      has_successor = has_successor || entry.IsCurrent() || may_merge;
+    } else if (entry.IsInWriteSet()) {
+      // The change that bypasses this member must not be abandoned.
+      return 0;
     }
   }
-  return has_returned_replica ? survivor : 0;
+  return has_successor ? silent_store : 0;
 }
 
 bool NeedsSeal(const SegmentFacts& facts) {
   const SegmentConfig& config = facts.segment.config;
   if (facts.segment.proposal != 0 || facts.ChangesGeneration()) return true;
-  if (FindSilentSurvivor(facts) != 0) return true;
+  if (FindSilentMember(facts) != 0) return true;
   const bool has_preferred_current =
       std::any_of(config.replicas.begin(), config.replicas.end(), [&](const ReplicaEntry& entry) {
         return entry.IsCurrent() && !facts.get_store(entry.store).is_avoided;

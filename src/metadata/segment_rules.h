@@ -45,13 +45,15 @@ struct SegmentFacts {
   std::function<StoreFacts(StoreId)> get_store;
   // Returns a store on a server that the config does not use; 0 if there is none.
   std::function<StoreId(const SegmentConfig&)> choose_spare;
+  // Returns whether a new home may start its copy now, while a spare takes the second copies.
+  std::function<bool(StoreId)> admit_copy = [](StoreId) { return true; };
 
   bool ChangesGeneration() const { return generation != segment.config.generation; }
 };
 
-// Returns the segment's only current replica if it is silent and another replica can be completed
-// from the spare; otherwise 0. That merge starts at once, to be done when the verdict arrives.
-StoreId FindSilentSurvivor(const SegmentFacts& facts);
+// Returns the write set's one silent member if the segment could go on without it; otherwise 0. The
+// seal and any merge then start at once, to be done when the verdict arrives.
+StoreId FindSilentMember(const SegmentFacts& facts);
 
 bool NeedsSeal(const SegmentFacts& facts);
 

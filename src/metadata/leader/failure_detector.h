@@ -26,9 +26,11 @@ class FailureDetector {
   bool IsSuspected(const std::string& address) const { return probing_.contains(address); }
 
   // As Suspect, for a gateway's report. If no probe is answered promptly, the server is silent from
-  // then until the verdict.
+  // then until the verdict. Few servers are silent at once, and none soon after a false alarm.
   void HandleGatewayReport(const std::string& address);
   bool IsSilent(StoreId store) const;
+  // Only while `store` is silent. The monitor then has the verdict.
+  Future<bool> WaitForVerdict(StoreId store);
 
   // Returns whether to act on the report of a gateway or a slow seal. In an overloaded cluster
   // these name every server all the time, so probes of servers that have recently answered one
@@ -40,11 +42,12 @@ class FailureDetector {
 
  private:
   enum class Verdict { kAlive, kRefused, kSilent, kInconclusive };
-  enum class Suspicion { kProbing, kReported, kSilent };
+  enum class Suspicion { kProbing, kReported };
   struct Round;
 
   Task<> Probe(std::string address);
   Task<> ConfirmSilence(std::string address);
+  void EndSilence(const std::string& address, bool is_false_alarm);
   Task<Verdict> RunRound(std::string address, bool may_use_session);
   std::vector<std::shared_ptr<Channel>> ChooseWitnesses(const std::string& address);
   std::vector<StoreId> ListStoresNotDown(const std::string& address) const;
@@ -54,6 +57,11 @@ class FailureDetector {
   ServerSessions& sessions_;
   std::function<void(StoreId)> on_silent_;
   absl::flat_hash_map<std::string, Suspicion> probing_;
+  // The silent servers, and who waits for the verdict on each.
+  std::map<std::string, std::vector<std::function<void(bool)>>> silent_;
+  // The last false alarm of any server, and of each.
+  std::optional<Time> false_alarm_time_;
+  std::map<std::string, Time> false_alarm_times_;
   // The next Tick continues after this address.
   std::string last_suspected_address_;
   // The probes that began without a session.

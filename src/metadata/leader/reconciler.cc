@@ -26,6 +26,11 @@ Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSess
       detector_(detector),
       sealer_(context, monitor, servers, gateways, detector,
               [this](SegmentId id) { return GetFacts(id); }),
+      copy_limiter_(context, monitor,
+                    [this](SegmentId id) {
+                      const auto notes = notes_.find(id);
+                      return notes != notes_.end() && notes->second.is_changing;
+                    }),
       examine_timer_(context.node.loop) {
   for (const auto& [disk_id, disk] : context.state.disks) {
     for (uint32_t index = 0; index < disk.segments.size(); ++index) {
@@ -138,13 +143,15 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
     // A suspected store is probably alive, and without a spare writes would get one copy.
     return spare != 0 ? spare : monitor_.ChooseSpare(config, may_join);
   };
-  return SegmentFacts{.segment = *segment,
-                      .generation = disk.generation(),
-                      .has_owner = !disk.owner().empty(),
-                      .accepts_data_loss = disk.recovery_generation() > segment->config.generation,
-                      .homes = state.GetHomes(id),
-                      .get_store = [this, id](StoreId store) { return GetStoreFacts(id, store); },
-                      .choose_spare = choose_spare};
+  return SegmentFacts{
+      .segment = *segment,
+      .generation = disk.generation(),
+      .has_owner = !disk.owner().empty(),
+      .accepts_data_loss = disk.recovery_generation() > segment->config.generation,
+      .homes = state.GetHomes(id),
+      .get_store = [this, id](StoreId store) { return GetStoreFacts(id, store); },
+      .choose_spare = choose_spare,
+      .admit_copy = [this, id](StoreId store) { return copy_limiter_.AdmitCopy(id, store); }};
 }
 
 void Reconciler::Tick() {
@@ -256,6 +263,11 @@ Task<> Reconciler::RunChange(SegmentId id, std::optional<SegmentConfig> planned_
                           : std::clamp(2 * notes.retry_delay, kMinRetryDelay, kMaxRetryDelay);
   if (!has_changed) retries_.emplace(notes.retry_time, id);
   Examine(id);
+  if (context_.state.FindSegment(id) != nullptr) {
+    for (const StoreId home : context_.state.GetHomes(id)) {
+      for (const SegmentId waiting : copy_limiter_.TakeReadySegments(home)) MarkSegment(waiting);
+    }
+  }
   if (is_backlogged_ || sweep_cursor_) ScheduleBatch(Duration::zero());
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "metadata/leader/copy_limiter.h"
 #include "metadata/leader/sealer.h"
 #include "metadata/leader/segment_queue.h"
 
@@ -78,6 +79,7 @@ class Reconciler {
   StoreMonitor& monitor_;
   FailureDetector& detector_;
   Sealer sealer_;
+  CopyLimiter copy_limiter_;
   // The marked segments whose owner may be waiting, and the others.
   SegmentQueue urgent_;
   SegmentQueue deferrable_;

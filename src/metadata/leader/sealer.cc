@@ -64,7 +64,7 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   // The others may be slow to answer, and are asked only if the staying replicas do not suffice.
   std::vector<StoreId> staying;
   std::vector<StoreId> others;
-  attempt.silent_store = FindSilentSurvivor(facts);
+  attempt.silent_store = FindSilentMember(facts);
   for (const ReplicaEntry& entry : facts.segment.config.replicas) {
     if (entry.store == attempt.silent_store) continue;
     const bool is_staying = entry.IsInWriteSet() && !facts.get_store(entry.store).is_avoided;
@@ -88,9 +88,10 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
       co_await CatchUp(attempt, std::vector<CatchUpStep>(1, merge));
     }
   }
-  if (attempt.silent_store != 0) MarkCovered("metadata.early_seal");
-  while (detector_.IsSilent(attempt.silent_store))
-    co_await Sleep(context_.node.loop, kPollInterval);
+  if (detector_.IsSilent(attempt.silent_store)) {
+    MarkCovered("metadata.early_seal");
+    co_await detector_.WaitForVerdict(attempt.silent_store);
+  }
   if (HasAnsweredAfterAll(attempt.silent_store)) co_return std::nullopt;
   if (!requirement && !facts.accepts_data_loss) co_return std::nullopt;
 

@@ -187,6 +187,7 @@ void StoreMonitor::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, 
   if (std::exchange(health.incarnation, incarnation) != incarnation) RecordBoot();
   health.commit_counter = heartbeat.commit_counter();
   health.repair_bytes = heartbeat.repair_bytes();
+  health.utilization = heartbeat.utilization();
   PlacementStore& planned = context_.state.placement.stores.at(store);
   planned.used_bytes = heartbeat.used_bytes();
   planned.utilization += kUtilizationWeight * (heartbeat.utilization() - planned.utilization);

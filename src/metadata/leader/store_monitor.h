@@ -31,6 +31,7 @@ struct StoreHealth {
   Epoch incarnation = 0;
   uint64_t commit_counter = 0;
   uint64_t repair_bytes = 0;
+  double utilization = 0;
 };
 
 // Tracks which stores are up.

@@ -62,6 +62,33 @@ TEST_F(FailureDetectionTest, BadLinkToTheLeaderDemotesNoServer) {
   EXPECT_EQ(CountEvents(" is down"), 0);
 }
 
+TEST_F(FailureDetectionTest, SealIsDoneWhenTheVerdictArrives) {
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    DriveOptions& drive = node.GetDrives().front()->GetOptions();
+    drive.min_latency = drive.max_latency = 20ms;
+  }
+  GetFirstHome().Pause();
+  ASSERT_FALSE(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}, 200ms).ok());
+  EXPECT_TRUE(HasReached("metadata.early_seal"));
+  EXPECT_FALSE(HasReached("metadata.silent_failure"));
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(FailureDetectionTest, RepeatedShortPausesCauseOneEpochChange) {
+  StorageNode& node = GetFirstHome();
+  std::set<Epoch> epochs;
+  for (int round = 0; round < 10; ++round) {
+    epochs.insert(cluster_.CallAdmin("show_disk", "name: 'disk'")->disks(0).segments(0).epoch());
+    node.Pause();
+    ASSERT_FALSE(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}, 150ms).ok());
+    node.Start();
+    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kRead}, 50ms));
+    simulation_.RunFor(5s);
+  }
+  EXPECT_EQ(epochs.size(), 2);
+  EXPECT_EQ(CountEvents(" is down"), 0);
+}
+
 TEST_F(FailureDetectionTest, PausedLeaderDemotesNoServer) {
   for (const Duration pause : {100ms, 300ms, 600ms, 2000ms, 5000ms}) {
     MetadataNode& leader = *cluster_.FindLeader();
