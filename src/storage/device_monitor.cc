@@ -14,6 +14,7 @@ namespace {
 // One operation on an idle slow device takes no longer than one on a loaded healthy device.
 constexpr uint64_t kTestReadCount = 8;
 constexpr int kMaxPendingTestCount = 16;
+constexpr Duration kWarningInterval = 10s;
 
 }  // namespace
 
@@ -41,8 +42,10 @@ void DeviceMonitor::CheckSpeed() {
   speed_.AddSample(now, load_.GetTotals(now));
   if (was_slow || !speed_.IsSlow() || !health_.ok()) return;
   MarkCovered("storage.device_slow");
-  spdlog::warn("device {} has become much slower", device_.label);
   context_.request_heartbeat();
+  if (now < next_warning_time_) return;
+  next_warning_time_ = now + kWarningInterval;
+  spdlog::warn("device {} has become much slower", device_.label);
 }
 
 void DeviceMonitor::StartTest(StatusCallback on_done) {

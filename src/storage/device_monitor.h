@@ -32,6 +32,7 @@ class DeviceMonitor {
   StoreProperties& properties_;
   Status health_;
   SpeedMonitor speed_;
+  Time next_warning_time_;
   int pending_test_count_ = 0;
 };
 

@@ -13,9 +13,11 @@ constexpr double kDeltaLatencyFactor = 2;
 constexpr double kMinTransferSeconds = 200e-6;
 // A seal waits for the transfer in progress, so this bounds what repair adds to a failover.
 constexpr double kMaxTransferSeconds = 0.04;
-// Above this mean latency, a delta with a covering spare waits some latencies between transfers.
-// Reads return as its segments are promoted, and the sum would exceed the device's capacity.
+// Above this mean latency and queue length, a delta with a covering spare waits some latencies
+// between transfers. Reads return as its segments are promoted, and the sum would exceed the
+// device's capacity.
 constexpr double kBacklogSeconds = 0.03;
+constexpr double kBacklogCount = 12;
 constexpr double kBacklogWaitFactor = 3;
 // Other transfers pause for this long after each step of a catch-up under a seal.
 constexpr Duration kCatchUpPriorityTime = 300ms;
@@ -67,8 +69,9 @@ Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency, bool is
   if (loop_.GetTime() < resume_time_) co_await Sleep(loop_, resume_time_ - loop_.GetTime());
   if (urgency != RepairUrgency::kDelta) {
     co_await WaitUntilIdleOrOverdue();
-  } else if (const double latency = GetLatencySeconds(); is_covered && latency > kBacklogSeconds) {
-    co_await Sleep(loop_, ConvertWaitTime(kBacklogWaitFactor * latency));
+  } else if (is_covered && GetLatencySeconds() > kBacklogSeconds &&
+             load_.GetMeanCount(loop_.GetTime()) > kBacklogCount) {
+    co_await Sleep(loop_, ConvertWaitTime(kBacklogWaitFactor * GetLatencySeconds()));
   }
   co_return permit;
 }
