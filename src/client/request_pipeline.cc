@@ -138,10 +138,7 @@ void RequestPipeline::IssueExtentQuery(Request& request) {
 }
 
 void RequestPipeline::ReadEdges(Request& request) {
-  if ((request.offset | request.length) % kBlockSize == 0) {
-    MergeWaitingRequests(request);
-    return IssueWrite(request);
-  }
+  if ((request.offset | request.length) % kBlockSize == 0) return IssueWrite(request);
   request.edge_blocks.resize(2 * kBlockSize);
   request.tenure = tenure_;
   ForEachEdge(request, [&](uint64_t disk_block, MutableByteSpan buffer) {
@@ -162,45 +159,31 @@ void RequestPipeline::MergeEdges(Request& request) {
   ForEachEdge(request, [&](uint64_t disk_block, MutableByteSpan buffer) {
     ApplyToBlock(request, disk_block, buffer);
   });
-  MergeWaitingWrites(request);
   IssueWrite(request);
 }
 
-// A log that appends sectors would otherwise need a read and a commit for each of them in turn.
-void RequestPipeline::MergeWaitingWrites(Request& request) {
+// Requests for one block would otherwise take a round trip each, and if they arrived faster, their
+// queue would grow until it stalled the disk. They all take effect at once: only the block's final
+// content is sent, and each read gets the content that the writes before it left. Sending every
+// write would break Repairer::ReplayWrite, which needs the writes in flight not to overlap.
+void RequestPipeline::MergeWaitingRequests(Request& request) {
   const BlockRange blocks = request.GetBlocks();
   if (request.kind != Request::Kind::kWrite || blocks.GetCount() != 1) return;
+  const bool is_whole = request.length == kBlockSize;
   lock_.VisitWaiters(request, [&](Request& waiter) {
-    // A write of the whole block needs no read, and is stored as it is.
-    if (waiter.kind != Request::Kind::kWrite || waiter.GetBlocks() != blocks ||
-        waiter.length == kBlockSize) {
-      return false;
-    }
-    MarkCovered("client.merge_writes");
-    ApplyToBlock(waiter, blocks.begin, MutableByteSpan(request.edge_blocks).first(kBlockSize));
-    waiter.is_merged = true;
-    request.merged_requests.push_back(&waiter);
-    return true;
-  });
-}
-
-// Requests for one block would otherwise take a round trip each, and if they arrived faster, their
-// queue would grow until it stalled the disk. They all take effect at once: only the last write's
-// data is sent, and each read gets the data of the write before it. Sending every write would break
-// Repairer::ReplayWrite, which needs the writes in flight not to overlap.
-void RequestPipeline::MergeWaitingRequests(Request& request) {
-  if (request.kind != Request::Kind::kWrite || request.length != kBlockSize) return;
-  lock_.VisitWaiters(request, [&](Request& waiter) {
-    if (waiter.GetBlocks() != request.GetBlocks()) return false;
+    if (waiter.GetBlocks() != blocks) return false;
     if (waiter.kind == Request::Kind::kRead) {
       MarkCovered("client.forward_to_read");
-      std::memcpy(waiter.read_buffer.data(), &request.write_data[waiter.offset % kBlockSize],
-                  waiter.length);
-    } else if (waiter.kind == Request::Kind::kWrite && waiter.length == kBlockSize) {
+      const ByteSpan content = is_whole ? request.write_data : request.edge_blocks;
+      std::memcpy(waiter.read_buffer.data(), &content[waiter.offset % kBlockSize], waiter.length);
+    } else if (waiter.kind != Request::Kind::kWrite || (waiter.length == kBlockSize) != is_whole) {
+      return false;
+    } else if (is_whole) {
       MarkCovered("client.coalesce_writes");
       request.write_data = waiter.write_data;
     } else {
-      return false;
+      MarkCovered("client.merge_writes");
+      ApplyToBlock(waiter, blocks.begin, request.edge_blocks);
     }
     waiter.is_merged = true;
     request.merged_requests.push_back(&waiter);
@@ -209,6 +192,7 @@ void RequestPipeline::MergeWaitingRequests(Request& request) {
 }
 
 void RequestPipeline::IssueWrite(Request& request) {
+  MergeWaitingRequests(request);
   request.layer = head_layer_;
   ++head_write_count_;
   context_.GetPendingWriteBytes() += request.write_data.size();

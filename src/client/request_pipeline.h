@@ -53,7 +53,6 @@ class RequestPipeline {
   void IssueExtentQuery(Request& request);
   void ReadEdges(Request& request);
   void MergeEdges(Request& request);
-  void MergeWaitingWrites(Request& request);
   void MergeWaitingRequests(Request& request);
   void IssueWrite(Request& request);
   void IssueBlocks(Request& request, BlockRange blocks, ByteSpan data);
