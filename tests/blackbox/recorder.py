@@ -197,6 +197,12 @@ class Recorder:
                        for disk in self.disks]:
             self.wait_for_scan(client)
 
+    def compare_copies(self) -> None:
+        """Raises ClusterError if the copies of a disk or of one of its snapshots differ."""
+        self.wait_for_status(lambda status: status["health"] == "ok", "health is ok")
+        for disk in self.disks:
+            self.run_petal("disk", "scrub", disk)
+
     def create_snapshot(self, disk: str) -> None:
         name = f"snapshot-{next(self.ids)}"
         with self.log_interval("snapshot", disk=disk, name=name) as event:

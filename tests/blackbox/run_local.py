@@ -38,6 +38,7 @@ def read_back_copies(nodes: NodeControl) -> None:
     """Reads everything, then again after a restart, then with each server stopped in turn."""
     recorder = nodes.recorder
     recorder.scan_disks()
+    recorder.compare_copies()
     with nodes.stop_nodes("read_back",
                           nodes.metadata_servers + nodes.storage_servers + nodes.gateways):
         pass

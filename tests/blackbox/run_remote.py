@@ -74,6 +74,7 @@ def main() -> None:
         stop.set()
     recorder.stop_clients()
     recorder.scan_live_snapshots()
+    recorder.compare_copies()
     while True:
         recorder.scan_disks()
         print("read back every disk", flush=True)
