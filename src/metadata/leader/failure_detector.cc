@@ -100,6 +100,16 @@ Future<bool> FailureDetector::WaitForVerdict(StoreId store) {
   return verdict;
 }
 
+bool FailureDetector::IsUnreachable(StoreId store) const {
+  if (monitor_.IsDown(store)) return true;
+  const Timing& timing = context_.node.GetTiming();
+  const ServerSession* session = sessions_.FindSession(store);
+  return session != nullptr &&
+         context_.GetTime() - session->channel->GetLastReceiveTime() >
+             kMissedHeartbeatCount * std::max(timing.heartbeat_interval,
+                                              timing.ScaleLeaderTimeout(timing.heartbeat_interval));
+}
+
 bool FailureDetector::AdmitReport(const std::string& address) {
   const Time now = context_.GetTime();
   const auto answer = answer_times_.find(address);

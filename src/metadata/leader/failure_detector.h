@@ -32,6 +32,10 @@ class FailureDetector {
   // Only while `store` is silent. The monitor then has the verdict.
   Future<bool> WaitForVerdict(StoreId store);
 
+  // Returns whether a call to `store` is pointless: it is down, or the leader has not heard from it
+  // for several heartbeats. In the latter case it may still serve gateways.
+  bool IsUnreachable(StoreId store) const;
+
   // Returns whether to act on the report of a gateway or a slow seal. In an overloaded cluster
   // these name every server all the time, so probes of servers that have recently answered one
   // share a limited rate.

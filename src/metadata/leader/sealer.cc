@@ -129,7 +129,7 @@ Task<bool> Sealer::WaitForLease(Attempt& attempt, Time lease_end) {
 Task<> Sealer::SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed) {
   const Time deadline = context_.GetTime() + kSessionTimeout;
   while (true) {
-    std::erase_if(unsealed, [&](StoreId store) { return monitor_.IsDown(store); });
+    std::erase_if(unsealed, [&](StoreId store) { return detector_.IsUnreachable(store); });
     if (unsealed.empty() || context_.GetTime() > deadline) co_return;
     std::vector<Future<OptionalReport>> replies;
     for (const StoreId store : unsealed) {
@@ -219,7 +219,7 @@ Task<> Sealer::CallStore(StoreId store, const pb::Request& request, Duration tim
       *result = std::move(answer);
       (*wake)(true);
     });
-    while (!*result && !monitor_.IsDown(store) && !HasAnsweredAfterAll(silent_store)) {
+    while (!*result && !detector_.IsUnreachable(store) && !HasAnsweredAfterAll(silent_store)) {
       Future<bool> is_answered(context_.node.loop);
       *wake = is_answered.GetSetter();
       is_answered.SetAfter(timing.suspicion_timeout / 2, false);

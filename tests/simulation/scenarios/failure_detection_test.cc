@@ -89,6 +89,22 @@ TEST_F(FailureDetectionTest, RepeatedShortPausesCauseOneEpochChange) {
   EXPECT_EQ(CountEvents(" is down"), 0);
 }
 
+TEST_F(FailureDetectionTest, ServerCutOffFromTheLeaderDelaysOnlyTheFirstChangeOfOwner) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  ASSERT_OK(WriteDisk());
+  for (const MetadataNode& node : cluster_.GetMetadataNodes())
+    network_.Partition({GetFirstHome().GetName()}, {node.GetName()});
+  for (size_t round = 1; round <= 8; ++round) {
+    const Duration start_time = simulation_.GetElapsedTime();
+    ASSERT_OK(WriteDisk(/*gateway_index=*/round % 2));
+    EXPECT_LT(ToSeconds(simulation_.GetElapsedTime() - start_time), round == 1 ? 2 : 1) << round;
+    simulation_.RunFor(500ms);
+  }
+  network_.Heal();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  ASSERT_OK(ReadDisk());
+}
+
 TEST_F(FailureDetectionTest, PausedLeaderDemotesNoServer) {
   for (const Duration pause : {100ms, 300ms, 600ms, 2000ms, 5000ms}) {
     MetadataNode& leader = *cluster_.FindLeader();
