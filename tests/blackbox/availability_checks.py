@@ -21,18 +21,35 @@ class Stall(NamedTuple):
     request: Request
 
 
+class Period(NamedTuple):
+    """An interval in which no outage starts or ends."""
+
+    start: float
+    end: float
+    down_nodes: set[str]
+    has_majority: bool
+
+
+def list_periods(record: Record) -> list[Period]:
+    metadata_servers = set(record.list_events("cluster")[0].nodes)
+    outages = record.list_events("outage", "crash")
+    times = sorted({time for outage in outages for time in (outage.start, outage.end)})
+    periods = []
+    for start, end in itertools.pairwise(times):
+        down = {node for outage in outages if outage.start <= start and end <= outage.end
+                for node in outage.nodes}
+        periods.append(
+            Period(start, end, down, 2 * len(metadata_servers - down) > len(metadata_servers)))
+    return periods
+
+
 def list_exempt_intervals(record: Record, gateway: str) -> list[Interval]:
     """Returns the sorted intervals in which no promise obliges `gateway` to answer."""
     metadata_servers = set(record.list_events("cluster")[0].nodes)
     gateways = {client.nodes[0] for client in record.clients.values()}
-    outages = record.list_events("outage", "crash")
-    times = sorted({time for outage in outages for time in (outage.start, outage.end)})
     intervals = []
     has_failure_without_majority = False
-    for start, end in itertools.pairwise(times):
-        down = {node for outage in outages if outage.start <= start and end <= outage.end
-                for node in outage.nodes}
-        has_majority = 2 * len(metadata_servers - down) > len(metadata_servers)
+    for start, end, down, has_majority in list_periods(record):
         storage_servers = down - metadata_servers - gateways
         # P8 holds "until something else fails", and that failure needs a majority to recover.
         has_failure_without_majority = not has_majority and (
@@ -53,21 +70,26 @@ def measure_stall(request: Request, exempt_intervals: list[Interval]) -> Stall:
     return max([*stalls, Stall(request.end - start, request.end, request)])
 
 
+def needs_metadata_servers(record: Record, client: Event, time: float) -> bool:
+    """P8 covers neither a snapshot, which may have just been attached, nor a disk that moves."""
+    gateways = {load.nodes[0] for load in record.list_events("load")
+                if load.disk == client.disk and load.overlaps(time, time)}
+    return bool(client.name) or len(gateways) > 1
+
+
 def list_stalls(record: Record, minimum_seconds: float) -> list[Stall]:
     """Returns the stalls of the load clients from `minimum_seconds` up, the longest first."""
     exempt_by_gateway = {gateway: list_exempt_intervals(record, gateway)
                          for gateway in {client.nodes[0] for client in record.clients.values()}}
-    outages = record.list_events("outage", "crash")
-    metadata_servers = set(record.list_events("cluster")[0].nodes)
+    without_majority = merge_intervals(
+        [(period.start, period.end) for period in list_periods(record) if not period.has_majority])
     stalls = []
     for client_id, client in record.clients.items():
         exempt = list(exempt_by_gateway[client.nodes[0]])
         if fence := record.fences.get(client_id):
             exempt.append((fence.start, client.end))
-        if client.name:
-            # P8 covers disks in use, and a snapshot may have been attached a moment ago.
-            exempt += [(outage.start, outage.end) for outage in outages
-                       if 2 * len(metadata_servers - set(outage.nodes)) <= len(metadata_servers)]
+        exempt += [(start, end) for start, end in without_majority
+                   if needs_metadata_servers(record, client, start)]
         exempt = merge_intervals(exempt)
         stalls += [measure_stall(request, exempt)
                    for request in record.requests_by_client[client_id]

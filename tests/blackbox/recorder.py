@@ -199,7 +199,7 @@ class Recorder:
 
     def compare_copies(self) -> None:
         """Raises ClusterError if the copies of a disk or of one of its snapshots differ."""
-        self.wait_for_status(lambda status: status["health"] == "ok", "health is ok")
+        self.wait_for_status(lambda status: bool(status["health"] == "ok"), "health is ok")
         for disk in self.disks:
             self.run_petal("disk", "scrub", disk)
 

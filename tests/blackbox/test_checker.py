@@ -32,13 +32,13 @@ def make_snapshot_read(first_value, second_value):
     return make_read([first_value] * 4 + [second_value] * 4, 30, 31, SNAPSHOT_READER)
 
 
-def find_failed_checks(requests, events=(), cell_count=0):
+def find_failed_checks(requests, events=(), cell_count=0, move_time=0):
     """Checks a record of one disk. The read-back must cover `cell_count` cells."""
     record = Record([
         Event("cluster", 0, 0, nodes=METADATA_SERVERS),
         Event("disk", 0, 0, "disk", cell_count=cell_count),
         Event("load", 0, 99, "disk", nodes=["gateway-0"], client_id=OWNER),
-        Event("load", 0, 99, "disk", nodes=["gateway-1"], client_id=NEW_OWNER),
+        Event("load", move_time, 99, "disk", nodes=["gateway-1"], client_id=NEW_OWNER),
         Event("scan", 0, 99, "disk", "first", ["gateway-1"], SNAPSHOT_READER),
         Event("scan", 0, 99, "disk", nodes=["gateway-0"], client_id=SCANNER),
         *events], requests)
@@ -153,7 +153,13 @@ def test_full_devices(requests, expected):
 def test_availability(stopped_nodes, outage_end, is_exempt):
     outage = Event("outage", 1, outage_end, nodes=stopped_nodes)
     expected = set() if is_exempt else {"availability"}
-    assert find_failed_checks([make_write(1, 0, 21)], [outage]) == expected
+    assert find_failed_checks([make_write(1, 0, 21)], [outage], move_time=50) == expected
+
+
+def test_disk_that_moves_needs_the_metadata_servers():
+    outages = [Event("outage", 1, 20, nodes=[node]) for node in METADATA_SERVERS]
+    assert find_failed_checks([make_write(1, 0, 21)], outages) == set()
+    assert find_failed_checks([make_write(1, 0, 21)], outages[:1]) == {"availability"}
 
 
 def is_valid_order(operations):
