@@ -47,7 +47,8 @@ class Host:
 
     def find_pid(self, node: Node) -> int | None:
         """Returns None unless the recorded process still runs and belongs to this cluster."""
-        with contextlib.suppress(OSError):
+        # The pid file is empty while another command writes it.
+        with contextlib.suppress(OSError, ValueError):
             pid = int(self.get_path(node, "pid").read_text())
             if str(self.options.directory) in Path(f"/proc/{pid}/cmdline").read_text():
                 return pid
