@@ -90,6 +90,11 @@ void AddRunOptions(CLI::App& command, BenchArguments& arguments) {
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();
   command.add_flag("!--no-prewrite", options.prewrite, "Start from disks that read as zeros");
+  command
+      .add_option("--sweep-depth", options.sweep_depth,
+                  "Requests in flight per thread during the prewrite and the read-back")
+      ->check(CLI::Range(1, 4096))
+      ->capture_default_str();
   AddDurationOption(command, "--warmup", options.warmup, "Load before the measurement");
   AddDurationOption(command, "--duration", options.duration, "Length of the measurement");
   command.add_option("--start-at", arguments.start_at_seconds, "Unix time to start the warm-up at");

@@ -66,6 +66,8 @@ struct BenchOptions {
   double hot_share = 0;
 
   bool prewrite = true;
+  // Requests in flight per thread during the prewrite and the read-back.
+  uint32_t sweep_depth = 16;
   // The Unix time at which the warm-up starts; 0 for as soon as the disks are ready.
   Duration start_at{};
   Duration warmup = 1s;

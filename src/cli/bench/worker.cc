@@ -17,7 +17,6 @@ namespace petal::bench {
 namespace {
 
 constexpr uint64_t kAdminConcurrency = 32;
-constexpr uint64_t kSweepConcurrency = 16;
 constexpr uint64_t kSweepRequestBytes = 256 * kKiB;
 
 Duration GetThreadCpuTime() {
@@ -169,7 +168,7 @@ Task<> Worker::ApplyLoad() {
 Task<Status> Worker::SweepWorkingSets(bool is_read) {
   const uint64_t chunks_per_disk =
       DivideRoundingUp(options_.workload.working_set_bytes, kSweepRequestBytes);
-  return RunInParallel(loop_, chunks_per_disk * run_indices_.size(), kSweepConcurrency,
+  return RunInParallel(loop_, chunks_per_disk * run_indices_.size(), options_.sweep_depth,
                        [this, is_read](uint64_t index) { return TransferChunk(index, is_read); });
 }
 
