@@ -1,8 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <deque>
+#include <map>
 #include <string>
 
 #include "protocol/leader_link.h"
@@ -25,9 +23,8 @@ class SuspectReporter {
 
   Node& node_;
   LeaderLink& leader_;
-  // The waiting reports, oldest first, and by address whether the failure is persistent.
-  std::deque<std::string> addresses_;
-  absl::flat_hash_map<std::string, bool> is_persistent_;
+  // By address, whether the failure is persistent.
+  std::map<std::string, bool> waiting_;
   Time next_send_time_;
   Timer timer_;
 };
