@@ -9,14 +9,12 @@
 namespace petal {
 namespace {
 
-constexpr Duration kAdmissionInterval = 1ms;
-constexpr int kAdmissionsPerInterval = 4;
 constexpr size_t kMaxWaitingCount = 16384;
 
 class TlsListener final : public Listener {
  public:
   TlsListener(EventLoop& loop, TlsNetwork& network, Network::AcceptCallback on_accept)
-      : network_(network), on_accept_(std::move(on_accept)), timer_(loop) {}
+      : network_(network), on_accept_(std::move(on_accept)), limiter_(loop), timer_(loop) {}
 
   Status Listen(const std::string& address) {
     PETAL_ASSIGN_OR_RETURN(
@@ -32,24 +30,22 @@ class TlsListener final : public Listener {
 
  private:
   void AdmitStreams() {
-    while (!waiting_.empty() && admitted_count_ < kAdmissionsPerInterval) {
+    while (!waiting_.empty() && !limiter_.IsExhausted()) {
       std::unique_ptr<Stream> stream = std::move(waiting_.front());
       waiting_.pop_front();
       if (stream->IsPeerClosed()) continue;
-      ++admitted_count_;
-      timer_.StartIfIdle(kAdmissionInterval, [this] {
-        admitted_count_ = 0;
-        AdmitStreams();
-      });
+      limiter_.RecordStep();
       stream->SetReadingPaused(false);
       on_accept_(network_.AcceptTls(std::move(stream)));
     }
+    if (waiting_.empty()) return;
+    timer_.StartIfIdle(HandshakeLimiter::kRetryDelay, [this] { AdmitStreams(); });
   }
 
   TlsNetwork& network_;
   Network::AcceptCallback on_accept_;
   std::deque<std::unique_ptr<Stream>> waiting_;
-  int admitted_count_ = 0;
+  HandshakeLimiter limiter_;
   Timer timer_;
   std::unique_ptr<Listener> listener_;
 };
@@ -57,7 +53,10 @@ class TlsListener final : public Listener {
 }  // namespace
 
 TlsNetwork::TlsNetwork(UringLoop& loop, std::shared_ptr<const TlsContext> context)
-    : loop_(loop), transport_(loop), context_(std::move(context)) {}
+    : loop_(loop),
+      transport_(loop),
+      context_(std::move(context)),
+      limiter_(std::make_shared<HandshakeLimiter>(loop)) {}
 
 StatusOr<std::unique_ptr<Listener>> TlsNetwork::Listen(const std::string& address,
                                                        AcceptCallback on_accept) {
@@ -72,8 +71,10 @@ std::unique_ptr<Stream> TlsNetwork::Connect(const std::string& address) {
 }
 
 std::unique_ptr<Stream> TlsNetwork::AcceptTls(std::unique_ptr<Stream> stream) {
-  return std::make_unique<TlsStream>(loop_, loop_.GetRing().GetBufferPool(), *context_,
-                                     TlsSide::kServer, std::move(stream));
+  auto accepted = std::make_unique<TlsStream>(loop_, loop_.GetRing().GetBufferPool(), *context_,
+                                              TlsSide::kServer, std::move(stream));
+  accepted->SetLimiter(limiter_);
+  return accepted;
 }
 
 }  // namespace petal

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "runtime/network.h"
+#include "runtime/tls/handshake_limiter.h"
 #include "runtime/tls/tls_context.h"
 #include "runtime/uring/uring_network.h"
 
@@ -15,7 +16,7 @@ class TlsNetwork final : public Network {
  public:
   TlsNetwork(UringLoop& loop, std::shared_ptr<const TlsContext> context);
 
-  // In a burst of connections, handshakes start a few at a time, so that they do not delay the
+  // In a burst of connections, handshakes advance a few at a time, so that they do not delay the
   // loop's other work, and connections that the peer has abandoned meanwhile are dropped.
   StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                              AcceptCallback on_accept) override;
@@ -33,6 +34,7 @@ class TlsNetwork final : public Network {
   UringLoop& loop_;
   UringNetwork transport_;
   std::shared_ptr<const TlsContext> context_;
+  std::shared_ptr<HandshakeLimiter> limiter_;
 };
 
 }  // namespace petal

@@ -23,6 +23,7 @@ TlsStream::TlsStream(EventLoop& loop, BufferPool& pool, const TlsContext& contex
       key_update_bytes_(context.GetKeyUpdateBytes()),
       encryption_timer_(loop),
       delivery_timer_(loop),
+      limiter_timer_(loop),
       alert_timer_(loop) {
   transport_->SetHandler(this);
 }
@@ -78,6 +79,14 @@ void TlsStream::SetReadingPaused(bool paused) {
 
 size_t TlsStream::OnData(ByteSpan data) {
   if (!close_status_.ok()) return data.size();
+  if (!peer_ && limiter_ && !std::exchange(may_continue_handshake_, false)) {
+    if (limiter_->IsExhausted()) {
+      transport_->SetReadingPaused(true);
+      WaitForLimiter();
+      return 0;
+    }
+    limiter_->RecordStep();
+  }
   ByteSpan input = data;
   if (!peer_) close_status_ = ContinueHandshake(input);
   if (peer_) close_status_ = DecryptRecords(input);
@@ -86,6 +95,15 @@ size_t TlsStream::OnData(ByteSpan data) {
   }
   DeliverInput();
   return data.size() - input.size();
+}
+
+void TlsStream::WaitForLimiter() {
+  limiter_timer_.Start(HandshakeLimiter::kRetryDelay, [this] {
+    if (limiter_->IsExhausted()) return WaitForLimiter();
+    limiter_->RecordStep();
+    may_continue_handshake_ = true;
+    transport_->SetReadingPaused(is_paused_);
+  });
 }
 
 Status TlsStream::ContinueHandshake(ByteSpan& input) {

@@ -5,6 +5,7 @@
 
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
+#include "runtime/tls/handshake_limiter.h"
 #include "runtime/tls/tls_handshake.h"
 #include "runtime/uring/stream_buffers.h"
 
@@ -21,6 +22,10 @@ class TlsStream final : public Stream, private StreamHandler {
             std::unique_ptr<Stream> transport);
   ~TlsStream() override;
 
+  // The handshake input after the first waits while `limiter` is exhausted. Many peers may answer
+  // at once, however slowly their handshakes were started.
+  void SetLimiter(std::shared_ptr<HandshakeLimiter> limiter) { limiter_ = std::move(limiter); }
+
   void SetHandler(StreamHandler* handler) override { handler_ = handler; }
   void Write(ByteSpan data) override;
   size_t GetQueuedBytes() const override {
@@ -35,6 +40,7 @@ class TlsStream final : public Stream, private StreamHandler {
   void OnClosed(const Status& status) override;
   void OnDrained() override;
 
+  void WaitForLimiter();
   // Both remove what they use from the start of `input`.
   Status ContinueHandshake(ByteSpan& input);
   Status DecryptRecords(ByteSpan& input);
@@ -54,6 +60,8 @@ class TlsStream final : public Stream, private StreamHandler {
   BufferPool& pool_;
   std::unique_ptr<Stream> transport_;
   std::unique_ptr<TlsHandshake> handshake_;
+  std::shared_ptr<HandshakeLimiter> limiter_;
+  bool may_continue_handshake_ = true;
   StreamHandler* handler_ = nullptr;
   // These three replace `handshake_`.
   std::optional<Identity> peer_;
@@ -77,6 +85,7 @@ class TlsStream final : public Stream, private StreamHandler {
   size_t content_size_ = 0;
   Timer encryption_timer_;
   Timer delivery_timer_;
+  Timer limiter_timer_;
   // Limits the wait for an alert to be sent.
   Timer alert_timer_;
 };
