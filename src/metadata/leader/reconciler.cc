@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxChangeCount = 8192;
 // Examined per loop iteration. A change costs the leader tens of microseconds in all.
 constexpr size_t kBatchSize = 256;
+constexpr size_t kExpansionSize = 16 * kBatchSize;
 constexpr size_t kMinDeferrableCount = 16;
 constexpr Duration kBatchInterval = 1ms;
 constexpr Duration kMinRetryDelay = 20ms;
@@ -65,22 +66,36 @@ void Reconciler::MarkDisk(DiskId disk) {
 
 void Reconciler::HandleHealthChange(StoreId store) {
   if (context_.state.FindStore(store) == nullptr) return;
-  MarkSegmentsOf(store, /*includes_settled=*/!monitor_.GetFacts(store).MayJoin());
+  MarkStore(store, /*includes_settled=*/!monitor_.GetFacts(store).MayJoin());
 }
 
-void Reconciler::MarkSegmentsOf(StoreId store, bool includes_settled) {
-  const StoreState* state = context_.state.FindStore(store);
-  if (state == nullptr) return;
-  // It may be the home or the only possible spare of a segment that does not name it.
-  if (monitor_.GetFacts(store).MayJoin()) ScheduleSweep(kMinRetryDelay);
-  for (const SegmentId id : state->segments) {
-    if (!includes_settled && !unsettled_.contains(id)) continue;
-    if (const auto notes = notes_.find(id); notes != notes_.end()) {
-      notes->second.retry_time = {};
-      // An avoided store may now be the segment's only possible second copy.
-      if (monitor_.IsDown(store)) notes->second.avoided.clear();
+void Reconciler::MarkStore(StoreId store, bool includes_settled) {
+  const auto [entry, is_new] = marked_stores_.try_emplace(store, includes_settled);
+  entry->second = entry->second || includes_settled;
+  if (is_new) store_queue_.push_back(store);
+  ScheduleBatch(Duration::zero());
+}
+
+void Reconciler::ExpandMarkedStores() {
+  for (size_t count = 0; count < kExpansionSize && !store_queue_.empty();
+       store_queue_.pop_front()) {
+    const StoreId store = store_queue_.front();
+    const bool includes_settled = marked_stores_.extract(store).mapped();
+    const StoreState* state = context_.state.FindStore(store);
+    if (state == nullptr) continue;
+    // It may be the home or the only possible spare of a segment that does not name it.
+    if (monitor_.GetFacts(store).MayJoin()) ScheduleSweep(kMinRetryDelay);
+    if (!includes_settled && unsettled_.empty()) continue;
+    count += state->segments.size();
+    for (const SegmentId id : state->segments) {
+      if (!includes_settled && !unsettled_.contains(id)) continue;
+      if (const auto notes = notes_.find(id); notes != notes_.end()) {
+        notes->second.retry_time = {};
+        // An avoided store may now be the segment's only possible second copy.
+        if (monitor_.IsDown(store)) notes->second.avoided.clear();
+      }
+      Mark(id, /*may_block_requests=*/true);
     }
-    Mark(id, /*may_block_requests=*/true);
   }
 }
 
@@ -170,12 +185,16 @@ void Reconciler::ScheduleBatch(Duration delay) {
 }
 
 void Reconciler::ExamineBatch() {
+  ExpandMarkedStores();
   size_t count = ExamineMarked(urgent_, kBatchSize - kMinDeferrableCount);
   count += ExamineMarked(deferrable_, kBatchSize - count);
   ContinueSweep(kBatchSize - count);
-  is_backlogged_ = !urgent_.IsEmpty() || !deferrable_.IsEmpty();
+  is_backlogged_ = !store_queue_.empty() || !urgent_.IsEmpty() || !deferrable_.IsEmpty();
+  // The marks of this batch have asked for another one at once.
+  examine_timer_.Cancel();
   // At the limit, the next change that ends starts the next batch.
-  if ((is_backlogged_ || sweep_cursor_) && changes_.GetTaskCount() < kMaxChangeCount) {
+  const bool may_examine = changes_.GetTaskCount() < kMaxChangeCount;
+  if (!store_queue_.empty() || (may_examine && (is_backlogged_ || sweep_cursor_))) {
     ScheduleBatch(kBatchInterval);
   }
 }

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -23,7 +24,7 @@ class Reconciler {
   void MarkSegment(SegmentId id) { Mark(id, /*may_block_requests=*/false); }
   void MarkDisk(DiskId disk);
   // The store's record has changed, or it may have to leave its write sets.
-  void MarkStore(StoreId store) { MarkSegmentsOf(store, /*includes_settled=*/true); }
+  void MarkStore(StoreId store) { MarkStore(store, /*includes_settled=*/true); }
   // The monitor's facts about the store have changed.
   void HandleHealthChange(StoreId store);
 
@@ -38,6 +39,8 @@ class Reconciler {
   // The segments that are not just their two homes, both current, that have a change under way or
   // an avoided replica, or that wait to be examined.
   const absl::btree_set<SegmentId>& GetUnsettledSegments() const { return unsettled_; }
+  // The store's segments may be unsettled, but are not yet in that set.
+  bool IsMarked(StoreId store) const { return marked_stores_.contains(store); }
   // More segments are marked than one batch could examine.
   bool IsBacklogged() const { return is_backlogged_; }
 
@@ -64,7 +67,9 @@ class Reconciler {
   std::optional<SegmentFacts> GetFacts(SegmentId id);
   StoreFacts GetStoreFacts(SegmentId id, StoreId store) const;
   void Mark(SegmentId id, bool may_block_requests);
-  void MarkSegmentsOf(StoreId store, bool includes_settled);
+  void MarkStore(StoreId store, bool includes_settled);
+  // Marks the segments of some marked stores.
+  void ExpandMarkedStores();
   void ScheduleSweep(Duration delay);
   void ScheduleBatch(Duration delay);
   void ExamineBatch();
@@ -80,6 +85,9 @@ class Reconciler {
   FailureDetector& detector_;
   Sealer sealer_;
   CopyLimiter copy_limiter_;
+  // The marked stores in order, and for each whether its settled segments are to be marked too.
+  std::deque<StoreId> store_queue_;
+  absl::flat_hash_map<StoreId, bool> marked_stores_;
   // The marked segments whose owner may be waiting, and the others.
   SegmentQueue urgent_;
   SegmentQueue deferrable_;

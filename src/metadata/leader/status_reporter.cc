@@ -64,7 +64,7 @@ absl::flat_hash_set<DiskId> StatusReporter::ListAffectedDisks() const {
   absl::flat_hash_set<DiskId> affected_disks;
   for (const SegmentId id : reconciler_.GetUnsettledSegments()) affected_disks.insert(id.disk);
   for (const auto& [id, store] : context_.state.stores) {
-    if (monitor_.IsUp(id)) continue;
+    if (monitor_.IsUp(id) && !reconciler_.IsMarked(id)) continue;
     for (const SegmentId segment : store.segments) affected_disks.insert(segment.disk);
   }
   return affected_disks;
