@@ -40,7 +40,7 @@ Task<Status> EmulatedGateway::Register(Channel& channel) {
   request.mutable_register_gateway()->set_instance(instance_);
   request.mutable_register_gateway()->set_uri_template("nbd://emulated/{}");
   request.mutable_register_gateway()->set_shard_count(1);
-  const CallResult result = co_await channel.Call(request, leader_.GetCallTimeout());
+  const CallResult result = co_await channel.Call(request, LeaderLink::kRegistrationTimeout);
   co_return result.status();
 }
 

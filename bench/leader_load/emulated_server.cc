@@ -64,7 +64,7 @@ EmulatedServer::~EmulatedServer() {
 Task<Status> EmulatedServer::Register(Channel& channel) {
   ++shared_.registration_count;
   PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response,
-                            co_await channel.Call(registration_, leader_.GetCallTimeout()));
+                            co_await channel.Call(registration_, LeaderLink::kRegistrationTimeout));
   for (const pb::ServerRegistration::Store& store : response.server_registration().stores()) {
     stores_.try_emplace(store.id());
     shared_.incarnations.at(store.id()) = store.incarnation();

@@ -90,7 +90,7 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
     registration.set_shard_index(options_.shard_index);
     registration.set_shard_count(options_.shard_count);
     registration.set_highest_epoch(highest_epoch_);
-    const CallResult result = co_await channel.Call(request, leader_.GetCallTimeout());
+    const CallResult result = co_await channel.Call(request, LeaderLink::kRegistrationTimeout);
     if (absl::IsAlreadyExists(result.status())) {
       MarkCovered("client.superseded");
       ApplyDiskViews(pb::MapUpdate());

@@ -109,12 +109,16 @@ Task<Status> LeaderLink::RunSession() {
       {.on_request = [this](Channel& channel,
                             const pb::Request& request) { HandleRequest(channel, request); },
        .on_closed = [this](Channel&, const Status&) { RequestHeartbeat(); }});
+  TaskScope watcher;
+  watcher.Spawn(CloseWhenSilent(node_.loop, channel_,
+                                node_.GetTiming().ScaleLeaderTimeout(kHeartbeatTimeout)));
   PETAL_CO_RETURN_IF_ERROR(co_await delegate_.Register(*channel_));
 
   pb::Request subscribe;
   subscribe.mutable_subscribe()->set_known_epoch(epoch_);
-  const CallResult subscribed = co_await channel_->Call(subscribe, GetCallTimeout());
+  const CallResult subscribed = co_await channel_->Call(subscribe, kRegistrationTimeout);
   if (!subscribed.ok()) co_return subscribed.status();
+  watcher.CancelAll();
   is_subscribed_ = true;
   subscribe_time_ = node_.loop.GetTime();
   spdlog::info("connected to the leader at {}", finder_.GetLeaderAddress());

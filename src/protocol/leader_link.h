@@ -36,6 +36,10 @@ class LeaderLink {
     return is_subscribed_ ? node_.loop.GetTime() - subscribe_time_ : Duration::zero();
   }
 
+  // For a registration or a subscription, which may wait behind those of all other nodes. The link
+  // notices a silent leader sooner.
+  static constexpr Duration kRegistrationTimeout = 1min;
+
   // How long a call that commits a command may take.
   Duration GetCallTimeout() const { return node_.GetTiming().ScaleLeaderTimeout(5s); }
 

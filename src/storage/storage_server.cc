@@ -128,7 +128,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       description.set_has_failed(!store->GetHealth().ok());
     }
     PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response,
-                              co_await channel.Call(request, leader_.GetCallTimeout()));
+                              co_await channel.Call(request, LeaderLink::kRegistrationTimeout));
     const auto& results = response.server_registration().stores();
     if (results.size() != registration.stores_size()) {
       co_return absl::InvalidArgumentError("malformed registration");

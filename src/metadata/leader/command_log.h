@@ -72,6 +72,8 @@ struct LeaderContext {
   GlobalState& state;
   CommandLog& log;
   ViewSigner view_signer;
+  // Registrations and subscriptions.
+  WorkQueue session_requests{node.loop};
   // A session has at most one job here. While it waits, further changes join its update.
   WorkQueue map_updates{node.loop};
 

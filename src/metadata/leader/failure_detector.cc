@@ -221,6 +221,8 @@ Task<> FailureDetector::Probe(std::string address) {
             ? session->channel->GetLastReceiveTime()
             : unregistered_times_.try_emplace(address, context_.GetTime()).first->second;
     const bool is_alive = verdict == Verdict::kAlive;
+    // Its registration may be among those that wait.
+    if (is_alive && !context_.session_requests.IsEmpty()) co_return;
     if (context_.GetTime() - contact_time <
         context_.node.GetTiming().ScaleLeaderTimeout(is_alive ? kRegistrationTimeout
                                                               : kUnconfirmedTimeout))

@@ -44,8 +44,7 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
       slow_detector_(context_, monitor_, servers_),
       reconciler_(context_, monitor_, servers_, gateways_, detector_),
       membership_(context_, monitor_, reconciler_),
-      admin_(context_, monitor_, reports_, servers_, gateways_, reconciler_, membership_),
-      session_requests_(node.loop) {
+      admin_(context_, monitor_, reports_, servers_, gateways_, reconciler_, membership_) {
   state.observer = this;
   for (auto& [id, store] : state.placement.stores) store.is_up = true;
   for (const auto& [id, disk] : state.disks) {
@@ -121,8 +120,8 @@ void Leader::HandleRequest(Channel& channel, const pb::Request& request) {
       !request.has_subscribe()) {
     return DispatchRequest(channel, request, std::move(responder));
   }
-  session_requests_.Submit([this, sender = channel.shared_from_this(), request,
-                            responder = std::move(responder)]() mutable -> size_t {
+  context_.session_requests.Submit([this, sender = channel.shared_from_this(), request,
+                                    responder = std::move(responder)]() mutable -> size_t {
     if (!sender->IsOpen()) return 0;
     DispatchRequest(*sender, request, std::move(responder));
     return sender->GetQueuedBytes();

@@ -55,8 +55,6 @@ class Leader final : private StateObserver {
   // Since when each disk's owner has been asked to release it.
   std::map<DiskId, Time> release_times_;
   std::set<DiskId> revoking_;
-  // Registrations and subscriptions.
-  WorkQueue session_requests_;
   TaskScope tasks_;
 };
 

@@ -10,7 +10,10 @@ namespace {
 constexpr size_t kMaxChangeCount = 8192;
 // Examined per loop iteration. A change costs the leader tens of microseconds in all.
 constexpr size_t kBatchSize = 256;
-constexpr size_t kExpansionSize = 16 * kBatchSize;
+// While nodes wait to register, most changes would only wait for them.
+constexpr size_t kSmallBatchSize = 32;
+// Marking a segment is this many times cheaper than changing it.
+constexpr size_t kMarksPerChange = 16;
 constexpr size_t kMinDeferrableCount = 16;
 constexpr Duration kBatchInterval = 1ms;
 constexpr Duration kMinRetryDelay = 20ms;
@@ -76,9 +79,8 @@ void Reconciler::MarkStore(StoreId store, bool includes_settled) {
   ScheduleBatch(Duration::zero());
 }
 
-void Reconciler::ExpandMarkedStores() {
-  for (size_t count = 0; count < kExpansionSize && !store_queue_.empty();
-       store_queue_.pop_front()) {
+void Reconciler::ExpandMarkedStores(size_t max_count) {
+  for (size_t count = 0; count < max_count && !store_queue_.empty(); store_queue_.pop_front()) {
     const StoreId store = store_queue_.front();
     const bool includes_settled = marked_stores_.extract(store).mapped();
     const StoreState* state = context_.state.FindStore(store);
@@ -185,10 +187,11 @@ void Reconciler::ScheduleBatch(Duration delay) {
 }
 
 void Reconciler::ExamineBatch() {
-  ExpandMarkedStores();
-  size_t count = ExamineMarked(urgent_, kBatchSize - kMinDeferrableCount);
-  count += ExamineMarked(deferrable_, kBatchSize - count);
-  ContinueSweep(kBatchSize - count);
+  const size_t batch_size = context_.session_requests.IsEmpty() ? kBatchSize : kSmallBatchSize;
+  ExpandMarkedStores(kMarksPerChange * batch_size);
+  size_t count = ExamineMarked(urgent_, batch_size - kMinDeferrableCount);
+  count += ExamineMarked(deferrable_, batch_size - count);
+  ContinueSweep(batch_size - count);
   is_backlogged_ = !store_queue_.empty() || !urgent_.IsEmpty() || !deferrable_.IsEmpty();
   // The marks of this batch have asked for another one at once.
   examine_timer_.Cancel();

@@ -68,8 +68,8 @@ class Reconciler {
   StoreFacts GetStoreFacts(SegmentId id, StoreId store) const;
   void Mark(SegmentId id, bool may_block_requests);
   void MarkStore(StoreId store, bool includes_settled);
-  // Marks the segments of some marked stores.
-  void ExpandMarkedStores();
+  // Marks about `max_count` segments of the marked stores.
+  void ExpandMarkedStores(size_t max_count);
   void ScheduleSweep(Duration delay);
   void ScheduleBatch(Duration delay);
   void ExamineBatch();

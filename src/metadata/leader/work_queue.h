@@ -17,6 +17,8 @@ class WorkQueue {
 
   explicit WorkQueue(EventLoop& loop) : timer_(loop) {}
 
+  bool IsEmpty() const { return jobs_.empty(); }
+
   // `job` runs from the event loop. The caller bounds the number of waiting jobs.
   void Submit(Job job) {
     jobs_.push_back(std::move(job));
