@@ -40,11 +40,7 @@ size_t BufferPool::RoundUpCapacity(size_t size) {
 BufferPool::Buffer BufferPool::Allocate(size_t size) {
   const size_t capacity = RoundUpCapacity(size);
   std::vector<uint8_t*>& free_list = free_lists_[std::countr_zero(capacity)];
-  if (free_list.empty()) {
-    // Evicts other capacities, so that the cache follows a change of workload.
-    if (capacity <= max_cached_bytes_) ShrinkCache(max_cached_bytes_ - capacity);
-    return {AllocateMemory(capacity), Recycler{this, capacity}};
-  }
+  if (free_list.empty()) return {AllocateMemory(capacity), Recycler{this, capacity}};
   uint8_t* data = free_list.back();
   free_list.pop_back();
   cached_bytes_ -= capacity;
@@ -53,24 +49,28 @@ BufferPool::Buffer BufferPool::Allocate(size_t size) {
 }
 
 void BufferPool::Recycle(uint8_t* data, size_t capacity) {
-  if (cached_bytes_ + capacity > max_cached_bytes_) {
+  if (capacity > max_cached_bytes_) {
     FreeMemory(data, capacity);
     return;
   }
   ASAN_POISON_MEMORY_REGION(data, capacity);
   free_lists_[std::countr_zero(capacity)].push_back(data);
   cached_bytes_ += capacity;
+  ShrinkCache(max_cached_bytes_);
 }
 
 void BufferPool::ShrinkCache(size_t target_bytes) {
-  for (size_t index = free_lists_.size(); cached_bytes_ > target_bytes;) {
-    std::vector<uint8_t*>& free_list = free_lists_[--index];
-    const size_t capacity = size_t{1} << index;
-    while (!free_list.empty() && cached_bytes_ > target_bytes) {
-      FreeMemory(free_list.back(), capacity);
-      free_list.pop_back();
-      cached_bytes_ -= capacity;
+  while (cached_bytes_ > target_bytes) {
+    // After a burst of small buffers, a large one that is in constant use must still stay cached.
+    size_t fullest = 0;
+    for (size_t index = 1; index < free_lists_.size(); ++index) {
+      if (free_lists_[index].size() << index > free_lists_[fullest].size() << fullest)
+        fullest = index;
     }
+    const size_t capacity = size_t{1} << fullest;
+    FreeMemory(free_lists_[fullest].back(), capacity);
+    free_lists_[fullest].pop_back();
+    cached_bytes_ -= capacity;
   }
 }
 
