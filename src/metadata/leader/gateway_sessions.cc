@@ -58,14 +58,7 @@ Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
     co_return absl::FailedPreconditionError("the global state is older than this gateway has seen");
   }
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareGatewayRegistration(state, request));
-  if (mutation) {
-    PETAL_CO_RETURN_IF_ERROR(co_await ConfirmReplacement(channel, request));
-    // A new gateway is in the state before it has a session, and must not be forgotten in between.
-    if (!state.gateways.contains(request.name())) close_times_[request.name()] = context_.GetTime();
-    pb::Command command;
-    *command.mutable_register_gateway() = request;
-    PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
-  }
+  if (mutation) PETAL_CO_RETURN_IF_ERROR(co_await CommitInstance(channel, request));
   const auto gateway = state.gateways.find(request.name());
   // Also if this instance has exited since: a replaced session would get no more updates.
   if (gateway != state.gateways.end()) CloseSessions(request.name(), gateway->second.instance());
@@ -83,20 +76,34 @@ Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
   co_return response;
 }
 
-Task<Status> GatewaySessions::ConfirmReplacement(std::shared_ptr<Channel> channel,
-                                                 pb::RegisterGateway request) {
+Task<Status> GatewaySessions::CommitInstance(std::shared_ptr<Channel> channel,
+                                             pb::RegisterGateway request) {
   const auto get_instance = [&] {
     const auto gateway = context_.state.gateways.find(request.name());
     return gateway == context_.state.gateways.end() ? 0 : gateway->second.instance();
   };
   const uint64_t old_instance = get_instance();
-  if (old_instance == 0) co_return absl::OkStatus();
-  const CallResult answer = co_await channel->Call(MakePing(), kReplacementPingTimeout);
-  if (answer.ok() && (get_instance() == old_instance || get_instance() == request.instance())) {
-    co_return absl::OkStatus();
+  bool is_latest = true;
+  if (old_instance != 0) {
+    const CallResult answer = co_await channel->Call(MakePing(), kReplacementPingTimeout);
+    if (answer.ok() && get_instance() == request.instance()) co_return absl::OkStatus();
+    is_latest = answer.ok() && get_instance() == old_instance;
   }
-  MarkCovered("metadata.late_registration");
-  co_return absl::UnavailableError("the registration is outdated");
+  // An instance whose command is not yet applied may also have started after this one exited.
+  if (!is_latest ||
+      committing_instances_.try_emplace(request.name(), request.instance()).first->second !=
+          request.instance()) {
+    MarkCovered("metadata.late_registration");
+    co_return absl::UnavailableError("the registration is outdated");
+  }
+  pb::Command command;
+  *command.mutable_register_gateway() = request;
+  const Status status = co_await context_.log.Commit(std::move(command));
+  const auto committing = committing_instances_.find(request.name());
+  if (committing != committing_instances_.end() && committing->second == request.instance()) {
+    committing_instances_.erase(committing);
+  }
+  co_return status;
 }
 
 void GatewaySessions::CloseSessions(const std::string& gateway, uint64_t kept_instance) {
@@ -151,20 +158,26 @@ bool GatewaySessions::IsConnected(const std::string& gateway, DiskId disk) {
          GetSilence(gateway, disk) < 4 * context_.node.GetTiming().heartbeat_interval;
 }
 
+bool GatewaySessions::IsUnused(const pb::GatewayRecord& gateway) {
+  const std::string& name = gateway.name();
+  if (!context_.state.gateway_disks[name].empty()) return false;
+  const auto session = sessions_.lower_bound({name, 0});
+  const bool has_session = session != sessions_.end() && session->first.first == name;
+  // A program that uses the client library is not expected back.
+  const Duration timeout = gateway.uri_template().empty() ? kLibraryClientTimeout : kGatewayTimeout;
+  // A new instance is in the state before it has a session.
+  return !has_session && !committing_instances_.contains(name) && GetSilence(name, 0) > timeout;
+}
+
 Task<Status> GatewaySessions::ForgetUnusedGateways() {
+  const auto& gateways = context_.state.gateways;
   std::vector<std::string> names;
-  for (const auto& [name, gateway] : context_.state.gateways) {
-    // A program that uses the client library is not expected back.
-    const Duration timeout =
-        gateway.uri_template().empty() ? kLibraryClientTimeout : kGatewayTimeout;
-    const auto session = sessions_.lower_bound({name, 0});
-    const bool has_session = session != sessions_.end() && session->first.first == name;
-    if (!has_session && context_.state.gateway_disks[name].empty() &&
-        GetSilence(name, 0) > timeout) {
-      names.push_back(name);
-    }
+  for (const auto& [name, gateway] : gateways) {
+    if (IsUnused(gateway)) names.push_back(name);
   }
   for (const std::string& name : names) {
+    // It may have returned during the earlier commands.
+    if (!IsUnused(gateways.at(name))) continue;
     pb::Command command;
     command.set_forget_gateway(name);
     PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));

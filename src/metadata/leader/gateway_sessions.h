@@ -61,9 +61,10 @@ class GatewaySessions {
 
  private:
   GatewaySession* MarkChanged(const std::string& gateway, DiskId disk);
-  // Fails unless the sender of `request` still runs after the recorded instance has registered. A
-  // delayed registration of an exited process would otherwise lock out its successor.
-  Task<Status> ConfirmReplacement(std::shared_ptr<Channel> channel, pb::RegisterGateway request);
+  // Records the instance of `request`, but only if its process still runs after the latest other
+  // instance has registered. A delayed registration would otherwise lock out its successor.
+  Task<Status> CommitInstance(std::shared_ptr<Channel> channel, pb::RegisterGateway request);
+  bool IsUnused(const pb::GatewayRecord& gateway);
   // Closes the sessions of `gateway` that are not of `kept_instance`. No instance is 0.
   void CloseSessions(const std::string& gateway, uint64_t kept_instance);
   void ScheduleUpdate(GatewaySession& session);
@@ -76,6 +77,8 @@ class GatewaySessions {
   IndexedMap<Key, GatewaySession> sessions_;
   absl::flat_hash_map<const Channel*, GatewaySession*> channel_sessions_;
   std::map<std::string, Time> close_times_;
+  // By gateway name, the instance whose registration command is under way.
+  std::map<std::string, uint64_t> committing_instances_;
 };
 
 }  // namespace petal
