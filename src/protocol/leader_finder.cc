@@ -80,6 +80,14 @@ void LeaderFinder::RefreshConnections() {
   }
 }
 
+bool LeaderFinder::IsNeedlessRelay(const Channel& channel) const {
+  const auto entry = connections_.find({leader_address_, ""});
+  if (entry == connections_.end()) return false;
+  const Channel& direct = *entry->second.channel;
+  return &direct != &channel && direct.IsOpen() &&
+         direct.GetLastReceiveTime() > entry->second.request_time;
+}
+
 void LeaderFinder::AskServer(const std::shared_ptr<Search>& round, const std::string& address,
                              const std::string& relay_address) {
   pb::Request request;

@@ -33,6 +33,10 @@ class LeaderFinder {
   // Replaces the kept connections that have closed, or have been silent since the previous call.
   void RefreshConnections();
 
+  // Returns whether `channel` goes through a relay although the leader has answered directly since
+  // the last call of RefreshConnections.
+  bool IsNeedlessRelay(const Channel& channel) const;
+
   // Remembers a metadata server that the configuration may not list.
   void AddAddress(const std::string& address);
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/coverage.h"
+
 namespace petal {
 namespace {
 
@@ -32,7 +34,14 @@ Task<> LeaderLink::RefreshConnections() {
   while (true) {
     const Duration jitter(node_.loop.GetRandom() % kRefreshInterval.count());
     co_await Sleep(node_.loop, kRefreshInterval + jitter);
-    if (is_subscribed_) finder_.RefreshConnections();
+    if (!is_subscribed_) continue;
+    finder_.RefreshConnections();
+    co_await Sleep(node_.loop, kMinUrgentTimeout);
+    // A relay may have answered first only because the leader was busy with handshakes.
+    if (is_subscribed_ && finder_.IsNeedlessRelay(*channel_)) {
+      MarkCovered("leader_link.leave_relay");
+      RegisterAgain();
+    }
   }
 }
 

@@ -194,6 +194,7 @@ Task<FailureDetector::Verdict> FailureDetector::RunRound(std::string address,
 }
 
 Task<> FailureDetector::Probe(std::string address) {
+  MarkCovered("metadata.probe");
   Verdict verdict = Verdict::kInconclusive;
   Epoch session_epoch = 0;
   const size_t connection_count = sessions_.FindSession(address) == nullptr ? 1 : 0;

@@ -248,6 +248,7 @@ Task<CallResult> Leader::HandleOwnerRequest(pb::Command command) {
 }
 
 void Leader::HandleSuspects(const GatewaySession& session, const pb::Suspect& message) {
+  MarkCovered("metadata.suspect_message");
   std::set<StoreId> unreachable;
   const auto handle_report = [&](const pb::Suspect& report) {
     detector_.HandleGatewayReport(report.address());

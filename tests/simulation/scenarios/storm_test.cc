@@ -1,0 +1,138 @@
+// A failure in a large cluster must cause a bounded number of connections and messages.
+
+#include "protocol/channel.h"
+#include "simulation/scenarios/closed_loop.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace petal {
+namespace {
+
+class StormTest : public Scenario {
+ protected:
+  static constexpr size_t kServerCount = 120;
+
+  StormTest()
+      : Scenario({.storage_count = kServerCount, .gateway_count = 1, .drive_size = 32 * kMiB},
+                 /*slot_count=*/32) {}
+
+  uint64_t CountConnectionsDuring(Duration duration) {
+    const uint64_t earlier_count = network_.GetCounters().connection_count;
+    simulation_.RunFor(duration);
+    return network_.GetCounters().connection_count - earlier_count;
+  }
+
+  // Returns at the instant at which the next leader starts.
+  void PauseLeader() {
+    MetadataNode& leader = *cluster_.FindLeader();
+    leader.Pause();
+    ASSERT_TRUE(simulation_.RunUntil([&] { return FindSuccessor(leader) != nullptr; }, 5s));
+    leader_ = FindSuccessor(leader);
+  }
+
+  MetadataNode* FindSuccessor(const MetadataNode& old_leader) {
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+      if (&node != &old_leader && node.GetServer()->IsLeader()) return &node;
+    }
+    return nullptr;
+  }
+
+  // Registers a further gateway with `leader`.
+  std::shared_ptr<Channel> RegisterGateway(const MetadataNode& leader) {
+    auto channel = Channel::Connect(node_, pb::ROLE_METADATA, leader.GetAddress());
+    pb::Request request;
+    request.mutable_register_gateway()->set_name(node_.name);
+    request.mutable_register_gateway()->set_instance(2);
+    request.mutable_register_gateway()->set_shard_count(1);
+    channel->Notify(request);
+    simulation_.RunFor(20ms);
+    return channel;
+  }
+
+  void ReportAllServers(Channel& channel) {
+    pb::Request request;
+    for (const StorageNode& server : cluster_.GetStorageNodes()) {
+      request.mutable_suspect()->add_others()->set_address(server.GetAddress());
+    }
+    channel.Notify(request);
+  }
+
+  MetadataNode* leader_ = nullptr;
+  SimulatedProcess process_{simulation_, "reporter"};
+  Node node_{process_, process_.GetNetwork(), cluster_.GetConfig().cluster, pb::ROLE_GATEWAY,
+             "reporter"};
+};
+
+TEST_F(StormTest, NodesFollowANewLeaderAtOnceOnTheirKeptConnections) {
+  // Past the first refresh of the connections to the followers.
+  simulation_.RunFor(20s);
+  PauseLeader();
+  // Each node replaces only its connection to the former leader.
+  EXPECT_LT(CountConnectionsDuring(100ms), kServerCount + 10);
+  GetStorage(0).Kill();
+  ClosedLoop load(simulation_, cluster_, "disk", /*depth=*/8, 256 * kKiB, kDiskSize);
+  simulation_.RunFor(100ms);
+  ASSERT_OK(load.Stop());
+  EXPECT_LT(load.GetMaxLatency(), 200ms);
+  EXPECT_EQ(GetCoverageCounts()["leader_finder.announcement"], kServerCount + 1);
+}
+
+TEST_F(StormTest, NodeLeavesARelayOnceItReachesTheLeader) {
+  network_.Partition({GetGateway(0).GetName()}, {cluster_.FindLeader()->GetName()});
+  ASSERT_OK(cluster_.WaitForMark("leader_finder.second_round"));
+  simulation_.RunFor(21s);
+  EXPECT_FALSE(HasReached("leader_link.leave_relay"));
+  network_.Heal();
+  ASSERT_OK(cluster_.WaitForMark("leader_link.leave_relay"));
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+}
+
+TEST_F(StormTest, NewLeaderProbesALimitedNumberOfUnregisteredServers) {
+  GetGateway(0).Kill();
+  for (StorageNode& server : cluster_.GetStorageNodes()) server.Pause();
+  PauseLeader();
+  EXPECT_EQ(GetCoverageCounts()["metadata.probe"], 32U);
+  const std::shared_ptr<Channel> channel = RegisterGateway(*leader_);
+  ReportAllServers(*channel);
+  simulation_.RunFor(20ms);
+  EXPECT_EQ(GetCoverageCounts()["metadata.probe"], 64U);
+}
+
+TEST_F(StormTest, RepeatedReportsOfLiveServersCauseFewProbes) {
+  const std::shared_ptr<Channel> channel = RegisterGateway(*cluster_.FindLeader());
+  for (int round = 0; round < 100; ++round) {
+    ReportAllServers(*channel);
+    simulation_.RunFor(10ms);
+  }
+  EXPECT_GE(GetCoverageCounts()["metadata.probe"], kServerCount);
+  EXPECT_LT(GetCoverageCounts()["metadata.probe"], 3 * kServerCount);
+}
+
+TEST_F(StormTest, GatewayWithoutServersSendsFewReportsAndConnections) {
+  for (StorageNode& server : cluster_.GetStorageNodes()) server.Kill();
+  ClosedLoop load(simulation_, cluster_, "disk", /*depth=*/8, 4 * kKiB, kDiskSize);
+  simulation_.RunFor(10s);
+  GetCoverageCounts().clear();
+  // Each of its 32 servers is tried about every 1.5 s.
+  EXPECT_LT(CountConnectionsDuring(10s), 400U);
+  EXPECT_GT(GetCoverageCounts()["metadata.suspect_message"], 0U);
+  EXPECT_LT(GetCoverageCounts()["metadata.suspect_message"], 40U);
+  for (StorageNode& server : cluster_.GetStorageNodes()) server.Start();
+  ASSERT_OK(load.Stop());
+}
+
+TEST_F(StormTest, GatewayDoesNotCountItsOwnPauseAsSilence) {
+  for (StorageNode& server : cluster_.GetStorageNodes()) server.Pause();
+  ClosedLoop load(simulation_, cluster_, "disk", /*depth=*/8, 4 * kKiB, kDiskSize);
+  // The gateway has sent its pings, and is paused before it would report a suspect.
+  simulation_.RunFor(50ms);
+  GetGateway(0).Pause();
+  simulation_.RunFor(600ms);
+  GetGateway(0).Start();
+  EXPECT_EQ(CountConnectionsDuring(10ms), 0U);
+  for (StorageNode& server : cluster_.GetStorageNodes()) server.Start();
+  ASSERT_OK(load.Stop());
+  EXPECT_FALSE(HasReached("client.resume_connection"));
+}
+
+}  // namespace
+}  // namespace petal
