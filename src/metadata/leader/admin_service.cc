@@ -32,6 +32,7 @@ Status CheckFenced(const DiskState& disk) {
 Task<CallResult> AdminService::HandleRequest(pb::AdminRequest request) {
   PETAL_CO_RETURN_IF_ERROR(co_await context_.log.ConfirmLeadership());
   PETAL_CO_RETURN_IF_ERROR(context_.log.GetHaltReason());
+  if (request.has_get_status()) co_await reporter_.CountSegments();
   pb::Response response;
   Status status = AnswerQuery(request, *response.mutable_admin());
   if (absl::IsUnimplemented(status)) status = co_await Dispatch(request, *response.mutable_admin());

@@ -23,7 +23,7 @@ class AdminService {
         reporter_(context, monitor, reports, gateways, reconciler, membership) {}
 
   Task<CallResult> HandleRequest(pb::AdminRequest request);
-  const StatusReporter& GetReporter() const { return reporter_; }
+  StatusReporter& GetReporter() { return reporter_; }
 
  private:
   Task<Status> Dispatch(const pb::AdminRequest& request, pb::AdminResponse& response);

@@ -19,7 +19,7 @@ class Leader final : private StateObserver {
 
   void HandleRequest(Channel& channel, const pb::Request& request);
   void HandleClosedChannel(Channel& channel);
-  pb::ClusterStatus DescribeCluster() const { return admin_.GetReporter().DescribeCluster(); }
+  pb::ClusterStatus DescribeCluster() { return admin_.GetReporter().DescribeClusterNow(); }
 
  private:
   void OnSegmentActivated(SegmentId id, const SegmentConfig& old_config) override;

@@ -11,6 +11,8 @@ namespace petal {
 namespace {
 
 constexpr int kMaxListedDiskCount = 100;
+constexpr size_t kSegmentsPerIteration = 16384;
+constexpr Duration kCountingPause = 20ms;
 constexpr size_t kMaxListedProblemCount = 5;
 
 const char* GetHealthName(Health health) {
@@ -62,8 +64,13 @@ Health StatusReporter::GetDiskHealth(const DiskState& disk) const {
 
 absl::flat_hash_set<DiskId> StatusReporter::ListAffectedDisks() const {
   absl::flat_hash_set<DiskId> affected_disks;
-  for (const SegmentId id : reconciler_.GetUnsettledSegments()) affected_disks.insert(id.disk);
+  const auto& unsettled = reconciler_.GetUnsettledSegments();
+  for (auto id = unsettled.begin(); id != unsettled.end();
+       id = unsettled.lower_bound({id->disk + 1, 0})) {
+    if (context_.state.disks.contains(id->disk)) affected_disks.insert(id->disk);
+  }
   for (const auto& [id, store] : context_.state.stores) {
+    if (affected_disks.size() >= context_.state.disks.size()) break;
     if (monitor_.IsUp(id) && !reconciler_.IsMarked(id)) continue;
     for (const SegmentId segment : store.segments) affected_disks.insert(segment.disk);
   }
@@ -173,30 +180,60 @@ pb::ServerInfo StatusReporter::DescribeServer(const pb::ServerRecord& server) co
   return info;
 }
 
-void StatusReporter::AddSegmentCounts(pb::ClusterStatus& status) const {
-  std::array<uint64_t, 4> counts = {};
-  Health cluster_health =
-      membership_.IsBalanced() || context_.state.disks.empty() ? Health::kOk : Health::kRebalancing;
+void StatusReporter::CountAffectedDisk(const DiskState& disk, double replica_bytes,
+                                       SegmentCounts& counts) const {
+  Health disk_health = Health::kOk;
+  for (uint32_t index = 0; index < disk.segments.size(); ++index) {
+    const SegmentId id{disk.record.id(), index};
+    const Health health = GetSegmentHealth(id);
+    ++counts.counts_by_health[static_cast<int>(health)];
+    disk_health = std::max(disk_health, health);
+    if (health == Health::kOk) continue;
+    for (const StoreId home : context_.state.GetHomes(id)) {
+      const ReplicaEntry* entry = disk.segments[index].config.FindReplica(home);
+      if ((entry != nullptr && entry->IsCurrent()) || !monitor_.IsUp(home)) continue;
+      counts.copy_bytes[home] += replica_bytes;
+    }
+  }
+  counts.health = std::max(counts.health, disk_health);
+  if (disk_health < Health::kDegraded) return;
+  pb::ClusterStatus& status = counts.status;
+  status.set_at_risk_disk_count(status.at_risk_disk_count() + 1);
+  if (status.disks_at_risk_size() < kMaxListedDiskCount)
+    status.add_disks_at_risk(disk.record.name());
+}
+
+Task<> StatusReporter::CountSegments() {
+  const auto& disks = context_.state.disks;
   const absl::flat_hash_set<DiskId> affected_disks = ListAffectedDisks();
-  for (const auto& [id, disk] : context_.state.disks) {
-    Health disk_health = Health::kOk;
-    const size_t examined_count = affected_disks.contains(id) ? disk.segments.size() : 0;
-    for (uint32_t index = 0; index < examined_count; ++index) {
-      const Health health = GetSegmentHealth({id, index});
-      ++counts[static_cast<int>(health)];
-      disk_health = std::max(disk_health, health);
-    }
-    cluster_health = std::max(cluster_health, disk_health);
-    if (disk_health >= Health::kDegraded) {
-      status.set_at_risk_disk_count(status.at_risk_disk_count() + 1);
-      if (status.disks_at_risk_size() < kMaxListedDiskCount)
-        status.add_disks_at_risk(disk.record.name());
-    }
+  absl::flat_hash_map<DiskId, double> replica_bytes;
+  if (!affected_disks.empty()) replica_bytes = reports_.EstimateReplicaBytes();
+  SegmentCounts counts;
+  pb::ClusterStatus& status = counts.status;
+  size_t examined_count = 0;
+  for (auto entry = disks.begin(); entry != disks.end();) {
+    const DiskId id = entry->first;
+    const DiskState& disk = (entry++)->second;
+    status.set_disk_count(status.disk_count() + 1);
     status.set_provisioned_bytes(status.provisioned_bytes() + disk.record.size_bytes());
     status.set_segment_count(status.segment_count() + disk.segments.size());
+    if (!affected_disks.contains(id)) continue;
+    CountAffectedDisk(disk, replica_bytes[id], counts);
+    examined_count += disk.segments.size();
+    if (examined_count < kSegmentsPerIteration) continue;
+    examined_count = 0;
+    co_await Sleep(context_.node.loop, kCountingPause);
+    entry = disks.lower_bound(id + 1);
   }
-  status.set_health(GetHealthName(cluster_health));
-  status.set_disk_count(static_cast<uint32_t>(context_.state.disks.size()));
+  counts_ = std::move(counts);
+}
+
+void StatusReporter::AddSegmentCounts(pb::ClusterStatus& status) const {
+  status.MergeFrom(counts_.status);
+  const bool is_balanced = membership_.IsBalanced() || context_.state.disks.empty();
+  status.set_health(
+      GetHealthName(std::max(counts_.health, is_balanced ? Health::kOk : Health::kRebalancing)));
+  const std::array<uint64_t, 4>& counts = counts_.counts_by_health;
   status.set_rebalancing_segment_count(counts[static_cast<int>(Health::kRebalancing)]);
   status.set_degraded_segment_count(counts[static_cast<int>(Health::kDegraded)]);
   status.set_unavailable_segment_count(counts[static_cast<int>(Health::kUnavailable)]);
@@ -207,21 +244,9 @@ void StatusReporter::AddSegmentCounts(pb::ClusterStatus& status) const {
 }
 
 void StatusReporter::AddRepairProgress(pb::ClusterStatus& status) const {
-  const GlobalState& state = context_.state;
   if (reconciler_.GetUnsettledSegments().empty()) return;
-  auto replica_bytes = reports_.EstimateReplicaBytes();
-  IndexedMap<StoreId, double> expected_bytes;
-  for (const SegmentId id : reconciler_.GetUnsettledSegments()) {
-    const SegmentRecord* segment = state.FindSegment(id);
-    if (segment == nullptr) continue;
-    for (const StoreId home : state.GetHomes(id)) {
-      const ReplicaEntry* entry = segment->config.FindReplica(home);
-      if ((entry != nullptr && entry->IsCurrent()) || !monitor_.IsUp(home)) continue;
-      expected_bytes[home] += replica_bytes[id.disk];
-    }
-  }
   double bytes_left = 0;
-  for (const auto& [store, bytes] : expected_bytes) {
+  for (const auto& [store, bytes] : counts_.copy_bytes) {
     bytes_left += std::max(0.0, bytes - static_cast<double>(reports_.GetSyncingBytes(store)));
   }
   const double rate = reports_.GetRepairBytesPerSecond();
@@ -314,6 +339,11 @@ void StatusReporter::AddMetadataServers(pb::ClusterStatus& status) const {
         "Metadata server {} is unreachable. Start it, or run `petal metadata-server replace`.",
         member.address));
   }
+}
+
+pb::ClusterStatus StatusReporter::DescribeClusterNow() {
+  if (counting_.GetTaskCount() == 0) counting_.Spawn(CountSegments());
+  return DescribeCluster();
 }
 
 pb::ClusterStatus StatusReporter::DescribeCluster() const {

@@ -23,7 +23,12 @@ class StatusReporter {
         reconciler_(reconciler),
         membership_(membership) {}
 
+  // In a mass failure, this takes many loop iterations, and its counts are not of one instant.
+  Task<> CountSegments();
+  // Uses the counts of the last CountSegments to finish.
   pb::ClusterStatus DescribeCluster() const;
+  // As DescribeCluster, but first starts CountSegments, and runs it as far as it does not wait.
+  pb::ClusterStatus DescribeClusterNow();
   pb::DiskInfo DescribeDisk(const DiskState& disk, bool includes_segments) const;
   void ListDisks(pb::AdminResponse& response) const;
   // Completes the disks of `response`.
@@ -33,12 +38,22 @@ class StatusReporter {
   Health GetSegmentHealth(SegmentId id) const;
 
  private:
+  struct SegmentCounts {
+    // Only the fields about disks and segments.
+    pb::ClusterStatus status;
+    Health health = Health::kOk;
+    std::array<uint64_t, 4> counts_by_health = {};
+    // For each store, the size of the replicas that it has to copy.
+    IndexedMap<StoreId, double> copy_bytes;
+  };
+
   Health GetDiskHealth(const DiskState& disk) const;
   pb::DiskInfo DescribeDisk(const DiskState& disk, Health health, bool includes_segments) const;
   // Every other disk is ok. Examining all segments would block the leader of a large cluster.
   absl::flat_hash_set<DiskId> ListAffectedDisks() const;
   // Expelled, and no longer in any write set.
   bool IsOutOfMembership(const StoreState& store) const;
+  void CountAffectedDisk(const DiskState& disk, double replica_bytes, SegmentCounts& counts) const;
   void AddSegmentCounts(pb::ClusterStatus& status) const;
   void AddRepairProgress(pb::ClusterStatus& status) const;
   void AddScrubFindings(pb::ClusterStatus& status) const;
@@ -51,6 +66,8 @@ class StatusReporter {
   GatewaySessions& gateways_;
   const Reconciler& reconciler_;
   const MembershipManager& membership_;
+  SegmentCounts counts_;
+  TaskScope counting_;
 };
 
 }  // namespace petal
