@@ -8,8 +8,10 @@ namespace petal {
 namespace {
 
 constexpr Duration kMinRetryDelay = 2ms;
-constexpr Duration kMaxRetryDelay = 100ms;
-constexpr Duration kIdleRetryDelay = 1s;
+// The delay doubles up to the first of these, and then grows slowly up to the second, so that the
+// retries of a long outage do not overload the network. A new view resets it.
+constexpr Duration kShortOutageRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 1s;
 constexpr size_t kMaxReplicaCount = 32;
 
 }  // namespace
@@ -20,8 +22,7 @@ Segment::Segment(ClientContext& context)
       writer_(context, write_set_),
       reader_(context, write_set_),
       retry_delay_(kMinRetryDelay),
-      retry_timer_(context.GetLoop()),
-      idle_retry_timer_(context.GetLoop()) {}
+      retry_timer_(context.GetLoop()) {}
 
 void Segment::ApplyView(const SegmentView& view) {
   if (view.config.epoch <= GetView().config.epoch) return;
@@ -50,12 +51,10 @@ void Segment::SendAll() {
 }
 
 void Segment::ScheduleRetry() {
-  // In a long outage, most segments have nothing to send but the renewal of their lease.
-  if (retry_delay_ == kMaxRetryDelay && writer_.IsIdle() && reader_.IsIdle()) {
-    return idle_retry_timer_.StartIfIdle(kIdleRetryDelay, [this] { RenewLease(Duration::zero()); });
-  }
   retry_timer_.StartIfIdle(retry_delay_, [this] {
-    retry_delay_ = std::min(kMaxRetryDelay, retry_delay_ * 2);
+    retry_delay_ = retry_delay_ < kShortOutageRetryDelay
+                       ? std::min(kShortOutageRetryDelay, retry_delay_ * 2)
+                       : std::min(kMaxRetryDelay, retry_delay_ * 5 / 4);
     for (Member& member : write_set_.GetMembers()) {
       if (member.is_refusing) writer_.Rewind(member);
     }
@@ -88,7 +87,10 @@ void Segment::ProcessReply(const IoReply& reply, ByteSpan payload) {
     write_set_.ExtendLease(*member, reply);
     RetryUnless(reader_.Send());
   }
-  if (!retry_timer_.IsPending() && writer_.IsIdle() && grants_lease) retry_delay_ = kMinRetryDelay;
+  if (!retry_timer_.IsPending() && grants_lease) {
+    retry_delay_ =
+        writer_.IsIdle() ? kMinRetryDelay : std::min(retry_delay_, kShortOutageRetryDelay);
+  }
 
   switch (reply.tag.operation) {
     case IoOperation::kRead:

@@ -71,7 +71,6 @@ class Segment {
   SegmentReader reader_;
   Duration retry_delay_;
   Timer retry_timer_;
-  Timer idle_retry_timer_;
 };
 
 }  // namespace petal

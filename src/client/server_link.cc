@@ -15,7 +15,7 @@ constexpr Duration kReconnectDelay = 10ms;
 constexpr Duration kMaxReconnectDelay = 2s;
 // A refusal almost always means that the process has exited, but a firewall may cause it too.
 constexpr uint32_t kRefusalsPerRelay = 8;
-// Longer than the pauses between the retries of an idle segment.
+// Longer than the pauses between the retries of a segment.
 constexpr Duration kFailureMemory = 1500ms;
 constexpr Duration kDirectRetryInterval = 5s;
 constexpr Duration kMaxSuspension = 30s;

@@ -144,8 +144,7 @@ std::vector<std::shared_ptr<Channel>> FailureDetector::ChooseWitnesses(const std
   std::vector<std::shared_ptr<Channel>> witnesses;
   const auto& sessions = sessions_.GetSessions();
   if (sessions.empty()) return witnesses;
-  auto entry = std::next(sessions.begin(),
-                         static_cast<ptrdiff_t>(context_.node.loop.GetRandom() % sessions.size()));
+  auto entry = sessions.lower_bound(next_witness_address_);
   for (const bool is_suspected : {false, true}) {
     for (size_t i = 0; i < sessions.size() && witnesses.size() < kWitnessCount; ++i, ++entry) {
       if (entry == sessions.end()) entry = sessions.begin();
@@ -154,6 +153,7 @@ std::vector<std::shared_ptr<Channel>> FailureDetector::ChooseWitnesses(const std
       }
     }
   }
+  next_witness_address_ = entry == sessions.end() ? "" : entry->first;
   return witnesses;
 }
 

@@ -68,6 +68,8 @@ class FailureDetector {
   std::map<std::string, Time> false_alarm_times_;
   // The next Tick continues after this address.
   std::string last_suspected_address_;
+  // Servers take turns as witnesses.
+  std::string next_witness_address_;
   // The probes that began without a session.
   size_t connecting_count_ = 0;
   // When each server last answered a probe, and the token bucket for probing those again.

@@ -7,7 +7,7 @@
 namespace petal {
 namespace {
 
-constexpr size_t kMaxChangeCount = 8192;
+constexpr size_t kMaxChangeCount = 4096;
 // Examined per loop iteration. A change costs the leader tens of microseconds in all.
 constexpr size_t kBatchSize = 256;
 // While nodes wait to register, most changes would only wait for them.
@@ -135,8 +135,11 @@ StoreFacts Reconciler::GetStoreFacts(SegmentId id, StoreId store) const {
   StoreFacts facts = monitor_.GetFacts(store);
   facts.is_silent = detector_.IsSilent(store);
   const auto notes = notes_.find(id);
+  if (notes == notes_.end() || (notes->second.avoided.empty() && notes->second.synced.empty())) {
+    return facts;
+  }
   const SegmentRecord* segment = context_.state.FindSegment(id);
-  if (notes == notes_.end() || segment == nullptr) return facts;
+  if (segment == nullptr) return facts;
   facts.is_avoided = facts.is_avoided || IsAvoided(id, store);
   const auto synced = notes->second.synced.find(store);
   if (synced != notes->second.synced.end() && synced->second.incarnation == facts.incarnation &&
@@ -186,33 +189,38 @@ void Reconciler::ScheduleBatch(Duration delay) {
   examine_timer_.StartIfIdle(delay, [this] { ExamineBatch(); });
 }
 
+// Changes that start one by one, as others end, would share no messages.
+bool Reconciler::HasRoomForBatch() const {
+  return changes_.GetTaskCount() + kBatchSize <= kMaxChangeCount;
+}
+
 void Reconciler::ExamineBatch() {
   const size_t batch_size = context_.session_requests.IsEmpty() ? kBatchSize : kSmallBatchSize;
   ExpandMarkedStores(kMarksPerChange * batch_size);
-  size_t count = ExamineMarked(urgent_, batch_size - kMinDeferrableCount);
-  count += ExamineMarked(deferrable_, batch_size - count);
-  ContinueSweep(batch_size - count);
+  if (HasRoomForBatch()) {
+    size_t count = ExamineMarked(urgent_, batch_size - kMinDeferrableCount);
+    count += ExamineMarked(deferrable_, batch_size - count);
+    ContinueSweep(batch_size - count);
+  }
   is_backlogged_ = !store_queue_.empty() || !urgent_.IsEmpty() || !deferrable_.IsEmpty();
   // The marks of this batch have asked for another one at once.
   examine_timer_.Cancel();
   // At the limit, the next change that ends starts the next batch.
-  const bool may_examine = changes_.GetTaskCount() < kMaxChangeCount;
-  if (!store_queue_.empty() || (may_examine && (is_backlogged_ || sweep_cursor_))) {
+  if (!store_queue_.empty() || (HasRoomForBatch() && (is_backlogged_ || sweep_cursor_))) {
     ScheduleBatch(kBatchInterval);
   }
 }
 
 size_t Reconciler::ExamineMarked(SegmentQueue& queue, size_t max_count) {
   size_t count = 0;
-  for (; count < max_count && !queue.IsEmpty() && changes_.GetTaskCount() < kMaxChangeCount;
-       ++count) {
+  for (; count < max_count && !queue.IsEmpty(); ++count) {
     Examine(queue.TakeNext());
   }
   return count;
 }
 
 void Reconciler::ContinueSweep(size_t max_count) {
-  for (; sweep_cursor_ && max_count > 0 && changes_.GetTaskCount() < kMaxChangeCount; --max_count) {
+  for (; sweep_cursor_ && max_count > 0; --max_count) {
     const auto next = unsettled_.upper_bound(*sweep_cursor_);
     if (next == unsettled_.end()) return sweep_cursor_.reset();
     sweep_cursor_ = *next;
@@ -290,7 +298,7 @@ Task<> Reconciler::RunChange(SegmentId id, std::optional<SegmentConfig> planned_
       for (const SegmentId waiting : copy_limiter_.TakeReadySegments(home)) MarkSegment(waiting);
     }
   }
-  if (is_backlogged_ || sweep_cursor_) ScheduleBatch(Duration::zero());
+  if (is_backlogged_ || sweep_cursor_) ScheduleBatch(kBatchInterval);
 }
 
 }  // namespace petal

@@ -72,6 +72,7 @@ class Reconciler {
   void ExpandMarkedStores(size_t max_count);
   void ScheduleSweep(Duration delay);
   void ScheduleBatch(Duration delay);
+  bool HasRoomForBatch() const;
   void ExamineBatch();
   // Returns how many segments it examined.
   size_t ExamineMarked(SegmentQueue& queue, size_t max_count);
