@@ -110,7 +110,10 @@ std::string SaveState(const GlobalState& state) {
   snapshot.set_sealed_change_count(state.sealed_change_count);
   snapshot.set_planned_change_count(state.planned_change_count);
   for (const auto& [id, server] : state.servers) *snapshot.add_servers() = server;
-  for (const auto& [id, store] : state.stores) *snapshot.add_stores() = store.record;
+  for (const auto& [id, store] : state.stores) {
+    *snapshot.add_stores() = store.record;
+    snapshot.add_removal_epochs(store.removal_epoch);
+  }
   for (const auto& [name, gateway] : state.gateways) *snapshot.add_gateways() = gateway;
   for (const auto& [id, servers] : state.placement.ring_templates) {
     pb::Snapshot::RingTemplate& ring = *snapshot.add_ring_templates();
@@ -155,10 +158,12 @@ StatusOr<GlobalState> RestoreState(std::string_view bytes) {
   state.sealed_change_count = snapshot.sealed_change_count();
   state.planned_change_count = snapshot.planned_change_count();
   for (const pb::ServerRecord& server : snapshot.servers()) state.PutServer(server);
-  for (const pb::StoreRecord& store : snapshot.stores()) {
+  for (int index = 0; index < snapshot.stores_size(); ++index) {
+    const pb::StoreRecord& store = snapshot.stores(index);
     if (!state.servers.contains(store.server())) return MakeDamageError();
     state.PutStore(store);
-    state.stores.at(store.id()).removal_epoch = state.epoch;
+    state.stores.at(store.id()).removal_epoch =
+        index < snapshot.removal_epochs_size() ? snapshot.removal_epochs(index) : state.epoch;
   }
   for (const pb::GatewayRecord& gateway : snapshot.gateways())
     state.gateways[gateway.name()] = gateway;

@@ -155,6 +155,7 @@ TEST_F(CommandsTest, SnapshotOfTheStateRestoresRecordsAndIndexes) {
   EXPECT_EQ(restored.FindSegment(kSegment)->proposal, 7);
   EXPECT_TRUE(restored.FindSegment(kSegment)->is_lease_free);
   EXPECT_EQ(restored.stores.at(1).segments, state_.stores.at(1).segments);
+  EXPECT_EQ(restored.stores.at(1).removal_epoch, state_.stores.at(1).removal_epoch);
   EXPECT_EQ(restored.GetHomes(kSegment), state_.GetHomes(kSegment));
   EXPECT_EQ(restored.store_ids, state_.store_ids);
   EXPECT_EQ(restored.disk_ids, state_.disk_ids);
