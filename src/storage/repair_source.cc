@@ -76,8 +76,10 @@ CallResult ListTailWrites(const Replica& replica, const pb::ListTail& request) {
 Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder responder) {
   const auto urgency = static_cast<RepairUrgency>(
       std::min(request.urgency(), static_cast<uint32_t>(RepairUrgency::kBackground)));
-  const Semaphore::Permit turn = co_await store.GetRepairBudget().WaitForTurn(urgency);
   const SegmentId segment = Decode(request.segment());
+  const Replica* replica = store.FindReplica(segment);
+  const bool is_covered = replica != nullptr && replica->GetView().config.is_covered;
+  const Semaphore::Permit turn = co_await store.GetRepairBudget().WaitForTurn(urgency, is_covered);
   std::vector<BlockRange> ranges = Decode(request.ranges());
   if (ranges.empty() || !responder.IsCallerConnected()) co_return;
   BlockStore& blocks = store.GetBlocks();
