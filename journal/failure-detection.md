@@ -41,3 +41,39 @@ one physical disk all slowed down together and were bypassed one by one, so the 
 slowness that several servers report. With "several" meaning two, one run in five stalled for 2.6 to
 4.2 s; the likely cause was a momentary stall of an unrelated server, so it now means three in a cluster of
 eight or more.
+
+## Healthy devices were bypassed
+
+The rule above judged a device by its own history alone, with a request counting as 1 + bytes / 32 KiB.
+It was wrong in three ways.
+
+- No weight fits every device. At a bandwidth limit a 256 KiB read costs 64 small ones and counted as 9.
+- Servers on one physical disk stall together, but only those with load notice it, so the leader's
+  count of reports never reached "several".
+- The mark was cleared only by five test writes under 10 ms. A device that had stalled once and then
+  carried its normal load, or that shared a busy disk, kept it and stayed bypassed.
+
+Options for the confirmation:
+
+1. More reports before a bypass. It cannot help when the other servers are idle.
+2. Readmitting after a timeout. Each attempt would stall a really slow device's disks for 0.6 s.
+3. The same test on the suspect and on three other servers at once. Chosen. One test write is not
+   enough: on an idle device that is 20 times slower it takes 20 ms, as on a healthy one at 80% load.
+   Eight reads beside it make that 180 ms against about 30.
+
+The trigger now needs both the request rate and the byte rate to fall. For any cost that is linear
+in requests and bytes, that proves a slowdown, so no weight is needed. The first version of this
+still failed its unit test on long commits of large writes, which complete nothing for a second.
+
+Eight servers, a disk on two of them, one run each on virtual machines:
+
+| load | bypasses before | after |
+|---|---|---|
+| 4 KiB requests, then 256 KiB reads, on devices limited to 4 MB/s | 2 | 0 |
+| the same with 256 KiB writes | 6 | 0 |
+| all devices on one disk, with a 2 GB `dd` every few seconds for 100 s | 5 | 0, after 7 reports |
+
+A device that is 20 times slower is still bypassed after 0.6 s.
+
+A process that resumed after a pause also took its own device offline for 100 ms, because the health
+check ran before the completions that had arrived meanwhile. A late check now waits one interval.

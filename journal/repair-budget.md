@@ -28,7 +28,8 @@ pays. A transfer is now sized by feedback to take one mean foreground latency.
 Repairing three times more slowly buys almost nothing. The failure alone makes the ratio 1.2 to 1.45,
 and during re-mirroring each write to an affected segment goes to three servers: the survivor, the
 spare and the new home. Dropping the spare would remove that third write, but also the cover for the
-expelled server if the survivor dies, so it stays. The target of 1.5 is missed by about 0.1.
+expelled server if the survivor dies, so it stays. The target of 1.5 was missed; see
+[re-mirroring](remirroring.md) for what followed.
 
 ## Short pauses
 
@@ -49,9 +50,10 @@ The run with 3,159 ms fits a third failure: the spare paused before the delta ha
 the survivor. Finishing deltas sooner shortens that window. A delta never waits for an idle
 device, however long it is.
 
-What remains is detection (230 ms) plus the merge, which rewrites several seconds of one neighbour's
+What remained was detection (230 ms) plus the merge, which rewrites several seconds of one neighbour's
 writes on a device that is already 94% busy. Skipping blocks whose checksums agree would shorten it,
-and was rejected: it would make correctness rest on a 32-bit comparison.
+and was rejected: it would make correctness rest on a 32-bit comparison. [Short pauses](short-pauses.md)
+continues from here.
 
 ## Saturated devices
 
@@ -67,6 +69,11 @@ device's one turn while it waited for an idle moment. Deltas now have their own 
 counts the requests that complete during a transfer. A returning server then caught up in 3.8 to
 4.7 s, against 7.0 to 7.4 s (four alternating runs each, `--seconds 2 --disk-mib 64`). One of seven
 runs before this change did not finish within 60 s; its cause was not found.
+
+The likeliest cause turned up later: on one loaded disk, a device that was bypassed as slow could stay
+bypassed for ever (see [failure detection](failure-detection.md)). That run's logs were not kept, so
+this is not proven. A delta that was interrupted also started again from its first block, and now
+resumes. With both changes, eight runs on a 4-core virtual machine were healthy after 1.1 to 2.4 s.
 
 ## A stall that was not the product's
 
