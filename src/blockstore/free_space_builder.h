@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "blockstore/free_space_map.h"
+#include "blockstore/index_entry.h"
 
 namespace petal::blockstore {
 
@@ -16,16 +17,10 @@ class FreeSpaceBuilder {
   // The data area is the nonempty range [begin, end).
   FreeSpaceBuilder(uint64_t begin, uint64_t end);
 
-  // `location` must be below `end`.
-  void AddUsed(Location location) {
-    const size_t region_index = location / kRegionSize;
-    Location* const locations = &locations_[region_index * kQueueCapacity];
-    const size_t size = queue_sizes_[region_index]++;
-    locations[size] = location;
-    if (size + 1 == kQueueCapacity) DrainQueue(region_index);
-  }
+  // Marks the locations of the entries that have data as used.
+  void AddUsed(std::span<const IndexEntry> entries);
 
-  // Returns nullopt if a location was added twice, or lies before the data area.
+  // Returns nullopt if a location was added twice, or lies outside the data area.
   std::optional<FreeSpaceMap> Finish() &&;
 
  private:
@@ -36,10 +31,12 @@ class FreeSpaceBuilder {
 
   void DrainQueue(size_t region_index);
 
+  const uint64_t end_;
   std::vector<uint64_t> groups_;
-  std::vector<size_t> queue_sizes_;
+  std::vector<uint16_t> queue_sizes_;
   std::unique_ptr<Location[]> locations_;  // A queue for each region.
   uint64_t expected_free_count_;
+  bool is_valid_ = true;
 };
 
 }  // namespace petal::blockstore

@@ -156,6 +156,10 @@ void IndexPage::Write(std::span<const IndexRecord> records, const LayerSet& live
   BlockMask mask;
   UpdateLayer(layer_index, [&](PageLayer& page_layer) {
     for (const IndexRecord& record : records) {
+      __builtin_prefetch(page_layer.entries.data() +
+                         page_layer.GetEntryIndex(record.block % kPageBlockCount));
+    }
+    for (const IndexRecord& record : records) {
       const uint32_t offset = record.block % kPageBlockCount;
       mask.Add(offset);
       RaiseLayerBound(offset, layer_index);

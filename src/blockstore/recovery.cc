@@ -132,24 +132,14 @@ bool IsValidCheckpoint(const CheckpointState& checkpoint, const StoreState& stat
 
 // Returns nullopt if a location is outside the data area or is used twice.
 std::optional<FreeSpaceMap> FindFreeSpace(const Superblock& superblock, const StoreState& state) {
-  const uint64_t end = superblock.block_count;
-  FreeSpaceBuilder builder(superblock.GetFirstDataLocation(), end);
-  bool is_valid = true;
-  const auto add_page = [&, end](const IndexPage& page, uint64_t, const BlockMask&) {
-    for (const PageLayer& layer : page.GetLayers()) {
-      for (const IndexEntry& entry : layer.entries) {
-        if (entry.location >= end) {
-          is_valid = false;
-        } else if (entry.HasData()) {
-          builder.AddUsed(entry.location);
-        }
-      }
-    }
+  FreeSpaceBuilder builder(superblock.GetFirstDataLocation(), superblock.block_count);
+  const auto add_page = [&builder](const IndexPage& page, uint64_t, const BlockMask&) {
+    for (const PageLayer& layer : page.GetLayers()) builder.AddUsed(layer.entries);
   };
   for (const auto& [segment, replica] : state.GetReplicas()) {
     replica->index.VisitDistinctPages({0, kSegmentBlockLimit}, add_page);
   }
-  return is_valid ? std::move(builder).Finish() : std::nullopt;
+  return std::move(builder).Finish();
 }
 
 }  // namespace

@@ -78,13 +78,13 @@ bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
 void StoreState::FinishReplay(FreeQueue& freed) {
   is_replaying_ = false;
   for (auto& [segment, replica] : replicas_) {
-    AddToTotals(*replica, -1);
     ApplyDeferredWrites(*replica, freed);
     AddToTotals(*replica, 1);
   }
 }
 
 void StoreState::AddToTotals(const Replica& replica, int sign) {
+  if (is_replaying_) return;
   data_block_count_ += sign * replica.index.GetDataBlockCount();
   image_size_ += sign * GetReplicaImageSize(replica);
 }

@@ -37,7 +37,7 @@ class StoreState {
   bool Apply(ByteSpan record, FreeQueue& freed);
 
   // Between these calls, writes reach an index late and sorted by page, which avoids most cache
-  // misses of a replay. Only Apply may be called meanwhile.
+  // misses of a replay. The state must be empty before, and only Apply may be called meanwhile.
   void BeginReplay() { is_replaying_ = true; }
   void FinishReplay(FreeQueue& freed);
 

@@ -55,8 +55,9 @@ TEST(FreeSpaceBuilderTest, FindsTheUnusedLocationsAndRefusesInvalidOnes) {
   constexpr uint32_t kEnd = 2'200'001;  // Three regions.
   const auto build = [](Location extra_location) {
     FreeSpaceBuilder builder(100, kEnd);
-    for (Location location = 102; location < kEnd; location += 3) builder.AddUsed(location);
-    builder.AddUsed(extra_location);
+    std::vector<IndexEntry> entries = {{IndexEntry::kDamagedLocation}, {extra_location}};
+    for (Location location = 102; location < kEnd; location += 3) entries.push_back({location});
+    builder.AddUsed(entries);
     return std::move(builder).Finish();
   };
   const FreeSpaceMap map = build(100).value();
@@ -65,6 +66,7 @@ TEST(FreeSpaceBuilderTest, FindsTheUnusedLocationsAndRefusesInvalidOnes) {
               location > 100 && location < kEnd && location % 3 != 0 ? 1 : 0);
   }
   EXPECT_FALSE(build(99).has_value());
+  EXPECT_FALSE(build(kEnd).has_value());
   EXPECT_FALSE(build(102).has_value());
 }
 
