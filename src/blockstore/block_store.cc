@@ -254,7 +254,8 @@ Task<StatusOr<std::unique_ptr<BlockStore>>> BlockStore::Format(EventLoop& loop, 
 Task<StatusOr<std::unique_ptr<BlockStore>>> BlockStore::Open(EventLoop& loop, Device& device,
                                                              BlockStoreOptions options) {
   const blockstore::DeviceIo io = {loop, device};
-  PETAL_CO_ASSIGN_OR_RETURN(auto store, co_await blockstore::RecoverStore(io));
+  PETAL_CO_ASSIGN_OR_RETURN(
+      auto store, co_await blockstore::RecoverStore(io, options.log_bytes_per_recovery_thread));
   co_return std::make_unique<blockstore::LoggedBlockStore>(loop, device, options, std::move(store));
 }
 

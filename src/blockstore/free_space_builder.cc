@@ -11,12 +11,12 @@ constexpr size_t kCacheLineSize = 64;
 constexpr size_t kPrefetchDistance = kCacheLineSize / sizeof(Location);
 
 FreeSpaceBuilder::FreeSpaceBuilder(uint64_t begin, uint64_t end)
-    : end_(end),
+    : begin_(begin),
+      end_(end),
       groups_(DivideRoundingUp(end, kGroupSize), kFreeGroup),
       queue_sizes_(DivideRoundingUp(end, kRegionSize)),
       locations_(std::make_unique_for_overwrite<Location[]>(queue_sizes_.size() * kQueueCapacity +
-                                                            kPrefetchDistance)),
-      expected_free_count_(end - begin) {
+                                                            kPrefetchDistance)) {
   std::fill_n(groups_.begin(), begin / kGroupSize, 0);
   groups_[begin / kGroupSize] &= kFreeGroup << begin % kGroupSize;
   groups_.back() &= kFreeGroup >> (groups_.size() * kGroupSize - end);
@@ -53,18 +53,29 @@ void FreeSpaceBuilder::DrainQueue(size_t region_index) {
     __builtin_prefetch(&groups_[i]);
   }
   const size_t size = std::exchange(queue_sizes_[region_index], 0);
-  expected_free_count_ -= size;
+  used_count_ += size;
   for (const Location location : std::span(&locations_[region_index * kQueueCapacity], size)) {
     groups_[location / kGroupSize] &= ~(uint64_t{1} << location % kGroupSize);
   }
 }
 
-std::optional<FreeSpaceMap> FreeSpaceBuilder::Finish() && {
+void FreeSpaceBuilder::DrainQueues() {
   for (size_t i = 0; i < queue_sizes_.size(); ++i) {
     if (queue_sizes_[i] > 0) DrainQueue(i);
   }
+}
+
+void FreeSpaceBuilder::Merge(FreeSpaceBuilder& other) {
+  other.DrainQueues();
+  for (size_t i = 0; i < groups_.size(); ++i) groups_[i] &= other.groups_[i];
+  used_count_ += other.used_count_;
+  is_valid_ &= other.is_valid_;
+}
+
+std::optional<FreeSpaceMap> FreeSpaceBuilder::Finish() && {
+  DrainQueues();
   FreeSpaceMap map(std::move(groups_));
-  if (!is_valid_ || map.GetFreeCount() != expected_free_count_) return std::nullopt;
+  if (!is_valid_ || map.GetFreeCount() + used_count_ != end_ - begin_) return std::nullopt;
   return map;
 }
 

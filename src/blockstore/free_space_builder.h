@@ -20,6 +20,9 @@ class FreeSpaceBuilder {
   // Marks the locations of the entries that have data as used.
   void AddUsed(std::span<const IndexEntry> entries);
 
+  // Adds the locations of `other`, which has the same data area.
+  void Merge(FreeSpaceBuilder& other);
+
   // Returns nullopt if a location was added twice, or lies outside the data area.
   std::optional<FreeSpaceMap> Finish() &&;
 
@@ -30,12 +33,14 @@ class FreeSpaceBuilder {
   static constexpr size_t kQueueCapacity = 16 * 1024 + 16;
 
   void DrainQueue(size_t region_index);
+  void DrainQueues();
 
+  const uint64_t begin_;
   const uint64_t end_;
   std::vector<uint64_t> groups_;
   std::vector<uint16_t> queue_sizes_;
   std::unique_ptr<Location[]> locations_;  // A queue for each region.
-  uint64_t expected_free_count_;
+  uint64_t used_count_ = 0;
   bool is_valid_ = true;
 };
 

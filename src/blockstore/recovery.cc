@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "blockstore/free_space_builder.h"
+#include "blockstore/parallel_for.h"
 #include "blockstore/superblock.h"
 
 namespace petal::blockstore {
@@ -12,6 +13,8 @@ using CommitSlots = std::array<StatusOr<CommitBlock>, kCommitSlotCount>;
 
 // The most data blocks that are read at once to verify the last batch.
 constexpr size_t kVerifyBlockCount = 256;
+// Each thread holds its own bitmap of the device for a moment.
+constexpr uint64_t kMaxThreadCount = 4;
 
 Task<CommitSlots> ReadCommitSlots(DeviceIo io, const Superblock& superblock) {
   CommitSlots slots;
@@ -107,7 +110,7 @@ Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superb
   co_return *previous;
 }
 
-Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store) {
+Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) {
   const CheckpointState& checkpoint = store.last.commit.checkpoint;
   FreeQueue freed;  // Unused: the free space is rebuilt from the final index.
   const RecordVisitor visitor = [&](uint64_t position, ByteSpan record) {
@@ -118,7 +121,7 @@ Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store) {
   store.state.BeginReplay();
   const Status status =
       co_await ReadLog(io, store.superblock, checkpoint.replay_start, store.last, visitor);
-  store.state.FinishReplay(freed);
+  store.state.FinishReplay(thread_count);
   co_return status.ok() ? status : absl::DataLossError(status.message());
 }
 
@@ -131,20 +134,28 @@ bool IsValidCheckpoint(const CheckpointState& checkpoint, const StoreState& stat
 }
 
 // Returns nullopt if a location is outside the data area or is used twice.
-std::optional<FreeSpaceMap> FindFreeSpace(const Superblock& superblock, const StoreState& state) {
-  FreeSpaceBuilder builder(superblock.GetFirstDataLocation(), superblock.block_count);
-  const auto add_page = [&builder](const IndexPage& page, uint64_t, const BlockMask&) {
-    for (const PageLayer& layer : page.GetLayers()) builder.AddUsed(layer.entries);
-  };
-  for (const auto& [segment, replica] : state.GetReplicas()) {
-    replica->index.VisitDistinctPages({0, kSegmentBlockLimit}, add_page);
+std::optional<FreeSpaceMap> FindFreeSpace(const Superblock& superblock, const StoreState& state,
+                                          size_t thread_count) {
+  std::vector<const BlockIndex*> indexes;
+  for (const auto& [segment, replica] : state.GetReplicas()) indexes.push_back(&replica->index);
+  std::deque<FreeSpaceBuilder> builders;
+  while (builders.size() < thread_count) {
+    builders.emplace_back(superblock.GetFirstDataLocation(), superblock.block_count);
   }
-  return std::move(builder).Finish();
+  RunInParallel(thread_count, indexes.size(), [&](size_t thread_index, size_t index) {
+    const auto add_page = [&](const IndexPage& page, uint64_t, const BlockMask&) {
+      for (const PageLayer& layer : page.GetLayers()) builders[thread_index].AddUsed(layer.entries);
+    };
+    indexes[index]->VisitDistinctPages({0, kSegmentBlockLimit}, add_page);
+  });
+  for (size_t i = 1; i < thread_count; ++i) builders[0].Merge(builders[i]);
+  return std::move(builders[0]).Finish();
 }
 
 }  // namespace
 
-Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io) {
+Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
+                                                             uint64_t log_bytes_per_thread) {
   // A killed process leaves writes in the device's cache. Nothing may be built on them until they
   // are durable.
   PETAL_CO_RETURN_IF_ERROR(co_await io.Flush());
@@ -152,9 +163,12 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io) {
   auto store = std::make_unique<RecoveredStore>();
   store->superblock = superblock;
   PETAL_CO_ASSIGN_OR_RETURN(store->last, co_await FindLastCommit(io, superblock));
-  PETAL_CO_RETURN_IF_ERROR(co_await ReplayLog(io, *store));
   Commit& commit = store->last.commit;
-  std::optional<FreeSpaceMap> free_space = FindFreeSpace(superblock, store->state);
+  const uint64_t replay_size = commit.end.position - commit.checkpoint.replay_start.position;
+  const size_t thread_count =
+      std::clamp<uint64_t>(replay_size / log_bytes_per_thread, 1, kMaxThreadCount);
+  PETAL_CO_RETURN_IF_ERROR(co_await ReplayLog(io, *store, thread_count));
+  std::optional<FreeSpaceMap> free_space = FindFreeSpace(superblock, store->state, thread_count);
   if (!IsValidCheckpoint(commit.checkpoint, store->state) || !free_space.has_value()) {
     co_return absl::DataLossError("the log describes an inconsistent state");
   }

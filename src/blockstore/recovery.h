@@ -13,7 +13,8 @@ struct RecoveredStore {
   FreeSpaceMap free_space;
 };
 
-// Rebuilds the state from the device. See BlockStore::Open.
-Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io);
+// Rebuilds the state from the device. See BlockStore::Open and BlockStoreOptions.
+Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
+                                                             uint64_t log_bytes_per_thread);
 
 }  // namespace petal::blockstore

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "blockstore/index_queries.h"
+#include "blockstore/parallel_for.h"
 
 namespace petal::blockstore {
 namespace {
@@ -75,12 +76,15 @@ bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
   return is_valid && reader.IsValid() && reader.GetRemainingSize() == 0;
 }
 
-void StoreState::FinishReplay(FreeQueue& freed) {
+void StoreState::FinishReplay(size_t thread_count) {
+  std::vector<Replica*> replicas;
+  for (const auto& [segment, replica] : replicas_) replicas.push_back(replica.get());
+  RunInParallel(thread_count, replicas.size(), [&replicas](size_t, size_t index) {
+    FreeQueue freed;
+    ApplyDeferredWrites(*replicas[index], freed);
+  });
   is_replaying_ = false;
-  for (auto& [segment, replica] : replicas_) {
-    ApplyDeferredWrites(*replica, freed);
-    AddToTotals(*replica, 1);
-  }
+  for (const Replica* replica : replicas) AddToTotals(*replica, 1);
 }
 
 void StoreState::AddToTotals(const Replica& replica, int sign) {

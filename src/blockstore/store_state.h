@@ -39,11 +39,11 @@ class StoreState {
   // Between these calls, writes reach an index late and sorted by page, which avoids most cache
   // misses of a replay. The state must be empty before, and only Apply may be called meanwhile.
   void BeginReplay() { is_replaying_ = true; }
-  void FinishReplay(FreeQueue& freed);
+  void FinishReplay(size_t thread_count);
 
  private:
   void AddToTotals(const Replica& replica, int sign);
-  void ApplyDeferredWrites(Replica& replica, FreeQueue& freed);
+  static void ApplyDeferredWrites(Replica& replica, FreeQueue& freed);
   bool ApplyToReplica(RecordType type, ByteReader& reader, Replica& replica, FreeQueue& freed);
   bool ApplyWrite(RecordType type, ByteReader& reader, Replica& replica, FreeQueue& freed);
   bool ApplyInstall(ByteReader& reader, Replica& replica, FreeQueue& freed);

@@ -19,7 +19,8 @@ RandomWorkload::RandomWorkload(uint64_t seed)
       .max_batch_bytes = random_.DrawOneOf<uint64_t>({1, 32 * kKiB, 16 * kMiB, 16 * kMiB}),
       .checkpoint_interval_bytes = random_.DrawOneOf<uint64_t>({0, 0, 4 * kKiB, 32 * kMiB}),
       .image_record_bytes = random_.DrawOneOf<uint64_t>({1, 200, 2 * kKiB}),
-      .collection_slice_size = random_.DrawOneOf<uint64_t>({1, 256})};
+      .collection_slice_size = random_.DrawOneOf<uint64_t>({1, 256}),
+      .log_bytes_per_recovery_thread = seed % 5 == 4 ? kKiB : 32 * kMiB};
   host_.GetDrive().SetNativeDurableWrite(seed % 4 == 3);
   EXPECT_EQ(host_.Format(), absl::OkStatus());
 }
