@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "blockstore/free_space_builder.h"
+#include "blockstore/heap_prefault.h"
 #include "blockstore/parallel_for.h"
 #include "blockstore/superblock.h"
 
@@ -118,6 +119,10 @@ Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) 
     freed.Clear();
     return store.state.Apply(record, freed);
   };
+  // The index takes about as much memory as the log of its checkpoint.
+  const uint64_t index_size = std::min(checkpoint.image_end - checkpoint.replay_start.position,
+                                       store.superblock.GetLogCapacity() / 2);
+  const auto heap_anchor = PrefaultHeap(index_size * 7 / 8, thread_count);
   store.state.BeginReplay();
   const Status status =
       co_await ReadLog(io, store.superblock, checkpoint.replay_start, store.last, visitor);
