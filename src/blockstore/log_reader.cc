@@ -31,8 +31,9 @@ class LogParser {
       if (!checksum.has_value()) return MakeDamageError(position_ + bytes_.size());
       chain_ = *checksum;
       AddPayload(blocks.subspan(kLogPayloadOffset, kLogPayloadSize));
+      PETAL_RETURN_IF_ERROR(VisitRecords());
     }
-    return VisitRecords();
+    return absl::OkStatus();
   }
 
   Status Finish(const CommitBlock& last) {
