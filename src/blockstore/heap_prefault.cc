@@ -1,7 +1,7 @@
 #include "blockstore/heap_prefault.h"
 
 #include "base/units.h"
-#include "blockstore/parallel_for.h"
+#include "blockstore/run_in_parallel.h"
 
 namespace petal::blockstore {
 

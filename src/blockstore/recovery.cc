@@ -3,7 +3,7 @@
 #include "base/coverage.h"
 #include "blockstore/free_space_builder.h"
 #include "blockstore/heap_prefault.h"
-#include "blockstore/parallel_for.h"
+#include "blockstore/run_in_parallel.h"
 #include "blockstore/superblock.h"
 
 namespace petal::blockstore {

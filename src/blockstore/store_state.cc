@@ -4,7 +4,7 @@
 
 #include "base/coverage.h"
 #include "blockstore/index_queries.h"
-#include "blockstore/parallel_for.h"
+#include "blockstore/run_in_parallel.h"
 
 namespace petal::blockstore {
 namespace {
