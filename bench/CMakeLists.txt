@@ -11,3 +11,8 @@ target_link_libraries(nbd_memory_server PRIVATE petal_gateway CLI11::CLI11)
 
 add_executable(tls_cost tls_cost.cc)
 target_link_libraries(tls_cost PRIVATE petal_protocol)
+
+add_executable(block_store_bench block_store/main.cc block_store/observed_device.cc
+               block_store/store_driver.cc)
+target_include_directories(block_store_bench PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(block_store_bench PRIVATE petal_blockstore CLI11::CLI11)

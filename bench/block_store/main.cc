@@ -1,0 +1,248 @@
+// Measures one block store without a network. See docs/bench.md.
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "bench/block_store/store_driver.h"
+
+namespace petal::blockstore {
+namespace {
+
+using DataMode = StoreDriver::DataMode;
+
+struct Options {
+  std::string directory = ".";
+  std::string memory_directory = "/dev/shm";
+  uint64_t device_mib = 1024;
+  uint64_t index_gib = 128;
+};
+
+// A stripe is the largest request that a gateway sends.
+constexpr uint64_t kStripeBlockCount = 64;
+
+double ToMicroseconds(Duration duration) { return ToSeconds(duration) * 1e6; }
+
+double Divide(uint64_t dividend, uint64_t divisor) {
+  return static_cast<double>(dividend) / static_cast<double>(divisor);
+}
+
+std::string DescribeLatency(const Histogram& latencies) {
+  return fmt::format("p50 {:.0f}, p99 {:.0f}, p99.9 {:.0f} us",
+                     ToMicroseconds(latencies.GetPercentile(0.5)),
+                     ToMicroseconds(latencies.GetPercentile(0.99)),
+                     ToMicroseconds(latencies.GetPercentile(0.999)));
+}
+
+void PrintResult(const std::string& label, const LoadResult& result) {
+  const uint64_t read_count = result.reads.GetCount();
+  const uint64_t write_count = result.writes.GetCount();
+  const auto request_count = static_cast<double>(read_count + write_count);
+  fmt::print("{}: {:.0f} IOPS, {:.0f} MiB/s, {:.2f} us CPU", label, request_count / result.seconds,
+             Divide(result.read_bytes + result.written_bytes, kMiB) / result.seconds,
+             result.cpu_seconds * 1e6 / request_count);
+  if (read_count > 0) {
+    fmt::print("; per read {:.2f} device reads", Divide(result.device.read_count, read_count));
+  }
+  if (write_count > 0) {
+    fmt::print("; per write {:.2f} device writes, {:.2f} bytes per byte",
+               Divide(result.device.write_count, write_count),
+               Divide(result.device.written_bytes, result.written_bytes));
+  }
+  fmt::print("\n");
+  std::fflush(stdout);
+}
+
+auto ChooseRandomBlock(StoreDriver& driver, uint64_t block_count) {
+  return [&driver, block_count](uint64_t) {
+    const uint64_t block = driver.DrawBelow(block_count);
+    return BlockRange{block, block + 1};
+  };
+}
+
+// 4, 16 and 64 KiB for 60%, 25% and 15% of the requests: 16 KiB on average. As in a file system,
+// each part of the disk has its own request size.
+auto ChooseMixedSize(StoreDriver& driver, uint64_t block_count) {
+  return [&driver, block_count](uint64_t) {
+    const uint64_t stripe = driver.DrawBelow(block_count / kStripeBlockCount);
+    const uint64_t size = stripe % 20 < 12 ? 1 : stripe % 20 < 17 ? 4 : 16;
+    const uint64_t block =
+        stripe * kStripeBlockCount + driver.DrawBelow(kStripeBlockCount / size) * size;
+    return BlockRange{block, block + size};
+  };
+}
+
+Load MakeSequentialLoad(uint64_t block_count, double read_fraction) {
+  return {block_count / kStripeBlockCount, 8, read_fraction, [](uint64_t index) {
+            return BlockRange{index * kStripeBlockCount, (index + 1) * kStripeBlockCount};
+          }};
+}
+
+// Writes `percent` of the capacity sequentially, and returns the number of blocks.
+uint64_t FillStore(StoreDriver& driver, uint64_t percent) {
+  const uint64_t stripe_count =
+      driver.GetStore().GetUsage().capacity_bytes / kBlockSize * percent / 100 / kStripeBlockCount;
+  driver.RunLoad(MakeSequentialLoad(stripe_count * kStripeBlockCount, 0));
+  return stripe_count * kStripeBlockCount;
+}
+
+// Writes each block once, in an order that scatters every index page over the whole device.
+void FillStoreScattered(StoreDriver& driver, uint64_t block_count) {
+  constexpr uint64_t kPrime = 2'654'435'761;
+  driver.RunLoad({block_count, 4096, 0, [block_count](uint64_t index) {
+                    const uint64_t block = index * kPrime % block_count;
+                    return BlockRange{block, block + 1};
+                  }});
+}
+
+void MeasureCpu(const Options& options) {
+  const uint64_t block_count = options.index_gib * kGiB / kBlockSize;
+  StoreDriver driver(options.memory_directory, options.index_gib * kGiB / 4 * 5,
+                     DataMode::kDiscarded);
+  Load fill = MakeSequentialLoad(block_count, 0);
+  fill.choose_blocks = [](uint64_t index) { return BlockRange{index, index + 1}; };
+  fill.request_count = block_count;
+  fill.depth = 32;
+  PrintResult("sequential 4 KiB writes, depth 32", driver.RunLoad(fill));
+  for (const double read_fraction : {0.0, 1.0}) {
+    for (const uint64_t depth : {1, 8, 32}) {
+      PrintResult(
+          fmt::format("random {}, depth {}", read_fraction == 0 ? "writes" : "reads", depth),
+          driver.RunLoad(
+              {1'000'000, depth, read_fraction, ChooseRandomBlock(driver, block_count)}));
+    }
+  }
+}
+
+void MeasureMemory(const Options& options) {
+  const auto print_memory = [](const char* label, StoreDriver& driver) {
+    const uint64_t block_count = driver.GetStore().GetUsage().used_bytes / kBlockSize;
+    fmt::print("{}: {:.1f} heap bytes per block\n", label,
+               Divide(driver.Restart().heap_bytes, block_count));
+  };
+  StoreDriver thin(options.memory_directory, 64 * kGiB, DataMode::kDiscarded);
+  thin.RunLoad({500'000, 32, 0, ChooseRandomBlock(thin, 32 * kSegmentBlockCount)});
+  print_memory("200 GiB disk, 1% written", thin);
+  thin.RunLoad({4'500'000, 32, 0, ChooseRandomBlock(thin, 32 * kSegmentBlockCount)});
+  print_memory("200 GiB disk, 9% written", thin);
+
+  StoreDriver driver(options.memory_directory, 64 * kGiB, DataMode::kDiscarded);
+  FillStoreScattered(driver, kSegmentBlockCount);
+  const auto choose_block = ChooseRandomBlock(driver, kSegmentBlockCount);
+  for (LayerSet layers; layers.head < 100;) {
+    layers.snapshots.push_back(layers.head++);
+    driver.GetStore().SetLayers({1, 0}, layers);
+    driver.SetLayer(layers.head);
+    driver.RunLoad({kSegmentBlockCount / 100, 32, 0, choose_block});
+  }
+  PrintResult("reads below 100 snapshots", driver.RunLoad({1'000'000, 32, 1, choose_block}));
+  print_memory("100 snapshots, each of 1% of the blocks", driver);
+}
+
+// Restarts at 9 points from the end of one checkpoint to just before the end of the next.
+void MeasureRestart(const Options& options) {
+  const uint64_t block_count = options.index_gib * kGiB / kBlockSize;
+  StoreDriver driver(options.directory, options.index_gib * kGiB / 4 * 5, DataMode::kDiscarded);
+  FillStoreScattered(driver, block_count);
+  const auto choose_block = ChooseRandomBlock(driver, block_count);
+  constexpr uint64_t kStepWriteCount = 2048;
+  const auto finish_checkpoint = [&] {
+    const uint64_t finished_count = driver.GetDevice().GetFinishedCheckpointCount();
+    uint64_t write_count = 0;
+    for (; driver.GetDevice().GetFinishedCheckpointCount() == finished_count;
+         write_count += kStepWriteCount) {
+      driver.RunLoad({kStepWriteCount, kStepWriteCount, 0, choose_block});
+    }
+    return write_count;
+  };
+  finish_checkpoint();
+  const uint64_t cycle_write_count = finish_checkpoint();
+  const double tebibytes = Divide(options.index_gib * kGiB, kTiB);
+  for (int percent = 0; percent < 100; percent += 12) {
+    const RestartResult result = driver.Restart();
+    fmt::print(
+        "restart at {}% of the cycle, per TiB: {:.2f} s, {:.2f} s CPU, {:.2f} GiB read, "
+        "{:.2f} GiB heap\n",
+        percent, result.seconds / tebibytes, result.cpu_seconds / tebibytes,
+        Divide(result.read_bytes, kGiB) / tebibytes, Divide(result.heap_bytes, kGiB) / tebibytes);
+    std::fflush(stdout);
+    driver.RunLoad({cycle_write_count * 12 / 100, kStepWriteCount, 0, choose_block});
+  }
+}
+
+// The interval makes checkpoints run for about half of the writes.
+void MeasureCheckpoints(const Options& options) {
+  const uint64_t device_size = options.device_mib * kMiB;
+  StoreDriver driver(options.directory, device_size, DataMode::kStored,
+                     {.checkpoint_interval_bytes = device_size / 8192});
+  const auto choose_block = ChooseRandomBlock(driver, FillStore(driver, 50));
+  for (const uint64_t depth : {1, 32}) {
+    const LoadResult result =
+        driver.RunLoad({depth == 1 ? 60'000U : 600'000U, depth, 0, choose_block});
+    fmt::print("writes at depth {}: {} with a checkpoint ({:.0f}% of them); {} without\n", depth,
+               DescribeLatency(result.checkpoint_writes),
+               100 * Divide(result.checkpoint_writes.GetCount(), result.writes.GetCount()),
+               DescribeLatency(result.other_writes));
+  }
+}
+
+template <typename Chooser>
+void MeasureAgingWith(const Options& options, const std::string& label, uint64_t mean_block_count,
+                      Chooser make_chooser) {
+  StoreDriver driver(options.directory, options.device_mib * kMiB, DataMode::kStored);
+  const uint64_t block_count = FillStore(driver, 85);
+  const auto choose_blocks = make_chooser(driver, block_count);
+  const uint64_t pass_write_count = block_count / mean_block_count;
+  const Load burst = {pass_write_count / 4, 64, 0.6, choose_blocks};
+  PrintResult(label + ", fresh", driver.RunLoad(burst));
+  driver.RunLoad({3 * pass_write_count, 256, 0, choose_blocks});
+  PrintResult(label + ", 85% full and overwritten 3 times", driver.RunLoad(burst));
+  PrintResult(label + ", then one overwrite at depth 1",
+              driver.RunLoad({pass_write_count, 1, 0, choose_blocks}));
+  PrintResult(label + ", after that", driver.RunLoad(burst));
+}
+
+void MeasureAging(const Options& options) {
+  MeasureAgingWith(options, "4 KiB", 1, ChooseRandomBlock);
+  MeasureAgingWith(options, "mixed sizes", 4, ChooseMixedSize);
+}
+
+void MeasureSequentialReads(const Options& options) {
+  StoreDriver driver(options.directory, options.device_mib * kMiB, DataMode::kStored);
+  const uint64_t block_count = FillStore(driver, 50);
+  uint64_t written_percent = 0;
+  for (const uint64_t percent : {0, 3, 10, 30, 200}) {
+    if (percent > 0) {
+      driver.RunLoad({block_count * (percent - std::exchange(written_percent, percent)) / 100, 64,
+                      0, ChooseRandomBlock(driver, block_count)});
+    }
+    PrintResult(fmt::format("sequential read after random writes of {}% of the size", percent),
+                driver.RunLoad(MakeSequentialLoad(block_count, 1)));
+  }
+}
+
+}  // namespace
+}  // namespace petal::blockstore
+
+int main(int argc, char** argv) {
+  using namespace petal::blockstore;  // NOLINT(google-build-using-namespace)
+  const std::map<std::string, void (*)(const Options&)> suites = {
+      {"aging", MeasureAging},     {"checkpoints", MeasureCheckpoints},
+      {"cpu", MeasureCpu},         {"memory", MeasureMemory},
+      {"restart", MeasureRestart}, {"sequential", MeasureSequentialReads}};
+  Options options;
+  std::vector<std::string> names;
+  CLI::App app("Measures one block store without a network.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("suites", names)->required()->check(CLI::IsMember(suites));
+  app.add_option("--dir", options.directory, "For the device file")->check(CLI::ExistingDirectory);
+  app.add_option("--memory-dir", options.memory_directory, "The same for `cpu` and `memory`")
+      ->check(CLI::ExistingDirectory);
+  app.add_option("--device-mib", options.device_mib, "For `aging`, `checkpoints` and `sequential`")
+      ->check(CLI::Range(64, 1 << 20));
+  app.add_option("--index-gib", options.index_gib, "The stored data for `cpu` and `restart`")
+      ->check(CLI::Range(1, 8192));
+  CLI11_PARSE(app, argc, argv);
+  for (const std::string& name : names) suites.at(name)(options);
+}

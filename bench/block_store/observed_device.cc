@@ -1,0 +1,45 @@
+#include "bench/block_store/observed_device.h"
+
+namespace petal::blockstore {
+
+void ObservedDevice::Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) {
+  ++counters_.read_count;
+  counters_.read_bytes += buffer.size();
+  if (!IsDiscarded(offset)) return file_->Read(offset, buffer, std::move(on_done));
+  for (; !buffer.empty(); buffer = buffer.subspan(kBlockSize)) {
+    std::memcpy(buffer.data(), constant_block_.data(), kBlockSize);
+  }
+  CompleteOperation(std::move(on_done));
+}
+
+void ObservedDevice::Write(uint64_t offset, ByteSpan data, StatusCallback on_done) {
+  ++counters_.write_count;
+  counters_.written_bytes += data.size();
+  const uint64_t location = offset / kBlockSize;
+  if (location == 0) {
+    first_data_location_ = LoadStruct<Superblock>(data).GetFirstDataLocation();
+  } else if (location >= kSuperblockCount && location < kFirstLogLocation) {
+    const CheckpointState checkpoint = LoadStruct<Commit>(data).checkpoint;
+    const bool is_finished =
+        std::exchange(image_end_, checkpoint.image_end) != checkpoint.image_end;
+    finished_checkpoint_count_ += is_finished ? 1 : 0;
+    is_checkpointing_ = is_finished || checkpoint.phase != CheckpointPhase::kIdle;
+  }
+  if (IsDiscarded(offset)) return CompleteOperation(std::move(on_done));
+  file_->Write(offset, data, std::move(on_done));
+}
+
+void ObservedDevice::Flush(StatusCallback on_done) {
+  ++counters_.flush_count;
+  file_->Flush(std::move(on_done));
+}
+
+bool ObservedDevice::IsDiscarded(uint64_t offset) const {
+  return !constant_block_.empty() && offset / kBlockSize >= first_data_location_;
+}
+
+void ObservedDevice::CompleteOperation(StatusCallback on_done) {
+  loop_.StartTimer(0s, [on_done = std::move(on_done)]() mutable { on_done(absl::OkStatus()); });
+}
+
+}  // namespace petal::blockstore
