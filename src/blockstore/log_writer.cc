@@ -1,6 +1,7 @@
 #include "blockstore/log_writer.h"
 
 #include "base/coverage.h"
+#include "base/prototype.h"
 
 namespace petal::blockstore {
 
@@ -99,6 +100,17 @@ void LogWriter::SubmitBatch() {
     return;
   }
   submit_time_ = loop_.GetTime();
+  is_small_batch_ = batch.data.GetExtents().size() + batch.metadata.GetExtents().size() <= 3;
+  is_write_durable = is_small_batch_ && (kCommitMode == "dsync" || kCommitMode == "single");
+  if (is_write_durable && kCommitMode == "single" && batch.data.GetExtents().size() == 1 &&
+      batch.data.GetExtents()[0].bytes.size() == kBlockSize) {
+    ++pending_write_count_;
+    device_.Write(batch.data.GetExtents()[0].location * kBlockSize,
+                  {batch.data.GetExtents()[0].bytes.data(), 2 * kBlockSize},
+                  [this](const Status& status) { FinishWrite(status); });
+    is_write_durable = false;
+    return;
+  }
   for (const WriteBuffer* buffer : {&batch.data, &batch.metadata}) {
     for (const WriteBuffer::Extent& extent : buffer->GetExtents()) {
       ++pending_write_count_;
@@ -106,6 +118,7 @@ void LogWriter::SubmitBatch() {
                     [this](const Status& status) { FinishWrite(status); });
     }
   }
+  is_write_durable = false;
 }
 
 void LogWriter::FinishWrite(const Status& status) {
@@ -116,7 +129,12 @@ void LogWriter::FinishWrite(const Status& status) {
     return;
   }
   submit_time_ = loop_.GetTime();
+  if (is_small_batch_ && (kCommitMode == "dsync" || kCommitMode == "single")) {
+    return FinishFlush(status);
+  }
+  is_flush_inline = is_small_batch_ && kCommitMode == "inline";
   device_.Flush([this](const Status& flush_status) { FinishFlush(flush_status); });
+  is_flush_inline = false;
 }
 
 void LogWriter::FinishFlush(const Status& status) {

@@ -14,6 +14,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "base/prototype.h"
 #include "runtime/object_pool.h"
 #include "runtime/uring/file_descriptor.h"
 #include "runtime/uring/ring.h"
@@ -102,7 +103,11 @@ class UringDevice final : public Device {
     } else if (request.type == Type::kRead) {
       io_uring_prep_read(request.operation.Start(), file_.Get(), data, length, request.offset);
     } else if (request.type == Type::kWrite) {
-      io_uring_prep_write(request.operation.Start(), file_.Get(), data, length, request.offset);
+      io_uring_sqe* const entry = request.operation.Start();
+      io_uring_prep_write(entry, file_.Get(), data, length, request.offset);
+      entry->rw_flags = is_write_durable ? RWF_DSYNC : 0;
+    } else if (is_flush_inline) {
+      request.operation.CompleteWith(fdatasync(file_.Get()) == 0 ? 0 : -errno);
     } else {
       io_uring_prep_fsync(request.operation.Start(), file_.Get(), IORING_FSYNC_DATASYNC);
     }
