@@ -100,9 +100,10 @@ void LogWriter::SubmitBatch() {
     return;
   }
   submit_time_ = loop_.GetTime();
+  commit_mode_ = GetCommitMode();
   is_small_batch_ = batch.data.GetExtents().size() + batch.metadata.GetExtents().size() <= 3;
-  is_write_durable = is_small_batch_ && (kCommitMode == "dsync" || kCommitMode == "single");
-  if (is_write_durable && kCommitMode == "single" && batch.data.GetExtents().size() == 1 &&
+  is_write_durable = is_small_batch_ && (commit_mode_ == "dsync" || commit_mode_ == "single");
+  if (is_write_durable && commit_mode_ == "single" && batch.data.GetExtents().size() == 1 &&
       batch.data.GetExtents()[0].bytes.size() == kBlockSize) {
     ++pending_write_count_;
     device_.Write(batch.data.GetExtents()[0].location * kBlockSize,
@@ -129,10 +130,10 @@ void LogWriter::FinishWrite(const Status& status) {
     return;
   }
   submit_time_ = loop_.GetTime();
-  if (is_small_batch_ && (kCommitMode == "dsync" || kCommitMode == "single")) {
+  if (is_small_batch_ && (commit_mode_ == "dsync" || commit_mode_ == "single")) {
     return FinishFlush(status);
   }
-  is_flush_inline = is_small_batch_ && kCommitMode == "inline";
+  is_flush_inline = is_small_batch_ && commit_mode_ == "inline";
   device_.Flush([this](const Status& flush_status) { FinishFlush(flush_status); });
   is_flush_inline = false;
 }

@@ -80,6 +80,7 @@ class LogWriter {
   uint64_t pending_bytes_ = 0;
   uint64_t required_batch_number_ = 0;
   uint64_t pending_write_count_ = 0;
+  std::string_view commit_mode_;
   bool is_small_batch_ = false;
   std::optional<Time> submit_time_;
   std::deque<Waiter> waiters_;
