@@ -31,9 +31,8 @@ class LogParser {
       if (!checksum.has_value()) return MakeDamageError(position_ + bytes_.size());
       chain_ = *checksum;
       AddPayload(blocks.subspan(kLogPayloadOffset, kLogPayloadSize));
-      PETAL_RETURN_IF_ERROR(VisitRecords());
     }
-    return absl::OkStatus();
+    return VisitRecords();
   }
 
   Status Finish(const CommitBlock& last) {
