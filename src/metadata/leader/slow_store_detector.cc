@@ -104,7 +104,7 @@ void SlowStoreDetector::StartTest(StoreId store, std::function<void(const Status
   pb::Request request;
   request.set_test_store(store);
   sessions_.FindSession(store)->channel->Call(
-      std::move(request), kSlowerFactor * kTestTimeout,
+      request, kSlowerFactor * kTestTimeout,
       [on_done = std::move(on_done)](const CallResult& result) { on_done(result.status()); });
 }
 
