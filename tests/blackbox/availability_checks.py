@@ -4,8 +4,8 @@ import itertools
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from record import (CLOSED_BY_CLIENT, DISCONNECTED, NO_SPACE, UNANSWERED, Event, Record, Request,
-                    Violation)
+from record import (CLOSED_BY_CLIENT, DISCONNECTED, MODIFYING_KINDS, NO_SPACE, UNANSWERED, Event,
+                    Record, Request, Violation)
 
 Interval = tuple[float, float]
 
@@ -70,11 +70,10 @@ def measure_stall(request: Request, exempt_intervals: list[Interval]) -> Stall:
     return max([*stalls, Stall(request.end - start, request.end, request)])
 
 
-def needs_metadata_servers(record: Record, client: Event, time: float) -> bool:
-    """P8 covers neither a snapshot, which may have just been attached, nor a disk that moves."""
-    gateways = {load.nodes[0] for load in record.list_events("load")
-                if load.disk == client.disk and load.overlaps(time, time)}
-    return bool(client.name) or len(gateways) > 1
+def is_moving(record: Record, disk: str, start: float, end: float) -> bool:
+    """Returns whether `disk` had clients on two gateways between `start` and `end`."""
+    return len({load.nodes[0] for load in record.list_events("load")
+                if load.disk == disk and load.overlaps(start, end)}) > 1
 
 
 def list_stalls(record: Record, minimum_seconds: float) -> list[Stall]:
@@ -88,8 +87,9 @@ def list_stalls(record: Record, minimum_seconds: float) -> list[Stall]:
         exempt = list(exempt_by_gateway[client.nodes[0]])
         if fence := record.fences.get(client_id):
             exempt.append((fence.start, client.end))
+        # P8 covers neither a snapshot, which may have just been attached, nor a disk that moves.
         exempt += [(start, end) for start, end in without_majority
-                   if needs_metadata_servers(record, client, start)]
+                   if client.name or is_moving(record, client.disk, start, start)]
         exempt = merge_intervals(exempt)
         stalls += [measure_stall(request, exempt)
                    for request in record.requests_by_client[client_id]
@@ -131,7 +131,13 @@ def is_error_expected(record: Record, request: Request, crashes: list[Event],
     fence = record.fences.get(request.client_id)
     if fence and request.end >= fence.start:
         return True
-    gateway = record.clients[request.client_id].nodes[0]
+    client = record.clients[request.client_id]
+    gateway = client.nodes[0]
+    if request.error == "EIO" and request.kind in MODIFYING_KINDS:
+        # A silent owner loses a shared disk to the other gateway, and may not send a write again.
+        return any(gateway in outage.nodes and outage.overlaps(request.start, request.end)
+                   and is_moving(record, client.disk, outage.start, outage.end)
+                   for outage in record.list_events("outage"))
     return request.error in SHUTDOWN_ERRORS and any(
         gateway in crash.nodes and crash.overlaps(request.start, request.end) for crash in crashes)
 

@@ -162,6 +162,16 @@ def test_disk_that_moves_needs_the_metadata_servers():
     assert find_failed_checks([make_write(1, 0, 21)], outages[:1]) == {"availability"}
 
 
+def test_only_writes_of_a_silent_owner_of_a_shared_disk_may_fail():
+    write = make_write(1, 2, 4, error="EIO")
+    read = Request(OWNER, "read", 0, 4, 2, 4, "EIO")
+    pause = Event("outage", 1, 5, nodes=["gateway-0"])
+    assert find_failed_checks([write], [pause]) == set()
+    assert find_failed_checks([write], [pause], move_time=50) == {"unexpected error"}
+    assert find_failed_checks([write]) == {"unexpected error"}
+    assert find_failed_checks([read], [pause]) == {"unexpected error"}
+
+
 def is_valid_order(operations):
     value = [ZERO] * 4
     for index, operation in enumerate(operations):
