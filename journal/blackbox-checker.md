@@ -76,3 +76,56 @@ seen all storage servers fail repeatedly and delayed their rejoining. On one mac
 pausing all storage servers five times and then one of them gives a stall that lasts as long as the
 last pause (15.9 s and 16.8 s), which violates P4. In another such run, 57 of 64 segments stayed
 degraded with every server up.
+
+## Second round
+
+The checker was first run against planted bugs. Each run had 3 disks and 5 to 40 s of faults on one machine.
+
+| planted bug | result |
+|---|---|
+| A read that shares a write's round trip gets the wrong part of the block | 24 corrupt blocks |
+| A merged partial write is dropped | **missed** by the mixed load and by a contended load with 10% partial writes; 17 violations once a third of the runs were all partial |
+| A write waits for one replica only | 65 stalls and 40 unanswered requests; the planted bug hangs the gateway before it loses data |
+| No spare | 92 stalls |
+| Reads without a lease | **missed** |
+| No hold of acknowledgements at a snapshot's cut | **missed**; clients on several connections cannot see the order of acknowledgements |
+| A returning replica keeps its unacknowledged writes | **missed** in 40 s |
+
+The missing lease showed a hole in the load. A deposed gateway's writes fill the client's queue, so
+the client never sends a read after the takeover, and no partition could have shown a stale one. A
+stalled client now keeps reading. That also needs a gateway and a server cut off together, which the
+runs on separate machines have; the planted bug was not run there. `disk scrub` after the load was added
+for the last one, and has not been run against it either. All but the first two are in
+`tests/mutations`, for the simulator.
+
+Faults on separate machines now come from a timetable that every node derives from one seed, and power
+losses and partitions are recorded from gaps in datagrams between the nodes, not from their schedule.
+The stall limit was 5 s, shorter than the partitions.
+
+| commit | machines | requests | faults | result |
+|---|---|---|---|---|
+| 9fe4af9 | 14 | 1.14 million | 74 | no wrong data; 140 violations, below |
+| 6f31c3e, restarted into ea54a93 with the fix below | 14 | 1.17 million | 60 | no wrong data; one `EIO`, below |
+| 9fe4af9, 6f31c3e, and 3ba99d6 with the fix (seeds 2 to 5) | 1 | 3.56 million | | none; the longest stall was 1.7 s |
+
+The first run's violations had three causes:
+
+- 127 disconnections seemed to precede their gateway's kill by up to 10 ms. The margin was 50 ms, and
+  the machines' clocks differed by up to 88 ms. Offsets are now measured; the margin is the same.
+- 7 stalls were of shared disks without a metadata majority, which P8 excludes. The limit of 15 s had
+  hidden that the checker lacked this rule.
+- 6 stalls were the bug below.
+
+In the second run a gateway was paused for 5 s, the other one took its shared disk, and a write that
+was submitted during the pause failed with `EIO`. The gateway had sent it before it learned of the loss,
+and a deposed owner may not send a write again. `docs/nbd.md` allowed that error, but the limits of P4 and
+the checker did not; both now do, for exactly this case. An owner whose lease has run out could hold new
+writes back instead, at the cost of a round trip after every idle period. That was not built.
+
+## Bug found: a change of owner waits for a server that the leader cannot reach
+
+With one storage server cut off from the metadata servers only, shared disks stalled for the whole
+partition, 6.1 to 6.3 s. Other servers confirm that such a server is alive, so it stays up for 15 s, and
+every change of owner waited twice `device_timeout` for its seal. In the simulator, successive changes
+took 4.0, 4.0, 4.0 and 1.3 s. The sealer now stops waiting for a server that has missed three
+heartbeats; the longest stall in seven such partitions was then 1.6 s. Bypassing the server sooner was rejected: a bad link to the leader must not demote it.
