@@ -158,8 +158,9 @@ void ServerLink::ReportSuspect() {
   const Time now = node_.loop.GetTime();
   if (now < suspect_time_) return;
   suspect_time_ = now + node_.GetTiming().suspicion_timeout;
-  delegate_.ReportSuspect(address_,
-                          failure_count_ >= 4 && now - failure_time_ > kPersistentFailureTime);
+  delegate_.ReportSuspect(
+      address_,
+      failure_count_ >= 4 && now - std::max(failure_time_, refusal_time_) > kPersistentFailureTime);
 }
 
 // A server that was paused or overloaded would otherwise get a TLS handshake from every gateway at
@@ -203,6 +204,7 @@ void ServerLink::HandleFailure(const Status& status) {
     failure_time_ = now;
     spdlog::warn("lost the connection to storage server {}: {}", address_, GetMessage(status));
   }
+  if (absl::IsFailedPrecondition(status)) refusal_time_ = now;
   Duration delay = kReconnectDelay * std::min(failure_count_++, kMaxBackoffFactor);
   // Attempts that fail at once would keep a gateway busy while many servers are down.
   const Duration long_delay = std::min((now - failure_time_) / 4, kMaxReconnectDelay);

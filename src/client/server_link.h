@@ -77,6 +77,8 @@ class ServerLink {
   // Consecutive failed connections, and when the first of them failed.
   uint32_t failure_count_ = 0;
   Time failure_time_;
+  // Until then the server was not running, which says nothing about the path to it.
+  Time refusal_time_;
   Time reconnect_time_;
   bool prefers_relay_ = false;
   size_t relay_count_ = 0;

@@ -261,7 +261,9 @@ void Leader::HandleSuspects(const GatewaySession& session, const pb::Suspect& me
   };
   handle_report(message);
   std::ranges::for_each(message.others(), handle_report);
-  if (!unreachable.empty()) AvoidUnreachableStores(session, unreachable);
+  // During a mass change the servers are busy with handshakes, and the reports are repeated.
+  if (!unreachable.empty() && !reconciler_.IsBacklogged())
+    AvoidUnreachableStores(session, unreachable);
 }
 
 // The stores are up, but this gateway cannot reach them by any path.
