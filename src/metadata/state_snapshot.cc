@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/units.h"
 #include "protocol/arena_message.h"
 
 namespace petal {
@@ -12,8 +13,9 @@ namespace {
 constexpr uint64_t kHasOwnerFlag = 1;
 constexpr uint64_t kCoveredFlag = 2;
 constexpr uint64_t kLeaseFreeFlag = 4;
-// For a segment with two replicas.
-constexpr size_t kUsualValueCount = 16;
+// Typical sizes in a snapshot.
+constexpr size_t kBytesPerDisk = kKiB;
+constexpr size_t kBytesPerStore = 256;
 
 // Segments are most of the state, so they are stored as bare numbers: about 20 bytes each.
 void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Snapshot::Disk& disk) {
@@ -29,6 +31,21 @@ void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Sna
   for (const ReplicaEntry& entry : config.replicas) {
     const Epoch incarnation_age = state.store_boots.at(entry.store).incarnation - entry.incarnation;
     add({entry.store, static_cast<uint64_t>(entry.state), incarnation_age, entry.join_epoch});
+  }
+}
+
+// Concatenated messages are parsed as one. A message of all disks would take six times the memory.
+void AppendDisks(const GlobalState& state, std::string& bytes) {
+  pb::Snapshot part;
+  pb::Snapshot::Disk& saved = *part.add_disks();
+  for (const auto& [id, disk] : state.disks) {
+    const PlacementDisk& placed = state.placement.disks.at(id);
+    *saved.mutable_record() = disk.record;
+    saved.set_ring_template(placed.ring_template);
+    saved.mutable_slots()->Assign(placed.slots.begin(), placed.slots.end());
+    saved.clear_segment_values();
+    for (const SegmentRecord& segment : disk.segments) SaveSegment(state, segment, saved);
+    part.AppendToString(&bytes);
   }
 }
 
@@ -120,15 +137,6 @@ std::string SaveState(const GlobalState& state) {
     ring.set_id(id);
     ring.mutable_servers()->Add(servers.begin(), servers.end());
   }
-  for (const auto& [id, disk] : state.disks) {
-    const PlacementDisk& placed = state.placement.disks.at(id);
-    pb::Snapshot::Disk& saved = *snapshot.add_disks();
-    *saved.mutable_record() = disk.record;
-    saved.set_ring_template(placed.ring_template);
-    saved.mutable_slots()->Add(placed.slots.begin(), placed.slots.end());
-    saved.mutable_segment_values()->Reserve(kUsualValueCount * placed.slots.size());
-    for (const SegmentRecord& segment : disk.segments) SaveSegment(state, segment, saved);
-  }
   for (const auto& [uuid, may_return] : state.former_stores) {
     pb::Snapshot::FormerStore& former = *snapshot.add_former_stores();
     former.set_uuid(uuid);
@@ -141,7 +149,11 @@ std::string SaveState(const GlobalState& state) {
   snapshot.mutable_revoked_serials()->Add(state.revoked_serials.begin(),
                                           state.revoked_serials.end());
   snapshot.set_view_key(state.view_key);
-  return snapshot.SerializeAsString();
+  std::string bytes;
+  bytes.reserve(kBytesPerDisk * state.disks.size() + kBytesPerStore * state.stores.size());
+  snapshot.AppendToString(&bytes);
+  AppendDisks(state, bytes);
+  return bytes;
 }
 
 StatusOr<GlobalState> RestoreState(std::string_view bytes) {
