@@ -28,8 +28,7 @@ struct Timing {
   // Each device verifies all of its data once in this time.
   Duration scrub_period = 168h;
   // The metadata servers replace a leader that is silent for one to two times this long. The
-  // default hides a leader's failure within a second, but a leader of thousands of nodes pauses for
-  // longer than that while they register. See journal/scale.md.
+  // default hides a leader's failure within a second.
   Duration election_timeout = kDefaultElectionTimeout;
 
   // Scales a timeout that involves the leader, given for the default `election_timeout`.
