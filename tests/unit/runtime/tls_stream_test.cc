@@ -169,6 +169,24 @@ TEST_F(TlsStreamTest, CompletesABurstOfHandshakes) {
   EXPECT_EQ(servers.size(), clients.size());
 }
 
+TEST_F(TlsStreamTest, FinishesFewHandshakesPerIterationWhenAllClientsAnswerAtOnce) {
+  constexpr ptrdiff_t kClientCount = 60;
+  std::deque<RecordingStream> clients;
+  for (int index = 0; index < kClientCount; ++index) {
+    Stream& stream = *clients.emplace_back(client_network.Connect(address)).stream;
+    stream.SetReadingPaused(true);
+    stream.Write(AsBytes("x"));
+  }
+  RunUntil([&] { return servers.size() == clients.size(); });
+  for (RecordingStream& client : clients) client.stream->SetReadingPaused(false);
+  for (ptrdiff_t finished_count = 0; finished_count < kClientCount;) {
+    loop->Stop();
+    loop->Run();
+    const ptrdiff_t count = std::ranges::count(servers, "x", &RecordingStream::received);
+    ASSERT_LE(count - std::exchange(finished_count, count), 16);
+  }
+}
+
 TEST(CredentialTest, SurvivesFormattingAndRefusesMismatchedParts) {
   const Credential authority = Credential::CreateAuthority();
   const Credential first = *authority.Issue("gateway", "first", {"host.example", "::1"});
