@@ -149,18 +149,19 @@ void ServerLink::CheckSilence() {
       SuspendConnection();
       return HandleFailure(absl::DeadlineExceededError("the server is silent"));
     }
-    ReportSuspect();
+    ReportSuspect(/*is_refused=*/false);
   }
   ScheduleSilenceCheck(next_check);
 }
 
-void ServerLink::ReportSuspect() {
+void ServerLink::ReportSuspect(bool is_refused) {
   const Time now = node_.loop.GetTime();
   if (now < suspect_time_) return;
   suspect_time_ = now + node_.GetTiming().suspicion_timeout;
-  delegate_.ReportSuspect(
-      address_,
-      failure_count_ >= 4 && now - std::max(failure_time_, refusal_time_) > kPersistentFailureTime);
+  // If the leader knows that a server runs while it still refuses, a firewall is the cause.
+  const Time start_time = is_refused ? failure_time_ : std::max(failure_time_, refusal_time_);
+  delegate_.ReportSuspect(address_,
+                          failure_count_ >= 4 && now - start_time > kPersistentFailureTime);
 }
 
 // A server that was paused or overloaded would otherwise get a TLS handshake from every gateway at
@@ -204,7 +205,8 @@ void ServerLink::HandleFailure(const Status& status) {
     failure_time_ = now;
     spdlog::warn("lost the connection to storage server {}: {}", address_, GetMessage(status));
   }
-  if (absl::IsFailedPrecondition(status)) refusal_time_ = now;
+  const bool is_refused = absl::IsFailedPrecondition(status);
+  if (is_refused) refusal_time_ = now;
   Duration delay = kReconnectDelay * std::min(failure_count_++, kMaxBackoffFactor);
   // Attempts that fail at once would keep a gateway busy while many servers are down.
   const Duration long_delay = std::min((now - failure_time_) / 4, kMaxReconnectDelay);
@@ -214,11 +216,10 @@ void ServerLink::HandleFailure(const Status& status) {
   reconnect_time_ = now + delay;
   // One reset says nothing about the path. After that, direct and relayed attempts alternate.
   const bool is_first_reset = failure_count_ == 1 && absl::IsAborted(status);
-  const bool skips_relay =
-      absl::IsFailedPrecondition(status) && failure_count_ % kRefusalsPerRelay != 0;
+  const bool skips_relay = is_refused && failure_count_ % kRefusalsPerRelay != 0;
   prefers_relay_ = !prefers_relay_ && !is_first_reset && !skips_relay;
   DropConnection();
-  ReportSuspect();
+  ReportSuspect(is_refused);
   delegate_.HandleLinkLoss(*this);
 }
 

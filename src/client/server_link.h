@@ -59,7 +59,7 @@ class ServerLink {
   void CloseSuspendedConnection();
   void HandleFailure(const Status& status);
   void DropConnection();
-  void ReportSuspect();
+  void ReportSuspect(bool is_refused);
   Task<> RestoreDirectPath();
 
   Node& node_;

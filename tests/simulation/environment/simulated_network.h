@@ -42,6 +42,7 @@ struct SimulatedHost {
   Identity identity;
   SimulatedProcess* process = nullptr;  // Null unless running.
   bool is_powered = true;
+  bool refuses_connections = false;
   std::map<std::string, std::weak_ptr<Network::AcceptCallback>> listeners_by_port;
 };
 
@@ -74,6 +75,9 @@ class SimulatedNetwork {
 
   // Unblocks every link.
   void Heal();
+
+  // Makes `host` refuse new connections although it listens, as a firewall's REJECT rule does.
+  void RefuseConnections(const std::string& host) { GetHost(host).refuses_connections = true; }
 
   // Resets every connection of `host`, dropping the data in flight.
   void ResetConnections(const std::string& host);

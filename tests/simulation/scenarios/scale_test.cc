@@ -48,5 +48,15 @@ TEST_F(ReconnectionTest, PausedServerIsUsedAgainWithoutAHandshake) {
   ASSERT_OK(ReadEachCopy());
 }
 
+TEST_F(ReconnectionTest, RunningServerThatRefusesConnectionsIsBypassed) {
+  simulation_.RunFor(5s);
+  network_.RefuseConnections(left_->GetName());
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_) network_.ResetConnections(node.GetName());
+  }
+  network_.ResetConnections(GetGateway(0).GetName());
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 10s));
+}
+
 }  // namespace
 }  // namespace petal
