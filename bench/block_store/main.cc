@@ -98,7 +98,7 @@ void FillStoreScattered(StoreDriver& driver, uint64_t block_count) {
 
 void MeasureCpu(const Options& options) {
   const uint64_t block_count = options.index_gib * kGiB / kBlockSize;
-  StoreDriver driver(options.memory_directory, options.index_gib * kGiB / 8 * 9,
+  StoreDriver driver(options.memory_directory, options.index_gib * kGiB / 4 * 5,
                      DataMode::kDiscarded);
   Load fill = MakeSequentialLoad(block_count, 0);
   fill.choose_blocks = [](uint64_t index) { return BlockRange{index, index + 1}; };
