@@ -8,7 +8,7 @@ from pathlib import Path
 
 from local_cluster import run_checked, run_process, wait_until
 
-DEVICE_SIZE = "128M"
+DEVICE_SIZE = "64M"
 # Emulation is slow, and a machine also emulates its own guests.
 COMMAND_TIMEOUT_SECONDS = 900
 
