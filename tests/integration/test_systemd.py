@@ -28,6 +28,8 @@ pytestmark = pytest.mark.skipif("PETAL_TEST_SYSTEMD" not in os.environ,
 COMMANDS = list_shell_commands("deployment", "runbook", "qemu")
 QEMU_COMMAND = next(command for command in COMMANDS if "-blockdev" in command)
 INSTALL_COMMAND = "sudo apt install ./build/petal_*.deb"
+# Emulated machines often stall for longer than the default timeouts.
+TIMING = 'probe_timeout = "3s"\nelection_timeout = "2s"\ndevice_timeout = "20s"\n'
 STATIC_DATA = random.Random(1).randbytes(8 * MIB)
 
 
@@ -151,6 +153,7 @@ class Site:
 def form_cluster(site, boot_sector):
     site.run_documented("petal cluster init --dir ~/petal --metadata-servers "
                         "10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400")
+    site.admin.run("cat >>petal/petal.toml", TIMING)
     site.run_documented("export PETAL_CONFIG=~/petal/petal.toml", prefix="echo >>.profile ")
     for number, machine in site.compute_hosts.items():
         site.start_daemon(machine, "gateway", f"compute-{number}")
