@@ -55,7 +55,7 @@ class LatencyWindow {
 
   // In the moving averages.
   static constexpr double kSampleWeight = 0.02;
-  static constexpr double kTargetFactor = 1.5;
+  static constexpr double kTargetFactor = 1.35;
   // Growth accelerates until a request exceeds the target. The steps balance when 3% of them do.
   static constexpr double kDecreaseFactor = 0.75;
   static constexpr double kGrowthAcceleration = 0.0005;
