@@ -303,6 +303,12 @@ void StatusReporter::AddServers(pb::ClusterStatus& status) const {
             server.name(), health.reason));
       }
       if (health.liveness != Liveness::kUp) continue;
+      if (health.is_waiting_to_rejoin && !std::exchange(has_reported_server, true)) {
+        failures.push_back(fmt::format(
+            "{} has failed repeatedly, and rejoins in {:.0f} s. Check its network and its load.",
+            server.name(),
+            ToSeconds(std::max(health.rejoin_time - context_.GetTime(), Duration()))));
+      }
       status.set_up_device_count(status.up_device_count() + 1);
       status.set_capacity_bytes(status.capacity_bytes() + store.capacity_bytes());
       status.set_used_bytes(status.used_bytes() + used_bytes);

@@ -132,6 +132,19 @@ TEST_F(FailureDetectionTest, SearchForALeaderReusesItsConnections) {
   ASSERT_OK(cluster_.WaitUntilHealthy());
 }
 
+TEST_F(FailureDetectionTest, StatusNamesAServerThatWaitsToRejoin) {
+  StorageNode& node = GetFirstHome();
+  while (!HasReached("metadata.rejoin_delayed")) {
+    node.Pause();
+    ASSERT_OK(WriteDisk());
+    node.Start();
+    simulation_.RunFor(700ms);
+  }
+  const pb::ClusterStatus status = GetClusterStatus();
+  ASSERT_EQ(status.problems_size(), 1);
+  EXPECT_TRUE(status.problems(0).starts_with(node.GetName() + " has failed repeatedly"));
+}
+
 TEST_F(FailureDetectionTest, FlappingServerRejoinsEverMoreRarely) {
   StorageNode& node = GetFirstHome();
   int stall_count = 0;
