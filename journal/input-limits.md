@@ -21,12 +21,26 @@ byte loop removed from the simulated drive's reads, the rates went from 837 to 2
 The block store's fuzzer replaces the checksum function by a constant at link time. Recomputing the
 chained checksums would have repeated the format in the fuzzer.
 
+## Reaching the deep handlers
+
+The generated peer reached 80% of the lines of `src/storage`. So the second option was built after all: the simulated network passes
+each frame to a filter, which changes only those of one role, and so can tell a faulty gateway from a
+faulty server. A frame is selected by its kind and its index among that kind, from a run without
+changes; by position alone, heartbeats would get nearly every change. `src/storage` rose to 88% and
+`src/client` from 89 to 96%.
+
+The guess was that depth alone would find the next defects. Speed mattered as much: with the sanitizers
+a core ran 4 to 8 inputs a second, and without them 48 to 88. The old `metadata_peer` target
+found a freed session within 319 to 1,842 inputs, eight times in seven minutes.
+
 ## What was found, and by what
 
 | defect | found by |
 |---|---|
 | A gateway allocated as many segments as a disk view named. | `metadata_peer`, within 8 inputs |
 | A gateway made another gateway's disk unavailable with a forged segment view. Views are now signed. | `gateway_peer`, after 320 inputs |
+| A disk view with the identifier 0 left an export with a freed session. | `metadata_peer` |
+| A read lease of 1 ns from the leader made a gateway's renewal a busy loop. | `metadata_traffic`, after 738 inputs |
 | Responses to a peer that never reads, its pending requests and its connections had no limit. | review |
 | A snapshot or command with a wrong reference threw, aborted or allocated without bound. | review, while writing `global_state` |
 | A complete map update could exceed the 32 MiB frame, and an evacuation the 2 MiB command. Both would have been retried forever. | review |
