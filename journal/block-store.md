@@ -30,49 +30,89 @@ The index is a B-tree of 512-block pages. Each layer of a page has a bitmap and 
 - Found by the seeded test, about once in 350 seeds: `Install` assumed that it frees all blocks in
   its range, but a damaged record can keep one, so usage exceeded the capacity.
 
-## Measurements
+## Review
 
-`build/blockstore_test --gtest_also_run_disabled_tests --gtest_filter='*Measure*'`, on a 32-core AMD
-EPYC virtual machine that other work kept at a load average of 15 to 40. The device is in memory and
-discards data, so times are CPU time alone. They are single runs and vary by a factor of two. Byte
-counts are exact. Writes are random and 4 KiB unless stated.
+A second reading of `b5870b9`, independent of its writing, looked first for ways to lose data.
+
+| finding | action |
+|---|---|
+| **Bug.** Recovery verifies the last batch from its beginning, but the overflow check protected the log only from the replay start, which can lie inside that batch. With metadata near 0.4 of the log, a torn batch overwrote the difference, and `Open` failed with `DataLoss`. | Reproduced by `TornBatchNeverOverwritesTheLogOfTheBatchBefore`, and fixed. The limit is now 0.38. |
+| The reuse of freed blocks, the rotation of commit blocks, the fallback from a torn batch and an interrupted format | No fault found. |
+| Damage to the last batch drops it, however long the device has been idle since. | Kept: it is a documented limit, and the peer has the batch. |
+| `block_store.cc` also validated arguments and ran the collection of hidden records. Index code included the whole store interface, and the space manager included recovery. | `argument_checks`, `hidden_record_collector` and `store_types.h` |
+| Two copies of the lookup of an exact record | `FindRecord` |
+| The allocator was unusable until `FinishReserving`, and held both the bitmap and the policy. | `FreeSpaceBuilder`, `FreeSpaceMap` and [`BlockAllocator`](block-allocation.md) |
+| The benchmarks were disabled unit tests. The restart figure came from a sequentially written store, which hid the cache misses of an aged one. | `bench/block_store` |
+
+## Restart
+
+A store of 1 TiB, written in scattered order, at 96% of the checkpoint cycle, where replay is
+longest: two checkpoints and 8 million writes. The log is a real file. Each run is a new process on a
+4-CPU virtual machine whose host was busy, so only figures in one row compare; they alternated.
+
+| change | before (s) | after (s) |
+|---|---|---|
+| Replay by page, with a radix sort and `popcnt` | 31.2, 18.5 | 17.9, 19.6: within the noise |
+| Rebuild the free space by region; each entry had missed the cache | 17.9, 19.6 | 14.1, 13.8 |
+| Prefetch entries and queues, and compute totals once | 14.4, 13.7, 10.8 | 11.3, 11.2, 9.6 |
+| Update indexes and free space on 4 threads | 11.3, 11.2, 9.6 | 10.4, 9.5, 7.5 |
+| Take the heap's page faults on 4 threads | 7.0, 6.4, 5.7 | 5.3, 5.2, 4.5 |
+| **all of them** | 15.0, 17.1, 13.1 | **5.3, 5.2, 4.5**; later 7.6, 6.9, 6.7, 5.6 |
+| Rejected: parse the log by block, to stay in the cache | 7.6, 6.9, 6.7, 5.6 | 9.2, 8.7, 7.8, 6.3 |
+| Rejected: `-O3`, user time | 6.2, 6.3, 5.4 | 6.4, 6.1, 5.1 |
+| Rejected: huge pages for the heap (256 GiB in memory, per TiB) | 8.7, 9.8, 8.7 | 15.9, 14.7, 18.9 |
+
+Huge pages were the wrong guess: system time tripled, probably because the host must back each one
+anew. The target of 5 s is still missed late in the cycle. The remaining profile is flat. The next
+step is to apply an unfinished checkpoint's images and start replay later, which would halve the
+longest log, and needs a new format.
+
+An earlier step sorted replayed writes by block (12 to 32 s per TiB became 4.9 to 19, on a loaded
+machine). The first guess of 150 ns per replayed write had been wrong by ten times, because of cache
+misses in the B-tree.
+
+## Checkpoints and latency
+
+`block_store_bench checkpoints` shortens the interval until half of the writes share a batch with a
+checkpoint, and compares the halves. A real file, three runs, in µs:
+
+| depth | p50 during / between | p99.9 during / between |
+|---|---|---|
+| 1 | 145 / 144, 141 / 139, 131 / 130 | 451 / 457, 416 / 393, 362 / 352 |
+| 32 | 288 / 273, 233 / 222, 237 / 226 | 699 / 646, 477 / 518, 495 / 484 |
+
+A checkpoint adds 5% to the median of a batch, and nothing measurable to the tail. Its work for each
+write does not depend on the size of the index, which was 0.5 MiB here.
+
+## Memory and CPU
+
+`block_store_bench cpu memory`; data is discarded, so times are CPU time alone.
 
 | measure | result |
 |---|---|
-| heap per block, 128 GiB written densely | 8.7 bytes (2.2 GiB/TiB) |
-| thin 200 GiB disk, 1% and 9% written | 68 and 14.7 bytes |
-| 100 snapshots, each of 1% of the blocks | 27 bytes |
-| device bytes per byte, batch of 1, 8, 32 | 2.02, 1.26, 1.05 to 1.18; a running checkpoint adds up to 0.14 (arithmetic) |
-| CPU per write, batch of 32 | 0.9 µs sequential; 3 to 8 µs over 128 GiB |
-| CPU per write, batch of 1 | 9 to 12 µs |
-| `Zero` and `DeleteReplica` of a full 6.25 GiB segment | 2 to 5 ms and 1 to 3 ms |
-| device writes per write, batch of 32 | 0.08 fresh; 0.77 at 85% full after three overwrites |
-| log read by a restart | 2.4 to 4.4 GiB/TiB |
+| heap per block, written densely | 8.8 bytes (2.2 GiB/TiB) |
+| thin 200 GiB disk, 1% and 9% written | 75 and 15 bytes |
+| 100 snapshots, each of 1% of the blocks | 28 bytes |
+| CPU per read over 64 GiB | 1.4 to 2.5 µs |
+| CPU per write at depth 1 and 32 | 5.5 to 8.3 and 1.7 to 3.4 µs |
 
-| change | before | after |
-|---|---|---|
-| Cache each block's top layer in pages with many layers: head read with 100 snapshots (3.4 to 3.5 µs with none) | 8.5 µs | 4.5 µs |
-| Sort replayed writes by block, with two small inlinings and a faster copy in the test device: restart at six points of the checkpoint cycle, 128 GiB | 12 to 32 s/TiB | 4.9 to 19 s/TiB, median 8.3, under twice the machine load |
+In a `perf` profile of storage servers at 4 KiB, with devices in memory, no function of the store has
+more than 1.4%, and the kernel has 56%. The changes above did not move these figures. Caching each
+block's top layer took a read below 100 snapshots from 8.5 to 4.5 µs, on a loaded machine.
 
-## Misses
-
-- **Restart** is above 5 s/TiB. A profile put loading the images and rebuilding the allocator at
-  about 4 s/TiB on one thread; the rest is replay. The first guess, 150 ns per replayed write, was
-  wrong by ten times, because of cache misses in the B-tree.
-- **Merging on a fragmented device** is poor. After uniform overwrites at 85%, free blocks are
-  scattered, and filling the emptiest 2 MiB region first still gives about 1.4 blocks per data
-  write. Longer runs need compaction, which costs device bytes. It is not built.
+[The requests of a commit](block-store-commit.md) have their own page.
 
 ## Tests
 
 `crash_test.cc` compares the store with a record-by-record model through kills, power losses,
-crashes during recovery, full devices, lost and misdirected writes and bit flips. 15,000 seeds of
-each of its two tests passed (240,000 recoveries in the first), and 1,000 or more under ASan and
-UBSan. Each of nine planted bugs failed the committed tests:
+crashes during recovery, full devices, lost and misdirected writes and bit flips. 20,000 seeds of
+each of its two tests passed, a quarter of them on a drive with FUA, and so did 6,000 seeds of the
+simulator. Each of ten planted bugs failed the committed tests; the seeds are those of that time:
 
 | planted bug | first caught by |
 |---|---|
 | no flush | a scenario test |
+| plain writes where a batch has no flush | seed 3 |
 | frees reused one batch early | seed 109 |
 | frees reused under a read | seed 2 |
 | last batch's data not verified | seed 0 |

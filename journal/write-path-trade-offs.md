@@ -37,6 +37,18 @@ ascending order. Writes of a whole chunk skip the journal.
 | sequential read, fresh (MiB/s) | 1,191-1,307 | 1,206-1,271 |
 | sequential read after random writes | 448-516 | 1,004-1,264 |
 
-Chunks win only the last row, and the small disk flatters them there, since their write-back memory
-holds part of it. The main job is random writes. Redirect-on-write's merging does decay on a full
-device: at 86% it keeps 64% of its IOPS, which is about the prototype's rate. Compaction is not built.
+Chunks win only the last row. Their write-back memory held part of that small disk, so the same
+commit was measured again with 8 disks of 256 MiB, fio, and an 8-CPU virtual machine:
+
+| three alternating runs | redirect-on-write | journal and chunks |
+|---|---|---|
+| 4 KiB write IOPS, twice the size | 62,000-88,000 | 38,000-49,000 |
+| then 4 KiB 60/40 IOPS | 99,000-102,000 | 62,000-77,000 |
+| sequential read, fresh (MiB/s) | 1,870-2,192 | 1,914-2,096 |
+| after random writes of 10% of the size | 1,618-1,735 | 1,941-2,423 |
+| after 200% | 403-474 | 1,802-2,285 |
+
+Recovery could only slow the prototype, so these are its best figures. Chunks read scattered data
+almost five times as fast, but the main job is random writes. Redirect-on-write's merging decays on a
+full device: at 86% it [keeps 82% of its IOPS](block-allocation.md), and chunks reach about 70% of
+them at any fill level.
