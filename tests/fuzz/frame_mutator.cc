@@ -107,7 +107,7 @@ std::string FrameMutator::MutateFrame(const std::string& frame) {
   const std::string kind = GetKind(header.type, AsBytes(body));
   const size_t index = frame_counts_[kind]++;
   std::string output;
-  for (const Mutation& mutation : mutations_) {
+  for (Mutation& mutation : mutations_) {
     if (mutation.kind != kind || index < mutation.begin_index || index >= mutation.end_index) {
       continue;
     }
@@ -118,6 +118,8 @@ std::string FrameMutator::MutateFrame(const std::string& frame) {
     // The original comes first.
     if (action >= 13) output = frame;
     if (action != 14) MutateBody(generator, header.type, body);
+    // The simulator would take minutes for a run of huge frames.
+    if (body.size() > kMiB) mutation.end_index = 0;
   }
   header.body_size = static_cast<uint32_t>(body.size());
   return output.append(AsStringView(GetStructBytes(header))).append(body);
