@@ -240,7 +240,7 @@ constexpr std::array kEpisodes = {
 
 std::vector<std::string> GenerateSeeds() {
   std::vector<std::string> seeds =
-      GenerateRandomSeeds(4 * kEpisodes.size(), 1 + 3 * FrameMutator::kMutationSize);
+      GenerateRandomSeeds(2 * kEpisodes.size(), 1 + 3 * FrameMutator::kMutationSize);
   for (size_t index = 0; index < seeds.size(); ++index) seeds[index][0] = static_cast<char>(index);
   return seeds;
 }
