@@ -4,18 +4,17 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 
 namespace petal {
 
 void DurabilityChecker::RecordDurableBlock(size_t server_index, ByteSpan block) {
-  server_masks_[LoadStruct<uint64_t>(block)] |= uint64_t{1} << server_index;
+  server_masks_[LoadStruct<uint64_t>(block)].set(server_index);
 }
 
 int DurabilityChecker::CountCopies(RequestId id, uint64_t block) {
   std::array<uint8_t, sizeof(uint64_t)> word{};
   FillWritePattern(id, block * kBlockSize, word);
-  return std::popcount(server_masks_[LoadStruct<uint64_t>(word)]);
+  return static_cast<int>(server_masks_[LoadStruct<uint64_t>(word)].count());
 }
 
 void DurabilityChecker::CheckWrite(const History& history, RequestId id, const DiskRequest& request,

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <bitset>
 #include <span>
 #include <string>
 
@@ -29,11 +30,13 @@ class DurabilityChecker {
   const Status& GetViolation() const { return violation_; }
 
  private:
+  static constexpr size_t kMaxServerCount = 128;
+
   int CountCopies(RequestId id, uint64_t block);
 
   int required_copy_count_ = 1;
   // The first word of a block identifies its write and offset. Bit i stands for server i.
-  absl::flat_hash_map<uint64_t, uint64_t> server_masks_;
+  absl::flat_hash_map<uint64_t, std::bitset<kMaxServerCount>> server_masks_;
   Status violation_;
 };
 
