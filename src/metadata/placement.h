@@ -38,6 +38,11 @@ struct PlacementDisk {
   std::vector<StoreId> slots;
   // Bytes of one copy, as last reported.
   uint64_t used_bytes = 0;
+
+  // A slot holds two segments.
+  double GetSlotBytes() const {
+    return 2 * static_cast<double>(used_bytes) / static_cast<double>(slots.size());
+  }
 };
 
 // Everything that placement decisions depend on. Slot i of a disk is on a device of server i of the

@@ -30,6 +30,27 @@ void AddProblems(pb::ClusterStatus& status, const std::vector<std::string>& prob
                                   problems.size() - kMaxListedProblemCount));
 }
 
+// More devices of the present sizes would not relieve the devices that hold these disks.
+std::vector<std::string> DescribeOversizedDisks(const GlobalState& state) {
+  std::vector<uint64_t> capacities;
+  for (const auto& [id, store] : state.placement.stores) {
+    if (!store.is_leaving) capacities.push_back(store.capacity_bytes);
+  }
+  if (capacities.size() < 2) return {};
+  // The two copies of a segment need two devices, so the second largest one is the limit.
+  std::ranges::nth_element(capacities, capacities.begin() + 1, std::greater());
+  const double max_slot_bytes = kMaxOptionalFill * static_cast<double>(capacities[1]);
+  std::vector<std::string> problems;
+  for (const auto& [id, disk] : state.placement.disks) {
+    if (disk.GetSlotBytes() <= max_slot_bytes) continue;
+    problems.push_back(
+        fmt::format("The slots of disk {} have outgrown the devices. Add larger devices, or delete "
+                    "its data or snapshots.",
+                    state.disks.at(id).record.name()));
+  }
+  return problems;
+}
+
 }  // namespace
 
 Health StatusReporter::GetSegmentHealth(SegmentId id) const {
@@ -329,6 +350,7 @@ void StatusReporter::AddServers(pb::ClusterStatus& status) const {
         membership_.GetHeldServers().size()));
   }
   AddProblems(status, failures);
+  if (!full_devices.empty()) AddProblems(status, DescribeOversizedDisks(state));
   AddProblems(status, full_devices);
 }
 

@@ -132,8 +132,7 @@ void ClusterModel::AddDisks(const PlacementInput& input) {
     const auto disk_slot_count = static_cast<double>(disk.slots.size());
     const RingIndex ring = GetIndex(ring_indexes, disk.ring_template);
     rings[ring].disks.push_back(disks.size());
-    disks.push_back(
-        {.id = id, .ring = ring, .original = &disk, .slot_bytes = disk_bytes / disk_slot_count});
+    disks.push_back({.id = id, .ring = ring, .original = &disk, .slot_bytes = disk.GetSlotBytes()});
     for (const StoreId store : disk.slots) store_bytes.at(store) += disks.back().slot_bytes;
     bytes += disk_bytes;
     slot_count += disk_slot_count;

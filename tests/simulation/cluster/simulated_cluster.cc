@@ -62,9 +62,9 @@ MetadataNode* SimulatedCluster::FindLeader() {
   return nullptr;
 }
 
-StorageNode& SimulatedCluster::AddStorageNode() {
-  StorageNode& node =
-      storage_nodes_.emplace_back(simulation_, config_, durability_checker_, storage_nodes_.size());
+StorageNode& SimulatedCluster::AddStorageNode(uint64_t size_factor) {
+  StorageNode& node = storage_nodes_.emplace_back(simulation_, config_, durability_checker_,
+                                                  storage_nodes_.size(), size_factor);
   node.Start();
   return node;
 }
@@ -154,7 +154,11 @@ Status SimulatedCluster::WaitUntilHealthy(Duration timeout) {
     was_healthy = is_healthy;
     if (config_.grows_when_full && simulation_.GetElapsedTime() > growth_time && HasFullDevice()) {
       MarkCovered("operator: added a server to a full cluster");
-      AddStorageNode();
+      const auto asks_for_larger_devices = [](const std::string& problem) {
+        return problem.find("Add larger devices") != std::string::npos;
+      };
+      AddStorageNode(
+          std::ranges::any_of(response.status().problems(), asks_for_larger_devices) ? 2 : 1);
       growth_time = simulation_.GetElapsedTime() + kFullClusterTimeout;
     }
     if (simulation_.GetElapsedTime() > deadline) {

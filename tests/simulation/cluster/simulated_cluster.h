@@ -43,8 +43,8 @@ class SimulatedCluster {
   // Null if no running metadata server considers itself the leader.
   MetadataNode* FindLeader();
 
-  // Adds a storage server and starts it.
-  StorageNode& AddStorageNode();
+  // Adds a storage server, with drives of `size_factor` times the configured size, and starts it.
+  StorageNode& AddStorageNode(uint64_t size_factor = 1);
   // Starts an empty metadata server that is not yet a member.
   MetadataNode& AddMetadataNode();
   // Replaces a member, and updates the address list of the nodes that start later.

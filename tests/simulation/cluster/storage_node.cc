@@ -5,7 +5,7 @@
 namespace petal {
 
 StorageNode::StorageNode(Simulation& simulation, const ClusterConfig& config,
-                         DurabilityChecker& checker, size_t index)
+                         DurabilityChecker& checker, size_t index, uint64_t size_factor)
     : SimulatedNode(simulation, config, fmt::format("storage-{}", index)),
       on_durable_([&checker, index](ByteSpan block) { checker.RecordDurableBlock(index, block); }) {
   if (config.rack_count > 0) rack_ = fmt::format("rack-{}", index % config.rack_count);
@@ -13,7 +13,7 @@ StorageNode::StorageNode(Simulation& simulation, const ClusterConfig& config,
       simulation.GetRandom().DrawBetween(config.min_drive_count, config.max_drive_count);
   const bool has_own_size = index == 0 && config.first_drive_size != 0;
   while (drives_.size() < drive_count) {
-    AddDrive(has_own_size ? config.first_drive_size : config.drive_size);
+    AddDrive(has_own_size ? config.first_drive_size : config.drive_size * size_factor);
   }
 }
 

@@ -13,7 +13,7 @@ class StorageNode final : public SimulatedNode {
   using Image = std::vector<DriveImage>;
 
   StorageNode(Simulation& simulation, const ClusterConfig& config, DurabilityChecker& checker,
-              size_t index);
+              size_t index, uint64_t size_factor);
 
   const std::vector<SimulatedDrive*>& GetDrives() const { return drives_; }
 
