@@ -263,7 +263,7 @@ def run_libvirt_guests(site):
 def replace_dead_machine(site, package):
     machine = site.servers[2]
     machine.power_off()
-    wait_until(lambda: site.get_status()["up_device_count"] == 6, "the server is down")
+    wait_until(lambda: "storage-2 is down" in str(site.get_status()["problems"]), "status names it")
     assert "storage-2" in site.run_documented("petal events")
     site.run_documented("petal server remove storage-2 --timeout 2h",
                         "petal credential revoke storage-2")

@@ -280,7 +280,9 @@ Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
   for (const StoreId store : state.server_stores.at(server->id())) {
     if (!monitor_.IsDown(store)) {
       co_return absl::FailedPreconditionError(
-          fmt::format("{0} is up and holds data; run `petal server drain {0}` first", name));
+          monitor_.IsUp(store)
+              ? fmt::format("{0} is up and holds data; run `petal server drain {0}` first", name)
+              : fmt::format("a new leader is still waiting for {}; try again shortly", name));
     }
     if (state.stores.at(store).record.is_expelled()) continue;
     stores.push_back(store);
