@@ -74,7 +74,33 @@ On rate-limited devices it gave ratios of 1.1 to 1.5 in seven runs and 3.1 in on
 window stayed at its minimum: the heavy disk kept 8 to 12%, and the light disk's median was below its
 idle one. Tracking the p99 directly gave 16% in one run; a trace showed the window growing only from 4
 to 7 in seven seconds. With accelerating growth, runs gave 5 to 81%. The rate-limited ratios rose to about 1.7.
-All six servers shared one physical disk with other work, so this choice needs a quiet machine to confirm it.
+All six servers shared one physical disk with other work.
+
+## On quiet machines
+
+On an idle 32-core machine the ratio was 1.4 to 2.2 on both kinds of device. A trace of the light
+requests on an 8-core machine showed why, for the rate-limited ones: the window was above 1 for a fifth
+of the requests, where a write's p99 was 4.7 ms instead of 2.6, and the heavy disk gained nothing by it.
+The controller found its limit only by exceeding it, for 3% of the requests, which a p99 sees. On real
+files the light disk's latency was the same at windows from 2 to 32.
+
+Ranges over both heavy loads, on the 8-core machine, whose real files were noisy:
+
+| growth rule | rate-limited: ratio | real files: ratio | real files: share of `1m` |
+|---|---|---|---|
+| until a request exceeds the target | 1.23 to 1.77 | 0.95 to 2.29 | 0.24 to 0.72 |
+| a fixed window of 1 | 1.10 to 1.23 | 1.23 to 2.11 | 0.12 |
+| five times slower | 1.23 to 1.70 | 1.14 to 2.05 | 0.10 to 0.47 |
+| not if the latency times (w + 2) / (w + 1) would exceed it | 1.12 to 1.25 | 1.13 to 1.90 | 0.14 to 0.19 |
+| not if the latency plus the measured delay of one unit would (kept) | 1.27 to 1.49 | 1.00 to 1.66 | 0.42 to 0.79 |
+
+The fourth assumes a device without parallelism, and so mistook the real disk's noise for queueing. The
+second to fourth were switches in a build that was not committed.
+
+On the idle machine, `1m` on real files still gave 1.84 to 2.16 in six runs. In alternating runs, a
+target of 1.35 times the idle p99 instead of 1.5 (commit b081db5) gave 1.61, 1.38 and 1.95 against 2.16, 1.91 and 1.84.
+The heavy disk's share fell from 0.42 to 0.50 to 0.18 to 0.39. It was kept, because the light disk's
+bound is the requirement.
 
 ## Cost
 
@@ -92,3 +118,13 @@ In the simulator the longest request of a rolling restart takes 1.8 ms. With dev
 stalled at most 11 ms, against 22 ms in phases without any restart. On real files, phases without a
 restart stalled for 57 to 199 ms and stops for 44 to 166 ms: the shared disk's flushes. A handover puts
 three flushes in sequence (seal, activation, the repeated write), so it needs them under about 15 ms.
+
+That guess held on the idle machine, with stalls under 19 ms on real files. In two runs in which the
+host took its processors away, phases without a restart stalled for 80 ms and returns for 113 ms. The
+benchmark also counted the first 50 ms of a stop for the phase before it; the phases now have a gap.
+
+Nearly saturated devices are the real miss. At 10,000 requests a second on rate-limited devices, a return
+stalled for 130 to 171 ms, because a delta yields only above a mean latency of 30 ms and 12 queued
+requests. With 8 ms and 6 it was 67 to 142 ms, and with 4 ms and 3 it was 70 to 112 ms, while the whole
+run took 41 to 42, 44 to 45 and 45 to 48 s. Neither meets the target, and both lengthen the time with one
+copy, so the thresholds are unchanged. Making a covered delta wait for an idle device was not tried.
