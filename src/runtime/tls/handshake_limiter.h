@@ -29,7 +29,7 @@ class HandshakeLimiter {
  private:
   static constexpr Duration kTimePerStep = 3ms;
   static constexpr int64_t kMinLimit = 4;
-  static constexpr int64_t kMaxLimit = 8;
+  static constexpr int64_t kMaxLimit = 16;
 
   EventLoop& loop_;
   int64_t step_count_ = 0;

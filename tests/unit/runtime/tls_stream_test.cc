@@ -183,7 +183,7 @@ TEST_F(TlsStreamTest, FinishesFewHandshakesPerIterationWhenAllClientsAnswerAtOnc
     loop->Stop();
     loop->Run();
     const ptrdiff_t count = std::ranges::count(servers, "x", &RecordingStream::received);
-    ASSERT_LE(count - std::exchange(finished_count, count), 16);
+    ASSERT_LE(count - std::exchange(finished_count, count), 32);
   }
 }
 
