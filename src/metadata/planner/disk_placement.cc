@@ -19,6 +19,9 @@ namespace {
 // would alternate in it, and have only each other as neighbors.
 constexpr double kMaxCorrectionSlots = 2;
 constexpr int kMaxBuildAttempts = 4;
+// Rings that cover the same servers are equally dense. The one with the fewest disks is chosen, or
+// a server would share most of its data with two neighbors.
+constexpr double kTieBreakWeight = 1e-9;
 
 struct RingScore {
   size_t down_count = 0;
@@ -158,8 +161,13 @@ DiskPlacement ChoosePlacement(ClusterModel& model, const PlacementInput& input,
   if (!IsBelowTemplateBudget(model, input, slot_count)) {
     for (RingIndex ring = 0; ring < model.rings.size(); ++ring) {
       if (model.rings[ring].servers.size() != slot_count) continue;
-      const std::optional<RingScore> score = ScoreRing(model, model.rings[ring]);
-      if (score && (!best || *score < best->first)) best = {*score, ring};
+      std::optional<RingScore> score = ScoreRing(model, model.rings[ring]);
+      if (!score) continue;
+      const auto disk_count = input.template_disk_counts.find(model.rings[ring].id);
+      if (disk_count != input.template_disk_counts.end()) {
+        score->density_sum *= 1 + kTieBreakWeight * disk_count->second;
+      }
+      if (!best || *score < best->first) best = {*score, ring};
     }
   }
 

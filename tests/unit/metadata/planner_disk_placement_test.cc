@@ -39,6 +39,17 @@ TEST(PlaceDiskTest, UsesEveryServerOnceWhenSlotCountEqualsServerCount) {
   }
 }
 
+TEST(PlaceDiskTest, SharesEquallyDenseTemplatesEvenly) {
+  for (const uint32_t server_count : {16, 32}) {
+    PlannerCluster cluster({.server_count = server_count});
+    cluster.CreateDisks(64, 0);
+    const auto& disk_counts = cluster.input.template_disk_counts;
+    for (const auto& [id, disk_count] : disk_counts) {
+      EXPECT_NEAR(disk_count, 64.0 / disk_counts.size(), 1) << server_count;
+    }
+  }
+}
+
 TEST(PlaceDiskTest, SeparatesRacksForEveryRingSize) {
   for (const uint32_t server_count : {3, 4, 7, 40, 100}) {
     PlannerCluster cluster({.server_count = server_count, .rack_count = 3});
