@@ -3,6 +3,9 @@
 docs/scale.md has the machines and the final figures. Each figure below is from one run. Several fixes
 went into the same run, so their separate gains are mostly unknown; where that is so, it says so.
 
+[Leader scalability](leader-scalability.md) continues this page, and supersedes what it says about
+`election_timeout`, the limits on reports, cold starts and the loss of a rack.
+
 The common cause: a TLS handshake costs a server about a millisecond, and every timeout was answered
 by a new connection. Overload caused timeouts, which caused handshakes, which kept the overload going.
 
