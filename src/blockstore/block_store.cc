@@ -47,6 +47,7 @@ class LoggedBlockStore final : public BlockStore {
   const std::string& GetUuid() const override { return uuid_; }
   uint64_t GetCommitCounter() const override { return log_.GetDurableBatchNumber(); }
   StoreUsage GetUsage() const override { return space_.GetUsage(); }
+  bool IsAtPendingLimit() const override { return space_.IsAtPendingLimit(); }
   Status GetHealth() const override { return log_.GetHealth(); }
   const std::string& GetProperties() const override { return state_.GetProperties(); }
   void WaitDurable(StatusCallback on_done) override { log_.WaitDurable(std::move(on_done)); }

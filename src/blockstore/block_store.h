@@ -74,6 +74,8 @@ class BlockStore {
   // Increases with every durable batch, and never decreases over a restart of an intact device.
   virtual uint64_t GetCommitCounter() const = 0;
   virtual StoreUsage GetUsage() const = 0;
+  // While true, Write and Install fail with Unavailable until earlier mutations become durable.
+  virtual bool IsAtPendingLimit() const = 0;
   // Not OK once a device write or flush has failed. From then on every operation fails with it.
   virtual Status GetHealth() const = 0;
   // The longest time that a device operation has been outstanding; zero if none is.

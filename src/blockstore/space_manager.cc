@@ -50,7 +50,7 @@ Status SpaceManager::AdmitRecords(const BlockIndex& index, BlockRange blocks, La
     MarkCovered("blockstore.device_full");
     return absl::ResourceExhaustedError("the device is full");
   }
-  if (log_.GetPendingBytes() >= max_pending_bytes_) {
+  if (IsAtPendingLimit()) {
     return absl::UnavailableError("too many bytes are waiting to become durable");
   }
   if (!ReleaseLocations(counts.data)) {

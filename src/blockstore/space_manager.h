@@ -19,6 +19,7 @@ class SpaceManager {
                LogWriter& log, const BlockReader& reader, uint64_t max_pending_bytes);
 
   StoreUsage GetUsage() const;
+  bool IsAtPendingLimit() const { return log_.GetPendingBytes() >= max_pending_bytes_; }
   // Where the open batch puts the entries that it removes from the index.
   FreeQueue& GetFreeQueue();
 

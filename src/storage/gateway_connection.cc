@@ -110,24 +110,25 @@ void GatewayConnection::HandleRequest(Channel& channel, const IoRequest& request
   const IoTag& tag = request.tag;
   LocalStore* store = stores_.FindStore(tag.store);
   if (store == nullptr) return SendReply(channel, store, {tag, IoResult::kRetry});
+  const Time now = store->GetContext().node.loop.GetTime();
   if (UsesDevice(tag.operation) && store->GetScheduler().MustQueue(GetCost(request))) {
-    return QueueRequest(*store, request, data);
+    return store->GetScheduler().Enqueue(GetCost(request),
+                                         DeferRequest(*store, request, data, now));
   }
-  DispatchRequest(channel, store, request, data, store->GetContext().node.loop.GetTime());
+  DispatchRequest(channel, store, request, data, now);
 }
 
-void GatewayConnection::QueueRequest(LocalStore& store, const IoRequest& request, ByteSpan data) {
+Callback GatewayConnection::DeferRequest(LocalStore& store, const IoRequest& request, ByteSpan data,
+                                         Time arrival_time) {
   pending_bytes_ += GetChargedBytes(request);
-  auto dispatch = [self = shared_from_this(), &store, request,
-                   copy = std::vector<uint8_t>(data.begin(), data.end()),
-                   arrival_time = store.GetContext().node.loop.GetTime()] {
+  return [self = shared_from_this(), &store, request,
+          copy = std::vector<uint8_t>(data.begin(), data.end()), arrival_time] {
     self->pending_bytes_ -= GetChargedBytes(request);
     const auto channel = self->channel_.lock();
     if (channel == nullptr || !channel->IsOpen()) return;
     self->DispatchRequest(*channel, &store, request, copy, arrival_time);
     self->UpdateFlowControl(*channel);
   };
-  store.GetScheduler().Enqueue(GetCost(request), std::move(dispatch));
 }
 
 // A request is admitted here, after any queueing, because a seal or a new view may have arrived.
@@ -165,6 +166,10 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
       return SendReply(channel, store, {tag, result, flags});
     case IoOperation::kWrite:
     case IoOperation::kZero:
+      if (store->GetWriteBacklog().MustQueue()) {
+        MarkCovered("storage.write_backlog");
+        return store->GetWriteBacklog().Enqueue(DeferRequest(*store, request, data, arrival_time));
+      }
       // A retry of a write that is already applied changes nothing.
       if (stores_.IsLayerFrozen(tag.segment.disk, request.layer) &&
           tag.sequence > replica->GetProgress().last.sequence) {

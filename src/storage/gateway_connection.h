@@ -32,7 +32,9 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
 
   Status HandleFrame(Channel& channel, FrameType type, ByteSpan body);
   void HandleRequest(Channel& channel, const IoRequest& request, ByteSpan data);
-  void QueueRequest(LocalStore& store, const IoRequest& request, ByteSpan data);
+  // Returns a callback that dispatches a copy of the request.
+  Callback DeferRequest(LocalStore& store, const IoRequest& request, ByteSpan data,
+                        Time arrival_time);
   void DispatchRequest(Channel& channel, LocalStore* store, const IoRequest& request, ByteSpan data,
                        Time arrival_time);
   void Read(Replica& replica, const IoRequest& request, uint16_t flags, Time arrival_time);

@@ -13,6 +13,7 @@
 #include "storage/storage_context.h"
 #include "storage/store_properties.h"
 #include "storage/store_statistics.h"
+#include "storage/write_backlog.h"
 
 namespace petal {
 
@@ -73,6 +74,7 @@ class LocalStore {
   StoreProperties& GetProperties() { return properties_; }
   DeviceMonitor& GetMonitor() { return monitor_; }
   LoadMeter& GetLoadMeter() { return load_; }
+  WriteBacklog& GetWriteBacklog() { return write_backlog_; }
   FairScheduler& GetScheduler() { return scheduler_; }
   RepairBudget& GetRepairBudget() { return repair_budget_; }
   void AddRepairBytes(uint64_t byte_count) { repair_bytes_ += byte_count; }
@@ -97,6 +99,7 @@ class LocalStore {
   LoadMeter load_;
   DeviceMonitor monitor_;
   FairScheduler scheduler_;
+  WriteBacklog write_backlog_{*device_.store};
   RepairBudget repair_budget_;
   std::set<SegmentId> reported_;
   absl::btree_map<SegmentId, std::unique_ptr<Replica>> replicas_;
