@@ -58,6 +58,25 @@ void RequestPipeline::Start(Request& request) {
   if (request.is_merged) return Finish(request);
   if (request.kind == Request::Kind::kRead) return IssueRead(request);
   if (request.kind == Request::Kind::kExtents) return IssueExtentQuery(request);
+  ConfirmOwnership(request);
+}
+
+// A write that a deposed owner has sent must fail. If its lease ended during a pause, this gateway
+// may be deposed and not know it yet. The write then waits for a read, which needs a lease and
+// outlives a change of owner.
+void RequestPipeline::ConfirmOwnership(Request& request) {
+  Segment& segment = segments_[geometry_.GetSegmentIndex(request.GetBlocks().begin)];
+  if (!context_.WasPaused() || segment.HasLease()) return StartWrite(request);
+  MarkCovered("client.confirm_ownership");
+  ++request.pending_part_count;
+  const auto on_done = [this, &request](const Status& status, ByteSpan) {
+    FinishPart(request, status, &RequestPipeline::StartWrite);
+  };
+  segment.Read({IoOperation::kListExtents, {0, 1}, kTopLayer, on_done});
+}
+
+void RequestPipeline::StartWrite(Request& request) {
+  if (!request.status.ok()) return Finish(request);
   if (request.kind == Request::Kind::kWrite && space_checker_.NeedsCheck(request)) {
     return space_checker_.StartCheck(request);
   }

@@ -49,6 +49,8 @@ class RequestPipeline {
   template <typename Function>
   void ForEachTransfer(BlockRange blocks, Function function);
   void Start(Request& request);
+  void ConfirmOwnership(Request& request);
+  void StartWrite(Request& request);
   void IssueRead(Request& request);
   void IssueExtentQuery(Request& request);
   void ReadEdges(Request& request);

@@ -48,6 +48,7 @@ class Segment {
   void HandleLinkLoss(const ServerLink& link);
 
   // Renews the leases that end within `margin`.
+  bool HasLease() const { return write_set_.HasLease(); }
   void RenewLease(Duration margin) { RetryUnless(write_set_.RenewLease(margin)); }
 
   // Serves no more requests under epochs up to `epoch`, and returns the last acknowledged version.

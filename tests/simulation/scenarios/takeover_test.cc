@@ -14,6 +14,22 @@ class TakeoverTest : public MirrorScenarioWithServers<2> {
   }
 };
 
+TEST_F(TakeoverTest, WriteOfAnOwnerThatLostASharedDiskDuringAPauseWaitsForOwnership) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  GetGateway(0).Pause();
+  cluster_.PartitionFromMetadata(GetGateway(0));
+  ASSERT_OK(WriteDisk(1));
+  GetGateway(0).Start();
+  std::optional<Status> result;
+  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", kWriteFirstBlock,
+                                          [&](const Status& status) { result = status; }));
+  simulation_.RunFor(1s);
+  network_.Heal();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return result.has_value(); }, 30s));
+  EXPECT_EQ(result, absl::OkStatus());
+  ASSERT_OK(ReadDisk(1));
+}
+
 TEST_F(TakeoverTest, UnacknowledgedWriteOfASyncingReplicaReachesBothCopies) {
   ASSERT_OK(TakeOffline(*right_));
   ASSERT_OK(WriteDisk());
