@@ -102,6 +102,14 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   std::optional<SegmentConfig> config;
   if (requirement) config = BuildSealedConfig(facts, evidence, *requirement);
   if (!config && facts.accepts_data_loss) config = BuildRecoveredConfig(facts, evidence);
+  // If the authority vanished before the others had caught up, they can continue without it.
+  const auto can_serve = [&](const ReplicaEntry& entry) {
+    return entry.IsCurrent() && !detector_.IsUnreachable(entry.store);
+  };
+  if (config && std::ranges::none_of(config->replicas, can_serve)) {
+    MarkCovered("metadata.authority_lost");
+    co_return std::nullopt;
+  }
   co_return config;
 }
 

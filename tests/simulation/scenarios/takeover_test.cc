@@ -30,6 +30,20 @@ TEST_F(TakeoverTest, WriteOfAnOwnerThatLostASharedDiskDuringAPauseWaitsForOwners
   ASSERT_OK(ReadDisk(1));
 }
 
+TEST_F(TakeoverTest, ReplicaThatLagsContinuesIfTheAuthorityVanishesDuringItsCatchUp) {
+  ASSERT_OK(WriteToOneReplica(*left_, *right_));
+  CrashOwner();
+  network_.Partition({left_->GetName()}, {right_->GetName()});
+  cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true", 0s)
+      .IgnoreError();
+  simulation_.RunFor(100ms);
+  left_->PowerOff();
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(WriteDisk(1));
+  ASSERT_OK(ReadDisk(1));
+  EXPECT_TRUE(HasReached("metadata.authority_lost"));
+}
+
 TEST_F(TakeoverTest, UnacknowledgedWriteOfASyncingReplicaReachesBothCopies) {
   ASSERT_OK(TakeOffline(*right_));
   ASSERT_OK(WriteDisk());
