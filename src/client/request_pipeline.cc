@@ -89,11 +89,13 @@ void RequestPipeline::FinishPart(Request& request, const Status& status, Step ne
 }
 
 void RequestPipeline::Finish(Request& request) {
-  for (Request* merged : request.merged_requests) {
-    if (merged->IsWrite()) merged->status = request.status;
-    // The data of a failed write may not be stored, so a read has to ask a replica.
-    merged->is_merged = merged->IsWrite() || request.status.ok();
+  // The data of a failed write may or may not be stored. Reads after the last merged write ask a
+  // replica instead. Earlier ones fail, because they could then see a write that followed them.
+  auto& merged = request.merged_requests;
+  for (; !request.status.ok() && !merged.empty() && !merged.back()->IsWrite(); merged.pop_back()) {
+    merged.back()->is_merged = false;
   }
+  for (Request* each : merged) each->status = request.status;
   if (request.IsWrite() || request.layer == kTopLayer) lock_.Release(request, ready_);
   if (request.status.ok()) {
     StatusCallback on_done = std::move(request.on_done);

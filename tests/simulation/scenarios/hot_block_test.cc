@@ -40,6 +40,33 @@ TEST_F(HotBlockTest, ReadDoesNotReturnTheDataOfAWriteThatFails) {
   ASSERT_OK(ReadEachCopy(1));
 }
 
+TEST_F(HotBlockTest, ReadBetweenTwoWritesThatFailDoesNotSeeTheLaterOne) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  ASSERT_OK(WriteDisk());
+  std::vector<Status> results;
+  for (const DiskRequest& request :
+       {kReadFirstBlock, kWriteFirstBlock, kReadFirstBlock, kWriteFirstBlock, kReadFirstBlock}) {
+    GetGateway(0).SubmitRequest("disk", request,
+                                [&](const Status& status) { results.push_back(status); });
+  }
+  ASSERT_OK(cluster_.WaitForMark("client.coalesce_writes"));
+  // The write reaches the replicas, but gateway-0 learns of the takeover before any reply.
+  const auto block_replies = [&] {
+    for (StorageNode* node : {left_, right_}) {
+      network_.BlockLink(node->GetName(), GetGateway(0).GetName());
+    }
+  };
+  block_replies();
+  cluster_.PartitionFromMetadata(GetGateway(0));
+  ASSERT_OK(ReadDisk(1));
+  network_.Heal();
+  block_replies();
+  ASSERT_OK(cluster_.WaitForMark("client.deposed"));
+  network_.Heal();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return results.size() == 5; }, 30s));
+  EXPECT_EQ(std::ranges::count(results, StatusCode::kAborted, &Status::code), 3);
+}
+
 using HotBlockTailTest = MirrorScenarioWithServers<3>;
 
 // A replayed write gets the source's present record, which is its data only if no later write of
