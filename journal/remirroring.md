@@ -63,3 +63,11 @@ wait is now counted from the device's previous transfer.
 The first row is one run, and the others three to six. Starting transfers at lulls was a wrong guess:
 as the model says, the timing of added work hardly matters. The two targets meet on this curve at
 about 0.7 and 1.5, so 16 servers cannot pass both with a margin. The floor of 5% favours latency.
+
+## A placement bug behind the time to two copies
+
+On 32 servers re-mirroring took 73 to 90 s, against 25 s on 16. A listing of the degraded segments
+showed that two sources and one target had 38 of the 68. Every ring of 32 slots covers all 32 servers,
+so all templates were equally dense, and each new disk went to the first: 17 of 32 disks shared it. Ties
+now go to the template with the fewest disks, and the same runs take 15 to 18 s. The longest stall under
+random pauses on 48 servers was 516 to 630 ms before this change, and 392 to 436 ms after it.

@@ -49,3 +49,8 @@ unchanged after one. It did not shorten the longest stall, so it was dropped.
 
 What remains is detection (230 ms) plus one write on the busiest device. That is a neighbour of both
 absent servers, which is overloaded for about half a second.
+
+Runs of 600 s have longer tails than this table: on 24 servers, 402, 499, 551, 585 and 678 ms, leaving
+out one on a starved machine. The five long stalls that were traced all came 1.4 to 3.6 s after another
+server's return, three of them with a rejoin delay. On 48 servers the runs gave 392 to 436 ms. So the
+target is still missed, and option 1 is what is left.
