@@ -107,6 +107,8 @@ The stall limit was 5 s, shorter than the partitions.
 | 9fe4af9 | 14 | 1.14 million | 74 | no wrong data; 140 violations, below |
 | 6f31c3e, restarted into ea54a93 with the fix below | 14 | 1.17 million | 60 | no wrong data; one `EIO`, below |
 | 9fe4af9, 6f31c3e, and 3ba99d6 with the fix (seeds 2 to 5) | 1 | 3.56 million | | none; the longest stall was 1.7 s |
+| ea4c99d | 14 | 0.86 million | 70 | none; one allowed `EIO` as below; the longest stall was 4.7 s |
+| ea4c99d (seed 6) | 1 | 1.03 million | | no wrong data; 57 unexpected disconnections, below |
 
 The first run's violations had three causes:
 
@@ -120,7 +122,18 @@ In the second run a gateway was paused for 5 s, the other one took its shared di
 was submitted during the pause failed with `EIO`. The gateway had sent it before it learned of the loss,
 and a deposed owner may not send a write again. `docs/nbd.md` allowed that error, but the limits of P4 and
 the checker did not; both now do, for exactly this case. An owner whose lease has run out could hold new
-writes back instead, at the cost of a round trip after every idle period. That was not built.
+writes back instead, at the cost of a round trip after every idle period. Since 253b1e9, a
+gateway that resumes from a pause does so.
+
+The stall of 4.7 s at ea4c99d was on a shared disk while the leader and a server were paused. A new
+leader took over after 0.6 s. The owner, which was running and connected to it, did not release the
+disk within 2 s, so the leader revoked it. Why the release was late is not known.
+
+The 57 disconnections of seed 6 were reads by the three clients of one killed gateway. They were sent
+on the old connections after the new process was ready, and all ended 1.15 s after the kill; the other
+16 kills took 7 to 41 ms. A pending io_uring receive keeps a socket open until the kernel has torn down
+the ring (`runtime.md`), and the machine was overloaded, partly by a second run of the checker. That
+explanation was not tested. The check is unchanged, so it can fail in the same way again.
 
 ## Bug found: a change of owner waits for a server that the leader cannot reach
 
