@@ -222,7 +222,8 @@ Task<Status> AdminService::Recover(const pb::AdminRequest& request) {
   co_return co_await WaitForDisk(name, check);
 }
 
-// A segment whose two ring slots are both down can continue only after they have moved.
+// A segment whose two ring slots are both down can continue only after they have moved. Their
+// servers' other down devices are expelled too, or the slots might move there as a last resort.
 Task<Status> AdminService::ExpelLostHomes(std::string disk_name) {
   const GlobalState& state = context_.state;
   const Semaphore::Permit lock = co_await membership_.GetPlacementLock().Acquire();
@@ -231,8 +232,12 @@ Task<Status> AdminService::ExpelLostHomes(std::string disk_name) {
   for (uint32_t index = 0; index < disk->segments.size(); ++index) {
     const std::array<StoreId, 2> homes = state.GetHomes({disk->record.id(), index});
     if (!monitor_.IsDown(homes[0]) || !monitor_.IsDown(homes[1])) continue;
-    for (const StoreId store : homes) {
-      if (!state.stores.at(store).record.is_expelled()) stores.insert(store);
+    for (const StoreId home : homes) {
+      for (const StoreId store : state.server_stores.at(state.stores.at(home).record.server())) {
+        if (monitor_.IsDown(store) && !state.stores.at(store).record.is_expelled()) {
+          stores.insert(store);
+        }
+      }
     }
   }
   if (stores.empty()) co_return absl::OkStatus();
