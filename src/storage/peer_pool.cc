@@ -23,7 +23,7 @@ Task<CallResult> PeerPool::Call(std::string address, pb::Request request, Durati
   const std::shared_ptr<Channel> channel = GetChannel(address);
   TaskScope watcher;
   watcher.Spawn(CloseWhenSilent(node_.loop, channel, kSilenceTimeout));
-  co_return co_await channel->Call(std::move(request), timeout);
+  co_return co_await channel->Call(request, timeout);
 }
 
 void PeerPool::CloseIdleConnections() {

@@ -7,7 +7,7 @@ namespace {
 class HotBlockTest : public MirrorScenarioWithServers<2> {
  protected:
   Duration MeasureMaxLatency(int depth) {
-    ClosedLoop load(simulation_, cluster_, "disk", depth, kBlockSize, /*disk_size=*/kBlockSize);
+    ClosedLoop load(simulation_, cluster_, "disk", depth, kBlockSize, /*range_size=*/kBlockSize);
     simulation_.RunFor(200ms);
     EXPECT_EQ(load.Stop(), absl::OkStatus());
     return load.GetMaxLatency();
