@@ -105,6 +105,16 @@ stale leases, are caught only by their scenarios.
 | 3,000,001 | 92,400 | 1 | **Data loss.** A merge's source was dropped and added again at the same version, between two batches. Each batch now checks that the source still covers the gap. |
 | 4,000,001 | 101,200 | 1 | **A frozen disk.** The delayed registration of a gateway that had lost power replaced its running successor. The leader now pings a gateway before it replaces an instance. |
 | 5,000,001 | 101,200 | 0 | The check for a late registration refused 345. |
+| 6,000,001 | 24,000 | 1 | A slot outgrew every device, and `status` asked for more of the same size. It now asks for larger ones. |
+| 7,000,001 | 101,200 | 2 | New writes starved a refused one on a slow device; they now queue. A resumed gateway sent a write before it learned that it was deposed. |
+| 8,000,001 | 101,200 | 2 | A takeover activated a config whose only current replica had died during the catch-up. A read between two merged writes that failed was issued again, and saw the later one. |
 
-The merge bug has a scenario. The late registration has none: it needs one connection delayed while
-another between the same hosts is not.
+Each of these causes from 3,000,001 on has a scenario.
+
+Two first attempts failed existing scenarios, and were replaced. Holding every write without a lease kept a
+partitioned gateway's write from the expelled server, which the scenario for P3 needs, and would cost idle
+disks a round trip. Merging no write behind a read doubled the latency of a contended block.
+
+Seeds from 9,000,001 left one failure in 101,200, which is **not fixed**: both drives of a two-server
+cluster were completely full, and a snapshot waited for a write that had no space. How the writes used up
+the reserve above the soft limit is not established.
