@@ -109,6 +109,7 @@ The stall limit was 5 s, shorter than the partitions.
 | 9fe4af9, 6f31c3e, and 3ba99d6 with the fix (seeds 2 to 5) | 1 | 3.56 million | | none; the longest stall was 1.7 s |
 | ea4c99d | 14 | 0.86 million | 70 | none; one allowed `EIO` as below; the longest stall was 4.7 s |
 | ea4c99d (seed 6) | 1 | 1.03 million | | no wrong data; 57 unexpected disconnections, below |
+| 94371aa (seed 7) | 1 | 0.88 million | | none; the longest stall was 1.5 s |
 
 The first run's violations had three causes:
 
