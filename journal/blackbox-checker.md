@@ -110,6 +110,7 @@ The stall limit was 5 s, shorter than the partitions.
 | ea4c99d | 14 | 0.86 million | 70 | none; one allowed `EIO` as below; the longest stall was 4.7 s |
 | ea4c99d (seed 6) | 1 | 1.03 million | | no wrong data; 57 unexpected disconnections, below |
 | 94371aa (seed 7) | 1 | 0.88 million | | none; the longest stall was 1.5 s |
+| 8b37758 | 14 | 0.74 million | 70 | no wrong data; 17 availability violations in one stall of 5.9 s, below |
 
 The first run's violations had three causes:
 
@@ -135,6 +136,11 @@ on the old connections after the new process was ready, and all ended 1.15 s aft
 16 kills took 7 to 41 ms. A pending io_uring receive keeps a socket open until the kernel has torn down
 the ring (`runtime.md`), and the machine was overloaded, partly by a second run of the checker. That
 explanation was not tested. The check is unchanged, so it can fail in the same way again.
+
+The stall of 5.9 s at 8b37758 spans two revocations of one shared disk from the same gateway, 3.65 s
+apart, each followed by a wait for the read lease. `docs/blackbox-checker.md` has the sequence. A `RELEASE`
+in `PrepareOwnerCommand` assigns the disk to the recorded successor even if that gateway is silent. The
+run at ea4c99d had the same seeds and passed. The check is unchanged, and the run was not repeated.
 
 ## Bug found: a change of owner waits for a server that the leader cannot reach
 
