@@ -215,6 +215,16 @@ TEST_F(AuthorizationTest, OwnerCannotChangeAFinishedSnapshot) {
   EXPECT_NE(data, std::string(kBlockSize, '\0'));
 }
 
+TEST_F(AuthorizationTest, ReplicaRefusesAWriteThatSkipsASequence) {
+  const pb::SegmentView view = FetchView();
+  IoRequest zero = MakeRequest(view, IoOperation::kZero, 1);
+  zero.tag.sequence = 1000;
+  EXPECT_EQ(SendIo("gateway-0", view.addresses(0), zero).result, IoResult::kRetry);
+  const Reply read = SendIo("gateway-0", view.addresses(0), MakeRequest(view, IoOperation::kRead));
+  ASSERT_EQ(read.payload.size(), kBlockSize);
+  EXPECT_NE(read.payload, std::string(kBlockSize, '\0'));
+}
+
 TEST_F(AuthorizationTest, RevocationClosesDirectAndRelayedChannelsAndSurvivesRestarts) {
   const std::string server = GetStorage(0).GetAddress();
   const std::vector channels = {ConnectAsGateway("peer", pb::ROLE_STORAGE, server),

@@ -10,8 +10,8 @@ class BackpressureTest : public MirrorScenario {
       : MirrorScenario({.storage_count = 2, .block_store = {.max_pending_bytes = 8 * kKiB}}) {}
 };
 
-// A replica refuses a write while its store is busy, and later ones arrive after the commit.
-TEST_F(BackpressureTest, ReplicaDoesNotSkipAWriteThatItRefused) {
+// A write waits while its store is busy, and later ones arrive after the commit.
+TEST_F(BackpressureTest, ReplicaDoesNotSkipAWriteThatWaited) {
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
   ClosedLoop load(simulation_, cluster_, "disk", /*depth=*/32, kBlockSize, kDiskSize);
   simulation_.RunFor(300ms);
