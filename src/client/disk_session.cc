@@ -85,10 +85,10 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
     MarkCovered("client.deposed");
     const Generation lost_generation = generation_;
     SetGeneration(0);
-    // This spares the next owner the wait for the lease.
-    if (const auto channel = leader_.GetChannel()) {
-      channel->Notify(BuildOwnerRequest(pb::OwnerRequest::RELEASE, lost_generation));
-    }
+    StartEndingLease(lost_generation);
+  } else if (old_view.generation() != 0 && view.generation() > old_view.generation() + 1) {
+    // This gateway may have owned the generation that it never saw.
+    StartEndingLease(view.generation() - 1);
   }
   const bool has_other_owner = view.owner_instance() != 0 && !is_owner;
   const bool had_other_owner = is_owner && view.tenure_start() > last_generation_;
@@ -176,6 +176,24 @@ Task<> DiskSession::SendOwnerRequests() {
       const pb::Request request = BuildOwnerRequest(*action, view_.generation());
       const CallResult result = co_await channel->Call(request, leader_.GetCallTimeout());
       result.IgnoreError();
+    }
+    co_await Sleep(context_.GetLoop(), kOwnerRetryInterval);
+  }
+}
+
+void DiskSession::StartEndingLease(Generation generation) {
+  lease_task_.CancelAll();
+  lease_task_.Spawn(EndLease(generation));
+}
+
+// A gateway that reconnects gets its first views before it can send requests.
+Task<> DiskSession::EndLease(Generation generation) {
+  const pb::Request request = BuildOwnerRequest(pb::OwnerRequest::RELEASE, generation);
+  const Time deadline = context_.GetLoop().GetTime() + context_.GetTiming().read_lease;
+  while (context_.GetLoop().GetTime() < deadline) {
+    if (const auto channel = leader_.GetChannel()) {
+      const CallResult result = co_await channel->Call(request, leader_.GetCallTimeout());
+      if (result.ok()) co_return;
     }
     co_await Sleep(context_.GetLoop(), kOwnerRetryInterval);
   }

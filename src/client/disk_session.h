@@ -47,6 +47,9 @@ class DiskSession {
   void UpdateOwnership();
   std::optional<pb::OwnerRequest::Action> ChooseAction();
   Task<> SendOwnerRequests();
+  // Spares the next owner the wait for the lease of `generation`, which is no longer used.
+  void StartEndingLease(Generation generation);
+  Task<> EndLease(Generation generation);
   pb::Request BuildOwnerRequest(pb::OwnerRequest::Action action, Generation generation) const;
   void UpdateChainShares();
 
@@ -69,6 +72,7 @@ class DiskSession {
   Timer chain_timer_;
   Timer action_timer_;
   TaskScope tasks_;
+  TaskScope lease_task_;
 };
 
 }  // namespace petal

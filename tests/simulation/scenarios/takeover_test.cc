@@ -30,6 +30,39 @@ TEST_F(TakeoverTest, WriteOfAnOwnerThatLostASharedDiskDuringAPauseWaitsForOwners
   ASSERT_OK(ReadDisk(1));
 }
 
+TEST_F(TakeoverTest, RevokedOwnerThatReconnectsEndsItsLeaseAtOnce) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  cluster_.PartitionFromMetadata(GetGateway(0));
+  // The owner closes its session with the leader, but still renews its lease.
+  simulation_.RunFor(5s);
+  std::optional<Status> result;
+  ASSERT_TRUE(GetGateway(1).SubmitRequest("disk", kReadFirstBlock,
+                                          [&](const Status& status) { result = status; }));
+  ASSERT_OK(cluster_.WaitForMark("metadata.lease_wait"));
+  network_.Heal();
+  // The lease lasts at least 2 s more.
+  ASSERT_TRUE(simulation_.RunUntil([&] { return result.has_value(); }, 1500ms));
+  EXPECT_EQ(result, absl::OkStatus());
+}
+
+TEST_F(TakeoverTest, OwnerThatMissedItsGenerationEndsItsLeaseAtOnce) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  ASSERT_OK(WriteDisk(1));
+  // The paused owner cannot release the disk before gateway-0 is cut off.
+  GetGateway(1).Pause();
+  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", kReadFirstBlock, [](const Status&) {}));
+  simulation_.RunFor(100ms);
+  cluster_.PartitionFromMetadata(GetGateway(0));
+  GetGateway(1).Start();
+  simulation_.RunFor(5s);
+  // A new view restarts the lease period on the replicas.
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_TRUE(GetGateway(1).SubmitRequest("disk", kReadFirstBlock, [](const Status&) {}));
+  ASSERT_OK(cluster_.WaitForMark("metadata.lease_wait"));
+  network_.Heal();
+  ASSERT_OK(RunRequest(kReadFirstBlock, 1500ms));
+}
+
 TEST_F(TakeoverTest, ReplicaThatLagsContinuesIfTheAuthorityVanishesDuringItsCatchUp) {
   ASSERT_OK(WriteToOneReplica(*left_, *right_));
   CrashOwner();
