@@ -69,7 +69,6 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
     while (true) {
       // The leader may name any lease, and a tiny one must not make this a busy loop.
       co_await Sleep(node_.loop, std::max<Duration>(node_.GetTiming().read_lease / 3, 10ms));
-      context_.RecordTick();
       // A session that no longer concerns this gateway has a default view.
       std::erase_if(sessions_, [](const auto& entry) {
         return entry.second.GetView().id() == 0 && !entry.second.HasRequests();

@@ -2,7 +2,6 @@
 
 #include <limits>
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -52,18 +51,6 @@ class ClientContext {
   }
   bool IsPolling(Time now) const { return now < polling_deadline_; }
 
-  // Call it three times per lease period.
-  void RecordTick() {
-    const Time now = GetLoop().GetTime();
-    if (IsTickLate(now)) resume_time_ = now;
-    tick_time_ = now;
-  }
-  // Whether this thread has stopped for a long part of a lease period, until at most a period ago.
-  bool WasPaused() const {
-    const Time now = GetLoop().GetTime();
-    return IsTickLate(now) || (resume_time_ && now - *resume_time_ < GetTiming().read_lease);
-  }
-
   ServerLink& GetLink(const std::string& address) {
     return links_.try_emplace(address, node_, delegate_, address).first->second;
   }
@@ -77,8 +64,6 @@ class ClientContext {
   }
 
  private:
-  bool IsTickLate(Time now) const { return now - tick_time_ > GetTiming().read_lease * 2 / 3; }
-
   Node& node_;
   ServerLink::Delegate& delegate_;
   const bool shifts_reads_;
@@ -87,8 +72,6 @@ class ClientContext {
   uint64_t pending_write_bytes_ = 0;
   uint64_t read_count_ = 0;
   Time polling_deadline_;
-  Time tick_time_ = GetLoop().GetTime();
-  std::optional<Time> resume_time_;
   std::map<StoreId, StoreCondition> conditions_;
   std::map<DiskId, DiskStatistics> statistics_;
   std::map<std::string, ServerLink> links_;

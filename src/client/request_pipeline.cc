@@ -58,21 +58,24 @@ void RequestPipeline::Start(Request& request) {
   if (request.is_merged) return Finish(request);
   if (request.kind == Request::Kind::kRead) return IssueRead(request);
   if (request.kind == Request::Kind::kExtents) return IssueExtentQuery(request);
-  ConfirmOwnership(request);
+  WaitForLeases(request);
 }
 
-// A write that a deposed owner has sent must fail. If its lease ended during a pause, this gateway
-// may be deposed and not know it yet. The write then waits for a read, which needs a lease and
-// outlives a change of owner.
-void RequestPipeline::ConfirmOwnership(Request& request) {
-  Segment& segment = segments_[geometry_.GetSegmentIndex(request.GetBlocks().begin)];
-  if (!context_.WasPaused() || segment.HasLease()) return StartWrite(request);
-  MarkCovered("client.confirm_ownership");
+// A write that has been sent cannot be refused or outlive a change of owner. Without a lease, this
+// gateway may be deposed, and may not know that a device is full. The write then waits for a read,
+// which needs a lease.
+void RequestPipeline::WaitForLeases(Request& request) {
   ++request.pending_part_count;
-  const auto on_done = [this, &request](const Status& status, ByteSpan) {
+  const auto on_done = [this, &request](const Status& status, ByteSpan = {}) {
     FinishPart(request, status, &RequestPipeline::StartWrite);
   };
-  segment.Read({IoOperation::kListExtents, {0, 1}, kTopLayer, on_done});
+  geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange) {
+    if (segments_[segment].HasLease()) return;
+    MarkCovered("client.write_waits_for_lease");
+    ++request.pending_part_count;
+    segments_[segment].Read({IoOperation::kListExtents, {0, 1}, kTopLayer, on_done});
+  });
+  on_done(absl::OkStatus());
 }
 
 void RequestPipeline::StartWrite(Request& request) {

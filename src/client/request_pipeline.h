@@ -49,7 +49,7 @@ class RequestPipeline {
   template <typename Function>
   void ForEachTransfer(BlockRange blocks, Function function);
   void Start(Request& request);
-  void ConfirmOwnership(Request& request);
+  void WaitForLeases(Request& request);
   void StartWrite(Request& request);
   void IssueRead(Request& request);
   void IssueExtentQuery(Request& request);

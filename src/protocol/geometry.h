@@ -51,10 +51,14 @@ class Geometry {
   // Calls function(segment, segment_blocks) for each segment's part of `blocks`.
   template <typename Function>
   void ForEachSegment(BlockRange blocks, Function function) const {
-    for (uint32_t segment = 0; segment < segment_count_; ++segment) {
-      const BlockRange part{CountSegmentBlocks(segment, blocks.begin),
-                            CountSegmentBlocks(segment, blocks.end)};
-      if (part.begin < part.end) function(segment, part);
+    if (blocks.begin >= blocks.end) return;
+    const uint64_t first_stripe = blocks.begin / kStripeBlocks;
+    const uint64_t last_stripe =
+        std::min((blocks.end - 1) / kStripeBlocks, first_stripe + segment_count_ - 1);
+    for (uint64_t stripe = first_stripe; stripe <= last_stripe; ++stripe) {
+      const auto segment = static_cast<uint32_t>(stripe % segment_count_);
+      function(segment, BlockRange{CountSegmentBlocks(segment, blocks.begin),
+                                   CountSegmentBlocks(segment, blocks.end)});
     }
   }
 

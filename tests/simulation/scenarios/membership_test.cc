@@ -23,10 +23,17 @@ TEST_F(MembershipTest, DiskServesWhileTheMetadataServersAreDownDuringAMigration)
 
 TEST_F(MembershipTest, ExpelledServerCompletesNoWriteOfAGatewayWithTheOldMap) {
   cluster_.SplitNetwork({&GetGateway(0), left_});
+  // A gateway issues a write only while it has a lease. This one arrives after the expulsion.
+  network_.BlockLink("gateway-0", left_->GetName());
+  const auto result = std::make_shared<std::optional<Status>>();
+  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", kWriteFirstBlock,
+                                          [result](const Status& status) { *result = status; }));
   ASSERT_OK(cluster_.WaitForMark("metadata.expel", 15min));
   ASSERT_OK(WaitForState(*left_, ""));
   const Version version = GetProgress(*left_).last;
-  EXPECT_EQ(RunRequest(kWriteFirstBlock).code(), StatusCode::kDeadlineExceeded);
+  network_.UnblockLink("gateway-0", left_->GetName());
+  simulation_.RunFor(SimulatedCluster::kRequestTimeout);
+  EXPECT_FALSE(result->has_value());
   EXPECT_GT(GetProgress(*left_).last, version);
   network_.Heal();
   ASSERT_OK(ReadDisk());

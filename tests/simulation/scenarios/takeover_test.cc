@@ -30,6 +30,20 @@ TEST_F(TakeoverTest, WriteOfAnOwnerThatLostASharedDiskDuringAPauseWaitsForOwners
   ASSERT_OK(ReadDisk(1));
 }
 
+TEST_F(TakeoverTest, WriteOfAnOwnerThatLostASharedDiskDuringAPartitionWaitsForOwnership) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  network_.Isolate("gateway-0");
+  ASSERT_OK(WriteDisk(1));
+  std::optional<Status> result;
+  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", kWriteFirstBlock,
+                                          [&](const Status& status) { result = status; }));
+  simulation_.RunFor(1s);
+  network_.Heal();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return result.has_value(); }, 30s));
+  EXPECT_EQ(result, absl::OkStatus());
+  ASSERT_OK(ReadDisk(1));
+}
+
 TEST_F(TakeoverTest, RevokedOwnerThatReconnectsEndsItsLeaseAtOnce) {
   ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
   cluster_.PartitionFromMetadata(GetGateway(0));
@@ -166,6 +180,25 @@ class SmallDriveTakeoverTest : public MirrorScenario {
  protected:
   SmallDriveTakeoverTest() : MirrorScenario({.storage_count = 2, .drive_size = 16 * kMiB}) {}
 };
+
+TEST_F(SmallDriveTakeoverTest, FirstWriteOfARestartedGatewayIsRefusedOnAFullDevice) {
+  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'large' slot_count: 2 size_bytes: 33554432"));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'large' gateway: 'gateway-0'"));
+  DiskRequest write{RequestKind::kWrite, 0, 256 * kKiB};
+  while (cluster_.RunRequest(GetGateway(0), "large", write).ok()) write.offset += write.length;
+
+  CrashOwner();
+  GetGateway(0).Start();
+  std::optional<Status> result;
+  const auto submit_write = [&] {
+    return GetGateway(0).SubmitRequest("large", write,
+                                       [&](const Status& status) { result = status; });
+  };
+  ASSERT_TRUE(simulation_.RunUntil(submit_write, 30s));
+  ASSERT_TRUE(simulation_.RunUntil([&] { return result.has_value(); }, 30s));
+  EXPECT_EQ(result.value_or(Status()).code(), StatusCode::kResourceExhausted);
+}
 
 TEST_F(SmallDriveTakeoverTest, WriteThatWaitsForSpaceIsAbortedAndNeverSent) {
   for (const StorageNode* node : {left_, right_}) network_.BlockLink("gateway-0", node->GetName());
