@@ -124,8 +124,7 @@ In the second run a gateway was paused for 5 s, the other one took its shared di
 was submitted during the pause failed with `EIO`. The gateway had sent it before it learned of the loss,
 and a deposed owner may not send a write again. `docs/nbd.md` allowed that error, but the limits of P4 and
 the checker did not; both now do, for exactly this case. An owner whose lease has run out could hold new
-writes back instead, at the cost of a round trip after every idle period. Since 253b1e9, a
-gateway that resumes from a pause does so.
+writes back instead, at the cost of a round trip after every idle period. It now does so.
 
 The stall of 4.7 s at ea4c99d was on a shared disk while the leader and a server were paused. A new
 leader took over after 0.6 s. The owner, which was running and connected to it, did not release the
@@ -134,13 +133,22 @@ disk within 2 s, so the leader revoked it. Why the release was late is not known
 The 57 disconnections of seed 6 were reads by the three clients of one killed gateway. They were sent
 on the old connections after the new process was ready, and all ended 1.15 s after the kill; the other
 16 kills took 7 to 41 ms. A pending io_uring receive keeps a socket open until the kernel has torn down
-the ring (`runtime.md`), and the machine was overloaded, partly by a second run of the checker. That
-explanation was not tested. The check is unchanged, so it can fail in the same way again.
+the ring (`runtime.md`), and the machine was overloaded, partly by a second run of the checker. A minimal
+program confirms the mechanism. Over 1,500 kills at a load average of 18, the peer of a child that waited in
+`read` saw the end of the stream at most 0.06 ms after `waitpid`; with an io_uring receive, after 5 ms at the
+median and 13 ms at most. A delay of a second was not reproduced. No process can act after `SIGKILL`, so the
+check was wrong to assume that a restart ends the old connections. It now records each connection's handshake,
+and accepts a late disconnection only on a connection that the killed process had accepted. The wait on that
+connection still counts towards the stall limit.
 
 The stall of 5.9 s at 8b37758 spans two revocations of one shared disk from the same gateway, 3.65 s
-apart, each followed by a wait for the read lease. `docs/blackbox-checker.md` has the sequence. A `RELEASE`
-in `PrepareOwnerCommand` assigns the disk to the recorded successor even if that gateway is silent. The
-run at ea4c99d had the same seeds and passed. The check is unchanged, and the run was not repeated.
+apart, each followed by a wait for the read lease. Gateway A lost the disk while it was
+disconnected, returned, requested the disk, and was cut off again before it received it. We first blamed the
+second wait, for assigning the disk to a silent gateway. The first one was the bug: a deposed gateway releases
+its lease as soon as it learns of the loss, but one that reconnects learns of it before it can send requests,
+and dropped the release. It now retries, and also releases a generation that it may have owned without seeing
+it. A gateway that can request the disk has therefore ended its own lease, and two waits cannot follow each
+other. Two scenarios in `takeover_test.cc` fail without this.
 
 ## Bug found: a change of owner waits for a server that the leader cannot reach
 

@@ -108,6 +108,7 @@ stale leases, are caught only by their scenarios.
 | 6,000,001 | 24,000 | 1 | A slot outgrew every device, and `status` asked for more of the same size. It now asks for larger ones. |
 | 7,000,001 | 101,200 | 2 | New writes starved a refused one on a slow device; they now queue. A resumed gateway sent a write before it learned that it was deposed. |
 | 8,000,001 | 101,200 | 2 | A takeover activated a config whose only current replica had died during the catch-up. A read between two merged writes that failed was issued again, and saw the later one. |
+| 9,000,001 | 101,200 | 1 | A restarted gateway sent its first writes before any store had reported its space. They took two drives from 94% to full, and a snapshot waited for the write that did not fit. |
 
 Each of these causes from 3,000,001 on has a scenario.
 
@@ -115,6 +116,8 @@ Two first attempts failed existing scenarios, and were replaced. Holding every w
 partitioned gateway's write from the expelled server, which the scenario for P3 needs, and would cost idle
 disks a round trip. Merging no write behind a read doubled the latency of a contended block.
 
-Seeds from 9,000,001 left one failure in 101,200, which is **not fixed**: both drives of a two-server
-cluster were completely full, and a snapshot waited for a write that had no space. How the writes used up
-the reserve above the soft limit is not established.
+For seed 9,033,060 we first guessed that a snapshot's cut had turned admitted overwrites into allocations.
+A log of the used blocks at each write showed instead that all allocations came in the first 220 ms of a new
+owner. That made the rejected rule the right one after all: every write now waits for a lease, whose replies
+carry the free space. It also replaced the detection of pauses in the gateway. The scenario for P3 now sends
+its write under a lease and delays it in the network until after the expulsion.

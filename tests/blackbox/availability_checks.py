@@ -138,8 +138,13 @@ def is_error_expected(record: Record, request: Request, crashes: list[Event],
         return any(gateway in outage.nodes and outage.overlaps(request.start, request.end)
                    and is_moving(record, client.disk, outage.start, outage.end)
                    for outage in record.list_events("outage"))
+    start = request.start
+    if request.error == DISCONNECTED and request.handshake_end is not None:
+        # Linux may close a killed process's io_uring sockets after its successor has started.
+        start = request.handshake_end
     return request.error in SHUTDOWN_ERRORS and any(
-        gateway in crash.nodes and crash.overlaps(request.start, request.end) for crash in crashes)
+        gateway in crash.nodes and (crash.overlaps(request.start, request.end)
+                                    or start <= crash.start <= request.end) for crash in crashes)
 
 
 def check_errors(record: Record) -> Iterator[Violation]:

@@ -54,6 +54,7 @@ class Connection:
         self.retry_time = 0.0
         # Since when the connection has been unusable; None while it is usable.
         self.connect_start: float | None = time.monotonic()
+        self.handshake_end: float | None = None
         self.closed_by_client = False
 
 
@@ -94,6 +95,7 @@ class RecordingClient:
             self.record_request(Request(self.settings.client_id, "connect", 0, 0,
                                         connection.connect_start, time.monotonic(), error))
             connection.connect_start = None
+            connection.handshake_end = time.monotonic()
 
     def maintain_connection(self, connection: Connection) -> None:
         now = time.monotonic()
@@ -177,7 +179,8 @@ class RecordingClient:
             return complete_request(error.value)
 
         self.in_flight[sequence] = Request(self.settings.client_id, kind, cells.start, len(cells),
-                                           time.monotonic(), 0, written_value=value)
+                                           time.monotonic(), 0, written_value=value,
+                                           handshake_end=connection.handshake_end)
         handle = connection.handle
         try:
             if kind == "read":

@@ -36,6 +36,8 @@ class Request(NamedTuple):
     written_value: int = 0
     # What a successful read or block status query returned, for each cell.
     read_values: tuple[int, ...] = ()
+    # When the gateway had completed the handshake of the request's connection, if recorded.
+    handshake_end: float | None = None
 
     @property
     def cells(self) -> range:
@@ -115,7 +117,6 @@ def read_record(directory: Path) -> Record:
         if event.kind in ("load", "scan"):
             with get_request_path(directory, event.client_id).open() as lines:
                 for line in lines:
-                    fields = json.loads(line)
-                    fields[-1] = tuple(fields[-1])
-                    requests.append(Request(*fields))
+                    request = Request(*json.loads(line))
+                    requests.append(request._replace(read_values=tuple(request.read_values)))
     return Record(events, requests)

@@ -136,6 +136,18 @@ def test_unexpected_errors(error, events):
     assert find_failed_checks([make_write(1, 2, 4, error=error)], events) == {"unexpected error"}
 
 
+@pytest.mark.parametrize("handshake_end, start, end, error, expected", [
+    (1, 6, 7, DISCONNECTED, set()),
+    (4, 6, 7, DISCONNECTED, {"unexpected error"}),
+    (1, 1, 2, DISCONNECTED, {"unexpected error"}),
+    (1, 6, 7, "ESHUTDOWN", {"unexpected error"}),
+    (1, 6, 17, DISCONNECTED, {"availability"})])
+def test_only_a_connection_to_the_killed_process_may_close_late(handshake_end, start, end, error,
+                                                                expected):
+    request = make_write(1, start, end, error=error)._replace(handshake_end=handshake_end)
+    assert find_failed_checks([request], [GATEWAY_CRASH]) == expected
+
+
 @pytest.mark.parametrize("requests, expected", [
     ([make_write(1, 2, 3, error=NO_SPACE), make_read(ZERO, 6, 7)], set()),
     ([make_write(1, 2, 3, error=NO_SPACE), make_read(1, 6, 7)], {"linearizability"}),
