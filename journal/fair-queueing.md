@@ -102,6 +102,22 @@ target of 1.35 times the idle p99 instead of 1.5 (commit b081db5) gave 1.61, 1.3
 The heavy disk's share fell from 0.42 to 0.50 to 0.18 to 0.39. It was kept, because the light disk's
 bound is the requirement.
 
+## The limit of pending writes
+
+The block store refuses writes beyond 64 MiB that are not yet durable. Refusing them to the gateway
+starved a retry behind new writes (simulator seed 7016609), so a FIFO backlog was added behind the
+scheduler. That second queue had three defects: a light disk waited behind all of it, the scheduler did
+not count it as demand, and nothing emptied it on a hung device.
+
+The limit is now a condition of the scheduler's own queues. In `write_backlog_test.cc`, with a limit of
+16 KiB, 1 ms devices and a neighbour at depth 256, the light disk's longest request fell from 92 ms to
+4.2 ms. Without the two new rules for emptying the queue, a hung device kept 53 requests after it went
+offline, and five reconnections of a gateway with 64 requests left 332.
+
+Two options were rejected on paper. Refilling the store after every completed write would leave no
+space for repair, which does not use this queue, so writes still resume only once all earlier ones
+are durable. A fixed size for the queue would have to refuse requests, which brings the starvation back.
+
 ## Cost
 
 Driving the scheduler alone, a request costs 36 to 48 ns with 8 disks, 56 to 73 ns with 100 and 141 to

@@ -32,6 +32,7 @@ void DeviceMonitor::CheckHealth() {
   } else {
     MarkCovered("storage.device_offline");
     spdlog::error("device {} is offline: {}", device_.label, GetMessage(health));
+    on_offline_();
   }
   context_.request_heartbeat();
 }

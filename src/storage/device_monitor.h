@@ -10,9 +10,14 @@ namespace petal {
 class DeviceMonitor {
  public:
   // The arguments must outlive this object. Saving `properties` is the write of a test.
+  // `on_offline` runs inside CheckHealth, after GetHealth has become an error.
   DeviceMonitor(const StorageContext& context, const StorageDevice& device, LoadMeter& load,
-                StoreProperties& properties)
-      : context_(context), device_(device), load_(load), properties_(properties) {}
+                StoreProperties& properties, Callback on_offline)
+      : context_(context),
+        device_(device),
+        load_(load),
+        properties_(properties),
+        on_offline_(std::move(on_offline)) {}
 
   // Detects a failed, hung or recovered device.
   void CheckHealth();
@@ -30,6 +35,7 @@ class DeviceMonitor {
   const StorageDevice& device_;
   LoadMeter& load_;
   StoreProperties& properties_;
+  Callback on_offline_;
   Status health_;
   SpeedMonitor speed_;
   Time next_warning_time_;

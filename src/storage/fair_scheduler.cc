@@ -41,37 +41,97 @@ bool FairScheduler::FitsWindow(const Flow& flow, uint32_t unit_count) const {
 }
 
 bool FairScheduler::MustQueue(const Cost& cost) const {
+  if (!cost.is_read && AreWritesBlocked()) return true;
   if (heavy_flow_count_ == 0 && backlogged_flows_.empty()) return false;
-  const auto flow = flows_.find(cost.disk);
-  return flow != flows_.end() &&
-         (!flow->second.queue.empty() || !FitsWindow(flow->second, cost.unit_count));
+  const auto entry = flows_.find(cost.disk);
+  if (entry == flows_.end()) return false;
+  const Flow& flow = entry->second;
+  // A read needs no pending bytes, so it passes the writes that wait only for those.
+  if (is_waiting_for_commit_ && !flow.is_heavy) return false;
+  return !flow.queue.empty() || !FitsWindow(flow, cost.unit_count);
 }
 
-void FairScheduler::Enqueue(const Cost& cost, Callback dispatch) {
-  MarkCovered("storage.queue_heavy_disk");
+void FairScheduler::Enqueue(const Cost& cost, const void* source, Callback dispatch) {
   const Time now = loop_.GetTime();
-  Flow& flow = flows_.at(cost.disk);
+  Flow& flow = flows_[cost.disk];
   flow.Advance(now);
   if (flow.queue.empty()) backlogged_flows_.push_back(&flow);
-  flow.queue.push_back({cost.unit_count, std::move(dispatch)});
+  flow.queue.push_back({cost, source, std::move(dispatch)});
   flow.queued_unit_count += cost.unit_count;
-  has_queued_ = true;
   load_.AddQueuedRequests(now, 1);
+  if (flow.is_heavy) {
+    MarkCovered("storage.queue_heavy_disk");
+    has_queued_ = true;
+  }
+  WaitForCommitIfAtLimit();
 }
 
-void FairScheduler::DispatchQueuedRequests() {
+void FairScheduler::CancelRequests(const void* source) {
   const Time now = loop_.GetTime();
   for (Flow* flow : backlogged_flows_) {
     flow->Advance(now);
-    while (!flow->queue.empty() && FitsWindow(*flow, flow->queue.front().unit_count)) {
-      QueuedRequest request = std::move(flow->queue.front());
-      flow->queue.pop_front();
-      flow->queued_unit_count -= request.unit_count;
+    flow->queue.remove_if([&](const QueuedRequest& request) {
+      if (request.source != source) return false;
+      flow->queued_unit_count -= request.cost.unit_count;
       load_.AddQueuedRequests(now, -1);
-      request.dispatch();
-    }
+      return true;
+    });
   }
   std::erase_if(backlogged_flows_, [](const Flow* flow) { return flow->queue.empty(); });
+  ScheduleDispatch();
+}
+
+void FairScheduler::FlushQueues() {
+  while (!backlogged_flows_.empty()) DispatchFirstRequest(*backlogged_flows_.back());
+}
+
+// The space that each earlier commit frees meanwhile is left to repair, which does not queue here.
+void FairScheduler::WaitForCommitIfAtLimit() {
+  if (is_waiting_for_commit_ || !backend_.IsAtPendingLimit()) return;
+  MarkCovered("storage.write_backlog");
+  is_waiting_for_commit_ = true;
+  backend_.WaitForCommit([this] {
+    is_waiting_for_commit_ = false;
+    DispatchQueuedRequests();
+  });
+}
+
+FairScheduler::Flow* FairScheduler::SelectFlow() const {
+  Flow* selected = nullptr;
+  for (Flow* flow : backlogged_flows_) {
+    const Cost& cost = flow->queue.front().cost;
+    if ((is_waiting_for_commit_ && !cost.is_read) || !FitsWindow(*flow, cost.unit_count)) continue;
+    if (selected == nullptr || flow->dispatched_unit_count < selected->dispatched_unit_count) {
+      selected = flow;
+    }
+  }
+  return selected;
+}
+
+void FairScheduler::DispatchFirstRequest(Flow& flow) {
+  const Time now = loop_.GetTime();
+  flow.Advance(now);
+  QueuedRequest request = std::move(flow.queue.front());
+  flow.queue.pop_front();
+  flow.queued_unit_count -= request.cost.unit_count;
+  load_.AddQueuedRequests(now, -1);
+  std::erase(backlogged_flows_, &flow);
+  if (!flow.queue.empty()) backlogged_flows_.push_back(&flow);
+  request.dispatch();
+}
+
+void FairScheduler::ScheduleDispatch() {
+  if (backlogged_flows_.empty()) return;
+  timer_.StartIfIdle(Duration::zero(), [this] { DispatchQueuedRequests(); });
+}
+
+void FairScheduler::DispatchQueuedRequests() {
+  while (!backlogged_flows_.empty()) {
+    WaitForCommitIfAtLimit();
+    Flow* flow = SelectFlow();
+    if (flow == nullptr) return;
+    DispatchFirstRequest(*flow);
+  }
 }
 
 FairScheduler::Ticket FairScheduler::BeginRequest(const Cost& cost) {
@@ -110,9 +170,7 @@ uint32_t FairScheduler::EndRequest(const Ticket& ticket) {
   }
   const uint32_t window = flow.is_heavy ? GetWindow() : 0;
   if (now - classification_time_ >= kClassificationInterval) ClassifyFlows(now);
-  if (!backlogged_flows_.empty()) {
-    timer_.StartIfIdle(Duration::zero(), [this] { DispatchQueuedRequests(); });
-  }
+  ScheduleDispatch();
   return window;
 }
 

@@ -84,8 +84,15 @@ Channel::Handlers GatewayConnection::CreateHandlers(StoreSet& stores, Channel& c
     const Status status = connection->HandleFrame(self, type, body);
     if (!status.ok()) self.Refuse(status);
   };
-  return {.on_frame = on_frame,
-          .on_drained = [connection](Channel& self) { connection->UpdateFlowControl(self); }};
+  return {
+      .on_frame = on_frame,
+      .on_drained = [connection](Channel& self) { connection->UpdateFlowControl(self); },
+      .on_closed = [connection](Channel&, const Status&) { connection->CancelQueuedRequests(); }};
+}
+
+// Otherwise each new connection of a gateway would add its limit to the queue of a slow device.
+void GatewayConnection::CancelQueuedRequests() {
+  for (const auto& store : stores_.GetStores()) store->GetScheduler().CancelRequests(this);
 }
 
 Status GatewayConnection::HandleFrame(Channel& channel, FrameType type, ByteSpan body) {
@@ -110,12 +117,8 @@ void GatewayConnection::HandleRequest(Channel& channel, const IoRequest& request
   const IoTag& tag = request.tag;
   LocalStore* store = stores_.FindStore(tag.store);
   if (store == nullptr) return SendReply(channel, store, {tag, IoResult::kRetry});
-  const Time now = store->GetContext().node.loop.GetTime();
-  if (UsesDevice(tag.operation) && store->GetScheduler().MustQueue(GetCost(request))) {
-    return store->GetScheduler().Enqueue(GetCost(request),
-                                         DeferRequest(*store, request, data, now));
-  }
-  DispatchRequest(channel, store, request, data, now);
+  DispatchRequest(channel, store, request, data, store->GetContext().node.loop.GetTime(),
+                  /*was_queued=*/false);
 }
 
 Callback GatewayConnection::DeferRequest(LocalStore& store, const IoRequest& request, ByteSpan data,
@@ -126,15 +129,15 @@ Callback GatewayConnection::DeferRequest(LocalStore& store, const IoRequest& req
     self->pending_bytes_ -= GetChargedBytes(request);
     const auto channel = self->channel_.lock();
     if (channel == nullptr || !channel->IsOpen()) return;
-    self->DispatchRequest(*channel, &store, request, copy, arrival_time);
+    self->DispatchRequest(*channel, &store, request, copy, arrival_time, /*was_queued=*/true);
     self->UpdateFlowControl(*channel);
   };
 }
 
-// A request is admitted here, after any queueing, because a seal or a new view may have arrived.
+// A request is admitted again after any queueing, because a seal or a new view may have arrived.
 void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
-                                        const IoRequest& request, ByteSpan data,
-                                        Time arrival_time) {
+                                        const IoRequest& request, ByteSpan data, Time arrival_time,
+                                        bool was_queued) {
   const IoTag& tag = request.tag;
   const std::string& gateway = channel.GetPeer().name();
   Replica* replica = store->FindReplica(tag.segment);
@@ -155,6 +158,12 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
     return SendReply(channel, store, {tag, IoResult::kRetry});
   }
 
+  FairScheduler& scheduler = store->GetScheduler();
+  if (!was_queued && UsesDevice(tag.operation) && scheduler.MustQueue(GetCost(request))) {
+    return scheduler.Enqueue(GetCost(request), this,
+                             DeferRequest(*store, request, data, arrival_time));
+  }
+
   const uint16_t flags = replica->IsSealed() || is_snapshot_read ? 0 : IoReply::kGrantsLeaseFlag;
   switch (tag.operation) {
     case IoOperation::kRead:
@@ -166,10 +175,6 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
       return SendReply(channel, store, {tag, result, flags});
     case IoOperation::kWrite:
     case IoOperation::kZero:
-      if (store->GetWriteBacklog().MustQueue()) {
-        MarkCovered("storage.write_backlog");
-        return store->GetWriteBacklog().Enqueue(DeferRequest(*store, request, data, arrival_time));
-      }
       // A retry of a write that is already applied changes nothing.
       if (stores_.IsLayerFrozen(tag.segment.disk, request.layer) &&
           tag.sequence > replica->GetProgress().last.sequence) {

@@ -36,7 +36,8 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
   Callback DeferRequest(LocalStore& store, const IoRequest& request, ByteSpan data,
                         Time arrival_time);
   void DispatchRequest(Channel& channel, LocalStore* store, const IoRequest& request, ByteSpan data,
-                       Time arrival_time);
+                       Time arrival_time, bool was_queued);
+  void CancelQueuedRequests();
   void Read(Replica& replica, const IoRequest& request, uint16_t flags, Time arrival_time);
   Operation BeginOperation(LocalStore& store, const IoRequest& request, uint16_t flags,
                            Time arrival_time);

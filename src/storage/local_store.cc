@@ -13,8 +13,8 @@ LocalStore::LocalStore(StorageContext& context, StorageDevice device)
     : context_(context),
       device_(std::move(device)),
       properties_(context, device_),
-      monitor_(context, device_, load_, properties_),
-      scheduler_(context.node.loop, load_),
+      monitor_(context, device_, load_, properties_, [this] { scheduler_.FlushQueues(); }),
+      scheduler_(context.node.loop, load_, *this),
       repair_budget_(context.node.loop, load_) {}
 
 LocalStore::~LocalStore() = default;
@@ -178,6 +178,15 @@ bool LocalStore::IsPastSoftLimit() const { return GetUsedFraction() > kMaxWriteF
 bool LocalStore::IsPastRepairLimit(RepairUrgency urgency) const {
   return GetUsedFraction() >
          (urgency == RepairUrgency::kBackground ? kMaxBackgroundRepairFill : kMaxUrgentRepairFill);
+}
+
+// A failed store commits nothing more, and refuses each write for that reason.
+bool LocalStore::IsAtPendingLimit() const {
+  return GetBlocks().IsAtPendingLimit() && GetBlocks().GetHealth().ok();
+}
+
+void LocalStore::WaitForCommit(Callback on_done) {
+  GetBlocks().WaitDurable([on_done = std::move(on_done)](const Status&) mutable { on_done(); });
 }
 
 Future<Status> LocalStore::WaitDurable() {

@@ -13,7 +13,6 @@
 #include "storage/storage_context.h"
 #include "storage/store_properties.h"
 #include "storage/store_statistics.h"
-#include "storage/write_backlog.h"
 
 namespace petal {
 
@@ -21,10 +20,10 @@ class Replica;
 class Scrubber;
 
 // One device of this server: its replicas, and the objects that they share.
-class LocalStore {
+class LocalStore final : private FairScheduler::Backend {
  public:
   LocalStore(StorageContext& context, StorageDevice device);
-  ~LocalStore();
+  ~LocalStore() override;
 
   // Records a new boot in the store. Fails if it belongs to another cluster or server.
   Status BeginBoot();
@@ -74,7 +73,6 @@ class LocalStore {
   StoreProperties& GetProperties() { return properties_; }
   DeviceMonitor& GetMonitor() { return monitor_; }
   LoadMeter& GetLoadMeter() { return load_; }
-  WriteBacklog& GetWriteBacklog() { return write_backlog_; }
   FairScheduler& GetScheduler() { return scheduler_; }
   RepairBudget& GetRepairBudget() { return repair_budget_; }
   void AddRepairBytes(uint64_t byte_count) { repair_bytes_ += byte_count; }
@@ -86,6 +84,9 @@ class LocalStore {
   Future<Status> WaitDurable();
 
  private:
+  bool IsAtPendingLimit() const override;
+  void WaitForCommit(Callback on_done) override;
+
   void DeleteReplica(SegmentId segment);
   double GetUsedFraction() const;
 
@@ -99,7 +100,6 @@ class LocalStore {
   LoadMeter load_;
   DeviceMonitor monitor_;
   FairScheduler scheduler_;
-  WriteBacklog write_backlog_{*device_.store};
   RepairBudget repair_budget_;
   std::set<SegmentId> reported_;
   absl::btree_map<SegmentId, std::unique_ptr<Replica>> replicas_;

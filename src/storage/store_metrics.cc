@@ -20,6 +20,8 @@ void ReportStoreMetrics(LocalStore& store, MetricSink& sink) {
   store.GetDevice().device->ReportMetrics(sink, labels);
   add_gauge("device_up", "1 if the device works, 0 if it has failed or hangs.",
             store.GetHealth().ok());
+  add_gauge("storage_queued_requests", "Requests that wait for their turn at the device.",
+            store.GetLoadMeter().GetQueuedCount());
   add_gauge("storage_used_bytes", "Block data on the device.", usage.used_bytes);
   add_gauge("storage_capacity_bytes", "Space for block data on the device.", usage.capacity_bytes);
   add_counter("storage_repair_bytes_total", "Bytes copied to the device from other servers.",

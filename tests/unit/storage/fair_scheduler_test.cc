@@ -11,9 +11,10 @@ namespace {
 
 constexpr Duration kServiceTime = 500us;
 constexpr DiskId kLightDisk = 1000;
+constexpr int kNoLimit = 1'000'000;
 
 // A FIFO device that works on several requests in parallel, behind a scheduler.
-class FairSchedulerTest : public ::testing::Test {
+class FairSchedulerTest : public ::testing::Test, public FairScheduler::Backend {
  protected:
   struct Counters {
     uint64_t submitted_count = 0;
@@ -21,14 +22,22 @@ class FairSchedulerTest : public ::testing::Test {
     std::vector<Duration> latencies;
   };
 
+  bool IsAtPendingLimit() const override { return pending_count_ >= max_pending_count_; }
+
+  void WaitForCommit(Callback on_done) override {
+    loop_.StartTimer(std::ranges::max(free_times_) - loop_.GetTime() + 1us, std::move(on_done));
+  }
+
   void Submit(DiskId disk, bool repeats) {
-    const FairScheduler::Cost cost{.disk = disk, .is_read = true};
+    const FairScheduler::Cost cost{.disk = disk, .is_read = max_pending_count_ == kNoLimit};
     auto dispatch = [=, this, number = disks_[disk].submitted_count++, start = loop_.GetTime()] {
       EXPECT_EQ(number, disks_[disk].dispatched_count++);
+      EXPECT_LT(pending_count_++, max_pending_count_);
       Time& free_time = *std::min_element(free_times_.begin(), free_times_.end());
       free_time = std::max(free_time, loop_.GetTime()) + kServiceTime;
       loop_.StartTimer(free_time - loop_.GetTime(),
                        [=, this, ticket = scheduler_.BeginRequest(cost)] {
+                         --pending_count_;
                          scheduler_.EndRequest(ticket);
                          disks_[disk].latencies.push_back(loop_.GetTime() - start);
                          if (repeats) Submit(disk, true);
@@ -36,7 +45,7 @@ class FairSchedulerTest : public ::testing::Test {
     };
     if (!scheduler_.MustQueue(cost)) return dispatch();
     ++queued_count_;
-    scheduler_.Enqueue(cost, dispatch);
+    scheduler_.Enqueue(cost, &disks_[disk], dispatch);
   }
 
   void StartClosedLoop(DiskId disk, int depth) {
@@ -69,7 +78,10 @@ class FairSchedulerTest : public ::testing::Test {
   Simulation simulation_{1};
   SimulatedProcess loop_{simulation_, "storage"};
   LoadMeter load_;
-  FairScheduler scheduler_{loop_, load_};
+  FairScheduler scheduler_{loop_, load_, *this};
+  // With a limit, every request is a write.
+  int max_pending_count_ = kNoLimit;
+  int pending_count_ = 0;
   std::vector<Time> free_times_{1};
   std::map<DiskId, Counters> disks_;
   uint64_t queued_count_ = 0;
@@ -143,6 +155,41 @@ TEST_F(FairSchedulerTest, AContinuouslyActiveLightDiskDoesNotStarveAHeavyOne) {
   simulation_.RunFor(5s);
   EXPECT_GT(GetUtilization(1, 5s), 0.45);
   EXPECT_GT(GetUtilization(kLightDisk, 5s), 0.3);
+}
+
+TEST_F(FairSchedulerTest, ProtectsALightDiskAtThePendingLimit) {
+  max_pending_count_ = 16;
+  StartClosedLoop(1, 512);
+  RunLightDisk(3s);
+  ResetCounters();
+  RunLightDisk(10s);
+  EXPECT_LE(GetLightP99Ratio(), 2.1);
+  EXPECT_GT(GetUtilization(1, 10s), 0.9);
+}
+
+TEST_F(FairSchedulerTest, DisksShareThePendingLimitEquallyWhateverTheirDepths) {
+  max_pending_count_ = 3;
+  StartClosedLoop(1, 32);
+  StartClosedLoop(2, 128);
+  simulation_.RunFor(5s);
+  EXPECT_NEAR(GetUtilization(1, 5s), 0.5, 0.02);
+  EXPECT_NEAR(GetUtilization(2, 5s), 0.5, 0.02);
+}
+
+TEST_F(FairSchedulerTest, AReadPassesWritesThatWaitForThePendingLimit) {
+  max_pending_count_ = 1;
+  StartClosedLoop(1, 2);
+  EXPECT_TRUE(scheduler_.MustQueue({.disk = 2}));
+  EXPECT_FALSE(scheduler_.MustQueue({.disk = 1, .is_read = true}));
+}
+
+TEST_F(FairSchedulerTest, CancelsTheRequestsOfOneSource) {
+  max_pending_count_ = 1;
+  for (int i = 0; i < 10; ++i) Submit(1 + i % 2, false);
+  scheduler_.CancelRequests(&disks_[1]);
+  simulation_.RunFor(1s);
+  EXPECT_EQ(disks_[1].dispatched_count, 1);
+  EXPECT_EQ(disks_[2].dispatched_count, 5);
 }
 
 }  // namespace
