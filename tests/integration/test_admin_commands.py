@@ -74,6 +74,14 @@ def test_usage_mistake(tmp_path, command, expected_text):
     assert not list(tmp_path.iterdir())
 
 
+@pytest.mark.parametrize("command, expected_code", [
+    ("disk create new --sise 1G", 2), ("disk create new --size large", 2),
+    ("disk show absent", 1), ("disk list", 0)])
+def test_exit_code(shared_cluster, command, expected_code):
+    result = run_process(PETAL_BINARY, "--config", shared_cluster.config_path, *command.split())
+    assert result.returncode == expected_code
+
+
 @pytest.mark.parametrize("command", [
     "server remove storage-0 --device", "disk create new --size 1G --ring-of",
     "disk list --credential", "cluster down --dir"])

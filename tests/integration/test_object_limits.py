@@ -3,7 +3,7 @@
 import pytest
 
 from local_cluster import MIB, manage_cluster
-from nbd_io import connect_nbd
+from nbd_io import BLOCK_SIZE, connect_nbd
 
 
 @pytest.fixture(scope="module")
@@ -31,3 +31,17 @@ def test_snapshot_keeps_its_size_when_the_disk_grows(shared_cluster):
     shared_cluster.run("disk", "resize", "disk", "--size", 2 * MIB)
     with connect_nbd(shared_cluster.attach_disk("disk@small")) as handle:
         assert handle.get_size() == MIB
+
+
+def test_snapshot_limit(shared_cluster):
+    uri = shared_cluster.create_attached_disk("layered", MIB)
+    with connect_nbd(uri) as handle:
+        for index in range(512):
+            handle.pwrite(index.to_bytes(BLOCK_SIZE, "little"), 0)
+            shared_cluster.run("snapshot", "create", f"layered@s{index}")
+    assert "512" in shared_cluster.get_error("snapshot", "create", "layered@excess")
+    shared_cluster.run("snapshot", "delete", "layered@s1")
+    shared_cluster.run("snapshot", "create", "layered@excess")
+    for index in (0, 2, 511):
+        with connect_nbd(shared_cluster.attach_disk(f"layered@s{index}")) as handle:
+            assert int.from_bytes(handle.pread(BLOCK_SIZE, 0), "little") == index

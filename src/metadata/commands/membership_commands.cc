@@ -149,7 +149,9 @@ StatusOr<Mutation> PrepareStoreRegistration(const GlobalState& state,
   PETAL_RETURN_IF_ERROR(ValidateName("server", request.name()));
   if (!request.rack().empty()) PETAL_RETURN_IF_ERROR(ValidateName("rack", request.rack()));
   if (request.stores_size() > kMaxStoreCount || request.address().size() > kMaxTextLength) {
-    return absl::InvalidArgumentError("too many devices, or the address is too long");
+    return absl::InvalidArgumentError(
+        fmt::format("a storage thread can have {} devices, and an address of {} characters",
+                    kMaxStoreCount, kMaxTextLength));
   }
   bool has_new_boot = false;
   for (const pb::RegisterServer::Store& store : request.stores()) {

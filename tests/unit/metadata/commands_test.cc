@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "metadata/state_snapshot.h"
+#include "protocol/authorization.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -118,6 +119,29 @@ TEST_F(CommandsTest, StoreWithoutItsLastBootIsDistrusted) {
   ASSERT_EQ(RegisterStore("a", "boot_id: 3 earlier_boots { id: 1 }"), StatusCode::kOk);
   EXPECT_EQ(state_.stores.at(1).record.trusted_since(), state_.epoch);
   EXPECT_EQ(RegisterStore("a", "boot_id: 2"), StatusCode::kAlreadyExists);
+}
+
+TEST_F(CommandsTest, LimitsTheDevicesOfAThread) {
+  const auto register_devices = [this](int device_count) {
+    std::string stores;
+    for (int index = 0; index < device_count; ++index) {
+      stores += fmt::format(
+          "stores {{ uuid: 'c{0}' label: 'c{0}' capacity_bytes: 1000000 boot_id: 1 }} ", index);
+    }
+    return ApplyText("register_stores { request { name: 'c' address: 'c:1' " + stores + "} }");
+  };
+  EXPECT_EQ(register_devices(257), StatusCode::kInvalidArgument);
+  EXPECT_EQ(register_devices(256), StatusCode::kOk);
+}
+
+TEST_F(CommandsTest, LimitsTheRevocationsAndKeepsTheLatestEvents) {
+  std::string serials;
+  for (int serial = 1; serial <= 10000; ++serial) serials += fmt::format("serials: {} ", serial);
+  ASSERT_EQ(ApplyAdmin("revoke_credentials { " + serials + "}"), StatusCode::kOk);
+  EXPECT_EQ(ApplyAdmin("revoke_credentials { serials: 10001 }"), StatusCode::kResourceExhausted);
+  EXPECT_EQ(state_.revoked_serials.size(), 10000);
+  ASSERT_EQ(state_.events.size(), 1000);
+  EXPECT_TRUE(state_.events.back().text().ends_with(FormatSerial(10000)));
 }
 
 TEST_F(CommandsTest, RolledBackStateNeverReachesALostEpochStamp) {
