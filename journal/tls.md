@@ -78,6 +78,18 @@ not been measured with 1,000 servers.
 Wrong guess: `SSL_want_read` was taken to mean "no error". After a fatal alert during the handshake
 it is still true, so the server never reported the close. The error queue is now checked first.
 
+## Idle connections
+
+Connections without a hello counted toward a listener's 16,384, and a full listener closed the new
+one. With 18,000 idle connections from two other addresses, reopened when closed, 19 of 40 runs of
+`petal --timeout 1 status` failed, and the others took 0.5 to 1.1 s. A first attempt from one address
+hardly reproduced it, because the client's search for a free port was slower than the timeout.
+
+Closing the oldest handshake, as the NBD server does, was rejected on paper: a peer that reopens each
+closed connection would fill the queue in front of the handshake limiter instead. Both that queue and
+the handshakes are now kept by remote address (`HostQueues`). With the same load, 40 of 40 runs succeeded
+in 0.03 to 0.12 s, although the peer now opened about 15,000 connections a second instead of 3,400.
+
 ## Authorization
 
 The hello stays, as a claim that is checked against the certificate, because an administrator acts

@@ -12,6 +12,7 @@ Status ChannelListener::Listen(const std::string& address) {
 
 void ChannelListener::Disconnect(Channel& channel) {
   channel.Close();
+  EndHandshake(channel);
   if (const auto counted = counted_channels_.extract(&channel)) {
     if (--counted.mapped()->second == 0) channel_counts_.erase(counted.mapped());
   }
@@ -28,20 +29,32 @@ void ChannelListener::NotifyNodes(const pb::Request& request) {
 }
 
 void ChannelListener::AcceptStream(std::unique_ptr<Stream> stream) {
-  if (channels_.size() >= kMaxChannelCount) return;
+  const std::string host = stream->GetPeerHost();
   auto channel = Channel::Accept(node_, std::move(stream));
   channel->SetHandlers({.on_hello = [this](Channel& self) { return HandleHello(self); },
                         .on_closed = [this](Channel& self, const Status&) { Disconnect(self); }});
+  handshake_handles_[channel.get()] = handshakes_.Push(host, channel.get());
   channel_keys_[channel.get()] = next_key_;
   channels_[next_key_++] = std::move(channel);
+  if (handshakes_.GetSize() > kMaxHandshakeCount) {
+    Disconnect(*handshakes_.Get(handshakes_.SelectForEviction()));
+  }
+}
+
+void ChannelListener::EndHandshake(const Channel& channel) {
+  if (const auto handle = handshake_handles_.extract(&channel)) handshakes_.Remove(handle.mapped());
 }
 
 Status ChannelListener::HandleHello(Channel& channel) {
+  if (counted_channels_.size() >= kMaxChannelCount) {
+    return absl::UnavailableError("the server has too many connections");
+  }
   const auto count =
       channel_counts_.try_emplace({channel.GetPeer().role(), channel.GetPeer().name()}).first;
   if (count->second >= kMaxChannelCountPerPeer) {
     return absl::UnavailableError("this node has too many connections to the server");
   }
+  EndHandshake(channel);
   ++count->second;
   counted_channels_[&channel] = count;
   const std::string& relay_target = channel.GetPeer().relay_target();

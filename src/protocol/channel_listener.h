@@ -6,15 +6,19 @@
 #include <string>
 
 #include "protocol/channel.h"
+#include "runtime/host_queues.h"
 
 namespace petal {
 
 // Accepts channels and owns them until they close. Serves relay requests itself.
 class ChannelListener {
  public:
+  // Of authenticated peers.
   static constexpr size_t kMaxChannelCount = 16384;
   // For one role and name, so that no gateway takes them all.
   static constexpr size_t kMaxChannelCountPerPeer = 1024;
+  // Of peers without a valid hello yet. Beyond it, the host that has the most loses its oldest.
+  static constexpr size_t kMaxHandshakeCount = 4096;
 
   // Returns the handlers for a peer that has introduced itself, or an error to refuse it.
   using AcceptCallback = std::function<StatusOr<Channel::Handlers>(Channel&)>;
@@ -36,6 +40,7 @@ class ChannelListener {
   using ChannelCounts = std::map<std::pair<pb::Role, std::string>, size_t>;
 
   void AcceptStream(std::unique_ptr<Stream> stream);
+  void EndHandshake(const Channel& channel);
   Status HandleHello(Channel& channel);
 
   Node& node_;
@@ -44,6 +49,8 @@ class ChannelListener {
   // Keyed by a counter, so that the order of destruction does not depend on addresses.
   std::map<uint64_t, std::shared_ptr<Channel>> channels_;
   std::map<const Channel*, uint64_t> channel_keys_;
+  HostQueues<Channel*> handshakes_;
+  std::map<const Channel*, HostQueues<Channel*>::Handle> handshake_handles_;
   ChannelCounts channel_counts_;
   std::map<const Channel*, ChannelCounts::iterator> counted_channels_;
   uint64_t next_key_ = 0;

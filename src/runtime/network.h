@@ -57,6 +57,9 @@ class Stream {
   // that have not been consumed. Costs a system call.
   virtual bool IsPeerClosed() const { return false; }
 
+  // The numeric address of the peer's host; empty if it has none or the stream is not connected.
+  virtual std::string GetPeerHost() const { return ""; }
+
   // Null unless the peer has been authenticated.
   virtual const Identity* GetPeerIdentity() const { return nullptr; }
 };

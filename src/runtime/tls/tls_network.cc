@@ -1,15 +1,15 @@
 #include "runtime/tls/tls_network.h"
 
-#include <deque>
 #include <utility>
 
+#include "runtime/host_queues.h"
 #include "runtime/tls/tls_stream.h"
 #include "runtime/uring/ring.h"
 
 namespace petal {
 namespace {
 
-constexpr size_t kMaxWaitingCount = 16384;
+constexpr size_t kMaxWaitingCount = 4096;
 
 class TlsListener final : public Listener {
  public:
@@ -19,10 +19,11 @@ class TlsListener final : public Listener {
   Status Listen(const std::string& address) {
     PETAL_ASSIGN_OR_RETURN(
         listener_, network_.GetTransport().Listen(address, [this](std::unique_ptr<Stream> stream) {
-          if (waiting_.size() >= kMaxWaitingCount) return;
           // A paused stream without output has no events.
           stream->SetReadingPaused(true);
-          waiting_.push_back(std::move(stream));
+          const std::string host = stream->GetPeerHost();
+          waiting_.Push(host, std::move(stream));
+          if (waiting_.GetSize() > kMaxWaitingCount) waiting_.Remove(waiting_.SelectForEviction());
           AdmitStreams();
         }));
     return absl::OkStatus();
@@ -30,21 +31,20 @@ class TlsListener final : public Listener {
 
  private:
   void AdmitStreams() {
-    while (!waiting_.empty() && !limiter_.IsExhausted()) {
-      std::unique_ptr<Stream> stream = std::move(waiting_.front());
-      waiting_.pop_front();
+    while (waiting_.GetSize() != 0 && !limiter_.IsExhausted()) {
+      std::unique_ptr<Stream> stream = waiting_.Remove(waiting_.SelectNext());
       if (stream->IsPeerClosed()) continue;
       limiter_.RecordStep();
       stream->SetReadingPaused(false);
       on_accept_(network_.AcceptTls(std::move(stream)));
     }
-    if (waiting_.empty()) return;
+    if (waiting_.GetSize() == 0) return;
     timer_.StartIfIdle(HandshakeLimiter::kRetryDelay, [this] { AdmitStreams(); });
   }
 
   TlsNetwork& network_;
   Network::AcceptCallback on_accept_;
-  std::deque<std::unique_ptr<Stream>> waiting_;
+  HostQueues<std::unique_ptr<Stream>> waiting_;
   HandshakeLimiter limiter_;
   Timer timer_;
   std::unique_ptr<Listener> listener_;

@@ -18,6 +18,7 @@ class TlsNetwork final : public Network {
 
   // In a burst of connections, handshakes advance a few at a time, so that they do not delay the
   // loop's other work, and connections that the peer has abandoned meanwhile are dropped.
+  // Remote hosts take turns.
   StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                              AcceptCallback on_accept) override;
   std::unique_ptr<Stream> Connect(const std::string& address) override;

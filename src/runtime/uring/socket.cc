@@ -1,8 +1,10 @@
 #include "runtime/uring/socket.h"
 
+#include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <array>
 #include <cerrno>
 
 namespace petal {
@@ -30,6 +32,19 @@ FileDescriptor CreateSocket(const SocketAddress& address) {
   SetOption(result, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   SetOption(result, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
   return result;
+}
+
+std::string GetPeerHost(const FileDescriptor& socket) {
+  SocketAddress address{.length = sizeof(sockaddr_storage)};
+  std::array<char, NI_MAXHOST> host{};
+  if (getpeername(socket.Get(), reinterpret_cast<sockaddr*>(&address.storage), &address.length) !=
+          0 ||
+      address.storage.ss_family == AF_UNIX ||
+      getnameinfo(address.Get(), address.length, host.data(), host.size(), nullptr, 0,
+                  NI_NUMERICHOST) != 0) {
+    return "";
+  }
+  return host.data();
 }
 
 Status MakeConnectionError(int error) {

@@ -11,6 +11,9 @@ namespace petal {
 // SO_REUSEADDR, which accepted sockets inherit. On failure it is not open and errno is set.
 FileDescriptor CreateSocket(const SocketAddress& address);
 
+// As Stream::GetPeerHost.
+std::string GetPeerHost(const FileDescriptor& socket);
+
 // Converts the errno of a connection to the status that StreamHandler::OnClosed specifies.
 Status MakeConnectionError(int error);
 

@@ -7,6 +7,7 @@
 #include "runtime/network.h"
 #include "runtime/uring/connector.h"
 #include "runtime/uring/ring.h"
+#include "runtime/uring/socket.h"
 #include "runtime/uring/stream_buffers.h"
 
 namespace petal {
@@ -28,6 +29,7 @@ class UringStream final : public Stream, private SubmissionHook {
   size_t GetQueuedBytes() const override { return output_.GetSize(); }
   void SetReadingPaused(bool paused) override;
   bool IsPeerClosed() const override;
+  std::string GetPeerHost() const override { return petal::GetPeerHost(socket_); }
 
   // Gives up the socket, after which the stream must be destroyed. Call it from OnData, with no
   // output queued.

@@ -16,6 +16,7 @@ class SimulatedSocket::SocketStream final : public Stream {
 
   void SetHandler(StreamHandler* handler) override { socket_->handler_ = handler; }
   size_t GetQueuedBytes() const override { return socket_->output_.size(); }
+  std::string GetPeerHost() const override { return socket_->peer_->host_->name; }
   const Identity* GetPeerIdentity() const override { return &socket_->peer_->identity_; }
 
   void Write(ByteSpan data) override {

@@ -108,6 +108,44 @@ TEST_F(ChannelLimitsTest, LimitsTheConnectionsOfOnePeer) {
   EXPECT_TRUE(channel->IsEstablished());
 }
 
+// Connections that never send a hello.
+class IdlePeer final : private StreamHandler {
+ public:
+  explicit IdlePeer(Simulation& simulation) : process_(simulation, "idle") {}
+
+  void Connect(size_t count) {
+    for (size_t i = 0; i < count; ++i) {
+      streams_.emplace_back(process_.GetNetwork().Connect(kAddress))->SetHandler(this);
+    }
+  }
+
+  size_t CountOpenConnections() const { return streams_.size() - closed_count_; }
+
+ private:
+  size_t OnData(ByteSpan data) override { return data.size(); }
+  void OnClosed(const Status&) override { ++closed_count_; }
+
+  SimulatedProcess process_;
+  std::vector<std::unique_ptr<Stream>> streams_;
+  size_t closed_count_ = 0;
+};
+
+TEST_F(ChannelLimitsTest, UnauthenticatedPeersDisplaceNoNode) {
+  const auto established = Connect();
+  const auto slow =
+      std::make_shared<Channel>(client, client.network.Connect(kAddress), /*is_acceptor=*/false);
+  simulation.RunFor(1s);
+  IdlePeer idle_peer(simulation);
+  idle_peer.Connect(ChannelListener::kMaxChannelCount);
+  simulation.RunFor(1s);
+  EXPECT_EQ(idle_peer.CountOpenConnections(), ChannelListener::kMaxHandshakeCount - 1);
+  const auto channel = Connect();
+  simulation.RunFor(1s);
+  EXPECT_TRUE(channel->IsEstablished());
+  EXPECT_TRUE(established->IsOpen());
+  EXPECT_TRUE(slow->IsOpen());
+}
+
 TEST_F(ChannelLimitsTest, RefusesAnUnknownProtocolVersion) {
   const auto channel = std::make_shared<Channel>(client, client.network.Connect(kAddress),
                                                  /*is_acceptor=*/false);
