@@ -9,12 +9,12 @@
 
 #include "cli/bench/parallel.h"
 #include "cli/credentials/credential_files.h"
-#include "cli/files.h"
 #include "cli/local/layout.h"
 #include "emulated_fleet.h"
 #include "metadata/placement.h"
 #include "metadata_process.h"
 #include "protocol/admin_client.h"
+#include "runtime/files.h"
 
 namespace petal::leader_load {
 namespace {

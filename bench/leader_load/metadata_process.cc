@@ -9,7 +9,7 @@
 
 #include <csignal>
 
-#include "cli/files.h"
+#include "runtime/files.h"
 
 namespace petal::leader_load {
 namespace {

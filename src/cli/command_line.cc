@@ -8,7 +8,7 @@
 
 #include "base/parse.h"
 #include "cli/credentials/credential_files.h"
-#include "cli/files.h"
+#include "runtime/files.h"
 
 namespace petal {
 namespace {

@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "base/parse.h"
-#include "cli/files.h"
+#include "runtime/files.h"
 
 namespace petal {
 

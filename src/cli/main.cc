@@ -2,7 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/commands.h"
-#include "cli/files.h"
+#include "runtime/files.h"
 
 int main(int argument_count, char** arguments) {
   // Standard output carries only results.

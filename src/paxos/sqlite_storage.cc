@@ -1,9 +1,7 @@
 #include "paxos/sqlite_storage.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <condition_variable>
 #include <filesystem>
@@ -13,6 +11,7 @@
 
 #include "base/check.h"
 #include "paxos/sqlite_table.h"
+#include "runtime/files.h"
 
 namespace petal::paxos {
 namespace {
@@ -104,32 +103,12 @@ class SqliteStorage final : public Storage {
   Worker snapshot_worker_;
 };
 
-Status SyncDirectory(const std::filesystem::path& path) {
-  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  const int error = descriptor < 0 || fsync(descriptor) != 0 ? errno : 0;
-  if (descriptor >= 0) close(descriptor);
-  return absl::ErrnoToStatus(error, fmt::format("cannot sync the directory {}", path.string()));
-}
-
-// SQLite syncs the directory of its files, but not that directory's own entry.
-Status CreateDirectoryDurably(const std::filesystem::path& path) {
-  std::error_code error;
-  if (path.empty() || std::filesystem::is_directory(path, error)) return absl::OkStatus();
-  PETAL_RETURN_IF_ERROR(CreateDirectoryDurably(path.parent_path()));
-  std::filesystem::create_directory(path, error);
-  if (error) {
-    return absl::ErrnoToStatus(error.value(),
-                               fmt::format("cannot create the directory {}", path.string()));
-  }
-  return SyncDirectory(path / "..");
-}
-
 }  // namespace
 
 StatusOr<std::unique_ptr<Storage>> OpenSqliteStorage(const std::string& directory,
                                                      std::function<void(Callback)> post_to_loop) {
   const std::filesystem::path path = directory;
-  PETAL_RETURN_IF_ERROR(CreateDirectoryDurably(path));
+  PETAL_RETURN_IF_ERROR(CreateDirectories(path));
   PETAL_ASSIGN_OR_RETURN(SqliteTable log_table, SqliteTable::Open(path / "paxos-log.db"));
   PETAL_ASSIGN_OR_RETURN(SqliteTable snapshot_table, SqliteTable::Open(path / "paxos-snapshot.db"));
   return std::make_unique<SqliteStorage>(std::move(log_table), std::move(snapshot_table),

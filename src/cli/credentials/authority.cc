@@ -7,8 +7,8 @@
 #include <sstream>
 
 #include "cli/credentials/credential_files.h"
-#include "cli/files.h"
 #include "protocol/authorization.h"
+#include "runtime/files.h"
 
 namespace petal {
 namespace {

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "cli/config.h"
-#include "cli/files.h"
 #include "protocol/authorization.h"
+#include "runtime/files.h"
 #include "runtime/tls/tls_context.h"
 
 namespace petal {

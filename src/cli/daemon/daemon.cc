@@ -15,7 +15,7 @@
 #include "cli/daemon/background_log.h"
 #include "cli/daemon/metrics_server.h"
 #include "cli/daemon/pid_file.h"
-#include "cli/files.h"
+#include "runtime/files.h"
 #include "runtime/future.h"
 
 namespace petal {

@@ -3,24 +3,11 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "cli/files.h"
+#include "runtime/files.h"
 #include "runtime/uring/uring_device.h"
 
 namespace petal {
 namespace {
-
-Status CreateSparseFile(const std::filesystem::path& path, uint64_t size) {
-  // The rename makes the file appear with its full size or not at all.
-  const std::filesystem::path temporary_path = path.string() + ".new";
-  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file,
-                         OpenFile(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
-  if (ftruncate(file.Get(), static_cast<off_t>(size)) != 0) {
-    return MakeFileError("set the size of", temporary_path);
-  }
-  PETAL_RETURN_IF_ERROR(SyncPath(temporary_path));
-  if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeFileError("create", path);
-  return SyncPath(path.parent_path());
-}
 
 // After this, a write to the file needs no update of the file system's metadata.
 Status WriteZeros(const std::filesystem::path& path, uint64_t size) {
@@ -48,8 +35,8 @@ Status CreateMissingDeviceFile(const DeviceConfig& device, const DeviceFileConfi
   }
   const uint64_t size = files.size / kBlockSize * kBlockSize;
   PETAL_RETURN_IF_ERROR(CreateDirectories(device.path.parent_path()));
-  if (files.allocation == FileAllocation::kSparse) return CreateSparseFile(device.path, size);
-  PETAL_RETURN_IF_ERROR(CreateDeviceFile(device.path, size));
+  PETAL_RETURN_IF_ERROR(
+      CreateDeviceFile(device.path, size, files.allocation == FileAllocation::kSparse));
   if (files.allocation == FileAllocation::kPrewritten) return WriteZeros(device.path, size);
   return absl::OkStatus();
 }

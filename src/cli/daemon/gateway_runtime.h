@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "cli/files.h"
+#include "runtime/files.h"
 
 namespace petal {
 

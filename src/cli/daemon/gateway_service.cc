@@ -9,9 +9,9 @@
 #include "cli/daemon/gateway_runtime.h"
 #include "cli/daemon/node_config.h"
 #include "cli/daemon/services.h"
-#include "cli/files.h"
 #include "gateway/gateway.h"
 #include "runtime/address.h"
+#include "runtime/files.h"
 
 namespace petal {
 namespace {

@@ -5,7 +5,7 @@
 #include <filesystem>
 
 #include "base/status.h"
-#include "cli/files.h"
+#include "runtime/files.h"
 
 namespace petal {
 

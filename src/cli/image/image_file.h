@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "cli/files.h"
+#include "runtime/files.h"
 
 namespace petal {
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "cli/files.h"
+#include "runtime/files.h"
 
 namespace petal {
 

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <cstdio>
 
 #include "cli/image/image_file.h"
 #include "cli/image/interruption.h"
@@ -42,10 +41,6 @@ StatusOr<std::unique_ptr<ImageWriter>> ImageWriter::Open(const std::filesystem::
   return writer;
 }
 
-ImageWriter::~ImageWriter() {
-  if (!temporary_path_.empty()) unlink(temporary_path_.c_str());
-}
-
 Status ImageWriter::OpenTarget() {
   if (path_ == "-") {
     PETAL_ASSIGN_OR_RETURN(file_, DuplicateStream(STDOUT_FILENO));
@@ -63,10 +58,9 @@ Status ImageWriter::OpenTarget() {
   }
   // Replaces the target of a symbolic link, not the link.
   path_ = std::filesystem::weakly_canonical(std::filesystem::absolute(path_));
-  const std::filesystem::path path = fmt::format("{}.partial-{}", path_.string(), getpid());
-  PETAL_ASSIGN_OR_RETURN(file_, OpenFile(path, O_WRONLY | O_CREAT | O_EXCL));
-  temporary_path_ = path;
-  if (ftruncate(file_.Get(), static_cast<off_t>(size_)) == 0) return absl::OkStatus();
+  PETAL_ASSIGN_OR_RETURN(StagedFile staged_file, StagedFile::Create(path_));
+  staged_file_.emplace(std::move(staged_file));
+  if (ftruncate(GetFile().Get(), static_cast<off_t>(size_)) == 0) return absl::OkStatus();
   return MakeFileError("set the size of", path_);
 }
 
@@ -81,15 +75,15 @@ Status ImageWriter::OpenDevice() {
 }
 
 Status ImageWriter::SkipTo(uint64_t offset) {
-  if (!temporary_path_.empty()) {
+  if (staged_file_) {
     offset_ = offset;
-    if (lseek(file_.Get(), static_cast<off_t>(offset), SEEK_SET) < 0) {
+    if (lseek(GetFile().Get(), static_cast<off_t>(offset), SEEK_SET) < 0) {
       return MakeFileError("seek in", path_);
     }
   }
   while (offset_ < offset) {
     const std::string_view zeros = GetZeros(offset - offset_);
-    PETAL_RETURN_IF_ERROR(WriteInterruptibly(file_, path_, zeros));
+    PETAL_RETURN_IF_ERROR(WriteInterruptibly(GetFile(), path_, zeros));
     offset_ += zeros.size();
   }
   return absl::OkStatus();
@@ -98,23 +92,18 @@ Status ImageWriter::SkipTo(uint64_t offset) {
 Status ImageWriter::Write(uint64_t offset, std::string_view data) {
   PETAL_RETURN_IF_ERROR(SkipTo(offset));
   offset_ += data.size();
-  return WriteInterruptibly(file_, path_, data);
+  return WriteInterruptibly(GetFile(), path_, data);
 }
 
 Status ImageWriter::Finish() {
   PETAL_RETURN_IF_ERROR(SkipTo(size_));
+  if (staged_file_) {
+    const Status status = staged_file_->Commit(overwrite_);
+    return absl::IsAlreadyExists(status) ? MakeExistsError(path_) : status;
+  }
   // A pipe cannot be synchronized.
   if (fsync(file_.Get()) != 0 && errno != EINVAL) return MakeFileError("synchronize", path_);
-  return temporary_path_.empty() ? absl::OkStatus() : RenameFile();
-}
-
-Status ImageWriter::RenameFile() {
-  int result = renameat2(AT_FDCWD, temporary_path_.c_str(), AT_FDCWD, path_.c_str(),
-                         overwrite_ ? 0 : RENAME_NOREPLACE);
-  // NFS lacks RENAME_NOREPLACE. The destructor removes the other name.
-  if (result != 0 && errno == EINVAL) result = link(temporary_path_.c_str(), path_.c_str());
-  if (result == 0) return SyncPath(path_.parent_path());
-  return errno == EEXIST ? MakeExistsError(path_) : MakeFileError("create", path_);
+  return absl::OkStatus();
 }
 
 }  // namespace petal

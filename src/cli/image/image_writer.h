@@ -3,9 +3,10 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string_view>
 
-#include "cli/files.h"
+#include "runtime/staged_file.h"
 
 namespace petal {
 
@@ -15,7 +16,6 @@ class ImageWriter {
   // Without `overwrite`, it refuses an existing file and any block device.
   static StatusOr<std::unique_ptr<ImageWriter>> Open(const std::filesystem::path& path,
                                                      uint64_t size, bool overwrite);
-  ~ImageWriter();
 
   // The bytes between the previous write and `offset` are zeros.
   Status Write(uint64_t offset, std::string_view data);
@@ -27,11 +27,13 @@ class ImageWriter {
   Status OpenTarget();
   Status OpenDevice();
   Status SkipTo(uint64_t offset);
-  Status RenameFile();
+  const FileDescriptor& GetFile() const {
+    return staged_file_ ? staged_file_->GetDescriptor() : file_;
+  }
 
   std::filesystem::path path_;
-  // Empty unless the target is a regular file.
-  std::filesystem::path temporary_path_;
+  // The first for a regular file, and the second for any other target.
+  std::optional<StagedFile> staged_file_;
   FileDescriptor file_;
   uint64_t size_ = 0;
   bool overwrite_ = false;

@@ -2,10 +2,10 @@
 
 #include "cli/config.h"
 #include "cli/credentials/authority.h"
-#include "cli/files.h"
 #include "cli/local/cluster_commands.h"
 #include "cli/local/node.h"
 #include "cli/output.h"
+#include "runtime/files.h"
 
 namespace petal {
 namespace {
@@ -32,7 +32,6 @@ Status InitializeCluster(const GlobalOptions& global, const InitOptions& options
   PETAL_RETURN_IF_ERROR(Authority::Create(directory).status());
   const ClusterOptions cluster{GenerateClusterId(), options.metadata_addresses};
   PETAL_RETURN_IF_ERROR(WriteFile(config_path, FormatClusterConfig(cluster)));
-  PETAL_RETURN_IF_ERROR(SyncPath(directory));
   PrintResult(
       global.json, {{"config", config_path}, {"cluster_id", cluster.cluster_id}},
       fmt::format("Created the cluster's configuration and keys. Keep {} private, and back it up.\n"

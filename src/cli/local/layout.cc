@@ -9,9 +9,9 @@
 #include "cli/credentials/authority.h"
 #include "cli/credentials/credential_files.h"
 #include "cli/daemon/node_config.h"
-#include "cli/files.h"
 #include "cli/local/metrics_targets.h"
 #include "cli/local/ports.h"
+#include "runtime/files.h"
 
 namespace petal {
 namespace {
@@ -96,8 +96,7 @@ Status WriteClusterLayout(const std::filesystem::path& directory, const ClusterS
   PETAL_RETURN_IF_ERROR(WriteStorageNodes(authority, directory, shape, port, metrics_port));
   PETAL_RETURN_IF_ERROR(WriteMetricsTargets(directory));
   // This file marks the layout as complete.
-  PETAL_RETURN_IF_ERROR(WriteFile(GetClusterConfigPath(directory), FormatClusterConfig(cluster)));
-  return SyncPath(directory);
+  return WriteFile(GetClusterConfigPath(directory), FormatClusterConfig(cluster));
 }
 
 void RemoveClusterLayout(const std::filesystem::path& directory) {

@@ -15,8 +15,8 @@
 #include "cli/credentials/authority.h"
 #include "cli/credentials/credential_files.h"
 #include "cli/daemon/node_config.h"
-#include "cli/files.h"
 #include "cli/local/supervisor.h"
+#include "runtime/files.h"
 
 namespace petal {
 namespace {

@@ -1,9 +1,9 @@
 #include "cli/local/metrics_targets.h"
 
 #include "cli/daemon/node_config.h"
-#include "cli/files.h"
 #include "cli/local/node.h"
 #include "cli/output.h"
+#include "runtime/files.h"
 
 namespace petal {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "cli/files.h"
+#include "runtime/files.h"
 
 namespace petal {
 namespace {

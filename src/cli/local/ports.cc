@@ -8,7 +8,7 @@
 #include <fstream>
 #include <random>
 
-#include "cli/files.h"
+#include "runtime/files.h"
 
 namespace petal {
 namespace {

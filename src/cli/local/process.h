@@ -6,8 +6,8 @@
 
 #include "base/status.h"
 #include "base/units.h"
-#include "cli/files.h"
 #include "cli/local/node.h"
+#include "runtime/files.h"
 
 namespace petal {
 

@@ -1,6 +1,5 @@
 #include "runtime/uring/uring_device.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
@@ -11,13 +10,12 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <cstdio>
 #include <filesystem>
 #include <fstream>
 #include <thread>
 
 #include "runtime/object_pool.h"
-#include "runtime/uring/file_descriptor.h"
+#include "runtime/staged_file.h"
 #include "runtime/uring/ring.h"
 
 namespace petal {
@@ -164,7 +162,7 @@ class UringDevice final : public Device {
   ObjectPool<Request> requests_;
 };
 
-Status MakeFileError(const char* action, const std::string& path, int error) {
+Status MakeDeviceError(const char* action, const std::string& path, int error) {
   const auto describe = [&](const char* remedy) {
     return fmt::format("cannot {} device {} ({}): {}", action, path, DescribeErrno(error), remedy);
   };
@@ -222,7 +220,7 @@ StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::st
   FileDescriptor file;
   const Time deadline = loop.GetTime() + kLockTimeout;
   while (const int error = OpenAndLock(path, file)) {
-    if (error != EBUSY || loop.GetTime() >= deadline) return MakeFileError("open", path, error);
+    if (error != EBUSY || loop.GetTime() >= deadline) return MakeDeviceError("open", path, error);
     std::this_thread::sleep_for(kLockRetryDelay);
     // Drops this ring's references to a block device that was just closed, and with them O_EXCL.
     loop.GetRing().SubmitAndReap(0);
@@ -231,15 +229,15 @@ StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::st
   struct stat attributes {};
   struct statfs file_system {};
   if (fstat(file.Get(), &attributes) != 0 || fstatfs(file.Get(), &file_system) != 0) {
-    return MakeFileError("open", path, errno);
+    return MakeDeviceError("open", path, errno);
   }
   const bool is_regular = S_ISREG(attributes.st_mode);
-  if (!is_regular && !S_ISBLK(attributes.st_mode)) return MakeFileError("open", path, ENOTBLK);
+  if (!is_regular && !S_ISBLK(attributes.st_mode)) return MakeDeviceError("open", path, ENOTBLK);
   // tmpfs has no cache to bypass, and refuses O_DIRECT on Linux 6.1.
   const bool is_in_memory = is_regular && file_system.f_type == TMPFS_MAGIC;
   const off_t size = lseek(file.Get(), 0, SEEK_END);
   if (size < 0 || (!is_in_memory && fcntl(file.Get(), F_SETFL, O_DIRECT) != 0)) {
-    return MakeFileError("open", path, errno);
+    return MakeDeviceError("open", path, errno);
   }
   // Otherwise reads make the next flush write the inode. Only the file's owner may set it.
   if (is_regular) fcntl(file.Get(), F_SETFL, fcntl(file.Get(), F_GETFL) | O_NOATIME);
@@ -250,33 +248,20 @@ StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::st
                                        has_native_durable_write);
 }
 
-Status CreateDeviceFile(const std::string& path, uint64_t size) {
+Status CreateDeviceFile(const std::string& path, uint64_t size, bool is_sparse) {
   if (size == 0 || size % kBlockSize != 0 || size > INT64_MAX) {
     return absl::InvalidArgumentError(
         fmt::format("cannot create device {} with {} bytes: use a positive multiple of {}", path,
                     size, kBlockSize));
   }
-  if (access(path.c_str(), F_OK) == 0) return MakeFileError("create", path, EEXIST);
-  const std::filesystem::path parent = std::filesystem::path(path).parent_path() / ".";
-  const FileDescriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory.IsOpen()) return MakeFileError("create", path, errno);
-
-  // A crash leaves only this file, which the next attempt reuses.
-  const std::string temporary_path = path + ".incomplete";
-  const FileDescriptor file(
-      open(temporary_path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!file.IsOpen()) return MakeFileError("create", path, errno);
-  if (flock(file.Get(), LOCK_EX | LOCK_NB) != 0) return MakeFileError("create", path, EBUSY);
-  absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
-  // A concurrent call may have renamed this very file before it released the lock.
-  if (access(path.c_str(), F_OK) == 0) return MakeFileError("create", path, EEXIST);
-  if (ftruncate(file.Get(), 0) != 0 || fallocate(file.Get(), 0, 0, static_cast<off_t>(size)) != 0 ||
-      fsync(file.Get()) != 0 ||
-      renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) != 0) {
-    return MakeFileError("create", path, errno);
+  if (access(path.c_str(), F_OK) == 0) return MakeDeviceError("create", path, EEXIST);
+  PETAL_ASSIGN_OR_RETURN(StagedFile file, StagedFile::Create(path));
+  const int descriptor = file.GetDescriptor().Get();
+  const auto length = static_cast<off_t>(size);
+  if ((is_sparse ? ftruncate(descriptor, length) : fallocate(descriptor, 0, 0, length)) != 0) {
+    return MakeDeviceError("create", path, errno);
   }
-  std::move(remove_temporary_file).Cancel();
-  return fsync(directory.Get()) == 0 ? absl::OkStatus() : MakeFileError("create", path, errno);
+  return file.Commit(/*overwrite=*/false);
 }
 
 }  // namespace petal

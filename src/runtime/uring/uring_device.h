@@ -15,8 +15,8 @@ namespace petal {
 // to 1 s for the lock, which a killed process holds until its last write has finished.
 StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::string& path);
 
-// Durably creates a file of `size` preallocated bytes that read as zeros, with mode 0600. Fails
-// with AlreadyExists if `path` exists. After a crash the file is absent or complete. Blocks.
-Status CreateDeviceFile(const std::string& path, uint64_t size);
+// Durably creates a file of `size` bytes that read as zeros, with mode 0600. Fails with
+// AlreadyExists if `path` exists. After a crash the file is absent or complete. Blocks.
+Status CreateDeviceFile(const std::string& path, uint64_t size, bool is_sparse = false);
 
 }  // namespace petal

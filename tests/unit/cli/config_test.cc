@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "cli/daemon/node_config.h"
-#include "unit/cli/temporary_directory.h"
+#include "support/temporary_directory.h"
 
 namespace petal {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "unit/cli/temporary_directory.h"
+#include "support/temporary_directory.h"
 
 namespace petal {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "cli/config.h"
 #include "cli/daemon/node_config.h"
-#include "unit/cli/temporary_directory.h"
+#include "support/temporary_directory.h"
 
 namespace petal {
 namespace {

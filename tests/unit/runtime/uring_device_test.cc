@@ -116,9 +116,9 @@ TEST_P(UringDeviceTest, ANodeWithoutADeviceIsUnavailable) {
 
 TEST_P(UringDeviceTest, CreationDiscardsAnInterruptedAttempt) {
   const std::string new_path = device_directory.GetPath("new");
-  std::ofstream(new_path + ".incomplete") << "stale";
+  std::ofstream(new_path + ".petal-incomplete") << "stale";
   ASSERT_EQ(CreateDeviceFile(new_path, kBlockSize), absl::OkStatus());
-  EXPECT_FALSE(std::filesystem::exists(new_path + ".incomplete"));
+  EXPECT_FALSE(std::filesystem::exists(new_path + ".petal-incomplete"));
   EXPECT_EQ(std::ifstream(new_path).get(), 0);
 }
 

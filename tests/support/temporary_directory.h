@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/check.h"
-#include "cli/files.h"
+#include "runtime/files.h"
 
 namespace petal {
 

@@ -1,6 +1,5 @@
-#include "cli/files.h"
+#include "runtime/files.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
@@ -9,10 +8,9 @@
 
 #include <array>
 #include <cerrno>
-#include <cstdlib>
-#include <utility>
 
 #include "base/units.h"
+#include "runtime/staged_file.h"
 
 namespace petal {
 
@@ -63,22 +61,18 @@ Status SyncPath(const std::filesystem::path& path) {
 }
 
 Status WriteFile(const std::filesystem::path& path, std::string_view content) {
-  std::string temporary_path = path.string() + ".XXXXXX";
-  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  if (!file.IsOpen()) return MakeFileError("create", path);
-  absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
-  PETAL_RETURN_IF_ERROR(WriteAll(file, path, content));
-  if (fsync(file.Get()) != 0) return MakeFileError("synchronize", path);
-  if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeFileError("replace", path);
-  std::move(remove_temporary_file).Cancel();
-  return absl::OkStatus();
+  PETAL_ASSIGN_OR_RETURN(StagedFile file, StagedFile::Create(path));
+  PETAL_RETURN_IF_ERROR(WriteAll(file.GetDescriptor(), path, content));
+  return file.Commit(/*overwrite=*/true);
 }
 
 Status CreateDirectories(const std::filesystem::path& path) {
   std::filesystem::path prefix;
   for (const std::filesystem::path& component : path) {
     prefix /= component;
-    if (mkdir(prefix.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    if (mkdir(prefix.c_str(), S_IRWXU) == 0) {
+      PETAL_RETURN_IF_ERROR(SyncPath(prefix / ".."));
+    } else if (errno != EEXIST) {
       return MakeFileError("create the directory", prefix);
     }
   }

@@ -25,10 +25,10 @@ Status WriteAll(const FileDescriptor& file, const std::filesystem::path& path,
 // Makes the content of a file, or the entries of a directory, durable.
 Status SyncPath(const std::filesystem::path& path);
 
-// Replaces the file atomically, by one that only its owner can read.
+// Replaces the file atomically and durably, by one that only its owner can read.
 Status WriteFile(const std::filesystem::path& path, std::string_view content);
 
-// Creates `path` and its missing parents, accessible to their owner only.
+// Durably creates `path` and its missing parents, accessible to their owner only.
 Status CreateDirectories(const std::filesystem::path& path);
 
 // Raises RLIMIT_NOFILE to its hard limit.
