@@ -29,6 +29,12 @@ over, which demotes healthy replicas that then need a delta sync at the next sta
 
 Device files are sparse: preallocating the default 4 GiB for 240 servers would take 960 GiB.
 
+`add-servers` once failed on a port in use. It chose free ports, and the servers bound them later. In a
+network namespace whose ephemeral range covered the cluster, beside a program that opened 100
+connections a second, 1 of 20 commands failed that way, and left a node that could not start. Avoiding
+the range would override `--base-port` and not exclude other listeners, so a new server that fails to
+start now moves to other ports.
+
 ## Measurements
 
 32 cores shared with compilers (load average about 30), ext4 on one virtio disk, one device file per

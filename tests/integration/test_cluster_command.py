@@ -5,7 +5,10 @@ import signal
 import socket
 import stat
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import unquote
+
+import pytest
 
 from local_cluster import (MIB, get_petal_error, is_process_running, manage_cluster, run_petal,
                            wait_until)
@@ -107,6 +110,24 @@ def test_added_servers_receive_data(new_cluster):
                            for server in new_cluster.run_json("server", "list")),
                "every server holds data")
     assert has_pattern(uri, seed=1)
+
+
+@pytest.mark.parametrize("port_offset", [7, 8], ids=["storage", "metrics"])
+def test_added_server_avoids_a_port_taken_after_its_choice(new_cluster, port_offset):
+    new_cluster.create("--metadata-servers", 1, server_count=2)
+    # The command reads this file between its choice of ports and the start of the servers.
+    authority_path = new_cluster.directory / "authority.pem"
+    authority = authority_path.read_bytes()
+    authority_path.unlink()
+    os.mkfifo(authority_path, 0o600)
+    with ThreadPoolExecutor() as executor:
+        command = executor.submit(new_cluster.manage, "add-servers", "--count", 2)
+        with open(authority_path, "wb") as pipe:
+            listener = socket.create_server(("127.0.0.1", new_cluster.base_port + port_offset))
+            pipe.write(authority)
+        with listener:
+            command.result()
+    assert [server["state"] for server in new_cluster.run_json("server", "list")] == ["up"] * 4
 
 
 def test_prewrite_allocates_the_device_files(new_cluster):

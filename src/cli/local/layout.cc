@@ -66,6 +66,26 @@ Status WriteStorageNodes(const Authority& authority, const std::filesystem::path
   return absl::OkStatus();
 }
 
+// Returns the first of `port_count` free ports above those of every storage server.
+StatusOr<uint32_t> FindPortsForServers(const std::filesystem::path& directory,
+                                       uint32_t port_count) {
+  uint32_t port = 0;
+  for (const LocalNode& node : SelectNodes(ListLocalNodes(directory), pb::ROLE_STORAGE)) {
+    PETAL_ASSIGN_OR_RETURN(const StorageConfig config, LoadStorageConfig(node.GetConfigPath()));
+    port = std::max(port, config.address.port + config.thread_count);
+    const StatusOr<TcpAddress> metrics_address = ParseTcpAddress(config.metrics_address);
+    if (metrics_address.ok()) port = std::max(port, metrics_address->port + 1);
+  }
+  return FindFreePorts(port, kMaxPort + 1, port_count);
+}
+
+// Assigns one port for each thread and one for the metrics, and returns the port after them.
+uint32_t AssignPorts(StorageConfig& config, uint32_t first_port) {
+  config.address.port = first_port;
+  config.metrics_address = FormatLoopbackAddress(first_port + config.thread_count);
+  return first_port + config.thread_count + 1;
+}
+
 }  // namespace
 
 Status WriteClusterLayout(const std::filesystem::path& directory, const ClusterShape& shape) {
@@ -117,17 +137,13 @@ StatusOr<std::vector<LocalNode>> AddServersToLayout(const std::filesystem::path&
                     directory.string()));
   }
   StorageConfig config;
-  uint32_t port = 0;
   std::map<std::string, uint32_t> server_count_by_rack;
   for (const LocalNode& node : old_nodes) {
     PETAL_ASSIGN_OR_RETURN(config, LoadStorageConfig(node.GetConfigPath()));
-    port = std::max(port, config.address.port + config.thread_count);
-    const StatusOr<TcpAddress> metrics_address = ParseTcpAddress(config.metrics_address);
-    if (metrics_address.ok()) port = std::max(port, metrics_address->port + 1);
     ++server_count_by_rack[config.rack];
   }
-  PETAL_ASSIGN_OR_RETURN(port,
-                         FindFreePorts(port, kMaxPort + 1, count * (config.thread_count + 1)));
+  PETAL_ASSIGN_OR_RETURN(uint32_t port,
+                         FindPortsForServers(directory, count * (config.thread_count + 1)));
 
   PETAL_ASSIGN_OR_RETURN(const Authority authority, Authority::Open(directory));
   std::vector<LocalNode> nodes;
@@ -138,12 +154,20 @@ StatusOr<std::vector<LocalNode>> AddServersToLayout(const std::filesystem::path&
     ++server_count;
     config.rack = rack;
     config.name = nodes.back().GetName();
-    config.address.port = port + offset * config.thread_count;
-    config.metrics_address = FormatLoopbackAddress(port + count * config.thread_count + offset);
+    port = AssignPorts(config, port);
     PETAL_RETURN_IF_ERROR(WriteNode(authority, nodes.back(), config));
   }
   PETAL_RETURN_IF_ERROR(WriteMetricsTargets(directory));
   return nodes;
+}
+
+Status MoveServerToFreePorts(const LocalNode& node) {
+  PETAL_ASSIGN_OR_RETURN(StorageConfig config, LoadStorageConfig(node.GetConfigPath()));
+  PETAL_ASSIGN_OR_RETURN(const uint32_t port,
+                         FindPortsForServers(node.cluster_directory, config.thread_count + 1));
+  AssignPorts(config, port);
+  PETAL_RETURN_IF_ERROR(WriteFile(node.GetConfigPath(), FormatNodeConfig(config)));
+  return WriteMetricsTargets(node.cluster_directory);
 }
 
 }  // namespace petal

@@ -42,4 +42,7 @@ void RemoveClusterLayout(const std::filesystem::path& directory);
 StatusOr<std::vector<LocalNode>> AddServersToLayout(const std::filesystem::path& directory,
                                                     uint32_t count);
 
+// Gives a stopped storage server the next free ports.
+Status MoveServerToFreePorts(const LocalNode& node);
+
 }  // namespace petal

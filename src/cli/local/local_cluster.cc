@@ -68,6 +68,18 @@ std::string DescribeMissingDevices(size_t up_count, size_t expected_count) {
   return fmt::format("{} of {} devices are up", up_count, expected_count);
 }
 
+// Between the choice of a free port and the server's bind, another listener can take it, as can any
+// outgoing connection if it lies in the ephemeral range. Such a server moves to other ports.
+Status StartNewServers(std::vector<LocalNode> servers, Duration timeout) {
+  constexpr int kMaxAttemptCount = 4;
+  for (int attempt = 1;; ++attempt) {
+    Status status = StartNodes(servers, timeout);
+    if (!absl::IsFailedPrecondition(status) || attempt == kMaxAttemptCount) return status;
+    PETAL_ASSIGN_OR_RETURN(servers, ResumeAndListStoppedNodes(servers));
+    for (const LocalNode& server : servers) PETAL_RETURN_IF_ERROR(MoveServerToFreePorts(server));
+  }
+}
+
 // Serializes the commands that add nodes to `directory`, until the result is closed.
 StatusOr<FileDescriptor> LockDirectory(const std::filesystem::path& directory) {
   PETAL_ASSIGN_OR_RETURN(FileDescriptor file, OpenFile(directory, O_RDONLY | O_DIRECTORY));
@@ -135,7 +147,7 @@ StatusOr<std::vector<LocalNode>> LocalCluster::AddServers(uint32_t count) const 
   PETAL_RETURN_IF_ERROR(FetchClusterStatus(cluster, std::min<Duration>(timeout_, 10s)).status());
 
   PETAL_ASSIGN_OR_RETURN(auto servers, AddServersToLayout(directory_, count));
-  PETAL_RETURN_IF_ERROR(StartNodes(servers, timeout_));
+  PETAL_RETURN_IF_ERROR(StartNewServers(servers, timeout_));
   PETAL_RETURN_IF_ERROR(WaitUntilJoined(servers));
   return servers;
 }
