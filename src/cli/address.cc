@@ -19,4 +19,9 @@ StatusOr<TcpAddress> ParseTcpAddress(const std::string& text) {
   return TcpAddress{.host = text.substr(0, text.rfind(':')), .port = address->port};
 }
 
+bool IsLoopback(const std::string& address) {
+  const StatusOr<Address> parsed = ParseAddress(address);
+  return parsed.ok() && parsed->IsLocal();
+}
+
 }  // namespace petal

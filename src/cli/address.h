@@ -21,4 +21,7 @@ struct TcpAddress {
 // Parses "HOST:PORT". Does not resolve the host.
 StatusOr<TcpAddress> ParseTcpAddress(const std::string& text);
 
+// Resolves no name except "localhost".
+bool IsLoopback(const std::string& address);
+
 }  // namespace petal

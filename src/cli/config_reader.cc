@@ -51,9 +51,10 @@ StatusOr<ConfigReader> ConfigReader::Open(const std::filesystem::path& path) {
   try {
     return ConfigReader(path, std::make_shared<Document>(Document{toml::parse(text)}));
   } catch (const toml::parse_error& error) {
-    return absl::InvalidArgumentError(fmt::format("{}:{}: {}; the file must be TOML in UTF-8",
-                                                  path.string(), error.source().begin.line,
-                                                  error.description()));
+    return absl::InvalidArgumentError(
+        fmt::format("{}:{}: {}; the file must be TOML in UTF-8, with text, addresses, sizes and "
+                    "durations in quotes",
+                    path.string(), error.source().begin.line, error.description()));
   }
 }
 
@@ -119,7 +120,11 @@ void ConfigReader::ReadSize(const std::string& key, uint64_t& value) {
   if (value == 0) Reject(key, R"(expected a positive size, such as "4G")");
 }
 
-std::filesystem::path ConfigReader::ResolvePath(const std::filesystem::path& path) const {
+std::filesystem::path ConfigReader::ResolvePath(const std::string& key,
+                                                const std::filesystem::path& path) {
+  if (path.native().starts_with('~')) {
+    Reject(key, fmt::format("'~' is not expanded in '{}'; use an absolute path", path.string()));
+  }
   return (std::filesystem::absolute(path_).parent_path() / path).lexically_normal();
 }
 

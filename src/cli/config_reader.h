@@ -28,16 +28,20 @@ class ConfigReader {
   // Accepts a number of bytes, or a string such as "4G".
   void ReadSize(const std::string& key, uint64_t& value);
 
+  void Require(const std::string& key) {
+    if (!Contains(key)) missing_keys_.push_back(key);
+  }
+
   template <typename T>
   void ReadRequired(const std::string& key, T& value) {
-    if (!Contains(key)) missing_keys_.push_back(key);
+    Require(key);
     Read(key, value);
   }
 
   bool Contains(const std::string& key) const;
 
-  // Returns `path` as an absolute path. A relative one starts from the file's directory.
-  std::filesystem::path ResolvePath(const std::filesystem::path& path) const;
+  // Makes `path`, a value of `key`, absolute. A relative one starts from the file's directory.
+  std::filesystem::path ResolvePath(const std::string& key, const std::filesystem::path& path);
 
   // Records an error in the value of `key`. Does nothing if the key is absent.
   void Reject(const std::string& key, const std::string& problem);

@@ -246,6 +246,16 @@ def accept_data_loss(deployment):
     assert has_pattern(uri, seed=2)
 
 
+def test_storage_server_of_a_real_cluster_refuses_the_default_address(tmp_path):
+    config_path = tmp_path / "petal.toml"
+    run_petal("cluster", "init", "--dir", tmp_path, "--metadata-servers", "metadata.invalid:7400")
+    run_petal("--config", config_path, "credential", "issue", "storage", "storage-1",
+              "--output", tmp_path / "storage.pem")
+    (tmp_path / "storage.toml").write_text('name = "storage-1"\ndevices = ["missing"]\n')
+    assert "set the key address" in get_petal_error("--config", config_path, "storage",
+                                                    "--node-config", tmp_path / "storage.toml")
+
+
 def test_documented_procedures(deployment):
     uri = form_cluster(deployment)
     with VerifiedLoad([uri]) as load:

@@ -1,6 +1,7 @@
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "cli/credentials/credential_files.h"
@@ -64,6 +65,12 @@ StatusOr<DaemonServices> ConfigureMetadataDaemon(const ClusterOptions& cluster,
                                                  const std::filesystem::path& path) {
   PETAL_ASSIGN_OR_RETURN(const MetadataConfig config, LoadMetadataConfig(path));
   PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_METADATA, config.address.Format()));
+  if (std::ranges::count(cluster.metadata_addresses, config.address.Format()) == 0) {
+    spdlog::warn(
+        "the address {} is not in metadata_servers; correct it, unless this server joins by `petal "
+        "metadata-server replace`",
+        config.address.Format());
+  }
   const auto starter = [cluster, config](UringLoop& loop, Network& network) {
     return StartMetadataService(loop, network, cluster, config);
   };

@@ -40,7 +40,7 @@ void ReadMetricsAddress(ConfigReader& reader, std::string& address) {
 void ReadDirectory(ConfigReader& reader, const std::string& key, std::filesystem::path& directory) {
   std::string text = directory;
   reader.Read(key, text);
-  directory = reader.ResolvePath(text);
+  directory = reader.ResolvePath(key, text);
 }
 
 void ReadDevices(ConfigReader& reader, std::vector<DeviceConfig>& devices) {
@@ -48,7 +48,7 @@ void ReadDevices(ConfigReader& reader, std::vector<DeviceConfig>& devices) {
   reader.ReadRequired("devices", labels);
   std::set<std::filesystem::path> paths;
   for (const std::string& label : labels) {
-    devices.push_back({.label = label, .path = reader.ResolvePath(label)});
+    devices.push_back({.label = label, .path = reader.ResolvePath("devices", label)});
     if (!paths.insert(devices.back().path).second) {
       reader.Reject("devices", fmt::format("'{}' appears twice; remove one", label));
     }
@@ -86,6 +86,7 @@ std::string FormatMetricsAddress(const std::string& address) {
 StatusOr<MetadataConfig> LoadMetadataConfig(const std::filesystem::path& path) {
   PETAL_ASSIGN_OR_RETURN(ConfigReader reader, ConfigReader::Open(path));
   MetadataConfig config;
+  reader.Require("address");
   ReadAddress(reader, config.address, config.listen_host);
   ReadDirectory(reader, "data_directory", config.data_directory);
   ReadMetricsAddress(reader, config.metrics_address);
@@ -135,7 +136,8 @@ StatusOr<GatewayConfig> LoadGatewayConfig(const std::filesystem::path& path) {
   constexpr std::string_view kUnixPrefix = "unix:";
   if (config.nbd_address.starts_with(kUnixPrefix)) {
     config.nbd_address =
-        "unix:" + reader.ResolvePath(config.nbd_address.substr(kUnixPrefix.size())).string();
+        "unix:" +
+        reader.ResolvePath("nbd_address", config.nbd_address.substr(kUnixPrefix.size())).string();
   } else if (!ParseTcpAddress(config.nbd_address).ok()) {
     reader.Reject("nbd_address", R"(expected "unix:PATH" or "HOST:PORT")");
   }

@@ -106,6 +106,13 @@ StatusOr<DaemonServices> ConfigureStorageDaemon(const ClusterOptions& cluster,
   daemon->cluster = cluster;
   PETAL_ASSIGN_OR_RETURN(daemon->config, LoadStorageConfig(path));
   PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_STORAGE, daemon->config.name));
+  const std::string address = daemon->config.address.Format();
+  if (IsLoopback(address) && !std::ranges::any_of(cluster.metadata_addresses, IsLoopback)) {
+    return absl::InvalidArgumentError(
+        fmt::format("{}: other machines cannot reach the address {}; set the key address to "
+                    "HOST:PORT of this machine",
+                    path.string(), address));
+  }
   std::vector<ServiceStarter> starters;
   starters.reserve(daemon->config.thread_count);
   for (uint32_t index = 0; index < daemon->config.thread_count; ++index) {

@@ -64,6 +64,11 @@ TEST_F(ConfigTest, ClusterConfigErrorNamesFileLineAndKey) {
   }
 }
 
+TEST_F(ConfigTest, MetadataConfigRequiresAnAddress) {
+  EXPECT_THAT(GetMessage(LoadMetadataConfig(WriteConfig("")).status()),
+              HasSubstr("test.toml: the key address is missing"));
+}
+
 TEST_F(ConfigTest, RelativePathsStartFromTheFile) {
   const auto storage = LoadStorageConfig(WriteConfig("name = 's'\ndevices = ['a/b', '/c']"));
   ASSERT_TRUE(storage.ok()) << storage.status();
@@ -81,6 +86,8 @@ TEST_F(ConfigTest, StorageConfigErrorNamesFileLineAndKey) {
   const std::string valid = "name = 's'\ndevices = ['a', 'b']\n";
   const ErrorCases cases = {
       {"name = 's'\ndevices = ['a', './a']", "test.toml:2: devices: './a' appears twice"},
+      {"name = 's'\ndevices = ['~/a']", "test.toml:2: devices: '~' is not expanded"},
+      {valid + "address = 10.0.0.1:7410", "addresses, sizes and durations in quotes"},
       {valid + "threads = 3", "test.toml:3: threads: each thread needs a device"},
       {valid + "threads = '2'", "test.toml:3: threads: expected an integer"},
       {valid + "threads = 2\naddress = 'one:65535'", "test.toml:4: address: "},
