@@ -150,6 +150,10 @@ and dropped the release. It now retries, and also releases a generation that it 
 it. A gateway that can request the disk has therefore ended its own lease, and two waits cannot follow each
 other. Two scenarios in `takeover_test.cc` fail without this.
 
+A simulated shared disk under 1,100 random sequences of three tolerated faults then stalled over 5 s once, for
+5,013 ms: 2 s of silence and a lease of 3 s left nothing for the commits. The owner now loses the disk after
+1.75 s. A disk with one gateway stalled for at most 1,072 ms, when the leader and a server failed together.
+
 ## Bug found: a change of owner waits for a server that the leader cannot reach
 
 With one storage server cut off from the metadata servers only, shared disks stalled for the whole

@@ -18,8 +18,9 @@ constexpr Duration kFaultyAvoidanceTime = 1s;
 constexpr Duration kUnreachableAvoidanceTime = 10s;
 // A gateway's persistent failure to reach a store that is up for less may predate its start.
 constexpr Duration kMinUpTimeForAvoidance = 3s;
-// An owner that is asked to release a disk loses it after this much silence.
-constexpr Duration kOwnerSilenceTimeout = 2s;
+// An owner that is asked to release a disk loses it after this much silence. With the wait for its
+// lease and the commits in between, that must stay below the 5 s of docs/promises.md.
+constexpr Duration kOwnerSilenceTimeout = 1750ms;
 // A detached owner that cannot finish its requests loses the disk after this time.
 constexpr Duration kDetachTimeout = 5s;
 

@@ -1,3 +1,4 @@
+#include "simulation/scenarios/closed_loop.h"
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -42,6 +43,20 @@ TEST_F(TakeoverTest, WriteOfAnOwnerThatLostASharedDiskDuringAPartitionWaitsForOw
   ASSERT_TRUE(simulation_.RunUntil([&] { return result.has_value(); }, 30s));
   EXPECT_EQ(result, absl::OkStatus());
   ASSERT_OK(ReadDisk(1));
+}
+
+TEST_F(TakeoverTest, SharedDiskLeavesASilentOwnerWithinFiveSeconds) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  ASSERT_OK(ReadDisk(1));
+  // The worst case: the owner has just contacted the leader, and renews its lease until the seal.
+  ASSERT_OK(RunRequest(kReadFirstBlock));
+  cluster_.PartitionFromMetadata(GetGateway(0));
+  ClosedLoop load(simulation_, cluster_, "disk", 1, kBlockSize, kBlockSize);
+  // A real network and a real Paxos log need the remaining time.
+  EXPECT_EQ(cluster_.RunRequest(GetGateway(1), "disk", kReadFirstBlock, 4800ms), absl::OkStatus());
+  network_.Heal();
+  const Status status = load.Stop();
+  EXPECT_TRUE(status.ok() || absl::IsAborted(status)) << status;
 }
 
 TEST_F(TakeoverTest, RevokedOwnerThatReconnectsEndsItsLeaseAtOnce) {
