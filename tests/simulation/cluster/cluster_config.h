@@ -3,6 +3,7 @@
 #include <cstddef>
 
 #include "metadata/metadata_server.h"
+#include "runtime/rate_limited_device.h"
 #include "storage/storage_server.h"
 
 namespace petal {
@@ -16,6 +17,7 @@ struct ClusterConfig {
   size_t max_drive_count = 1;
   uint64_t drive_size = 64 * kMiB;
   uint64_t first_drive_size = 0;  // For the drives of storage-0; 0 selects drive_size.
+  DeviceRateLimit drive_rate_limit;
   bool has_native_durable_write = false;
   // Two copies need space, so when status keeps asking for servers, the operator adds one.
   bool grows_when_full = false;

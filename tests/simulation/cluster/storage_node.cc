@@ -47,7 +47,8 @@ Task<> StorageNode::OpenStoresAndServe() {
   SimulatedProcess& process = GetProcess();
   std::vector<StorageDevice> devices;
   for (size_t index = 0; index < drives_.size(); ++index) {
-    std::unique_ptr<Device> device = drives_[index]->Open();
+    std::unique_ptr<Device> device =
+        LimitDeviceRate(process, drives_[index]->Open(), GetConfig().drive_rate_limit);
     const BlockStoreOptions& store_options = GetConfig().block_store;
     auto store = co_await BlockStore::Open(process, *device, store_options);
     if (absl::IsNotFound(store.status())) {
