@@ -89,31 +89,9 @@ void AdjustSpare(const SegmentFacts& facts, SegmentConfig& config) {
 
 }  // namespace
 
-StoreId FindSilentMember(const SegmentFacts& facts) {
-  const SegmentConfig& config = facts.segment.config;
-  if (!config.has_owner || facts.ChangesGeneration()) return 0;
-  StoreId silent_store = 0;
-  bool has_successor = false;
-  for (const ReplicaEntry& entry : config.replicas) {
-    const StoreFacts store = facts.get_store(entry.store);
-    if (store.is_silent && entry.IsInWriteSet()) {
-      if (silent_store != 0) return 0;
-      silent_store = entry.store;
-    } else if (store.liveness == Liveness::kUp) {
-      const bool may_merge = config.is_covered && entry.state != ReplicaState::kSpare;
-      has_successor = has_successor || entry.IsCurrent() || may_merge;
-    } else if (entry.IsInWriteSet()) {
-      // The change that bypasses this member must not be abandoned.
-      return 0;
-    }
-  }
-  return has_successor ? silent_store : 0;
-}
-
 bool NeedsSeal(const SegmentFacts& facts) {
   const SegmentConfig& config = facts.segment.config;
   if (facts.segment.proposal != 0 || facts.ChangesGeneration()) return true;
-  if (FindSilentMember(facts) != 0) return true;
   const bool has_preferred_current =
       std::any_of(config.replicas.begin(), config.replicas.end(), [&](const ReplicaEntry& entry) {
         return entry.IsCurrent() && !facts.get_store(entry.store).is_avoided;

@@ -20,8 +20,6 @@ struct StoreFacts {
   Epoch incarnation = 0;
   Epoch trusted_since = 0;
   Liveness liveness = Liveness::kUnknown;
-  // It is up, but has not answered a gateway or the first probes, and the verdict is pending.
-  bool is_silent = false;
   // It works, but is to stay out of the write set unless the segment cannot do without it.
   bool is_avoided = false;
   // It has failed repeatedly, and joins a write set only where a write would otherwise be at risk.
@@ -50,10 +48,6 @@ struct SegmentFacts {
 
   bool ChangesGeneration() const { return generation != segment.config.generation; }
 };
-
-// Returns the write set's one silent member if the segment could go on without it; otherwise 0. The
-// seal and any merge then start at once, to be done when the verdict arrives.
-StoreId FindSilentMember(const SegmentFacts& facts);
 
 bool NeedsSeal(const SegmentFacts& facts);
 

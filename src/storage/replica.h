@@ -29,6 +29,9 @@ class Replica {
   Status Seal(Epoch epoch);
   bool IsSealed() const { return seal_epoch_ > view_.config.epoch; }
   pb::SealReports::Report BuildSealReport() const;
+  // The next config may make it current on the basis of its report, which must then be durable. A
+  // replica that is current already holds every acknowledged write durably.
+  bool MayBecomeCurrent() const { return GetProgress().IsComplete() && !IsCurrent(); }
   void StartCatchUp(const pb::CatchUp& request, Responder responder);
 
   // Restores damaged records within `blocks` from any replica that has them intact.

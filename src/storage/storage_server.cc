@@ -241,6 +241,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     LocalStore* store = stores_.FindStore(request.store());
     if (store == nullptr || !store->GetHealth().ok()) co_return;
     pb::Response response;
+    bool needs_commit = false;
     for (const pb::Seal::Segment& segment : request.segments()) {
       const SegmentView view = Decode(segment.view());
       stores_.ApplyForwardedView(view);
@@ -250,9 +251,11 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       if (replica != nullptr && replica->GetView().config.epoch == view.config.epoch &&
           replica->Seal(segment.epoch()).ok()) {
         report = replica->BuildSealReport();
+        needs_commit = needs_commit || !segment.keeps_generation() || replica->MayBecomeCurrent();
       }
     }
-    const Status durable = co_await store->WaitDurable();
+    Status durable;
+    if (needs_commit) durable = co_await store->WaitDurable();
     responder.Send(durable.ok() ? CallResult(std::move(response)) : durable);
   }
 

@@ -16,11 +16,6 @@ constexpr Duration kRepeatInterval = 10ms;
 constexpr int kRepeatBurstCount = 32;
 constexpr int kMaxRoundCount = 4;
 constexpr int kMissedHeartbeatCount = 3;
-constexpr Duration kPromptAnswerTime = 10ms;
-// A false alarm costs an epoch change of each of the server's segments.
-constexpr size_t kMaxSilentCount = 8;
-constexpr Duration kFalseAlarmMemory = 2s;
-constexpr Duration kServerFalseAlarmMemory = 10min;
 constexpr Duration kUnconfirmedTimeout = 3s;
 constexpr Duration kRegistrationTimeout = 15s;
 
@@ -54,50 +49,8 @@ std::vector<StoreId> FailureDetector::ListStoresNotDown(const std::string& addre
 void FailureDetector::Suspect(const std::string& address) {
   if (connecting_count_ >= kMaxConnectingCount && sessions_.FindSession(address) == nullptr) return;
   if (IsSuspected(address) || ListStoresNotDown(address).empty()) return;
-  probing_[address] = Suspicion::kProbing;
+  probing_.insert(address);
   tasks_.Spawn(Probe(address));
-}
-
-void FailureDetector::HandleGatewayReport(const std::string& address) {
-  if (AdmitReport(address)) Suspect(address);
-  const auto suspicion = probing_.find(address);
-  if (suspicion == probing_.end() || suspicion->second != Suspicion::kProbing) return;
-  suspicion->second = Suspicion::kReported;
-  tasks_.Spawn(ConfirmSilence(address));
-}
-
-Task<> FailureDetector::ConfirmSilence(std::string address) {
-  co_await Sleep(context_.node.loop, kPromptAnswerTime);
-  const auto suspicion = probing_.find(address);
-  if (suspicion == probing_.end() || suspicion->second != Suspicion::kReported) co_return;
-  const Time now = context_.GetTime();
-  std::erase_if(false_alarm_times_,
-                [&](const auto& entry) { return now - entry.second > kServerFalseAlarmMemory; });
-  if (false_alarm_times_.contains(address) || silent_.size() == kMaxSilentCount ||
-      (false_alarm_time_ && now - *false_alarm_time_ < kFalseAlarmMemory) ||
-      !silent_.try_emplace(address).second) {
-    co_return;
-  }
-  for (const StoreId store : ListStoresNotDown(address)) on_silent_(store);
-}
-
-void FailureDetector::EndSilence(const std::string& address, bool is_false_alarm) {
-  const auto silence = silent_.extract(address);
-  if (silence.empty()) return;
-  if (is_false_alarm) false_alarm_time_ = false_alarm_times_[address] = context_.GetTime();
-  for (const auto& wake : silence.mapped()) wake(true);
-}
-
-bool FailureDetector::IsSilent(StoreId store) const {
-  if (silent_.empty()) return false;
-  const StoreState* state = context_.state.FindStore(store);
-  return state != nullptr && monitor_.IsUp(store) && silent_.contains(state->record.address());
-}
-
-Future<bool> FailureDetector::WaitForVerdict(StoreId store) {
-  Future<bool> verdict(context_.node.loop);
-  silent_.at(context_.state.stores.at(store).record.address()).emplace_back(verdict.GetSetter());
-  return verdict;
 }
 
 bool FailureDetector::IsUnreachable(StoreId store) const {
@@ -208,7 +161,6 @@ Task<> FailureDetector::Probe(std::string address) {
   connecting_count_ -= connection_count;
   probing_.erase(address);
   const bool is_proven = verdict == Verdict::kRefused || verdict == Verdict::kSilent;
-  EndSilence(address, /*is_false_alarm=*/!is_proven);
   if (verdict == Verdict::kAlive) answer_times_[address] = context_.GetTime();
   const ServerSession* session = sessions_.FindSession(address);
   // The verdict is about an earlier process or connection.

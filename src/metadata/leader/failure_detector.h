@@ -1,6 +1,7 @@
 #pragma once
 
-#include <functional>
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 #include <string>
 
@@ -13,24 +14,12 @@ namespace petal {
 // leader takes a healthy server out.
 class FailureDetector {
  public:
-  // `on_silent` runs for each store of a server that becomes silent.
-  FailureDetector(LeaderContext& context, StoreMonitor& monitor, ServerSessions& sessions,
-                  std::function<void(StoreId)> on_silent)
-      : context_(context),
-        monitor_(monitor),
-        sessions_(sessions),
-        on_silent_(std::move(on_silent)) {}
+  FailureDetector(LeaderContext& context, StoreMonitor& monitor, ServerSessions& sessions)
+      : context_(context), monitor_(monitor), sessions_(sessions) {}
 
   // Probes the server at `address`, unless it is down or being probed.
   void Suspect(const std::string& address);
   bool IsSuspected(const std::string& address) const { return probing_.contains(address); }
-
-  // As Suspect, for a gateway's report. If no probe is answered promptly, the server is silent from
-  // then until the verdict. Few servers are silent at once, and none soon after a false alarm.
-  void HandleGatewayReport(const std::string& address);
-  bool IsSilent(StoreId store) const;
-  // Only while `store` is silent. The monitor then has the verdict.
-  Future<bool> WaitForVerdict(StoreId store);
 
   // Returns whether a call to `store` is pointless: it is down, or the leader has not heard from it
   // for several heartbeats. In the latter case it may still serve gateways.
@@ -46,12 +35,9 @@ class FailureDetector {
 
  private:
   enum class Verdict { kAlive, kRefused, kSilent, kInconclusive };
-  enum class Suspicion { kProbing, kReported };
   struct Round;
 
   Task<> Probe(std::string address);
-  Task<> ConfirmSilence(std::string address);
-  void EndSilence(const std::string& address, bool is_false_alarm);
   Task<Verdict> RunRound(std::string address, bool may_use_session);
   std::vector<std::shared_ptr<Channel>> ChooseWitnesses(const std::string& address);
   std::vector<StoreId> ListStoresNotDown(const std::string& address) const;
@@ -59,13 +45,7 @@ class FailureDetector {
   LeaderContext& context_;
   StoreMonitor& monitor_;
   ServerSessions& sessions_;
-  std::function<void(StoreId)> on_silent_;
-  absl::flat_hash_map<std::string, Suspicion> probing_;
-  // The silent servers, and who waits for the verdict on each.
-  std::map<std::string, std::vector<std::function<void(bool)>>> silent_;
-  // The last false alarm of any server, and of each.
-  std::optional<Time> false_alarm_time_;
-  std::map<std::string, Time> false_alarm_times_;
+  absl::flat_hash_set<std::string> probing_;
   // The next Tick continues after this address.
   std::string last_suspected_address_;
   // Servers take turns as witnesses.

@@ -40,8 +40,7 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
       reports_(context_, monitor_),
       servers_(context_, monitor_, disconnect),
       gateways_(context_, disconnect),
-      detector_(context_, monitor_, servers_,
-                [this](StoreId store) { reconciler_.MarkStore(store); }),
+      detector_(context_, monitor_, servers_),
       slow_detector_(context_, monitor_, servers_),
       reconciler_(context_, monitor_, servers_, gateways_, detector_),
       membership_(context_, monitor_, reconciler_),
@@ -252,7 +251,7 @@ void Leader::HandleSuspects(const GatewaySession& session, const pb::Suspect& me
   MarkCovered("metadata.suspect_message");
   std::set<StoreId> unreachable;
   const auto handle_report = [&](const pb::Suspect& report) {
-    detector_.HandleGatewayReport(report.address());
+    if (detector_.AdmitReport(report.address())) detector_.Suspect(report.address());
     const auto endpoint = servers_.GetEndpoints().find(report.address());
     if (!report.is_persistent() || endpoint == servers_.GetEndpoints().end()) return;
     for (const StoreId store : endpoint->second) {

@@ -133,7 +133,6 @@ StoreFacts Reconciler::GetStoreFacts(SegmentId id, StoreId store) const {
   // A change in progress may still name a store of a deleted disk that has since been removed.
   if (!context_.state.store_boots.contains(store)) return {.liveness = Liveness::kDown};
   StoreFacts facts = monitor_.GetFacts(store);
-  facts.is_silent = detector_.IsSilent(store);
   const auto notes = notes_.find(id);
   if (notes == notes_.end() || (notes->second.avoided.empty() && notes->second.synced.empty())) {
     return facts;

@@ -64,9 +64,7 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   // The others may be slow to answer, and are asked only if the staying replicas do not suffice.
   std::vector<StoreId> staying;
   std::vector<StoreId> others;
-  attempt.silent_store = FindSilentMember(facts);
   for (const ReplicaEntry& entry : facts.segment.config.replicas) {
-    if (entry.store == attempt.silent_store) continue;
     const bool is_staying = entry.IsInWriteSet() && !facts.get_store(entry.store).is_avoided;
     (is_staying ? staying : others).push_back(entry.store);
   }
@@ -83,16 +81,10 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   if (requirement && !CanContinue(facts, evidence, *requirement)) {
     co_await CatchUp(attempt, PlanReplays(facts, evidence));
     for (const CatchUpStep& merge : PlanMerges(evidence, *requirement)) {
-      if (PlanMerges(evidence, *requirement).empty() || HasAnsweredAfterAll(attempt.silent_store))
-        break;
+      if (PlanMerges(evidence, *requirement).empty()) break;
       co_await CatchUp(attempt, std::vector<CatchUpStep>(1, merge));
     }
   }
-  if (detector_.IsSilent(attempt.silent_store)) {
-    MarkCovered("metadata.early_seal");
-    co_await detector_.WaitForVerdict(attempt.silent_store);
-  }
-  if (HasAnsweredAfterAll(attempt.silent_store)) co_return std::nullopt;
   if (!requirement && !facts.accepts_data_loss) co_return std::nullopt;
 
   const Time lease_end = requirement ? requirement->lease_end
@@ -111,10 +103,6 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
     co_return std::nullopt;
   }
   co_return config;
-}
-
-bool Sealer::HasAnsweredAfterAll(StoreId silent_store) const {
-  return silent_store != 0 && !detector_.IsSilent(silent_store) && !monitor_.IsDown(silent_store);
 }
 
 Task<bool> Sealer::WaitForLease(Attempt& attempt, Time lease_end) {
@@ -185,8 +173,7 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
     *request.mutable_target() = Encode(step.target);
     request.set_is_merge(step.is_merge);
     tasks_.Spawn(CallStore(step.store, call, kCatchUpTimeout,
-                           {replies.emplace_back(context_.node.loop).GetSetter()},
-                           attempt.silent_store));
+                           {replies.emplace_back(context_.node.loop).GetSetter()}));
   }
   for (size_t i = 0; i < steps.size(); ++i) {
     Future<OptionalReport>& reply = replies[i];
@@ -207,6 +194,7 @@ void Sealer::FlushBatches() {
       pb::Seal::Segment& segment = *request->mutable_seal()->add_segments();
       EncodeInto(attempt->view, *segment.mutable_view());
       segment.set_epoch(attempt->facts.segment.proposal);
+      segment.set_keeps_generation(!attempt->facts.ChangesGeneration());
     }
     tasks_.Spawn(CallStore(store, *request, 2 * context_.node.GetTiming().device_timeout,
                            std::move(batch.callbacks)));
@@ -214,7 +202,7 @@ void Sealer::FlushBatches() {
 }
 
 Task<> Sealer::CallStore(StoreId store, const pb::Request& request, Duration timeout,
-                         std::vector<ReportCallback> callbacks, StoreId silent_store) {
+                         std::vector<ReportCallback> callbacks) {
   const Timing& timing = context_.node.GetTiming();
   // A store that goes down while its server stays up never answers.
   const auto result = std::make_shared<std::optional<CallResult>>();
@@ -227,7 +215,7 @@ Task<> Sealer::CallStore(StoreId store, const pb::Request& request, Duration tim
       *result = std::move(answer);
       (*wake)(true);
     });
-    while (!*result && !detector_.IsUnreachable(store) && !HasAnsweredAfterAll(silent_store)) {
+    while (!*result && !detector_.IsUnreachable(store)) {
       Future<bool> is_answered(context_.node.loop);
       *wake = is_answered.GetSetter();
       is_answered.SetAfter(timing.suspicion_timeout / 2, false);

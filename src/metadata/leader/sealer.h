@@ -35,8 +35,6 @@ class Sealer {
     SegmentFacts facts;
     SegmentView view;
     SealEvidence evidence;
-    // The attempt treats this store as down, and is abandoned unless the verdict agrees; or 0.
-    StoreId silent_store = 0;
   };
 
   using ReportCallback = std::function<void(OptionalReport)>;
@@ -52,14 +50,13 @@ class Sealer {
   Task<> SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed);
   Task<> SealOwner(Attempt& attempt);
   Task<> CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps);
-  bool HasAnsweredAfterAll(StoreId silent_store) const;
   // Returns false if the change has become pointless in the meantime.
   Task<bool> WaitForLease(Attempt& attempt, Time lease_end);
 
   // Calls a store, and reports one result for each callback. It uses `request` only until it first
-  // suspends. The call is abandoned if `silent_store` is not 0 and answers after all.
+  // suspends.
   Task<> CallStore(StoreId store, const pb::Request& request, Duration timeout,
-                   std::vector<ReportCallback> callbacks, StoreId silent_store = 0);
+                   std::vector<ReportCallback> callbacks);
   void FlushBatches();
 
   LeaderContext& context_;

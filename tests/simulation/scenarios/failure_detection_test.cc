@@ -23,6 +23,10 @@ class FailureDetectionTest : public Scenario {
     });
   }
 
+  Epoch GetFirstSegmentEpoch() {
+    return cluster_.CallAdmin("show_disk", "name: 'disk'")->disks(0).segments(0).epoch();
+  }
+
   // Returns a server that holds the first segment.
   StorageNode& GetFirstHome() {
     const auto response = cluster_.CallAdmin("show_disk", "name: 'disk'");
@@ -62,30 +66,41 @@ TEST_F(FailureDetectionTest, BadLinkToTheLeaderDemotesNoServer) {
   EXPECT_EQ(CountEvents(" is down"), 0);
 }
 
-TEST_F(FailureDetectionTest, SealIsDoneWhenTheVerdictArrives) {
-  for (StorageNode& node : cluster_.GetStorageNodes()) {
-    DriveOptions& drive = node.GetDrives().front()->GetOptions();
-    drive.min_latency = drive.max_latency = 20ms;
-  }
-  GetFirstHome().Pause();
+TEST_F(FailureDetectionTest, DiskServesIfTheMetadataServersFailDuringAFalseAlarm) {
+  StorageNode& node = GetFirstHome();
+  node.Pause();
   ASSERT_FALSE(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}, 200ms).ok());
-  EXPECT_TRUE(HasReached("metadata.early_seal"));
-  EXPECT_FALSE(HasReached("metadata.silent_failure"));
+  ASSERT_TRUE(HasReached("metadata.probe"));
+  for (MetadataNode& metadata_node : cluster_.GetMetadataNodes()) metadata_node.PowerOff();
+  node.Start();
+  ASSERT_OK(WriteDisk());
   ASSERT_OK(ReadDisk());
 }
 
-TEST_F(FailureDetectionTest, RepeatedShortPausesCauseOneEpochChange) {
+TEST_F(FailureDetectionTest, BypassDoesNotWaitForTheSurvivorsDevice) {
+  StorageNode& node = GetFirstHome();
+  const Epoch epoch = GetFirstSegmentEpoch();
+  for (StorageNode& other : cluster_.GetStorageNodes()) other.GetDrives().front()->SetHung(true);
+  ASSERT_FALSE(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}, 10ms).ok());
+  node.Kill();
+  simulation_.RunFor(100ms);
+  EXPECT_GT(GetFirstSegmentEpoch(), epoch);
+  for (StorageNode& other : cluster_.GetStorageNodes()) other.GetDrives().front()->SetHung(false);
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(FailureDetectionTest, RepeatedShortPausesCauseNoEpochChange) {
   StorageNode& node = GetFirstHome();
   std::set<Epoch> epochs;
   for (int round = 0; round < 10; ++round) {
-    epochs.insert(cluster_.CallAdmin("show_disk", "name: 'disk'")->disks(0).segments(0).epoch());
+    epochs.insert(GetFirstSegmentEpoch());
     node.Pause();
     ASSERT_FALSE(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}, 150ms).ok());
     node.Start();
     ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kRead}, 50ms));
     simulation_.RunFor(5s);
   }
-  EXPECT_EQ(epochs.size(), 2);
+  EXPECT_EQ(epochs.size(), 1);
   EXPECT_EQ(CountEvents(" is down"), 0);
 }
 
