@@ -92,6 +92,9 @@ void Segment::ProcessReply(const IoReply& reply, ByteSpan payload) {
         writer_.IsIdle() ? kMinRetryDelay : std::min(retry_delay_, kShortOutageRetryDelay);
   }
 
+  // A merging replica refuses a read only until it has fetched its blocks.
+  if (grants_lease && GetView().config.HasMergingReplica()) retry_delay_ = kMinRetryDelay;
+
   switch (reply.tag.operation) {
     case IoOperation::kRead:
     case IoOperation::kListExtents:

@@ -29,6 +29,12 @@ bool HasAllOlderData(const ReplicaProgress& progress) {
   return !progress.gap || progress.gap->copy_cursor == kSegmentBlockLimit;
 }
 
+// Returns whether `source` holds every write that `progress` lacks, and no older records.
+bool CoversGap(const ReplicaProgress& source, const ReplicaProgress& progress) {
+  const Version base = progress.gap ? progress.gap->base : progress.last;
+  return HasAllOlderData(progress) && source.HoldsOnlyRun() && base >= source.run_start;
+}
+
 const ReplicaReport* FindAuthority(const SealEvidence& evidence, Version version) {
   const ReplicaReport* authority = nullptr;
   for (const ReplicaReport& report : evidence.reports) {
@@ -37,6 +43,11 @@ const ReplicaReport* FindAuthority(const SealEvidence& evidence, Version version
     }
   }
   return authority;
+}
+
+const ReplicaReport* FindDeferredMerge(const SealEvidence& evidence) {
+  const auto report = std::ranges::find_if(evidence.reports, &ReplicaReport::deferred_merge_source);
+  return report == evidence.reports.end() ? nullptr : &*report;
 }
 
 // Hands `config` to the disk's generation, which starts from the content at `version`.
@@ -80,7 +91,8 @@ std::optional<Requirement> FindRequirement(const SegmentFacts& facts,
 bool CanContinue(const SegmentFacts& facts, const SealEvidence& evidence,
                  const Requirement& requirement) {
   return !facts.ChangesGeneration() && requirement.is_continuous &&
-         FindAuthority(evidence, requirement.version) != nullptr;
+         (FindAuthority(evidence, requirement.version) != nullptr ||
+          FindDeferredMerge(evidence) != nullptr);
 }
 
 std::vector<CatchUpStep> PlanReplays(const SegmentFacts& facts, const SealEvidence& evidence) {
@@ -107,32 +119,76 @@ std::vector<CatchUpStep> PlanReplays(const SegmentFacts& facts, const SealEviden
   return independent;
 }
 
-std::vector<CatchUpStep> PlanMerges(const SealEvidence& evidence, const Requirement& requirement) {
+std::vector<CatchUpStep> PlanMerges(const SegmentFacts& facts, const SealEvidence& evidence,
+                                    const Requirement& requirement) {
   std::vector<CatchUpStep> steps;
   if (FindAuthority(evidence, requirement.version) != nullptr) return steps;
-  for (const ReplicaReport& old : evidence.reports) {
-    if (!HasAllOlderData(old.progress)) continue;
-    const Version base = old.progress.gap ? old.progress.gap->base : old.progress.last;
-    for (const ReplicaReport& recent : evidence.reports) {
-      const ReplicaProgress& source = recent.progress;
-      if (recent.store != old.store &&
-          source.last >= std::max(requirement.version, old.progress.last) &&
-          source.HoldsOnlyRun() && base >= source.run_start) {
-        steps.push_back({old.store, recent.store, source.last, /*is_merge=*/true});
+  for (const ReplicaReport& report : evidence.reports) {
+    const ReplicaProgress& progress = report.progress;
+    const bool is_merging = facts.segment.config.FindReplica(report.store)->IsMerging();
+    for (const ReplicaReport& other : evidence.reports) {
+      if (other.store == report.store) continue;
+      const ReplicaProgress& source = other.progress;
+      // A merge skips the writes that a failed replay has left out. After that, the bypassed
+      // replica could no longer close the gap.
+      const bool would_end_run =
+          is_merging && progress.last >= source.acknowledged && progress.last < source.last;
+      if (CoversGap(source, progress) && !would_end_run &&
+          source.last >= std::max(requirement.version, progress.last)) {
+        steps.push_back({report.store, other.store, source.last, CatchUpStep::Kind::kMerge});
+      } else if (is_merging && progress.last >= requirement.version && source.IsComplete() &&
+                 source.last >= progress.run_start) {
+        // It goes first, because an interrupted merge into its source would leave no complete one.
+        steps.insert(steps.begin(),
+                     {report.store, other.store, progress.last, CatchUpStep::Kind::kSync});
       }
     }
   }
   return steps;
 }
 
+std::optional<CatchUpStep> PlanDeferredMerge(const SegmentFacts& facts,
+                                             const SealEvidence& evidence,
+                                             const Requirement& requirement) {
+  if (facts.ChangesGeneration() || FindAuthority(evidence, requirement.version) != nullptr) {
+    return std::nullopt;
+  }
+  const SegmentConfig& config = facts.segment.config;
+  // Until the merge ends, the writes in the gap need a second copy: that of a bypassed replica.
+  const bool bypasses_complete_replica =
+      std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
+        return entry.IsCurrent() && !entry.IsMerging() &&
+               FindReport(evidence, entry.store) == nullptr;
+      });
+  for (const ReplicaReport& report : evidence.reports) {
+    const StoreFacts store = facts.get_store(report.store);
+    const bool has_second_copy =
+        bypasses_complete_replica || config.FindReplica(report.store)->IsMerging();
+    if (!has_second_copy || store.is_avoided) continue;
+    for (const ReplicaReport& spare : evidence.reports) {
+      const StoreFacts spare_store = facts.get_store(spare.store);
+      if (config.FindReplica(spare.store)->state == ReplicaState::kSpare &&
+          !spare_store.is_avoided && spare_store.server != store.server &&
+          spare.progress.last >= requirement.version &&
+          CoversGap(spare.progress, report.progress)) {
+        return CatchUpStep{report.store, spare.store, spare.progress.last,
+                           CatchUpStep::Kind::kDeferredMerge};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
                                                const SealEvidence& evidence,
                                                const Requirement& requirement) {
   const ReplicaReport* authority = FindAuthority(evidence, requirement.version);
-  if (authority == nullptr) return std::nullopt;
+  const ReplicaReport* merging = authority == nullptr ? FindDeferredMerge(evidence) : nullptr;
+  if (authority == nullptr && merging == nullptr) return std::nullopt;
   // Unless the owner continues, current replicas must agree exactly.
-  const Version version =
-      CanContinue(facts, evidence, requirement) ? requirement.version : authority->progress.last;
+  const Version version = merging != nullptr || CanContinue(facts, evidence, requirement)
+                              ? requirement.version
+                              : authority->progress.last;
   const bool has_preferred_current = std::any_of(
       evidence.reports.begin(), evidence.reports.end(), [&](const ReplicaReport& report) {
         return MeetsRequirement(report, version) && !facts.get_store(report.store).is_avoided;
@@ -142,10 +198,15 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
   config.replicas.clear();
   for (ReplicaEntry entry : facts.segment.config.replicas) {
     const ReplicaReport* report = FindReport(evidence, entry.store);
-    const bool is_avoided = facts.get_store(entry.store).is_avoided;
+    // A merge needs its spare, even if that has come to be avoided since the merge was planned.
+    const bool is_source = merging != nullptr && merging->deferred_merge_source == entry.store;
+    const bool is_avoided = !is_source && facts.get_store(entry.store).is_avoided;
     const bool is_home = entry.store == facts.homes[0] || entry.store == facts.homes[1];
-    if (report != nullptr && MeetsRequirement(*report, version) &&
-        !(is_avoided && has_preferred_current)) {
+    if (report != nullptr && report == merging) {
+      // The sealed owner has this epoch already, so it grants itself no lease as for a new member.
+      entry = {entry.store, ReplicaState::kCurrent, report->incarnation, config.epoch};
+    } else if (report != nullptr && MeetsRequirement(*report, version) &&
+               !(is_avoided && has_preferred_current)) {
       entry = {entry.store, ReplicaState::kCurrent, report->incarnation};
     } else if (report != nullptr && !is_avoided && entry.IsInWriteSet()) {
       const Version last = report->progress.last;

@@ -19,6 +19,8 @@ struct ReplicaReport {
   Version witnessed;
   // On the leader's clock, no lease that it granted lasts beyond this time.
   Time lease_end;
+  // Not 0 if it lacks older writes, but has prepared to serve while it merges them from this spare.
+  StoreId deferred_merge_source = 0;
 };
 
 struct SealEvidence {
@@ -38,10 +40,17 @@ struct Requirement {
 };
 
 struct CatchUpStep {
+  enum class Kind {
+    kReplay,         // Of the source's last writes.
+    kMerge,          // From a source that holds only the writes since the replica left.
+    kDeferredMerge,  // Prepares a merge that runs under the next config.
+    kSync,           // From a complete source that lacks only writes of the replica's run.
+  };
+
   StoreId store = 0;
   StoreId source = 0;
   Version target;
-  bool is_merge = false;
+  Kind kind = Kind::kReplay;
 };
 
 // Returns nothing if the evidence does not show that writes have stopped, and where.
@@ -57,9 +66,16 @@ std::vector<CatchUpStep> PlanReplays(const SegmentFacts& facts, const SealEviden
 
 // Returns alternative steps, each of which may complete a replica from one that covers its gap.
 // Empty if a complete replica exists.
-std::vector<CatchUpStep> PlanMerges(const SealEvidence& evidence, const Requirement& requirement);
+std::vector<CatchUpStep> PlanMerges(const SegmentFacts& facts, const SealEvidence& evidence,
+                                    const Requirement& requirement);
 
-// Returns nothing if no replica is complete and meets the requirement.
+// Returns a merge during which the segment could serve, provided that its owner can be sealed.
+// Nothing if a complete replica exists.
+std::optional<CatchUpStep> PlanDeferredMerge(const SegmentFacts& facts,
+                                             const SealEvidence& evidence,
+                                             const Requirement& requirement);
+
+// Returns nothing if no replica meets the requirement and is complete or has deferred its merge.
 std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
                                                const SealEvidence& evidence,
                                                const Requirement& requirement);

@@ -100,12 +100,16 @@ bool NeedsSeal(const SegmentFacts& facts) {
       config.replicas.begin(), config.replicas.end(), [&](const ReplicaEntry& entry) {
         if (!entry.IsInWriteSet()) return false;
         const StoreFacts store = facts.get_store(entry.store);
+        const bool is_needed = entry.IsCurrent() && !entry.IsMerging() && !has_preferred_current;
         return store.liveness == Liveness::kDown || store.incarnation != entry.incarnation ||
-               (store.is_avoided && (has_preferred_current || !entry.IsCurrent()));
+               (store.is_avoided && !is_needed);
       });
 }
 
 void AdjustReplicas(const SegmentFacts& facts, SegmentConfig& config) {
+  // The spare must stay. A bypassed replica that rejoined would skip writes, and could then no
+  // longer close the gap if the spare failed.
+  if (config.HasMergingReplica()) return;
   AddHomes(facts, config);
   DropSurplusReplicas(facts, config);
   AdjustSpare(facts, config);

@@ -17,24 +17,27 @@ enum class ReplicaState : uint8_t {
   kOffline = 3,  // Bypassed; keeps its data for a delta sync.
 };
 
-inline const char* GetStateName(ReplicaState state) {
-  constexpr const char* kNames[] = {"current", "syncing", "spare", "offline"};
-  return kNames[static_cast<int>(state)];
-}
-
 struct ReplicaEntry {
   StoreId store = 0;
   ReplicaState state = ReplicaState::kCurrent;
   // The start of the store to which `state` applies. After a restart the replica serves nothing.
   Epoch incarnation = 0;
-  // When it entered the write set without being current; 0 for one that is current or offline.
+  // When it entered the write set without being current; 0 for one that is current or offline. For
+  // one that is merging, it is the epoch of the config before the merge.
   Epoch join_epoch = 0;
 
   bool IsCurrent() const { return state == ReplicaState::kCurrent; }
+  // It serves as the only current replica, but has yet to copy older writes from the spare.
+  bool IsMerging() const { return IsCurrent() && join_epoch != 0; }
   // Every write needs the acknowledgement of the whole write set.
   bool IsInWriteSet() const { return state != ReplicaState::kOffline; }
   friend bool operator==(const ReplicaEntry&, const ReplicaEntry&) = default;
 };
+
+inline const char* GetStateName(const ReplicaEntry& entry) {
+  constexpr const char* kNames[] = {"current", "syncing", "spare", "offline"};
+  return entry.IsMerging() ? "merging" : kNames[static_cast<int>(entry.state)];
+}
 
 // One segment's part of a placement map. It is immutable: a change makes a value with a new epoch.
 struct SegmentConfig {
@@ -58,6 +61,8 @@ struct SegmentConfig {
                                      [&](const ReplicaEntry& each) { return each.store == store; });
     return entry == replicas.end() ? nullptr : entry;
   }
+
+  bool HasMergingReplica() const { return std::ranges::any_of(replicas, &ReplicaEntry::IsMerging); }
 
   bool HasOtherCurrentReplica(StoreId store) const {
     return std::any_of(replicas.begin(), replicas.end(), [&](const ReplicaEntry& entry) {

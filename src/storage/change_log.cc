@@ -62,10 +62,10 @@ std::vector<Change> ListWritesAfter(const ChangeLog& log, Version version) {
   return writes;
 }
 
-std::vector<Replacement> ListReplacements(std::span<const BlockRange> ranges,
-                                          std::span<const Change> newer_writes) {
+std::vector<Replacement> ExcludeNewerWrites(std::span<const Replacement> replacements,
+                                            std::span<const Change> newer_writes) {
   std::vector<Replacement> parts;
-  for (const BlockRange range : ranges) {
+  for (const auto& [range, layers] : replacements) {
     std::vector<const Change*> overlapping;
     std::vector<uint64_t> boundaries{range.begin, range.end};
     for (const Change& write : newer_writes) {
@@ -77,10 +77,11 @@ std::vector<Replacement> ListReplacements(std::span<const BlockRange> ranges,
     std::sort(boundaries.begin(), boundaries.end());
     boundaries.erase(std::unique(boundaries.begin(), boundaries.end()), boundaries.end());
     for (size_t i = 0; i + 1 < boundaries.size(); ++i) {
-      Replacement& part = parts.emplace_back(Replacement{{boundaries[i], boundaries[i + 1]}});
+      Replacement& part =
+          parts.emplace_back(Replacement{{boundaries[i], boundaries[i + 1]}, layers});
       for (const Change* write : overlapping) {
         if (write->blocks.begin <= part.blocks.begin && part.blocks.end <= write->blocks.end) {
-          part.layers.end = std::min(part.layers.end, write->layer);
+          part.layers.end = std::clamp(write->layer, layers.begin, part.layers.end);
         }
       }
     }

@@ -33,10 +33,10 @@ struct Replacement {
   LayerRange layers;
 };
 
-// Splits `ranges`, read from a complete source, so that `newer_writes` of the replica stay. Layers
-// only grow, so such a write keeps its own layer and leaves the lower ones to replace.
-std::vector<Replacement> ListReplacements(std::span<const BlockRange> ranges,
-                                          std::span<const Change> newer_writes);
+// Splits `replacements` so that `newer_writes` of the replica stay. Layers only grow, so such a
+// write keeps its own layer and leaves the lower ones to replace.
+std::vector<Replacement> ExcludeNewerWrites(std::span<const Replacement> replacements,
+                                            std::span<const Change> newer_writes);
 
 // For a source that holds only recent writes: each block is replaced from its lowest record up.
 std::vector<Replacement> ListOverlays(std::span<const BlockRecord> records);

@@ -78,7 +78,7 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
       std::min(request.urgency(), static_cast<uint32_t>(RepairUrgency::kBackground)));
   const SegmentId segment = Decode(request.segment());
   const Replica* replica = store.FindReplica(segment);
-  const bool is_covered = replica != nullptr && replica->GetView().config.is_covered;
+  const bool is_covered = replica != nullptr && replica->IsCovered();
   const Semaphore::Permit turn = co_await store.GetRepairBudget().WaitForTurn(urgency, is_covered);
   std::vector<BlockRange> ranges = Decode(request.ranges());
   if (ranges.empty() || !responder.IsCallerConnected()) co_return;

@@ -24,11 +24,6 @@ void RemovePrefix(std::span<BlockRange>& ranges, uint64_t end) {
   if (!ranges.empty()) ranges.front().begin = std::max(ranges.front().begin, end);
 }
 
-// Returns whether a replica lacks only writes from before its run, to be complete at `target`.
-bool HasRunUpTo(const ReplicaProgress& progress, Version target) {
-  return progress.gap && progress.last == target;
-}
-
 std::vector<BlockRange> ListDamagedBlocks(const RecordSet& records) {
   std::vector<BlockRange> ranges;
   for (const BlockRecord& record : records.records) {
@@ -59,11 +54,16 @@ Status Repairer::ChooseSource() {
   return absl::OkStatus();
 }
 
+void Repairer::LowerUrgency(RepairUrgency urgency) {
+  if (urgency_ != RepairUrgency::kBlocking) urgency_ = std::max(urgency_, urgency);
+}
+
 Task<CallResult> Repairer::CallSource(pb::Request request) {
   return context_.peers.Call(source_.address, std::move(request), kCallTimeout);
 }
 
-Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Version run_start, bool is_merge) {
+Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Version run_start,
+                                                      std::optional<Version> merge_end) {
   const ReplicaProgress& progress = replica_.GetProgress();
   const Gap gap = progress.gap.value_or(Gap{progress.last, progress.acknowledged});
   pb::Request request;
@@ -72,11 +72,8 @@ Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Version run_start, bool is
   *list.mutable_segment() = Encode(replica_.GetId());
   *list.mutable_gap() = Encode(gap);
   *list.mutable_run_start() = Encode(run_start);
-  list.set_is_merge(is_merge);
-  if (is_merge) {
-    *list.mutable_merge_end() =
-        Encode(HasRunUpTo(progress, run_start) ? progress.run_start : run_start);
-  }
+  list.set_is_merge(merge_end.has_value());
+  if (merge_end) *list.mutable_merge_end() = Encode(*merge_end);
   list.set_generation(progress.last.generation);
   PETAL_CO_ASSIGN_OR_RETURN(pb::Response response, co_await CallSource(std::move(request)));
   co_return std::move(*response.mutable_missed_blocks());
@@ -113,10 +110,21 @@ Task<StatusOr<Repairer::Batch>> Repairer::Fetch(std::span<const BlockRange> rang
 
 Task<Status> Repairer::Sync() {
   PETAL_CO_RETURN_IF_ERROR(ChooseSource());
+  co_return co_await CloseGap();
+}
+
+Task<Status> Repairer::SyncFrom(Source source) {
+  if (replica_.GetProgress().IsComplete()) co_return absl::OkStatus();
+  MarkCovered("repair.sync_under_seal");
+  source_ = std::move(source);
+  co_return co_await CloseGap();
+}
+
+Task<Status> Repairer::CloseGap() {
   PETAL_CO_RETURN_IF_ERROR(co_await CopyMissedBlocks());
   const uint64_t cursor = replica_.GetProgress().gap->copy_cursor;
   if (cursor != kSegmentBlockLimit) {
-    urgency_ = std::max(urgency_, RepairUrgency::kRedundancy);
+    LowerUrgency(RepairUrgency::kRedundancy);
     MarkCovered(cursor == 0 ? "repair.full_copy" : "repair.full_copy_resumed");
     std::vector<BlockRange> remainder(1, BlockRange{cursor, kSegmentBlockLimit});
     PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(remainder), Mode::kFullCopy));
@@ -129,12 +137,13 @@ Task<Status> Repairer::Sync() {
 Task<Status> Repairer::CopyMissedBlocks() {
   const Version run_start = replica_.GetProgress().run_start;
   if (replica_.GetProgress().gap->watermark == run_start) co_return absl::OkStatus();
-  PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed, co_await ListMissed(run_start, false));
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed,
+                            co_await ListMissed(run_start, std::nullopt));
 
   const Version from = Decode(missed.from());
   const bool needs_full_copy = missed.needs_full_copy() || replica_.GetProgress().horizon > from;
   // To a new replica, the changes since the beginning are everything.
-  if (from.sequence == 0) urgency_ = std::max(urgency_, RepairUrgency::kRedundancy);
+  if (from.sequence == 0) LowerUrgency(RepairUrgency::kRedundancy);
   if (!needs_full_copy) {
     MarkCovered("repair.delta");
     // The replica's own changes may be writes that were never acknowledged, and are reverted.
@@ -161,8 +170,8 @@ Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Mode mode) {
     RemovePrefix(remaining, replica_.GetDeltaCursor());
   }
   while (!remaining.empty()) {
-    const Semaphore::Permit permit = co_await store_.GetRepairBudget().AcquireFetchPermit(
-        urgency_, replica_.GetView().config.is_covered);
+    const Semaphore::Permit permit =
+        co_await store_.GetRepairBudget().AcquireFetchPermit(urgency_, replica_.IsCovered());
     PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(remaining));
     PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, mode));
 
@@ -198,7 +207,7 @@ Task<Status> Repairer::InstallWhenReady(const Batch& batch, Mode mode) {
   }
   replica_.SetStalled(false);
   const Semaphore::Permit turn =
-      co_await store_.GetRepairBudget().WaitForTurn(urgency_, replica_.GetView().config.is_covered);
+      co_await store_.GetRepairBudget().WaitForTurn(urgency_, replica_.IsCovered());
   const Time start_time = loop.GetTime();
   uint64_t next_block = 0;
   const auto install = [&] { return Install(batch, mode, next_block); };
@@ -239,13 +248,17 @@ Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
   ByteSpan data = AsBytes(batch.records.data);
   std::vector<BlockRecord> kept_records;
   std::string kept_data;
+  std::vector<Replacement> replacements;
+  if (mode == Mode::kMerge) {
+    replacements = ListOverlays(batch.records.records);
+  } else {
+    for (const BlockRange range : batch.ranges) replacements.push_back({range});
+  }
   const std::vector<Replacement> parts =
-      mode == Mode::kMerge
-          ? ListOverlays(batch.records.records)
-          : ListReplacements(batch.ranges, ListWritesAfter(replica_.GetChanges(), position));
+      ExcludeNewerWrites(replacements, ListWritesAfter(replica_.GetChanges(), position));
   for (Replacement part : parts) {
     part.blocks.begin = std::max(part.blocks.begin, next_block);
-    if (part.blocks.begin >= part.blocks.end) continue;
+    if (part.blocks.begin >= part.blocks.end || part.layers.begin == part.layers.end) continue;
     const LayerRange layers = part.layers;
     kept_records.clear();
     kept_data.clear();
@@ -274,16 +287,34 @@ Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
 }
 
 Task<Status> Repairer::Merge(Source source, Version target) {
+  PETAL_CO_ASSIGN_OR_RETURN(std::vector<BlockRange> ranges,
+                            co_await PrepareMerge(std::move(source), target, target));
+  if (replica_.GetProgress().last != target) {
+    co_return absl::FailedPreconditionError("the source is behind this replica");
+  }
+  PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(ranges), Mode::kMerge));
+  UpdateProgress([](ReplicaProgress& merged) { merged.gap.reset(); });
+  co_return absl::OkStatus();
+}
+
+Task<StatusOr<std::vector<BlockRange>>> Repairer::PrepareMerge(Source source, Version target,
+                                                               Version version) {
   source_ = std::move(source);
-  PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed, co_await ListMissed(target, true));
   const ReplicaProgress progress = replica_.GetProgress();
+  // The owner may send the writes after `version` again, and they are acknowledged as duplicates.
+  const bool keeps_run = progress.last >= version;
+  if (keeps_run && (progress.IsComplete() || progress.run_start > version)) {
+    co_return absl::FailedPreconditionError("this replica has no gap that ends at the watermark");
+  }
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed,
+                            co_await ListMissed(target, keeps_run ? progress.run_start : version));
   const Version from = Decode(missed.from());
   // The source cannot revert this replica's changes, so they must all be on its history.
   const ChangeLog& changes = replica_.GetChanges();
   const bool has_foreign_change =
       std::any_of(changes.begin(), changes.end(), [&](const Change& change) {
         return change.version > from && change.blocks.GetCount() != 0 &&
-               (change.version.generation != target.generation || change.version > target);
+               change.version.generation != target.generation;
       });
   const bool has_all_older_data = !progress.gap || progress.gap->copy_cursor == kSegmentBlockLimit;
   const bool has_all_changes = progress.horizon <= from || from.generation == target.generation;
@@ -292,16 +323,26 @@ Task<Status> Repairer::Merge(Source source, Version target) {
   }
 
   MarkCovered("repair.merge");
-  if (HasRunUpTo(progress, target)) {
+  if (keeps_run) {
     MarkCovered("repair.merge_below_run");
   } else {
-    replica_.SkipTo(target);
+    replica_.SkipTo(version);
   }
-  std::vector<BlockRange> ranges(1, BlockRange{0, kSegmentBlockLimit});
-  if (missed.has_ranges()) ranges = Decode(missed.ranges());
-  PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(ranges), Mode::kMerge));
-  UpdateProgress([](ReplicaProgress& merged) { merged.gap.reset(); });
-  co_return absl::OkStatus();
+  if (missed.has_ranges()) co_return Decode(missed.ranges());
+  co_return std::vector<BlockRange>(1, BlockRange{0, kSegmentBlockLimit});
+}
+
+Task<StatusOr<uint64_t>> Repairer::MergeBatch(Source source, std::vector<BlockRange> ranges) {
+  source_ = std::move(source);
+  // A blocking permit would pause the rest of the merge for as long as reads keep arriving.
+  Semaphore::Permit permit;
+  if (urgency_ != RepairUrgency::kBlocking) {
+    permit = co_await store_.GetRepairBudget().AcquireFetchPermit(urgency_, replica_.IsCovered());
+  }
+  PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(ranges));
+  PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, Mode::kMerge));
+  for (const BlockRange range : ListDamagedBlocks(batch.records)) replica_.StartHealing(range);
+  co_return batch.ranges.back().end;
 }
 
 Task<Status> Repairer::ReplayTail(Source source, Version target) {

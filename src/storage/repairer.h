@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -24,12 +25,23 @@ class Repairer {
   // Closes the gap from a current replica, while the owner's writes keep arriving.
   Task<Status> Sync();
 
+  // As Sync for a sealed replica, from a complete source that is at or after the start of its run.
+  Task<Status> SyncFrom(Source source);
+
   // Applies the last writes of a sealed source to this sealed replica, up to `target`.
   Task<Status> ReplayTail(Source source, Version target);
 
   // Makes this sealed replica complete at `target`, from a sealed source that holds only the writes
   // since this one left. It skips what the replica has received or copied since it returned.
   Task<Status> Merge(Source source, Version target);
+
+  // The first part of Merge: checks the source, and returns the blocks to copy from it. The replica
+  // then has an unbroken run from `version` or earlier, which is at most the source's `target`.
+  Task<StatusOr<std::vector<BlockRange>>> PrepareMerge(Source source, Version target,
+                                                       Version version);
+
+  // Copies a prefix of `ranges` for a prepared merge, and returns its end. Newer writes stay.
+  Task<StatusOr<uint64_t>> MergeBatch(Source source, std::vector<BlockRange> ranges);
 
   // Rewrites the records in `ranges` from every other replica that has the same checksum. Fails if
   // a current replica could not be asked.
@@ -46,10 +58,13 @@ class Repairer {
   enum class Mode { kDelta, kFullCopy, kMerge };
 
   Status ChooseSource();
+  // A catch-up under a seal keeps its urgency.
+  void LowerUrgency(RepairUrgency urgency);
   Task<CallResult> CallSource(pb::Request request);
-  Task<StatusOr<pb::MissedBlocks>> ListMissed(Version run_start, bool is_merge);
+  Task<StatusOr<pb::MissedBlocks>> ListMissed(Version run_start, std::optional<Version> merge_end);
   // Fetches a non-empty prefix of `ranges`.
   Task<StatusOr<Batch>> Fetch(std::span<const BlockRange> ranges);
+  Task<Status> CloseGap();
   Task<Status> CopyMissedBlocks();
   Task<Status> CopyRanges(std::vector<BlockRange> ranges, Mode mode);
   Task<Status> InstallWhenReady(const Batch& batch, Mode mode);

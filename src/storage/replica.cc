@@ -7,6 +7,7 @@
 #include "base/coverage.h"
 #include "protocol/conversions.h"
 #include "storage/change_log.h"
+#include "storage/deferred_merge.h"
 #include "storage/repairer.h"
 
 namespace petal {
@@ -21,6 +22,8 @@ constexpr size_t kMaxDamagedRangeCount = 256;
 }  // namespace
 
 Replica::Replica(LocalStore& store, SegmentId id) : store_(store), id_(id) {}
+
+Replica::~Replica() = default;
 
 bool Replica::IsActive() const {
   return entry_ != nullptr && entry_->IsInWriteSet() &&
@@ -45,6 +48,7 @@ void Replica::ApplyView(const SegmentView& view) {
   // A lease that an earlier write set granted ends within one period from now.
   view_time_ = lease_time_ = store_.GetContext().node.loop.GetTime();
   is_faulty_ = false;
+  if (entry_ == nullptr || !entry_->IsMerging()) merge_.reset();
   if (entry_ == nullptr) {
     healing_.CancelAll();
     store_.GetBlocks().DeleteReplica(id_);
@@ -124,6 +128,7 @@ void Replica::Attach(Version watermark) {
     progress = GetProgress();
     progress.acknowledged = std::max(progress.acknowledged, watermark);
   }
+  attach_watermark_ = watermark;
   progress.join_epoch = entry_->join_epoch;
   store_.GetBlocks().SetProgress(id_, progress);
   CancelRepair();
@@ -147,11 +152,12 @@ IoResult Replica::AdmitRequest(const IoRequest& request, const std::string& gate
   witnessed_ = std::max(witnessed_, watermark);
   if (entry_->IsCurrent()) {
     const ReplicaProgress& progress = GetProgress();
-    if (!progress.IsComplete() || progress.last < witnessed_) {
+    if ((!progress.IsComplete() && merge_ == nullptr) || progress.last < witnessed_) {
       MarkCovered("storage.behind_watermark");
       MarkFaulty();
       return IoResult::kRetry;
     }
+    if (is_read && merge_ != nullptr && !merge_->AdmitRead(request.blocks)) return IoResult::kRetry;
   } else if (is_read) {
     return IoResult::kRetry;
   } else {
@@ -221,9 +227,9 @@ void Replica::CancelRepair() {
 }
 
 void Replica::UpdateRepair() {
-  if (is_syncing_ || !IsActive() || entry_->IsCurrent()) return;
+  if (is_syncing_ || !IsActive() || (entry_->IsCurrent() && !IsMerging())) return;
   is_syncing_ = true;
-  repair_.Spawn(RunSync());
+  repair_.Spawn(IsMerging() ? RunMerge() : RunSync());
 }
 
 Task<> Replica::RunSync() {
@@ -243,6 +249,30 @@ Task<> Replica::RunSync() {
     co_await Sleep(loop, delay);
     delay = std::min(kMaxRepairRetryDelay, delay * 2);
   }
+  co_await ReportSynced();
+}
+
+Task<> Replica::RunMerge() {
+  EventLoop& loop = store_.GetContext().node.loop;
+  Duration delay = kMinRepairRetryDelay;
+  while (!GetProgress().IsComplete()) {
+    // The leader then seals the segment again, and looks for another way to complete a replica.
+    if (merge_ == nullptr || delay == kMaxRepairRetryDelay) MarkFaulty();
+    if (merge_ == nullptr) co_return;
+    const Status status = co_await merge_->MergeNextBatch();
+    if (status.ok()) {
+      delay = kMinRepairRetryDelay;
+      continue;
+    }
+    spdlog::debug("merge of segment {}.{} interrupted: {}", id_.disk, id_.index,
+                  GetMessage(status));
+    co_await Sleep(loop, delay);
+    delay = std::min(kMaxRepairRetryDelay, delay * 2);
+  }
+  co_await ReportSynced();
+}
+
+Task<> Replica::ReportSynced() {
   // The leader may drop another replica as soon as it hears of this one.
   const Status durable = co_await store_.WaitDurable();
   is_synced_ = durable.ok();
@@ -252,23 +282,44 @@ Task<> Replica::RunSync() {
 void Replica::StartCatchUp(const pb::CatchUp& request, Responder responder) {
   if (!IsMember() || !IsSealed() || request.seal_epoch() != seal_epoch_) return;
   CancelRepair();
+  merge_.reset();
   repair_.Spawn(RunCatchUp(request, std::move(responder)));
+}
+
+Task<Status> Replica::DeferMerge(const pb::CatchUp& request) {
+  Repairer repairer(*this, RepairUrgency::kBlocking);
+  const Repairer::Source source{request.source_store(), request.source_address()};
+  PETAL_CO_ASSIGN_OR_RETURN(const std::vector<BlockRange> ranges,
+                            co_await repairer.PrepareMerge(source, Decode(request.target()),
+                                                           Decode(request.owner_watermark())));
+  MarkCovered("repair.merge_deferred");
+  merge_ = std::make_unique<DeferredMerge>(*this, source,
+                                           ClipRanges(ranges, {delta_cursor_, kSegmentBlockLimit}));
+  co_return absl::OkStatus();
 }
 
 Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
   Repairer repairer(*this, RepairUrgency::kBlocking);
   const Version target = Decode(request.target());
   const Repairer::Source source{request.source_store(), request.source_address()};
-  Task<Status> catch_up =
-      request.is_merge() ? repairer.Merge(source, target) : repairer.ReplayTail(source, target);
+  // The owner cannot have advanced its watermark before an attached replica had made it durable.
+  const bool is_watermark_durable =
+      IsAttached() && Decode(request.owner_watermark()) > attach_watermark_;
+  Task<Status> catch_up = request.has_owner_watermark() ? DeferMerge(request)
+                          : request.is_sync()           ? repairer.SyncFrom(source)
+                          : request.is_merge()          ? repairer.Merge(source, target)
+                                                        : repairer.ReplayTail(source, target);
   const Status status = co_await catch_up;
   if (!status.ok()) {
     spdlog::info("catch-up of segment {}.{} failed: {}", id_.disk, id_.index, GetMessage(status));
   }
   // The report tells the leader how far the replica got.
   pb::Response response;
-  *response.mutable_seal_reports()->add_reports() = BuildSealReport();
-  const Status durable = co_await store_.WaitDurable();
+  pb::SealReports::Report& report = *response.mutable_seal_reports()->add_reports();
+  report = BuildSealReport();
+  report.set_has_deferred_merge(merge_ != nullptr);
+  Status durable;
+  if (merge_ == nullptr || !is_watermark_durable) durable = co_await store_.WaitDurable();
   responder.Send(durable.ok() ? CallResult(std::move(response)) : durable);
 }
 
@@ -292,7 +343,8 @@ Task<> Replica::RunHealing() {
 
 void Replica::TrimChanges() {
   const ChangeLog& changes = GetChanges();
-  if (!IsMember() || IsSealed() || changes.empty()) return;
+  // A merge may have to continue from the bypassed replica, which lacks every write of the run.
+  if (!IsMember() || IsSealed() || entry_->IsMerging() || changes.empty()) return;
   ReplicaProgress progress = GetProgress();
   Version horizon = progress.horizon;
   // Once a write sent after the sample is acknowledged, every replica has stored a watermark of at

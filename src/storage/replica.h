@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "protocol/channel.h"
@@ -10,11 +11,14 @@
 
 namespace petal {
 
+class DeferredMerge;
+
 // One store's copy of one segment. It decides which requests to accept, applies the owner's writes
 // in sequence, and runs the repair that its view calls for.
 class Replica {
  public:
   Replica(LocalStore& store, SegmentId id);
+  ~Replica();
 
   // Ignores a view that is not newer. Deletes the data if the view no longer names this store.
   void ApplyView(const SegmentView& view);
@@ -31,7 +35,9 @@ class Replica {
   pb::SealReports::Report BuildSealReport() const;
   // The next config may make it current on the basis of its report, which must then be durable. A
   // replica that is current already holds every acknowledged write durably.
-  bool MayBecomeCurrent() const { return GetProgress().IsComplete() && !IsCurrent(); }
+  bool MayBecomeCurrent() const {
+    return GetProgress().IsComplete() && (!IsCurrent() || IsMerging());
+  }
   void StartCatchUp(const pb::CatchUp& request, Responder responder);
 
   // Restores damaged records within `blocks` from any replica that has them intact.
@@ -53,6 +59,8 @@ class Replica {
   const std::deque<Change>& GetChanges() const { return store_.GetBlocks().GetChanges(id_); }
   bool IsMember() const { return entry_ != nullptr; }
   bool IsCurrent() const { return IsActive() && entry_->IsCurrent(); }
+  // The segment would stay available if its one current replica failed.
+  bool IsCovered() const { return view_.config.is_covered && !view_.config.HasMergingReplica(); }
 
   // Continues from `version` without the writes up to it, which opens or widens the gap.
   void SkipTo(Version version);
@@ -65,6 +73,7 @@ class Replica {
   bool IsActive() const;
   // The owner has contacted this non-current replica since it joined the write set.
   bool IsAttached() const;
+  bool IsMerging() const { return IsActive() && entry_->IsMerging(); }
   void EnterGeneration();
   void Attach(Version watermark);
   void MarkFaulty();
@@ -72,6 +81,9 @@ class Replica {
   void UpdateRepair();
   void UpdateReport();
   Task<> RunSync();
+  Task<> RunMerge();
+  Task<> ReportSynced();
+  Task<Status> DeferMerge(const pb::CatchUp& request);
   Task<> RunCatchUp(pb::CatchUp request, Responder responder);
   Task<> RunHealing();
 
@@ -85,10 +97,15 @@ class Replica {
   Time lease_time_;
   bool is_faulty_ = false;
   bool is_stalled_ = false;
-  // RunSync has been started for the present membership, and has made it ready for promotion.
+  // RunSync or RunMerge has been started for the present membership, and has made it ready for
+  // promotion.
   bool is_syncing_ = false;
   bool is_synced_ = false;
   uint64_t delta_cursor_ = 0;
+  // The owner's watermark when the replica last joined the write set.
+  Version attach_watermark_;
+  // Set from a catch-up that defers a merge, for as long as the replica is merging.
+  std::unique_ptr<DeferredMerge> merge_;
   // The progress at an earlier TrimChanges.
   Version sampled_last_;
   Version sampled_acknowledged_;

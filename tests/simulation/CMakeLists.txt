@@ -34,5 +34,6 @@ add_test(NAME simulator_seeds COMMAND petal_simulator --seeds 1-100 --require-ma
          repair.merge repair.newer_write repair.own_changes repair.replay_tail repair.restore
          storage.behind_watermark storage.change_log_overflow storage.discard_merge
          storage.out_of_space client.forward_to_read client.coalesce_writes
+         repair.merge_on_demand
          metadata.move_slots metadata.rejoin_delayed repair.delta_resumed)
 add_test(NAME simulator_replay COMMAND petal_simulator --seeds 101-108 --check-replay)

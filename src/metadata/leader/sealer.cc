@@ -78,10 +78,14 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
       requirement = FindRequirement(facts, evidence);
     }
   }
+  if (requirement && PlanDeferredMerge(facts, evidence, *requirement)) {
+    co_await DeferMerge(attempt);
+    if (evidence.owner_watermark) requirement = FindRequirement(facts, evidence);
+  }
   if (requirement && !CanContinue(facts, evidence, *requirement)) {
     co_await CatchUp(attempt, PlanReplays(facts, evidence));
-    for (const CatchUpStep& merge : PlanMerges(evidence, *requirement)) {
-      if (PlanMerges(evidence, *requirement).empty()) break;
+    for (const CatchUpStep& merge : PlanMerges(facts, evidence, *requirement)) {
+      if (PlanMerges(facts, evidence, *requirement).empty()) break;
       co_await CatchUp(attempt, std::vector<CatchUpStep>(1, merge));
     }
   }
@@ -159,6 +163,16 @@ Task<> Sealer::SealOwner(Attempt& attempt) {
   attempt.evidence.owner_watermark = Decode(result->owner_watermark());
 }
 
+Task<> Sealer::DeferMerge(Attempt& attempt) {
+  // Only the owner knows exactly which writes it will send again.
+  const std::optional<Version>& watermark = attempt.evidence.owner_watermark;
+  if (!watermark) co_await SealOwner(attempt);
+  if (!watermark) co_return;
+  const std::optional<CatchUpStep> merge =
+      PlanDeferredMerge(attempt.facts, attempt.evidence, {*watermark});
+  if (merge) co_await CatchUp(attempt, std::vector<CatchUpStep>(1, *merge));
+}
+
 Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
   std::vector<Future<OptionalReport>> replies;
   for (const CatchUpStep& step : steps) {
@@ -171,7 +185,13 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
     if (const ServerSession* source = servers_.FindSession(step.source))
       request.set_source_address(source->address);
     *request.mutable_target() = Encode(step.target);
-    request.set_is_merge(step.is_merge);
+    const bool is_deferred = step.kind == CatchUpStep::Kind::kDeferredMerge;
+    request.set_is_merge(is_deferred || step.kind == CatchUpStep::Kind::kMerge);
+    request.set_is_sync(step.kind == CatchUpStep::Kind::kSync);
+    if (const std::optional<Version> watermark = attempt.evidence.owner_watermark;
+        is_deferred && watermark) {
+      *request.mutable_owner_watermark() = Encode(*watermark);
+    }
     tasks_.Spawn(CallStore(step.store, call, kCatchUpTimeout,
                            {replies.emplace_back(context_.node.loop).GetSetter()}));
   }
@@ -206,6 +226,7 @@ Task<> Sealer::CallStore(StoreId store, const pb::Request& request, Duration tim
   const Timing& timing = context_.node.GetTiming();
   // A store that goes down while its server stays up never answers.
   const auto result = std::make_shared<std::optional<CallResult>>();
+  const StoreId source = request.catch_up().source_store();
   Epoch incarnation = 0;
   if (const ServerSession* session = servers_.FindSession(store)) {
     incarnation = context_.state.stores.at(store).record.incarnation();
@@ -231,8 +252,12 @@ Task<> Sealer::CallStore(StoreId store, const pb::Request& request, Duration tim
       const pb::SealReports::Report& message = reports.reports(i);
       const Duration lease_age(
           std::min<uint64_t>(message.lease_age_ns(), timing.read_lease.count()));
-      report = {store, incarnation, Decode(message.progress()), Decode(message.witnessed()),
-                context_.GetTime() + timing.read_lease - lease_age};
+      report = {store,
+                incarnation,
+                Decode(message.progress()),
+                Decode(message.witnessed()),
+                context_.GetTime() + timing.read_lease - lease_age,
+                message.has_deferred_merge() ? source : 0};
     }
     callbacks[i](report);
   }

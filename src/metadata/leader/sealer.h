@@ -49,6 +49,7 @@ class Sealer {
   // Adds the reports of those that can be reached.
   Task<> SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed);
   Task<> SealOwner(Attempt& attempt);
+  Task<> DeferMerge(Attempt& attempt);
   Task<> CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps);
   // Returns false if the change has become pointless in the meantime.
   Task<bool> WaitForLease(Attempt& attempt, Time lease_end);

@@ -60,6 +60,10 @@ Health StatusReporter::GetSegmentHealth(SegmentId id) const {
   bool has_two_copies = false;
   bool has_source = false;
   for (const ReplicaEntry& entry : segment.config.replicas) {
+    if (monitor_.IsDown(entry.store) && entry.state == ReplicaState::kSpare &&
+        segment.config.HasMergingReplica()) {
+      return Health::kUnavailable;
+    }
     if (!entry.IsCurrent() || monitor_.IsDown(entry.store)) continue;
     const StoreBoot& store = state.store_boots.at(entry.store);
     has_source = has_source || entry.incarnation == store.incarnation;
@@ -143,7 +147,7 @@ pb::DiskInfo StatusReporter::DescribeDisk(const DiskState& disk, Health health,
       pb::ReplicaInfo& replica = *segment.add_replicas();
       replica.set_server(state.GetServerOf(entry.store).name());
       replica.set_device(state.stores.at(entry.store).record.label());
-      replica.set_state(GetStateName(entry.state));
+      replica.set_state(GetStateName(entry));
     }
   }
   return info;

@@ -20,7 +20,7 @@ class MirrorScenario : public Scenario {
 
   // Returns the first server whose replica is in `state`; null if there is none.
   StorageNode* FindReplica(const std::string& state);
-  // "current", "syncing", "spare" or "offline"; empty if `node` has no replica.
+  // "current", "merging", "syncing", "spare" or "offline"; empty if `node` has no replica.
   std::string GetState(const StorageNode& node);
   Status WaitForState(const StorageNode& node, const std::string& state);
   // `node` must have opened its store.

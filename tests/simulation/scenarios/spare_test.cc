@@ -30,6 +30,8 @@ TEST_F(SpareTest, MergeFailsIfItsSourceStartsANewRunAtTheSameVersion) {
   }
   left_->Pause();
   simulation_.RunFor(1s);
+  // Without the owner's watermark, the merge cannot be deferred.
+  cluster_.PartitionFromMetadata(GetGateway(0));
   right_->Start();
   ASSERT_OK(cluster_.WaitForMark("repair.merge"));
   simulation_.RunFor(3ms);
@@ -65,6 +67,8 @@ TEST_F(SpareTest, InterruptedMergeLeavesNoDataOfAnUnacknowledgedWrite) {
   left_->Kill();
   network_.Heal();
   simulation_.RunFor(1s);
+  // Without the owner's watermark, the merge cannot be deferred.
+  cluster_.PartitionFromMetadata(GetGateway(0));
   // The replay of the spare's last write fails on the direct path, and a relayed merge follows.
   network_.Partition({right_->GetName()}, {spare.GetName()});
   right_->Start();
@@ -73,6 +77,7 @@ TEST_F(SpareTest, InterruptedMergeLeavesNoDataOfAnUnacknowledgedWrite) {
   spare.Kill();
   ASSERT_FALSE(GetProgress(*right_).IsComplete());
 
+  network_.Heal();
   left_->Start();
   ASSERT_TRUE(simulation_.RunUntil([&] { return GetProgress(*right_).join_epoch != 0; }, 30s));
   CrashOwner();

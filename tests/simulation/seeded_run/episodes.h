@@ -26,6 +26,7 @@ Status RunSlowSnapshotCut(Run& run);
 // In repair_episodes.cc.
 Status RunInterruptedSync(Run& run);
 Status RunInterruptedMerge(Run& run);
+Status RunInterruptedDeferredMerge(Run& run);
 Status RunUnwitnessedRollback(Run& run);
 Status RunDiskRecovery(Run& run);
 

@@ -23,19 +23,9 @@ Status ReleaseDisk(Run& run, const pb::DiskInfo& disk) {
   return detach(disk.name(), disk.attachments());
 }
 
-}  // namespace
-
-Status RunInterruptedSync(Run& run) {
-  PETAL_RETURN_IF_ERROR(run.Stabilize());
-  run.StartRepair();
-  run.InjectFaultAtMark(
-      run.random.DrawOneOf({"repair.newer_write", "repair.source_ahead", "repair.full_copy"}));
-  return run.CompareCopies();
-}
-
 // One server misses writes, and returns after another has failed with writes in flight. Its merge
-// from the spare is interrupted.
-Status RunInterruptedMerge(Run& run) {
+// from the spare is interrupted. That merge is deferred only if the leader reaches the owner.
+Status InterruptMerge(Run& run, bool is_deferred) {
   std::vector<StorageNode*> nodes = run.faults.ListStorageNodes();
   if (nodes.size() < 3) return absl::OkStatus();
   PETAL_RETURN_IF_ERROR(run.Stabilize());
@@ -56,9 +46,19 @@ Status RunInterruptedMerge(Run& run) {
   run.StartPartialWrites(survivor);
   run.faults.Crash(survivor);
   run.simulation.RunFor(run.random.DrawDuration(0s, 1s));
+  if (is_deferred) {
+    for (StorageNode* node : nodes) {
+      for (SimulatedDrive* drive : node->GetDrives()) drive->GetOptions().max_latency = 20ms;
+    }
+    run.io_workload.StartBursts();
+  } else {
+    for (const GatewayNode& gateway : run.cluster.GetGatewayNodes())
+      run.cluster.PartitionFromMetadata(gateway);
+  }
   absent_node.Start();
   if (run.cluster.WaitForMark("repair.merge", 5s).ok()) {
-    run.simulation.RunFor(run.random.DrawDuration(0s, run.random.DrawOneOf({0ms, 1ms, 10ms})));
+    const Duration max_delay = is_deferred ? 50ms : run.random.DrawOneOf({0ms, 1ms, 10ms});
+    run.simulation.RunFor(run.random.DrawDuration(0s, max_delay));
     RecordFault("interrupted merge");
     if (run.random.DrawChance(0.7)) {
       for (StorageNode* node : nodes) run.faults.Crash(*node);
@@ -68,9 +68,23 @@ Status RunInterruptedMerge(Run& run) {
   }
   run.simulation.GetNetwork().Heal();
   survivor.Start();
-  run.InjectFaultAtMark("storage.discard_merge");
+  run.InjectFaultAtMark(is_deferred ? "repair.sync_under_seal" : "storage.discard_merge");
   return run.CompareCopies();
 }
+
+}  // namespace
+
+Status RunInterruptedSync(Run& run) {
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  run.StartRepair();
+  run.InjectFaultAtMark(
+      run.random.DrawOneOf({"repair.newer_write", "repair.source_ahead", "repair.full_copy"}));
+  return run.CompareCopies();
+}
+
+Status RunInterruptedMerge(Run& run) { return InterruptMerge(run, /*is_deferred=*/false); }
+
+Status RunInterruptedDeferredMerge(Run& run) { return InterruptMerge(run, /*is_deferred=*/true); }
 
 // A server returns from an image that is too recent for the leader to know better, while the owners
 // are the only witnesses and cannot be sealed. They must keep their disks, so none may be shared.

@@ -69,6 +69,7 @@ constexpr auto kEpisodes = std::to_array<Episode>({
     {"slow snapshot cut", RunSlowSnapshotCut},
     {"interrupted sync", RunInterruptedSync},
     {"interrupted merge", RunInterruptedMerge},
+    {"interrupted deferred merge", RunInterruptedDeferredMerge},
     {"unwitnessed rollback", RunUnwitnessedRollback},
     {"disk recovery", RunDiskRecovery},
     {"metadata replacement", RunMetadataReplacement},
@@ -82,8 +83,11 @@ std::vector<Episode> DrawEpisodes(Run& run) {
   for (size_t index = 0; index < run.config.episode_count; ++index) {
     episodes.push_back(run.random.DrawChance(0.25) ? kEpisodes[0] : run.random.DrawElement(swarm));
   }
-  // Few of its runs reach its rarest branch, so it is drawn more often than the swarm would.
+  // Few runs of these reach their rarest branch, so they are drawn more often than the swarm would.
   if (run.random.DrawChance(0.25)) episodes.push_back({"interrupted merge", RunInterruptedMerge});
+  if (run.random.DrawChance(0.2)) {
+    episodes.push_back({"interrupted deferred merge", RunInterruptedDeferredMerge});
+  }
   if (run.random.DrawChance(0.15)) {
     episodes.push_back(
         run.random.DrawOneOf<Episode>({{"overlapping rollbacks", RunOverlappingRollbacks},

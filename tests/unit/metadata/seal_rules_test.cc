@@ -94,11 +94,60 @@ TEST_F(SealRulesTest, MergeNeedsASpareWhoseRunStartsWithinTheReplicasData) {
   AddReport(2, 5);
   AddSpareReport(5, 9);
   EXPECT_EQ(BuildConfig(), std::nullopt);
-  EXPECT_EQ(PlanMerges(evidence_, {{1, 9}}).size(), 1);
-  EXPECT_TRUE(PlanMerges(evidence_, {{1, 10}}).empty());
+  EXPECT_EQ(PlanMerges(facts_, evidence_, {{1, 9}}).size(), 1);
+  EXPECT_TRUE(PlanMerges(facts_, evidence_, {{1, 10}}).empty());
   evidence_.reports.pop_back();
   AddSpareReport(6, 9);
-  EXPECT_TRUE(PlanMerges(evidence_, {{1, 9}}).empty());
+  EXPECT_TRUE(PlanMerges(facts_, evidence_, {{1, 9}}).empty());
+}
+
+TEST_F(SealRulesTest, DeferredMergeNeedsABypassedCompleteReplicaAndTheSameOwner) {
+  BypassSecondStore();
+  AddReport(2, 5);
+  AddSpareReport(5, 9);
+  EXPECT_TRUE(PlanDeferredMerge(facts_, evidence_, {{1, 9}}));
+  facts_.generation = 2;
+  EXPECT_FALSE(PlanDeferredMerge(facts_, evidence_, {{1, 9}}));
+  facts_.generation = 1;
+  config_.replicas[0].join_epoch = 9;
+  EXPECT_FALSE(PlanDeferredMerge(facts_, evidence_, {{1, 9}}));
+}
+
+TEST_F(SealRulesTest, DeferredMergeNeedsTwoServersThatAreNotAvoided) {
+  BypassSecondStore();
+  AddReport(2, 5);
+  AddSpareReport(5, 9);
+  for (const StoreId store : {2, 3}) {
+    stores_[store].is_avoided = true;
+    EXPECT_FALSE(PlanDeferredMerge(facts_, evidence_, {{1, 9}})) << store;
+    stores_[store].is_avoided = false;
+  }
+  stores_[3].server = 2;
+  EXPECT_FALSE(PlanDeferredMerge(facts_, evidence_, {{1, 9}}));
+}
+
+TEST_F(SealRulesTest, MergingReplicaKeepsItsSpareAndAdmitsNoHome) {
+  BypassSecondStore();
+  AddReport(2, 8).progress.gap = Gap{.base = {1, 5}};
+  evidence_.reports.back().deferred_merge_source = 3;
+  AddSpareReport(5, 9);
+  evidence_.owner_watermark = {1, 8};
+  stores_[3].is_avoided = true;
+  EXPECT_EQ(FormatReplicas(BuildConfig()), "1:offline 2:merging 3:spare");
+}
+
+TEST_F(SealRulesTest, MergingReplicaSyncsFromTheBypassedOneAndNeverEndsItsRun) {
+  BypassSecondStore();
+  config_.replicas[0].state = ReplicaState::kOffline;
+  config_.replicas[1] = {2, ReplicaState::kCurrent, 1, 9};
+  AddReport(1, 7);
+  AddReport(2, 8).progress = {.last = {1, 8}, .run_start = {1, 7}, .gap = Gap{.base = {1, 5}}};
+  AddSpareReport(5, 9);
+  const std::vector<CatchUpStep> steps = PlanMerges(facts_, evidence_, {{1, 8}});
+  ASSERT_EQ(steps.size(), 2);
+  EXPECT_EQ(std::tie(steps[0].store, steps[0].source, steps[0].kind),
+            std::tuple(2U, 1U, CatchUpStep::Kind::kSync));
+  EXPECT_EQ(std::tie(steps[1].store, steps[1].source), std::tuple(1U, 3U));
 }
 
 TEST_F(SealRulesTest, RecoveryPrefersCompleteOldDataToASparesRecentWrites) {

@@ -35,7 +35,7 @@ class SegmentFixture : public ::testing::Test {
     if (!config) return "none";
     std::vector<std::string> words;
     for (const ReplicaEntry& entry : config->replicas) {
-      words.push_back(fmt::format("{}:{}", entry.store, GetStateName(entry.state)));
+      words.push_back(fmt::format("{}:{}", entry.store, GetStateName(entry)));
     }
     return fmt::format("{}", fmt::join(words, " "));
   }

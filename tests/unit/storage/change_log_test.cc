@@ -56,8 +56,15 @@ TEST(ChangeLogTest, WritesAfterAVersionExcludeRepairs) {
 
 TEST(ChangeLogTest, ReplacementKeepsTheLayersOfNewerWrites) {
   const std::vector<Change> newer_writes = {{{1, 1}, {2, 4}, 2}, {{1, 2}, {3, 9}, 3}};
-  EXPECT_EQ(FlattenParts(ListReplacements(Ranges{{0, 6}}, newer_writes)),
+  EXPECT_EQ(FlattenParts(ExcludeNewerWrites(std::vector<Replacement>{{{0, 6}}}, newer_writes)),
             FlattenParts({{{0, 2}}, {{2, 3}, {0, 2}}, {{3, 4}, {0, 2}}, {{4, 6}, {0, 3}}}));
+}
+
+TEST(ChangeLogTest, NewerWriteLeavesOnlyTheLowerLayersOfAnOverlay) {
+  const std::vector<Change> newer_writes = {{{1, 1}, {0, 1}, 2}, {{1, 2}, {1, 2}, 3}};
+  const std::vector<Replacement> overlays = {{{0, 2}, {.begin = 2}}};
+  EXPECT_EQ(FlattenParts(ExcludeNewerWrites(overlays, newer_writes)),
+            FlattenParts({{{0, 1}, {2, 2}}, {{1, 2}, {2, 3}}}));
 }
 
 TEST(ChangeLogTest, OverlayKeepsTheLayersBelowEachBlocksLowestRecord) {

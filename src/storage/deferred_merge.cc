@@ -1,0 +1,91 @@
+#include "storage/deferred_merge.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "storage/change_log.h"
+
+namespace petal {
+namespace {
+
+constexpr size_t kMaxRequestedCount = 256;
+constexpr Duration kPollInterval = 5ms;
+
+}  // namespace
+
+DeferredMerge::DeferredMerge(Replica& replica, Repairer::Source source,
+                             const std::vector<BlockRange>& ranges)
+    : replica_(replica), source_(std::move(source)) {
+  for (const BlockRange range : ranges) missing_.emplace(range.end, range.begin);
+}
+
+std::vector<BlockRange> DeferredMerge::ListMissing(BlockRange blocks) const {
+  std::vector<BlockRange> ranges;
+  for (auto entry = missing_.upper_bound(blocks.begin);
+       entry != missing_.end() && entry->second < blocks.end &&
+       ranges.size() < BlockStore::kMaxTransferBlocks;
+       ++entry) {
+    ranges.push_back({entry->second, entry->first});
+  }
+  return ClipRanges(ranges, blocks);
+}
+
+void DeferredMerge::RemoveMissing(BlockRange blocks) {
+  for (auto entry = missing_.upper_bound(blocks.begin);
+       entry != missing_.end() && entry->second < blocks.end;
+       entry = missing_.upper_bound(blocks.begin)) {
+    const auto [end, begin] = *entry;
+    missing_.erase(entry);
+    if (begin < blocks.begin) missing_.emplace(blocks.begin, begin);
+    if (end > blocks.end) missing_.emplace(end, blocks.end);
+  }
+}
+
+bool DeferredMerge::AdmitRead(BlockRange blocks) {
+  if (ListMissing(blocks).empty()) return true;
+  MarkCovered("repair.merge_on_demand");
+  if (requested_.size() < kMaxRequestedCount) requested_.push_back(blocks);
+  if (on_demand_.GetTaskCount() == 0) on_demand_.Spawn(MergeRequestedBlocks());
+  return false;
+}
+
+Task<> DeferredMerge::MergeRequestedBlocks() {
+  while (!requested_.empty()) {
+    MergeRanges(requested_);
+    std::vector<BlockRange> ranges;
+    for (const BlockRange blocks : requested_) {
+      std::ranges::copy(ListMissing(blocks), std::back_inserter(ranges));
+    }
+    if (ranges.empty()) break;
+    const Status status = co_await MergeBatch(std::move(ranges), RepairUrgency::kBlocking);
+    // The next retry of a read starts another attempt.
+    if (!status.ok()) break;
+    std::erase_if(requested_, [&](BlockRange blocks) { return ListMissing(blocks).empty(); });
+  }
+  requested_.clear();
+}
+
+Task<Status> DeferredMerge::MergeNextBatch() {
+  while (!missing_.empty()) {
+    // Blocks that are being copied on demand would be copied twice.
+    uint64_t begin = 0;
+    for (const BlockRange blocks : requested_) begin = std::max(begin, blocks.end);
+    std::vector<BlockRange> ranges = ListMissing({begin, kSegmentBlockLimit});
+    if (!ranges.empty()) co_return co_await MergeBatch(std::move(ranges), RepairUrgency::kDelta);
+    co_await Sleep(replica_.GetStore().GetContext().node.loop, kPollInterval);
+  }
+  on_demand_.CancelAll();
+  ReplicaProgress progress = replica_.GetProgress();
+  progress.gap.reset();
+  replica_.GetStore().GetBlocks().SetProgress(replica_.GetId(), progress);
+  co_return absl::OkStatus();
+}
+
+Task<Status> DeferredMerge::MergeBatch(std::vector<BlockRange> ranges, RepairUrgency urgency) {
+  Repairer repairer(replica_, urgency);
+  PETAL_CO_ASSIGN_OR_RETURN(const uint64_t end, co_await repairer.MergeBatch(source_, ranges));
+  for (const BlockRange range : ClipRanges(ranges, {0, end})) RemoveMissing(range);
+  co_return absl::OkStatus();
+}
+
+}  // namespace petal

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "storage/repairer.h"
+
+namespace petal {
+
+// A merge that runs while its replica serves: the blocks that the replica still lacks, and the
+// spare that holds them. It lives only in memory. After a restart the replica's gap tells the
+// leader that it is incomplete, and the next seal prepares the merge again.
+class DeferredMerge {
+ public:
+  // `ranges` are ascending and disjoint.
+  DeferredMerge(Replica& replica, Repairer::Source source, const std::vector<BlockRange>& ranges);
+
+  // Returns whether the replica holds `blocks`. If not, they are copied at once, ahead of the
+  // repair budget, and a retry of the read will be admitted.
+  bool AdmitRead(BlockRange blocks);
+
+  // Copies the next blocks within the repair budget. Closes the replica's gap if none is left.
+  Task<Status> MergeNextBatch();
+
+ private:
+  // Returns the first parts of `blocks` that the replica lacks, enough for one batch.
+  std::vector<BlockRange> ListMissing(BlockRange blocks) const;
+  Task<Status> MergeBatch(std::vector<BlockRange> ranges, RepairUrgency urgency);
+  void RemoveMissing(BlockRange blocks);
+  Task<> MergeRequestedBlocks();
+
+  Replica& replica_;
+  const Repairer::Source source_;
+  // The beginning of each missing range, by its end.
+  absl::btree_map<uint64_t, uint64_t> missing_;
+  // The ranges of the refused reads.
+  std::vector<BlockRange> requested_;
+  TaskScope on_demand_;
+};
+
+}  // namespace petal
