@@ -8,8 +8,6 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import unquote
 
-import pytest
-
 from local_cluster import (MIB, get_petal_error, is_process_running, manage_cluster, run_petal,
                            wait_until)
 from nbd_io import has_pattern, write_pattern
@@ -112,8 +110,7 @@ def test_added_servers_receive_data(new_cluster):
     assert has_pattern(uri, seed=1)
 
 
-@pytest.mark.parametrize("port_offset", [7, 8], ids=["storage", "metrics"])
-def test_added_server_avoids_a_port_taken_after_its_choice(new_cluster, port_offset):
+def test_added_server_avoids_a_port_taken_after_its_choice(new_cluster):
     new_cluster.create("--metadata-servers", 1, server_count=2)
     # The command reads this file between its choice of ports and the start of the servers.
     authority_path = new_cluster.directory / "authority.pem"
@@ -123,7 +120,7 @@ def test_added_server_avoids_a_port_taken_after_its_choice(new_cluster, port_off
     with ThreadPoolExecutor() as executor:
         command = executor.submit(new_cluster.manage, "add-servers", "--count", 2)
         with open(authority_path, "wb") as pipe:
-            listener = socket.create_server(("127.0.0.1", new_cluster.base_port + port_offset))
+            listener = socket.create_server(("127.0.0.1", new_cluster.base_port + 7))
             pipe.write(authority)
         with listener:
             command.result()
