@@ -6,7 +6,10 @@
 #include <array>
 #include <set>
 
+#include "base/parse.h"
+#include "blockstore/device_format.h"
 #include "cli/config_reader.h"
+#include "metadata/commands/commands.h"
 
 namespace petal {
 namespace {
@@ -57,6 +60,11 @@ void ReadDevices(ConfigReader& reader, std::vector<DeviceConfig>& devices) {
 
 void ReadDeviceFiles(ConfigReader& reader, DeviceFileConfig& files) {
   reader.ReadSize("device_files.size", files.size);
+  if (files.size != 0 && files.size < blockstore::kMinDeviceSize) {
+    reader.Reject("device_files.size",
+                  fmt::format("{} bytes is below the minimum of {}; add a unit, as in \"100G\"",
+                              files.size, FormatSize(blockstore::kMinDeviceSize)));
+  }
   reader.Read("device_files.reformat_if_damaged", files.reformat_if_damaged);
   std::string allocation = kAllocationNames[0];
   reader.Read("device_files.allocation", allocation);
@@ -99,6 +107,7 @@ StatusOr<StorageConfig> LoadStorageConfig(const std::filesystem::path& path) {
   StorageConfig config;
   reader.ReadRequired("name", config.name);
   reader.Read("rack", config.rack);
+  reader.Check("rack", ValidateName("rack", config.rack));
   ReadAddress(reader, config.address, config.listen_host);
   ReadMetricsAddress(reader, config.metrics_address);
   ReadDevices(reader, config.devices);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/parse.h"
+#include "blockstore/device_format.h"
 #include "cli/local/local_cluster.h"
 #include "cli/output.h"
 
@@ -62,8 +64,13 @@ void AddShapeOptions(CLI::App& command, ClusterShape& shape) {
 
 Status StartCluster(const LocalCluster& cluster, const ClusterShape& shape, bool as_json) {
   const std::filesystem::path& directory = cluster.GetDirectory();
-  if (shape.device_size == 0 || shape.timing.expulsion_timeout == 0s) {
-    return absl::InvalidArgumentError("--device-size and --expulsion-timeout must be above 0");
+  if (shape.device_size < blockstore::kMinDeviceSize) {
+    return absl::InvalidArgumentError(
+        fmt::format("--device-size of {} bytes is below the minimum of {}; add a unit, as in 4G",
+                    shape.device_size, FormatSize(blockstore::kMinDeviceSize)));
+  }
+  if (shape.timing.expulsion_timeout == 0s) {
+    return absl::InvalidArgumentError("--expulsion-timeout must be above 0");
   }
   const bool is_new = !cluster.IsCreated() && shape.server_count != 0;
   PETAL_RETURN_IF_ERROR(is_new ? cluster.Create(shape) : cluster.Start());

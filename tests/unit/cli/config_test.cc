@@ -88,11 +88,13 @@ TEST_F(ConfigTest, StorageConfigErrorNamesFileLineAndKey) {
       {"name = 's'\ndevices = ['a', './a']", "test.toml:2: devices: './a' appears twice"},
       {"name = 's'\ndevices = ['~/a']", "test.toml:2: devices: '~' is not expanded"},
       {valid + "address = 10.0.0.1:7410", "addresses, sizes and durations in quotes"},
+      {valid + "rack = 'Rack 1'", "test.toml:3: rack: invalid rack name"},
       {valid + "threads = 3", "test.toml:3: threads: each thread needs a device"},
       {valid + "threads = '2'", "test.toml:3: threads: expected an integer"},
       {valid + "threads = 2\naddress = 'one:65535'", "test.toml:4: address: "},
       {valid + "address = '0.0.0.0:1'", "listen_host"},
       {valid + "device_files.size = -1", "device_files.size: expected a positive size"},
+      {valid + "device_files.size = 100", "device_files.size: 100 bytes is below the minimum"},
       {valid + "device_files.allocation = 'thin'", "preallocated, sparse, prewritten"},
       {valid + "device_files.reformat_if_damaged = 'no'", "expected true or false"},
   };
