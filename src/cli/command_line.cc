@@ -33,6 +33,14 @@ std::string GetFullName(const CLI::App& command) {
   return (parent == nullptr ? "" : GetFullName(*parent) + " ") + command.get_name();
 }
 
+std::string ListSubcommands(const CLI::App& command) {
+  std::vector<std::string> names;
+  for (const CLI::App* subcommand : command.get_subcommands({})) {
+    names.push_back(subcommand->get_name());
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
 int ReportUsageError(const CLI::App& command, const std::string& message) {
   PrintError(fmt::format("{}; see '{} --help'", message, GetFullName(command)));
   return kUsageExitCode;
@@ -108,9 +116,12 @@ int CommandLine::Run(int argument_count, const char* const* arguments) {
   } catch (const CLI::ParseError& error) {
     // An unexpected argument is usually the cause of any other error, such as a missing option.
     const std::vector<std::string> unexpected = root_.remaining(/*recurse=*/true);
-    return ReportUsageError(
-        FindInnermostCommand(root_),
-        unexpected.empty() ? error.what() : fmt::format("unexpected argument '{}'", unexpected[0]));
+    const CLI::App& command = FindInnermostCommand(root_);
+    if (unexpected.empty()) return ReportUsageError(command, error.what());
+    const std::string names = ListSubcommands(command);
+    const bool is_command = !names.empty() && !unexpected[0].starts_with('-');
+    return ReportUsageError(command, fmt::format("unexpected argument '{}'{}", unexpected[0],
+                                                 is_command ? "; the commands are " + names : ""));
   }
   options_.is_timeout_explicit = root_.count("--timeout") > 0;
   return RunAction(FindInnermostCommand(root_));
@@ -132,11 +143,8 @@ int CommandLine::RunAction(const CLI::App& command) const {
     PrintError(GetMessage(status));
     return kFailureExitCode;
   }
-  std::vector<std::string> names;
-  for (const CLI::App* subcommand : command.get_subcommands({})) {
-    names.push_back(subcommand->get_name());
-  }
-  return ReportUsageError(command, fmt::format("expected a command ({})", fmt::join(names, ", ")));
+  return ReportUsageError(command,
+                          fmt::format("expected a command ({})", ListSubcommands(command)));
 }
 
 CLI::Option* AddSizeOption(CLI::App& command, const std::string& name, uint64_t& value,

@@ -36,7 +36,7 @@ Status Member::Recover() {
   } else if (stored_address != context_.options.address) {
     return absl::FailedPreconditionError(
         fmt::format("the Paxos storage belongs to the member at {}, not {}; use that address, or "
-                    "start with empty storage and replace that member",
+                    "empty the data directory and, if that member had joined a cluster, replace it",
                     stored_address, context_.options.address));
   }
   PETAL_RETURN_IF_ERROR(learner_.Recover(std::move(image.snapshot)));

@@ -43,7 +43,8 @@ Task<StatusOr<pb::AdminResponse>> AdminClient::Call(pb::AdminRequest request, Du
       result = channel.status();
     }
     if (result.ok()) co_return std::move(*result->mutable_admin());
-    if (absl::IsDeadlineExceeded(result.status())) break;
+    // An earlier timeout is the leader's, whose message names its cause.
+    if (absl::IsDeadlineExceeded(result.status()) && loop.GetTime() >= deadline) break;
     if (!absl::IsUnavailable(result.status()) && !absl::IsAborted(result.status())) {
       co_return result.status();
     }

@@ -147,9 +147,13 @@ Task<StatusOr<std::shared_ptr<Channel>>> LeaderFinder::Connect() {
   if (search->timeout_count != 0)
     timeout_ = std::min(node_.GetTiming().ScaleLeaderTimeout(kMaxTimeout), timeout_ * 5 / 4);
   if (search->answer_count == 0 && !search->refusal.ok()) co_return search->refusal;
-  co_return absl::UnavailableError(fmt::format(
-      "no quorum: {} of {} metadata servers answer and none leads; start a majority of them ({})",
-      search->answer_count, addresses_.size(), fmt::join(addresses_, ", ")));
+  const char* remedy = 2 * static_cast<size_t>(search->answer_count) > addresses_.size()
+                           ? "see their logs; a new cluster forms only once all of them run at "
+                             "exactly these addresses"
+                           : "start a majority of them";
+  co_return absl::UnavailableError(
+      fmt::format("no quorum: {} of {} metadata servers answer and none leads; {} ({})",
+                  search->answer_count, addresses_.size(), remedy, fmt::join(addresses_, ", ")));
 }
 
 }  // namespace petal

@@ -83,7 +83,7 @@ def test_port_in_use_is_reported_and_leaves_nothing(new_cluster):
 def test_too_small_device_size_is_reported(new_cluster):
     error = get_petal_error("cluster", "up", "--dir", new_cluster.directory, "--servers", 2,
                             "--base-port", new_cluster.base_port, "--device-size", "64K")
-    assert "device-0" in error and "needs at least" in error
+    assert "--device-size of 65536 bytes is below the minimum of 4 MiB" in error
 
 
 def test_deep_directory_with_special_characters(tmp_path):
@@ -149,3 +149,21 @@ def test_second_gateway_in_a_runtime_directory_is_refused(cluster):
 def test_up_in_the_directory_of_cluster_init_is_refused(tmp_path):
     run_petal("cluster", "init", "--dir", tmp_path, "--metadata-servers", "127.0.0.1:1")
     assert "another --dir" in get_petal_error("cluster", "up", "--dir", tmp_path, "--servers", 3)
+
+
+def test_errors_name_the_cause_of_common_mistakes(new_cluster):
+    new_cluster.create(server_count=2)
+    new_cluster.run("disk", "create", "disk", "--size", "1G")
+    assert "the commands are create, list" in new_cluster.get_error("disk", "crate")
+    assert "not a snapshot" in new_cluster.get_error("disk", "delete", "disk@monday")
+    unused_address = f"127.0.0.1:{new_cluster.base_port + 30}"
+    assert unused_address in new_cluster.get_error(
+        "--timeout", 120, "metadata-server", "replace", f"127.0.0.1:{new_cluster.base_port}",
+        unused_address)
+
+    new_cluster.manage("down")
+    for node in ("metadata-0", "metadata-1"):
+        new_cluster.erase_data(node)
+        new_cluster.manage("start-node", node)
+    wait_until(lambda: "once all of them run" in new_cluster.get_error("--timeout", 1, "status"),
+               "status explains why a majority does not form a cluster")

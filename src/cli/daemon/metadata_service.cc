@@ -56,6 +56,12 @@ Task<ServiceResult> StartMetadataService(UringLoop& loop, Network& network,
   options.listen_address = GetListenAddress(config.address, config.listen_host).Format();
   PETAL_CO_ASSIGN_OR_RETURN(auto server, MetadataServer::Start(loop, network, *storage, options));
   spdlog::info("metadata server listening on {}", options.listen_address);
+  if (std::ranges::count(cluster.metadata_addresses, options.address) == 0) {
+    spdlog::warn(
+        "the address {} is not in metadata_servers; correct it, unless this server joins by `petal "
+        "metadata-server replace`",
+        options.address);
+  }
   co_return std::make_unique<MetadataService>(loop, std::move(storage), std::move(server));
 }
 
@@ -65,12 +71,6 @@ StatusOr<DaemonServices> ConfigureMetadataDaemon(const ClusterOptions& cluster,
                                                  const std::filesystem::path& path) {
   PETAL_ASSIGN_OR_RETURN(const MetadataConfig config, LoadMetadataConfig(path));
   PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_METADATA, config.address.Format()));
-  if (std::ranges::count(cluster.metadata_addresses, config.address.Format()) == 0) {
-    spdlog::warn(
-        "the address {} is not in metadata_servers; correct it, unless this server joins by `petal "
-        "metadata-server replace`",
-        config.address.Format());
-  }
   const auto starter = [cluster, config](UringLoop& loop, Network& network) {
     return StartMetadataService(loop, network, cluster, config);
   };

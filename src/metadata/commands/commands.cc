@@ -165,6 +165,12 @@ Status ValidateName(const char* kind, const std::string& name) {
 
 StatusOr<const DiskState*> GetDisk(const GlobalState& state, const std::string& name) {
   if (const DiskState* disk = state.FindDisk(name)) return disk;
+  if (const size_t index = name.find('@');
+      index != std::string::npos && state.FindDisk(name.substr(0, index)) != nullptr) {
+    return absl::InvalidArgumentError(fmt::format(
+        "this command takes the disk \"{}\", not a snapshot; see `petal snapshot --help`",
+        name.substr(0, index)));
+  }
   PETAL_RETURN_IF_ERROR(ValidateName("disk", name));
   return absl::NotFoundError(
       fmt::format("unknown disk \"{}\"; `petal disk list` shows the disks", name));
