@@ -33,7 +33,7 @@ struct BlockStoreOptions {
   // The index pages, counted once per layer, that one background step examines after SetLayers.
   uint64_t collection_slice_size = 256;
   // Open updates the indexes and rebuilds the free space on a thread for each this many bytes of
-  // replayed log, up to 4. Must not be 0.
+  // replayed log, up to 8. Must not be 0.
   uint64_t log_bytes_per_recovery_thread = 32 * kMiB;
 };
 

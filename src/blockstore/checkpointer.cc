@@ -71,6 +71,7 @@ void Checkpointer::SaveNextReplica() {
   checkpoint_.segment = next->first;
   checkpoint_.unsaved_change_count = replica.changes.size();
   checkpoint_.next_page_index = 0;
+  log_.MarkImageStart(next->first);
   BeginRecord(record_, RecordType::kReplicaImage, next->first);
   AppendProgress(record_, replica.progress);
   AppendLayers(record_, replica.layers);

@@ -65,14 +65,16 @@ std::optional<Commit> DecodeCommit(const Superblock& superblock, ByteSpan block)
   return LoadStruct<Commit>(block);
 }
 
-uint64_t EncodeLogBlock(uint64_t chain, ByteSpan payload, MutableByteSpan block) {
-  FillBlock({}, payload, block);
+uint64_t EncodeLogBlock(uint64_t chain, const ImageStart& last_image, ByteSpan payload,
+                        MutableByteSpan block) {
+  const LogBlockHeader header = {.last_image = last_image};
+  FillBlock(GetStructBytes(header), payload, block);
   return StoreChecksum(chain, block);
 }
 
-std::optional<uint64_t> DecodeLogBlock(uint64_t chain, ByteSpan block) {
+std::optional<LogBlockHeader> DecodeLogBlock(uint64_t chain, ByteSpan block) {
   if (!HasValidChecksum(chain, block)) return std::nullopt;
-  return LoadStruct<uint64_t>(block);
+  return LoadStruct<LogBlockHeader>(block);
 }
 
 }  // namespace petal::blockstore

@@ -55,6 +55,18 @@ struct LogCursor {
   friend bool operator==(const LogCursor&, const LogCursor&) = default;
 };
 
+// Where a checkpoint's images of the replica `segment` begin.
+struct ImageStart {
+  LogCursor cursor;
+  SegmentId segment;
+};
+
+struct LogBlockHeader {
+  uint64_t checksum = 0;  // Of the rest of the block. It is the `chain` of the next block.
+  // The last one before the end of this block, or zeros. It only lets recovery skip older images.
+  ImageStart last_image;
+};
+
 enum class CheckpointPhase : uint32_t { kIdle, kFirstReplica, kNextReplica, kChanges, kPages };
 
 // The last complete checkpoint, and the progress of the next one.
@@ -95,8 +107,9 @@ void EncodeCommit(const Superblock& superblock, const Commit& commit, ByteSpan l
                   MutableByteSpan block);
 std::optional<Commit> DecodeCommit(const Superblock& superblock, ByteSpan block);
 
-// Both return the block's checksum, which is the `chain` of the next block.
-uint64_t EncodeLogBlock(uint64_t chain, ByteSpan payload, MutableByteSpan block);
-std::optional<uint64_t> DecodeLogBlock(uint64_t chain, ByteSpan block);
+// Returns the block's checksum.
+uint64_t EncodeLogBlock(uint64_t chain, const ImageStart& last_image, ByteSpan payload,
+                        MutableByteSpan block);
+std::optional<LogBlockHeader> DecodeLogBlock(uint64_t chain, ByteSpan block);
 
 }  // namespace petal::blockstore

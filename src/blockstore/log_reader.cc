@@ -27,9 +27,9 @@ class LogParser {
 
   Status AddBlocks(ByteSpan blocks) {
     for (; !blocks.empty(); blocks = blocks.subspan(kBlockSize)) {
-      const std::optional<uint64_t> checksum = DecodeLogBlock(chain_, blocks.first(kBlockSize));
-      if (!checksum.has_value()) return MakeDamageError(position_ + bytes_.size());
-      chain_ = *checksum;
+      const std::optional<LogBlockHeader> header = DecodeLogBlock(chain_, blocks.first(kBlockSize));
+      if (!header.has_value()) return MakeDamageError(position_ + bytes_.size());
+      chain_ = header->checksum;
       AddPayload(blocks.subspan(kLogPayloadOffset, kLogPayloadSize));
     }
     return VisitRecords();

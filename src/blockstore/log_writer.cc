@@ -40,7 +40,8 @@ void LogWriter::AppendRecord(ByteSpan record) {
     record = record.subspan(size);
     if (log_tail_.size() == kLogPayloadSize) {
       const Location location = superblock_.GetLogLocation(end.position / kLogPayloadSize);
-      end.chain = EncodeLogBlock(end.chain, log_tail_, batch.metadata.AddBlock(location));
+      end.chain =
+          EncodeLogBlock(end.chain, last_image_, log_tail_, batch.metadata.AddBlock(location));
       log_tail_.clear();
     }
     end.position += size;

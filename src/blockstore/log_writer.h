@@ -34,6 +34,8 @@ class LogWriter {
   // The state that the open batch's commit block will hold.
   CheckpointState& GetCheckpointState() { return open_commit_.checkpoint; }
 
+  // Call before appending the kReplicaImage record of `segment`.
+  void MarkImageStart(SegmentId segment) { last_image_ = {GetEnd(), segment}; }
   void AppendRecord(ByteSpan record);
   void AddData(Location location, ByteSpan block);
   // Returns the block that is still to be written to `location`; empty if there is none.
@@ -75,6 +77,7 @@ class LogWriter {
   Status health_;
   Commit durable_commit_;
   Commit open_commit_;
+  ImageStart last_image_;
   ByteVector log_tail_;       // The bytes after the last full log block.
   std::list<Batch> batches_;  // The sealed batches, and then the open one.
   std::list<Batch> spare_batches_;

@@ -3,6 +3,7 @@
 #include "base/coverage.h"
 #include "blockstore/free_space_builder.h"
 #include "blockstore/heap_prefault.h"
+#include "blockstore/replay_filter.h"
 #include "blockstore/run_in_parallel.h"
 #include "blockstore/superblock.h"
 
@@ -15,7 +16,7 @@ using CommitSlots = std::array<StatusOr<CommitBlock>, kCommitSlotCount>;
 // The most data blocks that are read at once to verify the last batch.
 constexpr size_t kVerifyBlockCount = 256;
 // Each thread holds its own bitmap of the device for a moment.
-constexpr uint64_t kMaxThreadCount = 4;
+constexpr uint64_t kMaxThreadCount = 8;
 
 Task<CommitSlots> ReadCommitSlots(DeviceIo io, const Superblock& superblock) {
   CommitSlots slots;
@@ -113,9 +114,18 @@ Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superb
 
 Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) {
   const CheckpointState& checkpoint = store.last.commit.checkpoint;
+  const ImageStart start = co_await FindReplayStart(io, store.superblock, checkpoint);
+  const bool skips_images = start.cursor != checkpoint.replay_start;
+  if (skips_images) MarkCovered("blockstore.superseded_images_skipped");
+  ReplayFilter filter(checkpoint, start.segment);
   FreeQueue freed;  // Unused: the free space is rebuilt from the final index.
   const RecordVisitor visitor = [&](uint64_t position, ByteSpan record) {
-    if (position >= checkpoint.image_end && LoadStruct<RecordHeader>(record).IsImage()) return true;
+    const auto header = LoadStruct<RecordHeader>(record);
+    if (skips_images && position == start.cursor.position &&
+        (header.type != RecordType::kReplicaImage || header.segment != start.segment)) {
+      return false;
+    }
+    if (!filter.IsNeeded(position, header)) return true;
     freed.Clear();
     return store.state.Apply(record, freed);
   };
@@ -124,8 +134,7 @@ Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) 
                                        store.superblock.GetLogCapacity() / 2);
   const auto heap_anchor = PrefaultHeap(index_size * 7 / 8, thread_count);
   store.state.BeginReplay();
-  const Status status =
-      co_await ReadLog(io, store.superblock, checkpoint.replay_start, store.last, visitor);
+  const Status status = co_await ReadLog(io, store.superblock, start.cursor, store.last, visitor);
   store.state.FinishReplay(thread_count);
   co_return status.ok() ? status : absl::DataLossError(status.message());
 }

@@ -49,8 +49,8 @@ void SortByPage(std::vector<IndexRecord>& records) {
 }  // namespace
 
 const Replica& StoreState::GetReplica(SegmentId segment) const {
-  const auto replica = replicas_.find(segment);
-  return replica == replicas_.end() ? empty_replica_ : *replica->second;
+  const auto replica = replica_lookup_.find(segment);
+  return replica == replica_lookup_.end() ? empty_replica_ : *replica->second;
 }
 
 bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
@@ -61,14 +61,15 @@ bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
     return true;
   }
 
-  const auto [position, is_new] = replicas_.try_emplace(header.segment);
-  if (is_new) position->second = std::make_unique<Replica>();
+  const auto [position, is_new] = replica_lookup_.try_emplace(header.segment);
+  if (is_new) position->second = (replicas_[header.segment] = std::make_unique<Replica>()).get();
   Replica& replica = *position->second;
   if (!is_new) AddToTotals(replica, -1);
   if (DependsOnDeferredWrites(header.type)) ApplyDeferredWrites(replica, freed);
   if (header.type == RecordType::kDeleteReplica) {
     replica.index.Clear({0, kSegmentBlockLimit}, freed);
-    replicas_.erase(position);
+    replica_lookup_.erase(position);
+    replicas_.erase(header.segment);
     return true;
   }
   const bool is_valid = ApplyToReplica(header.type, reader, replica, freed);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <memory>
@@ -49,6 +50,7 @@ class StoreState {
   bool ApplyInstall(ByteReader& reader, Replica& replica, FreeQueue& freed);
 
   ReplicaMap replicas_;
+  absl::flat_hash_map<SegmentId, Replica*> replica_lookup_;  // The same, without a search.
   Replica empty_replica_;
   std::string properties_;
   uint64_t data_block_count_ = 0;
