@@ -1,9 +1,13 @@
 // Measures one block store without a network. See docs/bench.md.
 
 #include <fmt/core.h>
+#include <malloc.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <fstream>
 #include <map>
+#include <numeric>
 
 #include "bench/block_store/store_driver.h"
 
@@ -112,6 +116,40 @@ void MeasureCpu(const Options& options) {
           driver.RunLoad(
               {1'000'000, depth, read_fraction, ChooseRandomBlock(driver, block_count)}));
     }
+  }
+}
+
+uint64_t GetResidentBytes() {
+  uint64_t total_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
+  return resident_page_count * getpagesize();
+}
+
+// Includes what malloc loses to fragmentation while all index pages grow at once.
+void MeasureFirstWrites(const Options& options) {
+  const uint64_t block_count = options.index_gib * kGiB / kBlockSize;
+  std::vector<uint32_t> blocks(block_count);
+  std::iota(blocks.begin(), blocks.end(), 0);
+  StoreDriver driver(options.memory_directory, options.index_gib * kGiB / 8 * 9,
+                     DataMode::kDiscarded);
+  for (uint64_t i = block_count - 1; i > 0; --i)
+    std::swap(blocks[i], blocks[driver.DrawBelow(i + 1)]);
+  malloc_trim(0);
+  const uint64_t start_bytes = GetResidentBytes();
+  constexpr uint64_t kStepCount = 8;
+  const uint64_t step_size = block_count / kStepCount;
+  for (uint64_t step = 0; step < kStepCount; ++step) {
+    const LoadResult result = driver.RunLoad({step_size, 256, 0, [&](uint64_t index) {
+                                                const uint64_t block =
+                                                    blocks[step * step_size + index];
+                                                return BlockRange{block, block + 1};
+                                              }});
+    fmt::print("{}/{} written at random: {:.2f} GiB resident per TiB written, {:.2f} us CPU\n",
+               step + 1, kStepCount,
+               Divide(GetResidentBytes() - start_bytes, (step + 1) * step_size * kBlockSize) * 1024,
+               result.cpu_seconds * 1e6 / static_cast<double>(step_size));
+    std::fflush(stdout);
   }
 }
 
@@ -228,20 +266,26 @@ void MeasureSequentialReads(const Options& options) {
 int main(int argc, char** argv) {
   using namespace petal::blockstore;  // NOLINT(google-build-using-namespace)
   const std::map<std::string, void (*)(const Options&)> suites = {
-      {"aging", MeasureAging},     {"checkpoints", MeasureCheckpoints},
-      {"cpu", MeasureCpu},         {"memory", MeasureMemory},
-      {"restart", MeasureRestart}, {"sequential", MeasureSequentialReads}};
+      {"aging", MeasureAging},
+      {"checkpoints", MeasureCheckpoints},
+      {"cpu", MeasureCpu},
+      {"first-writes", MeasureFirstWrites},
+      {"memory", MeasureMemory},
+      {"restart", MeasureRestart},
+      {"sequential", MeasureSequentialReads}};
   Options options;
   std::vector<std::string> names;
   CLI::App app("Measures one block store without a network.");
   app.option_defaults()->always_capture_default();
   app.add_option("suites", names)->required()->check(CLI::IsMember(suites));
   app.add_option("--dir", options.directory, "For the device file")->check(CLI::ExistingDirectory);
-  app.add_option("--memory-dir", options.memory_directory, "The same for `cpu` and `memory`")
+  app.add_option("--memory-dir", options.memory_directory,
+                 "The same for `cpu`, `first-writes` and `memory`")
       ->check(CLI::ExistingDirectory);
   app.add_option("--device-mib", options.device_mib, "For `aging`, `checkpoints` and `sequential`")
       ->check(CLI::Range(64, 1 << 20));
-  app.add_option("--index-gib", options.index_gib, "The stored data for `cpu` and `restart`")
+  app.add_option("--index-gib", options.index_gib,
+                 "The stored data for `cpu`, `first-writes` and `restart`")
       ->check(CLI::Range(1, 8192));
   CLI11_PARSE(app, argc, argv);
   for (const std::string& name : names) suites.at(name)(options);

@@ -177,7 +177,7 @@ bool BlockIndex::DecodePages(ByteReader& reader, FreeQueue& freed) {
     if (page_count == 0) return true;
     std::optional<IndexPage> decoded = IndexPage::Decode(reader);
     if (!decoded.has_value()) return false;
-    const auto has_entries = [](const PageLayer& layer) { return !layer.entries.empty(); };
+    const auto has_entries = [](const PageLayer& layer) { return !layer.entries.IsEmpty(); };
     if (page_count > 1 && std::ranges::any_of(decoded->GetLayers(), has_entries)) return false;
     UpdateRun(runs_.emplace(page_index, PageRun{page_count}).first,
               [&](IndexPage& page) { page = *std::move(decoded); });

@@ -23,7 +23,7 @@ void AppendValues(ByteVector& output, const T&... values) {
 }
 
 template <typename T>
-void AppendArray(ByteVector& output, const std::vector<T>& values) {
+void AppendArray(ByteVector& output, std::span<const T> values) {
   static_assert(std::has_unique_object_representations_v<T>);
   AppendBytes(output, {reinterpret_cast<const uint8_t*>(values.data()), values.size() * sizeof(T)});
 }

@@ -1,11 +1,9 @@
 #pragma once
 
 #include <deque>
-#include <vector>
 
-#include "blockstore/block_mask.h"
+#include "blockstore/entry_array.h"
 #include "blockstore/free_space_map.h"
-#include "blockstore/index_entry.h"
 
 namespace petal::blockstore {
 
@@ -18,27 +16,26 @@ class FreeQueue {
 
   void Add(IndexEntry entry) {
     if (groups_.empty() || groups_.back().batch_number != batch_number_ ||
-        groups_.back().entries.size() >= BlockMask::kSize) {
-      AddAll(std::move(spare_entries_));
-      spare_entries_.clear();
+        groups_.back().entries.GetSize() == EntryArray::kMaxSize) {
+      AddAll(std::exchange(spare_entries_, {}));
     }
-    groups_.back().entries.push_back(entry);
+    EntryArray& entries = groups_.back().entries;
+    entries.Insert(entries.GetSize(), entry);
   }
 
   // Takes constant time.
-  void AddAll(std::vector<IndexEntry>&& entries) {
-    groups_.push_back({batch_number_, std::move(entries)});
-  }
+  void AddAll(EntryArray&& entries) { groups_.push_back({batch_number_, std::move(entries)}); }
 
   // Frees the locations of the oldest group, if its batch is below `batch_number_limit`.
   bool ReleaseOldestGroup(uint64_t batch_number_limit, FreeSpaceMap& free_space) {
     if (groups_.empty() || groups_.front().batch_number >= batch_number_limit) return false;
     spare_entries_ = std::move(groups_.front().entries);
     groups_.pop_front();
-    for (const IndexEntry& entry : spare_entries_) {
+    for (uint32_t i = 0; i < spare_entries_.GetSize(); ++i) {
+      const IndexEntry entry = spare_entries_[i];
       if (entry.HasData()) free_space.Free(entry.location);
     }
-    spare_entries_.clear();
+    spare_entries_.Clear();
     return true;
   }
 
@@ -48,11 +45,11 @@ class FreeQueue {
  private:
   struct Group {
     uint64_t batch_number = 0;
-    std::vector<IndexEntry> entries;  // At most BlockMask::kSize.
+    EntryArray entries;
   };
 
   std::deque<Group> groups_;
-  std::vector<IndexEntry> spare_entries_;  // Empty; keeps its capacity for the next group.
+  EntryArray spare_entries_;  // Empty; keeps its capacity for the next group.
   uint64_t batch_number_ = 0;
 };
 

@@ -8,27 +8,18 @@ constexpr size_t kMinLayerCountForBounds = 6;
 // Stands for all layers.
 constexpr size_t kMaxLayerBound = 255;
 
-// Grows by an eighth, where std::vector would double: these arrays are most of the store's memory.
-template <typename T>
-void InsertCompactly(std::vector<T>& values, size_t index, T value, size_t max_size) {
-  if (values.size() == values.capacity()) {
-    values.reserve(std::min(values.size() + values.size() / 8 + 1, max_size));
-  }
-  values.insert(values.begin() + index, std::move(value));
-}
-
 // Returns the former record; a tombstone if there was none.
 IndexEntry PutRecord(PageLayer& page_layer, uint32_t offset, IndexEntry entry) {
   const uint32_t index = page_layer.GetEntryIndex(offset);
   if (!page_layer.stored.Contains(offset)) {
-    InsertCompactly(page_layer.entries, index, {}, kPageBlockCount);
+    page_layer.entries.Insert(index, {});
     page_layer.stored.Add(offset);
     page_layer.tombstones.Remove(offset);
   }
   const IndexEntry former = std::exchange(page_layer.entries[index], entry);
   page_layer.data_block_count += int{entry.HasData()} - int{former.HasData()};
   if (entry.GetKind() == RecordKind::kZero) {
-    page_layer.entries.erase(page_layer.entries.begin() + index);
+    page_layer.entries.Erase(index);
     page_layer.stored.Remove(offset);
     page_layer.tombstones.Add(offset);
   }
@@ -39,13 +30,13 @@ void EraseRecords(PageLayer& page_layer, const BlockMask& mask, FreeQueue& freed
   page_layer.tombstones = page_layer.tombstones - mask;
   const BlockMask kept = page_layer.stored - mask;
   if (kept == page_layer.stored) return;
-  std::vector<IndexEntry>& entries = page_layer.entries;
+  EntryArray& entries = page_layer.entries;
   if (kept.IsEmpty()) {
     freed.AddAll(std::exchange(entries, {}));
     page_layer.data_block_count = 0;
   } else {
-    size_t index = 0;
-    size_t kept_count = 0;
+    uint32_t index = 0;
+    uint32_t kept_count = 0;
     page_layer.stored.ForEach([&](uint32_t offset) {
       const IndexEntry entry = entries[index++];
       if (kept.Contains(offset)) {
@@ -55,8 +46,7 @@ void EraseRecords(PageLayer& page_layer, const BlockMask& mask, FreeQueue& freed
         --page_layer.data_block_count;
       }
     });
-    entries.resize(kept_count);
-    if (kept_count < entries.capacity() * 3 / 4) entries.shrink_to_fit();
+    entries.Truncate(kept_count);
   }
   page_layer.stored = kept;
 }
@@ -71,7 +61,7 @@ std::optional<IndexEntry> PageLayer::Find(uint32_t offset) const {
 
 uint32_t PageLayer::GetEncodedSize() const {
   return sizeof(layer) + stored.GetEncodedSize() + tombstones.GetEncodedSize() +
-         entries.size() * sizeof(IndexEntry);
+         entries.GetSize() * sizeof(IndexEntry);
 }
 
 size_t IndexPage::BoundLayerCount(uint32_t offset) const {
@@ -118,7 +108,9 @@ size_t IndexPage::FindOrInsertLayer(Layer layer) {
   const size_t index = CountLayersBelow(layer);
   if (index == layers_.size() || layers_[index].layer != layer) {
     if (index < layers_.size()) layer_bounds_.clear();
-    InsertCompactly(layers_, index, {.layer = layer}, layers_.max_size());
+    // Grows by an eighth, where std::vector would double.
+    if (layers_.size() == layers_.capacity()) layers_.reserve(layers_.size() * 9 / 8 + 1);
+    layers_.insert(layers_.begin() + index, {.layer = layer});
     encoded_size_ += layers_[index].GetEncodedSize();
   }
   return index;
@@ -130,7 +122,7 @@ void IndexPage::UpdateLayer(size_t index, Function function) {
   data_block_count_ -= page_layer.data_block_count;
   encoded_size_ -= page_layer.GetEncodedSize();
   function(page_layer);
-  if (page_layer.entries.empty() && page_layer.tombstones.IsEmpty()) {
+  if (page_layer.entries.IsEmpty() && page_layer.tombstones.IsEmpty()) {
     layers_.erase(layers_.begin() + index);
     layer_bounds_.clear();
     if (layers_.size() <= layers_.capacity() / 2) layers_.shrink_to_fit();
@@ -156,8 +148,8 @@ void IndexPage::Write(std::span<const IndexRecord> records, const LayerSet& live
   BlockMask mask;
   UpdateLayer(layer_index, [&](PageLayer& page_layer) {
     for (const IndexRecord& record : records) {
-      __builtin_prefetch(page_layer.entries.data() +
-                         page_layer.GetEntryIndex(record.block % kPageBlockCount));
+      const uint32_t index = page_layer.GetEntryIndex(record.block % kPageBlockCount);
+      if (index < page_layer.entries.GetSize()) __builtin_prefetch(&page_layer.entries[index]);
     }
     for (const IndexRecord& record : records) {
       const uint32_t offset = record.block % kPageBlockCount;
@@ -220,7 +212,7 @@ void IndexPage::Encode(ByteVector& output) const {
     AppendValues(output, page_layer.layer);
     page_layer.stored.Encode(output);
     page_layer.tombstones.Encode(output);
-    AppendArray(output, page_layer.entries);
+    page_layer.entries.ForEachChunk([&output](auto entries) { AppendArray(output, entries); });
   }
 }
 
@@ -234,14 +226,17 @@ std::optional<IndexPage> IndexPage::Decode(ByteReader& reader) {
     page_layer.layer = reader.Read<Layer>();
     page_layer.stored = BlockMask::Decode(reader);
     page_layer.tombstones = BlockMask::Decode(reader);
-    page_layer.entries = reader.ReadArray<IndexEntry>(page_layer.stored.GetCount());
+    page_layer.entries =
+        EntryArray(reader.ReadBytes(page_layer.stored.GetCount() * sizeof(IndexEntry)));
     if (!reader.IsValid() || page_layer.GetRecordMask().IsEmpty() ||
         !(page_layer.stored & page_layer.tombstones).IsEmpty() ||
         (i > 0 && page_layer.layer <= page.layers_.back().layer)) {
       return std::nullopt;
     }
-    page_layer.data_block_count =
-        std::ranges::count_if(page_layer.entries, [](IndexEntry entry) { return entry.HasData(); });
+    page_layer.entries.ForEachChunk([&page_layer](auto entries) {
+      page_layer.data_block_count +=
+          std::ranges::count_if(entries, [](IndexEntry entry) { return entry.HasData(); });
+    });
     page.data_block_count_ += page_layer.data_block_count;
     page.encoded_size_ += page_layer.GetEncodedSize();
     page.layers_.push_back(std::move(page_layer));

@@ -4,12 +4,13 @@
 #include <vector>
 
 #include "blockstore/block_mask.h"
+#include "blockstore/entry_array.h"
 #include "blockstore/free_queue.h"
-#include "blockstore/index_entry.h"
 
 namespace petal::blockstore {
 
 inline constexpr uint64_t kPageBlockCount = BlockMask::kSize;
+static_assert(kPageBlockCount == EntryArray::kMaxSize);
 
 // The records of one layer within one page. A tombstone takes a bit, and other records 8 bytes.
 struct PageLayer {
@@ -17,12 +18,12 @@ struct PageLayer {
   uint32_t data_block_count = 0;
   BlockMask stored;  // kData and kDamaged records.
   BlockMask tombstones;
-  std::vector<IndexEntry> entries;  // One for each member of `stored`, ascending.
+  EntryArray entries;  // One for each member of `stored`, ascending.
 
   BlockMask GetRecordMask() const { return stored | tombstones; }
   // Returns the number of entries below `offset`.
   uint32_t GetEntryIndex(uint32_t offset) const {
-    return entries.size() == kPageBlockCount ? offset : stored.CountBelow(offset);
+    return entries.GetSize() == kPageBlockCount ? offset : stored.CountBelow(offset);
   }
   std::optional<IndexEntry> Find(uint32_t offset) const;
   uint32_t GetEncodedSize() const;

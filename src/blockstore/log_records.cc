@@ -59,7 +59,7 @@ ReplicaProgress ReadProgress(ByteReader& reader) {
 
 void AppendLayers(ByteVector& output, const LayerSet& layers) {
   AppendValues(output, layers.head, static_cast<uint32_t>(layers.snapshots.size()));
-  AppendArray(output, layers.snapshots);
+  AppendArray(output, std::span(layers.snapshots));
 }
 
 LayerSet ReadLayers(ByteReader& reader) {

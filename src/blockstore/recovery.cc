@@ -158,7 +158,9 @@ std::optional<FreeSpaceMap> FindFreeSpace(const Superblock& superblock, const St
   }
   RunInParallel(thread_count, indexes.size(), [&](size_t thread_index, size_t index) {
     const auto add_page = [&](const IndexPage& page, uint64_t, const BlockMask&) {
-      for (const PageLayer& layer : page.GetLayers()) builders[thread_index].AddUsed(layer.entries);
+      for (const PageLayer& layer : page.GetLayers()) {
+        layer.entries.ForEachChunk([&](auto entries) { builders[thread_index].AddUsed(entries); });
+      }
     };
     indexes[index]->VisitDistinctPages({0, kSegmentBlockLimit}, add_page);
   });
