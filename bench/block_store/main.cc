@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <cmath>
 #include <fstream>
 #include <map>
 #include <numeric>
@@ -65,12 +66,23 @@ auto ChooseRandomBlock(StoreDriver& driver, uint64_t block_count) {
   };
 }
 
-// 4, 16 and 64 KiB for 60%, 25% and 15% of the requests: 16 KiB on average. As in a file system,
-// each part of the disk has its own request size.
-auto ChooseMixedSize(StoreDriver& driver, uint64_t block_count) {
-  return [&driver, block_count](uint64_t) {
-    const uint64_t stripe = driver.DrawBelow(block_count / kStripeBlockCount);
-    const uint64_t size = stripe % 20 < 12 ? 1 : stripe % 20 < 17 ? 4 : 16;
+// The traffic that ages a store.
+struct AgingTraffic {
+  std::string label;
+  // 4, 16 and 64 KiB for 60%, 25% and 15% of the requests: 16 KiB on average. As in a file system,
+  // each part of the disk has its own request size.
+  bool has_mixed_sizes = false;
+  // The first fraction x of the stripes gets x^(1/skew) of the requests.
+  double skew = 1;
+};
+
+auto ChooseAgingBlocks(StoreDriver& driver, uint64_t block_count, const AgingTraffic& traffic) {
+  return [&driver, block_count, traffic](uint64_t) {
+    const double fraction = std::pow(Divide(driver.DrawBelow(kGiB), kGiB), traffic.skew);
+    const auto stripe = static_cast<uint64_t>(fraction * Divide(block_count, kStripeBlockCount));
+    const uint64_t size = !traffic.has_mixed_sizes || stripe % 20 < 12 ? 1
+                          : stripe % 20 < 17                           ? 4
+                                                                       : 16;
     const uint64_t block =
         stripe * kStripeBlockCount + driver.DrawBelow(kStripeBlockCount / size) * size;
     return BlockRange{block, block + size};
@@ -225,13 +237,12 @@ void MeasureCheckpoints(const Options& options) {
   }
 }
 
-template <typename Chooser>
-void MeasureAgingWith(const Options& options, const std::string& label, uint64_t mean_block_count,
-                      Chooser make_chooser) {
+void MeasureAgingWith(const Options& options, const AgingTraffic& traffic) {
+  const std::string& label = traffic.label;
   StoreDriver driver(options.directory, options.device_mib * kMiB, DataMode::kStored);
   const uint64_t block_count = FillStore(driver, 85);
-  const auto choose_blocks = make_chooser(driver, block_count);
-  const uint64_t pass_write_count = block_count / mean_block_count;
+  const auto choose_blocks = ChooseAgingBlocks(driver, block_count, traffic);
+  const uint64_t pass_write_count = block_count / (traffic.has_mixed_sizes ? 4 : 1);
   const Load burst = {pass_write_count / 4, 64, 0.6, choose_blocks};
   PrintResult(label + ", fresh", driver.RunLoad(burst));
   driver.RunLoad({3 * pass_write_count, 256, 0, choose_blocks});
@@ -242,8 +253,14 @@ void MeasureAgingWith(const Options& options, const std::string& label, uint64_t
 }
 
 void MeasureAging(const Options& options) {
-  MeasureAgingWith(options, "4 KiB", 1, ChooseRandomBlock);
-  MeasureAgingWith(options, "mixed sizes", 4, ChooseMixedSize);
+  // A tenth of the data gets 46% of the requests with a skew of 3, and 72% with 7.
+  for (const int skew : {1, 3, 7}) {
+    for (const bool has_mixed_sizes : {false, true}) {
+      MeasureAgingWith(options,
+                       {fmt::format("{}, skew {}", has_mixed_sizes ? "mixed sizes" : "4 KiB", skew),
+                        has_mixed_sizes, static_cast<double>(skew)});
+    }
+  }
 }
 
 void MeasureSequentialReads(const Options& options) {
