@@ -95,7 +95,7 @@ class LoggedBlockStore final : public BlockStore {
     BeginRecord(record_, RecordType::kWrite, segment);
     AppendStamp(record_, stamp);
     AppendValues(record_, blocks);
-    const std::span<const Location> locations = StoreData(data);
+    const std::span<const Location> locations = StoreData(segment, first_block, data);
     for (uint64_t i = 0; i < count; ++i) {
       const ByteSpan block = data.subspan(i * kBlockSize, kBlockSize);
       AppendValues(record_,
@@ -127,7 +127,7 @@ class LoggedBlockStore final : public BlockStore {
                             {records.size(), data.size() / kBlockSize, damaged_count}));
     BeginRecord(record_, RecordType::kInstall, segment);
     AppendValues(record_, blocks, layers, uint8_t{log_change});
-    auto next_location = StoreData(data).begin();
+    auto next_location = StoreData(segment, blocks.begin, data).begin();
     for (const BlockRecord& record : records) {
       IndexEntry entry;
       if (record.kind == RecordKind::kData) {
@@ -205,10 +205,11 @@ class LoggedBlockStore final : public BlockStore {
   const BlockIndex& GetIndex(SegmentId segment) const { return state_.GetReplica(segment).index; }
 
   // Adds whole blocks to the open batch, and returns their locations.
-  std::span<const Location> StoreData(ByteSpan data) {
-    const std::span<const Location> locations = space_.Allocate(data.size() / kBlockSize);
+  std::span<const Location> StoreData(SegmentId segment, uint64_t first_block, ByteSpan data) {
+    const auto& [locations, is_cold] =
+        space_.Allocate(segment, first_block, data.size() / kBlockSize);
     for (size_t i = 0; i < locations.size(); ++i) {
-      log_.AddData(locations[i], data.subspan(i * kBlockSize, kBlockSize));
+      log_.AddData(locations[i], data.subspan(i * kBlockSize, kBlockSize), is_cold);
     }
     return locations;
   }

@@ -49,11 +49,11 @@ void LogWriter::AppendRecord(ByteSpan record) {
   RequireBatch(GetOpenBatchNumber());
 }
 
-void LogWriter::AddData(Location location, ByteSpan block) {
+void LogWriter::AddData(Location location, ByteSpan block, bool is_cold) {
   Batch& batch = batches_.back();
   batch.size += kBlockSize;
   pending_bytes_ += kBlockSize;
-  uint8_t* const copy = batch.data.AddBlock(location).data();
+  uint8_t* const copy = (is_cold ? batch.cold_data : batch.data).AddBlock(location).data();
   std::memcpy(copy, block.data(), kBlockSize);
   pending_data_.emplace(location, copy);
 }
@@ -107,10 +107,11 @@ void LogWriter::SubmitBatch() {
     return;
   }
   submit_time_ = loop_.GetTime();
-  pending_write_count_ = batch.data.GetTransfers().size() + batch.metadata.GetTransfers().size();
+  const auto buffers = {&batch.data, &batch.cold_data, &batch.metadata};
+  for (const WriteBuffer* buffer : buffers) pending_write_count_ += buffer->GetTransfers().size();
   needs_flush_ = pending_write_count_ > kMaxDurableWriteCount || !device_.HasNativeDurableWrite();
   const auto write = needs_flush_ ? &Device::Write : &Device::WriteDurably;
-  for (const WriteBuffer* buffer : {&batch.data, &batch.metadata}) {
+  for (const WriteBuffer* buffer : buffers) {
     for (const WriteBuffer::Transfer& transfer : buffer->GetTransfers()) {
       (device_.*write)(transfer.location * kBlockSize, transfer.bytes,
                        [this](const Status& status) { FinishWrite(status); });
@@ -140,13 +141,15 @@ void LogWriter::FinishBatch() {
   submit_time_.reset();
   Batch& batch = batches_.front();
   durable_commit_ = batch.commit;
-  for (const WriteBuffer::Transfer& transfer : batch.data.GetTransfers()) {
-    for (uint64_t i = 0; i < transfer.bytes.size() / kBlockSize; ++i) {
-      pending_data_.erase(transfer.location + i);
+  for (WriteBuffer* buffer : {&batch.data, &batch.cold_data}) {
+    for (const WriteBuffer::Transfer& transfer : buffer->GetTransfers()) {
+      for (uint64_t i = 0; i < transfer.bytes.size() / kBlockSize; ++i) {
+        pending_data_.erase(transfer.location + i);
+      }
     }
+    buffer->Clear();
   }
   pending_bytes_ -= std::exchange(batch.size, 0);
-  batch.data.Clear();
   batch.metadata.Clear();
   spare_batches_.clear();
   spare_batches_.splice(spare_batches_.end(), batches_, batches_.begin());

@@ -37,7 +37,8 @@ class LogWriter {
   // Call before appending the kReplicaImage record of `segment`.
   void MarkImageStart(SegmentId segment) { last_image_ = {GetEnd(), segment}; }
   void AppendRecord(ByteSpan record);
-  void AddData(Location location, ByteSpan block);
+  // Blocks merge into one device write if they are consecutive among those with the same `is_cold`.
+  void AddData(Location location, ByteSpan block, bool is_cold);
   // Returns the block that is still to be written to `location`; empty if there is none.
   ByteSpan FindPendingData(Location location) const;
 
@@ -51,6 +52,7 @@ class LogWriter {
  private:
   struct Batch {
     WriteBuffer data{64};
+    WriteBuffer cold_data{64};
     WriteBuffer metadata{16};
     uint64_t size = 0;
     Commit commit;  // Set by SealBatch.

@@ -36,8 +36,8 @@ class SpaceManager {
   Status AdmitZero(const Replica& replica, BlockRange blocks, Layer layer) const;
 
   // Returns the locations for the data of an admitted mutation, valid until the next call.
-  std::span<const Location> Allocate(uint32_t block_count) {
-    return allocator_.Allocate(block_count, log_.GetOpenBatchNumber());
+  const Allocation& Allocate(SegmentId segment, uint64_t first_block, uint32_t block_count) {
+    return allocator_.Allocate(segment, first_block, block_count, log_.GetOpenBatchNumber());
   }
 
  private:

@@ -79,38 +79,81 @@ class BlockAllocatorTest : public testing::Test {
     }
   }
 
+  Locations Allocate(uint32_t block_count, uint64_t batch_number, uint64_t first_block = 0) {
+    return allocator.Allocate({1, 0}, first_block, block_count, batch_number).locations;
+  }
+
   FreeSpaceMap map{std::vector<uint64_t>(64)};
   BlockAllocator allocator{map, 4096};
 };
 
 TEST_F(BlockAllocatorTest, LoneWritesTakeTheShortestRunThatHoldsThem) {
   FreeExtents({{64, 64}, {200, 3}, {300, 1}, {400, 2}});
-  EXPECT_EQ(allocator.Allocate(1, 1), Locations({300}));
-  EXPECT_EQ(allocator.Allocate(3, 2), Locations({200, 201, 202}));
-  EXPECT_EQ(allocator.Allocate(1, 3), Locations({400}));
+  EXPECT_EQ(Allocate(1, 1), Locations({300}));
+  EXPECT_EQ(Allocate(3, 2), Locations({200, 201, 202}));
+  EXPECT_EQ(Allocate(1, 3), Locations({400}));
 }
 
 TEST_F(BlockAllocatorTest, WritesOfBatchesMergeInTheLongestRun) {
   FreeExtents({{100, 1}, {200, 1}, {300, 5}});
-  EXPECT_EQ(allocator.Allocate(1, 1), Locations({100}));
-  EXPECT_EQ(allocator.Allocate(1, 1), Locations({300}));
-  EXPECT_EQ(allocator.Allocate(1, 2), Locations({301}));
-  EXPECT_EQ(allocator.Allocate(2, 2), Locations({302, 303}));
+  EXPECT_EQ(Allocate(1, 1), Locations({100}));
+  EXPECT_EQ(Allocate(1, 1), Locations({300}));
+  EXPECT_EQ(Allocate(1, 2), Locations({301}));
+  EXPECT_EQ(Allocate(2, 2), Locations({302, 303}));
 }
 
 TEST_F(BlockAllocatorTest, ScarceRunsAreKeptForCommonLargeWrites) {
   for (int i = 0; i < 50; ++i) {
     FreeExtents({{64, 2}});
-    allocator.Allocate(2, 1);
+    Allocate(2, 1);
   }
   FreeExtents({{100, 4}, {200, 1}});
-  EXPECT_EQ(allocator.Allocate(1, 2), Locations({200}));
-  EXPECT_EQ(allocator.Allocate(4, 2), Locations({100, 101, 102, 103}));
+  EXPECT_EQ(Allocate(1, 2), Locations({200}));
+  EXPECT_EQ(Allocate(4, 2), Locations({100, 101, 102, 103}));
+}
+
+TEST_F(BlockAllocatorTest, ColdWriteFillsAnIsolatedBlockOnlyIfAllRunsAreShort) {
+  for (int i = 0; i < 500; ++i) {
+    FreeExtents({{64, 1}});
+    Allocate(1, 1);
+  }
+  FreeExtents({{100, 7}, {200, 1}});
+  EXPECT_EQ(Allocate(1, 2, /*first_block=*/1000), Locations({100}));
+  EXPECT_EQ(Allocate(1, 2), Locations({101}));
+  EXPECT_EQ(Allocate(1, 2, /*first_block=*/2000), Locations({200}));
+  EXPECT_EQ(Allocate(1, 2), Locations({102}));
+}
+
+TEST(WriteFrequencyTest, FindsColdRangesOnlyInSkewedTrafficAndFollowsAChange) {
+  constexpr uint32_t kBlockCount = 1 << 16;
+  constexpr uint32_t kQuarter = kBlockCount / 4;
+  WriteFrequency frequency(kBlockCount);
+  std::mt19937 random(1);
+  // Sends `hot_percent` of the writes to one quarter. Returns each quarter's share of cold writes.
+  const auto write_blocks = [&](uint32_t hot_quarter, uint32_t hot_percent) {
+    std::array<double, 4> cold_shares = {};
+    std::array<double, 4> write_counts = {};
+    for (uint32_t i = 0; i < 2 * kBlockCount; ++i) {
+      const uint32_t quarter = random() % 100 < hot_percent ? hot_quarter : random() % 4;
+      const uint64_t block = quarter * kQuarter + random() % kQuarter;
+      cold_shares[quarter] += frequency.RecordWrite({1, 0}, block, 1) ? 1 : 0;
+      ++write_counts[quarter];
+    }
+    for (size_t i = 0; i < cold_shares.size(); ++i) cold_shares[i] /= write_counts[i];
+    return cold_shares;
+  };
+  EXPECT_LT(std::ranges::max(write_blocks(0, 0)), 0.01);
+  for (const uint32_t hot_quarter : {0, 3}) {
+    write_blocks(hot_quarter, 70);
+    const std::array<double, 4> cold_shares = write_blocks(hot_quarter, 70);
+    EXPECT_LT(cold_shares[hot_quarter], 0.01);
+    EXPECT_GT(cold_shares[3 - hot_quarter], 0.95);
+  }
 }
 
 TEST_F(BlockAllocatorTest, WriteThatFitsNoRunTakesTheLongestFirst) {
   FreeExtents({{100, 1}, {200, 3}, {300, 2}});
-  EXPECT_EQ(allocator.Allocate(6, 1), Locations({200, 201, 202, 300, 301, 100}));
+  EXPECT_EQ(Allocate(6, 1), Locations({200, 201, 202, 300, 301, 100}));
   EXPECT_EQ(map.GetFreeCount(), 0);
 }
 
