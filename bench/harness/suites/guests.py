@@ -29,7 +29,11 @@ _PATTERNS = {
     "boot, 20 disks": f"--disks=20 {_BOOT}",
     "boot, 200 disks": f"--disks=200 {_BOOT}",
 }
-_AGING_SIZES = {"4K": "--bs=4k", "4K-64K": "--bssplit=4k/60:16k/25:64k/15"}
+_AGING_TRAFFIC = {
+    "4K": "--bs=4k",
+    "skewed 4K": "--bs=4k --random_distribution=zoned:80/20:20/80",
+    "4K-64K": "--bssplit=4k/60:16k/25:64k/15",
+}
 _DISK_BYTES = 200 << 30
 _TRIM_BYTES = 2 << 30
 
@@ -75,22 +79,22 @@ def measure_lifecycle(options: argparse.Namespace) -> Results:
             yield from _measure_lifecycle(cluster, options.seconds / 2, written_mib)
 
 
-def _measure_aging(cluster: LocalCluster, seconds: float, sizes_name: str) -> Results:
+def _measure_aging(cluster: LocalCluster, seconds: float, traffic_name: str) -> Results:
     disk_count, disk_mib = 8, 76
     disks = systems.create_petal_system(cluster, disk_count, disk_mib).disks
     run_fio(disks, ["--rw=write", "--bs=1M"])
-    random_io = [_AGING_SIZES[sizes_name], "--iodepth=32"]
+    random_io = [*_AGING_TRAFFIC[traffic_name].split(), "--iodepth=32"]
     run_fio(disks, [*random_io, "--rw=randwrite", f"--io_size={3 * disk_mib}M"])
     result = run_fio(disks, [*random_io, "--rw=randrw", "--rwmixread=60"], seconds)
     status = cluster.get_status()
-    yield f"{status['used_bytes'] / status['capacity_bytes']:.0%} full, {sizes_name} 60/40", {
+    yield f"{status['used_bytes'] / status['capacity_bytes']:.0%} full, {traffic_name} 60/40", {
         "iops": result.get_iops(), "write_p999_us": result.get_latency_us("write", 99.9),
         "gateway_mib": host.get_peak_memory_mib(cluster.get_pid("gateway-0"))}
 
 
 def measure_aging(options: argparse.Namespace) -> Results:
     """The same disks on large and on 85% full devices, after three random overwrites."""
-    for sizes_name in _AGING_SIZES:
+    for traffic_name in _AGING_TRAFFIC:
         for device_mib in (1024, 256):
             with run_cluster(options, "--servers=6", f"--device-size={device_mib}M") as cluster:
-                yield from _measure_aging(cluster, options.seconds, sizes_name)
+                yield from _measure_aging(cluster, options.seconds, traffic_name)
