@@ -148,6 +148,76 @@ TEST_F(RecoveryTest, TornBatchNeverOverwritesTheLogOfTheBatchBefore) {
   EXPECT_GT(GetCoverageCounts()["blockstore.log_overflow"], 0);
 }
 
+// Stops halfway through a checkpoint of 40 replicas, each with a few log blocks of images.
+class UnfinishedCheckpointTest : public RecoveryTest {
+ protected:
+  static constexpr uint32_t kReplicaCount = 40;
+
+  void SetUp() override {
+    RecoveryTest::SetUp();
+    host.GetOptions().checkpoint_interval_bytes = 0;
+    ASSERT_TRUE(host.Restart().ok());
+    for (uint32_t i = 0; i < 100 * kReplicaCount; ++i) AddChange(i % kReplicaCount);
+    do {
+      AddChange(sequence % kReplicaCount);
+      ASSERT_TRUE(host.WaitDurable().ok());
+      checkpoint = ReadLastCommit().checkpoint;
+    } while (checkpoint.segment.index != kReplicaCount / 2);
+  }
+
+  void AddChange(uint32_t index) {
+    ASSERT_TRUE(GetStore().Zero({1, index}, MakeStamp(), {0, 1}).ok());
+  }
+
+  void ExpectAllChanges() {
+    uint64_t change_count = 0;
+    for (const SegmentId segment : GetStore().ListReplicas()) {
+      change_count += GetStore().GetChanges(segment).size();
+    }
+    EXPECT_EQ(change_count, sequence);
+  }
+
+  // Replaces the ImageStart of every log block that replay can read, and renews all checksums.
+  void ReplaceImageStarts(const ImageStart& image_start) {
+    const Superblock superblock = ReadSuperblock();
+    Commit commit = ReadLastCommit();
+    DriveImage image = host.GetDrive().CopyImage();
+    uint64_t chain = checkpoint.replay_start.chain;
+    DriveBlock block;
+    for (uint64_t index = checkpoint.replay_start.position / kLogPayloadSize;
+         index < commit.end.position / kLogPayloadSize; ++index) {
+      auto& stored = image.at(superblock.GetLogLocation(index));
+      chain =
+          EncodeLogBlock(chain, image_start, ByteSpan(*stored).subspan(kLogPayloadOffset), block);
+      stored = std::make_shared<DriveBlock>(block);
+    }
+    commit.end.chain = chain;
+    commit.batch_begin = commit.end;
+    EncodeCommit(superblock, commit,
+                 ByteSpan(*image.at(commit.GetLocation())).subspan(kLogPayloadOffset), block);
+    host.GetDrive().RestoreImage(std::move(image));
+    ReplaceBlock(commit.GetLocation(), block);
+  }
+
+  CheckpointState checkpoint;
+};
+
+TEST_F(UnfinishedCheckpointTest, ReplaySkipsTheImagesThatItHasRestated) {
+  const uint64_t position = checkpoint.replay_start.position + 2 * kLogPayloadSize;
+  host.GetDrive().MakeUnreadable(ReadSuperblock().GetLogLocation(position / kLogPayloadSize) *
+                                 kBlockSize);
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  ExpectAllChanges();
+}
+
+// Version 0.2.0 writes such log blocks.
+TEST_F(UnfinishedCheckpointTest, LogWithoutImageStartsIsReplayedWhole) {
+  ReplaceImageStarts({});
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  ExpectAllChanges();
+  EXPECT_EQ(GetCoverageCounts()["blockstore.superseded_images_skipped"], 0);
+}
+
 // The mutated bytes get a valid checksum, so that they reach the parsers.
 TEST_F(RecoveryTest, SurvivesArbitraryCommitsAndRecords) {
   host.GetOptions().checkpoint_interval_bytes = 600;
