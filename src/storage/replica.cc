@@ -343,8 +343,9 @@ Task<> Replica::RunHealing() {
 
 void Replica::TrimChanges() {
   const ChangeLog& changes = GetChanges();
+  if (!IsMember() || IsSealed() || changes.empty()) return;
   // A merge may have to continue from the bypassed replica, which lacks every write of the run.
-  if (!IsMember() || IsSealed() || entry_->IsMerging() || changes.empty()) return;
+  if (entry_->IsMerging() && !store_.IsMetadataScarce()) return;
   ReplicaProgress progress = GetProgress();
   Version horizon = progress.horizon;
   // Once a write sent after the sample is acknowledged, every replica has stored a watermark of at
