@@ -12,6 +12,11 @@ void WriteSet::SetView(const SegmentView& view) {
   if (!is_same_generation) watermark_ = 0;
   const auto old_members = std::exchange(members_, {});
   const Epoch old_epoch = view_.config.epoch;
+  // A write completes when a reply arrives, so one member at least must be sent each write again.
+  const bool adds_member =
+      std::ranges::any_of(view.config.replicas, [&](const ReplicaEntry& entry) {
+        return entry.IsInWriteSet() && view_.config.FindReplica(entry.store) == nullptr;
+      });
   view_ = view;
   for (const ReplicaEntry& entry : view_.config.replicas) {
     if (!entry.IsInWriteSet()) continue;
@@ -30,6 +35,10 @@ void WriteSet::SetView(const SegmentView& view) {
       // A lease that the gateway granted itself does not cover a member's promotion.
       const bool is_lease_valid = old.has_accepted || old.entry == entry;
       if (is_same && is_same_generation && is_lease_valid) member.lease_expiry = old.lease_expiry;
+      // The survivor of a failure is the busiest member, and a duplicate would wait for its commit.
+      if (adds_member && is_same_generation && entry.IsCurrent() && old.entry == entry) {
+        member.sent_sequence = member.durable_sequence = old.durable_sequence;
+      }
     }
     if (!was_member) member.link->EndReconnectDelay();
     // A new member counts in a takeover only after this gateway has contacted it, which is later

@@ -86,6 +86,21 @@ TEST_F(SpareTest, InterruptedMergeLeavesNoDataOfAnUnacknowledgedWrite) {
   EXPECT_TRUE(HasReached("storage.discard_merge"));
 }
 
+TEST_F(SpareTest, WriteThatTheSurvivorHasAcknowledgedWaitsOnlyForTheSpare) {
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  ASSERT_OK(WriteToOneReplica(*left_, *right_));
+  // This write to the other segment keeps the survivor's next commit from ending.
+  left_->GetDrives().front()->SetHung(true);
+  ASSERT_FALSE(RunRequest({RequestKind::kWrite, kStripeSize}, 1ms).ok());
+  ASSERT_EQ(GetGateway(0).ListPendingRequests().size(), 2);
+  right_->Kill();
+  simulation_.RunFor(500ms);
+  EXPECT_EQ(GetGateway(0).ListPendingRequests().size(), 1);
+  left_->GetDrives().front()->SetHung(false);
+  network_.Heal();
+  ASSERT_OK(ReadEachCopy());
+}
+
 using OnlySpareTest = MirrorScenarioWithServers<3>;
 
 TEST_F(OnlySpareTest, WriteWaitsForASpareThatTheLeaderIsProbing) {
