@@ -36,6 +36,7 @@ inline discard_report(s) {
   copy_progress(REPORTED(s), empty_device.progress);
   reports[s].is_present = false;
   reports[s].incarnation = 0;
+  reports[s].has_deferred_merge = false;
   cancel_replay(s)
 }
 
@@ -48,15 +49,20 @@ inline end_attempt() {
   end_merge();
   reachable_stores = 0;
   required_version = 0;
-  is_continuous = false
+  is_continuous = false;
+  is_owner_sealed = false
 }
 
 /* If the bounds allow no way to end the attempt, the sealed replicas only refuse requests, so the
  * state has no behaviour that the state before the seal lacks. */
 inline prune_if_stuck() {
-  is_pruned = !MAY_FAIL && !HAS_AUTHORITY && !IS_CATCHING_UP;
+  is_pruned = !MAY_FAIL && !CAN_ACTIVATE_CONFIG && !IS_CATCHING_UP;
   FOR_STORES(store) {
-    FOR_STORES(peer) { is_pruned = is_pruned && !(store != peer && IS_MERGE_PLANNED(store, peer)) }
+    is_pruned = is_pruned && !IS_DEFERRED_MERGE_PLANNED(store);
+    FOR_STORES(peer) {
+      is_pruned = is_pruned && (store == peer ||
+                                !(IS_MERGE_PLANNED(store, peer) || IS_SYNC_PLANNED(store, peer)))
+    }
   };
   skip
 }
@@ -98,7 +104,8 @@ inline seal_owner(g) {
   fi;
   OWNER(g).is_sealed = !WITHOUT_owner_seal;
   required_version = WATERMARK(g);
-  is_continuous = true
+  is_continuous = true;
+  is_owner_sealed = DEFERRED_MERGES
 }
 
 /* Sealer::ChooseConfig, up to the catch-up. */
@@ -112,7 +119,8 @@ inline propose_change(stores, is_owner_reachable) {
   :: else
   fi;
   if
-  :: is_owner_reachable && !CHANGES_GENERATION && !is_continuous -> seal_owner(disk_generation)
+  :: is_owner_reachable && !CHANGES_GENERATION &&
+     (!is_continuous || (DEFERRED_MERGES && !HAS_AUTHORITY)) -> seal_owner(disk_generation)
   :: else
   fi;
   if
@@ -160,29 +168,80 @@ inline replay_tail(s) {
   fi
 }
 
+inline list_merged_blocks(s, source, blocks) {
+  FOR_BLOCKS(block) {
+    if
+    :: block >= replicas[s].delta_cursor && devices[source].data[block] != 0 &&
+       (PROGRESS(source).horizon > PROGRESS(s).gap_base ||
+        HAS_CHANGE(source, block, PROGRESS(s).gap_base, PROGRESS(s).run_start)) ->
+      blocks = blocks | BIT(block)
+    :: else
+    fi
+  };
+  skip
+}
+
+#define RUN_START (WITHOUT_run_from_watermark -> REPORTED(SPARE_STORE).last : required_version)
+#define CAN_DEFER_MERGE(s) \
+  (merge_target == 0 && IS_DEFERRED_MERGE_PLANNED(s) && replicas[s].is_sealed && \
+   ACCEPTS_MERGE(s, SPARE_STORE, REPORTED(SPARE_STORE).last) && \
+   (PROGRESS(s).last < RUN_START || (PROGRESS(s).has_gap && PROGRESS(s).run_start <= RUN_START)))
+
+/* Replica::DeferMerge. It takes the place of the planned replays. */
+inline defer_merge(s) {
+  printf("store %d defers its merge\n", s);
+  FOR_STORES(store) { cancel_replay(store) };
+  cancel_sync(s);
+  drop_deferred_merge(s);
+  if
+  :: PROGRESS(s).last < RUN_START -> skip_target = RUN_START; skip_to(s, skip_target)
+  :: else
+  fi;
+  list_merged_blocks(s, SPARE_STORE, replicas[s].missing_blocks);
+  replicas[s].has_deferred_merge = true;
+  copy_progress(REPORTED(s), PROGRESS(s));
+  reports[s].has_deferred_merge = true
+}
+
+#define CAN_SYNC(s, source) \
+  (!IS_CATCHING_UP && !HAS_DEFERRED_MERGE && IS_SYNC_PLANNED(s, source) && \
+   replicas[s].is_sealed && PROGRESS(s).has_gap && !PROGRESS(source).has_gap)
+
+/* Repairer::SyncFrom, as one event. */
+inline sync_under_seal(s, source) {
+  printf("store %d syncs from sealed store %d\n", s, source);
+  cancel_sync(s);
+  drop_deferred_merge(s);
+  FOR_BLOCKS(block) {
+    if
+    :: !HAS_WRITE(s, block, ~UP_TO(PROGRESS(source).last)) ->
+      devices[s].data[block] = devices[source].data[block];
+      log_repair(s, block)
+    :: else
+    fi
+  };
+  close_gap(s);
+  copy_progress(REPORTED(s), PROGRESS(s))
+}
+
 inline start_merge(s, source) {
   d_step {
-    !IS_CATCHING_UP && CAN_MERGE(s, source) ->
+    !IS_CATCHING_UP && !HAS_DEFERRED_MERGE && CAN_MERGE(s, source) ->
     printf("store %d merges from store %d\n", s, source);
+    has_merged_into_fallback = has_merged_into_fallback ||
+                               (HAS_MERGING_REPLICA(epoch) && !IS_MERGING(epoch, s));
     merge_store = s;
     merge_source = source;
     merge_target = REPORTED(source).last;
     cancel_sync(s);
+    drop_deferred_merge(s);
     if
-    :: PROGRESS(s).has_gap && PROGRESS(s).last == merge_target
+    :: PROGRESS(s).last == merge_target
     :: PROGRESS(s).has_gap && PROGRESS(s).last < merge_target && WITHOUT_merge_run_check ->
       PROGRESS(s).last = merge_target
     :: else -> skip_to(s, merge_target)
     fi;
-    FOR_BLOCKS(block) {
-      if
-      :: block >= replicas[s].delta_cursor && devices[source].data[block] != 0 &&
-         (PROGRESS(source).horizon > PROGRESS(s).gap_base ||
-          HAS_CHANGE(source, block, PROGRESS(s).gap_base, PROGRESS(s).run_start)) ->
-        merge_blocks = merge_blocks | BIT(block)
-      :: else
-      fi
-    };
+    list_merged_blocks(s, source, merge_blocks);
     copy_progress(REPORTED(s), PROGRESS(s))
   }
 }
@@ -214,7 +273,7 @@ inline copy_merged_block() {
 /* A takeover waits for the lease of one witness, which may be any of them. */
 #define WAITS_FOR_LEASE (LEASES && CHANGES_GENERATION)
 #define CAN_ACTIVATE(s) \
-  (!IS_CATCHING_UP && HAS_AUTHORITY && (WAITS_FOR_LEASE -> reports[s].is_witness : s == 0))
+  (!IS_CATCHING_UP && CAN_ACTIVATE_CONFIG && (WAITS_FOR_LEASE -> reports[s].is_witness : s == 0))
 
 inline finish_change(witness) {
   if
@@ -235,11 +294,13 @@ inline continue_change(s) {
   :: d_step { reports[s].replay_target != 0 -> replay_tail(s); prune_if_stuck() }
   :: start_merge(s, (s + 1) % STORE_COUNT)
   :: start_merge(s, (s + 2) % STORE_COUNT)
+  :: d_step { CAN_DEFER_MERGE(s) -> defer_merge(s) }
+  :: d_step { s != SPARE_STORE && CAN_SYNC(s, 1 - s) -> sync_under_seal(s, 1 - s) }
   :: d_step { CAN_ACTIVATE(s) -> finish_change(s) }
   :: d_step { MAY_FAIL && reports[s].replay_target != 0 -> failure_count++; cancel_replay(s) }
   /* The store is avoided, or does not answer a catch-up; it still counts as a witness. */
   :: d_step {
-      MAY_FAIL && reports[s].is_present && merge_target == 0 ->
+      MAY_FAIL && reports[s].is_present && merge_target == 0 && !HAS_DEFERRED_MERGE ->
       failure_count++;
       /* The extra bit keeps the mask from 0, which would end the attempt. */
       reachable_stores = reachable_stores & ~BIT(s) | BIT(STORE_COUNT);

@@ -6,7 +6,7 @@
 #define IS_IN_FLIGHT(g, b) \
   ((writes_of_block[b] & BETWEEN(WATERMARK(g), VERSION(g, OWNER(g).issued))) != 0)
 
-hidden byte member, lease_index, sequence_index, received_view;
+hidden byte member, lease_index, sequence_index, received_view, adds_member;
 
 /* Time is the order of events: this lease is newer than every lease_time_ so far. */
 inline begin_lease(s) {
@@ -50,9 +50,20 @@ inline set_view(g, new_view) {
   :: LEASES && g == 1 -> update_leases(received_view)
   :: else
   fi;
+  adds_member = false;
+  FOR_STORES(member) {
+    adds_member = adds_member || (IN_WRITE_SET(received_view, member) &&
+                                  ENTRY(OWNER(g).view, member).state == ABSENT)
+  };
+  FOR_STORES(member) {
+    if
+    :: adds_member && IS_CURRENT(received_view, member) &&
+       IS_SAME_ENTRY(received_view, OWNER(g).view, member)
+    :: else -> OWNER(g).durable[member] = OWNER(g).watermark
+    fi
+  };
   OWNER(g).view = received_view;
   OWNER(g).is_sealed = false;
-  FOR_STORES(member) { OWNER(g).durable[member] = OWNER(g).watermark };
   for (sequence_index : OWNER(g).watermark + 1 .. OWNER(g).issued) {
     OWNER(g).sent_watermark[sequence_index] = OWNER(g).watermark
   };

@@ -18,6 +18,7 @@
   apply(FAILING_CHANGE)  /* The only change in which they happen; 0 for any. */ \
   apply(TRIMS)           /* Advances of a horizon. */ \
   apply(LEASES)          /* With 0, the first owner stops reading at the takeover. */ \
+  apply(DEFERRED_MERGES) /* With 1, a segment may serve while it merges. */ \
   apply(MIGRATION)       /* With 1, the segment's homes are stores 0 and 2 instead of 0 and 1. */ \
   apply(REACHABLE)       /* Digit k from the left, from 0, is the mask of the stores that the */ \
                          /* leader reaches after k changes and failures in all; after the */ \
@@ -38,6 +39,9 @@
   apply(WITHOUT_merge_cover_check) \
   apply(WITHOUT_merge_copy) \
   apply(WITHOUT_merge_run_check) \
+  apply(WITHOUT_read_only_merged) \
+  apply(WITHOUT_run_from_watermark) \
+  apply(WITHOUT_fixed_replicas_during_merge) \
   apply(WITHOUT_reset_before_rewind) \
   apply(WITHOUT_promote_only_complete) \
   apply(WITHOUT_promote_only_attached) \

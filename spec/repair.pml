@@ -117,6 +117,45 @@ inline install_block(s) {
   fi
 }
 
+/* DeferredMerge. It fetches any missing block, as a read may ask for any. */
+#define IS_MERGING_IN_BACKGROUND(s) \
+  (replicas[s].has_deferred_merge && IS_ACTIVE(s) && IS_MERGING(replicas[s].view, s) && \
+   PROGRESS(s).has_gap)
+#define CAN_FETCH_MISSING(s, b) \
+  (IS_MERGING_IN_BACKGROUND(s) && HAS_BIT(replicas[s].missing_blocks, b) && \
+   replicas[s].batch_position == 0 && PROGRESS(SPARE_STORE).holds_only_run && \
+   PROGRESS(SPARE_STORE).run_start <= PROGRESS(s).gap_base && \
+   PROGRESS(SPARE_STORE).last >= PROGRESS(s).run_start && \
+   GENERATION(PROGRESS(SPARE_STORE).last) == GENERATION(PROGRESS(s).last))
+
+inline fetch_missing_block(s, b) {
+  replicas[s].batch_position = PROGRESS(SPARE_STORE).last;
+  replicas[s].batch_value = devices[SPARE_STORE].data[b];
+  replicas[s].batch_block = b
+}
+
+inline install_missing_block(s) {
+  printf("store %d merges value %d\n", s, replicas[s].batch_value);
+  block = replicas[s].batch_block;
+  PROGRESS(s).holds_only_run = false;
+  if
+  :: replicas[s].batch_value == 0 ||
+     (HAS_WRITE(s, block, ~UP_TO(replicas[s].batch_position)) && !WITHOUT_keep_newer_writes)
+  :: else -> devices[s].data[block] = replicas[s].batch_value; log_repair(s, block)
+  fi;
+  replicas[s].missing_blocks = replicas[s].missing_blocks & ~BIT(block);
+  cancel_sync(s)
+}
+
+inline continue_deferred_merge(s) {
+  if
+  :: d_step { CAN_FETCH_MISSING(s, 0) -> fetch_missing_block(s, 0) }
+  :: d_step { CAN_FETCH_MISSING(s, 1) -> fetch_missing_block(s, 1) }
+  :: d_step { IS_MERGING_IN_BACKGROUND(s) && CAN_INSTALL(s) -> install_missing_block(s) }
+  :: d_step { IS_MERGING_IN_BACKGROUND(s) && replicas[s].missing_blocks == 0 -> close_gap(s) }
+  fi
+}
+
 /* ListTailWrites, and one iteration of ReplayTail. */
 #define HAS_TAIL(source, after, target) \
   (PROGRESS(source).last == target && \
@@ -126,6 +165,7 @@ hidden byte replayed_version, replayed_value;
 
 inline replay_write(s, source) {
   cancel_sync(s);
+  drop_deferred_merge(s);
   replayed_version = PROGRESS(s).last + 1;
   replayed_value = devices[source].data[BLOCK_OF(replayed_version)];
   store_write(s, replayed_version, replayed_value, PROGRESS(source).acknowledged)

@@ -16,13 +16,20 @@
 #define ADMITS(s, request_view, watermark) \
   (replicas[s].view == request_view && IS_ACTIVE(s) && \
    (OWN_ENTRY(s).state != CURRENT || \
-    (!PROGRESS(s).has_gap && PROGRESS(s).last >= MAX(replicas[s].witnessed, watermark))))
+    ((!PROGRESS(s).has_gap || replicas[s].has_deferred_merge) && \
+     PROGRESS(s).last >= MAX(replicas[s].witnessed, watermark))))
 
 inline cancel_sync(s) {
   replicas[s].sync_phase = SYNC_IDLE;
   replicas[s].sync_blocks = 0;
   replicas[s].batch_position = 0;
-  replicas[s].batch_value = 0
+  replicas[s].batch_value = 0;
+  replicas[s].batch_block = 0
+}
+
+inline drop_deferred_merge(s) {
+  replicas[s].has_deferred_merge = false;
+  replicas[s].missing_blocks = 0
 }
 
 inline enter_generation(s) {
@@ -50,6 +57,10 @@ inline apply_view(s, new_view) {
   fi;
   replicas[s].view = new_view;
   replicas[s].is_sealed = false;
+  if
+  :: !IS_MERGING(new_view, s) -> drop_deferred_merge(s)
+  :: else
+  fi;
   replicas[s].older_leases = valid_leases;
   if
   :: OWN_ENTRY(s).state == ABSENT -> copy_device(devices[s], empty_device)
@@ -125,7 +136,7 @@ inline store_write(s, version, value, request_watermark) {
 
 /* The overflow branch of TrimChanges, which trims furthest. */
 #define CAN_TRIM(s) \
-  (trim_count < TRIMS && !replicas[s].is_sealed && \
+  (trim_count < TRIMS && !replicas[s].is_sealed && !IS_MERGING(replicas[s].view, s) && \
    PROGRESS(s).horizon < PROGRESS(s).acknowledged && \
    (devices[s].logged_writes & UP_TO(PROGRESS(s).acknowledged)) != 0)
 
@@ -155,6 +166,7 @@ inline boot_store(s) {
   replicas[s].witnessed = 0;
   replicas[s].delta_cursor = 0;
   cancel_sync(s);
+  drop_deferred_merge(s);
   apply_view(s, epoch);
   free_configs()
 }

@@ -14,7 +14,9 @@
 #define HAS_AUTHORITY \
   (required_version != 0 && \
    (MEETS(0, required_version) || MEETS(1, required_version) || MEETS(2, required_version)))
-#define CAN_CONTINUE (!CHANGES_GENERATION && is_continuous && HAS_AUTHORITY)
+#define HAS_DEFERRED_MERGE (reports[0].has_deferred_merge || reports[1].has_deferred_merge)
+#define CAN_ACTIVATE_CONFIG (HAS_AUTHORITY || HAS_DEFERRED_MERGE)
+#define CAN_CONTINUE (!CHANGES_GENERATION && is_continuous && CAN_ACTIVATE_CONFIG)
 
 hidden byte witnessed_version, is_bound_continuous, agreed_version, moving_stores;
 
@@ -83,7 +85,22 @@ inline plan_replays() {
 #define IS_MERGE_PLANNED(s, source) \
   (required_version != 0 && !HAS_AUTHORITY && reports[s].is_present && \
    REPORTED(source).holds_only_run && REPORTED(s).uncopied_blocks == 0 && \
-   REPORTED(source).last >= MAX(required_version, REPORTED(s).last))
+   REPORTED(source).last >= MAX(required_version, REPORTED(s).last) && \
+   !(IS_MERGING(epoch, s) && REPORTED(s).last >= REPORTED(source).acknowledged && \
+     REPORTED(s).last < REPORTED(source).last))
+
+#define IS_SYNC_PLANNED(s, source) \
+  (required_version != 0 && !HAS_AUTHORITY && IS_MERGING(epoch, s) && reports[s].is_present && \
+   REPORTED(s).last >= required_version && reports[source].is_present && \
+   !REPORTED(source).has_gap && REPORTED(source).last >= REPORTED(s).run_start)
+
+#define IS_DEFERRED_MERGE_PLANNED(s) \
+  (DEFERRED_MERGES && s != SPARE_STORE && is_owner_sealed && !CAN_ACTIVATE_CONFIG && \
+   reports[s].is_present && \
+   (IS_MERGING(epoch, s) || \
+    (IS_CURRENT(epoch, 1 - s) && !IS_MERGING(epoch, 1 - s) && !reports[1 - s].is_present)) && \
+   ENTRY(epoch, SPARE_STORE).state == SPARE && REPORTED(SPARE_STORE).holds_only_run && \
+   REPORTED(SPARE_STORE).last >= required_version)
 
 #define COUNT_NEXT(lowest_state) \
   ((NEXT_ENTRY(0).state >= lowest_state) + (NEXT_ENTRY(1).state >= lowest_state) + \
@@ -92,7 +109,7 @@ inline plan_replays() {
 /* The one store that is not a home. */
 #define OTHER_STORE (MIGRATION -> 1 : 2)
 
-inline adjust_replicas(joinable_stores) {
+inline add_and_drop_replicas(joinable_stores) {
   FOR_STORES(store) {
     if
     :: store != OTHER_STORE && !IN_WRITE_SET(NEXT, store) && HAS_BIT(joinable_stores, store) ->
@@ -106,6 +123,14 @@ inline adjust_replicas(joinable_stores) {
   :: COUNT_NEXT(SPARE) < 2 && NEXT_ENTRY(OTHER_STORE).state == ABSENT &&
      HAS_BIT(joinable_stores, OTHER_STORE) ->
     set_entry(NEXT_ENTRY(OTHER_STORE), SPARE, replicas[OTHER_STORE].incarnation, epoch + 1)
+  :: else
+  fi
+}
+
+inline adjust_replicas(joinable_stores) {
+  if
+  :: !HAS_MERGING_REPLICA(NEXT) || WITHOUT_fixed_replicas_during_merge ->
+    add_and_drop_replicas(joinable_stores)
   :: else
   fi
 }
@@ -126,6 +151,8 @@ inline build_sealed_config() {
   FOR_STORES(store) {
     /* Within a d_step, the first executable option is taken. */
     if
+    :: reports[store].has_deferred_merge ->
+      set_entry(NEXT_ENTRY(store), CURRENT, reports[store].incarnation, epoch)
     :: MEETS(store, (WITHOUT_exact_agreement -> required_version : agreed_version)) ->
       set_entry(NEXT_ENTRY(store), CURRENT, reports[store].incarnation, 0)
     :: reports[store].is_present && IN_WRITE_SET(epoch, store) ->
@@ -150,7 +177,8 @@ inline build_sealed_config() {
 
 /* The store has reported that it is synced, under the membership of the active config. */
 #define IS_SAME_MEMBERSHIP(s) \
-  (IS_ATTACHED(s) && OWN_ENTRY(s).join_epoch == ENTRY(epoch, s).join_epoch && \
+  ((IS_ATTACHED(s) || (IS_ACTIVE(s) && IS_MERGING(replicas[s].view, s))) && \
+   OWN_ENTRY(s).join_epoch == ENTRY(epoch, s).join_epoch && \
    OWN_CONFIG(s).generation == ACTIVE.generation)
 #define IS_SYNCED(s) \
   (ENTRY(epoch, s).join_epoch != 0 && (IS_SAME_MEMBERSHIP(s) || WITHOUT_promote_only_attached) && \

@@ -21,7 +21,8 @@ proctype run_store(byte self) provided (!is_pruned) {
   :: deliver_requests(2, self)
   :: sync_from(self, (self + 1) % STORE_COUNT)
   :: sync_from(self, (self + 2) % STORE_COUNT)
-  :: d_step { CAN_INSTALL(self) -> install_block(self) }
+  :: d_step { replicas[self].sync_phase != SYNC_IDLE && CAN_INSTALL(self) -> install_block(self) }
+  :: continue_deferred_merge(self)
   :: d_step { CAN_TRIM(self) -> trim_changes(self) }
   :: d_step { CAN_RESTART(self) -> restart_store(self) }
   :: d_step { CAN_SAVE_IMAGE(self) -> save_image(self) }

@@ -66,7 +66,10 @@ typedef Replica {
   unsigned delta_cursor : 1;   /* 1 once a delta has copied block 0 of two. */
   unsigned batch_position : 4; /* The source's last version at the fetch; 0 without a batch. */
   unsigned batch_value : 4;
-  unsigned older_leases : 3    /* The leases that began no later than Replica::lease_time_. */
+  unsigned older_leases : 3;   /* The leases that began no later than Replica::lease_time_. */
+  unsigned has_deferred_merge : 1;
+  unsigned missing_blocks : 2; /* DeferredMerge::missing_. */
+  unsigned batch_block : 1     /* Of a deferred merge, which copies in any order. */
 };
 
 typedef Owner {
@@ -83,6 +86,7 @@ typedef Report {
   unsigned is_present : 1;
   unsigned incarnation : 2;
   unsigned is_witness : 1;
+  unsigned has_deferred_merge : 1;
   unsigned older_leases : 3;
   unsigned replay_source : 2;
   unsigned replay_target : 4 /* 0 unless a tail replay is under way. */
@@ -105,6 +109,7 @@ Report reports[STORE_COUNT];
 byte reachable_stores;  /* 0 between attempts. */
 byte required_version;  /* 0 without a requirement. */
 bool is_continuous;
+bool is_owner_sealed;
 byte merge_store;
 byte merge_source;
 byte merge_target;      /* 0 unless a merge is under way. */
@@ -120,6 +125,7 @@ byte acknowledged_value[MAX_BLOCKS];
 byte restart_count;
 byte failure_count;
 byte trim_count;
+bool has_merged_into_fallback;
 bool is_pruned;
 
 #define NO_IMAGE 0
@@ -132,11 +138,15 @@ Device image;
 #define ENTRY(view, store) configs[view].entries[store]
 #define IN_WRITE_SET(view, store) (ENTRY(view, store).state >= SPARE)
 #define IS_CURRENT(view, store) (ENTRY(view, store).state == CURRENT)
+#define IS_MERGING(view, store) (IS_CURRENT(view, store) && ENTRY(view, store).join_epoch != 0)
+#define HAS_MERGING_REPLICA(view) (IS_MERGING(view, 0) || IS_MERGING(view, 1))
 #define IS_SAME_ENTRY(left, right, store) \
   (ENTRY(left, store).state == ENTRY(right, store).state && \
    ENTRY(left, store).incarnation == ENTRY(right, store).incarnation && \
    ENTRY(left, store).join_epoch == ENTRY(right, store).join_epoch)
 #define START_VERSION(view) VERSION(configs[view].generation, 0)
+/* Merges are deferred only from store 2, which is the spare unless a home migrates. */
+#define SPARE_STORE 2
 #define PROGRESS(store) devices[store].progress
 #define OWNER(generation) owners[(generation) - 1]
 #define FOR_STORES(index) for (index : 0 .. STORE_COUNT - 1)
