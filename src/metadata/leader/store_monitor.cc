@@ -22,6 +22,8 @@ constexpr size_t kServersPerSlowServer = 20;
 constexpr Duration kBootQuietTime = 1500ms;
 constexpr Duration kMaxBootWait = 20s;
 constexpr size_t kSpareCandidateCount = 4;
+// The spares of one failure are chosen before the global state shows any of them.
+constexpr Duration kAddedLoadMemory = 2s;
 // The weight of one heartbeat in the planner's long-term utilization.
 constexpr double kUtilizationWeight = 0.002;
 
@@ -226,11 +228,30 @@ void StoreMonitor::VisitUpStores(absl::FunctionRef<bool(StoreId)> visit) {
   }
 }
 
+void StoreMonitor::CountInheritedReads(const SegmentConfig& config) {
+  if (context_.GetTime() >= added_load_expiry_) {
+    added_load_counts_.clear();
+    counted_stores_.clear();
+    added_load_expiry_ = context_.GetTime() + kAddedLoadMemory;
+  }
+  for (const ReplicaEntry& absent : config.replicas) {
+    const StoreState* store = context_.state.FindStore(absent.store);
+    if (absent.IsInWriteSet() || store == nullptr || !counted_stores_.insert(absent.store).second)
+      continue;
+    for (const SegmentId id : store->segments) {
+      for (const ReplicaEntry& entry : context_.state.FindSegment(id)->config.replicas) {
+        if (entry.IsCurrent()) ++added_load_counts_[entry.store];
+      }
+    }
+  }
+}
+
 StoreId StoreMonitor::ChooseSpare(const SegmentConfig& config,
                                   const std::function<bool(StoreId)>& is_usable) {
   const GlobalState& state = context_.state;
+  CountInheritedReads(config);
   // A few random candidates spread the spares almost as evenly as a search of all stores would.
-  std::optional<std::tuple<bool, size_t, StoreId>> best;
+  std::optional<std::tuple<bool, size_t, size_t, StoreId>> best;
   size_t candidate_count = 0;
   VisitUpStores([&](StoreId store) {
     const auto planned = state.placement.stores.find(store);
@@ -246,11 +267,15 @@ StoreId StoreMonitor::ChooseSpare(const SegmentConfig& config,
                           state.placement.server_racks.at(candidate.server);
     }
     if (is_excluded) return true;
-    const std::tuple rank(is_second_choice, state.stores.at(store).segments.size(), store);
+    const std::tuple rank(is_second_choice, added_load_counts_[store],
+                          state.stores.at(store).segments.size(), store);
     if (!best || rank < *best) best = rank;
     return ++candidate_count < kSpareCandidateCount * (std::get<0>(*best) ? 8 : 1);
   });
-  return best ? std::get<2>(*best) : 0;
+  if (!best) return 0;
+  const StoreId spare = std::get<StoreId>(*best);
+  ++added_load_counts_[spare];
+  return spare;
 }
 
 void StoreMonitor::Tick() {

@@ -71,6 +71,7 @@ class StoreMonitor {
   void VisitUpStores(absl::FunctionRef<bool(StoreId)> visit);
 
   // Returns a store that may join, on a server that `config` does not use; 0 if there is none.
+  // Successive calls spread the spares evenly, away from the stores that inherit the reads.
   StoreId ChooseSpare(const SegmentConfig& config, const std::function<bool(StoreId)>& is_usable);
 
   // Ends the rejoin delays that are over.
@@ -86,6 +87,8 @@ class StoreMonitor {
   // Whether two servers would still have a usable store, for two copies of each new write.
   bool HasTwoServersWithout(StoreId excluded_store) const;
   void EndUnaffordableSlowBypasses();
+  // Adds the neighbors of the absent stores of `config` to `added_load_counts_`.
+  void CountInheritedReads(const SegmentConfig& config);
   void SetLiveness(StoreId store, Liveness liveness);
   std::string DescribeStores(const std::vector<StoreId>& stores) const;
 
@@ -99,6 +102,11 @@ class StoreMonitor {
   Time boot_time_;
   // The stores that are up; rebuilt when empty.
   std::vector<StoreId> up_stores_;
+  // Until `added_load_expiry_`: for how many segments each store was chosen as a spare, or inherits
+  // the reads of one of `counted_stores_`.
+  std::map<StoreId, size_t> added_load_counts_;
+  std::set<StoreId> counted_stores_;
+  Time added_load_expiry_;
 };
 
 }  // namespace petal

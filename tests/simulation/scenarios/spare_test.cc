@@ -24,6 +24,9 @@ TEST_F(SpareTest, SecondSpareDoesNotCoverTheWritesOfTheFirst) {
 TEST_F(SpareTest, MergeFailsIfItsSourceStartsANewRunAtTheSameVersion) {
   ASSERT_OK(TakeOffline(*right_));
   ASSERT_OK(WriteDisk());
+  // Its watermark acknowledges the earlier writes, so a replay of the tail cannot replace the
+  // merge.
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
   StorageNode& spare = *FindReplica("spare");
   for (StorageNode& node : cluster_.GetStorageNodes()) {
     if (&node != left_ && &node != &spare) node.Kill();
