@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/indexed_map.h"
@@ -118,5 +119,9 @@ PlacementChange PlanEvacuation(const PlacementInput& input);
 // Returns the next bounded step towards balance, or an empty change. `input` counts the bytes of a
 // moved slot at its old device until the copy is done.
 PlacementChange PlanRebalancing(const PlacementInput& input);
+
+// Returns the servers whose remaining devices hold the share of a leaving one. Deleting that device
+// from `input` would make PlanRebalancing move the share a second time.
+std::set<ServerId> ListServersWithFailedShares(const PlacementInput& input);
 
 }  // namespace petal

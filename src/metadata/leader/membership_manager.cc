@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "base/coverage.h"
 #include "metadata/commands/membership_commands.h"
@@ -176,12 +177,18 @@ Task<> MembershipManager::RunPlanner() {
 
 Task<> MembershipManager::RecordCounters() {
   const GlobalState& state = context_.state;
+  std::optional<std::set<ServerId>> failed_share_servers;
+  const auto may_forget = [&](const pb::StoreRecord& record) {
+    if (!record.is_replaced() || state.HoldsData(record.id())) return false;
+    if (!failed_share_servers) failed_share_servers = ListServersWithFailedShares(state.placement);
+    return !failed_share_servers->contains(record.server());
+  };
   pb::Command command;
   for (const auto& [id, store] : state.stores) {
     const StoreHealth& health = monitor_.GetHealth(id);
     const bool has_advanced = health.incarnation == store.record.incarnation() &&
                               health.commit_counter > store.record.commit_counter();
-    if (!has_advanced && !(store.record.is_replaced() && !state.HoldsData(id))) continue;
+    if (!has_advanced && !may_forget(store.record)) continue;
     pb::Command::Counters::Store& counters = *command.mutable_counters()->add_stores();
     counters.set_id(id);
     counters.set_incarnation(store.record.incarnation());

@@ -24,6 +24,12 @@ size_t ClusterModel::GetPositionBudget() const {
   return std::max(kPositionsPerServer * server_count, kMinPositionBudget);
 }
 
+size_t ClusterModel::GetPositionCount() const {
+  size_t position_count = 0;
+  for (const Ring& ring : rings) position_count += ring.servers.size();
+  return position_count;
+}
+
 StoreIndex ClusterModel::GetStore(DiskSlot slot) const {
   const Disk& disk = disks[slot.disk];
   return store_indexes_[(disk.new_slots.empty() ? disk.original->slots

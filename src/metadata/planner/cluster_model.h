@@ -64,6 +64,7 @@ struct Server {
   uint32_t rack = 0;
   // Of the devices that are not leaving; 0 if the whole server leaves.
   double capacity = 0;
+  double leaving_capacity = 0;
   double load = 0;
   // The part of `load` that this plan moved here.
   double received_load = 0;
@@ -109,6 +110,7 @@ class ClusterModel {
 
   // The number of template positions, over all templates, that the planner aims for.
   size_t GetPositionBudget() const;
+  size_t GetPositionCount() const;
   TemplateId GetUnusedTemplateId() const { return rings.empty() ? 1 : rings.back().id + 1; }
   StoreIndex GetStore(DiskSlot slot) const;
   // The bytes that `store` can still receive; negative if it is not eligible.

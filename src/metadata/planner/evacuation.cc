@@ -7,6 +7,7 @@
 #include "metadata/placement.h"
 #include "metadata/planner/cluster_model.h"
 #include "metadata/planner/position_moves.h"
+#include "metadata/planner/rebalancing.h"
 
 namespace petal {
 namespace planner {
@@ -16,6 +17,8 @@ namespace {
 constexpr int kMaxBisectionsPerCall = 128;
 // A change must fit in one Paxos command, at up to 17 bytes a move.
 constexpr size_t kMaxMovesPerCall = 32768;
+// Templates are never merged, so splits that only save copying stop at this multiple of the budget.
+constexpr size_t kMaxPositionBudgetFactor = 2;
 
 // Returns the slots of `position` that are on leaving devices, largest first.
 std::vector<DiskSlot> ListLeavingSlots(const ClusterModel& model, Position position) {
@@ -50,6 +53,37 @@ void MoveToFullSibling(ClusterModel& model, DiskSlot slot) {
       continue;
     }
     return model.MoveSlots({&slot, 1}, {&index, 1});
+  }
+}
+
+// Moves the leaving slots of `position` to another server, if that improves the balance and breaks
+// no rule of rebalancing, which would otherwise copy as much again.
+void MoveToLessLoadedServer(ClusterModel& model, Position position) {
+  const std::vector<DiskSlot> slots = ListLeavingSlots(model, position);
+  if (slots.empty()) return;
+  const ServerRequest request = MakeRequest(model, position, slots, kRequired);
+  if (!request.is_whole_position &&
+      model.GetPositionCount() >= kMaxPositionBudgetFactor * model.GetPositionBudget())
+    return;
+  const Server& source = model.servers[model.rings[position.ring].servers[position.slot]];
+  const std::optional<ServerChoice> choice = ChooseServer(model, request, [&](ServerIndex target) {
+    return ComputeGain(source, model.servers[target], request.load) > 0 &&
+           KeepsRackSeparation(model, position, target);
+  });
+  if (choice && !choice->penalty.exceeds_preferred_width) {
+    MoveToServer(model, position, slots, choice->server, kRequired);
+  }
+}
+
+// Lets other servers take the slots that would overload a server's remaining devices.
+void MoveExcessToOtherServers(ClusterModel& model) {
+  for (const Server& server : model.servers) {
+    if (!server.has_leaving_store || !IsUnbalanced(model, server)) continue;
+    // A copy, because a move changes the list.
+    const std::vector<Position> positions = server.positions;
+    for (const Position position : positions) {
+      if (model.GetMoveCount() < kMaxMovesPerCall) MoveToLessLoadedServer(model, position);
+    }
   }
 }
 
@@ -107,6 +141,7 @@ void Evacuate(ClusterModel& model) {
   for (ServerIndex server = 0; server < model.servers.size(); ++server) {
     if (model.servers[server].capacity > 0) remaining.push_back(server);
   }
+  MoveExcessToOtherServers(model);
   int bisection_count = 0;
   // A split appends a ring, which this loop then visits too.
   for (RingIndex ring = 0; ring < model.rings.size(); ++ring) {

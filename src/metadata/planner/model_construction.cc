@@ -57,7 +57,10 @@ ClusterModel::ClusterModel(const PlacementInput& input)
                       .capacity = static_cast<double>(store.capacity_bytes),
                       .utilization = store.utilization,
                       .reported_bytes = static_cast<double>(store.used_bytes)});
-    if (store.is_leaving) continue;
+    if (store.is_leaving) {
+      servers[server].leaving_capacity += stores.back().capacity;
+      continue;
+    }
     servers[server].capacity += stores.back().capacity;
     total_capacity += stores.back().capacity;
     if (!store.is_up) continue;

@@ -23,4 +23,13 @@ PlacementChange PlanRebalancing(const PlacementInput& input) {
   return model.BuildChange();
 }
 
+std::set<ServerId> ListServersWithFailedShares(const PlacementInput& input) {
+  const auto model = planner::ClusterModel::BuildForMoves(input);
+  std::set<ServerId> servers;
+  for (const planner::Server& server : model.servers) {
+    if (planner::KeepsFailedShare(model, server)) servers.insert(server.id);
+  }
+  return servers;
+}
+
 }  // namespace petal

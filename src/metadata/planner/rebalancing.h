@@ -27,6 +27,9 @@ inline bool IsOutsideTolerance(const ClusterModel& model, double load, double sh
 // Whether the load of `server` is far enough from the mean to justify a move between servers.
 bool IsUnbalanced(const ClusterModel& model, const Server& server);
 
+// Whether `server` has lost a device, and would be overloaded if that device did not count.
+bool KeepsFailedShare(const ClusterModel& model, const Server& server);
+
 // Moves slots off devices that are filling or persistently hot.
 void RelieveStores(ClusterModel& model);
 

@@ -36,11 +36,8 @@ void SplitHeavyRings(ClusterModel& model) {
   const auto add_candidate = [&](RingIndex ring) {
     if (model.rings[ring].disks.size() > 1) heaviest.emplace(model.rings[ring].load, ring);
   };
-  size_t position_count = 0;
-  for (RingIndex ring = 0; ring < model.rings.size(); ++ring) {
-    position_count += model.rings[ring].servers.size();
-    add_candidate(ring);
-  }
+  for (RingIndex ring = 0; ring < model.rings.size(); ++ring) add_candidate(ring);
+  size_t position_count = model.GetPositionCount();
   const size_t budget = model.GetPositionBudget();
   const double max_load = kMaxRelativePositionLoad * model.mean_density * model.total_capacity /
                           static_cast<double>(budget);

@@ -10,6 +10,9 @@ namespace {
 
 // Leaves a margin to the documented 10%.
 constexpr double kServerTolerance = 0.07;
+// A server keeps the share of its failed devices, up to this fraction of its remaining capacity.
+// Passing it on would copy the data a second time, and a third time when they are replaced.
+constexpr double kMaxCoveredFraction = 0.15;
 // The pairs of servers that one pass examines, divided among the unbalanced servers.
 constexpr size_t kMaxPairsPerPass = 16384;
 // The scatter width that an empty server may reach with its first positions.
@@ -150,7 +153,18 @@ void RestoreOrder(const ClusterModel& model, std::span<ServerIndex> by_load) {
 }  // namespace
 
 bool IsUnbalanced(const ClusterModel& model, const Server& server) {
-  return server.capacity > 0 &&
+  if (server.capacity == 0) return false;
+  const double share = GetShare(model, server);
+  const double covered_capacity =
+      std::min(server.leaving_capacity, kMaxCoveredFraction * server.capacity);
+  const double max_share = share + model.mean_density * covered_capacity;
+  return IsOutsideTolerance(model, server.load, std::clamp(server.load, share, max_share),
+                            kServerTolerance);
+}
+
+bool KeepsFailedShare(const ClusterModel& model, const Server& server) {
+  return server.capacity > 0 && server.leaving_capacity > 0 &&
+         server.load > GetShare(model, server) &&
          IsOutsideTolerance(model, server.load, GetShare(model, server), kServerTolerance);
 }
 

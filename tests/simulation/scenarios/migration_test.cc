@@ -57,16 +57,17 @@ TEST_F(DrainTest, DrainMustLeaveTwoServers) {
             StatusCode::kFailedPrecondition);
 }
 
-// Four servers with two drives each. Every one of the disk's 64 segments gets one stripe.
-class DeviceShareTest : public Scenario {
+// Four servers. Every one of the disk's 64 segments gets one stripe.
+template <size_t kDriveCount>
+class DeviceShareScenario : public Scenario {
  protected:
   static constexpr int kSlotCount = 64;
   static constexpr uint64_t kWideDiskSize = kSlotCount * kStripeSize;
   static constexpr uint64_t kDriveSize = 16 * kMiB;
 
-  DeviceShareTest()
-      : Scenario({.min_drive_count = 2,
-                  .max_drive_count = 2,
+  DeviceShareScenario()
+      : Scenario({.min_drive_count = kDriveCount,
+                  .max_drive_count = kDriveCount,
                   .drive_size = kDriveSize,
                   .cluster = {.timing = {.expulsion_timeout = 5s}}},
                  kSlotCount) {}
@@ -97,18 +98,30 @@ class DeviceShareTest : public Scenario {
   std::vector<SegmentId> ListSegments() { return GetStorage(0).GetStores()[0]->ListReplicas(); }
 };
 
-// The server is then above its share, and passes at most as much on to other servers.
-TEST_F(DeviceShareTest, FailedDeviceIsRemirroredOnItsSibling) {
+using DeviceShareTest = DeviceShareScenario<2>;
+
+TEST_F(DeviceShareTest, FailedDeviceMovesOnlyItsShare) {
   const uint64_t failed_bytes = GetUsage(0).used_bytes;
-  const uint64_t server_bytes = failed_bytes + GetUsage(1).used_bytes;
   const uint64_t start_bytes = GetRepairBytes();
   GetStorage(0).GetDrives()[0]->SetHung(true);
   ASSERT_OK(WriteStripe(ListSegments().front().index));
   ASSERT_OK(cluster_.WaitForMark("metadata.expel"));
-  ASSERT_TRUE(simulation_.RunUntil([&] { return GetUsage(1).used_bytes == server_bytes; }, 5s));
   simulation_.RunFor(1min);
   EXPECT_EQ(cluster_.CallAdmin("get_status")->status().degraded_segment_count(), 0);
-  EXPECT_LE(GetRepairBytes() - start_bytes, 2 * failed_bytes);
+  EXPECT_LE(GetRepairBytes() - start_bytes, failed_bytes);
+}
+
+using EightDriveShareTest = DeviceShareScenario<8>;
+
+TEST_F(EightDriveShareTest, RemovedDeviceMovesOnlyItsShare) {
+  const uint64_t failed_bytes = GetUsage(0).used_bytes;
+  const uint64_t start_bytes = GetRepairBytes();
+  GetStorage(0).GetDrives()[0]->SetHung(true);
+  ASSERT_OK(WriteStripe(ListSegments().front().index));
+  ASSERT_OK(cluster_.CallAdmin("remove_server", "name: 'storage-0' device: 'drive-0'"));
+  simulation_.RunFor(1min);
+  EXPECT_EQ(cluster_.CallAdmin("get_status")->status().degraded_segment_count(), 0);
+  EXPECT_LE(GetRepairBytes() - start_bytes, failed_bytes);
 }
 
 TEST_F(DeviceShareTest, AddedDeviceReceivesOnlyItsShare) {

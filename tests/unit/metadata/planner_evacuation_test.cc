@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <set>
 
 #include "metadata/commands/membership_commands.h"
@@ -69,7 +71,7 @@ TEST(PlanEvacuationTest, KeepsASmallClusterBalanced) {
 }
 
 TEST(PlanEvacuationTest, MovesAFailedDeviceToItsSiblings) {
-  PlannerCluster cluster({.server_count = 6, .device_count = 4});
+  PlannerCluster cluster({.server_count = 6, .device_count = 12});
   cluster.CreateDisks(30, 100 * kGiB);
   const uint32_t slot_count = cluster.input.store_slot_counts[1];
   cluster.input.stores[1].is_leaving = true;
@@ -77,6 +79,62 @@ TEST(PlanEvacuationTest, MovesAFailedDeviceToItsSiblings) {
   EXPECT_EQ(change.slot_moves.size(), slot_count);
   EXPECT_EQ(ListTargetServers(cluster, change), std::set<ServerId>{1});
   EXPECT_NEAR(cluster.input.store_slot_counts[2], cluster.input.store_slot_counts[4], 1);
+}
+
+// Fails the first device of `server` and then replaces it. Returns the bytes that moved in each of
+// the two steps, over the bytes of the failed and of the added device.
+std::pair<double, double> ReplaceDevice(PlannerCluster& cluster, ServerId server) {
+  const auto get_bytes = [&](StoreId store) {
+    return static_cast<double>(MeasurePlacement(cluster.input).stores[store].bytes);
+  };
+  const auto rebalance = [&] {
+    EXPECT_TRUE(cluster.Rebalance());
+    return static_cast<double>(std::exchange(cluster.moved_bytes, 0));
+  };
+  rebalance();
+  const StoreId failed = cluster.ListDevices(server).front();
+  const double failed_bytes = get_bytes(failed);
+  cluster.input.stores[failed].is_leaving = true;
+  cluster.Evacuate();
+  const double failure_bytes = rebalance();
+  EXPECT_EQ(CheckPlacement(cluster).leaving_slot_count, 0);
+  const StoreId added = cluster.AddDevice(server);
+  cluster.input.stores.erase(failed);
+  const double addition_bytes = rebalance();
+  return {failure_bytes / failed_bytes, addition_bytes / get_bytes(added)};
+}
+
+TEST(PlanEvacuationTest, MovesOnlyTheShareOfAFailedOrAddedDevice) {
+  for (const uint32_t server_count : {4, 16, 240}) {
+    for (const uint32_t device_count : {2, 4, 8, 12}) {
+      SCOPED_TRACE(fmt::format("{} servers with {} devices", server_count, device_count));
+      PlannerCluster cluster({server_count, device_count, /*rack_count=*/4});
+      cluster.CreateDisks(static_cast<int>(server_count * device_count), 200 * kGiB);
+      for (const ServerId server : {1, 2, 3}) {
+        EXPECT_EQ(ReplaceDevice(cluster, server), std::pair(1.0, 1.0));
+      }
+    }
+  }
+}
+
+TEST(PlanEvacuationTest, ClusterStillGrowsInBalanceAfterManyFailedDevices) {
+  PlannerCluster cluster({.server_count = 60, .device_count = 4, .rack_count = 4});
+  cluster.CreateDisks(240, 200 * kGiB);
+  for (ServerId server = 1; server <= 30; ++server) ReplaceDevice(cluster, server);
+  EXPECT_LE(cluster.input.ring_templates.size(), 55);
+  cluster.AddServers({.server_count = 20, .device_count = 4, .rack_count = 4});
+  ASSERT_TRUE(cluster.Rebalance());
+  EXPECT_LE(CheckPlacement(cluster).server_byte_deviation, 0.10);
+}
+
+TEST(PlanEvacuationTest, ListsAServerUntilItsFailedDeviceIsReplaced) {
+  PlannerCluster cluster({.server_count = 16, .device_count = 8});
+  cluster.CreateDisks(128, 200 * kGiB);
+  cluster.input.stores[1].is_leaving = true;
+  cluster.Evacuate();
+  EXPECT_EQ(ListServersWithFailedShares(cluster.input), std::set<ServerId>{1});
+  cluster.AddDevice(1);
+  EXPECT_TRUE(ListServersWithFailedShares(cluster.input).empty());
 }
 
 TEST(PlanEvacuationTest, MovesAFailedDeviceToOtherServersWhenItsSiblingIsFull) {
