@@ -19,7 +19,8 @@ bool SegmentReader::Add(SegmentRead read) {
   return Send();
 }
 
-Member* SegmentReader::ChooseMember(uint32_t excluded_mask) {
+SegmentReader::Choice SegmentReader::ChooseMember(const PendingRead& pending) {
+  const uint32_t excluded_mask = pending.asked_mask | pending.refused_mask;
   absl::InlinedVector<Member*, 4> responsive;
   Member* fallback = nullptr;
   for (Member& member : write_set_.GetMembers()) {
@@ -30,15 +31,16 @@ Member* SegmentReader::ChooseMember(uint32_t excluded_mask) {
       responsive.push_back(&member);
     }
   }
-  if (responsive.size() < 2) return responsive.empty() ? fallback : responsive[0];
-  if (!context_.ShiftsReads()) return responsive[context_.GetLoop().GetRandom() % 2];
+  if (responsive.size() < 2) return {responsive.empty() ? fallback : responsive[0]};
+  if (!context_.ShiftsReads()) return {responsive[context_.GetLoop().GetRandom() % 2]};
   Member* left = responsive[0];
   Member* right = responsive[1];
+  if (pending.declined_mask != 0) return {pending.declined_mask == GetMask(*left) ? right : left};
   if (right->entry.store == write_set_.GetView().left_store) std::swap(left, right);
   return balancer_.ChooseLeft(context_.GetLoop().GetTime(), left->condition->load,
                               right->condition->load)
-             ? left
-             : right;
+             ? Choice{left, right}
+             : Choice{right, left};
 }
 
 bool SegmentReader::MayRead(const PendingRead& pending) const {
@@ -61,11 +63,18 @@ bool SegmentReader::SendRead(PendingRead& pending) {
     return write_set_.RenewLease(Duration::zero());
   }
   const SegmentRead& read = pending.read;
-  const IoRequest request{.tag = {.operation = read.operation, .sequence = pending.id},
-                          .blocks = read.blocks,
-                          .layer = read.layer,
-                          .flags = read.layer == kTopLayer ? 0 : IoRequest::kSnapshotFlag};
-  while (Member* member = ChooseMember(pending.asked_mask | pending.refused_mask)) {
+  const uint32_t flags = read.layer == kTopLayer ? 0 : IoRequest::kSnapshotFlag;
+  IoRequest request{.tag = {.operation = read.operation, .sequence = pending.id},
+                    .blocks = read.blocks,
+                    .layer = read.layer};
+  while (true) {
+    const auto [member, alternative] = ChooseMember(pending);
+    if (member == nullptr) break;
+    request.flags = flags;
+    if (alternative != nullptr) {
+      const auto load = static_cast<uint32_t>(alternative->condition->load * IoReply::kLoadScale);
+      request.flags |= IoRequest::kMayDeclineFlag | load << IoRequest::kPeerLoadShift;
+    }
     if (!write_set_.Send(*member, request)) {
       pending.refused_mask |= GetMask(*member);
       continue;
@@ -175,7 +184,8 @@ bool SegmentReader::HandleReply(const Member* member, const IoReply& reply, Byte
   }
   if (member == nullptr) return true;
   pending->asked_mask &= ~GetMask(*member);
-  pending->refused_mask |= GetMask(*member);
+  const bool is_declined = reply.result == IoResult::kBusy && pending->declined_mask == 0;
+  (is_declined ? pending->declined_mask : pending->refused_mask) |= GetMask(*member);
   if (reply.result == IoResult::kDataLoss) {
     MarkCovered("client.damaged_replica");
     pending->damaged_mask |= GetMask(*member);
@@ -208,7 +218,7 @@ void SegmentReader::ForgetMember(const Member& member) {
 
 void SegmentReader::ForgetAllMembers() {
   for (PendingRead& pending : reads_) {
-    pending.asked_mask = pending.refused_mask = pending.damaged_mask = 0;
+    pending.asked_mask = pending.refused_mask = pending.damaged_mask = pending.declined_mask = 0;
   }
   has_unsent_reads_ = true;
 }

@@ -53,10 +53,18 @@ class SegmentReader {
     uint32_t asked_mask = 0;
     uint32_t refused_mask = 0;
     uint32_t damaged_mask = 0;
+    // At most one member declines a read, and it remains the second choice.
+    uint32_t declined_mask = 0;
+  };
+
+  struct Choice {
+    Member* member = nullptr;
+    // Another responsive replica, if reads follow the load.
+    const Member* alternative = nullptr;
   };
 
   uint32_t GetMask(const Member& member) const;
-  Member* ChooseMember(uint32_t excluded_mask);
+  Choice ChooseMember(const PendingRead& pending);
   bool SendRead(PendingRead& pending);
   bool MayRead(const PendingRead& pending) const;
   // The disk is heavy, and the segment has its limit of blocks outstanding.

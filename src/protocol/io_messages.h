@@ -30,6 +30,7 @@ enum class IoResult : uint16_t {
   kStaleEpoch = 1,  // A newer pb::SegmentView follows, if the gateway may use the segment.
   kRetry = 2,       // The replica is sealed, not ready or busy, or it missed an earlier write.
   kDataLoss = 3,    // This replica has no intact copy of a block.
+  kBusy = 4,        // The store declines a read that has kMayDeclineFlag.
 };
 
 // The fields of a request that its reply repeats, so that a gateway needs no table of requests.
@@ -51,6 +52,10 @@ struct IoRequest {
   static constexpr uint32_t kSnapshotFlag = 1;
   // The gateway polls for the reply, and asks the server to poll for its device.
   static constexpr uint32_t kPollingFlag = 2;
+  // Another replica can serve this read, so a store with a long queue may decline it. The flags
+  // from kPeerLoadShift on are then the IoReply::load that the other store last reported.
+  static constexpr uint32_t kMayDeclineFlag = 0x8000;
+  static constexpr int kPeerLoadShift = 16;
 
   IoTag tag;
   // Every replica has acknowledged the owner's writes up to this sequence.

@@ -53,10 +53,20 @@ FairScheduler::Cost GetCost(const IoRequest& request) {
   return {request.tag.segment.disk, unit_count, request.tag.operation == IoOperation::kRead};
 }
 
+bool ShouldDecline(LocalStore& store, const IoRequest& request) {
+  if (request.tag.operation != IoOperation::kRead ||
+      (request.flags & IoRequest::kMayDeclineFlag) == 0)
+    return false;
+  const double peer_load =
+      static_cast<double>(request.flags >> IoRequest::kPeerLoadShift) / IoReply::kLoadScale;
+  return store.GetLoadMeter().IsBusierThanPeer(peer_load);
+}
+
 void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payload = {}) {
   if (store != nullptr) {
     if (store->IsPastSoftLimit()) reply.flags |= IoReply::kFullFlag;
-    const double load = store->GetLoadMeter().GetLoad(store->GetContext().node.loop.GetTime());
+    const double load =
+        store->GetLoadMeter().GetWeightedLoad(store->GetContext().node.loop.GetTime());
     reply.load = static_cast<uint16_t>(load * IoReply::kLoadScale);
     const StoreUsage usage = store->GetBlocks().GetUsage();
     const uint64_t free_bytes =
@@ -158,6 +168,10 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
     return SendReply(channel, store, {tag, IoResult::kRetry});
   }
 
+  if (!was_queued && ShouldDecline(*store, request)) {
+    MarkCovered("storage.decline_read");
+    return SendReply(channel, store, {tag, IoResult::kBusy});
+  }
   FairScheduler& scheduler = store->GetScheduler();
   if (!was_queued && UsesDevice(tag.operation) && scheduler.MustQueue(GetCost(request))) {
     return scheduler.Enqueue(GetCost(request), this,
@@ -195,6 +209,7 @@ void GatewayConnection::Read(Replica& replica, const IoRequest& request, uint16_
                              Time arrival_time) {
   LocalStore& store = replica.GetStore();
   const BlockRange blocks = request.blocks;
+  store.GetLoadMeter().RecordReadArrival((request.flags & IoRequest::kMayDeclineFlag) == 0);
   store.GetBlocks().Read(replica.GetId(), request.layer, blocks,
                          [operation = BeginOperation(store, request, flags, arrival_time), blocks](
                              const Status& status, ByteSpan data) {
@@ -239,6 +254,9 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
   StoreStatistics& statistics = store.GetStatistics();
   (operation.tag.operation == IoOperation::kRead ? statistics.reads : statistics.writes)
       .Record(now - operation.arrival_time, operation.byte_count - kRequestOverheadBytes);
+  if (operation.tag.operation == IoOperation::kRead) {
+    store.GetLoadMeter().RecordReadLatency(now - operation.ticket.start_time);
+  }
   if (result == IoResult::kDataLoss) ++statistics.checksum_error_count;
   const uint32_t block_limit =
       std::min(store.GetScheduler().EndRequest(operation.ticket) * FairScheduler::kUnitBlocks,

@@ -39,6 +39,14 @@ class LoadMeter {
     completion_rate_ += 1 / kAveragingSeconds;
   }
 
+  void RecordReadLatency(Duration latency) { read_latency_ += (latency - read_latency_) / 16; }
+
+  // A read is pinned if no other replica could serve it.
+  void RecordReadArrival(bool is_pinned) {
+    // The floor keeps it from decaying to a subnormal number.
+    pinned_fraction_ += ((is_pinned ? 1 : 1e-6) - pinned_fraction_) / 128;
+  }
+
   void RecordBulkTransfer(Time now) { totals_.bulk_transfer_time = now; }
 
   // Requests that wait for their turn count only in GetLoad and GetQueuedCount, so that the other
@@ -70,12 +78,33 @@ class LoadMeter {
   // devices that work on many requests in parallel.
   double GetLoad(Time now) {
     Advance(now);
-    const double mean_count = mean_count_ + mean_queued_count_;
-    return mean_count / (1 + mean_count);
+    return ConvertToLoad(mean_count_ + mean_queued_count_);
+  }
+
+  // The load by which gateways spread reads. A store cannot decline a burst of pinned reads, so it
+  // needs more headroom than the others for the same tail latency.
+  double GetWeightedLoad(Time now) {
+    Advance(now);
+    return ConvertToLoad((mean_count_ + mean_queued_count_) * (1 + pinned_fraction_));
+  }
+
+  // Returns whether a read would probably finish sooner on a store whose weighted load is
+  // `peer_load`, by enough to pay for a second request.
+  bool IsBusierThanPeer(double peer_load) const {
+    return outstanding_count_ > kMinBusyCount && read_latency_ > kMinBusyReadLatency &&
+           outstanding_count_ * (1 - peer_load) > kBusyFactor * peer_load;
   }
 
  private:
+  // A lower count declines many more reads for little gain; see journal/read-shifting.md.
+  static constexpr uint32_t kMinBusyCount = 16;
+  // Over the peer's mean count, so that saturated stores do not exchange all their reads.
+  static constexpr double kBusyFactor = 1.25;
+  // A parallel device answers reads sooner than this although many requests are outstanding.
+  static constexpr Duration kMinBusyReadLatency = 2ms;
   static constexpr double kAveragingSeconds = 0.1;
+
+  static double ConvertToLoad(double mean_count) { return mean_count / (1 + mean_count); }
 
   static double GetLargeWriteBytes(uint64_t byte_count, bool is_write) {
     return is_write && byte_count >= 2 * kBlockSize ? static_cast<double>(byte_count) : 0;
@@ -100,6 +129,8 @@ class LoadMeter {
   double mean_count_ = 0;
   double mean_queued_count_ = 0;
   double completion_rate_ = 0;
+  Duration read_latency_{};
+  double pinned_fraction_ = 0;
   Totals totals_;
   Time time_;
 };
