@@ -24,6 +24,10 @@ constexpr Duration kCatchUpPriorityTime = 300ms;
 constexpr double kMaxWaitSeconds = 0.5;
 constexpr double kMinTransferSize = 2;
 constexpr double kMaxTransferSize = 1024;
+// Re-mirroring also starts behind a queue this short, which a device reaches less often as its
+// load rises. journal/remirroring.md has the effect of both values.
+constexpr double kShortQueueCount = 3;
+constexpr double kMinRedundancyTransferSize = 6;
 
 Duration ConvertWaitTime(double seconds) {
   return std::chrono::duration_cast<Duration>(
@@ -38,10 +42,14 @@ Semaphore::Priority GetPriority(RepairUrgency urgency, bool is_covered) {
 
 }  // namespace
 
-bool RepairBudget::IsIdle() {
+bool RepairBudget::IsIdle(RepairUrgency urgency) {
+  const double mean_count = load_.GetMeanCount(loop_.GetTime());
   // A device that serves many requests in parallel is never empty, but has lulls.
-  return load_.GetQueuedCount() == 0 &&
-         load_.GetOutstandingCount() <= load_.GetMeanCount(loop_.GetTime()) / 16;
+  double max_count = mean_count / 16;
+  if (urgency == RepairUrgency::kRedundancy) {
+    max_count = std::max(max_count, std::min(kShortQueueCount, mean_count / 2));
+  }
+  return load_.GetQueuedCount() == 0 && load_.GetOutstandingCount() <= max_count;
 }
 
 bool RepairBudget::HasForegroundLoad() { return load_.GetLoad(loop_.GetTime()) > kNegligibleLoad; }
@@ -68,7 +76,7 @@ Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency, bool is
   Semaphore::Permit permit = co_await turns.Acquire(GetPriority(urgency, is_covered));
   if (loop_.GetTime() < resume_time_) co_await Sleep(loop_, resume_time_ - loop_.GetTime());
   if (urgency != RepairUrgency::kDelta) {
-    co_await WaitUntilIdleOrOverdue();
+    co_await WaitUntilIdleOrOverdue(urgency);
   } else if (is_covered && GetLatencySeconds() > kBacklogSeconds &&
              load_.GetMeanCount(loop_.GetTime()) > kBacklogCount) {
     co_await Sleep(loop_, ConvertWaitTime(kBacklogWaitFactor * GetLatencySeconds()));
@@ -76,26 +84,28 @@ Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency, bool is
   co_return permit;
 }
 
-Task<> RepairBudget::WaitUntilIdleOrOverdue() {
-  const Time now = loop_.GetTime();
-  const double queue_count =
-      GetLoadedTransferSize(copies_, Direction::kRead) / std::max(1.0, load_.GetMeanCount(now));
-  // The time that a copy spends on the other device counts too.
-  const Time deadline =
-      copy_turn_time_ + ConvertWaitTime(GetLatencySeconds() * queue_count / kMinRateFraction);
-  if (!IsIdle() && now < deadline) {
+Task<> RepairBudget::WaitUntilIdleOrOverdue(RepairUrgency urgency) {
+  if (!IsIdle(urgency) && loop_.GetTime() < copy_deadline_) {
     Future<bool> idle(loop_);
-    idle.SetAfter(deadline - now, false);
+    idle.SetAfter(copy_deadline_ - loop_.GetTime(), false);
     on_idle_ = idle.GetSetter();
+    waiter_urgency_ = urgency;
     co_await idle;
   }
-  copy_turn_time_ = loop_.GetTime();
+  const Time now = loop_.GetTime();
+  const double queue_count =
+      GetLoadedTransferSize(urgency, Direction::kRead) / std::max(1.0, load_.GetMeanCount(now));
+  // Transfers ahead of the floor postpone the deadline, so that none is forced into a brief queue.
+  const double lead_seconds = std::max(0.0, ToSeconds(copy_deadline_ - now));
+  copy_deadline_ =
+      now + ConvertWaitTime(lead_seconds + GetLatencySeconds() * queue_count / kMinRateFraction);
 }
 
-double RepairBudget::GetLoadedTransferSize(const Lane& lane, Direction direction) {
+double RepairBudget::GetLoadedTransferSize(RepairUrgency urgency, Direction direction) {
   // Behind a long queue every transfer takes a whole latency, so feedback alone would starve it.
-  return std::max(lane.transfer_sizes[static_cast<int>(direction)],
-                  kMinQueueFraction * load_.GetMeanCount(loop_.GetTime()));
+  return std::max({GetLane(urgency).transfer_sizes[static_cast<int>(direction)],
+                   kMinQueueFraction * load_.GetMeanCount(loop_.GetTime()),
+                   urgency == RepairUrgency::kRedundancy ? kMinRedundancyTransferSize : 0});
 }
 
 uint64_t RepairBudget::GetTransferSize(Direction direction, RepairUrgency urgency,
@@ -105,7 +115,7 @@ uint64_t RepairBudget::GetTransferSize(Direction direction, RepairUrgency urgenc
     return max_record_count;
   }
   return std::min(max_record_count,
-                  static_cast<uint64_t>(GetLoadedTransferSize(GetLane(urgency), direction)));
+                  static_cast<uint64_t>(GetLoadedTransferSize(urgency, direction)));
 }
 
 void RepairBudget::RecordTransfer(Direction direction, RepairUrgency urgency, uint64_t record_count,

@@ -18,8 +18,8 @@ enum class RepairUrgency : uint8_t {
 };
 
 // Gives background work the capacity of one device that foreground requests leave, with a floor so
-// that it always finishes. A transfer starts when the device is idle, and is sized to delay the
-// next request by about one normal latency.
+// that it always finishes. A transfer starts when the device is idle, or for kRedundancy nearly
+// idle, and is sized to delay the next request by about one normal latency.
 class RepairBudget {
  public:
   enum class Direction { kRead = 0, kWrite = 1 };
@@ -47,7 +47,7 @@ class RepairBudget {
                       Duration duration);
 
   void OnForegroundDone() {
-    if (on_idle_ && IsIdle()) std::exchange(on_idle_, nullptr)(true);
+    if (on_idle_ && IsIdle(waiter_urgency_)) std::exchange(on_idle_, nullptr)(true);
   }
 
  private:
@@ -63,12 +63,12 @@ class RepairBudget {
     std::array<double, 2> transfer_sizes = {4, 4};
   };
 
-  bool IsIdle();
+  bool IsIdle(RepairUrgency urgency);
   bool HasForegroundLoad();
   double GetLatencySeconds();
   Lane& GetLane(RepairUrgency urgency);
-  double GetLoadedTransferSize(const Lane& lane, Direction direction);
-  Task<> WaitUntilIdleOrOverdue();
+  double GetLoadedTransferSize(RepairUrgency urgency, Direction direction);
+  Task<> WaitUntilIdleOrOverdue(RepairUrgency urgency);
 
   EventLoop& loop_;
   LoadMeter& load_;
@@ -77,8 +77,10 @@ class RepairBudget {
   Lane copies_;
   Semaphore blocking_fetches_;
   std::function<void(bool)> on_idle_;
-  // When a long copy last got its turn, and until when a catch-up has the device to itself.
-  Time copy_turn_time_;
+  RepairUrgency waiter_urgency_ = RepairUrgency::kBackground;
+  // When a long copy would fall below its floor, and until when a catch-up has the device to
+  // itself.
+  Time copy_deadline_;
   Time resume_time_;
 };
 

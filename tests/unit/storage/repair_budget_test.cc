@@ -52,6 +52,21 @@ TEST_F(RepairBudgetTest, CopyGetsItsFloorAlthoughItAlsoWaitsForAnotherDevice) {
   EXPECT_NEAR(record_counts_[0], 10000 * RepairBudget::kMinRateFraction, 50);
 }
 
+TEST_F(RepairBudgetTest, OnlyRemirroringStartsBehindAShortQueue) {
+  for (const RepairUrgency urgency : {RepairUrgency::kRedundancy, RepairUrgency::kBackground}) {
+    uint64_t& record_count = record_counts_[0] = 0;
+    TaskScope transfers;
+    simulation_.RunFor(1s);
+    transfers.Spawn(RunTransfers(urgency, false, 1ms, record_count));
+    simulation_.RunFor(20ms);
+    const uint64_t first_count = record_count;
+    for (int i = 0; i < 5; ++i) load_.EndRequest(loop_.GetTime(), kBlockSize, false);
+    simulation_.RunFor(3ms);
+    EXPECT_EQ(record_count > first_count, urgency == RepairUrgency::kRedundancy);
+    for (int i = 0; i < 5; ++i) load_.BeginRequest(loop_.GetTime(), kBlockSize, false);
+  }
+}
+
 TEST_F(RepairBudgetTest, DeltaWithoutACoveringSpareGoesFirst) {
   for (const bool is_covered : {true, true, true, false, false}) {
     tasks_.Spawn(
