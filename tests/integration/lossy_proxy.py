@@ -1,0 +1,88 @@
+"""A TCP proxy that delays the connections of one process as packet loss would."""
+
+import contextlib
+import glob
+import os
+import random
+import socket
+import threading
+import time
+from pathlib import Path
+
+LOSS_PROBABILITY = 0.7
+# Linux's minimum retransmission timeout. It doubles with each further loss of the same segment.
+RETRANSMISSION_SECONDS = 0.2
+MAX_LOSS_COUNT = 4
+
+
+def has_connection(pid: int, local_port: int, remote_port: int) -> bool:
+    """Returns whether process `pid` has a TCP socket with these ports."""
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+    names = {f"socket:[{row[9]}]" for row in rows
+             if row[1].endswith(f":{local_port:04X}") and row[2].endswith(f":{remote_port:04X}")}
+    for descriptor in glob.glob(f"/proc/{pid}/fd/*"):
+        with contextlib.suppress(FileNotFoundError):
+            if os.readlink(descriptor) in names:
+                return True
+    return False
+
+
+class LossyProxy:
+    """Forwards `port` from 127.0.0.1 to `target_host` while the context is open.
+
+    While `lossy_pid` is set, each transmission on that process's connections, in either direction,
+    is lost with LOSS_PROBABILITY, and the data behind it waits for the retransmission.
+    """
+
+    def __init__(self, port: int, target_host: str) -> None:
+        self.port = port
+        self.target_host = target_host
+        self.lossy_pid: int | None = None
+        # The segments that were lost MAX_LOSS_COUNT times, and then delivered.
+        self.long_delay_count = 0
+        self.random = random.Random(port)
+        self.listener = socket.create_server(("127.0.0.1", port))
+
+    def __enter__(self) -> "LossyProxy":
+        threading.Thread(target=self.accept_connections, daemon=True).start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.listener.shutdown(socket.SHUT_RDWR)
+        self.listener.close()
+
+    def accept_connections(self) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                threading.Thread(target=self.serve_connection, args=self.listener.accept(),
+                                 daemon=True).start()
+
+    def serve_connection(self, client: socket.socket, address: tuple[str, int]) -> None:
+        with client, contextlib.suppress(OSError), socket.create_connection(
+                (self.target_host, self.port)) as server:
+            replies = threading.Thread(target=self.forward_data, args=(server, client, address[1]),
+                                       daemon=True)
+            replies.start()
+            self.forward_data(client, server, address[1])
+            replies.join()
+
+    def forward_data(self, source: socket.socket, target: socket.socket, client_port: int) -> None:
+        is_lossy_by_pid: dict[int | None, bool] = {None: False}
+        with contextlib.suppress(OSError):
+            target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := source.recv(1 << 16):
+                pid = self.lossy_pid
+                if pid is not None and pid not in is_lossy_by_pid:
+                    is_lossy_by_pid[pid] = has_connection(pid, client_port, self.port)
+                if is_lossy_by_pid[pid]:
+                    self.wait_for_delivery()
+                target.sendall(data)
+        with contextlib.suppress(OSError):
+            target.shutdown(socket.SHUT_RDWR)
+
+    def wait_for_delivery(self) -> None:
+        for loss_count in range(MAX_LOSS_COUNT):
+            if self.random.random() >= LOSS_PROBABILITY:
+                return
+            time.sleep(RETRANSMISSION_SECONDS * 2 ** loss_count)
+        self.long_delay_count += 1

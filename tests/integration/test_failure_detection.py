@@ -1,0 +1,101 @@
+"""A lost rack and a lossy link to the leader, under verified load."""
+
+import contextlib
+import signal
+import time
+import tomllib
+
+import pytest
+
+from local_cluster import wait_until
+from lossy_proxy import LossyProxy
+from verified_load import DISK_SIZE, VerifiedLoad
+
+EXPULSION_SECONDS = 2
+PROXIED_HOST = "127.0.0.2"
+
+
+def count_events(cluster, text):
+    return sum(text in event["text"] for event in cluster.run_json("events"))
+
+
+def restart_with_long_timeouts(cluster):
+    """Prevents false alarms on a busy machine."""
+    config = cluster.config_path.read_text()
+    cluster.config_path.write_text(config.replace(
+        "[timing]\n", '[timing]\nprobe_timeout = "1s"\nelection_timeout = "3s"\n'))
+    cluster.manage("up")
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_lost_rack_leaves_disks_available_and_starts_no_remirroring(
+        new_cluster, signal_number, record_property):
+    cluster = new_cluster
+    cluster.create("--racks", 3, "--expulsion-timeout", f"{EXPULSION_SECONDS}s", server_count=9)
+    cluster.manage("down")
+    restart_with_long_timeouts(cluster)
+    uris = [cluster.create_attached_disk(f"disk-{index}", DISK_SIZE) for index in range(3)]
+    rack = [server["name"] for server in cluster.run_json("server", "list")
+            if server["rack"] == "rack-1"]
+    assert len(rack) == 3
+    with VerifiedLoad(uris) as load:
+        load.wait_for_progress()
+        load.take_longest_stall()
+        cluster.kill_nodes(*rack, signal_number=signal_number)
+        try:
+            wait_until(lambda: "re-mirroring is held" in cluster.run("status"),
+                       "status reports the lost rack")
+            time.sleep(2 * EXPULSION_SECONDS)
+            load.wait_for_progress()
+            status = cluster.run_json("status")
+            assert status["health"] == "degraded"
+            assert status["repair_bytes_total"] == 0
+            assert count_events(cluster, "expelled") == 0
+        finally:
+            if signal_number == signal.SIGSTOP:
+                cluster.kill_nodes(*rack, signal_number=signal.SIGCONT)
+        record_property("longest stall", f"{load.take_longest_stall() * 1000:.0f} ms")
+        cluster.manage("up")
+        cluster.wait_until_healthy()
+        assert cluster.run_json("status")["repair_bytes_total"] > 0
+
+
+def start_proxy(cluster, node):
+    """Moves the listener of the stopped `node` to PROXIED_HOST, and takes over its address."""
+    config_path = cluster.directory / node / "node.toml"
+    config = config_path.read_text()
+    config_path.write_text(f'listen_host = "{PROXIED_HOST}"\n{config}')
+    return LossyProxy(int(tomllib.loads(config)["address"].split(":")[1]), PROXIED_HOST)
+
+
+def test_lossy_link_to_the_leader_demotes_no_server(new_cluster, record_property):
+    cluster = new_cluster
+    cluster.create(server_count=4)
+    cluster.manage("down")
+    with contextlib.ExitStack() as stack:
+        proxies = {node: stack.enter_context(start_proxy(cluster, node))
+                   for node in ["storage-1", *cluster.list_nodes("metadata")]}
+        restart_with_long_timeouts(cluster)
+        uri = cluster.create_attached_disk("disk", DISK_SIZE)
+        states = [server["state"] for server in cluster.run_json("status")["metadata_servers"]]
+        leader = f"metadata-{states.index('leader')}"
+        with VerifiedLoad([uri]) as load:
+            load.wait_for_progress()
+            segments = cluster.run_json("disk", "show", "disk")["segments"]
+            down_count = count_events(cluster, "storage-1 is down")
+            load.take_longest_stall()
+            proxies[leader].lossy_pid = cluster.get_pid("storage-1")
+            proxies["storage-1"].lossy_pid = cluster.get_pid(leader)
+            # Each of these delays lasts 3 s: three missed heartbeats and a probe's timeout.
+            wait_until(lambda: proxies[leader].long_delay_count >= 3,
+                       "the link has had 3 long delays")
+            load.wait_for_progress()
+            assert count_events(cluster, "storage-1 is down") == down_count
+            assert cluster.run_json("disk", "show", "disk")["segments"] == segments
+            record_property("longest stall", f"{load.take_longest_stall() * 1000:.0f} ms")
+
+            # The same link does not hide a real failure.
+            cluster.stop_node("storage-1")
+            wait_until(lambda: count_events(cluster, "storage-1 is down") > down_count,
+                       "the leader declares storage-1 down")
