@@ -209,7 +209,8 @@ void GatewayConnection::Read(Replica& replica, const IoRequest& request, uint16_
                              Time arrival_time) {
   LocalStore& store = replica.GetStore();
   const BlockRange blocks = request.blocks;
-  store.GetLoadMeter().RecordReadArrival((request.flags & IoRequest::kMayDeclineFlag) == 0);
+  store.GetLoadMeter().RecordReadArrival(
+      !replica.GetView().config.HasOtherCurrentReplica(store.GetId()));
   store.GetBlocks().Read(replica.GetId(), request.layer, blocks,
                          [operation = BeginOperation(store, request, flags, arrival_time), blocks](
                              const Status& status, ByteSpan data) {

@@ -41,7 +41,7 @@ class LoadMeter {
 
   void RecordReadLatency(Duration latency) { read_latency_ += (latency - read_latency_) / 16; }
 
-  // A read is pinned if no other replica could serve it.
+  // A read is pinned if its segment has no other current replica.
   void RecordReadArrival(bool is_pinned) {
     // The floor keeps it from decaying to a subnormal number.
     pinned_fraction_ += ((is_pinned ? 1 : 1e-6) - pinned_fraction_) / 128;
