@@ -16,48 +16,52 @@ class RangeLock {
   // Returns true if `request` may start now.
   bool Acquire(Request& request) {
     request.lock_number = next_number_++;
-    const Entry entry{request.GetBlocks(), request.IsWrite(), &request, request.lock_number};
-    bool may_overlap = false;
-    ForEachCounter(entry.blocks, [&](uint32_t& count) { may_overlap |= count++ != 0; });
-    if (may_overlap) {
+    ++request_count_;
+    const Entry entry{request.GetBlocks(), request.IsWrite(), &request};
+    ForEachBucket(entry.blocks, [&](Bucket& bucket) {
       request.blocker_count += std::ranges::count_if(
-          entries_, [&](const Entry& earlier) { return entry.Conflicts(earlier); });
-    }
-    entries_.push_back(entry);
-    if (request.blocker_count != 0) ++waiter_count_;
+          bucket, [&](const Entry& earlier) { return entry.Conflicts(earlier); });
+      bucket.push_back(entry);
+    });
     return request.blocker_count == 0;
   }
 
-  // Appends the requests that may start now to `ready`.
+  // Appends the requests that may start now to `ready`, in the order of Acquire.
   void Release(const Request& request, std::deque<Request*>& ready) {
-    auto position = FindEntry(request);
-    const Entry released = *position;
-    position = entries_.erase(position);
-    bool may_overlap = false;
-    ForEachCounter(released.blocks, [&](uint32_t& count) { may_overlap |= --count != 0; });
-    for (; may_overlap && waiter_count_ != 0 && position != entries_.end(); ++position) {
-      if (!position->Conflicts(released) || --position->request->blocker_count != 0) continue;
-      --waiter_count_;
-      ready.push_back(position->request);
-    }
+    --request_count_;
+    const auto old_count = std::ssize(ready);
+    ForEachBucket(request.GetBlocks(), [&](Bucket& bucket) {
+      auto position = std::ranges::find(bucket, &request, &Entry::request);
+      const Entry released = *position;
+      for (position = bucket.erase(position); position != bucket.end(); ++position) {
+        if (position->Conflicts(released) && --position->request->blocker_count == 0) {
+          ready.push_back(position->request);
+        }
+      }
+    });
+    if (std::ssize(ready) <= old_count + 1) return;
+    std::ranges::sort(ready.begin() + old_count, ready.end(), {}, &Request::lock_number);
   }
 
   // Calls `function(waiter)` for the requests that wait for `request`, in order, until it returns
-  // false.
+  // false. `request` must have one block.
   template <typename Function>
   void VisitWaiters(const Request& request, Function function) const {
-    if (waiter_count_ == 0) return;
-    const auto own = FindEntry(request);
-    for (auto later = own + 1; later != entries_.end(); ++later) {
+    const Bucket& bucket = buckets_[request.GetBlocks().begin / kGroupBlocks % kBucketCount];
+    const auto own = std::ranges::find(bucket, &request, &Entry::request);
+    for (auto later = own + 1; later != bucket.end(); ++later) {
       if (later->Conflicts(*own) && !function(*later->request)) return;
     }
   }
 
-  bool IsEmpty() const { return entries_.empty(); }
+  bool IsEmpty() const { return request_count_ == 0; }
 
+  // Calls `function(request)` at least once for each request.
   template <typename Function>
   void ForEachRequest(Function function) const {
-    for (const Entry& entry : entries_) function(*entry.request);
+    for (const Bucket& bucket : buckets_) {
+      for (const Entry& entry : bucket) function(*entry.request);
+    }
   }
 
  private:
@@ -65,34 +69,31 @@ class RangeLock {
     BlockRange blocks;
     bool is_write;
     Request* request;
-    uint64_t number;
 
     bool Conflicts(const Entry& other) const {
       return blocks.begin < other.blocks.end && other.blocks.begin < blocks.end &&
              (is_write || other.is_write);
     }
   };
+  // In the order of Acquire.
+  using Bucket = std::vector<Entry>;
 
-  static constexpr uint64_t kCounterCount = 2048;
-
-  std::vector<Entry>::const_iterator FindEntry(const Request& request) const {
-    return std::ranges::lower_bound(entries_, request.lock_number, {}, &Entry::number);
-  }
+  static constexpr uint64_t kGroupBlocks = 16;
+  // A prime, so that a power-of-two stride uses every bucket.
+  static constexpr uint64_t kBucketCount = 127;
 
   template <typename Function>
-  void ForEachCounter(BlockRange blocks, Function function) {
-    const uint64_t end = std::min(blocks.end, blocks.begin + kCounterCount);
-    for (uint64_t block = blocks.begin; block < end; ++block)
-      function(counters_[block % kCounterCount]);
+  void ForEachBucket(BlockRange blocks, Function function) {
+    const uint64_t begin = blocks.begin / kGroupBlocks;
+    const uint64_t end = std::min(DivideRoundingUp(blocks.end, kGroupBlocks), begin + kBucketCount);
+    for (uint64_t group = begin; group < end; ++group) function(buckets_[group % kBucketCount]);
   }
 
-  // The entries that contain a block, by its index modulo kCounterCount. Most requests share no
-  // counter, and so need no scan of `entries_`.
-  std::array<uint32_t, kCounterCount> counters_ = {};
+  // A request is in the bucket of every group of blocks that it touches. Two requests that share
+  // several buckets count as a blocker in each.
+  std::array<Bucket, kBucketCount> buckets_;
   uint64_t next_number_ = 0;
-  // In the order of Acquire.
-  std::vector<Entry> entries_;
-  size_t waiter_count_ = 0;
+  size_t request_count_ = 0;
 };
 
 }  // namespace petal

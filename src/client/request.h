@@ -23,7 +23,7 @@ struct Request {
   // For kExtents, the allocated disk blocks in any order; `on_done` reads it.
   std::vector<BlockRange>* allocated = nullptr;
 
-  // Earlier requests that overlap this one and must finish first.
+  // Positive while earlier requests that overlap this one must finish first.
   uint32_t blocker_count = 0;
   // Ascending in the order of RangeLock::Acquire.
   uint64_t lock_number = 0;

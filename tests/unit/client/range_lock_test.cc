@@ -3,6 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <list>
+#include <random>
+#include <set>
+
 namespace petal {
 namespace {
 
@@ -45,6 +49,44 @@ TEST_F(RangeLockTest, ReadsShareABlockButDoNotOvertakeAWaitingWrite) {
   EXPECT_THAT(Release(write), ElementsAre(&late_read));
   EXPECT_THAT(Release(late_read), IsEmpty());
   EXPECT_TRUE(lock_.IsEmpty());
+}
+
+TEST_F(RangeLockTest, AgreesWithAListOfAllRequestsForRangesOfAnyLength) {
+  std::mt19937_64 random(1);
+  std::list<Request> requests;
+  std::set<const Request*> running;
+  const auto is_blocked = [&](const Request& request) {
+    for (const Request& earlier : requests) {
+      if (&earlier == &request) break;
+      if (earlier.offset < request.offset + request.length &&
+          request.offset < earlier.offset + earlier.length &&
+          (earlier.IsWrite() || request.IsWrite())) {
+        return true;
+      }
+    }
+    return false;
+  };
+  for (int step = 0; step < 5000; ++step) {
+    if (requests.size() < 20) {
+      Request& request = requests.emplace_back();
+      request.kind = random() % 2 == 0 ? Request::Kind::kRead : Request::Kind::kZero;
+      request.offset = random() % 10000 * kBlockSize;
+      request.length = (1 + random() % (uint64_t{1} << random() % 14)) * kBlockSize;
+      ASSERT_EQ(lock_.Acquire(request), !is_blocked(request));
+      if (!is_blocked(request)) running.insert(&request);
+      continue;
+    }
+    const auto released =
+        std::next(requests.begin(), static_cast<ptrdiff_t>(random() % requests.size()));
+    if (running.erase(&*released) == 0) continue;
+    const std::deque<Request*> ready = Release(*released);
+    requests.erase(released);
+    std::deque<Request*> expected;
+    for (Request& request : requests) {
+      if (!is_blocked(request) && running.insert(&request).second) expected.push_back(&request);
+    }
+    ASSERT_EQ(ready, expected);
+  }
 }
 
 }  // namespace
