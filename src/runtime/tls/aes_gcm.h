@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <initializer_list>
 #include <memory>
 
 #include "base/bytes.h"
@@ -20,8 +21,10 @@ class AesGcm {
 
   virtual ~AesGcm() = default;
 
-  // Encrypts `data` in place.
-  virtual Tag Encrypt(const Nonce& nonce, ByteSpan associated_data, MutableByteSpan data) = 0;
+  // Encrypts the concatenation of `parts` to `output`. A part either is exactly at its position in
+  // `output` or does not overlap it.
+  virtual Tag Encrypt(const Nonce& nonce, ByteSpan associated_data,
+                      std::initializer_list<ByteSpan> parts, uint8_t* output) = 0;
 
   // Writes ciphertext.size() bytes to `output`. They must not be used unless it returns true.
   [[nodiscard]] virtual bool Decrypt(const Nonce& nonce, ByteSpan associated_data,

@@ -11,8 +11,7 @@ constexpr TrafficSecret kSecret = {1, 2, 3};
 
 std::vector<uint8_t> EncryptText(RecordCipher& sender, const std::string& text) {
   std::vector<uint8_t> record(text.size() + RecordCipher::kOverheadBytes);
-  std::ranges::copy(text, &record[RecordCipher::kHeaderBytes]);
-  sender.Encrypt(RecordType::kApplicationData, record);
+  sender.Encrypt(RecordType::kApplicationData, AsBytes(text), {}, record);
   return record;
 }
 
@@ -32,7 +31,7 @@ TEST(AesGcmTest, BothLibrariesAgreeAndRefuseAWrongTag) {
     const auto nonce = LoadStruct<AesGcm::Nonce>(AsBytes(MakeRandomBytes(12, size)));
     for (size_t index = 0; index < ciphers.size(); ++index) {
       std::vector<uint8_t> data(text.begin(), text.end());
-      AesGcm::Tag tag = ciphers[index]->Encrypt(nonce, header, data);
+      AesGcm::Tag tag = ciphers[index]->Encrypt(nonce, header, {data}, data.data());
       std::vector<uint8_t> output(size);
       AesGcm& other = *ciphers[1 - index];
       ASSERT_TRUE(other.Decrypt(nonce, header, data, tag, output.data()));
