@@ -1,12 +1,10 @@
 #pragma once
 
 #include <absl/functional/any_invocable.h>
-#include <absl/functional/function_ref.h>
 
 #include <cstddef>
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "base/bytes.h"
 #include "base/status.h"
@@ -47,15 +45,6 @@ class Stream {
   // Copies `data` to the output queue, which is sent before the thread sleeps. Allowed while
   // connecting, and ignored after OnClosed. The caller bounds the queue with GetQueuedBytes().
   virtual void Write(ByteSpan data) = 0;
-
-  // Writes `size` bytes, at most kMaxInPlaceBytes, which `fill` produces during this call. It saves
-  // a copy. A closed stream need not call `fill`.
-  static constexpr size_t kMaxInPlaceBytes = 64 * 1024;
-  virtual void WriteInPlace(size_t size, absl::FunctionRef<void(MutableByteSpan)> fill) {
-    std::vector<uint8_t> data(size);
-    fill(data);
-    Write(data);
-  }
 
   // Bytes written that the operating system has not yet accepted.
   virtual size_t GetQueuedBytes() const = 0;

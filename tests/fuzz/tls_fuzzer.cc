@@ -59,7 +59,8 @@ class Client final : StreamHandler {
   // A `type` of 0 is padding, so the last other byte of `content` is then the type.
   void SendRecord(RecordType type, std::string content) {
     std::vector<uint8_t> record(content.size() + RecordCipher::kOverheadBytes);
-    sender_.value().Encrypt(type, AsBytes(content), {}, record);
+    std::ranges::copy(content, &record[RecordCipher::kHeaderBytes]);
+    sender_.value().Encrypt(type, record);
     stream_->Write(record);
     if (content.size() > RecordCipher::kMaxContentBytes) is_valid_ = false;
     for (; type == RecordType{0} && !content.empty(); content.pop_back()) {

@@ -16,9 +16,8 @@ class OpenSslAesGcm final : public AesGcm {
         EVP_EncryptInit_ex2(context_.get(), EVP_aes_128_gcm(), key.data(), nullptr, nullptr) == 1);
   }
 
-  Tag Encrypt(const Nonce& nonce, ByteSpan associated_data, std::initializer_list<ByteSpan> parts,
-              uint8_t* output) override {
-    Transform(/*encrypts=*/true, nonce, associated_data, parts, output);
+  Tag Encrypt(const Nonce& nonce, ByteSpan associated_data, MutableByteSpan data) override {
+    Transform(/*encrypts=*/true, nonce, associated_data, data, data.data());
     Tag tag{};
     PETAL_CHECK(Finish());
     PETAL_CHECK(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, sizeof(tag), &tag) == 1);
@@ -27,26 +26,22 @@ class OpenSslAesGcm final : public AesGcm {
 
   bool Decrypt(const Nonce& nonce, ByteSpan associated_data, ByteSpan ciphertext, Tag tag,
                uint8_t* output) override {
-    Transform(/*encrypts=*/false, nonce, associated_data, {ciphertext}, output);
+    Transform(/*encrypts=*/false, nonce, associated_data, ciphertext, output);
     PETAL_CHECK(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, sizeof(tag), &tag) == 1);
     return Finish();
   }
 
  private:
-  void Transform(bool encrypts, const Nonce& nonce, ByteSpan associated_data,
-                 std::initializer_list<ByteSpan> parts, uint8_t* output) {
+  void Transform(bool encrypts, const Nonce& nonce, ByteSpan associated_data, ByteSpan input,
+                 uint8_t* output) {
     EVP_CIPHER_CTX* const context = context_.get();
     int length = 0;
     PETAL_CHECK(EVP_CipherInit_ex2(context, nullptr, nullptr, nonce.data(), encrypts, nullptr) ==
                 1);
     PETAL_CHECK(EVP_CipherUpdate(context, nullptr, &length, associated_data.data(),
                                  static_cast<int>(associated_data.size())) == 1);
-    for (const ByteSpan part : parts) {
-      if (part.empty()) continue;
-      PETAL_CHECK(EVP_CipherUpdate(context, output, &length, part.data(),
-                                   static_cast<int>(part.size())) == 1);
-      output += part.size();
-    }
+    PETAL_CHECK(EVP_CipherUpdate(context, output, &length, input.data(),
+                                 static_cast<int>(input.size())) == 1);
   }
 
   bool Finish() {
@@ -84,19 +79,12 @@ class VectorAesGcm final : public AesGcm {
   explicit VectorAesGcm(const Key& key) { IMB_AES128_GCM_PRE(GetManager(), key.data(), &key_); }
   ~VectorAesGcm() override { OPENSSL_cleanse(&key_, sizeof(key_)); }
 
-  Tag Encrypt(const Nonce& nonce, ByteSpan associated_data, std::initializer_list<ByteSpan> parts,
-              uint8_t* output) override {
+  Tag Encrypt(const Nonce& nonce, ByteSpan associated_data, MutableByteSpan data) override {
     gcm_context_data context{};
     Tag tag{};
-    IMB_MGR* const manager = GetManager();
-    IMB_AES128_GCM_INIT(manager, &key_, &context, nonce.data(), associated_data.data(),
-                        associated_data.size());
-    for (const ByteSpan part : parts) {
-      if (part.empty()) continue;
-      IMB_AES128_GCM_ENC_UPDATE(manager, &key_, &context, output, part.data(), part.size());
-      output += part.size();
-    }
-    IMB_AES128_GCM_ENC_FINALIZE(manager, &key_, &context, tag.data(), tag.size());
+    IMB_AES128_GCM_ENC(GetManager(), &key_, &context, data.data(), data.data(), data.size(),
+                       nonce.data(), associated_data.data(), associated_data.size(), tag.data(),
+                       tag.size());
     return tag;
   }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <initializer_list>
 #include <memory>
 
 #include "base/bytes.h"
@@ -21,10 +20,8 @@ class AesGcm {
 
   virtual ~AesGcm() = default;
 
-  // Encrypts the concatenation of `parts` to `output`. A part either is exactly at its position in
-  // `output` or does not overlap it.
-  virtual Tag Encrypt(const Nonce& nonce, ByteSpan associated_data,
-                      std::initializer_list<ByteSpan> parts, uint8_t* output) = 0;
+  // Encrypts `data` in place.
+  virtual Tag Encrypt(const Nonce& nonce, ByteSpan associated_data, MutableByteSpan data) = 0;
 
   // Writes ciphertext.size() bytes to `output`. They must not be used unless it returns true.
   [[nodiscard]] virtual bool Decrypt(const Nonce& nonce, ByteSpan associated_data,

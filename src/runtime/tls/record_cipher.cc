@@ -68,14 +68,14 @@ std::optional<size_t> RecordCipher::ParseRecordSize(ByteSpan header) {
   return size;
 }
 
-void RecordCipher::Encrypt(RecordType type, ByteSpan head, ByteSpan tail, MutableByteSpan record) {
-  PETAL_CHECK(record.size() == head.size() + tail.size() + kOverheadBytes);
+void RecordCipher::Encrypt(RecordType type, MutableByteSpan record) {
   const MutableByteSpan body = record.subspan(kHeaderBytes);
   std::ranges::copy(kHeaderPrefix, record.begin());
   record[3] = static_cast<uint8_t>(body.size() >> 8);
   record[4] = static_cast<uint8_t>(body.size());
-  const AesGcm::Tag tag = cipher_->Encrypt(TakeNonce(), record.first(kHeaderBytes),
-                                           {head, tail, GetStructBytes(type)}, body.data());
+  const MutableByteSpan plaintext = body.first(body.size() - sizeof(AesGcm::Tag));
+  plaintext.back() = static_cast<uint8_t>(type);
+  const AesGcm::Tag tag = cipher_->Encrypt(TakeNonce(), record.first(kHeaderBytes), plaintext);
   std::ranges::copy(tag, body.last(tag.size()).begin());
 }
 

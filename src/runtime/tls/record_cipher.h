@@ -33,8 +33,8 @@ class RecordCipher {
   // Returns the size of the record that starts with `header`, or nothing if it is not a valid one.
   static std::optional<size_t> ParseRecordSize(ByteSpan header);
 
-  // The content is `head` followed by `tail`. `record` has their size plus kOverheadBytes.
-  void Encrypt(RecordType type, ByteSpan head, ByteSpan tail, MutableByteSpan record);
+  // `record` has the size of its content plus kOverheadBytes, and the content at kHeaderBytes.
+  void Encrypt(RecordType type, MutableByteSpan record);
 
   // `record` has the size that ParseRecordSize returned, and `output` at least that size. Returns
   // a prefix of `output`, or nothing if the record is damaged or is not the next one.

@@ -35,35 +35,40 @@ TlsStream::~TlsStream() {
 void TlsStream::Write(ByteSpan data) {
   if (!close_status_.ok()) return;
   if (!peer_) return early_output_.Append(data);
-  while (content_size_ + data.size() >= max_content_bytes_) {
-    const size_t length = max_content_bytes_ - content_size_;
-    SendContent(data.first(length));
+  while (!data.empty()) {
+    if (!record_) record_ = pool_.Allocate(max_content_bytes_ + RecordCipher::kOverheadBytes);
+    const size_t length = std::min(data.size(), max_content_bytes_ - content_size_);
+    std::memcpy(record_.get() + RecordCipher::kHeaderBytes + content_size_, data.data(), length);
+    content_size_ += length;
     data = data.subspan(length);
+    if (content_size_ == max_content_bytes_) SendContent();
   }
-  if (data.empty()) return;
-  if (!content_) content_ = pool_.Allocate(max_content_bytes_);
-  std::memcpy(content_.get() + content_size_, data.data(), data.size());
-  content_size_ += data.size();
-  encryption_timer_.StartIfIdle(Duration::zero(), [this] { SendContent({}); });
+  encryption_timer_.StartIfIdle(Duration::zero(), [this] { SendContent(); });
 }
 
-void TlsStream::SendContent(ByteSpan tail) {
-  const size_t size = content_size_ + tail.size();
-  if (size == 0 || !close_status_.ok()) return;
-  if (remaining_key_bytes_ < size) {
-    SendRecord(RecordType::kHandshake, kKeyUpdate);
+void TlsStream::SendContent() {
+  if (content_size_ == 0 || !close_status_.ok()) return;
+  if (remaining_key_bytes_ < content_size_) {
+    SendControlMessage(RecordType::kHandshake, kKeyUpdate);
     sender_->UpdateKey();
     remaining_key_bytes_ = key_update_bytes_;
   }
-  remaining_key_bytes_ -= std::min<uint64_t>(size, remaining_key_bytes_);
-  SendRecord(RecordType::kApplicationData, {content_.get(), std::exchange(content_size_, 0)}, tail);
-  content_.reset();
+  remaining_key_bytes_ -= std::min<uint64_t>(content_size_, remaining_key_bytes_);
+  SendRecord(RecordType::kApplicationData,
+             {record_.get(), std::exchange(content_size_, 0) + RecordCipher::kOverheadBytes});
+  record_.reset();
 }
 
-void TlsStream::SendRecord(RecordType type, ByteSpan head, ByteSpan tail) {
-  transport_->WriteInPlace(
-      head.size() + tail.size() + RecordCipher::kOverheadBytes,
-      [&](MutableByteSpan record) { sender_->Encrypt(type, head, tail, record); });
+template <size_t kSize>
+void TlsStream::SendControlMessage(RecordType type, const std::array<uint8_t, kSize>& message) {
+  std::array<uint8_t, kSize + RecordCipher::kOverheadBytes> record{};
+  std::ranges::copy(message, &record[RecordCipher::kHeaderBytes]);
+  SendRecord(type, record);
+}
+
+void TlsStream::SendRecord(RecordType type, MutableByteSpan record) {
+  sender_->Encrypt(type, record);
+  transport_->Write(record);
 }
 
 void TlsStream::SetReadingPaused(bool paused) {
@@ -150,7 +155,7 @@ Status TlsStream::HandleContent(const RecordCipher::Content& content) {
 }
 
 Status TlsStream::RejectRecord(uint8_t alert) {
-  SendRecord(RecordType::kAlert, std::array<uint8_t, 2>{SSL3_AL_FATAL, alert});
+  SendControlMessage(RecordType::kAlert, std::array<uint8_t, 2>{SSL3_AL_FATAL, alert});
   return absl::DataLossError(std::string("invalid TLS record: ") +
                              SSL_alert_desc_string_long(alert));
 }
@@ -196,7 +201,7 @@ void TlsStream::ReportClosed() {
   delivery_timer_.Cancel();
   alert_timer_.Cancel();
   early_output_.Consume(early_output_.GetSize());
-  content_.reset();
+  record_.reset();
   content_size_ = 0;
   input_ = InputBuffer(pool_);
   // The handler may destroy the stream while it uses the status.

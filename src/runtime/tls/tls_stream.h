@@ -48,9 +48,11 @@ class TlsStream final : public Stream, private StreamHandler {
   Status HandleContent(const RecordCipher::Content& content);
   Status RejectRecord(uint8_t alert);
 
-  // Sends `content_` and `tail` as one record.
-  void SendContent(ByteSpan tail);
-  void SendRecord(RecordType type, ByteSpan head, ByteSpan tail = {});
+  // Sends what `record_` holds.
+  void SendContent();
+  template <size_t kSize>
+  void SendControlMessage(RecordType type, const std::array<uint8_t, kSize>& message);
+  void SendRecord(RecordType type, MutableByteSpan record);
 
   // Offers `input_` to the handler, and then reports `close_status_`.
   void DeliverInput();
@@ -79,8 +81,8 @@ class TlsStream final : public Stream, private StreamHandler {
   InputBuffer input_{pool_};
   // What is written before the handshake is complete.
   OutputQueue early_output_{pool_};
-  // Plaintext that does not fill a record yet; null while `content_size_` is 0.
-  BufferPool::Buffer content_;
+  // The record that is being filled; null while `content_size_` is 0.
+  BufferPool::Buffer record_;
   size_t content_size_ = 0;
   Timer encryption_timer_;
   Timer delivery_timer_;

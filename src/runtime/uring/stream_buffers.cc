@@ -5,13 +5,12 @@
 #include <utility>
 
 #include "base/units.h"
-#include "runtime/network.h"
 
 namespace petal {
 namespace {
 
 constexpr size_t kMinInputCapacity = 256 * kKiB;
-constexpr size_t kChunkBytes = Stream::kMaxInPlaceBytes;
+constexpr size_t kChunkBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -49,45 +48,40 @@ void InputBuffer::ReleaseIfEmpty() {
   previous_peak_size_ = std::exchange(peak_size_, 0);
 }
 
-size_t OutputQueue::GetLastChunkSpace() const {
-  return chunks_.empty() ? 0 : kChunkBytes - chunks_.back().end;
-}
-
 void OutputQueue::Append(ByteSpan data) {
   while (!data.empty()) {
-    const size_t space = GetLastChunkSpace();
-    const size_t length = std::min(data.size(), space == 0 ? kChunkBytes : space);
-    std::memcpy(Extend(length).data(), data.data(), length);
+    const size_t offset = (first_chunk_offset_ + size_) % kChunkBytes;
+    if (offset == 0) chunks_.push_back(pool_.Allocate(kChunkBytes));
+    const size_t length = std::min(data.size(), kChunkBytes - offset);
+    std::memcpy(chunks_.back().get() + offset, data.data(), length);
+    size_ += length;
     data = data.subspan(length);
   }
 }
 
-MutableByteSpan OutputQueue::Extend(size_t length) {
-  PETAL_CHECK(length != 0 && length <= kChunkBytes);
-  if (length > GetLastChunkSpace()) chunks_.push_back({pool_.Allocate(kChunkBytes)});
-  Chunk& chunk = chunks_.back();
-  size_ += length;
-  chunk.end += length;
-  return {chunk.buffer.get() + chunk.end - length, length};
-}
-
 size_t OutputQueue::FillVectors(std::span<iovec> vectors) const {
   const size_t count = std::min(vectors.size(), chunks_.size());
+  size_t offset = first_chunk_offset_;
+  size_t remaining = size_;
   for (size_t index = 0; index < count; ++index) {
-    const Chunk& chunk = chunks_[index];
-    vectors[index] = {chunk.buffer.get() + chunk.begin, chunk.end - chunk.begin};
+    vectors[index] = {chunks_[index].get() + offset, std::min(remaining, kChunkBytes - offset)};
+    remaining -= vectors[index].iov_len;
+    offset = 0;
   }
   return count;
 }
 
 void OutputQueue::Consume(size_t length) {
   size_ -= length;
-  auto chunk = chunks_.begin();
-  for (; chunk != chunks_.end() && length >= chunk->end - chunk->begin; ++chunk) {
-    length -= chunk->end - chunk->begin;
+  if (size_ == 0) {
+    chunks_.clear();
+    first_chunk_offset_ = 0;
+    return;
   }
-  if (length != 0) chunk->begin += length;
-  chunks_.erase(chunks_.begin(), chunk);
+  first_chunk_offset_ += length;
+  const auto sent_chunk_count = static_cast<ptrdiff_t>(first_chunk_offset_ / kChunkBytes);
+  chunks_.erase(chunks_.begin(), chunks_.begin() + sent_chunk_count);
+  first_chunk_offset_ %= kChunkBytes;
 }
 
 }  // namespace petal

@@ -44,25 +44,15 @@ class OutputQueue {
 
   size_t GetSize() const { return size_; }
   void Append(ByteSpan data);
-  // Appends `length` contiguous bytes, at most Stream::kMaxInPlaceBytes, for the caller to fill.
-  MutableByteSpan Extend(size_t length);
 
   // Describes a prefix of the queue in `vectors`, and returns how many of them it used.
   size_t FillVectors(std::span<iovec> vectors) const;
   void Consume(size_t length);
 
  private:
-  struct Chunk {
-    BufferPool::Buffer buffer;
-    // The unsent part.
-    size_t begin = 0;
-    size_t end = 0;
-  };
-
-  size_t GetLastChunkSpace() const;
-
   BufferPool& pool_;
-  std::vector<Chunk> chunks_;
+  std::vector<BufferPool::Buffer> chunks_;
+  size_t first_chunk_offset_ = 0;
   size_t size_ = 0;
 };
 

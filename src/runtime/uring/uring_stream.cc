@@ -40,12 +40,6 @@ void UringStream::Write(ByteSpan data) {
   ring_.ScheduleHook(*this);
 }
 
-void UringStream::WriteInPlace(size_t size, absl::FunctionRef<void(MutableByteSpan)> fill) {
-  if (is_closed_ || !send_error_.ok()) return;
-  fill(output_.Extend(size));
-  ring_.ScheduleHook(*this);
-}
-
 void UringStream::SetReadingPaused(bool paused) {
   if (std::exchange(is_paused_, paused) == paused || is_closed_) return;
   if (!paused || !send_error_.ok()) {

@@ -26,7 +26,6 @@ class UringStream final : public Stream, private SubmissionHook {
 
   void SetHandler(StreamHandler* handler) override { handler_ = handler; }
   void Write(ByteSpan data) override;
-  void WriteInPlace(size_t size, absl::FunctionRef<void(MutableByteSpan)> fill) override;
   size_t GetQueuedBytes() const override { return output_.GetSize(); }
   void SetReadingPaused(bool paused) override;
   bool IsPeerClosed() const override;

@@ -11,7 +11,8 @@ constexpr TrafficSecret kSecret = {1, 2, 3};
 
 std::vector<uint8_t> EncryptText(RecordCipher& sender, const std::string& text) {
   std::vector<uint8_t> record(text.size() + RecordCipher::kOverheadBytes);
-  sender.Encrypt(RecordType::kApplicationData, AsBytes(text), {}, record);
+  std::ranges::copy(text, &record[RecordCipher::kHeaderBytes]);
+  sender.Encrypt(RecordType::kApplicationData, record);
   return record;
 }
 
@@ -31,7 +32,7 @@ TEST(AesGcmTest, BothLibrariesAgreeAndRefuseAWrongTag) {
     const auto nonce = LoadStruct<AesGcm::Nonce>(AsBytes(MakeRandomBytes(12, size)));
     for (size_t index = 0; index < ciphers.size(); ++index) {
       std::vector<uint8_t> data(text.begin(), text.end());
-      AesGcm::Tag tag = ciphers[index]->Encrypt(nonce, header, {data}, data.data());
+      AesGcm::Tag tag = ciphers[index]->Encrypt(nonce, header, data);
       std::vector<uint8_t> output(size);
       AesGcm& other = *ciphers[1 - index];
       ASSERT_TRUE(other.Decrypt(nonce, header, data, tag, output.data()));
