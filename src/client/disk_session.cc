@@ -127,7 +127,7 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
 }
 
 void DiskSession::SubmitAdmitted(Request& request) {
-  last_request_time_ = context_.GetLoop().GetTime();
+  last_request_time_ = context_.GetLoop().GetEventTime();
   const bool is_snapshot_read = request.layer != kTopLayer;
   if (is_snapshot_read || IsAdmitting()) return pipeline_.Submit(request);
   deferred_.push_back(&request);

@@ -21,14 +21,14 @@ RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& se
 
 Request& RequestPipeline::CreateRequest() {
   Request& request = requests_.Acquire();
-  request.start_time = context_.GetLoop().GetTime();
+  request.start_time = context_.GetLoop().GetEventTime();
   serial_io_.BeginRequest(request.start_time);
   if (serial_io_.IsSerial()) context_.StartPolling(SerialIoDetector::kMaxLatency);
   return request;
 }
 
 void RequestPipeline::Recycle(Request& request) {
-  const Time now = context_.GetLoop().GetTime();
+  const Time now = context_.GetLoop().GetEventTime();
   serial_io_.EndRequest(now);
   if (serial_io_.IsSerial()) context_.StartPolling(SerialIoDetector::kMaxThinkTime);
   const Duration latency = now - request.start_time;

@@ -37,7 +37,7 @@ SegmentReader::Choice SegmentReader::ChooseMember(const PendingRead& pending) {
   Member* right = responsive[1];
   if (pending.declined_mask != 0) return {pending.declined_mask == GetMask(*left) ? right : left};
   if (right->entry.store == write_set_.GetView().left_store) std::swap(left, right);
-  return balancer_.ChooseLeft(context_.GetLoop().GetTime(), left->condition->load,
+  return balancer_.ChooseLeft(context_.GetLoop().GetEventTime(), left->condition->load,
                               right->condition->load)
              ? Choice{left, right}
              : Choice{right, left};
@@ -79,7 +79,7 @@ bool SegmentReader::SendRead(PendingRead& pending) {
       pending.refused_mask |= GetMask(*member);
       continue;
     }
-    if (pending.asked_mask == 0) pending.send_time = context_.GetLoop().GetTime();
+    if (pending.asked_mask == 0) pending.send_time = context_.GetLoop().GetEventTime();
     pending.asked_mask |= GetMask(*member);
     hedge_timer_.StartIfIdle(context_.GetHedgePolicy().GetDelay(), [this] { HedgeSlowReads(); });
     return true;
@@ -178,7 +178,7 @@ bool SegmentReader::HandleReply(const Member* member, const IoReply& reply, Byte
                             ? payload.size() == pending->read.blocks.GetCount() * kBlockSize
                             : payload.size() % sizeof(IoExtent) == 0;
   if (reply.result == IoResult::kOk && is_whole) {
-    context_.GetHedgePolicy().RecordRead(context_.GetLoop().GetTime() - pending->send_time);
+    context_.GetHedgePolicy().RecordRead(context_.GetLoop().GetEventTime() - pending->send_time);
     Finish(pending, absl::OkStatus(), payload);
     return true;
   }

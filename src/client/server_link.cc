@@ -112,7 +112,7 @@ void ServerLink::HandleFrame(FrameType type, ByteSpan body) {
 
 Duration ServerLink::GetSilence() const {
   if (outstanding_count_ == 0) return Duration::zero();
-  return node_.loop.GetTime() - std::max(busy_time_, channel_->GetLastReceiveTime());
+  return node_.loop.GetEventTime() - std::max(busy_time_, channel_->GetLastReceiveTime());
 }
 
 void ServerLink::ScheduleSilenceCheck(Duration delay) {

@@ -70,7 +70,7 @@ bool WriteSet::Send(Member& member, IoRequest request, ByteSpan data) {
   request.tag.segment = view_.id;
   request.tag.store = member.entry.store;
   request.tag.epoch = view_.config.epoch;
-  const Time now = context_.GetLoop().GetTime();
+  const Time now = context_.GetLoop().GetEventTime();
   request.tag.send_time_ns = now.time_since_epoch().count();
   if (context_.IsPolling(now)) request.flags |= IoRequest::kPollingFlag;
   request.watermark = watermark_;
@@ -97,7 +97,7 @@ bool WriteSet::RenewLease(Duration margin) {
 }
 
 void WriteSet::ExtendLease(Member& member, const IoReply& reply) {
-  const Time send_time = std::min(reply.tag.GetSendTime(), context_.GetLoop().GetTime());
+  const Time send_time = std::min(reply.tag.GetSendTime(), context_.GetLoop().GetEventTime());
   member.lease_expiry = std::max(member.lease_expiry, send_time + GetLeasePeriod());
   member.has_accepted = true;
 }

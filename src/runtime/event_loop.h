@@ -25,6 +25,10 @@ class EventLoop {
   // than the event being handled.
   virtual Time GetTime() const = 0;
 
+  // A cheaper GetTime() for the request path. It may be as old as the start of the current
+  // callback, but not older than an earlier result of either method.
+  virtual Time GetEventTime() const { return GetTime(); }
+
   // Runs `callback` once, after `delay`. With a zero delay it runs after the events that are ready
   // now and before the thread sleeps, which makes it the point at which to submit a batch.
   virtual TimerId StartTimer(Duration delay, Callback callback) = 0;

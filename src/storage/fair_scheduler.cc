@@ -135,7 +135,7 @@ void FairScheduler::DispatchQueuedRequests() {
 }
 
 FairScheduler::Ticket FairScheduler::BeginRequest(const Cost& cost) {
-  const Time now = loop_.GetTime();
+  const Time now = loop_.GetEventTime();
   Flow& flow = flows_[cost.disk];
   flow.Advance(now);
   flow.last_request_time = now;
@@ -149,7 +149,7 @@ FairScheduler::Ticket FairScheduler::BeginRequest(const Cost& cost) {
 }
 
 uint32_t FairScheduler::EndRequest(const Ticket& ticket) {
-  const Time now = loop_.GetTime();
+  const Time now = loop_.GetEventTime();
   const Cost& cost = ticket.cost;
   Flow& flow = *ticket.flow;
   flow.Advance(now);

@@ -66,7 +66,7 @@ void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payl
   if (store != nullptr) {
     if (store->IsPastSoftLimit()) reply.flags |= IoReply::kFullFlag;
     const double load =
-        store->GetLoadMeter().GetWeightedLoad(store->GetContext().node.loop.GetTime());
+        store->GetLoadMeter().GetWeightedLoad(store->GetContext().node.loop.GetEventTime());
     reply.load = static_cast<uint16_t>(load * IoReply::kLoadScale);
     const StoreUsage usage = store->GetBlocks().GetUsage();
     const uint64_t free_bytes =
@@ -230,7 +230,7 @@ GatewayConnection::Operation GatewayConnection::BeginOperation(LocalStore& store
                                                                uint16_t flags, Time arrival_time) {
   const uint32_t byte_count = GetChargedBytes(request);
   pending_bytes_ += byte_count;
-  const Time now = store.GetContext().node.loop.GetTime();
+  const Time now = store.GetContext().node.loop.GetEventTime();
   store.GetLoadMeter().BeginRequest(now, byte_count, request.tag.operation == IoOperation::kWrite);
   if ((request.flags & IoRequest::kPollingFlag) != 0) {
     store.GetContext().node.loop.SetPollingDeadline(now + kMaxPollingTime);

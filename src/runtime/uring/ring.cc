@@ -127,6 +127,7 @@ bool Ring::Poll(bool may_sleep) {
     selected_buffer_ = (flags & IORING_CQE_F_BUFFER) != 0
                            ? provided_buffers_->data[flags >> IORING_CQE_BUFFER_SHIFT].data()
                            : nullptr;
+    ++callback_count_;
     operation.on_completion_(operation.result_);
     RecycleSelectedBuffer(flags);
   }

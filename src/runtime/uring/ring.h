@@ -88,6 +88,9 @@ class Ring {
   // In a completion callback: the provided buffer that the request filled, valid until it returns.
   const uint8_t* GetSelectedBuffer() const { return selected_buffer_; }
 
+  // The completion callbacks that have been started.
+  uint64_t GetCallbackCount() const { return callback_count_; }
+
   BufferPool& GetBufferPool() { return buffer_pool_; }
 
  private:
@@ -101,6 +104,7 @@ class Ring {
   io_uring ring_{.ring_fd = -1};
   std::unique_ptr<ProvidedBuffers> provided_buffers_;
   const uint8_t* selected_buffer_ = nullptr;
+  uint64_t callback_count_ = 0;
   BufferPool buffer_pool_{16 * kMiB};
   IntrusiveList<SubmissionHook> hooks_;
   IntrusiveList<Operation> completed_;

@@ -37,7 +37,7 @@ void TimerQueue::Cancel(TimerId id) {
 void TimerQueue::RunImmediate() {
   running_ids_.swap(immediate_ids_);
   for (const TimerId id : running_ids_) {
-    if (IsPending(id)) ReleaseSlot(GetSlotIndex(id))();
+    if (IsPending(id)) RunSlot(GetSlotIndex(id));
   }
   running_ids_.clear();
 }
@@ -52,7 +52,12 @@ void TimerQueue::RunExpired(Time time) {
     unordered_.clear();
     unordered_deadline_ = Time::max();
   }
-  while (!heap_.empty() && heap_.front().deadline <= time) ReleaseSlot(heap_.front().slot_index)();
+  while (!heap_.empty() && heap_.front().deadline <= time) RunSlot(heap_.front().slot_index);
+}
+
+void TimerQueue::RunSlot(uint32_t slot_index) {
+  ++callback_count_;
+  ReleaseSlot(slot_index)();
 }
 
 TimerQueue::TimerId TimerQueue::AllocateSlot(Callback callback) {

@@ -37,6 +37,9 @@ class TimerQueue {
   // Runs the timers whose deadline is at or before `time`, earliest first.
   void RunExpired(Time time);
 
+  // The callbacks that have been started.
+  uint64_t GetCallbackCount() const { return callback_count_; }
+
  private:
   enum class Location : uint8_t { kNone, kUnordered, kHeap };
 
@@ -56,6 +59,7 @@ class TimerQueue {
   TimerId AllocateSlot(Callback callback);
   bool IsPending(TimerId id) const;
   Callback ReleaseSlot(uint32_t slot_index);
+  void RunSlot(uint32_t slot_index);
   // Stores `entry` in the heap, in which the position `index` is vacant.
   void SiftEntry(size_t index, Entry entry);
 
@@ -68,6 +72,7 @@ class TimerQueue {
   // May include cancelled timers.
   std::vector<TimerId> immediate_ids_;
   std::vector<TimerId> running_ids_;
+  uint64_t callback_count_ = 0;
 };
 
 }  // namespace petal

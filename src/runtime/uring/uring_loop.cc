@@ -39,7 +39,12 @@ class UringLoopImpl final : public UringLoop {
   Time GetTime() const override {
     timespec time{};
     clock_gettime(CLOCK_BOOTTIME, &time);
-    return Time(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+    event_number_ = GetEventNumber();
+    return event_time_ = Time(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+  }
+
+  Time GetEventTime() const override {
+    return is_running_ && event_number_ == GetEventNumber() ? event_time_ : GetTime();
   }
 
   TimerId StartTimer(Duration delay, Callback callback) override {
@@ -91,6 +96,8 @@ class UringLoopImpl final : public UringLoop {
   }
 
  private:
+  uint64_t GetEventNumber() const { return ring_->GetCallbackCount() + timers_.GetCallbackCount(); }
+
   void RunIteration() {
     // Timers are compared with a time from before the poll. Wherever the thread stalls, I/O that
     // was ready at a timer's deadline is therefore delivered before that timer.
@@ -157,6 +164,9 @@ class UringLoopImpl final : public UringLoop {
   bool is_running_ = false;
   bool is_stopping_ = false;
   Time polling_deadline_;
+  // The last reading of the clock, and the event during which it was taken.
+  mutable Time event_time_;
+  mutable uint64_t event_number_ = 0;
 
   Time wakeup_time_ = Time::max();
   __kernel_timespec wakeup_timespec_{};

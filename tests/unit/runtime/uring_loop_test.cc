@@ -41,6 +41,21 @@ TEST(TimerQueueTest, MatchesAnOrderedMapUnderRandomOperations) {
   EXPECT_EQ(queue.GetNextDeadline(), Time::max());
 }
 
+TEST_F(UringLoopTest, TheEventTimeIsNeverFromAnEarlierCallback) {
+  Time stall_end;
+  const auto check_and_stall = [&] {
+    const Time event_time = loop->GetEventTime();
+    EXPECT_GE(event_time, stall_end);
+    std::this_thread::sleep_for(1ms);
+    EXPECT_EQ(loop->GetEventTime(), event_time);
+    stall_end = event_time + 1ms;
+  };
+  for (const Duration delay : {0us, 0us, 1us, 1us}) loop->StartTimer(delay, check_and_stall);
+  loop->PostFromAnyThread(check_and_stall);
+  RunFor(1ms);
+  EXPECT_GE(loop->GetEventTime(), stall_end);
+}
+
 TEST_F(UringLoopTest, RunsZeroDelayTimersInOrderUnlessCancelled) {
   std::vector<int> order;
   loop->StartTimer(0s, [&] {
