@@ -42,8 +42,9 @@ class Stream {
   // Must be called before control returns to the event loop. May be called again at any time.
   virtual void SetHandler(StreamHandler* handler) = 0;
 
-  // Copies `data` to the output queue, which is sent before the thread sleeps. Allowed while
-  // connecting, and ignored after OnClosed. The caller bounds the queue with GetQueuedBytes().
+  // Copies `data` to the output queue, which is sent before the thread sleeps, or at once if it is
+  // long. Allowed while connecting, and ignored after OnClosed. The caller bounds the queue with
+  // GetQueuedBytes().
   virtual void Write(ByteSpan data) = 0;
 
   // Bytes written that the operating system has not yet accepted.

@@ -13,6 +13,11 @@ namespace {
 // Bounds the work that one stream adds to an iteration.
 constexpr size_t kMaxReceiveBytes = 256 * kKiB;
 
+// This much output is sent at once, while it is still in the core's cache.
+constexpr size_t kImmediateSendBytes = 128 * kKiB;
+
+int GetResult(ssize_t length) { return length < 0 ? -errno : static_cast<int>(length); }
+
 bool IsRetryable(int result) { return result == -EAGAIN || result == -EINTR; }
 
 }  // namespace
@@ -36,8 +41,34 @@ UringStream::~UringStream() {
 
 void UringStream::Write(ByteSpan data) {
   if (is_closed_ || !send_error_.ok()) return;
+  if (output_.GetSize() + data.size() >= kImmediateSendBytes && socket_.IsOpen() &&
+      !send_.IsPending() && !is_output_blocked_) {
+    data = SendImmediately(data);
+  }
   output_.Append(data);
   ring_.ScheduleHook(*this);
+}
+
+ByteSpan UringStream::SendImmediately(ByteSpan data) {
+  const size_t vector_count = output_.FillVectors(send_vectors_);
+  if (vector_count == send_vectors_.size()) return data;
+  send_vectors_[vector_count] = {const_cast<uint8_t*>(data.data()), data.size()};
+  send_message_ = {.msg_iov = send_vectors_.data(), .msg_iovlen = vector_count + 1};
+  const int result = SendMessage();
+  if (result < 0) {
+    send_.CompleteWith(result);
+    return data;
+  }
+  const size_t dequeued_length = std::min<size_t>(result, output_.GetSize());
+  output_.Consume(dequeued_length);
+  data = data.subspan(result - dequeued_length);
+  is_output_blocked_ = !data.empty();
+  has_sent_immediately_ = true;
+  return data;
+}
+
+int UringStream::SendMessage() const {
+  return GetResult(sendmsg(socket_.Get(), &send_message_, MSG_NOSIGNAL | MSG_DONTWAIT));
 }
 
 void UringStream::SetReadingPaused(bool paused) {
@@ -66,7 +97,14 @@ void UringStream::OnConnected(StatusOr<FileDescriptor> socket) {
 
 void UringStream::StartOperations() {
   if (!socket_.IsOpen()) return;
-  if (output_.GetSize() != 0 && !send_.IsPending()) StartSend();
+  const bool has_sent = std::exchange(has_sent_immediately_, false);
+  if (!send_.IsPending()) {
+    if (output_.GetSize() != 0) {
+      StartSend();
+    } else if (has_sent) {
+      send_.CompleteWith(0);  // Reports OnDrained.
+    }
+  }
   // Bytes that are about to be offered again come first, or the input could grow without bound.
   if (!is_paused_ && !delivery_timer_.IsPending() && !receive_.IsPending()) StartReceive();
 }
@@ -100,6 +138,7 @@ void UringStream::StartReceive() {
 }
 
 void UringStream::OnSent(int result) {
+  is_output_blocked_ = result == -EAGAIN;
   if (result < 0 && !IsRetryable(result)) {
     // Unless reading is paused, what the peer sent before it closed is still delivered.
     send_error_ = MakeConnectionError(-result);
@@ -118,9 +157,7 @@ void UringStream::OnReceived(int result) {
     // More streams are ready than there are provided buffers. Waiting for the next iteration would
     // let expired timers run before this data.
     const MutableByteSpan space = input_.Reserve(Ring::kProvidedBufferBytes);
-    const ssize_t length =
-        recv(socket_.Get(), space.data(), Ring::kProvidedBufferBytes, MSG_DONTWAIT);
-    result = length < 0 ? -errno : static_cast<int>(length);
+    result = GetResult(recv(socket_.Get(), space.data(), Ring::kProvidedBufferBytes, MSG_DONTWAIT));
   }
   is_input_backlogged_ = result >= static_cast<int>(Ring::kProvidedBufferBytes);
   if (IsRetryable(result)) return ring_.ScheduleHook(*this);

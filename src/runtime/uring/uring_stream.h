@@ -37,6 +37,10 @@ class UringStream final : public Stream, private SubmissionHook {
 
  private:
   void OnConnected(StatusOr<FileDescriptor> socket);
+  // Sends `output_` and then `data` as far as the socket has space. Returns the rest of `data`.
+  ByteSpan SendImmediately(ByteSpan data);
+  // Sends `send_message_` without blocking. Returns a count or a negated errno.
+  int SendMessage() const;
   void StartOperations() override;
   void StartSend();
   void StartReceive();
@@ -54,6 +58,9 @@ class UringStream final : public Stream, private SubmissionHook {
   bool is_closed_ = false;
   // The last receive was large, so more data is probably ready.
   bool is_input_backlogged_ = false;
+  // The socket was full, so the next send must wait in the ring.
+  bool is_output_blocked_ = false;
+  bool has_sent_immediately_ = false;
   Status send_error_;
   Status receive_error_;
 

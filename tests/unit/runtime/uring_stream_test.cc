@@ -44,6 +44,17 @@ TEST_P(UringStreamTest, SendsBytesWrittenWhileConnecting) {
   EXPECT_EQ(client.drain_count, 1);
 }
 
+TEST_P(UringStreamTest, ALongWriteIsSentAtOnceAndStillReportsTheDrain) {
+  RecordingStream& client = Connect().first;
+  RunFor(1ms);
+  const std::string sent = MakeRandomBytes(128 * kKiB, 1);
+  servers[0].stream->Write(AsBytes(sent).first(10));
+  servers[0].stream->Write(AsBytes(sent).subspan(10));
+  EXPECT_LT(servers[0].stream->GetQueuedBytes(), sent.size());
+  EXPECT_EQ(servers[0].drain_count, 0);
+  RunUntil([&] { return client.received == sent && servers[0].drain_count == 1; });
+}
+
 TEST_P(UringStreamTest, PreservesBytesUnderRandomFramingAndPauses) {
   RecordingStream& client = Connect().first;
   RecordingStream& server = servers.back();
