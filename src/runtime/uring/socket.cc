@@ -14,6 +14,8 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kKeepaliveProbeCount = 6;
+// The kernel doubles it, for its own overhead.
+constexpr int kUnixSendBufferBytes = 512 * 1024;
 
 void SetOption(const FileDescriptor& socket, int level, int name, int value) {
   PETAL_CHECK(setsockopt(socket.Get(), level, name, &value, sizeof(value)) == 0);
@@ -45,6 +47,14 @@ std::string GetPeerHost(const FileDescriptor& socket) {
     return "";
   }
   return host.data();
+}
+
+void EnlargeUnixSendBuffer(const FileDescriptor& socket) {
+  int family = 0;
+  socklen_t length = sizeof(family);
+  if (getsockopt(socket.Get(), SOL_SOCKET, SO_DOMAIN, &family, &length) == 0 && family == AF_UNIX) {
+    SetOption(socket, SOL_SOCKET, SO_SNDBUF, kUnixSendBufferBytes);
+  }
 }
 
 Status MakeConnectionError(int error) {

@@ -14,6 +14,10 @@ FileDescriptor CreateSocket(const SocketAddress& address);
 // As Stream::GetPeerHost.
 std::string GetPeerHost(const FileDescriptor& socket);
 
+// Lets a unix socket hold a whole long reply, if net.core.wmem_max allows. Unlike a TCP socket's,
+// its buffer does not grow by itself.
+void EnlargeUnixSendBuffer(const FileDescriptor& socket);
+
 // Converts the errno of a connection to the status that StreamHandler::OnClosed specifies.
 Status MakeConnectionError(int error);
 

@@ -101,6 +101,7 @@ class UringListener final : public Listener {
         return RetryAfterError(errno);
       }
       is_failing_ = false;
+      EnlargeUnixSendBuffer(socket);
       (*on_accept)(std::make_unique<UringStream>(loop_, std::move(socket)));
       if (on_accept.use_count() == 1) return;  // The callback destroyed the listener.
     }
