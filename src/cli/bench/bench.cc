@@ -17,7 +17,8 @@ namespace petal::bench {
 namespace {
 
 Measurements RunThread(const BenchOptions& options, RunControl& control, uint32_t thread_index) {
-  const StatusOr<std::unique_ptr<UringLoop>> result = UringLoop::Create();
+  const StatusOr<std::unique_ptr<UringLoop>> result =
+      UringLoop::Create(UringLoop::ChooseWorkerCount(options.thread_count));
   if (!result.ok()) {
     control.Abort(Time());
     return {.failures = {.messages = {GetMessage(result.status())}}};

@@ -67,7 +67,8 @@ void Measurements::Merge(Measurements other) {
   if (other.longest_stall.duration > longest_stall.duration) longest_stall = other.longest_stall;
   scheduling_lag.Merge(other.scheduling_lag);
   peak_backlog = std::max(peak_backlog, other.peak_backlog);
-  std::ranges::copy(other.thread_cpu_times, std::back_inserter(thread_cpu_times));
+  busiest_thread_cpu_time = std::max(busiest_thread_cpu_time, other.busiest_thread_cpu_time);
+  process_cpu_time = std::max(process_cpu_time, other.process_cpu_time);
   read_back_bytes += other.read_back_bytes;
   failures.Merge(other.failures);
 }

@@ -100,8 +100,10 @@ struct Measurements {
   Histogram scheduling_lag;
   // The most requests that waited in the backlog of one disk.
   uint64_t peak_backlog = 0;
-  // One for each thread, over the measured period.
-  std::vector<Duration> thread_cpu_times;
+  // Both are over the measured period.
+  Duration busiest_thread_cpu_time{};
+  // Includes the socket workers.
+  Duration process_cpu_time{};
   uint64_t read_back_bytes = 0;
   Failures failures;
 

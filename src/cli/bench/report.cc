@@ -96,17 +96,13 @@ Json DescribeWorstDisk(const std::vector<DiskMeasurements>& disks) {
 }
 
 Json DescribeGenerator(const Measurements& measurements) {
-  Duration cpu_time{};
-  Duration max_cpu_time{};
-  for (const Duration thread_cpu_time : measurements.thread_cpu_times) {
-    cpu_time += thread_cpu_time;
-    max_cpu_time = std::max(max_cpu_time, thread_cpu_time);
-  }
+  const Duration cpu_time = measurements.process_cpu_time;
   const double seconds = ToSeconds(measurements.schedule.end - measurements.schedule.start);
   const auto count = static_cast<double>(measurements.total.GetCombinedTraffic().completed_count);
   return {{"cpu_cores", Divide(ToSeconds(cpu_time), seconds)},
           {"cpu_us_per_operation", Divide(ToMicroseconds(cpu_time), count)},
-          {"busiest_thread_utilization", Divide(ToSeconds(max_cpu_time), seconds)},
+          {"busiest_thread_utilization",
+           Divide(ToSeconds(measurements.busiest_thread_cpu_time), seconds)},
           {"scheduling_lag", DescribeLatency(measurements.scheduling_lag)},
           {"peak_backlog", measurements.peak_backlog}};
 }

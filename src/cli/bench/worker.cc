@@ -19,9 +19,9 @@ namespace {
 constexpr uint64_t kAdminConcurrency = 32;
 constexpr uint64_t kSweepRequestBytes = 256 * kKiB;
 
-Duration GetThreadCpuTime() {
+Duration GetCpuTime(clockid_t clock) {
   timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
@@ -153,9 +153,11 @@ Task<> Worker::ApplyLoad() {
   load.Start();
   co_await SleepUntil(schedule.start);
   control_.ReportMeasuring();
-  const Duration start_cpu_time = GetThreadCpuTime();
+  const Duration start_cpu_time = GetCpuTime(CLOCK_THREAD_CPUTIME_ID);
+  const Duration start_process_cpu_time = GetCpuTime(CLOCK_PROCESS_CPUTIME_ID);
   co_await SleepUntil(schedule.end);
-  measurements_.thread_cpu_times = {GetThreadCpuTime() - start_cpu_time};
+  measurements_.busiest_thread_cpu_time = GetCpuTime(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time;
+  measurements_.process_cpu_time = GetCpuTime(CLOCK_PROCESS_CPUTIME_ID) - start_process_cpu_time;
   while (!load.IsDrained() &&
          loop_.GetTime() < std::max(schedule.end, load.GetLastAnswerTime()) + options_.timeout) {
     co_await Sleep(loop_, RunControl::kPollInterval);

@@ -52,10 +52,11 @@ class ServiceAccess {
 // A thread that starts one service, runs it until Stop and then destroys it.
 class ServiceThread {
  public:
-  ServiceThread(const ServiceStarter& starter, std::shared_ptr<const TlsContext> tls)
+  ServiceThread(const ServiceStarter& starter, std::shared_ptr<const TlsContext> tls,
+                uint32_t worker_count)
       : tls_(std::move(tls)),
         start_result_(start_promise_.get_future()),
-        thread_([this, &starter] { Run(starter); }) {}
+        thread_([this, &starter, worker_count] { Run(starter, worker_count); }) {}
 
   // Call it once, before Stop.
   Status WaitUntilStarted() { return start_result_.get(); }
@@ -72,8 +73,8 @@ class ServiceThread {
   }
 
  private:
-  void Run(const ServiceStarter& starter) {
-    const StatusOr<std::unique_ptr<UringLoop>> loop = UringLoop::Create();
+  void Run(const ServiceStarter& starter, uint32_t worker_count) {
+    const StatusOr<std::unique_ptr<UringLoop>> loop = UringLoop::Create(worker_count);
     if (!loop.ok()) return start_promise_.set_value(loop.status());
     TlsNetwork network(**loop, tls_);
     const ServiceResult service = (*loop)->RunTask(starter(**loop, network));
@@ -138,7 +139,7 @@ Status RunDaemon(const DaemonOptions& options, const DaemonServices& services) {
   const BackgroundLog log;
   std::list<ServiceThread> threads;
   for (const ServiceStarter& starter : services.starters)
-    threads.emplace_back(starter, options.tls);
+    threads.emplace_back(starter, options.tls, services.worker_count);
   pthread_sigmask(SIG_UNBLOCK, &stop_signals, nullptr);
   Status status;
   for (ServiceThread& thread : threads) status.Update(thread.WaitUntilStarted());

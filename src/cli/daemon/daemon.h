@@ -32,6 +32,8 @@ struct DaemonServices {
   std::vector<ServiceStarter> starters;
   // "IP:PORT" of the Prometheus endpoint; empty for none.
   std::string metrics_address;
+  // For each thread; see UringLoop::Create.
+  uint32_t worker_count = 0;
 };
 
 struct DaemonOptions {

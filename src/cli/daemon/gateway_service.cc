@@ -16,7 +16,7 @@
 namespace petal {
 namespace {
 
-// One thread serves about 100,000 requests or 500 MiB of writes per second. Each further
+// One thread serves about 100,000 requests or 800 MiB of writes per second. Each further
 // one splits the batches, which costs CPU. See journal/gateway-threads.md.
 constexpr uint32_t kMaxDefaultThreadCount = 2;
 constexpr uint32_t kCoresPerDefaultThread = 8;
@@ -106,7 +106,9 @@ StatusOr<DaemonServices> ConfigureGatewayDaemon(const ClusterOptions& cluster,
   const auto starter = [daemon](UringLoop& loop, TlsNetwork& network) {
     return StartGatewayService(loop, network, *daemon);
   };
-  return DaemonServices{std::vector<ServiceStarter>(thread_count, starter), config.metrics_address};
+  return DaemonServices{
+      std::vector<ServiceStarter>(thread_count, starter), config.metrics_address,
+      config.uses_socket_workers ? UringLoop::ChooseWorkerCount(thread_count) : 0};
 }
 
 }  // namespace petal

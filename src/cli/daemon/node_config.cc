@@ -136,6 +136,7 @@ StatusOr<GatewayConfig> LoadGatewayConfig(const std::filesystem::path& path) {
   ReadMetricsAddress(reader, config.metrics_address);
   reader.Read("nbd_group_access", config.nbd_group_access);
   reader.Read("polling", config.allows_polling);
+  reader.Read("socket_workers", config.uses_socket_workers);
   reader.Read("nbd_address", config.nbd_address);
   reader.Read("nbd_tls", config.nbd_tls);
   reader.Read("threads", config.thread_count);
@@ -186,7 +187,8 @@ std::string FormatNodeConfig(const GatewayConfig& config) {
          FormatMetricsAddress(config.metrics_address) + FormatKey("threads", config.thread_count) +
          FormatKey("nbd_address", config.nbd_address) + (config.nbd_tls ? "nbd_tls = true\n" : "") +
          (config.nbd_group_access ? "nbd_group_access = true\n" : "") +
-         (config.allows_polling ? "" : "polling = false\n");
+         (config.allows_polling ? "" : "polling = false\n") +
+         (config.uses_socket_workers ? "" : "socket_workers = false\n");
 }
 
 TcpAddress GetListenAddress(const TcpAddress& address, const std::string& listen_host) {

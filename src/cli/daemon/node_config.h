@@ -65,6 +65,7 @@ struct GatewayConfig {
   // 0 chooses by the number of cores.
   uint32_t thread_count = 0;
   bool allows_polling = true;
+  bool uses_socket_workers = true;
   std::string metrics_address = "127.0.0.1:7392";
 };
 

@@ -8,6 +8,7 @@ namespace petal {
 namespace {
 
 constexpr Duration kAlertTimeout = 1s;
+constexpr size_t kCacheLineBytes = 64;
 constexpr std::array<uint8_t, 5> kKeyUpdate = {SSL3_MT_KEY_UPDATE, 0, 0, 1,
                                                SSL_KEY_UPDATE_NOT_REQUESTED};
 constexpr std::array<uint8_t, 5> kKeyUpdateRequest = {SSL3_MT_KEY_UPDATE, 0, 0, 1,
@@ -127,6 +128,9 @@ Status TlsStream::DecryptRecords(ByteSpan& input) {
     const std::optional<size_t> size = RecordCipher::ParseRecordSize(input);
     if (!size) return RejectRecord(SSL_AD_UNEXPECTED_MESSAGE);
     if (input.size() < *size) break;
+    // AES-GCM stalls on each line that is in a worker's cache; prefetches overlap those misses.
+    for (size_t offset = 0; offset < *size; offset += kCacheLineBytes)
+      __builtin_prefetch(&input[offset]);
     const auto content = receiver_->Decrypt(input.first(*size), input_.Reserve(*size));
     if (!content) return RejectRecord(SSL_AD_BAD_RECORD_MAC);
     input = input.subspan(*size);

@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "runtime/uring/file_descriptor.h"
+#include "runtime/uring/worker_pool.h"
 
 namespace petal {
 namespace {
@@ -57,6 +58,13 @@ void Operation::StartPoll(int descriptor, unsigned events) {
   io_uring_prep_poll_add(Start(), descriptor, events);
 }
 
+void Operation::StartJob(Job job) {
+  PETAL_CHECK(!IsPending());
+  job_ = std::move(job);
+  is_on_worker_ = true;
+  ring_.workers_->Add(*this);
+}
+
 void Operation::CompleteWith(int result) {
   PETAL_CHECK(!IsPending());
   result_ = result;
@@ -65,6 +73,7 @@ void Operation::CompleteWith(int result) {
 }
 
 void Operation::Cancel() {
+  if (std::exchange(is_on_worker_, false)) ring_.workers_->Cancel(*this);
   if (is_in_kernel_) {
     io_uring_prep_cancel(ring_.GetEntry(), this, 0);
     // Submits at least once: a cancellation left in the queue could match a later request.
@@ -114,8 +123,11 @@ io_uring_sqe* Ring::GetEntry() {
 
 bool Ring::Poll(bool may_sleep) {
   while (!hooks_.IsEmpty()) hooks_.PopFront().StartOperations();
-  unsigned count = SubmitAndReap(may_sleep && completed_.IsEmpty() ? 1 : 0);
+  may_sleep = may_sleep && completed_.IsEmpty();
+  if (workers_ != nullptr) may_sleep = workers_->Submit(may_sleep);
+  unsigned count = SubmitAndReap(may_sleep ? 1 : 0);
   while (count >= kPossiblyTruncatedBatchSize) count = SubmitAndReap(0);
+  if (workers_ != nullptr) workers_->Reap();
 
   // Completions that the callbacks add wait for the next call, so they cannot starve timers.
   if (completed_.IsEmpty()) return false;

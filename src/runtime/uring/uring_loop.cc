@@ -12,16 +12,21 @@
 #include <ctime>
 #include <mutex>
 #include <random>
+#include <thread>
 
 #include "runtime/uring/file_descriptor.h"
 #include "runtime/uring/ring.h"
 #include "runtime/uring/timer_queue.h"
+#include "runtime/uring/worker_pool.h"
 
 namespace petal {
 namespace {
 
 // Zero-delay timers that start further ones share one submission for at most this long.
 constexpr Duration kImmediateTimerBudget = 20us;
+// Further workers gain nothing, because the loop itself is then the limit.
+constexpr uint32_t kMaxWorkerCount = 3;
+constexpr uint32_t kCoresPerWorker = 4;
 
 std::mt19937_64 CreateRandomGenerator() {
   std::random_device source("/dev/urandom");
@@ -34,6 +39,10 @@ class UringLoopImpl final : public UringLoop {
   UringLoopImpl(std::unique_ptr<Ring> ring, FileDescriptor post_event)
       : ring_(std::move(ring)), post_event_(std::move(post_event)) {
     post_poll_.StartPoll(post_event_.Get(), POLLIN);
+  }
+
+  void StartWorkers(FileDescriptor wakeup_event, uint32_t worker_count) {
+    ring_->SetWorkers(&workers_.emplace(*this, *ring_, std::move(wakeup_event), worker_count));
   }
 
   Time GetTime() const override {
@@ -54,7 +63,10 @@ class UringLoopImpl final : public UringLoop {
   }
 
   void CancelTimer(TimerId id) override { timers_.Cancel(id); }
-  void SetPollingDeadline(Time deadline) override { polling_deadline_ = deadline; }
+  void SetPollingDeadline(Time deadline) override {
+    polling_deadline_ = deadline;
+    if (workers_) workers_->SetPollingDeadline(deadline);
+  }
   uint64_t GetRandom() override { return random_generator_(); }
   Ring& GetRing() override { return *ring_; }
   void Stop() override { is_stopping_ = true; }
@@ -159,6 +171,7 @@ class UringLoopImpl final : public UringLoop {
   }
 
   std::unique_ptr<Ring> ring_;
+  std::optional<WorkerPool> workers_;
   TimerQueue timers_;
   std::mt19937_64 random_generator_ = CreateRandomGenerator();
   bool is_running_ = false;
@@ -182,17 +195,30 @@ class UringLoopImpl final : public UringLoop {
   Operation signal_poll_{*ring_, [this](int) { DeliverSignals(); }};
 };
 
+StatusOr<FileDescriptor> CreateEvent() {
+  FileDescriptor event(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  if (event.IsOpen()) return event;
+  return absl::ResourceExhaustedError(
+      fmt::format("cannot create an eventfd ({}): raise the limit on open files (ulimit -n)",
+                  DescribeErrno(errno)));
+}
+
 }  // namespace
 
-StatusOr<std::unique_ptr<UringLoop>> UringLoop::Create() {
+StatusOr<std::unique_ptr<UringLoop>> UringLoop::Create(uint32_t worker_count) {
   PETAL_ASSIGN_OR_RETURN(std::unique_ptr<Ring> ring, Ring::Create());
-  FileDescriptor post_event(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
-  if (!post_event.IsOpen()) {
-    return absl::ResourceExhaustedError(
-        fmt::format("cannot create an eventfd ({}): raise the limit on open files (ulimit -n)",
-                    DescribeErrno(errno)));
+  PETAL_ASSIGN_OR_RETURN(FileDescriptor post_event, CreateEvent());
+  auto loop = std::make_unique<UringLoopImpl>(std::move(ring), std::move(post_event));
+  if (worker_count != 0) {
+    PETAL_ASSIGN_OR_RETURN(FileDescriptor wakeup_event, CreateEvent());
+    loop->StartWorkers(std::move(wakeup_event), worker_count);
   }
-  return std::make_unique<UringLoopImpl>(std::move(ring), std::move(post_event));
+  return loop;
+}
+
+uint32_t UringLoop::ChooseWorkerCount(uint32_t loop_count) {
+  return std::min(std::thread::hardware_concurrency() / kCoresPerWorker / loop_count,
+                  kMaxWorkerCount);
 }
 
 }  // namespace petal

@@ -21,7 +21,11 @@ class UringLoop : public EventLoop {
   using SignalCallback = absl::AnyInvocable<void(int signal_number)>;
 
   // If io_uring is unavailable, the error message names the cause and the remedy.
-  static StatusOr<std::unique_ptr<UringLoop>> Create();
+  // While the loop is saturated, `worker_count` further threads run its large socket transfers.
+  static StatusOr<std::unique_ptr<UringLoop>> Create(uint32_t worker_count = 0);
+
+  // Returns the `worker_count` for each of `loop_count` loops that leaves most cores to others.
+  static uint32_t ChooseWorkerCount(uint32_t loop_count);
 
   // Handles events until Stop() is called. May be called again, but not from a callback.
   virtual void Run() = 0;

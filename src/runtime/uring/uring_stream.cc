@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "runtime/uring/socket.h"
+#include "runtime/uring/worker_pool.h"
 
 namespace petal {
 namespace {
@@ -15,6 +16,8 @@ constexpr size_t kMaxReceiveBytes = 256 * kKiB;
 
 // This much output is sent at once, while it is still in the core's cache.
 constexpr size_t kImmediateSendBytes = 128 * kKiB;
+// Shorter transfers on workers would raise the CPU time of a gateway that many disks keep busy.
+constexpr size_t kMinWorkerBytes = 32 * kKiB;
 
 int GetResult(ssize_t length) { return length < 0 ? -errno : static_cast<int>(length); }
 
@@ -42,7 +45,7 @@ UringStream::~UringStream() {
 void UringStream::Write(ByteSpan data) {
   if (is_closed_ || !send_error_.ok()) return;
   if (output_.GetSize() + data.size() >= kImmediateSendBytes && socket_.IsOpen() &&
-      !send_.IsPending() && !is_output_blocked_) {
+      !send_.IsPending() && !is_output_blocked_ && !NeedsWorkers()) {
     data = SendImmediately(data);
   }
   output_.Append(data);
@@ -109,19 +112,32 @@ void UringStream::StartOperations() {
   if (!is_paused_ && !delivery_timer_.IsPending() && !receive_.IsPending()) StartReceive();
 }
 
+bool UringStream::NeedsWorkers() const {
+  return ring_.GetWorkers() != nullptr && ring_.GetWorkers()->IsLoopSaturated();
+}
+
 void UringStream::StartSend() {
   const size_t vector_count = output_.FillVectors(send_vectors_);
-  if (vector_count == 1) {
+  send_message_ = {.msg_iov = send_vectors_.data(), .msg_iovlen = vector_count};
+  if (output_.GetSize() >= kMinWorkerBytes && !is_output_blocked_ && NeedsWorkers()) {
+    send_.StartJob([this] { return SendMessage(); });
+  } else if (vector_count == 1) {
     io_uring_prep_send(send_.Start(), socket_.Get(), send_vectors_[0].iov_base,
                        send_vectors_[0].iov_len, MSG_NOSIGNAL);
-    return;
+  } else {
+    io_uring_prep_sendmsg(send_.Start(), socket_.Get(), &send_message_, MSG_NOSIGNAL);
   }
-  send_message_ = {.msg_iov = send_vectors_.data(), .msg_iovlen = vector_count};
-  io_uring_prep_sendmsg(send_.Start(), socket_.Get(), &send_message_, MSG_NOSIGNAL);
 }
 
 void UringStream::StartReceive() {
-  if (input_.IsEmpty() && !is_input_backlogged_) {
+  if (last_receive_length_ >= kMinWorkerBytes && NeedsWorkers()) {
+    const MutableByteSpan space = input_.Reserve(Ring::kProvidedBufferBytes);
+    const int length = static_cast<int>(std::min(space.size(), kMaxReceiveBytes));
+    return receive_.StartJob([descriptor = socket_.Get(), length, data = space.data()] {
+      return GetResult(recv(descriptor, data, length, MSG_DONTWAIT));
+    });
+  }
+  if (input_.IsEmpty() && last_receive_length_ < Ring::kProvidedBufferBytes) {
     // An idle stream waits without a buffer.
     input_.ReleaseIfEmpty();
     io_uring_sqe* entry = receive_.Start();
@@ -159,7 +175,7 @@ void UringStream::OnReceived(int result) {
     const MutableByteSpan space = input_.Reserve(Ring::kProvidedBufferBytes);
     result = GetResult(recv(socket_.Get(), space.data(), Ring::kProvidedBufferBytes, MSG_DONTWAIT));
   }
-  is_input_backlogged_ = result >= static_cast<int>(Ring::kProvidedBufferBytes);
+  last_receive_length_ = std::max(result, 0);
   if (IsRetryable(result)) return ring_.ScheduleHook(*this);
 
   if (result <= 0) {

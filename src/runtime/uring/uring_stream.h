@@ -13,7 +13,8 @@
 namespace petal {
 
 // A socket with at most one send and one receive in flight. Each iteration therefore handles a
-// bounded amount of every stream, and a paused stream receives nothing further.
+// bounded amount of every stream, and a paused stream receives nothing further. While the loop is
+// saturated, long transfers run on its workers, and an expired timer does not wait for those.
 //
 // The end of the input is reported after the bytes before it, so not while reading is paused. A
 // failed send is reported even then.
@@ -42,6 +43,7 @@ class UringStream final : public Stream, private SubmissionHook {
   // Sends `send_message_` without blocking. Returns a count or a negated errno.
   int SendMessage() const;
   void StartOperations() override;
+  bool NeedsWorkers() const;
   void StartSend();
   void StartReceive();
   void OnSent(int result);
@@ -56,8 +58,8 @@ class UringStream final : public Stream, private SubmissionHook {
   bool* is_destroyed_ = nullptr;
   bool is_paused_ = false;
   bool is_closed_ = false;
-  // The last receive was large, so more data is probably ready.
-  bool is_input_backlogged_ = false;
+  // After a long receive, more data is probably ready.
+  size_t last_receive_length_ = 0;
   // The socket was full, so the next send must wait in the ring.
   bool is_output_blocked_ = false;
   bool has_sent_immediately_ = false;
