@@ -3,12 +3,14 @@
 import os
 import random
 import re
+import shutil
 import signal
+import subprocess
 
 import pytest
 
-from local_cluster import (KIB, MIB, get_petal_error, run_checked, run_petal, run_process,
-                           wait_until)
+from local_cluster import (KIB, MIB, PETAL_BINARY, get_petal_error, run_checked, run_petal,
+                           run_process, wait_until)
 from nbd_io import has_pattern, write_pattern
 
 
@@ -161,6 +163,35 @@ def test_node_with_an_empty_data_directory_rejoins(new_cluster, node):
     assert has_pattern(uri, seed=1)
     write_pattern(uri, seed=2)
     assert has_pattern(uri, seed=2)
+
+
+def test_clone_replaces_a_device_only_after_its_server_has_stopped(new_cluster, tmp_path):
+    new_cluster.create(server_count=2)
+    uri = new_cluster.create_attached_disk("disk", "64M")
+    write_pattern(uri, seed=1)
+    clone = tmp_path / "clone"
+    shutil.copytree(new_cluster.directory / "storage-0", clone,
+                    ignore=shutil.ignore_patterns("device-*", "log", "pid"))
+    config = clone / "node.toml"
+    config.write_text(config.read_text().replace("127.0.0.1", "127.0.0.2"))
+
+    def list_addresses():
+        return [device["address"].split(":")[0] for device in get_devices(new_cluster, "storage-0")]
+
+    command = [PETAL_BINARY, "storage", "--config", new_cluster.config_path,
+               "--node-config", config]
+    with open(clone / "log", "w") as log, subprocess.Popen(command, stderr=log) as process:
+        try:
+            wait_until(lambda: "storage-0 already runs at" in (clone / "log").read_text(),
+                       "the clone is refused")
+            assert list_addresses() == ["127.0.0.1"]
+            new_cluster.stop_node("storage-0")
+            wait_until(lambda: list_addresses() == ["127.0.0.2"], "the clone replaces the device")
+            new_cluster.wait_until_healthy()
+            new_cluster.stop_node("storage-1")
+            assert has_pattern(uri, seed=1)
+        finally:
+            process.kill()
 
 
 def test_server_starts_without_a_device_that_hangs(new_cluster):
