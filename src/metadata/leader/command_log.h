@@ -74,7 +74,7 @@ struct LeaderContext {
   ViewSigner view_signer;
   // Registrations and subscriptions.
   WorkQueue session_requests{node.loop};
-  // A session has at most one job here. While it waits, further changes join its update.
+  // Closing a session closes its channel, so an update may refer to its session.
   WorkQueue map_updates{node.loop};
 
   Time GetTime() const { return node.loop.GetTime(); }

@@ -199,14 +199,8 @@ void GatewaySessions::UpdateAllSessions() {
 }
 
 void GatewaySessions::ScheduleUpdate(GatewaySession& session) {
-  if (!session.is_subscribed || std::exchange(session.has_scheduled_update, true)) return;
-  context_.map_updates.Submit([this, channel = session.channel] {
-    if (GatewaySession* open_session = FindSession(*channel)) {
-      open_session->has_scheduled_update = false;
-      SendUpdate(*open_session);
-    }
-    return channel->GetQueuedBytes();
-  });
+  if (!session.is_subscribed) return;
+  context_.map_updates.SubmitUpdate(session.channel, [this, &session] { SendUpdate(session); });
 }
 
 void GatewaySessions::OnSegmentActivated(SegmentId id) {

@@ -20,7 +20,6 @@ struct GatewaySession {
   uint64_t instance = 0;
   std::shared_ptr<Channel> channel;
   bool is_subscribed = false;
-  bool has_scheduled_update = false;
   Epoch applied_epoch = 0;
   absl::btree_set<DiskId> known_disks;
   std::set<DiskId> changed_disks;

@@ -236,14 +236,9 @@ void ServerSessions::UpdateAllSessions() {
 }
 
 void ServerSessions::ScheduleUpdate(ServerSession& session) {
-  if (!session.is_subscribed || std::exchange(session.has_scheduled_update, true)) return;
-  context_.map_updates.Submit([this, channel = session.channel] {
-    if (ServerSession* open_session = FindSession(*channel)) {
-      open_session->has_scheduled_update = false;
-      SendUpdate(*open_session, /*is_complete=*/false);
-    }
-    return channel->GetQueuedBytes();
-  });
+  if (!session.is_subscribed) return;
+  context_.map_updates.SubmitUpdate(
+      session.channel, [this, &session] { SendUpdate(session, /*is_complete=*/false); });
 }
 
 void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {

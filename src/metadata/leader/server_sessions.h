@@ -22,7 +22,6 @@ struct ServerSession {
   // Of its registration. A store with a later incarnation belongs to another process.
   Epoch epoch = 0;
   bool is_subscribed = false;
-  bool has_scheduled_update = false;
   absl::btree_set<SegmentId> changed_segments;
   absl::btree_set<DiskId> changed_disks;
   size_t sent_revocation_count = 0;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/any_invocable.h>
 
 #include <deque>
 
+#include "protocol/channel.h"
 #include "runtime/event_loop.h"
 
 namespace petal {
@@ -25,6 +27,17 @@ class WorkQueue {
     timer_.StartIfIdle(Duration::zero(), [this] { RunJobs(); });
   }
 
+  // Submits a job that sends an update on `channel`, unless one is waiting: that one then includes
+  // the further changes. `send_update` runs only if the channel is still open.
+  void SubmitUpdate(const std::shared_ptr<Channel>& channel, Callback send_update) {
+    if (!updated_channels_.insert(channel.get()).second) return;
+    Submit([this, channel, send_update = std::move(send_update)]() mutable {
+      updated_channels_.erase(channel.get());
+      if (channel->IsOpen()) send_update();
+      return channel->GetQueuedBytes();
+    });
+  }
+
  private:
   static constexpr size_t kBytesPerIteration = 256 * kKiB;
   static constexpr size_t kOverheadBytesPerJob = 4 * kKiB;
@@ -39,6 +52,8 @@ class WorkQueue {
   }
 
   std::deque<Job> jobs_;
+  // The channels with a waiting update.
+  absl::flat_hash_set<const Channel*> updated_channels_;
   Timer timer_;
 };
 
