@@ -74,6 +74,10 @@ StatusOr<Mutation> PrepareCommand(const GlobalState& state, const pb::Command& c
       return Mutation([&](GlobalState& target) { SetExpelled(target, command.set_expelled()); });
     case pb::Command::kCounters:
       return Mutation([&](GlobalState& target) { RecordCounters(target, command.counters()); });
+    case pb::Command::kFailureHistories:
+      return Mutation([&](GlobalState& target) {
+        RecordFailureHistories(target, command.failure_histories());
+      });
     default:
       return Mutation();
   }

@@ -263,6 +263,14 @@ void SetExpelled(GlobalState& state, const pb::Command::SetExpelled& command) {
   }
 }
 
+void RecordFailureHistories(GlobalState& state, const pb::Command::FailureHistories& command) {
+  for (const pb::Command::FailureHistories::Store& entry : command.stores()) {
+    const auto store = state.stores.find(entry.id());
+    if (store != state.stores.end())
+      *store->second.record.mutable_failure_history() = entry.history();
+  }
+}
+
 void RecordCounters(GlobalState& state, const pb::Command::Counters& command) {
   for (const pb::Command::Counters::Store& counters : command.stores()) {
     const auto store = state.stores.find(counters.id());

@@ -14,6 +14,7 @@ StatusOr<Mutation> PreparePlacementChange(const GlobalState& state,
                                           const pb::Command::Placement& command);
 void SetExpelled(GlobalState& state, const pb::Command::SetExpelled& command);
 void RecordCounters(GlobalState& state, const pb::Command::Counters& command);
+void RecordFailureHistories(GlobalState& state, const pb::Command::FailureHistories& command);
 
 pb::Command::Placement EncodePlacementChange(const PlacementChange& change);
 

@@ -47,6 +47,7 @@ Task<> MembershipManager::Run() {
     if (now >= expulsion_time) {
       expulsion_time = now + kExpulsionInterval;
       co_await UpdateExpulsions();
+      co_await RecordFailureHistories();
     }
     if (now >= planning_time_) co_await RunPlanner();
     if (now >= counter_time) {
@@ -172,6 +173,13 @@ Task<> MembershipManager::RunPlanner() {
   pb::Command command;
   *command.mutable_placement() = EncodePlacementChange(change);
   const Status status = co_await context_.log.Commit(std::move(command));
+  status.IgnoreError();
+}
+
+Task<> MembershipManager::RecordFailureHistories() {
+  std::optional<pb::Command> command = monitor_.BuildHistoryCommand();
+  if (!command) co_return;
+  const Status status = co_await context_.log.Commit(*std::move(command));
   status.IgnoreError();
 }
 

@@ -8,7 +8,7 @@
 namespace petal {
 
 // The leader's slow decisions: it expels stores that stay down, readmits those that return, runs
-// the placement planner, and records commit counters.
+// the placement planner, and records failure histories and commit counters.
 class MembershipManager {
  public:
   MembershipManager(LeaderContext& context, StoreMonitor& monitor, const Reconciler& reconciler);
@@ -30,6 +30,7 @@ class MembershipManager {
   Task<> Run();
   Task<> UpdateExpulsions();
   Task<> RunPlanner();
+  Task<> RecordFailureHistories();
   Task<> RecordCounters();
   void UpdatePlacementInput();
 

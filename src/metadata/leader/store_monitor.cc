@@ -32,7 +32,14 @@ constexpr double kUtilizationWeight = 0.002;
 StoreMonitor::StoreMonitor(LeaderContext& context, std::function<void(StoreId)> on_change)
     : context_(context),
       on_change_(std::move(on_change)),
-      unknown_{.change_time = context.GetTime()} {}
+      unknown_{.change_time = context.GetTime()} {
+  for (const auto& [id, store] : context.state.stores) {
+    const uint32_t failure_count = store.record.failure_history().recent_failure_count();
+    if (failure_count == 0) continue;
+    EditHealth(id).failure_count = failure_count;
+    failed_stores_.insert(id);
+  }
+}
 
 StoreHealth& StoreMonitor::EditHealth(StoreId store) {
   if (store >= stores_.size()) stores_.resize(store + size_t{1}, unknown_);
@@ -71,10 +78,35 @@ void StoreMonitor::SetLiveness(StoreId store, Liveness liveness) {
   on_change_(store);
 }
 
-void StoreMonitor::RecordFailure(StoreHealth& health) const {
+uint32_t StoreMonitor::CountRecentFailures(const StoreHealth& health) const {
+  if (health.liveness != Liveness::kUp || health.slow_bypass_time) return health.failure_count;
   const Duration up_time = context_.GetTime() - std::max(health.change_time, health.rejoin_time);
-  const int64_t forgotten = std::clamp<int64_t>(up_time / kFailureMemory, 0, health.failure_count);
-  health.failure_count = health.failure_count - static_cast<uint32_t>(forgotten) + 1;
+  return health.failure_count -
+         std::clamp<int64_t>(up_time / kFailureMemory, 0, health.failure_count);
+}
+
+std::optional<pb::Command> StoreMonitor::BuildHistoryCommand() const {
+  pb::Command command;
+  for (const StoreId id : failed_stores_) {
+    const StoreState* store = context_.state.FindStore(id);
+    const StoreHealth& health = GetHealth(id);
+    if (store == nullptr || health.liveness == Liveness::kUnknown) continue;
+    const uint32_t failure_count = CountRecentFailures(health);
+    const bool has_pending_delay =
+        failure_count > kToleratedFailureCount &&
+        (IsDown(id) || health.is_waiting_to_rejoin || health.slow_bypass_time);
+    const pb::FailureHistory& recorded = store->record.failure_history();
+    if (recorded.recent_failure_count() == failure_count &&
+        recorded.has_pending_delay() == has_pending_delay) {
+      continue;
+    }
+    pb::Command::FailureHistories::Store& entry =
+        *command.mutable_failure_histories()->add_stores();
+    entry.set_id(id);
+    entry.mutable_history()->set_recent_failure_count(failure_count);
+    entry.mutable_history()->set_has_pending_delay(has_pending_delay);
+  }
+  return command.has_failure_histories() ? std::optional(std::move(command)) : std::nullopt;
 }
 
 Duration StoreMonitor::DelayRejoining(StoreId store) {
@@ -117,9 +149,10 @@ bool StoreMonitor::MayBypassAsSlow(StoreId store) const {
 void StoreMonitor::BypassAsSlow(StoreId store) {
   MarkCovered("metadata.bypass_slow_store");
   StoreHealth& health = stores_.at(store);
+  health.failure_count = CountRecentFailures(health) + 1;
+  failed_stores_.insert(store);
   health.slow_bypass_time = context_.GetTime();
   slow_stores_.insert(store);
-  RecordFailure(health);
   context_.log.AddEvent(DescribeStores({store}) + " is bypassed: it has become much slower");
   on_change_(store);
 }
@@ -147,9 +180,12 @@ void StoreMonitor::MarkUp(const std::vector<StoreId>& stores) {
   Duration delay = Duration::zero();
   for (const StoreId store : stores) {
     if (IsUp(store) || context_.state.FindStore(store) == nullptr) continue;
-    StoreHealth& health = EditHealth(store);
-    if (health.liveness == Liveness::kDown) returned.push_back(store);
-    delay = DelayRejoining(store);
+    if (IsDown(store)) returned.push_back(store);
+    // A new leader shares no clock with its predecessor, so it starts a pending delay again.
+    if (IsDown(store) ||
+        context_.state.stores.at(store).record.failure_history().has_pending_delay()) {
+      delay = DelayRejoining(store);
+    }
     SetLiveness(store, Liveness::kUp);
   }
   if (returned.empty()) return;
@@ -168,8 +204,11 @@ void StoreMonitor::MarkDown(const std::vector<StoreId>& stores, const std::strin
     const StoreState* state = context_.state.FindStore(store);
     if (IsDown(store) || state == nullptr) continue;
     StoreHealth& health = EditHealth(store);
-    if (health.liveness == Liveness::kUp && !health.is_stopping && is_own_fault)
-      RecordFailure(health);
+    health.failure_count = CountRecentFailures(health);
+    if (health.liveness == Liveness::kUp && !health.is_stopping && is_own_fault) {
+      ++health.failure_count;
+      failed_stores_.insert(store);
+    }
     health.reason = health.is_stopping ? "it was stopped" : reason;
     health.is_stopping = false;
     if (!state->record.is_expelled()) failed.push_back(store);

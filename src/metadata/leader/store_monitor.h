@@ -12,7 +12,7 @@
 
 namespace petal {
 
-// What the leader has observed of one store. None of it is replicated.
+// What the leader has observed of one store. Only its failure history is replicated.
 struct StoreHealth {
   Liveness liveness = Liveness::kUnknown;
   // Why it is down.
@@ -48,6 +48,9 @@ class StoreMonitor {
   // All but the facts that depend on the segment.
   StoreFacts GetFacts(StoreId store) const;
 
+  // Returns a command with the failure histories that differ from the global state's, if any.
+  std::optional<pb::Command> BuildHistoryCommand() const;
+
   // All `stores` belong to one server.
   void MarkUp(const std::vector<StoreId>& stores);
   // Unless `is_own_fault`, the failure does not lengthen the rejoin delay.
@@ -80,7 +83,8 @@ class StoreMonitor {
  private:
   // May invalidate the references to other stores' entries.
   StoreHealth& EditHealth(StoreId store);
-  void RecordFailure(StoreHealth& health) const;
+  // Returns `failure_count` without the failures that are forgotten by now.
+  uint32_t CountRecentFailures(const StoreHealth& health) const;
   // Keeps a store that has failed repeatedly out of write sets, and returns for how long.
   Duration DelayRejoining(StoreId store);
   void ReportOnlyCopies(StoreId store);
@@ -97,6 +101,8 @@ class StoreMonitor {
   const StoreHealth unknown_;
   // By StoreId.
   std::vector<StoreHealth> stores_;
+  // The stores that have had a recent failure in this term, or at its start.
+  std::set<StoreId> failed_stores_;
   std::set<StoreId> waiting_to_rejoin_;
   std::set<StoreId> slow_stores_;
   Time boot_time_;

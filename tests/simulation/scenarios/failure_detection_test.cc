@@ -27,6 +27,14 @@ class FailureDetectionTest : public Scenario {
     return cluster_.CallAdmin("show_disk", "name: 'disk'")->disks(0).segments(0).epoch();
   }
 
+  void ReplaceLeader() {
+    MetadataNode& leader = *cluster_.FindLeader();
+    leader.Kill();
+    simulation_.RunFor(1s);
+    leader.Start();
+    simulation_.RunFor(1s);
+  }
+
   // Returns a server that holds the first segment.
   StorageNode& GetFirstHome() {
     const auto response = cluster_.CallAdmin("show_disk", "name: 'disk'");
@@ -175,6 +183,37 @@ TEST_F(FailureDetectionTest, FlappingServerRejoinsEverMoreRarely) {
   EXPECT_GE(stall_count, 1);
   EXPECT_LE(stall_count, 5);
   EXPECT_FALSE(HasReached("metadata.expel"));
+}
+
+TEST_F(FailureDetectionTest, RejoinDelaySurvivesChangesOfLeader) {
+  StorageNode& node = GetFirstHome();
+  // Six failures give a delay of 8 s.
+  for (int round = 0; round < 6; ++round) {
+    node.Kill();
+    simulation_.RunFor(1s);
+    ReplaceLeader();
+    node.Start();
+    simulation_.RunFor(1s);
+  }
+  ReplaceLeader();
+  simulation_.RunFor(4s);
+  EXPECT_EQ(GetClusterStatus().health(), "degraded");
+  ASSERT_OK(cluster_.WaitUntilHealthy(10s));
+
+  // A delay that has passed does not start again.
+  simulation_.RunFor(1s);
+  GetCoverageCounts().clear();
+  ReplaceLeader();
+  EXPECT_FALSE(HasReached("metadata.rejoin_delayed"));
+
+  // The next leader does not count the failures that this one has forgotten.
+  simulation_.RunFor(3min);
+  ReplaceLeader();
+  node.Kill();
+  simulation_.RunFor(1s);
+  node.Start();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  EXPECT_FALSE(HasReached("metadata.rejoin_delayed"));
 }
 
 TEST_F(FailureDetectionTest, OneSlowDeviceOfALoadedRingIsBypassedWithinASecond) {
