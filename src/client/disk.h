@@ -47,6 +47,8 @@ class Disk {
   virtual bool IsReadOnly() const = 0;
   // Requests are waiting for the disk's IOPS or bandwidth limit.
   virtual bool IsThrottled() const { return false; }
+  // Returns what an unanswered request at `offset` waits for, for a diagnostic message.
+  virtual std::string DescribeWait(uint64_t /*offset*/) const { return "waits for the server"; }
 
   virtual void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) = 0;
 

@@ -1,5 +1,7 @@
 #include "client/disk_session.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/coverage.h"
@@ -197,6 +199,17 @@ Task<> DiskSession::EndLease(Generation generation) {
     }
     co_await Sleep(context_.GetLoop(), kOwnerRetryInterval);
   }
+}
+
+std::string DiskSession::DescribeWait(uint64_t offset) const {
+  std::string text = "waits for ownership of the disk";
+  if (generation_ != 0) {
+    const uint32_t index = Geometry(GetSegmentCount()).GetSegmentIndex(offset / kBlockSize);
+    text = fmt::format("waits for segment {} {}", index, segments_[index].DescribeState());
+  }
+  if (IsThrottled()) text += "; the disk is throttled";
+  if (!leader_.GetChannel()) text += "; no leader is connected";
+  return text;
 }
 
 void DiskSession::RenewLeases() {

@@ -32,6 +32,8 @@ class DiskSession {
     if (limiter_.TryAdmit(request)) SubmitAdmitted(request);
   }
   bool IsThrottled() const { return !limiter_.IsEmpty(); }
+  // See Disk::DescribeWait.
+  std::string DescribeWait(uint64_t offset) const;
 
   // Keeps the read leases of a disk in use. Call it three times per lease period.
   void RenewLeases();

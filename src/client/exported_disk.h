@@ -24,6 +24,9 @@ class ExportedDisk final : public Disk {
   uint64_t GetSize() const override { return size_; }
   bool IsReadOnly() const override { return snapshot_layer_ != 0; }
   bool IsThrottled() const override { return session_ != nullptr && session_->IsThrottled(); }
+  std::string DescribeWait(uint64_t offset) const override {
+    return session_ == nullptr ? "waits for the detachment" : session_->DescribeWait(offset);
+  }
   void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) override;
   void Write(uint64_t offset, ByteSpan data, StatusCallback on_done) override;
   void WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) override;

@@ -55,6 +55,7 @@ class Segment {
   Version Seal(Epoch epoch);
 
   SegmentSpace GetSpace();
+  std::string DescribeState() const { return write_set_.DescribeState(); }
 
   void SetChainShare(double left_share) { reader_.GetBalancer().SetChainShare(left_share); }
 

@@ -1,5 +1,6 @@
 #include "client/server_link.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -113,6 +114,16 @@ void ServerLink::HandleFrame(FrameType type, ByteSpan body) {
 Duration ServerLink::GetSilence() const {
   if (outstanding_count_ == 0) return Duration::zero();
   return node_.loop.GetEventTime() - std::max(busy_time_, channel_->GetLastReceiveTime());
+}
+
+std::string ServerLink::DescribeState() const {
+  std::string state = "closed";
+  if (channel_) {
+    state = fmt::format("{}{}, silent for {:.1f} s", channel_->IsEstablished() ? "open" : "opening",
+                        is_relayed_ ? " through a relay" : "", ToSeconds(GetSilence()));
+  }
+  if (failure_count_ != 0) state += fmt::format(" after {} failures", failure_count_);
+  return fmt::format("connection to {} is {}", address_, state);
 }
 
 void ServerLink::ScheduleSilenceCheck(Duration delay) {

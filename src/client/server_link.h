@@ -44,6 +44,7 @@ class ServerLink {
   Duration GetSilence() const;
   // The last connection failed, and the server has not answered since.
   bool IsFailing() const { return failure_count_ != 0; }
+  std::string DescribeState() const;
 
   // Names a server that shares a segment with this one, and can therefore relay to it.
   void AddNeighbour(const std::string& address);

@@ -1,5 +1,7 @@
 #include "client/write_set.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace petal {
@@ -100,6 +102,20 @@ void WriteSet::ExtendLease(Member& member, const IoReply& reply) {
   const Time send_time = std::min(reply.tag.GetSendTime(), context_.GetLoop().GetEventTime());
   member.lease_expiry = std::max(member.lease_expiry, send_time + GetLeasePeriod());
   member.has_accepted = true;
+}
+
+std::string WriteSet::DescribeState() const {
+  std::string text = fmt::format("at epoch {}", view_.config.epoch);
+  if (!IsActive()) text += IsOwned() ? ", which is sealed" : ", which is not handed over";
+  for (const Member& member : members_) {
+    text += fmt::format(
+        "; the {} replica {}, has {} unacknowledged writes, and its {}", GetStateName(member.entry),
+        member.is_refusing                                   ? "refuses writes"
+        : member.lease_expiry > context_.GetLoop().GetTime() ? "grants a lease"
+                                                             : "grants no lease",
+        member.sent_sequence - member.durable_sequence, member.link->DescribeState());
+  }
+  return text;
 }
 
 }  // namespace petal

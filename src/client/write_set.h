@@ -81,6 +81,9 @@ class WriteSet {
   // Records an accepted request of the present epoch.
   void ExtendLease(Member& member, const IoReply& reply);
 
+  // Returns the epoch and each member's lease, writes and connection, for a diagnostic message.
+  std::string DescribeState() const;
+
  private:
   Duration GetLeasePeriod() const;
 

@@ -62,6 +62,12 @@ bool RunControl::AreAllDrained() const {
   return drained_count_ == options_.thread_count;
 }
 
+void RunControl::ReportReadBack(Time now) {
+  const std::lock_guard lock(mutex_);
+  if (!schedule_.has_value() || ++read_back_count_ < options_.thread_count) return;
+  print_line_(fmt::format("read-back ended at {:.6f}", ToSeconds(schedule_->ToUnixTime(now))));
+}
+
 void RunControl::Interrupt(Time now) {
   const std::lock_guard lock(mutex_);
   if (std::exchange(is_interrupted_, true) || !is_measuring_) is_aborted_ = true;

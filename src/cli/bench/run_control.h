@@ -28,6 +28,8 @@ class RunControl {
   // A thread has no request left. Reading back earlier would disturb the other threads.
   void ReportDrained();
   bool AreAllDrained() const;
+  // A thread has read its disks back. The last call prints a line.
+  void ReportReadBack(Time now);
 
   // Ends the load early; the disks are still drained and read back. Aborts a run that has not
   // reached the measured period, or that was interrupted before.
@@ -46,6 +48,7 @@ class RunControl {
   mutable std::mutex mutex_;
   uint32_t prepared_count_ = 0;
   uint32_t drained_count_ = 0;
+  uint32_t read_back_count_ = 0;
   std::optional<Schedule> schedule_;
   bool is_measuring_ = false;
   bool is_interrupted_ = false;

@@ -79,6 +79,25 @@ bool VerifiedIo::HasFailed(size_t disk_index) const {
   return disks_[disk_index].failure_count >= kMaxFailuresPerDisk;
 }
 
+std::string VerifiedIo::DescribeWait(const Request& request) const {
+  const Disk& disk = *disks_[request.disk_index].disk;
+  return fmt::format("disk {}: {} {}", disk.GetName(), DescribeOperation(request.operation),
+                     disk.DescribeWait(request.operation.offset));
+}
+
+std::optional<std::string> VerifiedIo::DescribeOverdueRequests(Time deadline) const {
+  const Request* oldest = nullptr;
+  size_t overdue_count = 0;
+  for (const Slot& slot : slots_) {
+    if (slot.on_done == nullptr || slot.request.due_time >= deadline) continue;
+    ++overdue_count;
+    if (oldest == nullptr || slot.request.due_time < oldest->due_time) oldest = &slot.request;
+  }
+  if (oldest == nullptr) return std::nullopt;
+  return fmt::format("{} requests are overdue; the oldest, by {:.1f} s, is on {}", overdue_count,
+                     ToSeconds(deadline - oldest->due_time), DescribeWait(*oldest));
+}
+
 std::vector<VerifiedIo::Request> VerifiedIo::AbandonRequests() {
   std::vector<Request> requests;
   for (Slot& slot : slots_) {
@@ -87,8 +106,7 @@ std::vector<VerifiedIo::Request> VerifiedIo::AbandonRequests() {
     ++failures_.unanswered_count;
     VerifiedDisk& target = disks_[slot.request.disk_index];
     if (std::exchange(target.failure_count, kMaxFailuresPerDisk) < kMaxFailuresPerDisk) {
-      failures_.AddMessage(fmt::format("disk {}: {} was never answered", target.disk->GetName(),
-                                       DescribeOperation(slot.request.operation)));
+      failures_.AddMessage(DescribeWait(slot.request) + "; it was never answered");
     }
   }
   return requests;

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "cli/bench/measurements.h"
@@ -37,6 +39,9 @@ class VerifiedIo {
   bool HasFailed(size_t disk_index) const;
   size_t GetInFlightCount() const { return slots_.size() - free_slots_.size(); }
 
+  // Returns how many requests have been due since before `deadline`, and what the oldest waits for.
+  std::optional<std::string> DescribeOverdueRequests(Time deadline) const;
+
   // Counts the requests in flight as unanswered, ignores their answers, and returns them.
   std::vector<Request> AbandonRequests();
 
@@ -58,6 +63,7 @@ class VerifiedIo {
     MutableByteSpan GetData() { return {buffer.data(), request.operation.length}; }
   };
 
+  std::string DescribeWait(const Request& request) const;
   void HandleAnswer(Slot& slot, const Status& status);
   Status VerifyAnswer(Slot& slot, const Status& status);
 

@@ -1,6 +1,7 @@
 #include "cli/bench/worker.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <ctime>
@@ -18,6 +19,8 @@ namespace {
 
 constexpr uint64_t kAdminConcurrency = 32;
 constexpr uint64_t kSweepRequestBytes = 256 * kKiB;
+// A request is overdue after this time, and the warning is repeated at this interval.
+constexpr Duration kOverdueTime = 5s;
 
 Duration GetCpuTime(clockid_t clock) {
   timespec time{};
@@ -46,6 +49,7 @@ class Worker {
   Task<Status> OpenDisk(uint32_t run_index, Disk*& disk);
   Task<> RunPhasesUntilAborted();
   Task<> RunPhases();
+  Task<> WarnOfOverdueRequests();
   Task<> ApplyLoad();
   Task<> SleepUntil(const Time& deadline);
   Task<Status> SweepWorkingSets(bool is_read);
@@ -113,6 +117,8 @@ Task<Status> Worker::OpenDisk(uint32_t run_index, Disk*& disk) {
 }
 
 Task<> Worker::RunPhasesUntilAborted() {
+  TaskScope watcher;
+  watcher.Spawn(WarnOfOverdueRequests());
   TaskScope scope;
   scope.Spawn(RunPhases());
   while (scope.GetTaskCount() > 0) {
@@ -123,6 +129,15 @@ Task<> Worker::RunPhasesUntilAborted() {
   }
   if (load_.has_value()) load_->Finish();
   io_.AbandonRequests();
+}
+
+Task<> Worker::WarnOfOverdueRequests() {
+  while (true) {
+    co_await Sleep(loop_, kOverdueTime);
+    const std::optional<std::string> text =
+        io_.DescribeOverdueRequests(loop_.GetTime() - kOverdueTime);
+    if (text) spdlog::warn("{}", *text);
+  }
 }
 
 Task<> Worker::RunPhases() {
@@ -137,6 +152,7 @@ Task<> Worker::RunPhases() {
   while (!control_.AreAllDrained()) co_await Sleep(loop_, RunControl::kPollInterval);
   const Status status = co_await SweepWorkingSets(/*is_read=*/true);
   if (!status.ok()) measurements_.failures.AddMessage(GetMessage(status));
+  control_.ReportReadBack(loop_.GetTime());
 }
 
 // `deadline` may move earlier meanwhile.
@@ -175,7 +191,8 @@ Task<Status> Worker::SweepWorkingSets(bool is_read) {
 }
 
 Task<Status> Worker::TransferChunk(uint64_t chunk_index, bool is_read) {
-  VerifiedIo::Request request{.disk_index = chunk_index % run_indices_.size()};
+  VerifiedIo::Request request{.disk_index = chunk_index % run_indices_.size(),
+                              .due_time = loop_.GetTime()};
   if (io_.HasFailed(request.disk_index)) co_return absl::OkStatus();
   // Disks start at different stripes, because those on one ring would all use the same servers.
   const uint64_t chunk_count =

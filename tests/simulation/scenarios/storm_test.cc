@@ -1,6 +1,9 @@
 // A failure in a large cluster must cause a bounded number of connections and messages.
 
+#include <gmock/gmock.h>
+
 #include "protocol/channel.h"
+#include "protocol/geometry.h"
 #include "simulation/scenarios/closed_loop.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -118,6 +121,16 @@ TEST_F(StormTest, GatewayWithoutServersSendsFewReportsAndConnections) {
   EXPECT_LT(GetCoverageCounts()["metadata.suspect_message"], 40U);
   for (StorageNode& server : cluster_.GetStorageNodes()) server.Start();
   ASSERT_OK(load.Stop());
+}
+
+TEST_F(StormTest, WaitingRequestIsDescribedWithItsSegmentAndConnections) {
+  for (StorageNode& server : cluster_.GetStorageNodes()) server.Kill();
+  const DiskRequest write{RequestKind::kWrite, /*offset=*/kStripeBlocks * kBlockSize};
+  ASSERT_FALSE(cluster_.RunRequest(GetGateway(0), "disk", write, 5s).ok());
+  EXPECT_THAT(
+      GetGateway(0).ListDisks().front()->DescribeWait(write.offset),
+      ::testing::MatchesRegex("waits for segment 1 at epoch [0-9]+(; the current replica grants no "
+                              "lease, .* is closed after [0-9]+ failures){2}"));
 }
 
 TEST_F(StormTest, GatewayDoesNotCountItsOwnPauseAsSilence) {

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "cli/bench/report.h"
+#include "cli/bench/verified_io.h"
 #include "cli/bench/worker.h"
 #include "simulation/environment/simulated_process.h"
 
@@ -183,6 +184,22 @@ TEST_F(BenchWorkerTest, ReportsADiskThatHangsDuringTheWarmup) {
   EXPECT_EQ(report["errors"]["unanswered"], 1);
   EXPECT_GT(report["longest_stall"]["duration_us"], 7e6);
   EXPECT_THAT(messages_, ElementsAre(HasSubstr("was never answered")));
+}
+
+TEST_F(BenchWorkerTest, DescribesTheOldestOverdueRequest) {
+  Failures failures;
+  VerifiedIo io(failures);
+  for (size_t index = 0; index < 4; ++index) {
+    io.AddDisk(disks_[index], kMiB, /*pattern_key=*/1);
+    if (index != 3) disks_[index].Stall(1h);
+    io.Submit({index, {/*is_read=*/true, /*offset=*/0, kBlockSize}, Time(10s - index * 2s)},
+              [](const auto&, bool) {});
+  }
+  simulation_.RunFor(1s);
+  EXPECT_EQ(io.DescribeOverdueRequests(Time(6s)), std::nullopt);
+  EXPECT_EQ(io.DescribeOverdueRequests(Time(9s)),
+            "2 requests are overdue; the oldest, by 3.0 s, is on disk disk-2: read of 4096 bytes "
+            "at offset 0 waits for the server");
 }
 
 TEST_F(BenchWorkerTest, ReportsBacklogOverflow) {
