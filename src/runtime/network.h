@@ -26,6 +26,9 @@ class StreamHandler {
   // that the peer closed or reset it, and any other code that the cause is unknown or local.
   virtual void OnClosed(const Status& status) = 0;
 
+  // Stream::IsConnecting() has become false.
+  virtual void OnConnected() {}
+
   // GetQueuedBytes() has fallen to 0.
   virtual void OnDrained() {}
 
@@ -60,6 +63,9 @@ class Stream {
 
   // The numeric address of the peer's host; empty if it has none or the stream is not connected.
   virtual std::string GetPeerHost() const { return ""; }
+
+  // True while the transport's connection is not yet established, if the stream can tell.
+  virtual bool IsConnecting() const { return false; }
 
   // Null unless the peer has been authenticated.
   virtual const Identity* GetPeerIdentity() const { return nullptr; }

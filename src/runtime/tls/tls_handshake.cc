@@ -56,9 +56,13 @@ TlsHandshake::TlsHandshake(const TlsContext& context, TlsSide side, Stream& tran
     SSL_set_accept_state(session_.get());
   } else {
     SSL_set_connect_state(session_.get());
-    ByteSpan no_input;
-    PETAL_CHECK(Continue(no_input).ok());
+    if (!transport.IsConnecting()) SendClientHello();
   }
+}
+
+void TlsHandshake::SendClientHello() {
+  ByteSpan no_input;
+  PETAL_CHECK(Continue(no_input).ok());
 }
 
 TlsHandshake::~TlsHandshake() {

@@ -20,11 +20,16 @@ class TlsHandshake {
     size_t max_content_bytes = RecordCipher::kMaxContentBytes;
   };
 
-  // Writes its messages to `transport`; a client's first one at once.
+  // Writes its messages to `transport`; a client's first one at once, unless `transport` is still
+  // connecting.
   TlsHandshake(const TlsContext& context, TlsSide side, Stream& transport);
   TlsHandshake(const TlsHandshake&) = delete;
   TlsHandshake& operator=(const TlsHandshake&) = delete;
   ~TlsHandshake();
+
+  // For a client, once `transport` has connected. A refused connection then costs no key
+  // generation.
+  void SendClientHello();
 
   // Removes what it reads from the start of `input`. Returns null if it needs more, and
   // Unauthenticated if either end rejects the handshake.

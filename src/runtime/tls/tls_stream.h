@@ -38,6 +38,7 @@ class TlsStream final : public Stream, private StreamHandler {
 
  private:
   size_t OnData(ByteSpan data) override;
+  void OnConnected() override { handshake_->SendClientHello(); }
   void OnClosed(const Status& status) override;
   void OnDrained() override;
 

@@ -96,6 +96,7 @@ void UringStream::OnConnected(StatusOr<FileDescriptor> socket) {
   if (!socket.ok()) return Close(socket.status());
   socket_ = *std::move(socket);
   ring_.ScheduleHook(*this);
+  handler_->OnConnected();
 }
 
 void UringStream::StartOperations() {

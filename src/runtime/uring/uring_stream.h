@@ -31,6 +31,7 @@ class UringStream final : public Stream, private SubmissionHook {
   void SetReadingPaused(bool paused) override;
   bool IsPeerClosed() const override;
   std::string GetPeerHost() const override { return petal::GetPeerHost(socket_); }
+  bool IsConnecting() const override { return connector_ != nullptr; }
 
   // Gives up the socket, after which the stream must be destroyed. Call it from OnData, with no
   // output queued.
