@@ -52,7 +52,7 @@ class ClientContext {
   bool IsPolling(Time now) const { return now < polling_deadline_; }
 
   ServerLink& GetLink(const std::string& address) {
-    return links_.try_emplace(address, node_, delegate_, address).first->second;
+    return links_.try_emplace(address, node_, delegate_, reconnect_budget_, address).first->second;
   }
 
   // Runs `callback` from the event loop, unless the client is destroyed first.
@@ -69,6 +69,7 @@ class ClientContext {
   const bool shifts_reads_;
   const bool allows_polling_;
   HedgePolicy hedge_policy_;
+  ReconnectBudget reconnect_budget_;
   uint64_t pending_write_bytes_ = 0;
   uint64_t read_count_ = 0;
   Time polling_deadline_;

@@ -25,9 +25,10 @@ constexpr size_t kMaxNeighbourCount = 64;
 
 }  // namespace
 
-ServerLink::ServerLink(Node& node, Delegate& delegate, std::string address)
+ServerLink::ServerLink(Node& node, Delegate& delegate, ReconnectBudget& budget, std::string address)
     : node_(node),
       delegate_(delegate),
+      budget_(budget),
       address_(std::move(address)),
       suspension_timer_(node.loop),
       silence_timer_(node.loop) {}
@@ -67,7 +68,12 @@ void ServerLink::UseChannel(std::shared_ptr<Channel> channel, bool is_relayed) {
   is_relayed_ = is_relayed;
   channel_ = std::move(channel);
   const auto on_frame = [this](Channel& source, FrameType type, ByteSpan body) {
-    &source == suspended_channel_.get() ? ResumeConnection() : CloseSuspendedConnection();
+    if (&source == suspended_channel_.get()) {
+      ResumeConnection();
+    } else if (suspended_channel_) {
+      budget_.ReturnToken();
+      CloseSuspendedConnection();
+    }
     HandleFrame(type, body);
   };
   const auto on_closed = [this](Channel& source, const Status& status) {
@@ -156,7 +162,9 @@ void ServerLink::CheckSilence() {
   } else {
     // By then the leader has bypassed a server that is really down.
     const Duration failover_time = 2 * timing.suspicion_timeout + timing.probe_timeout;
-    if (silence >= failover_time * std::min(failure_count_ / 2 + 1, kMaxBackoffFactor)) {
+    if (silence >= failover_time * std::min(failure_count_ / 2 + 1, kMaxBackoffFactor) &&
+        budget_.TakeToken(now)) {
+      MarkCovered("client.replace_connection");
       SuspendConnection();
       return HandleFailure(absl::DeadlineExceededError("the server is silent"));
     }

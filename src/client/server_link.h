@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "client/reconnect_budget.h"
 #include "protocol/channel.h"
 #include "protocol/io_messages.h"
 #include "protocol/segment_config.h"
@@ -28,7 +29,7 @@ class ServerLink {
   // A server that no path reaches for this long is reported as persistently unreachable.
   static constexpr Duration kPersistentFailureTime = 3s;
 
-  ServerLink(Node& node, Delegate& delegate, std::string address);
+  ServerLink(Node& node, Delegate& delegate, ReconnectBudget& budget, std::string address);
 
   // Opens a connection if needed. Returns false while it waits to reconnect.
   bool Connect();
@@ -65,6 +66,7 @@ class ServerLink {
 
   Node& node_;
   Delegate& delegate_;
+  ReconnectBudget& budget_;
   const std::string address_;
   std::set<std::string> neighbours_;
   std::shared_ptr<Channel> channel_;

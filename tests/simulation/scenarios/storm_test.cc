@@ -39,6 +39,17 @@ class StormTest : public Scenario {
     return nullptr;
   }
 
+  // The gateway then renews leases on every connection once a second.
+  void ConnectGatewayToAllServers() {
+    for (int index = 0; index < 12; ++index) {
+      ASSERT_OK(cluster_.CallAdmin(
+          "create_disk", fmt::format("name: 'disk-{}' size_bytes: {}", index, kDiskSize)));
+      ASSERT_OK(cluster_.CallAdmin("attach_disk",
+                                   fmt::format("name: 'disk-{}' gateway: 'gateway-0'", index)));
+    }
+    simulation_.RunFor(2s);
+  }
+
   // Registers a further gateway with `leader`.
   std::shared_ptr<Channel> RegisterGateway(const MetadataNode& leader) {
     auto channel = Channel::Connect(node_, pb::ROLE_METADATA, leader.GetAddress());
@@ -121,6 +132,27 @@ TEST_F(StormTest, GatewayWithoutServersSendsFewReportsAndConnections) {
   EXPECT_LT(GetCoverageCounts()["metadata.suspect_message"], 40U);
   for (StorageNode& server : cluster_.GetStorageNodes()) server.Start();
   ASSERT_OK(load.Stop());
+}
+
+TEST_F(StormTest, GatewayWhoseNetworkStallsReplacesFewConnections) {
+  ConnectGatewayToAllServers();
+  for (const StorageNode& server : cluster_.GetStorageNodes()) {
+    network_.Partition({GetGateway(0).GetName()}, {server.GetName()});
+  }
+  simulation_.RunFor(3s);
+  EXPECT_GT(GetCoverageCounts()["client.replace_connection"], 32U);
+  EXPECT_LE(GetCoverageCounts()["client.replace_connection"], 32U + 12);
+  network_.Heal();
+  ASSERT_OK(WriteDisk());
+}
+
+TEST_F(StormTest, GatewayRelaysToManyServersWithoutWaitingForItsBudget) {
+  ConnectGatewayToAllServers();
+  for (size_t index = 0; index < kServerCount / 2; ++index) {
+    network_.Partition({GetGateway(0).GetName()}, {GetStorage(index).GetName()});
+  }
+  simulation_.RunFor(4s);
+  EXPECT_GE(GetCoverageCounts()["channel.relay"], 50U);
 }
 
 TEST_F(StormTest, WaitingRequestIsDescribedWithItsSegmentAndConnections) {
