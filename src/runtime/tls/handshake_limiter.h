@@ -1,39 +1,74 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 
 #include "runtime/event_loop.h"
 
 namespace petal {
 
-// Limits how many steps of TLS handshakes run in one loop iteration. A step takes about 0.5 ms. The
-// limit grows with the length of the iterations, so that a busy loop still accepts connections.
+// Limits how many steps of TLS handshakes run in one loop iteration, so that heartbeats and probes
+// pass between them. Each kind of step gets a quarter of the time that the loop's other work takes,
+// so a busy loop still accepts connections. Steps are timed, because they take about 0.5 ms on a
+// free CPU and many times longer on a shared one.
 class HandshakeLimiter {
  public:
+  // Separate limits keep new connections from delaying those that are almost complete.
+  enum class Step { kFirst = 0, kLater = 1 };
+
   // A timer with this delay runs in a later iteration, after the limit has been renewed.
   static constexpr Duration kRetryDelay = 1ms;
 
   explicit HandshakeLimiter(EventLoop& loop) : loop_(loop), timer_(loop) {}
 
-  bool IsExhausted() const { return step_count_ >= max_step_count_; }
+  bool IsExhausted(Step step) const {
+    return admitted_counts_[static_cast<size_t>(step)] >= max_step_count_;
+  }
 
-  void RecordStep() {
-    if (step_count_++ != 0) return;
-    timer_.Start(kRetryDelay, [this, start_time = loop_.GetTime()] {
-      step_count_ = 0;
-      max_step_count_ =
-          std::clamp((loop_.GetTime() - start_time) / kTimePerStep, kMinLimit, kMaxLimit);
-    });
+  // Returns false if the step must wait for a later iteration.
+  bool AdmitStep(Step step) {
+    if (IsExhausted(step)) return false;
+    ++admitted_counts_[static_cast<size_t>(step)];
+    StartPeriod();
+    return true;
+  }
+
+  // Runs an admitted step.
+  template <typename Function>
+  void RunStep(Function function) {
+    StartPeriod();
+    const Time start_time = loop_.GetTime();
+    function();
+    step_time_ += loop_.GetTime() - start_time;
+    ++finished_count_;
   }
 
  private:
-  static constexpr Duration kTimePerStep = 3ms;
-  static constexpr int64_t kMinLimit = 4;
-  static constexpr int64_t kMaxLimit = 16;
+  static constexpr Duration kMinTime = 1ms;
+  static constexpr Duration kMaxTime = 10ms;
+  static constexpr int64_t kMaxStepCount = 24;
+
+  void StartPeriod() {
+    if (timer_.IsPending()) return;
+    timer_.Start(kRetryDelay, [this, start_time = loop_.GetTime()] {
+      const Duration other_time = loop_.GetTime() - start_time - step_time_;
+      if (step_time_ > Duration::zero()) {
+        const Duration budget = std::clamp(other_time / 4, kMinTime, kMaxTime);
+        max_step_count_ =
+            std::clamp<int64_t>(budget * finished_count_ / step_time_, 1, kMaxStepCount);
+      }
+      admitted_counts_ = {};
+      finished_count_ = 0;
+      step_time_ = Duration::zero();
+    });
+  }
 
   EventLoop& loop_;
-  int64_t step_count_ = 0;
-  int64_t max_step_count_ = kMinLimit;
+  int64_t max_step_count_ = 4;
+  // Of the present period.
+  std::array<int64_t, 2> admitted_counts_{};
+  int64_t finished_count_ = 0;
+  Duration step_time_ = Duration::zero();
   Timer timer_;
 };
 

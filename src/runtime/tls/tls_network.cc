@@ -13,8 +13,9 @@ constexpr size_t kMaxWaitingCount = 4096;
 
 class TlsListener final : public Listener {
  public:
-  TlsListener(EventLoop& loop, TlsNetwork& network, Network::AcceptCallback on_accept)
-      : network_(network), on_accept_(std::move(on_accept)), limiter_(loop), timer_(loop) {}
+  TlsListener(EventLoop& loop, TlsNetwork& network, HandshakeLimiter& limiter,
+              Network::AcceptCallback on_accept)
+      : network_(network), on_accept_(std::move(on_accept)), limiter_(limiter), timer_(loop) {}
 
   Status Listen(const std::string& address) {
     PETAL_ASSIGN_OR_RETURN(
@@ -31,10 +32,10 @@ class TlsListener final : public Listener {
 
  private:
   void AdmitStreams() {
-    while (waiting_.GetSize() != 0 && !limiter_.IsExhausted()) {
+    while (waiting_.GetSize() != 0 && !limiter_.IsExhausted(HandshakeLimiter::Step::kFirst)) {
       std::unique_ptr<Stream> stream = waiting_.Remove(waiting_.SelectNext());
       if (stream->IsPeerClosed()) continue;
-      limiter_.RecordStep();
+      limiter_.AdmitStep(HandshakeLimiter::Step::kFirst);
       stream->SetReadingPaused(false);
       on_accept_(network_.AcceptTls(std::move(stream)));
     }
@@ -45,7 +46,7 @@ class TlsListener final : public Listener {
   TlsNetwork& network_;
   Network::AcceptCallback on_accept_;
   HostQueues<std::unique_ptr<Stream>> waiting_;
-  HandshakeLimiter limiter_;
+  HandshakeLimiter& limiter_;
   Timer timer_;
   std::unique_ptr<Listener> listener_;
 };
@@ -60,7 +61,7 @@ TlsNetwork::TlsNetwork(UringLoop& loop, std::shared_ptr<const TlsContext> contex
 
 StatusOr<std::unique_ptr<Listener>> TlsNetwork::Listen(const std::string& address,
                                                        AcceptCallback on_accept) {
-  auto listener = std::make_unique<TlsListener>(loop_, *this, std::move(on_accept));
+  auto listener = std::make_unique<TlsListener>(loop_, *this, *limiter_, std::move(on_accept));
   PETAL_RETURN_IF_ERROR(listener->Listen(address));
   return listener;
 }

@@ -80,16 +80,20 @@ void TlsStream::SetReadingPaused(bool paused) {
 
 size_t TlsStream::OnData(ByteSpan data) {
   if (!close_status_.ok()) return data.size();
-  if (!peer_ && limiter_ && !std::exchange(may_continue_handshake_, false)) {
-    if (limiter_->IsExhausted()) {
+  ByteSpan input = data;
+  if (!peer_) {
+    const auto run_step = [&] { close_status_ = ContinueHandshake(input); };
+    if (!limiter_) {
+      run_step();
+    } else if (std::exchange(may_continue_handshake_, false) ||
+               limiter_->AdmitStep(HandshakeLimiter::Step::kLater)) {
+      limiter_->RunStep(run_step);
+    } else {
       transport_->SetReadingPaused(true);
       WaitForLimiter();
       return 0;
     }
-    limiter_->RecordStep();
   }
-  ByteSpan input = data;
-  if (!peer_) close_status_ = ContinueHandshake(input);
   if (peer_) close_status_ = DecryptRecords(input);
   if (!close_status_.ok() && transport_->GetQueuedBytes() != 0) {
     alert_timer_.Start(kAlertTimeout, [this] { ReportClosed(); });
@@ -100,8 +104,7 @@ size_t TlsStream::OnData(ByteSpan data) {
 
 void TlsStream::WaitForLimiter() {
   limiter_timer_.Start(HandshakeLimiter::kRetryDelay, [this] {
-    if (limiter_->IsExhausted()) return WaitForLimiter();
-    limiter_->RecordStep();
+    if (!limiter_->AdmitStep(HandshakeLimiter::Step::kLater)) return WaitForLimiter();
     may_continue_handshake_ = true;
     transport_->SetReadingPaused(is_paused_);
   });
