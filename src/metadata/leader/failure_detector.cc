@@ -14,6 +14,7 @@ constexpr size_t kMaxConnectingCount = 64;
 constexpr Duration kAnswerMemory = 10s;
 constexpr Duration kRepeatInterval = 10ms;
 constexpr int kRepeatBurstCount = 32;
+constexpr Duration kNextIterationDelay = 1ms;
 constexpr int kMaxRoundCount = 4;
 constexpr int kMissedHeartbeatCount = 3;
 constexpr Duration kUnconfirmedTimeout = 3s;
@@ -26,13 +27,18 @@ struct FailureDetector::Round {
   explicit Round(EventLoop& loop) : verdict(loop) {}
 
   void Decide() {
-    if (direct_status && is_confirmed) verdict.GetSetter()(Verdict::kSilent);
-    if (direct_status && pending_witness_count == 0) verdict.GetSetter()(Verdict::kInconclusive);
+    if (has_direct_probe_failed && is_confirmed) verdict.GetSetter()(Verdict::kSilent);
+    if (has_direct_probe_failed && pending_witness_count == 0)
+      verdict.GetSetter()(Verdict::kInconclusive);
+  }
+
+  void FailDirectProbe() {
+    has_direct_probe_failed = true;
+    Decide();
   }
 
   Future<Verdict> verdict;
-  // Set once the direct probe has failed.
-  std::optional<Status> direct_status;
+  bool has_direct_probe_failed = false;
   int pending_witness_count = 0;
   bool is_confirmed = false;
 };
@@ -123,7 +129,13 @@ Task<FailureDetector::Verdict> FailureDetector::RunRound(std::string address,
       uses_session ? session->channel : Channel::Connect(context_.node, pb::ROLE_STORAGE, address);
   pb::Request request = MakePing();
   if (session == nullptr) request.set_announce_leader(context_.node.name);
-  channel->Call(request, timing.probe_timeout,
+  // The probe is sent only at the end of this loop iteration, which may be long. Its timeout starts
+  // in the next one, and an answer counts until the verdict.
+  Timer timer(context_.node.loop);
+  timer.Start(kNextIterationDelay, [&] {
+    timer.Start(timing.probe_timeout - kNextIterationDelay, [&] { round->FailDirectProbe(); });
+  });
+  channel->Call(request, timing.probe_timeout + kUnconfirmedTimeout,
                 [round, direct = channel.get()](const CallResult& result) {
                   const auto decide = round->verdict.GetSetter();
                   if (result.ok()) decide(Verdict::kAlive);
@@ -131,8 +143,7 @@ Task<FailureDetector::Verdict> FailureDetector::RunRound(std::string address,
                     decide(Verdict::kRefused);
                   // A process that is exiting resets connections before it refuses them.
                   if (absl::IsAborted(direct->GetCloseReason())) decide(Verdict::kInconclusive);
-                  round->direct_status = result.status();
-                  round->Decide();
+                  round->FailDirectProbe();
                 });
   request.mutable_probe()->set_address(address);
   for (const std::shared_ptr<Channel>& witness : witnesses) {
