@@ -122,7 +122,9 @@ void MembershipManager::UpdatePlacementInput() {
     return false;
   });
   state.placement.active_copy_counts.clear();
-  for (const SegmentId id : reconciler_.GetUnsettledSegments()) {
+  const SegmentSet& unsettled = reconciler_.GetUnsettledSegments();
+  for (auto next = unsettled.FindFrom({}); next; next = unsettled.FindAfter(*next)) {
+    const SegmentId id = *next;
     const SegmentRecord* segment = state.FindSegment(id);
     if (segment == nullptr) continue;
     std::set<StoreId> involved;

@@ -30,11 +30,7 @@ Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSess
       detector_(detector),
       sealer_(context, monitor, servers, gateways, detector,
               [this](SegmentId id) { return GetFacts(id); }),
-      copy_limiter_(context, monitor,
-                    [this](SegmentId id) {
-                      const auto notes = notes_.find(id);
-                      return notes != notes_.end() && notes->second.is_changing;
-                    }),
+      copy_limiter_(context, monitor, [this](SegmentId id) { return changing_.Contains(id); }),
       examine_timer_(context.node.loop) {
   for (const auto& [disk_id, disk] : context.state.disks) {
     for (uint32_t index = 0; index < disk.segments.size(); ++index) {
@@ -47,15 +43,15 @@ Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSess
 
 void Reconciler::Mark(SegmentId id, bool may_block_requests) {
   // The end of a change examines the segment.
-  if (const auto notes = notes_.find(id); notes != notes_.end() && notes->second.is_changing)
-    return;
+  if (changing_.Contains(id)) return;
+  unsettled_.Insert(id);
+  ScheduleBatch(Duration::zero());
+  if (urgent_.Contains(id)) return;
   const DiskState* disk = context_.state.FindDisk(id.disk);
   const bool is_urgent = may_block_requests && disk != nullptr && !disk->record.owner().empty();
   const TemplateId ring_template =
       disk == nullptr ? 0 : context_.state.placement.disks.at(id.disk).ring_template;
   (is_urgent ? urgent_ : deferrable_).Add(ring_template, id);
-  unsettled_.insert(id);
-  ScheduleBatch(Duration::zero());
 }
 
 void Reconciler::MarkDisk(DiskId disk) {
@@ -87,10 +83,10 @@ void Reconciler::ExpandMarkedStores(size_t max_count) {
     if (state == nullptr) continue;
     // It may be the home or the only possible spare of a segment that does not name it.
     if (monitor_.GetFacts(store).MayJoin()) ScheduleSweep(kMinRetryDelay);
-    if (!includes_settled && unsettled_.empty()) continue;
+    if (!includes_settled && unsettled_.IsEmpty()) continue;
     count += state->segments.size();
     for (const SegmentId id : state->segments) {
-      if (!includes_settled && !unsettled_.contains(id)) continue;
+      if (!includes_settled && !unsettled_.Contains(id)) continue;
       if (const auto notes = notes_.find(id); notes != notes_.end()) {
         notes->second.retry_time = {};
         // An avoided store may now be the segment's only possible second copy.
@@ -220,9 +216,8 @@ size_t Reconciler::ExamineMarked(SegmentQueue& queue, size_t max_count) {
 
 void Reconciler::ContinueSweep(size_t max_count) {
   for (; sweep_cursor_ && max_count > 0; --max_count) {
-    const auto next = unsettled_.upper_bound(*sweep_cursor_);
-    if (next == unsettled_.end()) return sweep_cursor_.reset();
-    sweep_cursor_ = *next;
+    sweep_cursor_ = unsettled_.FindAfter(*sweep_cursor_);
+    if (!sweep_cursor_) return;
     Examine(*sweep_cursor_);
   }
 }
@@ -244,19 +239,21 @@ bool Reconciler::ShouldWaitForReplicas(const SegmentFacts& facts) const {
 }
 
 void Reconciler::Examine(SegmentId id) {
+  if (changing_.Contains(id)) return;
   const std::optional<SegmentFacts> facts = GetFacts(id);
-  Notes& notes = notes_[id];
-  if (notes.is_changing) return;
+  Notes empty_notes;
+  const auto found_notes = notes_.find(id);
+  Notes& notes = found_notes == notes_.end() ? empty_notes : found_notes->second;
   const Time now = context_.GetTime();
   std::erase_if(notes.avoided, [&](const auto& entry) { return entry.second <= now; });
   const bool needs_seal = facts && (notes.needs_check || NeedsSeal(*facts));
   if (!facts || (!needs_seal && context_.state.IsSettled(id))) {
     if (facts && !notes.avoided.empty()) return;
-    unsettled_.erase(id);
+    unsettled_.Erase(id);
     notes_.erase(id);
     return;
   }
-  unsettled_.insert(id);
+  unsettled_.Insert(id);
   if (now < notes.retry_time) return;
   std::optional<SegmentConfig> planned_config;
   if (needs_seal) {
@@ -271,8 +268,18 @@ void Reconciler::Examine(SegmentId id) {
     planned_config = PlanChange(*facts);
     if (!planned_config) return;
   }
-  notes.is_changing = true;
+  changing_.Insert(id);
   changes_.Spawn(RunChange(id, std::move(planned_config)));
+}
+
+void Reconciler::RecordOutcome(SegmentId id, bool has_changed) {
+  if (has_changed && !notes_.contains(id)) return;
+  Notes& notes = notes_[id];
+  notes.retry_time = has_changed ? Time() : context_.GetTime() + notes.retry_delay;
+  notes.retry_delay = has_changed
+                          ? Duration::zero()
+                          : std::clamp(2 * notes.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  if (!has_changed) retries_.emplace(notes.retry_time, id);
 }
 
 Task<> Reconciler::RunChange(SegmentId id, std::optional<SegmentConfig> planned_config) {
@@ -284,13 +291,8 @@ Task<> Reconciler::RunChange(SegmentId id, std::optional<SegmentConfig> planned_
   } else {
     has_changed = co_await sealer_.ChangeSegment(id);
   }
-  Notes& notes = notes_.at(id);
-  notes.is_changing = false;
-  notes.retry_time = has_changed ? Time() : context_.GetTime() + notes.retry_delay;
-  notes.retry_delay = has_changed
-                          ? Duration::zero()
-                          : std::clamp(2 * notes.retry_delay, kMinRetryDelay, kMaxRetryDelay);
-  if (!has_changed) retries_.emplace(notes.retry_time, id);
+  changing_.Erase(id);
+  RecordOutcome(id, has_changed);
   Examine(id);
   if (context_.state.FindSegment(id) != nullptr) {
     for (const StoreId home : context_.state.GetHomes(id)) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
@@ -38,14 +37,14 @@ class Reconciler {
 
   // The segments that are not just their two homes, both current, that have a change under way or
   // an avoided replica, or that wait to be examined.
-  const absl::btree_set<SegmentId>& GetUnsettledSegments() const { return unsettled_; }
+  const SegmentSet& GetUnsettledSegments() const { return unsettled_; }
   // The store's segments may be unsettled, but are not yet in that set.
   bool IsMarked(StoreId store) const { return marked_stores_.contains(store); }
   // More segments are marked than one batch could examine.
   bool IsBacklogged() const { return is_backlogged_; }
 
  private:
-  // What the leader remembers about an unsettled segment.
+  // What the leader remembers about an unsettled segment. Most have no entry.
   struct Notes {
     struct Synced {
       Epoch join_epoch;
@@ -59,7 +58,6 @@ class Reconciler {
     // Until when.
     std::map<StoreId, Time> avoided;
     bool needs_check = false;
-    bool is_changing = false;
     Duration retry_delay = Duration::zero();
     Time retry_time;
   };
@@ -78,6 +76,7 @@ class Reconciler {
   size_t ExamineMarked(SegmentQueue& queue, size_t max_count);
   void ContinueSweep(size_t max_count);
   void Examine(SegmentId id);
+  void RecordOutcome(SegmentId id, bool has_changed);
   bool ShouldWaitForReplicas(const SegmentFacts& facts) const;
   Task<> RunChange(SegmentId id, std::optional<SegmentConfig> planned_config);
 
@@ -93,7 +92,8 @@ class Reconciler {
   SegmentQueue urgent_;
   SegmentQueue deferrable_;
   bool is_backlogged_ = false;
-  absl::btree_set<SegmentId> unsettled_;
+  SegmentSet unsettled_;
+  SegmentSet changing_;
   absl::node_hash_map<SegmentId, Notes> notes_;
   // By the time of their next examination.
   std::set<std::pair<Time, SegmentId>> retries_;

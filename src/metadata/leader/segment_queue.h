@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "metadata/leader/segment_set.h"
 #include "metadata/placement.h"
 
 namespace petal {
@@ -13,22 +14,37 @@ namespace petal {
 // order. They share their servers, so a batch of them needs few messages.
 class SegmentQueue {
  public:
-  bool IsEmpty() const { return entries_.empty(); }
+  bool IsEmpty() const { return segments_.IsEmpty(); }
+  bool Contains(SegmentId id) const { return segments_.Contains(id); }
 
-  void Add(TemplateId ring_template, SegmentId id) { entries_.emplace(ring_template, id); }
+  void Add(TemplateId ring_template, SegmentId id) {
+    segments_.Insert(id);
+    disks_.emplace(ring_template, id.disk);
+  }
 
   // The queue must not be empty.
   SegmentId TakeNext() {
-    auto entry = entries_.upper_bound(last_taken_);
-    if (entry == entries_.end()) entry = entries_.begin();
-    last_taken_ = *entry;
-    entries_.erase(entry);
-    return last_taken_.second;
+    while (true) {
+      const std::optional<SegmentId> id = segments_.FindFrom({disk_.second, next_index_});
+      if (id && id->disk == disk_.second) {
+        segments_.Erase(*id);
+        next_index_ = id->index + 1;
+        return *id;
+      }
+      auto next = disks_.upper_bound(disk_);
+      if (next == disks_.end()) next = disks_.begin();
+      disk_ = *next;
+      next_index_ = 0;
+      disks_.erase(next);
+    }
   }
 
  private:
-  absl::btree_set<std::pair<TemplateId, SegmentId>> entries_;
-  std::pair<TemplateId, SegmentId> last_taken_;
+  SegmentSet segments_;
+  // Each segment's disk is listed here, or is `disk_` with an index from `next_index_` on.
+  absl::btree_set<std::pair<TemplateId, DiskId>> disks_;
+  std::pair<TemplateId, DiskId> disk_;
+  uint32_t next_index_ = 0;
 };
 
 }  // namespace petal

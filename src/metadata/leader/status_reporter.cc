@@ -89,9 +89,8 @@ Health StatusReporter::GetDiskHealth(const DiskState& disk) const {
 
 absl::flat_hash_set<DiskId> StatusReporter::ListAffectedDisks() const {
   absl::flat_hash_set<DiskId> affected_disks;
-  const auto& unsettled = reconciler_.GetUnsettledSegments();
-  for (auto id = unsettled.begin(); id != unsettled.end();
-       id = unsettled.lower_bound({id->disk + 1, 0})) {
+  const SegmentSet& unsettled = reconciler_.GetUnsettledSegments();
+  for (auto id = unsettled.FindFrom({}); id; id = unsettled.FindFrom({id->disk + 1, 0})) {
     if (context_.state.disks.contains(id->disk)) affected_disks.insert(id->disk);
   }
   for (const auto& [id, store] : context_.state.stores) {
@@ -269,7 +268,7 @@ void StatusReporter::AddSegmentCounts(pb::ClusterStatus& status) const {
 }
 
 void StatusReporter::AddRepairProgress(pb::ClusterStatus& status) const {
-  if (reconciler_.GetUnsettledSegments().empty()) return;
+  if (reconciler_.GetUnsettledSegments().IsEmpty()) return;
   double bytes_left = 0;
   for (const auto& [store, bytes] : counts_.copy_bytes) {
     bytes_left += std::max(0.0, bytes - static_cast<double>(reports_.GetSyncingBytes(store)));
