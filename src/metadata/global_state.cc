@@ -91,7 +91,7 @@ SegmentView GlobalState::BuildView(SegmentId id) const {
       .id = id, .config = disk.segments[id.index].config, .left_store = GetHomes(id)[0]};
   view.addresses.reserve(view.config.replicas.size());
   for (const ReplicaEntry& entry : view.config.replicas) {
-    view.addresses.push_back(stores.at(entry.store).record.address());
+    view.addresses.push_back(GetAddress(entry.store));
   }
   if (view.config.generation == disk.record.generation()) view.owner = disk.record.owner();
   return view;
@@ -139,7 +139,10 @@ void GlobalState::RemoveServer(ServerId id) {
 void GlobalState::PutStore(const pb::StoreRecord& record) {
   stores[record.id()].record = record;
   store_ids[record.uuid()] = record.id();
-  store_boots[record.id()] = {record.server(), record.incarnation(), record.trusted_since()};
+  const auto [address, is_new] = address_indexes.try_emplace(record.address(), addresses.size());
+  if (is_new) addresses.push_back(record.address());
+  store_boots[record.id()] = {record.server(), address->second, record.incarnation(),
+                              record.trusted_since()};
   server_stores[record.server()].insert(record.id());
   PlacementStore& planned = placement.stores[record.id()];
   planned.server = record.server();
@@ -170,7 +173,10 @@ void GlobalState::AddDisk(DiskState disk, const DiskPlacement& ring) {
   const DiskState& added = disks[id] = std::move(disk);
   for (uint32_t index = 0; index < added.segments.size(); ++index) {
     for (const ReplicaEntry& entry : added.segments[index].config.replicas) {
-      stores.at(entry.store).segments.insert({id, index});
+      StoreState& store = stores.at(entry.store);
+      store.segments.insert({id, index});
+      store.change_epoch =
+          std::max({store.change_epoch, added.record.epoch(), added.segments[index].config.epoch});
     }
     if (observer != nullptr) observer->OnSegmentActivated({id, index}, {});
   }
@@ -183,6 +189,10 @@ void GlobalState::PutDisk(pb::DiskRecord record) {
   disk_ids.erase(disk.record.name());
   disk_ids[record.name()] = record.id();
   disk.record = std::move(record);
+  for (const SegmentRecord& segment : disk.segments) {
+    for (const ReplicaEntry& entry : segment.config.replicas)
+      stores.at(entry.store).change_epoch = epoch;
+  }
   for (const std::string& gateway : old_gateways) gateway_disks[gateway].erase(disk.record.id());
   for (const std::string& gateway : disk.ListGateways()) {
     gateway_disks[gateway].insert(disk.record.id());
@@ -211,7 +221,9 @@ void GlobalState::ActivateSegment(SegmentId id, SegmentConfig config) {
   config.epoch = epoch;
   for (ReplicaEntry& entry : config.replicas) {
     if (entry.join_epoch == kNewJoinEpoch) entry.join_epoch = epoch;
-    if (!segment.config.FindReplica(entry.store)) stores.at(entry.store).segments.insert(id);
+    StoreState& store = stores.at(entry.store);
+    store.change_epoch = epoch;
+    if (!segment.config.FindReplica(entry.store)) store.segments.insert(id);
   }
   for (const ReplicaEntry& entry : segment.config.replicas) {
     if (config.FindReplica(entry.store) != nullptr) continue;

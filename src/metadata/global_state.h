@@ -54,12 +54,16 @@ struct StoreState {
   absl::btree_set<SegmentId> segments;
   // No segment has left `segments` after this epoch.
   Epoch removal_epoch = 0;
+  // No config of `segments`, and no record of their disks, has changed after this epoch.
+  Epoch change_epoch = 0;
 };
 
 // The fields of a StoreRecord that are read for every replica. All stores' copies fit in the CPU's
 // cache, unlike their records.
 struct StoreBoot {
   ServerId server = 0;
+  // In GlobalState::addresses.
+  uint32_t address_index = 0;
   Epoch incarnation = 0;
   Epoch trusted_since = 0;
 };
@@ -113,6 +117,9 @@ struct GlobalState {
   std::map<std::string, ServerId> server_ids;
   IndexedMap<std::string, StoreId> store_ids;  // By UUID.
   absl::flat_hash_map<StoreId, StoreBoot> store_boots;
+  // Every address that a store has had since the state was restored.
+  std::vector<std::string> addresses;
+  absl::flat_hash_map<std::string, uint32_t> address_indexes;
   std::map<ServerId, std::set<StoreId>> server_stores;
   std::map<std::string, DiskId> disk_ids;
   IndexedMap<std::string, std::set<DiskId>> gateway_disks;
@@ -133,6 +140,9 @@ struct GlobalState {
   // Returns whether the config is just the two homes, both current, and nothing is to change it.
   bool IsSettled(SegmentId id) const;
   SegmentView BuildView(SegmentId id) const;
+  const std::string& GetAddress(StoreId store) const {
+    return addresses[store_boots.at(store).address_index];
+  }
   const pb::ServerRecord& GetServerOf(StoreId store) const;
   bool HoldsData(StoreId store) const;
   bool HasSeenKey(uint64_t idempotency_key) const;

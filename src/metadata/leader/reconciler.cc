@@ -152,8 +152,7 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
   const auto choose_spare = [this, id](const SegmentConfig& config) {
     const auto may_join = [&](StoreId store) { return GetStoreFacts(id, store).MayJoin(); };
     const StoreId spare = monitor_.ChooseSpare(config, [&](StoreId store) {
-      return may_join(store) &&
-             !detector_.IsSuspected(context_.state.stores.at(store).record.address());
+      return may_join(store) && !detector_.IsSuspected(context_.state.GetAddress(store));
     });
     // A suspected store is probably alive, and without a spare writes would get one copy.
     return spare != 0 ? spare : monitor_.ChooseSpare(config, may_join);

@@ -229,7 +229,7 @@ Task<> Sealer::CallStore(StoreId store, const pb::Request& request, Duration tim
   const StoreId source = request.catch_up().source_store();
   Epoch incarnation = 0;
   if (const ServerSession* session = servers_.FindSession(store)) {
-    incarnation = context_.state.stores.at(store).record.incarnation();
+    incarnation = context_.state.store_boots.at(store).incarnation;
     const std::string address = session->address;
     const auto wake = std::make_shared<std::function<void(bool)>>([](bool) {});
     session->channel->Call(request, timeout, [result, wake](CallResult answer) {

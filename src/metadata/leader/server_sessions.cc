@@ -168,7 +168,8 @@ Status ServerSessions::Subscribe(Channel& channel, Epoch known_epoch) {
       });
   if (is_complete) known_epoch = 0;
   for (const StoreId store : session->stores) {
-    if (!state.stores.contains(store)) continue;
+    if (!state.stores.contains(store) || state.stores.at(store).change_epoch <= known_epoch)
+      continue;
     for (const SegmentId id : state.stores.at(store).segments) {
       const DiskState& disk = state.disks.at(id.disk);
       if (disk.segments[id.index].config.epoch > known_epoch) session->changed_segments.insert(id);
