@@ -151,11 +151,11 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
   const pb::DiskRecord& disk = state.disks.at(id.disk).record;
   const auto choose_spare = [this, id](const SegmentConfig& config) {
     const auto may_join = [&](StoreId store) { return GetStoreFacts(id, store).MayJoin(); };
-    const StoreId spare = monitor_.ChooseSpare(config, [&](StoreId store) {
+    const StoreId spare = monitor_.ChooseSpare(id.disk, config, [&](StoreId store) {
       return may_join(store) && !detector_.IsSuspected(context_.state.GetAddress(store));
     });
     // A suspected store is probably alive, and without a spare writes would get one copy.
-    return spare != 0 ? spare : monitor_.ChooseSpare(config, may_join);
+    return spare != 0 ? spare : monitor_.ChooseSpare(id.disk, config, may_join);
   };
   return SegmentFacts{
       .segment = *segment,

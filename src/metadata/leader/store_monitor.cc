@@ -24,6 +24,7 @@ constexpr Duration kMaxBootWait = 20s;
 constexpr size_t kSpareCandidateCount = 4;
 // The spares of one failure are chosen before the global state shows any of them.
 constexpr Duration kAddedLoadMemory = 2s;
+constexpr size_t kRingCandidateCount = 8;
 // The weight of one heartbeat in the planner's long-term utilization.
 constexpr double kUtilizationWeight = 0.002;
 
@@ -285,14 +286,15 @@ void StoreMonitor::CountInheritedReads(const SegmentConfig& config) {
   }
 }
 
-StoreId StoreMonitor::ChooseSpare(const SegmentConfig& config,
+StoreId StoreMonitor::ChooseSpare(DiskId disk, const SegmentConfig& config,
                                   const std::function<bool(StoreId)>& is_usable) {
   const GlobalState& state = context_.state;
   CountInheritedReads(config);
   // A few random candidates spread the spares almost as evenly as a search of all stores would.
   std::optional<std::tuple<bool, size_t, size_t, StoreId>> best;
   size_t candidate_count = 0;
-  VisitUpStores([&](StoreId store) {
+  // Returns whether to look further.
+  const auto rank_store = [&](StoreId store) {
     const auto planned = state.placement.stores.find(store);
     if (planned == state.placement.stores.end() || !is_usable(store)) return true;
     const PlacementStore& candidate = planned->second;
@@ -310,7 +312,15 @@ StoreId StoreMonitor::ChooseSpare(const SegmentConfig& config,
                           state.stores.at(store).segments.size(), store);
     if (!best || rank < *best) best = rank;
     return ++candidate_count < kSpareCandidateCount * (std::get<0>(*best) ? 8 : 1);
-  });
+  };
+  const auto has_good_candidate = [&] { return candidate_count >= 2 && !std::get<0>(*best); };
+  const std::vector<StoreId>& slots = state.placement.disks.at(disk).slots;
+  if (state.servers.size() > 2 * slots.size()) {
+    for (size_t count = 0; count < kRingCandidateCount && !has_good_candidate(); ++count) {
+      rank_store(slots[context_.node.loop.GetRandom() % slots.size()]);
+    }
+  }
+  if (!has_good_candidate()) VisitUpStores(rank_store);
   if (!best) return 0;
   const StoreId spare = std::get<StoreId>(*best);
   ++added_load_counts_[spare];

@@ -75,7 +75,10 @@ class StoreMonitor {
 
   // Returns a store that may join, on a server that `config` does not use; 0 if there is none.
   // Successive calls spread the spares evenly, away from the stores that inherit the reads.
-  StoreId ChooseSpare(const SegmentConfig& config, const std::function<bool(StoreId)>& is_usable);
+  // In a cluster much larger than the ring of `disk`, it prefers the stores of that ring, to which
+  // the gateway is already connected.
+  StoreId ChooseSpare(DiskId disk, const SegmentConfig& config,
+                      const std::function<bool(StoreId)>& is_usable);
 
   // Ends the rejoin delays that are over.
   void Tick();

@@ -90,6 +90,23 @@ TEST_F(StormTest, NodesFollowANewLeaderAtOnceOnTheirKeptConnections) {
   EXPECT_EQ(GetCoverageCounts()["leader_finder.announcement"], kServerCount + 1);
 }
 
+TEST_F(StormTest, SparesNeedNoNewConnectionOfTheGateway) {
+  const auto list_servers = [&] {
+    std::set<std::string> servers;
+    const auto response = cluster_.CallAdmin("show_disk", "name: 'disk'");
+    for (const pb::SegmentInfo& segment : response->disks(0).segments()) {
+      for (const pb::ReplicaInfo& replica : segment.replicas()) servers.insert(replica.server());
+    }
+    return servers;
+  };
+  const std::set<std::string> ring = list_servers();
+  std::ranges::find(cluster_.GetStorageNodes(), *ring.begin(), &StorageNode::GetName)->Kill();
+  simulation_.RunFor(1s);
+  EXPECT_THAT(cluster_.CallAdmin("show_disk", "name: 'disk'")->DebugString(),
+              ::testing::HasSubstr("offline"));
+  EXPECT_EQ(list_servers(), ring);
+}
+
 TEST_F(StormTest, NodeLeavesARelayOnceItReachesTheLeader) {
   network_.Partition({GetGateway(0).GetName()}, {cluster_.FindLeader()->GetName()});
   ASSERT_OK(cluster_.WaitForMark("leader_finder.second_round"));
