@@ -57,6 +57,10 @@ petal_add_module(cli petal_gateway petal_storage petal_metadata CLI11::CLI11
                  nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus PkgConfig::prometheus
                  PkgConfig::systemd)
 target_compile_definitions(petal_cli PRIVATE PETAL_VERSION="${PROJECT_VERSION}")
+# It replaces malloc, as the sanitizers do; see journal/leader-scalability.md.
+if(NOT PETAL_SANITIZE AND NOT PETAL_FUZZ)
+  target_link_libraries(petal_cli PRIVATE ${MIMALLOC_LIBRARY})
+endif()
 
 add_executable(petal src/cli/main.cc)
 target_link_libraries(petal PRIVATE petal_cli)

@@ -17,6 +17,8 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 # Optional, because it exists only for x86-64. Without it, OpenSSL encrypts the records.
 find_library(IPSEC_MB_LIBRARY IPSec_MB)
 
+find_library(MIMALLOC_LIBRARY mimalloc REQUIRED)
+
 # The libraries that every module may use.
 add_library(petal_libraries INTERFACE)
 target_include_directories(petal_libraries INTERFACE ${PROJECT_SOURCE_DIR}/src)
