@@ -60,7 +60,7 @@ void EmulatedGateway::HandleLeaderRequest(Channel& channel, const pb::Request& r
   if (!request.has_seal_owner()) return;
   pb::Response response;
   *response.mutable_owner_watermark() =
-      Encode(Decode(request.seal_owner().view().config()).GetStartVersion());
+      Encode(views_.at(Decode(request.seal_owner().view().id())).config.GetStartVersion());
   channel.Respond(request.id(), std::move(response));
 }
 

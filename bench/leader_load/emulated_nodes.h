@@ -47,6 +47,7 @@ class EmulatedServer final : private LeaderLink::Delegate {
   pb::Request BuildHeartbeat() override;
   void ApplyUpdate(const pb::MapUpdate& update) override;
   void HandleLeaderRequest(Channel& channel, const pb::Request& request) override;
+  pb::Response BuildSealReports(const pb::Seal& seal) const;
   void ApplyConfig(StoreId id, SegmentId segment, const SegmentConfig& config);
 
   Node node_;

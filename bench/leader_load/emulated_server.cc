@@ -10,17 +10,6 @@ namespace {
 
 constexpr Duration kDiskUsageInterval = 5s;
 
-pb::Response BuildSealReports(const pb::Seal& seal) {
-  pb::Response response;
-  for (const pb::Seal::Segment& segment : seal.segments()) {
-    const SegmentConfig config = Decode(segment.view().config());
-    const ReplicaProgress progress{.last = config.GetStartVersion(),
-                                   .join_epoch = config.FindReplica(seal.store())->join_epoch};
-    *response.mutable_seal_reports()->add_reports()->mutable_progress() = Encode(progress);
-  }
-  return response;
-}
-
 }  // namespace
 
 EmulatedServer::EmulatedServer(Node node, SharedState& shared, const std::string& address,
@@ -121,6 +110,17 @@ void EmulatedServer::ApplyConfig(StoreId id, SegmentId segment, const SegmentCon
   }
   store.synced.insert(segment);
   leader_.RequestHeartbeat();
+}
+
+pb::Response EmulatedServer::BuildSealReports(const pb::Seal& seal) const {
+  pb::Response response;
+  for (const pb::Seal::Segment& segment : seal.segments()) {
+    const SegmentConfig& config = stores_.at(seal.store()).configs.at(Decode(segment.view().id()));
+    const ReplicaProgress progress{.last = config.GetStartVersion(),
+                                   .join_epoch = config.FindReplica(seal.store())->join_epoch};
+    *response.mutable_seal_reports()->add_reports()->mutable_progress() = Encode(progress);
+  }
+  return response;
 }
 
 void EmulatedServer::HandleLeaderRequest(Channel& channel, const pb::Request& request) {

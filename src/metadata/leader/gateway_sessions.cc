@@ -229,6 +229,7 @@ void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
   ArenaMessage<pb::Request> request;
   pb::MapUpdate& update = *request->mutable_map_update();
   update.set_epoch(state.epoch);
+  session.sent_epoch = state.epoch;
   context_.AddRevocations(update, session.sent_revocation_count);
   const bool is_present = FindSession(session.name, session.shard_index) == &session;
   const uint32_t shard_count = is_present ? state.gateways.at(session.name).shard_count() : 1;

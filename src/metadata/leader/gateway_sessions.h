@@ -20,6 +20,8 @@ struct GatewaySession {
   uint64_t instance = 0;
   std::shared_ptr<Channel> channel;
   bool is_subscribed = false;
+  // Of the last update.
+  Epoch sent_epoch = 0;
   Epoch applied_epoch = 0;
   absl::btree_set<DiskId> known_disks;
   std::set<DiskId> changed_disks;
@@ -57,6 +59,10 @@ class GatewaySessions {
   void OnSegmentActivated(SegmentId id);
   void OnDiskChanged(const DiskState& disk, const std::set<std::string>& old_gateways);
   void UpdateAllSessions();
+  // Sends the waiting changes now, unless the session has been sent all up to `epoch`.
+  void FlushUpdate(GatewaySession& session, Epoch epoch) {
+    if (session.sent_epoch < epoch) SendUpdate(session);
+  }
 
  private:
   GatewaySession* MarkChanged(const std::string& gateway, DiskId disk);

@@ -15,6 +15,13 @@ constexpr Duration kLeasePollInterval = 50ms;
 constexpr Duration kOwnerTimeout = 500ms;
 constexpr Duration kCatchUpTimeout = 30min;
 
+// Names a config that the receiver has been sent in a map update.
+void EncodeViewReference(SegmentId id, const SegmentConfig& config, pb::SegmentView& view) {
+  EncodeInto(id, *view.mutable_id());
+  view.mutable_config()->set_epoch(config.epoch);
+  view.mutable_config()->set_generation(config.generation);
+}
+
 }  // namespace
 
 Sealer::Sealer(LeaderContext& context, StoreMonitor& monitor, ServerSessions& servers,
@@ -38,7 +45,7 @@ Task<bool> Sealer::ChangeSegment(SegmentId id) {
   std::optional<SegmentFacts> facts = get_facts_(id);
   if (proposal == 0 || !facts || facts->segment.proposal != proposal) co_return false;
 
-  Attempt attempt{id, *std::move(facts), context_.state.BuildView(id)};
+  Attempt attempt{id, *std::move(facts)};
   const std::optional<SegmentConfig> config = co_await ChooseConfig(attempt);
   const SegmentRecord& segment = attempt.facts.segment;
   if (config) {
@@ -149,14 +156,22 @@ Task<> Sealer::SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed) {
   }
 }
 
+Future<CallResult> Sealer::CallOwner(GatewaySession& session, const Attempt& attempt) {
+  const SegmentRecord& segment = attempt.facts.segment;
+  gateways_.FlushUpdate(session, segment.config.epoch);
+  ArenaMessage<pb::Request> request;
+  EncodeViewReference(attempt.id, segment.config, *request->mutable_seal_owner()->mutable_view());
+  request->mutable_seal_owner()->set_epoch(segment.proposal);
+  return session.channel->Call(*request, kOwnerTimeout);
+}
+
 Task<> Sealer::SealOwner(Attempt& attempt) {
-  const GatewaySession* session = gateways_.FindSession(attempt.view.owner, attempt.id.disk);
+  const DiskState* disk = context_.state.FindDisk(attempt.id.disk);
+  if (disk == nullptr || disk->record.generation() != attempt.facts.segment.config.generation)
+    co_return;
+  GatewaySession* session = gateways_.FindSession(disk->record.owner(), attempt.id.disk);
   if (session == nullptr || attempt.evidence.reports.empty()) co_return;
-  pb::Request request;
-  context_.EncodeSignedView(attempt.view, *request.mutable_seal_owner()->mutable_view());
-  request.mutable_seal_owner()->set_epoch(attempt.facts.segment.proposal);
-  Future<CallResult> answer = session->channel->Call(request, kOwnerTimeout);
-  request.Clear();
+  Future<CallResult> answer = CallOwner(*session, attempt);
   const CallResult result = co_await answer;
   if (!result.ok()) co_return;
   MarkCovered("metadata.owner_sealed");
@@ -210,9 +225,12 @@ void Sealer::FlushBatches() {
   for (auto& [store, batch] : std::exchange(batches_, {})) {
     ArenaMessage<pb::Request> request;
     request->mutable_seal()->set_store(store);
+    ServerSession* session = servers_.FindSession(store);
     for (const Attempt* attempt : batch.attempts) {
       pb::Seal::Segment& segment = *request->mutable_seal()->add_segments();
-      EncodeInto(attempt->view, *segment.mutable_view());
+      const SegmentConfig& config = attempt->facts.segment.config;
+      if (session != nullptr) servers_.FlushUpdate(*session, config.epoch);
+      EncodeViewReference(attempt->id, config, *segment.mutable_view());
       segment.set_epoch(attempt->facts.segment.proposal);
       segment.set_keeps_generation(!attempt->facts.ChangesGeneration());
     }

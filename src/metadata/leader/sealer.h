@@ -33,7 +33,6 @@ class Sealer {
   struct Attempt {
     SegmentId id;
     SegmentFacts facts;
-    SegmentView view;
     SealEvidence evidence;
   };
 
@@ -50,6 +49,7 @@ class Sealer {
   Task<> SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed);
   Task<> SealOwner(Attempt& attempt);
   Task<> DeferMerge(Attempt& attempt);
+  Future<CallResult> CallOwner(GatewaySession& session, const Attempt& attempt);
   Task<> CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps);
   // Returns false if the change has become pointless in the meantime.
   Task<bool> WaitForLease(Attempt& attempt, Time lease_end);

@@ -22,6 +22,8 @@ struct ServerSession {
   // Of its registration. A store with a later incarnation belongs to another process.
   Epoch epoch = 0;
   bool is_subscribed = false;
+  // Of the last update.
+  Epoch sent_epoch = 0;
   absl::btree_set<SegmentId> changed_segments;
   absl::btree_set<DiskId> changed_disks;
   size_t sent_revocation_count = 0;
@@ -55,6 +57,10 @@ class ServerSessions {
   // The disk's layers have changed, or it is being deleted.
   void OnDiskChanged(const DiskState& disk);
   void UpdateAllSessions();
+  // Sends the waiting changes now, unless the session has been sent all up to `epoch`.
+  void FlushUpdate(ServerSession& session, Epoch epoch) {
+    if (session.sent_epoch < epoch) SendUpdate(session, /*is_complete=*/false);
+  }
 
  private:
   ServerSession* MarkChanged(StoreId store);
