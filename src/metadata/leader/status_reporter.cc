@@ -204,7 +204,8 @@ pb::ServerInfo StatusReporter::DescribeServer(const pb::ServerRecord& server) co
   return info;
 }
 
-void StatusReporter::CountAffectedDisk(const DiskState& disk, double replica_bytes,
+void StatusReporter::CountAffectedDisk(const DiskState& disk,
+                                       absl::FunctionRef<double(DiskId)> get_replica_bytes,
                                        SegmentCounts& counts) const {
   Health disk_health = Health::kOk;
   for (uint32_t index = 0; index < disk.segments.size(); ++index) {
@@ -216,7 +217,7 @@ void StatusReporter::CountAffectedDisk(const DiskState& disk, double replica_byt
     for (const StoreId home : context_.state.GetHomes(id)) {
       const ReplicaEntry* entry = disk.segments[index].config.FindReplica(home);
       if ((entry != nullptr && entry->IsCurrent()) || !monitor_.IsUp(home)) continue;
-      counts.copy_bytes[home] += replica_bytes;
+      counts.copy_bytes[home] += get_replica_bytes(id.disk);
     }
   }
   counts.health = std::max(counts.health, disk_health);
@@ -230,8 +231,12 @@ void StatusReporter::CountAffectedDisk(const DiskState& disk, double replica_byt
 Task<> StatusReporter::CountSegments() {
   const auto& disks = context_.state.disks;
   const absl::flat_hash_set<DiskId> affected_disks = ListAffectedDisks();
-  absl::flat_hash_map<DiskId, double> replica_bytes;
-  if (!affected_disks.empty()) replica_bytes = reports_.EstimateReplicaBytes();
+  // The estimate reads every store's report, and is needed only while data is copied.
+  std::optional<absl::flat_hash_map<DiskId, double>> replica_bytes;
+  const auto get_replica_bytes = [&](DiskId id) {
+    if (!replica_bytes) replica_bytes = reports_.EstimateReplicaBytes();
+    return (*replica_bytes)[id];
+  };
   SegmentCounts counts;
   pb::ClusterStatus& status = counts.status;
   size_t examined_count = 0;
@@ -242,7 +247,7 @@ Task<> StatusReporter::CountSegments() {
     status.set_provisioned_bytes(status.provisioned_bytes() + disk.record.size_bytes());
     status.set_segment_count(status.segment_count() + disk.segments.size());
     if (!affected_disks.contains(id)) continue;
-    CountAffectedDisk(disk, replica_bytes[id], counts);
+    CountAffectedDisk(disk, get_replica_bytes, counts);
     examined_count += disk.segments.size();
     if (examined_count < kSegmentsPerIteration) continue;
     examined_count = 0;

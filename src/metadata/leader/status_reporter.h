@@ -53,7 +53,8 @@ class StatusReporter {
   absl::flat_hash_set<DiskId> ListAffectedDisks() const;
   // Expelled, and no longer in any write set.
   bool IsOutOfMembership(const StoreState& store) const;
-  void CountAffectedDisk(const DiskState& disk, double replica_bytes, SegmentCounts& counts) const;
+  void CountAffectedDisk(const DiskState& disk, absl::FunctionRef<double(DiskId)> get_replica_bytes,
+                         SegmentCounts& counts) const;
   void AddSegmentCounts(pb::ClusterStatus& status) const;
   void AddRepairProgress(pb::ClusterStatus& status) const;
   void AddScrubFindings(pb::ClusterStatus& status) const;

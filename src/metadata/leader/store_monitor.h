@@ -13,17 +13,13 @@
 namespace petal {
 
 // What the leader has observed of one store. Only its failure history is replicated.
-struct StoreHealth {
+// The fields that are read for every replica come first, and share a cache line.
+struct alignas(64) StoreHealth {
   Liveness liveness = Liveness::kUnknown;
-  // Why it is down.
-  std::string reason;
-  // When `liveness` last changed.
-  Time change_time;
-  // Recent failures. Each doubles the time for which it stays out of write sets after returning.
-  uint32_t failure_count = 0;
-  Time rejoin_time;
   bool is_waiting_to_rejoin = false;
   bool is_stopping = false;
+  // When `liveness` last changed.
+  Time change_time;
   // Set while it is bypassed as slow.
   std::optional<Time> slow_bypass_time;
 
@@ -32,6 +28,12 @@ struct StoreHealth {
   uint64_t commit_counter = 0;
   uint64_t repair_bytes = 0;
   double utilization = 0;
+
+  // Why it is down.
+  std::string reason;
+  // Recent failures. Each doubles the time for which it stays out of write sets after returning.
+  uint32_t failure_count = 0;
+  Time rejoin_time;
 };
 
 // Tracks which stores are up.
