@@ -16,6 +16,9 @@ constexpr size_t kSmallBatchSize = 32;
 constexpr size_t kMarksPerChange = 16;
 constexpr size_t kMinDeferrableCount = 16;
 constexpr Duration kBatchInterval = 1ms;
+// In a long recovery, a message for each iteration's few changes would take a fifth of the time.
+constexpr int kBacklogAgePerUpdateDelay = 16;
+constexpr Duration kMaxUpdateDelay = 100ms;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kStartPollInterval = 200ms;
@@ -196,7 +199,11 @@ void Reconciler::ExamineBatch() {
     count += ExamineMarked(deferrable_, batch_size - count);
     ContinueSweep(batch_size - count);
   }
+  if (!is_backlogged_) backlog_time_ = context_.GetTime();
   is_backlogged_ = !store_queue_.empty() || !urgent_.IsEmpty() || !deferrable_.IsEmpty();
+  const Duration backlog_age =
+      urgent_.IsEmpty() ? Duration::zero() : context_.GetTime() - backlog_time_;
+  context_.map_updates.SetDelay(std::min(backlog_age / kBacklogAgePerUpdateDelay, kMaxUpdateDelay));
   // The marks of this batch have asked for another one at once.
   examine_timer_.Cancel();
   // At the limit, the next change that ends starts the next batch.

@@ -94,6 +94,8 @@ class Reconciler {
   bool is_backlogged_ = false;
   SegmentSet unsettled_;
   SegmentSet changing_;
+  // When the present backlog began.
+  Time backlog_time_;
   absl::node_hash_map<SegmentId, Notes> notes_;
   // By the time of their next examination.
   std::set<std::pair<Time, SegmentId>> retries_;

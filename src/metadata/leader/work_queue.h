@@ -21,10 +21,13 @@ class WorkQueue {
 
   bool IsEmpty() const { return jobs_.empty(); }
 
+  // An empty queue waits for this long before it runs a job, so that more changes share an update.
+  void SetDelay(Duration delay) { delay_ = delay; }
+
   // `job` runs from the event loop. The caller bounds the number of waiting jobs.
   void Submit(Job job) {
     jobs_.push_back(std::move(job));
-    timer_.StartIfIdle(Duration::zero(), [this] { RunJobs(); });
+    timer_.StartIfIdle(delay_, [this] { RunJobs(); });
   }
 
   // Submits a job that sends an update on `channel`, unless one is waiting: that one then includes
@@ -51,6 +54,7 @@ class WorkQueue {
     if (jobs_.empty()) timer_.Cancel();
   }
 
+  Duration delay_ = Duration::zero();
   std::deque<Job> jobs_;
   // The channels with a waiting update.
   absl::flat_hash_set<const Channel*> updated_channels_;
