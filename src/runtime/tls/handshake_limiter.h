@@ -8,7 +8,7 @@
 namespace petal {
 
 // Limits how many steps of TLS handshakes run in one loop iteration, so that heartbeats and probes
-// pass between them. Each kind of step gets a quarter of the time that the loop's other work takes,
+// pass between them. Each kind of step gets half of the time that the loop's other work takes,
 // so a busy loop still accepts connections. Steps are timed, because they take about 0.5 ms on a
 // free CPU and many times longer on a shared one.
 class HandshakeLimiter {
@@ -44,16 +44,16 @@ class HandshakeLimiter {
   }
 
  private:
-  static constexpr Duration kMinTime = 1ms;
-  static constexpr Duration kMaxTime = 10ms;
-  static constexpr int64_t kMaxStepCount = 24;
+  static constexpr Duration kMinTime = 2ms;
+  static constexpr Duration kMaxTime = 20ms;
+  static constexpr int64_t kMaxStepCount = 30;
 
   void StartPeriod() {
     if (timer_.IsPending()) return;
     timer_.Start(kRetryDelay, [this, start_time = loop_.GetTime()] {
       const Duration other_time = loop_.GetTime() - start_time - step_time_;
       if (step_time_ > Duration::zero()) {
-        const Duration budget = std::clamp(other_time / 4, kMinTime, kMaxTime);
+        const Duration budget = std::clamp(other_time / 2, kMinTime, kMaxTime);
         max_step_count_ =
             std::clamp<int64_t>(budget * finished_count_ / step_time_, 1, kMaxStepCount);
       }
