@@ -162,8 +162,11 @@ void ServerLink::CheckSilence() {
   } else {
     // By then the leader has bypassed a server that is really down.
     const Duration failover_time = 2 * timing.suspicion_timeout + timing.probe_timeout;
-    if (silence >= failover_time * std::min(failure_count_ / 2 + 1, kMaxBackoffFactor) &&
-        budget_.TakeToken(now)) {
+    // A handshake waits in the queue of a busy server, and a relay's would wait behind it.
+    const bool is_queued = !is_relayed_ && channel_->IsHandshaking();
+    const uint32_t backoff_factor =
+        is_queued ? kMaxBackoffFactor : std::min(failure_count_ / 2 + 1, kMaxBackoffFactor);
+    if (silence >= failover_time * backoff_factor && budget_.TakeToken(now)) {
       MarkCovered("client.replace_connection");
       SuspendConnection();
       return HandleFailure(absl::DeadlineExceededError("the server is silent"));

@@ -104,6 +104,8 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
 
   bool IsOpen() const { return close_reason_.ok(); }
   const Status& GetCloseReason() const { return close_reason_; }
+  // See Stream::IsHandshaking.
+  bool IsHandshaking() const { return stream_ && stream_->IsHandshaking(); }
   // True once the peer's hello has arrived.
   bool IsEstablished() const { return is_established_; }
   // The peer's credential permits the role and the name in it.

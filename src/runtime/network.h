@@ -67,6 +67,9 @@ class Stream {
   // True while the transport's connection is not yet established, if the stream can tell.
   virtual bool IsConnecting() const { return false; }
 
+  // True if the peer's host has accepted the connection, and authentication is not yet complete.
+  virtual bool IsHandshaking() const { return false; }
+
   // Null unless the peer has been authenticated.
   virtual const Identity* GetPeerIdentity() const { return nullptr; }
 };

@@ -160,6 +160,15 @@ TEST_F(TlsStreamTest, RefusesAnInsertedRecord) {
   EXPECT_EQ(server.received, "abc");
 }
 
+TEST_F(TlsStreamTest, IsHandshakingFromTheConnectionUntilTheAuthentication) {
+  RecordingStream client(client_network.Connect(address));
+  EXPECT_FALSE(client.stream->IsHandshaking());
+  EXPECT_EQ(client.stream->GetQueuedBytes(), 0U);
+  RunUntil([&] { return client.stream->IsHandshaking(); });
+  RunUntil([&] { return client.stream->GetPeerIdentity() != nullptr; });
+  EXPECT_FALSE(client.stream->IsHandshaking());
+}
+
 TEST_F(TlsStreamTest, CompletesABurstOfHandshakes) {
   std::deque<RecordingStream> clients;
   for (int index = 0; index < 50; ++index) {
