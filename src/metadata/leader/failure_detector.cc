@@ -15,6 +15,8 @@ constexpr Duration kAnswerMemory = 10s;
 constexpr Duration kRepeatInterval = 10ms;
 constexpr int kRepeatBurstCount = 32;
 constexpr Duration kNextIterationDelay = 1ms;
+// In units of probe_timeout, longer than any round.
+constexpr int kMaxRoundTimeFactor = 10;
 constexpr int kMaxRoundCount = 4;
 constexpr int kMissedHeartbeatCount = 3;
 constexpr Duration kUnconfirmedTimeout = 3s;
@@ -28,7 +30,7 @@ struct FailureDetector::Round {
 
   void Decide() {
     if (has_direct_probe_failed && is_confirmed) verdict.GetSetter()(Verdict::kSilent);
-    if (has_direct_probe_failed && pending_witness_count == 0)
+    if (has_direct_probe_failed && has_asked_witnesses && pending_witness_count == 0)
       verdict.GetSetter()(Verdict::kInconclusive);
   }
 
@@ -38,7 +40,9 @@ struct FailureDetector::Round {
   }
 
   Future<Verdict> verdict;
+  bool has_answered = false;
   bool has_direct_probe_failed = false;
+  bool has_asked_witnesses = false;
   int pending_witness_count = 0;
   bool is_confirmed = false;
 };
@@ -116,28 +120,57 @@ std::vector<std::shared_ptr<Channel>> FailureDetector::ChooseWitnesses(const std
   return witnesses;
 }
 
-Task<FailureDetector::Verdict> FailureDetector::RunRound(std::string address,
-                                                         bool may_use_session) {
-  const Timing& timing = context_.node.GetTiming();
-  const auto round = std::make_shared<Round>(context_.node.loop);
+void FailureDetector::AskWitnesses(const std::shared_ptr<Round>& round,
+                                   const std::string& address) {
+  if (std::exchange(round->has_asked_witnesses, true)) return;
   const std::vector<std::shared_ptr<Channel>> witnesses = ChooseWitnesses(address);
   round->pending_witness_count = static_cast<int>(witnesses.size());
+  pb::Request request;
+  request.mutable_probe()->set_address(address);
+  for (const std::shared_ptr<Channel>& witness : witnesses) {
+    witness->Call(request, 2 * context_.node.GetTiming().probe_timeout,
+                  [round](const CallResult& result) {
+                    --round->pending_witness_count;
+                    if (result.ok() && result->is_reachable())
+                      round->verdict.GetSetter()(Verdict::kAlive);
+                    if (result.ok()) round->is_confirmed = true;
+                    round->Decide();
+                  });
+  }
+}
 
+Task<> FailureDetector::WatchRound(std::shared_ptr<Round> round, std::string address) {
+  // Each witness costs the server a TLS handshake, so in an overloaded cluster they are asked last.
+  if (!overload_.IsOverloaded(context_.GetTime())) AskWitnesses(round, address);
+  // The probe is sent only at the end of this loop iteration, which may be long.
+  co_await Sleep(context_.node.loop, kNextIterationDelay);
+  const Time send_time = context_.GetTime() - kNextIterationDelay;
+  for (Duration timeout = context_.node.GetTiming().probe_timeout;
+       context_.GetTime() < send_time + timeout;
+       timeout = overload_.GetProbeTimeout(context_.GetTime())) {
+    co_await Sleep(context_.node.loop, send_time + timeout - context_.GetTime());
+  }
+  AskWitnesses(round, address);
+  round->FailDirectProbe();
+}
+
+Task<FailureDetector::Verdict> FailureDetector::RunRound(std::string address,
+                                                         bool may_use_session) {
+  const auto round = std::make_shared<Round>(context_.node.loop);
   const ServerSession* session = sessions_.FindSession(address);
   const bool uses_session = session != nullptr && may_use_session;
   const auto channel =
       uses_session ? session->channel : Channel::Connect(context_.node, pb::ROLE_STORAGE, address);
   pb::Request request = MakePing();
   if (session == nullptr) request.set_announce_leader(context_.node.name);
-  // The probe is sent only at the end of this loop iteration, which may be long. Its timeout starts
-  // in the next one, and an answer counts until the verdict.
-  Timer timer(context_.node.loop);
-  timer.Start(kNextIterationDelay, [&] {
-    timer.Start(timing.probe_timeout - kNextIterationDelay, [&] { round->FailDirectProbe(); });
-  });
-  channel->Call(request, timing.probe_timeout + kUnconfirmedTimeout,
+  const Time start_time = context_.GetTime();
+  TaskScope watcher;
+  watcher.Spawn(WatchRound(round, address));
+  // An answer counts until the verdict.
+  channel->Call(request, kMaxRoundTimeFactor * context_.node.GetTiming().probe_timeout,
                 [round, direct = channel.get()](const CallResult& result) {
                   const auto decide = round->verdict.GetSetter();
+                  round->has_answered = result.ok();
                   if (result.ok()) decide(Verdict::kAlive);
                   if (absl::IsFailedPrecondition(direct->GetCloseReason()))
                     decide(Verdict::kRefused);
@@ -145,16 +178,12 @@ Task<FailureDetector::Verdict> FailureDetector::RunRound(std::string address,
                   if (absl::IsAborted(direct->GetCloseReason())) decide(Verdict::kInconclusive);
                   round->FailDirectProbe();
                 });
-  request.mutable_probe()->set_address(address);
-  for (const std::shared_ptr<Channel>& witness : witnesses) {
-    witness->Call(request, 2 * timing.probe_timeout, [round](const CallResult& result) {
-      --round->pending_witness_count;
-      if (result.ok() && result->is_reachable()) round->verdict.GetSetter()(Verdict::kAlive);
-      if (result.ok()) round->is_confirmed = true;
-      round->Decide();
-    });
+  const Verdict verdict = co_await round->verdict;
+  // Without a session, the time is mostly that of the handshake.
+  if (verdict == Verdict::kAlive && uses_session && round->has_answered) {
+    overload_.RecordAnswer(address, context_.GetTime() - start_time, context_.GetTime());
   }
-  co_return co_await round->verdict;
+  co_return verdict;
 }
 
 Task<> FailureDetector::Probe(std::string address) {

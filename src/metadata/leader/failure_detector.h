@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "metadata/leader/overload_estimator.h"
 #include "metadata/leader/server_sessions.h"
 
 namespace petal {
@@ -30,6 +31,11 @@ class FailureDetector {
   // share a limited rate.
   bool AdmitReport(const std::string& address);
 
+  // Returns whether the server and several others have recently answered probes slowly.
+  bool IsOverloaded(const std::string& address) {
+    return overload_.IsOverloaded(address, context_.GetTime());
+  }
+
   // Suspects the servers that have missed their heartbeats, a limited number per call.
   void Tick();
 
@@ -39,12 +45,15 @@ class FailureDetector {
 
   Task<> Probe(std::string address);
   Task<Verdict> RunRound(std::string address, bool may_use_session);
+  Task<> WatchRound(std::shared_ptr<Round> round, std::string address);
+  void AskWitnesses(const std::shared_ptr<Round>& round, const std::string& address);
   std::vector<std::shared_ptr<Channel>> ChooseWitnesses(const std::string& address);
   std::vector<StoreId> ListStoresNotDown(const std::string& address) const;
 
   LeaderContext& context_;
   StoreMonitor& monitor_;
   ServerSessions& sessions_;
+  OverloadEstimator overload_{context_.node.GetTiming().probe_timeout};
   absl::flat_hash_set<std::string> probing_;
   // The next Tick continues after this address.
   std::string last_suspected_address_;

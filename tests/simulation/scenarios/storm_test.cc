@@ -138,6 +138,35 @@ TEST_F(StormTest, RepeatedReportsOfLiveServersCauseFewProbes) {
   EXPECT_LT(GetCoverageCounts()["metadata.probe"], 3 * kServerCount);
 }
 
+TEST_F(StormTest, ProbesWaitLongerWhileSeveralServersAnswerSlowly) {
+  const std::shared_ptr<Channel> channel = RegisterGateway(*cluster_.FindLeader());
+  GetGateway(0).Kill();
+  const auto pause_servers = [&](size_t server_count, Duration duration) {
+    pb::Request request;
+    for (size_t index = 0; index < server_count; ++index) {
+      GetStorage(index).Pause();
+      request.mutable_suspect()->add_others()->set_address(GetStorage(index).GetAddress());
+    }
+    channel->Notify(request);
+    simulation_.RunFor(duration);
+    for (size_t index = 0; index < server_count; ++index) GetStorage(index).Start();
+    simulation_.RunFor(20ms);
+  };
+  pause_servers(6, 120ms);
+  const uint64_t connection_count = network_.GetCounters().connection_count;
+  pause_servers(6, 400ms);
+  EXPECT_FALSE(HasReached("metadata.silent_failure"));
+  // No witness was asked.
+  EXPECT_EQ(network_.GetCounters().connection_count, connection_count);
+  pause_servers(1, 800ms);
+  EXPECT_EQ(GetCoverageCounts()["metadata.silent_failure"], 1U);
+
+  simulation_.RunFor(5s);
+  pause_servers(2, 120ms);
+  pause_servers(2, 200ms);
+  EXPECT_EQ(GetCoverageCounts()["metadata.silent_failure"], 3U);
+}
+
 TEST_F(StormTest, GatewayWithoutServersSendsFewReportsAndConnections) {
   for (StorageNode& server : cluster_.GetStorageNodes()) server.Kill();
   ClosedLoop load(simulation_, cluster_, "disk", /*depth=*/8, 4 * kKiB, kDiskSize);
