@@ -10,6 +10,7 @@ namespace petal {
 namespace {
 
 constexpr Duration kLibraryClientTimeout = 3s;
+constexpr Duration kFirstRegistrationTimeout = 20s;
 constexpr Duration kGatewayTimeout = 24h;
 constexpr Duration kReplacementPingTimeout = 3s;
 
@@ -151,6 +152,11 @@ Duration GatewaySessions::GetSilence(const std::string& gateway, DiskId disk) {
   }
   const auto close_time = close_times_.find(gateway);
   return context_.GetTime() - (close_time == close_times_.end() ? start_time_ : close_time->second);
+}
+
+bool GatewaySessions::MayStillRegister(const std::string& gateway, DiskId disk) {
+  return context_.GetTime() - start_time_ < kFirstRegistrationTimeout &&
+         FindSession(gateway, disk) == nullptr && !close_times_.contains(gateway);
 }
 
 bool GatewaySessions::IsConnected(const std::string& gateway, DiskId disk) {

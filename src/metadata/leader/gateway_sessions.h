@@ -51,6 +51,8 @@ class GatewaySessions {
 
   // Returns for how long the gateway thread that serves `disk` has not been heard from.
   Duration GetSilence(const std::string& gateway, DiskId disk);
+  // The gateway has not yet reached this leader, whose term has only just begun.
+  bool MayStillRegister(const std::string& gateway, DiskId disk);
   bool IsConnected(const std::string& gateway, DiskId disk);
 
   // Forgets the gateways that have no disk and have been away for long.

@@ -201,6 +201,7 @@ void Leader::HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat) {
     if (!is_up_to_date(report)) continue;
     const pb::DiskRecord& disk = state.disks.at(report.segment().disk()).record;
     if (disk.generation() == report.generation() && !disk.owner().empty() &&
+        !gateways_.MayStillRegister(disk.owner(), disk.id()) &&
         gateways_.GetSilence(disk.owner(), disk.id()) >
             context_.node.GetTiming().ScaleLeaderTimeout(kOwnerSilenceTimeout)) {
       tasks_.Spawn(RevokeOwner(disk.id(), "it is silent and repair has to proceed"));
