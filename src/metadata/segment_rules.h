@@ -22,7 +22,8 @@ struct StoreFacts {
   Liveness liveness = Liveness::kUnknown;
   // It works, but is to stay out of the write set unless the segment cannot do without it.
   bool is_avoided = false;
-  // It has failed repeatedly, and joins a write set only where a write would otherwise be at risk.
+  // It has failed repeatedly or has only just returned, and joins a write set only where a write
+  // would otherwise be at risk.
   bool is_delayed = false;
   // It has been down for so long that a spare without cover should copy everything.
   bool is_long_down = false;

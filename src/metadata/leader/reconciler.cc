@@ -132,6 +132,7 @@ StoreFacts Reconciler::GetStoreFacts(SegmentId id, StoreId store) const {
   // A change in progress may still name a store of a deleted disk that has since been removed.
   if (!context_.state.store_boots.contains(store)) return {.liveness = Liveness::kDown};
   StoreFacts facts = monitor_.GetFacts(store);
+  facts.is_delayed = facts.is_delayed || monitor_.FindJoinTime(store, id.disk).has_value();
   const auto notes = notes_.find(id);
   if (notes == notes_.end() || (notes->second.avoided.empty() && notes->second.synced.empty())) {
     return facts;
@@ -271,6 +272,10 @@ void Reconciler::Examine(SegmentId id) {
     if (ShouldWaitForReplicas(*facts)) return ScheduleSweep(kStartPollInterval);
     notes.needs_check = false;
   } else {
+    for (const StoreId home : facts->homes) {
+      const std::optional<Time> join_time = monitor_.FindJoinTime(home, id.disk);
+      if (join_time) retries_.emplace(*join_time, id);
+    }
     planned_config = PlanChange(*facts);
     if (!planned_config) return;
   }

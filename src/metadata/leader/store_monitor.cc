@@ -21,6 +21,12 @@ constexpr size_t kMinSlowServerLimit = 2;
 constexpr size_t kServersPerSlowServer = 20;
 constexpr Duration kBootQuietTime = 1500ms;
 constexpr Duration kMaxBootWait = 20s;
+// The gateways' join times for one server are this far apart, times the number of servers that have
+// come back together. A server has connections from a limited number of gateways.
+constexpr Duration kJoinInterval = 5ms;
+constexpr size_t kMaxJoiningGatewayCount = 400;
+constexpr Duration kMinJoinPeriod = 100ms;
+constexpr Duration kMaxJoinPeriod = 10s;
 constexpr size_t kSpareCandidateCount = 4;
 // The spares of one failure are chosen before the global state shows any of them.
 constexpr Duration kAddedLoadMemory = 2s;
@@ -182,6 +188,7 @@ void StoreMonitor::MarkUp(const std::vector<StoreId>& stores) {
   for (const StoreId store : stores) {
     if (IsUp(store) || context_.state.FindStore(store) == nullptr) continue;
     if (IsDown(store)) returned.push_back(store);
+    EditHealth(store).has_returned = IsDown(store);
     // A new leader shares no clock with its predecessor, so it starts a pending delay again.
     if (IsDown(store) ||
         context_.state.stores.at(store).record.failure_history().has_pending_delay()) {
@@ -190,6 +197,7 @@ void StoreMonitor::MarkUp(const std::vector<StoreId>& stores) {
     SetLiveness(store, Liveness::kUp);
   }
   if (returned.empty()) return;
+  return_times_.push_back(context_.GetTime());
   std::string text = DescribeStores(returned) + " is up";
   if (delay != Duration::zero()) {
     text +=
@@ -248,6 +256,24 @@ void StoreMonitor::ReportOnlyCopies(StoreId store) {
         "{} is stopping with the only current copy of data, such as that of disk \"{}\"",
         DescribeStores({store}), state.disks.at(id.disk).record.name()));
   }
+}
+
+std::optional<Time> StoreMonitor::FindJoinTime(StoreId store, DiskId disk) const {
+  if (return_times_.empty()) return std::nullopt;
+  const StoreHealth& health = GetHealth(store);
+  const Time now = context_.GetTime();
+  if (!IsUp(store) || now - health.change_time > kMaxJoinPeriod || !health.has_returned)
+    return std::nullopt;
+  const size_t gateway_count = std::min(context_.state.gateways.size(), kMaxJoiningGatewayCount);
+  const Duration period = std::min(
+      kMaxJoinPeriod, kJoinInterval * static_cast<int64_t>(gateway_count * return_times_.size()));
+  const DiskState* state = context_.state.FindDisk(disk);
+  if (period < kMinJoinPeriod || state == nullptr) return std::nullopt;
+  // An instance is a random number, and 0 if the disk has no owner.
+  const Time join_time =
+      health.change_time +
+      period * static_cast<int64_t>(state->record.owner_instance() % 1024) / 1024;
+  return join_time > now ? std::optional(join_time) : std::nullopt;
 }
 
 bool StoreMonitor::IsStarting(StoreId store) const {
@@ -328,6 +354,8 @@ StoreId StoreMonitor::ChooseSpare(DiskId disk, const SegmentConfig& config,
 }
 
 void StoreMonitor::Tick() {
+  while (!return_times_.empty() && context_.GetTime() - return_times_.front() > kMaxJoinPeriod)
+    return_times_.pop_front();
   EndUnaffordableSlowBypasses();
   std::erase_if(waiting_to_rejoin_, [&](StoreId store) {
     StoreHealth& health = stores_.at(store);

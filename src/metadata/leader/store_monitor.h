@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <string>
@@ -34,6 +35,8 @@ struct alignas(64) StoreHealth {
   // Recent failures. Each doubles the time for which it stays out of write sets after returning.
   uint32_t failure_count = 0;
   Time rejoin_time;
+  // It was down in this term before it last came up.
+  bool has_returned = false;
 };
 
 // Tracks which stores are up.
@@ -67,6 +70,11 @@ class StoreMonitor {
   // Does nothing unless `store` is bypassed as slow.
   void EndSlowBypass(StoreId store, const std::string& reason);
   bool IsBypassedAsSlow(StoreId store) const { return slow_stores_.contains(store); }
+
+  // Returns when a store that has just come back is to rejoin the segments of `disk`, or nothing if
+  // it may do so now. Each gateway has its own time, so that their TLS handshakes do not form a
+  // queue in which their writes would wait.
+  std::optional<Time> FindJoinTime(StoreId store, DiskId disk) const;
 
   // Servers are still starting, so a segment whose replicas have all restarted waits for the rest.
   void RecordBoot() { boot_time_ = context_.GetTime(); }
@@ -110,6 +118,8 @@ class StoreMonitor {
   std::set<StoreId> failed_stores_;
   std::set<StoreId> waiting_to_rejoin_;
   std::set<StoreId> slow_stores_;
+  // When servers have recently come back.
+  std::deque<Time> return_times_;
   Time boot_time_;
   // The stores that are up; rebuilt when empty.
   std::vector<StoreId> up_stores_;

@@ -225,5 +225,33 @@ TEST_F(StormTest, GatewayDoesNotCountItsOwnPauseAsSilence) {
   EXPECT_FALSE(HasReached("client.resume_connection"));
 }
 
+class ManyGatewaysTest : public Scenario {
+ protected:
+  static constexpr size_t kGatewayCount = 100;
+
+  ManyGatewaysTest() : Scenario({.storage_count = 4, .gateway_count = kGatewayCount}) {}
+};
+
+TEST_F(ManyGatewaysTest, ReturningServerGetsItsConnectionsGradually) {
+  for (size_t index = 1; index < kGatewayCount; ++index) {
+    const std::string name = fmt::format("name: 'disk-{}' ", index);
+    ASSERT_OK(cluster_.CallAdmin("create_disk", name + "slot_count: 4 size_bytes: 1048576"));
+    ASSERT_OK(
+        cluster_.CallAdmin("attach_disk", fmt::format("{} gateway: 'gateway-{}'", name, index)));
+  }
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  GetStorage(0).Kill();
+  simulation_.RunFor(2s);
+  GetStorage(0).Start();
+  const uint64_t start_count = network_.GetCounters().connection_count;
+  for (int step = 0; step < 10; ++step) {
+    const uint64_t earlier_count = network_.GetCounters().connection_count;
+    simulation_.RunFor(100ms);
+    EXPECT_LT(network_.GetCounters().connection_count - earlier_count, kGatewayCount / 2);
+  }
+  EXPECT_GE(network_.GetCounters().connection_count - start_count, kGatewayCount);
+  ASSERT_OK(cluster_.WaitUntilHealthy(1s));
+}
+
 }  // namespace
 }  // namespace petal
