@@ -23,3 +23,6 @@ target_link_libraries(tcp_echo PRIVATE petal_cli)
 file(GLOB leader_load_sources CONFIGURE_DEPENDS leader_load/*.cc)
 add_executable(leader_load ${leader_load_sources})
 target_link_libraries(leader_load PRIVATE petal_cli)
+
+add_executable(kernel_floor kernel_floor.cc)
+target_link_libraries(kernel_floor PRIVATE petal_base PkgConfig::liburing CLI11::CLI11)
