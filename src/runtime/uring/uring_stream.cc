@@ -131,7 +131,9 @@ void UringStream::StartSend() {
 }
 
 void UringStream::StartReceive() {
-  if (last_receive_length_ >= kMinWorkerBytes && NeedsWorkers()) {
+  // A sender with a small buffer waits for each receive, so a thread with time left does it itself.
+  if (last_receive_length_ >= kMinWorkerBytes && NeedsWorkers() &&
+      ring_.GetWorkers()->IsLoopThreadBusy()) {
     const MutableByteSpan space = input_.Reserve(Ring::kProvidedBufferBytes);
     const int length = static_cast<int>(std::min(space.size(), kMaxReceiveBytes));
     return receive_.StartJob([descriptor = socket_.Get(), length, data = space.data()] {

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kSampleInterval = 10ms;
 constexpr int kSaturationPercent = 70;
+constexpr int kBusyThreadPercent = 85;
 // Waking a thread costs the loop about as much as a job saves, so one idle worker polls this long.
 constexpr Duration kWorkerPollingTime = 100us;
 
@@ -20,6 +21,11 @@ Duration ReadClock(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+// Replaces `sample` with `value`, and returns the difference.
+Duration TakeIncrease(Duration& sample, Duration value) {
+  return value - std::exchange(sample, value);
 }
 
 }  // namespace
@@ -44,10 +50,11 @@ WorkerPool::~WorkerPool() {
 bool WorkerPool::IsLoopSaturated() {
   const Time now = loop_.GetEventTime();
   if (now - sample_time_ >= kSampleInterval) {
-    const Duration cpu_time = ReadClock(CLOCK_THREAD_CPUTIME_ID) + Duration(job_time_.load());
-    is_saturated_ = cpu_time - sampled_cpu_time_ > (now - sample_time_) / 100 * kSaturationPercent;
-    sample_time_ = now;
-    sampled_cpu_time_ = cpu_time;
+    const Duration one_percent = (now - std::exchange(sample_time_, now)) / 100;
+    const Duration cpu_time = TakeIncrease(sampled_cpu_time_, ReadClock(CLOCK_THREAD_CPUTIME_ID));
+    is_saturated_ = cpu_time + TakeIncrease(sampled_job_time_, Duration(job_time_)) >
+                    one_percent * kSaturationPercent;
+    is_thread_busy_ = cpu_time > one_percent * kBusyThreadPercent;
   }
   return is_saturated_ && now >= polling_deadline_;
 }

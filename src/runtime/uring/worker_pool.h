@@ -24,6 +24,9 @@ class WorkerPool {
 
   // Whether the loop and its jobs have recently needed most of a core.
   bool IsLoopSaturated();
+  // Whether the loop has needed nearly a whole core even without its jobs, as of the last
+  // IsLoopSaturated.
+  bool IsLoopThreadBusy() const { return is_thread_busy_; }
   // Polling saturates the loop, but only to avoid the latency that a worker would add.
   void SetPollingDeadline(Time deadline) { polling_deadline_ = deadline; }
 
@@ -49,7 +52,9 @@ class WorkerPool {
   Time polling_deadline_;
   Time sample_time_;
   Duration sampled_cpu_time_{};
+  Duration sampled_job_time_{};
   bool is_saturated_ = false;
+  bool is_thread_busy_ = false;
 
   // Guards the members from here to `is_stopping_`.
   std::mutex mutex_;
