@@ -28,6 +28,9 @@ def measure_load(cluster: LocalCluster, seconds: float, arguments: str) -> Figur
         time.sleep(0.95 * seconds)
         cores = [(cluster.get_cpu_seconds(role) - start) / (time.monotonic() - start_time)
                  for role, start in zip(ROLES, start_cpu_seconds)]
-        total = load.wait_for_report()["total"]
+        report = load.wait_for_report()
+    total, generator = report["total"], report["generator"]
     return {"iops": total["iops"], "p50_us": total["p50_us"], "p99_us": total["p99_us"],
+            "generator_cpu": generator["cpu_us_per_operation"],
+            "generator_percent": 100 * generator["busiest_thread_utilization"],
             **{f"{role}_cpu": count / total["iops"] * 1e6 for role, count in zip(ROLES, cores)}}

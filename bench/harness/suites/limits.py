@@ -4,6 +4,8 @@ import argparse
 import time
 from pathlib import Path
 
+from harness import systems
+from harness.fio import run_fio
 from harness.options import run_cluster
 from harness.suites.common import Results, measure_load
 
@@ -44,4 +46,23 @@ def measure_ceiling(options: argparse.Namespace) -> Results:
                 figures = measure_load(cluster, options.seconds,
                                        f"{arguments} --depth=512 --working-set=32M")
                 yield f"in memory, {name}", {
-                    "iops": figures["iops"], "iops_per_storage_core": 1e6 / figures["storage_cpu"]}
+                    "iops": figures["iops"], "iops_per_storage_core": 1e6 / figures["storage_cpu"],
+                    "storage_percent":
+                        figures["iops"] * figures["storage_cpu"] / 1e4 / (2 * thread_count),
+                    **{key: figures[key] for key in ("generator_cpu", "generator_percent")}}
+
+
+def measure_one_disk(options: argparse.Namespace) -> Results:
+    """One disk through NBD, on devices in memory."""
+    with run_cluster(options, "--servers=2", "--devices=4", "--device-size=256M", "--threads=4",
+                     directory=_MEMORY_DIRECTORY) as cluster:
+        disks = systems.create_petal_system(cluster, 1, 128).disks
+        run_fio(disks, ["--rw=write", "--bs=1M"])
+        figures = {}
+        for direction in ("write", "read"):
+            result = run_fio(disks, [f"--rw={direction}", "--bs=1M", "--iodepth=8"],
+                             options.seconds)
+            figures[f"{direction}_mib_s"] = result.get_mib_per_second(direction)
+        mix = ["--rw=randrw", "--rwmixread=60", "--bs=4k", "--iodepth=64"]
+        figures["iops_of_4_connections"] = run_fio(4 * disks, mix, options.seconds).get_iops()
+        yield "in memory, one disk through NBD", figures
