@@ -4,7 +4,7 @@ namespace petal {
 namespace {
 
 // `right_` has missed a write of every block, and is halfway through copying them from `left_`.
-class EarlyMergeTest : public MirrorScenarioWithServers<4> {
+class MergeDuringSyncTest : public MirrorScenarioWithServers<4> {
  protected:
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());
@@ -31,7 +31,7 @@ class EarlyMergeTest : public MirrorScenarioWithServers<4> {
   }
 };
 
-TEST_F(EarlyMergeTest, MergeCopiesOnlyTheRemainder) {
+TEST_F(MergeDuringSyncTest, MergeCopiesOnlyTheRemainder) {
   const uint64_t start_bytes = GetSpareReadBytes();
   left_->Pause();
   ASSERT_OK(ReadDisk());
@@ -41,7 +41,7 @@ TEST_F(EarlyMergeTest, MergeCopiesOnlyTheRemainder) {
 }
 
 // The blocks that were copied before the second absence are stale again.
-TEST_F(EarlyMergeTest, SecondAbsenceRestartsTheDelta) {
+TEST_F(MergeDuringSyncTest, SecondAbsenceRestartsTheDelta) {
   right_->Pause();
   ASSERT_OK(WriteDisk());
   ASSERT_EQ(GetState(*right_), "offline");
