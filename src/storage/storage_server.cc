@@ -244,7 +244,8 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     bool needs_commit = false;
     for (const pb::Seal::Segment& segment : request.segments()) {
       const SegmentView view = Decode(segment.view());
-      stores_.ApplyForwardedView(view);
+      // A view without replicas only names a config. Applying it would delete the replica.
+      if (!view.config.replicas.empty()) stores_.ApplyForwardedView(view);
       Replica* replica = store->FindReplica(view.id);
       pb::SealReports::Report& report = *response.mutable_seal_reports()->add_reports();
       // A report without progress tells the leader that this replica is not sealed.

@@ -247,6 +247,23 @@ TEST_F(AuthorizationTest, RevocationClosesDirectAndRelayedChannelsAndSurvivesRes
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(AuthorizationTest, SealThatNamesAnUnknownConfigDeletesNoReplica) {
+  const pb::SegmentView view = FetchView();
+  SetCredential("metadata", "metadata-9");
+  node_.role = pb::ROLE_METADATA;
+  node_.name = "metadata-9";
+  for (int index = 0; index < view.addresses_size(); ++index) {
+    pb::Request request;
+    request.mutable_seal()->set_store(view.config().replicas(index).store());
+    pb::Seal::Segment& segment = *request.mutable_seal()->add_segments();
+    *segment.mutable_view()->mutable_id() = view.id();
+    segment.mutable_view()->mutable_config()->set_epoch(view.config().epoch() + 1000);
+    segment.set_epoch(view.config().epoch() + 1001);
+    ASSERT_OK(Call(*Connect(pb::ROLE_STORAGE, view.addresses(index)), request));
+  }
+  ASSERT_OK(ReadDisk());
+}
+
 TEST_F(AuthorizationTest, RevokedStorageServerIsBypassed) {
   const uint64_t serial = simulation_.GetNetwork().GetIdentity("storage-0").serial;
   ASSERT_OK(cluster_.CallAdmin("revoke_credentials", fmt::format("serials: {}", serial)));
