@@ -34,7 +34,7 @@ struct BlockStoreOptions {
   uint64_t collection_slice_size = 256;
   // Open updates the indexes and rebuilds the free space on a thread for each this many bytes of
   // replayed log, up to 8. Must not be 0.
-  uint64_t log_bytes_per_recovery_thread = 32 * kMiB;
+  uint64_t log_bytes_per_recovery_thread = 16 * kMiB;
 };
 
 // The replicas on one device, used from one event loop. To shut down, destroy the device first and
