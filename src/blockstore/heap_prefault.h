@@ -1,16 +1,31 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <thread>
+#include <vector>
 
 namespace petal::blockstore {
 
-// Takes the page faults of the calling thread's next `size` bytes of small allocations now, on
-// `thread_count` threads. In a virtual machine they can cost more than all other work of a restart.
+// Takes the page faults of the calling thread's next small allocations on other threads, while it
+// exists. In a virtual machine they can cost more than all other work of a restart.
 //
-// It allocates, touches and frees that memory. The result is the last allocation: while it exists,
-// glibc does not return the memory below it to the kernel. Only speed depends on that.
-[[nodiscard]] std::unique_ptr<uint8_t[]> PrefaultHeap(uint64_t size, size_t thread_count);
+// It allocates and frees that memory, and has the kernel populate the addresses, which changes no
+// content. Only speed depends on where glibc puts the next allocations.
+class HeapPrefault {
+ public:
+  HeapPrefault(uint64_t size, size_t thread_count);
+
+ private:
+  struct AddressRange {
+    uintptr_t begin = 0;
+    uintptr_t end = 0;
+  };
+
+  // The last allocation. While it exists, glibc does not return the memory below it to the kernel.
+  std::unique_ptr<uint8_t[]> anchor_;
+  std::vector<AddressRange> ranges_;
+  std::vector<std::jthread> threads_;
+};
 
 }  // namespace petal::blockstore

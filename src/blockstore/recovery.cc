@@ -132,7 +132,7 @@ Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) 
   // The index takes about as much memory as the log of its checkpoint.
   const uint64_t index_size = std::min(checkpoint.image_end - checkpoint.replay_start.position,
                                        store.superblock.GetLogCapacity() / 2);
-  const auto heap_anchor = PrefaultHeap(index_size * 15 / 16, thread_count);
+  const HeapPrefault prefault(index_size * 15 / 16, thread_count / 2);
   store.state.BeginReplay();
   const Status status = co_await ReadLog(io, store.superblock, start.cursor, store.last, visitor);
   store.state.FinishReplay(thread_count);
