@@ -4,13 +4,29 @@
 #include <cstring>
 
 namespace petal::blockstore {
+namespace {
+
+// A restart takes its chunks from consecutive addresses, none of which is cached. So this loads the
+// `size` bytes that a later chunk will get.
+void PrefetchLaterChunk(const void* chunk, size_t size) {
+  constexpr uintptr_t kDistance = 8 * kKiB;
+  constexpr size_t kCacheLineSize = 64;
+  for (size_t offset = 0; offset < size; offset += kCacheLineSize) {
+    const uintptr_t address = reinterpret_cast<uintptr_t>(chunk) + kDistance + offset;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the address belongs to no object yet.
+    __builtin_prefetch(reinterpret_cast<const void*>(address), /*rw=*/1);
+  }
+}
+
+}  // namespace
 
 EntryArray::EntryArray(ByteSpan bytes) {
   SetCapacity(bytes.size() / sizeof(IndexEntry));
   size_ = capacity_;
   for (uint32_t i = 0; i < size_; i += kChunkSize) {
-    std::memcpy(&(*this)[i], &bytes[i * sizeof(IndexEntry)],
-                std::min(size_ - i, kChunkSize) * sizeof(IndexEntry));
+    const size_t size = std::min(size_ - i, kChunkSize) * sizeof(IndexEntry);
+    PrefetchLaterChunk(&(*this)[i], size);
+    std::memcpy(&(*this)[i], &bytes[i * sizeof(IndexEntry)], size);
   }
 }
 
