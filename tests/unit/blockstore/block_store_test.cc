@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "unit/blockstore/store_fixture.h"
 
 namespace petal::blockstore {
@@ -33,6 +35,32 @@ TEST_F(BlockStoreTest, BatchOfScatteredBlocksIsOneDataWrite) {
   const DriveCounters& after = host.GetDrive().GetCounters();
   EXPECT_EQ(after.write_count - before.write_count, 2);
   EXPECT_EQ(after.read_count, before.read_count);
+}
+
+TEST_F(BlockStoreTest, SkewedWritesMergeOnAFullDeviceAndKeepTheirData) {
+  std::vector<uint64_t> values(GetStore().GetUsage().capacity_bytes / kBlockSize * 85 / 100);
+  std::iota(values.begin(), values.end(), 1);
+  for (uint64_t i = 0; i < values.size(); ++i) ASSERT_TRUE(Write(i, MakeBlocks(values[i])).ok());
+  Random& random = host.GetSimulation().GetRandom();
+  uint64_t next_value = values.size() + 1;
+  // Writes batches of 16 blocks, 80% of them to a fifth of the data. Returns the device writes.
+  const auto write_batches = [&](int batch_count) {
+    const uint64_t write_count = host.GetDrive().GetCounters().write_count;
+    for (int i = 0; i < 16 * batch_count; ++i) {
+      if (i % 16 == 0) {
+        GetStore().SetProgress(kSegment, {.horizon = {1, sequence}});
+        EXPECT_EQ(host.WaitDurable(), absl::OkStatus());
+      }
+      const uint64_t block = random.DrawBelow(values.size() / (random.DrawChance(0.75) ? 5 : 1));
+      EXPECT_EQ(Write(block, MakeBlocks(values[block] = next_value++)), absl::OkStatus());
+    }
+    return host.GetDrive().GetCounters().write_count - write_count;
+  };
+  write_batches(800);
+  EXPECT_LT(write_batches(200), 12 * 200);
+  ASSERT_TRUE(host.WaitDurable().ok());
+  ASSERT_TRUE(host.Restart().ok());
+  for (uint64_t i = 0; i < values.size(); ++i) ASSERT_EQ(ReadValue(i), values[i]);
 }
 
 TEST_F(BlockStoreTest, OneReadCoversAnExtentWithShortGaps) {
