@@ -162,10 +162,10 @@ void ServerLink::CheckSilence() {
   } else {
     // By then the leader has bypassed a server that is really down.
     const Duration failover_time = 2 * timing.suspicion_timeout + timing.probe_timeout;
-    // A handshake waits in the queue of a busy server, and a relay's would wait behind it.
-    const bool is_queued = !is_relayed_ && channel_->IsHandshaking();
-    const uint32_t backoff_factor =
-        is_queued ? kMaxBackoffFactor : std::min(failure_count_ / 2 + 1, kMaxBackoffFactor);
+    // A relay's handshake would wait in the same queue.
+    const uint32_t backoff_factor = IsHandshakeQueued()
+                                        ? kMaxBackoffFactor
+                                        : std::min(failure_count_ / 2 + 1, kMaxBackoffFactor);
     if (silence >= failover_time * backoff_factor && budget_.TakeToken(now)) {
       MarkCovered("client.replace_connection");
       SuspendConnection();
@@ -182,8 +182,8 @@ void ServerLink::ReportSuspect(bool is_refused) {
   suspect_time_ = now + node_.GetTiming().suspicion_timeout;
   // If the leader knows that a server runs while it still refuses, a firewall is the cause.
   const Time start_time = is_refused ? failure_time_ : std::max(failure_time_, refusal_time_);
-  delegate_.ReportSuspect(address_,
-                          failure_count_ >= 4 && now - start_time > kPersistentFailureTime);
+  delegate_.ReportSuspect(address_, failure_count_ >= 4 && !IsHandshakeQueued() &&
+                                        now - start_time > kPersistentFailureTime);
 }
 
 // A server that was paused or overloaded would otherwise get a TLS handshake from every gateway at

@@ -56,6 +56,8 @@ class ServerLink {
   void HandleFrame(FrameType type, ByteSpan body);
   void ScheduleSilenceCheck(Duration delay);
   void CheckSilence();
+  // The server's host has accepted the connection, whose handshake may be in a busy server's queue.
+  bool IsHandshakeQueued() const { return channel_ && !is_relayed_ && channel_->IsHandshaking(); }
   void SuspendConnection();
   void ResumeConnection();
   void CloseSuspendedConnection();
