@@ -25,6 +25,8 @@ constexpr Duration kMaxBootWait = 20s;
 // come back together. A server has connections from a limited number of gateways.
 constexpr Duration kJoinInterval = 5ms;
 constexpr size_t kMaxJoiningGatewayCount = 400;
+// The changes of one group of gateways share their messages.
+constexpr uint32_t kJoinGroupCount = 32;
 constexpr Duration kMinJoinPeriod = 100ms;
 constexpr Duration kMaxJoinPeriod = 10s;
 constexpr size_t kSpareCandidateCount = 4;
@@ -269,10 +271,9 @@ std::optional<Time> StoreMonitor::FindJoinTime(StoreId store, DiskId disk) const
       kMaxJoinPeriod, kJoinInterval * static_cast<int64_t>(gateway_count * return_times_.size()));
   const DiskState* state = context_.state.FindDisk(disk);
   if (period < kMinJoinPeriod || state == nullptr) return std::nullopt;
-  // An instance is a random number, and 0 if the disk has no owner.
-  const Time join_time =
-      health.change_time +
-      period * static_cast<int64_t>(state->record.owner_instance() % 1024) / 1024;
+  // An instance is a random odd number, and 0 if the disk has no owner.
+  const auto group = static_cast<int64_t>(state->record.owner_instance() / 2 % kJoinGroupCount);
+  const Time join_time = health.change_time + period * group / kJoinGroupCount;
   return join_time > now ? std::optional(join_time) : std::nullopt;
 }
 

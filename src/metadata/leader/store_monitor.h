@@ -72,8 +72,8 @@ class StoreMonitor {
   bool IsBypassedAsSlow(StoreId store) const { return slow_stores_.contains(store); }
 
   // Returns when a store that has just come back is to rejoin the segments of `disk`, or nothing if
-  // it may do so now. Each gateway has its own time, so that their TLS handshakes do not form a
-  // queue in which their writes would wait.
+  // it may do so now. Groups of gateways have their own times, so that their TLS handshakes do not
+  // form a queue in which their writes would wait.
   std::optional<Time> FindJoinTime(StoreId store, DiskId disk) const;
 
   // Servers are still starting, so a segment whose replicas have all restarted waits for the rest.
