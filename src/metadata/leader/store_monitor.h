@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -125,8 +127,8 @@ class StoreMonitor {
   std::vector<StoreId> up_stores_;
   // Until `added_load_expiry_`: for how many segments each store was chosen as a spare, or inherits
   // the reads of one of `counted_stores_`.
-  std::map<StoreId, size_t> added_load_counts_;
-  std::set<StoreId> counted_stores_;
+  absl::flat_hash_map<StoreId, size_t> added_load_counts_;
+  absl::flat_hash_set<StoreId> counted_stores_;
   Time added_load_expiry_;
 };
 
