@@ -26,6 +26,3 @@ target_link_libraries(leader_load PRIVATE petal_cli)
 
 add_executable(kernel_floor kernel_floor.cc)
 target_link_libraries(kernel_floor PRIVATE petal_base PkgConfig::liburing CLI11::CLI11)
-
-add_executable(server_death_simulation server_death_simulation.cc)
-target_link_libraries(server_death_simulation PRIVATE petal_simulated_cluster)
