@@ -138,12 +138,15 @@ std::vector<CatchUpStep> PlanMerges(const SegmentFacts& facts, const SealEvidenc
         steps.push_back({report.store, other.store, source.last, CatchUpStep::Kind::kMerge});
       } else if (is_merging && progress.last >= requirement.version && source.IsComplete() &&
                  source.last >= progress.run_start) {
-        // It goes first, because an interrupted merge into its source would leave no complete one.
-        steps.insert(steps.begin(),
-                     {report.store, other.store, progress.last, CatchUpStep::Kind::kSync});
+        steps.push_back({report.store, other.store, progress.last, CatchUpStep::Kind::kSync});
       }
     }
   }
+  // A sync may have to copy everything, and an interrupted merge into its source leaves no complete
+  // replica. So a merging replica tries its spare first, and the others come last.
+  std::ranges::stable_sort(steps, {}, [&](const CatchUpStep& step) {
+    return std::pair(!facts.segment.config.FindReplica(step.store)->IsMerging(), step.kind);
+  });
   return steps;
 }
 

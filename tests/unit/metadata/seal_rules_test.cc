@@ -148,6 +148,9 @@ TEST_F(SealRulesTest, MergingReplicaSyncsFromTheBypassedOneAndNeverEndsItsRun) {
   EXPECT_EQ(std::tie(steps[0].store, steps[0].source, steps[0].kind),
             std::tuple(2U, 1U, CatchUpStep::Kind::kSync));
   EXPECT_EQ(std::tie(steps[1].store, steps[1].source), std::tuple(1U, 3U));
+  evidence_.reports[1].progress.last = {1, 9};
+  const CatchUpStep first_step = PlanMerges(facts_, evidence_, {{1, 9}}).at(0);
+  EXPECT_EQ(std::tie(first_step.store, first_step.source), std::tuple(2U, 3U));
 }
 
 TEST_F(SealRulesTest, RecoveryPrefersCompleteOldDataToASparesRecentWrites) {
