@@ -82,9 +82,36 @@ time, so only differences of this size mean anything.
 On 1,000 servers, the slowest calls found were 43 ms for a rebalancing step with 60% of the servers in one of
 three racks, 35 ms for a step with full devices everywhere, and 43 ms to evacuate 40 servers. The goal was 30 ms.
 
+## A failed device moved twice
+
+Its slots went to its siblings, which put the server above its share, and rebalancing then passed about
+as much on to other servers. A position lies on all devices of a server, so moving positions first
+cannot empty one device. Bytes moved over the failed device's bytes, four failures in turn, each replaced:
+
+| servers × devices | before | after | templates added |
+|---|---|---|---|
+| 16 × 2 | 1.94 to 1.97 | 1.00 | 4 |
+| 16 × 12 | 1.38 to 1.73 | 1.00 | 0 |
+| 60 × 4 | 1.79 to 1.91 | 1.00 three times, then 1.33 | 27 |
+| 240 × 4 | 1.84 to 1.88 | 1.00 | 55 |
+| 240 × 12 | 1.73 to 1.88 | 1.00 | 0 |
+
+1. **Send the slots straight to other servers.** That splits nearly every template of the server, about
+   14 for each failed device, and templates are never merged.
+2. **Let the server keep the failed device's share** until a replacement takes it back. That is free,
+   but with two devices it doubles the load of one.
+
+Servers with eight or more devices use 2, and stand up to 15% above the mean meanwhile. Smaller ones use 1,
+until there are twice the intended templates; the 1.33 is that limit. After 34 such failures, clusters of 60 and
+240 servers still grew by 120 within 7% and a width of 32.
+
+The leader used to forget a removed device once it was empty, which ended the allowance and started the
+second move. It now keeps the record while the server needs it.
+
 ## Not solved
 
 - A hot device sheds arbitrary slots, because the input has no load per disk. Its utilization is a lagging
-  average, so it stops at 70% of its share and not when it has cooled.
+  average, so it stops at 70% of its share and not when it has cooled. In
+  `migration_test.cc`, rebalancing returns the hot slot to the cooled device two minutes later.
 - Without state there is no hysteresis between steps. An added device can stop 20% short of its siblings.
 - A few servers end with a width of only 9 to 11.

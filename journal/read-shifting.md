@@ -32,6 +32,72 @@ all disks on one ring, three alternating runs on an 8-core virtual machine.
 The control is less bad than a pure halving would be, because hedged reads still move some load.
 The gain of the correction alone, apart from the fixed shares, was not measured.
 
+## Spares were chosen at random
+
+Later runs on one ring had a survivor 5.2 points above the mean, and a p99 ratio of 1.74. Counting the
+spares by server in six runs showed why: a server had 0 to 10 of them, where the mean is 2.6. The leader
+preferred the store with the fewest segments, but it chooses all spares of a failure before the global
+state shows any. Read shifting hides that on most servers. The failed server's two neighbours cannot
+shift, because nearly all their reads have no other replica: one with 5 spares stood 4.6 points above
+the mean.
+
+The leader now counts its recent choices, and the segments whose reads each store inherits. Counting
+the inherited segments one choice at a time still gave a neighbour 2 spares, because all of the other
+neighbour's segments come first. It now counts them in advance. The neighbours get no spare, and the
+others at most 4.
+
+## Bursts
+
+With skewed load on 16 servers, the ratio was still 1.5 to 1.6 with every survivor within 1.3 points.
+The p99 comes from bursts: a device's queue grows to several times its mean for some tens of
+milliseconds. The reported load is a mean over 100 ms.
+
+| option | verdict |
+|---|---|
+| larger commits on a busy device | Not built. They lengthen the short cycles, and the p99 is made of the long ones. |
+| the present queue length in each reply | Not built. With 400 gateways, each hears from a store less often than a burst lasts. |
+| the store declines a read when its queue is long | Chosen. It has exact information, and the other replica answers one round trip later. |
+
+The figures from here on are from the shipping code in simulated time, which repeats the experiment
+without scheduling noise and agreed with the real p99 within 10%. Commit `439a8f4` has that program.
+Skewed load on 16 servers, three seeds, with the former repair budget:
+
+| a store declines above | reads declined, before and after the kill | p99 before, ms | ratio | ratio while re-mirroring |
+|---|---|---|---|---|
+| never | | 33 | 1.34 to 1.52 | 1.48 to 1.66 |
+| **16 requests** | 2%, 6% | 28 | 1.16 to 1.22 | 1.25 to 1.30 |
+| 12 | 6%, 13% | 25 | 1.23 to 1.32 | 1.37 to 1.41 |
+| 8 | 18%, 22% | 23 | 1.28 to 1.40 | 1.40 to 1.52 |
+
+A lower threshold improves the healthy cluster's p99 further, but not the p99 while re-mirroring (34 to
+36 ms in all three), and it costs up to nine times the messages. On one ring, 8 raised the ratio to 1.48 to
+1.70. The queue must also exceed 1.25 times the peer's mean (1 in the row for 16), or saturated stores
+would exchange all their reads. And reads must take over 2 ms, which keeps the rule off on an SSD that serves
+many requests in parallel.
+
+With the final repair budget, switching only this rule off raises the ratio from 1.20 to 1.23 to 1.39
+to 1.59, and while re-mirroring from 1.36 to 1.44 to 1.59 to 1.75. The measured maximum rose by about 1%, so
+the experiments now offer that much more load.
+
+## What remains on one ring
+
+Of the requests that took over 45 ms after the kill, 71 to 90% were for the four segments of the two
+neighbours (eight seeds). These can decline nothing, and they carry a whole segment's reads and two segments' writes in any
+design. So the rule improves the p99 before the failure more than the p99 after it.
+
+| change, cumulative | seeds | p99 before, ms | mean ratio | worst ratio | worst survivor, points |
+|---|---|---|---|---|---|
+| none | 9 | 33 | 1.44 | 1.54 | 3.9 |
+| even spares and declined reads | 12 | 30 | 1.39 | 1.65 | 1.5 |
+| **reads without a second replica count twice in the reported load** | 12 | 30 | 1.37 | 1.52 | 2.0 |
+| the peer's mean times 0.8, not 1.25 (not kept) | 12 | 30 | 1.37 | 1.55 | 2.6 |
+| the same with 1.75 (not kept) | 12 | 30 | 1.39 | 1.51 | 2.9 |
+
+I expected much more from the weighting. A weight of 5 only moved the slow requests to the next
+servers of the chain, whose reads can go almost nowhere but back (mean ratio 1.42 against 1.38, nine seeds).
+Holding reads back so that commits pass them gave 1.36 against 1.39 in a queueing model with at most 8
+reads at the device, and 1.81 with 4, so it was not built. One seed in twelve still exceeds 1.5.
+
 ## A wrong guess about the workload
 
 With Zipf 0.8 on 2,048-block disks, one run showed a p99 of 21 times during re-mirroring. By

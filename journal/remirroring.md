@@ -71,3 +71,42 @@ showed that two sources and one target had 38 of the 68. Every ring of 32 slots 
 so all templates were equally dense, and each new disk went to the first: 17 of 32 disks shared it. Ties
 now go to the template with the fewest disks, and the same runs take 15 to 18 s. The longest stall under
 random pauses on 48 servers was 516 to 630 ms before this change, and 392 to 436 ms after it.
+
+## Twice the rate
+
+On 32 servers re-mirroring used 30 to 57% of the idle time. I blamed the 16 targets, and the first plan
+was to split templates so that all 31 survivors receive data. It was not built: templates are never
+merged, so each death would add 14 of them, and raise the scatter width for good.
+
+The budget was the larger cause. A device that is 95% busy is seldom empty, so a transfer waited long
+at the source and again at the target, or was forced into a burst by its deadline. It then carried only
+about 4 blocks beside its commit block. The verdict above, that timing hardly matters, was wrong. It came
+from runs in which third copies hid the effect.
+
+These figures are from the simulation of [read shifting](read-shifting.md), three seeds, each with one
+rule removed from the final design.
+
+| design | 16 servers, skewed: seconds | p99 ratio | 32 servers: seconds | p99 ratio | idle time used |
+|---|---|---|---|---|---|
+| the former one, at 1% less load | 26.9 to 28.1 | 1.51 to 1.62 | 12.6 to 13.5 | 1.20 to 1.22 | 0.58 to 0.61 |
+| **final** | 16.7 to 16.9 | 1.36 to 1.44 | 6.2 to 6.6 | 1.13 to 1.15 | 1.33 to 1.47 |
+| without the start behind at most 3 requests | 29.3 to 29.9 | 1.34 to 1.36 | 12.0 to 12.9 | 1.12 to 1.14 | 0.71 to 0.74 |
+| without the minimum of 6 blocks | 21.1 to 22.7 | 1.29 to 1.34 | 10.2 to 11.0 | 1.09 to 1.10 | 0.82 to 0.89 |
+| without early transfers postponing the deadline | 15.9 to 16.7 | 1.43 to 1.47 | 6.2 to 6.6 | 1.13 to 1.18 | 1.37 to 1.47 |
+| without declined reads | 16.7 to 17.3 | 1.59 to 1.75 | 6.2 to 7.4 | 1.20 to 1.24 | 1.18 to 1.43 |
+
+The targets can take more than their own idle time, because their reads shift to the other servers.
+
+Other options, two seeds each:
+
+| option | 16 servers, skewed: seconds | p99 ratio | 32 servers: seconds | p99 ratio |
+|---|---|---|---|---|
+| a floor of 12%, and none of the first three rules | 18.9, 19.3 | 1.45, 1.51 | 9.4, 10.0 | 1.14, 1.17 |
+| start below half the mean queue; 6 blocks; two copies a target | 9.2, 9.4 | 1.89, 1.91 | 4.4, 4.6 | 1.31, 1.34 |
+| start below the mean queue; two copies a target | 6.2, 6.8 | 5.5, 8.9 | 3.4, 3.4 | 1.76, 1.77 |
+| start behind 3 requests; 8 blocks | 13.1, 13.3 | 1.56, 1.66 | 5.0, 5.4 | 1.28, 1.35 |
+
+A threshold relative to the mean queue feeds on itself, since repair lengthens that queue. A fixed one is
+reached less often as the load rises, so the busier cluster gets the slower repair. Two copies a target
+gained no more than the larger transfers did, and add third copies. Rebalancing and scrubbing still wait
+for an idle device.
