@@ -215,7 +215,7 @@ void NbdTransmission::OnOperationDone(NbdOperation& operation, const Status& sta
   Resume();
 }
 
-void NbdTransmission::WriteReadData(const NbdOperation& operation) {
+void NbdTransmission::WriteReadData(NbdOperation& operation) {
   NbdRequest& request = *operation.request;
   if (request.error != Error::kNone) return;
   request.replied_length += operation.length;
@@ -226,7 +226,7 @@ void NbdTransmission::WriteReadData(const NbdOperation& operation) {
   } else {
     nbd::WriteFinalReply(*stream_, request.header, features_, Error::kNone);
   }
-  stream_->Write(operation.GetData());
+  stream_->WriteBuffer(std::move(operation.buffer), operation.length);
 }
 
 bool NbdTransmission::WriteOrderedReadData() {

@@ -52,7 +52,7 @@ class NbdTransmission {
   NbdOperation* CreateOperation(uint32_t length, size_t charged_bytes);
   StatusCallback BindCompletion(NbdOperation& operation);
   void OnOperationDone(NbdOperation& operation, const Status& status);
-  void WriteReadData(const NbdOperation& operation);
+  void WriteReadData(NbdOperation& operation);
   // Returns false if the reply cannot be completed.
   bool WriteOrderedReadData();
   void ReleaseOperation(NbdOperation& operation);

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
+#include "runtime/buffer_pool.h"
 #include "runtime/identity.h"
 
 namespace petal {
@@ -49,6 +50,10 @@ class Stream {
   // long. Allowed while connecting, and ignored after OnClosed. The caller bounds the queue with
   // GetQueuedBytes().
   virtual void Write(ByteSpan data) = 0;
+
+  // As Write, for the first `size` bytes of `buffer`. It may keep `buffer` instead of copying it,
+  // so the buffer's pool must outlive the stream.
+  virtual void WriteBuffer(BufferPool::Buffer buffer, size_t size) { Write({buffer.get(), size}); }
 
   // Bytes written that the operating system has not yet accepted.
   virtual size_t GetQueuedBytes() const = 0;

@@ -49,39 +49,45 @@ void InputBuffer::ReleaseIfEmpty() {
 }
 
 void OutputQueue::Append(ByteSpan data) {
+  size_ += data.size();
   while (!data.empty()) {
-    const size_t offset = (first_chunk_offset_ + size_) % kChunkBytes;
-    if (offset == 0) chunks_.push_back(pool_.Allocate(kChunkBytes));
-    const size_t length = std::min(data.size(), kChunkBytes - offset);
-    std::memcpy(chunks_.back().get() + offset, data.data(), length);
-    size_ += length;
+    // An appended buffer gets no further bytes, so that it is freed as soon as it is sent.
+    if (chunks_.empty() || chunks_.back().end >= kChunkBytes) {
+      chunks_.push_back({pool_.Allocate(kChunkBytes)});
+    }
+    Chunk& chunk = chunks_.back();
+    const size_t length = std::min(data.size(), kChunkBytes - chunk.end);
+    std::memcpy(chunk.buffer.get() + chunk.end, data.data(), length);
+    chunk.end += length;
     data = data.subspan(length);
   }
 }
 
+void OutputQueue::AppendBuffer(BufferPool::Buffer buffer, size_t begin, size_t end) {
+  // Otherwise the queue would hold much more memory than its size.
+  if (end != GetCapacity(buffer) || end - begin < 4 * kChunkBytes)
+    return Append({buffer.get() + begin, end - begin});
+  size_ += end - begin;
+  chunks_.push_back({std::move(buffer), begin, end});
+}
+
 size_t OutputQueue::FillVectors(std::span<iovec> vectors) const {
   const size_t count = std::min(vectors.size(), chunks_.size());
-  size_t offset = first_chunk_offset_;
-  size_t remaining = size_;
   for (size_t index = 0; index < count; ++index) {
-    vectors[index] = {chunks_[index].get() + offset, std::min(remaining, kChunkBytes - offset)};
-    remaining -= vectors[index].iov_len;
-    offset = 0;
+    const Chunk& chunk = chunks_[index];
+    vectors[index] = {chunk.buffer.get() + chunk.begin, chunk.end - chunk.begin};
   }
   return count;
 }
 
 void OutputQueue::Consume(size_t length) {
   size_ -= length;
-  if (size_ == 0) {
-    chunks_.clear();
-    first_chunk_offset_ = 0;
-    return;
+  auto chunk = chunks_.begin();
+  for (; chunk != chunks_.end() && length >= chunk->end - chunk->begin; ++chunk) {
+    length -= chunk->end - chunk->begin;
   }
-  first_chunk_offset_ += length;
-  const auto sent_chunk_count = static_cast<ptrdiff_t>(first_chunk_offset_ / kChunkBytes);
-  chunks_.erase(chunks_.begin(), chunks_.begin() + sent_chunk_count);
-  first_chunk_offset_ %= kChunkBytes;
+  if (length != 0) chunk->begin += length;
+  chunks_.erase(chunks_.begin(), chunk);
 }
 
 }  // namespace petal

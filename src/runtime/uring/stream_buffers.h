@@ -44,15 +44,23 @@ class OutputQueue {
 
   size_t GetSize() const { return size_; }
   void Append(ByteSpan data);
+  // Appends the bytes [begin, end) of `buffer`, without a copy if they are many.
+  void AppendBuffer(BufferPool::Buffer buffer, size_t begin, size_t end);
 
   // Describes a prefix of the queue in `vectors`, and returns how many of them it used.
   size_t FillVectors(std::span<iovec> vectors) const;
   void Consume(size_t length);
 
  private:
+  struct Chunk {
+    BufferPool::Buffer buffer;
+    // The unsent part.
+    size_t begin = 0;
+    size_t end = 0;
+  };
+
   BufferPool& pool_;
-  std::vector<BufferPool::Buffer> chunks_;
-  size_t first_chunk_offset_ = 0;
+  std::vector<Chunk> chunks_;
   size_t size_ = 0;
 };
 

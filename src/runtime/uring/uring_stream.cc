@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <utility>
 
 #include "runtime/uring/socket.h"
 #include "runtime/uring/worker_pool.h"
@@ -44,15 +45,22 @@ UringStream::~UringStream() {
 
 void UringStream::Write(ByteSpan data) {
   if (is_closed_ || !send_error_.ok()) return;
-  if (output_.GetSize() + data.size() >= kImmediateSendBytes && socket_.IsOpen() &&
-      !send_.IsPending() && !is_output_blocked_ && !NeedsWorkers()) {
-    data = SendImmediately(data);
-  }
-  output_.Append(data);
+  output_.Append(SendIfLong(data));
   ring_.ScheduleHook(*this);
 }
 
-ByteSpan UringStream::SendImmediately(ByteSpan data) {
+void UringStream::WriteBuffer(BufferPool::Buffer buffer, size_t size) {
+  if (is_closed_ || !send_error_.ok()) return;
+  const size_t sent_length = size - SendIfLong({buffer.get(), size}).size();
+  output_.AppendBuffer(std::move(buffer), sent_length, size);
+  ring_.ScheduleHook(*this);
+}
+
+ByteSpan UringStream::SendIfLong(ByteSpan data) {
+  if (output_.GetSize() + data.size() < kImmediateSendBytes || !socket_.IsOpen() ||
+      send_.IsPending() || is_output_blocked_ || NeedsWorkers()) {
+    return data;
+  }
   const size_t vector_count = output_.FillVectors(send_vectors_);
   if (vector_count == send_vectors_.size()) return data;
   send_vectors_[vector_count] = {const_cast<uint8_t*>(data.data()), data.size()};
@@ -62,6 +70,7 @@ ByteSpan UringStream::SendImmediately(ByteSpan data) {
     send_.CompleteWith(result);
     return data;
   }
+  RecordTransfer(result);
   const size_t dequeued_length = std::min<size_t>(result, output_.GetSize());
   output_.Consume(dequeued_length);
   data = data.subspan(result - dequeued_length);
@@ -117,6 +126,12 @@ bool UringStream::NeedsWorkers() const {
   return ring_.GetWorkers() != nullptr && ring_.GetWorkers()->IsLoopSaturated();
 }
 
+void UringStream::RecordTransfer(int result) const {
+  if (ring_.GetWorkers() != nullptr && std::cmp_greater_equal(result, kMinWorkerBytes)) {
+    ring_.GetWorkers()->RecordLongTransfer(result);
+  }
+}
+
 void UringStream::StartSend() {
   const size_t vector_count = output_.FillVectors(send_vectors_);
   send_message_ = {.msg_iov = send_vectors_.data(), .msg_iovlen = vector_count};
@@ -157,6 +172,7 @@ void UringStream::StartReceive() {
 }
 
 void UringStream::OnSent(int result) {
+  RecordTransfer(result);
   is_output_blocked_ = result == -EAGAIN;
   if (result < 0 && !IsRetryable(result)) {
     // Unless reading is paused, what the peer sent before it closed is still delivered.
@@ -178,6 +194,7 @@ void UringStream::OnReceived(int result) {
     const MutableByteSpan space = input_.Reserve(Ring::kProvidedBufferBytes);
     result = GetResult(recv(socket_.Get(), space.data(), Ring::kProvidedBufferBytes, MSG_DONTWAIT));
   }
+  RecordTransfer(result);
   last_receive_length_ = std::max(result, 0);
   if (IsRetryable(result)) return ring_.ScheduleHook(*this);
 

@@ -27,6 +27,7 @@ class UringStream final : public Stream, private SubmissionHook {
 
   void SetHandler(StreamHandler* handler) override { handler_ = handler; }
   void Write(ByteSpan data) override;
+  void WriteBuffer(BufferPool::Buffer buffer, size_t size) override;
   size_t GetQueuedBytes() const override { return output_.GetSize(); }
   void SetReadingPaused(bool paused) override;
   bool IsPeerClosed() const override;
@@ -39,12 +40,14 @@ class UringStream final : public Stream, private SubmissionHook {
 
  private:
   void OnConnected(StatusOr<FileDescriptor> socket);
-  // Sends `output_` and then `data` as far as the socket has space. Returns the rest of `data`.
-  ByteSpan SendImmediately(ByteSpan data);
+  // If `output_` and `data` are long, sends them as far as the socket has space. Returns the rest
+  // of `data`.
+  ByteSpan SendIfLong(ByteSpan data);
   // Sends `send_message_` without blocking. Returns a count or a negated errno.
   int SendMessage() const;
   void StartOperations() override;
   bool NeedsWorkers() const;
+  void RecordTransfer(int result) const;
   void StartSend();
   void StartReceive();
   void OnSent(int result);

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kSampleInterval = 10ms;
 constexpr int kSaturationPercent = 70;
 constexpr int kBusyThreadPercent = 85;
+// Below this rate of long transfers, most jobs would have to wake a worker.
+constexpr double kMinBytesPerSecond = 400 * kMiB;
 // Waking a thread costs the loop about as much as a job saves, so one idle worker polls this long.
 constexpr Duration kWorkerPollingTime = 100us;
 
@@ -50,11 +52,13 @@ WorkerPool::~WorkerPool() {
 bool WorkerPool::IsLoopSaturated() {
   const Time now = loop_.GetEventTime();
   if (now - sample_time_ >= kSampleInterval) {
-    const Duration one_percent = (now - std::exchange(sample_time_, now)) / 100;
+    const Duration interval = now - std::exchange(sample_time_, now);
     const Duration cpu_time = TakeIncrease(sampled_cpu_time_, ReadClock(CLOCK_THREAD_CPUTIME_ID));
-    is_saturated_ = cpu_time + TakeIncrease(sampled_job_time_, Duration(job_time_)) >
-                    one_percent * kSaturationPercent;
-    is_thread_busy_ = cpu_time > one_percent * kBusyThreadPercent;
+    const Duration job_time = TakeIncrease(sampled_job_time_, Duration(job_time_));
+    const auto byte_count = static_cast<double>(std::exchange(transferred_bytes_, 0));
+    is_saturated_ = cpu_time + job_time > interval / 100 * kSaturationPercent &&
+                    byte_count > kMinBytesPerSecond * ToSeconds(interval);
+    is_thread_busy_ = cpu_time > interval / 100 * kBusyThreadPercent;
   }
   return is_saturated_ && now >= polling_deadline_;
 }

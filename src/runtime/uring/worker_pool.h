@@ -22,7 +22,10 @@ class WorkerPool {
   // No job may be pending.
   ~WorkerPool();
 
-  // Whether the loop and its jobs have recently needed most of a core.
+  // Counts a transfer that a worker ran or could have run.
+  void RecordLongTransfer(size_t length) { transferred_bytes_ += length; }
+  // Whether the loop and its jobs have recently needed most of a core, much of it for long
+  // transfers.
   bool IsLoopSaturated();
   // Whether the loop has needed nearly a whole core even without its jobs, as of the last
   // IsLoopSaturated.
@@ -53,6 +56,7 @@ class WorkerPool {
   Time sample_time_;
   Duration sampled_cpu_time_{};
   Duration sampled_job_time_{};
+  uint64_t transferred_bytes_ = 0;
   bool is_saturated_ = false;
   bool is_thread_busy_ = false;
 

@@ -22,7 +22,10 @@ class WorkerPoolTest : public UringFixture {
       return 0;
     };
     for (size_t index = 0; index < job_count; ++index) {
-      const auto restart = [this, index, sleep](int) { sleepers[index].StartJob(sleep); };
+      const auto restart = [this, index, sleep](int) {
+        GetWorkers().RecordLongTransfer(kGiB);
+        sleepers[index].StartJob(sleep);
+      };
       sleepers.emplace_back(loop->GetRing(), restart).StartJob(sleep);
     }
     RunUntil([&] { return GetWorkers().IsLoopSaturated(); });
@@ -92,8 +95,15 @@ TEST_F(WorkerPoolTest, StreamsPreserveBytesThroughPausesAndClosesWhileSaturated)
     const size_t expected_size = round % 2 == 0 ? sent.size() : sent.size() / 3;
     size_t offset = 0;
     RunUntil([&] {
-      const size_t length = std::min<size_t>(random() % kMiB, sent.size() - offset);
-      server.stream->Write(AsBytes(sent).subspan(offset, length));
+      const size_t length =
+          std::min<size_t>((kMiB >> random() % 6) - random() % 2, sent.size() - offset);
+      BufferPool::Buffer buffer = loop->GetRing().GetBufferPool().Allocate(length);
+      std::memcpy(buffer.get(), &sent[offset], length);
+      if (random() % 2 == 0) {
+        server.stream->Write({buffer.get(), length});
+      } else {
+        server.stream->WriteBuffer(std::move(buffer), length);
+      }
       offset += length;
       client.stream->SetReadingPaused(random() % 4 == 0);
       return client.received.size() >= expected_size;
