@@ -96,6 +96,9 @@ def test_lossy_link_to_the_leader_demotes_no_server(new_cluster, record_property
             record_property("longest stall", f"{load.take_longest_stall() * 1000:.0f} ms")
 
             # The same link does not hide a real failure.
-            cluster.stop_node("storage-1")
-            wait_until(lambda: count_events(cluster, "storage-1 is down") > down_count,
-                       "the leader declares storage-1 down")
+            cluster.kill_nodes("storage-1", signal_number=signal.SIGSTOP)
+            try:
+                wait_until(lambda: count_events(cluster, "storage-1 is down") > down_count,
+                           "the leader declares storage-1 down")
+            finally:
+                cluster.stop_node("storage-1")
