@@ -26,6 +26,7 @@ class OverloadEstimator {
                   [&](const auto& entry) { return now - entry.second.time > kMemory; });
     if (slow_answers_.size() < kMinServerCount) return probe_timeout_;
     std::vector<Duration> latencies;
+    latencies.reserve(slow_answers_.size());
     for (const auto& [address, answer] : slow_answers_) latencies.push_back(answer.latency);
     const auto quorum = latencies.begin() + (kMinServerCount - 1);
     std::ranges::nth_element(latencies, quorum, std::greater());

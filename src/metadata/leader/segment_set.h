@@ -24,7 +24,9 @@ class SegmentSet {
 
   void Erase(SegmentId id) {
     const auto word = words_.find(GetKey(id));
-    if (word != words_.end() && (word->second &= ~GetBit(id)) == 0) words_.erase(word);
+    if (word == words_.end()) return;
+    word->second &= ~GetBit(id);
+    if (word->second == 0) words_.erase(word);
   }
 
   // Returns the first segment that is not below `start`.
