@@ -31,11 +31,6 @@ class FailureDetector {
   // share a limited rate.
   bool AdmitReport(const std::string& address);
 
-  // Returns whether the server and several others have recently answered probes slowly.
-  bool IsOverloaded(const std::string& address) {
-    return overload_.IsOverloaded(address, context_.GetTime());
-  }
-
   // Suspects the servers that have missed their heartbeats, a limited number per call.
   void Tick();
 

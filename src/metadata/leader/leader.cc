@@ -255,7 +255,6 @@ void Leader::HandleSuspects(const GatewaySession& session, const pb::Suspect& me
     if (detector_.AdmitReport(report.address())) detector_.Suspect(report.address());
     const auto endpoint = servers_.GetEndpoints().find(report.address());
     if (!report.is_persistent() || endpoint == servers_.GetEndpoints().end()) return;
-    if (detector_.IsOverloaded(report.address())) return;
     for (const StoreId store : endpoint->second) {
       const Duration up_time = context_.GetTime() - monitor_.GetHealth(store).change_time;
       if (monitor_.IsUp(store) && up_time >= kMinUpTimeForAvoidance) unreachable.insert(store);

@@ -34,10 +34,6 @@ class OverloadEstimator {
   }
 
   bool IsOverloaded(Time now) { return GetProbeTimeout(now) > probe_timeout_; }
-  // The server is one of those that make the cluster overloaded.
-  bool IsOverloaded(const std::string& address, Time now) {
-    return IsOverloaded(now) && slow_answers_.contains(address);
-  }
 
  private:
   static constexpr size_t kMinServerCount = 3;
