@@ -21,6 +21,8 @@ constexpr Duration kFailureMemory = 1500ms;
 constexpr Duration kDirectRetryInterval = 5s;
 constexpr Duration kMaxSuspension = 30s;
 constexpr uint32_t kMaxBackoffFactor = 8;
+constexpr int kLatencyMargin = 4;
+constexpr Duration kMaxCongestedTimeout = 10s;
 constexpr size_t kMaxNeighbourCount = 64;
 
 }  // namespace
@@ -114,7 +116,11 @@ void ServerLink::HandleFrame(FrameType type, ByteSpan body) {
   }
   --outstanding_count_;
   failure_count_ = 0;
-  delegate_.HandleReply(LoadStruct<IoReply>(body), body.subspan(sizeof(IoReply)));
+  const auto reply = LoadStruct<IoReply>(body);
+  const Time now = channel_->GetLastReceiveTime();
+  const Time send_time = std::clamp(reply.tag.GetSendTime(), now - kMaxSuspension, now);
+  peak_latency_ = std::max(now - send_time, peak_latency_ / 2);
+  delegate_.HandleReply(reply, body.subspan(sizeof(IoReply)));
 }
 
 Duration ServerLink::GetSilence() const {
@@ -166,7 +172,11 @@ void ServerLink::CheckSilence() {
     const uint32_t backoff_factor = IsHandshakeQueued()
                                         ? kMaxBackoffFactor
                                         : std::min(failure_count_ / 2 + 1, kMaxBackoffFactor);
-    if (silence >= failover_time * backoff_factor && budget_.TakeToken(now)) {
+    // On a congested path, each slow reply would otherwise cause a handshake, and more congestion.
+    const Duration timeout =
+        std::max(failover_time * backoff_factor,
+                 std::min(kLatencyMargin * peak_latency_, kMaxCongestedTimeout));
+    if (silence >= timeout && budget_.TakeToken(now)) {
       MarkCovered("client.replace_connection");
       SuspendConnection();
       return HandleFailure(absl::DeadlineExceededError("the server is silent"));

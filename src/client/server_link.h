@@ -77,6 +77,8 @@ class ServerLink {
   uint64_t outstanding_count_ = 0;
   // Since when outstanding_count_ has been positive.
   Time busy_time_;
+  // The slowest recent reply's latency. Each faster reply halves it.
+  Duration peak_latency_ = Duration::zero();
   Time ping_time_;
   Time suspect_time_;
   // Consecutive failed connections, and when the first of them failed.

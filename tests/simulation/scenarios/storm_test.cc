@@ -201,6 +201,23 @@ TEST_F(StormTest, GatewayRelaysToManyServersWithoutWaitingForItsBudget) {
   EXPECT_GE(GetCoverageCounts()["channel.relay"], 50U);
 }
 
+TEST_F(StormTest, GatewayKeepsConnectionsWhoseRepliesAreSlow) {
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
+  const auto write_slowly = [&] {
+    for (StorageNode& server : cluster_.GetStorageNodes()) server.Pause();
+    ASSERT_FALSE(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}, 1200ms).ok());
+    for (StorageNode& server : cluster_.GetStorageNodes()) server.Start();
+    simulation_.RunFor(5ms);
+  };
+  write_slowly();
+  const uint64_t first_count = std::exchange(GetCoverageCounts()["client.replace_connection"], 0);
+  EXPECT_GT(first_count, 0U);
+  for (int round = 0; round < 10; ++round) write_slowly();
+  EXPECT_LE(GetCoverageCounts()["client.replace_connection"], first_count);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  ASSERT_OK(WriteDisk());
+}
+
 TEST_F(StormTest, WaitingRequestIsDescribedWithItsSegmentAndConnections) {
   for (StorageNode& server : cluster_.GetStorageNodes()) server.Kill();
   const DiskRequest write{RequestKind::kWrite, /*offset=*/kStripeBlocks * kBlockSize};
