@@ -140,15 +140,16 @@ void FailureDetector::AskWitnesses(const std::shared_ptr<Round>& round,
 }
 
 Task<> FailureDetector::WatchRound(std::shared_ptr<Round> round, std::string address) {
-  // Each witness costs the server a TLS handshake, so in an overloaded cluster they are asked last.
-  if (!overload_.IsOverloaded(context_.GetTime())) AskWitnesses(round, address);
+  const auto get_timeout = [&] {
+    return overload_.GetProbeTimeout(address, sessions_.GetEndpoints().size(), context_.GetTime());
+  };
+  // Each witness costs the server a TLS handshake, so for an overloaded one they are asked last.
+  if (get_timeout() == context_.node.GetTiming().probe_timeout) AskWitnesses(round, address);
   // The probe is sent only at the end of this loop iteration, which may be long.
   co_await Sleep(context_.node.loop, kNextIterationDelay);
   const Time send_time = context_.GetTime() - kNextIterationDelay;
-  for (Duration timeout = context_.node.GetTiming().probe_timeout;
-       context_.GetTime() < send_time + timeout;
-       timeout = overload_.GetProbeTimeout(context_.GetTime())) {
-    co_await Sleep(context_.node.loop, send_time + timeout - context_.GetTime());
+  while (context_.GetTime() < send_time + get_timeout()) {
+    co_await Sleep(context_.node.loop, send_time + get_timeout() - context_.GetTime());
   }
   AskWitnesses(round, address);
   round->FailDirectProbe();

@@ -152,9 +152,9 @@ TEST_F(StormTest, ProbesWaitLongerWhileSeveralServersAnswerSlowly) {
     for (size_t index = 0; index < server_count; ++index) GetStorage(index).Start();
     simulation_.RunFor(20ms);
   };
-  pause_servers(6, 120ms);
+  pause_servers(15, 120ms);
   const uint64_t connection_count = network_.GetCounters().connection_count;
-  pause_servers(6, 400ms);
+  pause_servers(15, 400ms);
   EXPECT_FALSE(HasReached("metadata.silent_failure"));
   // No witness was asked.
   EXPECT_EQ(network_.GetCounters().connection_count, connection_count);
@@ -162,9 +162,10 @@ TEST_F(StormTest, ProbesWaitLongerWhileSeveralServersAnswerSlowly) {
   EXPECT_EQ(GetCoverageCounts()["metadata.silent_failure"], 1U);
 
   simulation_.RunFor(5s);
-  pause_servers(2, 120ms);
-  pause_servers(2, 200ms);
-  EXPECT_EQ(GetCoverageCounts()["metadata.silent_failure"], 3U);
+  // Fewer than a tenth of the servers.
+  pause_servers(6, 120ms);
+  pause_servers(6, 200ms);
+  EXPECT_EQ(GetCoverageCounts()["metadata.silent_failure"], 7U);
 }
 
 TEST_F(StormTest, GatewayWithoutServersSendsFewReportsAndConnections) {
