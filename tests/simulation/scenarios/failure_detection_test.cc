@@ -185,6 +185,18 @@ TEST_F(FailureDetectionTest, FlappingServerRejoinsEverMoreRarely) {
   EXPECT_FALSE(HasReached("metadata.expel"));
 }
 
+TEST_F(FailureDetectionTest, NewLeaderWaitsForAnOwnerBeforeRepairTakesItsDisk) {
+  StorageNode& node = GetFirstHome();
+  node.Kill();
+  ASSERT_OK(WriteDisk());
+  GetGateway(0).Pause();
+  ReplaceLeader();
+  node.Start();
+  simulation_.RunFor(10s);
+  EXPECT_FALSE(HasReached("metadata.revoke_owner"));
+  ASSERT_OK(cluster_.WaitForMark("metadata.revoke_owner"));
+}
+
 TEST_F(FailureDetectionTest, RejoinDelaySurvivesChangesOfLeader) {
   StorageNode& node = GetFirstHome();
   // Six failures give a delay of 8 s.
