@@ -75,6 +75,11 @@ A lower threshold improves the healthy cluster's p99 further, but not the p99 wh
 would exchange all their reads. And reads must take over 2 ms, which keeps the rule off on an SSD that serves
 many requests in parallel.
 
+That was not enough on a saturated real disk. In `bench/run --seconds 4 --disk-mib 64` on an 8-core
+virtual machine, declining lowered the peak rate by 3, 1, 4 and 27% in four alternating pairs. The excess
+over the peer must now also take 4 ms to drain at the device's rate. The pairs then gave +1, +1, +8 and
+-24%. That machine's rate jumped by a third between some runs, which is the likely cause of the last figure in both sets.
+
 With the final repair budget, switching only this rule off raises the ratio from 1.20 to 1.23 to 1.39
 to 1.59, and while re-mirroring from 1.36 to 1.44 to 1.59 to 1.75. The measured maximum rose by about 1%, so
 the experiments now offer that much more load.

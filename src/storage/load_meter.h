@@ -91,8 +91,10 @@ class LoadMeter {
   // Returns whether a read would probably finish sooner on a store whose weighted load is
   // `peer_load`, by enough to pay for a second request.
   bool IsBusierThanPeer(double peer_load) const {
-    return outstanding_count_ > kMinBusyCount && read_latency_ > kMinBusyReadLatency &&
-           outstanding_count_ * (1 - peer_load) > kBusyFactor * peer_load;
+    if (outstanding_count_ <= kMinBusyCount || read_latency_ <= kMinBusyReadLatency) return false;
+    const double peer_count = peer_load / std::max(1e-6, 1 - peer_load);
+    return outstanding_count_ >
+           std::max(kBusyFactor * peer_count, peer_count + kMinGainSeconds * completion_rate_);
   }
 
  private:
@@ -100,6 +102,8 @@ class LoadMeter {
   static constexpr uint32_t kMinBusyCount = 16;
   // Over the peer's mean count, so that saturated stores do not exchange all their reads.
   static constexpr double kBusyFactor = 1.25;
+  // The excess must take this long to drain, or a fast device would spend its CPU on declining.
+  static constexpr double kMinGainSeconds = 0.004;
   // A parallel device answers reads sooner than this although many requests are outstanding.
   static constexpr Duration kMinBusyReadLatency = 2ms;
   static constexpr double kAveragingSeconds = 0.1;

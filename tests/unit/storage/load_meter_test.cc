@@ -34,6 +34,15 @@ TEST(LoadMeterTest, PinnedReadsDoubleTheWeightedQueueLength) {
   }
 }
 
+TEST(LoadMeterTest, ExcessThatDrainsQuicklyIsNotBusier) {
+  LoadMeter meter = CreateMeter(64, 3ms);
+  for (Time now; now < Time(1s); now += 50us) {
+    meter.EndRequest(now, kBlockSize, false);
+    meter.BeginRequest(now, kBlockSize, false);
+  }
+  EXPECT_FALSE(meter.IsBusierThanPeer(ConvertToLoad(40)));
+}
+
 TEST(LoadMeterTest, ParallelDeviceWithFastReadsIsNotBusier) {
   EXPECT_FALSE(CreateMeter(256, 300us).IsBusierThanPeer(0));
 }
