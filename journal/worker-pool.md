@@ -1,0 +1,82 @@
+# One disk beyond one thread
+
+## Problem
+
+One disk in memory stopped at 150,000 IOPS, with its thread at 99% and the servers at 30 to 40%. A gateway
+thread carried 500 MiB/s of writes or 950 of reads. The profile of the 4 KiB load had no peak:
+
+| kernel (sockets, wake-ups) | load generator | AES-GCM | copies | range lock | clock | the rest |
+|---|---|---|---|---|---|---|
+| 33% | 16% | 12% | 8% | 7.5% | 6% | 17% |
+
+With 1 MiB requests through NBD the kernel had 70 to 74%.
+
+Machine A was shared (load average 15 to 60), and the same binary gave 138,000 to 168,000 IOPS in one
+series. Machine B ran nothing else, but its host did. Figures are medians of three to five alternating
+runs of under a second, or all three runs. Devices are in memory and the gateway has one thread, unless
+stated. "Library" is `petal bench --disks=1 --depth=512`; sequential loads are fio at 1 MiB.
+
+## The cause: cache misses
+
+| µs per MiB, machine A | in the core's cache | 8 MiB working set | 64 MiB | last used by another core |
+|---|---|---|---|---|
+| `memcpy` | 11-14 | 40-55 | 93-121 | 46-131 |
+| AES-GCM | 51-74 | 112-132 | 174-213 | about 300 (from a profile) |
+
+Wrong guess: that the number of copies matters. A copy within the cache is almost free; what costs is each
+pass over memory that is not in it. Moving work to another thread creates such passes.
+
+## Changes on one thread
+
+| change | its own gain | decision |
+|---|---|---|
+| Range lock with buckets. At depth 512, a fifth of the requests scanned all others. | 7.5% of the thread became 2.1% | kept |
+| One clock reading per event, except for lease checks and timers | 5.5-7.4% became 2.3% | kept |
+| Send 128 KiB of output at once, while it is in the cache | A: library 132,000 to 151,000, 8 writers 325 to 551 MiB/s, 8 readers 359 to 521. B: library 152, 161, 171 to 187, 173, 172 thousand; one reader unchanged; one writer **worse**, 414 to 370 | kept; with workers that writer does not use it |
+| A larger send buffer for NBD's unix socket | B, one reader: 783, 950, 763 to 936, 1,135, 934 MiB/s, with 2 MiB | kept, with 1 MiB: one reply fits, and a stalled client holds less |
+| Encrypt straight into the output queue (`4c65e92`) | 17 µs per MiB less on one thread. With workers, AES-GCM and copies took 34-38% of the loop, against 29-31% with copies on both sides of the cipher | removed |
+| Receive each stream just before it is parsed | none | dropped |
+| Huge pages for buffers, or for the heap | up to 20% of AES-GCM in a small program; none in the product | dropped |
+| CUBIC instead of BBR | none | dropped |
+| Zero-copy sends | Not built: loopback copies anyway, so it could not be measured. | |
+
+## More threads
+
+| option | outcome |
+|---|---|
+| Divide a disk's segments among threads | Not built: snapshot cuts and ownership would span threads. |
+| Keep the server links on other threads | Not built: two more wake-ups per request at light load. |
+| `IOSQE_ASYNC` for sends and receives of 32 KiB | One run: library 170,000 against 144,000 to 156,000, but one writer 285 MiB/s against 583 to 622. |
+| **Single `sendmsg` and `recv` calls as jobs for worker threads** | Chosen. |
+| TLS in those jobs too | Not built. The cipher is 17% of the loop, and keys, alerts and key updates would span threads. |
+
+A stream already had at most one send and one receive in flight, so a job takes the place of an io_uring
+request, and nothing else is shared. Each rule for using a worker came from a loss:
+
+| rule | without it |
+|---|---|
+| The loop and its jobs use over 70% of a core, and it is not polling. | By design: light load must not pay for a hop. |
+| The transfer has 32 KiB. | With 4 KiB, the gateway's CPU time for 8 disks on files was 29-30 µs per operation, against 11-12. With 64 and 128 KiB, the library reached 193,000 and 176,000, against 226,000 (B). |
+| Such transfers exceed 400 MiB/s. | Two threads and 8 disks on files: 18.4, 21.1, 20.1 µs against 17.8, 16.5, 19.1 without workers (B). |
+| A receive also needs the loop's own thread at 85%. | An NBD client's socket holds 208 KiB, so a writer waited for five hops per MiB: 703 against 862 MiB/s. The rule costs 8 writers 7%. |
+| One idle worker polls for 100 µs. | Library 147,000 against 170,000; one reader 869 against 1,339 MiB/s. The time is in every CPU figure. |
+| A long NBD reply's buffer is queued, not copied. | 8 readers 1,194 against 1,704 MiB/s. On B, workers had made reads 8% slower. |
+| A record is prefetched before it is decrypted. | Decryption was 12-16% of the loop, against 10-11%. |
+
+Waiting for a full or empty socket with a poll, so that the next transfer is a job too, gained nothing over
+leaving that transfer to the ring.
+
+## Result
+
+The workers alone on machine B, before the third and the sixth rule:
+
+| | without | with |
+|---|---|---|
+| library (thousand IOPS) | 187, 173, 172 | 242, 226, 221 |
+| one writer (MiB/s) | 391, 362, 370 | 500, 461, 519 |
+| 8 writers, two threads, real files | 874, 897, 903 | 955, 953, 985 |
+| the same with four threads and no workers, each 63% busy | 987, 1,018, 1,045 | |
+
+[The totals](../docs/performance.md) still miss 300,000 IOPS. The loop's thread is 99% busy and 90% of that
+is user space: the generator 21%, AES-GCM and copies 30%, and the rest is spread over misses on 512
+requests' state. On machine A, single runs ranged from 160,000 to 384,000 with the load of its host.
