@@ -1,4 +1,4 @@
-"""Serial requests make threads poll, and the polling ends with the requests."""
+"""Serial requests and bulk transfers make threads poll, and the polling ends with them."""
 
 import random
 from pathlib import Path
@@ -32,3 +32,18 @@ def test_serial_requests_are_answered_and_threads_sleep_afterwards(cluster, poll
         for node in ["gateway-0", *cluster.list_nodes("storage")]:
             pid = cluster.get_pid(node)
             wait_until(lambda: is_sleeping(pid), f"all threads of {node} sleep")
+
+
+@pytest.mark.parametrize("socket_workers", ["true", "false"])
+def test_bulk_transfers_are_verified_and_threads_sleep_afterwards(cluster, socket_workers):
+    with open(cluster.directory / "gateway-0/node.toml", "a") as config:
+        config.write(f"socket_workers = {socket_workers}\n")
+    cluster.stop_node("gateway-0")
+    cluster.manage("start-node", "gateway-0")
+    cluster.run("bench", "--gateway=gateway-0", "--disks=1", "--size=4K,64K,1M", "--depth=32",
+                "--working-set=8M", "--warmup=0", "--duration=0.5")
+    pid = cluster.get_pid("gateway-0")
+    wait_until(lambda: is_sleeping(pid), "all threads of the gateway sleep")
+    if socket_workers == "false":
+        for path in Path(f"/proc/{pid}/task").glob("*/comm"):
+            assert path.read_text() != "socket-worker\n"

@@ -16,8 +16,8 @@
 namespace petal {
 namespace {
 
-// One thread serves about 100,000 requests or 800 MiB of writes per second. Each further
-// one splits the batches, which costs CPU. See journal/gateway-threads.md.
+// One thread serves about 100,000 requests per second. Each further one splits the batches, which
+// costs CPU. See journal/gateway-threads.md.
 constexpr uint32_t kMaxDefaultThreadCount = 2;
 constexpr uint32_t kCoresPerDefaultThread = 8;
 
