@@ -64,12 +64,59 @@ The first four changes went into one run, so their separate gains are unknown.
 
 | option | outcome |
 |---|---|
-| mimalloc | It lowered the allocator's share of the profile by about 12 points. Not adopted: a new dependency. |
+| mimalloc | It lowered the allocator's share of the profile by about 12 points. Adopted only later; see below. |
 | huge pages | No gain. |
 | Paxos or handshakes on their own thread | Not built. Kept connections remove the handshakes from a change of leader, and bounded iterations keep the heartbeats going. |
 | sealing and committing by store | Not built, because it changes the replication protocol and its model. It is the remaining way to shorten a rack's stall severalfold: the profile is flat, at over 100 µs a segment. |
 
 `ChooseSpare` still scans all stores when almost none is usable.
+
+## The second attempt
+
+The aim was several times the 7,000 segments a second. **It reached 13,000** on separate machines,
+where the previous version had 9,000 once all servers were up: the loss of a rack stalls 1.9 s instead of 5.3,
+and the leader finishes a cold start in 40 s instead of 56.
+
+A dependent load from 256 MiB took 480 ns on the development machine, and 240 ns even from 4 MiB. The profile was
+flat because nearly everything in it misses the cache. glibc's allocator had about 22%, the kernel
+20%, and no other function over 3.1%.
+
+Each row is `leader_load` on one 8-core virtual machine. The same binary lost a rack in 2.1 s and in
+5.8 s, so **only mimalloc's gain is larger than the noise.** Rows marked * ran under `perf`.
+
+| version | a server killed, s | a rack, s | cold start, s |
+|---|---|---|---|
+| 0.2.0, three runs | 0.29, 0.30, 0.10 | 5.8, 5.5, 2.1 | 69, 77, 92 |
+| 0.2.0 with mimalloc alone | 0.18 | 4.5 | 52 |
+| 0.2.0 with mimalloc and huge pages * | 0.22 | 2.5 | 64, with 329 false verdicts |
+| glibc; segment sets as bitmaps, interned addresses, no scan of unchanged stores, spares from the disk's ring | 0.28 | 4.5 | 68 |
+| those with mimalloc and huge pages * | 0.21 | 3.2 | 49 |
+| without huge pages; a seal names its config instead of carrying it; a lazy estimate in `status` | 0.18 | 3.2 | 40 |
+| the same with 1,024 changes in flight instead of 4,096 * | 0.12 | 2.0 | 49 |
+| 4,096; map updates spaced out during a long backlog * | 0.13 | 2.4 | 49 |
+| with the [gradual rejoin](handshake-storms.md), three runs | 0.26, 0.15, 0.24 | 3.7, 4.0, 4.5 | 50, 53, 46 |
+
+On separate machines the rack gained more than in emulation. We infer that spares from the disk's ring
+did that: emulated gateways have no data connections, and real ones no longer open any.
+
+- **Huge pages** cut the time of a dependent load to 270 ns. But a new leader touches fresh memory, and
+  faulting it in 2 MiB at a time took 30% of its time: iterations of 680 and 840 ms, and three elections in both
+  runs. Not adopted.
+- **Wrong guess:** that the sets and tables were the misses. They left the profile, and the total hardly moved.
+- **What is left:** about 70 µs a segment. A third is independent of the segments: heartbeats, reports and
+  `status`. The rest is spread over two Paxos commands, three seals, three views and their coroutines.
+  One seal request for a server instead of each store would save a tenth, we estimate. Several times needs
+  a record for each store in place of each segment's, which changes the seal rules and their model.
+- **Not built:** serving first the segments for which requests wait. It would shorten the stalls of our
+  light test load, and not those of a real one, which touches most segments every second.
+
+## Rejoin delays
+
+A new leader counted failures from zero, so three flapping servers were bypassed 15 times in its first
+9 s. A store's record now holds its count of recent failures, and whether its delay is still to pass.
+Leaders share no clock, so the record has no times: the leader lowers the count as it forgets failures,
+and its successor starts a pending delay again. No command reads the field, so a replica of an
+older version, which skips the new command, does not diverge.
 
 ## Late gateway registrations
 

@@ -4,7 +4,8 @@ docs/scale.md has the machines and the final figures. Each figure below is from 
 went into the same run, so their separate gains are mostly unknown; where that is so, it says so.
 
 [Leader scalability](leader-scalability.md) continues this page, and supersedes what it says about
-`election_timeout`, the limits on reports, cold starts and the loss of a rack.
+`election_timeout`, the limits on reports, cold starts, the loss of a rack and rejoin delays.
+[Handshake storms](handshake-storms.md) continues it for reconnecting and relays.
 
 The common cause: a TLS handshake costs a server about a millisecond, and every timeout was answered
 by a new connection. Overload caused timeouts, which caused handshakes, which kept the overload going.
