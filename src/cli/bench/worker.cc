@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ctime>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -12,6 +11,7 @@
 #include "cli/bench/load_generator.h"
 #include "cli/bench/parallel.h"
 #include "cli/bench/verified_io.h"
+#include "runtime/clock.h"
 #include "runtime/future.h"
 
 namespace petal::bench {
@@ -21,12 +21,6 @@ constexpr uint64_t kAdminConcurrency = 32;
 constexpr uint64_t kSweepRequestBytes = 256 * kKiB;
 // A request is overdue after this time, and the warning is repeated at this interval.
 constexpr Duration kOverdueTime = 5s;
-
-Duration GetCpuTime(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 class Worker {
  public:
@@ -169,11 +163,11 @@ Task<> Worker::ApplyLoad() {
   load.Start();
   co_await SleepUntil(schedule.start);
   control_.ReportMeasuring();
-  const Duration start_cpu_time = GetCpuTime(CLOCK_THREAD_CPUTIME_ID);
-  const Duration start_process_cpu_time = GetCpuTime(CLOCK_PROCESS_CPUTIME_ID);
+  const Duration start_cpu_time = ReadClock(CLOCK_THREAD_CPUTIME_ID);
+  const Duration start_process_cpu_time = ReadClock(CLOCK_PROCESS_CPUTIME_ID);
   co_await SleepUntil(schedule.end);
-  measurements_.busiest_thread_cpu_time = GetCpuTime(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time;
-  measurements_.process_cpu_time = GetCpuTime(CLOCK_PROCESS_CPUTIME_ID) - start_process_cpu_time;
+  measurements_.busiest_thread_cpu_time = ReadClock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time;
+  measurements_.process_cpu_time = ReadClock(CLOCK_PROCESS_CPUTIME_ID) - start_process_cpu_time;
   while (!load.IsDrained() &&
          loop_.GetTime() < std::max(schedule.end, load.GetLastAnswerTime()) + options_.timeout) {
     co_await Sleep(loop_, RunControl::kPollInterval);

@@ -9,11 +9,11 @@
 
 #include <algorithm>
 #include <csignal>
-#include <ctime>
 #include <mutex>
 #include <random>
 #include <thread>
 
+#include "runtime/clock.h"
 #include "runtime/uring/file_descriptor.h"
 #include "runtime/uring/ring.h"
 #include "runtime/uring/timer_queue.h"
@@ -46,10 +46,8 @@ class UringLoopImpl final : public UringLoop {
   }
 
   Time GetTime() const override {
-    timespec time{};
-    clock_gettime(CLOCK_BOOTTIME, &time);
     event_number_ = GetEventNumber();
-    return event_time_ = Time(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+    return event_time_ = Time(ReadClock(CLOCK_BOOTTIME));
   }
 
   Time GetEventTime() const override {

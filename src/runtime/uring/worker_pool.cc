@@ -6,7 +6,8 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <ctime>
+
+#include "runtime/clock.h"
 
 namespace petal {
 namespace {
@@ -18,12 +19,6 @@ constexpr int kBusyThreadPercent = 85;
 constexpr double kMinBytesPerSecond = 400 * kMiB;
 // Waking a thread costs the loop about as much as a job saves, so one idle worker polls this long.
 constexpr Duration kWorkerPollingTime = 100us;
-
-Duration ReadClock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 // Replaces `sample` with `value`, and returns the difference.
 Duration TakeIncrease(Duration& sample, Duration value) {
