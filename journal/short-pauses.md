@@ -119,4 +119,5 @@ The fourth row is within the noise of its tail. It was kept because traces showe
 median in five of six seeds, by 2 to 10 ms. What the merge left were single writes of 150 to 200 ms on an
 overloaded neighbour or spare, which the last row removes. The target needs both.
 
-[docs/failures.md](../docs/failures.md) has the runs with real processes.
+With real processes and every change, the longest stalls of 600 s runs were 322, 343 and 383 ms on 24
+servers, 347, 351 and 363 ms skewed, and 309, 347 and 353 ms on 48. These were the only runs.
