@@ -43,3 +43,37 @@ the range of the change within a run:
   needs a new format. Each would need a free neighbour, so lone writes would consume long runs where
   they now fill holes ([allocation](block-allocation.md)), and an aged device would fall back to two
   writes. A data copy beside a fixed commit block avoids that, but costs 3 device bytes per byte.
+
+## With polling: where the rest goes
+
+A write through NBD took 1.5 times its roofline, against a target of 1.3, so it must lose 14%. Servers now
+[poll](polling.md) during a lone commit, which changes what a wake-up costs. Commits `cf30b0e` and `28e4a39`
+hold further prototypes, and `bench/commit-modes` there alternates them every 50 ms. Depth 1 on an idle 32-CPU
+machine, ext4 without a journal, volatile cache without FUA; p50 in µs for two sets of three runs:
+
+| commit | 48 s per run | change | 24 s per run | change |
+|---|---|---|---|---|
+| flush on an io_uring worker (**kept**) | 582, 581, 533 | | 535, 582, 571 | |
+| `RWF_DSYNC` on both writes | 594, 585, 552 | +1 to +4% | | |
+| one request (no recovery) | 535, 519, 489 | -8 to -11% | | |
+| no inode write: `fdatasync` of the parent directory | 553, 549, 516 | -3 to -6% | | |
+| `IOCB_CMD_FDSYNC`, which runs on a kernel worker of the polling CPU | 557, 551, 511 | -4 to -5% | 498, 536, 529 | -7 to -8% |
+| that, and the loop updates the timestamp so that no write needs a worker | 557, 550, 515 | no more | | |
+| that flush without the inode write | 520, 511, 481 | -10 to -12% | | |
+| a flush thread of our own, pinned to the polling CPU | | | 537, 580, 566 | 0 to -1% |
+| that thread without the inode write | | | 486, 529, 519 | -9% |
+
+Runs of 8 s were useless: their modes differed by less than the noise. No prototype reaches 14%, and each
+that gains has a price:
+
+- **AIO** looked free, because it is the same `fdatasync`. But a process with an AIO context waits in the
+  kernel before it closes its descriptors. A pipe of a killed test process closed after 54 to 150 ms instead
+  of 0.2 to 0.5. Failover after a crash starts at the connection reset, so that would about double the stall,
+  which matters more than 30 µs.
+- **Flushing through another file** is durable only if every extent is initialized and the kernel sends a
+  flush for a clean file. No interface promises the latter, and a kernel that stops would lose acknowledged
+  writes silently. A raw device has no inode to write, so it gets that gain without the risk.
+- **One request** gains no more than those two together. Its recovery would search the data area for commit
+  blocks, and tell a damaged one from the end of the chain. The costs above remain too.
+
+So the commit is unchanged, and the target is missed on files of this disk.
