@@ -67,6 +67,58 @@ The loss at 4 KiB went from 24% (20 to 25) to 18% (9 to 22), which still misses 
 the same benchmark stalled for 2 s in every 4 KiB run at 86%, with either allocator. The stall is
 absent from `0f02555`, which has `6bc1cdf`: change logs no longer fill a small device's metadata.
 
+## Grouping by write frequency
+
+The bound assumes uniform overwrites. Skewed traffic should do better, but did worse: 0.85 device writes per
+write against 0.66. Cold blocks landed in the same runs as hot ones, and kept the free space in isolated
+blocks. If cold writes fill those instead, the free space collects among the hot data.
+
+A second throwaway model, 86% full, batches of 28, which also models reads across gaps. Device requests per
+operation of a 60/40 load with two copies:
+
+| policy | 4 KiB | 4 KiB, 80/20 | fixed sizes | fixed sizes, 80/20 | any size | any size, 80/20 |
+|---|---|---|---|---|---|---|
+| 21% full | 0.71 | 0.72 | 0.75 | 0.73 | 1.32 | 1.31 |
+| 0.2.0 | 1.23 | 1.31 | 1.46 | 1.46 | 2.82 | 2.56 |
+| several open runs per batch | 1.23 | 1.31 | 1.45 | 1.46 | 2.82 | 2.56 |
+| that, and cold writes take the best fit (**built**, with one open run) | 1.23 | 1.03 | 1.41 | 1.40 | 2.82 | 2.55 |
+| that, and hot writes always take the longest run | 1.23 | 1.03 | 1.35 | 1.69 | 2.97 | 2.51 |
+| compaction of the best windows of up to 32 blocks, for 0.2 more bytes per byte | 1.16 | 1.18 | 1.41 | 1.41 | 2.51 | 2.39 |
+
+Compaction within the allowed bytes saves 3 to 11% of the requests: a moved block joins at most two runs,
+and reading it costs part of that again. It would also need a map from locations to blocks, which is half
+the index's size. It is not built. **No policy here brings uniform traffic near the target on a device that
+is limited by requests.** Switching to best fit later, at runs of 8 to 16 blocks, helped any-size traffic
+at 60% full by up to 12%, and cost fixed sizes up to 25% at 86%.
+
+`WriteFrequency` counts writes per 256 KiB in 16 MiB per TiB, on devices that are at least half full. A
+write is cold below half of the median write's count, so uniform traffic has none. The first version
+separated cold writes whenever no run had 32 blocks. That split the batches of a burst after a quiet
+period, when there are many runs of middle length. `block_store_bench aging --device-mib 512`, device writes
+per 4 KiB write, sustained / in a burst after one overwrite at depth 1:
+
+| longest run below which cold writes are separated | uniform | 46% of the writes on a tenth | 72% on a tenth |
+|---|---|---|---|
+| never (0.2.0) | 0.66 / 0.20 | 0.78 / 0.25 | 0.85 / 0.32 |
+| 4 | 0.65 / 0.20 | 0.66 / 0.21 | 0.64 / 0.25 |
+| **6 (chosen)** | 0.66 / 0.20 | 0.67 / 0.27 | 0.58 / 0.30 |
+| 8 | 0.66 / 0.20 | 0.67 / 0.36 | 0.57 / 0.31 |
+| 32 | 0.66 / 0.20 | 0.66 / 0.43 | 0.56 / 0.50 |
+
+Mixed sizes stay at 1.02 to 1.07, and the bytes per byte do not change. `bench/workloads --suites aging
+--seconds 2` on an idle 32-CPU machine, `c24d14b` with the old and the new `src/blockstore`, three
+alternating runs, thousands of IOPS:
+
+| | 86% full, old | 86% full, new | 21% full, new |
+|---|---|---|---|
+| 4 KiB | 82, 87, 72 | 84, 78, 88 | 112, 116, 103 |
+| 4 KiB, 80/20 | 77, 92, 68 | 93, 80, 99 | 118, 98, 121 |
+| any size | 31, 38, 32 | 39, 32, 37 | 53, 48, 54 |
+
+The skewed median rose by 20%, but the ranges overlap, and the any-size median, which this change does not
+affect, rose by 17%. Relative to the uniform load of the same run, the skewed one went from 0.94, 1.05 and
+0.94 to 1.10, 1.02 and 1.13. The request counts are the firmer evidence. All three still miss the target.
+
 ## Sequential reads after random writes
 
 An overwritten block split its extent, and cost a later sequential read two more requests. One read

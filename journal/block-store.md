@@ -63,13 +63,46 @@ longest: two checkpoints and 8 million writes. The log is a real file. Each run 
 | Rejected: huge pages for the heap (256 GiB in memory, per TiB) | 8.7, 9.8, 8.7 | 15.9, 14.7, 18.9 |
 
 Huge pages were the wrong guess: system time tripled, probably because the host must back each one
-anew. The target of 5 s is still missed late in the cycle. The remaining profile is flat. The next
-step is to apply an unfinished checkpoint's images and start replay later, which would halve the
-longest log, and needs a new format.
+anew. The target of 5 s was still missed late in the cycle, and the remaining profile was flat.
 
 An earlier step sorted replayed writes by block (12 to 32 s per TiB became 4.9 to 19, on a loaded
 machine). The first guess of 150 ns per replayed write had been wrong by ten times, because of cache
 misses in the B-tree.
+
+## Restart with one image per replica
+
+Late in a checkpoint the log holds two images of most replicas, and replay read both. Skipping the older
+ones seemed to need a new format, because moving the replay start would make 0.2.0 lose data. But a log
+block's header had 120 bytes of zeros under its checksum. They now name the last replica image, and
+recovery finds its start by a binary search. The commit block is unchanged, so both versions open each
+other's devices; they built states of the same size from a 256 GiB store. Four planted bugs in the choice
+of the start and of the records each failed the first seed of the crash test.
+
+`block_store_bench restart --index-gib 64`, a real file on an idle 32-CPU machine, three runs, s per TiB.
+The first two rows alternated, and the last ran later on another such machine:
+
+| point of the cycle | 0% | 48% | 84% | 96% | all 27 opens |
+|---|---|---|---|---|---|
+| 0.2.0 | 3.1, 3.9, 3.0 | 3.7, 4.3, 3.9 | 4.8, 6.4, 5.0 | 4.9, 5.7, 5.2 | 3.0 to 6.4 |
+| `051998f` | 2.7, 3.1, 3.1 | 3.1, 3.9, 3.7 | 3.3, 4.5, 3.8 | 3.2, 3.7, 3.6 | 2.7 to 4.6 |
+| `536a98d` | 3.2, 3.9, 4.0 | 3.8, 3.8, 3.2 | 3.1, 4.7, 3.3 | 3.0, 3.3, 2.8 | 2.7 to 4.7 |
+
+Each change alone, on 256 GiB at 84% of the cycle. All CPUs were busy, so only figures in one row compare:
+
+| change | before | after |
+|---|---|---|
+| Skip restated images (GiB read per TiB, 64 GiB at 96%) | 4.95 | 2.89 |
+| Drop records that precede their replica's image, find replicas by hash, and use 8 threads | 6.0, 5.4, 4.1 | 4.3, 4.8, 3.4 |
+| A cost: [index chunks](index-memory.md) | 3.8, 3.4, 3.4 | 4.5, 3.7, 3.7 |
+| Populate the heap during the replay, not before it (median of five) | 4.2 | 4.0 |
+| Prefetch the heap ahead of the decoded pages (the same) | 4.0 | 3.4 |
+| Rejected: prefetch log blocks and parse 64 KiB at a time (the same) | 3.4 | 3.6 |
+| **all of them** | 5.5, 7.4, 6.7 | **3.6, 4.1, 4.1**; 6.7 to 8.2 at another time |
+
+The idle machine does not confirm the gain of the two heap changes. About 60% of the remaining time is one
+thread that verifies the log and copies it into the index, limited by cache misses. Decoding on several
+threads was rejected on paper: glibc would put the index into their arenas, and the store's thread could not
+reuse what a trim later frees there. A store of 1 TiB was not measured again.
 
 ## Checkpoints and latency
 
@@ -86,7 +119,8 @@ write does not depend on the size of the index, which was 0.5 MiB here.
 
 ## Memory and CPU
 
-`block_store_bench cpu memory`; data is discarded, so times are CPU time alone.
+`block_store_bench cpu memory` before the index had [chunks](index-memory.md); data is discarded, so times
+are CPU time alone.
 
 | measure | result |
 |---|---|

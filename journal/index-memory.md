@@ -31,6 +31,7 @@ The peak is what a server must hold, and it fell by 15%. A store that is filled 
 or less takes 10 to 23% more than before. A densely written index went from 2.22 to 2.31 GiB per TiB,
 for malloc's headers and the chunk pointers. A restart makes eight allocations per page, and took 3.7 to
 4.5 s per TiB instead of 3.4 to 3.8 until it [prefetched the heap](block-store.md#restart-with-one-image-per-replica).
-CPU time per write is unchanged within the noise of 1.8 to 2.8 µs.
+On an idle machine, a write at depth 32 takes 1.30 to 1.40 µs of CPU, against 1.22 to 1.37 in 0.2.0; that
+includes the [write counters](block-allocation.md#grouping-by-write-frequency).
 
 A sparsely written disk stays above the target with any of these, because each page costs about 300 bytes.
