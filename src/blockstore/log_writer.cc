@@ -1,6 +1,7 @@
 #include "blockstore/log_writer.h"
 
 #include "base/coverage.h"
+#include "base/prototype.h"
 
 namespace petal::blockstore {
 
@@ -108,6 +109,17 @@ void LogWriter::SubmitBatch() {
   submit_time_ = loop_.GetTime();
   pending_write_count_ = batch.data.GetTransfers().size() + batch.metadata.GetTransfers().size();
   needs_flush_ = pending_write_count_ > kMaxDurableWriteCount || !device_.HasNativeDurableWrite();
+  if (pending_write_count_ <= 3 && (HasCommitMode("dsync") || HasCommitMode("single"))) {
+    needs_flush_ = false;
+    if (HasCommitMode("single") && batch.data.GetTransfers().size() == 1 &&
+        batch.data.GetTransfers()[0].bytes.size() == kBlockSize) {
+      pending_write_count_ = 1;
+      const WriteBuffer::Transfer& transfer = batch.data.GetTransfers()[0];
+      device_.WriteDurably(transfer.location * kBlockSize, {transfer.bytes.data(), 2 * kBlockSize},
+                           [this](const Status& status) { FinishWrite(status); });
+      return;
+    }
+  }
   const auto write = needs_flush_ ? &Device::Write : &Device::WriteDurably;
   for (const WriteBuffer* buffer : {&batch.data, &batch.metadata}) {
     for (const WriteBuffer::Transfer& transfer : buffer->GetTransfers()) {

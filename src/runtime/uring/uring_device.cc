@@ -3,7 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/aio_abi.h>
 #include <linux/magic.h>
+#include <sys/eventfd.h>
+#include <sys/syscall.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -16,6 +19,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/prototype.h"
 #include "runtime/object_pool.h"
 #include "runtime/uring/file_descriptor.h"
 #include "runtime/uring/ring.h"
@@ -37,7 +41,9 @@ class UringDevice final : public Device {
         file_(std::move(file)),
         size_(size),
         is_in_memory_(is_in_memory),
-        has_native_durable_write_(has_native_durable_write) {}
+        has_native_durable_write_(has_native_durable_write) {
+    PETAL_CHECK(syscall(SYS_io_setup, 8, &aio_context_) == 0);
+  }
 
   ~UringDevice() override {
     requests_ = {};  // Waits for the kernel.
@@ -117,17 +123,40 @@ class UringDevice final : public Device {
     } else if (request.type == Type::kRead) {
       io_uring_prep_read(request.operation.Start(), file_.Get(), data, length, request.offset);
     } else if (is_write) {
+      timespec now;
+      clock_gettime(CLOCK_REALTIME_COARSE, &now);
+      if (std::exchange(last_tick_, now.tv_nsec) != now.tv_nsec && HasCommitMode("touch")) {
+        const timespec times[2] = {{0, UTIME_OMIT}, {0, UTIME_NOW}};
+        futimens(file_.Get(), times);
+      }
       io_uring_sqe* const entry = request.operation.Start();
       io_uring_prep_write(entry, file_.Get(), data, length, request.offset);
       entry->rw_flags = request.type == Type::kDurableWrite ? RWF_DSYNC : 0;
     } else {
-      io_uring_prep_fsync(request.operation.Start(), file_.Get(), IORING_FSYNC_DATASYNC);
+      const int file = HasCommitMode("sibling") ? directory_ : file_.Get();
+      if (HasCommitMode("aio")) {
+        iocb control = {};
+        control.aio_lio_opcode = IOCB_CMD_FDSYNC;
+        control.aio_fildes = file;
+        control.aio_flags = IOCB_FLAG_RESFD;
+        control.aio_resfd = event_file_;
+        iocb* pointer = &control;
+        PETAL_CHECK(syscall(SYS_io_submit, aio_context_, 1, &pointer) == 1);
+        io_uring_prep_read(request.operation.Start(), event_file_, &event_count_, 8, 0);
+        return;
+      }
+      io_uring_prep_fsync(request.operation.Start(), file, IORING_FSYNC_DATASYNC);
     }
   }
 
   void OnCompletion(Request& request, int result) {
     if (result == -EINTR || result == -EAGAIN) return Submit(request);
     if (request.type == Type::kFlush) {
+      if (result == 8) {
+        io_event event;
+        PETAL_CHECK(syscall(SYS_io_getevents, aio_context_, 1, 1, &event, nullptr) == 1);
+        result = event.res;
+      }
       // The kernel reports a lost write to one fdatasync only; later ones would succeed.
       if (result < 0) flush_error_ = -result;
       result = -flush_error_;
@@ -161,6 +190,11 @@ class UringDevice final : public Device {
   bool is_in_memory_;
   bool has_native_durable_write_;
   int flush_error_ = 0;
+  aio_context_t aio_context_ = 0;
+  int event_file_ = eventfd(0, EFD_CLOEXEC);
+  int directory_ = open(std::filesystem::path(path_).parent_path().c_str(), O_RDONLY);
+  uint64_t event_count_ = 0;
+  int64_t last_tick_ = 0;
   ObjectPool<Request> requests_;
 };
 
