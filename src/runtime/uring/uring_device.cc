@@ -134,6 +134,19 @@ class UringDevice final : public Device {
       entry->rw_flags = request.type == Type::kDurableWrite ? RWF_DSYNC : 0;
     } else {
       const int file = HasCommitMode("sibling") ? directory_ : file_.Get();
+      if (HasCommitMode("thread")) {
+        const int cpu = sched_getcpu();
+        if (std::exchange(flush_cpu_, cpu) != cpu) {
+          cpu_set_t cpus;
+          CPU_ZERO(&cpus);
+          CPU_SET(cpu, &cpus);
+          pthread_setaffinity_np(flush_thread_.native_handle(), sizeof(cpus), &cpus);
+        }
+        flush_file_ = file;
+        eventfd_write(start_file_, 1);
+        io_uring_prep_read(request.operation.Start(), event_file_, &event_count_, 8, 0);
+        return;
+      }
       if (HasCommitMode("aio")) {
         iocb control = {};
         control.aio_lio_opcode = IOCB_CMD_FDSYNC;
@@ -152,6 +165,7 @@ class UringDevice final : public Device {
   void OnCompletion(Request& request, int result) {
     if (result == -EINTR || result == -EAGAIN) return Submit(request);
     if (request.type == Type::kFlush) {
+      if (result == 8 && event_count_ == 2) result = 0;
       if (result == 8) {
         io_event event;
         PETAL_CHECK(syscall(SYS_io_getevents, aio_context_, 1, 1, &event, nullptr) == 1);
@@ -195,6 +209,15 @@ class UringDevice final : public Device {
   int directory_ = open(std::filesystem::path(path_).parent_path().c_str(), O_RDONLY);
   uint64_t event_count_ = 0;
   int64_t last_tick_ = 0;
+  int start_file_ = eventfd(0, EFD_CLOEXEC);
+  int flush_cpu_ = -1;
+  std::atomic<int> flush_file_;
+  std::thread& flush_thread_ = *new std::thread([this, start_file = start_file_] {
+    for (eventfd_t count; eventfd_read(start_file, &count) == 0;) {
+      PETAL_CHECK(fdatasync(flush_file_) == 0);
+      eventfd_write(event_file_, 2);
+    }
+  });
   ObjectPool<Request> requests_;
 };
 
