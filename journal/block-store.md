@@ -97,7 +97,7 @@ Each change alone, on 256 GiB at 84% of the cycle. All CPUs were busy, so only f
 | Populate the heap during the replay, not before it (median of five) | 4.2 | 4.0 |
 | Prefetch the heap ahead of the decoded pages (the same) | 4.0 | 3.4 |
 | Rejected: prefetch log blocks and parse 64 KiB at a time (the same) | 3.4 | 3.6 |
-| **all of them** | 5.5, 7.4, 6.7 | **3.6, 4.1, 4.1**; 6.7 to 8.2 at another time |
+| **all of them** | 5.5, 7.4, 6.7 | **3.6, 4.1, 4.1**; above 6.6 in three other opens |
 
 The idle machine does not confirm the gain of the two heap changes. About 60% of the remaining time is one
 thread that verifies the log and copies it into the index, limited by cache misses. Decoding on several
