@@ -102,6 +102,7 @@ I expected much more from the weighting. A weight of 5 only moved the slow reque
 servers of the chain, whose reads can go almost nowhere but back (mean ratio 1.42 against 1.38, nine seeds).
 Holding reads back so that commits pass them gave 1.36 against 1.39 in a queueing model with at most 8
 reads at the device, and 1.81 with 4, so it was not built. One seed in twelve still exceeds 1.5.
+With real processes two of six did (1.51 and 1.54), and one of them stalled for 114 ms after the kill.
 
 ## A wrong guess about the workload
 

@@ -110,3 +110,7 @@ A threshold relative to the mean queue feeds on itself, since repair lengthens t
 reached less often as the load rises, so the busier cluster gets the slower repair. Two copies a target
 gained no more than the larger transfers did, and add third copies. Rebalancing and scrubbing still wait
 for an idle device.
+
+With real processes, two copies now take 6.7 to 10.1 s on 32 servers (14 to 18 before) and 14 to 18 s on 16 (25
+to 30). Skewed load on 16 servers gave ratios of 1.30 to 1.46, and 1.53 in one run of six. Dropping the
+minimum of 6 blocks would buy about 0.08 of margin there, and make the copy 60% longer on 32 servers.
