@@ -58,9 +58,11 @@ petal_add_module(cli petal_gateway petal_storage petal_metadata CLI11::CLI11
                  PkgConfig::systemd)
 target_compile_definitions(petal_cli PRIVATE PETAL_VERSION="${PROJECT_VERSION}")
 # It replaces malloc, as the sanitizers do; see journal/leader-scalability.md.
+add_library(petal_allocator INTERFACE)
 if(NOT PETAL_SANITIZE AND NOT PETAL_FUZZ)
-  target_link_libraries(petal_cli PRIVATE ${MIMALLOC_LIBRARY})
+  target_link_libraries(petal_allocator INTERFACE ${MIMALLOC_LIBRARY})
 endif()
+target_link_libraries(petal_cli PRIVATE petal_allocator)
 
 add_executable(petal src/cli/main.cc)
 target_link_libraries(petal PRIVATE petal_cli)

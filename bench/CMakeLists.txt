@@ -15,7 +15,7 @@ target_link_libraries(tls_cost PRIVATE petal_protocol)
 add_executable(block_store_bench block_store/main.cc block_store/observed_device.cc
                block_store/store_driver.cc)
 target_include_directories(block_store_bench PRIVATE ${PROJECT_SOURCE_DIR})
-target_link_libraries(block_store_bench PRIVATE petal_blockstore CLI11::CLI11)
+target_link_libraries(block_store_bench PRIVATE petal_blockstore petal_allocator CLI11::CLI11)
 
 add_executable(tcp_echo tcp_echo.cc)
 target_link_libraries(tcp_echo PRIVATE petal_cli)

@@ -1,12 +1,9 @@
 // Measures one block store without a network. See docs/bench.md.
 
 #include <fmt/core.h>
-#include <malloc.h>
-#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <cmath>
-#include <fstream>
 #include <map>
 #include <numeric>
 
@@ -131,13 +128,6 @@ void MeasureCpu(const Options& options) {
   }
 }
 
-uint64_t GetResidentBytes() {
-  uint64_t total_page_count = 0;
-  uint64_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
-  return resident_page_count * getpagesize();
-}
-
 // Includes what malloc loses to fragmentation while all index pages grow at once.
 void MeasureFirstWrites(const Options& options) {
   const uint64_t block_count = options.index_gib * kGiB / kBlockSize;
@@ -147,7 +137,6 @@ void MeasureFirstWrites(const Options& options) {
                      DataMode::kDiscarded);
   for (uint64_t i = block_count - 1; i > 0; --i)
     std::swap(blocks[i], blocks[driver.DrawBelow(i + 1)]);
-  malloc_trim(0);
   const uint64_t start_bytes = GetResidentBytes();
   constexpr uint64_t kStepCount = 8;
   const uint64_t step_size = block_count / kStepCount;
@@ -168,8 +157,8 @@ void MeasureFirstWrites(const Options& options) {
 void MeasureMemory(const Options& options) {
   const auto print_memory = [](const char* label, StoreDriver& driver) {
     const uint64_t block_count = driver.GetStore().GetUsage().used_bytes / kBlockSize;
-    fmt::print("{}: {:.1f} heap bytes per block\n", label,
-               Divide(driver.Restart().heap_bytes, block_count));
+    fmt::print("{}: {:.1f} resident bytes per block\n", label,
+               Divide(driver.Restart().resident_bytes, block_count));
   };
   StoreDriver thin(options.memory_directory, 64 * kGiB, DataMode::kDiscarded);
   thin.RunLoad({500'000, 32, 0, ChooseRandomBlock(thin, 32 * kSegmentBlockCount)});
@@ -213,9 +202,10 @@ void MeasureRestart(const Options& options) {
     const RestartResult result = driver.Restart();
     fmt::print(
         "restart at {}% of the cycle, per TiB: {:.2f} s, {:.2f} s CPU, {:.2f} GiB read, "
-        "{:.2f} GiB heap\n",
+        "{:.2f} GiB resident\n",
         percent, result.seconds / tebibytes, result.cpu_seconds / tebibytes,
-        Divide(result.read_bytes, kGiB) / tebibytes, Divide(result.heap_bytes, kGiB) / tebibytes);
+        Divide(result.read_bytes, kGiB) / tebibytes,
+        Divide(result.resident_bytes, kGiB) / tebibytes);
     std::fflush(stdout);
     driver.RunLoad({cycle_write_count * 12 / 100, kStepWriteCount, 0, choose_block});
   }
@@ -304,6 +294,12 @@ int main(int argc, char** argv) {
   app.add_option("--index-gib", options.index_gib,
                  "The stored data for `cpu`, `first-writes` and `restart`")
       ->check(CLI::Range(1, 8192));
+  int descriptor = -1;
+  app.add_option("--open-descriptor", descriptor)->group("");
   CLI11_PARSE(app, argc, argv);
+  if (descriptor >= 0) {
+    ReportRestart(descriptor);
+    return 0;
+  }
   for (const std::string& name : names) suites.at(name)(options);
 }

@@ -5,6 +5,14 @@ namespace petal::blockstore {
 void ObservedDevice::Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) {
   ++counters_.read_count;
   counters_.read_bytes += buffer.size();
+  if (offset == 0) {
+    return file_->Read(
+        0, buffer, [this, buffer, on_done = std::move(on_done)](const Status& status) mutable {
+          if (status.ok())
+            first_data_location_ = LoadStruct<Superblock>(buffer).GetFirstDataLocation();
+          on_done(status);
+        });
+  }
   if (!IsDiscarded(offset)) return file_->Read(offset, buffer, std::move(on_done));
   for (; !buffer.empty(); buffer = buffer.subspan(kBlockSize)) {
     std::memcpy(buffer.data(), constant_block_.data(), kBlockSize);

@@ -30,6 +30,8 @@ class ObservedDevice final : public Device {
   void WriteDurably(uint64_t offset, ByteSpan data, StatusCallback on_done) override;
   bool HasNativeDurableWrite() const override { return file_->HasNativeDurableWrite(); }
 
+  // No operation may be pending.
+  void SetFile(std::unique_ptr<Device> file) { file_ = std::move(file); }
   // Returns the counts since the previous call.
   DeviceCounters TakeCounters() { return std::exchange(counters_, {}); }
   // Whether the last commit block belongs to a batch that started, continued or ended a checkpoint.

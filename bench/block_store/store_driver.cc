@@ -1,9 +1,10 @@
 #include "bench/block_store/store_driver.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
-#include <malloc.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <ctime>
 #include <filesystem>
 #include <fstream>
@@ -19,7 +20,11 @@ constexpr size_t kMaxChangeCount = 256;
 
 double GetCpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
-uint64_t GetHeapBytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+// The same in every process.
+void FillWithRandomBytes(MutableByteSpan data) { std::ranges::generate(data, std::mt19937_64()); }
+
+// Also valid in a child process, and after the file is unlinked.
+std::string GetPath(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
 
 Task<> PrewriteDevice(DeviceIo io, ByteSpan data) {
   for (uint64_t offset = 0; offset < io.device.GetSize(); offset += data.size()) {
@@ -35,12 +40,13 @@ StoreDriver::StoreDriver(const std::string& directory, uint64_t device_size, Dat
                          BlockStoreOptions options)
     : mode_(mode), options_(options) {
   const MutableByteSpan data = data_.GetBlocks(0, data_.GetBlockCount());
-  std::ranges::generate(data, std::ref(random_));
+  FillWithRandomBytes(data);
   const std::string path = fmt::format("{}/block-store-bench-{}", directory, getpid());
-  PETAL_CHECK(std::ofstream(path).good());
+  file_ = FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL, 0600));
+  PETAL_CHECK(file_.IsOpen());
   std::filesystem::resize_file(path, device_size);
-  std::unique_ptr<Device> file = OpenUringDevice(*loop_, path).value();
   std::filesystem::remove(path);
+  std::unique_ptr<Device> file = OpenUringDevice(*loop_, GetPath(file_.Get())).value();
   if (mode == DataMode::kStored) loop_->RunTask(PrewriteDevice({*loop_, *file}, data));
   device_ = std::make_unique<ObservedDevice>(
       *loop_, std::move(file), mode == DataMode::kStored ? ByteSpan() : data_.GetBlocks(0));
@@ -64,20 +70,45 @@ LoadResult StoreDriver::RunLoad(const Load& load) {
   return std::exchange(result_, {});
 }
 
-RestartResult StoreDriver::Restart() {
-  const uint64_t used_bytes = store_->GetUsage().used_bytes;
-  RestartResult result = {.heap_bytes = GetHeapBytes()};
-  store_.reset();
-  result.heap_bytes -= GetHeapBytes();
-  malloc_trim(0);  // A new process takes a page fault for all of its memory.
-  device_->TakeCounters();
-  const Time start_time = loop_->GetTime();
+uint64_t GetResidentBytes() {
+  uint64_t total_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
+  return resident_page_count * getpagesize();
+}
+
+void ReportRestart(int descriptor) {
+  const BlockBuffer data(1);
+  FillWithRandomBytes(data.GetBlocks(0));
+  const std::unique_ptr<UringLoop> loop = UringLoop::Create().value();
+  ObservedDevice device(*loop, OpenUringDevice(*loop, GetPath(descriptor)).value(),
+                        data.GetBlocks(0));
+  const uint64_t start_bytes = GetResidentBytes();
+  const Time start_time = loop->GetTime();
   const double start_cpu_seconds = GetCpuSeconds();
+  const auto store = loop->RunTask(BlockStore::Open(*loop, device, {})).value();
+  const RestartResult result = {.seconds = ToSeconds(loop->GetTime() - start_time),
+                                .cpu_seconds = GetCpuSeconds() - start_cpu_seconds,
+                                .read_bytes = device.TakeCounters().read_bytes,
+                                .resident_bytes = GetResidentBytes() - start_bytes,
+                                .used_bytes = store->GetUsage().used_bytes};
+  PETAL_CHECK(std::fwrite(&result, sizeof(result), 1, stdout) == 1);
+}
+
+RestartResult StoreDriver::Restart() {
+  PETAL_CHECK(mode_ == DataMode::kDiscarded);
+  const uint64_t used_bytes = store_->GetUsage().used_bytes;
+  store_.reset();
+  device_->SetFile(nullptr);
+  // This process would reuse the memory of the old index, without page faults.
+  const std::string command =
+      fmt::format("/proc/{}/exe restart --open-descriptor {}", getpid(), file_.Get());
+  FILE* const child = popen(command.c_str(), "r");
+  RestartResult result;
+  PETAL_CHECK(child != nullptr && std::fread(&result, sizeof(result), 1, child) == 1);
+  PETAL_CHECK(pclose(child) == 0 && result.used_bytes == used_bytes);
+  device_->SetFile(OpenUringDevice(*loop_, GetPath(file_.Get())).value());
   store_ = loop_->RunTask(BlockStore::Open(*loop_, *device_, options_)).value();
-  result.seconds = ToSeconds(loop_->GetTime() - start_time);
-  result.cpu_seconds = GetCpuSeconds() - start_cpu_seconds;
-  result.read_bytes = device_->TakeCounters().read_bytes;
-  PETAL_CHECK(store_->GetUsage().used_bytes == used_bytes);
   return result;
 }
 

@@ -8,6 +8,7 @@
 #include "bench/block_store/observed_device.h"
 #include "blockstore/block_buffer.h"
 #include "blockstore/block_store.h"
+#include "runtime/uring/file_descriptor.h"
 #include "runtime/uring/uring_loop.h"
 
 namespace petal::blockstore {
@@ -41,8 +42,14 @@ struct RestartResult {
   double seconds = 0;
   double cpu_seconds = 0;
   uint64_t read_bytes = 0;
-  uint64_t heap_bytes = 0;  // Of the store before the restart.
+  uint64_t resident_bytes = 0;  // Added by opening the store.
+  uint64_t used_bytes = 0;
 };
+
+uint64_t GetResidentBytes();
+
+// The child process of StoreDriver::Restart. It writes a RestartResult to standard output.
+void ReportRestart(int descriptor);
 
 // A new block store in a temporary file. Every failure aborts.
 class StoreDriver {
@@ -62,7 +69,8 @@ class StoreDriver {
   // Sets the layer of later requests.
   void SetLayer(Layer layer) { layer_ = layer; }
   LoadResult RunLoad(const Load& load);
-  // Destroys the store without a shutdown, as a crash does, and opens it again.
+  // Destroys the store without a shutdown, as a crash does, and times how a new process opens
+  // it. Requires kDiscarded.
   RestartResult Restart();
 
  private:
@@ -74,6 +82,7 @@ class StoreDriver {
   const DataMode mode_;
   const BlockStoreOptions options_;
   std::mt19937_64 random_;
+  FileDescriptor file_;
   BlockBuffer data_{BlockStore::kMaxTransferBlocks};
   std::unique_ptr<UringLoop> loop_ = UringLoop::Create().value();
   std::unique_ptr<BlockStore> store_;

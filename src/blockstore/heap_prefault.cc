@@ -8,7 +8,7 @@
 namespace petal::blockstore {
 
 HeapPrefault::HeapPrefault(uint64_t size, size_t thread_count) {
-  constexpr size_t kChunkSize = 120 * kKiB;  // Below glibc's threshold for mmap.
+  constexpr size_t kChunkSize = 120 * kKiB;  // Larger ones get mappings of their own.
   // Threads that share a page table contend for its lock.
   constexpr size_t kMaxRangeSize = 4 * kMiB;
   if (thread_count == 0 || size < kMaxRangeSize) return;

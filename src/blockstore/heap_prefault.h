@@ -11,7 +11,7 @@ namespace petal::blockstore {
 // exists. In a virtual machine they can cost more than all other work of a restart.
 //
 // It allocates and frees that memory, and has the kernel populate the addresses, which changes no
-// content. Only speed depends on where glibc puts the next allocations.
+// content. Only speed depends on where malloc puts the next allocations.
 class HeapPrefault {
  public:
   HeapPrefault(uint64_t size, size_t thread_count);
@@ -22,7 +22,8 @@ class HeapPrefault {
     uintptr_t end = 0;
   };
 
-  // The last allocation. While it exists, glibc does not return the memory below it to the kernel.
+  // The last allocation. While it exists, malloc tends not to return the memory below it to the
+  // kernel.
   std::unique_ptr<uint8_t[]> anchor_;
   std::vector<AddressRange> ranges_;
   std::vector<std::jthread> threads_;
