@@ -101,6 +101,17 @@ The first version had two faults that its scenarios showed. The retry delay of a
 under a steady stream of refusals, so an accepted request now resets it. And the background merge
 fetched the same blocks as the reads, 1.4 MiB for 1 MiB, so it now starts after the requested ones.
 
+A review found two ways in which that version lost a segment whose bytes all still existed:
+
+- The merging replica restarts, the returned survivor begins to merge in its place, and the spare dies. Both
+  homes then have a gap; 5 of 6,000 random fault sequences in mid-merge ended so. But the survivor still holds
+  everything up to its gap's base, and the merging replica's change log lists every later write. The merging
+  replica now syncs from it at that base. Merging in the other direction was rejected: the merging replica's
+  lower layers are stale. A write in flight that the survivor had already merged may take effect.
+  Of 4,500 sequences aimed at this case, 1,447 used the rule and none failed. The Spin model lacks the rule.
+- The merging replica trimmed its change log when metadata space ran short, after which it could not tell its
+  own writes from the survivor's older data. It now refuses writes instead, and merges the rest under a seal.
+
 ## Each change's gain
 
 Simulated, seeds 1 to 3, 324 pauses in all. Each row adds to the one before. The third predates the

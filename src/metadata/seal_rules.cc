@@ -136,14 +136,14 @@ std::vector<CatchUpStep> PlanMerges(const SegmentFacts& facts, const SealEvidenc
       if (CoversGap(source, progress) && !would_end_run &&
           source.last >= std::max(requirement.version, progress.last)) {
         steps.push_back({report.store, other.store, source.last, CatchUpStep::Kind::kMerge});
-      } else if (is_merging && progress.last >= requirement.version && source.IsComplete() &&
-                 source.last >= progress.run_start) {
+      } else if (is_merging && progress.last >= requirement.version &&
+                 source.CanSync(progress.run_start, progress.last.generation)) {
         steps.push_back({report.store, other.store, progress.last, CatchUpStep::Kind::kSync});
       }
     }
   }
-  // A sync may have to copy everything, and an interrupted merge into its source leaves no complete
-  // replica. So a merging replica tries its spare first, and the others come last.
+  // A sync may have to copy everything, and an interrupted merge into its source makes it
+  // longer. So a merging replica tries its spare first, and the others come last.
   std::ranges::stable_sort(steps, {}, [&](const CatchUpStep& step) {
     return std::pair(!facts.segment.config.FindReplica(step.store)->IsMerging(), step.kind);
   });

@@ -44,7 +44,7 @@ struct CatchUpStep {
     kReplay,         // Of the source's last writes.
     kMerge,          // From a source that holds only the writes since the replica left.
     kDeferredMerge,  // Prepares a merge that runs under the next config.
-    kSync,           // From a complete source that lacks only writes of the replica's run.
+    kSync,           // From a source that lacks only writes of the replica's run.
   };
 
   StoreId store = 0;

@@ -39,6 +39,17 @@ struct ReplicaProgress {
   std::optional<Gap> gap;
 
   bool IsComplete() const { return !gap.has_value(); }
+  // It holds every write up to the result, and with a gap also parts of later ones up to `last`.
+  Version GetCompleteVersion() const {
+    if (!gap) return last;
+    return gap->copy_cursor == kSegmentBlockLimit ? gap->base : Version();
+  }
+  // Whether it holds all that a replica lacks whose run in `generation` starts at `target_start`.
+  bool CanSync(Version target_start, Generation generation) const {
+    const Version version = GetCompleteVersion();
+    return version >= target_start && version.generation == generation &&
+           last.generation == generation;
+  }
   bool HoldsOnlyRun() const { return gap && gap->holds_only_run; }
   friend bool operator==(const ReplicaProgress&, const ReplicaProgress&) = default;
 };

@@ -32,8 +32,7 @@ CallResult ListMissedBlocks(const Replica& replica, const pb::ListMissed& reques
   const Gap gap = Decode(request.gap());
   const Version run_start = Decode(request.run_start());
   const bool is_usable = request.is_merge() ? progress.last == run_start && progress.HoldsOnlyRun()
-                                            : progress.IsComplete() && progress.last >= run_start &&
-                                                  progress.last.generation == request.generation();
+                                            : progress.CanSync(run_start, request.generation());
   if (!is_usable) return absl::UnavailableError("the source is behind the requesting replica");
 
   pb::Response response;

@@ -197,7 +197,12 @@ Task<Status> Repairer::InstallWhenReady(const Batch& batch, Mode mode) {
   // Data from a write that this replica has not logged could not be reverted later.
   EventLoop& loop = context_.node.loop;
   const Time deadline = loop.GetTime() + kOwnerTimeout;
-  while (replica_.GetProgress().last < batch.progress.last) {
+  // The exception is a sync under a seal from an interrupted merge. This replica then becomes the
+  // only complete one, so the writes in flight that the source had merged may take effect.
+  const bool is_last_source =
+      urgency_ == RepairUrgency::kBlocking && mode != Mode::kMerge && !batch.progress.IsComplete();
+  if (is_last_source) MarkCovered("repair.sync_from_interrupted_merge");
+  while (!is_last_source && replica_.GetProgress().last < batch.progress.last) {
     MarkCovered("repair.source_ahead");
     if (loop.GetTime() > deadline) {
       replica_.SetStalled(true);
@@ -232,13 +237,16 @@ Task<Status> Repairer::RetryWhileBusy(absl::FunctionRef<Status()> mutate) {
 
 Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
   const ReplicaProgress& own = replica_.GetProgress();
-  const Version position = batch.progress.last;
+  const Version position =
+      mode == Mode::kMerge ? batch.progress.last : batch.progress.GetCompleteVersion();
   // The source of a merge may have been dropped and added again since the last batch.
   const bool covers_gap =
       batch.progress.HoldsOnlyRun() && batch.progress.run_start <= own.gap->base;
-  const bool is_usable = (mode == Mode::kMerge ? covers_gap : batch.progress.IsComplete()) &&
-                         position.generation == own.last.generation && position >= own.run_start &&
-                         position >= own.horizon;
+  const bool is_usable =
+      (mode == Mode::kMerge ? covers_gap
+                            : batch.progress.CanSync(own.run_start, own.last.generation)) &&
+      position.generation == own.last.generation && position >= own.run_start &&
+      position >= own.horizon;
   if (!is_usable) return absl::AbortedError("the source is behind this replica");
 
   if (own.HoldsOnlyRun()) {

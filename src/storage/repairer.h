@@ -25,7 +25,7 @@ class Repairer {
   // Closes the gap from a current replica, while the owner's writes keep arriving.
   Task<Status> Sync();
 
-  // As Sync for a sealed replica, from a complete source that is at or after the start of its run.
+  // As Sync for a sealed replica, from a source that is complete up to the start of its run.
   Task<Status> SyncFrom(Source source);
 
   // Applies the last writes of a sealed source to this sealed replica, up to `target`.

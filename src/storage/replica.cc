@@ -181,6 +181,12 @@ IoResult Replica::ApplyWrite(const IoRequest& request, ByteSpan data) {
   if (request.tag.sequence != last_sequence + 1) return IoResult::kRetry;
 
   store_.TrimChangesIfScarce();
+  if (entry_->IsMerging() && !GetProgress().IsComplete() && store_.IsMetadataScarce()) {
+    // Its change log cannot be trimmed. The leader has the rest merged under a seal.
+    MarkCovered("storage.merge_lacks_metadata_space");
+    MarkFaulty();
+    return IoResult::kRetry;
+  }
   const Generation generation = view_.config.generation;
   const WriteStamp stamp{
       .version = {generation, request.tag.sequence},
@@ -345,7 +351,7 @@ void Replica::TrimChanges() {
   const ChangeLog& changes = GetChanges();
   if (!IsMember() || IsSealed() || changes.empty()) return;
   // A merge may have to continue from the bypassed replica, which lacks every write of the run.
-  if (entry_->IsMerging() && !store_.IsMetadataScarce()) return;
+  if (entry_->IsMerging() && !GetProgress().IsComplete()) return;
   ReplicaProgress progress = GetProgress();
   Version horizon = progress.horizon;
   // Once a write sent after the sample is acknowledged, every replica has stored a watermark of at

@@ -106,6 +106,70 @@ TEST_F(DeferredMergeTest, BypassedReplicaMergesIfTheMergingOneIsLost) {
   ASSERT_OK(ReadEachCopy());
 }
 
+TEST_F(DeferredMergeTest, MergingReplicaKeepsItsChangeLogWhenMetadataSpaceIsScarce) {
+  network_.Partition({right_->GetName()}, {spare_->GetName()});
+  const auto pending_count = std::make_shared<int>(0);
+  for (uint64_t index = 0; !HasReached("storage.merge_lacks_metadata_space"); ++index) {
+    ASSERT_LT(index, 100'000);
+    ASSERT_TRUE(simulation_.RunUntil([&] { return *pending_count < 64; }, 30s));
+    ++*pending_count;
+    const DiskRequest write{RequestKind::kWrite, index % 64 * kBlockSize};
+    ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", write,
+                                            [pending_count](const Status&) { --*pending_count; }));
+    simulation_.RunFor(50us);
+  }
+  spare_->Kill();
+  spare_->Wipe();
+  network_.Heal();
+  left_->Start();
+  ASSERT_OK(ReadDisk());
+  EXPECT_TRUE(HasReached("repair.sync_under_seal"));
+}
+
+class InterruptedMergeTest : public DeferredMergeTest {
+ protected:
+  // `left_` merges in place of `right_`, and the spare is lost for good before that ends.
+  void InterruptMergeOfTheBypassedReplica() {
+    right_->Kill();
+    left_->Start();
+    const auto has_gap = [&] { return !GetProgress(*left_).IsComplete(); };
+    ASSERT_TRUE(simulation_.RunUntil(has_gap, 30s));
+    simulation_.RunFor(100ms);
+    ASSERT_TRUE(has_gap());
+    spare_->Kill();
+    spare_->Wipe();
+    right_->Start();
+  }
+
+  void WriteSeveralLayers() {
+    ASSERT_OK(RunRequest({RequestKind::kWrite, 0, kStripeSize}));
+    ASSERT_OK(CreateSnapshot("during"));
+    ASSERT_OK(RunRequest({RequestKind::kWrite, kDiskSize / 2, kDiskSize / 2}));
+    ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, 2 * kBlockSize, 4 * kBlockSize}));
+    ASSERT_EQ(GetState(*right_), "merging");
+  }
+};
+
+TEST_F(InterruptedMergeTest, TwoReplicasWithGapsCompleteEachOther) {
+  ASSERT_NO_FATAL_FAILURE(WriteSeveralLayers());
+  ASSERT_NO_FATAL_FAILURE(InterruptMergeOfTheBypassedReplica());
+  ASSERT_OK(ReadDisk());
+  EXPECT_TRUE(HasReached("repair.sync_from_interrupted_merge"));
+  for (const char* name : {"disk", "disk@before", "disk@during"}) ASSERT_OK(ReadEachCopy(0, name));
+}
+
+TEST_F(InterruptedMergeTest, WriteThatOnlyTheSpareReceivedLeavesEqualCopies) {
+  ASSERT_NO_FATAL_FAILURE(WriteSeveralLayers());
+  ASSERT_OK(WriteToOneReplica(*spare_, *right_));
+  CrashOwner();
+  cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true", 0s)
+      .IgnoreError();
+  ASSERT_NO_FATAL_FAILURE(InterruptMergeOfTheBypassedReplica());
+  ASSERT_OK(ReadDisk(1));
+  EXPECT_TRUE(HasReached("repair.sync_from_interrupted_merge"));
+  ASSERT_OK(ReadEachCopy(1));
+}
+
 TEST_F(DeferredMergeTest, SegmentIsUnavailableWithoutTheSpareAndTheBypassedReplica) {
   EXPECT_EQ(GetHealth(), "degraded");
   spare_->Kill();
