@@ -35,6 +35,8 @@ gateways on six machines reproduce it in two minutes. Each row adds to the one a
 
 The times are the longest request; a cold start includes 5 s of outage. In the first two rows the
 storm had not ended when the servers returned. Changes that share a row were not measured alone.
+A single server's return stalled requests for 553, 52 and 618 ms in 0.2.0, and for 30, 43 and 46 ms
+with the gradual rejoin.
 
 ## What the large run added
 
@@ -58,8 +60,31 @@ timeout now follows the replies' latency, as TCP's does. With one storage machin
 | with the latency-based timeout and the bypass | 22.7, 19.8 | 1,315; under 680 |
 
 Only the first run of the old version showed the collapse, and in a milder form, so two pairs of runs
-do not prove the cure. We could not repeat the large run. The bypass has a cost: about 2,700 of them
+do not prove the cure. The bypass has a cost: about 2,700 of them
 instead of 279, and a second stall of 2 to 4 s when they all end 10 s later.
+
+## The large run, repeated
+
+We repeated it once with those three fixes and the other changes up to `c85aee8`, with the same shape,
+timeouts and load. The machines were new, and the schedule was shorter and had no leader faults.
+
+| | `a6c692a` | `c85aee8` |
+|---|---|---|
+| most stolen CPU time on a storage machine, of 4 cores | 2, on two machines | 0.7 |
+| three pauses, longest request, ms | 1,355, 3,122, 814 | 802, 773, 640 |
+| a rack is killed; it returns, s | 1.9; 6.3 | 4.9; 4.0 |
+| cold start, from the restart: segments active; last stall ends, s | 40; 88 | 43; at most 52 |
+| servers declared down in the cold start | 4 | 49 |
+
+No machine stayed saturated: 50 to 60 s after the restart, the busiest storage machines sent 32,000 TCP
+segments a second. But less CPU time was stolen, so the gain may be the machines' and not the fixes'.
+
+Two figures are worse, and we know the cause of neither. The rack's stall is back in the range of the
+emulated runs, 3.7 to 4.5 s, so 1.9 s was not typical. The 49 verdicts came 2 to 8 s after the restart.
+We did not save those servers' logs, and cannot tell whether they had finished starting.
+
+Creating the disks took about 55 s instead of 40, so the load began only 0 to 3 s before the first
+kill. The figures without a fault are therefore from the run's last 11 s.
 
 ## Wrong guesses
 

@@ -96,8 +96,12 @@ Each row is `leader_load` on one 8-core virtual machine. The same binary lost a 
 | 4,096; map updates spaced out during a long backlog * | 0.13 | 2.4 | 49 |
 | with the [gradual rejoin](handshake-storms.md), three runs | 0.26, 0.15, 0.24 | 3.7, 4.0, 4.5 | 50, 53, 46 |
 
-On separate machines the rack gained more than in emulation. We infer that spares from the disk's ring
-did that: emulated gateways have no data connections, and real ones no longer open any.
+When the leader paused and a server was killed, the first row took 2.0, 1.8 and 1.1 s and the last 1.5,
+1.4 and 1.5 s. When both were killed, they took 6.9, 1.9 and 1.3 s, and 3.9, 4.9 and 1.5 s.
+
+On separate machines the rack gained more than in emulation. We inferred that spares from the disk's ring
+did that: emulated gateways have no data connections, and real ones no longer open any. But in
+[a repeat](handshake-storms.md#the-large-run-repeated) the rack stalled 4.9 s, so that gain is not established.
 
 - **Huge pages** cut the time of a dependent load to 270 ns. But a new leader touches fresh memory, and
   faulting it in 2 MiB at a time took 30% of its time: iterations of 680 and 840 ms, and three elections in both

@@ -27,7 +27,7 @@ leadership took 10%. We infer that single iterations of the event loop exceeded 
 | option | outcome |
 |---|---|
 | Run timers between completions | Not built. It breaks the rule that ready I/O is delivered before a timer, on which failure detection relies. |
-| Paxos heartbeats on their own thread, or TLS session resumption | Not built; either is the better long-term answer. |
+| Paxos heartbeats on their own thread, or TLS session resumption | Not built. Kept connections and bounded iterations later made them [unnecessary](leader-scalability.md#options-not-taken). |
 | `timing.election_timeout`, which scales every timeout that involves the leader | Chosen. With 3 s, no log that we examined had an unplanned change of leader, even under saturation. |
 
 The default stays 350 ms, because a silent leader is replaced only after that time.
@@ -50,7 +50,7 @@ segments. Tree lookups for disk usage took another 16%.
 - The leader handles 8 unreachable servers per gateway and second, and uses hash tables for heartbeats.
 
 The next run was stable at 0.45 core. It also had 400 gateways instead of 1,600 and a 9 s lease, so it
-does not show that these fixes alone suffice. 1,600 gateways remain unproven.
+does not show that these fixes alone suffice. Later runs had 1,600 gateways.
 
 ## 600,000 operations a second
 
@@ -122,10 +122,11 @@ Each longer stall that we could attribute involved such a machine, but two weakn
 
 - A slow server passes a probe as soon as it has no load, and is slow again once it rejoins. The rejoin
   delay should end this. Our 15 s `expulsion_timeout` capped it at 7.5 s, and the new leader started
-  again from 0: three servers were bypassed 15 times in the 9 s after the election. Keeping the count of
-  failures in the global state is not built.
+  again from 0: three servers were bypassed 15 times in the 9 s after the election. The global state now
+  [keeps the count of failures](leader-scalability.md#rejoin-delays).
 - A gateway whose own network stalls gives up all its connections, and tries relays: 1,508 in one second
-  in a rehearsal. We do not know whether this prolonged the stalls of the two slow load machines.
+  in a rehearsal. We do not know whether this prolonged the stalls of the two slow load machines. A gateway
+  now replaces at most 32 connections at once.
 
 ## Cold start
 
@@ -143,6 +144,13 @@ saturated and left `status` unanswered for two polls; we did not collect that ru
 profile is flat: 17% in scans for unreachability reports about servers that were already down, 16% in
 examining and sealing segments, and 8% in `status`.
 
-Not yet tried: skipping reports about servers that are down, admitting connections in proportion to
-elapsed time instead of four per loop iteration, sealing by store instead of by segment, and choosing
-no spares while servers are still registering.
+We had four ideas then:
+
+| idea | state now |
+|---|---|
+| Skip reports about servers that are down. | Built. They cause no scan, and no report does while the leader has a backlog of segments. |
+| Admit connections in proportion to elapsed time, instead of four per loop iteration. | Built; see [handshake storms](handshake-storms.md). |
+| Choose no spares while servers are still registering. | Not built as a rule. Registrations now come before the examination of segments. |
+| Seal by store instead of by segment. | [Not built](leader-scalability.md#options-not-taken). It changes the replication protocol and its model. |
+
+Without the last, the loss of a rack still stalls requests for 2 to 5 s.
