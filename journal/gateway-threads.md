@@ -46,4 +46,4 @@ The guess was that one thread would do, if `IOSQE_ASYNC` moved sends of 128 KiB 
 workers: three quarters of a sequential write's profile is socket code. On a loaded machine it doubled
 the bandwidth, but on the idle one it gained a quarter, and almost nothing with two threads. Moving large
 receives too gained no more. It was dropped, because a leader that sends maps to 1,000 servers would start a
-worker for each.
+worker for each. [A bounded pool](worker-pool.md) for gateways came later.

@@ -12,7 +12,7 @@ thread carried 500 MiB/s of writes or 950 of reads. The profile of the 4 KiB loa
 With 1 MiB requests through NBD the kernel had 70 to 74%.
 
 Machine A was shared (load average 15 to 60), and the same binary gave 138,000 to 168,000 IOPS in one
-series. Machine B ran nothing else, but its host did. Figures are medians of three to five alternating
+series. Machine B ran nothing else, but its host did. Unmarked figures are from A. They are medians of three to five alternating
 runs of under a second, or all three runs. Devices are in memory and the gateway has one thread, unless
 stated. "Library" is `petal bench --disks=1 --depth=512`; sequential loads are fio at 1 MiB.
 
@@ -56,7 +56,7 @@ request, and nothing else is shared. Each rule for using a worker came from a lo
 | rule | without it |
 |---|---|
 | The loop and its jobs use over 70% of a core, and it is not polling. | By design: light load must not pay for a hop. |
-| The transfer has 32 KiB. | With 4 KiB, the gateway's CPU time for 8 disks on files was 29-30 µs per operation, against 11-12. With 64 and 128 KiB, the library reached 193,000 and 176,000, against 226,000 (B). |
+| The transfer has 32 KiB. | With 4 KiB, the gateway's CPU time for 8 disks on files was 29-30 µs per operation, against 11-12 (B). With 64 and 128 KiB, the library reached 193,000 and 176,000, against 226,000 (B). |
 | Such transfers exceed 400 MiB/s. | Two threads and 8 disks on files: 18.4, 21.1, 20.1 µs against 17.8, 16.5, 19.1 without workers (B). |
 | A receive also needs the loop's own thread at 85%. | An NBD client's socket holds 208 KiB, so a writer waited for five hops per MiB: 703 against 862 MiB/s. The rule costs 8 writers 7%. |
 | One idle worker polls for 100 µs. | Library 147,000 against 170,000; one reader 869 against 1,339 MiB/s. The time is in every CPU figure. |
@@ -76,6 +76,11 @@ The workers alone on machine B, before the third and the sixth rule:
 | one writer (MiB/s) | 391, 362, 370 | 500, 461, 519 |
 | 8 writers, two threads, real files | 874, 897, 903 | 955, 953, 985 |
 | the same with four threads and no workers, each 63% busy | 987, 1,018, 1,045 | |
+
+With 8 disks on files the finished code gained nothing on machine B: 782 against 795 MiB/s of writes, and 1,587
+against 1,537 of reads. The gateway is not the only limit there. Four threads that were half to two thirds busy
+reached 1,020 and 1,780, and fio alone read one file at 1,640 to 2,100 with any request size from 128 KiB. It reached 2,700 with
+eight files, and why petal does not was not found.
 
 [The totals](../docs/performance.md) still miss 300,000 IOPS. The loop's thread is 99% busy and 90% of that
 is user space: the generator 21%, AES-GCM and copies 30%, and the rest is spread over misses on 512
