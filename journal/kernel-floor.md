@@ -39,7 +39,7 @@ first file's data durable is an accident of ext4.
 The control has one connection for each server, where a gateway with two threads has two, so its batches are
 larger. petal's own code and libraries are 28% of the servers' profile, with no function above 1.9%.
 With the gateway's 15 to 17 µs, even servers at the floor would need 29 to 34 µs in all, against a target
-of 37 to 40. One gateway thread saves 6 to 9 µs, but loses a third of the sequential rate, also with
+of 37 to 40. One gateway thread saves 4.5 to 9.5 µs, but loses 16 to 46% of the sequential rate, also with
 [workers](worker-pool.md); the default stays at two. Nothing here closed the gap.
 
 ## In memory
