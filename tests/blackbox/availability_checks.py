@@ -11,6 +11,8 @@ Interval = tuple[float, float]
 
 # What a gateway answers while it stops.
 SHUTDOWN_ERRORS = (DISCONNECTED, "ESHUTDOWN")
+# The default of timing.read_lease.
+READ_LEASE_SECONDS = 3.0
 
 
 class Stall(NamedTuple):
@@ -135,7 +137,9 @@ def is_error_expected(record: Record, request: Request, crashes: list[Event],
     gateway = client.nodes[0]
     if request.error == "EIO" and request.kind in MODIFYING_KINDS:
         # A silent owner loses a shared disk to the other gateway, and may not send a write again.
+        # A write that starts after the owner's lease has ended is not sent, and must wait.
         return any(gateway in outage.nodes and outage.overlaps(request.start, request.end)
+                   and request.start <= outage.start + READ_LEASE_SECONDS
                    and is_moving(record, client.disk, outage.start, outage.end)
                    for outage in record.list_events("outage"))
     start = request.start

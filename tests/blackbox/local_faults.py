@@ -9,6 +9,7 @@ from collections.abc import Callable
 from device_filler import fill_devices
 from nbd_client import RECONNECT_COMMAND
 from node_control import NodeControl
+from read_flood import flood_with_reads
 
 EXPULSION_SECONDS = 5
 # Above timing.read_lease, so that a gateway must renew its leases during the fault.
@@ -235,6 +236,26 @@ class FaultInjector:
             self.random.choice([self.inject_kill_server, self.inject_kill_all_servers,
                                 self.inject_pause_server, self.inject_move_forced])()
             self.wait_for_progress()
+
+    def inject_flood_reads(self) -> None:
+        """The gateway's socket workers carry the recorded requests; slow devices decline reads."""
+        disk = self.random.choice(self.recorder.disks)
+        gateway = self.recorder.get_gateway(disk)
+        with flood_with_reads(self.recorder.load_clients[disk].uri):
+            self.recorder.wait_for_scan(self.recorder.start_client("scan", disk, gateway))
+            self.random.choice([self.inject_kill_server, self.inject_pause_server,
+                                self.inject_close_connections, self.inject_kill_gateway])()
+            self.wait_for_progress()
+
+    def inject_pause_shared_owner(self) -> None:
+        """Both gateways have requests, so the paused one loses the disk if it is the owner."""
+        disk = self.random.choice(self.recorder.disks)
+        old_client = self.recorder.start_move(disk, False)
+        with self.nodes.pause_nodes(self.name, old_client.event.nodes):
+            self.wait_for_progress(old_client.event.nodes)
+            self.sleep_randomly(1)
+        self.sleep_randomly(0.5)
+        self.recorder.finish_move(old_client)
 
     def inject_move_shared(self) -> None:
         old_client = self.recorder.start_move(self.random.choice(self.recorder.disks), False)

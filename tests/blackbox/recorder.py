@@ -34,6 +34,7 @@ class ClusterError(Exception):
 @dataclasses.dataclass
 class Client:
     event: Event
+    uri: str
     process: "subprocess.Popen[bytes]"
     unanswered_progress_count: int = 0
 
@@ -137,7 +138,7 @@ class Recorder:
         process = subprocess.Popen(
             [sys.executable, nbd_client.__file__, json.dumps(dataclasses.asdict(settings))],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
-        self.running_clients[client_id] = Client(event, process)
+        self.running_clients[client_id] = Client(event, uri, process)
         return self.running_clients[client_id]
 
     def stop_client(self, client: Client) -> None:

@@ -83,7 +83,8 @@ def run_and_check(arguments: argparse.Namespace) -> list[Violation]:
         cluster = local_cluster.LocalCluster(output / "cluster", base_port)
         recorder = Recorder([str(local_cluster.PETAL_BINARY), "--config", str(cluster.config_path)],
                             output / "record", arguments.seed, arguments.rate)
-        cluster.create("--gateways", 2, "--device-size", "256M",
+        rate_limit = ["--device-iops", arguments.device_iops] if arguments.device_iops else []
+        cluster.create("--gateways", 2, "--device-size", "256M", *rate_limit,
                        "--expulsion-timeout", arguments.expulsion_timeout, server_count=5)
         try:
             record_run(cluster, recorder, arguments)
@@ -116,6 +117,8 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
     parser.add_argument("--stall-limit", type=float, default=STALL_LIMIT_SECONDS, metavar="SECONDS")
     parser.add_argument("--expulsion-timeout", default=str(EXPULSION_SECONDS), metavar="DURATION",
                         help="with more than the default, expel_running_server expels nothing")
+    parser.add_argument("--device-iops", type=int,
+                        help="limit each device, so that it declines reads and merges take longer")
     parser.add_argument("--keep-devices", action="store_true", help="keep the device files")
     arguments = parser.parse_args(command_line)
     if arguments.output_directory.exists():

@@ -148,6 +148,14 @@ def test_only_a_connection_to_the_killed_process_may_close_late(handshake_end, s
     assert find_failed_checks([request], [GATEWAY_CRASH]) == expected
 
 
+@pytest.mark.parametrize("event", [
+    Event("crash", 3, 5, nodes=["gateway-1"]), Event("crash", 3, 5, nodes=["storage-0"]),
+    Event("outage", 3, 5, nodes=["gateway-0"])])
+def test_no_other_fault_excuses_a_late_disconnection(event):
+    request = make_write(1, 6, 7, error=DISCONNECTED)._replace(handshake_end=1)
+    assert find_failed_checks([request], [event]) == {"unexpected error"}
+
+
 @pytest.mark.parametrize("requests, expected", [
     ([make_write(1, 2, 3, error=NO_SPACE), make_read(ZERO, 6, 7)], set()),
     ([make_write(1, 2, 3, error=NO_SPACE), make_read(1, 6, 7)], {"linearizability"}),
@@ -182,6 +190,8 @@ def test_only_writes_of_a_silent_owner_of_a_shared_disk_may_fail():
     assert find_failed_checks([write], [pause], move_time=50) == {"unexpected error"}
     assert find_failed_checks([write]) == {"unexpected error"}
     assert find_failed_checks([read], [pause]) == {"unexpected error"}
+    write_after_lease = make_write(1, 4.5, 6, error="EIO")
+    assert find_failed_checks([write_after_lease], [pause]) == {"unexpected error"}
 
 
 def is_valid_order(operations):
