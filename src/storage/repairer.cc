@@ -252,6 +252,8 @@ Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
   if (own.HoldsOnlyRun()) {
     UpdateProgress([](ReplicaProgress& progress) { progress.gap->holds_only_run = false; });
   }
+  // A full copy lies below the horizon, except for writes in flight that only the source has.
+  const bool logs_change = mode != Mode::kFullCopy || batch.progress.last > own.last;
   auto record = batch.records.records.begin();
   ByteSpan data = AsBytes(batch.records.data);
   std::vector<BlockRecord> kept_records;
@@ -286,9 +288,8 @@ Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
       return absl::ResourceExhaustedError("the device is full");
     }
     if (layers.end != LayerRange().end) MarkCovered("repair.newer_write");
-    PETAL_RETURN_IF_ERROR(store_.GetBlocks().Install(replica_.GetId(), part.blocks, layers,
-                                                     kept_records, AsBytes(kept_data),
-                                                     /*log_change=*/mode != Mode::kFullCopy));
+    PETAL_RETURN_IF_ERROR(store_.GetBlocks().Install(
+        replica_.GetId(), part.blocks, layers, kept_records, AsBytes(kept_data), logs_change));
     next_block = part.blocks.end;
   }
   return absl::OkStatus();

@@ -6,8 +6,13 @@ namespace {
 
 // `right_` has missed a write of every block, `left_` is paused, and `right_` has just begun to
 // merge from `spare_`. That takes seconds, because every device operation takes 2 ms.
-class DeferredMergeTest : public MirrorScenarioWithServers<4> {
+class DeferredMergeTest : public MirrorScenario {
  protected:
+  explicit DeferredMergeTest(size_t max_change_count = StorageOptions().max_change_count)
+      : MirrorScenario(
+            {.storage_count = 4,
+             .storage = {.max_change_count = max_change_count, .repair_batch_records = 1}}) {}
+
   static constexpr DiskRequest kReadLastBlock{RequestKind::kRead,
                                               kDiskSize - kStripeSize - kBlockSize};
   static constexpr DiskRequest kWriteLastBlock{RequestKind::kWrite, kReadLastBlock.offset};
@@ -16,7 +21,7 @@ class DeferredMergeTest : public MirrorScenarioWithServers<4> {
     ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());
     cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
     ASSERT_OK(TakeOffline(*right_));
-    ASSERT_OK(WriteDisk());
+    ASSERT_NO_FATAL_FAILURE(WriteWhileReplicaIsOffline());
     ASSERT_OK(CreateSnapshot("before"));
     spare_ = FindReplica("spare");
     for (StorageNode& node : cluster_.GetStorageNodes()) {
@@ -30,6 +35,8 @@ class DeferredMergeTest : public MirrorScenarioWithServers<4> {
     ASSERT_OK(RunRequest(kWriteFirstBlock, 100ms));
     ASSERT_EQ(GetState(*right_), "merging");
   }
+
+  virtual void WriteWhileReplicaIsOffline() { ASSERT_OK(WriteDisk()); }
 
   std::string GetHealth() { return cluster_.CallAdmin("get_status")->status().health(); }
 
@@ -128,11 +135,15 @@ TEST_F(DeferredMergeTest, MergingReplicaKeepsItsChangeLogWhenMetadataSpaceIsScar
 
 class InterruptedMergeTest : public DeferredMergeTest {
  protected:
+  using DeferredMergeTest::DeferredMergeTest;
+
   // `left_` merges in place of `right_`, and the spare is lost for good before that ends.
   void InterruptMergeOfTheBypassedReplica() {
     right_->Kill();
     left_->Start();
-    const auto has_gap = [&] { return !GetProgress(*left_).IsComplete(); };
+    const auto has_gap = [&] {
+      return !left_->GetStores().empty() && !GetProgress(*left_).IsComplete();
+    };
     ASSERT_TRUE(simulation_.RunUntil(has_gap, 30s));
     simulation_.RunFor(100ms);
     ASSERT_TRUE(has_gap());
@@ -167,6 +178,37 @@ TEST_F(InterruptedMergeTest, WriteThatOnlyTheSpareReceivedLeavesEqualCopies) {
   ASSERT_NO_FATAL_FAILURE(InterruptMergeOfTheBypassedReplica());
   ASSERT_OK(ReadDisk(1));
   EXPECT_TRUE(HasReached("repair.sync_from_interrupted_merge"));
+  ASSERT_OK(ReadEachCopy(1));
+}
+
+// `left_` has trimmed its change log, so `right_` copies everything from it.
+class InterruptedMergeWithFullCopyTest : public InterruptedMergeTest {
+ protected:
+  InterruptedMergeWithFullCopyTest() : InterruptedMergeTest(/*max_change_count=*/64) {}
+
+  void WriteWhileReplicaIsOffline() override {
+    ASSERT_OK(WriteDisk());
+    for (int index = 0; index < 100; ++index) ASSERT_OK(RunRequest(kWriteFirstBlock));
+    simulation_.RunFor(5s);
+  }
+};
+
+TEST_F(InterruptedMergeWithFullCopyTest, RolledBackSourceReceivesTheWriteThatItHadMerged) {
+  left_->PowerOff();
+  const StorageNode::Image image = left_->SaveImage();
+  ASSERT_OK(RunRequest({RequestKind::kWrite, kDiskSize / 2, kDiskSize / 2}));
+  // `right_` has not merged this block yet, and `left_` merges it before the second half.
+  const DiskRequest write{RequestKind::kWrite, kDiskSize / 2 - kStripeSize - kBlockSize};
+  ASSERT_OK(WriteToOneReplica(*spare_, *right_, write));
+  CrashOwner();
+  cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true", 0s)
+      .IgnoreError();
+  ASSERT_NO_FATAL_FAILURE(InterruptMergeOfTheBypassedReplica());
+  ASSERT_OK(ReadDisk(1));
+  EXPECT_TRUE(HasReached("repair.sync_from_interrupted_merge"));
+  EXPECT_TRUE(HasReached("repair.full_copy"));
+  left_->PowerOff();
+  left_->RestoreImage(image);
   ASSERT_OK(ReadEachCopy(1));
 }
 
