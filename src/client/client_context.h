@@ -34,7 +34,7 @@ class ClientContext {
   EventLoop& GetLoop() const { return node_.loop; }
   const Timing& GetTiming() const { return node_.GetTiming(); }
   bool ShiftsReads() const { return shifts_reads_; }
-  // The data of all disks' writes that are issued and not yet durable.
+  // The data of all disks' writes that are admitted and not yet durable.
   uint64_t& GetPendingWriteBytes() { return pending_write_bytes_; }
   HedgePolicy& GetHedgePolicy() { return hedge_policy_; }
   StoreCondition& GetCondition(StoreId store) { return conditions_[store]; }

@@ -16,7 +16,7 @@ RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& se
       geometry_(static_cast<uint32_t>(segments.size())),
       on_progress_(std::move(on_progress)),
       space_checker_(context, segments, [this](Request& request) {
-        request.status.ok() ? ReadEdges(request) : Finish(request);
+        request.status.ok() ? AdmitWrite(request) : Finish(request);
       }) {}
 
 Request& RequestPipeline::CreateRequest() {
@@ -83,6 +83,12 @@ void RequestPipeline::StartWrite(Request& request) {
   if (request.kind == Request::Kind::kWrite && space_checker_.NeedsCheck(request)) {
     return space_checker_.StartCheck(request);
   }
+  AdmitWrite(request);
+}
+
+// The next space check must count this write already while it reads its edges.
+void RequestPipeline::AdmitWrite(Request& request) {
+  context_.GetPendingWriteBytes() += request.write_data.size();
   ReadEdges(request);
 }
 
@@ -178,7 +184,10 @@ void RequestPipeline::ReadEdges(Request& request) {
 }
 
 void RequestPipeline::MergeEdges(Request& request) {
-  if (!request.status.ok()) return Finish(request);
+  if (!request.status.ok()) {
+    context_.GetPendingWriteBytes() -= request.write_data.size();
+    return Finish(request);
+  }
   if (request.tenure != tenure_) return ReadEdges(request);
   ForEachEdge(request, [&](uint64_t disk_block, MutableByteSpan buffer) {
     ApplyToBlock(request, disk_block, buffer);
@@ -219,7 +228,6 @@ void RequestPipeline::IssueWrite(Request& request) {
   MergeWaitingRequests(request);
   request.layer = head_layer_;
   ++head_write_count_;
-  context_.GetPendingWriteBytes() += request.write_data.size();
   const bool is_zero = request.kind == Request::Kind::kZero;
   ForEachEdge(request, [&](uint64_t disk_block, ByteSpan data) {
     const bool is_hole =

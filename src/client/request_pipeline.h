@@ -51,6 +51,7 @@ class RequestPipeline {
   void Start(Request& request);
   void WaitForLeases(Request& request);
   void StartWrite(Request& request);
+  void AdmitWrite(Request& request);
   void IssueRead(Request& request);
   void IssueExtentQuery(Request& request);
   void ReadEdges(Request& request);

@@ -215,6 +215,30 @@ TEST_F(SmallDriveTakeoverTest, FirstWriteOfARestartedGatewayIsRefusedOnAFullDevi
   EXPECT_EQ(result.value_or(Status()).code(), StatusCode::kResourceExhausted);
 }
 
+TEST_F(SmallDriveTakeoverTest, SpaceCheckCountsAWriteThatStillReadsItsEdges) {
+  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'large' slot_count: 2 size_bytes: 33554432"));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'large' gateway: 'gateway-0'"));
+  const auto get_free_bytes = [&] {
+    const StoreUsage usage = left_->GetStores().front()->GetUsage();
+    return usage.capacity_bytes - usage.used_bytes;
+  };
+  DiskRequest write{RequestKind::kWrite, 0, 64 * kKiB};
+  for (; get_free_bytes() > 1600 * kKiB; write.offset += write.length) {
+    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "large", write));
+  }
+
+  // The device is below its soft limit, and has space for only one of these misaligned writes.
+  std::vector<StatusCode> results;
+  for (const uint64_t offset : {20 * kMiB + 512, 24 * kMiB + 512}) {
+    ASSERT_TRUE(GetGateway(0).SubmitRequest(
+        "large", {RequestKind::kWrite, offset, kMiB},
+        [&](const Status& status) { results.push_back(status.code()); }));
+  }
+  ASSERT_TRUE(simulation_.RunUntil([&] { return results.size() == 2; }, 30s));
+  EXPECT_EQ(results, std::vector({StatusCode::kOk, StatusCode::kResourceExhausted}));
+}
+
 TEST_F(SmallDriveTakeoverTest, WriteThatWaitsForSpaceIsAbortedAndNeverSent) {
   for (const StorageNode* node : {left_, right_}) network_.BlockLink("gateway-0", node->GetName());
   simulation_.RunFor(100ms);
