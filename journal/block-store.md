@@ -104,6 +104,12 @@ thread that verifies the log and copies it into the index, limited by cache miss
 threads was rejected on paper: glibc would put the index into their arenas, and the store's thread could not
 reuse what a trim later frees there. A store of 1 TiB was not measured again.
 
+Those figures are from glibc's allocator within one process. `petal` then moved to mimalloc, which kept the old
+index's pages, so the same benchmark showed 1.8 to 2.6 s per TiB. `mi_collect` did not release them all, and reserving
+them gave erratic resident sizes. The benchmark now opens the store in a new process. At 64 GiB in memory, with both
+variants running at once, that took 4.0 to 6.4 s per TiB with the heap populated by other threads, and 4.8 to 8.6
+without, so that step stays.
+
 ## Checkpoints and latency
 
 `block_store_bench checkpoints` shortens the interval until half of the writes share a batch with a

@@ -109,6 +109,8 @@ stale leases, are caught only by their scenarios.
 | 7,000,001 | 101,200 | 2 | New writes starved a refused one on a slow device; they now queue. A resumed gateway sent a write before it learned that it was deposed. |
 | 8,000,001 | 101,200 | 2 | A takeover activated a config whose only current replica had died during the catch-up. A read between two merged writes that failed was issued again, and saw the later one. |
 | 9,000,001 | 101,200 | 1 | A restarted gateway sent its first writes before any store had reported its space. They took two drives from 94% to full, and a snapshot waited for the write that did not fit. |
+| 11,000,001 | 50,000 | 0 | |
+| 13,000,001 | 32,000 | 1 | A misaligned write passed its space check, and was not counted as pending while it read its edges. A second write passed meanwhile, and the two filled a drive. |
 
 Each of these causes from 3,000,001 on has a scenario.
 
