@@ -127,8 +127,8 @@ the checker did not; both now do, for exactly this case. An owner whose lease ha
 writes back instead, at the cost of a round trip after every idle period. It now does so.
 
 The stall of 4.7 s at ea4c99d was on a shared disk while the leader and a server were paused. A new
-leader took over after 0.6 s. The owner, which was running and connected to it, did not release the
-disk within 2 s, so the leader revoked it. Why the release was late is not known.
+leader took over after 0.6 s. The owner, which was running, did not release the
+disk within 2 s, so the leader revoked it. The third round found why.
 
 The 57 disconnections of seed 6 were reads by the three clients of one killed gateway. They were sent
 on the old connections after the new process was ready, and all ended 1.15 s after the kill; the other
@@ -161,3 +161,79 @@ partition, 6.1 to 6.3 s. Other servers confirm that such a server is alive, so i
 every change of owner waited twice `device_timeout` for its seal. In the simulator, successive changes
 took 4.0, 4.0, 4.0 and 1.3 s. The sealer now stops waiting for a server that has missed three
 heartbeats; the longest stall in seven such partitions was then 1.6 s. Bypassing the server sooner was rejected: a bad link to the leader must not demote it.
+
+## Third round
+
+The same timetable, seeds and stall limit of 5 s, after the changes since 0.2.0.
+
+| commit | machines | requests | faults | violations | longest stall |
+|---|---|---|---|---|---|
+| 625d948 (seed 6, which failed before) | 1 | 1.05 million | | none | 0.84 s |
+| 625d948 (seed 8) | 1 | 1.05 million | | none | 1.02 s |
+| 7041631 (seed 11, with the new faults) | 1 | 0.47 million | | none | 2.99 s, a shared disk's paused owner |
+| 7041631 | 14 | 0.80 million | 70 | none | 3.08 s, a shared disk's owner cut off |
+| 75aeb72 (seed 12) | 1 | 0.76 million | | none | 3.01 s, a shared disk's paused owner |
+| 75aeb72 | 14 | 0.79 million | 69 | **48 of availability in one stall, and one `EIO`**; no wrong data | 7.97 s |
+
+The last run was made because two fixes followed 7041631. Its timetable started 9 s late, so the first
+faults overlapped and one erasure was skipped.
+
+### Open: the leader revokes a disk just after a partition heals
+
+Each gateway thread has its own session, and reconnects up to 1 s after a partition heals. The leader counts
+the partition as that thread's silence. Both failures at 75aeb72 start there. They are not fixed, and the
+checker is unchanged.
+
+| time | the `EIO` |
+|---|---|
+| 0 s | A partition of all metadata servers heals. Gateway B has served the disk throughout. |
+| 0.14 s | Gateway A attaches the disk with `--shared`, and requests it. |
+| 0.20 s | The leader revokes it from B. A trim that B starts 0.02 s later fails. |
+| 0.54 s | B's second thread reconnects. |
+
+P4 allows that error for a silent owner. The checker counts only an outage of the gateway as silence.
+
+| time | the stall |
+|---|---|
+| 0 s | A partition of gateway A and server 3 heals. Server 3 was bypassed, and the devices are full, so there are no spares. |
+| 0.17 s | The leader revokes two disks from A, so that repair can proceed. |
+| 0.78 s | Server 4 is cut off from all metadata servers. |
+| 0.96 s | A's second thread reconnects. All but one segment of each disk serve by 2.4 s. |
+| 7.72 s | Server 4 reconnects to the leader, 0.7 s after its partition healed. |
+| 7.96 s | The last reads are answered. |
+
+The record has no maps, so it is an inference that those two segments had their only current replica on
+server 4, which the leader could not seal. P4 requires a copy that the leader can reach; the checker excuses
+no partial partition. Without the revocation no seal would have been needed. The untried fix is to give a
+gateway time to reconnect once its other threads, or the storage servers, have returned.
+
+### What the load did not reach
+
+Socket workers start at 400 MiB/s, and a store declines reads only with 16 outstanding at 2 ms each. The
+load had neither, and no fault on one machine paused the owner of a shared disk. `flood_reads`,
+`--device-iops` and `pause_shared_owner` add them. A temporary build that printed its coverage counters
+ran twice for 60 s, with and without `--device-iops 2000`, and without a violation. It sent and received on
+workers thousands of times, and reached declined reads, deferred merges, merges on demand, writes that wait for
+a lease and a revoked owner. The gateways on separate machines have two cores and so no workers. Rejoining
+in groups needs many gateways (`storm_test.cc`), and a clone is in `test_devices.py`.
+
+The rule for late disconnections was reviewed. It needs a connection whose handshake ended before the kill
+of that same gateway, allows no other error, and leaves the wait under the stall limit. Tests now also show
+that a kill of another node, or a pause, excuses nothing. The rule for `EIO` had become too loose: since
+writes wait for a lease, one that starts over 3 s after its gateway fell silent may not fail.
+
+### Stalls over 1 s
+
+These causes come from the record, the logs and the code. None was reproduced separately.
+
+| run | stall | cause |
+|---|---|---|
+| 7041631 | 2.3 to 3.1 s, three times | A shared disk's owner was paused or cut off. It was revoked within 1.8 s, and the new owner waited for the rest of its lease. |
+| 7041631 | 1.4 s | A gateway was cut off from one server. Some requests went through a relay after 0.35 s. The time of the others fits a first relay that stayed silent (0.31 s), a direct attempt (0.62 s) and a second relay. The log does not name relays, so why the first failed is not known. 8b37758 had the same stall. |
+| 7041631 | 1.0 s | A shared disk changed its owner 0.2 s after a server lost the metadata servers. The seal waits until that server has missed three heartbeats. |
+| 75aeb72 | 1.2 to 3.7 s, four times | A shared disk's owner was paused or cut off, as in the first row. |
+| 75aeb72 | 1.0 to 8.0 s | The revocation above. |
+| seed 8 | 1.0 s | One server was down, the gateway restarted, and a second server was killed. A takeover ends a spare's cover, so segments on both probably waited for the second, which returned just as the leader was paused. |
+| 8b37758 | 1.5 s | The devices were full, so there were no spares. Each server was paused as the last one resumed, and had the only copy of the latest writes. That is the limit of P7. |
+| 8b37758 | 2.8 s | The snapshot's disk was being taken with `--force`, and the read ended with that command, 3 s after the servers' restart. The old owner learned of its loss just before it reconnected, which is the dropped release described above. |
+| ea4c99d | 4.7 s | One thread of the owner reached the new leader only after a request timed out, 2.1 s after the election and 0.1 s after the revocation. It then dropped its release in the same way. The same fault now stalls for under 1 s. |
