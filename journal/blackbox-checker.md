@@ -237,3 +237,7 @@ These causes come from the record, the logs and the code. None was reproduced se
 | 8b37758 | 1.5 s | The devices were full, so there were no spares. Each server was paused as the last one resumed, and had the only copy of the latest writes. That is the limit of P7. |
 | 8b37758 | 2.8 s | The snapshot's disk was being taken with `--force`, and the read ended with that command, 3 s after the servers' restart. The old owner learned of its loss just before it reconnected, which is the dropped release described above. |
 | ea4c99d | 4.7 s | One thread of the owner reached the new leader only after a request timed out, 2.1 s after the election and 0.1 s after the revocation. It then dropped its release in the same way. The same fault now stalls for under 1 s. |
+
+The revocation after a healed partition counted the owner's silence during the partition, so the gateway that
+reconnected first took the disk at once. Silence now counts only from the request for a release. The bound of 5 s is
+unchanged, but a disk whose owner died long ago moves 1.75 s later.

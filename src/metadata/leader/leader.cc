@@ -297,10 +297,12 @@ void Leader::RevokeOverdueOwners() {
     const pb::DiskRecord& disk = context_.state.disks.at(id).record;
     const bool is_attached =
         std::count(disk.attachments().begin(), disk.attachments().end(), disk.owner()) != 0;
-    if (gateways_.GetSilence(disk.owner(), id) >
-            context_.node.GetTiming().ScaleLeaderTimeout(kOwnerSilenceTimeout) ||
-        (!is_attached && context_.GetTime() - request_time >
-                             context_.node.GetTiming().ScaleLeaderTimeout(kDetachTimeout))) {
+    const Timing& timing = context_.node.GetTiming();
+    const Duration request_age = context_.GetTime() - request_time;
+    // Earlier silence does not count: after a partition, the owner may reconnect a moment later.
+    const Duration silence = std::min(gateways_.GetSilence(disk.owner(), id), request_age);
+    if (silence > timing.ScaleLeaderTimeout(kOwnerSilenceTimeout) ||
+        (!is_attached && request_age > timing.ScaleLeaderTimeout(kDetachTimeout))) {
       tasks_.Spawn(RevokeOwner(id, "it did not release the disk"));
     }
   }

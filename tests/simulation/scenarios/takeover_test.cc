@@ -59,6 +59,17 @@ TEST_F(TakeoverTest, SharedDiskLeavesASilentOwnerWithinFiveSeconds) {
   EXPECT_TRUE(status.ok() || absl::IsAborted(status)) << status;
 }
 
+TEST_F(TakeoverTest, OwnerThatReconnectsShortlyAfterTheOtherGatewayIsNotRevoked) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  cluster_.PartitionFromMetadata(GetGateway(0));
+  simulation_.RunFor(5s);
+  ASSERT_TRUE(GetGateway(1).SubmitRequest("disk", kReadFirstBlock, [](const Status&) {}));
+  simulation_.RunFor(300ms);
+  network_.Heal();
+  ASSERT_OK(ReadDisk(1));
+  EXPECT_FALSE(HasReached("metadata.revoke_owner"));
+}
+
 TEST_F(TakeoverTest, RevokedOwnerThatReconnectsEndsItsLeaseAtOnce) {
   ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
   cluster_.PartitionFromMetadata(GetGateway(0));
@@ -84,9 +95,10 @@ TEST_F(TakeoverTest, OwnerThatMissedItsGenerationEndsItsLeaseAtOnce) {
   cluster_.PartitionFromMetadata(GetGateway(0));
   GetGateway(1).Start();
   simulation_.RunFor(5s);
-  // A new view restarts the lease period on the replicas.
-  ASSERT_OK(TakeOffline(*right_));
   ASSERT_TRUE(GetGateway(1).SubmitRequest("disk", kReadFirstBlock, [](const Status&) {}));
+  // A new view just before the revocation restarts the lease period on the replicas.
+  simulation_.RunFor(1500ms);
+  ASSERT_OK(TakeOffline(*right_));
   ASSERT_OK(cluster_.WaitForMark("metadata.lease_wait"));
   network_.Heal();
   ASSERT_OK(RunRequest(kReadFirstBlock, 1500ms));
