@@ -72,8 +72,7 @@ bool WriteSet::Send(Member& member, IoRequest request, ByteSpan data) {
   request.tag.segment = view_.id;
   request.tag.store = member.entry.store;
   request.tag.epoch = view_.config.epoch;
-  // Not the time of the event: the request may have been issued after a pause within it.
-  const Time now = context_.GetLoop().GetTime();
+  const Time now = context_.GetLoop().GetEventTime();
   request.tag.send_time_ns = now.time_since_epoch().count();
   if (context_.IsPolling(now)) request.flags |= IoRequest::kPollingFlag;
   request.watermark = watermark_;
