@@ -7,7 +7,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
-#include "gateway/nbd_server.h"
+#include "gateway/nbd/nbd_server.h"
 #include "runtime/uring/uring_network.h"
 #include "support/memory_disk.h"
 

@@ -15,8 +15,8 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
-#include "cli/bench/random.h"
-#include "cli/bench/report.h"
+#include "loadgen/random.h"
+#include "loadgen/report.h"
 #include "protocol/io_messages.h"
 
 namespace petal::bench {

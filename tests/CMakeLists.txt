@@ -12,7 +12,8 @@ if(environment_sources)
 endif()
 
 # Each directory unit/MODULE becomes the executable MODULE_test.
-foreach(module base runtime protocol paxos blockstore metadata storage client gateway cli)
+foreach(module base runtime protocol paxos blockstore metadata storage client gateway loadgen daemon
+        cli)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS unit/${module}/*.cc)
   if(sources)
     add_executable(${module}_test ${sources})

@@ -5,7 +5,7 @@
 #include <latch>
 
 #include "cli/credentials/authority.h"
-#include "cli/credentials/credential_files.h"
+#include "daemon/credential_files.h"
 
 namespace petal::leader_load {
 namespace {

@@ -7,10 +7,10 @@
 #include <CLI/CLI.hpp>
 #include <future>
 
-#include "cli/bench/parallel.h"
-#include "cli/credentials/credential_files.h"
 #include "cli/local/layout.h"
+#include "daemon/credential_files.h"
 #include "emulated_fleet.h"
+#include "loadgen/parallel.h"
 #include "metadata/placement.h"
 #include "metadata_process.h"
 #include "protocol/admin_client.h"

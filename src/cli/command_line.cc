@@ -7,7 +7,7 @@
 #include <filesystem>
 
 #include "base/parse.h"
-#include "cli/credentials/credential_files.h"
+#include "daemon/credential_files.h"
 #include "runtime/files.h"
 
 namespace petal {

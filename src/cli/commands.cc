@@ -1,9 +1,9 @@
 #include "cli/commands.h"
 
 #include "cli/admin/admin_command.h"
-#include "cli/bench/bench_command.h"
+#include "cli/bench_command.h"
 #include "cli/credentials/credential_commands.h"
-#include "cli/daemon/daemon_commands.h"
+#include "cli/daemon_commands.h"
 #include "cli/local/cluster_commands.h"
 
 namespace petal {

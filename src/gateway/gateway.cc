@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "gateway/nbd_server.h"
-#include "gateway/nbd_uri.h"
+#include "gateway/nbd/nbd_server.h"
+#include "gateway/nbd/nbd_uri.h"
 #include "protocol/authorization.h"
 #include "runtime/address.h"
 #include "runtime/uring/uring_stream.h"

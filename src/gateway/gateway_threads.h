@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "gateway/nbd_negotiation.h"
+#include "gateway/nbd/nbd_negotiation.h"
 #include "runtime/uring/file_descriptor.h"
 #include "runtime/uring/uring_loop.h"
 

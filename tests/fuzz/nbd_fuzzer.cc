@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "fuzz/driver.h"
-#include "gateway/nbd_server.h"
+#include "gateway/nbd/nbd_server.h"
 #include "simulation/environment/simulated_network.h"
 #include "simulation/environment/simulated_process.h"
 #include "support/memory_disk.h"

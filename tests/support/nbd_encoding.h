@@ -3,7 +3,7 @@
 #include <string>
 
 #include "base/bytes.h"
-#include "gateway/nbd_protocol.h"
+#include "gateway/nbd/nbd_protocol.h"
 
 // The bytes that an NBD client sends.
 namespace petal {

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "cli/address.h"
 #include "cli/admin/admin_call.h"
 #include "cli/admin/admin_command.h"
+#include "daemon/address.h"
 
 namespace petal {
 namespace {

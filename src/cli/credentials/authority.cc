@@ -6,7 +6,7 @@
 #include <array>
 #include <sstream>
 
-#include "cli/credentials/credential_files.h"
+#include "daemon/credential_files.h"
 #include "protocol/authorization.h"
 #include "runtime/files.h"
 

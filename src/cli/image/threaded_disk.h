@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cli/image/interruption.h"
-#include "cli/temporary_gateway.h"
+#include "client/temporary_gateway.h"
 #include "runtime/uring/uring_loop.h"
 
 namespace petal {

@@ -1,10 +1,10 @@
 #include <fmt/format.h>
 
-#include "cli/config.h"
 #include "cli/credentials/authority.h"
 #include "cli/local/cluster_commands.h"
 #include "cli/local/node.h"
 #include "cli/output.h"
+#include "daemon/config.h"
 #include "runtime/files.h"
 
 namespace petal {

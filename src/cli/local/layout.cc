@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <map>
 
-#include "cli/config.h"
 #include "cli/credentials/authority.h"
-#include "cli/credentials/credential_files.h"
-#include "cli/daemon/node_config.h"
 #include "cli/local/metrics_targets.h"
 #include "cli/local/ports.h"
+#include "daemon/config.h"
+#include "daemon/credential_files.h"
+#include "daemon/node_config.h"
 #include "runtime/files.h"
 
 namespace petal {

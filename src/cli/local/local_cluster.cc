@@ -13,9 +13,9 @@
 #include "cli/admin/admin_call.h"
 #include "cli/admin/format.h"
 #include "cli/credentials/authority.h"
-#include "cli/credentials/credential_files.h"
-#include "cli/daemon/node_config.h"
 #include "cli/local/supervisor.h"
+#include "daemon/credential_files.h"
+#include "daemon/node_config.h"
 #include "runtime/files.h"
 
 namespace petal {

@@ -1,8 +1,8 @@
 #include "cli/local/metrics_targets.h"
 
-#include "cli/daemon/node_config.h"
 #include "cli/local/node.h"
 #include "cli/output.h"
+#include "daemon/node_config.h"
 #include "runtime/files.h"
 
 namespace petal {

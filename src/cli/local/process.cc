@@ -14,7 +14,7 @@
 #include <csignal>
 #include <vector>
 
-#include "cli/daemon/pid_file.h"
+#include "daemon/pid_file.h"
 
 namespace petal {
 namespace {

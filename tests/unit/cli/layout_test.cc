@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "cli/config.h"
-#include "cli/daemon/node_config.h"
+#include "daemon/config.h"
+#include "daemon/node_config.h"
 #include "support/temporary_directory.h"
 
 namespace petal {

@@ -4,8 +4,8 @@
 
 #include <optional>
 
-#include "gateway/nbd_server.h"
-#include "gateway/nbd_uri.h"
+#include "gateway/nbd/nbd_server.h"
+#include "gateway/nbd/nbd_uri.h"
 #include "support/memory_disk.h"
 #include "support/uring_fixture.h"
 

@@ -1,0 +1,36 @@
+#include "client/temporary_gateway.h"
+
+#include <fmt/format.h>
+
+#include "runtime/future.h"
+
+namespace petal {
+
+TemporaryGateway::TemporaryGateway(EventLoop& loop, Network& network, ClientOptions options,
+                                   Duration timeout)
+    : loop_(loop), options_(std::move(options)), timeout_(timeout) {
+  options_.instance_id = loop.GetRandom() | 1;
+  client_ = Client::Start(loop, network, options_);
+}
+
+Task<StatusOr<std::shared_ptr<Disk>>> TemporaryGateway::AttachDisk(AdminClient& admin,
+                                                                   std::string name) {
+  Future<bool> ready(loop_);
+  ready.SetAfter(timeout_, false);
+  client_->WaitUntilReady([set_ready = ready.GetSetter()] { set_ready(true); });
+  const bool is_ready = co_await ready;
+  if (!is_ready) {
+    co_return absl::DeadlineExceededError(fmt::format(
+        "gateway {} could not register within --timeout; check `petal status`", options_.name));
+  }
+  pb::AdminRequest request;
+  request.mutable_attach_disk()->set_name(name);
+  request.mutable_attach_disk()->set_gateway(options_.name);
+  const StatusOr<pb::AdminResponse> response = co_await admin.Call(request, timeout_);
+  PETAL_CO_RETURN_IF_ERROR(response.status());
+  std::shared_ptr<Disk> disk = client_->FindDisk(name);
+  if (disk != nullptr) co_return disk;
+  co_return absl::AbortedError(fmt::format("disk {} was detached from {}", name, options_.name));
+}
+
+}  // namespace petal

@@ -1,0 +1,71 @@
+#include "daemon/config.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <random>
+#include <set>
+#include <utility>
+
+#include "base/parse.h"
+#include "daemon/address.h"
+#include "daemon/config_reader.h"
+
+namespace petal {
+namespace {
+
+constexpr std::array<std::pair<const char*, Duration Timing::*>, 8> kTimingKeys = {{
+    {"heartbeat_interval", &Timing::heartbeat_interval},
+    {"suspicion_timeout", &Timing::suspicion_timeout},
+    {"probe_timeout", &Timing::probe_timeout},
+    {"election_timeout", &Timing::election_timeout},
+    {"device_timeout", &Timing::device_timeout},
+    {"expulsion_timeout", &Timing::expulsion_timeout},
+    {"read_lease", &Timing::read_lease},
+    {"scrub_period", &Timing::scrub_period},
+}};
+
+}  // namespace
+
+StatusOr<ClusterOptions> LoadClusterConfig(const std::filesystem::path& path) {
+  PETAL_ASSIGN_OR_RETURN(ConfigReader reader, ConfigReader::Open(path));
+  ClusterOptions cluster;
+  reader.ReadRequired("cluster_id", cluster.cluster_id);
+  reader.ReadRequired("metadata_servers", cluster.metadata_addresses);
+  reader.Check("metadata_servers", CheckMetadataAddresses(cluster.metadata_addresses));
+  for (const auto& [key, member] : kTimingKeys) {
+    reader.Read(fmt::format("timing.{}", key), cluster.timing.*member);
+  }
+  PETAL_RETURN_IF_ERROR(reader.Finish());
+  return cluster;
+}
+
+std::string GenerateClusterId() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+}
+
+Status CheckMetadataAddresses(const std::vector<std::string>& addresses) {
+  std::set<std::string> seen_addresses;
+  for (const std::string& address : addresses) {
+    PETAL_RETURN_IF_ERROR(ParseTcpAddress(address).status());
+    if (!seen_addresses.insert(address).second) {
+      return absl::InvalidArgumentError(fmt::format("'{}' appears twice; remove one", address));
+    }
+  }
+  return absl::OkStatus();
+}
+
+std::string FormatClusterConfig(const ClusterOptions& cluster) {
+  std::string text =
+      fmt::format("cluster_id = {}\nmetadata_servers = {}\n\n[timing]\n",
+                  FormatToml(cluster.cluster_id), FormatToml(cluster.metadata_addresses));
+  for (const auto& [key, member] : kTimingKeys) {
+    const Duration value = cluster.timing.*member;
+    const bool is_default = value == Timing().*member;
+    text += fmt::format("{}{} = \"{}\"\n", is_default ? "# " : "", key, FormatDuration(value));
+  }
+  return text;
+}
+
+}  // namespace petal

@@ -1,0 +1,165 @@
+#include "daemon/daemon.h"
+
+#include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <future>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "base/parse.h"
+#include "daemon/background_log.h"
+#include "daemon/metrics_server.h"
+#include "daemon/pid_file.h"
+#include "runtime/files.h"
+#include "runtime/future.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kHandOverTimeout = 2s;
+// A hung device blocks the destruction of its service, so SIGALRM ends the process after this time.
+constexpr unsigned kShutdownTimeoutSeconds = 10;
+
+// Lets the metrics server reach a service for as long as that runs.
+class ServiceAccess {
+ public:
+  // Called on the service's thread, with null pointers before the service is destroyed.
+  void SetService(UringLoop* loop, Service* service) {
+    const std::lock_guard lock(mutex_);
+    loop_ = loop;
+    service_ = service;
+  }
+
+  void PostCollection(std::function<void(const MetricsReporter&)> collect) {
+    const std::lock_guard lock(mutex_);
+    if (loop_ == nullptr) return;
+    loop_->PostFromAnyThread([this, collect = std::move(collect)] {
+      if (service_ != nullptr) collect([this](MetricSink& sink) { service_->ReportMetrics(sink); });
+    });
+  }
+
+ private:
+  std::mutex mutex_;
+  UringLoop* loop_ = nullptr;
+  Service* service_ = nullptr;
+};
+
+// A thread that starts one service, runs it until Stop and then destroys it.
+class ServiceThread {
+ public:
+  ServiceThread(const ServiceStarter& starter, std::shared_ptr<const TlsContext> tls,
+                uint32_t worker_count)
+      : tls_(std::move(tls)),
+        start_result_(start_promise_.get_future()),
+        thread_([this, &starter, worker_count] { Run(starter, worker_count); }) {}
+
+  // Call it once, before Stop.
+  Status WaitUntilStarted() { return start_result_.get(); }
+
+  // The result may outlive this object.
+  MetricsSource GetMetricsSource() const {
+    return [access = access_](auto collect) { access->PostCollection(std::move(collect)); };
+  }
+
+  // Returns at once. The destructor waits for the thread.
+  void Stop(bool hand_over) {
+    const std::lock_guard lock(mutex_);
+    if (request_stop_) request_stop_(hand_over);
+  }
+
+ private:
+  void Run(const ServiceStarter& starter, uint32_t worker_count) {
+    const StatusOr<std::unique_ptr<UringLoop>> loop = UringLoop::Create(worker_count);
+    if (!loop.ok()) return start_promise_.set_value(loop.status());
+    TlsNetwork network(**loop, tls_);
+    const ServiceResult service = (*loop)->RunTask(starter(**loop, network));
+    if (!service.ok()) return start_promise_.set_value(service.status());
+    access_->SetService(loop->get(), service->get());
+    (*loop)->RunTask(Serve(**loop, **service));
+    access_->SetService(nullptr, nullptr);
+    // The loop must outlive the PostFromAnyThread call in Stop.
+    const std::lock_guard lock(mutex_);
+  }
+
+  Task<> Serve(UringLoop& loop, Service& service) {
+    Future<bool> stop_request(loop);
+    request_stop_ = [&loop, set = stop_request.GetSetter()](bool hand_over) {
+      loop.PostFromAnyThread([set, hand_over] { set(hand_over); });
+    };
+    start_promise_.set_value(absl::OkStatus());
+    const bool hand_over = co_await stop_request;
+    if (!hand_over) co_return;
+
+    Future<bool> completion(loop);
+    completion.SetAfter(kHandOverTimeout, false);
+    service.HandOver([set = completion.GetSetter()] { set(true); });
+    const bool is_complete = co_await completion;
+    if (!is_complete) spdlog::warn("no handover within {}", FormatDuration(kHandOverTimeout));
+  }
+
+  std::shared_ptr<const TlsContext> tls_;
+  std::promise<Status> start_promise_;
+  std::future<Status> start_result_;
+  std::mutex mutex_;
+  std::function<void(bool hand_over)> request_stop_;
+  std::shared_ptr<ServiceAccess> access_ = std::make_shared<ServiceAccess>();
+  std::jthread thread_;
+};
+
+// A daemon serves its disks even if it cannot serve metrics.
+void ServeMetrics(const std::string& address, const std::list<ServiceThread>& threads) {
+  if (address.empty()) return;
+  std::vector<MetricsSource> sources(threads.size());
+  std::ranges::transform(threads, sources.begin(), &ServiceThread::GetMetricsSource);
+  const Status status = StartMetricsServer(address, std::move(sources));
+  if (!status.ok()) return spdlog::error("{}", GetMessage(status));
+  spdlog::info("serving metrics on http://{}/metrics", address);
+}
+
+}  // namespace
+
+Status RunDaemon(const DaemonOptions& options, const DaemonServices& services) {
+  std::signal(SIGPIPE, SIG_IGN);
+  FileDescriptor pid_file;
+  if (!options.pid_path.empty()) {
+    PETAL_ASSIGN_OR_RETURN(pid_file, LockPidFile(options.pid_path));
+  }
+
+  // Service threads inherit the blocked mask. During start-up, a signal ends the process at once.
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  sigaddset(&stop_signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  const BackgroundLog log;
+  std::list<ServiceThread> threads;
+  for (const ServiceStarter& starter : services.starters)
+    threads.emplace_back(starter, options.tls, services.worker_count);
+  pthread_sigmask(SIG_UNBLOCK, &stop_signals, nullptr);
+  Status status;
+  for (ServiceThread& thread : threads) status.Update(thread.WaitUntilStarted());
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+
+  int signal_number = 0;
+  if (status.ok()) {
+    ServeMetrics(services.metrics_address, threads);
+    spdlog::info("started as process {}", getpid());
+    sd_notify(/*unset_environment=*/0, "READY=1");
+    if (options.ready_descriptor >= 0) {
+      // The process that waited for this notification may have exited.
+      WriteAll(FileDescriptor(options.ready_descriptor), "--ready-fd", "\n").IgnoreError();
+    }
+    sigwait(&stop_signals, &signal_number);
+    spdlog::info("stopping on {}", signal_number == SIGTERM ? "SIGTERM" : "SIGINT");
+  }
+  alarm(kShutdownTimeoutSeconds);
+  for (ServiceThread& thread : threads) thread.Stop(/*hand_over=*/signal_number == SIGTERM);
+  return status;
+}
+
+}  // namespace petal

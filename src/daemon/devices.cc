@@ -1,0 +1,145 @@
+#include "daemon/devices.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <fstream>
+#include <utility>
+
+#include "base/parse.h"
+#include "blockstore/device_format.h"
+#include "runtime/future.h"
+#include "runtime/uring/uring_device.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kSlowdownPollInterval = 50ms;
+constexpr Duration kOpenPollInterval = 5ms;
+constexpr int64_t kMaxSlowdown = 10000;
+
+using StoreResult = StatusOr<std::unique_ptr<BlockStore>>;
+
+// Experiments slow a rate-limited device down by writing a factor to the file at `path`.
+std::function<int64_t()> WatchSlowdownFile(EventLoop& loop, std::string path) {
+  return [&loop, path = std::move(path), factor = int64_t{1}, read_time = Time()]() mutable {
+    if (loop.GetTime() < read_time) return factor;
+    read_time = loop.GetTime() + kSlowdownPollInterval;
+    if (!(std::ifstream(path) >> factor)) factor = 1;
+    return factor = std::clamp<int64_t>(factor, 1, kMaxSlowdown);
+  };
+}
+
+bool IsConfigurationMistake(const Status& status) {
+  return absl::IsFailedPrecondition(status) || absl::IsInvalidArgument(status) ||
+         absl::IsPermissionDenied(status) || absl::IsUnimplemented(status);
+}
+
+// Prefixes the message of `status` with `path`, unless it already names it.
+Status AddDevicePath(const std::filesystem::path& path, const Status& status) {
+  const std::string message = GetMessage(status);
+  if (status.ok() || message.find(path.string()) != std::string::npos) return status;
+  return {status.code(), fmt::format("device {}: {}", path.string(), message)};
+}
+
+Task<StoreResult> OpenOrFormatStore(EventLoop& loop, Device& device,
+                                    const std::filesystem::path& path,
+                                    const DeviceFileConfig& files) {
+  const BlockStoreOptions options;
+  StoreResult store = co_await BlockStore::Open(loop, device, options);
+  std::error_code error;
+  const bool is_file = std::filesystem::is_regular_file(path, error);
+  if (absl::IsNotFound(store.status())) {
+    if (!is_file) {
+      co_return absl::FailedPreconditionError(fmt::format(
+          "device {0} is not formatted; run 'petal storage format {0}'", path.string()));
+    }
+    spdlog::info("formatting the blank file {}", path.string());
+  } else if (absl::IsDataLoss(store.status()) && is_file && files.reformat_if_damaged) {
+    spdlog::warn("reformatting the damaged file {}: {}", path.string(), GetMessage(store.status()));
+  } else if (absl::IsFailedPrecondition(store.status()) &&
+             device.GetSize() >= blockstore::kMinDeviceSize) {
+    co_return absl::FailedPreconditionError(fmt::format(
+        "device {0}: {1}; check the path, or destroy its data with 'petal storage format "
+        "--erase-data {0}'",
+        path.string(), GetMessage(store.status())));
+  } else {
+    co_return store;
+  }
+  co_return co_await BlockStore::Format(loop, device, options);
+}
+
+Task<> OpenPendingStore(EventLoop& loop, PendingStore& pending, std::filesystem::path path,
+                        DeviceFileConfig files) {
+  pending.result = co_await OpenOrFormatStore(loop, *pending.device, path, files);
+}
+
+// Recovery has no useful time bound, but each completed operation soon leads to another.
+Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration timeout) {
+  uint64_t operation_count = 0;
+  // Counts polls, so that time in which this thread was busy is not held against the device.
+  for (Duration silence{}; !pending.result.has_value(); silence += kOpenPollInterval) {
+    if (operation_count != pending.device->GetOperationCount()) silence = {};
+    operation_count = pending.device->GetOperationCount();
+    if (silence >= timeout) {
+      co_return absl::DeadlineExceededError("no response for " + FormatDuration(timeout));
+    }
+    co_await Sleep(loop, kOpenPollInterval);
+  }
+  co_return *std::move(pending.result);
+}
+
+}  // namespace
+
+Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
+                                                               const DeviceConfig& device,
+                                                               const StorageConfig& config,
+                                                               Duration timeout,
+                                                               PendingStore& pending) {
+  StatusOr<std::unique_ptr<Device>> opened = OpenUringDevice(loop, device.path);
+  Status status = opened.status();
+  if (status.ok()) {
+    if (config.rate_limit.operations_per_second != 0 || config.rate_limit.bytes_per_second != 0) {
+      DeviceRateLimit limit = config.rate_limit;
+      limit.get_slowdown = WatchSlowdownFile(loop, device.path.string() + ".slowdown");
+      opened = LimitDeviceRate(loop, *std::move(opened), std::move(limit));
+    }
+    pending.device = std::make_unique<MeteredDevice>(*std::move(opened));
+    pending.task.Spawn(OpenPendingStore(loop, pending, device.path, config.device_files));
+    StoreResult store = co_await WaitForStore(loop, pending, timeout);
+    if (store.ok()) {
+      StorageDevice result{device.label, *std::move(store), std::move(pending.device)};
+      co_return std::optional(std::move(result));
+    }
+    status = store.status();
+    if (pending.result.has_value()) pending.device.reset();
+  }
+  status = AddDevicePath(device.path, status);
+  if (IsConfigurationMistake(status)) co_return status;
+  spdlog::error(
+      "continuing without a device: {}; replace it, or run 'petal storage format --erase-data {}', "
+      "and restart this server",
+      GetMessage(status), device.path.string());
+  co_return std::optional<StorageDevice>();
+}
+
+Task<Status> FormatStorageDevice(UringLoop& loop, std::filesystem::path path, bool erase_data) {
+  StoreResult store;  // Destroyed after `device`.
+  PETAL_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Device> device, OpenUringDevice(loop, path));
+  const BlockStoreOptions options;
+  if (!erase_data && device->GetSize() >= blockstore::kMinDeviceSize) {
+    store = co_await BlockStore::Open(loop, *device, options);
+    const bool is_store =
+        store.ok() || absl::IsDataLoss(store.status()) || absl::IsUnimplemented(store.status());
+    if (is_store || absl::IsFailedPrecondition(store.status())) {
+      co_return absl::FailedPreconditionError(
+          fmt::format("device {} holds {}; to destroy it, add --erase-data", path.string(),
+                      is_store ? "a petal block store" : "other data"));
+    }
+    if (!absl::IsNotFound(store.status())) co_return AddDevicePath(path, store.status());
+  }
+  store = co_await BlockStore::Format(loop, *device, options);
+  co_return AddDevicePath(path, store.status());
+}
+
+}  // namespace petal

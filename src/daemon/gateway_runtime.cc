@@ -1,0 +1,83 @@
+#include "daemon/gateway_runtime.h"
+
+#include <absl/strings/ascii.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <cerrno>
+#include <sstream>
+
+namespace petal {
+namespace {
+
+constexpr size_t kMaxExitedInstanceCount = 16;
+
+// Returns a line that identifies this file in this boot. A file from another boot, or a copy of the
+// file, proves nothing: the processes that it lists may still run, on another machine or lock.
+StatusOr<std::string> GetLockIdentity(const FileDescriptor& file,
+                                      const std::filesystem::path& path) {
+  PETAL_ASSIGN_OR_RETURN(std::string boot_id, ReadFile("/proc/sys/kernel/random/boot_id"));
+  absl::StripAsciiWhitespace(&boot_id);
+  struct stat attributes {};
+  if (fstat(file.Get(), &attributes) != 0) return MakeFileError("inspect", path);
+  return fmt::format("{} {} {}\n", boot_id, attributes.st_dev, attributes.st_ino);
+}
+
+}  // namespace
+
+StatusOr<InstanceLock> LockGatewayInstance(const std::filesystem::path& runtime_directory,
+                                           uint64_t instance_id) {
+  PETAL_RETURN_IF_ERROR(CreateDirectories(runtime_directory));
+  const std::filesystem::path path = runtime_directory / "instances";
+  InstanceLock lock;
+  PETAL_ASSIGN_OR_RETURN(lock.file, OpenFile(path, O_RDWR | O_CREAT | O_APPEND));
+  if (flock(lock.file.Get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return MakeFileError("lock", path);
+    return absl::AlreadyExistsError(
+        fmt::format("another gateway is running in {}; stop it, or set another runtime_directory",
+                    runtime_directory.string()));
+  }
+
+  PETAL_ASSIGN_OR_RETURN(const std::string identity, GetLockIdentity(lock.file, path));
+  PETAL_ASSIGN_OR_RETURN(const std::string old_content, ReadToEnd(lock.file, path));
+  std::vector<uint64_t>& ids = lock.exited_instance_ids;
+  if (old_content.starts_with(identity)) {
+    std::istringstream lines(old_content.substr(identity.size()));
+    for (uint64_t id = 0; lines >> id;) ids.push_back(id);
+  }
+  if (ids.size() > kMaxExitedInstanceCount)
+    ids.erase(ids.begin(), ids.end() - kMaxExitedInstanceCount);
+
+  // The lock belongs to the inode, so the file is rewritten in place. A crash at this point loses
+  // the list, which costs the next instance one lease wait.
+  std::string content = identity;
+  for (const uint64_t id : ids) content += fmt::format("{}\n", id);
+  content += fmt::format("{}\n", instance_id);
+  if (ftruncate(lock.file.Get(), 0) != 0) return MakeFileError("truncate", path);
+  PETAL_RETURN_IF_ERROR(WriteAll(lock.file, path, content));
+  return lock;
+}
+
+StatusOr<std::filesystem::path> ChooseSocketPath(const std::filesystem::path& runtime_directory) {
+  const std::string path = runtime_directory / "nbd.sock";
+  if (path.size() < sizeof(sockaddr_un::sun_path)) return path;
+
+  const std::filesystem::path directory = fmt::format("/tmp/petal-{}", geteuid());
+  PETAL_RETURN_IF_ERROR(CreateDirectories(directory));
+  struct stat attributes {};
+  if (lstat(directory.c_str(), &attributes) != 0) return MakeFileError("inspect", directory);
+  if (!S_ISDIR(attributes.st_mode) || attributes.st_uid != geteuid() ||
+      (attributes.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    return absl::PermissionDeniedError(fmt::format(
+        "{} is too long for a unix socket, and {} is not a private directory; set nbd_address",
+        path, directory.string()));
+  }
+  return directory / fmt::format("{:016x}.sock", XXH3_64bits(path.data(), path.size()));
+}
+
+}  // namespace petal

@@ -1,0 +1,114 @@
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "daemon/credential_files.h"
+#include "daemon/gateway_runtime.h"
+#include "daemon/node_config.h"
+#include "daemon/services.h"
+#include "gateway/gateway.h"
+#include "runtime/address.h"
+#include "runtime/files.h"
+
+namespace petal {
+namespace {
+
+// One thread serves about 100,000 requests per second. Each further one splits the batches, which
+// costs CPU. See journal/gateway-threads.md.
+constexpr uint32_t kMaxDefaultThreadCount = 2;
+constexpr uint32_t kCoresPerDefaultThread = 8;
+
+// What the threads of one gateway daemon share. It outlives them.
+struct GatewayDaemon {
+  GatewayConfig config;
+  std::mutex mutex;  // Threads start one at a time, and the first is thread 0.
+  uint32_t started_count = 0;
+  Status start_status;
+  InstanceLock lock;
+  GatewayOptions options;
+};
+
+struct GatewayService final : Service {
+  void ReportMetrics(MetricSink& sink) override { gateway->ReportMetrics(sink); }
+
+  std::unique_ptr<Gateway> gateway;
+};
+
+StatusOr<uint32_t> ChooseThreadCount(const GatewayConfig& config) {
+  const StatusOr<Address> address = ParseAddress(config.nbd_address);
+  if (config.nbd_tls || (address.ok() && !address->IsLocal())) {
+    if (config.thread_count <= 1) return 1;
+    return absl::InvalidArgumentError(
+        "a gateway that serves NBD over TLS has one thread; remove the key threads");
+  }
+  if (config.thread_count != 0) return config.thread_count;
+  return std::clamp(std::thread::hardware_concurrency() / kCoresPerDefaultThread, 1U,
+                    kMaxDefaultThreadCount);
+}
+
+Status ClaimRuntimeDirectory(EventLoop& loop, GatewayDaemon& daemon) {
+  const GatewayConfig& config = daemon.config;
+  GatewayOptions& options = daemon.options;
+  options.client.instance_id = loop.GetRandom() | 1;
+  PETAL_ASSIGN_OR_RETURN(daemon.lock,
+                         LockGatewayInstance(config.runtime_directory, options.client.instance_id));
+  options.client.exited_instance_ids = daemon.lock.exited_instance_ids;
+  if (options.nbd_address.empty()) {
+    PETAL_ASSIGN_OR_RETURN(const auto socket_path, ChooseSocketPath(config.runtime_directory));
+    options.nbd_address = "unix:" + socket_path.string();
+  }
+  return absl::OkStatus();
+}
+
+ServiceResult StartNextThread(UringLoop& loop, TlsNetwork& network, GatewayDaemon& daemon) {
+  GatewayOptions& options = daemon.options;
+  const uint32_t index = options.client.shard_index = daemon.started_count++;
+  if (index == 0) PETAL_RETURN_IF_ERROR(ClaimRuntimeDirectory(loop, daemon));
+  auto service = std::make_unique<GatewayService>();
+  PETAL_ASSIGN_OR_RETURN(service->gateway, Gateway::Start(loop, network, options));
+  if (index != 0) return service;
+  if (daemon.config.nbd_group_access && options.nbd_address.starts_with("unix:")) {
+    const std::string path = options.nbd_address.substr(options.nbd_address.find(':') + 1);
+    if (chmod(path.c_str(), 0660) != 0) return MakeFileError("change the mode of", path);
+  }
+  spdlog::info("gateway {} listening on {}; threads: {}", options.client.name, options.nbd_address,
+               options.threads->GetCount());
+  return service;
+}
+
+Task<ServiceResult> StartGatewayService(UringLoop& loop, TlsNetwork& network,
+                                        GatewayDaemon& daemon) {
+  const std::lock_guard lock(daemon.mutex);
+  PETAL_CO_RETURN_IF_ERROR(daemon.start_status);
+  ServiceResult service = StartNextThread(loop, network, daemon);
+  daemon.start_status = service.status();
+  co_return std::move(service);
+}
+
+}  // namespace
+
+StatusOr<DaemonServices> ConfigureGatewayDaemon(const ClusterOptions& cluster,
+                                                const std::filesystem::path& path) {
+  PETAL_ASSIGN_OR_RETURN(const GatewayConfig config, LoadGatewayConfig(path));
+  PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_GATEWAY, config.name));
+  PETAL_ASSIGN_OR_RETURN(const uint32_t thread_count, ChooseThreadCount(config));
+  const auto daemon = std::make_shared<GatewayDaemon>();
+  daemon->config = config;
+  daemon->options.client.cluster = cluster;
+  daemon->options.client.name = config.name;
+  daemon->options.client.allows_polling = config.allows_polling;
+  daemon->options.nbd_address = config.nbd_address;
+  daemon->options.nbd_tls = config.nbd_tls;
+  daemon->options.threads = std::make_shared<GatewayThreads>(thread_count);
+  const auto starter = [daemon](UringLoop& loop, TlsNetwork& network) {
+    return StartGatewayService(loop, network, *daemon);
+  };
+  return DaemonServices{
+      std::vector<ServiceStarter>(thread_count, starter), config.metrics_address,
+      config.uses_socket_workers ? UringLoop::ChooseWorkerCount(thread_count) : 0};
+}
+
+}  // namespace petal

@@ -1,0 +1,80 @@
+#include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "daemon/credential_files.h"
+#include "daemon/node_config.h"
+#include "daemon/services.h"
+#include "metadata/metadata_server.h"
+#include "paxos/sqlite_storage.h"
+#include "runtime/future.h"
+
+namespace petal {
+namespace {
+
+class MetadataService final : public Service {
+ public:
+  MetadataService(EventLoop& loop, std::unique_ptr<paxos::Storage> storage,
+                  std::unique_ptr<MetadataServer> server)
+      : loop_(loop), storage_(std::move(storage)), server_(std::move(server)) {}
+
+  void HandOver(Callback on_done) override {
+    server_->HandOver();
+    tasks_.Spawn(WaitUntilFollower(std::move(on_done)));
+  }
+
+  void ReportMetrics(MetricSink& sink) override { server_->ReportMetrics(sink); }
+
+ private:
+  Task<> WaitUntilFollower(Callback on_done) {
+    do {
+      co_await Sleep(loop_, 10ms);
+    } while (server_->IsLeader());
+    on_done();
+  }
+
+  EventLoop& loop_;
+  std::unique_ptr<paxos::Storage> storage_;
+  std::unique_ptr<MetadataServer> server_;
+  TaskScope tasks_;
+};
+
+Task<ServiceResult> StartMetadataService(UringLoop& loop, Network& network,
+                                         const ClusterOptions& cluster,
+                                         const MetadataConfig& config) {
+  const auto post_to_loop = [&loop](Callback callback) {
+    loop.PostFromAnyThread(std::move(callback));
+  };
+  PETAL_CO_ASSIGN_OR_RETURN(auto storage,
+                            paxos::OpenSqliteStorage(config.data_directory, post_to_loop));
+  MetadataOptions options;
+  options.cluster = cluster;
+  options.get_unix_time_ms = [] { return absl::ToUnixMillis(absl::Now()); };
+  options.address = config.address.Format();
+  options.listen_address = GetListenAddress(config.address, config.listen_host).Format();
+  PETAL_CO_ASSIGN_OR_RETURN(auto server, MetadataServer::Start(loop, network, *storage, options));
+  spdlog::info("metadata server listening on {}", options.listen_address);
+  if (std::ranges::count(cluster.metadata_addresses, options.address) == 0) {
+    spdlog::warn(
+        "the address {} is not in metadata_servers; correct it, unless this server joins by `petal "
+        "metadata-server replace`",
+        options.address);
+  }
+  co_return std::make_unique<MetadataService>(loop, std::move(storage), std::move(server));
+}
+
+}  // namespace
+
+StatusOr<DaemonServices> ConfigureMetadataDaemon(const ClusterOptions& cluster,
+                                                 const std::filesystem::path& path) {
+  PETAL_ASSIGN_OR_RETURN(const MetadataConfig config, LoadMetadataConfig(path));
+  PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_METADATA, config.address.Format()));
+  const auto starter = [cluster, config](UringLoop& loop, Network& network) {
+    return StartMetadataService(loop, network, cluster, config);
+  };
+  return DaemonServices{{starter}, config.metrics_address};
+}
+
+}  // namespace petal

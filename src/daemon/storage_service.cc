@@ -1,0 +1,126 @@
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <deque>
+#include <utility>
+
+#include "daemon/credential_files.h"
+#include "daemon/device_files.h"
+#include "daemon/devices.h"
+#include "daemon/services.h"
+#include "runtime/future.h"
+
+namespace petal {
+namespace {
+
+// What the threads of one storage daemon share.
+struct StorageDaemon {
+  ClusterOptions cluster;
+  StorageConfig config;
+  std::atomic<size_t> failed_device_count = 0;
+};
+
+// `server` is null on a thread without a usable device.
+struct StorageService final : Service {
+  void HandOver(Callback on_done) override {
+    server ? server->HandOver(std::move(on_done)) : Service::HandOver(std::move(on_done));
+  }
+  void ReportMetrics(MetricSink& sink) override {
+    if (server) server->ReportMetrics(sink);
+  }
+
+  std::deque<PendingStore> pending_stores;
+  std::unique_ptr<StorageServer> server;
+};
+
+using OpenResult = StatusOr<std::optional<StorageDevice>>;
+
+Task<> OpenDeviceInto(UringLoop& loop, const DeviceConfig& device, const StorageDaemon& daemon,
+                      PendingStore& pending, Future<OpenResult>& result) {
+  const Duration timeout = 5 * daemon.cluster.timing.device_timeout;
+  OpenResult opened = co_await OpenStorageDevice(loop, device, daemon.config, timeout, pending);
+  result.GetSetter()(std::move(opened));
+}
+
+// Opens the devices of one thread concurrently.
+Task<StatusOr<std::vector<StorageDevice>>> OpenDevices(UringLoop& loop, StorageDaemon& daemon,
+                                                       uint32_t thread_index,
+                                                       std::deque<PendingStore>& pending_stores) {
+  const StorageConfig& config = daemon.config;
+  std::vector<const DeviceConfig*> own_devices;
+  for (size_t index = thread_index; index < config.devices.size(); index += config.thread_count) {
+    own_devices.push_back(&config.devices[index]);
+    PETAL_CO_RETURN_IF_ERROR(CreateMissingDeviceFile(config.devices[index], config.device_files));
+  }
+  std::deque<Future<OpenResult>> results;
+  TaskScope tasks;
+  for (const DeviceConfig* device : own_devices) {
+    tasks.Spawn(OpenDeviceInto(loop, *device, daemon, pending_stores.emplace_back(),
+                               results.emplace_back(loop)));
+  }
+  Status status;
+  std::vector<StorageDevice> devices;
+  for (Future<OpenResult>& result : results) {
+    OpenResult opened = co_await result;
+    status.Update(opened.status());
+    if (opened.ok() && opened->has_value()) {
+      devices.push_back(**std::move(opened));
+    } else if (opened.ok() && ++daemon.failed_device_count == config.devices.size()) {
+      status = absl::UnavailableError(fmt::format(
+          "none of the devices of {} is usable; check that {} exists and is readable, or set "
+          "device_files.size to create files",
+          config.name, config.devices.front().path.string()));
+    }
+  }
+  PETAL_CO_RETURN_IF_ERROR(status);
+  co_return devices;
+}
+
+Task<ServiceResult> StartStorageService(UringLoop& loop, Network& network, StorageDaemon& daemon,
+                                        uint32_t thread_index) {
+  auto service = std::make_unique<StorageService>();
+  PETAL_CO_ASSIGN_OR_RETURN(
+      auto devices, co_await OpenDevices(loop, daemon, thread_index, service->pending_stores));
+  if (devices.empty()) co_return std::move(service);
+  const StorageConfig& config = daemon.config;
+  StorageOptions options;
+  options.cluster = daemon.cluster;
+  options.name = config.name;
+  options.rack = config.rack;
+  options.address = config.address.Format(thread_index);
+  options.listen_address =
+      GetListenAddress(config.address, config.listen_host).Format(thread_index);
+  const size_t device_count = devices.size();
+  PETAL_CO_ASSIGN_OR_RETURN(service->server,
+                            StorageServer::Start(loop, network, std::move(devices), options));
+  spdlog::info("storage server {} listening on {}; devices: {}", config.name,
+               options.listen_address, device_count);
+  co_return std::move(service);
+}
+
+}  // namespace
+
+StatusOr<DaemonServices> ConfigureStorageDaemon(const ClusterOptions& cluster,
+                                                const std::filesystem::path& path) {
+  const auto daemon = std::make_shared<StorageDaemon>();
+  daemon->cluster = cluster;
+  PETAL_ASSIGN_OR_RETURN(daemon->config, LoadStorageConfig(path));
+  PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_STORAGE, daemon->config.name));
+  const std::string address = daemon->config.address.Format();
+  if (IsLoopback(address) && !std::ranges::any_of(cluster.metadata_addresses, IsLoopback)) {
+    return absl::InvalidArgumentError(
+        fmt::format("{}: other machines cannot reach the address {}; set the key address to "
+                    "HOST:PORT of this machine",
+                    path.string(), address));
+  }
+  std::vector<ServiceStarter> starters;
+  starters.reserve(daemon->config.thread_count);
+  for (uint32_t index = 0; index < daemon->config.thread_count; ++index) {
+    starters.emplace_back([daemon, index](UringLoop& loop, Network& network) {
+      return StartStorageService(loop, network, *daemon, index);
+    });
+  }
+  return DaemonServices{std::move(starters), daemon->config.metrics_address};
+}
+
+}  // namespace petal

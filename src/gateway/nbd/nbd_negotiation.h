@@ -1,0 +1,100 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "client/disk.h"
+#include "gateway/nbd/nbd_limits.h"
+#include "gateway/nbd/nbd_protocol.h"
+#include "runtime/network.h"
+
+namespace petal {
+
+// The server's side of the fixed newstyle handshake. It only writes to its stream.
+class NbdNegotiation {
+ public:
+  enum class State {
+    kAwaitingClientFlags,
+    kAwaitingOption,
+    // NBD_OPT_STARTTLS is acknowledged, and ContinueOverTls is to be called.
+    kStartingTls,
+    // The next option names a disk of another thread. A later Consume examines it again.
+    kChangingThread,
+    kSucceeded,
+    // The connection is to be closed once its output is sent.
+    kEnded,
+    // The connection is to be closed at once.
+    kFailed,
+  };
+
+  // What another thread needs to continue a negotiation without TLS.
+  struct Handover {
+    std::string disk_name;
+    uint32_t client_flags = 0;
+    bool has_structured_replies = false;
+    std::optional<std::string> allocation_disk_name;
+    // The received bytes, from the option that names the disk.
+    std::string input;
+  };
+
+  // Returns whether the connection may enter the transmission phase on a disk.
+  using AdmitCallback = absl::AnyInvocable<bool(const Disk&)>;
+
+  // `requires_tls` selects the specification's FORCEDTLS mode over NOTLS.
+  NbdNegotiation(Stream& stream, DiskDirectory& directory, const NbdLimits& limits,
+                 bool requires_tls, AdmitCallback admit);
+
+  // One of these two comes first.
+  void WriteGreeting();
+  void ContinueAfterHandover(const Handover& handover);
+
+  void ContinueOverTls(Stream& stream);
+
+  // Returns how many bytes it consumed. Consumes none after the negotiation's last option.
+  size_t Consume(ByteSpan data);
+
+  State GetState() const { return state_; }
+
+  // Valid in the state kChangingThread. `input` is what Consume left.
+  Handover CreateHandover(ByteSpan input) const;
+
+  // Valid in the state kSucceeded.
+  const std::shared_ptr<Disk>& GetDisk() const { return disk_; }
+  nbd::Features GetFeatures() const;
+
+ private:
+  size_t ConsumeClientFlags(ByteSpan data);
+  size_t ConsumeOption(ByteSpan data);
+  bool NamesDiskOfOtherThread(ByteSpan payload);
+  void HandleOption(ByteSpan payload);
+  void HandleExportName(std::string_view name);
+  void HandleStartTls(ByteSpan payload);
+  void HandleList();
+  void HandleInfoOrGo(ByteSpan payload);
+  void HandleMetaContext(ByteSpan payload);
+
+  nbd::ExportInfo DescribeExport(const Disk& disk) const;
+  // The payload is `prefix` followed by `suffix`.
+  void Reply(nbd::OptionReply type, ByteSpan prefix = {}, ByteSpan suffix = {});
+  void ReplyError(nbd::OptionReply type, std::string_view message);
+  void Fail(std::string_view reason);
+
+  Stream* stream_;
+  DiskDirectory& directory_;
+  const NbdLimits& limits_;
+  const bool requires_tls_;
+  bool has_tls_ = false;
+  AdmitCallback admit_;
+  State state_ = State::kAwaitingClientFlags;
+  uint32_t client_flags_ = 0;
+  nbd::Option option_{};
+  bool has_structured_replies_ = false;
+  // The disk for which base:allocation is selected.
+  std::optional<std::string> allocation_disk_name_;
+  std::string requested_disk_name_;
+  std::shared_ptr<Disk> disk_;
+};
+
+}  // namespace petal

@@ -1,0 +1,212 @@
+#include "gateway/nbd/nbd_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "base/coverage.h"
+#include "gateway/nbd/nbd_transmission.h"
+
+namespace petal {
+
+// Passes the events of a stream to its current phase. Once closed and idle it removes itself, from
+// the event loop.
+class NbdServer::Connection final : public StreamHandler {
+ public:
+  Connection(NbdServer& server, std::unique_ptr<Stream> stream)
+      : server_(server), stream_(std::move(stream)), timer_(server.loop_) {
+    stream_->SetHandler(this);
+  }
+
+  void StartNegotiation(const NbdNegotiation::Handover* handover = nullptr) {
+    if (stream_ == nullptr) return;
+    const NbdLimits& limits = server_.resources_.limits;
+    negotiation_.emplace(*stream_, *server_.directory_, limits, server_.tls_policy_.has_value(),
+                         [this](const Disk& disk) { return server_.AdmitToDisk(disk.GetName()); });
+    if (handover != nullptr) {
+      negotiation_->ContinueAfterHandover(*handover);
+    } else {
+      negotiation_->WriteGreeting();
+    }
+    timer_.Start(limits.negotiation_timeout, [this] { Close(); });
+  }
+
+  bool HasEnteredTransmission() const { return transmission_.has_value(); }
+  bool IsFinished() const { return !stream_ && (!transmission_ || transmission_->IsIdle()); }
+
+  // After NBD_CMD_DISC, a client may have closed only its sending side, and is owed its replies.
+  bool IsClosedWithoutDisconnect() const {
+    return stream_ && !(transmission_ && transmission_->IsDisconnecting()) &&
+           stream_->IsPeerClosed();
+  }
+
+  bool IsRejected() const {
+    const Identity* client = stream_ ? stream_->GetPeerIdentity() : nullptr;
+    return client != nullptr && !CheckPeer(*client).ok();
+  }
+
+  Status CheckPeer(const Identity& client) const override {
+    return server_.tls_policy_ ? server_.tls_policy_->check_client(client) : absl::OkStatus();
+  }
+
+  void Close() {
+    if (transmission_) transmission_->Abandon();
+    stream_.reset();
+    if (IsFinished()) timer_.Start(Duration::zero(), [this] { Remove(); });
+  }
+
+  void CloseAndReleaseDisk() {
+    Close();
+    negotiation_.reset();
+    if (transmission_) transmission_->ReleaseDisk();
+  }
+
+  size_t OnData(ByteSpan data) override {
+    if (transmission_) return transmission_->Consume(data);
+    if (!negotiation_) {
+      Close();  // An NBD client sends nothing before the greeting.
+      return 0;
+    }
+    const size_t length = negotiation_->Consume(data);
+    switch (negotiation_->GetState()) {
+      case NbdNegotiation::State::kAwaitingClientFlags:
+      case NbdNegotiation::State::kAwaitingOption:
+        break;
+      case NbdNegotiation::State::kStartingTls:
+        // Unconsumed bytes go to the TLS handshake, so none of them can pass for an option.
+        PETAL_CHECK(server_.tls_policy_.has_value());
+        stream_ = server_.tls_policy_->accept_tls(std::move(stream_));
+        stream_->SetHandler(this);
+        negotiation_->ContinueOverTls(*stream_);
+        break;
+      case NbdNegotiation::State::kChangingThread:
+        if (stream_->GetQueuedBytes() != 0) {
+          stream_->SetReadingPaused(true);  // Until OnDrained.
+          break;
+        }
+        server_.on_handover_(*stream_, negotiation_->CreateHandover(data.subspan(length)));
+        Close();
+        break;
+      case NbdNegotiation::State::kSucceeded:
+        StartTransmission();
+        return length + transmission_->Consume(data.subspan(length));
+      case NbdNegotiation::State::kEnded:
+        stream_->SetReadingPaused(true);
+        if (stream_->GetQueuedBytes() == 0) Close();
+        break;
+      case NbdNegotiation::State::kFailed:
+        Close();
+        break;
+    }
+    return length;
+  }
+
+  void OnDrained() override {
+    if (transmission_) {
+      transmission_->Resume();
+    } else if (negotiation_ && negotiation_->GetState() == NbdNegotiation::State::kEnded) {
+      Close();
+    } else {
+      stream_->SetReadingPaused(false);
+    }
+  }
+
+  void OnClosed(const Status& status) override {
+    if (absl::IsUnauthenticated(status))
+      spdlog::warn("refusing an NBD client: {}", GetMessage(status));
+    Close();
+  }
+
+ private:
+  void StartTransmission() {
+    timer_.Cancel();
+    export_ = server_.exports_.try_emplace(negotiation_->GetDisk()->GetName()).first;
+    export_->second.connections.push_back(this);
+    transmission_.emplace(*stream_, negotiation_->GetDisk(), negotiation_->GetFeatures(),
+                          server_.resources_, export_->second.usage, [this] { Close(); });
+    negotiation_.reset();
+  }
+
+  void Remove() {
+    if (transmission_) {
+      std::erase(export_->second.connections, this);
+      if (export_->second.connections.empty()) server_.exports_.erase(export_);
+    }
+    std::list<Connection>& connections = server_.connections_;
+    connections.erase(std::ranges::find(connections, this, [](auto& other) { return &other; }));
+  }
+
+  NbdServer& server_;
+  std::unique_ptr<Stream> stream_;
+  // The negotiation timeout, or the removal.
+  Timer timer_;
+  std::optional<NbdNegotiation> negotiation_;
+  std::optional<NbdTransmission> transmission_;
+  // Valid with `transmission_`.
+  std::map<std::string, Export>::iterator export_;
+};
+
+NbdServer::NbdServer(EventLoop& loop, const NbdLimits& limits)
+    : loop_(loop), resources_(loop, limits) {}
+
+NbdServer::~NbdServer() = default;
+
+void NbdServer::Start(DiskDirectory& directory) {
+  PETAL_CHECK(directory_ == nullptr);
+  directory_ = &directory;
+  for (Connection& connection : connections_) connection.StartNegotiation();
+}
+
+void NbdServer::Stop() {
+  for (Connection& connection : connections_) connection.CloseAndReleaseDisk();
+}
+
+void NbdServer::AddConnection(std::unique_ptr<Stream> stream,
+                              const NbdNegotiation::Handover* handover) {
+  const bool is_at_limit = connections_.size() >= resources_.limits.max_connections;
+  if (!std::exchange(is_at_connection_limit_, is_at_limit) && is_at_limit) {
+    spdlog::warn("the limit of {} NBD connections is reached: close some, or add a gateway",
+                 resources_.limits.max_connections);
+  }
+  if (is_at_limit) {
+    // The oldest negotiation yields, so that idle connections cannot lock out a real client.
+    const auto oldest = std::ranges::find(connections_, false, &Connection::HasEnteredTransmission);
+    if (oldest == connections_.end()) return;
+    connections_.erase(oldest);
+  }
+  Connection& connection = connections_.emplace_back(*this, std::move(stream));
+  if (directory_ != nullptr) connection.StartNegotiation(handover);
+}
+
+void NbdServer::CloseConnections(const std::string& disk_name) {
+  const auto entry = exports_.find(disk_name);
+  if (entry == exports_.end()) return;
+  for (Connection* connection : entry->second.connections) connection->Close();
+}
+
+void NbdServer::CloseRejectedConnections() {
+  for (Connection& connection : connections_) {
+    if (connection.IsRejected()) connection.Close();
+  }
+}
+
+size_t NbdServer::GetConnectionCount() const { return connections_.size(); }
+
+bool NbdServer::AdmitToDisk(const std::string& disk_name) {
+  const auto entry = exports_.find(disk_name);
+  if (entry == exports_.end()) return true;
+  size_t connection_count = 0;
+  for (Connection* connection : entry->second.connections) {
+    // A client that reconnects replays its unanswered requests and continues. Requests still in the
+    // old socket would then overwrite newer data.
+    if (connection->IsClosedWithoutDisconnect()) {
+      MarkCovered("nbd.closed_connection_fenced");
+      connection->Close();
+    }
+    if (!connection->IsFinished()) ++connection_count;
+  }
+  return connection_count < resources_.limits.max_connections_per_disk;
+}
+
+}  // namespace petal

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/disk.h"
+#include "gateway/nbd/nbd_negotiation.h"
+#include "gateway/nbd/nbd_resources.h"
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+
+namespace petal {
+
+// How a server that requires TLS starts it, and which clients it accepts.
+struct NbdTlsPolicy {
+  std::function<std::unique_ptr<Stream>(std::unique_ptr<Stream>)> accept_tls;
+  std::function<Status(const Identity&)> check_client;
+};
+
+// Serves the disks of a directory over NBD, on the streams that it is given.
+//
+// Disks use the server's buffers, and the server references the directory's disks. Shut down in
+// this order: Stop(), destroy the directory, destroy the server.
+class NbdServer {
+ public:
+  explicit NbdServer(EventLoop& loop, const NbdLimits& limits = {});
+  NbdServer(const NbdServer&) = delete;
+  NbdServer& operator=(const NbdServer&) = delete;
+  ~NbdServer();
+
+  // Call it before Start.
+  void RequireTls(NbdTlsPolicy policy) { tls_policy_ = std::move(policy); }
+
+  // Receives a stream whose client names a disk of another thread, from the stream's OnData and
+  // with no output queued. Required if the directory has such disks.
+  using HandoverCallback = std::function<void(Stream&, NbdNegotiation::Handover)>;
+  void SetHandoverCallback(HandoverCallback on_handover) { on_handover_ = std::move(on_handover); }
+
+  // Until this is called, connections wait for their greeting without a timeout.
+  void Start(DiskDirectory& directory);
+
+  // Closes every connection and releases every disk. No connection may be added afterwards.
+  void Stop();
+
+  // With `handover`, which requires Start, the stream continues another thread's negotiation.
+  void AddConnection(std::unique_ptr<Stream> stream,
+                     const NbdNegotiation::Handover* handover = nullptr);
+
+  void CloseConnections(const std::string& disk_name);
+
+  // Closes the connections whose clients the TLS policy no longer accepts.
+  void CloseRejectedConnections();
+
+  // Includes closed connections whose requests are still with the disk.
+  size_t GetConnectionCount() const;
+
+ private:
+  class Connection;
+
+  // A disk that has connections in the transmission phase.
+  struct Export {
+    NbdDiskUsage usage;
+    std::vector<Connection*> connections;
+  };
+
+  bool AdmitToDisk(const std::string& disk_name);
+
+  EventLoop& loop_;
+  DiskDirectory* directory_ = nullptr;
+  std::optional<NbdTlsPolicy> tls_policy_;
+  HandoverCallback on_handover_;
+  // Declared before `resources_`, whose large write tickets point into it.
+  std::map<std::string, Export> exports_;
+  NbdResources resources_;
+  // Oldest first.
+  std::list<Connection> connections_;
+  bool is_at_connection_limit_ = false;
+};
+
+}  // namespace petal

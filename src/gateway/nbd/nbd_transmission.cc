@@ -1,0 +1,288 @@
+#include "gateway/nbd/nbd_transmission.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "gateway/nbd/nbd_messages.h"
+
+namespace petal {
+
+using nbd::Command;
+using nbd::Error;
+
+NbdTransmission::NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd::Features features,
+                                 NbdResources& resources, NbdDiskUsage& disk_usage,
+                                 Callback on_finished)
+    : stream_(&stream),
+      disk_(std::move(disk)),
+      features_(features),
+      resources_(resources),
+      usage_(resources, disk_usage),
+      on_finished_(std::move(on_finished)) {}
+
+size_t NbdTransmission::Consume(ByteSpan data) {
+  ByteSpan input = data;
+  Step step = Step::kProgress;
+  while (step == Step::kProgress) {
+    step = current_request_ == nullptr ? ReadHeader(input) : AdvanceCurrentRequest(input);
+  }
+  UpdateUsage();
+  if (is_blocked_ != (step == Step::kBlocked)) {
+    is_blocked_ = !is_blocked_;
+    stream_->SetReadingPaused(is_blocked_);
+  }
+  if (step == Step::kFatal || (is_disconnecting_ && IsIdle() && usage_.GetBytes() == 0))
+    on_finished_();
+  return data.size() - input.size();
+}
+
+void NbdTransmission::Resume() {
+  UpdateUsage();
+  if (stream_ == nullptr) {
+    if (IsIdle()) on_finished_();
+  } else if (is_blocked_) {
+    Consume({});
+  }
+}
+
+void NbdTransmission::Abandon() {
+  stream_ = nullptr;
+  if (receiving_operation_ != nullptr) ReleaseOperation(*std::exchange(receiving_operation_, {}));
+  for (const auto& [offset, operation] : reordered_operations_) ReleaseOperation(*operation);
+  reordered_operations_.clear();
+  if (current_request_ != nullptr) FinishIfComplete(*std::exchange(current_request_, nullptr));
+  UpdateUsage();
+}
+
+NbdTransmission::Step NbdTransmission::ReadHeader(ByteSpan& input) {
+  // Requests without an operation also add output.
+  if (is_disconnecting_ || !HasCapacity(sizeof(nbd::SimpleReply))) return Step::kBlocked;
+  if (input.size() < sizeof(nbd::RequestHeader)) return Step::kNeedsInput;
+  const auto header = LoadStruct<nbd::RequestHeader>(input);
+  input = input.subspan(sizeof(header));
+  if (header.magic != nbd::kRequestMagic) {
+    spdlog::warn("closing an NBD connection to disk {}: invalid request magic number",
+                 disk_->GetName());
+    return Step::kFatal;
+  }
+  if (header.command == Command::kDisconnect) {
+    is_disconnecting_ = true;
+    return Step::kBlocked;
+  }
+
+  const Error error = nbd::ValidateRequest(header, *disk_, features_);
+  // A flush has no length, because every acknowledged write is durable. There is no cache to fill.
+  const bool has_work = header.command == Command::kWrite ||
+                        (error == Error::kNone && header.command != Command::kCache);
+  current_request_ = &resources_.requests.Acquire();
+  *current_request_ = {header, error, has_work ? uint32_t{header.length} : 0};
+  return Step::kProgress;
+}
+
+NbdTransmission::Step NbdTransmission::AdvanceCurrentRequest(ByteSpan& input) {
+  NbdRequest& request = *current_request_;
+  if (request.unassigned_length != 0) {
+    return request.header.command == Command::kWrite ? ReceivePayload(input)
+                                                     : SubmitNextOperation();
+  }
+  if (request.operation_count != 0 && IsOrderedRead(request.header)) return Step::kBlocked;
+  current_request_ = nullptr;
+  FinishIfComplete(request);
+  return Step::kProgress;
+}
+
+NbdTransmission::Step NbdTransmission::ReceivePayload(ByteSpan& input) {
+  NbdRequest& request = *current_request_;
+  const uint32_t length = request.header.length;
+  if (request.error == Error::kNone && receiving_operation_ == nullptr) {
+    const bool is_large = length > resources_.limits.reserved_bytes_per_connection;
+    receiving_operation_ =
+        CreateOperation(length, BufferPool::RoundUpCapacity(is_large ? 0 : length));
+    if (receiving_operation_ == nullptr) return Step::kBlocked;
+    if (is_large) {
+      receiving_operation_->ticket = std::make_unique<LargeWriteQueue::Ticket>(
+          resources_.large_writes, usage_.GetDiskUsage().large_write_bytes, length,
+          [this] { Resume(); });
+    }
+  }
+
+  // The payload of a refused write has no operation, and is discarded.
+  NbdOperation* operation = receiving_operation_;
+  const ByteSpan part = input.first(std::min<size_t>(input.size(), request.unassigned_length));
+  if (operation != nullptr) {
+    if (operation->ticket && !operation->ticket->IsAdmitted()) return Step::kBlocked;
+    if (!operation->buffer) operation->buffer = resources_.buffers.Allocate(length);
+    // GCC 12 compiles std::ranges::copy from a const span to a loop over single bytes.
+    std::copy(part.begin(), part.end(),
+              operation->GetData().last(request.unassigned_length).begin());
+  }
+  input = input.subspan(part.size());
+  request.unassigned_length -= part.size();
+  if (request.unassigned_length != 0) return Step::kNeedsInput;
+  if (operation != nullptr) {
+    receiving_operation_ = nullptr;
+    disk_->Write(operation->offset, operation->GetData(), BindCompletion(*operation));
+    if (operation->ticket && disk_->IsThrottled()) operation->ticket->MarkStalled();
+  }
+  return Step::kProgress;
+}
+
+NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
+  NbdRequest& request = *current_request_;
+  const nbd::RequestHeader& header = request.header;
+  const bool is_first = request.unassigned_length == header.length;
+  if (is_first && IsOrderedRead(header) && !IsIdle()) return Step::kBlocked;
+
+  const bool has_buffer =
+      header.command == Command::kRead || header.HasFlag(nbd::kCommandFlagNoHole);
+  const size_t max_length = resources_.limits.reserved_bytes_per_connection;
+  uint32_t length = request.unassigned_length;
+  if (has_buffer && length > max_length) {
+    // Operations meet at block boundaries, so that no block is torn.
+    length = max_length - (header.offset + (header.length - length)) % kBlockSize;
+  }
+  size_t memory_bytes = has_buffer ? length : 0;
+  if (header.command == Command::kBlockStatus) {
+    memory_bytes =
+        std::min(nbd::kMaxBlockDescriptorCount * sizeof(nbd::BlockDescriptor), max_length);
+  }
+  NbdOperation* operation = CreateOperation(length, BufferPool::RoundUpCapacity(memory_bytes));
+  if (operation == nullptr) return Step::kBlocked;
+  request.unassigned_length -= length;
+  if (has_buffer) operation->buffer = resources_.buffers.Allocate(length);
+
+  if (header.command == Command::kRead) {
+    disk_->Read(operation->offset, operation->GetData(), BindCompletion(*operation));
+  } else if (header.command == Command::kBlockStatus) {
+    disk_->GetExtents(operation->offset, length,
+                      [this, operation](const StatusOr<std::vector<DiskExtent>>& extents) {
+                        if (extents.ok() && stream_ != nullptr) {
+                          nbd::WriteBlockStatusReply(*stream_, operation->request->header,
+                                                     *extents);
+                          operation->request->is_replied = true;
+                        }
+                        OnOperationDone(*operation, extents.status());
+                      });
+  } else if (has_buffer) {
+    if (is_first && length < header.length) {
+      // The contents change in this one call, so that a snapshot holds all or none of the request.
+      // The writes that follow only allocate, and their results stand for it.
+      disk_->WriteZeroes(header.offset, header.length, [](const Status&) {});
+    }
+    std::memset(operation->buffer.get(), 0, length);
+    disk_->Write(operation->offset, operation->GetData(), BindCompletion(*operation));
+  } else {
+    disk_->WriteZeroes(operation->offset, length, BindCompletion(*operation));
+  }
+  return Step::kProgress;
+}
+
+NbdOperation* NbdTransmission::CreateOperation(uint32_t length, size_t charged_bytes) {
+  if (!HasCapacity(charged_bytes)) return nullptr;
+  NbdRequest& request = *current_request_;
+  NbdOperation& operation = resources_.operations.Acquire();
+  operation.request = &request;
+  operation.offset = request.header.offset + (request.header.length - request.unassigned_length);
+  operation.length = length;
+  operation.charged_bytes = charged_bytes;
+  ++request.operation_count;
+  usage_.AddOperation(charged_bytes);
+  return &operation;
+}
+
+StatusCallback NbdTransmission::BindCompletion(NbdOperation& operation) {
+  return [this, &operation](const Status& status) { OnOperationDone(operation, status); };
+}
+
+void NbdTransmission::OnOperationDone(NbdOperation& operation, const Status& status) {
+  NbdRequest& request = *operation.request;
+  operation.error = nbd::ConvertToError(status);
+  if (stream_ != nullptr && IsOrderedRead(request.header)) {
+    reordered_operations_.emplace(operation.offset, &operation);
+    if (!WriteOrderedReadData()) {
+      spdlog::warn("closing an NBD connection to disk {}: a read failed after its reply started",
+                   disk_->GetName());
+      return on_finished_();
+    }
+  } else {
+    if (request.error == Error::kNone) request.error = operation.error;
+    if (stream_ != nullptr && request.header.command == Command::kRead) WriteReadData(operation);
+    ReleaseOperation(operation);
+    FinishIfComplete(request);
+  }
+  Resume();
+}
+
+void NbdTransmission::WriteReadData(NbdOperation& operation) {
+  NbdRequest& request = *operation.request;
+  if (request.error != Error::kNone) return;
+  request.replied_length += operation.length;
+  request.is_replied = request.replied_length == request.header.length;
+  if (features_.has_structured_replies) {
+    nbd::WriteDataChunkHeader(*stream_, request.header, operation.offset, operation.length,
+                              request.is_replied);
+  } else {
+    nbd::WriteFinalReply(*stream_, request.header, features_, Error::kNone);
+  }
+  stream_->WriteBuffer(std::move(operation.buffer), operation.length);
+}
+
+bool NbdTransmission::WriteOrderedReadData() {
+  NbdRequest& request = *current_request_;
+  const nbd::RequestHeader& header = request.header;
+  while (const auto entry = reordered_operations_.extract(header.offset + request.replied_length)) {
+    NbdOperation& operation = *entry.mapped();
+    if (request.error == Error::kNone) request.error = operation.error;
+    if (features_.has_structured_replies) {
+      if (request.replied_length == 0) {
+        nbd::WriteDataChunkHeader(*stream_, header, header.offset, header.length, false);
+      }
+      // The chunk is padded, and an error chunk follows it.
+      if (request.error != Error::kNone) std::ranges::fill(operation.GetData(), 0);
+      stream_->Write(operation.GetData());
+    } else if (request.error == Error::kNone) {
+      if (!std::exchange(request.is_replied, true)) {
+        nbd::WriteFinalReply(*stream_, header, features_, Error::kNone);
+      }
+      stream_->Write(operation.GetData());
+    }
+    request.replied_length += operation.length;
+    ReleaseOperation(operation);
+  }
+  return !request.is_replied || request.error == Error::kNone;
+}
+
+void NbdTransmission::ReleaseOperation(NbdOperation& operation) {
+  --operation.request->operation_count;
+  usage_.RemoveOperation(operation.charged_bytes);
+  operation.buffer.reset();
+  operation.ticket.reset();
+  resources_.operations.Release(operation);
+}
+
+void NbdTransmission::FinishIfComplete(NbdRequest& request) {
+  if (request.operation_count != 0 || &request == current_request_) return;
+  if (stream_ != nullptr && !request.is_replied) {
+    nbd::WriteFinalReply(*stream_, request.header, features_, request.error);
+  }
+  resources_.requests.Release(request);
+}
+
+bool NbdTransmission::IsOrderedRead(const nbd::RequestHeader& header) const {
+  return header.command == Command::kRead &&
+         header.length > resources_.limits.reserved_bytes_per_connection &&
+         (!features_.has_structured_replies || header.HasFlag(nbd::kCommandFlagDontFragment));
+}
+
+bool NbdTransmission::HasCapacity(size_t bytes) {
+  UpdateUsage();
+  return usage_.HasCapacity(bytes);
+}
+
+void NbdTransmission::UpdateUsage() {
+  usage_.SetOutputBytes(stream_ != nullptr ? stream_->GetQueuedBytes() : 0);
+}
+
+}  // namespace petal

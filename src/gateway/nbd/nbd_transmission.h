@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "client/disk.h"
+#include "gateway/nbd/nbd_connection_usage.h"
+#include "runtime/network.h"
+
+namespace petal {
+
+// The transmission phase of one connection. It submits requests to the disk in the order received,
+// and pauses its stream while a limit is reached. Apart from large writes, it waits only for memory
+// that it holds itself.
+//
+// It may be destroyed only while IsIdle(), or once the disk's callbacks have been dropped.
+class NbdTransmission {
+ public:
+  // `on_finished` must call Abandon(). It runs when the connection is to be closed, and again when
+  // an abandoned transmission becomes idle.
+  NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd::Features features,
+                  NbdResources& resources, NbdDiskUsage& disk_usage, Callback on_finished);
+  NbdTransmission(const NbdTransmission&) = delete;
+  NbdTransmission& operator=(const NbdTransmission&) = delete;
+
+  // Returns how many bytes it consumed.
+  size_t Consume(ByteSpan data);
+
+  // To be called when the stream's output queue has become empty.
+  void Resume();
+
+  // Stops using the stream and the disk, and discards the requests that are not yet submitted.
+  void Abandon();
+
+  // Drops the reference that keeps the disk alive. Requires Abandon().
+  void ReleaseDisk() { disk_.reset(); }
+
+  bool IsIdle() const { return usage_.GetOperationCount() == 0; }
+  // Whether NBD_CMD_DISC has been read, so that every request has been submitted.
+  bool IsDisconnecting() const { return is_disconnecting_; }
+
+ private:
+  enum class Step { kProgress, kNeedsInput, kBlocked, kFatal };
+
+  // Each of these advances `input` past the bytes that it consumes.
+  Step ReadHeader(ByteSpan& input);
+  Step AdvanceCurrentRequest(ByteSpan& input);
+  Step ReceivePayload(ByteSpan& input);
+  Step SubmitNextOperation();
+
+  // Returns null if a limit is reached.
+  NbdOperation* CreateOperation(uint32_t length, size_t charged_bytes);
+  StatusCallback BindCompletion(NbdOperation& operation);
+  void OnOperationDone(NbdOperation& operation, const Status& status);
+  void WriteReadData(NbdOperation& operation);
+  // Returns false if the reply cannot be completed.
+  bool WriteOrderedReadData();
+  void ReleaseOperation(NbdOperation& operation);
+  void FinishIfComplete(NbdRequest& request);
+
+  // True for a read of several operations whose data must be contiguous in the stream.
+  bool IsOrderedRead(const nbd::RequestHeader& header) const;
+  bool HasCapacity(size_t bytes);
+  void UpdateUsage();
+
+  Stream* stream_;  // Null once abandoned.
+  std::shared_ptr<Disk> disk_;
+  nbd::Features features_;
+  NbdResources& resources_;
+  NbdConnectionUsage usage_;
+  Callback on_finished_;
+
+  // The request that must be fully submitted before the next header is read.
+  NbdRequest* current_request_ = nullptr;
+  // The current write, while its payload arrives.
+  NbdOperation* receiving_operation_ = nullptr;
+  // The completed operations of an ordered read that wait for an earlier one, by offset.
+  std::map<uint64_t, NbdOperation*> reordered_operations_;
+  bool is_blocked_ = false;
+  bool is_disconnecting_ = false;
+};
+
+}  // namespace petal
