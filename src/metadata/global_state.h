@@ -13,12 +13,14 @@
 #include "base/indexed_map.h"
 #include "metadata/placement.h"
 #include "metadata/state.pb.h"
+#include "protocol/feature_level.h"
 #include "protocol/segment_config.h"
 
 namespace petal {
 
-// The format of commands and snapshots.
-inline constexpr uint32_t kStateFormatVersion = 1;
+// The format of commands and snapshots follows the feature level, so that an older metadata server
+// exits instead of misreading them.
+constexpr uint32_t GetStateFormatVersion(FeatureLevel level) { return level + 1; }
 
 // In a config that is not yet activated, a join_epoch that becomes the epoch of the activation.
 inline constexpr Epoch kNewJoinEpoch = std::numeric_limits<Epoch>::max();
@@ -88,6 +90,7 @@ class StateObserver {
 // leader also keeps the load and usage fields of `placement` up to date; no command reads them.
 struct GlobalState {
   Epoch epoch = 0;
+  FeatureLevel feature_level = kFeatureLevelV03;
   ServerId last_server_id = 0;
   StoreId last_store_id = 0;
   DiskId last_disk_id = 0;

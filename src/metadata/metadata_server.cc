@@ -43,6 +43,7 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
     options_.log.election_timeout =
         node_.GetTiming().ScaleLeaderTimeout(options_.log.election_timeout);
     options_.log.address = options_.address;
+    member_levels_[options_.address] = options_.cluster.max_feature_level;
     options_.log.addresses = options_.cluster.metadata_addresses;
     PETAL_ASSIGN_OR_RETURN(
         log_, paxos::ReplicatedLog::Start(node_.loop, storage, transport_, *this, options_.log));
@@ -95,8 +96,9 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
     spdlog::info("{} at epoch {}", is_leader ? "leading" : "no longer leading", state_.epoch);
     leader_.reset();
     if (!is_leader) return;
-    leader_ = std::make_unique<Leader>(node_, state_, *log_, options_.get_unix_time_ms,
-                                       [this](Channel& channel) { listener_.Disconnect(channel); });
+    leader_ =
+        std::make_unique<Leader>(node_, state_, *log_, member_levels_, options_.get_unix_time_ms,
+                                 [this](Channel& channel) { listener_.Disconnect(channel); });
     pb::Request announcement;
     announcement.set_announce_leader(options_.address);
     listener_.NotifyNodes(announcement);
@@ -111,6 +113,7 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
   Channel::Handlers CreateHandlers() {
     const auto on_frame = [this](Channel& channel, FrameType type, ByteSpan body) {
       if (type == FrameType::kPaxos && channel.GetPeer().role() == pb::ROLE_METADATA) {
+        member_levels_[channel.GetPeer().name()] = channel.GetPeer().feature_level();
         log_->ReceiveMessage(AsStringView(body));
       }
     };
@@ -143,6 +146,7 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
   MetadataOptions options_;
   Node node_;
   GlobalState state_;
+  MemberFeatureLevels member_levels_;
   size_t state_bytes_ = 0;
   Time next_measurement_time_;
   PaxosTransport transport_;

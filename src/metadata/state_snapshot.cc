@@ -108,17 +108,19 @@ Status RestoreDisk(GlobalState& state, const pb::Snapshot::Disk& disk) {
 }  // namespace
 
 Status CheckStateFormat(uint32_t format_version) {
-  if (format_version == kStateFormatVersion) return absl::OkStatus();
+  const uint32_t max_version = GetStateFormatVersion(kMaxFeatureLevel);
+  if (format_version >= 1 && format_version <= max_version) return absl::OkStatus();
   return absl::FailedPreconditionError(
-      fmt::format("the global state has format version {}, but this program reads only version {}; "
-                  "run the release that wrote it",
-                  format_version, kStateFormatVersion));
+      fmt::format("the global state has format version {}, but this program reads only versions 1 "
+                  "to {}; run the release that wrote it",
+                  format_version, max_version));
 }
 
 std::string SaveState(const GlobalState& state) {
   ArenaMessage<pb::Snapshot> arena;
   pb::Snapshot& snapshot = *arena;
-  snapshot.set_format_version(kStateFormatVersion);
+  snapshot.set_format_version(GetStateFormatVersion(state.feature_level));
+  snapshot.set_feature_level(state.feature_level);
   snapshot.set_epoch(state.epoch);
   snapshot.set_last_server_id(state.last_server_id);
   snapshot.set_last_store_id(state.last_store_id);
@@ -163,6 +165,7 @@ StatusOr<GlobalState> RestoreState(std::string_view bytes) {
   PETAL_RETURN_IF_ERROR(CheckStateFormat(snapshot.format_version()));
   GlobalState state;
   state.epoch = snapshot.epoch();
+  state.feature_level = snapshot.feature_level();
   state.last_server_id = snapshot.last_server_id();
   state.last_store_id = snapshot.last_store_id();
   state.last_disk_id = snapshot.last_disk_id();

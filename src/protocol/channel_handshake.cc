@@ -22,6 +22,7 @@ pb::Hello Channel::BuildHello() const {
   hello.set_cluster_id(node_.cluster.cluster_id);
   hello.set_role(node_.role);
   hello.set_name(node_.name);
+  hello.set_feature_level(node_.cluster.max_feature_level);
   return hello;
 }
 

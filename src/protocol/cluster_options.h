@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "protocol/feature_level.h"
 
 namespace petal {
 
@@ -48,6 +49,8 @@ struct ClusterOptions {
   Timing timing;
   // This process's credential, from which it creates its networks. Null in a simulation.
   std::shared_ptr<const TlsContext> tls;
+  // A simulation lowers this to run a node as an older release.
+  FeatureLevel max_feature_level = kMaxFeatureLevel;
 };
 
 }  // namespace petal

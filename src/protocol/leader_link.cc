@@ -145,6 +145,7 @@ void LeaderLink::HandleRequest(Channel& channel, const pb::Request& request) {
   if (!request.has_map_update()) return delegate_.HandleLeaderRequest(channel, request);
   // Registration has checked that the leader is not behind epoch_.
   epoch_ = request.map_update().epoch();
+  node_.feature_level = request.map_update().feature_level();
   node_.revocations.Add(request.map_update().revoked_serials());
   delegate_.ApplyUpdate(request.map_update());
 }

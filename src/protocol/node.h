@@ -18,6 +18,8 @@ struct Node {
   pb::Role role;
   std::string name;
   RevocationList revocations;
+  // On a storage server or gateway: the committed level, as of the last map update.
+  FeatureLevel feature_level = kFeatureLevelV03;
 
   const Timing& GetTiming() const { return cluster.timing; }
 };

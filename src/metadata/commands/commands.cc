@@ -78,6 +78,13 @@ StatusOr<Mutation> PrepareCommand(const GlobalState& state, const pb::Command& c
       return Mutation([&](GlobalState& target) {
         RecordFailureHistories(target, command.failure_histories());
       });
+    case pb::Command::kRaiseFeatureLevel:
+      if (command.raise_feature_level() > kMaxFeatureLevel) {
+        return absl::InvalidArgumentError("unknown feature level");
+      }
+      return Mutation([&](GlobalState& target) {
+        target.feature_level = std::max(target.feature_level, command.raise_feature_level());
+      });
     default:
       return Mutation();
   }
@@ -150,6 +157,13 @@ pb::CommandResult ApplyCommand(GlobalState& state, const pb::Command& command) {
     result.add_is_applied(ApplySegmentChange(state, change));
   }
   return result;
+}
+
+Status RequireFeatureLevel(const GlobalState& state, FeatureLevel level, std::string_view feature) {
+  if (state.feature_level >= level) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "{} needs feature level {}, but the cluster has level {}; finish upgrading every node",
+      feature, level, state.feature_level));
 }
 
 Status ValidateName(const char* kind, const std::string& name) {

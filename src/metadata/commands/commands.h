@@ -29,4 +29,7 @@ Status ValidateName(const char* kind, const std::string& name);
 StatusOr<const DiskState*> GetDisk(const GlobalState& state, const std::string& name);
 StatusOr<const pb::ServerRecord*> GetServer(const GlobalState& state, const std::string& name);
 
+// Fails unless `level` is committed. `feature` is the subject of the error message.
+Status RequireFeatureLevel(const GlobalState& state, FeatureLevel level, std::string_view feature);
+
 }  // namespace petal

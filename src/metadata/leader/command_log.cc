@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "protocol/conversions.h"
 
@@ -15,7 +17,8 @@ constexpr Duration kRecurringEventInterval = 1min;
 
 void CommandLog::Propose(pb::Command& command, ResultCallback on_done) {
   if (!halt_reason_.ok()) return on_done(halt_reason_);
-  command.set_format_version(kStateFormatVersion);
+  feature_level_ = std::max(feature_level_, command.raise_feature_level());
+  command.set_format_version(GetStateFormatVersion(feature_level_));
   command.set_term_id(term_id_);
   if (get_unix_time_ms_) command.set_unix_time_ms(get_unix_time_ms_());
   log_.Propose(command.SerializeAsString(),

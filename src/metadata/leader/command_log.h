@@ -19,9 +19,11 @@ namespace petal {
 // The leader's way to change the global state.
 class CommandLog {
  public:
-  CommandLog(Node& node, paxos::ReplicatedLog& log, std::function<int64_t()> get_unix_time_ms)
+  CommandLog(Node& node, paxos::ReplicatedLog& log, FeatureLevel feature_level,
+             std::function<int64_t()> get_unix_time_ms)
       : node_(node),
         log_(log),
+        feature_level_(feature_level),
         get_unix_time_ms_(std::move(get_unix_time_ms)),
         flush_timer_(node.loop) {}
 
@@ -55,6 +57,8 @@ class CommandLog {
 
   Node& node_;
   paxos::ReplicatedLog& log_;
+  // The highest that is committed or proposed.
+  FeatureLevel feature_level_;
   std::function<int64_t()> get_unix_time_ms_;
   const uint64_t term_id_ = node_.loop.GetRandom();
   Status halt_reason_;

@@ -235,6 +235,7 @@ void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
   ArenaMessage<pb::Request> request;
   pb::MapUpdate& update = *request->mutable_map_update();
   update.set_epoch(state.epoch);
+  update.set_feature_level(state.feature_level);
   session.sent_epoch = state.epoch;
   context_.AddRevocations(update, session.sent_revocation_count);
   const bool is_present = FindSession(session.name, session.shard_index) == &session;

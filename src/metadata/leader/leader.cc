@@ -32,14 +32,15 @@ Task<> Respond(Task<CallResult> handler, Responder responder) {
 }  // namespace
 
 Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
-               std::function<int64_t()> get_unix_time_ms,
+               const MemberFeatureLevels& member_levels, std::function<int64_t()> get_unix_time_ms,
                const std::function<void(Channel&)>& disconnect)
-    : log_(node, log, std::move(get_unix_time_ms)),
+    : log_(node, log, state.feature_level, std::move(get_unix_time_ms)),
       context_{node, state, log_},
       monitor_(context_, [this](StoreId store) { reconciler_.HandleHealthChange(store); }),
       reports_(context_, monitor_),
       servers_(context_, monitor_, disconnect),
       gateways_(context_, disconnect),
+      feature_gate_(context_, member_levels, servers_, gateways_),
       detector_(context_, monitor_, servers_),
       slow_detector_(context_, monitor_, servers_),
       reconciler_(context_, monitor_, servers_, gateways_, detector_),
@@ -129,6 +130,9 @@ void Leader::HandleRequest(Channel& channel, const pb::Request& request) {
 }
 
 void Leader::DispatchRequest(Channel& channel, const pb::Request& request, Responder responder) {
+  if (const Status status = feature_gate_.CheckPeer(channel.GetPeer()); !status.ok()) {
+    return responder.SendStatus(status);
+  }
   const pb::Role role = channel.GetPeer().role();
   if (role == pb::ROLE_GATEWAY) return HandleGatewayRequest(channel, request, std::move(responder));
   if (role == pb::ROLE_ADMIN && request.has_admin()) {

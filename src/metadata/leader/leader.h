@@ -4,6 +4,7 @@
 #include <map>
 
 #include "metadata/leader/admin_service.h"
+#include "metadata/leader/feature_gate.h"
 #include "metadata/leader/slow_store_detector.h"
 
 namespace petal {
@@ -13,7 +14,7 @@ namespace petal {
 class Leader final : private StateObserver {
  public:
   Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
-         std::function<int64_t()> get_unix_time_ms,
+         const MemberFeatureLevels& member_levels, std::function<int64_t()> get_unix_time_ms,
          const std::function<void(Channel&)>& disconnect);
   ~Leader() override;
 
@@ -47,6 +48,7 @@ class Leader final : private StateObserver {
   StoreReports reports_;
   ServerSessions servers_;
   GatewaySessions gateways_;
+  FeatureGate feature_gate_;
   FailureDetector detector_;
   SlowStoreDetector slow_detector_;
   Reconciler reconciler_;

@@ -247,6 +247,7 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
   ArenaMessage<pb::Request> request;
   pb::MapUpdate& update = *request->mutable_map_update();
   update.set_epoch(state.epoch);
+  update.set_feature_level(state.feature_level);
   session.sent_epoch = state.epoch;
   if (!state.terms.empty()) update.set_term_id(state.terms.back().term_id());
   update.set_is_complete(is_complete);

@@ -23,7 +23,7 @@ GatewayNode::Instance::~Instance() {
 
 void GatewayNode::Launch() {
   SimulatedProcess& process = GetProcess();
-  ClientOptions options{.cluster = GetConfig().cluster,
+  ClientOptions options{.cluster = GetClusterOptions(),
                         .name = GetName(),
                         .instance_id = process.GetRandom() | 1,
                         .uri_template = "nbd://" + GetName() + "/{}"};

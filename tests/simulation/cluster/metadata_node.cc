@@ -18,7 +18,7 @@ void MetadataNode::Launch() {
   paxos::Storage& storage = process.Adopt(checker_.Observe(storage_.Open(process)));
   auto server = MetadataServer::Start(
       process, process.GetNetwork(), storage,
-      {.cluster = GetConfig().cluster, .address = GetAddress(), .log = GetConfig().log});
+      {.cluster = GetClusterOptions(), .address = GetAddress(), .log = GetConfig().log});
   if (!server.ok()) return ReportStartError(server.status());
   server_ = process.Emplace<std::shared_ptr<MetadataServer>>(*std::move(server));
 }

@@ -39,4 +39,10 @@ void SimulatedNode::ReportStartError(const Status& status) {
   start_error_.Update(absl::InternalError(GetName() + " failed to start: " + status.ToString()));
 }
 
+ClusterOptions SimulatedNode::GetClusterOptions() const {
+  ClusterOptions options = config_.cluster;
+  options.max_feature_level = max_feature_level_;
+  return options;
+}
+
 }  // namespace petal

@@ -20,6 +20,8 @@ class SimulatedNode {
   void Kill();
   void PowerOff();
   void Pause();
+  // Selects the release that the node runs from its next start.
+  void SetMaxFeatureLevel(FeatureLevel level) { max_feature_level_ = level; }
 
   const std::string& GetName() const { return process_.GetHost(); }
   std::string GetAddress() const { return GetName() + ":7000"; }
@@ -35,9 +37,11 @@ class SimulatedNode {
   void ReportStartError(const Status& status);
 
   const ClusterConfig& GetConfig() const { return config_; }
+  ClusterOptions GetClusterOptions() const;
 
  private:
   const ClusterConfig& config_;
+  FeatureLevel max_feature_level_ = config_.cluster.max_feature_level;
   SimulatedProcess process_;
   Status start_error_;
 };

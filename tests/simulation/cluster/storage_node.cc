@@ -66,7 +66,7 @@ Task<> StorageNode::OpenStoresAndServe() {
   stores_.clear();
   for (const StorageDevice& device : devices) stores_.push_back(device.store.get());
   StorageOptions options = GetConfig().storage;
-  options.cluster = GetConfig().cluster;
+  options.cluster = GetClusterOptions();
   options.name = GetName();
   options.rack = rack_;
   options.address = GetAddress();

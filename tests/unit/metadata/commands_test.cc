@@ -32,7 +32,7 @@ class CommandsTest : public ::testing::Test {
   }
 
   pb::CommandResult Apply(pb::Command command) {
-    command.set_format_version(kStateFormatVersion);
+    command.set_format_version(GetStateFormatVersion(kFeatureLevelV03));
     return ApplyCommand(state_, command);
   }
 

@@ -52,8 +52,8 @@ class GlobalStateTest : public testing::Test {
 TEST_F(GlobalStateTest, RefusesASnapshotOfAnUnknownFormat) {
   EXPECT_EQ(
       GetMessage(RestoreChangedSnapshot([](auto& snapshot) { snapshot.set_format_version(99); })),
-      "the global state has format version 99, but this program reads only version 1; run the "
-      "release that wrote it");
+      "the global state has format version 99, but this program reads only versions 1 to 2; run "
+      "the release that wrote it");
 }
 
 TEST_F(GlobalStateTest, RefusesAnInconsistentSnapshot) {

@@ -1,0 +1,80 @@
+#include "metadata/leader/feature_gate.h"
+
+#include <fmt/format.h>
+
+namespace petal {
+namespace {
+
+constexpr Duration kCheckInterval = 250ms;
+
+}  // namespace
+
+FeatureGate::FeatureGate(LeaderContext& context, const MemberFeatureLevels& member_levels,
+                         ServerSessions& servers, GatewaySessions& gateways)
+    : context_(context),
+      member_levels_(member_levels),
+      servers_(servers),
+      gateways_(gateways),
+      target_level_(context.node.cluster.max_feature_level),
+      required_level_(context.state.feature_level) {
+  tasks_.Spawn(RaiseLevel());
+}
+
+Status FeatureGate::CheckPeer(const pb::Hello& peer) const {
+  if (peer.role() == pb::ROLE_ADMIN || peer.feature_level() >= required_level_) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("the cluster uses feature level {}, but {} supports only level {}; upgrade it",
+                  required_level_, peer.name(), peer.feature_level()));
+}
+
+std::set<std::string> FeatureGate::ListBlockingNodes() const {
+  const GlobalState& state = context_.state;
+  std::set<std::string> names;
+  if (state.feature_level >= target_level_) return names;
+  const auto is_outdated = [this](const auto& session) {
+    return session.channel->GetPeer().feature_level() < target_level_;
+  };
+  for (const paxos::MemberStatus& member : context_.log.GetLog().ListMembers()) {
+    const auto level = member_levels_.find(member.address);
+    if (level == member_levels_.end() || level->second < target_level_) {
+      names.insert(member.address);
+    }
+  }
+  for (const auto& [address, session] : servers_.GetSessions()) {
+    if (is_outdated(session)) names.insert(session.channel->GetPeer().name());
+  }
+  for (const auto& [id, store] : state.stores) {
+    if (!store.record.is_expelled() && servers_.FindSession(store.record.address()) == nullptr) {
+      names.insert(state.GetServerOf(id).name());
+    }
+  }
+  for (const auto& [key, session] : gateways_.GetSessions()) {
+    if (is_outdated(session)) names.insert(session.name);
+  }
+  for (const auto& [name, disks] : state.gateway_disks) {
+    if (!disks.empty() && gateways_.FindSession(name, *disks.begin()) == nullptr) {
+      names.insert(name);
+    }
+  }
+  return names;
+}
+
+Task<> FeatureGate::RaiseLevel() {
+  while (context_.state.feature_level < target_level_) {
+    if (context_.log.GetHaltReason().ok() && ListBlockingNodes().empty()) {
+      required_level_ = target_level_;
+      pb::Command command;
+      command.set_raise_feature_level(target_level_);
+      const Status status = co_await context_.log.Commit(std::move(command));
+      if (status.ok()) {
+        servers_.UpdateAllSessions();
+        gateways_.UpdateAllSessions();
+      }
+    }
+    co_await Sleep(context_.node.loop, kCheckInterval);
+  }
+}
+
+}  // namespace petal

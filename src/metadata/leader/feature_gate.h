@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "metadata/leader/gateway_sessions.h"
+#include "metadata/leader/server_sessions.h"
+
+namespace petal {
+
+// By address, the level in the latest hello of each metadata server.
+using MemberFeatureLevels = std::map<std::string, FeatureLevel>;
+
+// Commits the leader's feature level once every node supports it, and then refuses older nodes.
+class FeatureGate {
+ public:
+  // `member_levels` must outlive the gate.
+  FeatureGate(LeaderContext& context, const MemberFeatureLevels& member_levels,
+              ServerSessions& servers, GatewaySessions& gateways);
+
+  // Fails if `peer` is a storage server or a gateway below the level that is or may be committed.
+  Status CheckPeer(const pb::Hello& peer) const;
+
+  // The nodes that hold the level back, because they run an older release or are not connected.
+  // Expelled stores, and absent gateways without disks, do not count.
+  std::set<std::string> ListBlockingNodes() const;
+
+ private:
+  Task<> RaiseLevel();
+
+  LeaderContext& context_;
+  const MemberFeatureLevels& member_levels_;
+  ServerSessions& servers_;
+  GatewaySessions& gateways_;
+  const FeatureLevel target_level_;
+  FeatureLevel required_level_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

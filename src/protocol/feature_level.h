@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstdint>
+
+namespace petal {
+
+// Numbers the sets of commands, fields and messages that nodes understand. Each hello carries the
+// sender's highest level. The cluster uses a level only after the leader has committed it, which it
+// does once every node supports it. The committed level never falls.
+using FeatureLevel = uint32_t;
+
+inline constexpr FeatureLevel kFeatureLevelV03 = 0;
+inline constexpr FeatureLevel kFeatureLevelV04 = 1;
+inline constexpr FeatureLevel kMaxFeatureLevel = kFeatureLevelV04;
+
+}  // namespace petal
