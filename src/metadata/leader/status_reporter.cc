@@ -385,6 +385,7 @@ pb::ClusterStatus StatusReporter::DescribeClusterNow() {
 pb::ClusterStatus StatusReporter::DescribeCluster() const {
   pb::ClusterStatus status;
   status.set_epoch(context_.state.epoch);
+  status.set_feature_level(context_.state.feature_level);
   AddSegmentCounts(status);
   AddRepairProgress(status);
   AddScrubFindings(status);
