@@ -126,11 +126,17 @@ void BlockIndex::Clear(BlockRange blocks, FreeQueue& freed) {
   UpdatePages(blocks, false, [&](IndexPage& page, const BlockMask&) { page.Clear(freed); });
 }
 
-std::pair<BlockRange, bool> BlockIndex::FindHidden(uint64_t first_block,
-                                                   const LayerSet& live_layers,
-                                                   uint64_t max_page_layer_count) const {
+void BlockIndex::Compact(BlockRange blocks, const LayerSet& live_layers, bool has_gap) {
+  UpdatePages(blocks, false, [&](IndexPage& page, const BlockMask& mask) {
+    if (mask.GetCount() == kPageBlockCount) page.Compact(live_layers, has_gap);
+  });
+}
+
+BlockIndex::Slice BlockIndex::ExamineSlice(uint64_t first_block, const LayerSet& live_layers,
+                                           bool has_gap, uint64_t max_page_layer_count) const {
   BlockRange blocks = {first_block, kSegmentBlockLimit};
   bool has_hidden_record = false;
+  bool is_compactable = false;
   uint64_t page_layer_count = 0;
   for (auto run = FindRun(blocks); IsRunWithin(run, blocks); ++run) {
     const std::vector<PageLayer>& layers = run->second.page.GetLayers();
@@ -141,10 +147,11 @@ std::pair<BlockRange, bool> BlockIndex::FindHidden(uint64_t first_block,
                           : lower_records | layers[i - 1].GetRecordMask();
       has_hidden_record |= !(lower_records & layers[i].GetRecordMask()).IsEmpty();
     }
+    is_compactable = is_compactable || run->second.page.IsCompactable(live_layers, has_gap);
     page_layer_count += layers.size();
     if (page_layer_count >= max_page_layer_count) blocks.end = GetBlocks(run).end;
   }
-  return {blocks, has_hidden_record};
+  return {blocks, has_hidden_record, is_compactable};
 }
 
 uint32_t BlockIndex::EncodePages(uint32_t first_page_index, size_t min_size,

@@ -52,11 +52,17 @@ class BlockIndex {
   void Erase(BlockRange blocks, LayerRange layers, FreeQueue& freed);
   void EraseHidden(BlockRange blocks, const LayerSet& live_layers, FreeQueue& freed);
   void Clear(BlockRange blocks, FreeQueue& freed);
+  // Applies IndexPage::Compact to the whole pages in `blocks`.
+  void Compact(BlockRange blocks, const LayerSet& live_layers, bool has_gap);
 
-  // Returns the blocks from `first_block` on that hold about `max_page_layer_count` page layers,
-  // and whether one of their records is hidden from every live layer.
-  std::pair<BlockRange, bool> FindHidden(uint64_t first_block, const LayerSet& live_layers,
-                                         uint64_t max_page_layer_count) const;
+  struct Slice {
+    BlockRange blocks;
+    bool has_hidden_record = false;  // No live layer sees one of its records.
+    bool is_compactable = false;
+  };
+  // Examines the blocks from `first_block` on that hold about `max_page_layer_count` page layers.
+  Slice ExamineSlice(uint64_t first_block, const LayerSet& live_layers, bool has_gap,
+                     uint64_t max_page_layer_count) const;
 
   // Appends the pages from `first_page_index` on, until `output` has `min_size` bytes. Returns the
   // index to continue at, which is kPageIndexLimit after the last page.

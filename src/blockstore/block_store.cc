@@ -2,11 +2,13 @@
 
 #include <fmt/core.h>
 
+#include "base/coverage.h"
 #include "blockstore/argument_checks.h"
 #include "blockstore/block_reader.h"
 #include "blockstore/checkpointer.h"
-#include "blockstore/hidden_record_collector.h"
+#include "blockstore/index_collector.h"
 #include "blockstore/index_queries.h"
+#include "blockstore/layer_groups.h"
 #include "blockstore/recovery.h"
 #include "blockstore/space_manager.h"
 #include "blockstore/superblock.h"
@@ -16,6 +18,9 @@ namespace blockstore {
 namespace {
 
 constexpr size_t kMaxPropertiesSize = 2 * kKiB;
+// The pace of the checkpoints that return the log's reservation after a deletion.
+constexpr uint64_t kReclaimStepBytes = 64 * kKiB;
+constexpr Duration kReclaimInterval = 1ms;
 
 BlockRange ClampRange(BlockRange blocks) {
   return {std::min(blocks.begin, kSegmentBlockLimit), std::min(blocks.end, kSegmentBlockLimit)};
@@ -32,16 +37,20 @@ class LoggedBlockStore final : public BlockStore {
         state_(store_->state),
         uuid_(
             fmt::format("{:016x}{:016x}", store_->superblock.uuid[0], store_->superblock.uuid[1])),
-        log_(loop, device, store_->superblock, store_->last.commit, store_->last.log_tail),
-        checkpointer_(
-            state_, log_,
-            std::min(options.checkpoint_interval_bytes, store_->superblock.GetLogCapacity() / 16),
-            options.image_record_bytes),
+        log_(loop, device, *store_, [this] { return space_.AllocateOverflowBlock(); }),
+        checkpointer_(state_, log_,
+                      std::min(options.checkpoint_interval_bytes,
+                               store_->superblock.GetLogCapacity() / kMinIntervalsPerRing),
+                      options.image_record_bytes),
         reader_(loop, device, log_),
         space_(store_->superblock, state_, store_->free_space, log_, reader_,
                options.max_pending_bytes),
         collector_(loop, state_, options.collection_slice_size,
-                   [this](SegmentId segment, BlockRange blocks) { EraseHidden(segment, blocks); }) {
+                   [this](RecordType type, SegmentId segment, BlockRange blocks) {
+                     CollectSlice(type, segment, blocks);
+                   }),
+        reclaim_timer_(loop) {
+    UpdateLogReservation();
   }
 
   const std::string& GetUuid() const override { return uuid_; }
@@ -51,6 +60,10 @@ class LoggedBlockStore final : public BlockStore {
   Status GetHealth() const override { return log_.GetHealth(); }
   const std::string& GetProperties() const override { return state_.GetProperties(); }
   void WaitDurable(StatusCallback on_done) override { log_.WaitDurable(std::move(on_done)); }
+  void EnableIndexCompaction() override { collector_.EnableCompaction(); }
+  bool HasSpaceForReplica(SegmentId segment) const override {
+    return space_.HasSpaceForReplica(segment);
+  }
 
   Duration GetOldestOperationAge() const override {
     const Time now = loop_.GetTime();
@@ -90,8 +103,8 @@ class LoggedBlockStore final : public BlockStore {
     PETAL_RETURN_IF_ERROR(log_.GetHealth());
     PETAL_RETURN_IF_ERROR(CheckDataSize(data));
     PETAL_RETURN_IF_ERROR(CheckRange(blocks, stamp.layer));
-    PETAL_RETURN_IF_ERROR(space_.AdmitRecords(GetIndex(segment), blocks,
-                                              {stamp.layer, stamp.layer + 1}, {count, count}));
+    PETAL_RETURN_IF_ERROR(
+        space_.AdmitRecords(segment, blocks, {stamp.layer, stamp.layer + 1}, {count, count}));
     BeginRecord(record_, RecordType::kWrite, segment);
     AppendStamp(record_, stamp);
     AppendValues(record_, blocks);
@@ -108,7 +121,7 @@ class LoggedBlockStore final : public BlockStore {
   Status Zero(SegmentId segment, const WriteStamp& stamp, BlockRange blocks) override {
     PETAL_RETURN_IF_ERROR(log_.GetHealth());
     PETAL_RETURN_IF_ERROR(CheckRange(blocks, stamp.layer));
-    PETAL_RETURN_IF_ERROR(space_.AdmitZero(state_.GetReplica(segment), blocks, stamp.layer));
+    PETAL_RETURN_IF_ERROR(space_.AdmitZero(segment, blocks, stamp.layer));
     BeginRecord(record_, RecordType::kZero, segment);
     AppendStamp(record_, stamp);
     AppendValues(record_, blocks);
@@ -122,11 +135,15 @@ class LoggedBlockStore final : public BlockStore {
     PETAL_RETURN_IF_ERROR(CheckInstall(segment, blocks, layers, records, data));
     const uint64_t damaged_count =
         std::ranges::count(records, RecordKind::kDamaged, &BlockRecord::kind);
-    PETAL_RETURN_IF_ERROR(
-        space_.AdmitRecords(GetIndex(segment), blocks, layers,
-                            {records.size(), data.size() / kBlockSize, damaged_count}));
+    PETAL_RETURN_IF_ERROR(space_.AdmitRecords(
+        segment, blocks, layers, {records.size(), data.size() / kBlockSize, damaged_count}));
+    uint8_t flags = log_change ? kLogChangeFlag : 0;
+    if (damaged_count > 0 && collector_.IsCompactionEnabled()) {
+      log_.UpgradeFormat();
+      flags |= kMatchLayerGroupFlag;
+    }
     BeginRecord(record_, RecordType::kInstall, segment);
-    AppendValues(record_, blocks, layers, uint8_t{log_change});
+    AppendValues(record_, blocks, layers, flags);
     auto next_location = StoreData(segment, blocks.begin, data).begin();
     for (const BlockRecord& record : records) {
       IndexEntry entry;
@@ -143,15 +160,19 @@ class LoggedBlockStore final : public BlockStore {
 
   Status Restore(SegmentId segment, const BlockRecord& record, ByteSpan data) override {
     if (record.block >= kSegmentBlockLimit) return absl::OkStatus();
-    const IndexEntry entry = FindRecord(GetIndex(segment), record.block, record.layer);
-    if (entry.GetKind() == RecordKind::kZero || entry.checksum != record.checksum) {
-      return absl::OkStatus();
-    }
-    return Install(segment, {record.block, record.block + 1}, {record.layer, record.layer + 1},
-                   {&record, 1}, data, /*log_change=*/false);
+    const std::optional<Layer> layer =
+        FindChecksum(GetIndex(segment), record.block,
+                     GetLayerGroup(GetLayers(segment), record.layer), record.checksum);
+    if (!layer.has_value()) return absl::OkStatus();
+    BlockRecord restored = record;
+    restored.layer = *layer;
+    return Install(segment, {record.block, record.block + 1}, {*layer, *layer + 1}, {&restored, 1},
+                   data, /*log_change=*/false);
   }
 
   void SetProgress(SegmentId segment, const ReplicaProgress& progress) override {
+    if (progress.IsComplete() && !GetProgress(segment).IsComplete())
+      collector_.StartCollection(segment);
     const std::deque<Change>& changes = GetChanges(segment);
     const auto first_kept = std::ranges::find_if(
         changes, [&](const Change& change) { return change.version > progress.horizon; });
@@ -222,10 +243,25 @@ class LoggedBlockStore final : public BlockStore {
     log_.AppendRecord(record);
     checkpointer_.Advance(record.size());
     if (log_.GetOpenBytes() >= options_.max_batch_bytes) log_.SealBatch();
+    UpdateLogReservation();
   }
 
-  void EraseHidden(SegmentId segment, BlockRange blocks) {
-    BeginRecord(record_, RecordType::kEraseHidden, segment);
+  // Mutations pay for checkpoints, but a full device may get none until its reservation shrinks.
+  void UpdateLogReservation() {
+    space_.GetLogReservation().Update();
+    if (!space_.GetLogReservation().IsReclaimable() || !log_.GetHealth().ok()) return;
+    reclaim_timer_.StartIfIdle(kReclaimInterval, [this] {
+      MarkCovered("blockstore.log_reservation_reclaimed");
+      if (log_.GetOpenBytes() < options_.max_batch_bytes && !IsAtPendingLimit()) {
+        checkpointer_.AppendImages(kReclaimStepBytes);
+      }
+      UpdateLogReservation();
+    });
+  }
+
+  void CollectSlice(RecordType type, SegmentId segment, BlockRange blocks) {
+    if (type == RecordType::kCompact) log_.UpgradeFormat();
+    BeginRecord(record_, type, segment);
     AppendValues(record_, blocks);
     CommitRecord();
   }
@@ -240,7 +276,8 @@ class LoggedBlockStore final : public BlockStore {
   BlockReader reader_;
   SpaceManager space_;
   ByteVector record_;
-  HiddenRecordCollector collector_;
+  IndexCollector collector_;
+  Timer reclaim_timer_;
 };
 
 }  // namespace
@@ -249,7 +286,7 @@ class LoggedBlockStore final : public BlockStore {
 Task<StatusOr<std::unique_ptr<BlockStore>>> BlockStore::Format(EventLoop& loop, Device& device,
                                                                BlockStoreOptions options) {
   const blockstore::DeviceIo io = {loop, device};
-  PETAL_CO_RETURN_IF_ERROR(co_await blockstore::FormatDevice(io));
+  PETAL_CO_RETURN_IF_ERROR(co_await blockstore::FormatDevice(io, options.log_block_count));
   co_return co_await Open(loop, device, options);
 }
 

@@ -24,6 +24,8 @@ struct BlockStoreOptions {
 
   // Internal limits, which tests shrink to reach rare branches.
 
+  // The size of the log's ring that Format creates. 0 derives it from the size of the device.
+  uint64_t log_block_count = 0;
   // A batch ends with the mutation that brings it to this size.
   uint64_t max_batch_bytes = 16 * kMiB;
   // The log bytes between checkpoints, unless that exceeds 1/16 of the log.
@@ -84,6 +86,10 @@ class BlockStore {
   virtual const std::string& GetProperties() const = 0;
   virtual void SetProperties(std::string properties) = 0;
 
+  // From now on, the background also merges the layers of each layer group (see layer_groups.h),
+  // and erases the tombstones of complete replicas that hide no data. Peers must tolerate that.
+  virtual void EnableIndexCompaction() = 0;
+
   // Runs `on_done` once every earlier mutation is durable. Callbacks run in order.
   virtual void WaitDurable(StatusCallback on_done) = 0;
 
@@ -100,7 +106,8 @@ class BlockStore {
 
   // Mutations. Those that return a Status change nothing on failure: ResourceExhausted means that
   // the device is full, and Unavailable that a retry will succeed once pending work is durable.
-  // The others succeed on a full device too.
+  // The others succeed on a full device too, but may create a replica only if this returns true.
+  virtual bool HasSpaceForReplica(SegmentId segment) const = 0;
 
   // Stores whole blocks in stamp.layer. Sets progress.last and progress.acknowledged from `stamp`,
   // and appends a kWrite change.
@@ -114,14 +121,15 @@ class BlockStore {
 
   // Replaces all records within `blocks` and `layers` by `records`, which must lie within both;
   // `data` holds their kData blocks. Fails with DataLoss if a block does not match its checksum.
-  // A kDamaged record leaves an existing record with the same checksum in place. The cost depends
-  // on the number of records, not on the size of the range. Appends a kRepair change for `blocks`
-  // if `log_change` is set.
+  // A kDamaged record keeps the data of an existing record of its layer group with the same
+  // checksum. The cost depends on the number of records, not on the size of the range. Appends a
+  // kRepair change for `blocks` if `log_change` is set.
   virtual Status Install(SegmentId segment, BlockRange blocks, LayerRange layers,
                          std::span<const BlockRecord> records, ByteSpan data, bool log_change) = 0;
 
-  // Writes `data` again if the block's record in record.layer has record.checksum, which repairs
-  // it if it was damaged. Does nothing if that record is missing or different.
+  // Writes `data` again if the block's record in the layer group of record.layer has
+  // record.checksum, which repairs it if it was damaged. Does nothing if that record is missing or
+  // different.
   virtual Status Restore(SegmentId segment, const BlockRecord& record, ByteSpan data) = 0;
 
   // Also removes the leading changes whose version is at or below progress.horizon.

@@ -15,11 +15,15 @@ Checkpointer::Checkpointer(const StoreState& state, LogWriter& log, uint64_t int
 }
 
 void Checkpointer::Advance(uint64_t record_size) {
-  if (checkpoint_.phase == CheckpointPhase::kIdle) {
-    if (log_.GetEnd().position - checkpoint_.image_end < interval_bytes_) return;
-    StartCheckpoint();
+  if (checkpoint_.phase != CheckpointPhase::kIdle ||
+      log_.GetEnd().position - checkpoint_.image_end >= interval_bytes_) {
+    AppendImages(kImageBytesPerRecordByte * record_size);
   }
-  due_bytes_ += kImageBytesPerRecordByte * record_size;
+}
+
+void Checkpointer::AppendImages(uint64_t byte_count) {
+  if (checkpoint_.phase == CheckpointPhase::kIdle) StartCheckpoint();
+  due_bytes_ += byte_count;
   while (due_bytes_ > 0 && checkpoint_.phase != CheckpointPhase::kIdle) {
     if (checkpoint_.phase == CheckpointPhase::kChanges) {
       SaveChanges();
@@ -34,7 +38,7 @@ void Checkpointer::Advance(uint64_t record_size) {
 void Checkpointer::HandleChangesRemoval(SegmentId segment, uint64_t count) {
   if (checkpoint_.phase != CheckpointPhase::kChanges || checkpoint_.segment != segment) return;
   MarkCovered("blockstore.changes_removed_during_image");
-  checkpoint_.unsaved_change_count -= std::min(count, checkpoint_.unsaved_change_count);
+  checkpoint_.unsaved_change_count -= std::min<uint64_t>(count, checkpoint_.unsaved_change_count);
 }
 
 void Checkpointer::HandleReplicaDeletion(SegmentId segment) {
@@ -63,6 +67,7 @@ void Checkpointer::SaveNextReplica() {
     checkpoint_ = {.replay_start = checkpoint_.next_replay_start,
                    .image_end = log_.GetEnd().position};
     // Later records may need the log space that this batch frees.
+    log_.RequireBatch(log_.GetOpenBatchNumber());
     log_.SealBatch();
     return;
   }
@@ -81,7 +86,7 @@ void Checkpointer::SaveNextReplica() {
 // Saves the last change first, so that recovery always holds a suffix of the change log.
 void Checkpointer::SaveChanges() {
   const std::deque<Change>& changes = state_.GetReplica(checkpoint_.segment).changes;
-  uint64_t& count = checkpoint_.unsaved_change_count;
+  uint32_t& count = checkpoint_.unsaved_change_count;
   if (count == 0) {
     checkpoint_.phase = CheckpointPhase::kPages;
     return;

@@ -5,6 +5,9 @@
 
 namespace petal::blockstore {
 
+// The interval between checkpoints is at most the ring's size divided by this.
+inline constexpr uint64_t kMinIntervalsPerRing = 16;
+
 // Frees log space. A checkpoint walks the state and appends images of its parts to the log, between
 // the mutations. Once every part has an image, recovery can start where the walk started.
 //
@@ -22,6 +25,8 @@ class Checkpointer {
 
   // Call after each mutation, with the size of its record. May seal the open batch.
   void Advance(uint64_t record_size);
+  // Appends about `byte_count` bytes of images. Starts a checkpoint if none is in progress.
+  void AppendImages(uint64_t byte_count);
 
   // Call before the mutation that removes the leading `count` changes, or the replica.
   void HandleChangesRemoval(SegmentId segment, uint64_t count);

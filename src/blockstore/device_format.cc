@@ -65,9 +65,8 @@ std::optional<Commit> DecodeCommit(const Superblock& superblock, ByteSpan block)
   return LoadStruct<Commit>(block);
 }
 
-uint64_t EncodeLogBlock(uint64_t chain, const ImageStart& last_image, ByteSpan payload,
+uint64_t EncodeLogBlock(uint64_t chain, const LogBlockHeader& header, ByteSpan payload,
                         MutableByteSpan block) {
-  const LogBlockHeader header = {.last_image = last_image};
   FillBlock(GetStructBytes(header), payload, block);
   return StoreChecksum(chain, block);
 }

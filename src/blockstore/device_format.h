@@ -14,7 +14,10 @@ namespace petal::blockstore {
 // The index of a block on the device.
 using Location = uint32_t;
 
-inline constexpr uint32_t kFormatVersion = 1;
+// Version 2 adds overflow blocks and index compaction. A store of version 1 keeps that version
+// until it first uses one of them.
+inline constexpr uint32_t kMinFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr uint64_t kSuperblockMagic = 0x31'53'42'4c'41'54'45'50;  // "PETALBS1"
 inline constexpr uint64_t kCommitMagic = 0x31'4d'43'4c'41'54'45'50;      // "PETALCM1"
 
@@ -61,11 +64,23 @@ struct ImageStart {
   SegmentId segment;
 };
 
+// Names a log block that lies in the data area. See LogLayout.
+struct OverflowLink {
+  uint32_t log_block_index = 0;  // The low 32 bits.
+  Location location = 0;         // 0 if the link is unused.
+};
+
+using OverflowLinks = std::array<OverflowLink, 12>;
+
 struct LogBlockHeader {
   uint64_t checksum = 0;  // Of the rest of the block. It is the `chain` of the next block.
   // The last one before the end of this block, or zeros. It only lets recovery skip older images.
   ImageStart last_image;
+  // In an overflow block: itself, and then the overflow blocks before it, descending.
+  OverflowLinks overflow_links;
 };
+
+static_assert(sizeof(LogBlockHeader) == kLogPayloadOffset);
 
 enum class CheckpointPhase : uint32_t { kIdle, kFirstReplica, kNextReplica, kChanges, kPages };
 
@@ -77,7 +92,8 @@ struct CheckpointState {
   CheckpointPhase phase = CheckpointPhase::kIdle;
   uint32_t next_page_index = 0;
   SegmentId segment;
-  uint64_t unsaved_change_count = 0;  // The leading changes of `segment` that have no image yet.
+  uint32_t unsaved_change_count = 0;    // The leading changes of `segment` that have no image yet.
+  Location last_overflow_location = 0;  // 0 if recovery needs no overflow block.
 };
 
 // Ends a batch. Its block also holds the bytes of the log that do not fill a log block yet.
@@ -108,7 +124,7 @@ void EncodeCommit(const Superblock& superblock, const Commit& commit, ByteSpan l
 std::optional<Commit> DecodeCommit(const Superblock& superblock, ByteSpan block);
 
 // Returns the block's checksum.
-uint64_t EncodeLogBlock(uint64_t chain, const ImageStart& last_image, ByteSpan payload,
+uint64_t EncodeLogBlock(uint64_t chain, const LogBlockHeader& header, ByteSpan payload,
                         MutableByteSpan block);
 std::optional<LogBlockHeader> DecodeLogBlock(uint64_t chain, ByteSpan block);
 

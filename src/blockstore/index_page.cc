@@ -51,6 +51,11 @@ void EraseRecords(PageLayer& page_layer, const BlockMask& mask, FreeQueue& freed
   page_layer.stored = kept;
 }
 
+// The head is left out, because the next write would create its page layer again.
+bool CanMerge(const PageLayer& lower, const PageLayer& upper, const LayerSet& live_layers) {
+  return upper.layer < live_layers.head && !live_layers.HasLiveLayer(lower.layer, upper.layer);
+}
+
 }  // namespace
 
 std::optional<IndexEntry> PageLayer::Find(uint32_t offset) const {
@@ -204,6 +209,44 @@ void IndexPage::EraseHidden(const BlockMask& mask, const LayerSet& live_layers, 
     hidden = hidden | records;
     upper_layer = layer;
   }
+}
+
+void IndexPage::Compact(const LayerSet& live_layers, bool has_gap) {
+  for (size_t i = 1; i < layers_.size();) {
+    if (!CanMerge(layers_[i - 1], layers_[i], live_layers)) {
+      ++i;
+      continue;
+    }
+    PageLayer upper;
+    UpdateLayer(i, [&](PageLayer& page_layer) { std::swap(upper, page_layer); });
+    UpdateLayer(i - 1, [&](PageLayer& lower) {
+      uint32_t index = 0;
+      upper.stored.ForEach(
+          [&](uint32_t offset) { PutRecord(lower, offset, upper.entries[index++]); });
+      lower.tombstones = lower.tombstones | upper.tombstones;
+    });
+  }
+  if (has_gap) return;
+  BlockMask stored_below;
+  for (size_t i = 0; i < layers_.size();) {
+    const size_t layer_count = layers_.size();
+    UpdateLayer(i, [&](PageLayer& page_layer) {
+      page_layer.tombstones = page_layer.tombstones & stored_below;
+      stored_below = (stored_below - page_layer.tombstones) | page_layer.stored;
+    });
+    if (layers_.size() == layer_count) ++i;
+  }
+}
+
+bool IndexPage::IsCompactable(const LayerSet& live_layers, bool has_gap) const {
+  BlockMask stored_below;
+  for (size_t i = 0; i < layers_.size(); ++i) {
+    const PageLayer& page_layer = layers_[i];
+    if (i > 0 && CanMerge(layers_[i - 1], page_layer, live_layers)) return true;
+    if (!has_gap && !(page_layer.tombstones - stored_below).IsEmpty()) return true;
+    stored_below = (stored_below - page_layer.tombstones) | page_layer.stored;
+  }
+  return false;
 }
 
 void IndexPage::Encode(ByteVector& output) const {

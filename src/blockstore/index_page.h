@@ -58,6 +58,12 @@ class IndexPage {
   void EraseHidden(const BlockMask& mask, const LayerSet& live_layers, Layer changed_layer,
                    FreeQueue& freed);
 
+  // Merges the page layers below the head that share a layer group into the lowest of them. Unless
+  // `has_gap`, also erases the tombstones that hide no data. Requires that no record is hidden.
+  void Compact(const LayerSet& live_layers, bool has_gap);
+  // Returns whether Compact would change the page.
+  bool IsCompactable(const LayerSet& live_layers, bool has_gap) const;
+
   void Encode(ByteVector& output) const;
   // Returns nullopt if the bytes are not a valid page.
   static std::optional<IndexPage> Decode(ByteReader& reader);

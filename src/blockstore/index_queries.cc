@@ -20,6 +20,18 @@ IndexEntry FindRecord(const BlockIndex& index, uint64_t block, Layer layer) {
   return found;
 }
 
+std::optional<Layer> FindChecksum(const BlockIndex& index, uint64_t block, LayerRange layers,
+                                  uint32_t checksum) {
+  std::optional<Layer> found;
+  VisitRecords(index, {block, block + 1}, [&](uint64_t, Layer layer, IndexEntry entry) {
+    if (layer >= layers.begin && layer < layers.end && entry.GetKind() != RecordKind::kZero &&
+        entry.checksum == checksum) {
+      found = layer;
+    }
+  });
+  return found;
+}
+
 BlockStore::RangeEnd FindRangeEnd(const BlockIndex& index, BlockRange blocks,
                                   uint64_t max_record_count) {
   BlockStore::RangeEnd result = {.end = blocks.end};

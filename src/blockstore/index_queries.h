@@ -24,6 +24,9 @@ void VisitRecords(const BlockIndex& index, BlockRange blocks, Function function)
 
 // Returns the record of `block` in exactly `layer`; a tombstone if there is none.
 IndexEntry FindRecord(const BlockIndex& index, uint64_t block, Layer layer);
+// Returns the highest of `layers` in which `block` has a kData or kDamaged record with `checksum`.
+std::optional<Layer> FindChecksum(const BlockIndex& index, uint64_t block, LayerRange layers,
+                                  uint32_t checksum);
 
 // See the BlockStore methods of the same names.
 BlockStore::RangeEnd FindRangeEnd(const BlockIndex& index, BlockRange blocks,

@@ -77,12 +77,12 @@ struct Chunk {
 
 }  // namespace
 
-Task<Status> ReadLog(DeviceIo io, const Superblock& superblock, LogCursor begin,
-                     const CommitBlock& last, const RecordVisitor& visitor) {
+Task<Status> ReadLog(DeviceIo io, const LogLayout& layout, LogCursor begin, const CommitBlock& last,
+                     const RecordVisitor& visitor) {
   uint64_t next_index = begin.position / kLogPayloadSize;
   const uint64_t end_index = last.commit.end.position / kLogPayloadSize;
   if (begin.position > last.commit.end.position ||
-      end_index - next_index > superblock.log_block_count) {
+      end_index - next_index > layout.GetBlockCount()) {
     co_return MakeDamageError(begin.position);
   }
 
@@ -92,9 +92,8 @@ Task<Status> ReadLog(DeviceIo io, const Superblock& superblock, LogCursor begin,
   Status status;
   for (;;) {
     while (status.ok() && next_index < end_index && chunks.size() < kReadAheadChunkCount) {
-      const Location location = superblock.GetLogLocation(next_index);
-      const uint64_t count = std::min(std::min(end_index - next_index, kChunkBlockCount),
-                                      superblock.GetFirstDataLocation() - location);
+      const auto [location, count] =
+          layout.GetExtent(next_index, std::min(end_index - next_index, kChunkBlockCount));
       if (spare_buffer.GetBlockCount() < count) spare_buffer = BlockBuffer(count);
       const MutableByteSpan blocks = spare_buffer.GetBlocks(0, count);
       chunks.push_back({std::exchange(spare_buffer, {}), blocks, io.Read(location, blocks)});

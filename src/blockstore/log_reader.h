@@ -5,6 +5,7 @@
 #include "blockstore/byte_codec.h"
 #include "blockstore/device_format.h"
 #include "blockstore/device_io.h"
+#include "blockstore/log_layout.h"
 
 namespace petal::blockstore {
 
@@ -19,7 +20,7 @@ using RecordVisitor = std::function<bool(uint64_t position, ByteSpan record)>;
 
 // Passes the records from `begin` to the end of `last` to `visitor`, in order. Fails with DataLoss
 // if they are damaged, and with Unavailable if the device cannot read them.
-Task<Status> ReadLog(DeviceIo io, const Superblock& superblock, LogCursor begin,
-                     const CommitBlock& last, const RecordVisitor& visitor);
+Task<Status> ReadLog(DeviceIo io, const LogLayout& layout, LogCursor begin, const CommitBlock& last,
+                     const RecordVisitor& visitor);
 
 }  // namespace petal::blockstore

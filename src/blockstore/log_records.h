@@ -10,7 +10,7 @@ namespace petal::blockstore {
 enum class RecordType : uint32_t {
   kWrite = 1,          // WriteStamp, BlockRange, and an IndexEntry for each block.
   kZero = 2,           // WriteStamp, BlockRange.
-  kInstall = 3,        // BlockRange, LayerRange, uint8_t log_change, IndexRecords.
+  kInstall = 3,        // BlockRange, LayerRange, uint8_t flags, IndexRecords.
   kSetProgress = 4,    // ReplicaProgress, uint64_t number of trailing changes to keep.
   kSetLayers = 5,      // LayerSet.
   kEraseHidden = 6,    // BlockRange.
@@ -20,7 +20,15 @@ enum class RecordType : uint32_t {
   kReplicaImage = 9,   // ReplicaProgress, LayerSet. Precedes the replica's other images.
   kChangesImage = 10,  // Changes, last first, that precede those already restored.
   kPagesImage = 11,    // See BlockIndex::EncodePages.
+  // Since format version 2.
+  kCompact = 12,  // BlockRange.
 };
+
+// The flags of a kInstall record. It appends a kRepair change.
+inline constexpr uint8_t kLogChangeFlag = 1;
+// A kDamaged record matches an existing one in any layer of its layer group. Since format
+// version 2.
+inline constexpr uint8_t kMatchLayerGroupFlag = 2;
 
 struct RecordHeader {
   uint32_t size = 0;  // Includes the header.

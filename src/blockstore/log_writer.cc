@@ -8,14 +8,17 @@ namespace petal::blockstore {
 // medium, where one flush covers them all.
 constexpr size_t kMaxDurableWriteCount = 4;
 
-LogWriter::LogWriter(EventLoop& loop, Device& device, const Superblock& superblock,
-                     const Commit& commit, ByteVector log_tail)
+LogWriter::LogWriter(EventLoop& loop, Device& device, RecoveredStore& store,
+                     AllocateFunction allocate_overflow_block)
     : loop_(loop),
       device_(device),
-      superblock_(superblock),
-      durable_commit_(commit),
-      open_commit_(commit),
-      log_tail_(std::move(log_tail)),
+      superblock_(store.superblock),
+      layout_(store.log_layout),
+      free_space_(store.free_space),
+      allocate_overflow_block_(std::move(allocate_overflow_block)),
+      durable_commit_(store.last.commit),
+      open_commit_(store.last.commit),
+      log_tail_(store.last.log_tail),
       submit_timer_(loop),
       waiter_timer_(loop) {
   OpenBatch();
@@ -38,15 +41,37 @@ void LogWriter::AppendRecord(ByteSpan record) {
     const size_t size = std::min(record.size(), kLogPayloadSize - log_tail_.size());
     AppendBytes(log_tail_, record.first(size));
     record = record.subspan(size);
-    if (log_tail_.size() == kLogPayloadSize) {
-      const Location location = superblock_.GetLogLocation(end.position / kLogPayloadSize);
-      end.chain =
-          EncodeLogBlock(end.chain, last_image_, log_tail_, batch.metadata.AddBlock(location));
-      log_tail_.clear();
-    }
+    if (log_tail_.size() == kLogPayloadSize) AppendLogBlock();
     end.position += size;
   }
   RequireBatch(GetOpenBatchNumber());
+}
+
+void LogWriter::AppendLogBlock() {
+  LogCursor& end = open_commit_.end;
+  const uint64_t index = end.position / kLogPayloadSize;
+  LogBlockHeader header = {.last_image = last_image_};
+  if (!layout_.FitsInRing(index)) {
+    if (const std::optional<Location> location = allocate_overflow_block_()) {
+      MarkCovered("blockstore.log_overflow");
+      UpgradeFormat();
+      header.overflow_links = layout_.AddOverflowBlock(index, *location);
+    } else {
+      MarkCovered("blockstore.log_exhausted");
+      Fail(absl::ResourceExhaustedError(
+          "the device has no free block for its log; use a larger device"));
+    }
+  }
+  end.chain = EncodeLogBlock(end.chain, header, log_tail_,
+                             batches_.back().metadata.AddBlock(layout_.GetLocation(index)));
+  log_tail_.clear();
+}
+
+void LogWriter::UpgradeFormat() {
+  if (std::exchange(superblock_.version, kFormatVersion) == kFormatVersion) return;
+  for (Location i = 0; i < kSuperblockCount; ++i) {
+    EncodeSuperblock(superblock_, batches_.back().metadata.AddBlock(i));
+  }
 }
 
 void LogWriter::AddData(Location location, ByteSpan block, bool is_cold) {
@@ -65,6 +90,12 @@ ByteSpan LogWriter::FindPendingData(Location location) const {
 
 void LogWriter::SealBatch() {
   Batch& batch = batches_.back();
+  // Later batches are written only once this one is durable, so they may reuse all that it does not
+  // need. Recovery verifies this batch, which may begin before its own replay start.
+  CheckpointState& checkpoint = open_commit_.checkpoint;
+  layout_.ReleaseBefore(
+      std::min(checkpoint.replay_start.position, open_commit_.batch_begin.position), free_space_);
+  checkpoint.last_overflow_location = layout_.GetLastOverflowLocation();
   batch.commit = open_commit_;
   EncodeCommit(superblock_, open_commit_, log_tail_,
                batch.metadata.AddBlock(open_commit_.GetLocation()));
@@ -92,20 +123,9 @@ void LogWriter::ScheduleSubmit() {
 }
 
 void LogWriter::SubmitBatch() {
+  if (!health_.ok()) return;
   if (batches_.size() == 1) SealBatch();
   const Batch& batch = batches_.front();
-  // If this batch tears, recovery verifies the durable batch, which may begin before its own replay
-  // start.
-  const uint64_t first_needed_position = std::min(durable_commit_.checkpoint.replay_start.position,
-                                                  durable_commit_.batch_begin.position);
-  const uint64_t log_block_count =
-      batch.commit.end.position / kLogPayloadSize - first_needed_position / kLogPayloadSize;
-  if (log_block_count > superblock_.log_block_count) {
-    MarkCovered("blockstore.log_overflow");
-    Fail(absl::ResourceExhaustedError(
-        "the replicas' metadata exceeds the device's log; use a larger device"));
-    return;
-  }
   submit_time_ = loop_.GetTime();
   const auto buffers = {&batch.data, &batch.cold_data, &batch.metadata};
   for (const WriteBuffer* buffer : buffers) pending_write_count_ += buffer->GetTransfers().size();

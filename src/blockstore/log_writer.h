@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "blockstore/byte_codec.h"
+#include "blockstore/recovery.h"
 #include "blockstore/write_buffer.h"
 #include "runtime/device.h"
 
@@ -17,14 +18,18 @@ namespace petal::blockstore {
 // batch uses durable writes instead of the flush, if the device has them.
 class LogWriter {
  public:
-  // Continues after the durable `commit`, whose block holds `log_tail`.
-  LogWriter(EventLoop& loop, Device& device, const Superblock& superblock, const Commit& commit,
-            ByteVector log_tail);
+  // Takes a block from the store's free space. Returns nullopt if none is free.
+  using AllocateFunction = absl::AnyInvocable<std::optional<Location>()>;
+
+  // Continues after the last commit of `store`, which must outlive this object.
+  LogWriter(EventLoop& loop, Device& device, RecoveredStore& store,
+            AllocateFunction allocate_overflow_block);
 
   const Status& GetHealth() const { return health_; }
   uint64_t GetOpenBatchNumber() const { return open_commit_.batch_number; }
   uint64_t GetDurableBatchNumber() const { return durable_commit_.batch_number; }
   LogCursor GetEnd() const { return open_commit_.end; }
+  uint64_t GetOverflowBlockCount() const { return layout_.GetOverflowBlocks().size(); }
   // The bytes of data and records that are not durable yet, and those of the open batch.
   uint64_t GetPendingBytes() const { return pending_bytes_; }
   uint64_t GetOpenBytes() const { return batches_.back().size; }
@@ -34,6 +39,8 @@ class LogWriter {
   // The state that the open batch's commit block will hold.
   CheckpointState& GetCheckpointState() { return open_commit_.checkpoint; }
 
+  // Raises the superblocks to kFormatVersion with the open batch, unless they have it.
+  void UpgradeFormat();
   // Call before appending the kReplicaImage record of `segment`.
   void MarkImageStart(SegmentId segment) { last_image_ = {GetEnd(), segment}; }
   void AppendRecord(ByteSpan record);
@@ -64,6 +71,8 @@ class LogWriter {
   };
 
   void OpenBatch();
+  // Adds log_tail_, which fills a log block, to the open batch.
+  void AppendLogBlock();
   void ScheduleSubmit();
   void SubmitBatch();
   void FinishWrite(const Status& status);
@@ -75,7 +84,10 @@ class LogWriter {
 
   EventLoop& loop_;
   Device& device_;
-  const Superblock superblock_;
+  Superblock superblock_;
+  LogLayout& layout_;
+  FreeSpaceMap& free_space_;
+  AllocateFunction allocate_overflow_block_;
   Status health_;
   Commit durable_commit_;
   Commit open_commit_;

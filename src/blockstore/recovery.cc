@@ -74,7 +74,11 @@ Task<StatusOr<bool>> IsBatchComplete(DeviceIo io, const Superblock& superblock,
     ListDataReferences(record, references);
     return true;
   };
-  const Status status = co_await ReadLog(io, superblock, last.commit.batch_begin, last, visitor);
+  const LogCursor begin = last.commit.batch_begin;
+  const StatusOr<LogLayout> layout =
+      co_await LogLayout::Load(io, superblock, last.commit, begin.position);
+  Status status = layout.status();
+  if (status.ok()) status = co_await ReadLog(io, *layout, begin, last, visitor);
   if (absl::IsUnavailable(status)) co_return absl::DataLossError(status.message());
   if (!status.ok()) co_return false;
   co_return co_await VerifyData(io, superblock, references);
@@ -114,7 +118,11 @@ Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superb
 
 Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) {
   const CheckpointState& checkpoint = store.last.commit.checkpoint;
-  const ImageStart start = co_await FindReplayStart(io, store.superblock, checkpoint);
+  StatusOr<LogLayout> layout = co_await LogLayout::Load(io, store.superblock, store.last.commit,
+                                                        checkpoint.replay_start.position);
+  if (!layout.ok()) co_return absl::DataLossError(layout.status().message());
+  store.log_layout = *std::move(layout);
+  const ImageStart start = co_await FindReplayStart(io, store.log_layout, checkpoint);
   const bool skips_images = start.cursor != checkpoint.replay_start;
   if (skips_images) MarkCovered("blockstore.superseded_images_skipped");
   ReplayFilter filter(checkpoint, start.segment);
@@ -134,7 +142,7 @@ Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) 
                                        store.superblock.GetLogCapacity() / 2);
   const HeapPrefault prefault(index_size * 15 / 16, thread_count / 2);
   store.state.BeginReplay();
-  const Status status = co_await ReadLog(io, store.superblock, start.cursor, store.last, visitor);
+  const Status status = co_await ReadLog(io, store.log_layout, start.cursor, store.last, visitor);
   store.state.FinishReplay(thread_count);
   co_return status.ok() ? status : absl::DataLossError(status.message());
 }
@@ -148,10 +156,11 @@ bool IsValidCheckpoint(const CheckpointState& checkpoint, const StoreState& stat
 }
 
 // Returns nullopt if a location is outside the data area or is used twice.
-std::optional<FreeSpaceMap> FindFreeSpace(const Superblock& superblock, const StoreState& state,
-                                          size_t thread_count) {
+std::optional<FreeSpaceMap> FindFreeSpace(const RecoveredStore& store, size_t thread_count) {
+  const Superblock& superblock = store.superblock;
   std::vector<const BlockIndex*> indexes;
-  for (const auto& [segment, replica] : state.GetReplicas()) indexes.push_back(&replica->index);
+  for (const auto& [segment, replica] : store.state.GetReplicas())
+    indexes.push_back(&replica->index);
   std::deque<FreeSpaceBuilder> builders;
   while (builders.size() < thread_count) {
     builders.emplace_back(superblock.GetFirstDataLocation(), superblock.block_count);
@@ -164,6 +173,10 @@ std::optional<FreeSpaceMap> FindFreeSpace(const Superblock& superblock, const St
     };
     indexes[index]->VisitDistinctPages({0, kSegmentBlockLimit}, add_page);
   });
+  for (const LogLayout::OverflowBlock& block : store.log_layout.GetOverflowBlocks()) {
+    const IndexEntry entry = {block.location};
+    builders[0].AddUsed({&entry, 1});
+  }
   for (size_t i = 1; i < thread_count; ++i) builders[0].Merge(builders[i]);
   return std::move(builders[0]).Finish();
 }
@@ -184,7 +197,7 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
   const size_t thread_count =
       std::clamp<uint64_t>(replay_size / log_bytes_per_thread, 1, kMaxThreadCount);
   PETAL_CO_RETURN_IF_ERROR(co_await ReplayLog(io, *store, thread_count));
-  std::optional<FreeSpaceMap> free_space = FindFreeSpace(superblock, store->state, thread_count);
+  std::optional<FreeSpaceMap> free_space = FindFreeSpace(*store, thread_count);
   if (!IsValidCheckpoint(commit.checkpoint, store->state) || !free_space.has_value()) {
     co_return absl::DataLossError("the log describes an inconsistent state");
   }
@@ -194,6 +207,7 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
   // that all free locations can be reused.
   ++commit.sequence;
   commit.batch_begin = commit.end;
+  commit.checkpoint.last_overflow_location = store->log_layout.GetLastOverflowLocation();
   const BlockBuffer buffer(1);
   EncodeCommit(superblock, commit, store->last.log_tail, buffer.GetBlocks(0));
   PETAL_CO_RETURN_IF_ERROR(co_await io.WriteDurably(commit.GetLocation(), buffer.GetBlocks(0)));

@@ -9,6 +9,7 @@ namespace petal::blockstore {
 struct RecoveredStore {
   Superblock superblock;
   CommitBlock last;  // Durable.
+  LogLayout log_layout;
   StoreState state;
   FreeSpaceMap free_space;
 };

@@ -4,12 +4,12 @@ namespace petal::blockstore {
 namespace {
 
 // Returns nullopt if the block or its predecessor, which seeds its checksum, is damaged.
-Task<std::optional<ImageStart>> ReadImageStart(DeviceIo io, const Superblock& superblock,
+Task<std::optional<ImageStart>> ReadImageStart(DeviceIo io, const LogLayout& layout,
                                                uint64_t log_block_index) {
   const BlockBuffer buffer(2);
   for (uint64_t i = 0; i < 2; ++i) {
     const Status status =
-        co_await io.Read(superblock.GetLogLocation(log_block_index - 1 + i), buffer.GetBlocks(i));
+        co_await io.Read(layout.GetLocation(log_block_index - 1 + i), buffer.GetBlocks(i));
     if (!status.ok()) co_return std::nullopt;
   }
   const std::optional<LogBlockHeader> header =
@@ -21,7 +21,7 @@ Task<std::optional<ImageStart>> ReadImageStart(DeviceIo io, const Superblock& su
 }  // namespace
 
 // A binary search: the images of a checkpoint ascend by segment.
-Task<ImageStart> FindReplayStart(DeviceIo io, const Superblock& superblock,
+Task<ImageStart> FindReplayStart(DeviceIo io, const LogLayout& layout,
                                  const CheckpointState& checkpoint) {
   ImageStart start = {checkpoint.replay_start};
   if (checkpoint.phase < CheckpointPhase::kNextReplica) co_return start;
@@ -29,7 +29,7 @@ Task<ImageStart> FindReplayStart(DeviceIo io, const Superblock& superblock,
   uint64_t end_index = checkpoint.image_end / kLogPayloadSize;
   while (begin_index < end_index) {
     const uint64_t index = begin_index + (end_index - begin_index) / 2;
-    const std::optional<ImageStart> image = co_await ReadImageStart(io, superblock, index);
+    const std::optional<ImageStart> image = co_await ReadImageStart(io, layout, index);
     if (image.has_value() && image->cursor.position > checkpoint.replay_start.position &&
         image->cursor.position < checkpoint.image_end && image->segment <= checkpoint.segment) {
       start = *image;

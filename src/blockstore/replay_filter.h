@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "blockstore/device_io.h"
+#include "blockstore/log_layout.h"
 #include "blockstore/log_records.h"
 
 namespace petal::blockstore {
@@ -13,7 +14,7 @@ namespace petal::blockstore {
 //
 // If the log blocks have no usable ImageStart, the result is the start of the complete checkpoint
 // and the lowest segment.
-Task<ImageStart> FindReplayStart(DeviceIo io, const Superblock& superblock,
+Task<ImageStart> FindReplayStart(DeviceIo io, const LogLayout& layout,
                                  const CheckpointState& checkpoint);
 
 // Selects the records that replay applies: for each replica those after one checkpoint's walk has

@@ -4,23 +4,26 @@
 
 #include "base/coverage.h"
 #include "blockstore/index_queries.h"
+#include "blockstore/layer_groups.h"
 #include "blockstore/run_in_parallel.h"
+#include "protocol/replica_size.h"
 
 namespace petal::blockstore {
 namespace {
 
 uint64_t GetReplicaImageSize(const Replica& replica) {
-  constexpr uint64_t kFixedSize = 160;  // The progress, and a header for each type of image.
-  return kFixedSize + replica.layers.snapshots.size() * sizeof(Layer) +
+  return GetEmptyReplicaSize(replica.layers.snapshots.size()) +
          replica.changes.size() * kEncodedChangeSize + replica.index.GetEncodedSize();
 }
 
 // Moves an existing record with the checksum of the kDamaged `record` from `index` to `record`.
-void TakeMatchingEntry(BlockIndex& index, IndexRecord& record) {
-  const IndexEntry entry = FindRecord(index, record.block, record.layer);
-  if (!entry.HasData() || entry.checksum != record.entry.checksum) return;
+// Only the records in `layers` are candidates.
+void TakeMatchingEntry(BlockIndex& index, LayerRange layers, IndexRecord& record) {
+  const std::optional<Layer> layer =
+      FindChecksum(index, record.block, layers, record.entry.checksum);
+  if (!layer.has_value() || !FindRecord(index, record.block, *layer).HasData()) return;
   MarkCovered("blockstore.damaged_record_keeps_data");
-  record.entry = index.Put(record.block, record.layer, record.entry);
+  record.entry = index.Put(record.block, *layer, record.entry);
 }
 
 // The other types leave the index and the layers alone, or, as kReplicaImage, replace them whole.
@@ -91,6 +94,7 @@ void StoreState::FinishReplay(size_t thread_count) {
 void StoreState::AddToTotals(const Replica& replica, int sign) {
   if (is_replaying_) return;
   data_block_count_ += sign * replica.index.GetDataBlockCount();
+  change_count_ += sign * replica.changes.size();
   image_size_ += sign * GetReplicaImageSize(replica);
 }
 
@@ -121,10 +125,14 @@ bool StoreState::ApplyToReplica(RecordType type, ByteReader& reader, Replica& re
     case RecordType::kSetLayers:
       replica.layers = ReadLayers(reader);
       return true;
-    case RecordType::kEraseHidden: {
+    case RecordType::kEraseHidden:
+    case RecordType::kCompact: {
       const auto blocks = reader.Read<BlockRange>();
       if (!IsValidRange(blocks)) return false;
       replica.index.EraseHidden(blocks, replica.layers, freed);
+      if (type == RecordType::kCompact) {
+        replica.index.Compact(blocks, replica.layers, !replica.progress.IsComplete());
+      }
       return true;
     }
     case RecordType::kReplicaImage:
@@ -170,21 +178,29 @@ bool StoreState::ApplyWrite(RecordType type, ByteReader& reader, Replica& replic
 bool StoreState::ApplyInstall(ByteReader& reader, Replica& replica, FreeQueue& freed) {
   const auto blocks = reader.Read<BlockRange>();
   const auto layers = reader.Read<LayerRange>();
-  const bool log_change = reader.Read<uint8_t>() != 0;
+  const auto flags = reader.Read<uint8_t>();
   auto records = reader.ReadArray<IndexRecord>(reader.GetRemainingSize() / sizeof(IndexRecord));
   if (!IsValidRange(blocks)) return false;
 
   // Removing a record must not reveal a hidden one that the background has yet to free.
   replica.index.EraseHidden(blocks, replica.layers, freed);
-  for (IndexRecord& record : records) {
-    if (record.entry.GetKind() == RecordKind::kDamaged) TakeMatchingEntry(replica.index, record);
+  // Descending, so that a hidden record does not take the data of the one that hides it.
+  for (size_t i = records.size(); i-- > 0;) {
+    IndexRecord& record = records[i];
+    if (record.entry.GetKind() != RecordKind::kDamaged) continue;
+    LayerRange candidates = {record.layer, record.layer + 1};
+    if ((flags & kMatchLayerGroupFlag) != 0) {
+      const LayerRange group = GetLayerGroup(replica.layers, record.layer);
+      candidates = {std::max(group.begin, layers.begin), std::min(group.end, layers.end)};
+    }
+    TakeMatchingEntry(replica.index, candidates, record);
   }
   replica.index.Erase(blocks, layers, freed);
   for (const IndexRecord& record : records) {
     replica.index.Put(record.block, record.layer, record.entry);
   }
   replica.index.EraseHidden(blocks, replica.layers, freed);
-  if (log_change) {
+  if ((flags & kLogChangeFlag) != 0) {
     replica.changes.push_back({replica.progress.last, blocks, 0, ChangeKind::kRepair});
   }
   return true;

@@ -29,10 +29,13 @@ class StoreState {
   const ReplicaMap& GetReplicas() const { return replicas_; }
   // Returns an empty replica if `segment` has none.
   const Replica& GetReplica(SegmentId segment) const;
+  bool HasReplica(SegmentId segment) const { return replica_lookup_.contains(segment); }
   const std::string& GetProperties() const { return properties_; }
   uint64_t GetDataBlockCount() const { return data_block_count_; }
   // The log bytes that a checkpoint of the replicas takes, to within 2%.
   uint64_t GetImageSize() const { return image_size_; }
+  // The part of GetImageSize that the change logs take.
+  uint64_t GetChangeLogSize() const { return change_count_ * kEncodedChangeSize; }
 
   // Returns false if `record` is malformed; it may then be partly applied.
   bool Apply(ByteSpan record, FreeQueue& freed);
@@ -55,6 +58,7 @@ class StoreState {
   std::string properties_;
   uint64_t data_block_count_ = 0;
   uint64_t image_size_ = 0;
+  uint64_t change_count_ = 0;
   bool is_replaying_ = false;
   std::vector<IndexRecord> written_records_;  // Reused by each write.
 };

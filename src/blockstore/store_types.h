@@ -54,11 +54,16 @@ struct WriteStamp {
 
 struct StoreUsage {
   uint64_t capacity_bytes = 0;  // Space for block data.
+  // Block data, and log_overflow_bytes.
   uint64_t used_bytes = 0;
-  // Space for the index and the change logs (33 bytes a change). At its capacity, Write and Install
-  // fail as on a full device, so raise the replicas' horizons well before.
-  uint64_t metadata_capacity_bytes = 0;
+  // The part of the capacity that is reserved for metadata that exceeds the log's ring.
+  uint64_t log_overflow_bytes = 0;
+  // The size of a checkpoint of the index and the change logs.
   uint64_t metadata_used_bytes = 0;
+  // The change logs take 33 bytes a change. Raise the replicas' horizons when they exceed the
+  // budget, or they take space from block data.
+  uint64_t change_log_bytes = 0;
+  uint64_t change_log_budget_bytes = 0;
 };
 
 }  // namespace petal

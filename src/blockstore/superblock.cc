@@ -63,11 +63,11 @@ bool HasCommittedBatch(const Superblock& superblock, const BlockBuffer& header) 
 
 Status ValidateSuperblock(const Superblock& superblock, const BlockBuffer& header,
                           uint64_t device_size) {
-  if (superblock.version != kFormatVersion) {
+  if (superblock.version < kMinFormatVersion || superblock.version > kFormatVersion) {
     return absl::UnimplementedError(
-        fmt::format("the block store has format version {}, but this program reads only version "
-                    "{}; run the release that wrote it",
-                    superblock.version, kFormatVersion));
+        fmt::format("the block store has format version {}, but this program reads only versions "
+                    "{} to {}; run the release that wrote it",
+                    superblock.version, kMinFormatVersion, kFormatVersion));
   }
   if (superblock.is_format_complete == 0 && !HasCommittedBatch(superblock, header)) {
     return absl::NotFoundError("the formatting of the device was interrupted");
@@ -87,12 +87,13 @@ Status ValidateSuperblock(const Superblock& superblock, const BlockBuffer& heade
 
 }  // namespace
 
-Task<Status> FormatDevice(DeviceIo io) {
+Task<Status> FormatDevice(DeviceIo io, uint64_t log_block_count) {
   PETAL_CO_RETURN_IF_ERROR(CheckDeviceSize(io.device));
   Superblock superblock;
   superblock.uuid = {io.loop.GetRandom(), io.loop.GetRandom()};
   superblock.block_count = std::min(io.device.GetSize() / kBlockSize, kMaxBlockCount);
-  superblock.log_block_count = ChooseLogBlockCount(superblock.block_count);
+  superblock.log_block_count =
+      log_block_count != 0 ? log_block_count : ChooseLogBlockCount(superblock.block_count);
   PETAL_CO_RETURN_IF_ERROR(co_await WriteSuperblocks(io, superblock));
 
   const BlockBuffer buffer(kCommitSlotCount);

@@ -6,7 +6,8 @@
 namespace petal::blockstore {
 
 // Writes the superblocks and commit blocks of an empty store.
-Task<Status> FormatDevice(DeviceIo io);
+// See BlockStoreOptions::log_block_count.
+Task<Status> FormatDevice(DeviceIo io, uint64_t log_block_count);
 
 // Returns the superblock of a completely formatted store, and rewrites a copy that is damaged.
 // Fails as BlockStore::Open does.

@@ -98,17 +98,17 @@ void LocalStore::Sweep(Epoch epoch) {
 
 bool LocalStore::IsMetadataScarce() const {
   const StoreUsage usage = GetBlocks().GetUsage();
-  return usage.metadata_used_bytes > usage.metadata_capacity_bytes * 3 / 4;
+  return usage.change_log_bytes > usage.change_log_budget_bytes;
 }
 
 void LocalStore::TrimChangesIfScarce() {
   const StoreUsage usage = GetBlocks().GetUsage();
-  trimmed_metadata_bytes_ = std::min(trimmed_metadata_bytes_, usage.metadata_used_bytes);
-  // The index alone may be that large, so the replicas are visited only after further growth.
-  const uint64_t growth_bytes = usage.metadata_used_bytes - trimmed_metadata_bytes_;
-  if (growth_bytes < usage.metadata_capacity_bytes / 64 || !IsMetadataScarce()) return;
+  trimmed_change_bytes_ = std::min(trimmed_change_bytes_, usage.change_log_bytes);
+  // Some changes cannot be trimmed, so the replicas are visited only after further growth.
+  const uint64_t growth_bytes = usage.change_log_bytes - trimmed_change_bytes_;
+  if (growth_bytes < usage.change_log_budget_bytes / 32 || !IsMetadataScarce()) return;
   for (const auto& [segment, replica] : replicas_) replica->TrimChanges();
-  trimmed_metadata_bytes_ = GetBlocks().GetUsage().metadata_used_bytes;
+  trimmed_change_bytes_ = GetBlocks().GetUsage().change_log_bytes;
 }
 
 void LocalStore::SetReported(SegmentId segment, bool is_reported) {

@@ -47,8 +47,9 @@ class LocalStore final : private FairScheduler::Backend {
 
   // Trims change logs and does other periodic work. `epoch` is 0 if the leader is unreachable.
   void Sweep(Epoch epoch);
-  // Trims the change logs if fast writes are about to fill the device's metadata before a sweep.
+  // Trims the change logs if fast writes make them exceed their budget before a sweep.
   void TrimChangesIfScarce();
+  // The change logs exceed their budget.
   bool IsMetadataScarce() const;
 
   // Replicas whose condition goes into every heartbeat until it ends.
@@ -94,8 +95,8 @@ class LocalStore final : private FairScheduler::Backend {
   StorageDevice device_;
   StoreProperties properties_;
   uint64_t repair_bytes_ = 0;
-  // The least metadata since TrimChangesIfScarce last trimmed.
-  uint64_t trimmed_metadata_bytes_ = 0;
+  // The least size of the change logs since TrimChangesIfScarce last trimmed.
+  uint64_t trimmed_change_bytes_ = 0;
   StoreStatistics statistics_;
   LoadMeter load_;
   DeviceMonitor monitor_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "blockstore/layer_groups.h"
 #include "protocol/conversions.h"
 #include "storage/change_log.h"
 #include "storage/record_transfer.h"
@@ -264,8 +265,11 @@ Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
   } else {
     for (const BlockRange range : batch.ranges) replacements.push_back({range});
   }
-  const std::vector<Replacement> parts =
-      ExcludeNewerWrites(replacements, ListWritesAfter(replica_.GetChanges(), position));
+  std::vector<Change> newer_writes = ListWritesAfter(replica_.GetChanges(), position);
+  // Compaction may have moved their records down.
+  const LayerSet& live_layers = store_.GetBlocks().GetLayers(replica_.GetId());
+  for (Change& write : newer_writes) write.layer = GetLayerGroup(live_layers, write.layer).begin;
+  const std::vector<Replacement> parts = ExcludeNewerWrites(replacements, newer_writes);
   for (Replacement part : parts) {
     part.blocks.begin = std::max(part.blocks.begin, next_block);
     if (part.blocks.begin >= part.blocks.end || part.layers.begin == part.layers.end) continue;
@@ -379,8 +383,8 @@ Task<Status> Repairer::ReplayTail(Source source, Version target) {
   co_return absl::OkStatus();
 }
 
-// The writes of a tail were in flight together, so none overlaps another: the source's present
-// record is the write's data.
+// The writes of a tail were in flight together, so none overlaps another: the source's highest
+// record is the write's data. Compaction may have moved it below the write's layer.
 Task<Status> Repairer::ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Version target) {
   std::vector<BlockRange> ranges(1,
                                  {write.first_block(), write.first_block() + write.block_count()});
@@ -400,9 +404,11 @@ Task<Status> Repairer::ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Vers
       co_return absl::AbortedError("the source has moved on");
     }
     size_t offset = 0;
-    for (const BlockRecord& record : batch.records.records) {
-      if (record.kind != RecordKind::kData) continue;
-      if (record.layer == stamp.layer) data.append(batch.records.data, offset, kBlockSize);
+    const std::vector<BlockRecord>& records = batch.records.records;
+    for (size_t i = 0; i < records.size(); ++i) {
+      if (records[i].kind != RecordKind::kData) continue;
+      const bool is_highest = i + 1 == records.size() || records[i + 1].block != records[i].block;
+      if (is_highest) data.append(batch.records.data, offset, kBlockSize);
       offset += kBlockSize;
     }
     RemovePrefix(remaining, batch.ranges.back().end);

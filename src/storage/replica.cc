@@ -87,7 +87,7 @@ void Replica::EnterGeneration() {
 }
 
 void Replica::ApplyLayers(const LayerSet& layers) {
-  if (!IsMember()) return;
+  if (!IsMember() || !store_.GetBlocks().HasSpaceForReplica(id_)) return;
   const LayerSet& known = store_.GetBlocks().GetLayers(id_);
   const LayerSet merged = known.Intersect(layers);
   if (merged != known) store_.GetBlocks().SetLayers(id_, merged);
@@ -105,6 +105,10 @@ void Replica::SkipTo(Version version) {
 }
 
 void Replica::Attach(Version watermark) {
+  if (!store_.GetBlocks().HasSpaceForReplica(id_)) {
+    MarkCovered("storage.no_space_for_replica");
+    return MarkFaulty();
+  }
   ReplicaProgress progress = GetProgress();
   const bool is_attached = IsAttached();
   // A run that starts above the watermark would acknowledge writes that it does not hold.

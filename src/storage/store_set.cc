@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
+#include "protocol/feature_level.h"
 #include "storage/replica.h"
 
 namespace petal {
@@ -50,6 +51,8 @@ void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
     for (const ReplicaEntry& entry : view.config.replicas) listed[entry.store].insert(view.id);
   }
   for (const auto& store : stores_) {
+    // An older peer expects a record to have the same layer on every replica.
+    if (update.feature_level() >= kFeatureLevelV04) store->GetBlocks().EnableIndexCompaction();
     store->GetProperties().RecordUpdate(update, listed.contains(store->GetId()));
     if (update.is_complete()) store->DeleteUnlisted(listed[store->GetId()], update.epoch());
     for (const DiskId disk : update.deleted_disks()) store->DeleteDisk(disk);

@@ -138,7 +138,7 @@ TEST_F(BlockStoreTest, FullMetadataSurvivesRestartsAndRegainsSpace) {
   Status status;
   while (status.ok()) status = GetStore().Zero(kSegment, MakeStamp(), {0, 1});
   EXPECT_TRUE(absl::IsResourceExhausted(status));
-  EXPECT_TRUE(absl::IsResourceExhausted(Write(0, MakeBlocks(1))));
+  EXPECT_TRUE(absl::IsResourceExhausted(Write(0, MakeBlocks(1, 2))));
   const std::deque<Change> changes = GetStore().GetChanges(kSegment);
   // Each checkpoint spans several restarts.
   for (int round = 0; round < 40; ++round) {
@@ -148,12 +148,14 @@ TEST_F(BlockStoreTest, FullMetadataSurvivesRestartsAndRegainsSpace) {
   }
   EXPECT_TRUE(GetStore().GetChanges(kSegment) == changes);
   GetStore().SetProgress(kSegment, {.horizon = {1, sequence}});
+  host.GetSimulation().RunFor(1s);
+  EXPECT_EQ(GetStore().GetUsage().used_bytes, 0);
   EXPECT_TRUE(WriteDurably(0, MakeBlocks(1)).ok());
 }
 
-TEST_F(BlockStoreTest, LogOverflowFailsTheStoreAndKeepsItsDurableState) {
+TEST_F(BlockStoreTest, UnadmittedReplicasFailTheStoreAndKeepItsDurableState) {
   ASSERT_TRUE(WriteDurably(0, MakeBlocks(1)).ok());
-  for (DiskId disk = 100; disk < 40'000; ++disk) GetStore().SetProgress({disk, 0}, {});
+  for (DiskId disk = 100; disk < 200'000; ++disk) GetStore().SetProgress({disk, 0}, {});
   EXPECT_TRUE(absl::IsResourceExhausted(host.WaitDurable()));
   ASSERT_TRUE(host.Restart().ok());
   EXPECT_EQ(ReadValue(0), 1);

@@ -57,7 +57,8 @@ TEST(CrashTest, RecoversAPrefixWithEveryConfirmedMutation) {
   ExpectCovered({"torn_batch_dropped", "checkpoint_finished", "checkpoint_resumed", "device_full",
                  "waiting_for_freed_blocks", "changes_removed_during_image",
                  "replica_deleted_during_image", "hidden_records_collected",
-                 "damaged_record_keeps_data", "superseded_images_skipped"});
+                 "damaged_record_keeps_data", "superseded_images_skipped", "log_overflow",
+                 "log_reservation_reclaimed"});
 }
 
 // Whatever the device does before the last batch, Open fails or no block has older data.

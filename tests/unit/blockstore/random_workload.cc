@@ -6,6 +6,9 @@
 
 namespace petal::blockstore {
 
+// The last 15% of a test device, which tombstones may not take.
+constexpr uint64_t kTombstoneReserveBlockCount = 180;
+
 RandomWorkload::RandomWorkload(uint64_t seed)
     : host_(seed, kMinDeviceSize + seed % 3 * 100 * kBlockSize),
       random_(host_.GetSimulation().GetRandom()),
@@ -16,6 +19,7 @@ RandomWorkload::RandomWorkload(uint64_t seed)
       wait_probability_(random_.DrawOneOf({0.02, 0.2, 0.7})) {
   host_.GetOptions() = {
       .max_pending_bytes = random_.DrawOneOf({64 * kKiB, 64 * kMiB}),
+      .log_block_count = seed % 7 < 3 ? seed % 7 * 5 + 1 : 0,
       .max_batch_bytes = random_.DrawOneOf<uint64_t>({1, 32 * kKiB, 16 * kMiB, 16 * kMiB}),
       .checkpoint_interval_bytes = random_.DrawOneOf<uint64_t>({0, 0, 4 * kKiB, 32 * kMiB}),
       .image_record_bytes = random_.DrawOneOf<uint64_t>({1, 200, 2 * kKiB}),
@@ -104,12 +108,14 @@ void RandomWorkload::ConfirmMutations(uint64_t count) {
 bool RandomWorkload::CheckAdmission(const Status& status, uint64_t data_block_count) {
   const StoreUsage usage = host_.GetStore().GetUsage();
   if (absl::IsResourceExhausted(status)) {
-    EXPECT_TRUE(usage.used_bytes + data_block_count * kBlockSize > usage.capacity_bytes ||
-                usage.metadata_used_bytes > usage.metadata_capacity_bytes / 2);
+    // The records of one mutation reserve up to 4 blocks for the log.
+    const uint64_t log_block_count = host_.GetOptions().log_block_count == 0 ? 0 : 4;
+    EXPECT_GT(usage.used_bytes + (data_block_count + log_block_count) * kBlockSize,
+              usage.capacity_bytes);
   } else if (!absl::IsUnavailable(status)) {
     EXPECT_EQ(status, absl::OkStatus());
   }
-  EXPECT_LE(usage.used_bytes, usage.capacity_bytes);
+  EXPECT_LE(usage.used_bytes - usage.log_overflow_bytes, usage.capacity_bytes);
   return status.ok();
 }
 
@@ -132,7 +138,11 @@ void RandomWorkload::Zero(SegmentId segment) {
   const WriteStamp stamp = DrawStamp(segment);
   BlockRange blocks = DrawBlocks(random_.DrawChance(removal_probability_ / 4) ? block_limit_ : 8);
   if (random_.DrawChance(0.05)) blocks.end = blocks.begin;
-  ASSERT_EQ(host_.GetStore().Zero(segment, stamp, blocks), absl::OkStatus());
+  const Status status = host_.GetStore().Zero(segment, stamp, blocks);
+  if (host_.GetOptions().log_block_count != 0 &&
+      !CheckAdmission(status, kTombstoneReserveBlockCount))
+    return;
+  ASSERT_EQ(status, absl::OkStatus());
   RecordMutation([=](ModelStore& model) { model.replicas[segment].Zero(stamp, blocks); });
 }
 
@@ -301,7 +311,8 @@ void RandomWorkload::CheckQuiescentState() {
     used_bytes += replica.CountDataBlocks() * kBlockSize;
     for (int i = 0; i < 4; ++i) CheckQueries(segment);
   }
-  EXPECT_EQ(host_.GetStore().GetUsage().used_bytes, used_bytes);
+  const StoreUsage usage = host_.GetStore().GetUsage();
+  EXPECT_EQ(usage.used_bytes - usage.log_overflow_bytes, used_bytes);
 }
 
 void RandomWorkload::CheckQueries(SegmentId segment) {

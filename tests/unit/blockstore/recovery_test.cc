@@ -57,6 +57,22 @@ TEST_F(RecoveryTest, RefusesUnknownVersionAndUnsuitableDeviceSize) {
   EXPECT_TRUE(absl::IsUnimplemented(host.Restart()));
 }
 
+TEST_F(RecoveryTest, StoreKeepsFormatVersion1UntilItsLogOverflows) {
+  Superblock superblock = ReadSuperblock();
+  superblock.version = 1;
+  DriveBlock block;
+  EncodeSuperblock(superblock, block);
+  for (Location i = 0; i < kSuperblockCount; ++i) ReplaceBlock(i, block);
+  ASSERT_TRUE(host.Restart().ok());
+  for (DiskId disk = 100; GetCoverageCounts()["blockstore.log_overflow"] == 0;) {
+    ASSERT_EQ(ReadSuperblock().version, 1);
+    for (int i = 0; i < 500; ++i) GetStore().SetProgress({disk++, 0}, {});
+    ASSERT_TRUE(host.WaitDurable().ok());
+  }
+  EXPECT_EQ(ReadSuperblock().version, 2);
+  EXPECT_TRUE(host.Restart().ok());
+}
+
 TEST_F(RecoveryTest, InterruptedFormatLeavesTheOldStoreOrNoneOrAnEmptyOne) {
   ASSERT_TRUE(WriteDurably(0, MakeBlocks(1)).ok());
   const std::string uuid = GetStore().GetUuid();
@@ -124,11 +140,11 @@ TEST_F(RecoveryTest, UnreadableCommitBlockFailsOpenOnlyIfItMayBeTheLast) {
 // Each batch of a burst holds one checkpoint interval and one checkpoint. With enough metadata, two
 // such batches exceed the log, although the second does not reach the first's replay start.
 TEST_F(RecoveryTest, TornBatchNeverOverwritesTheLogOfTheBatchBefore) {
-  for (DiskId disk = 100; GetStore().GetHealth().ok();) {
+  const uint64_t ring_size = ReadSuperblock().GetLogCapacity();
+  for (DiskId disk = 100; GetStore().GetUsage().metadata_used_bytes < ring_size * 3 / 4;) {
     for (int i = 0; i < 100; ++i) GetStore().SetProgress({disk++, 0}, {});
-    if (!host.WaitDurable().ok()) break;
-    const StoreUsage usage = GetStore().GetUsage();
-    if (usage.metadata_used_bytes < usage.metadata_capacity_bytes * 3 / 2) continue;
+    ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+    if (GetStore().GetUsage().metadata_used_bytes < ring_size * 3 / 8) continue;
     for (int i = 0; i < 8000; ++i) GetStore().SetProgress(kSegment, {});
     std::optional<Status> result;
     GetStore().WaitDurable([&result](const Status& status) { result = status; });
@@ -187,8 +203,8 @@ class UnfinishedCheckpointTest : public RecoveryTest {
     for (uint64_t index = checkpoint.replay_start.position / kLogPayloadSize;
          index < commit.end.position / kLogPayloadSize; ++index) {
       auto& stored = image.at(superblock.GetLogLocation(index));
-      chain =
-          EncodeLogBlock(chain, image_start, ByteSpan(*stored).subspan(kLogPayloadOffset), block);
+      chain = EncodeLogBlock(chain, {.last_image = image_start},
+                             ByteSpan(*stored).subspan(kLogPayloadOffset), block);
       stored = std::make_shared<DriveBlock>(block);
     }
     commit.end.chain = chain;
