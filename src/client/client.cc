@@ -47,6 +47,14 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
     on_exports_changed_ = std::move(on_changed);
   }
 
+  const pb::Attachment& GetAttachment(const std::string& name) const override {
+    return exports_.at(name)->GetAttachment();
+  }
+
+  void SetEndpointCallback(EndpointCallback describe_endpoint) override {
+    describe_endpoint_ = std::move(describe_endpoint);
+  }
+
   void SetDetachCallback(absl::AnyInvocable<void(const Disk&)> on_detached) override {
     on_detached_ = std::move(on_detached);
   }
@@ -193,8 +201,22 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
     return sample;
   }
 
+  CallResult DescribeEndpoint(const std::string& name) {
+    if (!exports_.contains(name)) {
+      return absl::FailedPreconditionError(
+          "another command has detached the disk; attach it again");
+    }
+    pb::Response response;
+    if (describe_endpoint_) {
+      PETAL_ASSIGN_OR_RETURN(*response.mutable_endpoint(), describe_endpoint_(name));
+    }
+    *response.mutable_endpoint()->mutable_attachment() = GetAttachment(name);
+    return response;
+  }
+
   void HandleLeaderRequest(Channel& channel, const pb::Request& request) override {
     Responder responder(channel, request);
+    if (request.has_get_endpoint()) return responder.Send(DescribeEndpoint(request.get_endpoint()));
     if (request.has_measure_load()) {
       return tasks_.Spawn(AnswerMeasureLoad(
           node_.loop, request.measure_load(), [this] { return SampleLoad(); },
@@ -240,6 +262,7 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
   std::map<std::string, std::shared_ptr<ExportedDisk>> exports_;
   std::vector<Callback> ready_callbacks_;
   Callback on_exports_changed_;
+  EndpointCallback describe_endpoint_;
   absl::AnyInvocable<void(const Disk&)> on_detached_;
   Callback on_revoked_;
   TaskScope tasks_;

@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "client/disk.h"
 #include "protocol/cluster_options.h"
+#include "protocol/map.pb.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 
@@ -44,6 +45,13 @@ class Client : public DiskDirectory {
 
   // `on_changed` runs as soon as ListDisks may have changed, before the cluster learns of it.
   virtual void SetExportsCallback(Callback on_changed) = 0;
+
+  // `name` must be in ListDisks.
+  virtual const pb::Attachment& GetAttachment(const std::string& name) const = 0;
+
+  // `describe_endpoint` supplies the result of an attach command, for a name in ListDisks.
+  using EndpointCallback = absl::AnyInvocable<StatusOr<pb::Endpoint>(const std::string& name)>;
+  virtual void SetEndpointCallback(EndpointCallback describe_endpoint) = 0;
 
   // `on_detached` runs after a disk has left the directory. Its requests then fail with Aborted.
   virtual void SetDetachCallback(absl::AnyInvocable<void(const Disk&)> on_detached) = 0;

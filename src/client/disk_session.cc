@@ -21,6 +21,13 @@ std::deque<Segment> CreateSegments(ClientContext& context, uint32_t segment_coun
 
 Status MakeDetachedError() { return absl::AbortedError("the disk was detached from this gateway"); }
 
+std::optional<uint64_t> FindAttachmentId(const pb::DiskView& view, Layer snapshot_layer) {
+  for (const pb::DiskView::Export& description : view.exports()) {
+    if (description.snapshot_layer() == snapshot_layer) return description.attachment().id();
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 DiskSession::DiskSession(ClientContext& context, LeaderLink& leader, uint64_t instance_id,
@@ -69,8 +76,7 @@ void DiskSession::HandleLinkLoss(const ServerLink& link) {
 }
 
 bool DiskSession::HasExport(Layer snapshot_layer) const {
-  return std::any_of(view_.exports().begin(), view_.exports().end(),
-                     [&](const auto& each) { return each.snapshot_layer() == snapshot_layer; });
+  return FindAttachmentId(view_, snapshot_layer).has_value();
 }
 
 void DiskSession::SetGeneration(Generation generation) {
@@ -98,21 +104,25 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
     ended_generation_ = last_generation_;
     pipeline_.EndTenure(absl::AbortedError("another gateway took over the disk during the write"));
   }
-  if (!HasExport(0)) {
+  // One view can both end an attachment and begin the next.
+  const auto is_still_attached = [&](Layer layer) {
+    return HasExport(layer) && FindAttachmentId(view, layer) == FindAttachmentId(old_view, layer);
+  };
+  if (!is_still_attached(0)) {
     for (Request* request : std::exchange(deferred_, {})) {
       pipeline_.Fail(*request, MakeDetachedError());
     }
     if (generation_ == 0) pipeline_.AbortAll(MakeDetachedError());
   }
-  limiter_.RemoveIf([this](Request* request) {
-    if (HasExport(request->layer == kTopLayer ? 0 : request->layer)) return false;
+  limiter_.RemoveIf([&](Request* request) {
+    if (is_still_attached(request->layer == kTopLayer ? 0 : request->layer)) return false;
     pipeline_.Fail(*request, MakeDetachedError());
     return true;
   });
   limiter_.SetLimits(view.limits());
   for (const pb::DiskView::Export& old_export : old_view.exports()) {
     const Layer layer = old_export.snapshot_layer();
-    if (layer == 0 || HasExport(layer)) continue;
+    if (layer == 0 || is_still_attached(layer)) continue;
     for (Segment& segment : segments_) segment.AbortReads(layer, MakeDetachedError());
   }
 

@@ -38,10 +38,14 @@ ExportedDisk::ExportedDisk(ClientContext& context, DiskSession& session, DiskId 
       id_(id),
       name_(description.name()),
       snapshot_layer_(description.snapshot_layer()),
+      attachment_(description.attachment()),
       size_(description.size_bytes()) {}
 
 bool ExportedDisk::Update(DiskId id, const pb::DiskView::Export& description) {
-  if (id != id_ || description.snapshot_layer() != snapshot_layer_) return false;
+  if (id != id_ || description.snapshot_layer() != snapshot_layer_ ||
+      description.attachment().id() != attachment_.id()) {
+    return false;
+  }
   size_ = description.size_bytes();
   return true;
 }

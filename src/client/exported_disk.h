@@ -19,6 +19,7 @@ class ExportedDisk final : public Disk {
   // Later requests fail with Aborted, and the session is no longer used.
   void Detach() { session_ = nullptr; }
   DiskId GetId() const { return id_; }
+  const pb::Attachment& GetAttachment() const { return attachment_; }
 
   const std::string& GetName() const override { return name_; }
   uint64_t GetSize() const override { return size_; }
@@ -43,6 +44,7 @@ class ExportedDisk final : public Disk {
   const DiskId id_;
   const std::string name_;
   const Layer snapshot_layer_;
+  const pb::Attachment attachment_;
   uint64_t size_;
 };
 

@@ -12,6 +12,9 @@
 #include <cerrno>
 #include <sstream>
 
+#include "gateway/socket_directory.h"
+#include "runtime/address.h"
+
 namespace petal {
 namespace {
 
@@ -26,6 +29,26 @@ StatusOr<std::string> GetLockIdentity(const FileDescriptor& file,
   struct stat attributes {};
   if (fstat(file.Get(), &attributes) != 0) return MakeFileError("inspect", path);
   return fmt::format("{} {} {}\n", boot_id, attributes.st_dev, attributes.st_ino);
+}
+
+// Returns `long_path`, or a substitute if a socket's path cannot be `suffix_length` bytes longer.
+StatusOr<std::filesystem::path> ShortenPath(const std::filesystem::path& long_path,
+                                            size_t suffix_length) {
+  const std::string& path = long_path.native();
+  if (path.size() + suffix_length < sizeof(sockaddr_un::sun_path)) return long_path;
+
+  const std::filesystem::path directory = fmt::format("/tmp/petal-{}", geteuid());
+  PETAL_RETURN_IF_ERROR(CreateDirectories(directory));
+  struct stat attributes {};
+  if (lstat(directory.c_str(), &attributes) != 0) return MakeFileError("inspect", directory);
+  if (!S_ISDIR(attributes.st_mode) || attributes.st_uid != geteuid() ||
+      (attributes.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    return absl::PermissionDeniedError(fmt::format(
+        "{} is too long for a unix socket, and {} is not a private directory; set nbd_address",
+        path, directory.string()));
+  }
+  return directory / fmt::format("{:016x}{}", XXH3_64bits(path.data(), path.size()),
+                                 long_path.extension().string());
 }
 
 }  // namespace
@@ -64,20 +87,15 @@ StatusOr<InstanceLock> LockGatewayInstance(const std::filesystem::path& runtime_
 }
 
 StatusOr<std::filesystem::path> ChooseSocketPath(const std::filesystem::path& runtime_directory) {
-  const std::string path = runtime_directory / "nbd.sock";
-  if (path.size() < sizeof(sockaddr_un::sun_path)) return path;
+  return ShortenPath(runtime_directory / "nbd.sock", /*suffix_length=*/0);
+}
 
-  const std::filesystem::path directory = fmt::format("/tmp/petal-{}", geteuid());
-  PETAL_RETURN_IF_ERROR(CreateDirectories(directory));
-  struct stat attributes {};
-  if (lstat(directory.c_str(), &attributes) != 0) return MakeFileError("inspect", directory);
-  if (!S_ISDIR(attributes.st_mode) || attributes.st_uid != geteuid() ||
-      (attributes.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
-    return absl::PermissionDeniedError(fmt::format(
-        "{} is too long for a unix socket, and {} is not a private directory; set nbd_address",
-        path, directory.string()));
-  }
-  return directory / fmt::format("{:016x}.sock", XXH3_64bits(path.data(), path.size()));
+StatusOr<std::filesystem::path> ChooseSocketDirectory(
+    const std::filesystem::path& runtime_directory, const std::string& nbd_address) {
+  const StatusOr<Address> address = ParseAddress(nbd_address);
+  std::filesystem::path path = runtime_directory / "sockets";
+  if (address.ok() && address->IsUnix()) path = address->unix_path + ".d";
+  return ShortenPath(path, SocketDirectory::kSuffixLength);
 }
 
 }  // namespace petal

@@ -26,4 +26,9 @@ StatusOr<InstanceLock> LockGatewayInstance(const std::filesystem::path& runtime_
 // socket, returns a path derived from it in a private directory under /tmp.
 StatusOr<std::filesystem::path> ChooseSocketPath(const std::filesystem::path& runtime_directory);
 
+// Returns the directory for the attachments' sockets: "PATH.d" if `nbd_address` is "unix:PATH", and
+// otherwise "sockets" in `runtime_directory`. Shortens it as ChooseSocketPath does.
+StatusOr<std::filesystem::path> ChooseSocketDirectory(
+    const std::filesystem::path& runtime_directory, const std::string& nbd_address);
+
 }  // namespace petal

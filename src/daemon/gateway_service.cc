@@ -56,6 +56,9 @@ Status ClaimRuntimeDirectory(EventLoop& loop, GatewayDaemon& daemon) {
   PETAL_ASSIGN_OR_RETURN(daemon.lock,
                          LockGatewayInstance(config.runtime_directory, options.client.instance_id));
   options.client.exited_instance_ids = daemon.lock.exited_instance_ids;
+  PETAL_ASSIGN_OR_RETURN(const auto socket_directory,
+                         ChooseSocketDirectory(config.runtime_directory, config.nbd_address));
+  options.sockets = std::make_shared<SocketDirectory>(socket_directory, config.nbd_group_access);
   if (options.nbd_address.empty()) {
     PETAL_ASSIGN_OR_RETURN(const auto socket_path, ChooseSocketPath(config.runtime_directory));
     options.nbd_address = "unix:" + socket_path.string();

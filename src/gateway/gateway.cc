@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "gateway/endpoint_set.h"
 #include "gateway/nbd/nbd_server.h"
 #include "gateway/nbd/nbd_uri.h"
 #include "protocol/authorization.h"
@@ -24,6 +25,7 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
         name_(options.client.name),
         threads_(options.threads),
         thread_index_(options.client.shard_index),
+        sockets_(options.sockets),
         server_(loop, GetThreadLimits(threads_->GetCount())) {
     threads_->AddThread(thread_index_, loop, *this);
   }
@@ -31,6 +33,7 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
   ~NbdGateway() override {
     threads_->RemoveThread(thread_index_);
     server_.Stop();
+    if (endpoints_) endpoints_->Stop();
   }
 
   Status Open(TlsNetwork& network, GatewayOptions options) {
@@ -47,7 +50,10 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
                                                    [this](std::unique_ptr<Stream> stream) {
                                                      server_.AddConnection(std::move(stream));
                                                    }));
+      PETAL_RETURN_IF_ERROR(sockets_->Open());
     }
+    endpoints_ =
+        std::make_unique<EndpointSet>(loop_, *sockets_, server_, options.nbd_address, uses_tls);
     server_.SetHandoverCallback([this](Stream& stream, NbdNegotiation::Handover handover) {
       // Thread 0 reports a disk that has been detached meanwhile.
       const uint32_t index = threads_->FindThread(handover.disk_name).value_or(0);
@@ -59,8 +65,12 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
     client_->SetDetachCallback(
         [this](const Disk& disk) { server_.CloseConnections(disk.GetName()); });
     client_->SetRevocationCallback([this] { server_.CloseRejectedConnections(); });
-    client_->SetExportsCallback(
-        [this] { threads_->SetExports(thread_index_, client_->ListDisks()); });
+    client_->SetExportsCallback([this] {
+      endpoints_->Update(*client_);
+      threads_->SetExports(thread_index_, endpoints_->ListQualifiedNames());
+    });
+    client_->SetEndpointCallback(
+        [this](const std::string& name) { return endpoints_->DescribeEndpoint(name); });
     client_->WaitUntilReady([this] { threads_->ReportReady(); });
     return absl::OkStatus();
   }
@@ -68,21 +78,33 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
   void ReportMetrics(MetricSink& sink) override {
     if (thread_index_ == 0) {
       sink.AddGauge("gateway_exports", "Disks and snapshots that are attached to the gateway.",
-                    {{"gateway", name_}}, static_cast<double>(ListDisks().size()));
+                    {{"gateway", name_}}, static_cast<double>(threads_->ListExports().size()));
     }
     client_->ReportMetrics(sink);
   }
 
  private:
+  // The directory of the NBD address.
   std::shared_ptr<Disk> FindDisk(const std::string& name) override {
-    return client_->FindDisk(name);
+    return endpoints_->FindSharedExport(name);
   }
-  std::vector<std::string> ListDisks() const override { return threads_->ListExports(); }
+  std::vector<std::string> ListDisks() const override {
+    // Whoever learns an attachment's identifier can open it over TCP.
+    std::vector<std::string> names = threads_->ListExports();
+    std::erase_if(names, [](const std::string& name) {
+      return name.find(EndpointSet::kIdSeparator) != std::string::npos;
+    });
+    return names;
+  }
   bool IsOnOtherThread(const std::string& name) override {
-    return FindDisk(name) == nullptr && threads_->FindThread(name).has_value();
+    return FindDisk(name) == nullptr &&
+           threads_->FindThread(name).value_or(thread_index_) != thread_index_;
   }
 
-  void OnAllReady() override { server_.Start(*this); }
+  void OnAllReady() override {
+    server_.Start(*this);
+    if (thread_index_ == 0) sockets_->RemoveStaleSockets();
+  }
   void AdoptConnection(FileDescriptor socket, NbdNegotiation::Handover handover) override {
     server_.AddConnection(
         std::make_unique<UringStream>(loop_, std::move(socket), AsBytes(handover.input)),
@@ -116,8 +138,10 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
   const std::string name_;
   const std::shared_ptr<GatewayThreads> threads_;
   const uint32_t thread_index_;
+  const std::shared_ptr<SocketDirectory> sockets_;
   // Declared before the client, whose pending requests use its buffers.
   NbdServer server_;
+  std::unique_ptr<EndpointSet> endpoints_;
   std::unique_ptr<Client> client_;
   std::unique_ptr<Listener> listener_;
 };

@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "client/client.h"
 #include "gateway/gateway_threads.h"
+#include "gateway/socket_directory.h"
 #include "runtime/tls/tls_network.h"
 
 namespace petal {
@@ -17,6 +18,8 @@ struct GatewayOptions {
   std::string nbd_address;
   // Requires TLS on a loopback address too. Every other TCP address always does.
   bool nbd_tls = false;
+  // Holds the attachments' own sockets. Shared by all threads; thread 0 opens it.
+  std::shared_ptr<SocketDirectory> sockets;
   // Shared by the Gateway objects of all threads, which differ in `client.shard_index`. A gateway
   // with TLS for NBD has one thread.
   std::shared_ptr<GatewayThreads> threads = std::make_shared<GatewayThreads>(1);

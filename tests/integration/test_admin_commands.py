@@ -127,7 +127,7 @@ def test_disk_life_cycle(cluster):
     cluster.run("disk", "detach", "status", "--gateway", "gateway-0")
     with pytest.raises(nbd.Error):
         write_pattern(uri, seed=2)
-    cluster.run("disk", "attach", "status", "--gateway", "gateway-0")
+    uri = cluster.attach_disk("status")
     assert has_pattern(uri, seed=1)
     with connect_nbd(uri) as handle:
         assert handle.get_size() == 3 * GIB // 2

@@ -47,8 +47,9 @@ class FieldReader {
 // The result is short and printable, whatever `name` holds.
 std::string DescribeUnknownExport(std::string_view name) {
   constexpr size_t kMaxQuotedBytes = 128;
-  return fmt::format("no disk '{}' is attached to this gateway: attach it with 'petal disk attach'",
-                     absl::CHexEscape(std::string(name.substr(0, kMaxQuotedBytes))));
+  return fmt::format(
+      "no disk '{}' is attached at this address: use the URI that 'petal disk attach' prints",
+      absl::CHexEscape(std::string(name.substr(0, kMaxQuotedBytes))));
 }
 
 }  // namespace
@@ -82,7 +83,7 @@ void NbdNegotiation::ContinueOverTls(Stream& stream) {
 }
 
 nbd::Features NbdNegotiation::GetFeatures() const {
-  return {has_structured_replies_, allocation_disk_name_ == disk_->GetName()};
+  return {has_structured_replies_, allocation_disk_name_ == requested_disk_name_};
 }
 
 size_t NbdNegotiation::Consume(ByteSpan data) {

@@ -14,15 +14,20 @@ namespace petal {
 // the event loop.
 class NbdServer::Connection final : public StreamHandler {
  public:
-  Connection(NbdServer& server, std::unique_ptr<Stream> stream)
-      : server_(server), stream_(std::move(stream)), timer_(server.loop_) {
+  Connection(NbdServer& server, std::unique_ptr<Stream> stream,
+             std::shared_ptr<DiskDirectory> directory)
+      : server_(server),
+        own_directory_(std::move(directory)),
+        stream_(std::move(stream)),
+        timer_(server.loop_) {
     stream_->SetHandler(this);
   }
 
   void StartNegotiation(const NbdNegotiation::Handover* handover = nullptr) {
     if (stream_ == nullptr) return;
     const NbdLimits& limits = server_.resources_.limits;
-    negotiation_.emplace(*stream_, *server_.directory_, limits, server_.tls_policy_.has_value(),
+    DiskDirectory& directory = own_directory_ ? *own_directory_ : *server_.directory_;
+    negotiation_.emplace(*stream_, directory, limits, server_.tls_policy_.has_value(),
                          [this](const Disk& disk) { return server_.AdmitToDisk(disk.GetName()); });
     if (handover != nullptr) {
       negotiation_->ContinueAfterHandover(*handover);
@@ -138,6 +143,7 @@ class NbdServer::Connection final : public StreamHandler {
   }
 
   NbdServer& server_;
+  const std::shared_ptr<DiskDirectory> own_directory_;
   std::unique_ptr<Stream> stream_;
   // The negotiation timeout, or the removal.
   Timer timer_;
@@ -163,7 +169,8 @@ void NbdServer::Stop() {
 }
 
 void NbdServer::AddConnection(std::unique_ptr<Stream> stream,
-                              const NbdNegotiation::Handover* handover) {
+                              const NbdNegotiation::Handover* handover,
+                              std::shared_ptr<DiskDirectory> directory) {
   const bool is_at_limit = connections_.size() >= resources_.limits.max_connections;
   if (!std::exchange(is_at_connection_limit_, is_at_limit) && is_at_limit) {
     spdlog::warn("the limit of {} NBD connections is reached: close some, or add a gateway",
@@ -175,7 +182,8 @@ void NbdServer::AddConnection(std::unique_ptr<Stream> stream,
     if (oldest == connections_.end()) return;
     connections_.erase(oldest);
   }
-  Connection& connection = connections_.emplace_back(*this, std::move(stream));
+  Connection& connection =
+      connections_.emplace_back(*this, std::move(stream), std::move(directory));
   if (directory_ != nullptr) connection.StartNegotiation(handover);
 }
 

@@ -47,9 +47,11 @@ class NbdServer {
   // Closes every connection and releases every disk. No connection may be added afterwards.
   void Stop();
 
-  // With `handover`, which requires Start, the stream continues another thread's negotiation.
+  // With `handover`, which requires Start, the stream continues another thread's negotiation. With
+  // `directory`, its client sees only those disks, instead of the server's.
   void AddConnection(std::unique_ptr<Stream> stream,
-                     const NbdNegotiation::Handover* handover = nullptr);
+                     const NbdNegotiation::Handover* handover = nullptr,
+                     std::shared_ptr<DiskDirectory> directory = nullptr);
 
   void CloseConnections(const std::string& disk_name);
 

@@ -106,7 +106,7 @@ StatusOr<Mutation> PrepareAdminAction(const GlobalState& state, const pb::Comman
     case pb::AdminRequest::kDeleteSnapshot:
       return PrepareDeleteSnapshot(state, request.delete_snapshot());
     case pb::AdminRequest::kAttachDisk:
-      return PrepareAttach(state, request.attach_disk());
+      return PrepareAttach(state, request.attach_disk(), command.attachment_id());
     case pb::AdminRequest::kDetachDisk:
       return PrepareDetach(state, request.detach_disk());
     case pb::AdminRequest::kRecoverDisk:

@@ -48,13 +48,42 @@ void EndLease(GlobalState& state, DiskId disk, Generation generation) {
   }
 }
 
+// The attachment fields of a DiskRecord or SnapshotRecord.
+struct Attachments {
+  void RemoveDetachedRecords() const {
+    const auto is_detached = [this](const pb::AttachmentRecord& record) {
+      return !Contains(*gateways, record.gateway());
+    };
+    records->erase(std::remove_if(records->begin(), records->end(), is_detached), records->end());
+  }
+
+  Names* gateways;
+  google::protobuf::RepeatedPtrField<pb::AttachmentRecord>* records;
+  bool is_snapshot;
+};
+
 // Returns the attachments of "DISK" or "DISK@SNAPSHOT" within `record`, a copy of disk.record.
-StatusOr<Names*> GetAttachments(const DiskState& disk, pb::DiskRecord& record,
-                                const std::string& export_name) {
-  if (export_name == record.name()) return record.mutable_attachments();
+StatusOr<Attachments> GetAttachments(const DiskState& disk, pb::DiskRecord& record,
+                                     const std::string& export_name) {
+  if (export_name == record.name()) {
+    return Attachments{record.mutable_attachments(), record.mutable_attachment_records(), false};
+  }
   PETAL_ASSIGN_OR_RETURN(const int index,
                          GetSnapshotIndex(disk, export_name.substr(record.name().size() + 1)));
-  return record.mutable_snapshots(index)->mutable_attachments();
+  pb::SnapshotRecord& snapshot = *record.mutable_snapshots(index);
+  return Attachments{snapshot.mutable_attachments(), snapshot.mutable_attachment_records(), true};
+}
+
+// A repeated attach keeps the endpoint, which a VM may be using.
+Status CheckSameOptions(const pb::Attachment& attachment,
+                        const pb::AdminRequest::AttachDisk& request) {
+  const bool has_other_protocol =
+      request.has_protocol() && request.protocol() != attachment.protocol();
+  const bool has_other_uid = request.has_uid() && request.uid() != attachment.uid();
+  if (!has_other_protocol && !has_other_uid) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("\"{}\" is already attached to {} with another {}; detach it first",
+                  request.name(), request.gateway(), has_other_protocol ? "--protocol" : "--uid"));
 }
 
 void ReplaceGatewayInstance(GlobalState& state, const pb::RegisterGateway& request) {
@@ -116,8 +145,18 @@ StatusOr<Mutation> PrepareGatewayRegistration(const GlobalState& state,
   return Mutation([request](GlobalState& target) { ReplaceGatewayInstance(target, request); });
 }
 
+const pb::Attachment& GetAttachment(
+    const google::protobuf::RepeatedPtrField<pb::AttachmentRecord>& records,
+    const std::string& gateway) {
+  for (const pb::AttachmentRecord& record : records) {
+    if (record.gateway() == gateway) return record.attachment();
+  }
+  return pb::Attachment::default_instance();
+}
+
 StatusOr<Mutation> PrepareAttach(const GlobalState& state,
-                                 const pb::AdminRequest::AttachDisk& request) {
+                                 const pb::AdminRequest::AttachDisk& request,
+                                 uint64_t attachment_id) {
   PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, GetDiskName(request.name())));
   const std::string& gateway = request.gateway();
   if (!state.gateways.contains(gateway)) {
@@ -126,21 +165,34 @@ StatusOr<Mutation> PrepareAttach(const GlobalState& state,
         "unknown gateway \"{}\"; start it first, or see `petal status` for the gateways", gateway));
   }
   pb::DiskRecord record = disk->record;
-  PETAL_ASSIGN_OR_RETURN(Names * attachments, GetAttachments(*disk, record, request.name()));
-  const bool is_snapshot = attachments != &record.attachments();
-  if (request.force() && !is_snapshot) attachments->Clear();
-  if (Contains(*attachments, gateway)) return Mutation();
-  if (!attachments->empty() && !is_snapshot && !request.shared()) {
+  PETAL_ASSIGN_OR_RETURN(const Attachments attachments,
+                         GetAttachments(*disk, record, request.name()));
+  Names& gateways = *attachments.gateways;
+  const bool is_new = !Contains(gateways, gateway);
+  if (!is_new && attachment_id != 0) {
+    PETAL_RETURN_IF_ERROR(CheckSameOptions(GetAttachment(*attachments.records, gateway), request));
+  }
+  if (request.force() && !attachments.is_snapshot) gateways.Clear();
+  if (Contains(gateways, gateway)) return Mutation();
+  if (!gateways.empty() && !attachments.is_snapshot && !request.shared()) {
     return absl::FailedPreconditionError(
         fmt::format("disk \"{}\" is already attached to {}; detach it, or use --shared for a live "
                     "migration or --force to fence that gateway",
-                    request.name(), attachments->Get(0)));
+                    request.name(), gateways.Get(0)));
   }
-  attachments->Add(std::string(gateway));
+  gateways.Add(std::string(gateway));
+  attachments.RemoveDetachedRecords();
+  if (is_new && attachment_id != 0) {
+    pb::AttachmentRecord& added = *attachments.records->Add();
+    added.set_gateway(gateway);
+    added.mutable_attachment()->set_id(attachment_id);
+    added.mutable_attachment()->set_protocol(request.protocol());
+    added.mutable_attachment()->set_uid(request.uid());
+  }
   const bool takes_ownership = request.force()
                                    ? record.owner() != gateway || record.release_requested()
-                                   : record.owner().empty() && attachments->size() == 1;
-  if (!is_snapshot && takes_ownership) ChangeOwner(state, record, gateway);
+                                   : record.owner().empty() && gateways.size() == 1;
+  if (!attachments.is_snapshot && takes_ownership) ChangeOwner(state, record, gateway);
   return ReplaceDisk(std::move(record));
 }
 
@@ -149,15 +201,18 @@ StatusOr<Mutation> PrepareDetach(const GlobalState& state,
   PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, GetDiskName(request.name())));
   PETAL_RETURN_IF_ERROR(ValidateName("gateway", request.gateway()));
   pb::DiskRecord record = disk->record;
-  PETAL_ASSIGN_OR_RETURN(Names * attachments, GetAttachments(*disk, record, request.name()));
-  const auto attachment = std::find(attachments->begin(), attachments->end(), request.gateway());
-  if (attachment == attachments->end()) {
+  PETAL_ASSIGN_OR_RETURN(const Attachments attachments,
+                         GetAttachments(*disk, record, request.name()));
+  Names& gateways = *attachments.gateways;
+  const auto attachment = std::find(gateways.begin(), gateways.end(), request.gateway());
+  if (attachment == gateways.end()) {
     return absl::NotFoundError(
         fmt::format("\"{}\" is not attached to {}; `petal disk show {}` lists its attachments",
                     request.name(), request.gateway(), record.name()));
   }
-  attachments->erase(attachment);
-  if (attachments == &record.attachments()) {
+  gateways.erase(attachment);
+  attachments.RemoveDetachedRecords();
+  if (!attachments.is_snapshot) {
     if (record.owner() == request.gateway()) record.set_release_requested(true);
     if (record.successor() == request.gateway()) record.clear_successor();
   }

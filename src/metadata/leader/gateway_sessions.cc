@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
-#include "metadata/commands/commands.h"
+#include "metadata/commands/ownership_commands.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -23,6 +23,7 @@ pb::DiskView DescribeDisk(const DiskState& disk, const std::string& gateway) {
     description.set_name(name);
     description.set_size_bytes(source.size_bytes());
     description.set_snapshot_layer(layer);
+    *description.mutable_attachment() = GetAttachment(source.attachment_records(), gateway);
   };
   add_export(record, record.name(), 0);
   for (const pb::SnapshotRecord& snapshot : record.snapshots()) {

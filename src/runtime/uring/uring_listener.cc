@@ -54,46 +54,52 @@ int RemoveStaleSocket(const std::string& path, const SocketAddress& address) {
   return errno == ECONNREFUSED && unlink(path.c_str()) == 0 ? 0 : errno;
 }
 
+// Returns an errno, or 0.
+int BindAndListen(const Address& address, const SocketAddress& socket_address,
+                  FileDescriptor& socket) {
+  socket = CreateSocket(socket_address);
+  if (!socket.IsOpen()) return errno;
+  if (address.IsUnix()) {
+    if (const int error = RemoveStaleSocket(address.unix_path, socket_address)) return error;
+    // bind creates the file with the socket's mode, so it is never accessible to others.
+    if (fchmod(socket.Get(), S_IRUSR | S_IWUSR) != 0) return errno;
+  }
+  if (bind(socket.Get(), socket_address.Get(), socket_address.length) != 0) return errno;
+  return listen(socket.Get(), SOMAXCONN) == 0 ? 0 : errno;
+}
+
 // The ring polls an epoll instance instead of the socket. A request on the socket would keep it
 // listening after a SIGKILL until the kernel's deferred teardown of the ring; epoll holds no
 // reference to it. See journal/runtime.md.
 class UringListener final : public Listener {
  public:
-  UringListener(UringLoop& loop, std::string address, Network::AcceptCallback on_accept)
+  UringListener(UringLoop& loop, FileDescriptor socket, std::string address, std::string bound_path,
+                SocketCallback on_accept)
       : loop_(loop),
         address_(std::move(address)),
-        on_accept_(std::make_shared<Network::AcceptCallback>(std::move(on_accept))) {}
+        on_accept_(std::make_shared<SocketCallback>(std::move(on_accept))),
+        bound_path_(std::move(bound_path)),
+        socket_(std::move(socket)) {}
 
   ~UringListener() override {
     if (!bound_path_.empty()) unlink(bound_path_.c_str());
   }
 
-  // Returns an errno, or 0.
-  int Listen(const Address& address, const SocketAddress& socket_address) {
-    socket_ = CreateSocket(socket_address);
-    if (!socket_.IsOpen()) return errno;
-    if (address.IsUnix()) {
-      if (const int error = RemoveStaleSocket(address.unix_path, socket_address)) return error;
-      // bind creates the file with the socket's mode, so it is never accessible to others.
-      if (fchmod(socket_.Get(), S_IRUSR | S_IWUSR) != 0) return errno;
-    }
-    if (bind(socket_.Get(), socket_address.Get(), socket_address.length) != 0) return errno;
-    bound_path_ = address.unix_path;
-    if (listen(socket_.Get(), SOMAXCONN) != 0) return errno;
+  Status Start() {
     epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
     epoll_event event{.events = EPOLLIN};
     if (!epoll_.IsOpen() || epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, socket_.Get(), &event) != 0) {
-      return errno;
+      return MakeListenError(address_, errno);
     }
     WaitForConnection();
-    return 0;
+    return absl::OkStatus();
   }
 
  private:
   void WaitForConnection() { readable_poll_.StartPoll(epoll_.Get(), POLLIN); }
 
   void AcceptConnections() {
-    const std::shared_ptr<Network::AcceptCallback> on_accept = on_accept_;
+    const std::shared_ptr<SocketCallback> on_accept = on_accept_;
     for (int count = 0; count < kMaxAcceptsPerIteration; ++count) {
       FileDescriptor socket(accept4(socket_.Get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket.IsOpen()) {
@@ -102,7 +108,7 @@ class UringListener final : public Listener {
       }
       is_failing_ = false;
       EnlargeUnixSendBuffer(socket);
-      (*on_accept)(std::make_unique<UringStream>(loop_, std::move(socket)));
+      (*on_accept)(std::move(socket));
       if (on_accept.use_count() == 1) return;  // The callback destroyed the listener.
     }
     WaitForConnection();
@@ -119,7 +125,7 @@ class UringListener final : public Listener {
 
   UringLoop& loop_;
   std::string address_;
-  std::shared_ptr<Network::AcceptCallback> on_accept_;
+  std::shared_ptr<SocketCallback> on_accept_;
   std::string bound_path_;
   bool is_failing_ = false;
   FileDescriptor socket_;
@@ -130,18 +136,36 @@ class UringListener final : public Listener {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<Listener>> OpenUringListener(UringLoop& loop, const std::string& address,
-                                                      Network::AcceptCallback on_accept) {
+StatusOr<FileDescriptor> OpenListeningSocket(const std::string& address) {
   PETAL_ASSIGN_OR_RETURN(const Address parsed_address, ParseAddress(address));
   PETAL_ASSIGN_OR_RETURN(const auto candidates, ResolveAddress(parsed_address));
-  auto listener = std::make_unique<UringListener>(loop, address, std::move(on_accept));
   int error = 0;
   for (const SocketAddress& candidate : candidates) {
-    error = listener->Listen(parsed_address, candidate);
-    if (error == 0) return listener;
+    FileDescriptor socket;
+    error = BindAndListen(parsed_address, candidate, socket);
+    if (error == 0) return socket;
     if (error != EADDRNOTAVAIL && error != EAFNOSUPPORT) break;
   }
   return MakeListenError(address, error);
+}
+
+StatusOr<std::unique_ptr<Listener>> StartAccepting(UringLoop& loop, FileDescriptor socket,
+                                                   std::string name, SocketCallback on_accept,
+                                                   std::string bound_path) {
+  auto listener = std::make_unique<UringListener>(loop, std::move(socket), std::move(name),
+                                                  std::move(bound_path), std::move(on_accept));
+  PETAL_RETURN_IF_ERROR(listener->Start());
+  return listener;
+}
+
+StatusOr<std::unique_ptr<Listener>> OpenUringListener(UringLoop& loop, const std::string& address,
+                                                      Network::AcceptCallback on_accept) {
+  PETAL_ASSIGN_OR_RETURN(FileDescriptor socket, OpenListeningSocket(address));
+  auto on_socket = [&loop, on_accept = std::move(on_accept)](FileDescriptor connection) mutable {
+    on_accept(std::make_unique<UringStream>(loop, std::move(connection)));
+  };
+  return StartAccepting(loop, std::move(socket), address, std::move(on_socket),
+                        ParseAddress(address)->unix_path);
 }
 
 }  // namespace petal

@@ -1,0 +1,145 @@
+#include "gateway/endpoint_set.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "gateway/nbd/nbd_uri.h"
+#include "runtime/uring/uring_listener.h"
+#include "runtime/uring/uring_stream.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kListenRetryInterval = 1s;
+
+}  // namespace
+
+// It is also the directory of the NBD connections to its own socket, which may outlive the
+// attachment.
+struct EndpointSet::Endpoint final : DiskDirectory, std::enable_shared_from_this<Endpoint> {
+  std::shared_ptr<Disk> FindDisk(const std::string& name) override {
+    return disk != nullptr && (name.empty() || name == disk->GetName()) ? disk : nullptr;
+  }
+
+  std::vector<std::string> ListDisks() const override {
+    if (disk == nullptr) return {};
+    return {disk->GetName()};
+  }
+
+  std::string GetQualifiedName() const {
+    if (attachment.id() == 0) return disk->GetName();
+    return fmt::format("{}{}{:016x}", disk->GetName(), kIdSeparator, attachment.id());
+  }
+
+  void Close() {
+    listener.reset();
+    disk.reset();
+  }
+
+  pb::Attachment attachment;
+  // Null after Close.
+  std::shared_ptr<Disk> disk;
+  std::unique_ptr<Listener> listener;
+  Status listen_status;
+};
+
+EndpointSet::EndpointSet(UringLoop& loop, SocketDirectory& sockets, NbdServer& nbd_server,
+                         std::string nbd_address, bool uses_tls)
+    : loop_(loop),
+      sockets_(sockets),
+      nbd_server_(nbd_server),
+      nbd_address_(std::move(nbd_address)),
+      uses_tls_(uses_tls) {}
+
+EndpointSet::~EndpointSet() = default;
+
+void EndpointSet::Update(Client& client) {
+  std::erase_if(endpoints_, [&](const auto& entry) {
+    Endpoint& endpoint = *entry.second;
+    if (client.FindDisk(entry.first) == endpoint.disk) return false;
+    if (HasOwnSocket(endpoint.attachment)) sockets_.RemoveSocket(endpoint.attachment);
+    endpoint.Close();
+    return true;
+  });
+  for (const std::string& name : client.ListDisks()) {
+    std::shared_ptr<Endpoint>& endpoint = endpoints_[name];
+    if (endpoint != nullptr) continue;
+    endpoint = std::make_shared<Endpoint>();
+    endpoint->attachment = client.GetAttachment(name);
+    endpoint->disk = client.FindDisk(name);
+  }
+  OpenSockets();
+}
+
+void EndpointSet::Stop() {
+  for (const auto& [name, endpoint] : std::exchange(endpoints_, {})) endpoint->Close();
+}
+
+StatusOr<pb::Endpoint> EndpointSet::DescribeEndpoint(const std::string& disk_name) const {
+  const Endpoint& endpoint = *endpoints_.at(disk_name);
+  if (!endpoint.listen_status.ok()) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} is attached, but the gateway {}; correct that, or detach it", disk_name,
+                    GetMessage(endpoint.listen_status)));
+  }
+  pb::Endpoint description;
+  if (HasOwnSocket(endpoint.attachment)) {
+    description.set_address("unix:" + sockets_.GetSocketPath(endpoint.attachment).string());
+    description.set_export_name(disk_name);
+  } else {
+    description.set_address(nbd_address_);
+    description.set_export_name(endpoint.GetQualifiedName());
+    description.set_uses_tls(uses_tls_);
+  }
+  PETAL_ASSIGN_OR_RETURN(const std::string uri_template,
+                         MakeNbdUriTemplate(description.address(), description.uses_tls()));
+  description.set_uri(absl::StrReplaceAll(uri_template, {{"{}", description.export_name()}}));
+  return description;
+}
+
+std::shared_ptr<Disk> EndpointSet::FindSharedExport(const std::string& export_name) const {
+  const auto entry = endpoints_.find(export_name.substr(0, export_name.find(kIdSeparator)));
+  if (entry == endpoints_.end() || HasOwnSocket(entry->second->attachment)) return nullptr;
+  return entry->second->GetQualifiedName() == export_name ? entry->second->disk : nullptr;
+}
+
+std::vector<std::string> EndpointSet::ListQualifiedNames() const {
+  std::vector<std::string> names;
+  names.reserve(endpoints_.size());
+  for (const auto& [name, endpoint] : endpoints_) names.push_back(endpoint->GetQualifiedName());
+  std::ranges::sort(names);
+  return names;
+}
+
+bool EndpointSet::HasOwnSocket(const pb::Attachment& attachment) const {
+  return attachment.id() != 0 && nbd_address_.starts_with("unix:");
+}
+
+void EndpointSet::OpenSockets() {
+  for (const auto& [name, endpoint] : endpoints_) {
+    if (endpoint->listener != nullptr || !HasOwnSocket(endpoint->attachment)) continue;
+    const Status old_status = std::exchange(endpoint->listen_status, OpenSocket(*endpoint));
+    if (endpoint->listen_status.ok()) continue;
+    if (old_status.ok()) {
+      spdlog::error("{} has no socket: {}", name, GetMessage(endpoint->listen_status));
+    }
+    retry_timer_.StartIfIdle(kListenRetryInterval, [this] { OpenSockets(); });
+  }
+}
+
+Status EndpointSet::OpenSocket(Endpoint& endpoint) {
+  PETAL_ASSIGN_OR_RETURN(FileDescriptor socket, sockets_.Listen(endpoint.attachment));
+  const auto on_accept = [this, &endpoint](FileDescriptor connection) {
+    nbd_server_.AddConnection(std::make_unique<UringStream>(loop_, std::move(connection)),
+                              /*handover=*/nullptr, endpoint.shared_from_this());
+  };
+  PETAL_ASSIGN_OR_RETURN(endpoint.listener,
+                         StartAccepting(loop_, std::move(socket),
+                                        "the socket of " + endpoint.disk->GetName(), on_accept));
+  return absl::OkStatus();
+}
+
+}  // namespace petal

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+#include "gateway/nbd/nbd_server.h"
+#include "gateway/socket_directory.h"
+#include "runtime/uring/uring_loop.h"
+
+namespace petal {
+
+// The endpoints of the attachments that one gateway thread serves. An endpoint contains its
+// attachment's identifier, so a client of an earlier attachment cannot reach a later one.
+//
+//   attachment                     address            NBD export name
+//   on a gateway with "unix:PATH"  its own socket     DISK, or empty
+//   on a gateway with "HOST:PORT"  the NBD address    DISK~ID
+//   without an identifier          the NBD address    DISK
+class EndpointSet {
+ public:
+  static constexpr char kIdSeparator = '~';
+
+  // `nbd_address` and `uses_tls` must be valid for MakeNbdUriTemplate.
+  EndpointSet(UringLoop& loop, SocketDirectory& sockets, NbdServer& nbd_server,
+              std::string nbd_address, bool uses_tls);
+  ~EndpointSet();
+
+  // Opens and closes endpoints to match the attachments of `client`.
+  void Update(Client& client);
+
+  // Stops listening and releases every disk. The socket files stay, for the next process.
+  void Stop();
+
+  // Returns the endpoint of "DISK" or "DISK@SNAPSHOT", or why it is not open.
+  StatusOr<pb::Endpoint> DescribeEndpoint(const std::string& disk_name) const;
+
+  // Returns the disk that `export_name` selects at the NBD address, or null.
+  std::shared_ptr<Disk> FindSharedExport(const std::string& export_name) const;
+
+  // "DISK~ID", or "DISK" without an identifier, for every attachment. Ascending.
+  std::vector<std::string> ListQualifiedNames() const;
+
+ private:
+  struct Endpoint;
+
+  bool HasOwnSocket(const pb::Attachment& attachment) const;
+  // Retries periodically while a socket fails.
+  void OpenSockets();
+  Status OpenSocket(Endpoint& endpoint);
+
+  UringLoop& loop_;
+  SocketDirectory& sockets_;
+  NbdServer& nbd_server_;
+  const std::string nbd_address_;
+  const bool uses_tls_;
+  // By disk name.
+  std::map<std::string, std::shared_ptr<Endpoint>> endpoints_;
+  Timer retry_timer_{loop_};
+};
+
+}  // namespace petal

@@ -1,0 +1,110 @@
+#include "gateway/socket_directory.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "runtime/files.h"
+#include "runtime/uring/uring_listener.h"
+
+namespace petal {
+namespace {
+
+constexpr const char* kAclAttribute = "system.posix_acl_access";
+// Every user can read in /proc/net/unix the name under which a socket was bound.
+constexpr const char* kTemporaryName = "new";
+
+// The value of kAclAttribute that admits the owner and one further user. Unlike chown, setting it
+// needs no privilege.
+struct SocketAcl {
+  posix_acl_xattr_header header{POSIX_ACL_XATTR_VERSION};
+  posix_acl_xattr_entry owner{ACL_USER_OBJ, ACL_READ | ACL_WRITE};
+  posix_acl_xattr_entry user{ACL_USER, ACL_READ | ACL_WRITE};
+  posix_acl_xattr_entry group{ACL_GROUP_OBJ};
+  posix_acl_xattr_entry mask{ACL_MASK, ACL_READ | ACL_WRITE};
+  posix_acl_xattr_entry others{ACL_OTHER};
+};
+
+// Returns the further user in the ACL of `path`, or 0.
+uint32_t ReadAclUid(const std::filesystem::path& path) {
+  SocketAcl acl;
+  const bool has_acl = getxattr(path.c_str(), kAclAttribute, &acl, sizeof(acl)) == sizeof(acl);
+  return has_acl && acl.user.e_tag == ACL_USER && acl.mask.e_perm != 0 ? acl.user.e_id : 0;
+}
+
+Status WriteAclUid(const std::filesystem::path& path, uint32_t uid) {
+  SocketAcl acl;
+  acl.user.e_id = uid;
+  if (setxattr(path.c_str(), kAclAttribute, &acl, sizeof(acl), 0) == 0) return absl::OkStatus();
+  return MakeFileError(fmt::format("set a POSIX ACL for uid {} in", uid), path.parent_path());
+}
+
+bool IsAttachmentId(const std::string& name) {
+  return name.size() == SocketDirectory::kSuffixLength - 1 &&
+         std::ranges::all_of(name, absl::ascii_isxdigit);
+}
+
+Status ChangeMode(const std::filesystem::path& path, mode_t mode) {
+  if (chmod(path.c_str(), mode) == 0) return absl::OkStatus();
+  return MakeFileError("change the mode of", path);
+}
+
+}  // namespace
+
+Status SocketDirectory::Open() {
+  const std::lock_guard lock(mutex_);
+  PETAL_RETURN_IF_ERROR(CreateDirectories(path_));
+  PETAL_RETURN_IF_ERROR(ChangeMode(path_, S_IRWXU | S_IXGRP | S_IXOTH));
+  std::error_code error;
+  const std::vector<std::filesystem::directory_entry> entries(
+      std::filesystem::directory_iterator(path_, error), {});
+  if (error) return MakeFileError("list", path_);
+  for (const std::filesystem::directory_entry& entry : entries) {
+    if (!entry.is_socket(error) || !IsAttachmentId(entry.path().filename())) continue;
+    PETAL_ASSIGN_OR_RETURN(inherited_sockets_[entry], CreateSocketFile(entry, ReadAclUid(entry)));
+  }
+  return absl::OkStatus();
+}
+
+StatusOr<FileDescriptor> SocketDirectory::Listen(const pb::Attachment& attachment) {
+  const std::lock_guard lock(mutex_);
+  const std::filesystem::path path = GetSocketPath(attachment);
+  if (auto inherited = inherited_sockets_.extract(path)) return std::move(inherited.mapped());
+  return CreateSocketFile(path, attachment.uid());
+}
+
+void SocketDirectory::RemoveSocket(const pb::Attachment& attachment) const {
+  unlink(GetSocketPath(attachment).c_str());
+}
+
+void SocketDirectory::RemoveStaleSockets() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [path, socket] : inherited_sockets_) unlink(path.c_str());
+  inherited_sockets_.clear();
+}
+
+std::filesystem::path SocketDirectory::GetSocketPath(const pb::Attachment& attachment) const {
+  return path_ / fmt::format("{:016x}", attachment.id());
+}
+
+StatusOr<FileDescriptor> SocketDirectory::CreateSocketFile(const std::filesystem::path& path,
+                                                           uint32_t uid) const {
+  const std::filesystem::path temporary_path = path_ / kTemporaryName;
+  PETAL_ASSIGN_OR_RETURN(FileDescriptor socket,
+                         OpenListeningSocket("unix:" + temporary_path.string()));
+  if (uid != 0) {
+    PETAL_RETURN_IF_ERROR(WriteAclUid(temporary_path, uid));
+  } else if (has_group_access_) {
+    PETAL_RETURN_IF_ERROR(ChangeMode(temporary_path, S_IRUSR | S_IWUSR | S_IRGRP | S_IWGRP));
+  }
+  if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeFileError("create", path);
+  return socket;
+}
+
+}  // namespace petal

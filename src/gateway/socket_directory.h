@@ -1,0 +1,51 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+
+#include "base/status.h"
+#include "protocol/map.pb.h"
+#include "runtime/uring/file_descriptor.h"
+
+namespace petal {
+
+// The directory that holds one unix socket for each attachment of a gateway. Other users can
+// traverse it but not list it. A socket file outlives the process, and is removed at the detach.
+//
+// Every method is thread-safe.
+class SocketDirectory {
+ public:
+  // The bytes that a socket's path adds to the directory's.
+  static constexpr size_t kSuffixLength = 17;
+
+  // With `has_group_access`, the process's group may open the sockets of attachments without a uid.
+  SocketDirectory(std::filesystem::path path, bool has_group_access)
+      : path_(std::move(path)), has_group_access_(has_group_access) {}
+
+  // Creates the directory, and listens again on the sockets of the previous process. Their clients
+  // then wait in the backlog until the gateway knows its attachments. Call it first, and only once
+  // no other process uses the directory.
+  Status Open();
+
+  // Returns the listening socket of `attachment`, with its permissions set.
+  StatusOr<FileDescriptor> Listen(const pb::Attachment& attachment);
+
+  void RemoveSocket(const pb::Attachment& attachment) const;
+
+  // Removes the sockets of the previous process for which Listen has not been called.
+  void RemoveStaleSockets();
+
+  std::filesystem::path GetSocketPath(const pb::Attachment& attachment) const;
+
+ private:
+  // Atomically replaces the file at `path` by a listening socket that `uid` may open.
+  StatusOr<FileDescriptor> CreateSocketFile(const std::filesystem::path& path, uint32_t uid) const;
+
+  const std::filesystem::path path_;
+  const bool has_group_access_;
+  std::mutex mutex_;
+  std::map<std::filesystem::path, FileDescriptor> inherited_sockets_;
+};
+
+}  // namespace petal
