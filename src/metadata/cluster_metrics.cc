@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/problem_kinds.h"
+
 namespace petal {
 namespace {
 
@@ -27,6 +29,27 @@ void ReportHealth(const pb::ClusterStatus& status, MetricSink& sink) {
   }
 }
 
+void ReportProblems(const pb::ClusterStatus& status, MetricSink& sink) {
+  for (const ProblemDefinition& definition : ListProblemDefinitions()) {
+    const auto total =
+        std::ranges::find(status.problem_counts(), definition.name, &pb::ProblemCount::kind);
+    sink.AddGauge("cluster_problems", "The number of present problems of each kind.",
+                  {{"kind", std::string(definition.name)},
+                   {"severity", GetSeverityName(definition.severity)}},
+                  total == status.problem_counts().end() ? 0 : total->count());
+  }
+  for (const pb::ProblemInfo& problem : status.problem_details()) {
+    sink.AddGauge("cluster_problem_info", "1 for each problem that the status lists.",
+                  {{"kind", problem.kind()},
+                   {"severity", problem.severity()},
+                   {"affected_node", problem.node()},
+                   {"device", problem.device()},
+                   {"disk", problem.disk()},
+                   {"remedy", problem.remedy()}},
+                  1);
+  }
+}
+
 }  // namespace
 
 void ReportStateMetrics(const GlobalState& state, MetricSink& sink) {
@@ -48,6 +71,7 @@ void ReportClusterMetrics(const pb::ClusterStatus& status, MetricSink& sink) {
     return server.state() == "leader" || server.state() == "follower";
   };
   ReportHealth(status, sink);
+  ReportProblems(status, sink);
   ReportUpAndDown(sink, "cluster_storage_servers", "Storage servers by state.",
                   status.up_server_count(), status.server_count());
   ReportUpAndDown(sink, "cluster_devices", "Devices by state.", status.up_device_count(),

@@ -10,6 +10,7 @@
 #include "base/parse.h"
 #include "cli/output.h"
 #include "cli/progress.h"
+#include "protocol/problem_set.h"
 
 namespace petal {
 namespace {
@@ -52,6 +53,43 @@ std::string FormatGateways(const pb::ClusterStatus& status) {
   return text;
 }
 
+// `health` describes only the replicas, so it must not be the first word beside a problem.
+std::string FormatHealth(const pb::ClusterStatus& status) {
+  uint64_t problem_count = 0;
+  for (const pb::ProblemCount& total : status.problem_counts()) problem_count += total.count();
+  if (problem_count == 0) return status.health();
+  return fmt::format("{}: {} below (replication: {})", status.severity(),
+                     FormatCount(problem_count, "problem"), status.health());
+}
+
+// Shows every kind, and as many problems of each as fit one screen.
+std::string FormatProblems(const pb::ClusterStatus& status) {
+  constexpr int kMaxLineCount = 8;
+  // A leader of version 0.3.0 sends only the text.
+  if (status.problem_counts().empty()) return JoinFirst(status.problems(), kMaxLineCount, "\n  ");
+  const uint32_t max_count_per_kind = std::max(1, kMaxLineCount / status.problem_counts_size());
+  std::vector<std::string> lines;
+  for (const pb::ProblemCount& total : status.problem_counts()) {
+    uint32_t shown_count = 0;
+    for (const pb::ProblemInfo& problem : status.problem_details()) {
+      if (problem.kind() != total.kind()) continue;
+      std::string& line = lines.emplace_back(FormatProblem(problem));
+      if (++shown_count < max_count_per_kind) continue;
+      if (total.count() > shown_count) {
+        line += fmt::format(" ({} more like this; see --json)", total.count() - shown_count);
+      }
+      break;
+    }
+  }
+  return absl::StrJoin(lines, "\n  ");
+}
+
+std::string FormatDiskHealth(const pb::DiskInfo& disk) {
+  if (disk.problems().empty()) return disk.health();
+  return fmt::format("{} (replication: {}); see `petal status`", fmt::join(disk.problems(), ", "),
+                     disk.health());
+}
+
 }  // namespace
 
 bool IsVoting(const pb::MetadataServerInfo& server) {
@@ -72,7 +110,7 @@ std::string FormatRepairProgress(const pb::ClusterStatus& status) {
 
 std::string FormatStatus(const pb::ClusterStatus& status) {
   Table table = {
-      {"Health", status.health()},
+      {"Health", FormatHealth(status)},
       {"Epoch", std::to_string(status.epoch())},
       {"Metadata servers", FormatMetadataServers(status)},
       {"Storage servers",
@@ -102,17 +140,17 @@ std::string FormatStatus(const pb::ClusterStatus& status) {
   }
   std::string text = FormatTable(table);
   if (!status.problems().empty()) {
-    text += fmt::format("\nProblems:\n  {}\n", JoinFirst(status.problems(), 4, "\n  "));
+    text += fmt::format("\nProblems:\n  {}\n", FormatProblems(status));
   }
   return text;
 }
 
 std::string FormatDiskList(const pb::AdminResponse& response) {
-  Table table = {{"NAME", "SIZE", "USED", "HEALTH", "SNAPSHOTS", "ATTACHED TO"}};
+  Table table = {{"NAME", "SIZE", "USED", "HEALTH", "SNAPSHOTS", "ATTACHED TO", "PROBLEMS"}};
   for (const pb::DiskInfo& disk : response.disks()) {
     table.push_back({disk.name(), FormatSize(disk.size_bytes()), FormatSize(disk.used_bytes()),
                      disk.health(), std::to_string(disk.snapshots_size()),
-                     absl::StrJoin(disk.attachments(), ",")});
+                     absl::StrJoin(disk.attachments(), ","), absl::StrJoin(disk.problems(), ",")});
   }
   return FormatTable(table);
 }
@@ -130,7 +168,7 @@ std::string FormatDisk(const pb::DiskInfo& disk) {
       {"Name", disk.name()},
       {"Size", fmt::format("{} ({} bytes)", FormatSize(disk.size_bytes()), disk.size_bytes())},
       {"Used", FormatSize(disk.used_bytes())},
-      {"Health", disk.health()},
+      {"Health", FormatDiskHealth(disk)},
       {"Epoch", std::to_string(disk.epoch())},
       {"Attached to", absl::StrJoin(disk.attachments(), ", ")},
       {"Limits", FormatLimits(disk.limits())},

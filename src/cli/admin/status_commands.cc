@@ -5,6 +5,7 @@
 #include "cli/admin/admin_command.h"
 #include "cli/admin/format.h"
 #include "cli/progress.h"
+#include "protocol/problem_set.h"
 
 namespace petal {
 namespace {
@@ -34,14 +35,26 @@ StatusOr<pb::ClusterStatus> WaitForRedundancy(const GlobalOptions& global,
   }
 }
 
+// Returns the fields of the status that are known without an answer.
+Json DescribeMissingStatus(const Status& error) {
+  pb::ClusterStatus status;
+  const Problem problem{.kind = ProblemKind::kMetadataUnavailable, .detail = GetMessage(error)};
+  EncodeProblems({problem}, status);
+  const Json all_fields = ConvertToJson(status);
+  Json document = {{"health", "unavailable"}};
+  for (const char* name : {"problems", "severity", "problem_details", "problem_counts"}) {
+    document[name] = all_fields[name];
+  }
+  return document;
+}
+
 Status PrintStatus(const GlobalOptions& global, bool wait) {
   PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
   const Duration timeout = global.is_timeout_explicit ? global.timeout : kDefaultTimeout;
   const StatusOr<pb::ClusterStatus> status =
       wait ? WaitForRedundancy(global, cluster) : FetchClusterStatus(cluster, timeout);
   if (!status.ok()) {
-    const Json problems = Json::array({GetMessage(status.status())});
-    PrintResult(global.json, {{"health", "unavailable"}, {"problems", problems}}, "");
+    PrintResult(global.json, DescribeMissingStatus(status.status()), "");
     return status.status();
   }
   PrintResult(global.json, ConvertToJson(*status), FormatStatus(*status));

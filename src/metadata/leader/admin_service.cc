@@ -50,7 +50,7 @@ Status AdminService::AnswerQuery(const pb::AdminRequest& request,
   } else if (request.has_show_disk()) {
     PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.show_disk().name()));
     *response.add_disks() = reporter_.DescribeDisk(*disk, true);
-    reporter_.SetUsedBytes(response);
+    reporter_.CompleteDisks(response);
   } else if (request.has_list_servers()) {
     for (const auto& [id, server] : state.servers)
       *response.add_servers() = reporter_.DescribeServer(server);

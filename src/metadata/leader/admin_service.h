@@ -13,14 +13,14 @@ class AdminService {
  public:
   AdminService(LeaderContext& context, StoreMonitor& monitor, const StoreReports& reports,
                ServerSessions& servers, GatewaySessions& gateways, const Reconciler& reconciler,
-               MembershipManager& membership)
+               MembershipManager& membership, ProblemFinder& problem_finder)
       : context_(context),
         monitor_(monitor),
         servers_(servers),
         gateways_(gateways),
         membership_(membership),
         creator_(context, membership.GetPlacementLock()),
-        reporter_(context, monitor, reports, gateways, reconciler, membership) {}
+        reporter_(context, monitor, reports, gateways, reconciler, membership, problem_finder) {}
 
   Task<CallResult> HandleRequest(pb::AdminRequest request);
   StatusReporter& GetReporter() { return reporter_; }

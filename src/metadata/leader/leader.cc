@@ -45,7 +45,9 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
       slow_detector_(context_, monitor_, servers_),
       reconciler_(context_, monitor_, servers_, gateways_, detector_),
       membership_(context_, monitor_, reconciler_),
-      admin_(context_, monitor_, reports_, servers_, gateways_, reconciler_, membership_) {
+      problem_finder_(context_, monitor_, reports_, gateways_, membership_, feature_gate_),
+      admin_(context_, monitor_, reports_, servers_, gateways_, reconciler_, membership_,
+             problem_finder_) {
   state.observer = this;
   for (auto& [id, store] : state.placement.stores) store.is_up = true;
   for (const auto& [id, disk] : state.disks) {
@@ -179,6 +181,7 @@ Status Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat
     HandleReplicaReports(store);
   }
   monitor_.MarkUp(healthy);
+  problem_finder_.GetReportedProblems().RecordHeartbeat(*session, heartbeat);
   return absl::OkStatus();
 }
 
@@ -231,6 +234,7 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
     status = gateways_.Subscribe(channel, request.subscribe().known_epoch());
   } else if (request.has_gateway_heartbeat()) {
     session->applied_epoch = request.gateway_heartbeat().applied_epoch();
+    problem_finder_.GetReportedProblems().RecordHeartbeat(*session, request.gateway_heartbeat());
   } else if (request.has_suspect()) {
     HandleSuspects(*session, request.suspect());
   } else if (request.has_owner_request()) {

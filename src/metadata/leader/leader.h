@@ -53,6 +53,7 @@ class Leader final : private StateObserver {
   SlowStoreDetector slow_detector_;
   Reconciler reconciler_;
   MembershipManager membership_;
+  ProblemFinder problem_finder_;
   AdminService admin_;
   // Since when each disk's owner has been asked to release it.
   std::map<DiskId, Time> release_times_;

@@ -5,50 +5,23 @@
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/fill_limits.h"
-
 namespace petal {
 namespace {
 
 constexpr int kMaxListedDiskCount = 100;
 constexpr size_t kSegmentsPerIteration = 16384;
 constexpr Duration kCountingPause = 20ms;
-constexpr size_t kMaxListedProblemCount = 5;
+constexpr Duration kProblemCheckInterval = 2s;
 
 const char* GetHealthName(Health health) {
   constexpr const char* kNames[] = {"ok", "rebalancing", "degraded", "unavailable"};
   return kNames[static_cast<int>(health)];
 }
 
-// Adds the first few `problems`, and a count of the rest.
-void AddProblems(pb::ClusterStatus& status, const std::vector<std::string>& problems) {
-  for (size_t i = 0; i < std::min(problems.size(), kMaxListedProblemCount); ++i) {
-    status.add_problems(problems[i]);
+void ApplyHealthLimit(ProblemKind kind, std::string& health) {
+  if (GetDefinition(kind).degrades_health && health != GetHealthName(Health::kUnavailable)) {
+    health = GetHealthName(Health::kDegraded);
   }
-  if (problems.size() <= kMaxListedProblemCount) return;
-  status.add_problems(fmt::format("{} more like these; `petal server list` shows all.",
-                                  problems.size() - kMaxListedProblemCount));
-}
-
-// More devices of the present sizes would not relieve the devices that hold these disks.
-std::vector<std::string> DescribeOversizedDisks(const GlobalState& state) {
-  std::vector<uint64_t> capacities;
-  for (const auto& [id, store] : state.placement.stores) {
-    if (!store.is_leaving) capacities.push_back(store.capacity_bytes);
-  }
-  if (capacities.size() < 2) return {};
-  // The two copies of a segment need two devices, so the second largest one is the limit.
-  std::ranges::nth_element(capacities, capacities.begin() + 1, std::greater());
-  const double max_slot_bytes = kMaxOptionalFill * static_cast<double>(capacities[1]);
-  std::vector<std::string> problems;
-  for (const auto& [id, disk] : state.placement.disks) {
-    if (disk.GetSlotBytes() <= max_slot_bytes) continue;
-    problems.push_back(
-        fmt::format("The slots of disk {} have outgrown the devices. Add larger devices, or delete "
-                    "its data or snapshots.",
-                    state.disks.at(id).record.name()));
-  }
-  return problems;
 }
 
 }  // namespace
@@ -108,7 +81,7 @@ void StatusReporter::ListDisks(pb::AdminResponse& response) const {
     const Health health = affected_disks.contains(id) ? GetDiskHealth(disk) : Health::kOk;
     *response.add_disks() = DescribeDisk(disk, health, false);
   }
-  SetUsedBytes(response);
+  CompleteDisks(response);
 }
 
 pb::DiskInfo StatusReporter::DescribeDisk(const DiskState& disk, bool includes_segments) const {
@@ -152,12 +125,18 @@ pb::DiskInfo StatusReporter::DescribeDisk(const DiskState& disk, Health health,
   return info;
 }
 
-void StatusReporter::SetUsedBytes(pb::AdminResponse& response) const {
+void StatusReporter::CompleteDisks(pb::AdminResponse& response) const {
+  absl::flat_hash_map<std::string, std::set<ProblemKind>> problem_kinds;
+  for (const Problem& problem : ListProblems()) problem_kinds[problem.disk].insert(problem.kind);
   auto replica_bytes = reports_.EstimateReplicaBytes();
   for (pb::DiskInfo& disk : *response.mutable_disks()) {
     const auto segment_count =
         static_cast<double>(context_.state.disks.at(disk.id()).segments.size());
     disk.set_used_bytes(std::llround(replica_bytes[disk.id()] * segment_count));
+    for (const ProblemKind kind : problem_kinds[disk.name()]) {
+      disk.add_problems(std::string(GetDefinition(kind).name));
+      ApplyHealthLimit(kind, *disk.mutable_health());
+    }
   }
 }
 
@@ -222,10 +201,67 @@ void StatusReporter::CountAffectedDisk(const DiskState& disk,
   }
   counts.health = std::max(counts.health, disk_health);
   if (disk_health < Health::kDegraded) return;
+  AddDiskProblems(disk, counts.problems);
   pb::ClusterStatus& status = counts.status;
   status.set_at_risk_disk_count(status.at_risk_disk_count() + 1);
   if (status.disks_at_risk_size() < kMaxListedDiskCount)
     status.add_disks_at_risk(disk.record.name());
+}
+
+void StatusReporter::AddDiskProblems(const DiskState& disk, ProblemSet& problems) const {
+  using enum ProblemKind;
+  const GlobalState& state = context_.state;
+  const std::string& name = disk.record.name();
+  std::map<ProblemKind, size_t> segment_counts;
+  std::set<std::string> needed_servers;
+  for (uint32_t index = 0; index < disk.segments.size(); ++index) {
+    const SegmentId id{disk.record.id(), index};
+    const Health health = GetSegmentHealth(id);
+    if (health < Health::kDegraded) continue;
+    const SegmentConfig& config = disk.segments[index].config;
+    std::set<ServerId> writing_servers;
+    for (const ReplicaEntry& entry : config.replicas) {
+      const pb::ServerRecord& server = state.GetServerOf(entry.store);
+      if (monitor_.IsDown(entry.store)) {
+        if (health == Health::kUnavailable) needed_servers.insert(server.name());
+      } else if (entry.IsInWriteSet()) {
+        writing_servers.insert(server.id());
+      } else if (reconciler_.IsAvoided(id, entry.store)) {
+        problems.insert({.kind = kReplicaBypassed, .node = server.name(), .disk = name});
+      }
+    }
+    if (health == Health::kUnavailable) {
+      ++segment_counts[kDiskUnavailable];
+    } else {
+      const bool is_unmirrored = config.has_owner && writing_servers.size() < 2;
+      ++segment_counts[is_unmirrored ? kDiskUnmirrored : kDiskDegraded];
+    }
+  }
+  for (const auto& [kind, count] : segment_counts) {
+    std::string detail = FormatCount(count, "segment");
+    if (kind == kDiskUnavailable && !needed_servers.empty()) {
+      detail += fmt::format(" without {}", fmt::join(needed_servers, ", "));
+    }
+    problems.insert({.kind = kind, .disk = name, .detail = std::move(detail)});
+  }
+}
+
+ProblemSet StatusReporter::ListProblems() const {
+  ProblemSet problems = counts_.problems;
+  problem_finder_.AddProblems(problems);
+  return problems;
+}
+
+Task<> StatusReporter::RecordProblemEvents() {
+  while (true) {
+    co_await Sleep(context_.node.loop, kProblemCheckInterval);
+    // Requests wait for the reconciler, so its backlog goes first.
+    if (reconciler_.IsBacklogged()) continue;
+    co_await CountSegments();
+    for (std::string& text : problem_events_.UpdateProblems(ListProblems())) {
+      context_.log.AddEvent(std::move(text));
+    }
+  }
 }
 
 Task<> StatusReporter::CountSegments() {
@@ -266,10 +302,6 @@ void StatusReporter::AddSegmentCounts(pb::ClusterStatus& status) const {
   status.set_rebalancing_segment_count(counts[static_cast<int>(Health::kRebalancing)]);
   status.set_degraded_segment_count(counts[static_cast<int>(Health::kDegraded)]);
   status.set_unavailable_segment_count(counts[static_cast<int>(Health::kUnavailable)]);
-  if (status.unavailable_segment_count() == 0) return;
-  status.add_problems(fmt::format(
-      "{} segments have no usable copy, and their requests wait; start the servers that are down.",
-      status.unavailable_segment_count()));
 }
 
 void StatusReporter::AddRepairProgress(pb::ClusterStatus& status) const {
@@ -293,27 +325,18 @@ void StatusReporter::AddScrubFindings(pb::ClusterStatus& status) const {
     ++store_count;
   }
   status.set_scrub_progress(progress_sum / std::max(1, store_count));
-  const std::set<SegmentId> segments = reports_.ListMismatchedSegments();
-  status.set_mismatched_segment_count(static_cast<uint32_t>(segments.size()));
-  if (segments.empty()) return;
-  status.add_problems(fmt::format(
-      "The intact copies of {} segments differ, such as segment {} of disk {}. Check the data on "
-      "the disks that `petal events` names, and report this as a bug.",
-      segments.size(), segments.begin()->index,
-      context_.state.disks.at(segments.begin()->disk).record.name()));
+  status.set_mismatched_segment_count(
+      static_cast<uint32_t>(reports_.ListMismatchedSegments().size()));
 }
 
 void StatusReporter::AddServers(pb::ClusterStatus& status) const {
   const GlobalState& state = context_.state;
-  std::vector<std::string> failures;
-  std::vector<std::string> full_devices;
   uint64_t repair_bytes = state.earlier_repair_bytes;
   for (const auto& [server_id, server] : state.servers) {
     const std::set<StoreId>& stores = state.server_stores.at(server_id);
     const bool is_up =
         std::any_of(stores.begin(), stores.end(), [&](StoreId id) { return monitor_.IsUp(id); });
     status.set_up_server_count(status.up_server_count() + (is_up ? 1 : 0));
-    bool has_reported_server = false;
     for (const StoreId id : stores) {
       const pb::StoreRecord& store = state.stores.at(id).record;
       const StoreHealth& health = monitor_.GetHealth(id);
@@ -322,44 +345,14 @@ void StatusReporter::AddServers(pb::ClusterStatus& status) const {
                                health.incarnation == store.incarnation() ? health.repair_bytes : 0);
       if (store.is_replaced()) continue;
       status.set_device_count(status.device_count() + 1);
-      if (health.liveness == Liveness::kDown && is_up) {
-        failures.push_back(
-            fmt::format("Device {} of {} is down: {}. Replace it and restart the server.",
-                        store.label(), server.name(), health.reason));
-      } else if (health.liveness == Liveness::kDown && !std::exchange(has_reported_server, true)) {
-        failures.push_back(fmt::format(
-            "{0} is down: {1}. Start it, or run `petal server remove {0}` if it is lost.",
-            server.name(), health.reason));
-      }
-      if (health.liveness != Liveness::kUp) continue;
-      if (health.is_waiting_to_rejoin && !std::exchange(has_reported_server, true)) {
-        failures.push_back(fmt::format(
-            "{} has failed repeatedly, and rejoins in {:.0f} s. Check its network and its load.",
-            server.name(),
-            ToSeconds(std::max(health.rejoin_time - context_.GetTime(), Duration()))));
-      }
+      if (!monitor_.IsUp(id)) continue;
       status.set_up_device_count(status.up_device_count() + 1);
       status.set_capacity_bytes(status.capacity_bytes() + store.capacity_bytes());
       status.set_used_bytes(status.used_bytes() + used_bytes);
-      const double fraction =
-          static_cast<double>(used_bytes) / static_cast<double>(store.capacity_bytes());
-      if (fraction < kMaxFill) continue;
-      full_devices.push_back(
-          fmt::format("Device {} of {} is {:.0f}% full. Add servers or delete data.", store.label(),
-                      server.name(), 100 * fraction));
     }
   }
   status.set_server_count(static_cast<uint32_t>(state.servers.size()));
   status.set_repair_bytes_total(repair_bytes);
-  if (!membership_.GetHeldServers().empty()) {
-    status.add_problems(fmt::format(
-        "{} servers are down together, so re-mirroring is held; start them, or remove those that "
-        "are lost.",
-        membership_.GetHeldServers().size()));
-  }
-  AddProblems(status, failures);
-  if (!full_devices.empty()) AddProblems(status, DescribeOversizedDisks(state));
-  AddProblems(status, full_devices);
 }
 
 void StatusReporter::AddMetadataServers(pb::ClusterStatus& status) const {
@@ -368,12 +361,9 @@ void StatusReporter::AddMetadataServers(pb::ClusterStatus& status) const {
     info.set_address(member.address);
     if (member.is_leader || member.is_reachable) {
       info.set_state(member.is_leader ? "leader" : member.is_voter ? "follower" : "learner");
-      continue;
+    } else {
+      info.set_state("unreachable");
     }
-    info.set_state("unreachable");
-    status.add_problems(fmt::format(
-        "Metadata server {} is unreachable. Start it, or run `petal metadata-server replace`.",
-        member.address));
   }
 }
 
@@ -391,6 +381,9 @@ pb::ClusterStatus StatusReporter::DescribeCluster() const {
   AddScrubFindings(status);
   AddMetadataServers(status);
   AddServers(status);
+  const ProblemSet problems = ListProblems();
+  EncodeProblems(problems, status);
+  for (const Problem& problem : problems) ApplyHealthLimit(problem.kind, *status.mutable_health());
   for (const auto& [name, gateway] : context_.state.gateways) {
     pb::GatewayInfo& info = *status.add_gateways();
     info.set_name(name);

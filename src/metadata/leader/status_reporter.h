@@ -2,26 +2,29 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "metadata/leader/membership_manager.h"
-#include "metadata/leader/store_reports.h"
+#include "metadata/leader/problem_events.h"
+#include "metadata/leader/problem_finder.h"
 
 namespace petal {
 
 // From best to worst.
 enum class Health { kOk, kRebalancing, kDegraded, kUnavailable };
 
-// Describes the cluster for administration requests.
+// Describes the cluster for administration requests, and records its problems as events.
 class StatusReporter {
  public:
   StatusReporter(LeaderContext& context, const StoreMonitor& monitor, const StoreReports& reports,
                  GatewaySessions& gateways, const Reconciler& reconciler,
-                 const MembershipManager& membership)
+                 const MembershipManager& membership, ProblemFinder& problem_finder)
       : context_(context),
         monitor_(monitor),
         reports_(reports),
         gateways_(gateways),
         reconciler_(reconciler),
-        membership_(membership) {}
+        membership_(membership),
+        problem_finder_(problem_finder) {
+    recording_.Spawn(RecordProblemEvents());
+  }
 
   // In a mass failure, this takes many loop iterations, and its counts are not of one instant.
   Task<> CountSegments();
@@ -31,8 +34,8 @@ class StatusReporter {
   pb::ClusterStatus DescribeClusterNow();
   pb::DiskInfo DescribeDisk(const DiskState& disk, bool includes_segments) const;
   void ListDisks(pb::AdminResponse& response) const;
-  // Completes the disks of `response`.
-  void SetUsedBytes(pb::AdminResponse& response) const;
+  // Adds the usage and the problems to the disks of `response`.
+  void CompleteDisks(pb::AdminResponse& response) const;
   pb::ServerInfo DescribeServer(const pb::ServerRecord& server) const;
 
   Health GetSegmentHealth(SegmentId id) const;
@@ -45,6 +48,7 @@ class StatusReporter {
     std::array<uint64_t, 4> counts_by_health = {};
     // For each store, the size of the replicas that it has to copy.
     IndexedMap<StoreId, double> copy_bytes;
+    ProblemSet problems;
   };
 
   Health GetDiskHealth(const DiskState& disk) const;
@@ -55,6 +59,10 @@ class StatusReporter {
   bool IsOutOfMembership(const StoreState& store) const;
   void CountAffectedDisk(const DiskState& disk, absl::FunctionRef<double(DiskId)> get_replica_bytes,
                          SegmentCounts& counts) const;
+  // `disk` is degraded or unavailable.
+  void AddDiskProblems(const DiskState& disk, ProblemSet& problems) const;
+  ProblemSet ListProblems() const;
+  Task<> RecordProblemEvents();
   void AddSegmentCounts(pb::ClusterStatus& status) const;
   void AddRepairProgress(pb::ClusterStatus& status) const;
   void AddScrubFindings(pb::ClusterStatus& status) const;
@@ -67,8 +75,11 @@ class StatusReporter {
   GatewaySessions& gateways_;
   const Reconciler& reconciler_;
   const MembershipManager& membership_;
+  ProblemFinder& problem_finder_;
+  ProblemEvents problem_events_;
   SegmentCounts counts_;
   TaskScope counting_;
+  TaskScope recording_;
 };
 
 }  // namespace petal

@@ -164,7 +164,8 @@ TEST_F(FailureDetectionTest, StatusNamesAServerThatWaitsToRejoin) {
     simulation_.RunFor(700ms);
   }
   const pb::ClusterStatus status = GetClusterStatus();
-  ASSERT_EQ(status.problems_size(), 1);
+  ASSERT_EQ(status.problems_size(), 2);
+  EXPECT_EQ(status.problem_details(1).kind(), "disk_degraded");
   EXPECT_TRUE(status.problems(0).starts_with(node.GetName() + " has failed repeatedly"));
 }
 

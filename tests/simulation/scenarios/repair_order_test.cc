@@ -4,10 +4,12 @@
 namespace petal {
 namespace {
 
-// Each of the disk's 16 segments has one stripe, and drives take 2 ms for an operation.
+// Each of the disk's segments has one stripe, and drives take 2 ms for an operation. A spare that
+// becomes the new home needs no admission, so there must be enough segments for the others to
+// queue.
 class RepairOrderTest : public Scenario {
  protected:
-  static constexpr int kSlotCount = 16;
+  static constexpr int kSlotCount = 64;
   static constexpr uint64_t kWideDiskSize = kSlotCount * kStripeSize;
 
   RepairOrderTest() : Scenario({.cluster = {.timing = {.expulsion_timeout = 3s}}}, kSlotCount) {}

@@ -1,0 +1,148 @@
+#include "metadata/leader/problem_finder.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "protocol/fill_limits.h"
+
+namespace petal {
+namespace {
+
+using enum ProblemKind;
+
+Problem MakeDeviceProblem(const GlobalState& state, ProblemKind kind, StoreId store,
+                          std::string detail = "") {
+  return {.kind = kind,
+          .node = state.GetServerOf(store).name(),
+          .device = state.stores.at(store).record.label(),
+          .detail = std::move(detail)};
+}
+
+// More devices of the present sizes would not relieve the devices that hold these disks.
+void AddOversizedDisks(const GlobalState& state, ProblemSet& problems) {
+  std::vector<uint64_t> capacities;
+  for (const auto& [id, store] : state.placement.stores) {
+    if (!store.is_leaving) capacities.push_back(store.capacity_bytes);
+  }
+  if (capacities.size() < 2) return;
+  // The two copies of a segment need two devices, so the second largest one is the limit.
+  std::ranges::nth_element(capacities, capacities.begin() + 1, std::greater());
+  const double max_slot_bytes = kMaxOptionalFill * static_cast<double>(capacities[1]);
+  for (const auto& [id, disk] : state.placement.disks) {
+    if (disk.GetSlotBytes() <= max_slot_bytes) continue;
+    problems.insert({.kind = kDiskOversized, .disk = state.disks.at(id).record.name()});
+  }
+}
+
+// With a single rack, no protection against the loss of a rack is configured.
+void AddRackConflicts(const GlobalState& state, ProblemSet& problems) {
+  const auto& racks = state.placement.server_racks;
+  const auto is_in_first_rack = [&](const auto& entry) {
+    return entry.second == racks.begin()->second;
+  };
+  if (std::all_of(racks.begin(), racks.end(), is_in_first_rack)) return;
+  std::map<TemplateId, size_t> conflict_counts;
+  for (const auto& [id, servers] : state.placement.ring_templates) {
+    for (size_t slot = 0; slot < servers.size(); ++slot) {
+      const ServerId next_server = servers[(slot + 1) % servers.size()];
+      if (racks.at(servers[slot]) == racks.at(next_server)) ++conflict_counts[id];
+    }
+  }
+  if (conflict_counts.empty()) return;
+  for (const auto& [id, disk] : state.placement.disks) {
+    const auto count = conflict_counts.find(disk.ring_template);
+    if (count == conflict_counts.end()) continue;
+    problems.insert({.kind = kCopiesInOneRack,
+                     .disk = state.disks.at(id).record.name(),
+                     .detail = FormatCount(count->second, "segment")});
+  }
+}
+
+}  // namespace
+
+void ProblemFinder::AddProblems(ProblemSet& problems) {
+  const GlobalState& state = context_.state;
+  reported_.AddProblems(problems);
+  AddMetadataProblems(problems);
+  for (const auto& [id, server] : state.servers) AddServerProblems(server, problems);
+  AddSpaceProblems(problems);
+  AddGatewayProblems(problems);
+  AddRackConflicts(state, problems);
+  if (const size_t held_count = membership_.GetHeldServers().size(); held_count != 0) {
+    problems.insert({.kind = kRemirroringHeld, .detail = std::to_string(held_count)});
+  }
+  for (const SegmentId segment : reports_.ListMismatchedSegments()) {
+    problems.insert({.kind = kCopiesDiffer,
+                     .disk = state.disks.at(segment.disk).record.name(),
+                     .detail = fmt::format("segment {}", segment.index)});
+  }
+  for (const std::string& node : feature_gate_.ListBlockingNodes()) {
+    problems.insert({.kind = kUpgradeUnfinished, .node = node});
+  }
+}
+
+void ProblemFinder::AddMetadataProblems(ProblemSet& problems) const {
+  if (!context_.log.GetHaltReason().ok()) problems.insert({.kind = kMetadataRolledBack});
+  for (const paxos::MemberStatus& member : context_.log.GetLog().ListMembers()) {
+    if (member.is_leader || (member.is_reachable && member.is_voter)) continue;
+    problems.insert({.kind = kMetadataServerDown,
+                     .node = member.address,
+                     .detail = member.is_reachable ? "not voting yet" : "unreachable"});
+  }
+}
+
+void ProblemFinder::AddServerProblems(const pb::ServerRecord& server, ProblemSet& problems) const {
+  const GlobalState& state = context_.state;
+  const std::set<StoreId>& stores = state.server_stores.at(server.id());
+  const bool is_up = std::ranges::any_of(stores, [&](StoreId id) { return monitor_.IsUp(id); });
+  for (const StoreId id : stores) {
+    if (state.stores.at(id).record.is_replaced()) continue;
+    const StoreHealth& health = monitor_.GetHealth(id);
+    if (monitor_.IsDown(id) && is_up) {
+      problems.insert(MakeDeviceProblem(state, kDeviceDown, id, health.reason));
+    } else if (monitor_.IsDown(id)) {
+      problems.insert({.kind = kServerDown, .node = server.name(), .detail = health.reason});
+    } else if (monitor_.IsBypassedAsSlow(id)) {
+      problems.insert(MakeDeviceProblem(state, kDeviceSlow, id));
+    } else if (monitor_.IsUp(id) && health.is_waiting_to_rejoin) {
+      const Duration delay = std::max(health.rejoin_time - context_.GetTime(), Duration());
+      problems.insert({.kind = kServerUnstable,
+                       .node = server.name(),
+                       .detail = fmt::format("{:.0f} s", ToSeconds(delay))});
+    }
+  }
+}
+
+void ProblemFinder::AddSpaceProblems(ProblemSet& problems) const {
+  const GlobalState& state = context_.state;
+  bool has_full_device = false;
+  for (const auto& [id, store] : state.placement.stores) {
+    const double fill =
+        static_cast<double>(store.used_bytes) / static_cast<double>(store.capacity_bytes);
+    if (fill < kMaxFill || !monitor_.IsUp(id)) continue;
+    has_full_device = true;
+    problems.insert(MakeDeviceProblem(state, kDeviceFull, id, fmt::format("{:.0f}%", 100 * fill)));
+  }
+  if (has_full_device) AddOversizedDisks(state, problems);
+}
+
+void ProblemFinder::AddGatewayProblems(ProblemSet& problems) const {
+  for (const auto& entry : context_.state.gateway_disks) {
+    const std::string& gateway = entry.first;
+    const auto add_if_attached = [&](const auto& record, std::string name) {
+      if (std::ranges::count(record.attachments(), gateway) == 0) return;
+      problems.insert({.kind = kGatewayDown, .node = gateway, .disk = std::move(name)});
+    };
+    for (const DiskId id : entry.second) {
+      if (gateways_.IsConnected(gateway, id) || gateways_.MayStillRegister(gateway, id)) continue;
+      const pb::DiskRecord& disk = context_.state.disks.at(id).record;
+      add_if_attached(disk, disk.name());
+      for (const pb::SnapshotRecord& snapshot : disk.snapshots()) {
+        add_if_attached(snapshot, disk.name() + "@" + snapshot.name());
+      }
+    }
+  }
+}
+
+}  // namespace petal
