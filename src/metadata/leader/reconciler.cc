@@ -23,6 +23,8 @@ constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kStartPollInterval = 200ms;
 constexpr Duration kSweepInterval = 2s;
+constexpr Duration kBootQuietTime = 1500ms;
+constexpr Duration kMaxBootWait = 20s;
 
 }  // namespace
 
@@ -155,11 +157,11 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
   const pb::DiskRecord& disk = state.disks.at(id.disk).record;
   const auto choose_spare = [this, id](const SegmentConfig& config) {
     const auto may_join = [&](StoreId store) { return GetStoreFacts(id, store).MayJoin(); };
-    const StoreId spare = monitor_.ChooseSpare(id.disk, config, [&](StoreId store) {
+    const StoreId spare = spares_.ChooseSpare(id.disk, config, [&](StoreId store) {
       return may_join(store) && !detector_.IsSuspected(context_.state.GetAddress(store));
     });
     // A suspected store is probably alive, and without a spare writes would get one copy.
-    return spare != 0 ? spare : monitor_.ChooseSpare(id.disk, config, may_join);
+    return spare != 0 ? spare : spares_.ChooseSpare(id.disk, config, may_join);
   };
   return SegmentFacts{
       .segment = *segment,
@@ -230,6 +232,9 @@ void Reconciler::ContinueSweep(size_t max_count) {
 }
 
 bool Reconciler::ShouldWaitForReplicas(const SegmentFacts& facts) const {
+  const Time now = context_.GetTime();
+  const Time boot_time = monitor_.GetBootTime();
+  if (boot_time == Time() || now - boot_time >= kBootQuietTime) return false;
   bool has_absent_member = false;
   bool has_starting_member = false;
   for (const ReplicaEntry& entry : facts.segment.config.replicas) {
@@ -239,7 +244,8 @@ bool Reconciler::ShouldWaitForReplicas(const SegmentFacts& facts) const {
     } else if (store.incarnation == entry.incarnation) {
       return false;
     } else {
-      has_starting_member = has_starting_member || monitor_.IsStarting(entry.store);
+      has_starting_member =
+          has_starting_member || now - monitor_.GetHealth(entry.store).change_time < kMaxBootWait;
     }
   }
   return has_absent_member && has_starting_member;

@@ -9,6 +9,7 @@
 #include "metadata/leader/copy_limiter.h"
 #include "metadata/leader/sealer.h"
 #include "metadata/leader/segment_queue.h"
+#include "metadata/leader/spare_chooser.h"
 
 namespace petal {
 
@@ -77,6 +78,7 @@ class Reconciler {
   void ContinueSweep(size_t max_count);
   void Examine(SegmentId id);
   void RecordOutcome(SegmentId id, bool has_changed);
+  // While servers are starting, a segment whose replicas have all restarted waits for the rest.
   bool ShouldWaitForReplicas(const SegmentFacts& facts) const;
   Task<> RunChange(SegmentId id, std::optional<SegmentConfig> planned_config);
 
@@ -85,6 +87,7 @@ class Reconciler {
   FailureDetector& detector_;
   Sealer sealer_;
   CopyLimiter copy_limiter_;
+  SpareChooser spares_{context_, monitor_};
   // The marked stores in order, and for each whether its settled segments are to be marked too.
   std::deque<StoreId> store_queue_;
   absl::flat_hash_map<StoreId, bool> marked_stores_;

@@ -3,10 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <tuple>
 
 #include "base/coverage.h"
-#include "protocol/fill_limits.h"
 
 namespace petal {
 namespace {
@@ -19,8 +17,6 @@ constexpr Duration kFailureMemory = 30s;
 // Bypassing more servers as slow would overload the others.
 constexpr size_t kMinSlowServerLimit = 2;
 constexpr size_t kServersPerSlowServer = 20;
-constexpr Duration kBootQuietTime = 1500ms;
-constexpr Duration kMaxBootWait = 20s;
 // The gateways' join times for one server are this far apart, times the number of servers that have
 // come back together. A server has connections from a limited number of gateways.
 constexpr Duration kJoinInterval = 5ms;
@@ -29,10 +25,6 @@ constexpr size_t kMaxJoiningGatewayCount = 400;
 constexpr uint32_t kJoinGroupCount = 32;
 constexpr Duration kMinJoinPeriod = 100ms;
 constexpr Duration kMaxJoinPeriod = 10s;
-constexpr size_t kSpareCandidateCount = 4;
-// The spares of one failure are chosen before the global state shows any of them.
-constexpr Duration kAddedLoadMemory = 2s;
-constexpr size_t kRingCandidateCount = 8;
 // The weight of one heartbeat in the planner's long-term utilization.
 constexpr double kUtilizationWeight = 0.002;
 
@@ -277,12 +269,6 @@ std::optional<Time> StoreMonitor::FindJoinTime(StoreId store, DiskId disk) const
   return join_time > now ? std::optional(join_time) : std::nullopt;
 }
 
-bool StoreMonitor::IsStarting(StoreId store) const {
-  const Time now = context_.GetTime();
-  return boot_time_ != Time() && now - boot_time_ < kBootQuietTime &&
-         now - GetHealth(store).change_time < kMaxBootWait;
-}
-
 void StoreMonitor::VisitUpStores(absl::FunctionRef<bool(StoreId)> visit) {
   if (up_stores_.empty()) {
     for (StoreId store = 0; store < stores_.size(); ++store) {
@@ -293,65 +279,6 @@ void StoreMonitor::VisitUpStores(absl::FunctionRef<bool(StoreId)> visit) {
     std::swap(up_stores_[context_.node.loop.GetRandom() % remaining], up_stores_[remaining - 1]);
     if (!visit(up_stores_[remaining - 1])) return;
   }
-}
-
-void StoreMonitor::CountInheritedReads(const SegmentConfig& config) {
-  if (context_.GetTime() >= added_load_expiry_) {
-    added_load_counts_.clear();
-    counted_stores_.clear();
-    added_load_expiry_ = context_.GetTime() + kAddedLoadMemory;
-  }
-  for (const ReplicaEntry& absent : config.replicas) {
-    const StoreState* store = context_.state.FindStore(absent.store);
-    if (absent.IsInWriteSet() || store == nullptr || !counted_stores_.insert(absent.store).second)
-      continue;
-    for (const SegmentId id : store->segments) {
-      for (const ReplicaEntry& entry : context_.state.FindSegment(id)->config.replicas) {
-        if (entry.IsCurrent()) ++added_load_counts_[entry.store];
-      }
-    }
-  }
-}
-
-StoreId StoreMonitor::ChooseSpare(DiskId disk, const SegmentConfig& config,
-                                  const std::function<bool(StoreId)>& is_usable) {
-  const GlobalState& state = context_.state;
-  CountInheritedReads(config);
-  // A few random candidates spread the spares almost as evenly as a search of all stores would.
-  std::optional<std::tuple<bool, size_t, size_t, StoreId>> best;
-  size_t candidate_count = 0;
-  // Returns whether to look further.
-  const auto rank_store = [&](StoreId store) {
-    const auto planned = state.placement.stores.find(store);
-    if (planned == state.placement.stores.end() || !is_usable(store)) return true;
-    const PlacementStore& candidate = planned->second;
-    bool is_excluded = static_cast<double>(candidate.used_bytes) >
-                       kMaxFill * static_cast<double>(candidate.capacity_bytes);
-    bool is_second_choice = candidate.is_leaving || GetHealth(store).is_waiting_to_rejoin;
-    for (const ReplicaEntry& entry : config.replicas) {
-      const ServerId server = state.store_boots.at(entry.store).server;
-      is_excluded |= entry.store == store || (entry.IsInWriteSet() && server == candidate.server);
-      is_second_choice |= state.placement.server_racks.at(server) ==
-                          state.placement.server_racks.at(candidate.server);
-    }
-    if (is_excluded) return true;
-    const std::tuple rank(is_second_choice, added_load_counts_[store],
-                          state.stores.at(store).segments.size(), store);
-    if (!best || rank < *best) best = rank;
-    return ++candidate_count < kSpareCandidateCount * (std::get<0>(*best) ? 8 : 1);
-  };
-  const auto has_good_candidate = [&] { return candidate_count >= 2 && !std::get<0>(*best); };
-  const std::vector<StoreId>& slots = state.placement.disks.at(disk).slots;
-  if (state.servers.size() > 2 * slots.size()) {
-    for (size_t count = 0; count < kRingCandidateCount && !has_good_candidate(); ++count) {
-      rank_store(slots[context_.node.loop.GetRandom() % slots.size()]);
-    }
-  }
-  if (!has_good_candidate()) VisitUpStores(rank_store);
-  if (!best) return 0;
-  const StoreId spare = std::get<StoreId>(*best);
-  ++added_load_counts_[spare];
-  return spare;
 }
 
 void StoreMonitor::Tick() {

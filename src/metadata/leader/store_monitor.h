@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -78,19 +76,12 @@ class StoreMonitor {
   // form a queue in which their writes would wait.
   std::optional<Time> FindJoinTime(StoreId store, DiskId disk) const;
 
-  // Servers are still starting, so a segment whose replicas have all restarted waits for the rest.
+  // When a store last registered a new boot.
   void RecordBoot() { boot_time_ = context_.GetTime(); }
-  bool IsStarting(StoreId store) const;
+  Time GetBootTime() const { return boot_time_; }
 
   // Visits the stores that are up in random order, until `visit` returns false.
   void VisitUpStores(absl::FunctionRef<bool(StoreId)> visit);
-
-  // Returns a store that may join, on a server that `config` does not use; 0 if there is none.
-  // Successive calls spread the spares evenly, away from the stores that inherit the reads.
-  // In a cluster much larger than the ring of `disk`, it prefers the stores of that ring, to which
-  // the gateway is already connected.
-  StoreId ChooseSpare(DiskId disk, const SegmentConfig& config,
-                      const std::function<bool(StoreId)>& is_usable);
 
   // Ends the rejoin delays that are over.
   void Tick();
@@ -106,8 +97,6 @@ class StoreMonitor {
   // Whether two servers would still have a usable store, for two copies of each new write.
   bool HasTwoServersWithout(StoreId excluded_store) const;
   void EndUnaffordableSlowBypasses();
-  // Adds the neighbors of the absent stores of `config` to `added_load_counts_`.
-  void CountInheritedReads(const SegmentConfig& config);
   void SetLiveness(StoreId store, Liveness liveness);
   std::string DescribeStores(const std::vector<StoreId>& stores) const;
 
@@ -125,11 +114,6 @@ class StoreMonitor {
   Time boot_time_;
   // The stores that are up; rebuilt when empty.
   std::vector<StoreId> up_stores_;
-  // Until `added_load_expiry_`: for how many segments each store was chosen as a spare, or inherits
-  // the reads of one of `counted_stores_`.
-  absl::flat_hash_map<StoreId, size_t> added_load_counts_;
-  absl::flat_hash_set<StoreId> counted_stores_;
-  Time added_load_expiry_;
 };
 
 }  // namespace petal
