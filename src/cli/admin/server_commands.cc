@@ -34,15 +34,29 @@ Status PrintEvacuationProgress(const GlobalOptions& global, const pb::ServerInfo
   return absl::OkStatus();
 }
 
+// Copying can take hours, so only an explicit --timeout limits the wait for it.
+Status CheckTimeout(const GlobalOptions& global, Time start_time, const pb::ServerInfo& server) {
+  if (!global.is_timeout_explicit ||
+      std::chrono::steady_clock::now() - start_time < global.timeout) {
+    return absl::OkStatus();
+  }
+  return absl::DeadlineExceededError(fmt::format(
+      "{} still has {} replicas after the timeout of {:g} s; the copying continues, so see "
+      "'petal status' and repeat this command later",
+      server.name(), SumDevices(server).replica_count, ToSeconds(global.timeout)));
+}
+
 // Polls until the server is empty or the drain is cancelled.
 StatusOr<pb::ServerInfo> WaitWhileDraining(const GlobalOptions& global, const std::string& name) {
   ProgressPrinter progress("Draining " + name);
+  const Time start_time = std::chrono::steady_clock::now();
   for (Duration delay = 50ms;; delay = std::min<Duration>(delay + 20ms, 1s)) {
     PETAL_ASSIGN_OR_RETURN(pb::ServerInfo server, FetchServer(global, name));
     // The data of a server that fails meanwhile is copied from its peers.
     const bool is_down = server.state() == "down" || server.state() == "expelled";
     if (is_down ? SumDevices(server).replica_count == 0 : server.state() != "draining")
       return server;
+    PETAL_RETURN_IF_ERROR(CheckTimeout(global, start_time, server));
     PETAL_RETURN_IF_ERROR(PrintEvacuationProgress(global, server, progress));
     std::this_thread::sleep_for(delay);
   }
@@ -54,6 +68,7 @@ StatusOr<bool> RemoveServer(const GlobalOptions& global, pb::AdminRequest reques
   const std::string label = request.remove_server().device();
   request.set_idempotency_key(uint64_t{std::random_device()()} << 32 | std::random_device()());
   ProgressPrinter progress("Removing " + name);
+  const Time start_time = std::chrono::steady_clock::now();
   GlobalOptions attempt = global;
   attempt.timeout = 1s;
   while (true) {
@@ -71,6 +86,7 @@ StatusOr<bool> RemoveServer(const GlobalOptions& global, pb::AdminRequest reques
     devices.erase(std::remove_if(devices.begin(), devices.end(), is_kept), devices.end());
     if (no_wait && (server->state() == "draining" || SumDevices(*server).up_device_count == 0))
       return false;
+    PETAL_RETURN_IF_ERROR(CheckTimeout(global, start_time, *server));
     PETAL_RETURN_IF_ERROR(PrintEvacuationProgress(global, *server, progress));
   }
 }
