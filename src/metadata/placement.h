@@ -31,6 +31,8 @@ struct PlacementStore {
   bool is_up = true;
   // Expelled or draining: all of its slots must move.
   bool is_leaving = false;
+  // The part of `used_bytes` in spares and unfinished copies, whose data counts at other devices.
+  uint64_t extra_bytes = 0;
 };
 
 // The planner's view of one disk. Segment i is stored on slots i and (i + 1) % slots.size().

@@ -1,12 +1,15 @@
 #pragma once
 
+#include <algorithm>
+#include <cstdint>
+
 // The fractions of a device's capacity at which the cluster's behaviour changes.
 namespace petal {
 
 // The planner's limit for optional moves. The gap to kMaxFill keeps a shed slot from returning.
 inline constexpr double kMaxOptionalFill = 0.80;
-// A fuller device gets no slot and no spare, sheds slots, and is a problem in the cluster status.
-// A drain that would fill the remaining devices beyond it is refused.
+// A fuller device sheds slots, is a problem in the cluster status, and gets a slot or a spare only
+// to restore a second copy. A drain that would fill the remaining devices beyond it is refused.
 inline constexpr double kMaxFill = 0.85;
 // The soft limit: owners refuse writes that need new space on a fuller device.
 inline constexpr double kMaxWriteFill = 0.90;
@@ -15,6 +18,10 @@ inline constexpr double kStalledCopyFill = 0.94;
 // Repair allocates nothing on a fuller device. Restoring redundancy may use most of the reserve.
 inline constexpr double kMaxBackgroundRepairFill = 0.95;
 inline constexpr double kMaxUrgentRepairFill = 0.99;
+// The limit for the slots of a failed device, and for a device's data plus its reservations.
+inline constexpr double kMaxEvacuationFill = 0.97;
+// A fuller device gets no spare, and drops those that a segment's new home can replace.
+inline constexpr double kOutOfSpaceFill = 0.98;
 
 static_assert(kMaxOptionalFill < kMaxFill && kMaxFill < kMaxWriteFill,
               "a device must shed slots before it refuses writes");
@@ -23,5 +30,13 @@ static_assert(kStalledCopyFill < kMaxBackgroundRepairFill,
 static_assert(kMaxWriteFill < kMaxBackgroundRepairFill &&
                   kMaxBackgroundRepairFill < kMaxUrgentRepairFill,
               "writes must leave space for repair");
+static_assert(kMaxEvacuationFill < kOutOfSpaceFill && kOutOfSpaceFill < kMaxUrgentRepairFill,
+              "a device must drop its spares before repair stops");
+
+// Returns the new data that a device accepts, if `quota_bytes` remain of its write limit.
+inline uint64_t ComputeWritableBytes(double capacity_bytes, double used_bytes, double quota_bytes) {
+  return static_cast<uint64_t>(
+      std::max(0.0, std::min(kMaxWriteFill * capacity_bytes - used_bytes, quota_bytes)));
+}
 
 }  // namespace petal

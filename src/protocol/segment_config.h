@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -60,6 +61,15 @@ struct SegmentConfig {
     const auto* entry = std::find_if(replicas.begin(), replicas.end(),
                                      [&](const ReplicaEntry& each) { return each.store == store; });
     return entry == replicas.end() ? nullptr : entry;
+  }
+
+  // Added replicas are appended, so the first two are the segment's two copies, even while one is
+  // absent. The others are spares and the targets of copies, which take reserved space.
+  std::span<const ReplicaEntry> GetExtraReplicas() const {
+    return std::span(replicas).subspan(std::min<size_t>(2, replicas.size()));
+  }
+  bool IsExtraReplica(StoreId store) const {
+    return std::ranges::count(GetExtraReplicas(), store, &ReplicaEntry::store) != 0;
   }
 
   bool HasMergingReplica() const { return std::ranges::any_of(replicas, &ReplicaEntry::IsMerging); }

@@ -1,6 +1,7 @@
 #include "metadata/planner/cluster_model.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace petal::planner {
 namespace {
@@ -44,8 +45,12 @@ double ClusterModel::GetFreeBytes(const Store& store, Eligibility eligibility) c
       store.utilization > mean_utilization + kTargetUtilizationMargin) {
     return -1;
   }
-  return (eligibility == kOptional ? kMaxOptionalFill : kMaxFill) * store.capacity -
+  return (eligibility == kOptional ? kMaxOptionalFill : max_fill_) * store.capacity -
          std::max(store.planned_bytes, store.reported_bytes);
+}
+
+void ClusterModel::SetMaxFill(double max_fill) {
+  if (std::exchange(max_fill_, max_fill) != max_fill) SummarizeServers();
 }
 
 ServerIndex ClusterModel::GetVertex(ServerIndex server) const {

@@ -23,7 +23,7 @@ inline constexpr uint32_t kMaxCopiesPerStore = 8;
 
 // Which devices may receive a slot. Each value selects a subset of the one before it.
 enum Eligibility : uint8_t {
-  kLastResort,  // Not leaving, and within kMaxFill.
+  kLastResort,  // Not leaving, and within the model's maximum fill.
   kRequired,    // Also up.
   kOptional,    // Also within kMaxOptionalFill, and not much busier than the mean.
 };
@@ -53,7 +53,7 @@ struct Store {
   double load = 0;
   // The sum over its slots, which does not depend on the progress of copies.
   double planned_bytes = 0;
-  // PlacementStore::used_bytes, adjusted for the moves of this plan.
+  // PlacementStore::used_bytes without extra_bytes, adjusted for the moves of this plan.
   double reported_bytes = 0;
 
   bool IsBusy() const { return copy_count >= kMaxCopiesPerStore; }
@@ -119,6 +119,8 @@ class ClusterModel {
   ServerIndex GetVertex(ServerIndex server) const;
   size_t GetMoveCount() const { return move_count_; }
 
+  // Replaces kMaxFill as the limit of kRequired and kLastResort.
+  void SetMaxFill(double max_fill);
   // Moves slots[i] to targets[i]. A move between servers also needs SetServer.
   void MoveSlots(std::span<const DiskSlot> slots, std::span<const StoreIndex> targets);
   // kNoServer empties a position of a ring that is under construction.
@@ -158,6 +160,7 @@ class ClusterModel {
 
   std::vector<StoreIndex> store_indexes_;  // By StoreId.
   size_t move_count_ = 0;
+  double max_fill_ = kMaxFill;
 };
 
 inline Neighbors GetNeighbors(std::span<const ServerIndex> ring, uint32_t slot) {

@@ -20,6 +20,16 @@ constexpr size_t kMaxMovesPerCall = 32768;
 // Templates are never merged, so splits that only save copying stop at this multiple of the budget.
 constexpr size_t kMaxPositionBudgetFactor = 2;
 
+// One search for targets. Each takes the slots for which those before it found none.
+struct Pass {
+  Eligibility eligibility;
+  double max_fill;
+  // A draining device still holds its copies, so its slots can wait for more space.
+  bool skips_up_devices = false;
+};
+constexpr std::array<Pass, 3> kPasses = {
+    {{kRequired, kMaxFill}, {kRequired, kMaxEvacuationFill, true}, {kLastResort, kMaxFill}}};
+
 // Returns the slots of `position` that are on leaving devices, largest first.
 std::vector<DiskSlot> ListLeavingSlots(const ClusterModel& model, Position position) {
   std::vector<DiskSlot> slots = ListSlots(model, position);
@@ -87,17 +97,16 @@ void MoveExcessToOtherServers(ClusterModel& model) {
   }
 }
 
-void EvacuatePosition(ClusterModel& model, Position position, int& bisection_count) {
-  for (const Eligibility eligibility : {kRequired, kLastResort}) {
-    // A down target is the last resort only once the up ones have been searched completely.
-    if (eligibility == kLastResort && bisection_count == kMaxBisectionsPerCall) return;
-    std::vector<DiskSlot> slots = ListLeavingSlots(model, position);
-    std::erase_if(slots, [&](DiskSlot slot) { return MoveToSibling(model, slot, eligibility); });
-    MoveInParts(model, position, slots, eligibility, bisection_count);
-  }
-  if (bisection_count == kMaxBisectionsPerCall) return;
+void EvacuatePosition(ClusterModel& model, Position position, const Pass& pass,
+                      int& bisection_count) {
+  const auto is_up = [&](DiskSlot slot) { return model.stores[model.GetStore(slot)].is_up; };
+  std::vector<DiskSlot> slots = ListLeavingSlots(model, position);
+  if (pass.skips_up_devices) std::erase_if(slots, is_up);
+  std::erase_if(slots, [&](DiskSlot slot) { return MoveToSibling(model, slot, pass.eligibility); });
+  MoveInParts(model, position, slots, pass.eligibility, bisection_count);
+  if (pass.eligibility != kLastResort || bisection_count == kMaxBisectionsPerCall) return;
   for (const DiskSlot slot : ListLeavingSlots(model, position)) {
-    if (!model.stores[model.GetStore(slot)].is_up) MoveToFullSibling(model, slot);
+    if (!is_up(slot)) MoveToFullSibling(model, slot);
   }
 }
 
@@ -143,14 +152,24 @@ void Evacuate(ClusterModel& model) {
   }
   MoveExcessToOtherServers(model);
   int bisection_count = 0;
-  // A split appends a ring, which this loop then visits too.
-  for (RingIndex ring = 0; ring < model.rings.size(); ++ring) {
-    if (model.GetMoveCount() >= kMaxMovesPerCall) return;
-    if (remaining.size() == 2) RecolorRing(model, ring, {remaining[0], remaining[1]});
-    for (uint32_t slot = 0; slot < model.rings[ring].servers.size(); ++slot) {
-      if (model.servers[model.rings[ring].servers[slot]].has_leaving_store &&
-          model.GetMoveCount() < kMaxMovesPerCall) {
-        EvacuatePosition(model, {ring, slot}, bisection_count);
+  for (const Pass& pass : kPasses) {
+    // A pass runs only once those before it have searched completely.
+    if (bisection_count == kMaxBisectionsPerCall) return;
+    const auto has_work = [&](const Store& store) {
+      return store.is_leaving && store.load > model.slot_allowance / 2 &&
+             !(pass.skips_up_devices && store.is_up);
+    };
+    if (std::ranges::none_of(model.stores, has_work)) continue;
+    model.SetMaxFill(pass.max_fill);
+    // A split appends a ring, which this loop then visits too.
+    for (RingIndex ring = 0; ring < model.rings.size(); ++ring) {
+      if (model.GetMoveCount() >= kMaxMovesPerCall) return;
+      if (remaining.size() == 2) RecolorRing(model, ring, {remaining[0], remaining[1]});
+      for (uint32_t slot = 0; slot < model.rings[ring].servers.size(); ++slot) {
+        if (model.servers[model.rings[ring].servers[slot]].has_leaving_store &&
+            model.GetMoveCount() < kMaxMovesPerCall) {
+          EvacuatePosition(model, {ring, slot}, pass, bisection_count);
+        }
       }
     }
   }

@@ -56,7 +56,7 @@ ClusterModel::ClusterModel(const PlacementInput& input)
                       .is_leaving = store.is_leaving,
                       .capacity = static_cast<double>(store.capacity_bytes),
                       .utilization = store.utilization,
-                      .reported_bytes = static_cast<double>(store.used_bytes)});
+                      .reported_bytes = static_cast<double>(store.used_bytes - store.extra_bytes)});
     if (store.is_leaving) {
       servers[server].leaving_capacity += stores.back().capacity;
       continue;

@@ -194,6 +194,36 @@ TEST(PlanEvacuationTest, StopsAtTheFillLimit) {
   EXPECT_GT(metrics.total.bytes, metrics.total.capacity_bytes / 100 * 84);
 }
 
+TEST(PlanEvacuationTest, MovesEverySlotOfAFailedServerOfAFullCluster) {
+  for (const uint32_t server_count : {3, 4, 5, 12, 60}) {
+    SCOPED_TRACE(fmt::format("{} servers", server_count));
+    PlannerCluster cluster({.server_count = server_count});
+    const DiskId disk_count = 4 * (server_count - 1);
+    cluster.CreateDisks(static_cast<int>(disk_count), 0);
+    for (DiskId disk = 1; disk <= disk_count; ++disk) cluster.SetDiskBytes(disk, kTiB / 80 * 9);
+    cluster.MarkLeaving(1);
+    cluster.MarkDown(1);
+    int call_count = 0;
+    while (!cluster.Evacuate().IsEmpty()) ASSERT_LT(++call_count, 100);
+    const PlacementMetrics metrics = MeasurePlacement(cluster.input);
+    EXPECT_EQ(metrics.invalid_slot_count, 0);
+    EXPECT_EQ(metrics.leaving_slot_count, 0);
+    EXPECT_LE(metrics.max_store_fill, 0.97);
+  }
+}
+
+TEST(PlanEvacuationTest, DoesNotCountTheBytesOfSpares) {
+  PlannerCluster cluster({.server_count = 4});
+  cluster.CreateDisks(12, 100 * kGiB);
+  cluster.MarkLeaving(1);
+  for (auto& [id, store] : cluster.input.stores) {
+    store.extra_bytes = 200 * kGiB;
+    store.used_bytes += store.extra_bytes;
+  }
+  cluster.Evacuate();
+  EXPECT_EQ(MeasurePlacement(cluster.input).leaving_slot_count, 0);
+}
+
 TEST(PlanEvacuationTest, PrefersServersThatAreUp) {
   PlannerCluster cluster({.server_count = 6});
   cluster.CreateDisks(8, kGiB);
