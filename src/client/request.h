@@ -31,7 +31,9 @@ struct Request {
   Status status;
   // The first and the last block of a write that covers them partly.
   std::vector<uint8_t> edge_blocks;
-  // The tenure in which edge_blocks was read.
+  // For kZero: a query has found data in its blocks.
+  bool covers_data = false;
+  // The tenure in which edge_blocks or covers_data was read.
   uint64_t tenure = 0;
   // Later requests within the same block, which this write carries out. They finish directly after
   // it, so no snapshot's cut falls between them.

@@ -83,7 +83,44 @@ void RequestPipeline::StartWrite(Request& request) {
   if (request.kind == Request::Kind::kWrite && space_checker_.NeedsCheck(request)) {
     return space_checker_.StartCheck(request);
   }
+  if (NeedsHoleQuery(request)) return IssueHoleQuery(request);
   AdmitWrite(request);
+}
+
+// A replica that lacks older data keeps a tombstone for each zeroed range, so scattered trims would
+// take space in proportion to the disk's virtual size. Zeroing a hole changes nothing, and is not
+// sent then. A range that is too long for one query is sent: its tombstones are one run.
+bool RequestPipeline::NeedsHoleQuery(const Request& request) const {
+  if (request.kind != Request::Kind::kZero) return false;
+  const auto has_gap = [](const ReplicaEntry& entry) {
+    return entry.IsInWriteSet() && (!entry.IsCurrent() || entry.IsMerging());
+  };
+  bool keeps_tombstones = false;
+  bool is_too_long = false;
+  geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange blocks) {
+    keeps_tombstones |= std::ranges::any_of(segments_[segment].GetView().config.replicas, has_gap);
+    is_too_long |= blocks.GetCount() > kMaxExtentQueryBlocks;
+  });
+  return keeps_tombstones && !is_too_long;
+}
+
+void RequestPipeline::IssueHoleQuery(Request& request) {
+  request.tenure = tenure_;
+  geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange blocks) {
+    ++request.pending_part_count;
+    const auto on_done = [this, &request](const Status& status, ByteSpan extents) {
+      request.covers_data |= !extents.empty();
+      FinishPart(request, status, &RequestPipeline::FinishHoleQuery);
+    };
+    segments_[segment].Read({IoOperation::kListExtents, blocks, kTopLayer, on_done});
+  });
+}
+
+void RequestPipeline::FinishHoleQuery(Request& request) {
+  if (!request.status.ok()) return Finish(request);
+  if (request.covers_data || request.tenure != tenure_) return AdmitWrite(request);
+  MarkCovered("client.skip_zero_of_hole");
+  Finish(request);
 }
 
 // The next space check must count this write already while it reads its edges.

@@ -51,6 +51,9 @@ class RequestPipeline {
   void Start(Request& request);
   void WaitForLeases(Request& request);
   void StartWrite(Request& request);
+  bool NeedsHoleQuery(const Request& request) const;
+  void IssueHoleQuery(Request& request);
+  void FinishHoleQuery(Request& request);
   void AdmitWrite(Request& request);
   void IssueRead(Request& request);
   void IssueExtentQuery(Request& request);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "protocol/replica_size.h"
 
 namespace petal {
 namespace {
@@ -14,7 +15,6 @@ constexpr uint64_t kMaxDiskSize = 256 * kTiB;
 constexpr uint64_t kMaxSegmentSize = 8 * kTiB;
 // A larger disk gets more slots, so that a segment fits well on a device.
 constexpr uint64_t kTargetSegmentSize = 256 * kGiB;
-constexpr int kMaxSnapshotCount = 512;
 constexpr size_t kMaxDiskCount = 32768;
 // Keeps a complete map update within one frame.
 constexpr uint64_t kMaxTotalSlotCount = 1 << 20;

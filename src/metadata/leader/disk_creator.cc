@@ -2,6 +2,7 @@
 
 #include "metadata/commands/commands.h"
 #include "metadata/commands/disk_commands.h"
+#include "metadata/leader/replica_admission.h"
 
 namespace petal {
 namespace {
@@ -48,8 +49,9 @@ std::vector<DiskCreator::Creation> DiskCreator::PlaceNextBatch() {
       continue;
     }
     const auto ring = ChooseRing(state, last_disk + 1, admin.request().create_disk());
-    if (!ring.ok()) {
-      creation.on_done(ring.status());
+    const Status admission = ring.ok() ? AdmitDiskReplicas(state, ring->slots) : ring.status();
+    if (!admission.ok()) {
+      creation.on_done(admission);
       continue;
     }
     // The next choice must see this disk. If its command is refused, so is any that uses its new

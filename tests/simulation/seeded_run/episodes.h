@@ -17,6 +17,10 @@ Status RunMetadataOutage(Run& run);
 Status RunRollingRestart(Run& run);
 Status RunFullDrives(Run& run);
 
+// In log_space_episodes.cc.
+Status RunFullLogs(Run& run);
+Status RunSnapshotChurn(Run& run);
+
 // In ownership_episodes.cc.
 Status RunTakeover(Run& run);
 Status RunPartitionedOwner(Run& run);

@@ -39,6 +39,14 @@ RunConfig RunConfig::Draw(Random& random) {
   config.network.fragment_probability = random.DrawOneOf({0.0, 0.1, 0.5});
   config.network.window_size = random.DrawOneOf({64 * kKiB, kMiB});
   cluster.has_native_durable_write = random.DrawChance(0.3);
+
+  // A ring of a few blocks overflows under any workload.
+  config.has_large_device_log_share = random.DrawChance(config.has_small_drives ? 0.6 : 0.2);
+  cluster.block_store.log_block_count = random.DrawOneOf({0, 1, 4});
+  if (config.has_large_device_log_share) {
+    cluster.block_store.log_block_count = cluster.drive_size / kBlockSize / 62;
+  }
+  cluster.block_store.image_record_bytes = random.DrawOneOf<uint64_t>({1, 2 * kKiB});
   return config;
 }
 
@@ -46,13 +54,14 @@ std::string RunConfig::Describe() const {
   return fmt::format(
       "metadata_count={} storage_count={} gateway_count={} max_drive_count={} drive_size={} MiB "
       "rack_count={} expulsion_timeout={} s snapshot_interval={} max_change_count={} "
-      "repair_batch_records={} max_pending_bytes={} scrub_period={} s has_native_durable_write={}",
+      "repair_batch_records={} max_pending_bytes={} scrub_period={} s has_native_durable_write={} "
+      "log_block_count={}",
       cluster.metadata_count, cluster.storage_count, cluster.gateway_count, cluster.max_drive_count,
       cluster.drive_size / kMiB, cluster.rack_count,
       ToSeconds(cluster.cluster.timing.expulsion_timeout), cluster.log.snapshot_interval,
       cluster.storage.max_change_count, cluster.storage.repair_batch_records,
       cluster.block_store.max_pending_bytes, ToSeconds(cluster.cluster.timing.scrub_period),
-      cluster.has_native_durable_write);
+      cluster.has_native_durable_write, cluster.block_store.log_block_count);
 }
 
 }  // namespace petal

@@ -13,6 +13,8 @@ struct RunConfig {
   NetworkOptions network;  // Without faults.
   // The drives are smaller than the disks, so writes may fail with ResourceExhausted.
   bool has_small_drives = false;
+  // The ring of each log has the same share of its drive as on a 4 TB device.
+  bool has_large_device_log_share = false;
   size_t episode_count = 0;
 
   static RunConfig Draw(Random& random);

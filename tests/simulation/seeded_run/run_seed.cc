@@ -67,6 +67,8 @@ constexpr auto kEpisodes = std::to_array<Episode>({
     {"partitioned owner", RunPartitionedOwner},
     {"revoked owner", RunRevokedOwner},
     {"slow snapshot cut", RunSlowSnapshotCut},
+    {"snapshot churn", RunSnapshotChurn},
+    {"full logs", RunFullLogs},
     {"interrupted sync", RunInterruptedSync},
     {"interrupted merge", RunInterruptedMerge},
     {"interrupted deferred merge", RunInterruptedDeferredMerge},
@@ -79,6 +81,7 @@ constexpr auto kEpisodes = std::to_array<Episode>({
 std::vector<Episode> DrawEpisodes(Run& run) {
   const std::vector<Episode> swarm = DrawSwarm(run.random, kEpisodes);
   std::vector<Episode> episodes = {{"create disks", CreateDisks}};
+  if (run.config.has_small_drives) episodes.push_back({"full logs", RunFullLogs});
   if (run.config.has_small_drives) episodes.push_back({"full drives", RunFullDrives});
   for (size_t index = 0; index < run.config.episode_count; ++index) {
     episodes.push_back(run.random.DrawChance(0.25) ? kEpisodes[0] : run.random.DrawElement(swarm));

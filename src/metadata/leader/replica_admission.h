@@ -1,0 +1,17 @@
+#pragma once
+
+#include "metadata/global_state.h"
+
+namespace petal {
+
+// A replica takes metadata on its device before it is written, and more for each snapshot of its
+// disk. The leader admits that metadata up to a fixed share of each device, so that empty disks and
+// snapshots leave the capacity to data, also after spares and moves have added replicas.
+//
+// Both functions fail with ResourceExhausted, and name the device and the remedy.
+
+// `slots` is the ring of a disk that is not in state.placement yet.
+Status AdmitDiskReplicas(const GlobalState& state, const std::vector<StoreId>& slots);
+Status AdmitSnapshot(const GlobalState& state, const DiskState& disk);
+
+}  // namespace petal
