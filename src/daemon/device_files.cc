@@ -27,18 +27,36 @@ bool IsDeviceNodePath(const std::filesystem::path& path) {
   return path.native().starts_with("/dev/") && !path.native().starts_with("/dev/shm/");
 }
 
-Status CreateMissingDeviceFile(const DeviceConfig& device, const DeviceFileConfig& files) {
+StatusOr<bool> CreateMissingDeviceFile(const DeviceConfig& device, const DeviceFileConfig& files) {
   std::error_code error;
   if (files.size == 0 || IsDeviceNodePath(device.path) ||
       std::filesystem::exists(std::filesystem::symlink_status(device.path, error))) {
-    return absl::OkStatus();
+    return false;
   }
   const uint64_t size = files.size / kBlockSize * kBlockSize;
   PETAL_RETURN_IF_ERROR(CreateDirectories(device.path.parent_path()));
   PETAL_RETURN_IF_ERROR(
       CreateDeviceFile(device.path, size, files.allocation == FileAllocation::kSparse));
-  if (files.allocation == FileAllocation::kPrewritten) return WriteZeros(device.path, size);
-  return absl::OkStatus();
+  if (files.allocation == FileAllocation::kPrewritten) {
+    PETAL_RETURN_IF_ERROR(WriteZeros(device.path, size));
+  }
+  return true;
+}
+
+StatusOr<bool> HasDataFrom(const std::filesystem::path& path, uint64_t offset) {
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_RDONLY));
+  const std::string zeros(kMiB, '\0');
+  std::string buffer = zeros;
+  for (auto position = static_cast<off_t>(offset);;) {
+    position = lseek(file.Get(), position, SEEK_DATA);
+    if (position < 0 && errno == ENXIO) return false;
+    if (position < 0) return MakeFileError("seek in", path);
+    const ssize_t length = pread(file.Get(), buffer.data(), buffer.size(), position);
+    if (length < 0) return MakeFileError("read", path);
+    if (length == 0) return false;
+    if (buffer != zeros) return true;
+    position += length;
+  }
 }
 
 }  // namespace petal

@@ -11,7 +11,11 @@ namespace petal {
 // has failed. A file in its place would be in memory, and lose acknowledged writes at a reboot.
 bool IsDeviceNodePath(const std::filesystem::path& path);
 
-// Creates the file of `device` if it is missing and `files.size` is set. Blocks.
-Status CreateMissingDeviceFile(const DeviceConfig& device, const DeviceFileConfig& files);
+// Creates the file of `device` if it is missing and `files.size` is set, and returns whether it
+// did. Blocks.
+StatusOr<bool> CreateMissingDeviceFile(const DeviceConfig& device, const DeviceFileConfig& files);
+
+// Returns whether the regular file at `path` has a non-zero byte from `offset` on. Blocks.
+StatusOr<bool> HasDataFrom(const std::filesystem::path& path, uint64_t offset);
 
 }  // namespace petal

@@ -8,6 +8,7 @@
 
 #include "base/parse.h"
 #include "blockstore/device_format.h"
+#include "daemon/device_files.h"
 #include "runtime/future.h"
 #include "runtime/uring/uring_device.h"
 
@@ -42,36 +43,61 @@ Status AddDevicePath(const std::filesystem::path& path, const Status& status) {
   return {status.code(), fmt::format("device {}: {}", path.string(), message)};
 }
 
-Task<StoreResult> OpenOrFormatStore(EventLoop& loop, Device& device,
-                                    const std::filesystem::path& path,
-                                    const DeviceFileConfig& files) {
+bool IsRegularFile(const std::filesystem::path& path) {
+  std::error_code error;
+  return std::filesystem::is_regular_file(path, error);
+}
+
+// As BlockStore::Open, but fails with Unavailable after any I/O error, because the content of the
+// device is then unknown. NotFound means that formatting destroys nothing.
+Task<StoreResult> OpenStore(EventLoop& loop, MeteredDevice& device,
+                            const std::filesystem::path& path, bool is_new_file) {
   const BlockStoreOptions options;
   StoreResult store = co_await BlockStore::Open(loop, device, options);
-  std::error_code error;
-  const bool is_file = std::filesystem::is_regular_file(path, error);
-  if (absl::IsNotFound(store.status())) {
-    if (!is_file) {
-      co_return absl::FailedPreconditionError(fmt::format(
-          "device {0} is not formatted; run 'petal storage format {0}'", path.string()));
-    }
-    spdlog::info("formatting the blank file {}", path.string());
-  } else if (absl::IsDataLoss(store.status()) && is_file && files.reformat_if_damaged) {
-    spdlog::warn("reformatting the damaged file {}: {}", path.string(), GetMessage(store.status()));
-  } else if (absl::IsFailedPrecondition(store.status()) &&
-             device.GetSize() >= blockstore::kMinDeviceSize) {
+  if (!store.ok() && !device.GetFirstError().ok()) {
+    co_return absl::UnavailableError(device.GetFirstError().message());
+  }
+  if (!absl::IsNotFound(store.status()) || is_new_file || !IsRegularFile(path)) co_return store;
+  // An interrupted format has written only the blocks before the log.
+  const StatusOr<bool> has_data = HasDataFrom(path, blockstore::kFirstLogLocation * kBlockSize);
+  if (!has_data.ok()) co_return absl::UnavailableError(has_data.status().message());
+  if (*has_data) co_return absl::DataLossError("the file holds data, but no superblock");
+  co_return store;
+}
+
+Task<StoreResult> OpenOrFormatStore(EventLoop& loop, PendingStore& pending,
+                                    const std::filesystem::path& path) {
+  MeteredDevice& device = *pending.device;
+  StoreResult store = co_await OpenStore(loop, device, path, pending.is_new_file);
+  if (absl::IsFailedPrecondition(store.status()) &&
+      device.GetSize() >= blockstore::kMinDeviceSize) {
     co_return absl::FailedPreconditionError(fmt::format(
         "device {0}: {1}; check the path, or destroy its data with 'petal storage format "
         "--erase-data {0}'",
         path.string(), GetMessage(store.status())));
-  } else {
-    co_return store;
   }
+  if (!absl::IsNotFound(store.status())) co_return store;
+  if (!IsRegularFile(path)) {
+    co_return absl::FailedPreconditionError(
+        fmt::format("device {0} is not formatted; run 'petal storage format {0}'", path.string()));
+  }
+  spdlog::info("formatting the blank file {}", path.string());
+  const BlockStoreOptions options;
   co_return co_await BlockStore::Format(loop, device, options);
 }
 
-Task<> OpenPendingStore(EventLoop& loop, PendingStore& pending, std::filesystem::path path,
-                        DeviceFileConfig files) {
-  pending.result = co_await OpenOrFormatStore(loop, *pending.device, path, files);
+Task<> OpenPendingStore(EventLoop& loop, PendingStore& pending, std::filesystem::path path) {
+  pending.result = co_await OpenOrFormatStore(loop, pending, path);
+}
+
+// Erasing is a remedy only for content that was read without an error, and is damaged.
+std::string DescribeRemedy(const std::filesystem::path& path, const Status& status) {
+  if (!absl::IsDataLoss(status))
+    return "correct that or replace the device, and restart this server";
+  return fmt::format(
+      "once 'petal status' shows no disk as unavailable, replace it or run 'petal storage format "
+      "--erase-data {}', and restart this server",
+      path.string());
 }
 
 // Recovery has no useful time bound, but each completed operation soon leads to another.
@@ -105,9 +131,10 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
       opened = LimitDeviceRate(loop, *std::move(opened), std::move(limit));
     }
     pending.device = std::make_unique<MeteredDevice>(*std::move(opened));
-    pending.task.Spawn(OpenPendingStore(loop, pending, device.path, config.device_files));
+    pending.task.Spawn(OpenPendingStore(loop, pending, device.path));
     StoreResult store = co_await WaitForStore(loop, pending, timeout);
     if (store.ok()) {
+      pending.device->StopRecordingErrors();
       StorageDevice result{device.label, *std::move(store), std::move(pending.device)};
       co_return std::optional(std::move(result));
     }
@@ -116,19 +143,18 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
   }
   status = AddDevicePath(device.path, status);
   if (IsConfigurationMistake(status)) co_return status;
-  spdlog::error(
-      "continuing without a device: {}; replace it, or run 'petal storage format --erase-data {}', "
-      "and restart this server",
-      GetMessage(status), device.path.string());
+  spdlog::error("continuing without a device: {}; {}", GetMessage(status),
+                DescribeRemedy(device.path, status));
   co_return std::optional<StorageDevice>();
 }
 
 Task<Status> FormatStorageDevice(UringLoop& loop, std::filesystem::path path, bool erase_data) {
   StoreResult store;  // Destroyed after `device`.
-  PETAL_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Device> device, OpenUringDevice(loop, path));
+  PETAL_CO_ASSIGN_OR_RETURN(std::unique_ptr<Device> opened, OpenUringDevice(loop, path));
+  const auto device = std::make_unique<MeteredDevice>(std::move(opened));
   const BlockStoreOptions options;
   if (!erase_data && device->GetSize() >= blockstore::kMinDeviceSize) {
-    store = co_await BlockStore::Open(loop, *device, options);
+    store = co_await OpenStore(loop, *device, path, /*is_new_file=*/false);
     const bool is_store =
         store.ok() || absl::IsDataLoss(store.status()) || absl::IsUnimplemented(store.status());
     if (is_store || absl::IsFailedPrecondition(store.status())) {

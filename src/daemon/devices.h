@@ -14,15 +14,17 @@ namespace petal {
 
 // Owns the buffers of a store that is being opened. Destruction waits for a hung device.
 struct PendingStore {
+  // This process has created the device's file, which therefore needs no check for data.
+  bool is_new_file = false;
   std::optional<StatusOr<std::unique_ptr<BlockStore>>> result;
   TaskScope task;
   std::unique_ptr<MeteredDevice> device;
 };
 
-// Opens the block store on `device`, and formats a blank regular file. A device that is missing,
-// damaged, unreadable or silent for `timeout` is logged and yields nothing, so that the server's
-// other devices serve. An error is a configuration mistake: for example, the device holds other
-// data or is in use.
+// Opens the block store on `device`, and formats a regular file that holds only zeros. A device
+// that is missing, damaged, unreadable or silent for `timeout` is logged and yields nothing, so
+// that the server's other devices serve. An error is a configuration mistake: for example, the
+// device holds other data or is in use.
 Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
                                                                const DeviceConfig& device,
                                                                const StorageConfig& config,

@@ -65,7 +65,9 @@ void ReadDeviceFiles(ConfigReader& reader, DeviceFileConfig& files) {
                   fmt::format("{} bytes is below the minimum of {}; add a unit, as in \"100G\"",
                               files.size, FormatSize(blockstore::kMinDeviceSize)));
   }
-  reader.Read("device_files.reformat_if_damaged", files.reformat_if_damaged);
+  // Version 0.3.0 wrote this key into every local cluster. It has no effect.
+  bool reformat_if_damaged = false;
+  reader.Read("device_files.reformat_if_damaged", reformat_if_damaged);
   std::string allocation = kAllocationNames[0];
   reader.Read("device_files.allocation", allocation);
   const auto* const name = std::ranges::find(kAllocationNames, allocation);
@@ -176,7 +178,7 @@ std::string FormatNodeConfig(const StorageConfig& config) {
   text += fmt::format("devices = {}\n\n[device_files]\n", FormatToml(labels));
   text += FormatKey("size", files.size);
   text += FormatKey("allocation", kAllocationNames[static_cast<size_t>(files.allocation)]);
-  text += fmt::format("reformat_if_damaged = {}\n\n[rate_limit]\n", files.reformat_if_damaged);
+  text += "\n[rate_limit]\n";
   text += FormatKey("operations_per_second", config.rate_limit.operations_per_second);
   text += FormatKey("bytes_per_second", config.rate_limit.bytes_per_second);
   return text;

@@ -30,7 +30,6 @@ struct DeviceFileConfig {
   // A missing file is created with this size, unless it is 0.
   uint64_t size = 0;
   FileAllocation allocation = FileAllocation::kPreallocated;
-  bool reformat_if_damaged = false;
 };
 
 struct DeviceConfig {

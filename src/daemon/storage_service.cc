@@ -50,12 +50,13 @@ Task<StatusOr<std::vector<StorageDevice>>> OpenDevices(UringLoop& loop, StorageD
   std::vector<const DeviceConfig*> own_devices;
   for (size_t index = thread_index; index < config.devices.size(); index += config.thread_count) {
     own_devices.push_back(&config.devices[index]);
-    PETAL_CO_RETURN_IF_ERROR(CreateMissingDeviceFile(config.devices[index], config.device_files));
+    PETAL_CO_ASSIGN_OR_RETURN(pending_stores.emplace_back().is_new_file,
+                              CreateMissingDeviceFile(config.devices[index], config.device_files));
   }
   std::deque<Future<OpenResult>> results;
   TaskScope tasks;
-  for (const DeviceConfig* device : own_devices) {
-    tasks.Spawn(OpenDeviceInto(loop, *device, daemon, pending_stores.emplace_back(),
+  for (size_t index = 0; index < own_devices.size(); ++index) {
+    tasks.Spawn(OpenDeviceInto(loop, *own_devices[index], daemon, pending_stores[index],
                                results.emplace_back(loop)));
   }
   Status status;

@@ -2,27 +2,35 @@
 
 namespace petal {
 
+StatusCallback MeteredDevice::RecordError(StatusCallback on_done) {
+  if (!records_errors_) return on_done;
+  return [this, on_done = std::move(on_done)](const Status& status) mutable {
+    first_error_.Update(status);
+    on_done(status);
+  };
+}
+
 void MeteredDevice::Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) {
   ++reads_.operation_count;
   reads_.byte_count += buffer.size();
-  device_->Read(offset, buffer, std::move(on_done));
+  device_->Read(offset, buffer, RecordError(std::move(on_done)));
 }
 
 void MeteredDevice::Write(uint64_t offset, ByteSpan data, StatusCallback on_done) {
   ++writes_.operation_count;
   writes_.byte_count += data.size();
-  device_->Write(offset, data, std::move(on_done));
+  device_->Write(offset, data, RecordError(std::move(on_done)));
 }
 
 void MeteredDevice::Flush(StatusCallback on_done) {
   ++flush_count_;
-  device_->Flush(std::move(on_done));
+  device_->Flush(RecordError(std::move(on_done)));
 }
 
 void MeteredDevice::WriteDurably(uint64_t offset, ByteSpan data, StatusCallback on_done) {
   ++writes_.operation_count;
   writes_.byte_count += data.size();
-  device_->WriteDurably(offset, data, std::move(on_done));
+  device_->WriteDurably(offset, data, RecordError(std::move(on_done)));
 }
 
 void MeteredDevice::ReportMetrics(MetricSink& sink, const MetricLabels& labels) const {

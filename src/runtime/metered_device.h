@@ -25,12 +25,21 @@ class MeteredDevice final : public Device {
     return reads_.operation_count + writes_.operation_count + flush_count_;
   }
 
+  // The first error of an operation that was submitted before StopRecordingErrors.
+  const Status& GetFirstError() const { return first_error_; }
+  // Recording costs an allocation for each operation.
+  void StopRecordingErrors() { records_errors_ = false; }
+
  private:
   struct Transfers {
     uint64_t operation_count = 0;
     uint64_t byte_count = 0;
   };
 
+  StatusCallback RecordError(StatusCallback on_done);
+
+  bool records_errors_ = true;
+  Status first_error_;
   Transfers reads_;
   Transfers writes_;
   uint64_t flush_count_ = 0;

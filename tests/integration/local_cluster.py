@@ -125,6 +125,11 @@ class LocalCluster:
     def list_nodes(self, role: str = "*") -> list[str]:
         return sorted(path.parent.name for path in self.directory.glob(f"{role}-*/node.toml"))
 
+    def get_daemon_command(self, node: str, node_directory: Path | None = None) -> list[Any]:
+        """Returns the command that runs `node` in the foreground, from `node_directory` if set."""
+        return [PETAL_BINARY, node.split("-")[0], "--config", self.config_path,
+                "--node-config", (node_directory or self.directory / node) / "node.toml"]
+
     def get_pid(self, node: str) -> int:
         return int((self.directory / node / "pid").read_text())
 

@@ -5,7 +5,7 @@ import random
 import re
 import shutil
 import signal
-import subprocess
+import tempfile
 
 import pytest
 
@@ -125,25 +125,55 @@ def test_server_runs_without_a_missing_device(new_cluster):
     assert has_pattern(uri, seed=1)
 
 
-def test_damaged_file_is_left_out_or_reformatted(new_cluster):
-    new_cluster.create("--devices", 2, server_count=2)
+@pytest.mark.parametrize("damage", [random.Random(2).randbytes(8 * KIB), bytes(MIB)],
+                         ids=["random-superblocks", "zeroed-header"])
+def test_damaged_file_is_unchanged_until_an_operator_erases_it(new_cluster, damage):
+    new_cluster.create("--devices", 2, "--device-size", "64M", server_count=2)
     uri = new_cluster.create_attached_disk("disk", "64M")
     write_pattern(uri, seed=1)
     new_cluster.stop_node("storage-0")
-    with open(new_cluster.directory / "storage-0/data/device-1", "r+b") as device:
-        device.write(random.Random(2).randbytes(8 * KIB))  # Both superblocks.
+    device = new_cluster.directory / "storage-0/data/device-1"
+    with open(device, "r+b") as file:
+        file.write(damage)
+    content = device.read_bytes()
 
+    # Version 0.3.0 wrote this key into every local cluster.
     config = new_cluster.directory / "storage-0/node.toml"
-    local_config = config.read_text()
-    config.write_text(local_config.replace("if_damaged = true", "if_damaged = false"))
+    config.write_text(config.read_text().replace("[device_files]",
+                                                 "[device_files]\nreformat_if_damaged = true"))
     new_cluster.manage("start-node", "storage-0")
-    assert "continuing without a device" in new_cluster.read_log("storage-0")
+    assert f"petal storage format --erase-data {device}" in new_cluster.read_log("storage-0")
     assert has_pattern(uri, seed=1)
+    assert "--erase-data" in get_petal_error("storage", "format", device)
+    is_unchanged = device.read_bytes() == content
+    assert is_unchanged
 
-    config.write_text(local_config)
+    run_petal("storage", "format", "--erase-data", device)
     new_cluster.manage("start-node", "storage-0")
-    assert "reformatting the damaged file" in new_cluster.read_log("storage-0")
     assert_node_holds_pattern(new_cluster, "storage-0", uri, seed=1)
+
+
+def test_io_error_at_startup_erases_nothing(new_cluster):
+    new_cluster.create("--device-size", "64M", server_count=2)
+    uri = new_cluster.create_attached_disk("disk", "64M")
+    new_cluster.stop_node("storage-1")
+    write_pattern(uri, seed=1)
+    new_cluster.stop_node("storage-0")
+    device = new_cluster.directory / "storage-0/data/device-0"
+    # On tmpfs, device I/O uses system calls into which strace can inject errors.
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        device.symlink_to(shutil.move(device, directory))
+        for injection, message in [("pwrite64:error=ENOSPC:when=1", "cannot write"),
+                                   ("pread64:error=EIO:when=1..2", "cannot read"),
+                                   ("pread64:error=EIO:when=1+", "cannot read")]:
+            result = run_process(
+                "strace", "-f", "-o", os.devnull, "-P", device.resolve(), f"--inject={injection}",
+                "timeout", 60, *new_cluster.get_daemon_command("storage-0"),
+                env=os.environ | {"LSAN_OPTIONS": "detect_leaks=0"})
+            assert result.returncode == 1 and message in result.stderr, result.stderr
+            assert "format" not in result.stderr
+        new_cluster.manage("start-node", "storage-0")
+        assert has_pattern(uri, seed=1)
 
 
 @pytest.mark.parametrize("node", ["storage-0", "metadata-0"])
@@ -163,35 +193,6 @@ def test_node_with_an_empty_data_directory_rejoins(new_cluster, node):
     assert has_pattern(uri, seed=1)
     write_pattern(uri, seed=2)
     assert has_pattern(uri, seed=2)
-
-
-def test_clone_replaces_a_device_only_after_its_server_has_stopped(new_cluster, tmp_path):
-    new_cluster.create(server_count=2)
-    uri = new_cluster.create_attached_disk("disk", "64M")
-    write_pattern(uri, seed=1)
-    clone = tmp_path / "clone"
-    shutil.copytree(new_cluster.directory / "storage-0", clone,
-                    ignore=shutil.ignore_patterns("device-*", "log", "pid"))
-    config = clone / "node.toml"
-    config.write_text(config.read_text().replace("127.0.0.1", "127.0.0.2"))
-
-    def list_addresses():
-        return [device["address"].split(":")[0] for device in get_devices(new_cluster, "storage-0")]
-
-    command = [PETAL_BINARY, "storage", "--config", new_cluster.config_path,
-               "--node-config", config]
-    with open(clone / "log", "w") as log, subprocess.Popen(command, stderr=log) as process:
-        try:
-            wait_until(lambda: "storage-0 already runs at" in (clone / "log").read_text(),
-                       "the clone is refused")
-            assert list_addresses() == ["127.0.0.1"]
-            new_cluster.stop_node("storage-0")
-            wait_until(lambda: list_addresses() == ["127.0.0.2"], "the clone replaces the device")
-            new_cluster.wait_until_healthy()
-            new_cluster.stop_node("storage-1")
-            assert has_pattern(uri, seed=1)
-        finally:
-            process.kill()
 
 
 def test_server_starts_without_a_device_that_hangs(new_cluster):

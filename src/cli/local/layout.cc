@@ -50,8 +50,7 @@ Status WriteStorageNodes(const Authority& authority, const std::filesystem::path
   config.rate_limit = shape.rate_limit;
   config.device_files = {
       .size = shape.device_size,
-      .allocation = shape.prewrite ? FileAllocation::kPrewritten : FileAllocation::kSparse,
-      .reformat_if_damaged = true};
+      .allocation = shape.prewrite ? FileAllocation::kPrewritten : FileAllocation::kSparse};
   for (uint32_t index = 0; index < shape.device_count; ++index) {
     config.devices.push_back({.label = fmt::format("data/device-{}", index)});
   }

@@ -37,7 +37,6 @@ TEST_F(LayoutTest, NodeConfigsHoldTheShape) {
   EXPECT_EQ(last.devices.back().path, GetDirectory() / "storage-10/data/device-3");
   EXPECT_EQ(last.device_files.size, kGiB);
   EXPECT_EQ(last.device_files.allocation, FileAllocation::kPrewritten);
-  EXPECT_TRUE(last.device_files.reformat_if_damaged);
   EXPECT_EQ(last.rate_limit.operations_per_second, 500);
   EXPECT_EQ(last.rate_limit.bytes_per_second, kMiB);
 }
