@@ -98,6 +98,7 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
     registration.set_shard_index(options_.shard_index);
     registration.set_shard_count(options_.shard_count);
     registration.set_highest_epoch(highest_epoch_);
+    registration.set_was_refused(leader_.WasRefused());
     const CallResult result = co_await channel.Call(request, LeaderLink::kRegistrationTimeout);
     if (absl::IsAlreadyExists(result.status())) {
       MarkCovered("client.superseded");

@@ -99,8 +99,11 @@ Task<> LeaderLink::MaintainSession() {
       delay = kMinRetryDelay;
       last_logged = absl::OkStatus();
     }
-    // A process that has been superseded drops its maps.
-    if (absl::IsAlreadyExists(status)) epoch_ = 0;
+    if (absl::IsAlreadyExists(status)) {
+      was_refused_ = true;
+      // A process that has been superseded drops its maps.
+      epoch_ = 0;
+    }
     is_subscribed_ = false;
     if (channel_) std::exchange(channel_, nullptr)->Close();
     if (status != last_logged) spdlog::warn("not connected to a leader: {}", GetMessage(status));
@@ -129,6 +132,7 @@ Task<Status> LeaderLink::RunSession() {
   if (!subscribed.ok()) co_return subscribed.status();
   watcher.CancelAll();
   is_subscribed_ = true;
+  was_refused_ = false;
   subscribe_time_ = node_.loop.GetTime();
   spdlog::info("connected to the leader at {}", finder_.GetLeaderAddress());
 

@@ -46,6 +46,9 @@ class LeaderLink {
   // The epoch of the last update applied; 0 before the first.
   Epoch GetEpoch() const { return epoch_; }
 
+  // Whether this process has been refused as a duplicate of another since its last session.
+  bool WasRefused() const { return was_refused_; }
+
   // Sends the next heartbeat now instead of after the interval.
   void RequestHeartbeat();
 
@@ -71,6 +74,7 @@ class LeaderLink {
   LeaderFinder finder_;
   std::shared_ptr<Channel> channel_;
   bool is_subscribed_ = false;
+  bool was_refused_ = false;
   Time subscribe_time_;
   Epoch epoch_ = 0;
   bool has_work_ = false;

@@ -123,6 +123,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     registration.set_rack(options_.rack);
     registration.set_address(options_.address);
     registration.set_highest_epoch(stores_.GetHighestEpoch());
+    registration.set_was_refused(leader_.WasRefused());
     for (LocalStore* store : booted_stores_) {
       auto& description = *registration.add_stores() = store->GetProperties().DescribeBoot();
       description.set_has_failed(!store->GetHealth().ok());

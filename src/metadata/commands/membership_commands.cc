@@ -13,22 +13,6 @@ constexpr int kMaxEarlierBootCount = 16;
 constexpr int kMaxStoreCount = 256;
 constexpr size_t kMaxTextLength = 256;
 
-const pb::StoreRecord* FindStoreRecord(const GlobalState& state, const std::string& uuid) {
-  const auto id = state.store_ids.find(uuid);
-  return id == state.store_ids.end() ? nullptr : &state.stores.at(id->second).record;
-}
-
-// Returns whether the store's present boot continues from everything that was seen of its last one.
-bool IsIntact(const pb::StoreRecord& record, const pb::RegisterServer::Store& store,
-              const pb::Boot& witnessed) {
-  const uint64_t commit_counter = std::max(
-      record.commit_counter(), witnessed.id() == record.boot_id() ? witnessed.commit_counter() : 0);
-  return std::any_of(
-      store.earlier_boots().begin(), store.earlier_boots().end(), [&](const pb::Boot& boot) {
-        return boot.id() == record.boot_id() && boot.commit_counter() >= commit_counter;
-      });
-}
-
 // Expels the other stores that have the label of `record`.
 void ReplaceStores(GlobalState& state, const pb::StoreRecord& record) {
   const std::set<StoreId> siblings = state.server_stores.at(record.server());
@@ -49,7 +33,7 @@ void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std
   if (const pb::StoreRecord* known = FindStoreRecord(state, store.uuid())) {
     if (known->boot_id() == store.boot_id()) return;
     record = *known;
-    if (!IsIntact(record, store, witnessed)) {
+    if (!IsStoreIntact(record, store, witnessed)) {
       MarkCovered("metadata.store_rolled_back");
       record.set_trusted_since(state.epoch);
       state.AddEvent(fmt::format("device {} of {} returned with older data than it acknowledged",
@@ -65,6 +49,7 @@ void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std
     record.set_uuid(store.uuid());
   }
   auto& boot_ids = *record.mutable_earlier_boot_ids();
+  boot_ids.erase(std::remove(boot_ids.begin(), boot_ids.end(), store.boot_id()), boot_ids.end());
   for (const pb::Boot& boot : store.earlier_boots()) {
     if (std::count(boot_ids.begin(), boot_ids.end(), boot.id()) == 0) boot_ids.Add(boot.id());
   }
@@ -102,7 +87,7 @@ void RegisterStores(GlobalState& state, const pb::Command::RegisterStores& comma
 }
 
 // Returns whether the store has a boot to register.
-StatusOr<bool> ValidateStore(const GlobalState& state, const std::string& server,
+StatusOr<bool> ValidateStore(const GlobalState& state, const pb::RegisterServer& request,
                              const pb::RegisterServer::Store& store) {
   if (store.label().size() > kMaxTextLength || store.uuid().size() > kMaxTextLength ||
       store.capacity_bytes() == 0) {
@@ -110,8 +95,9 @@ StatusOr<bool> ValidateStore(const GlobalState& state, const std::string& server
   }
   if (const pb::StoreRecord* known = FindStoreRecord(state, store.uuid())) {
     const auto& earlier = known->earlier_boot_ids();
-    if (state.GetServerOf(known->id()).name() != server ||
-        std::count(earlier.begin(), earlier.end(), store.boot_id()) != 0) {
+    const bool is_readmitted = request.is_readmitted() && state.feature_level >= kFeatureLevelV04;
+    if (state.GetServerOf(known->id()).name() != request.name() ||
+        (!is_readmitted && std::ranges::count(earlier, store.boot_id()) != 0)) {
       return absl::AlreadyExistsError(fmt::format(
           "another process has registered a copy of device {}; stop one of them", store.label()));
     }
@@ -143,6 +129,21 @@ StatusOr<Mutation> PrepareRemoveDevice(const GlobalState& state, const pb::Serve
 
 }  // namespace
 
+const pb::StoreRecord* FindStoreRecord(const GlobalState& state, const std::string& uuid) {
+  const auto id = state.store_ids.find(uuid);
+  return id == state.store_ids.end() ? nullptr : &state.stores.at(id->second).record;
+}
+
+bool IsStoreIntact(const pb::StoreRecord& record, const pb::RegisterServer::Store& store,
+                   const pb::Boot& witnessed) {
+  const uint64_t commit_counter = std::max(
+      record.commit_counter(), witnessed.id() == record.boot_id() ? witnessed.commit_counter() : 0);
+  return std::any_of(
+      store.earlier_boots().begin(), store.earlier_boots().end(), [&](const pb::Boot& boot) {
+        return boot.id() == record.boot_id() && boot.commit_counter() >= commit_counter;
+      });
+}
+
 StatusOr<Mutation> PrepareStoreRegistration(const GlobalState& state,
                                             const pb::Command::RegisterStores& command) {
   const pb::RegisterServer& request = command.request();
@@ -155,7 +156,7 @@ StatusOr<Mutation> PrepareStoreRegistration(const GlobalState& state,
   }
   bool has_new_boot = false;
   for (const pb::RegisterServer::Store& store : request.stores()) {
-    PETAL_ASSIGN_OR_RETURN(const bool is_new, ValidateStore(state, request.name(), store));
+    PETAL_ASSIGN_OR_RETURN(const bool is_new, ValidateStore(state, request, store));
     has_new_boot = has_new_boot || is_new;
   }
   if (!has_new_boot) return Mutation();

@@ -6,6 +6,12 @@ namespace petal {
 
 // Commands on storage servers, their stores and the rings.
 
+// Returns null if no store has `uuid`.
+const pb::StoreRecord* FindStoreRecord(const GlobalState& state, const std::string& uuid);
+// Returns whether the store's present boot continues from everything that was seen of its last one.
+bool IsStoreIntact(const pb::StoreRecord& record, const pb::RegisterServer::Store& store,
+                   const pb::Boot& witnessed);
+
 StatusOr<Mutation> PrepareDrain(const GlobalState& state,
                                 const pb::AdminRequest::DrainServer& request);
 StatusOr<Mutation> PrepareRemoveServer(const GlobalState& state,

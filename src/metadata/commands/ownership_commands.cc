@@ -88,10 +88,10 @@ Status CheckSameOptions(const pb::Attachment& attachment,
 
 void ReplaceGatewayInstance(GlobalState& state, const pb::RegisterGateway& request) {
   pb::GatewayRecord& gateway = state.gateways[request.name()];
+  auto& earlier = *gateway.mutable_earlier_instances();
+  earlier.erase(std::remove(earlier.begin(), earlier.end(), request.instance()), earlier.end());
   if (gateway.instance() != 0) gateway.add_earlier_instances(gateway.instance());
-  if (gateway.earlier_instances_size() > kMaxEarlierInstanceCount) {
-    gateway.mutable_earlier_instances()->erase(gateway.earlier_instances().begin());
-  }
+  if (gateway.earlier_instances_size() > kMaxEarlierInstanceCount) earlier.erase(earlier.begin());
   gateway.set_name(request.name());
   gateway.set_instance(request.instance());
   gateway.set_uri_template(request.uri_template());
@@ -130,13 +130,15 @@ StatusOr<Mutation> PrepareGatewayRegistration(const GlobalState& state,
   const auto gateway = state.gateways.find(request.name());
   if (gateway != state.gateways.end()) {
     if (gateway->second.instance() == request.instance()) return Mutation();
-    if (Contains(gateway->second.earlier_instances(), request.instance())) {
+    const bool is_readmitted = request.is_readmitted() && state.feature_level >= kFeatureLevelV04;
+    if (!is_readmitted && Contains(gateway->second.earlier_instances(), request.instance())) {
       return absl::AlreadyExistsError(fmt::format(
           "a newer process runs as gateway \"{}\"; stop this one or rename it", request.name()));
     }
   }
   // Ownership is recorded by instance, so another gateway's instance could release its disks.
   for (const auto& [name, other] : state.gateways) {
+    if (name == request.name()) continue;
     if (other.instance() == request.instance() ||
         Contains(other.earlier_instances(), request.instance())) {
       return absl::PermissionDeniedError("the instance identifier belongs to another gateway");

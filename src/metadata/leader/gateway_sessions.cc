@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "metadata/commands/ownership_commands.h"
+#include "metadata/leader/duplicate_guard.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -59,6 +60,7 @@ Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
   if (request.highest_epoch() > state.epoch) {
     co_return absl::FailedPreconditionError("the global state is older than this gateway has seen");
   }
+  PETAL_CO_RETURN_IF_ERROR(co_await AdmitGateway(context_, *this, channel, request));
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareGatewayRegistration(state, request));
   if (mutation) PETAL_CO_RETURN_IF_ERROR(co_await CommitInstance(channel, request));
   const auto gateway = state.gateways.find(request.name());

@@ -7,6 +7,7 @@
 
 #include "base/coverage.h"
 #include "metadata/commands/commands.h"
+#include "metadata/leader/duplicate_guard.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -24,29 +25,6 @@ void DescribeLayers(const pb::DiskRecord& disk, pb::DiskLayers& message) {
       reader.set_layer(snapshot.layer());
     }
   }
-}
-
-// A new device replaces the one with its label. That must not come from a clone of a running
-// server.
-Status CheckNotCloned(const GlobalState& state, const StoreMonitor& monitor,
-                      const pb::RegisterServer& request) {
-  const pb::ServerRecord* server = state.FindServer(request.name());
-  if (server == nullptr) return absl::OkStatus();
-  for (const pb::RegisterServer::Store& store : request.stores()) {
-    if (state.store_ids.contains(store.uuid())) continue;
-    for (const StoreId id : state.server_stores.at(server->id())) {
-      const pb::StoreRecord& record = state.stores.at(id).record;
-      if (record.label() != store.label() || record.address() == request.address() ||
-          record.is_replaced() || monitor.IsDown(id)) {
-        continue;
-      }
-      return absl::AlreadyExistsError(
-          fmt::format("{} already runs at {} with device {}; stop one of the two, or give this "
-                      "server its own name and credential",
-                      request.name(), record.address(), record.label()));
-    }
-  }
-  return absl::OkStatus();
 }
 
 }  // namespace
@@ -91,7 +69,6 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
     spdlog::critical("{}", GetMessage(context_.log.GetHaltReason()));
   }
   PETAL_CO_RETURN_IF_ERROR(context_.log.GetHaltReason());
-  PETAL_CO_RETURN_IF_ERROR(CheckNotCloned(state, monitor_, request));
 
   pb::Command command;
   pb::Command::RegisterStores& registration = *command.mutable_register_stores();
@@ -114,6 +91,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
     witnessed.set_id(record.boot_id());
     witnessed.set_commit_counter(monitor_.GetHealth(id->second).commit_counter);
   }
+  PETAL_CO_RETURN_IF_ERROR(co_await AdmitStores(context_, monitor_, *this, channel, registration));
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareStoreRegistration(state, registration));
   if (mutation) {
     monitor_.RecordBoot();

@@ -24,7 +24,7 @@ GatewayNode::Instance::~Instance() {
 void GatewayNode::Launch() {
   SimulatedProcess& process = GetProcess();
   ClientOptions options{.cluster = GetClusterOptions(),
-                        .name = GetName(),
+                        .name = GetRegisteredName(),
                         .instance_id = process.GetRandom() | 1,
                         .uri_template = "nbd://" + GetName() + "/{}"};
   if (read_lease_) options.cluster.timing.read_lease = *read_lease_;
@@ -52,7 +52,7 @@ bool GatewayNode::SubmitRequest(const std::string& export_name, const DiskReques
   const auto disk = instance_ != nullptr ? instance_->client->FindDisk(export_name) : nullptr;
   if (disk == nullptr) return false;
   const auto [session, is_new] = instance_->sessions.try_emplace(disk);
-  if (is_new) session->second = history_.OpenSession(GetName(), export_name);
+  if (is_new) session->second = history_.OpenSession(GetRegisteredName(), export_name);
   const RequestId id = history_.BeginRequest(session->second, request);
   PendingRequest& pending =
       instance_->pending_requests[id] = {disk, request, {}, std::move(on_done)};

@@ -22,6 +22,8 @@ class SimulatedNode {
   void Pause();
   // Selects the release that the node runs from its next start.
   void SetMaxFeatureLevel(FeatureLevel level) { max_feature_level_ = level; }
+  // From its next start, the node registers under `name` instead of its host's name.
+  void SetRegisteredName(std::string name) { registered_name_ = std::move(name); }
 
   const std::string& GetName() const { return process_.GetHost(); }
   std::string GetAddress() const { return GetName() + ":7000"; }
@@ -38,11 +40,13 @@ class SimulatedNode {
 
   const ClusterConfig& GetConfig() const { return config_; }
   ClusterOptions GetClusterOptions() const;
+  const std::string& GetRegisteredName() const { return registered_name_; }
 
  private:
   const ClusterConfig& config_;
   FeatureLevel max_feature_level_ = config_.cluster.max_feature_level;
   SimulatedProcess process_;
+  std::string registered_name_ = GetName();
   Status start_error_;
 };
 

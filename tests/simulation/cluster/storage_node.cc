@@ -67,7 +67,7 @@ Task<> StorageNode::OpenStoresAndServe() {
   for (const StorageDevice& device : devices) stores_.push_back(device.store.get());
   StorageOptions options = GetConfig().storage;
   options.cluster = GetClusterOptions();
-  options.name = GetName();
+  options.name = GetRegisteredName();
   options.rack = rack_;
   options.address = GetAddress();
   auto server = StorageServer::Start(process, process.GetNetwork(), std::move(devices), options);

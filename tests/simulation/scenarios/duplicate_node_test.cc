@@ -1,0 +1,202 @@
+// Two processes run under the name of one storage server or gateway.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace petal {
+namespace {
+
+class DuplicateServerTest : public Scenario {
+ protected:
+  ~DuplicateServerTest() override { copy_.Kill(); }
+
+  void SetUp() override {
+    Scenario::SetUp();
+    copy_.SetRegisteredName(original_.GetName());
+    network_.GetIdentity(copy_.GetName()) = network_.GetIdentity(original_.GetName());
+    // The periodic work of an idle store ends, so that its image stays up to date.
+    simulation_.RunFor(20s);
+    copy_.RestoreImage(original_.SaveImage());
+  }
+
+  void OutdateCopy() {
+    ASSERT_OK(WriteDisk());
+    simulation_.RunFor(1s);
+  }
+
+  // Returns "ADDRESS STATE" of each device of the server.
+  std::string DescribeDevices() {
+    std::vector<std::string> descriptions;
+    const pb::AdminResponse response = cluster_.CallAdmin("list_servers").value();
+    for (const pb::ServerInfo& server : response.servers()) {
+      if (server.name() != original_.GetName()) continue;
+      for (const auto& device : server.devices()) {
+        descriptions.push_back(device.address() + " " + device.state());
+      }
+    }
+    return fmt::format("{}", fmt::join(descriptions, ", "));
+  }
+
+  StorageNode& original_ = GetStorage(0);
+  StorageNode copy_{simulation_, cluster_.GetConfig(), cluster_.GetDurabilityChecker(),
+                    /*index=*/4, /*size_factor=*/1};
+};
+
+TEST_F(DuplicateServerTest, RefusedCopyDoesNotTakeOverDuringAReboot) {
+  copy_.Start();
+  simulation_.RunFor(1s);
+  ASSERT_TRUE(HasReached("metadata.duplicate_refused"));
+  original_.PowerOff();
+  cluster_.FindLeader()->Kill();
+  simulation_.RunFor(5min);
+  EXPECT_EQ(DescribeDevices(), original_.GetAddress() + " down");
+  original_.Start();
+  simulation_.RunFor(1s);
+  EXPECT_EQ(DescribeDevices(), original_.GetAddress() + " up");
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(DuplicateServerTest, OutdatedCopyDoesNotDisplaceAPausedServer) {
+  OutdateCopy();
+  original_.Pause();
+  copy_.Start();
+  simulation_.RunFor(5min);
+  original_.Start();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  EXPECT_EQ(DescribeDevices(), original_.GetAddress() + " up");
+  EXPECT_FALSE(HasReached("metadata.store_rolled_back"));
+}
+
+TEST_F(DuplicateServerTest, CopyThatReachesANewLeaderFirstIsRefused) {
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+    node.Kill();
+    network_.SetLinkLatency(original_.GetName(), node.GetName(), 100ms);
+    node.Start();
+  }
+  copy_.Start();
+  simulation_.RunFor(10s);
+  EXPECT_TRUE(DescribeDevices().starts_with(original_.GetAddress()));
+  EXPECT_TRUE(HasReached("metadata.duplicate_refused"));
+}
+
+TEST_F(DuplicateServerTest, OutdatedCopyJoinsOnceTheOriginalIsExpelled) {
+  OutdateCopy();
+  original_.PowerOff();
+  copy_.Start();
+  simulation_.RunFor(11min);
+  EXPECT_EQ(DescribeDevices(), copy_.GetAddress() + " up");
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(DuplicateServerTest, DevicesMoveToAnotherAddressAtOnce) {
+  ASSERT_OK(WriteDisk());
+  original_.PowerOff();
+  copy_.RestoreImage(original_.SaveImage());
+  copy_.Start();
+  simulation_.RunFor(2s);
+  EXPECT_EQ(DescribeDevices(), copy_.GetAddress() + " up");
+  EXPECT_FALSE(HasReached("metadata.duplicate_refused"));
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(DuplicateServerTest, DisplacedServerReturnsAfterAnExactCopyStops) {
+  original_.Pause();
+  copy_.Start();
+  simulation_.RunFor(5s);
+  ASSERT_OK(WriteDisk());
+  original_.Start();
+  simulation_.RunFor(20s);
+  copy_.Kill();
+  simulation_.RunFor(2s);
+  copy_.Start();
+  simulation_.RunFor(2s);
+  EXPECT_EQ(DescribeDevices(), copy_.GetAddress() + " up");
+
+  ASSERT_OK(WriteDisk());
+  copy_.Kill();
+  simulation_.RunFor(12s);
+  EXPECT_EQ(DescribeDevices(), original_.GetAddress() + " up");
+  EXPECT_TRUE(HasReached("metadata.store_rolled_back"));
+  for (size_t index = 1; index < cluster_.GetStorageNodes().size(); ++index) {
+    ASSERT_OK(cluster_.WaitUntilHealthy());
+    GetStorage(index).Kill();
+    ASSERT_OK(ReadDisk());
+    GetStorage(index).Start();
+  }
+}
+
+TEST_F(DuplicateServerTest, ServerWithTheOnlyCopyDisplacesAnEmptyReplacement) {
+  for (StorageNode& node : cluster_.GetStorageNodes()) node.Kill();
+  copy_.Wipe();
+  copy_.Start();
+  simulation_.RunFor(5s);
+  ASSERT_TRUE(DescribeDevices().ends_with(copy_.GetAddress() + " up"));
+  original_.Start();
+  simulation_.RunFor(2s);
+  EXPECT_TRUE(DescribeDevices().starts_with(original_.GetAddress()));
+  EXPECT_FALSE(HasReached("metadata.duplicate_refused"));
+  GetStorage(2).Start();
+  GetStorage(3).Start();
+  ASSERT_OK(ReadDisk());
+}
+
+class DuplicateGatewayTest : public Scenario {
+ protected:
+  void SetUp() override {
+    Scenario::SetUp();
+    copy_.Kill();
+    copy_.SetRegisteredName(original_.GetName());
+    network_.GetIdentity(copy_.GetName()) = network_.GetIdentity(original_.GetName());
+  }
+
+  GatewayNode& original_ = GetGateway(0);
+  GatewayNode& copy_ = GetGateway(1);
+};
+
+TEST_F(DuplicateGatewayTest, RefusedCopyDoesNotTakeOverDuringAReboot) {
+  copy_.Start();
+  simulation_.RunFor(1s);
+  ASSERT_TRUE(HasReached("metadata.duplicate_refused"));
+  ASSERT_OK(WriteDisk());
+  original_.PowerOff();
+  cluster_.FindLeader()->Kill();
+  simulation_.RunFor(5min);
+  original_.Start();
+  simulation_.RunFor(1s);
+  ASSERT_OK(ReadDisk());
+  EXPECT_FALSE(copy_.IsReady());
+}
+
+TEST_F(DuplicateGatewayTest, CopyThatReachesANewLeaderFirstIsRefused) {
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+    node.Kill();
+    network_.SetLinkLatency(original_.GetName(), node.GetName(), 100ms);
+    node.Start();
+  }
+  copy_.Start();
+  simulation_.RunFor(10s);
+  EXPECT_FALSE(copy_.IsReady());
+  ASSERT_OK(WriteDisk());
+}
+
+TEST_F(DuplicateGatewayTest, DisplacedGatewayReturnsAfterItsSuccessorStops) {
+  original_.Pause();
+  copy_.Start();
+  simulation_.RunFor(2s);
+  ASSERT_OK(WriteDisk(1));
+  original_.Start();
+  simulation_.RunFor(20s);
+  copy_.Kill();
+  simulation_.RunFor(2s);
+  copy_.Start();
+  simulation_.RunFor(1s);
+  ASSERT_OK(WriteDisk(1));
+  EXPECT_TRUE(original_.ListDisks().empty());
+
+  copy_.Kill();
+  simulation_.RunFor(12s);
+  ASSERT_OK(ReadDisk());
+  ASSERT_OK(WriteDisk());
+}
+
+}  // namespace
+}  // namespace petal
