@@ -8,6 +8,7 @@
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/ownership_commands.h"
 #include "metadata/leader/node_queries.h"
+#include "metadata/leader/replica_admission.h"
 #include "protocol/fill_limits.h"
 
 namespace petal {
@@ -107,6 +108,10 @@ Task<Status> AdminService::Commit(const pb::AdminRequest& request) {
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation,
                             PrepareAdminCommand(context_.state, command.admin()));
   if (!mutation) co_return absl::OkStatus();
+  if (request.has_create_snapshot()) {
+    PETAL_CO_RETURN_IF_ERROR(
+        AdmitSnapshot(context_.state, *context_.state.FindDisk(request.create_snapshot().disk())));
+  }
   co_return co_await context_.log.Commit(std::move(command));
 }
 

@@ -52,6 +52,30 @@ class MetadataSpaceTest : public Scenario {
   }
 };
 
+TEST_F(MetadataSpaceTest, EmptyDisksAndSnapshotsAreRefusedBeforeTheyStopOtherDisks) {
+  Status status;
+  int disk_count = 0;
+  while ((status = CreateDisk(fmt::format("empty{}", disk_count), kGiB, 1024)).ok()) {
+    ASSERT_LT(++disk_count, 10);
+  }
+  EXPECT_TRUE(absl::IsResourceExhausted(status)) << status;
+  int snapshot_count = 0;
+  while ((status = CallSnapshotAction("create_snapshot", "empty0", snapshot_count)).ok()) {
+    ASSERT_LT(++snapshot_count, 50);
+  }
+  EXPECT_TRUE(absl::IsResourceExhausted(status)) << status;
+  ASSERT_OK(WriteDisk());
+  GetStorage(0).Kill();
+  ASSERT_OK(WriteDisk());
+  GetStorage(0).Start();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  ASSERT_OK(cluster_.CallAdmin("delete_disk", "name: 'empty1'"));
+  ASSERT_OK(CallSnapshotAction("create_snapshot", "empty0", snapshot_count + 1));
+  ASSERT_OK(CreateDisk("new", kGiB, 32));
+  ASSERT_OK(ReadDisk());
+  EXPECT_FALSE(HasReached("storage.out_of_space"));
+}
+
 TEST_F(MetadataSpaceTest, DeletedSnapshotsLeaveNoMetadata) {
   const auto settle = [&] {
     // A sweep trims the changes that a later acknowledged write has covered.
@@ -92,7 +116,7 @@ class SmallLogTest : public MetadataSpaceTest {
  protected:
   SmallLogTest()
       : MetadataSpaceTest(
-            {.storage_count = 3, .drive_size = 8 * kMiB, .block_store = {.log_block_count = 32}}) {}
+            {.storage_count = 3, .drive_size = 6 * kMiB, .block_store = {.log_block_count = 24}}) {}
 };
 
 // The gateway does not ask for the extents of a trim of this size.
