@@ -28,90 +28,60 @@ tests:
               summary: No metadata server leads, so failures are not handled. Start a majority of them.
   - interval: 1m
     input_series:
-      - series: 'petal_cluster_metadata_servers{state="down"}'
-        values: 0+0x9 1+0x30
+      - series: >-
+          petal_cluster_problem_info{instance="leader",severity="critical",
+          kind="gateway_down",disk="vm",affected_node="gateway-0",remedy="Start it."}
+        values: _x10 1+0x30
     alert_rule_test:
-      - {alertname: PetalMetadataServerDown, eval_time: 9m}
-      - alertname: PetalMetadataServerDown
-        eval_time: 30m
+      - {alertname: PetalCriticalProblem, eval_time: 9m}
+      - alertname: PetalCriticalProblem
+        eval_time: 12m
         exp_alerts:
-          - exp_labels: {severity: warning}
+          - exp_labels:
+              severity: critical
+              kind: gateway_down
+              disk: vm
+              affected_node: gateway-0
+              remedy: Start it.
             exp_annotations:
-              summary: A metadata server does not vote. Start it, or run petal metadata-server replace.
+              summary: gateway_down, disk vm, node gateway-0. Start it.
   - interval: 1m
     input_series:
-      - series: 'petal_cluster_segments{health="unavailable"}'
-        values: 0+0x9 1+0x30
+      - series: >-
+          petal_cluster_problem_info{instance="leader",severity="warning",
+          kind="device_down",device="/dev/sdb",affected_node="storage-0",remedy="Replace it."}
+        values: _x10 1+0x30
     alert_rule_test:
-      - {alertname: PetalSegmentsUnavailable, eval_time: 9m}
-      - alertname: PetalSegmentsUnavailable
+      - {alertname: PetalWarningProblem, eval_time: 9m}
+      - alertname: PetalWarningProblem
         eval_time: 30m
         exp_alerts:
-          - exp_labels: {severity: critical}
+          - exp_labels:
+              severity: warning
+              kind: device_down
+              device: /dev/sdb
+              affected_node: storage-0
+              remedy: Replace it.
             exp_annotations:
-              summary: Requests wait for data with no usable copy. Start the servers that petal status names.
+              summary: device_down, device /dev/sdb, node storage-0. Replace it.
   - interval: 1m
     input_series:
-      - series: 'petal_cluster_disks_at_risk'
-        values: 0+0x9 1+0x30
+      - series: >-
+          petal_cluster_problem_info{instance="leader",severity="notice",
+          kind="upgrade_unfinished",affected_node="storage-0",remedy="Upgrade it."}
+        values: _x10 1+0x800
     alert_rule_test:
-      - {alertname: PetalDisksAtRisk, eval_time: 9m}
-      - alertname: PetalDisksAtRisk
-        eval_time: 30m
+      - {alertname: PetalNoticeProblem, eval_time: 9m}
+      - alertname: PetalNoticeProblem
+        eval_time: 13h
         exp_alerts:
-          - exp_labels: {severity: warning}
+          - exp_labels:
+              severity: notice
+              kind: upgrade_unfinished
+              affected_node: storage-0
+              remedy: Upgrade it.
             exp_annotations:
-              summary: Disks have data with only one copy. See petal status for the repair progress.
-  - interval: 1m
-    input_series:
-      - series: 'petal_cluster_devices{state="down"}'
-        values: 0+0x9 1+0x30
-    alert_rule_test:
-      - {alertname: PetalDeviceDown, eval_time: 9m}
-      - alertname: PetalDeviceDown
-        eval_time: 30m
-        exp_alerts:
-          - exp_labels: {severity: warning}
-            exp_annotations:
-              summary: A device or its server is down. See petal status.
-  - interval: 1m
-    input_series:
-      - series: 'petal_storage_used_bytes'
-        values: 80+0x9 86+0x30
-      - series: 'petal_storage_capacity_bytes'
-        values: 100+0x40
-    alert_rule_test:
-      - {alertname: PetalDeviceNearlyFull, eval_time: 9m}
-      - alertname: PetalDeviceNearlyFull
-        eval_time: 30m
-        exp_alerts:
-          - exp_labels: {severity: warning}
-            exp_annotations:
-              summary: A device refuses new data at 90% full. Add servers or delete data.
-  - interval: 1m
-    input_series:
-      - series: 'petal_storage_checksum_errors_total'
-        values: 0+0x9 1+0x30
-    alert_rule_test:
-      - {alertname: PetalChecksumErrors, eval_time: 9m}
-      - alertname: PetalChecksumErrors
-        eval_time: 30m
-        exp_alerts:
-          - exp_labels: {severity: warning}
-            exp_annotations:
-              summary: A device returned damaged data. Replace it if this repeats.
-  - interval: 1m
-    input_series:
-      - series: 'petal_scrub_mismatched_replicas'
-        values: 0+0x9 1+0x30
-    alert_rule_test:
-      - {alertname: PetalCopiesDiffer, eval_time: 9m}
-      - alertname: PetalCopiesDiffer
-        eval_time: 30m
-        exp_alerts:
-          - exp_labels: {severity: critical}
-            exp_annotations:
-              summary: Two intact copies of a block differ. See petal status and petal events.
+              summary: upgrade_unfinished, node storage-0. Upgrade it.
   - interval: 1m
     input_series:
       - series: 'petal_disk_errors_total'

@@ -145,6 +145,7 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
   if (IsConfigurationMistake(status)) co_return status;
   spdlog::error("continuing without a device: {}; {}", GetMessage(status),
                 DescribeRemedy(device.path, status));
+  pending.failure = status;
   co_return std::optional<StorageDevice>();
 }
 

@@ -14,6 +14,8 @@ namespace petal {
 
 // Owns the buffers of a store that is being opened. Destruction waits for a hung device.
 struct PendingStore {
+  // Why the device was left out.
+  Status failure;
   // This process has created the device's file, which therefore needs no check for data.
   bool is_new_file = false;
   std::optional<StatusOr<std::unique_ptr<BlockStore>>> result;

@@ -1,7 +1,7 @@
 #include <spdlog/spdlog.h>
 
-#include <atomic>
 #include <deque>
+#include <mutex>
 #include <utility>
 
 #include "daemon/credential_files.h"
@@ -17,7 +17,20 @@ namespace {
 struct StorageDaemon {
   ClusterOptions cluster;
   StorageConfig config;
-  std::atomic<size_t> failed_device_count = 0;
+  std::mutex mutex;
+  DeviceFailures device_failures;
+
+  // Returns the number of failed devices.
+  size_t AddDeviceFailure(const std::string& label, const Status& failure) {
+    const std::lock_guard lock(mutex);
+    device_failures[label] = GetMessage(failure);
+    return device_failures.size();
+  }
+
+  DeviceFailures GetDeviceFailures() {
+    const std::lock_guard lock(mutex);
+    return device_failures;
+  }
 };
 
 // `server` is null on a thread without a usable device.
@@ -61,12 +74,15 @@ Task<StatusOr<std::vector<StorageDevice>>> OpenDevices(UringLoop& loop, StorageD
   }
   Status status;
   std::vector<StorageDevice> devices;
-  for (Future<OpenResult>& result : results) {
+  for (size_t index = 0; index < results.size(); ++index) {
+    Future<OpenResult>& result = results[index];
     OpenResult opened = co_await result;
     status.Update(opened.status());
     if (opened.ok() && opened->has_value()) {
       devices.push_back(**std::move(opened));
-    } else if (opened.ok() && ++daemon.failed_device_count == config.devices.size()) {
+    } else if (opened.ok() &&
+               daemon.AddDeviceFailure(own_devices[index]->label, pending_stores[index].failure) ==
+                   config.devices.size()) {
       status = absl::UnavailableError(fmt::format(
           "none of the devices of {} is usable; check that {} exists and is readable, or set "
           "device_files.size to create files",
@@ -88,6 +104,7 @@ Task<ServiceResult> StartStorageService(UringLoop& loop, Network& network, Stora
   options.cluster = daemon.cluster;
   options.name = config.name;
   options.rack = config.rack;
+  options.get_device_failures = [&daemon] { return daemon.GetDeviceFailures(); };
   options.address = config.address.Format(thread_index);
   options.listen_address =
       GetListenAddress(config.address, config.listen_host).Format(thread_index);

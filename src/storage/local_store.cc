@@ -130,6 +130,7 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
   message.set_failure(GetMessage(GetHealth()));
   message.set_utilization(static_cast<float>(load_.GetLoad(context_.node.loop.GetTime())));
   for (const SegmentId segment : reported_) FindReplica(segment)->ReportCondition(message);
+  integrity_reporter_.AddProblems(!replicas_.empty(), message);
   message.set_scrub_progress(static_cast<float>(scrubber_->GetProgress()));
   *message.mutable_mismatched_segments() = properties_.GetScrubState().mismatched_segments();
   for (const auto& [segment, replica] : replicas_) {

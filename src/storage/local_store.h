@@ -8,6 +8,7 @@
 #include "protocol/segment_config.h"
 #include "storage/device_monitor.h"
 #include "storage/fair_scheduler.h"
+#include "storage/integrity_reporter.h"
 #include "storage/load_meter.h"
 #include "storage/repair_budget.h"
 #include "storage/storage_context.h"
@@ -98,6 +99,7 @@ class LocalStore final : private FairScheduler::Backend {
   // The least size of the change logs since TrimChangesIfScarce last trimmed.
   uint64_t trimmed_change_bytes_ = 0;
   StoreStatistics statistics_;
+  IntegrityReporter integrity_reporter_{context_.node, properties_, statistics_};
   LoadMeter load_;
   DeviceMonitor monitor_;
   FairScheduler scheduler_;

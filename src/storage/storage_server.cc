@@ -7,6 +7,7 @@
 #include "protocol/conversions.h"
 #include "protocol/leader_link.h"
 #include "protocol/load_report.h"
+#include "protocol/problem_kinds.h"
 #include "storage/gateway_connection.h"
 #include "storage/repair_source.h"
 #include "storage/replica.h"
@@ -144,6 +145,13 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     co_return absl::OkStatus();
   }
 
+  void ReportUnusableDevices(pb::ServerHeartbeat& heartbeat) const {
+    if (!options_.get_device_failures) return;
+    for (const auto& [label, reason] : options_.get_device_failures()) {
+      AddProblemReport(heartbeat, ProblemKind::kDeviceUnusable, reason).set_device(label);
+    }
+  }
+
   pb::Request BuildHeartbeat() override {
     const Time now = node_.loop.GetTime();
     const bool includes_disk_usage = now >= disk_usage_time_;
@@ -151,6 +159,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     pb::Request request;
     pb::ServerHeartbeat& heartbeat = *request.mutable_server_heartbeat();
     heartbeat.set_is_stopping(is_stopping_);
+    ReportUnusableDevices(heartbeat);
     for (LocalStore* store : booted_stores_) {
       if (store->GetId() != 0) *heartbeat.add_stores() = store->BuildHeartbeat(includes_disk_usage);
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -22,6 +24,9 @@ struct StorageDevice {
   std::unique_ptr<Device> device;  // Destroyed before `store`.
 };
 
+// By label, why each configured device that did not open was left out.
+using DeviceFailures = std::map<std::string, std::string>;
+
 struct StorageOptions {
   ClusterOptions cluster;
   std::string name;
@@ -35,6 +40,8 @@ struct StorageOptions {
   size_t max_change_count = 1 << 18;
   // The most records in one repair transfer.
   uint64_t repair_batch_records = 256;
+  // Of all threads, because one without a device has no StorageServer. May be null.
+  std::function<DeviceFailures()> get_device_failures;
 };
 
 // Serves the replicas of some devices on one event loop. A server with several threads runs one

@@ -30,7 +30,8 @@ class StoreProperties {
   void RaiseHighestEpoch(Epoch epoch);
   Epoch GetHighestEpoch() const { return message_.highest_epoch(); }
 
-  // Valid after BeginBoot. Save stores changes to it.
+  // Valid after BeginBoot. Save stores changes to them.
+  pb::ChecksumErrorHistory& GetChecksumErrors() { return *message_.mutable_checksum_errors(); }
   pb::ScrubState& GetScrubState() { return *message_.mutable_scrub(); }
 
   // Adds the properties to the block store's next commit.

@@ -49,6 +49,11 @@ def test_prometheus_finds_every_metric_and_fires_an_alert(new_cluster, tmp_path)
         try:
             wait_until(lambda: len(run_query("up == 1")) == len(list_targets(cluster)),
                        "every node is scraped")
+            cluster.stop_node("metadata-0")
+            cluster.stop_node("storage-0")
+            for labels in ('kind="disk_degraded",disk="vm"', 'kind="metadata_server_down"',
+                           'affected_node="storage-0",remedy=~".*server remove storage-0.*"'):
+                wait_until(lambda: run_query(f"ALERTS{{{labels}}}"), f"{labels} is pending")
             paths = [*MONITORING.iterdir(), REPOSITORY / "docs/monitoring.md"]
             for name in {name for path in paths
                          for name in re.findall(r"\bpetal_\w+", path.read_text())}:
@@ -57,8 +62,5 @@ def test_prometheus_finds_every_metric_and_fires_an_alert(new_cluster, tmp_path)
                 for target in panel["targets"]:
                     expression = target["expr"].replace("$__rate_interval", "1m")
                     wait_until(lambda: run_query(expression), f"{expression} has data")
-            cluster.stop_node("storage-0")
-            wait_until(lambda: run_query('ALERTS{alertname="PetalDisksAtRisk"}'),
-                       "the alert is pending")
         finally:
             prometheus.kill()

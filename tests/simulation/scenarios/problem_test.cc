@@ -1,0 +1,216 @@
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/closed_loop.h"
+#include "simulation/scenarios/problem_scenario.h"
+
+namespace petal {
+namespace {
+
+using enum ProblemKind;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+template <size_t kStorageCount, size_t kDriveCount = 1, size_t kRackCount = 0>
+class ProblemScenarioWithServers : public ProblemScenario {
+ protected:
+  static constexpr Duration kScrubPeriod = 40s;
+
+  ProblemScenarioWithServers()
+      : ProblemScenario({.storage_count = kStorageCount,
+                         .min_drive_count = kDriveCount,
+                         .max_drive_count = kDriveCount,
+                         .drive_size = 16 * kMiB,
+                         .rack_count = kRackCount,
+                         .cluster = {.timing = {.scrub_period = kScrubPeriod}}}) {}
+};
+
+using ProblemTest = ProblemScenarioWithServers<6>;
+using TwoServerProblemTest = ProblemScenarioWithServers<2>;
+using TwoDriveProblemTest = ProblemScenarioWithServers<3, 2>;
+using TwoRackProblemTest = ProblemScenarioWithServers<3, 1, 2>;
+
+void SetLatency(StorageNode& node, Duration latency) {
+  DriveOptions& drive = node.GetDrives().front()->GetOptions();
+  drive.min_latency = drive.max_latency = latency;
+}
+
+TEST_F(ProblemTest, DeadGatewayIsReportedOnlyWithAttachments) {
+  GetGateway(1).Kill();
+  ExpectNoProblems();
+  ASSERT_OK(CreateSnapshot("first"));
+  GetGateway(0).PowerOff();
+  ExpectProblem({.kind = kGatewayDown, .node = "gateway-0", .disk = "disk"});
+  ExpectProblem({.kind = kGatewayDown, .node = "gateway-0", .disk = "disk@first"});
+  EXPECT_EQ(GetClusterStatus().severity(), "critical");
+  EXPECT_THAT(ListGauges(), Contains("cluster_problems kind=gateway_down severity=critical 2"));
+  EXPECT_THAT(cluster_.CallAdmin("list_disks").value().disks(0).problems(),
+              ElementsAre("gateway_down"));
+  GetGateway(0).Start();
+  ExpectNoProblems();
+  EXPECT_THAT(ListEvents(), Contains(HasSubstr("gateway_down has ended for disk disk")));
+}
+
+TEST_F(ProblemTest, ChangeOfLeaderReportsOnlyTheMetadataServer) {
+  MetadataNode& leader = *cluster_.FindLeader();
+  const size_t event_count = ListEvents().size();
+  leader.Kill();
+  ExpectProblem({.kind = kMetadataServerDown, .node = leader.GetAddress()});
+  EXPECT_EQ(ListEvents().size(), event_count + 1);
+  leader.Start();
+  ExpectNoProblems();
+}
+
+TEST_F(ProblemTest, LostMetadataIsReported) {
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+    node.Kill();
+    node.RestoreImage({});
+  }
+  cluster_.GetAgreementChecker().ForgetChosenValues();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  simulation_.RunFor(kReportDelay);
+  EXPECT_THAT(ListGauges(),
+              Contains("cluster_problems kind=metadata_rolled_back severity=critical 1"));
+  EXPECT_EQ(cluster_.CallAdmin("get_status").status().code(), StatusCode::kFailedPrecondition);
+}
+
+TEST_F(ProblemTest, DeadServersAndTheirDisksAreReported) {
+  ASSERT_OK(TakeOffline(*left_));
+  ExpectProblem({.kind = kServerDown, .node = left_->GetName()}, "is down");
+  ExpectProblem({.kind = kDiskDegraded, .disk = "disk", .detail = "2 segments"});
+  EXPECT_EQ(GetClusterStatus().severity(), "warning");
+  right_->Kill();
+  ExpectProblem({.kind = kDiskUnavailable, .disk = "disk", .detail = right_->GetName()});
+  left_->Start();
+  right_->Start();
+  ExpectNoProblems();
+}
+
+TEST_F(ProblemTest, HeldRemirroringIsReported) {
+  for (size_t index = 0; index < 3; ++index) GetStorage(index).Kill();
+  ExpectProblem({.kind = kRemirroringHeld, .detail = "3 servers"});
+  for (size_t index = 0; index < 3; ++index) GetStorage(index).Start();
+  ExpectNoProblems();
+}
+
+TEST_F(ProblemTest, FlappingServerIsReported) {
+  for (int count = 0; count < 8; ++count) {
+    left_->Kill();
+    simulation_.RunFor(1s);
+    left_->Start();
+    simulation_.RunFor(1s);
+  }
+  ExpectProblem({.kind = kServerUnstable, .node = left_->GetName()}, "failed repeatedly");
+  ExpectNoProblems();
+}
+
+TEST_F(ProblemTest, SlowDeviceIsReported) {
+  ClosedLoop load(simulation_, cluster_, "disk", 4, kBlockSize, kDiskSize);
+  simulation_.RunFor(1s);
+  SetLatency(*left_, 100ms);
+  ASSERT_OK(WaitForState(*left_, "offline"));
+  ASSERT_OK(load.Stop());
+  ExpectProblem({.kind = kDeviceSlow, .node = left_->GetName(), .device = "drive-0"},
+                "is bypassed");
+  SetLatency(*left_, 200us);
+  ExpectNoProblems();
+}
+
+TEST_F(ProblemTest, UnreachableServerIsReported) {
+  // The leader keeps its connection, but the gateway and its relays get none.
+  network_.RefuseConnections(left_->GetName());
+  network_.Partition({"gateway-0"}, {left_->GetName()});
+  ASSERT_OK(WriteDisk());
+  ExpectProblem({.kind = kReplicaBypassed, .node = left_->GetName(), .disk = "disk"},
+                "is bypassed");
+}
+
+TEST_F(TwoServerProblemTest, WritesWithOneCopyAreReported) {
+  ASSERT_OK(TakeOffline(*left_));
+  ExpectProblem({.kind = kDiskUnmirrored, .disk = "disk", .detail = "2 segments"});
+  left_->Start();
+  ExpectNoProblems();
+}
+
+TEST_F(TwoServerProblemTest, ChecksumErrorsAreReportedAcrossRestartsUntilACleanScrubPass) {
+  DriveBlock first_block;
+  FillWritePattern(/*id=*/1, /*offset=*/0, first_block);
+  SimulatedDrive& drive = *left_->GetDrives().front();
+  for (const auto& [index, block] : drive.CopyImage()) {
+    if (*block == first_block) drive.FlipBit(index * kBlockSize);
+  }
+  ASSERT_OK(cluster_.CallAdmin("scrub_disk", "name: 'disk'"));
+  const Problem problem{kChecksumErrors, left_->GetName(), "drive-0", "", "1 checksum error"};
+  ExpectProblem(problem);
+  left_->Kill();
+  left_->Start();
+  ExpectProblem(problem);
+  simulation_.RunFor(3 * kScrubPeriod);
+  ExpectNoProblems();
+}
+
+TEST_F(TwoServerProblemTest, FullDeviceAndRefusedWritesAreReported) {
+  constexpr uint64_t kSize = 32 * kMiB;
+  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kSize)));
+  simulation_.RunFor(1s);
+  Status status;
+  for (uint64_t offset = kDiskSize; status.ok(); offset += kStripeSize) {
+    status = RunRequest({RequestKind::kWrite, offset, kStripeSize});
+  }
+  ASSERT_EQ(status.code(), StatusCode::kResourceExhausted);
+  simulation_.RunFor(2min);
+  ExpectProblem({.kind = kDeviceFull, .node = left_->GetName(), .device = "drive-0"});
+  ExpectProblem({.kind = kDiskOversized, .disk = "disk"});
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, kDiskSize, kSize - kDiskSize}));
+  ExpectNoProblems();
+}
+
+TEST_F(TwoServerProblemTest, ScrubThatMakesNoProgressIsReported) {
+  left_->GetDrives().front()->SetHung(true);
+  simulation_.RunFor(10min);
+  ExpectProblem({.kind = kScrubOverdue, .node = left_->GetName(), .device = "drive-0"});
+  left_->GetDrives().front()->SetHung(false);
+  simulation_.RunFor(2 * kScrubPeriod);
+  ExpectNoProblems();
+}
+
+TEST_F(TwoDriveProblemTest, HungDeviceIsReported) {
+  const size_t index = left_->GetStores().front()->GetUsage().used_bytes >= kDiskSize ? 0 : 1;
+  left_->GetDrives()[index]->SetHung(true);
+  ASSERT_OK(WriteDisk());
+  ExpectProblem({kDeviceDown, left_->GetName(), fmt::format("drive-{}", index)}, "is down");
+  left_->GetDrives()[index]->SetHung(false);
+  ExpectNoProblems();
+}
+
+TEST_F(TwoRackProblemTest, CopiesInOneRackAreReported) {
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: 'storage-1'"));
+  ExpectProblem({.kind = kCopiesInOneRack, .disk = "disk", .detail = "2 segments"});
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: 'storage-1' cancel: true"));
+  ExpectNoProblems();
+}
+
+class UpgradeProblemTest : public ProblemScenario {
+ protected:
+  UpgradeProblemTest() : ProblemScenario({.cluster = {.max_feature_level = kFeatureLevelV03}}) {}
+
+  static void UpgradeNode(SimulatedNode& node) {
+    node.Kill();
+    node.SetMaxFeatureLevel(kMaxFeatureLevel);
+    node.Start();
+  }
+};
+
+TEST_F(UpgradeProblemTest, NodeOfAnOlderReleaseIsReported) {
+  for (SimulatedNode* node : cluster_.ListNodes()) {
+    if (node != left_) UpgradeNode(*node);
+  }
+  ExpectProblem({.kind = kUpgradeUnfinished, .node = left_->GetName()});
+  EXPECT_EQ(GetClusterStatus().severity(), "notice");
+  UpgradeNode(*left_);
+  ExpectNoProblems();
+}
+
+}  // namespace
+}  // namespace petal
