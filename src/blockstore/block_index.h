@@ -18,6 +18,9 @@ class BlockIndex {
   // The size of all pages in EncodePages' output.
   uint64_t GetEncodedSize() const { return encoded_size_; }
 
+  // Returns the part of `blocks` in the page that starts at `first_block`.
+  static BlockMask GetPageMask(uint64_t first_block, BlockRange blocks);
+
   // Calls `function(page, first_block, mask)` for each page in `blocks` that has records,
   // ascending, until it returns false. `first_block` is the page's, and `mask` is its part of
   // `blocks`.
@@ -38,6 +41,17 @@ class BlockIndex {
     for (auto run = FindRun(blocks); IsRunWithin(run, blocks); ++run) {
       const uint64_t first_block = GetFirstPageBlock(run, blocks);
       function(run->second.page, first_block, GetPageMask(first_block, blocks));
+    }
+  }
+
+  // Calls `function(page, run_blocks)` for each run of identical pages in `blocks`, ascending,
+  // until it returns false. `run_blocks` is the run's part of `blocks`.
+  template <typename Function>
+  void VisitRuns(BlockRange blocks, Function function) const {
+    for (auto run = FindRun(blocks); IsRunWithin(run, blocks); ++run) {
+      const BlockRange run_blocks{std::max(GetBlocks(run).begin, blocks.begin),
+                                  std::min(GetBlocks(run).end, blocks.end)};
+      if (!function(run->second.page, run_blocks)) return;
     }
   }
 
@@ -85,7 +99,6 @@ class BlockIndex {
   static uint64_t GetFirstPageBlock(RunMap::const_iterator run, BlockRange blocks) {
     return std::max(GetBlocks(run).begin, blocks.begin - blocks.begin % kPageBlockCount);
   }
-  static BlockMask GetPageMask(uint64_t first_block, BlockRange blocks);
   static uint64_t GetRunSize(const IndexPage& page);
 
   // Returns the first run that ends after blocks.begin.

@@ -41,16 +41,15 @@ void BlockReader::Read(SegmentId segment, const BlockIndex& index, Layer layer, 
 }
 
 void BlockReader::ReadRecords(SegmentId segment, const BlockIndex& index,
-                              std::span<const BlockRange> ranges,
+                              std::span<const BlockRange> ranges, Tombstones tombstones,
                               BlockStore::RecordsCallback on_done) {
   Request& request = CreateRequest(segment);
   request.on_records = std::move(on_done);
-  for (const BlockRange blocks : ranges) {
-    VisitRecords(index, blocks, [&](uint64_t block, Layer layer, IndexEntry entry) {
-      request.records.push_back({block, layer, entry.GetKind(), entry.checksum});
-      if (entry.HasData()) request.slots.push_back({block, entry});
-    });
-  }
+  const auto add_record = [&](uint64_t block, Layer layer, IndexEntry entry) {
+    request.records.push_back({block, layer, entry.GetKind(), entry.checksum});
+    if (entry.HasData()) request.slots.push_back({block, entry});
+  };
+  for (const BlockRange blocks : ranges) VisitRecords(index, blocks, add_record, tombstones);
   StartRequest(request);
 }
 

@@ -27,7 +27,7 @@ class BlockReader {
   void Read(SegmentId segment, const BlockIndex& index, Layer layer, BlockRange blocks,
             BlockStore::ReadCallback on_done);
   void ReadRecords(SegmentId segment, const BlockIndex& index, std::span<const BlockRange> ranges,
-                   BlockStore::RecordsCallback on_done);
+                   Tombstones tombstones, BlockStore::RecordsCallback on_done);
 
  private:
   // One block of a request's result.

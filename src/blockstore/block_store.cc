@@ -199,23 +199,31 @@ class LoggedBlockStore final : public BlockStore {
   void Read(SegmentId segment, Layer layer, BlockRange blocks, ReadCallback on_done) override {
     reader_.Read(segment, GetIndex(segment), layer, blocks, std::move(on_done));
   }
-  void ReadRecords(SegmentId segment, std::span<const BlockRange> ranges,
+  void ReadRecords(SegmentId segment, std::span<const BlockRange> ranges, Tombstones tombstones,
                    RecordsCallback on_done) override {
     std::vector<BlockRange> clamped(ranges.size());
     std::ranges::transform(ranges, clamped.begin(), ClampRange);
-    reader_.ReadRecords(segment, GetIndex(segment), clamped, std::move(on_done));
+    reader_.ReadRecords(segment, GetIndex(segment), clamped, tombstones, std::move(on_done));
   }
   std::vector<BlockRecord> ListRecords(SegmentId segment, BlockRange blocks) const override {
     std::vector<BlockRecord> records;
-    VisitRecords(GetIndex(segment), ClampRange(blocks),
-                 [&](uint64_t block, Layer layer, IndexEntry entry) {
-                   records.push_back({block, layer, entry.GetKind(), entry.checksum});
-                 });
+    const auto add_record = [&](uint64_t block, Layer layer, IndexEntry entry) {
+      records.push_back({block, layer, entry.GetKind(), entry.checksum});
+    };
+    VisitRecords(GetIndex(segment), ClampRange(blocks), add_record, Tombstones::kHidingData);
     return records;
   }
-  RangeEnd FindRangeEnd(SegmentId segment, BlockRange blocks,
+  std::vector<ZeroRun> ListZeroRuns(SegmentId segment, BlockRange blocks,
+                                    size_t max_run_count) const override {
+    return blockstore::ListZeroRuns(GetIndex(segment), ClampRange(blocks), max_run_count);
+  }
+  std::vector<BlockRange> ListDamagedBlocks(SegmentId segment) const override {
+    return blockstore::ListDamagedBlocks(GetIndex(segment));
+  }
+  RangeEnd FindRangeEnd(SegmentId segment, BlockRange blocks, Tombstones tombstones,
                         uint64_t max_record_count) const override {
-    return blockstore::FindRangeEnd(GetIndex(segment), ClampRange(blocks), max_record_count);
+    return blockstore::FindRangeEnd(GetIndex(segment), ClampRange(blocks), tombstones,
+                                    max_record_count);
   }
   std::vector<AllocatedExtent> GetExtents(SegmentId segment, Layer layer,
                                           BlockRange blocks) const override {

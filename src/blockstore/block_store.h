@@ -152,10 +152,17 @@ class BlockStore {
   // cannot be read or verified is returned as kDamaged. The caller bounds the size of the result
   // with FindRangeEnd.
   virtual void ReadRecords(SegmentId segment, std::span<const BlockRange> ranges,
-                           RecordsCallback on_done) = 0;
+                           Tombstones tombstones, RecordsCallback on_done) = 0;
 
-  // As ReadRecords, from the index alone: it neither reads nor verifies data.
+  // As ReadRecords with kHidingData, from the index alone: it neither reads nor verifies data.
   virtual std::vector<BlockRecord> ListRecords(SegmentId segment, BlockRange blocks) const = 0;
+
+  // Returns the first `max_run_count` runs in `blocks`, ascending.
+  virtual std::vector<ZeroRun> ListZeroRuns(SegmentId segment, BlockRange blocks,
+                                            size_t max_run_count) const = 0;
+
+  // Returns the blocks with a record that was installed as kDamaged, ascending.
+  virtual std::vector<BlockRange> ListDamagedBlocks(SegmentId segment) const = 0;
 
   struct RangeEnd {
     uint64_t end = 0;
@@ -163,7 +170,7 @@ class BlockStore {
   };
   // Returns the longest prefix of `blocks` with at most `max_record_count` records in all layers,
   // but at least one block.
-  virtual RangeEnd FindRangeEnd(SegmentId segment, BlockRange blocks,
+  virtual RangeEnd FindRangeEnd(SegmentId segment, BlockRange blocks, Tombstones tombstones,
                                 uint64_t max_record_count) const = 0;
 
   // Returns the allocated parts of `blocks` as `layer` sees them, ascending.

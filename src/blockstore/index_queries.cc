@@ -3,11 +3,43 @@
 namespace petal::blockstore {
 namespace {
 
-uint64_t CountRecords(const IndexPage& page, const BlockMask& mask) {
+uint64_t CountRecords(const IndexPage& page, const BlockMask& mask, Tombstones tombstones) {
   uint64_t count = 0;
-  for (const PageLayer& layer : page.GetLayers())
-    count += (layer.GetRecordMask() & mask).GetCount();
+  BlockMask data_below;
+  for (const PageLayer& layer : page.GetLayers()) {
+    const BlockMask selected =
+        tombstones == Tombstones::kAll ? layer.tombstones : layer.tombstones & data_below;
+    count += ((layer.stored | selected) & mask).GetCount();
+    data_below = (data_below - layer.tombstones) | layer.stored;
+  }
   return count;
+}
+
+void AppendZeroRun(const ZeroRun& run, std::vector<ZeroRun>& runs) {
+  if (!runs.empty() && runs.back().blocks.end == run.blocks.begin &&
+      runs.back().layer == run.layer) {
+    runs.back().blocks.end = run.blocks.end;
+  } else {
+    runs.push_back(run);
+  }
+}
+
+// The blocks of the result are offsets in `page`.
+std::vector<ZeroRun> ListPageZeroRuns(const IndexPage& page) {
+  std::vector<ZeroRun> runs;
+  BlockMask lower_records;
+  for (const PageLayer& layer : page.GetLayers()) {
+    const BlockMask lowest = layer.tombstones - lower_records;
+    const BlockMask others = BlockMask::MakeRange(0, kPageBlockCount) - lowest;
+    for (uint32_t begin = lowest.FindNext(0); begin < kPageBlockCount;) {
+      const uint32_t end = others.FindNext(begin);
+      runs.push_back({{begin, end}, layer.layer});
+      begin = lowest.FindNext(end);
+    }
+    lower_records = lower_records | layer.GetRecordMask();
+  }
+  std::ranges::sort(runs, {}, [](const ZeroRun& run) { return run.blocks.begin; });
+  return runs;
 }
 
 }  // namespace
@@ -32,18 +64,18 @@ std::optional<Layer> FindChecksum(const BlockIndex& index, uint64_t block, Layer
   return found;
 }
 
-BlockStore::RangeEnd FindRangeEnd(const BlockIndex& index, BlockRange blocks,
+BlockStore::RangeEnd FindRangeEnd(const BlockIndex& index, BlockRange blocks, Tombstones tombstones,
                                   uint64_t max_record_count) {
   BlockStore::RangeEnd result = {.end = blocks.end};
-  index.VisitPages(blocks, [&](const IndexPage& page, uint64_t first_block, const BlockMask& mask) {
-    const uint64_t page_record_count = CountRecords(page, mask);
+  const auto add_page = [&](const IndexPage& page, uint64_t first_block, const BlockMask& mask) {
+    const uint64_t page_record_count = CountRecords(page, mask, tombstones);
     if (result.record_count + page_record_count <= max_record_count) {
       result.record_count += page_record_count;
       return true;
     }
     for (uint32_t offset = mask.FindNext(0);; ++offset) {
-      const uint64_t count = std::ranges::count_if(
-          page.GetLayers(), [&](const PageLayer& layer) { return layer.Find(offset).has_value(); });
+      uint64_t count = 0;
+      VisitBlockRecords(page, offset, tombstones, [&](Layer, IndexEntry) { ++count; });
       result.end = first_block + offset;
       if (result.record_count + count > max_record_count) {
         if (result.end == blocks.begin) result = {blocks.begin + 1, count};
@@ -51,8 +83,52 @@ BlockStore::RangeEnd FindRangeEnd(const BlockIndex& index, BlockRange blocks,
       }
       result.record_count += count;
     }
-  });
+  };
+  VisitSelectedPages(index, blocks, tombstones, add_page);
   return result;
+}
+
+std::vector<ZeroRun> ListZeroRuns(const BlockIndex& index, BlockRange blocks,
+                                  size_t max_run_count) {
+  std::vector<ZeroRun> runs;
+  index.VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {
+    const std::vector<ZeroRun> page_runs = ListPageZeroRuns(page);
+    if (page_runs.size() == 1 && page_runs.front().blocks.GetCount() == kPageBlockCount) {
+      AppendZeroRun({run_blocks, page_runs.front().layer}, runs);
+      return runs.size() <= max_run_count;
+    }
+    for (uint64_t first_block = run_blocks.begin - run_blocks.begin % kPageBlockCount;
+         first_block < run_blocks.end && runs.size() <= max_run_count;
+         first_block += kPageBlockCount) {
+      for (const auto& [offsets, layer] : page_runs) {
+        const BlockRange part{std::max(first_block + offsets.begin, run_blocks.begin),
+                              std::min(first_block + offsets.end, run_blocks.end)};
+        if (part.begin < part.end) AppendZeroRun({part, layer}, runs);
+      }
+    }
+    return runs.size() <= max_run_count;
+  });
+  runs.resize(std::min(runs.size(), max_run_count));
+  return runs;
+}
+
+std::vector<BlockRange> ListDamagedBlocks(const BlockIndex& index) {
+  std::vector<BlockRange> ranges;
+  const auto add_record = [&](uint64_t block, Layer, IndexEntry entry) {
+    if (entry.GetKind() != RecordKind::kDamaged) return;
+    if (ranges.empty() || ranges.back().end < block) ranges.push_back({block, block});
+    ranges.back().end = block + 1;
+  };
+  const auto has_damage = [](const PageLayer& layer) {
+    return layer.entries.GetSize() != layer.data_block_count;
+  };
+  index.VisitRuns({0, kSegmentBlockLimit}, [&](const IndexPage& page, BlockRange run_blocks) {
+    if (std::ranges::any_of(page.GetLayers(), has_damage)) {
+      VisitRecords(index, run_blocks, add_record);
+    }
+    return true;
+  });
+  return ranges;
 }
 
 std::vector<AllocatedExtent> GetExtents(const BlockIndex& index, const LayerSet& live_layers,

@@ -32,6 +32,18 @@ struct RecordSet {
   std::string data;
 };
 
+// Which tombstones a query lists or counts. A replica with a gap has one for each trimmed block, so
+// only kHidingData takes time by the written data. The others do not affect reads.
+enum class Tombstones { kAll, kHidingData };
+
+// Consecutive blocks whose lowest record is a tombstone in `layer`.
+struct ZeroRun {
+  BlockRange blocks;
+  Layer layer = 0;
+
+  friend bool operator==(const ZeroRun&, const ZeroRun&) = default;
+};
+
 // The layers [begin, end).
 struct LayerRange {
   Layer begin = 0;

@@ -204,7 +204,6 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
     // A merge needs its spare, even if that has come to be avoided since the merge was planned.
     const bool is_source = merging != nullptr && merging->deferred_merge_source == entry.store;
     const bool is_avoided = !is_source && facts.get_store(entry.store).is_avoided;
-    const bool is_home = entry.store == facts.homes[0] || entry.store == facts.homes[1];
     if (report != nullptr && report == merging) {
       // The sealed owner has this epoch already, so it grants itself no lease as for a new member.
       entry = {entry.store, ReplicaState::kCurrent, report->incarnation, config.epoch};
@@ -218,8 +217,7 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
       if (entry.IsCurrent()) entry.state = ReplicaState::kSyncing;
       if (!keeps_run) entry.join_epoch = kNewJoinEpoch;
       entry.incarnation = report->incarnation;
-    } else if (entry.state == ReplicaState::kSpare ||
-               (entry.state == ReplicaState::kSyncing && !is_home)) {
+    } else if (!IsKeptOffline(facts, entry)) {
       continue;
     } else {
       entry = {entry.store, ReplicaState::kOffline, entry.incarnation};

@@ -5,6 +5,9 @@
 namespace petal {
 namespace {
 
+// Bounds the former spares that a config keeps.
+constexpr size_t kMaxKeptReplicaCount = 12;
+
 // Returns whether the replicas that satisfy `predicate` are on at least two servers.
 template <typename Predicate>
 bool SpansTwoServers(const SegmentFacts& facts, const SegmentConfig& config, Predicate predicate) {
@@ -61,20 +64,42 @@ void DropSurplusReplicas(const SegmentFacts& facts, SegmentConfig& config) {
         return entry != nullptr && entry->IsCurrent();
       });
   const auto is_surplus = [&](const ReplicaEntry& entry) {
-    const bool is_home = entry.store == facts.homes[0] || entry.store == facts.homes[1];
-    return !is_home && (are_homes_current || !entry.IsCurrent());
+    return !facts.IsHome(entry.store) && (are_homes_current || !entry.IsCurrent());
   };
-  config.replicas.erase(std::remove_if(config.replicas.begin(), config.replicas.end(), is_surplus),
-                        config.replicas.end());
+  decltype(config.replicas) kept;
+  for (ReplicaEntry entry : config.replicas) {
+    if (is_surplus(entry)) {
+      if (facts.accepts_data_loss || !facts.may_hold_last_copy(config, entry.store)) continue;
+      // After a restart, the new view makes the others ask for their blocks, at its new address.
+      if (!entry.IsInWriteSet()) entry.incarnation = facts.get_store(entry.store).incarnation;
+    }
+    kept.push_back(entry);
+  }
+  config.replicas = std::move(kept);
+}
+
+void AddSpare(const SegmentFacts& facts, SegmentConfig& config) {
+  StoreId spare = facts.choose_spare(config);
+  const auto is_former_spare = [&](const ReplicaEntry& entry) {
+    return !entry.IsInWriteSet() && !facts.IsHome(entry.store);
+  };
+  if (spare == 0 && std::ranges::any_of(config.replicas, is_former_spare)) {
+    SegmentConfig others = config;
+    others.replicas.erase(std::ranges::remove_if(others.replicas, is_former_spare).begin(),
+                          others.replicas.end());
+    spare = facts.choose_spare(others);
+  }
+  if (spare == 0) return;
+  auto* entry = std::ranges::find(config.replicas, spare, &ReplicaEntry::store);
+  const bool is_empty = entry == config.replicas.end();
+  config.is_covered = is_empty && HasReplicaJustLeft(facts, config);
+  if (is_empty) entry = &config.replicas.emplace_back();
+  *entry = {spare, ReplicaState::kSpare, facts.get_store(spare).incarnation, kNewJoinEpoch};
 }
 
 void AdjustSpare(const SegmentFacts& facts, SegmentConfig& config) {
   if (config.has_owner && !SpansTwoServers(facts, config, &ReplicaEntry::IsInWriteSet)) {
-    if (const StoreId spare = facts.choose_spare(config); spare != 0) {
-      config.is_covered = HasReplicaJustLeft(facts, config);
-      config.replicas.push_back(
-          {spare, ReplicaState::kSpare, facts.get_store(spare).incarnation, kNewJoinEpoch});
-    }
+    AddSpare(facts, config);
   }
   auto* spare =
       std::find_if(config.replicas.begin(), config.replicas.end(),
@@ -104,6 +129,14 @@ bool NeedsSeal(const SegmentFacts& facts) {
         return store.liveness == Liveness::kDown || store.incarnation != entry.incarnation ||
                (store.is_avoided && !is_needed);
       });
+}
+
+bool IsKeptOffline(const SegmentFacts& facts, const ReplicaEntry& entry) {
+  if (entry.IsCurrent() || !entry.IsInWriteSet()) return true;
+  if (entry.state == ReplicaState::kSyncing && facts.IsHome(entry.store)) return true;
+  // A leader of version 0.3.0 would never use that store as a spare again.
+  return facts.feature_level >= kFeatureLevelV04 &&
+         facts.segment.config.replicas.size() <= kMaxKeptReplicaCount;
 }
 
 void AdjustReplicas(const SegmentFacts& facts, SegmentConfig& config) {

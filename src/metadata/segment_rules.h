@@ -46,7 +46,13 @@ struct SegmentFacts {
   std::function<StoreId(const SegmentConfig&)> choose_spare;
   // Returns whether a new home may start its copy now, while a spare takes the second copies.
   std::function<bool(StoreId)> admit_copy = [](StoreId) { return true; };
+  // Returns whether a current replica of the config may have a damaged block that is intact on the
+  // store.
+  std::function<bool(const SegmentConfig&, StoreId)> may_hold_last_copy =
+      [](const SegmentConfig&, StoreId) { return false; };
+  FeatureLevel feature_level = kMaxFeatureLevel;
 
+  bool IsHome(StoreId store) const { return store == homes[0] || store == homes[1]; }
   bool ChangesGeneration() const { return generation != segment.config.generation; }
 };
 
@@ -54,6 +60,10 @@ bool NeedsSeal(const SegmentFacts& facts);
 
 // Returns nothing if the config is to stay. Only for a segment that needs no seal.
 std::optional<SegmentConfig> PlanChange(const SegmentFacts& facts);
+
+// Returns whether `entry` stays in the config as kOffline when it is bypassed. A spare does too,
+// because it may hold the only intact copy of a write.
+bool IsKeptOffline(const SegmentFacts& facts, const ReplicaEntry& entry);
 
 // Moves `config` towards the segment's homes, with the steps that a planned change allows.
 void AdjustReplicas(const SegmentFacts& facts, SegmentConfig& config);

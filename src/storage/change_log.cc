@@ -89,17 +89,26 @@ std::vector<Replacement> ExcludeNewerWrites(std::span<const Replacement> replace
   return parts;
 }
 
-std::vector<Replacement> ListOverlays(std::span<const BlockRecord> records) {
+std::vector<Replacement> ListOverlays(std::span<const BlockRecord> records,
+                                      std::span<const ZeroRun> zero_runs) {
   std::vector<Replacement> parts;
-  for (const BlockRecord& record : records) {
+  const auto append = [&](BlockRange blocks, Layer layer) {
     Replacement* last = parts.empty() ? nullptr : &parts.back();
-    if (last != nullptr && record.block < last->blocks.end) continue;
-    if (last != nullptr && record.block == last->blocks.end && record.layer == last->layers.begin) {
-      ++last->blocks.end;
+    if (last != nullptr && blocks.begin < last->blocks.end) return;
+    if (last != nullptr && blocks.begin == last->blocks.end && layer == last->layers.begin) {
+      last->blocks.end = blocks.end;
     } else {
-      parts.push_back({{record.block, record.block + 1}, {.begin = record.layer}});
+      parts.push_back({blocks, {.begin = layer}});
     }
+  };
+  auto run = zero_runs.begin();
+  for (const BlockRecord& record : records) {
+    for (; run != zero_runs.end() && run->blocks.begin <= record.block; ++run) {
+      append(run->blocks, run->layer);
+    }
+    append({record.block, record.block + 1}, record.layer);
   }
+  for (; run != zero_runs.end(); ++run) append(run->blocks, run->layer);
   return parts;
 }
 

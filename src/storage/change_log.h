@@ -39,6 +39,7 @@ std::vector<Replacement> ExcludeNewerWrites(std::span<const Replacement> replace
                                             std::span<const Change> newer_writes);
 
 // For a source that holds only recent writes: each block is replaced from its lowest record up.
-std::vector<Replacement> ListOverlays(std::span<const BlockRecord> records);
+std::vector<Replacement> ListOverlays(std::span<const BlockRecord> records,
+                                      std::span<const ZeroRun> zero_runs);
 
 }  // namespace petal

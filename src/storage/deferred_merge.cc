@@ -13,32 +13,14 @@ constexpr Duration kPollInterval = 5ms;
 
 }  // namespace
 
-DeferredMerge::DeferredMerge(Replica& replica, Repairer::Source source,
+DeferredMerge::DeferredMerge(Replica& replica, RepairSource source,
                              const std::vector<BlockRange>& ranges)
     : replica_(replica), source_(std::move(source)) {
-  for (const BlockRange range : ranges) missing_.emplace(range.end, range.begin);
+  for (const BlockRange range : ranges) missing_.Add(range);
 }
 
 std::vector<BlockRange> DeferredMerge::ListMissing(BlockRange blocks) const {
-  std::vector<BlockRange> ranges;
-  for (auto entry = missing_.upper_bound(blocks.begin);
-       entry != missing_.end() && entry->second < blocks.end &&
-       ranges.size() < BlockStore::kMaxTransferBlocks;
-       ++entry) {
-    ranges.push_back({entry->second, entry->first});
-  }
-  return ClipRanges(ranges, blocks);
-}
-
-void DeferredMerge::RemoveMissing(BlockRange blocks) {
-  for (auto entry = missing_.upper_bound(blocks.begin);
-       entry != missing_.end() && entry->second < blocks.end;
-       entry = missing_.upper_bound(blocks.begin)) {
-    const auto [end, begin] = *entry;
-    missing_.erase(entry);
-    if (begin < blocks.begin) missing_.emplace(blocks.begin, begin);
-    if (end > blocks.end) missing_.emplace(end, blocks.end);
-  }
+  return missing_.ListRanges(blocks, BlockStore::kMaxTransferBlocks);
 }
 
 bool DeferredMerge::AdmitRead(BlockRange blocks) {
@@ -66,7 +48,7 @@ Task<> DeferredMerge::MergeRequestedBlocks() {
 }
 
 Task<Status> DeferredMerge::MergeNextBatch() {
-  while (!missing_.empty()) {
+  while (!missing_.IsEmpty()) {
     // Blocks that are being copied on demand would be copied twice.
     uint64_t begin = 0;
     for (const BlockRange blocks : requested_) begin = std::max(begin, blocks.end);
@@ -84,7 +66,7 @@ Task<Status> DeferredMerge::MergeNextBatch() {
 Task<Status> DeferredMerge::MergeBatch(std::vector<BlockRange> ranges, RepairUrgency urgency) {
   Repairer repairer(replica_, urgency);
   PETAL_CO_ASSIGN_OR_RETURN(const uint64_t end, co_await repairer.MergeBatch(source_, ranges));
-  for (const BlockRange range : ClipRanges(ranges, {0, end})) RemoveMissing(range);
+  for (const BlockRange range : ClipRanges(ranges, {0, end})) missing_.Remove(range);
   co_return absl::OkStatus();
 }
 

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <vector>
 
+#include "storage/range_set.h"
 #include "storage/repairer.h"
 
 namespace petal {
@@ -14,7 +13,7 @@ namespace petal {
 class DeferredMerge {
  public:
   // `ranges` are ascending and disjoint.
-  DeferredMerge(Replica& replica, Repairer::Source source, const std::vector<BlockRange>& ranges);
+  DeferredMerge(Replica& replica, RepairSource source, const std::vector<BlockRange>& ranges);
 
   // Returns whether the replica holds `blocks`. If not, they are copied at once, ahead of the
   // repair budget, and a retry of the read will be admitted.
@@ -27,13 +26,11 @@ class DeferredMerge {
   // Returns the first parts of `blocks` that the replica lacks, enough for one batch.
   std::vector<BlockRange> ListMissing(BlockRange blocks) const;
   Task<Status> MergeBatch(std::vector<BlockRange> ranges, RepairUrgency urgency);
-  void RemoveMissing(BlockRange blocks);
   Task<> MergeRequestedBlocks();
 
   Replica& replica_;
-  const Repairer::Source source_;
-  // The beginning of each missing range, by its end.
-  absl::btree_map<uint64_t, uint64_t> missing_;
+  const RepairSource source_;
+  RangeSet missing_;
   // The ranges of the refused reads.
   std::vector<BlockRange> requested_;
   TaskScope on_demand_;

@@ -7,6 +7,7 @@ namespace petal {
 namespace {
 
 constexpr int kFieldsPerRecord = 4;
+constexpr int kFieldsPerZeroRun = 3;
 
 }  // namespace
 
@@ -48,6 +49,53 @@ StatusOr<RecordSet> DecodeRecords(pb::Records& message) {
   }
   result.data = std::move(*message.mutable_data());
   return result;
+}
+
+void EncodeZeroRuns(std::span<const ZeroRun> runs, pb::Records& message) {
+  for (const ZeroRun& run : runs) {
+    message.add_zero_runs(run.blocks.begin);
+    message.add_zero_runs(run.blocks.end);
+    message.add_zero_runs(run.layer);
+  }
+}
+
+StatusOr<std::vector<ZeroRun>> DecodeZeroRuns(const pb::Records& message) {
+  const Status malformed = absl::InvalidArgumentError("malformed zero_runs");
+  if (message.zero_runs_size() % kFieldsPerZeroRun != 0) return malformed;
+  std::vector<ZeroRun> runs;
+  for (int i = 0; i < message.zero_runs_size(); i += kFieldsPerZeroRun) {
+    const BlockRange blocks{message.zero_runs(i), message.zero_runs(i + 1)};
+    if (blocks.begin >= blocks.end || blocks.end > kSegmentBlockLimit ||
+        (!runs.empty() && blocks.begin < runs.back().blocks.end) ||
+        message.zero_runs(i + 2) >= LayerRange().end) {
+      return malformed;
+    }
+    runs.push_back({blocks, static_cast<Layer>(message.zero_runs(i + 2))});
+  }
+  return runs;
+}
+
+void LimitRanges(const BlockStore& blocks, SegmentId segment, Tombstones tombstones,
+                 uint64_t max_record_count, std::vector<BlockRange>& ranges) {
+  uint64_t record_count = 0;
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    const auto prefix =
+        blocks.FindRangeEnd(segment, ranges[i], tombstones, max_record_count - record_count);
+    record_count += prefix.record_count;
+    if (record_count > max_record_count && i != 0) return ranges.resize(i);
+    if (prefix.end < ranges[i].end || record_count >= max_record_count) {
+      ranges[i].end = prefix.end;
+      return ranges.resize(i + 1);
+    }
+  }
+}
+
+std::vector<BlockRecord> ListDamagedRecords(const RecordSet& records) {
+  std::vector<BlockRecord> damaged;
+  for (const BlockRecord& record : records.records) {
+    if (record.kind == RecordKind::kDamaged) damaged.push_back(record);
+  }
+  return damaged;
 }
 
 }  // namespace petal

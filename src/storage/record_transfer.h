@@ -14,4 +14,14 @@ StatusOr<std::vector<BlockRecord>> DecodeRecordFields(const pb::Records& message
 // Moves the records out of `message`. Fails unless they ascend and match the size of the data.
 StatusOr<RecordSet> DecodeRecords(pb::Records& message);
 
+void EncodeZeroRuns(std::span<const ZeroRun> runs, pb::Records& message);
+// Fails unless they are ascending and disjoint.
+StatusOr<std::vector<ZeroRun>> DecodeZeroRuns(const pb::Records& message);
+
+// Shortens `ranges` to the longest prefix with at most `max_record_count` records.
+void LimitRanges(const BlockStore& blocks, SegmentId segment, Tombstones tombstones,
+                 uint64_t max_record_count, std::vector<BlockRange>& ranges);
+
+std::vector<BlockRecord> ListDamagedRecords(const RecordSet& records);
+
 }  // namespace petal

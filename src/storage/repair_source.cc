@@ -9,19 +9,16 @@
 namespace petal {
 namespace {
 
-// Shortens `ranges` to the longest prefix with at most `max_record_count` records.
-void LimitRanges(const BlockStore& blocks, SegmentId segment, uint64_t max_record_count,
-                 std::vector<BlockRange>& ranges) {
-  uint64_t record_count = 0;
-  for (size_t i = 0; i < ranges.size(); ++i) {
-    const auto prefix = blocks.FindRangeEnd(segment, ranges[i], max_record_count - record_count);
-    record_count += prefix.record_count;
-    if (record_count > max_record_count && i != 0) return ranges.resize(i);
-    if (prefix.end < ranges[i].end || record_count >= max_record_count) {
-      ranges[i].end = prefix.end;
-      return ranges.resize(i + 1);
-    }
+// Returns the zero runs in `ranges`, which it shortens to a prefix with at most `max_run_count`.
+std::vector<ZeroRun> ListZeroRuns(const BlockStore& blocks, SegmentId segment, size_t max_run_count,
+                                  std::vector<BlockRange>& ranges) {
+  std::vector<ZeroRun> runs;
+  for (size_t i = 0; i < ranges.size() && runs.size() < max_run_count; ++i) {
+    std::ranges::copy(blocks.ListZeroRuns(segment, ranges[i], max_run_count - runs.size()),
+                      std::back_inserter(runs));
   }
+  if (runs.size() == max_run_count) ranges = ClipRanges(ranges, {0, runs.back().blocks.end});
+  return runs;
 }
 
 }  // namespace
@@ -85,7 +82,11 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
   RepairBudget& budget = store.GetRepairBudget();
   const uint64_t max_record_count =
       std::clamp<uint64_t>(request.max_record_count(), 1, BlockStore::kMaxTransferBlocks);
-  LimitRanges(blocks, segment,
+  // In a merge, every tombstone of the source may hide data of the target.
+  const bool needs_all_zeros = blocks.GetProgress(segment).HoldsOnlyRun();
+  const Tombstones tombstones =
+      needs_all_zeros && !request.accepts_zero_runs() ? Tombstones::kAll : Tombstones::kHidingData;
+  LimitRanges(blocks, segment, tombstones,
               budget.GetTransferSize(RepairBudget::Direction::kRead, urgency, max_record_count),
               ranges);
 
@@ -93,15 +94,21 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
   pb::Records& message = *response.mutable_records();
   *message.mutable_progress() = Encode(blocks.GetProgress(segment));
   *message.mutable_layers() = Encode(blocks.GetLayers(segment));
+  if (needs_all_zeros && request.accepts_zero_runs()) {
+    EncodeZeroRuns(ListZeroRuns(blocks, segment, max_record_count, ranges), message);
+  }
   message.set_end_block(ranges.back().end);
   EventLoop& loop = store.GetContext().node.loop;
   const Time start_time = loop.GetTime();
   Future<StatusOr<RecordSet>> read(loop);
-  blocks.ReadRecords(segment, ranges, read.GetSetter());
+  blocks.ReadRecords(segment, ranges, tombstones, read.GetSetter());
   StatusOr<RecordSet> records = co_await read;
   if (!records.ok()) co_return responder.Send(records.status());
   budget.RecordTransfer(RepairBudget::Direction::kRead, urgency, records->records.size(),
                         loop.GetTime() - start_time);
+  if (Replica* source = store.FindReplica(segment)) {
+    source->RecordDamage(ListDamagedRecords(*records));
+  }
   EncodeRecords(*std::move(records), message);
   responder.Send(std::move(response));
 }

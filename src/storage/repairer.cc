@@ -14,24 +14,18 @@
 namespace petal {
 namespace {
 
-constexpr Duration kCallTimeout = 30s;
 constexpr Duration kOwnerTimeout = 2s;
-constexpr Duration kBusyRetryDelay = 100us;
 constexpr Duration kOwnerPollInterval = 1ms;
+constexpr Duration kDamagePollInterval = 10ms;
+// A zero run may hide any amount of data. A merge applies it to this many records in one mutation,
+// and waits for a commit after this many.
+constexpr uint64_t kMaxOverlaidRecordCount = 1024;
+constexpr uint64_t kMaxOverlaidRecordsPerCommit = 16 * kMaxOverlaidRecordCount;
 
 // Removes the blocks below `end` from the front of `ranges`.
 void RemovePrefix(std::span<BlockRange>& ranges, uint64_t end) {
   while (!ranges.empty() && ranges.front().end <= end) ranges = ranges.subspan(1);
   if (!ranges.empty()) ranges.front().begin = std::max(ranges.front().begin, end);
-}
-
-std::vector<BlockRange> ListDamagedBlocks(const RecordSet& records) {
-  std::vector<BlockRange> ranges;
-  for (const BlockRecord& record : records.records) {
-    if (record.kind == RecordKind::kDamaged) ranges.push_back({record.block, record.block + 1});
-  }
-  MergeRanges(ranges);
-  return ranges;
 }
 
 }  // namespace
@@ -44,7 +38,7 @@ Repairer::Repairer(Replica& replica, RepairUrgency urgency)
 
 Status Repairer::ChooseSource() {
   const SegmentView& view = replica_.GetView();
-  std::vector<Source> sources;
+  std::vector<RepairSource> sources;
   for (const ReplicaEntry& entry : view.config.replicas) {
     if (entry.IsCurrent()) sources.push_back({entry.store, view.GetAddress(entry)});
   }
@@ -57,10 +51,6 @@ Status Repairer::ChooseSource() {
 
 void Repairer::LowerUrgency(RepairUrgency urgency) {
   if (urgency_ != RepairUrgency::kBlocking) urgency_ = std::max(urgency_, urgency);
-}
-
-Task<CallResult> Repairer::CallSource(pb::Request request) {
-  return context_.peers.Call(source_.address, std::move(request), kCallTimeout);
 }
 
 Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Version run_start,
@@ -76,36 +66,17 @@ Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Version run_start,
   list.set_is_merge(merge_end.has_value());
   if (merge_end) *list.mutable_merge_end() = Encode(*merge_end);
   list.set_generation(progress.last.generation);
-  PETAL_CO_ASSIGN_OR_RETURN(pb::Response response, co_await CallSource(std::move(request)));
+  PETAL_CO_ASSIGN_OR_RETURN(pb::Response response,
+                            co_await CallSource(store_, source_, std::move(request)));
   co_return std::move(*response.mutable_missed_blocks());
 }
 
-Task<StatusOr<Repairer::Batch>> Repairer::Fetch(std::span<const BlockRange> ranges) {
-  // New records take space before the old ones are freed, which a full device has only in reserve.
-  const uint64_t reserve_block_count =
-      store_.GetBlocks().GetUsage().capacity_bytes / kBlockSize / 64;
-  const uint64_t max_record_count = store_.GetRepairBudget().GetTransferSize(
-      RepairBudget::Direction::kWrite, urgency_,
-      std::min(context_.options.repair_batch_records, reserve_block_count));
-  ranges = ranges.first(std::min<size_t>(ranges.size(), max_record_count));
-  pb::Request request;
-  pb::FetchRecords& fetch = *request.mutable_fetch_records();
-  fetch.set_store(source_.store);
-  *fetch.mutable_segment() = Encode(replica_.GetId());
-  *fetch.mutable_ranges() = Encode(ranges);
-  fetch.set_max_record_count(static_cast<uint32_t>(max_record_count));
-  fetch.set_urgency(static_cast<uint32_t>(urgency_));
-  PETAL_CO_ASSIGN_OR_RETURN(pb::Response response, co_await CallSource(std::move(request)));
-
-  pb::Records& message = *response.mutable_records();
-  Batch batch;
-  batch.ranges = ClipRanges(ranges, {0, message.end_block()});
-  if (batch.ranges.empty()) co_return absl::InvalidArgumentError("the source made no progress");
-  batch.progress = Decode(message.progress());
-  PETAL_CO_ASSIGN_OR_RETURN(batch.records, DecodeRecords(message));
+Task<StatusOr<RecordBatch>> Repairer::Fetch(std::span<const BlockRange> ranges) {
+  PETAL_CO_ASSIGN_OR_RETURN(
+      RecordBatch batch,
+      co_await FetchRecords(store_, source_, replica_.GetId(), ranges, urgency_));
   // The source has freed the records that only its deleted snapshots saw.
-  replica_.ApplyLayers(Decode(message.layers()));
-  store_.AddRepairBytes(batch.records.data.size());
+  replica_.ApplyLayers(batch.layers);
   co_return batch;
 }
 
@@ -114,7 +85,7 @@ Task<Status> Repairer::Sync() {
   co_return co_await CloseGap();
 }
 
-Task<Status> Repairer::SyncFrom(Source source) {
+Task<Status> Repairer::SyncFrom(RepairSource source) {
   if (replica_.GetProgress().IsComplete()) co_return absl::OkStatus();
   MarkCovered("repair.sync_under_seal");
   source_ = std::move(source);
@@ -130,6 +101,8 @@ Task<Status> Repairer::CloseGap() {
     std::vector<BlockRange> remainder(1, BlockRange{cursor, kSegmentBlockLimit});
     PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(remainder), Mode::kFullCopy));
   }
+  // A seal may make a complete replica current, and drop the one with the last intact copy.
+  while (replica_.HasUnreportedDamage()) co_await Sleep(context_.node.loop, kDamagePollInterval);
   UpdateProgress([](ReplicaProgress& progress) { progress.gap.reset(); });
   co_return absl::OkStatus();
 }
@@ -173,17 +146,8 @@ Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Mode mode) {
   while (!remaining.empty()) {
     const Semaphore::Permit permit =
         co_await store_.GetRepairBudget().AcquireFetchPermit(urgency_, replica_.IsCovered());
-    PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(remaining));
+    PETAL_CO_ASSIGN_OR_RETURN(const RecordBatch batch, co_await Fetch(remaining));
     PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, mode));
-
-    std::vector<BlockRange> damaged = ListDamagedBlocks(batch.records);
-    if (!damaged.empty()) {
-      MarkCovered("repair.damaged_source");
-      Repairer healer(replica_, urgency_);
-      const Status healed = co_await healer.Heal(std::move(damaged));
-      // The only intact copy may be on a replica that is dropped once this one is current.
-      if (!healed.ok() && mode != Mode::kMerge) co_return healed;
-    }
     const uint64_t end = batch.ranges.back().end;
     RemovePrefix(remaining, end);
     if (mode == Mode::kDelta) replica_.SetDeltaCursor(end);
@@ -194,7 +158,7 @@ Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Mode mode) {
   co_return absl::OkStatus();
 }
 
-Task<Status> Repairer::InstallWhenReady(const Batch& batch, Mode mode) {
+Task<Status> Repairer::InstallWhenReady(const RecordBatch& batch, Mode mode) {
   // Data from a write that this replica has not logged could not be reverted later.
   EventLoop& loop = context_.node.loop;
   const Time deadline = loop.GetTime() + kOwnerTimeout;
@@ -217,7 +181,10 @@ Task<Status> Repairer::InstallWhenReady(const Batch& batch, Mode mode) {
   const Time start_time = loop.GetTime();
   uint64_t next_block = 0;
   const auto install = [&] { return Install(batch, mode, next_block); };
-  PETAL_CO_RETURN_IF_ERROR(co_await RetryWhileBusy(install));
+  PETAL_CO_RETURN_IF_ERROR(co_await RetryWhileBusy(store_, install));
+  const std::vector<BlockRecord> damaged = ListDamagedRecords(batch.records);
+  if (!damaged.empty()) MarkCovered("repair.damaged_source");
+  replica_.RecordDamage(damaged);
   // A catch-up becomes durable as a whole before it is reported, which saves a commit per batch.
   if (urgency_ == RepairUrgency::kBlocking) co_return absl::OkStatus();
   PETAL_CO_RETURN_IF_ERROR(co_await store_.WaitDurable());
@@ -227,16 +194,25 @@ Task<Status> Repairer::InstallWhenReady(const Batch& batch, Mode mode) {
   co_return absl::OkStatus();
 }
 
-Task<Status> Repairer::RetryWhileBusy(absl::FunctionRef<Status()> mutate) {
-  while (true) {
-    Status status = mutate();
-    if (!absl::IsUnavailable(status)) co_return status;
-    PETAL_CO_RETURN_IF_ERROR(co_await store_.WaitDurable());
-    co_await Sleep(context_.node.loop, kBusyRetryDelay);
+void Repairer::AddTombstones(const Replacement& part, std::vector<BlockRecord>& records) const {
+  const Layer layer = part.layers.begin;
+  if (layer == 0) return;
+  std::vector<BlockRecord> tombstones;
+  for (const AllocatedExtent& extent :
+       store_.GetBlocks().GetExtents(replica_.GetId(), layer - 1, part.blocks)) {
+    for (uint64_t block = extent.blocks.begin; block < extent.blocks.end; ++block) {
+      tombstones.push_back({block, layer, RecordKind::kZero});
+    }
   }
+  const auto get_key = [](const BlockRecord& record) {
+    return std::pair(record.block, record.layer);
+  };
+  std::vector<BlockRecord> combined;
+  std::ranges::set_union(records, tombstones, std::back_inserter(combined), {}, get_key, get_key);
+  records = std::move(combined);
 }
 
-Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
+Status Repairer::Install(const RecordBatch& batch, Mode mode, uint64_t& next_block) {
   const ReplicaProgress& own = replica_.GetProgress();
   const Version position =
       mode == Mode::kMerge ? batch.progress.last : batch.progress.GetCompleteVersion();
@@ -261,7 +237,7 @@ Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
   std::string kept_data;
   std::vector<Replacement> replacements;
   if (mode == Mode::kMerge) {
-    replacements = ListOverlays(batch.records.records);
+    replacements = ListOverlays(batch.records.records, batch.zero_runs);
   } else {
     for (const BlockRange range : batch.ranges) replacements.push_back({range});
   }
@@ -270,9 +246,23 @@ Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
   const LayerSet& live_layers = store_.GetBlocks().GetLayers(replica_.GetId());
   for (Change& write : newer_writes) write.layer = GetLayerGroup(live_layers, write.layer).begin;
   const std::vector<Replacement> parts = ExcludeNewerWrites(replacements, newer_writes);
-  for (Replacement part : parts) {
+  uint64_t overlaid_count = 0;
+  for (size_t index = 0; index < parts.size();) {
+    Replacement part = parts[index];
     part.blocks.begin = std::max(part.blocks.begin, next_block);
-    if (part.blocks.begin >= part.blocks.end || part.layers.begin == part.layers.end) continue;
+    if (part.blocks.begin >= part.blocks.end || part.layers.begin == part.layers.end) {
+      ++index;
+      continue;
+    }
+    if (mode == Mode::kMerge) {
+      if (overlaid_count >= kMaxOverlaidRecordsPerCommit) {
+        return absl::UnavailableError("the merge continues after a commit");
+      }
+      const BlockStore::RangeEnd prefix = store_.GetBlocks().FindRangeEnd(
+          replica_.GetId(), part.blocks, Tombstones::kHidingData, kMaxOverlaidRecordCount);
+      part.blocks.end = prefix.end;
+      overlaid_count += prefix.record_count;
+    }
     const LayerRange layers = part.layers;
     kept_records.clear();
     kept_data.clear();
@@ -285,10 +275,12 @@ Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
       }
       data = data.subspan(size);
     }
+    if (mode == Mode::kMerge) AddTombstones(part, kept_records);
     const uint64_t data_count = kept_data.size() / kBlockSize;
     if (mode != Mode::kMerge && store_.IsPastRepairLimit(urgency_) &&
-        store_.GetBlocks().FindRangeEnd(replica_.GetId(), part.blocks, data_count).record_count <
-            data_count) {
+        store_.GetBlocks()
+                .FindRangeEnd(replica_.GetId(), part.blocks, Tombstones::kHidingData, data_count)
+                .record_count < data_count) {
       return absl::ResourceExhaustedError("the device is full");
     }
     if (layers.end != LayerRange().end) MarkCovered("repair.newer_write");
@@ -299,7 +291,7 @@ Status Repairer::Install(const Batch& batch, Mode mode, uint64_t& next_block) {
   return absl::OkStatus();
 }
 
-Task<Status> Repairer::Merge(Source source, Version target) {
+Task<Status> Repairer::Merge(RepairSource source, Version target) {
   PETAL_CO_ASSIGN_OR_RETURN(std::vector<BlockRange> ranges,
                             co_await PrepareMerge(std::move(source), target, target));
   if (replica_.GetProgress().last != target) {
@@ -310,7 +302,7 @@ Task<Status> Repairer::Merge(Source source, Version target) {
   co_return absl::OkStatus();
 }
 
-Task<StatusOr<std::vector<BlockRange>>> Repairer::PrepareMerge(Source source, Version target,
+Task<StatusOr<std::vector<BlockRange>>> Repairer::PrepareMerge(RepairSource source, Version target,
                                                                Version version) {
   source_ = std::move(source);
   const ReplicaProgress progress = replica_.GetProgress();
@@ -345,20 +337,19 @@ Task<StatusOr<std::vector<BlockRange>>> Repairer::PrepareMerge(Source source, Ve
   co_return std::vector<BlockRange>(1, BlockRange{0, kSegmentBlockLimit});
 }
 
-Task<StatusOr<uint64_t>> Repairer::MergeBatch(Source source, std::vector<BlockRange> ranges) {
+Task<StatusOr<uint64_t>> Repairer::MergeBatch(RepairSource source, std::vector<BlockRange> ranges) {
   source_ = std::move(source);
   // A blocking permit would pause the rest of the merge for as long as reads keep arriving.
   Semaphore::Permit permit;
   if (urgency_ != RepairUrgency::kBlocking) {
     permit = co_await store_.GetRepairBudget().AcquireFetchPermit(urgency_, replica_.IsCovered());
   }
-  PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(ranges));
+  PETAL_CO_ASSIGN_OR_RETURN(const RecordBatch batch, co_await Fetch(ranges));
   PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, Mode::kMerge));
-  for (const BlockRange range : ListDamagedBlocks(batch.records)) replica_.StartHealing(range);
   co_return batch.ranges.back().end;
 }
 
-Task<Status> Repairer::ReplayTail(Source source, Version target) {
+Task<Status> Repairer::ReplayTail(RepairSource source, Version target) {
   source_ = std::move(source);
   pb::Request request;
   pb::ListTail& list = *request.mutable_list_tail();
@@ -366,7 +357,8 @@ Task<Status> Repairer::ReplayTail(Source source, Version target) {
   *list.mutable_segment() = Encode(replica_.GetId());
   *list.mutable_after() = Encode(replica_.GetProgress().last);
   *list.mutable_target() = Encode(target);
-  PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response, co_await CallSource(std::move(request)));
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response,
+                            co_await CallSource(store_, source_, std::move(request)));
 
   MarkCovered("repair.replay_tail");
   WriteStamp stamp;
@@ -395,11 +387,11 @@ Task<Status> Repairer::ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Vers
     return write.is_zero() ? store.Zero(replica_.GetId(), stamp, blocks)
                            : store.Write(replica_.GetId(), stamp, blocks.begin, AsBytes(data));
   };
-  if (write.is_zero()) co_return co_await RetryWhileBusy(apply);
+  if (write.is_zero()) co_return co_await RetryWhileBusy(store_, apply);
 
   std::span<BlockRange> remaining = ranges;
   while (!remaining.empty()) {
-    PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(remaining));
+    PETAL_CO_ASSIGN_OR_RETURN(const RecordBatch batch, co_await Fetch(remaining));
     if (batch.progress.last != target || batch.progress.run_start >= stamp.version) {
       co_return absl::AbortedError("the source has moved on");
     }
@@ -416,41 +408,7 @@ Task<Status> Repairer::ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Vers
   if (data.size() != blocks.GetCount() * kBlockSize) {
     co_return absl::DataLossError("the source's copy of a write is damaged");
   }
-  co_return co_await RetryWhileBusy(apply);
-}
-
-Task<Status> Repairer::Heal(std::vector<BlockRange> ranges) {
-  Status result;
-  const SegmentView view = replica_.GetView();
-  // Offline replicas come last, because asking them usually ends in a timeout.
-  for (const bool is_in_write_set : {true, false}) {
-    for (const ReplicaEntry& entry : view.config.replicas) {
-      if (entry.store == store_.GetId() || entry.IsInWriteSet() != is_in_write_set) continue;
-      source_ = {entry.store, view.GetAddress(entry)};
-      const Status status = co_await RestoreRanges(ranges);
-      if (entry.IsCurrent()) result.Update(status);
-    }
-  }
-  co_return result;
-}
-
-Task<Status> Repairer::RestoreRanges(std::vector<BlockRange> ranges) {
-  std::span<BlockRange> remaining = ranges;
-  while (!remaining.empty()) {
-    PETAL_CO_ASSIGN_OR_RETURN(const Batch batch, co_await Fetch(remaining));
-    ByteSpan data = AsBytes(batch.records.data);
-    for (const BlockRecord& record : batch.records.records) {
-      if (record.kind != RecordKind::kData) continue;
-      MarkCovered("repair.restore");
-      const auto restore = [&] {
-        return store_.GetBlocks().Restore(replica_.GetId(), record, data.first(kBlockSize));
-      };
-      PETAL_CO_RETURN_IF_ERROR(co_await RetryWhileBusy(restore));
-      data = data.subspan(kBlockSize);
-    }
-    RemovePrefix(remaining, batch.ranges.back().end);
-  }
-  co_return absl::OkStatus();
+  co_return co_await RetryWhileBusy(store_, apply);
 }
 
 }  // namespace petal

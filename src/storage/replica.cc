@@ -8,6 +8,7 @@
 #include "protocol/conversions.h"
 #include "storage/change_log.h"
 #include "storage/deferred_merge.h"
+#include "storage/healer.h"
 #include "storage/repairer.h"
 
 namespace petal {
@@ -17,7 +18,6 @@ constexpr Duration kDroppedRetention = 60s;
 constexpr Duration kMinRepairRetryDelay = 10ms;
 constexpr Duration kMaxRepairRetryDelay = 500ms;
 constexpr Duration kStallTimeout = 2s;
-constexpr size_t kMaxDamagedRangeCount = 256;
 
 }  // namespace
 
@@ -43,6 +43,7 @@ void Replica::ApplyView(const SegmentView& view) {
                                 view.config.generation == view_.config.generation;
   if (!keeps_membership || !is_syncing_) CancelRepair();
   if (!keeps_membership) delta_cursor_ = 0;
+  const bool was_member = IsMember();
   view_ = view;
   entry_ = view_.config.FindReplica(store_.GetId());
   // A lease that an earlier write set granted ends within one period from now.
@@ -50,7 +51,7 @@ void Replica::ApplyView(const SegmentView& view) {
   is_faulty_ = false;
   if (entry_ == nullptr || !entry_->IsMerging()) merge_.reset();
   if (entry_ == nullptr) {
-    healing_.CancelAll();
+    healer_.reset();
     store_.GetBlocks().DeleteReplica(id_);
   } else {
     EnterGeneration();
@@ -59,6 +60,11 @@ void Replica::ApplyView(const SegmentView& view) {
       Attach(view_.config.GetStartVersion());
     }
     if (IsCurrent() && GetProgress().last < view_.config.GetStartVersion()) MarkFaulty();
+    if (!was_member) {
+      for (const BlockRange blocks : Healer::LoadDamage(*this))
+        GetHealer().AddDamagedBlocks(blocks);
+    }
+    if (healer_ != nullptr) healer_->HandleViewChange();
     UpdateRepair();
   }
   UpdateReport();
@@ -97,11 +103,29 @@ void Replica::SkipTo(Version version) {
   ReplicaProgress progress = GetProgress();
   if (!progress.gap) progress.gap = Gap{.base = progress.last, .watermark = progress.acknowledged};
   progress.gap->holds_only_run =
-      store_.GetBlocks().FindRangeEnd(id_, {0, kSegmentBlockLimit}, 1).record_count == 0;
+      store_.GetBlocks()
+          .FindRangeEnd(id_, {0, kSegmentBlockLimit}, Tombstones::kAll, 1)
+          .record_count == 0;
   progress.last = progress.run_start = version;
   progress.join_epoch = 0;
   delta_cursor_ = 0;
   store_.GetBlocks().SetProgress(id_, progress);
+}
+
+void Replica::ForgetHistory() {
+  BlockStore& blocks = store_.GetBlocks();
+  ReplicaProgress progress = GetProgress();
+  if (progress.HoldsOnlyRun()) {
+    const LayerSet layers = blocks.GetLayers(id_);
+    blocks.DeleteReplica(id_);
+    return ApplyLayers(layers);
+  }
+  // The records stay until the copy replaces them, because the source's may be damaged. The first
+  // step empties the change log.
+  progress.gap = Gap{.copy_cursor = 0};
+  progress.horizon = progress.last;
+  blocks.SetProgress(id_, progress);
+  blocks.SetProgress(id_, {.gap = progress.gap});
 }
 
 void Replica::Attach(Version watermark) {
@@ -120,9 +144,7 @@ void Replica::Attach(Version watermark) {
     if (progress.last > watermark) {
       // An interrupted merge has left data of writes that may never be acknowledged.
       MarkCovered("storage.discard_merge");
-      const LayerSet layers = store_.GetBlocks().GetLayers(id_);
-      store_.GetBlocks().DeleteReplica(id_);
-      ApplyLayers(layers);
+      ForgetHistory();
     }
     // A run from the base also covers a replica that left before this generation began.
     const bool starts_at_base = watermark.sequence == 0 && progress.last <= view_.config.base &&
@@ -200,6 +222,7 @@ IoResult Replica::ApplyWrite(const IoRequest& request, ByteSpan data) {
   const Status status = request.tag.operation == IoOperation::kWrite
                             ? blocks.Write(id_, stamp, request.blocks.begin, data)
                             : blocks.Zero(id_, stamp, request.blocks);
+  if (healer_ != nullptr) healer_->HandleWrite(request.blocks);
   if (status.ok()) return IoResult::kOk;
   if (absl::IsResourceExhausted(status)) {
     MarkCovered("storage.out_of_space");
@@ -298,7 +321,7 @@ void Replica::StartCatchUp(const pb::CatchUp& request, Responder responder) {
 
 Task<Status> Replica::DeferMerge(const pb::CatchUp& request) {
   Repairer repairer(*this, RepairUrgency::kBlocking);
-  const Repairer::Source source{request.source_store(), request.source_address()};
+  const RepairSource source{request.source_store(), request.source_address()};
   PETAL_CO_ASSIGN_OR_RETURN(const std::vector<BlockRange> ranges,
                             co_await repairer.PrepareMerge(source, Decode(request.target()),
                                                            Decode(request.owner_watermark())));
@@ -311,7 +334,7 @@ Task<Status> Replica::DeferMerge(const pb::CatchUp& request) {
 Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
   Repairer repairer(*this, RepairUrgency::kBlocking);
   const Version target = Decode(request.target());
-  const Repairer::Source source{request.source_store(), request.source_address()};
+  const RepairSource source{request.source_store(), request.source_address()};
   // The owner cannot have advanced its watermark before an attached replica had made it durable.
   const bool is_watermark_durable =
       IsAttached() && Decode(request.owner_watermark()) > attach_watermark_;
@@ -333,22 +356,24 @@ Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
   responder.Send(durable.ok() ? CallResult(std::move(response)) : durable);
 }
 
-void Replica::StartHealing(BlockRange blocks) {
-  if (damaged_blocks_.size() < kMaxDamagedRangeCount) damaged_blocks_.push_back(blocks);
-  if (healing_.GetTaskCount() == 0 && IsMember()) healing_.Spawn(RunHealing());
+Healer& Replica::GetHealer() {
+  if (healer_ == nullptr) healer_ = std::make_unique<Healer>(*this);
+  return *healer_;
 }
 
-Task<> Replica::RunHealing() {
-  while (!damaged_blocks_.empty()) {
-    std::vector<BlockRange> ranges = std::exchange(damaged_blocks_, {});
-    MergeRanges(ranges);
-    spdlog::warn("segment {}.{} has damaged data from block {}; restoring it from a peer", id_.disk,
-                 id_.index, ranges.front().begin);
-    Repairer repairer(*this, RepairUrgency::kDelta);
-    // If it fails, the next read or scrub of these blocks starts another attempt.
-    const Status status = co_await repairer.Heal(std::move(ranges));
-    status.IgnoreError();
+void Replica::StartHealing(BlockRange blocks) {
+  if (IsMember()) GetHealer().AddSuspectBlocks(blocks);
+}
+
+void Replica::RecordDamage(std::span<const BlockRecord> records) {
+  if (!IsMember()) return;
+  for (const BlockRecord& record : records) {
+    GetHealer().AddDamagedBlocks({record.block, record.block + 1});
   }
+}
+
+bool Replica::HasUnreportedDamage() const {
+  return IsActive() && healer_ != nullptr && healer_->HasUnreportedDamage();
 }
 
 void Replica::TrimChanges() {
@@ -389,10 +414,13 @@ void Replica::SetStalled(bool is_stalled) {
 }
 
 void Replica::UpdateReport() {
-  store_.SetReported(id_, IsActive() && (is_synced_ || is_faulty_ || is_stalled_));
+  const bool has_damage = healer_ != nullptr && healer_->HasDamage();
+  // A seal may make an inactive replica current, so the leader must know of its damage too.
+  store_.SetReported(id_, has_damage || (IsActive() && (is_synced_ || is_faulty_ || is_stalled_)));
 }
 
 void Replica::ReportCondition(pb::ServerHeartbeat::Store& heartbeat) const {
+  if (healer_ != nullptr) healer_->ReportDamage(heartbeat);
   if (!is_faulty_ && !is_stalled_ && !is_synced_) return;
   pb::ServerHeartbeat::Replica& report = is_faulty_    ? *heartbeat.add_faulty()
                                          : is_stalled_ ? *heartbeat.add_stalled()

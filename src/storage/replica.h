@@ -12,6 +12,7 @@
 namespace petal {
 
 class DeferredMerge;
+class Healer;
 
 // One store's copy of one segment. It decides which requests to accept, applies the owner's writes
 // in sequence, and runs the repair that its view calls for.
@@ -42,6 +43,11 @@ class Replica {
 
   // Restores damaged records within `blocks` from any replica that has them intact.
   void StartHealing(BlockRange blocks);
+  // As StartHealing, for records that are known to be damaged.
+  void RecordDamage(std::span<const BlockRecord> records);
+  bool HasUnreportedDamage() const;
+  // Null until the replica has had damage.
+  const Healer* FindHealer() const { return healer_.get(); }
 
   // Drops the changes that no replica can need any more.
   void TrimChanges();
@@ -51,6 +57,8 @@ class Replica {
   // The owner has not sent the writes that repair is waiting for.
   void SetStalled(bool is_stalled);
   void ReportCondition(pb::ServerHeartbeat::Store& heartbeat) const;
+  // Has the next heartbeat sent at once if there is a condition to report.
+  void UpdateReport();
 
   SegmentId GetId() const { return id_; }
   LocalStore& GetStore() const { return store_; }
@@ -58,6 +66,8 @@ class Replica {
   const ReplicaProgress& GetProgress() const { return store_.GetBlocks().GetProgress(id_); }
   const std::deque<Change>& GetChanges() const { return store_.GetBlocks().GetChanges(id_); }
   bool IsMember() const { return entry_ != nullptr; }
+  // In the write set, under this incarnation of the store.
+  bool IsActive() const;
   bool IsCurrent() const { return IsActive() && entry_->IsCurrent(); }
   // The segment would stay available if its one current replica failed.
   bool IsCovered() const { return view_.config.is_covered && !view_.config.HasMergingReplica(); }
@@ -69,23 +79,22 @@ class Replica {
   void SetDeltaCursor(uint64_t block) { delta_cursor_ = block; }
 
  private:
-  // In the write set, under this incarnation of the store.
-  bool IsActive() const;
   // The owner has contacted this non-current replica since it joined the write set.
   bool IsAttached() const;
   bool IsMerging() const { return IsActive() && entry_->IsMerging(); }
   void EnterGeneration();
+  // Makes the replica need a full copy, from the beginning of the history.
+  void ForgetHistory();
   void Attach(Version watermark);
   void MarkFaulty();
   void CancelRepair();
   void UpdateRepair();
-  void UpdateReport();
+  Healer& GetHealer();
   Task<> RunSync();
   Task<> RunMerge();
   Task<> ReportSynced();
   Task<Status> DeferMerge(const pb::CatchUp& request);
   Task<> RunCatchUp(pb::CatchUp request, Responder responder);
-  Task<> RunHealing();
 
   LocalStore& store_;
   const SegmentId id_;
@@ -109,10 +118,9 @@ class Replica {
   // The progress at an earlier TrimChanges.
   Version sampled_last_;
   Version sampled_acknowledged_;
-  std::vector<BlockRange> damaged_blocks_;
+  std::unique_ptr<Healer> healer_;
   // At most one sync or catch-up.
   TaskScope repair_;
-  TaskScope healing_;
 };
 
 }  // namespace petal

@@ -95,7 +95,9 @@ CallResult ListRecords(const Replica& replica, const pb::ListRecords& request) {
   if (blocks.begin >= blocks.end || blocks.end > kSegmentBlockLimit) {
     return absl::InvalidArgumentError("invalid block range");
   }
-  blocks.end = store.FindRangeEnd(replica.GetId(), blocks, kMaxListedRecordCount).end;
+  blocks.end =
+      store.FindRangeEnd(replica.GetId(), blocks, Tombstones::kHidingData, kMaxListedRecordCount)
+          .end;
   PETAL_ASSIGN_OR_RETURN(const std::vector<BlockRange> written,
                          ListBlocksWrittenAfter(replica, Decode(request.position()), blocks));
   pb::Response response;

@@ -6,6 +6,8 @@
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
+#include "storage/healer.h"
+#include "storage/record_transfer.h"
 #include "storage/replica_comparison.h"
 
 namespace petal {
@@ -116,6 +118,8 @@ Task<> Scrubber::AnswerRequest(pb::ScrubCursor request, Responder responder) {
     request.set_is_mismatched(request.is_mismatched() || step->is_mismatched);
     result.set_verified_bytes(result.verified_bytes() + step->data_block_count * kBlockSize);
     result.set_damaged_block_count(result.damaged_block_count() + step->damaged_block_count);
+    result.set_unrestored_block_count(result.unrestored_block_count() +
+                                      step->unrestored_block_count);
   }
   if (request.next_block() < kSegmentBlockLimit) {
     *result.add_cursors() = request;
@@ -131,7 +135,9 @@ Task<> Scrubber::AnswerRequest(pb::ScrubCursor request, Responder responder) {
 
 Task<StatusOr<Scrubber::Step>> Scrubber::RunStep(SegmentId segment, uint64_t first_block) {
   Step step{.end_block = first_block};
-  PETAL_CO_RETURN_IF_ERROR(co_await VerifyRecords(segment, step));
+  PETAL_CO_ASSIGN_OR_RETURN(std::vector<BlockRecord> damaged,
+                            co_await VerifyRecords(segment, step));
+  if (!damaged.empty()) co_await RestoreDamaged(segment, std::move(damaged), step);
   const Replica* replica = FindMember(segment);
   if (replica == nullptr || !replica->IsCurrent()) co_return step;
   const SegmentConfig config = replica->GetView().config;
@@ -145,44 +151,58 @@ Task<StatusOr<Scrubber::Step>> Scrubber::RunStep(SegmentId segment, uint64_t fir
   co_return step;
 }
 
-Task<Status> Scrubber::VerifyRecords(SegmentId segment, Step& step) {
+Task<> Scrubber::RestoreDamaged(SegmentId segment, std::vector<BlockRecord> damaged, Step& step) {
+  Replica* replica = FindMember(segment);
+  if (replica == nullptr) co_return;
+  std::set<StoreId> failed_stores;
+  const std::vector<BlockRecord> unrestored =
+      co_await RestoreRecords(store_, replica->GetView(), std::move(damaged), failed_stores);
+  replica = FindMember(segment);
+  if (replica == nullptr) co_return;
+  replica->RecordDamage(unrestored);
+  if (!replica->IsCurrent()) co_return;
+  // A record that was overwritten meanwhile is gone from the other replicas too.
+  step.unrestored_block_count = std::ranges::count_if(unrestored, [&](const BlockRecord& record) {
+    const std::vector<BlockRecord> present =
+        store_.GetBlocks().ListRecords(segment, {record.block, record.block + 1});
+    return std::ranges::count(present, record.checksum, &BlockRecord::checksum) != 0;
+  });
+}
+
+Task<StatusOr<std::vector<BlockRecord>>> Scrubber::VerifyRecords(SegmentId segment, Step& step) {
   constexpr auto kRead = RepairBudget::Direction::kRead;
   constexpr auto kUrgency = RepairUrgency::kBackground;
   RepairBudget& budget = store_.GetRepairBudget();
   BlockStore& blocks = store_.GetBlocks();
   const Time deadline = loop_.GetTime() + kMaxStepTime;
   uint64_t record_count = 0;
+  std::vector<BlockRecord> damaged;
   do {
     const Semaphore::Permit turn = co_await budget.WaitForTurn(kUrgency);
     if (FindMember(segment) == nullptr) co_return absl::NotFoundError("the replica was dropped");
     BlockRange range{step.end_block, kSegmentBlockLimit};
     const uint64_t max_count =
         budget.GetTransferSize(kRead, kUrgency, kStepRecordCount - record_count);
-    range.end = blocks.FindRangeEnd(segment, range, max_count).end;
+    range.end = blocks.FindRangeEnd(segment, range, Tombstones::kHidingData, max_count).end;
     const Time start_time = loop_.GetTime();
     Future<StatusOr<RecordSet>> read(loop_);
-    blocks.ReadRecords(segment, {&range, 1}, read.GetSetter());
+    blocks.ReadRecords(segment, {&range, 1}, Tombstones::kHidingData, read.GetSetter());
     PETAL_CO_ASSIGN_OR_RETURN(const RecordSet result, co_await read);
     budget.RecordTransfer(kRead, kUrgency, result.records.size(), loop_.GetTime() - start_time);
 
-    BlockRange damaged{range.end, 0};
     for (const BlockRecord& record : result.records) {
       if (record.kind != RecordKind::kZero) ++step.data_block_count;
-      if (record.kind != RecordKind::kDamaged) continue;
-      ++step.damaged_block_count;
-      damaged = {std::min(damaged.begin, record.block), record.block + 1};
-    }
-    if (Replica* replica = FindMember(segment); replica != nullptr && damaged.end != 0) {
-      MarkCovered("scrub.damaged");
-      replica->StartHealing(damaged);
+      if (record.kind == RecordKind::kDamaged) damaged.push_back(record);
     }
     record_count += result.records.size();
     step.end_block = range.end;
   } while (record_count < kStepRecordCount && step.end_block < kSegmentBlockLimit &&
            loop_.GetTime() < deadline);
+  if (!damaged.empty()) MarkCovered("scrub.damaged");
+  step.damaged_block_count = damaged.size();
   store_.GetStatistics().checksum_error_count += step.damaged_block_count;
   store_.GetStatistics().scrubbed_bytes += step.data_block_count * kBlockSize;
-  co_return absl::OkStatus();
+  co_return damaged;
 }
 
 Task<Status> Scrubber::CompareWithPeer(SegmentId segment, StoreId peer, BlockRange blocks,

@@ -25,6 +25,7 @@ class Scrubber {
     uint64_t end_block = 0;
     uint64_t data_block_count = 0;
     uint64_t damaged_block_count = 0;
+    uint64_t unrestored_block_count = 0;
     bool is_compared = false;
     bool is_mismatched = false;
   };
@@ -36,8 +37,9 @@ class Scrubber {
 
   // Scrubs a non-empty range from `first_block`. Fails if the replica is gone or the device failed.
   Task<StatusOr<Step>> RunStep(SegmentId segment, uint64_t first_block);
-  // Each extends or completes `step`.
-  Task<Status> VerifyRecords(SegmentId segment, Step& step);
+  // Each extends or completes `step`. VerifyRecords returns the damaged records.
+  Task<StatusOr<std::vector<BlockRecord>>> VerifyRecords(SegmentId segment, Step& step);
+  Task<> RestoreDamaged(SegmentId segment, std::vector<BlockRecord> damaged, Step& step);
   Task<Status> CompareWithPeer(SegmentId segment, StoreId peer, BlockRange blocks, Step& step);
   void SetMismatched(SegmentId segment, bool is_mismatched);
   Replica* FindMember(SegmentId segment) const;

@@ -85,7 +85,8 @@ void RunInput(ByteSpan input) {
   if (!status.ok()) return;
   BlockStore& store = host.GetStore();
   for (const SegmentId segment : store.ListReplicas()) {
-    const BlockRange blocks = {0, store.FindRangeEnd(segment, kAllBlocks, 16).end};
+    const BlockRange blocks = {0,
+                               store.FindRangeEnd(segment, kAllBlocks, Tombstones::kAll, 16).end};
     host.ReadRecords(segment, blocks).IgnoreError();
     host.Read(segment, 1, {96, 104}).IgnoreError();
     store.GetExtents(segment, 1, {0, 1024});

@@ -28,9 +28,9 @@ Status ScrubDisk(const GlobalOptions& global, const pb::AdminRequest& request) {
   std::string text = fmt::format("Verified {} in the replicas of disk {}.\n",
                                  FormatSize(total.verified_bytes()), name);
   if (total.damaged_block_count() != 0) {
-    text += fmt::format(
-        "{} damaged blocks are being restored from their other copy. Scrub again to confirm it.\n",
-        total.damaged_block_count());
+    text += fmt::format("Restored {} of {} damaged copies of blocks from another replica.\n",
+                        total.damaged_block_count() - total.unrestored_block_count(),
+                        total.damaged_block_count());
   }
   if (total.partly_compared_replica_count() + total.skipped_replica_count() != 0) {
     text += fmt::format(
@@ -40,6 +40,12 @@ Status ScrubDisk(const GlobalOptions& global, const pb::AdminRequest& request) {
   Json document = ConvertToJson(total);
   document.erase("cursors");
   PrintResult(global.json, document, text);
+  if (total.unrestored_block_count() != 0) {
+    return absl::DataLossError(fmt::format(
+        "disk {} has {} damaged copies of blocks that no reachable replica could restore; see "
+        "'petal status'",
+        name, total.unrestored_block_count()));
+  }
   if (total.mismatched_replica_count() == 0) return absl::OkStatus();
   return absl::DataLossError(
       fmt::format("{} replicas of disk {} differ from another intact copy; see 'petal status'",

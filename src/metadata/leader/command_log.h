@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "metadata/global_state.h"
+#include "metadata/leader/damage_reports.h"
 #include "metadata/leader/work_queue.h"
 #include "paxos/replicated_log.h"
 #include "protocol/arena_message.h"
@@ -80,6 +81,7 @@ struct LeaderContext {
   WorkQueue session_requests{node.loop};
   // Closing a session closes its channel, so an update may refer to its session.
   WorkQueue map_updates{node.loop};
+  DamageReports damage{state};
 
   Time GetTime() const { return node.loop.GetTime(); }
 

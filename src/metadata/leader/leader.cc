@@ -169,6 +169,7 @@ Status Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat
     if (servers_.FindSession(store.id()) != session) {
       return absl::UnavailableError("a device was removed or registered again");
     }
+    context_.damage.RecordHeartbeat(store);
     reports_.RecordHeartbeat(store);
     monitor_.RecordHeartbeat(store, heartbeat.is_stopping());
     if (!store.failure().empty()) {

@@ -171,7 +171,12 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
       .homes = state.GetHomes(id),
       .get_store = [this, id](StoreId store) { return GetStoreFacts(id, store); },
       .choose_spare = choose_spare,
-      .admit_copy = [this, id](StoreId store) { return copy_limiter_.AdmitCopy(id, store); }};
+      .admit_copy = [this, id](StoreId store) { return copy_limiter_.AdmitCopy(id, store); },
+      .may_hold_last_copy =
+          [this, id](const SegmentConfig& config, StoreId store) {
+            return context_.damage.MayHoldLastCopy(id, config, store);
+          },
+      .feature_level = state.feature_level};
 }
 
 void Reconciler::Tick() {

@@ -5,16 +5,6 @@ namespace {
 
 class BitRotTest : public MirrorScenarioWithServers<2> {
  protected:
-  // Flips a bit in the stored copy of the disk's first block, which the first request wrote.
-  static void CorruptFirstBlock(const StorageNode& node) {
-    DriveBlock expected;
-    FillWritePattern(/*id=*/1, /*offset=*/0, expected);
-    SimulatedDrive& drive = *node.GetDrives().front();
-    for (const auto& [index, block] : drive.CopyImage()) {
-      if (*block == expected) drive.FlipBit(index * kBlockSize);
-    }
-  }
-
   // Damage to a store's last batch would be taken for a torn write at the next start.
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());

@@ -34,6 +34,10 @@ std::string MirrorScenario::GetState(const StorageNode& node) {
   return "";
 }
 
+size_t MirrorScenario::CountReplicas(const std::string& state) {
+  return std::ranges::count(DescribeSegment().replicas(), state, &pb::ReplicaInfo::state);
+}
+
 Status MirrorScenario::WaitForState(const StorageNode& node, const std::string& state) {
   const Duration deadline = simulation_.GetElapsedTime() + SimulatedCluster::kHealthTimeout;
   for (; simulation_.GetElapsedTime() < deadline; simulation_.RunFor(100ms)) {
@@ -45,6 +49,15 @@ Status MirrorScenario::WaitForState(const StorageNode& node, const std::string& 
 const ReplicaProgress& MirrorScenario::GetProgress(const StorageNode& node) {
   PETAL_CHECK(!node.GetStores().empty());
   return node.GetStores().front()->GetProgress({.disk = 1, .index = 0});
+}
+
+void MirrorScenario::CorruptFirstBlock(const StorageNode& node, RequestId write) {
+  DriveBlock expected;
+  FillWritePattern(write, /*offset=*/0, expected);
+  SimulatedDrive& drive = *node.GetDrives().front();
+  for (const auto& [index, block] : drive.CopyImage()) {
+    if (*block == expected) drive.FlipBit(index * kBlockSize);
+  }
 }
 
 Status MirrorScenario::TakeOffline(StorageNode& node) {

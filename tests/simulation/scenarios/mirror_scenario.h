@@ -22,9 +22,13 @@ class MirrorScenario : public Scenario {
   StorageNode* FindReplica(const std::string& state);
   // "current", "merging", "syncing", "spare" or "offline"; empty if `node` has no replica.
   std::string GetState(const StorageNode& node);
+  size_t CountReplicas(const std::string& state);
   Status WaitForState(const StorageNode& node, const std::string& state);
   // `node` must have opened its store.
   static const ReplicaProgress& GetProgress(const StorageNode& node);
+
+  // Flips a bit in the stored copy of the disk's first block, as request `write` wrote it.
+  static void CorruptFirstBlock(const StorageNode& node, RequestId write = 1);
 
   // Kills `node` and waits until it is bypassed.
   Status TakeOffline(StorageNode& node);

@@ -21,7 +21,15 @@ TEST_F(SpareTest, SecondSpareDoesNotCoverTheWritesOfTheFirst) {
   ASSERT_OK(ReadEachCopy());
 }
 
-TEST_F(SpareTest, MergeFailsIfItsSourceStartsANewRunAtTheSameVersion) {
+// Below feature level 0.4, a bypassed spare is dropped at once.
+class DroppedSpareTest : public MirrorScenario {
+ protected:
+  DroppedSpareTest()
+      : MirrorScenario({.cluster = {.max_feature_level = kFeatureLevelV03},
+                        .storage = {.repair_batch_records = 1}}) {}
+};
+
+TEST_F(DroppedSpareTest, MergeFailsIfItsSourceStartsANewRunAtTheSameVersion) {
   ASSERT_OK(TakeOffline(*right_));
   ASSERT_OK(WriteDisk());
   // Its watermark acknowledges the earlier writes, so a replay of the tail cannot replace the

@@ -171,7 +171,7 @@ TEST_F(BlockStoreTest, ZeroOfAWholeSegmentWithAGapTakesConstantSpace) {
   EXPECT_LT(GetStore().GetUsage().metadata_used_bytes, kKiB);
   EXPECT_EQ(ReadValue(block, 0), 9);
   EXPECT_EQ(ReadValue(block, 1), 0);
-  EXPECT_EQ(GetStore().FindRangeEnd(kSegment, kAllBlocks, 5000).end, 5000);
+  EXPECT_EQ(GetStore().FindRangeEnd(kSegment, kAllBlocks, Tombstones::kAll, 5000).end, 5000);
 }
 
 TEST_F(BlockStoreTest, EachOfManySnapshotsKeepsItsContent) {
@@ -193,7 +193,7 @@ TEST_F(BlockStoreTest, LocationIsNotReusedUnderARead) {
   host.GetDrive().GetOptions() = {.min_latency = 8s, .max_latency = 8s};
   std::string data;
   const BlockRange blocks = {0, 1};
-  GetStore().ReadRecords(kSegment, {&blocks, 1},
+  GetStore().ReadRecords(kSegment, {&blocks, 1}, Tombstones::kAll,
                          [&](StatusOr<RecordSet> set) { data = set->data; });
   host.GetDrive().GetOptions() = {};
   Status status;

@@ -336,7 +336,8 @@ void RandomWorkload::CheckQueries(SegmentId segment) {
     });
     expected_blocks.emplace_back(block, is_shared);
   }
-  const auto actual_end = host_.GetStore().FindRangeEnd(segment, blocks, max_record_count);
+  const auto actual_end =
+      host_.GetStore().FindRangeEnd(segment, blocks, Tombstones::kAll, max_record_count);
   EXPECT_EQ(actual_end.end, expected_end.end);
   EXPECT_EQ(actual_end.record_count, expected_end.record_count);
   std::vector<std::pair<uint64_t, bool>> actual_blocks;

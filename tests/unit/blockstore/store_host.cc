@@ -58,7 +58,7 @@ StatusOr<std::string> StoreHost::Read(SegmentId segment, Layer layer, BlockRange
 
 StatusOr<RecordSet> StoreHost::ReadRecords(SegmentId segment, BlockRange blocks) {
   std::optional<StatusOr<RecordSet>> result;
-  store_->ReadRecords(segment, {&blocks, 1},
+  store_->ReadRecords(segment, {&blocks, 1}, Tombstones::kAll,
                       [&result](StatusOr<RecordSet> records) { result = std::move(records); });
   return WaitForValue(result);
 }

@@ -69,9 +69,16 @@ TEST(ChangeLogTest, NewerWriteLeavesOnlyTheLowerLayersOfAnOverlay) {
 
 TEST(ChangeLogTest, OverlayKeepsTheLayersBelowEachBlocksLowestRecord) {
   const std::vector<BlockRecord> records = {{0, 2}, {0, 3}, {1, 2}, {2, 3}, {5, 3}};
-  EXPECT_EQ(FlattenParts(ListOverlays(records)), FlattenParts({{{0, 2}, {2, kLayerLimit}},
-                                                               {{2, 3}, {3, kLayerLimit}},
-                                                               {{5, 6}, {3, kLayerLimit}}}));
+  EXPECT_EQ(FlattenParts(ListOverlays(records, {})), FlattenParts({{{0, 2}, {2, kLayerLimit}},
+                                                                   {{2, 3}, {3, kLayerLimit}},
+                                                                   {{5, 6}, {3, kLayerLimit}}}));
+}
+
+TEST(ChangeLogTest, OverlayOfAZeroRunIncludesTheRecordsAboveIt) {
+  const std::vector<BlockRecord> records = {{0, 2}, {1, 3}, {7, 3}, {20, 3}};
+  const std::vector<ZeroRun> zero_runs = {{{1, 10}, 2}, {{21, 1000}, 3}};
+  EXPECT_EQ(FlattenParts(ListOverlays(records, zero_runs)),
+            FlattenParts({{{0, 10}, {2, kLayerLimit}}, {{20, 1000}, {3, kLayerLimit}}}));
 }
 
 }  // namespace

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "metadata/global_state.h"
+
+namespace petal {
+
+// The damaged blocks that stores report in their heartbeats.
+class DamageReports {
+ public:
+  struct Damage {
+    SegmentId segment;
+    // The blocks of which no reachable replica has an intact copy.
+    uint64_t block_count = 0;
+    // Every replica has been asked, and reads of the blocks fail. Otherwise a replica that is away
+    // may still hold them, and reads wait for it.
+    bool is_lost = false;
+  };
+
+  explicit DamageReports(const GlobalState& state) : state_(state) {}
+
+  void RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat);
+
+  // Returns whether a current replica of `config` may need a block of the replica on `store`.
+  bool MayHoldLastCopy(SegmentId id, const SegmentConfig& config, StoreId store) const;
+
+  // Returns nothing if some current replica knows of no block that it could not restore.
+  std::optional<Damage> FindDamage(SegmentId id) const;
+  // Ascending.
+  std::vector<Damage> ListDamagedSegments() const;
+
+ private:
+  const Damage* FindReport(SegmentId id, StoreId store) const;
+
+  const GlobalState& state_;
+  // Of each store's last heartbeat.
+  absl::flat_hash_map<StoreId, Epoch> incarnations_;
+  std::map<StoreId, std::map<SegmentId, Damage>> reports_;
+};
+
+}  // namespace petal

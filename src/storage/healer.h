@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "storage/range_set.h"
+#include "storage/replica.h"
+
+namespace petal {
+
+// Rewrites the kDamaged `records` of a replica on `store` from the other replicas in `view` that
+// have them intact, and returns those that are still damaged. It does not ask `failed_stores`, and
+// adds each store from which it could not restore.
+Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView view,
+                                              std::vector<BlockRecord> records,
+                                              std::set<StoreId>& failed_stores);
+
+// The damaged blocks of one replica. It asks the other replicas for them, offline ones too, until
+// they are restored or overwritten. Heartbeats report them, and the leader drops no replica of the
+// segment before all have answered.
+class Healer {
+ public:
+  explicit Healer(Replica& replica);
+
+  // Returns the blocks of `replica` that may have been damaged when its store was last stopped.
+  static std::vector<BlockRange> LoadDamage(const Replica& replica);
+
+  void AddDamagedBlocks(BlockRange blocks);
+  // Some of `blocks` may be damaged.
+  void AddSuspectBlocks(BlockRange blocks);
+  void HandleWrite(BlockRange blocks);
+  void HandleViewChange();
+
+  void ReportDamage(pb::ServerHeartbeat::Store& heartbeat);
+  bool HasDamage() const { return !damaged_.IsEmpty(); }
+  // There is damage for which no pass has ended, or that no heartbeat has reported since.
+  bool HasUnreportedDamage() const { return HasDamage() && !is_reported_; }
+
+ private:
+  void InsertBlocks(BlockRange blocks);
+  void SchedulePass(Duration delay);
+  void Wake();
+  Task<> Run();
+  Task<> VerifySuspectBlocks();
+  // Verifies each damaged block again, and asks the other replicas for it.
+  Task<> RunPass();
+  // Shortens `ranges` to one transfer, and returns its damaged records.
+  Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(std::vector<BlockRange>& ranges);
+  void SaveDamage() const;
+
+  Replica& replica_;
+  LocalStore& store_;
+  EventLoop& loop_;
+  RangeSet damaged_;
+  RangeSet suspects_;
+  // The records that the last pass could not restore.
+  uint64_t unrestored_count_ = 0;
+  // Since the last new damage: the passes that have ended, and the consecutive ones in which every
+  // other replica answered.
+  int pass_count_ = 0;
+  int conclusive_pass_count_ = 0;
+  bool has_new_damage_ = false;
+  bool is_reported_ = false;
+  Duration retry_delay_ = Duration::zero();
+  Time pass_time_ = Time::max();
+  std::function<void(bool)> wake_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

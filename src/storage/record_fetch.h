@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "storage/local_store.h"
+
+namespace petal {
+
+// The replica on another store from which a repair pulls.
+struct RepairSource {
+  StoreId store = 0;
+  std::string address;
+};
+
+// The source's content in `ranges`, at progress.last.
+struct RecordBatch {
+  std::vector<BlockRange> ranges;
+  ReplicaProgress progress;
+  LayerSet layers;
+  RecordSet records;
+  // Only from a source that holds only its run. `records` omit most of their tombstones.
+  std::vector<ZeroRun> zero_runs;
+};
+
+Task<CallResult> CallSource(LocalStore& store, const RepairSource& source, pb::Request request);
+
+// Fetches a non-empty prefix of `ranges` for a replica on `store`.
+Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source, SegmentId segment,
+                                         std::span<const BlockRange> ranges, RepairUrgency urgency);
+
+// Repeats a mutation of the block store while that has too much pending work.
+Task<Status> RetryWhileBusy(LocalStore& store, absl::FunctionRef<Status()> mutate);
+
+}  // namespace petal

@@ -1,0 +1,125 @@
+// No replica is discarded or overwritten while it may hold the last intact copy of a block.
+
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kExpulsionTimeout = 30s;
+
+class LastCopyTest : public MirrorScenario {
+ protected:
+  LastCopyTest()
+      : MirrorScenario({.cluster = {.timing = {.expulsion_timeout = kExpulsionTimeout}},
+                        .storage = {.max_change_count = 8, .repair_batch_records = 4}}) {}
+
+  // Damage to a store's last batch would be taken for a torn write at the next start.
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());
+    ASSERT_OK(RunRequest(kWriteSecondBlock));
+  }
+
+  // Leaves the first block damaged on two current replicas, and intact on the stopped right_.
+  void ExpelLastCopy() {
+    CorruptFirstBlock(*left_);
+    ASSERT_OK(TakeOffline(*right_));
+    simulation_.RunFor(kExpulsionTimeout + 20s);
+    ASSERT_EQ(CountReplicas("current"), 2);
+  }
+
+  uint64_t CountUnrestoredBlocks() {
+    return cluster_.CallAdmin("scrub_disk", "name: 'disk'")->scrub().unrestored_block_count();
+  }
+
+  // Checks that the damage ends without a read, and that both copies are then intact.
+  void CheckRestoration() {
+    ASSERT_OK(cluster_.WaitUntilHealthy());
+    EXPECT_TRUE(HasReached("repair.damaged_source"));
+    simulation_.RunFor(5s);
+    EXPECT_EQ(cluster_.CallAdmin("scrub_disk", "name: 'disk'")->scrub().damaged_block_count(), 0);
+    ASSERT_OK(ReadDisk());
+  }
+
+  static constexpr DiskRequest kWriteSecondBlock{RequestKind::kWrite, kBlockSize};
+};
+
+TEST_F(LastCopyTest, ExpelledServerReturnsAndRestoresTheBlock) {
+  ASSERT_NO_FATAL_FAILURE(ExpelLastCopy());
+  EXPECT_EQ(GetState(*right_), "offline");
+  EXPECT_EQ(CountUnrestoredBlocks(), 2);
+  right_->Start();
+  CheckRestoration();
+}
+
+TEST_F(LastCopyTest, ExpelledCopyIsKeptOverARestartOfEveryOtherNode) {
+  ASSERT_NO_FATAL_FAILURE(ExpelLastCopy());
+  for (SimulatedNode* node : cluster_.ListNodes()) {
+    if (node == right_) continue;
+    node->PowerOff();
+    node->Start();
+  }
+  simulation_.RunFor(20s);
+  EXPECT_EQ(GetState(*right_), "offline");
+  right_->Start();
+  CheckRestoration();
+}
+
+TEST_F(LastCopyTest, DrainedServerThatStopsDuringItsMoveKeepsTheBlock) {
+  CorruptFirstBlock(*left_);
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + right_->GetName() + "'"));
+  right_->Kill();
+  simulation_.RunFor(20s);
+  ASSERT_EQ(CountReplicas("current"), 2);
+  right_->Start();
+  CheckRestoration();
+  EXPECT_EQ(GetState(*right_), "");
+}
+
+TEST_F(LastCopyTest, FullCopyKeepsTheIntactBlockOfItsTarget) {
+  CorruptFirstBlock(*left_);
+  ASSERT_OK(TakeOffline(*right_));
+  for (int count = 0; count < 20; ++count) ASSERT_OK(RunRequest(kWriteSecondBlock));
+  simulation_.RunFor(6s);
+  right_->Start();
+  CheckRestoration();
+  EXPECT_TRUE(HasReached("repair.full_copy"));
+}
+
+TEST_F(LastCopyTest, BypassedSpareKeepsTheWriteThatIsDamagedOnTheSurvivor) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_OK(RunRequest(kWriteSecondBlock));
+  CorruptFirstBlock(*left_, /*write=*/3);
+  StorageNode& spare = *FindReplica("spare");
+  spare.Kill();
+  simulation_.RunFor(1s);
+  right_->Start();
+  ASSERT_OK(WaitForState(*right_, "current"));
+  simulation_.RunFor(10s);
+  spare.Start();
+  CheckRestoration();
+}
+
+TEST_F(LastCopyTest, ExpelledCopyIsDroppedOnceItIsFoundDamagedToo) {
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  ASSERT_NO_FATAL_FAILURE(ExpelLastCopy());
+  CorruptFirstBlock(*right_);
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + right_->GetName() + "'"));
+  right_->Start();
+  ASSERT_OK(WaitForState(*right_, ""));
+  EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDataLoss);
+  EXPECT_EQ(CountUnrestoredBlocks(), 2);
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  CheckRestoration();
+}
+
+TEST_F(LastCopyTest, ExpelledCopyIsDroppedOnceItsDeviceIsReplaced) {
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  ASSERT_NO_FATAL_FAILURE(ExpelLastCopy());
+  right_->Wipe();
+  right_->Start();
+  EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDataLoss);
+}
+
+}  // namespace
+}  // namespace petal
