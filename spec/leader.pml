@@ -10,11 +10,26 @@
    NEEDS_SEAL_FOR(0, stores) || NEEDS_SEAL_FOR(1, stores) || NEEDS_SEAL_FOR(2, stores))
 
 #define REQUIRED_MASK reachable_digits[epoch - 1 + failure_count]
+#define MAY_CHANGE(stores) \
+  (reachable_stores == 0 && epoch <= CHANGES && (REQUIRED_MASK == 0 || REQUIRED_MASK == stores))
+#define IS_RESTARTED_WITNESS(s) \
+  ((IN_WRITE_SET(epoch, s) || ENTRY(epoch, s).join_epoch != 0) && \
+   ENTRY(epoch, s).incarnation != replicas[s].incarnation)
+#define REACHES_PEERS(stores) \
+  (HAS_BIT(stores, 1) && (IN_WRITE_SET(epoch, 1) || !IN_WRITE_SET(epoch, 2) || HAS_BIT(stores, 2)))
 #define MAY_REACH(stores) \
-  (reachable_stores == 0 && epoch <= CHANGES && \
-   (REQUIRED_MASK == 0 || REQUIRED_MASK == stores) && \
-   (ROLLBACK != UNDETECTED || !HAS_RESTARTED(0) || HAS_BIT(stores, 1)))
+  (MAY_CHANGE(stores) && \
+   (ROLLBACK != UNDETECTED || !IS_RESTARTED_WITNESS(0) || REACHES_PEERS(stores)))
 #define MAY_TAKE_OVER (disk_generation == 1 && TAKEOVER_FROM != 0 && epoch >= TAKEOVER_FROM)
+
+/* The leader contacts no store, so the survivor may be dead. It may also have restarted or been
+ * rolled back, because its registration can commit between the plan and the bypass. */
+#define IS_SURVIVOR(s, stores) (IS_CURRENT(epoch, s) && HAS_BIT(stores, s))
+#define IS_LEAVING(s, stores) (IN_WRITE_SET(epoch, s) && !HAS_BIT(stores, s))
+#define MAY_BYPASS(stores) \
+  (PLANNED_BYPASS && MAY_CHANGE(stores) && !has_proposal && !HAS_MERGING_REPLICA(epoch) && \
+   (IS_SURVIVOR(0, stores) || IS_SURVIVOR(1, stores) || IS_SURVIVOR(2, stores)) && \
+   (IS_LEAVING(0, stores) || IS_LEAVING(1, stores) || IS_LEAVING(2, stores)))
 
 #define MAY_FAIL (failure_count < FAILURES && (FAILING_CHANGE == 0 || FAILING_CHANGE == epoch))
 
@@ -70,6 +85,7 @@ inline prune_if_stuck() {
 inline activate_config() {
   printf("leader activates view %d with states %d %d %d\n", epoch + 1,
          NEXT_ENTRY(0).state, NEXT_ENTRY(1).state, NEXT_ENTRY(2).state);
+  ACTIVE.snapshot_value = (SNAPSHOTS -> acknowledged_value[0] : 0);
   epoch++;
   copy_config(epoch, NEXT);
   has_proposal = false;
@@ -143,7 +159,7 @@ inline start_change(stores) {
       propose_change(stores, false)
     }
   :: d_step {
-      MAY_REACH(stores) && !NEEDS_SEAL(stores) ->
+      (MAY_REACH(stores) && !NEEDS_SEAL(stores)) || MAY_BYPASS(stores) ->
       plan_change(stores);
       if
       :: IS_ENTRY_UNCHANGED(0) && IS_ENTRY_UNCHANGED(1) && IS_ENTRY_UNCHANGED(2) -> free_configs()
@@ -205,17 +221,20 @@ inline defer_merge(s) {
 
 #define CAN_SYNC(s, source) \
   (!IS_CATCHING_UP && !HAS_DEFERRED_MERGE && IS_SYNC_PLANNED(s, source) && \
-   replicas[s].is_sealed && PROGRESS(s).has_gap && !PROGRESS(source).has_gap)
+   replicas[s].is_sealed && PROGRESS(s).has_gap && CAN_SYNC_FROM(PROGRESS(source), PROGRESS(s)))
+#define SYNC_POSITION(source) \
+  (WITHOUT_sync_from_gap_base -> PROGRESS(source).last : GAP_BASE(PROGRESS(source)))
 
-/* Repairer::SyncFrom, as one event. */
+/* Repairer::SyncFrom, as one event. The source may have a gap from an interrupted merge. */
 inline sync_under_seal(s, source) {
   printf("store %d syncs from sealed store %d\n", s, source);
   cancel_sync(s);
   drop_deferred_merge(s);
   FOR_BLOCKS(block) {
     if
-    :: !HAS_WRITE(s, block, ~UP_TO(PROGRESS(source).last)) ->
+    :: !HAS_WRITE(s, block, ~UP_TO(SYNC_POSITION(source))) ->
       devices[s].data[block] = devices[source].data[block];
+      adopted_writes = adopted_writes | BIT(devices[s].data[block]) & ~UP_TO(PROGRESS(s).last);
       log_repair(s, block)
     :: else
     fi

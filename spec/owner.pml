@@ -18,23 +18,26 @@ inline begin_lease(s) {
   skip
 }
 
-/* WriteSet::SetView. The owner grants itself the lease of a member that it has yet to contact. */
+#define HAS_MEMBER_LEASE(leases, s) (!IN_WRITE_SET(OWNER(1).view, s) || HAS_BIT(leases, s))
+#define HAS_LEASE(leases) \
+  ((!OWNER(1).is_sealed || WITHOUT_lease_ends_at_owner_seal) && \
+   (HAS_BIT(leases, CARRIED_LEASE) || \
+    (HAS_MEMBER_LEASE(leases, 0) && HAS_MEMBER_LEASE(leases, 1) && HAS_MEMBER_LEASE(leases, 2))))
+/* The carried lease is older than a point in time if the lease that it continues was. */
+#define CARRY_OLDER_LEASES(older) \
+  older = (HAS_LEASE(valid_leases) && !HAS_LEASE(valid_leases & ~older) -> BIT(CARRIED_LEASE) : 0)
+
+/* WriteSet::SetView. The lease of the previous view lasts under the new one. */
 inline update_leases(new_view) {
   FOR_STORES(member) {
+    CARRY_OLDER_LEASES(replicas[member].older_leases);
+    CARRY_OLDER_LEASES(reports[member].older_leases)
+  };
+  valid_leases = (HAS_LEASE(valid_leases) -> BIT(CARRIED_LEASE) : 0);
+  FOR_STORES(member) {
     if
-    :: !IN_WRITE_SET(new_view, member) ||
-       ENTRY(new_view, member).incarnation != ENTRY(OWNER(1).view, member).incarnation ||
-       (HAS_BIT(unconfirmed_leases, member) && !IS_SAME_ENTRY(new_view, OWNER(1).view, member) &&
-        !WITHOUT_carry_only_confirmed_lease) ->
-      valid_leases = valid_leases & ~BIT(member);
-      unconfirmed_leases = unconfirmed_leases & ~BIT(member)
-    :: else
-    fi;
-    if
-    :: ENTRY(new_view, member).join_epoch > OWNER(1).view ||
-       (ENTRY(new_view, member).join_epoch != 0 && WITHOUT_lease_only_for_new_member) ->
-      begin_lease(member);
-      unconfirmed_leases = unconfirmed_leases | BIT(member)
+    :: WITHOUT_carry_only_old_lease && ENTRY(new_view, member).join_epoch > OWNER(1).view ->
+      begin_lease(member)
     :: else
     fi
   };
@@ -90,7 +93,6 @@ inline accept_request(g, s, request_watermark) {
   if
   :: LEASES && g == 1 ->
     begin_lease(s);
-    unconfirmed_leases = unconfirmed_leases & ~BIT(s);
     replicas[s].older_leases = valid_leases
   :: else
   fi
@@ -125,7 +127,7 @@ inline deliver_requests(g, s) {
 }
 
 #define HAS_REPLIED(g, s) \
-  (!IN_WRITE_SET(OWNER(g).view, s) || OWNER(g).durable[s] > OWNER(g).watermark)
+  (!IN_WRITE_SET(OWNER(g).view, s) || IS_OMITTED(g, s) || OWNER(g).durable[s] > OWNER(g).watermark)
 #define CAN_COMPLETE(g) \
   (IS_WRITING(g) && OWNER(g).watermark < OWNER(g).issued && \
    HAS_REPLIED(g, 0) && HAS_REPLIED(g, 1) && HAS_REPLIED(g, 2))

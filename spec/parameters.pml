@@ -19,6 +19,8 @@
   apply(TRIMS)           /* Advances of a horizon. */ \
   apply(LEASES)          /* With 0, the first owner stops reading at the takeover. */ \
   apply(DEFERRED_MERGES) /* With 1, a segment may serve while it merges. */ \
+  apply(PLANNED_BYPASS)  /* With 1, a bypass may also be a planned change. */ \
+  apply(SNAPSHOTS)       /* With 1, any gateway may read a snapshot through any view. */ \
   apply(MIGRATION)       /* With 1, the segment's homes are stores 0 and 2 instead of 0 and 1. */ \
   apply(REACHABLE)       /* Digit k from the left, from 0, is the mask of the stores that the */ \
                          /* leader reaches after k changes and failures in all; after the */ \
@@ -46,8 +48,15 @@
   apply(WITHOUT_promote_only_complete) \
   apply(WITHOUT_promote_only_attached) \
   apply(WITHOUT_lease_wait) \
-  apply(WITHOUT_carry_only_confirmed_lease) \
-  apply(WITHOUT_lease_only_for_new_member) \
+  apply(WITHOUT_sync_from_gap_base) \
+  apply(WITHOUT_seal_of_replacement) \
+  apply(WITHOUT_commit_before_bypass) \
+  apply(WITHOUT_compare_and_swap) \
+  apply(WITHOUT_bypass_before_promotion) \
+  apply(WITHOUT_report_after_restart) \
+  apply(WITHOUT_commit_before_spare) \
+  apply(WITHOUT_snapshot_view_check) \
+  apply(WITHOUT_carry_only_old_lease) \
   apply(WITHOUT_lease_ends_at_owner_seal)
 
 #define DECLARE_PARAMETER(name) hidden int name;

@@ -1,7 +1,7 @@
 /* The properties. Spin prints the name of the variable in a failed assertion. */
 
 hidden byte holds_acknowledged_writes, completes_in_active_history, read_is_fresh, read_is_stable;
-hidden byte merge_has_fallback, reader;
+hidden byte merge_has_fallback, snapshot_read_is_fresh, reader;
 
 /* P3. A write that completes late, under a superseded write set, must have been applied before the
  * seal: it is then part of the history that the active config continues. */
@@ -12,40 +12,50 @@ inline check_completion(version) {
 
 #define IS_ROLLED_BACK(s) (s == 0 && image_state == IMAGE_RESTORED && HAS_RESTARTED(s))
 
-#define HAS_MEMBER_LEASE(s) (!IN_WRITE_SET(OWNER(1).view, s) || HAS_BIT(valid_leases, s))
-#define HAS_LEASE \
-  ((!OWNER(1).is_sealed || WITHOUT_lease_ends_at_owner_seal) && \
-   HAS_MEMBER_LEASE(0) && HAS_MEMBER_LEASE(1) && HAS_MEMBER_LEASE(2))
-
-#define CAN_READ(g, s, b) \
-  ((LEASES && g == 1 -> HAS_LEASE : g == ACTIVE.generation) && !IS_IN_FLIGHT(g, b) && \
-   IS_CURRENT(OWNER(g).view, s) && ADMITS(s, OWNER(g).view, WATERMARK(g)) && \
+#define SERVES_READ(s, b, view, watermark) \
+  (IS_CURRENT(view, s) && ADMITS(s, view, watermark) && \
    (!HAS_BIT(replicas[s].missing_blocks, b) || WITHOUT_read_only_merged))
+#define CAN_READ(g, s, b) \
+  ((LEASES && g == 1 -> HAS_LEASE(valid_leases) : g == ACTIVE.generation) && \
+   !IS_IN_FLIGHT(g, b) && !IS_OMITTED(g, s) && SERVES_READ(s, b, OWNER(g).view, WATERMARK(g)))
+
+/* A snapshot read carries no watermark, and its view is at least as new as the snapshot. */
+#define NEWEST_SNAPSHOT_VALUE(view) \
+  (view == epoch || WITHOUT_snapshot_view_check -> acknowledged_value[0] \
+                                                 : configs[view].snapshot_value)
 
 /* A merging replica holds each acknowledged write together with either of the other two stores. */
 #define HOLDS(s, b) (devices[s].data[b] >= acknowledged_value[b])
 #define IS_GAP_COVERED(s, b) \
-  (IS_MERGING(epoch, s) && PROGRESS(s).has_gap && HOLDS(SPARE_STORE, b) && \
-   (HOLDS(1 - s, b) || has_merged_into_fallback))
-/* The bypassed replica can close the gap. */
+  (IS_MERGING(epoch, s) && PROGRESS(s).has_gap && HOLDS(SPARE_STORE, b) && HOLDS(1 - s, b))
+/* The bypassed replica can close the gap, and has none itself unless it has begun a merge. */
 #define HAS_FALLBACK(s) \
   (!IS_MERGING(epoch, s) || !PROGRESS(s).has_gap || \
-   (!PROGRESS(1 - s).has_gap && PROGRESS(1 - s).last >= PROGRESS(s).run_start))
+   (CAN_SYNC_FROM(PROGRESS(1 - s), PROGRESS(s)) && \
+    (!PROGRESS(1 - s).has_gap || has_merged_into_fallback)))
+/* A shortcut fails only once a later config relies on the store that it omitted. */
+#define IS_KNOWN_STALE(s) (IS_OMITTED(ACTIVE.generation, s) && omitted_state == CURRENT)
 
 /* The versions that determine the content for owner `g`: the base of its generation, which is fixed
  * at the takeover, and its own acknowledged writes. */
-#define HISTORY(g) (UP_TO(configs[OWNER(g).view].base) | BETWEEN(VERSION(g, 0), WATERMARK(g)))
+#define HISTORY(g) \
+  (UP_TO(configs[OWNER(g).view].base) | (g == 2 -> adopted_writes : 0) | \
+   BETWEEN(VERSION(g, 0), WATERMARK(g)))
 
 /* Runs in every state, and checks every read that is possible in it. */
 inline check_properties() {
-  /* The bypassed replica stops being a fallback once it starts a merge of its own. */
-  merge_has_fallback = has_merged_into_fallback || (HAS_FALLBACK(0) && HAS_FALLBACK(1));
+  merge_has_fallback = HAS_FALLBACK(0) && HAS_FALLBACK(1);
   assert(merge_has_fallback);
   FOR_STORES(store) {
+    /* P5. */
+    snapshot_read_is_fresh = !SNAPSHOTS || !SERVES_READ(store, 0, replicas[store].view, 0) ||
+                             devices[store].data[0] >= NEWEST_SNAPSHOT_VALUE(replicas[store].view);
+    assert(snapshot_read_is_fresh);
     FOR_BLOCKS(block) {
       /* P1 and P6. */
       holds_acknowledged_writes = !IS_CURRENT(epoch, store) || IS_ROLLED_BACK(store) ||
-                                  HOLDS(store, block) || IS_GAP_COVERED(store, block);
+                                  HOLDS(store, block) || IS_GAP_COVERED(store, block) ||
+                                  IS_KNOWN_STALE(store);
       assert(holds_acknowledged_writes);
       /* P2. */
       for (reader : 1 .. 2) {

@@ -3,6 +3,11 @@
 #define ALL_BLOCKS (BIT(BLOCKS) - 1)
 #define FIRST_BLOCK(mask) (HAS_BIT(mask, 0) -> 0 : BLOCKS - 1)
 #define GAP_BASE(progress) (progress.has_gap -> progress.gap_base : progress.last)
+/* ReplicaProgress::CanSync. */
+#define CAN_SYNC_FROM(source, target) \
+  (source.uncopied_blocks == 0 && GAP_BASE(source) >= target.run_start && \
+   GENERATION(GAP_BASE(source)) == GENERATION(target.last) && \
+   GENERATION(source.last) == GENERATION(target.last))
 
 #define IS_AT_OR_AFTER(known, version) \
   (known >= version && (SEQUENCE(version) == 0 || GENERATION(known) == GENERATION(version)))

@@ -20,6 +20,29 @@
 
 hidden byte witnessed_version, is_bound_continuous, agreed_version, moving_stores;
 
+#define IS_TRUSTED(s) (reports[s].is_present && ENTRY(epoch, s).incarnation >= trusted_since[s])
+#define WAS_REPLACED_BY(s, spare) \
+  (ENTRY(epoch, s).state == OFFLINE && ENTRY(epoch, s).join_epoch != 0 && \
+   IN_WRITE_SET(epoch, spare) && ENTRY(epoch, spare).join_epoch == ENTRY(epoch, s).join_epoch)
+
+/* FindJointRequirement. Every write set has held the bypassed replica or its replacement. */
+inline find_joint_requirement() {
+  FOR_STORES(store) {
+    FOR_STORES(peer) {
+      if
+      :: required_version == 0 && WAS_REPLACED_BY(store, peer) && IS_TRUSTED(store) &&
+         (IS_TRUSTED(peer) || WITHOUT_seal_of_replacement) &&
+         REPORTED(store).last >= witnessed_version ->
+        required_version = MAX(REPORTED(store).last, REPORTED(peer).last);
+        reports[store].is_witness = true;
+        reports[store].older_leases = reports[store].older_leases | reports[peer].older_leases
+      :: else
+      fi
+    }
+  };
+  skip
+}
+
 /* It runs in the event that seals the replicas, so their `witnessed` is the reported one. */
 inline find_requirement() {
   witnessed_version = START_VERSION(epoch);
@@ -35,8 +58,7 @@ inline find_requirement() {
   is_continuous = false;
   FOR_STORES(store) {
     reports[store].is_witness =
-        reports[store].is_present && ENTRY(epoch, store).incarnation >= trusted_since[store] &&
-        REPORTED(store).last >= witnessed_version && IS_IN_EVERY_WRITE_SET(store);
+        IS_TRUSTED(store) && REPORTED(store).last >= witnessed_version && IS_IN_EVERY_WRITE_SET(store);
     is_bound_continuous =
         reports[store].incarnation == ENTRY(epoch, store).incarnation || WITHOUT_continuous_witness;
     if
@@ -48,7 +70,7 @@ inline find_requirement() {
     :: else
     fi
   };
-  skip
+  find_joint_requirement()
 }
 
 inline cancel_replay(s) {
@@ -92,7 +114,7 @@ inline plan_replays() {
 #define IS_SYNC_PLANNED(s, source) \
   (required_version != 0 && !HAS_AUTHORITY && IS_MERGING(epoch, s) && reports[s].is_present && \
    REPORTED(s).last >= required_version && reports[source].is_present && \
-   !REPORTED(source).has_gap && REPORTED(source).last >= REPORTED(s).run_start)
+   CAN_SYNC_FROM(REPORTED(source), REPORTED(s)))
 
 #define IS_DEFERRED_MERGE_PLANNED(s) \
   (DEFERRED_MERGES && s != SPARE_STORE && is_owner_sealed && !CAN_ACTIVATE_CONFIG && \
@@ -120,7 +142,7 @@ inline add_and_drop_replicas(joinable_stores) {
   if
   :: COUNT_NEXT(CURRENT) - IS_CURRENT(NEXT, OTHER_STORE) == 2 ->
     set_entry(NEXT_ENTRY(OTHER_STORE), ABSENT, 0, 0)
-  :: COUNT_NEXT(SPARE) < 2 && NEXT_ENTRY(OTHER_STORE).state == ABSENT &&
+  :: COUNT_NEXT(SPARE) < 2 && !IN_WRITE_SET(NEXT, OTHER_STORE) &&
      HAS_BIT(joinable_stores, OTHER_STORE) ->
     set_entry(NEXT_ENTRY(OTHER_STORE), SPARE, replicas[OTHER_STORE].incarnation, epoch + 1)
   :: else
@@ -160,8 +182,6 @@ inline build_sealed_config() {
                 (IS_CURRENT(epoch, store) -> SYNCING : ENTRY(epoch, store).state),
                 reports[store].incarnation,
                 (KEEPS_RUN(store) -> ENTRY(epoch, store).join_epoch : epoch + 1))
-    :: store == OTHER_STORE && ENTRY(epoch, store).state != CURRENT &&
-       ENTRY(epoch, store).state != OFFLINE -> set_entry(NEXT_ENTRY(store), ABSENT, 0, 0)
     :: ENTRY(epoch, store).state != ABSENT ->
       set_entry(NEXT_ENTRY(store), OFFLINE, ENTRY(epoch, store).incarnation, 0)
     :: else
@@ -181,16 +201,31 @@ inline build_sealed_config() {
    OWN_ENTRY(s).join_epoch == ENTRY(epoch, s).join_epoch && \
    OWN_CONFIG(s).generation == ACTIVE.generation)
 #define IS_SYNCED(s) \
-  (ENTRY(epoch, s).join_epoch != 0 && (IS_SAME_MEMBERSHIP(s) || WITHOUT_promote_only_attached) && \
+  (IN_WRITE_SET(epoch, s) && ENTRY(epoch, s).join_epoch != 0 && \
+   (IS_SAME_MEMBERSHIP(s) || WITHOUT_promote_only_attached) && \
    (!PROGRESS(s).has_gap || WITHOUT_promote_only_complete))
 
+#define IS_NEW_MEMBER(s) (IN_WRITE_SET(NEXT, s) && !IN_WRITE_SET(epoch, s))
+
+/* The members outside `joinable_stores` are bypassed. */
 inline plan_change(joinable_stores) {
   copy_config(NEXT, epoch);
   FOR_STORES(store) {
     if
+    :: IN_WRITE_SET(epoch, store) && !HAS_BIT(joinable_stores, store) ->
+      set_entry(NEXT_ENTRY(store), OFFLINE, ENTRY(epoch, store).incarnation, 0)
     :: IS_SYNCED(store) -> set_entry(NEXT_ENTRY(store), CURRENT, ENTRY(epoch, store).incarnation, 0)
     :: else
     fi
   };
-  adjust_replicas(joinable_stores)
+  adjust_replicas(joinable_stores);
+  FOR_STORES(store) {
+    if
+    :: IS_CURRENT(epoch, store) && NEXT_ENTRY(store).state == OFFLINE &&
+       (IS_NEW_MEMBER(0) || IS_NEW_MEMBER(1) || IS_NEW_MEMBER(2)) ->
+      NEXT_ENTRY(store).join_epoch = epoch + 1
+    :: else
+    fi
+  };
+  skip
 }

@@ -10,6 +10,7 @@
 #include "owner.pml"
 #include "seal_rules.pml"
 #include "leader.pml"
+#include "shortcuts.pml"
 #include "properties.pml"
 
 proctype run_store(byte self) provided (!is_pruned) {
@@ -51,6 +52,7 @@ proctype run_leader() provided (!is_pruned) {
   :: d_step { CAN_COPY_MERGED_BLOCK -> copy_merged_block(); prune_if_stuck() }
   :: d_step { CAN_ABANDON -> abandon_change() }
   :: d_step { CAN_SUPERSEDE -> supersede_proposal() }
+  :: take_shortcut()
   od
 }
 

@@ -28,6 +28,7 @@ typedef Entry {
 typedef Config {
   byte generation;
   byte base;
+  byte snapshot_value; /* Block 0 of a snapshot taken at the end of this config's epoch. */
   Entry entries[STORE_COUNT]
 };
 
@@ -66,7 +67,7 @@ typedef Replica {
   unsigned delta_cursor : 1;   /* 1 once a delta has copied block 0 of two. */
   unsigned batch_position : 4; /* The source's last version at the fetch; 0 without a batch. */
   unsigned batch_value : 4;
-  unsigned older_leases : 3;   /* The leases that began no later than Replica::lease_time_. */
+  unsigned older_leases : 4;   /* The leases that began no later than Replica::lease_time_. */
   unsigned has_deferred_merge : 1;
   unsigned missing_blocks : 2; /* DeferredMerge::missing_. */
   unsigned batch_block : 1     /* Of a deferred merge, which copies in any order. */
@@ -87,7 +88,7 @@ typedef Report {
   unsigned incarnation : 2;
   unsigned is_witness : 1;
   unsigned has_deferred_merge : 1;
-  unsigned older_leases : 3;
+  unsigned older_leases : 4;
   unsigned replay_source : 2;
   unsigned replay_target : 4 /* 0 unless a tail replay is under way. */
 };
@@ -115,9 +116,13 @@ byte merge_source;
 byte merge_target;      /* 0 unless a merge is under way. */
 byte merge_blocks;
 
-/* The first owner's members with a valid lease, and those of them that have yet to reply. */
+/* The first owner's valid leases: one bit for each member, and one for its previous view. */
+#define CARRIED_LEASE STORE_COUNT
 byte valid_leases;
-byte unconfirmed_leases;
+
+/* Only in shortcuts.pml: the state of store 1 when the first owner stopped using it. */
+byte omitted_state;
+#define IS_OMITTED(g, s) (g == 1 && s == 1 && omitted_state != ABSENT)
 
 /* History for the properties, and the use of the bounds. */
 short writes_of_block[MAX_BLOCKS];
@@ -126,6 +131,7 @@ byte restart_count;
 byte failure_count;
 byte trim_count;
 bool has_merged_into_fallback;
+short adopted_writes; /* In flight, and copied by a sync from an interrupted merge. */
 bool is_pruned;
 
 #define NO_IMAGE 0
@@ -186,6 +192,7 @@ inline copy_device(target, origin) {
 inline copy_config(to_view, from_view) {
   configs[to_view].generation = configs[from_view].generation;
   configs[to_view].base = configs[from_view].base;
+  configs[to_view].snapshot_value = configs[from_view].snapshot_value;
   FOR_STORES(entry_index) {
     set_entry(ENTRY(to_view, entry_index), ENTRY(from_view, entry_index).state,
               ENTRY(from_view, entry_index).incarnation, ENTRY(from_view, entry_index).join_epoch)
