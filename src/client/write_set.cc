@@ -13,7 +13,11 @@ void WriteSet::SetView(const SegmentView& view) {
   const bool is_same_generation = view.config.generation == view_.config.generation;
   if (!is_same_generation) watermark_ = 0;
   const auto old_members = std::exchange(members_, {});
-  const Epoch old_epoch = view_.config.epoch;
+  // Every takeover waits for the lease of the old view, so reads need not wait for new members.
+  const Time lease_expiry =
+      is_same_generation && IsActive() && !old_members.empty()
+          ? std::ranges::min_element(old_members, {}, &Member::lease_expiry)->lease_expiry
+          : Time();
   // A write completes when a reply arrives, so one member at least must be sent each write again.
   const bool adds_member =
       std::ranges::any_of(view.config.replicas, [&](const ReplicaEntry& entry) {
@@ -26,7 +30,8 @@ void WriteSet::SetView(const SegmentView& view) {
                   .link = &context_.GetLink(view_.GetAddress(entry)),
                   .condition = &context_.GetCondition(entry.store),
                   .sent_sequence = watermark_,
-                  .durable_sequence = watermark_};
+                  .durable_sequence = watermark_,
+                  .lease_expiry = lease_expiry};
     for (const std::string& address : view_.addresses) member.link->AddNeighbour(address);
     bool was_member = false;
     for (const Member& old : old_members) {
@@ -34,22 +39,12 @@ void WriteSet::SetView(const SegmentView& view) {
       const bool is_same =
           old.entry.store == entry.store && old.entry.incarnation == entry.incarnation;
       was_member = was_member || is_same;
-      // A lease that the gateway granted itself does not cover a member's promotion.
-      const bool is_lease_valid = old.has_accepted || old.entry == entry;
-      if (is_same && is_same_generation && is_lease_valid) member.lease_expiry = old.lease_expiry;
       // The survivor of a failure is the busiest member, and a duplicate would wait for its commit.
       if (adds_member && is_same_generation && entry.IsCurrent() && old.entry == entry) {
         member.sent_sequence = member.durable_sequence = old.durable_sequence;
       }
     }
     if (!was_member) member.link->EndReconnectDelay();
-    // A new member counts in a takeover only after this gateway has contacted it, which is later
-    // than now, so reads need not wait for its first reply.
-    const bool is_new = entry.join_epoch == view_.config.epoch ||
-                        (is_same_generation && entry.join_epoch > old_epoch);
-    if (is_new) {
-      member.lease_expiry = context_.GetLoop().GetTime() + GetLeasePeriod();
-    }
     members_.push_back(member);
   }
 }
