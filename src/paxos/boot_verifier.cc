@@ -48,7 +48,7 @@ void BootVerifier::SendProbe(const std::string& address, const Peer& peer) const
 void BootVerifier::HandleProbeReply(const Header& header, const ProbeReply& reply) {
   const auto found = peers_.find(header.address());
   if (!IsProbing() || reply.nonce() != nonce_ || found == peers_.end()) return;
-  // A peer without a group has witnessed nothing, but may still join under its listed identity.
+  // A peer without a group has recorded nothing, but may still join under its listed identity.
   if (header.group_id() == 0) return HandleConnectionRefused(header.address());
   Peer& peer = found->second;
   peer.silent_ticks = 0;
@@ -60,7 +60,7 @@ void BootVerifier::HandleProbeReply(const Header& header, const ProbeReply& repl
     peer = {.is_listed = is_listed};
   }
   if (!peer.cursor.Advance(header, reply.page())) return;
-  // A leader counts its own vote before any peer can witness it. If that vote was lost, the rest of
+  // A leader counts its own vote before any peer can record it. If that vote was lost, the rest of
   // its quorum still holds the entry. Reporting any proposed entry in a promise is safe.
   for (const Entry& entry : reply.page().entries()) AcceptEntry(context_, entry);
   if (!peer.cursor.IsComplete()) SendProbe(header.address(), peer);
@@ -68,7 +68,7 @@ void BootVerifier::HandleProbeReply(const Header& header, const ProbeReply& repl
 
 void BootVerifier::HandleConnectionRefused(const std::string& address) {
   if (const auto found = peers_.find(address); found != peers_.end()) {
-    found->second.silent_ticks = context_.ToTicks(context_.options.witness_timeout);
+    found->second.silent_ticks = context_.ToTicks(context_.options.history_check_timeout);
   }
 }
 
@@ -81,15 +81,15 @@ void BootVerifier::HandleTick() {
 }
 
 bool BootVerifier::IsRoundComplete() const {
-  size_t witness_count = 1;
+  size_t answer_count = 1;
   for (const auto& [address, peer] : peers_) {
     if (peer.cursor.HasAllEntries(context_)) {
-      witness_count += peer.is_listed ? 1 : 0;
-    } else if (peer.silent_ticks < context_.ToTicks(context_.options.witness_timeout)) {
+      answer_count += peer.is_listed ? 1 : 0;
+    } else if (peer.silent_ticks < context_.ToTicks(context_.options.history_check_timeout)) {
       return false;
     }
   }
-  return witness_count >= context_.GetQuorumSize();
+  return answer_count >= context_.GetQuorumSize();
 }
 
 void BootVerifier::SaveBoot() {

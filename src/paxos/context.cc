@@ -45,7 +45,7 @@ void Context::SendMessage(const std::string& address, Message message) const {
   header.set_chosen_slot(GetChosenSlot());
   header.set_is_leader(is_leading);
   *header.mutable_history() = store.GetDurableHistory();
-  *header.mutable_witnessed() = store.GetState().witnessed();
+  *header.mutable_recorded_histories() = store.GetState().recorded_histories();
   transport.SendMessage(address, message.SerializeAsString());
 }
 

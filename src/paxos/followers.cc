@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "paxos/witness.h"
+#include "paxos/vote_history.h"
 
 namespace petal::paxos {
 

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/coverage.h"
-#include "paxos/witness.h"
+#include "paxos/vote_history.h"
 
 namespace petal::paxos {
 
@@ -176,7 +176,7 @@ void Member::HandleTick() {
   boot_verifier_.HandleTick();
   membership_.HandleTick();
   if (tick_count_++ % context_.GetTimeoutTicks() == 0) SearchForGroup();
-  // The chosen slot and the witnessed vote counts need no commit of their own until now.
+  // The chosen slot and the recorded vote counts need no commit of their own until now.
   context_.store.Sync();
   Advance();
 }

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/coverage.h"
-#include "paxos/witness.h"
+#include "paxos/vote_history.h"
 
 namespace petal::paxos {
 namespace {
@@ -78,7 +78,7 @@ void Membership::HandleTick() {
   // A recorded boot proves that the new member has caught up durably, so the old one may be
   // stopped.
   if (voter != nullptr && (voter->member_id() == context_.GetMemberId() ||
-                           FindWitnessedHistory(context_, voter->member_id()) != nullptr)) {
+                           FindRecordedHistory(context_, voter->member_id()) != nullptr)) {
     MarkCovered("paxos.member_replaced");
     FinishReplacement(absl::OkStatus());
   } else if (voter == nullptr && !leader_.IsReady()) {

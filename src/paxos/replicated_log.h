@@ -53,7 +53,7 @@ struct LogOptions {
   uint64_t snapshot_interval = 4096;
   // How long a restarted member waits, beyond a quorum, for silent peers that may know that its
   // storage is an old image.
-  Duration witness_timeout = 350ms;
+  Duration history_check_timeout = 350ms;
   // The size at which a batch, a page of entries or a snapshot chunk is cut. At most 1 MiB.
   size_t page_bytes = kMiB;
 };

@@ -75,7 +75,7 @@ class Group final : private paxos::Transport {
                                             .addresses = {"a", "b", "c"},
                                             .election_timeout = 100ms,
                                             .snapshot_interval = 2,
-                                            .witness_timeout = 100ms,
+                                            .history_check_timeout = 100ms,
                                             .page_bytes = 64});
     member.log = log.ok() ? &process.Adopt(*std::move(log)) : nullptr;
   }

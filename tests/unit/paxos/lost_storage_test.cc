@@ -101,7 +101,7 @@ TEST_F(LostStorageTest, ImageOfAnEarlierBootIsDetectedAfterAPowerLoss) {
   EXPECT_NE(GetMemberId(GetFollower(0)), member_id);
 }
 
-TEST_F(LostStorageTest, ImageOfTheSameBootWaitsForASlowWitness) {
+TEST_F(LostStorageTest, ImageOfTheSameBootWaitsForASlowPeer) {
   StartGroup(3);
   const uint64_t member_id = GetMemberId(GetFollower(0));
   const StorageImage image = GetFollower(0).storage.CopyImage();
@@ -115,7 +115,7 @@ TEST_F(LostStorageTest, ImageOfTheSameBootWaitsForASlowWitness) {
   EXPECT_NE(GetMemberId(GetFollower(0)), member_id);
 }
 
-TEST_F(LostStorageTest, LeaderRegainsAVoteThatNoPeerWitnessed) {
+TEST_F(LostStorageTest, LeaderRegainsAVoteThatNoPeerRecorded) {
   StartGroup(3);
   const StorageImage image = GetLeader().storage.CopyImage();
   CommitWithoutSecondFollower();

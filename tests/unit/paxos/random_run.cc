@@ -163,7 +163,7 @@ void RandomRun::DamageStorage(TestNode& node, StorageImage image) {
   damaged_addresses_.insert(node.options.address);
   // An old image is detected only by a peer that answers, so this boot waits for all of them.
   const bool is_empty = image.member_state.empty();
-  node.options.witness_timeout = is_empty ? LogOptions().witness_timeout : 1h;
+  node.options.history_check_timeout = is_empty ? LogOptions().history_check_timeout : 1h;
   node.is_refusal_reported = is_empty;
   const uint64_t replaced_id = node.GetStoredState().history().member_id();
   node.RestartFrom(std::move(image));
@@ -177,7 +177,7 @@ void RandomRun::ClearRepairedDamage() {
     if (!superseded_ids_.contains(node->GetStoredState().history().member_id())) {
       damaged_addresses_.erase(node->options.address);
     }
-    node->options.witness_timeout = LogOptions().witness_timeout;
+    node->options.history_check_timeout = LogOptions().history_check_timeout;
     node->is_refusal_reported = true;
   }
 }

@@ -10,7 +10,7 @@ namespace petal::paxos {
 bool IncludesHistory(const VoteHistory& history, const VoteHistory& earlier);
 
 // Returns null if no boot of `member_id` is recorded.
-const VoteHistory* FindWitnessedHistory(const Context& context, uint64_t member_id);
+const VoteHistory* FindRecordedHistory(const Context& context, uint64_t member_id);
 
 // Advances the records to those in `header`. A record that conflicts with one of them is kept, as
 // evidence for its subject.
