@@ -3,14 +3,14 @@
 import contextlib
 import json
 import re
+import shlex
 import shutil
 import subprocess
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
-from urllib.parse import parse_qs, urlsplit
 
-from local_cluster import REPOSITORY, TIMEOUT_SECONDS, run_checked
+from local_cluster import REPOSITORY, TIMEOUT_SECONDS, LocalCluster, run_checked
 
 GUEST_SOURCES = Path(__file__).parent / "guest"
 KERNEL_DIRECTORY = REPOSITORY / "build/guest-kernel"
@@ -35,14 +35,18 @@ def create_busybox_tree(directory: Path, init_script: str) -> Path:
     return directory
 
 
-def get_disk_options(uri: str) -> list[str]:
-    """Returns the options of docs/qemu.md, except that errors are reported to the guest."""
-    parts = urlsplit(uri)
-    return ["-blockdev", f"driver=nbd,node-name=root,export={parts.path[1:]},server.type=unix,"
-            f"server.path={parse_qs(parts.query)['socket'][0]},"
-            "reconnect-delay=600,open-timeout=60,cache.direct=on,discard=unmap",
-            "-device", "virtio-blk-pci,drive=root,physical_block_size=4096,"
-            "werror=report,rerror=report"]
+def build_write_loop(directory: Path) -> bytes:
+    """Returns the boot sector of guest/write-loop.s, which it assembles in `directory`."""
+    run_checked("as", GUEST_SOURCES / "write-loop.s", "-o", "boot.o", cwd=directory)
+    run_checked("ld", "-Ttext=0x7c00", "--entry=0x7c00", "--oformat=binary", "boot.o", "-o", "boot",
+                cwd=directory)
+    return (directory / "boot").read_bytes()
+
+
+def attach_root_disk(cluster: LocalCluster, *options: str, gateway: str = "gateway-0") -> list[str]:
+    """Returns the QEMU options for the disk "root", changed to report errors to the guest."""
+    text = cluster.attach_disk("root", "--format=qemu", *options, gateway=gateway)
+    return shlex.split(text.replace("error=stop", "error=report"))
 
 
 class Qemu:
@@ -60,6 +64,21 @@ class Qemu:
             if "return" in message:
                 return message["return"]
         raise AssertionError(f"QEMU exited during the command {name}")
+
+
+@contextlib.contextmanager
+def run_qemu(directory: Path, *options: str) -> Iterator[Qemu]:
+    """Starts QEMU in `directory`, and kills it at the end of the block."""
+    command = ["qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults", "-display",
+               "none", "-qmp", "stdio", *options]
+    with subprocess.Popen(command, cwd=directory, text=True, stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as process:
+        try:
+            qemu = Qemu(process)
+            qemu.execute_command("qmp_capabilities")
+            yield qemu
+        finally:
+            process.kill()
 
 
 class Guest:
@@ -86,27 +105,16 @@ class Guest:
         run_checked("mkfs.ext4", "-q", "-b", 4096, "-d", tree, self.image_path, ROOT_DISK_SIZE)
         run_checked("qemu-img", "convert", "-n", "-f", "raw", "-O", "raw", self.image_path, uri)
 
-    @contextlib.contextmanager
-    def run_qemu(self, uri: str, *options: str) -> Iterator[Qemu]:
-        """Starts QEMU, and kills it at the end of the block."""
-        command = [
-            "qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults", "-display", "none",
-            "-qmp", "stdio", "-chardev", "file,id=console,path=console,append=on",
+    def run_qemu(self, *options: str) -> contextlib.AbstractContextManager[Qemu]:
+        """Boots the kernel. `options` must include the root disk."""
+        return run_qemu(
+            self.directory, "-chardev", "file,id=console,path=console,append=on",
             "-serial", "chardev:console", "-no-reboot", "-initrd", "initramfs",
             "-kernel", str(next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*"))),
-            "-append", "console=ttyS0 quiet panic=-1 no_timer_check",
-            *get_disk_options(uri), *options]
-        with subprocess.Popen(command, cwd=self.directory, text=True, stdin=subprocess.PIPE,
-                              stdout=subprocess.PIPE) as process:
-            try:
-                qemu = Qemu(process)
-                qemu.execute_command("qmp_capabilities")
-                yield qemu
-            finally:
-                process.kill()
+            "-append", "console=ttyS0 quiet panic=-1 no_timer_check", *options)
 
-    def run_until_reboot(self, uri: str) -> None:
-        with self.run_qemu(uri) as qemu:
+    def run_until_reboot(self, *options: str) -> None:
+        with self.run_qemu(*options) as qemu:
             assert qemu.process.wait(TIMEOUT_SECONDS) == 0
 
     def read_console(self) -> str:

@@ -5,6 +5,8 @@ import random
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import unquote
 
 import nbd
 
@@ -14,6 +16,21 @@ BLOCK_SIZE = 4 * KIB
 STRIPE_SIZE = 256 * KIB
 # Long enough to cover every segment of a disk with the default placement.
 PATTERN_LENGTH = 16 * MIB
+
+
+def get_socket_path(uri: str) -> Path:
+    return Path(unquote(uri.split("socket=")[1]))
+
+
+def list_exports(uri: str) -> list[str]:
+    """Returns the names that NBD_OPT_LIST reports at the address of `uri`."""
+    names: list[str] = []
+    handle = nbd.NBD()
+    handle.set_opt_mode(True)
+    handle.connect_uri(uri)
+    handle.opt_list(lambda name, description: names.append(name))
+    handle.opt_abort()
+    return names
 
 
 def open_nbd(uri: str) -> nbd.NBD:

@@ -6,15 +6,10 @@ import socket
 import stat
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from urllib.parse import unquote
 
 from local_cluster import (MIB, get_petal_error, is_process_running, manage_cluster, run_petal,
                            wait_until)
-from nbd_io import has_pattern, write_pattern
-
-
-def get_socket_path(uri):
-    return unquote(uri.split("socket=")[1])
+from nbd_io import get_socket_path, has_pattern, write_pattern
 
 
 def test_up_restarts_an_existing_cluster(cluster):
@@ -92,7 +87,7 @@ def test_deep_directory_with_special_characters(tmp_path):
         uri = cluster.create_attached_disk("disk", "64M")
         write_pattern(uri, seed=1)
         assert has_pattern(uri, seed=1)
-        assert stat.S_IMODE(os.stat(os.path.dirname(get_socket_path(uri))).st_mode) == 0o700
+        assert stat.S_IMODE(get_socket_path(uri).parents[1].stat().st_mode) == 0o700
 
 
 def test_added_servers_receive_data(new_cluster):

@@ -2,11 +2,12 @@
 
 import socket
 import struct
-from urllib.parse import parse_qs, urlparse
+from urllib.parse import urlparse
 
 import nbd
 import pytest
 
+from local_cluster import PORTS_PER_CLUSTER
 from nbd_io import connect_nbd, has_pattern, write_pattern
 
 THREAD_COUNT = 3
@@ -19,29 +20,31 @@ NO_ZEROES_FLAGS = 3
 
 @pytest.fixture
 def uris(cluster):
-    """Two disks on each thread, by name."""
+    """Two disks on each thread, by export name. Over TCP, they share one address."""
     with open(cluster.directory / "gateway-0" / "node.toml", "a") as config:
         config.write(f"threads = {THREAD_COUNT}\n")
+        config.write(f'nbd_address = "127.0.0.1:{cluster.base_port + PORTS_PER_CLUSTER - 2}"\n')
     cluster.manage("down")
     cluster.manage("up")
     assert f"threads: {THREAD_COUNT}" in (cluster.directory / "gateway-0" / "log").read_text()
     names = [f"disk-{index}" for index in range(2 * THREAD_COUNT)]
-    return {name: cluster.create_attached_disk(name, "16M") for name in names}
+    disk_uris = [cluster.create_attached_disk(name, "16M") for name in names]
+    return {urlparse(uri).path[1:]: uri for uri in disk_uris}
 
 
-def test_one_negotiation_lists_and_visits_the_disks_of_all_threads(uris):
+def test_one_negotiation_visits_the_disks_of_all_threads(uris):
     for seed, uri in enumerate(uris.values()):
         write_pattern(uri, seed=seed)
     handle = nbd.NBD()
     handle.set_opt_mode(True)
     handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
-    handle.connect_uri(uris["disk-0"])
+    handle.connect_uri(next(iter(uris.values())))
     for name in uris:
         handle.set_export_name(name)
         handle.opt_info()
         listed = []
         handle.opt_list(lambda export, description: listed.append(export))
-        assert listed == list(uris)
+        assert listed == []
     handle.opt_abort()
 
     for seed, uri in enumerate(uris.values()):
@@ -62,9 +65,7 @@ def test_pipelined_options_and_request_survive_the_change_of_thread(uris):
         with connect_nbd(uri) as handle:
             handle.pwrite(name.encode(), 0)
         read_request = struct.pack(">IHHQQI", 0x25609513, 0, COMMAND_READ, 7, 0, len(name))
-        with socket.socket(socket.AF_UNIX) as connection:
-            connection.settimeout(30)
-            connection.connect(parse_qs(urlparse(uri).query)["socket"][0])
+        with socket.create_connection(("127.0.0.1", urlparse(uri).port), timeout=30) as connection:
             with connection.makefile("rb") as replies:
                 assert replies.read(18).startswith(b"NBDMAGIC")
                 connection.sendall(struct.pack(">I", NO_ZEROES_FLAGS) + encode_option(OPTION_LIST)

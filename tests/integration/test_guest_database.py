@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from linux_guest import ROOT_DISK_SIZE, Guest
+from linux_guest import ROOT_DISK_SIZE, Guest, attach_root_disk
 from local_cluster import GIB, run_checked, wait_until
 
 
@@ -51,7 +51,7 @@ def test_commits_survive_failures_of_every_role(new_cluster, tmp_path, record_pr
     cluster = new_cluster
     cluster.create(server_count=4)
     guest, uri = create_database_guest(cluster, tmp_path)
-    with guest.run_qemu(uri):
+    with guest.run_qemu(*attach_root_disk(cluster)):
         wait_for_commits(guest)
         cluster.run("snapshot", "create", "root@early")
         for index in range(3):
@@ -90,11 +90,11 @@ def test_live_migration_to_another_gateway_and_back(new_cluster, tmp_path):
     cluster.create("--gateways", 2)
     guest, uri = create_database_guest(cluster, tmp_path)
     with contextlib.ExitStack() as stack:
-        source = stack.enter_context(guest.run_qemu(uri))
+        source = stack.enter_context(guest.run_qemu(*attach_root_disk(cluster)))
         wait_for_commits(guest)
         for old_gateway, new_gateway in [("gateway-0", "gateway-1"), ("gateway-1", "gateway-0")]:
-            uri = cluster.attach_disk("root", "--shared", gateway=new_gateway)
-            destination = stack.enter_context(guest.run_qemu(uri, "-incoming", "defer"))
+            options = attach_root_disk(cluster, "--shared", gateway=new_gateway)
+            destination = stack.enter_context(guest.run_qemu(*options, "-incoming", "defer"))
             wait_for_commits(guest)
             assert cluster.run_json("disk", "show", "root")["owner"] == old_gateway
 
@@ -105,4 +105,4 @@ def test_live_migration_to_another_gateway_and_back(new_cluster, tmp_path):
             cluster.run("disk", "detach", "root", "--gateway", old_gateway)
             wait_for_commits(guest)
             source = destination
-    verify_disk(guest, uri)
+    verify_disk(guest, cluster.attach_disk("root"))

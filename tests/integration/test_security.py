@@ -144,14 +144,14 @@ def test_nbd_over_tls(cluster, tmp_path):
     replace_credential(cluster, "gateway-0", "gateway", "gateway-0", "--host", "127.0.0.1")
     cluster.manage("up")
     uri = cluster.create_attached_disk("disk", "1G")
-    assert uri == f"nbds://127.0.0.1:{port}/disk"
+    assert uri.startswith(f"nbds://127.0.0.1:{port}/disk~")
     client = issue_credential(cluster, "nbd-client", "gateway-0", tmp_path / "client")
     issue_credential(cluster, "nbd-client", "gateway-1", tmp_path / "other")
 
-    run_checked(
-        "qemu-io", "--object", f"tls-creds-x509,id=tls,endpoint=client,dir={tmp_path}/client",
-        "-c", "write -P 0x5a 0 8M", "-c", "read -P 0x5a 0 8M", "--image-opts",
-        f"driver=nbd,host=127.0.0.1,port={port},export=disk,tls-creds=tls")
+    _, tls_object, _, blockdev, _, _ = cluster.attach_disk(
+        "disk", "--format=qemu", f"--tls-directory={tmp_path}/client").split()
+    run_checked("qemu-io", "--object", tls_object, "--image-opts", blockdev,
+                "-c", "write -P 0x5a 0 8M", "-c", "read -P 0x5a 0 8M")
     assert run_checked("nbdinfo", "--size", f"{uri}?tls-certificates={tmp_path}/client").strip() \
         == str(1024 * MIB)
     handle = connect_with_tls(uri, tmp_path / "client")

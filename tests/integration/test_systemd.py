@@ -18,15 +18,18 @@ import pytest
 
 from debian_machines import start_machines
 from documented_commands import list_code_blocks, list_shell_commands
-from linux_guest import GUEST_SOURCES
+from linux_guest import GUEST_SOURCES, build_write_loop
 from local_cluster import (MIB, PETAL_BINARY, TIMEOUT_SECONDS, reserve_ports, run_checked,
                            wait_until)
+from nbd_io import get_socket_path
 
 pytestmark = pytest.mark.skipif("PETAL_TEST_SYSTEMD" not in os.environ,
                                 reason="boots six machines; set PETAL_TEST_SYSTEMD=1")
 
 COMMANDS = list_shell_commands("deployment", "runbook", "qemu")
-QEMU_COMMAND = next(command for command in COMMANDS if "-blockdev" in command)
+QEMU_COMMAND = "qemu-system-x86_64 -m 2G -monitor stdio $disk"
+DOMAIN_TEMPLATE = ("<domain type='qemu'><name>vm-1</name><memory unit='GiB'>2</memory>"
+                   "<os><type arch='x86_64' machine='pc'>hvm</type></os>{}</domain>")
 INSTALL_COMMAND = "sudo apt install ./build/petal_*.deb"
 # Emulated machines often stall for longer than the default timeouts.
 TIMING = 'probe_timeout = "3s"\nelection_timeout = "2s"\ndevice_timeout = "20s"\n'
@@ -128,8 +131,12 @@ class Site:
         machine.write_file(f"{name}.pem", self.admin.run(f"cat {name}.pem"))
         options = {"machine": machine, "replacements": {"storage-1": name, "storage.": f"{role}.",
                                                         "petal-storage": f"petal-{role}"}}
+        is_old_package = not machine.run("getent passwd petal-storage || true")
+        if is_old_package:
+            options["replacements"][f"-o petal-{role}"] = "-o petal"
         self.run_documented("sudo install -D -m 644 petal.toml /etc/petal/petal.toml",
-                            "sudo install -o petal -m 600 storage-1.pem /etc/petal/storage.pem",
+                            "sudo install -o petal-storage -m 600 storage-1.pem "
+                            "/etc/petal/storage.pem",
                             "sudo cp /usr/share/petal/config/storage.toml /etc/petal/", **options)
         self.edit_config(machine, role, lambda text: (
             text.replace(example_name, name).replace("rack-1", f"rack-{number}")
@@ -144,10 +151,16 @@ class Site:
         self.run_documented("sudo systemctl restart petal-storage", machine=machine,
                             replacements={"storage": role})
 
-    def start_guest(self, machine, options=""):
-        self.executed_commands.add(QEMU_COMMAND)
+    def attach_for_qemu(self, arguments):
+        """Returns the QEMU options. `arguments` starts with the gateway's name."""
+        return self.run_documented(
+            f"disk=$(petal disk attach vm-1 --gateway {arguments} --format qemu)",
+            replacements={"qemu)": "qemu) && echo $disk"}).strip()
+
+    def start_guest(self, machine, disk_options, suffix=""):
+        self.executed_commands.add(QEMU_COMMAND + suffix)
         # A new login would be a member of the group too.
-        return Guest(machine, f"sudo -u admin {QEMU_COMMAND} {options}")
+        return Guest(machine, f"disk='{disk_options}'; sudo -u admin {QEMU_COMMAND}{suffix}")
 
 
 def form_cluster(site, boot_sector):
@@ -163,12 +176,16 @@ def form_cluster(site, boot_sector):
     for number in (1, 2, 3):
         site.start_daemon(site.servers[number], "metadata", f"metadata-{number}")
     site.wait_until_healthy(8)
-    assert site.servers[1].run("stat -c %U /proc/$(pidof -s petal)") == "petal\n"
+    # The old package may lack --uid, so this attachment relies on nbd_group_access.
     uri = site.run_documented("petal status", "petal disk create vm-1 --size 200G",
-                              "petal disk attach vm-1 --gateway compute-1").strip()
+                              "petal disk attach vm-1 --gateway compute-1 --uid 64055",
+                              replacements={" --uid 64055": ""}).strip()
     site.admin.write_file("image", boot_sector.ljust(MIB, b"\0") + STATIC_DATA)
     site.admin.run(f"sudo -u admin qemu-img convert -n -O raw image '{uri}'")
-    site.guest = site.start_guest(site.admin)
+    site.guest = site.start_guest(site.admin, (
+        "-blockdev driver=nbd,node-name=root,export=vm-1,server.type=unix,reconnect-delay=600,"
+        f"server.path={get_socket_path(uri)} -device virtio-blk-pci,drive=root,"
+        "physical_block_size=4096,werror=stop,rerror=stop"))
     wait_for_writes(site.guest.run)
 
 
@@ -183,6 +200,9 @@ def upgrade_cluster(site, package):
     for machine in site.machines:
         assert "deleted" not in machine.run("for pid in $(pidof petal); do "
                                             "sudo readlink /proc/$pid/exe; done")
+    users = site.servers[1].run("for pid in $(pidof petal); do stat -c %U /proc/$pid; done")
+    assert sorted(users.split()) == ["petal-metadata", "petal-storage"]
+    site.servers[1].run("! sudo -u petal-storage test -r /etc/petal/metadata.pem")
 
 
 def restrict_devices(site):
@@ -216,11 +236,10 @@ def recover_from_crashes(site):
 
 
 def migrate_guest(site):
-    site.run_documented("petal disk attach vm-1 --gateway compute-2 --shared")
-    site.executed_commands |= {"qemu-system-x86_64 ... -incoming tcp:10.0.2.2:4444",
-                               "(qemu) migrate tcp:10.0.2.2:4444", "(qemu) quit"}
-    source, site.guest = site.guest, site.start_guest(site.compute_hosts[2],
-                                                      "-incoming tcp:10.0.2.2:4444")
+    options = site.attach_for_qemu("compute-2 --shared")
+    site.executed_commands |= {"(qemu) migrate tcp:10.0.2.2:4444", "(qemu) quit"}
+    source, site.guest = site.guest, site.start_guest(site.compute_hosts[2], options,
+                                                      " -incoming tcp:10.0.2.2:4444")
     source.run("migrate tcp:10.0.2.2:4444")
     wait_until(lambda: "completed" in source.run("info migrate"), "the migration completes")
     source.stop()
@@ -231,17 +250,14 @@ def migrate_guest(site):
 
 
 def run_libvirt_guests(site):
-    disk, domain = list_code_blocks("xml", "qemu")
-    site.admin.run("petal disk attach vm-1 --gateway compute-1 --force")
-    domain_with_disk = re.sub(r"(?s)<qemu:commandline>.*</qemu:commandline>",
-                              f"<devices>{disk}</devices>", domain)
-
-    def start_domain(machine, text):
-        machine.write_file("domain.xml", text.replace("type='kvm'", "type='qemu'"))
-        machine.run("virt-xml-validate domain.xml && sudo virsh create domain.xml")
+    def start_domain(machine, element):
+        machine.write_file("domain.xml", DOMAIN_TEMPLATE.format(element))
+        machine.run("sudo virsh create domain.xml")
         return lambda command: machine.run(f"sudo virsh qemu-monitor-command vm-1 --hmp {command}")
 
-    run_monitor_command = start_domain(site.admin, domain_with_disk)
+    site.admin.run("petal disk attach vm-1 --gateway compute-1 --force --uid 64055")
+    disk = site.run_documented("petal disk attach vm-1 --gateway compute-1 --format libvirt-disk")
+    run_monitor_command = start_domain(site.admin, f"<devices>{disk}</devices>")
     wait_for_writes(run_monitor_command)
     site.restart_daemon(site.admin, "gateway")
     wait_until(lambda: "paused" in site.admin.run("sudo virsh domstate vm-1"), "the guest pauses")
@@ -250,14 +266,17 @@ def run_libvirt_guests(site):
     wait_for_writes(run_monitor_command)
     site.admin.run("sudo virsh destroy vm-1")
 
-    site.run_documented("petal disk attach vm-1 --gateway compute-2 --force")
-    run_monitor_command = start_domain(site.compute_hosts[2], domain)
+    site.attach_for_qemu("compute-2 --force")
+    element = site.run_documented("petal disk attach vm-1 --gateway compute-1 --format libvirt",
+                                  replacements={"compute-1": "compute-2"})
+    run_monitor_command = start_domain(site.compute_hosts[2], element)
+    site.compute_hosts[2].run("virt-xml-validate domain.xml")
     wait_for_writes(run_monitor_command)
     site.restart_daemon(site.compute_hosts[2], "gateway")
     wait_for_writes(run_monitor_command)
     site.compute_hosts[2].run("sudo virsh destroy vm-1")
     site.admin.run("petal disk attach vm-1 --gateway compute-1 --force")
-    site.guest = site.start_guest(site.admin)
+    site.guest = site.start_guest(site.admin, site.attach_for_qemu("compute-1"))
 
 
 def replace_dead_machine(site, package):
@@ -332,7 +351,7 @@ def accept_data_loss(site):
     site.guest.stop()
     site.guest = None
     compare_command = ("sudo qemu-img dd -f raw bs=1M count=9 of=copy "
-                       "'if=nbd+unix:///vm-1?socket=/run/petal/nbd.sock' && cmp image copy")
+                       '"if=$(petal disk attach vm-1 --gateway compute-1)" && cmp image copy')
     site.admin.run(compare_command)
     segment = json.loads(site.admin.run("petal disk show vm-1 --json"))["segments"][0]
     names = [replica["server"] for replica in segment["replicas"]]
@@ -370,16 +389,13 @@ def test_documented_procedures(tmp_path):
     image_directory = tmp_path / "image"
     run_checked(GUEST_SOURCES / "build-debian-image", image_directory, old_package, package,
                 timeout=3600)
-    run_checked("as", GUEST_SOURCES / "write-loop.s", "-o", "boot.o", cwd=tmp_path)
-    run_checked("ld", "-Ttext=0x7c00", "--entry=0x7c00", "--oformat=binary", "boot.o", "-o", "boot",
-                cwd=tmp_path)
     names = ["server-1", "server-2", "server-3", "server-4", "compute-1", "compute-2"]
     with reserve_ports() as base_port, contextlib.ExitStack() as stack:
         site = Site(start_machines(stack, tmp_path, image_directory, names, base_port))
         with ThreadPoolExecutor() as pool:
             list(pool.map(lambda machine: site.prepare_machine(machine, old_package),
                           site.machines))
-        form_cluster(site, (tmp_path / "boot").read_bytes())
+        form_cluster(site, build_write_loop(tmp_path))
         upgrade_cluster(site, package)
         restrict_devices(site)
         correct_configuration(site)

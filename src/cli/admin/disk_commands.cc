@@ -65,25 +65,6 @@ void AddDeleteCommand(CommandLine& command_line, CLI::App& group) {
   });
 }
 
-void AddAttachCommand(CommandLine& command_line, CLI::App& group) {
-  AdminCommand command(command_line, group, "attach",
-                       "Export a disk or snapshot from a gateway, and print its NBD URI");
-  auto* action = command.GetRequest().mutable_attach_disk();
-  command.AddName("NAME", "DISK, or DISK@SNAPSHOT for a read-only export", action->mutable_name());
-  command.AddName("--gateway", "The gateway, such as gateway-0", action->mutable_gateway());
-  CLI::Option* shared = command.GetApp().add_flag_callback(
-      "--shared", [action] { action->set_shared(true); },
-      "Keep the other attachments, for a live migration");
-  command.GetApp()
-      .add_flag_callback(
-          "--force", [action] { action->set_force(true); },
-          "Fence the gateway that has the disk now; its requests then fail")
-      ->excludes(shared);
-  command.SetFormatter([](const pb::AdminResponse& response) {
-    return CommandOutput{{{"uri", response.uri()}}, response.uri() + "\n"};
-  });
-}
-
 void AddDetachCommand(CommandLine& command_line, CLI::App& group) {
   AdminCommand command(command_line, group, "detach", "End a gateway's export of a disk");
   auto* action = command.GetRequest().mutable_detach_disk();

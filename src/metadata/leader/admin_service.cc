@@ -1,5 +1,6 @@
 #include "metadata/leader/admin_service.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
@@ -16,6 +17,7 @@ namespace {
 
 constexpr Duration kPollInterval = 1ms;
 constexpr Duration kMaxWait = 500ms;
+constexpr Duration kEndpointTimeout = 2s;
 
 pb::Command MakeCommand(const pb::AdminRequest& request) {
   pb::Command command;
@@ -26,6 +28,48 @@ pb::Command MakeCommand(const pb::AdminRequest& request) {
 Status CheckFenced(const DiskState& disk) {
   if (disk.IsFenced()) return absl::OkStatus();
   return absl::UnavailableError("the previous owner is not yet fenced; check `petal status`");
+}
+
+// Refuses the options of `request` that its gateway, which must exist, would not honour.
+Status CheckAttachOptions(const GlobalState& state, const pb::AdminRequest::AttachDisk& request) {
+  if (!pb::Attachment::Protocol_IsValid(request.protocol())) {
+    return absl::InvalidArgumentError("unknown attachment protocol; upgrade the metadata servers");
+  }
+  if (request.protocol() != pb::Attachment::NBD) {
+    return RequireFeatureLevel(state, kFeatureLevelV04, "--protocol");
+  }
+  if (request.uid() == 0) return absl::OkStatus();
+  if (!state.gateways.at(request.gateway()).uri_template().starts_with("nbd+unix:")) {
+    return absl::FailedPreconditionError(fmt::format(
+        "--uid needs a unix socket, but the nbd_address of {} is not one", request.gateway()));
+  }
+  return RequireFeatureLevel(state, kFeatureLevelV04, "--uid");
+}
+
+// Sets the URI and the endpoint in `response`, for the export `name` of the gateway of `session`.
+Task<Status> FetchEndpoint(const GlobalState& state, const GatewaySession* session,
+                           std::string name, pb::AdminResponse& response) {
+  if (session == nullptr) co_return absl::UnavailableError("the gateway has disconnected");
+  const std::shared_ptr<Channel> channel = session->channel;
+  if (channel->GetPeer().feature_level() < kFeatureLevelV04) {
+    response.set_uri(
+        absl::StrReplaceAll(state.gateways.at(session->name).uri_template(), {{"{}", name}}));
+    co_return absl::OkStatus();
+  }
+  pb::Request request;
+  request.set_get_endpoint(name);
+  const CallResult result = co_await channel->Call(request, kEndpointTimeout);
+  if (!result.ok()) {
+    if (channel->IsOpen() && absl::IsFailedPrecondition(result.status())) co_return result.status();
+    co_return absl::UnavailableError("the gateway has not reported the attachment's endpoint");
+  }
+  const auto is_uri_character = [](char character) { return absl::ascii_isgraph(character); };
+  if (!std::ranges::all_of(result->endpoint().uri(), is_uri_character)) {
+    co_return absl::InternalError("the gateway reported an invalid URI");
+  }
+  *response.mutable_endpoint() = result->endpoint();
+  response.set_uri(result->endpoint().uri());
+  co_return absl::OkStatus();
 }
 
 }  // namespace
@@ -105,6 +149,9 @@ Task<Status> AdminService::Commit(const pb::AdminRequest& request) {
   if (request.has_revoke_credentials()) {
     command.mutable_admin()->set_view_key(ViewSigner::GenerateKey(context_.node.loop));
   }
+  if (request.has_attach_disk() && context_.state.feature_level >= kFeatureLevelV04) {
+    command.mutable_admin()->set_attachment_id(context_.node.loop.GetSecretRandom() | 1);
+  }
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation,
                             PrepareAdminCommand(context_.state, command.admin()));
   if (!mutation) co_return absl::OkStatus();
@@ -156,6 +203,7 @@ Task<Status> AdminService::Attach(const pb::AdminRequest& request, pb::AdminResp
   PETAL_CO_RETURN_IF_ERROR(PrepareAdminCommand(state, MakeCommand(request).admin()).status());
   PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, disk_name));
   PETAL_CO_RETURN_IF_ERROR(CheckGatewayConnected(attach.gateway(), disk->record.id()));
+  PETAL_CO_RETURN_IF_ERROR(CheckAttachOptions(state, attach));
   PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
 
   PETAL_CO_ASSIGN_OR_RETURN(disk, GetDisk(state, disk_name));
@@ -173,9 +221,9 @@ Task<Status> AdminService::Attach(const pb::AdminRequest& request, pb::AdminResp
     return attach.force() ? CheckFenced(present) : absl::OkStatus();
   };
   PETAL_CO_RETURN_IF_ERROR(co_await WaitForDisk(disk_name, check));
-  response.set_uri(absl::StrReplaceAll(state.gateways.at(attach.gateway()).uri_template(),
-                                       {{"{}", attach.name()}}));
-  co_return absl::OkStatus();
+  PETAL_CO_ASSIGN_OR_RETURN(disk, GetDisk(state, disk_name));
+  const GatewaySession* session = gateways_.FindSession(attach.gateway(), disk->record.id());
+  co_return co_await FetchEndpoint(state, session, attach.name(), response);
 }
 
 Task<Status> AdminService::Detach(const pb::AdminRequest& request) {

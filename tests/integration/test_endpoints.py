@@ -1,0 +1,205 @@
+"""Each attachment has its own endpoint, so no client reaches a disk that is not its own."""
+
+import contextlib
+import os
+import shlex
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+from xml.etree import ElementTree
+
+import nbd
+import pytest
+
+from linux_guest import build_write_loop, run_qemu
+from local_cluster import PORTS_PER_CLUSTER, TIMEOUT_SECONDS, run_checked, run_process, wait_until
+from nbd_io import (BLOCK_SIZE, connect_nbd, get_socket_path, has_pattern, list_exports, open_nbd,
+                    write_pattern)
+from verified_load import VerifiedLoad
+
+# QEMU retries at once and after 1 and 3 s. When the delay ends, its request fails.
+SHORT_RECONNECT_DELAY = "reconnect-delay=4"
+VM_UID = 61000
+OTHER_VM_UID = 61001
+
+
+def configure_gateway(cluster, text):
+    config = cluster.directory / "gateway-0/node.toml"
+    config.write_text(text + config.read_text())
+    cluster.manage("start-node", "gateway-0")
+
+
+@contextlib.contextmanager
+def run_stale_qemu(cluster):
+    """Connects QEMU to "disk". The block ends that attachment, so QEMU's next write must fail."""
+    options = shlex.split(cluster.attach_disk("disk", "--format", "qemu"))[1]
+    command = ["qemu-io", "--image-opts",
+               options.replace("reconnect-delay=600", SHORT_RECONNECT_DELAY)]
+    with subprocess.Popen(command, text=True, stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as process:
+        def start_write():
+            print(f"write -P 0xaa 0 {BLOCK_SIZE}", file=process.stdin, flush=True)
+
+        try:
+            start_write()
+            assert "wrote" in process.stdout.readline()
+            # Otherwise the reconnect delay could end before the next attachment exists.
+            process.send_signal(signal.SIGSTOP)
+            start_write()
+            yield
+            process.send_signal(signal.SIGCONT)
+            assert "write failed" in process.communicate(timeout=TIMEOUT_SECONDS)[0]
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("uses_tcp", [False, True])
+def test_old_vm_cannot_write_to_a_new_disk_of_the_same_name(cluster, uses_tcp):
+    if uses_tcp:
+        address = f"127.0.0.1:{cluster.base_port + PORTS_PER_CLUSTER - 2}"
+        configure_gateway(cluster, f'nbd_address = "{address}"\n')
+    cluster.run("disk", "create", "disk", "--size", "64M")
+    with run_stale_qemu(cluster):
+        cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
+        cluster.run("disk", "delete", "disk")
+        uri = cluster.create_attached_disk("disk", "64M")
+        write_pattern(uri, seed=1)
+    assert has_pattern(uri, seed=1)
+    if uses_tcp:
+        assert list_exports(uri) == []
+        with pytest.raises(nbd.Error):
+            open_nbd(f"nbd://{address}/disk")
+        assert "unix socket" in cluster.get_error(
+            "disk", "attach", "disk", "--gateway", "gateway-0", "--uid", VM_UID)
+
+
+def test_fenced_vm_cannot_replay_its_write_when_the_disk_returns(new_cluster):
+    cluster = new_cluster
+    cluster.create("--gateways", 2)
+    old_uri = cluster.create_attached_disk("disk", "64M")
+    with run_stale_qemu(cluster):
+        write_pattern(cluster.attach_disk("disk", "--force", gateway="gateway-1"), seed=1)
+        uri = cluster.attach_disk("disk", "--shared")
+    assert has_pattern(uri, seed=1)
+    assert not get_socket_path(old_uri).exists()
+
+    # Fencing the other gateway does not disturb a VM on this one.
+    with connect_nbd(uri) as handle:
+        assert cluster.attach_disk("disk", "--force") == uri
+        handle.pwrite(bytes(BLOCK_SIZE), 0)
+
+
+def test_socket_serves_one_disk_until_the_detach(cluster):
+    uri = cluster.create_attached_disk("disk", "64M")
+    other_uri = cluster.create_attached_disk("other", "64M")
+    shared_uri = f"nbd+unix:///other?socket={next(cluster.directory.rglob('nbd.sock'))}"
+    assert (list_exports(uri), list_exports(shared_uri)) == (["disk"], [])
+    for refused_uri in (uri.replace("///disk?", "///other?"), shared_uri):
+        with pytest.raises(nbd.Error):
+            open_nbd(refused_uri)
+    write_pattern(uri.replace("///disk?", "///?"), seed=1)
+
+    negotiation = nbd.NBD()
+    negotiation.set_opt_mode(True)
+    negotiation.connect_uri(other_uri)
+    cluster.run("disk", "detach", "other", "--gateway", "gateway-0")
+    assert cluster.attach_disk("other") != other_uri
+    with pytest.raises(nbd.Error):
+        negotiation.opt_go()
+
+    cluster.stop_node("gateway-0")
+    cluster.run("disk", "detach", "other", "--gateway", "gateway-0")
+    cluster.manage("start-node", "gateway-0")
+    assert has_pattern(uri, seed=1)
+    assert list(get_socket_path(uri).parent.iterdir()) == [get_socket_path(uri)]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="runs clients as other users")
+def test_file_permissions_separate_the_users_of_vms(cluster):
+    def can_run(uid, *command):
+        return run_process(*command, user=uid, group=os.getegid(), cwd="/").returncode == 0
+
+    with tempfile.TemporaryDirectory(prefix="petal-") as directory:
+        os.chmod(directory, 0o755)
+        configure_gateway(cluster, f'nbd_address = "unix:{directory}/nbd"\n'
+                          "nbd_group_access = true\n")
+        group_uri = cluster.create_attached_disk("group", "64M")
+        cluster.run("disk", "create", "disk", "--size", "64M")
+        uri = cluster.attach_disk("disk", f"--uid={VM_UID}")
+        assert cluster.attach_disk("disk") == uri
+        assert "detach it first" in cluster.get_error(
+            "disk", "attach", "disk", "--gateway", "gateway-0", "--uid", OTHER_VM_UID)
+        for _ in range(2):
+            assert can_run(VM_UID, "qemu-img", "info", uri)
+            assert can_run(OTHER_VM_UID, "qemu-img", "info", group_uri)
+            assert not can_run(OTHER_VM_UID, "qemu-img", "info", uri)
+            assert not can_run(OTHER_VM_UID, "ls", get_socket_path(uri).parent)
+            assert get_socket_path(group_uri).name not in Path("/proc/net/unix").read_text()
+            cluster.manage("start-node", "gateway-0")
+
+
+def test_attach_reports_a_socket_that_cannot_be_created(cluster):
+    directory = get_socket_path(cluster.create_attached_disk("disk", "64M")).parent
+    cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
+    directory.rmdir()
+    assert str(directory) in cluster.get_error("disk", "attach", "disk", "--gateway", "gateway-0")
+    directory.mkdir()
+    wait_until(lambda: any(directory.iterdir()), "the gateway has retried")
+    write_pattern(cluster.attach_disk("disk"), seed=1)
+
+
+@pytest.mark.skipif("PETAL_OLD_BINARY" not in os.environ,
+                    reason="set PETAL_OLD_BINARY to the petal command of 0.3.0")
+def test_attachment_of_the_previous_release_keeps_its_endpoint_until_the_detach(new_cluster):
+    cluster = new_cluster
+    run_checked(os.environ["PETAL_OLD_BINARY"], "cluster", "up", "--dir", cluster.directory,
+                "--servers", 3, "--base-port", cluster.base_port)
+    old_uri = cluster.create_attached_disk("disk", "64M")
+    with VerifiedLoad([old_uri], =True) as load:
+        for node in cluster.list_nodes():
+            assert "finish upgrading" in cluster.get_error(
+                "disk", "attach", "disk", "--gateway", "gateway-0", "--uid", VM_UID)
+            cluster.manage("start-node", node)
+            cluster.wait_until_healthy()
+            load.wait_for_progress()
+    wait_until(lambda: cluster.run_json("status")["feature_level"] > 0, "the level rises")
+    write_pattern(cluster.create_attached_disk("new", "64M"), seed=1)
+    assert (cluster.attach_disk("disk"), list_exports(old_uri)) == (old_uri, ["disk"])
+
+    cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
+    assert cluster.attach_disk("disk") != old_uri
+    with pytest.raises(nbd.Error):
+        open_nbd(old_uri)
+
+
+def parse_libvirt_arguments(text):
+    return [argument.get("value") for argument in ElementTree.fromstring(text)]
+
+
+def wait_for_writes(qemu):
+    def get_write_count():
+        return max(device["stats"]["wr_operations"]
+                   for device in qemu.execute_command("query-blockstats"))
+
+    expected_count = get_write_count() + 5
+    wait_until(lambda: get_write_count() >= expected_count, "the guest writes")
+
+
+def test_printed_options_keep_a_vm_running_through_a_gateway_restart(cluster, tmp_path):
+    with tempfile.TemporaryDirectory(prefix="petal a,b'<&$") as directory:
+        configure_gateway(cluster, f'nbd_address = "unix:{directory}/nbd"\n')
+        name = "0" * 63
+        uri = cluster.create_attached_disk(name, "64M")
+        with connect_nbd(uri) as handle:
+            handle.pwrite(build_write_loop(tmp_path), 0)
+        cluster.run("snapshot", "create", f"{name}@old")
+        options = shlex.split(cluster.attach_disk(name, "--format", "qemu"))
+        options += parse_libvirt_arguments(cluster.attach_disk(f"{name}@old", "--format=libvirt"))
+        with run_qemu(tmp_path, *options) as qemu:
+            wait_for_writes(qemu)
+            cluster.manage("start-node", "gateway-0")
+            wait_for_writes(qemu)
+
+        disk = ElementTree.fromstring(cluster.attach_disk(name, "--format", "libvirt-disk"))
+        assert disk.find("source/host").get("socket") == str(get_socket_path(uri))
