@@ -55,6 +55,10 @@ class Stream {
   // so the buffer's pool must outlive the stream.
   virtual void WriteBuffer(BufferPool::Buffer buffer, size_t size) { Write({buffer.get(), size}); }
 
+  // Sends `data` now, if no output is queued and that does not block; otherwise drops it. The
+  // stream must be destroyed next.
+  virtual void WriteBeforeClose(ByteSpan /*data*/) {}
+
   // Bytes written that the operating system has not yet accepted.
   virtual size_t GetQueuedBytes() const = 0;
 

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kAlertTimeout = 1s;
 constexpr size_t kCacheLineBytes = 64;
+constexpr std::array<uint8_t, 2> kCloseNotify = {SSL3_AL_WARNING, SSL_AD_CLOSE_NOTIFY};
 constexpr std::array<uint8_t, 5> kKeyUpdate = {SSL3_MT_KEY_UPDATE, 0, 0, 1,
                                                SSL_KEY_UPDATE_NOT_REQUESTED};
 constexpr std::array<uint8_t, 5> kKeyUpdateRequest = {SSL3_MT_KEY_UPDATE, 0, 0, 1,
@@ -31,10 +32,12 @@ TlsStream::TlsStream(EventLoop& loop, BufferPool& pool, const TlsContext& contex
 
 TlsStream::~TlsStream() {
   if (is_destroyed_ != nullptr) *is_destroyed_ = true;
+  if (!peer_ || GetQueuedBytes() != 0 || !(close_status_.ok() || has_close_notify_)) return;
+  transport_->WriteBeforeClose(EncryptControlMessage(RecordType::kAlert, kCloseNotify));
 }
 
 void TlsStream::Write(ByteSpan data) {
-  if (!close_status_.ok()) return;
+  if (!MaySend()) return;
   if (!peer_) return early_output_.Append(data);
   while (!data.empty()) {
     if (!record_) record_ = pool_.Allocate(max_content_bytes_ + RecordCipher::kOverheadBytes);
@@ -48,28 +51,27 @@ void TlsStream::Write(ByteSpan data) {
 }
 
 void TlsStream::SendContent() {
-  if (content_size_ == 0 || !close_status_.ok()) return;
+  if (content_size_ == 0 || !MaySend()) return;
   if (remaining_key_bytes_ < content_size_) {
-    SendControlMessage(RecordType::kHandshake, kKeyUpdate);
+    transport_->Write(EncryptControlMessage(RecordType::kHandshake, kKeyUpdate));
     sender_->UpdateKey();
     remaining_key_bytes_ = key_update_bytes_;
   }
   remaining_key_bytes_ -= std::min<uint64_t>(content_size_, remaining_key_bytes_);
-  SendRecord(RecordType::kApplicationData,
-             {record_.get(), std::exchange(content_size_, 0) + RecordCipher::kOverheadBytes});
+  const MutableByteSpan record(record_.get(),
+                               std::exchange(content_size_, 0) + RecordCipher::kOverheadBytes);
+  sender_->Encrypt(RecordType::kApplicationData, record);
+  transport_->Write(record);
   record_.reset();
 }
 
 template <size_t kSize>
-void TlsStream::SendControlMessage(RecordType type, const std::array<uint8_t, kSize>& message) {
+std::array<uint8_t, kSize + RecordCipher::kOverheadBytes> TlsStream::EncryptControlMessage(
+    RecordType type, const std::array<uint8_t, kSize>& message) {
   std::array<uint8_t, kSize + RecordCipher::kOverheadBytes> record{};
   std::ranges::copy(message, &record[RecordCipher::kHeaderBytes]);
-  SendRecord(type, record);
-}
-
-void TlsStream::SendRecord(RecordType type, MutableByteSpan record) {
   sender_->Encrypt(type, record);
-  transport_->Write(record);
+  return record;
 }
 
 void TlsStream::SetReadingPaused(bool paused) {
@@ -95,7 +97,7 @@ size_t TlsStream::OnData(ByteSpan data) {
     }
   }
   if (peer_) close_status_ = DecryptRecords(input);
-  if (!close_status_.ok() && transport_->GetQueuedBytes() != 0) {
+  if (!MaySend() && transport_->GetQueuedBytes() != 0) {
     alert_timer_.Start(kAlertTimeout, [this] { ReportClosed(); });
   }
   DeliverInput();
@@ -148,6 +150,7 @@ Status TlsStream::HandleContent(const RecordCipher::Content& content) {
     return absl::OkStatus();
   }
   if (content.type == RecordType::kAlert && content.data.size() == 2) {
+    has_close_notify_ = content.data[1] == SSL_AD_CLOSE_NOTIFY;
     return TlsHandshake::DescribeAlert(content.data[1]);
   }
   // A petal server sends no session tickets, so no other handshake message may follow.
@@ -162,7 +165,8 @@ Status TlsStream::HandleContent(const RecordCipher::Content& content) {
 }
 
 Status TlsStream::RejectRecord(uint8_t alert) {
-  SendControlMessage(RecordType::kAlert, std::array<uint8_t, 2>{SSL3_AL_FATAL, alert});
+  transport_->Write(
+      EncryptControlMessage(RecordType::kAlert, std::array<uint8_t, 2>{SSL3_AL_FATAL, alert}));
   return absl::DataLossError(std::string("invalid TLS record: ") +
                              SSL_alert_desc_string_long(alert));
 }
@@ -190,7 +194,7 @@ void TlsStream::OnDrained() {
   if (alert_timer_.IsPending()) {
     alert_timer_.Cancel();
     DeliverInput();
-  } else if (close_status_.ok() && peer_ && content_size_ == 0) {
+  } else if (MaySend() && peer_ && content_size_ == 0) {
     handler_->OnDrained();
   }
 }

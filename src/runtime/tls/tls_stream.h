@@ -15,7 +15,8 @@ namespace petal {
 // Nothing is sent or delivered before StreamHandler::CheckPeer has accepted the peer.
 //
 // OnClosed reports the transport's status unchanged, Unauthenticated if either end rejects the
-// handshake, and DataLoss for a damaged record.
+// handshake, and DataLoss for a damaged record. Destruction sends close_notify, unless it drops
+// output.
 class TlsStream final : public Stream, private StreamHandler {
  public:
   TlsStream(EventLoop& loop, BufferPool& pool, const TlsContext& context, TlsSide side,
@@ -43,6 +44,9 @@ class TlsStream final : public Stream, private StreamHandler {
   void OnClosed(const Status& status) override;
   void OnDrained() override;
 
+  // The peer's close_notify ends only its own direction (RFC 8446, section 6.1).
+  bool MaySend() const { return close_status_.ok() || (has_close_notify_ && !is_close_reported_); }
+
   void WaitForLimiter();
   // Both remove what they use from the start of `input`.
   Status ContinueHandshake(ByteSpan& input);
@@ -53,8 +57,8 @@ class TlsStream final : public Stream, private StreamHandler {
   // Sends what `record_` holds.
   void SendContent();
   template <size_t kSize>
-  void SendControlMessage(RecordType type, const std::array<uint8_t, kSize>& message);
-  void SendRecord(RecordType type, MutableByteSpan record);
+  std::array<uint8_t, kSize + RecordCipher::kOverheadBytes> EncryptControlMessage(
+      RecordType type, const std::array<uint8_t, kSize>& message);
 
   // Offers `input_` to the handler, and then reports `close_status_`.
   void DeliverInput();
@@ -74,6 +78,7 @@ class TlsStream final : public Stream, private StreamHandler {
   bool* is_destroyed_ = nullptr;
   bool is_paused_ = false;
   bool is_close_reported_ = false;
+  bool has_close_notify_ = false;
   Status close_status_;
   const uint64_t key_update_bytes_;
   uint64_t remaining_key_bytes_ = key_update_bytes_;

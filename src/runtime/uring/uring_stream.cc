@@ -56,6 +56,11 @@ void UringStream::WriteBuffer(BufferPool::Buffer buffer, size_t size) {
   ring_.ScheduleHook(*this);
 }
 
+void UringStream::WriteBeforeClose(ByteSpan data) {
+  if (!socket_.IsOpen() || output_.GetSize() != 0) return;
+  send(socket_.Get(), data.data(), data.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+}
+
 ByteSpan UringStream::SendIfLong(ByteSpan data) {
   if (output_.GetSize() + data.size() < kImmediateSendBytes || !socket_.IsOpen() ||
       send_.IsPending() || is_output_blocked_ || NeedsWorkers()) {

@@ -28,6 +28,7 @@ class UringStream final : public Stream, private SubmissionHook {
   void SetHandler(StreamHandler* handler) override { handler_ = handler; }
   void Write(ByteSpan data) override;
   void WriteBuffer(BufferPool::Buffer buffer, size_t size) override;
+  void WriteBeforeClose(ByteSpan data) override;
   size_t GetQueuedBytes() const override { return output_.GetSize(); }
   void SetReadingPaused(bool paused) override;
   bool IsPeerClosed() const override;

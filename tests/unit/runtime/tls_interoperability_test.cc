@@ -98,5 +98,29 @@ TEST_F(TlsInteroperabilityTest, ReportsACloseNotification) {
   EXPECT_EQ(server->close_status, absl::AbortedError("the peer closed the TLS session"));
 }
 
+TEST_F(TlsInteroperabilityTest, SendsACloseNotificationOnDestruction) {
+  ExpectTransfer(1);
+  server.reset();
+  ExchangeUntil([&] { return socket.IsClosed(); });
+  EXPECT_EQ(SSL_get_shutdown(client.get()), SSL_RECEIVED_SHUTDOWN);
+}
+
+TEST_F(TlsInteroperabilityTest, AnswersACloseNotification) {
+  ExpectTransfer(1);
+  SSL_shutdown(client.get());
+  ExchangeUntil([&] { return server->IsClosed(); });
+  server.reset();
+  ExchangeUntil([&] { return socket.IsClosed(); });
+  EXPECT_EQ(SSL_get_shutdown(client.get()), SSL_SENT_SHUTDOWN | SSL_RECEIVED_SHUTDOWN);
+}
+
+TEST_F(TlsInteroperabilityTest, SendsNoCloseNotificationAfterDroppingOutput) {
+  ExpectTransfer(1);
+  server->stream->Write(AsBytes("dropped"));
+  server.reset();
+  ExchangeUntil([&] { return socket.IsClosed(); });
+  EXPECT_EQ(SSL_get_shutdown(client.get()), 0);
+}
+
 }  // namespace
 }  // namespace petal
