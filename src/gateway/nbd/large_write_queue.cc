@@ -15,11 +15,12 @@ LargeWriteQueue::Ticket::Ticket(LargeWriteQueue& queue, size_t& disk_bytes, size
       stall_timer_(queue.loop_) {
   PETAL_CHECK(length <= kCapacityBytes);
   queue_.waiting_tickets_.push_back(this);
+  stall_timer_.Start(queue_.stall_timeout_, [this] { MarkStalled(); });
   queue_.ScheduleAdmission();
 }
 
 LargeWriteQueue::Ticket::~Ticket() {
-  if (state_ == State::kWaiting) {
+  if (!is_admitted_) {
     queue_.waiting_tickets_.remove(this);
   } else {
     disk_bytes_ -= length_;
@@ -28,21 +29,20 @@ LargeWriteQueue::Ticket::~Ticket() {
 }
 
 void LargeWriteQueue::Ticket::Admit() {
-  state_ = State::kActive;
+  is_admitted_ = true;
   disk_bytes_ += length_;
-  queue_.active_bytes_ += length_;
-  stall_timer_.Start(queue_.stall_timeout_, [this] { MarkStalled(); });
+  if (!is_stalled_) queue_.active_bytes_ += length_;
   std::exchange(on_admitted_, nullptr)();
 }
 
 void LargeWriteQueue::Ticket::MarkStalled() {
   MarkCovered("nbd.large_write_stalled");
   ReleaseSharedCapacity();
-  state_ = State::kStalled;
+  is_stalled_ = true;
 }
 
 void LargeWriteQueue::Ticket::ReleaseSharedCapacity() {
-  if (state_ == State::kActive) queue_.active_bytes_ -= length_;
+  if (is_admitted_ && !is_stalled_) queue_.active_bytes_ -= length_;
   queue_.ScheduleAdmission();
 }
 
@@ -56,8 +56,9 @@ void LargeWriteQueue::AdmitNext() {
   const auto next = std::ranges::find_if(waiting_tickets_, [](const Ticket* ticket) {
     return ticket->disk_bytes_ + ticket->length_ <= kCapacityBytes;
   });
-  if (next == waiting_tickets_.end() || active_bytes_ + (*next)->length_ > kCapacityBytes) return;
+  if (next == waiting_tickets_.end()) return;
   Ticket& ticket = **next;
+  if (!ticket.is_stalled_ && active_bytes_ + ticket.length_ > kCapacityBytes) return;
   waiting_tickets_.erase(next);
   ScheduleAdmission();
   ticket.Admit();

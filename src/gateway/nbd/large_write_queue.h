@@ -12,8 +12,8 @@ namespace petal {
 // of it, and therefore needs a buffer of its whole length.
 //
 // The admitted writes of one disk total at most kCapacityBytes. So do those of all disks, not
-// counting writes admitted more than `stall_timeout` ago: a stalled client or disk blocks others
-// for at most that long.
+// counting writes that arrived more than `stall_timeout` ago: any number of stalled clients or
+// disks block another disk's write for at most that long.
 class LargeWriteQueue {
  public:
   static constexpr size_t kCapacityBytes = Disk::kMaxTransferBytes;
@@ -25,13 +25,12 @@ class LargeWriteQueue {
     Ticket(LargeWriteQueue& queue, size_t& disk_bytes, size_t length, Callback on_admitted);
     ~Ticket();
 
-    bool IsAdmitted() const { return state_ != State::kWaiting; }
-    // Stops counting an admitted write against other disks, as `stall_timeout` does.
+    bool IsAdmitted() const { return is_admitted_; }
+    // Stops counting the write against other disks, as `stall_timeout` does.
     void MarkStalled();
 
    private:
     friend class LargeWriteQueue;
-    enum class State { kWaiting, kActive, kStalled };
 
     void Admit();
     void ReleaseSharedCapacity();
@@ -40,7 +39,8 @@ class LargeWriteQueue {
     size_t& disk_bytes_;
     size_t length_;
     Callback on_admitted_;
-    State state_ = State::kWaiting;
+    bool is_admitted_ = false;
+    bool is_stalled_ = false;
     Timer stall_timer_;
   };
 

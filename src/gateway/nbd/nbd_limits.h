@@ -30,8 +30,8 @@ struct NbdLimits {
   size_t max_bytes_per_disk = 16 * kMiB;
   size_t max_total_bytes = 24 * kMiB;
 
-  // After this long, a large write stops counting against those of other disks.
-  Duration large_write_stall_timeout = 1s;
+  // This long after its arrival, a large write neither waits for nor blocks those of other disks.
+  Duration large_write_stall_timeout = 250ms;
 };
 
 }  // namespace petal
