@@ -1,20 +1,30 @@
 #include "daemon/metrics_server.h"
 
+#include <event2/buffer.h>
+#include <event2/event.h>
+#include <event2/http.h>
+#include <event2/listener.h>
 #include <fmt/format.h>
-#include <prometheus/exposer.h>
 #include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
 
 #include <array>
 #include <future>
 #include <limits>
 #include <map>
 #include <memory>
+#include <thread>
+
+#include "runtime/uring/resolver.h"
 
 namespace petal {
 namespace {
 
 // A scrape omits the metrics of a thread that does not answer within this time.
 constexpr Duration kCollectionTimeout = 2s;
+constexpr int kIdleTimeoutSeconds = 30;
+constexpr size_t kMaxHeaderBytes = 16 * kKiB;
+constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr std::array kBucketBounds = {
     50e-6, 100e-6, 250e-6, 500e-6, 1e-3, 2.5e-3, 5e-3, 10e-3,
     25e-3, 50e-3,  100e-3, 250e-3, 0.5,  1.0,    5.0,  std::numeric_limits<double>::infinity()};
@@ -77,44 +87,65 @@ FamilyMap CollectFamilies(const MetricsSource& source) {
   return is_ready ? result.get() : FamilyMap();
 }
 
-class Collector final : public prometheus::Collectable {
- public:
-  explicit Collector(std::vector<MetricsSource> sources) : sources_(std::move(sources)) {}
-
-  std::vector<prometheus::MetricFamily> Collect() const override {
-    FamilyMap families;
-    for (const MetricsSource& source : sources_) {
-      FamilyMap part = CollectFamilies(source);
-      families.merge(part);
-      // The families that an earlier thread has reported too remain in `part`.
-      for (const auto& [name, family] : part) {
-        std::ranges::copy(family.metric, std::back_inserter(families[name].metric));
-      }
+std::string FormatMetrics(const std::vector<MetricsSource>& sources) {
+  FamilyMap families;
+  for (const MetricsSource& source : sources) {
+    FamilyMap part = CollectFamilies(source);
+    families.merge(part);
+    // The families that an earlier thread has reported too remain in `part`.
+    for (const auto& [name, family] : part) {
+      std::ranges::copy(family.metric, std::back_inserter(families[name].metric));
     }
-    std::vector<prometheus::MetricFamily> result;
-    result.reserve(families.size());
-    for (auto& [name, family] : families) result.push_back(std::move(family));
-    return result;
   }
+  std::vector<prometheus::MetricFamily> result;
+  result.reserve(families.size());
+  for (auto& [name, family] : families) result.push_back(std::move(family));
+  return prometheus::TextSerializer().Serialize(result);
+}
 
- private:
-  const std::vector<MetricsSource> sources_;
-};
+void AnswerScrape(evhttp_request* request, void* sources) {
+  const std::string text = FormatMetrics(*static_cast<std::vector<MetricsSource>*>(sources));
+  evhttp_add_header(evhttp_request_get_output_headers(request), "Content-Type",
+                    "text/plain; version=0.0.4; charset=utf-8");
+  if (evhttp_request_get_command(request) == EVHTTP_REQ_GET) {
+    evbuffer_add(evhttp_request_get_output_buffer(request), text.data(), text.size());
+  }
+  evhttp_send_reply(request, HTTP_OK, "OK", nullptr);
+}
 
 }  // namespace
 
 Status StartMetricsServer(const std::string& address, std::vector<MetricsSource> sources) {
-  // Never destroyed: the exposer's destructor would delay each shutdown by up to 2 s.
-  static auto* const collector =
-      new std::shared_ptr(std::make_shared<Collector>(std::move(sources)));
-  try {
-    static auto* const exposer = new prometheus::Exposer(address, /*num_threads=*/1);
-    exposer->RegisterCollectable(*collector);
-  } catch (const std::exception&) {
+  PETAL_ASSIGN_OR_RETURN(const Address parsed, ParseAddress(address));
+  PETAL_ASSIGN_OR_RETURN(const auto candidates, ResolveAddress(parsed));
+  std::unique_ptr<event_base, decltype(&event_base_free)> loop(event_base_new(), event_base_free);
+  std::unique_ptr<evhttp, decltype(&evhttp_free)> server(evhttp_new(loop.get()), evhttp_free);
+  evconnlistener* listener = nullptr;
+  for (const SocketAddress& candidate : candidates) {
+    if (!loop || !server || listener != nullptr) break;
+    listener = evconnlistener_new_bind(
+        loop.get(), nullptr, nullptr,
+        LEV_OPT_REUSEABLE | LEV_OPT_CLOSE_ON_EXEC | LEV_OPT_CLOSE_ON_FREE, /*backlog=*/-1,
+        candidate.Get(), static_cast<int>(candidate.length));
+  }
+  if (listener == nullptr) {
     return absl::UnavailableError(fmt::format(
         "cannot serve metrics on {}; set metrics_address to a free port of a local IP address",
         address));
   }
+  evhttp_bind_listener(server.get(), listener);
+  // After EMFILE the connection stays in the backlog, so accepting again at once would spin.
+  evconnlistener_set_error_cb(
+      listener, [](evconnlistener*, void*) { std::this_thread::sleep_for(kAcceptRetryDelay); });
+  evhttp_set_allowed_methods(server.get(), EVHTTP_REQ_GET | EVHTTP_REQ_HEAD);
+  evhttp_set_timeout(server.get(), kIdleTimeoutSeconds);
+  evhttp_set_max_headers_size(server.get(), kMaxHeaderBytes);
+  evhttp_set_max_body_size(server.get(), 0);
+  std::thread([loop = std::move(loop), server = std::move(server),
+               sources = std::move(sources)]() mutable {
+    evhttp_set_cb(server.get(), "/metrics", AnswerScrape, &sources);
+    event_base_dispatch(loop.get());
+  }).detach();
   return absl::OkStatus();
 }
 

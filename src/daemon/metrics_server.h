@@ -15,8 +15,8 @@ using MetricsReporter = std::function<void(MetricSink&)>;
 // metrics, or drops it if that thread has stopped.
 using MetricsSource = std::function<void(std::function<void(const MetricsReporter&)>)>;
 
-// Serves http://ADDRESS/metrics in the Prometheus text format until the process exits, on two
-// threads that sleep between scrapes. `address` is "IP:PORT". Call it once per process.
+// Serves http://ADDRESS/metrics in the Prometheus text format until the process exits, on a
+// thread that sleeps between scrapes. `address` is "IP:PORT" or "[IPV6]:PORT".
 Status StartMetricsServer(const std::string& address, std::vector<MetricsSource> sources);
 
 }  // namespace petal

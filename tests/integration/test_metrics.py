@@ -1,6 +1,5 @@
 """The daemons' Prometheus metrics."""
 
-import re
 import socket
 import subprocess
 
@@ -44,8 +43,7 @@ def test_counters_match_the_requests(new_cluster):
                == pytest.approx(get_storage_metric("device_operations_total") / 2000),
                "the busy time is the number of operations divided by the limit")
     for node in list_targets(cluster):
-        # The exposer's own metrics break a naming convention.
-        text = re.sub(r"(?m)^.*exposer_.*\n", "", scrape_node(cluster, node))
+        text = scrape_node(cluster, node)
         subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
 
 
