@@ -96,8 +96,10 @@ StatusOr<Duration> ParseDuration(std::string_view text) {
     for (const auto& [name, unit] : kDurationUnits) {
       if (name != (quantity->unit.empty() ? "s" : quantity->unit)) continue;
       if (const auto nanoseconds = quantity->MultiplyBy(unit.count())) {
-        return Duration(*nanoseconds);
+        if (Duration(*nanoseconds) <= kMaxParsedDuration) return Duration(*nanoseconds);
       }
+      return absl::InvalidArgumentError(fmt::format("duration '{}' is too long; use at most {}",
+                                                    text, FormatDuration(kMaxParsedDuration)));
     }
   }
   return absl::InvalidArgumentError(fmt::format(

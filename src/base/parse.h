@@ -9,6 +9,9 @@
 
 namespace petal {
 
+// 100 years. Adding it to a Time cannot overflow.
+inline constexpr Duration kMaxParsedDuration = 876000h;
+
 // Parses a byte count such as "4096", "4k", "200G", "200GB", "200GiB" or "1.5T". Every unit is a
 // power of 1024, in either case. A fraction of a byte is dropped. The error quotes `text`.
 StatusOr<uint64_t> ParseSize(std::string_view text);

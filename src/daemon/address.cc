@@ -1,8 +1,10 @@
 #include "daemon/address.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "runtime/address.h"
+#include "runtime/uring/socket.h"
 
 namespace petal {
 
@@ -22,6 +24,15 @@ StatusOr<TcpAddress> ParseTcpAddress(const std::string& text) {
 bool IsLoopback(const std::string& address) {
   const StatusOr<Address> parsed = ParseAddress(address);
   return parsed.ok() && parsed->IsLocal();
+}
+
+std::string FindImplicitLoopback(const std::string& host) {
+  const StatusOr<Address> address = ParseAddress(host + ":1");
+  if (!address.ok() || address->IsLocal() || absl::StrContains(host, "localhost")) return "";
+  const ResolveResult candidates = ResolveAddress(*address);
+  if (!candidates.ok()) return "";
+  const Address resolved{.host = FormatHost(candidates->front())};
+  return resolved.IsLocal() ? resolved.host : "";
 }
 
 }  // namespace petal

@@ -24,4 +24,8 @@ StatusOr<TcpAddress> ParseTcpAddress(const std::string& text);
 // Resolves no name except "localhost".
 bool IsLoopback(const std::string& address);
 
+// If `host` is a name that resolves to a loopback address, as a machine's own name does on Debian,
+// returns that address. Returns an empty string for a name with "localhost" in it. Blocks.
+std::string FindImplicitLoopback(const std::string& host);
+
 }  // namespace petal

@@ -14,15 +14,22 @@
 namespace petal {
 namespace {
 
-constexpr std::array<std::pair<const char*, Duration Timing::*>, 8> kTimingKeys = {{
+struct TimingKey {
+  const char* name;
+  Duration Timing::*member;
+  // Timeouts are derived from these values by multiplication, which must not overflow.
+  Duration maximum = 1h;
+};
+
+constexpr std::array<TimingKey, 8> kTimingKeys = {{
     {"heartbeat_interval", &Timing::heartbeat_interval},
     {"suspicion_timeout", &Timing::suspicion_timeout},
     {"probe_timeout", &Timing::probe_timeout},
     {"election_timeout", &Timing::election_timeout},
-    {"device_timeout", &Timing::device_timeout},
-    {"expulsion_timeout", &Timing::expulsion_timeout},
+    {"device_timeout", &Timing::device_timeout, 8760h},
+    {"expulsion_timeout", &Timing::expulsion_timeout, kMaxParsedDuration},
     {"read_lease", &Timing::read_lease},
-    {"scrub_period", &Timing::scrub_period},
+    {"scrub_period", &Timing::scrub_period, kMaxParsedDuration},
 }};
 
 }  // namespace
@@ -33,8 +40,8 @@ StatusOr<ClusterOptions> LoadClusterConfig(const std::filesystem::path& path) {
   reader.ReadRequired("cluster_id", cluster.cluster_id);
   reader.ReadRequired("metadata_servers", cluster.metadata_addresses);
   reader.Check("metadata_servers", CheckMetadataAddresses(cluster.metadata_addresses));
-  for (const auto& [key, member] : kTimingKeys) {
-    reader.Read(fmt::format("timing.{}", key), cluster.timing.*member);
+  for (const auto& [key, member, maximum] : kTimingKeys) {
+    reader.Read(fmt::format("timing.{}", key), cluster.timing.*member, maximum);
   }
   PETAL_RETURN_IF_ERROR(reader.Finish());
   return cluster;
@@ -60,7 +67,7 @@ std::string FormatClusterConfig(const ClusterOptions& cluster) {
   std::string text =
       fmt::format("cluster_id = {}\nmetadata_servers = {}\n\n[timing]\n",
                   FormatToml(cluster.cluster_id), FormatToml(cluster.metadata_addresses));
-  for (const auto& [key, member] : kTimingKeys) {
+  for (const auto& [key, member, maximum] : kTimingKeys) {
     const Duration value = cluster.timing.*member;
     const bool is_default = value == Timing().*member;
     text += fmt::format("{}{} = \"{}\"\n", is_default ? "# " : "", key, FormatDuration(value));

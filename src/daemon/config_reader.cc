@@ -101,14 +101,15 @@ void ConfigReader::Read(const std::string& key, bool& value) {
   if (!node.is_boolean()) Reject(key, "expected true or false, without quotes");
 }
 
-void ConfigReader::Read(const std::string& key, Duration& value) {
+void ConfigReader::Read(const std::string& key, Duration& value, Duration maximum) {
   if (!VisitKey(key)) return;
   const std::string text = document_->table.at_path(key).value_or(std::string());
   const Duration duration = ParseDuration(text).value_or(0s);
-  if (duration > 0s && absl::ascii_isalpha(text.back())) {
+  if (duration >= 1ms && duration <= maximum && absl::ascii_isalpha(text.back())) {
     value = duration;
   } else {
-    Reject(key, R"(expected a positive duration with a unit, such as "500ms", "3s" or "10min")");
+    Reject(key, fmt::format(R"(expected a positive duration with a unit, from "1ms" to "{}")",
+                            FormatDuration(maximum)));
   }
 }
 

@@ -24,7 +24,8 @@ class ConfigReader {
   void Read(const std::string& key, std::vector<std::string>& value);
   void Read(const std::string& key, uint32_t& value);
   void Read(const std::string& key, bool& value);
-  void Read(const std::string& key, Duration& value);
+  // Accepts 1 ms to `maximum`.
+  void Read(const std::string& key, Duration& value, Duration maximum);
   // Accepts a number of bytes, or a string such as "4G".
   void ReadSize(const std::string& key, uint64_t& value);
 

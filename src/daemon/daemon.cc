@@ -124,7 +124,9 @@ void ServeMetrics(const std::string& address, const std::list<ServiceThread>& th
 }  // namespace
 
 Status RunDaemon(const DaemonOptions& options, const DaemonServices& services) {
-  std::signal(SIGPIPE, SIG_IGN);
+  // Log rotation, a closed terminal or a failed write to the log must not end a daemon.
+  for (const int number : {SIGHUP, SIGUSR1, SIGUSR2, SIGPIPE, SIGXFSZ})
+    std::signal(number, SIG_IGN);
   FileDescriptor pid_file;
   if (!options.pid_path.empty()) {
     PETAL_ASSIGN_OR_RETURN(pid_file, LockPidFile(options.pid_path));

@@ -1,6 +1,7 @@
 #include "daemon/node_config.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
@@ -20,6 +21,15 @@ constexpr uint32_t kMaxGatewayThreadCount = 64;
 constexpr std::array<const char*, 3> kAllocationNames = {"preallocated", "sparse", "prewritten"};
 constexpr const char* kNoAddress = "off";
 
+// `key` selects an interface to listen on.
+void RejectImplicitLoopback(ConfigReader& reader, const std::string& key, const std::string& host) {
+  const std::string loopback = FindImplicitLoopback(host);
+  if (loopback.empty()) return;
+  reader.Reject(key, fmt::format("'{}' resolves to {} here, which other machines cannot reach; use "
+                                 "an IP address, or correct /etc/hosts",
+                                 host, loopback));
+}
+
 void ReadAddress(ConfigReader& reader, TcpAddress& address, std::string& listen_host) {
   std::string text = address.Format();
   reader.Read("address", text);
@@ -30,14 +40,23 @@ void ReadAddress(ConfigReader& reader, TcpAddress& address, std::string& listen_
     reader.Reject("address", "other nodes cannot connect to a wildcard; put it in listen_host");
   }
   reader.Read("listen_host", listen_host);
+  if (!listen_host.empty()) return RejectImplicitLoopback(reader, "listen_host", listen_host);
+  // Other machines resolve the name to one of this machine's other addresses.
+  const std::string loopback = FindImplicitLoopback(address.host);
+  if (loopback.empty()) return;
+  listen_host = loopback.find(':') == std::string::npos ? "0.0.0.0" : "[::]";
+  spdlog::warn(
+      "'{}' resolves to {} here, so this server listens on all interfaces; set listen_host to "
+      "choose one",
+      address.host, loopback);
 }
 
 void ReadMetricsAddress(ConfigReader& reader, std::string& address) {
   reader.Read("metrics_address", address);
   if (address == kNoAddress) return address.clear();
-  if (!ParseTcpAddress(address).ok()) {
-    reader.Reject("metrics_address", R"(expected "IP:PORT" or "off")");
-  }
+  const StatusOr<TcpAddress> parsed = ParseTcpAddress(address);
+  if (parsed.ok()) return RejectImplicitLoopback(reader, "metrics_address", parsed->host);
+  reader.Reject("metrics_address", R"(expected "IP:PORT", "[IPV6]:PORT" or "off")");
 }
 
 void ReadDirectory(ConfigReader& reader, const std::string& key, std::filesystem::path& directory) {
@@ -150,7 +169,9 @@ StatusOr<GatewayConfig> LoadGatewayConfig(const std::filesystem::path& path) {
     config.nbd_address =
         "unix:" +
         reader.ResolvePath("nbd_address", config.nbd_address.substr(kUnixPrefix.size())).string();
-  } else if (!ParseTcpAddress(config.nbd_address).ok()) {
+  } else if (const StatusOr<TcpAddress> parsed = ParseTcpAddress(config.nbd_address); parsed.ok()) {
+    RejectImplicitLoopback(reader, "nbd_address", parsed->host);
+  } else {
     reader.Reject("nbd_address", R"(expected "unix:PATH" or "HOST:PORT")");
   }
   PETAL_RETURN_IF_ERROR(reader.Finish());

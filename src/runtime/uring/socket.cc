@@ -36,17 +36,20 @@ FileDescriptor CreateSocket(const SocketAddress& address) {
   return result;
 }
 
-std::string GetPeerHost(const FileDescriptor& socket) {
-  SocketAddress address{.length = sizeof(sockaddr_storage)};
+std::string FormatHost(const SocketAddress& address) {
   std::array<char, NI_MAXHOST> host{};
-  if (getpeername(socket.Get(), reinterpret_cast<sockaddr*>(&address.storage), &address.length) !=
-          0 ||
-      address.storage.ss_family == AF_UNIX ||
+  if (address.storage.ss_family == AF_UNIX ||
       getnameinfo(address.Get(), address.length, host.data(), host.size(), nullptr, 0,
                   NI_NUMERICHOST) != 0) {
     return "";
   }
   return host.data();
+}
+
+std::string GetPeerHost(const FileDescriptor& socket) {
+  SocketAddress address{.length = sizeof(sockaddr_storage)};
+  auto* const storage = reinterpret_cast<sockaddr*>(&address.storage);
+  return getpeername(socket.Get(), storage, &address.length) == 0 ? FormatHost(address) : "";
 }
 
 void EnlargeUnixSendBuffer(const FileDescriptor& socket) {

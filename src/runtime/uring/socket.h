@@ -21,4 +21,7 @@ void EnlargeUnixSendBuffer(const FileDescriptor& socket);
 // Converts the errno of a connection to the status that StreamHandler::OnClosed specifies.
 Status MakeConnectionError(int error);
 
+// Returns the numeric host of `address`; empty for a unix socket.
+std::string FormatHost(const SocketAddress& address);
+
 }  // namespace petal

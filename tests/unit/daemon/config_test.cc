@@ -58,6 +58,10 @@ TEST_F(ConfigTest, ClusterConfigErrorNamesFileLineAndKey) {
       {valid + "[timing]\nread_lease = 3", "test.toml:4: timing.read_lease: expected a positive"},
       {valid + "[timing]\nread_lease = '3'", "with a unit"},
       {valid + "[timing]\nread_lease = '0s'", "expected a positive"},
+      {valid + "[timing]\ndevice_timeout = '2000000h'", R"(from "1ms" to "8760h")"},
+      {valid + "[timing]\nelection_timeout = '8760h'", R"(from "1ms" to "1h")"},
+      {valid + "[timing]\nexpulsion_timeout = '2562047h'", R"(from "1ms" to "876000h")"},
+      {valid + "[timing]\nheartbeat_interval = '1ns'", R"(from "1ms" to "1h")"},
   };
   for (const auto& [text, expected] : cases) {
     EXPECT_THAT(GetMessage(LoadClusterConfig(WriteConfig(text)).status()), HasSubstr(expected));
@@ -67,6 +71,23 @@ TEST_F(ConfigTest, ClusterConfigErrorNamesFileLineAndKey) {
 TEST_F(ConfigTest, MetadataConfigRequiresAnAddress) {
   EXPECT_THAT(GetMessage(LoadMetadataConfig(WriteConfig("")).status()),
               HasSubstr("test.toml: the key address is missing"));
+}
+
+TEST_F(ConfigTest, HostThatResolvesToLoopbackDoesNotRestrictAListener) {
+  // Only the resolver reads "127.257" as 127.0.1.1, so it stands for a name in /etc/hosts.
+  const auto load = [this](const std::string& text) {
+    return LoadMetadataConfig(WriteConfig(text));
+  };
+  EXPECT_EQ(load("address = '127.257:1'")->listen_host, "0.0.0.0");
+  EXPECT_EQ(load("address = '127.257:1'\nlisten_host = '127.0.1.1'")->listen_host, "127.0.1.1");
+  EXPECT_EQ(load("address = 'localhost:1'")->listen_host, "");
+  EXPECT_EQ(load("address = '127.0.1.1:1'")->listen_host, "");
+  for (const Status& status :
+       {load("address = '127.0.0.1:1'\nlisten_host = '127.257'").status(),
+        load("address = '127.0.0.1:1'\nmetrics_address = '127.257:2'").status(),
+        LoadGatewayConfig(WriteConfig("name = 'g'\nnbd_address = '127.257:1'")).status()}) {
+    EXPECT_THAT(GetMessage(status), HasSubstr("'127.257' resolves to 127.0.1.1 here"));
+  }
 }
 
 TEST_F(ConfigTest, RelativePathsStartFromTheFile) {
@@ -91,7 +112,7 @@ TEST_F(ConfigTest, StorageConfigErrorNamesFileLineAndKey) {
       {valid + "rack = 'Rack 1'", "test.toml:3: rack: invalid rack name"},
       {valid + "threads = 3", "test.toml:3: threads: each thread needs a device"},
       {valid + "threads = '2'", "test.toml:3: threads: expected an integer"},
-      {valid + "threads = 2\naddress = 'one:65535'", "test.toml:4: address: "},
+      {valid + "threads = 2\naddress = 'localhost:65535'", "test.toml:4: address: "},
       {valid + "address = '0.0.0.0:1'", "listen_host"},
       {valid + "device_files.size = -1", "device_files.size: expected a positive size"},
       {valid + "device_files.size = 100", "device_files.size: 100 bytes is below the minimum"},
