@@ -15,10 +15,12 @@ namespace petal {
 // What a store said about itself in its last reply.
 struct StoreCondition {
   double load = 0;
-  bool is_full = false;
-  uint64_t free_bytes = std::numeric_limits<uint64_t>::max();
+  // The new data that it accepts.
+  uint64_t writable_bytes = std::numeric_limits<uint64_t>::max();
   // When the request that it answered was sent.
   Time time;
+  // The sum of this client's SpaceClaim entries for it.
+  uint64_t claimed_bytes = 0;
 };
 
 // What the disks of one client share. References to links and conditions stay valid.
@@ -34,8 +36,6 @@ class ClientContext {
   EventLoop& GetLoop() const { return node_.loop; }
   const Timing& GetTiming() const { return node_.GetTiming(); }
   bool ShiftsReads() const { return shifts_reads_; }
-  // The data of all disks' writes that are admitted and not yet durable.
-  uint64_t& GetPendingWriteBytes() { return pending_write_bytes_; }
   HedgePolicy& GetHedgePolicy() { return hedge_policy_; }
   StoreCondition& GetCondition(StoreId store) { return conditions_[store]; }
   // A disk has an entry for as long as it has a session.
@@ -70,7 +70,6 @@ class ClientContext {
   const bool allows_polling_;
   HedgePolicy hedge_policy_;
   ReconnectBudget reconnect_budget_;
-  uint64_t pending_write_bytes_ = 0;
   uint64_t read_count_ = 0;
   Time polling_deadline_;
   std::map<StoreId, StoreCondition> conditions_;

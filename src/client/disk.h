@@ -28,7 +28,8 @@ struct DiskExtent {
 // Requests wait through failures of the cluster. They fail only with
 //   OutOfRange:        the range exceeds GetSize();
 //   PermissionDenied:  a write to a snapshot;
-//   ResourceExhausted: a write needs new space on a full device, and none of it was written;
+//   ResourceExhausted: a write needs more new space than is left, and none of it was written;
+//   FailedPrecondition: other gateways took that space during the write, which changed some blocks;
 //   DataLoss:          no intact copy of a block exists;
 //   Aborted:           the disk was detached, or another gateway took it during a write.
 class Disk {
@@ -57,6 +58,9 @@ class Disk {
 
   // Durably zeroes a range of any length, and frees its whole blocks.
   virtual void WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) = 0;
+
+  // As Write with `length` zeros, for any length.
+  virtual void WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) = 0;
 
   // Describes a non-empty prefix of the range, as consecutive extents.
   virtual void GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) = 0;

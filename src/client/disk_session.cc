@@ -81,7 +81,11 @@ bool DiskSession::HasExport(Layer snapshot_layer) const {
 
 void DiskSession::SetGeneration(Generation generation) {
   generation_ = generation;
-  if (generation != 0) last_generation_ = generation;
+  if (generation != 0) {
+    last_generation_ = generation;
+    for (Segment* segment : std::exchange(full_segments_, {}))
+      RequestPipeline::WithdrawWrites(*segment);
+  }
   for (Segment& segment : segments_) segment.SetGeneration(generation, view_.head_layer());
   if (generation != 0) pipeline_.BeginGeneration(view_.head_layer());
 }
@@ -159,6 +163,7 @@ std::optional<pb::OwnerRequest::Action> DiskSession::ChooseAction() {
     if (HasExport(0) && (has_work || is_free)) return pb::OwnerRequest::ACQUIRE;
     return std::nullopt;
   }
+  if (!full_segments_.empty()) return pb::OwnerRequest::RELEASE;
   if (view_.has_pending_snapshot()) {
     if (pipeline_.IsCutComplete()) return pb::OwnerRequest::COMMIT_SNAPSHOT;
     return std::nullopt;
@@ -222,7 +227,22 @@ std::string DiskSession::DescribeWait(uint64_t offset) const {
   return text;
 }
 
+// A write that has a version may still reach a replica, and only a new generation rules that out.
+// Until then it blocks its segment's later writes, also those that would free space.
+void DiskSession::ReleaseIfOutOfSpace() {
+  if (generation_ == 0 || pipeline_.IsIdle() || !leader_.GetChannel()) return;
+  for (Segment& segment : segments_) {
+    if (segment.GetView().config.generation == generation_ && segment.IsOutOfSpace()) {
+      full_segments_.push_back(&segment);
+    }
+  }
+  if (full_segments_.empty()) return;
+  SetGeneration(0);
+  UpdateOwnership();
+}
+
 void DiskSession::RenewLeases() {
+  ReleaseIfOutOfSpace();
   if (context_.GetLoop().GetTime() - last_request_time_ > kIdleTimeout) return;
   for (Segment& segment : segments_) segment.RenewLease(context_.GetTiming().read_lease * 2 / 3);
 }

@@ -46,6 +46,7 @@ class DiskSession {
   bool HasExport(Layer snapshot_layer) const;
   bool IsAdmitting() const { return generation_ != 0 && !view_.release_requested(); }
   void SetGeneration(Generation generation);
+  void ReleaseIfOutOfSpace();
   void UpdateOwnership();
   std::optional<pb::OwnerRequest::Action> ChooseAction();
   Task<> SendOwnerRequests();
@@ -68,6 +69,8 @@ class DiskSession {
   Generation last_generation_ = 0;
   // The last generation whose unfinished writes it has failed, because another owner followed.
   Generation ended_generation_ = 0;
+  // The segments for which it releases the disk, to withdraw their writes when it regains it.
+  std::vector<Segment*> full_segments_;
   // Requests that wait for ownership.
   std::deque<Request*> deferred_;
   Time last_request_time_;

@@ -99,6 +99,17 @@ void ExportedDisk::WriteZeroes(uint64_t offset, uint64_t length, StatusCallback 
   if (request != nullptr) session_->Submit(*request);
 }
 
+void ExportedDisk::WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) {
+  // Its size is the most that one request has in flight.
+  static const std::vector<uint8_t> kZeros(4 * kMiB);
+  // It is validated as kZero, which has no maximum length.
+  Request* request = CreateRequest(Request::Kind::kZero, offset, length, std::move(on_done));
+  if (request == nullptr) return;
+  request->kind = Request::Kind::kWrite;
+  request->write_data = ByteSpan(kZeros).first(std::min<uint64_t>(length, kZeros.size()));
+  session_->Submit(*request);
+}
+
 void ExportedDisk::GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) {
   const uint64_t segment_count = session_ == nullptr ? 1 : session_->GetSegmentCount();
   // An unaligned range touches one more block than its length holds.

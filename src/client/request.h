@@ -1,11 +1,20 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <vector>
 
 #include "client/disk.h"
 #include "client/segment_reader.h"
 
 namespace petal {
+
+// The space that an admitted write may take on one store, until it is durable.
+struct SpaceClaim {
+  StoreCondition* store = nullptr;
+  uint64_t byte_count = 0;
+};
+using SpaceClaims = absl::InlinedVector<SpaceClaim, 2>;
 
 // One call of a Disk method, from submission to completion.
 struct Request {
@@ -17,6 +26,7 @@ struct Request {
   // For reads, a snapshot's layer or kTopLayer. For writes, the layer in which they were issued.
   Layer layer = kTopLayer;
   MutableByteSpan read_buffer;
+  // If it is shorter than `length`, it holds zeros, which the write repeats.
   ByteSpan write_data;
   StatusCallback on_done;
   Time start_time;
@@ -33,14 +43,21 @@ struct Request {
   std::vector<uint8_t> edge_blocks;
   // For kZero: a query has found data in its blocks.
   bool covers_data = false;
-  // The tenure in which edge_blocks or covers_data was read.
+  // The tenure in which edge_blocks or covers_data was read, or in which the write was issued.
   uint64_t tenure = 0;
+  SpaceClaims space_claims;
+  // It was issued, and a part of it was withdrawn from a segment without space.
+  bool was_withdrawn = false;
+  // The blocks that a write of repeated zeros has yet to issue, and whether they read as zeros.
+  BlockRange unissued_blocks;
+  bool are_unissued_blocks_zeroed = false;
   // Later requests within the same block, which this write carries out. They finish directly after
   // it, so no snapshot's cut falls between them.
   std::vector<Request*> merged_requests;
   bool is_merged = false;
 
   bool IsWrite() const { return kind == Kind::kWrite || kind == Kind::kZero; }
+  bool HasOwnData() const { return write_data.size() == length; }
   // The blocks that it touches.
   BlockRange GetBlocks() const {
     return {offset / kBlockSize, DivideRoundingUp(offset + length, kBlockSize)};

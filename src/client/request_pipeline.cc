@@ -16,7 +16,7 @@ RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& se
       geometry_(static_cast<uint32_t>(segments.size())),
       on_progress_(std::move(on_progress)),
       space_checker_(context, segments, [this](Request& request) {
-        request.status.ok() ? AdmitWrite(request) : Finish(request);
+        request.status.ok() ? AdmitWrite(request) : RefuseWrite(request);
       }) {}
 
 Request& RequestPipeline::CreateRequest() {
@@ -79,11 +79,13 @@ void RequestPipeline::WaitForLeases(Request& request) {
 }
 
 void RequestPipeline::StartWrite(Request& request) {
-  if (!request.status.ok()) return Finish(request);
-  if (request.kind == Request::Kind::kWrite && space_checker_.NeedsCheck(request)) {
-    return space_checker_.StartCheck(request);
-  }
+  if (!request.status.ok()) return RefuseWrite(request);
   if (NeedsHoleQuery(request)) return IssueHoleQuery(request);
+  ClaimSpace(request);
+}
+
+void RequestPipeline::ClaimSpace(Request& request) {
+  if (!space_checker_.TryClaim(request)) return space_checker_.StartCheck(request);
   AdmitWrite(request);
 }
 
@@ -91,7 +93,7 @@ void RequestPipeline::StartWrite(Request& request) {
 // take space in proportion to the disk's virtual size. Zeroing a hole changes nothing, and is not
 // sent then. A range that is too long for one query is sent: its tombstones are one run.
 bool RequestPipeline::NeedsHoleQuery(const Request& request) const {
-  if (request.kind != Request::Kind::kZero) return false;
+  if (request.kind != Request::Kind::kZero || request.was_withdrawn) return false;
   const auto has_gap = [](const ReplicaEntry& entry) {
     return entry.IsInWriteSet() && (!entry.IsCurrent() || entry.IsMerging());
   };
@@ -118,15 +120,29 @@ void RequestPipeline::IssueHoleQuery(Request& request) {
 
 void RequestPipeline::FinishHoleQuery(Request& request) {
   if (!request.status.ok()) return Finish(request);
-  if (request.covers_data || request.tenure != tenure_) return AdmitWrite(request);
+  if (request.covers_data || request.tenure != tenure_) return ClaimSpace(request);
   MarkCovered("client.skip_zero_of_hole");
   Finish(request);
 }
 
-// The next space check must count this write already while it reads its edges.
 void RequestPipeline::AdmitWrite(Request& request) {
-  context_.GetPendingWriteBytes() += request.write_data.size();
-  ReadEdges(request);
+  if (!request.was_withdrawn) return ReadEdges(request);
+  if (request.tenure == tenure_) return IssueWrite(request);
+  SpaceChecker::ReleaseClaims(request);
+  request.status = absl::AbortedError("another gateway took over the disk during the write");
+  RefuseWrite(request);
+}
+
+void RequestPipeline::RefuseWrite(Request& request) {
+  if (!request.was_withdrawn) return Finish(request);
+  if (absl::IsResourceExhausted(request.status)) {
+    // A write of one block has had no effect, so the requests that it merged run by themselves.
+    for (Request* merged : std::exchange(request.merged_requests, {})) merged->is_merged = false;
+    if (request.GetBlocks().GetCount() > 1) {
+      request.status = absl::FailedPreconditionError(GetMessage(request.status));
+    }
+  }
+  FinishInLayerOrder(request);
 }
 
 void RequestPipeline::FinishPart(Request& request, const Status& status, Step next) {
@@ -222,7 +238,7 @@ void RequestPipeline::ReadEdges(Request& request) {
 
 void RequestPipeline::MergeEdges(Request& request) {
   if (!request.status.ok()) {
-    context_.GetPendingWriteBytes() -= request.write_data.size();
+    SpaceChecker::ReleaseClaims(request);
     return Finish(request);
   }
   if (request.tenure != tenure_) return ReadEdges(request);
@@ -262,9 +278,12 @@ void RequestPipeline::MergeWaitingRequests(Request& request) {
 }
 
 void RequestPipeline::IssueWrite(Request& request) {
-  MergeWaitingRequests(request);
-  request.layer = head_layer_;
-  ++head_write_count_;
+  if (!request.was_withdrawn) {
+    MergeWaitingRequests(request);
+    request.tenure = tenure_;
+    request.layer = head_layer_;
+    ++head_write_count_;
+  }
   const bool is_zero = request.kind == Request::Kind::kZero;
   ForEachEdge(request, [&](uint64_t disk_block, ByteSpan data) {
     const bool is_hole =
@@ -274,6 +293,11 @@ void RequestPipeline::IssueWrite(Request& request) {
   const BlockRange whole{DivideRoundingUp(request.offset, kBlockSize),
                          (request.offset + request.length) / kBlockSize};
   if (whole.begin >= whole.end) return;
+  if (!is_zero && !request.HasOwnData()) {
+    request.unissued_blocks = whole;
+    request.are_unissued_blocks_zeroed = false;
+    return IssueRepeatedZeros(request);
+  }
   const Overlap part = GetOverlap(request, whole);
   IssueBlocks(request, whole,
               is_zero ? ByteSpan() : request.write_data.subspan(part.request_offset, part.length));
@@ -297,8 +321,49 @@ void RequestPipeline::IssueBlocks(Request& request, BlockRange blocks, ByteSpan 
   });
 }
 
+void RequestPipeline::IssueRepeatedZeros(Request& request) {
+  BlockRange& unissued = request.unissued_blocks;
+  const uint64_t count = std::min(unissued.GetCount(), request.write_data.size() / kBlockSize);
+  unissued.begin += count;
+  IssueBlocks(request, {unissued.begin - count, unissued.begin},
+              request.write_data.first(count * kBlockSize));
+}
+
+// A snapshot must contain all or none of the request, and its cut must not wait for gigabytes. The
+// remaining blocks are therefore zeroed below the cut, and allocated above it.
+void RequestPipeline::ContinueRepeatedZeros(Request& request) {
+  const auto done_bytes = static_cast<double>(request.write_data.size());
+  const auto left_bytes = static_cast<double>(request.unissued_blocks.GetCount() * kBlockSize);
+  SpaceChecker::ReleaseClaims(request, done_bytes / (done_bytes + left_bytes));
+  if (request.layer == head_layer_) return IssueRepeatedZeros(request);
+  if (!std::exchange(request.are_unissued_blocks_zeroed, true)) {
+    MarkCovered("client.cut_during_repeated_zeros");
+    return IssueBlocks(request, request.unissued_blocks, {});
+  }
+  request.layer = head_layer_;
+  ++head_write_count_;
+  IssueRepeatedZeros(request);
+  if (--older_write_count_ == 0) FinishHeldWrites();
+}
+
+// It keeps its layer and still counts as issued, so that no snapshot contains a part of it.
+void RequestPipeline::RestartWrite(Request& request) {
+  MarkCovered("client.withdraw_write");
+  request.status = absl::OkStatus();
+  request.was_withdrawn = true;
+  WaitForLeases(request);
+}
+
 void RequestPipeline::FinishWrite(Request& request) {
-  context_.GetPendingWriteBytes() -= request.write_data.size();
+  if (request.status.ok() && request.unissued_blocks.GetCount() != 0) {
+    return ContinueRepeatedZeros(request);
+  }
+  SpaceChecker::ReleaseClaims(request);
+  if (request.status.code() == StatusCode::kResourceExhausted) return RestartWrite(request);
+  FinishInLayerOrder(request);
+}
+
+void RequestPipeline::FinishInLayerOrder(Request& request) {
   if (request.layer == head_layer_) {
     --head_write_count_;
     if (IsCutComplete()) return Finish(request);
@@ -344,7 +409,7 @@ void RequestPipeline::AbortAll(const Status& status) {
   // No segment holds these writes yet, so a later attachment would send them.
   for (Request* request : space_checker_.CancelAll()) {
     request->status = status;
-    Finish(*request);
+    RefuseWrite(*request);
   }
   EndTenure(status);
   for (Segment& segment : segments_) segment.AbortReads(kTopLayer, status);

@@ -33,6 +33,11 @@ class RequestPipeline {
 
   // The segments will send all unfinished writes again in `layer`.
   void BeginGeneration(Layer layer);
+  // Takes back the unfinished writes of `segment`, which are checked for space and issued again.
+  // Call it only when this gateway regains the disk, before the segments enter the new generation.
+  static void WithdrawWrites(Segment& segment) {
+    segment.AbortWrites(absl::ResourceExhaustedError("the segment has no space"));
+  }
   // Another gateway may have written: fails the writes that were issued.
   void EndTenure(const Status& status);
   // Fails every request for the writable disk.
@@ -54,7 +59,9 @@ class RequestPipeline {
   bool NeedsHoleQuery(const Request& request) const;
   void IssueHoleQuery(Request& request);
   void FinishHoleQuery(Request& request);
+  void ClaimSpace(Request& request);
   void AdmitWrite(Request& request);
+  void RefuseWrite(Request& request);
   void IssueRead(Request& request);
   void IssueExtentQuery(Request& request);
   void ReadEdges(Request& request);
@@ -62,7 +69,11 @@ class RequestPipeline {
   void MergeWaitingRequests(Request& request);
   void IssueWrite(Request& request);
   void IssueBlocks(Request& request, BlockRange blocks, ByteSpan data);
+  void IssueRepeatedZeros(Request& request);
+  void ContinueRepeatedZeros(Request& request);
+  void RestartWrite(Request& request);
   void FinishWrite(Request& request);
+  void FinishInLayerOrder(Request& request);
   void FinishHeldWrites();
   // Runs `next` once the last part of `request` is done.
   void FinishPart(Request& request, const Status& status, Step next);

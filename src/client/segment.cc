@@ -75,10 +75,9 @@ void Segment::ProcessReply(const IoReply& reply, ByteSpan payload) {
   Member* member = write_set_.FindMember(reply.tag);
   const bool grants_lease = member != nullptr && (reply.flags & IoReply::kGrantsLeaseFlag) != 0;
   if (grants_lease && reply.tag.GetSendTime() >= member->condition->time) {
-    *member->condition = {.load = static_cast<double>(reply.load) / IoReply::kLoadScale,
-                          .is_full = (reply.flags & IoReply::kFullFlag) != 0,
-                          .free_bytes = reply.free_space * IoReply::kFreeSpaceUnit,
-                          .time = reply.tag.GetSendTime()};
+    member->condition->load = static_cast<double>(reply.load) / IoReply::kLoadScale;
+    member->condition->writable_bytes = reply.GetWritableBytes();
+    member->condition->time = reply.tag.GetSendTime();
   }
   if (member != nullptr && reply.result == IoResult::kOk && UsesDevice(reply.tag.operation)) {
     member->block_limit = reply.flags >> IoReply::kBlockLimitShift;
@@ -128,17 +127,10 @@ Version Segment::Seal(Epoch epoch) {
   return {GetView().config.generation, write_set_.GetWatermark()};
 }
 
-SegmentSpace Segment::GetSpace() {
-  SegmentSpace space;
-  for (const Member& member : write_set_.GetMembers()) {
-    const StoreCondition& condition = *member.condition;
-    space.is_full = space.is_full || condition.is_full;
-    space.min_free_bytes = std::min(space.min_free_bytes, condition.free_bytes);
-    if (member.entry.IsCurrent())
-      space.max_free_bytes = std::max(space.max_free_bytes, condition.free_bytes);
-    space.report_time = std::min(space.report_time, condition.time);
-  }
-  return space;
+bool Segment::IsOutOfSpace() {
+  return !writer_.IsIdle() && std::ranges::all_of(GetMembers(), [&](const Member& member) {
+    return !member.entry.IsCurrent() || member.no_space_sequence == write_set_.GetWatermark() + 1;
+  });
 }
 
 }  // namespace petal

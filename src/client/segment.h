@@ -6,21 +6,6 @@
 
 namespace petal {
 
-// What the stores of a segment's write set last reported.
-struct SegmentSpace {
-  // One of them has passed its soft limit.
-  bool is_full = false;
-  // On the fullest member, and on the emptiest current one.
-  uint64_t min_free_bytes = std::numeric_limits<uint64_t>::max();
-  uint64_t max_free_bytes = 0;
-  // Of the oldest report.
-  Time report_time = Time::max();
-
-  bool RefusesAllocation(uint64_t byte_count) const {
-    return is_full || max_free_bytes < byte_count;
-  }
-};
-
 // One segment of a disk as a gateway uses it. It holds requests through every failure, and retries
 // until they succeed or are aborted. The caller keeps overlapping requests apart.
 class Segment {
@@ -54,7 +39,9 @@ class Segment {
   // Serves no more requests under epochs up to `epoch`, and returns the last acknowledged version.
   Version Seal(Epoch epoch);
 
-  SegmentSpace GetSpace();
+  std::span<const Member> GetMembers() { return write_set_.GetMembers(); }
+  // No current replica has the space for the oldest unfinished write, which blocks the later ones.
+  bool IsOutOfSpace();
   std::string DescribeState() const { return write_set_.DescribeState(); }
 
   void SetChainShare(double left_share) { reader_.GetBalancer().SetChainShare(left_share); }

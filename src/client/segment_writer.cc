@@ -55,6 +55,7 @@ bool SegmentWriter::HandleReply(Member& member, const IoReply& reply) {
     return true;
   }
   if (reply.result != IoResult::kOk) {
+    if (reply.result == IoResult::kNoSpace) member.no_space_sequence = sequence;
     if (reply.tag.GetSendTime() >= member.retry_time) member.is_refusing = true;
     return !member.is_refusing;
   }

@@ -24,6 +24,8 @@ struct Member {
   bool is_refusing = false;
   // Refusals of requests sent before this time are outdated.
   Time retry_time;
+  // The last write for which it had no space.
+  uint64_t no_space_sequence = 0;
 
   // See IoReply::kBlockLimitShift.
   uint32_t block_limit = 0;

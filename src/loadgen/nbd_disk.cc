@@ -44,6 +44,12 @@ class NbdDisk final : public Disk, private NbdConnection::Handler {
   void WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) override {
     Submit({NbdCommand::kWriteZeroes, offset, length, {}, {}, std::move(on_done)});
   }
+  void WriteAllocatedZeroes(uint64_t /*offset*/, uint64_t /*length*/,
+                            StatusCallback on_done) override {
+    loop_.StartTimer(0s, [on_done = std::move(on_done)]() mutable {
+      on_done(absl::UnimplementedError("this NBD client does not send NBD_CMD_FLAG_NO_HOLE"));
+    });
+  }
   void GetExtents(uint64_t /*offset*/, uint64_t length, ExtentsCallback on_done) override {
     loop_.StartTimer(0s, [length, on_done = std::move(on_done)]() mutable {
       on_done(std::vector<DiskExtent>{{length, true}});

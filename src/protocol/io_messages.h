@@ -31,6 +31,7 @@ enum class IoResult : uint16_t {
   kRetry = 2,       // The replica is sealed, not ready or busy, or it missed an earlier write.
   kDataLoss = 3,    // This replica has no intact copy of a block.
   kBusy = 4,        // The store declines a read that has kMayDeclineFlag.
+  kNoSpace = 5,     // As kRetry, for a write that the device has no space for.
 };
 
 // The fields of a request that its reply repeats, so that a gateway needs no table of requests.
@@ -69,7 +70,7 @@ struct IoRequest {
 struct IoReply {
   // The replica accepted the epoch and is not sealed.
   static constexpr uint16_t kGrantsLeaseFlag = 1;
-  // The store has passed its soft limit.
+  // The store accepts no new data.
   static constexpr uint16_t kFullFlag = 2;
   // The flags from this bit on are a number. In a reply from the device, unless it is 0, the disk
   // is heavy there: its requests should have at most that many blocks, and each segment at most
@@ -78,14 +79,21 @@ struct IoReply {
   static constexpr uint32_t kHeavySegmentBlocks = 32;
   static constexpr uint32_t kLoadScale = 65535;
   static constexpr uint64_t kFreeSpaceUnit = 64 * kKiB;
+  static constexpr uint64_t kMaxFreeSpace = 65535;
 
   IoTag tag;
   IoResult result = IoResult::kOk;
   uint16_t flags = 0;
   // The store's recent load, from 0 to kLoadScale.
   uint16_t load = 0;
-  // In kFreeSpaceUnit. The maximum value means at least that much.
+  // The new data that the store accepts, in kFreeSpaceUnit; kMaxFreeSpace means at least that much.
   uint16_t free_space = 0;
+
+  uint64_t GetWritableBytes() const {
+    if ((flags & kFullFlag) != 0) return 0;
+    return free_space == kMaxFreeSpace ? std::numeric_limits<uint64_t>::max()
+                                       : free_space * kFreeSpaceUnit;
+  }
 };
 
 struct IoExtent {

@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
+#include "protocol/fill_limits.h"
 #include "protocol/geometry.h"
 #include "storage/replica.h"
 
@@ -69,10 +70,11 @@ void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payl
         store->GetLoadMeter().GetWeightedLoad(store->GetContext().node.loop.GetEventTime());
     reply.load = static_cast<uint16_t>(load * IoReply::kLoadScale);
     const StoreUsage usage = store->GetBlocks().GetUsage();
-    const uint64_t free_bytes =
-        usage.capacity_bytes - std::min(usage.used_bytes, usage.capacity_bytes);
-    reply.free_space = static_cast<uint16_t>(std::min<uint64_t>(
-        free_bytes / IoReply::kFreeSpaceUnit, std::numeric_limits<uint16_t>::max()));
+    const auto capacity_bytes = static_cast<double>(usage.capacity_bytes);
+    const uint64_t writable_bytes =
+        ComputeWritableBytes(capacity_bytes, static_cast<double>(usage.used_bytes), capacity_bytes);
+    reply.free_space = static_cast<uint16_t>(
+        std::min(writable_bytes / IoReply::kFreeSpaceUnit, IoReply::kMaxFreeSpace));
   }
   channel.SendFrame(FrameType::kIoReply, GetStructBytes(reply), payload);
 }

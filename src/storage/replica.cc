@@ -227,6 +227,7 @@ IoResult Replica::ApplyWrite(const IoRequest& request, ByteSpan data) {
   if (absl::IsResourceExhausted(status)) {
     MarkCovered("storage.out_of_space");
     MarkFaulty();
+    return IoResult::kNoSpace;
   }
   return IoResult::kRetry;
 }

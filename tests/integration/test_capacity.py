@@ -1,7 +1,42 @@
 """A cluster that is filled to its limit, with and without the failure of a server."""
 
-from local_cluster import PETAL_BINARY, run_process
-from nbd_io import write_pattern
+import nbd
+import pytest
+
+from local_cluster import MIB, PETAL_BINARY, run_process
+from nbd_io import STRIPE_SIZE, connect_nbd, has_pattern, write_pattern
+
+
+def fill_disk(uri, seed):
+    """Writes stripe after stripe until ENOSPC, and returns the written length."""
+    length = 0
+    with pytest.raises(nbd.Error, match="ENOSPC"):
+        while True:
+            write_pattern(uri, seed + length, length, STRIPE_SIZE)
+            length += STRIPE_SIZE
+    return length
+
+
+def has_stripes(uri, seed, start, end):
+    return all(has_pattern(uri, seed + offset, offset, STRIPE_SIZE)
+               for offset in range(start, end, STRIPE_SIZE))
+
+
+def test_allocated_zeros_on_a_full_cluster_replace_data_or_change_nothing(new_cluster):
+    new_cluster.create("--device-size", "64M", server_count=2)
+    uri = new_cluster.create_attached_disk("disk", "1G")
+    length = fill_disk(uri, seed=1)
+    with connect_nbd(uri) as handle:
+        with pytest.raises(nbd.Error, match="ENOSPC"):
+            handle.zero(length + 4 * MIB, 0, nbd.CMD_FLAG_NO_HOLE)
+        assert has_stripes(uri, 1, 0, length)
+        first_byte = handle.pread(1, 0)
+        handle.zero(4 * MIB, 36 * MIB, nbd.CMD_FLAG_NO_HOLE)
+        handle.zero(36 * MIB - 1, 1, nbd.CMD_FLAG_NO_HOLE)
+        assert handle.pread(20 * MIB, 0) == first_byte + bytes(20 * MIB - 1)
+        assert handle.pread(20 * MIB, 20 * MIB) == bytes(20 * MIB)
+    assert has_stripes(uri, 1, 40 * MIB, length)
+    new_cluster.wait_for_used_bytes(2 * length)
 
 
 def test_timeout_ends_the_wait_for_copies_that_have_no_target(cluster):

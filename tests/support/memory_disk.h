@@ -48,6 +48,13 @@ class MemoryDisk final : public Disk {
     SetAllocated(DivideRoundingUp(offset, kBlockSize), (offset + length) / kBlockSize, false);
   }
 
+  void WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) override {
+    PETAL_CHECK(!is_read_only);
+    if (!Enqueue(offset, length, {}, std::move(on_done))) return;
+    std::memset(&contents[offset], 0, length);
+    SetAllocated(offset / kBlockSize, DivideRoundingUp(offset + length, kBlockSize), true);
+  }
+
   // Returns one extent for each block, so that the caller has to merge them.
   void GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) override {
     std::vector<DiskExtent> extents;

@@ -135,15 +135,16 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
   const bool is_first = request.unassigned_length == header.length;
   if (is_first && IsOrderedRead(header) && !IsIdle()) return Step::kBlocked;
 
-  const bool has_buffer =
-      header.command == Command::kRead || header.HasFlag(nbd::kCommandFlagNoHole);
+  const bool has_buffer = header.command == Command::kRead;
+  const bool allocates_zeros = header.HasFlag(nbd::kCommandFlagNoHole);
   const size_t max_length = resources_.limits.reserved_bytes_per_connection;
   uint32_t length = request.unassigned_length;
   if (has_buffer && length > max_length) {
     // Operations meet at block boundaries, so that no block is torn.
     length = max_length - (header.offset + (header.length - length)) % kBlockSize;
   }
-  size_t memory_bytes = has_buffer ? length : 0;
+  // Allocated zeros take memory in the connections to the storage servers.
+  size_t memory_bytes = has_buffer || allocates_zeros ? std::min<size_t>(length, max_length) : 0;
   if (header.command == Command::kBlockStatus) {
     memory_bytes =
         std::min(nbd::kMaxBlockDescriptorCount * sizeof(nbd::BlockDescriptor), max_length);
@@ -165,14 +166,8 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
                         }
                         OnOperationDone(*operation, extents.status());
                       });
-  } else if (has_buffer) {
-    if (is_first && length < header.length) {
-      // The contents change in this one call, so that a snapshot holds all or none of the request.
-      // The writes that follow only allocate, and their results stand for it.
-      disk_->WriteZeroes(header.offset, header.length, [](const Status&) {});
-    }
-    std::memset(operation->buffer.get(), 0, length);
-    disk_->Write(operation->offset, operation->GetData(), BindCompletion(*operation));
+  } else if (allocates_zeros) {
+    disk_->WriteAllocatedZeroes(operation->offset, length, BindCompletion(*operation));
   } else {
     disk_->WriteZeroes(operation->offset, length, BindCompletion(*operation));
   }

@@ -129,6 +129,7 @@ bool History::IsErrorAllowed(const Request& request, StatusCode code) {
     case StatusCode::kPermissionDenied:
       return is_mutation && snapshots_.contains(session.export_name);
     case StatusCode::kResourceExhausted:
+    case StatusCode::kFailedPrecondition:
       return is_mutation && allowed_errors_.contains(code);
     default:
       return allowed_errors_.contains(code);

@@ -37,7 +37,7 @@ class History {
 
   explicit History(const Simulation& simulation) : simulation_(simulation) {}
 
-  // Permits an error that only some faults justify: ResourceExhausted or DataLoss.
+  // Permits an error that only some faults justify: DataLoss, or one of the two for lack of space.
   void AllowError(StatusCode code) { allowed_errors_.insert(code); }
 
   // A session is one Disk object. `export_name` is "DISK" or "DISK@SNAPSHOT".

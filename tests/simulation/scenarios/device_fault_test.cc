@@ -51,14 +51,6 @@ class FullDeviceTest : public MirrorScenario {
   }
 };
 
-TEST_F(FullDeviceTest, WriteThatOneReplicaCommittedSucceedsWhenTheOtherIsFull) {
-  ASSERT_OK(RunFillerRequest({RequestKind::kWrite, 0, kFillerSize}));
-  EXPECT_TRUE(HasReached("storage.out_of_space"));
-  ASSERT_OK(RunFillerRequest({RequestKind::kRead, 0, kFillerSize}));
-  ASSERT_OK(RunFillerRequest({RequestKind::kWriteZeroes, kMiB, kFillerSize - kMiB}));
-  ASSERT_OK(ReadEachCopy(0, "filler"));
-}
-
 TEST_F(FullDeviceTest, SyncAndDeviceReplacementFinishPastTheSoftLimit) {
   Status status;
   for (uint64_t offset = 0; status.ok(); offset += 16 * kBlockSize) {

@@ -233,14 +233,14 @@ TEST_F(SmallDriveTakeoverTest, SpaceCheckCountsAWriteThatStillReadsItsEdges) {
   ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'large' gateway: 'gateway-0'"));
   const auto get_free_bytes = [&] {
     const StoreUsage usage = left_->GetStores().front()->GetUsage();
-    return usage.capacity_bytes - usage.used_bytes;
+    return usage.capacity_bytes * 9 / 10 - usage.used_bytes;
   };
   DiskRequest write{RequestKind::kWrite, 0, 64 * kKiB};
   for (; get_free_bytes() > 1600 * kKiB; write.offset += write.length) {
     ASSERT_OK(cluster_.RunRequest(GetGateway(0), "large", write));
   }
 
-  // The device is below its soft limit, and has space for only one of these misaligned writes.
+  // Below its soft limit, the device has space for only one of these misaligned writes.
   std::vector<StatusCode> results;
   for (const uint64_t offset : {20 * kMiB + 512, 24 * kMiB + 512}) {
     ASSERT_TRUE(GetGateway(0).SubmitRequest(

@@ -36,6 +36,7 @@ class MemoryDisk final : public Disk {
     Submit([=, this] { std::ranges::copy(data, &content_[offset]); }, std::move(on_done));
   }
   void WriteZeroes(uint64_t, uint64_t, StatusCallback) override { ADD_FAILURE(); }
+  void WriteAllocatedZeroes(uint64_t, uint64_t, StatusCallback) override { ADD_FAILURE(); }
   void GetExtents(uint64_t, uint64_t, ExtentsCallback) override { ADD_FAILURE(); }
 
   void Stall(Duration duration) { stall_end_ = loop_.GetTime() + duration; }

@@ -1,0 +1,110 @@
+#include <fmt/core.h>
+
+#include "protocol/geometry.h"
+#include "simulation/seeded_run/episodes.h"
+
+namespace petal {
+namespace {
+
+// A disk that is larger than all drives together, and is written from its start.
+struct Filler {
+  GatewayNode* gateway = nullptr;
+  std::string name;
+  uint64_t size = 0;
+  uint64_t written_bytes = 0;
+};
+
+// Creates one for each gateway.
+StatusOr<std::vector<Filler>> CreateFillers(Run& run) {
+  std::vector<Filler> fillers;
+  for (GatewayNode& gateway : run.cluster.GetGatewayNodes()) {
+    const Filler& filler = fillers.emplace_back(
+        Filler{&gateway, fmt::format("filler{}", run.simulation.GetEventCount()),
+               run.config.cluster.drive_size * run.cluster.GetStorageNodes().size()});
+    const std::string fields =
+        fmt::format("name: '{}' size_bytes: {} slot_count: 32", filler.name, filler.size);
+    PETAL_RETURN_IF_ERROR(run.cluster.CallAdmin("create_disk", fields).status());
+    PETAL_RETURN_IF_ERROR(
+        run.cluster.CallAdmin("attach_disk", FormatAttachmentFields(filler.name, gateway.GetName()))
+            .status());
+  }
+  return fillers;
+}
+
+// Every gateway admits a write that fits alone. Together they can exceed a drive's capacity.
+Status RaceForSpace(Run& run, std::span<Filler> fillers) {
+  RecordFault("race for the last space");
+  const ClusterConfig& config = run.config.cluster;
+  const uint64_t length =
+      config.storage_count * config.drive_size / (config.first_drive_size == 0 ? 4 : 8);
+  if (fillers.size() > 1) run.cluster.GetHistory().AllowError(StatusCode::kFailedPrecondition);
+  const auto reply_count = std::make_shared<size_t>(0);
+  for (const Filler& filler : fillers) {
+    filler.gateway->SubmitRequest(filler.name, {RequestKind::kWrite, 0, length},
+                                  [reply_count](const Status&) { ++*reply_count; });
+  }
+  if (run.simulation.RunUntil([&] { return *reply_count == fillers.size(); },
+                              SimulatedCluster::kRequestTimeout)) {
+    return absl::OkStatus();
+  }
+  return absl::DeadlineExceededError("P4: a write waits for space");
+}
+
+Status WriteUntilRefused(Run& run, Filler& filler) {
+  for (; filler.written_bytes < filler.size; filler.written_bytes += kStripeSize) {
+    Status status = run.cluster.RunRequest(
+        *filler.gateway, filler.name, {RequestKind::kWrite, filler.written_bytes, kStripeSize});
+    if (absl::IsResourceExhausted(status)) return absl::OkStatus();
+    if (!status.ok()) return status;
+  }
+  return absl::InternalError("expected ResourceExhausted on full drives");
+}
+
+Status InjectTransientFault(Run& run) {
+  run.io_workload.StartBursts();
+  PETAL_RETURN_IF_ERROR(run.CheckProgress());
+  run.faults.InjectNodeFault(run.faults.DrawStorageNode());
+  run.RunForRandomDuration();
+  run.faults.Heal();
+  return run.ReadEverything();
+}
+
+// Requires that zeroing the fillers makes the drives writable again, and then deletes them.
+Status FreeSpace(Run& run, std::span<const Filler> fillers) {
+  const size_t server_count = run.cluster.GetStorageNodes().size();
+  for (const Filler& filler : fillers) {
+    PETAL_RETURN_IF_ERROR(run.cluster.RunRequest(*filler.gateway, filler.name,
+                                                 {RequestKind::kWriteZeroes, 0, filler.size}));
+  }
+  // Otherwise the workload could fill the drives again.
+  run.io_workload.Stop();
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  if (run.cluster.GetStorageNodes().size() != server_count) {
+    return absl::InternalError("the cluster needed another server after its data was zeroed");
+  }
+  for (const Filler& filler : fillers) {
+    PETAL_RETURN_IF_ERROR(
+        run.cluster.RunRequest(*filler.gateway, filler.name, {RequestKind::kWrite}));
+    const std::string attachment = FormatAttachmentFields(filler.name, filler.gateway->GetName());
+    PETAL_RETURN_IF_ERROR(run.cluster.CallAdmin("detach_disk", attachment).status());
+    PETAL_RETURN_IF_ERROR(
+        run.cluster.CallAdmin("delete_disk", fmt::format("name: '{}'", filler.name)).status());
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+Status RunFullDrives(Run& run) {
+  if (!run.config.has_small_drives) return absl::OkStatus();
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  PETAL_ASSIGN_OR_RETURN(std::vector<Filler> fillers, CreateFillers(run));
+  PETAL_RETURN_IF_ERROR(run.cluster.WaitUntilHealthy());
+  PETAL_RETURN_IF_ERROR(RaceForSpace(run, fillers));
+  PETAL_RETURN_IF_ERROR(WriteUntilRefused(run, fillers.front()));
+  RecordFault("full drives");
+  PETAL_RETURN_IF_ERROR(InjectTransientFault(run));
+  return FreeSpace(run, fillers);
+}
+
+}  // namespace petal
