@@ -156,7 +156,7 @@ def test_attachment_of_the_previous_release_keeps_its_endpoint_until_the_detach(
     run_checked(os.environ["PETAL_OLD_BINARY"], "cluster", "up", "--dir", cluster.directory,
                 "--servers", 3, "--base-port", cluster.base_port)
     old_uri = cluster.create_attached_disk("disk", "64M")
-    with VerifiedLoad([old_uri], =True) as load:
+    with VerifiedLoad([old_uri]) as load:
         for node in cluster.list_nodes():
             assert "finish upgrading" in cluster.get_error(
                 "disk", "attach", "disk", "--gateway", "gateway-0", "--uid", VM_UID)
