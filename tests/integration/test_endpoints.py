@@ -157,6 +157,8 @@ def test_attachment_of_the_previous_release_keeps_its_endpoint_until_the_detach(
                 "--servers", 3, "--base-port", cluster.base_port)
     old_uri = cluster.create_attached_disk("disk", "64M")
     with VerifiedLoad([old_uri]) as load:
+        load.wait_for_progress()
+        load.allow_reconnection()
         for node in cluster.list_nodes():
             assert "finish upgrading" in cluster.get_error(
                 "disk", "attach", "disk", "--gateway", "gateway-0", "--uid", VM_UID)
