@@ -40,6 +40,12 @@ void LeaderFinder::AddAddress(const std::string& address) {
   if (!is_known && addresses_.size() < kMaxAddressCount) addresses_.push_back(address);
 }
 
+void LeaderFinder::SetAddresses(const google::protobuf::RepeatedPtrField<std::string>& members) {
+  if (members.empty() || std::ranges::is_permutation(members, addresses_)) return;
+  addresses_.clear();
+  for (const std::string& address : members) AddAddress(address);
+}
+
 std::shared_ptr<Channel> LeaderFinder::GetChannel(const std::string& address,
                                                   const std::string& relay_address) {
   Connection& connection = connections_[{address, relay_address}];

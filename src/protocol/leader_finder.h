@@ -39,6 +39,8 @@ class LeaderFinder {
 
   // Remembers a metadata server that the configuration may not list.
   void AddAddress(const std::string& address);
+  // Replaces all addresses by the present members, unless `members` is empty.
+  void SetAddresses(const google::protobuf::RepeatedPtrField<std::string>& members);
 
   // The address of the leader that Connect last found.
   const std::string& GetLeaderAddress() const { return leader_address_; }

@@ -150,6 +150,7 @@ void LeaderLink::HandleRequest(Channel& channel, const pb::Request& request) {
   // Registration has checked that the leader is not behind epoch_.
   epoch_ = request.map_update().epoch();
   node_.feature_level = request.map_update().feature_level();
+  finder_.SetAddresses(request.map_update().metadata_addresses());
   node_.revocations.Add(request.map_update().revoked_serials());
   delegate_.ApplyUpdate(request.map_update());
 }

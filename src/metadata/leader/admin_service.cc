@@ -134,6 +134,8 @@ Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminRe
                                         request.replace_metadata_server().new_address(),
                                         replaced.GetSetter());
     PETAL_CO_RETURN_IF_ERROR(co_await replaced);
+    servers_.UpdateAllSessions();
+    gateways_.UpdateAllSessions();
     context_.log.AddRecurringEvent(fmt::format("an operator replaced metadata server {} by {}",
                                                request.replace_metadata_server().old_address(),
                                                request.replace_metadata_server().new_address()));
@@ -317,6 +319,18 @@ Task<Status> AdminService::Drain(const pb::AdminRequest& request) {
   co_return co_await Commit(request);
 }
 
+Status AdminService::CheckHoldsNoOnlyCopy(StoreId store) const {
+  const GlobalState& state = context_.state;
+  for (const SegmentId id : state.stores.at(store).segments) {
+    if (reporter_.GetSegmentHealth(id) != Health::kUnavailable) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("{0} may hold the only copy of data of disk \"{1}\"; start it, or run `petal "
+                    "disk recover {1} --accept-data-loss`",
+                    state.GetServerOf(store).name(), state.disks.at(id.disk).record.name()));
+  }
+  return absl::OkStatus();
+}
+
 Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
   const GlobalState& state = context_.state;
   const std::string& name = request.remove_server().name();
@@ -324,11 +338,14 @@ Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
   for (const auto& [id, store] : state.stores) {
     const std::string& label = store.record.label();
     if (label.empty() || label != request.remove_server().device() || store.record.is_replaced() ||
-        state.GetServerOf(id).name() != name || monitor_.IsDown(id)) {
+        state.GetServerOf(id).name() != name) {
       continue;
     }
-    co_return absl::FailedPreconditionError(
-        fmt::format("device {} of {} is in use; restart the server without it first", label, name));
+    if (!monitor_.IsDown(id)) {
+      co_return absl::FailedPreconditionError(fmt::format(
+          "device {} of {} is in use; restart the server without it first", label, name));
+    }
+    PETAL_CO_RETURN_IF_ERROR(CheckHoldsNoOnlyCopy(id));
   }
   Status status = co_await Commit(request);
   const pb::ServerRecord* server = state.FindServer(name);
@@ -342,15 +359,8 @@ Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
               ? fmt::format("{0} is up and holds data; run `petal server drain {0}` first", name)
               : fmt::format("a new leader is still waiting for {}; try again shortly", name));
     }
-    if (state.stores.at(store).record.is_expelled()) continue;
-    stores.push_back(store);
-    for (const SegmentId id : state.stores.at(store).segments) {
-      if (reporter_.GetSegmentHealth(id) != Health::kUnavailable) continue;
-      co_return absl::FailedPreconditionError(
-          fmt::format("{0} may hold the only copy of data of disk \"{1}\"; start it, or run `petal "
-                      "disk recover {1} --accept-data-loss`",
-                      name, state.disks.at(id.disk).record.name()));
-    }
+    PETAL_CO_RETURN_IF_ERROR(CheckHoldsNoOnlyCopy(store));
+    if (!state.stores.at(store).record.is_expelled()) stores.push_back(store);
   }
   if (stores.empty()) co_return status;
   std::string event = fmt::format("an operator expelled {}", name);

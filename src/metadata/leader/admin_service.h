@@ -40,6 +40,8 @@ class AdminService {
   Task<Status> ExpelLostHomes(std::string disk_name);
   Task<Status> Drain(const pb::AdminRequest& request);
   Task<Status> RemoveServer(const pb::AdminRequest& request);
+  // `store` is down.
+  Status CheckHoldsNoOnlyCopy(StoreId store) const;
   Status CheckGatewayConnected(const std::string& gateway, DiskId disk);
 
   // Polls `check` on the disk for a short time while it returns Unavailable.

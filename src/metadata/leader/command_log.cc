@@ -1,5 +1,7 @@
 #include "metadata/leader/command_log.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -12,6 +14,15 @@ namespace {
 
 constexpr size_t kMaxBatchSize = 2048;
 constexpr Duration kRecurringEventInterval = 1min;
+constexpr Duration kSummaryCheckInterval = 1min;
+
+// Returns `text` without the words that are numbers.
+std::string GetEventKey(const std::string& text) {
+  const auto is_not_number = [](absl::string_view word) {
+    return word.find_first_not_of("0123456789.%") != absl::string_view::npos;
+  };
+  return absl::StrJoin(absl::StrSplit(text, ' ', is_not_number), " ");
+}
 
 }  // namespace
 
@@ -31,7 +42,9 @@ void CommandLog::Propose(pb::Command& command, ResultCallback on_done) {
 }
 
 Task<Status> CommandLog::Commit(pb::Command command) {
-  for (const std::string& text : command.events()) spdlog::info("{}", text);
+  for (std::string& text : std::exchange(*command.mutable_events(), {})) {
+    if (AdmitEvent(text)) command.add_events(std::move(text));
+  }
   Future<StatusOr<pb::CommandResult>> committed(node_.loop);
   Propose(command, committed.GetSetter());
   const StatusOr<pb::CommandResult> result = co_await committed;
@@ -55,8 +68,25 @@ Future<Epoch> CommandLog::CommitSegmentChange(SegmentId id, const SegmentRecord&
   return committed;
 }
 
-void CommandLog::AddEvent(std::string text) {
+bool CommandLog::AdmitEvent(const std::string& text) {
   spdlog::info("{}", text);
+  summary_timer_.StartIfIdle(kSummaryCheckInterval, [this] { AddEventSummaries(); });
+  return event_limiter_.AdmitMessage(GetEventKey(text), text, node_.loop.GetTime());
+}
+
+void CommandLog::AddEventSummaries() {
+  for (std::string& text : event_limiter_.TakeSummaries(node_.loop.GetTime())) {
+    BatchEvent(std::move(text));
+  }
+  if (event_limiter_.IsEmpty()) return;
+  summary_timer_.Start(kSummaryCheckInterval, [this] { AddEventSummaries(); });
+}
+
+void CommandLog::AddEvent(std::string text) {
+  if (AdmitEvent(text)) BatchEvent(std::move(text));
+}
+
+void CommandLog::BatchEvent(std::string text) {
   (*batch_)->add_events(std::move(text));
   flush_timer_.StartIfIdle(Duration::zero(), [this] { FlushBatch(); });
 }

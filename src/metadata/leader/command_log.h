@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "base/message_limiter.h"
 #include "metadata/global_state.h"
 #include "metadata/leader/damage_reports.h"
 #include "metadata/leader/work_queue.h"
@@ -36,7 +37,7 @@ class CommandLog {
   Future<Epoch> CommitSegmentChange(SegmentId id, const SegmentRecord& segment,
                                     const SegmentConfig* config);
 
-  // Logs `text`, and adds it to the replicated event log.
+  // Logs `text`, and adds it to the replicated event log unless it has been repeated too often.
   void AddEvent(std::string text);
   // As AddEvent, but adds the same text about once a minute at most.
   void AddRecurringEvent(const std::string& text);
@@ -55,6 +56,9 @@ class CommandLog {
 
   void Propose(pb::Command& command, ResultCallback on_done);
   void FlushBatch();
+  bool AdmitEvent(const std::string& text);
+  void BatchEvent(std::string text);
+  void AddEventSummaries();
 
   Node& node_;
   paxos::ReplicatedLog& log_;
@@ -67,6 +71,8 @@ class CommandLog {
   std::vector<std::function<void(Epoch)>> batch_callbacks_;
   std::set<std::string> recurring_events_;
   Time recurring_events_expiry_;
+  MessageLimiter event_limiter_{{.max_count = 60, .interval = 2h, .max_key_count = 16384}};
+  Timer summary_timer_{node_.loop};
   Timer flush_timer_;
 };
 
@@ -90,6 +96,12 @@ struct LeaderContext {
     EncodeInto(view, message);
     view_signer.SetKey(state.view_key);
     view_signer.SignInPlace(message);
+  }
+
+  void AddMetadataAddresses(pb::MapUpdate& update) const {
+    for (paxos::MemberStatus& member : log.GetLog().ListMembers()) {
+      update.add_metadata_addresses(std::move(member.address));
+    }
   }
 
   // Adds to `update` the revocations from index `sent_count` on, and advances `sent_count`.

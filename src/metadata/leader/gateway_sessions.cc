@@ -240,6 +240,7 @@ void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
   update.set_epoch(state.epoch);
   update.set_feature_level(state.feature_level);
   session.sent_epoch = state.epoch;
+  context_.AddMetadataAddresses(update);
   context_.AddRevocations(update, session.sent_revocation_count);
   const bool is_present = FindSession(session.name, session.shard_index) == &session;
   const uint32_t shard_count = is_present ? state.gateways.at(session.name).shard_count() : 1;

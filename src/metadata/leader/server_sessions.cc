@@ -230,6 +230,7 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
   if (!state.terms.empty()) update.set_term_id(state.terms.back().term_id());
   update.set_is_complete(is_complete);
   update.set_view_key(state.view_key);
+  context_.AddMetadataAddresses(update);
   context_.AddRevocations(update, session.sent_revocation_count);
   for (const SegmentId id : std::exchange(session.changed_segments, {})) {
     session.changed_disks.insert(id.disk);

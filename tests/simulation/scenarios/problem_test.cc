@@ -86,6 +86,32 @@ TEST_F(ProblemTest, DeadServersAndTheirDisksAreReported) {
   ExpectNoProblems();
 }
 
+TEST_F(ProblemTest, RemovalOfAnOnlyCopyIsRefusedForADeviceAndAfterExpulsion) {
+  left_->Kill();
+  right_->Kill();
+  simulation_.RunFor(cluster_.GetConfig().cluster.timing.expulsion_timeout + 10s);
+  for (const char* device : {"", "drive-0"}) {
+    const auto fields = fmt::format("name: '{}' device: '{}'", left_->GetName(), device);
+    EXPECT_THAT(GetMessage(cluster_.CallAdmin("remove_server", fields).status()),
+                HasSubstr("may hold the only copy"));
+  }
+}
+
+TEST_F(ProblemTest, RecurringFaultDoesNotDisplaceOtherEvents) {
+  const size_t event_count = ListEvents().size();
+  for (int count = 0; count < 200; ++count) {
+    GetGateway(0).Kill();
+    simulation_.RunFor(kReportDelay);
+    GetGateway(0).Start();
+    simulation_.RunFor(kReportDelay);
+  }
+  EXPECT_EQ(ListEvents().size(), event_count + 120);
+  left_->Kill();
+  ExpectProblem({.kind = kServerDown, .node = left_->GetName()}, "is down");
+  simulation_.RunFor(70min);
+  EXPECT_THAT(ListEvents(), Contains(HasSubstr("140 similar messages were suppressed")));
+}
+
 TEST_F(ProblemTest, HeldRemirroringIsReported) {
   for (size_t index = 0; index < 3; ++index) GetStorage(index).Kill();
   ExpectProblem({.kind = kRemirroringHeld, .detail = "3 servers"});
