@@ -12,6 +12,10 @@ namespace {
 // The image of a record that is alone in its page.
 constexpr uint64_t kMaxRecordImageSize = 36;
 
+uint64_t GetBlockLimit(uint64_t capacity_block_count, double fill) {
+  return static_cast<uint64_t>(static_cast<double>(capacity_block_count) * fill);
+}
+
 Status MakeDeviceFullError() {
   MarkCovered("blockstore.device_full");
   return absl::ResourceExhaustedError("the device is full");
@@ -92,8 +96,8 @@ Status SpaceManager::AdmitZero(SegmentId segment, BlockRange blocks, Layer layer
   if (added_count == 0) return absl::OkStatus();
   const uint64_t freed_count = CountDataBlocks(
       replica.index, blocks, {GetLayerGroup(replica.layers, layer).begin, layer + 1});
-  const auto max_used_count = static_cast<uint64_t>(static_cast<double>(capacity_block_count_) *
-                                                    (keeps_all_tombstones ? kMaxFill : 1));
+  const uint64_t max_used_count =
+      GetBlockLimit(capacity_block_count_, keeps_all_tombstones ? kMaxFill : 1);
   if (freed_count == 0 && state_.GetDataBlockCount() + reserved_count > max_used_count) {
     MarkCovered("blockstore.tombstones_refused");
     return MakeDeviceFullError();
@@ -103,9 +107,13 @@ Status SpaceManager::AdmitZero(SegmentId segment, BlockRange blocks, Layer layer
 
 bool SpaceManager::HasSpaceForReplica(SegmentId segment) const {
   if (state_.HasReplica(segment)) return true;
-  const uint64_t reserved_count = log_reservation_.PredictBlockCount(GetCreationSize(segment), 0);
+  // Every replica may yet get a gap, by a mutation that cannot fail.
+  constexpr uint64_t kGrowthPerReplica = 50;
+  const uint64_t reserved_count = log_reservation_.PredictBlockCount(
+      GetCreationSize(segment) + state_.GetReplicas().size() * kGrowthPerReplica, 0);
   return reserved_count == log_reservation_.GetBlockCount() ||
-         state_.GetDataBlockCount() + reserved_count <= capacity_block_count_;
+         state_.GetDataBlockCount() + reserved_count <=
+             GetBlockLimit(capacity_block_count_, kMaxWriteFill);
 }
 
 std::optional<Location> SpaceManager::AllocateOverflowBlock() {

@@ -6,13 +6,16 @@
 #include "blockstore/index_queries.h"
 #include "blockstore/layer_groups.h"
 #include "blockstore/run_in_parallel.h"
-#include "protocol/replica_size.h"
 
 namespace petal::blockstore {
 namespace {
 
 uint64_t GetReplicaImageSize(const Replica& replica) {
-  return GetEmptyReplicaSize(replica.layers.snapshots.size()) +
+  constexpr uint64_t kFixedSize = 109;  // A kReplicaImage and an empty kPagesImage.
+  constexpr uint64_t kGapSize = 33;
+  return kFixedSize + (replica.progress.IsComplete() ? 0 : kGapSize) +
+         replica.layers.snapshots.size() * sizeof(Layer) +
+         (replica.changes.empty() ? 0 : sizeof(RecordHeader)) +
          replica.changes.size() * kEncodedChangeSize + replica.index.GetEncodedSize();
 }
 

@@ -72,19 +72,24 @@ def fill_cluster(cluster: LocalCluster) -> None:
     cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
 
 
+def archive_data_directories(cluster: LocalCluster, archive_path: Path) -> None:
+    """Stops the cluster, and writes its nodes' data directories to `archive_path`."""
+    cluster.manage("down")
+    for path in cluster.directory.glob("metadata-0/data/*.db"):
+        with contextlib.closing(sqlite3.connect(path)) as database:
+            database.execute("VACUUM")
+    with tarfile.open(archive_path, "w:xz") as archive:
+        for path in sorted(cluster.directory.glob("*/data/*")):
+            member = tarfile.TarInfo(str(path.relative_to(cluster.directory)))
+            member.size = path.stat().st_size
+            archive.addfile(member, io.BytesIO(path.read_bytes()))
+
+
 def write_archive() -> None:
     with tempfile.TemporaryDirectory() as name, manage_stopped_cluster(Path(name)) as cluster:
         cluster.manage("up")
         fill_cluster(cluster)
-        cluster.manage("down")
-        for path in cluster.directory.glob("metadata-0/data/*.db"):
-            with contextlib.closing(sqlite3.connect(path)) as database:
-                database.execute("VACUUM")
-        with tarfile.open(ARCHIVE_PATH, "w:xz") as archive:
-            for path in sorted(cluster.directory.glob("*/data/*")):
-                member = tarfile.TarInfo(str(path.relative_to(name)))
-                member.size = path.stat().st_size
-                archive.addfile(member, io.BytesIO(path.read_bytes()))
+        archive_data_directories(cluster, ARCHIVE_PATH)
 
 
 if __name__ == "__main__":

@@ -47,7 +47,8 @@ Status RunFullLogs(Run& run) {
   run.io_workload.StartBursts();
   PETAL_RETURN_IF_ERROR(run.CheckProgress());
   run.faults.Crash(run.faults.DrawStorageNode());
-  PETAL_RETURN_IF_ERROR(run.CheckRedundantProgress());
+  const bool has_two_servers_left = run.faults.ListStorageNodes().size() >= 3;
+  PETAL_RETURN_IF_ERROR(has_two_servers_left ? run.CheckRedundantProgress() : run.CheckProgress());
   run.RunForRandomDuration();
   if (run.random.DrawChance(0.5)) run.faults.Heal();
   for (const std::string& name : names) {

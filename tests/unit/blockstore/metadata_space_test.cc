@@ -76,7 +76,10 @@ TEST_F(MetadataSpaceTest, AdmittedReplicasFillTheDeviceAndCanBeDeleted) {
   for (; GetStore().HasSpaceForReplica({end_disk, 0}); ++end_disk) {
     GetStore().SetLayers({end_disk, 0}, {.head = 1});
   }
-  EXPECT_GT(GetUsage().used_bytes, GetUsage().capacity_bytes * 99 / 100);
+  for (DiskId disk = 100; disk < end_disk; ++disk)
+    GetStore().SetProgress({disk, 0}, {.gap = Gap{}});
+  EXPECT_GT(GetUsage().used_bytes, GetUsage().capacity_bytes * 75 / 100);
+  EXPECT_LT(GetUsage().used_bytes, GetUsage().capacity_bytes * 90 / 100);
   EXPECT_EQ(WriteDurably(0, MakeBlocks(2)), absl::OkStatus());
   // Several checkpoints of the full device.
   for (int i = 0; i < 30'000; ++i) TrimChanges();
