@@ -1,8 +1,5 @@
 #pragma once
 
-#include <algorithm>
-#include <cstdint>
-
 // The fractions of a device's capacity at which the cluster's behaviour changes.
 namespace petal {
 
@@ -32,11 +29,5 @@ static_assert(kMaxWriteFill < kMaxBackgroundRepairFill &&
               "writes must leave space for repair");
 static_assert(kMaxEvacuationFill < kOutOfSpaceFill && kOutOfSpaceFill < kMaxUrgentRepairFill,
               "a device must drop its spares before repair stops");
-
-// Returns the new data that a device accepts, if `quota_bytes` remain of its write limit.
-inline uint64_t ComputeWritableBytes(double capacity_bytes, double used_bytes, double quota_bytes) {
-  return static_cast<uint64_t>(
-      std::max(0.0, std::min(kMaxWriteFill * capacity_bytes - used_bytes, quota_bytes)));
-}
 
 }  // namespace petal

@@ -2,7 +2,6 @@
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
-#include "protocol/fill_limits.h"
 #include "protocol/geometry.h"
 #include "storage/replica.h"
 
@@ -65,14 +64,11 @@ bool ShouldDecline(LocalStore& store, const IoRequest& request) {
 
 void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payload = {}) {
   if (store != nullptr) {
-    if (store->IsPastSoftLimit()) reply.flags |= IoReply::kFullFlag;
     const double load =
         store->GetLoadMeter().GetWeightedLoad(store->GetContext().node.loop.GetEventTime());
     reply.load = static_cast<uint16_t>(load * IoReply::kLoadScale);
-    const StoreUsage usage = store->GetBlocks().GetUsage();
-    const auto capacity_bytes = static_cast<double>(usage.capacity_bytes);
-    const uint64_t writable_bytes =
-        ComputeWritableBytes(capacity_bytes, static_cast<double>(usage.used_bytes), capacity_bytes);
+    const uint64_t writable_bytes = store->GetQuota().GetWritableBytes();
+    if (writable_bytes == 0) reply.flags |= IoReply::kFullFlag;
     reply.free_space = static_cast<uint16_t>(
         std::min(writable_bytes / IoReply::kFreeSpaceUnit, IoReply::kMaxFreeSpace));
   }

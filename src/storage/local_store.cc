@@ -42,6 +42,7 @@ Replica* LocalStore::ApplyView(const SegmentView& view) {
     replica = (replicas_[view.id] = std::make_unique<Replica>(*this, view.id)).get();
   }
   replica->ApplyView(view);
+  quota_.SetExtra(view.id, replica->GetView().config.IsExtraReplica(GetId()));
   return replica;
 }
 
@@ -55,6 +56,7 @@ void LocalStore::ApplyLayers(DiskId disk, const LayerSet& layers) {
 void LocalStore::DeleteReplica(SegmentId segment) {
   replicas_.erase(segment);
   reported_.erase(segment);
+  quota_.SetExtra(segment, false);
   GetBlocks().DeleteReplica(segment);
 }
 
@@ -125,6 +127,7 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
   message.set_id(GetId());
   message.set_commit_counter(GetBlocks().GetCommitCounter());
   message.set_used_bytes(GetBlocks().GetUsage().used_bytes);
+  message.set_extra_bytes(quota_.CountExtraBytes());
   message.set_repair_bytes(repair_bytes_);
   message.set_is_slow(monitor_.IsSlow());
   message.set_failure(GetMessage(GetHealth()));
@@ -137,7 +140,7 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
     if (replica->IsCurrent()) continue;
     message.set_syncing_bytes(message.syncing_bytes() + GetBlocks().GetUsedBytes(segment));
   }
-  if (!includes_disk_usage) return message;
+  if (!quota_.TakeUsageChange() && !includes_disk_usage) return message;
   message.set_includes_disk_usages(true);
   pb::ServerHeartbeat::DiskUsage* usage = nullptr;
   for (const auto& [segment, replica] : replicas_) {
@@ -173,8 +176,6 @@ double LocalStore::GetUsedFraction() const {
   const StoreUsage usage = GetBlocks().GetUsage();
   return static_cast<double>(usage.used_bytes) / static_cast<double>(usage.capacity_bytes);
 }
-
-bool LocalStore::IsPastSoftLimit() const { return GetUsedFraction() > kMaxWriteFill; }
 
 bool LocalStore::IsPastRepairLimit(RepairUrgency urgency) const {
   return GetUsedFraction() >

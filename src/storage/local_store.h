@@ -11,6 +11,7 @@
 #include "storage/integrity_reporter.h"
 #include "storage/load_meter.h"
 #include "storage/repair_budget.h"
+#include "storage/space_quota.h"
 #include "storage/storage_context.h"
 #include "storage/store_properties.h"
 #include "storage/store_statistics.h"
@@ -63,8 +64,6 @@ class LocalStore final : private FairScheduler::Backend {
   // Counts the segments that would be unavailable without this store.
   size_t CountOnlyCopies() const;
 
-  // Owners allocate nothing more.
-  bool IsPastSoftLimit() const;
   // Repair allocates nothing more. Restoring redundancy may use most of the reserve.
   bool IsPastRepairLimit(RepairUrgency urgency) const;
 
@@ -74,6 +73,7 @@ class LocalStore final : private FairScheduler::Backend {
   BlockStore& GetBlocks() const { return *device_.store; }
   StoreProperties& GetProperties() { return properties_; }
   DeviceMonitor& GetMonitor() { return monitor_; }
+  SpaceQuota& GetQuota() { return quota_; }
   LoadMeter& GetLoadMeter() { return load_; }
   FairScheduler& GetScheduler() { return scheduler_; }
   RepairBudget& GetRepairBudget() { return repair_budget_; }
@@ -100,6 +100,7 @@ class LocalStore final : private FairScheduler::Backend {
   uint64_t trimmed_change_bytes_ = 0;
   StoreStatistics statistics_;
   IntegrityReporter integrity_reporter_{context_.node, properties_, statistics_};
+  SpaceQuota quota_{*device_.store};
   LoadMeter load_;
   DeviceMonitor monitor_;
   FairScheduler scheduler_;

@@ -1,0 +1,214 @@
+#include "metadata/leader/space_ledger.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/coverage.h"
+#include "protocol/fill_limits.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kQuotaLifetime = 100ms;
+// A reservation ends after this time unless a config names its store.
+constexpr Duration kActivationTimeout = 1s;
+// A third server lowers the usable capacity until all of its devices have registered.
+constexpr Duration kCapacityDecreaseDelay = 3s;
+// The replacements that may be under way together on a device beyond kMaxFill.
+constexpr double kMaxReplacementFill = 0.03;
+
+}  // namespace
+
+void SpaceLedger::Account::AddReservation(const Reservation& reservation, double sign) {
+  reserved_bytes += sign * reservation.bytes;
+  if (reservation.is_replacement) replacement_bytes += sign * reservation.bytes;
+}
+
+SpaceLedger::SpaceLedger(EventLoop& loop, const GlobalState& state) : loop_(loop), state_(state) {
+  for (const auto& [id, disk] : state.disks) {
+    for (uint32_t index = 0; index < disk.segments.size(); ++index) {
+      if (!disk.segments[index].config.GetExtraReplicas().empty())
+        RecordActivation({id, index}, {});
+    }
+  }
+}
+
+const SpaceLedger::Account& SpaceLedger::GetAccount(StoreId store) const {
+  static const Account kEmptyAccount;
+  const auto account = accounts_.find(store);
+  return account == accounts_.end() ? kEmptyAccount : account->second;
+}
+
+double SpaceLedger::GetCapacityBytes(StoreId store) const {
+  const StoreState* state = state_.FindStore(store);
+  return state == nullptr ? 1 : static_cast<double>(state->record.capacity_bytes());
+}
+
+void SpaceLedger::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat) {
+  Account& account = accounts_[heartbeat.id()];
+  account.has_report = true;
+  account.used_bytes = static_cast<double>(heartbeat.used_bytes());
+  account.data_bytes =
+      std::max(0.0, account.used_bytes - static_cast<double>(heartbeat.extra_bytes()));
+  if (heartbeat.includes_disk_usages()) ForgetDiskUsages(account);
+  for (const pb::ServerHeartbeat::DiskUsage& usage : heartbeat.disk_usages()) {
+    if (!heartbeat.includes_disk_usages() || usage.replica_count() == 0) continue;
+    account.disk_usages.push_back({usage.disk(), usage.replica_count(), usage.used_bytes()});
+    DiskUsage& total = disk_totals_[usage.disk()];
+    total.replica_count += usage.replica_count();
+    total.used_bytes += usage.used_bytes();
+  }
+  UpdateReservations(heartbeat.id(), account);
+}
+
+void SpaceLedger::ForgetDiskUsages(Account& account) {
+  for (const DiskUsage& usage : account.disk_usages) {
+    DiskUsage& total = disk_totals_[usage.disk];
+    total.replica_count -= usage.replica_count;
+    total.used_bytes -= usage.used_bytes;
+    if (total.replica_count == 0) disk_totals_.erase(usage.disk);
+  }
+  account.disk_usages.clear();
+}
+
+double SpaceLedger::EstimateReplicaBytes(DiskId disk) const {
+  const auto total = disk_totals_.find(disk);
+  if (total == disk_totals_.end()) return 0;
+  return static_cast<double>(total->second.used_bytes) / std::max(1U, total->second.replica_count);
+}
+
+// A copy without a source makes no progress, and must not keep others from starting.
+bool SpaceLedger::IsReplacement(const SegmentConfig& config, const ReplicaEntry& entry) const {
+  const auto is_source = [&](const ReplicaEntry& peer) {
+    return peer.IsCurrent() && state_.placement.stores.at(peer.store).is_up;
+  };
+  return entry.state == ReplicaState::kSyncing && &entry != config.GetExtraReplicas().data() &&
+         std::ranges::any_of(config.replicas, is_source);
+}
+
+void SpaceLedger::UpdateReservations(StoreId store, Account& account) {
+  account.reserved_bytes = account.replacement_bytes = 0;
+  for (auto entry = account.reservations.begin(); entry != account.reservations.end();) {
+    auto& [id, reservation] = *entry;
+    const SegmentRecord* segment = state_.FindSegment(id);
+    if (segment != nullptr && segment->config.IsExtraReplica(store)) {
+      reservation.is_replacement =
+          IsReplacement(segment->config, *segment->config.FindReplica(store));
+    } else if (loop_.GetTime() - reservation.time > kActivationTimeout) {
+      entry = account.reservations.erase(entry);
+      continue;
+    }
+    reservation.bytes = std::ceil(EstimateReplicaBytes(id.disk));
+    account.AddReservation(reservation, 1);
+    ++entry;
+  }
+}
+
+void SpaceLedger::Reserve(SegmentId id, StoreId store, bool is_replacement) {
+  Account& account = accounts_[store];
+  Reservation& reservation = account.reservations[id];
+  account.AddReservation(reservation, -1);
+  reservation = {std::ceil(EstimateReplicaBytes(id.disk)), is_replacement, loop_.GetEventTime()};
+  account.AddReservation(reservation, 1);
+}
+
+void SpaceLedger::RecordActivation(SegmentId id, const SegmentConfig& old_config) {
+  const SegmentConfig& config = state_.FindSegment(id)->config;
+  for (const ReplicaEntry& entry : old_config.GetExtraReplicas()) {
+    if (config.IsExtraReplica(entry.store)) continue;
+    Account& account = accounts_[entry.store];
+    const auto reservation = account.reservations.extract(id);
+    if (!reservation) continue;
+    account.AddReservation(reservation.mapped(), -1);
+    // Its next heartbeat reports the replica as one of the segment's two copies.
+    if (config.FindReplica(entry.store) != nullptr)
+      account.data_bytes += reservation.mapped().bytes;
+  }
+  for (const ReplicaEntry& entry : config.GetExtraReplicas()) {
+    Reserve(id, entry.store, IsReplacement(config, entry));
+  }
+}
+
+double SpaceLedger::PredictFill(StoreId store, DiskId disk) const {
+  const Account& account = GetAccount(store);
+  const double committed_bytes =
+      std::max(account.used_bytes, account.data_bytes + account.reserved_bytes);
+  return (committed_bytes + EstimateReplicaBytes(disk)) / GetCapacityBytes(store);
+}
+
+bool SpaceLedger::IsOutOfSpace(StoreId store) const {
+  return GetAccount(store).used_bytes > kOutOfSpaceFill * GetCapacityBytes(store);
+}
+
+bool SpaceLedger::ReserveReplacement(SegmentId id, StoreId store) {
+  const Account& account = GetAccount(store);
+  const double total_bytes = account.replacement_bytes + EstimateReplicaBytes(id.disk);
+  if (!account.reservations.contains(id) && account.replacement_bytes > 0 &&
+      total_bytes > kMaxReplacementFill * GetCapacityBytes(store) &&
+      PredictFill(store, id.disk) > kMaxFill) {
+    MarkCovered("metadata.copy_waits_for_space");
+    return false;
+  }
+  Reserve(id, store, /*is_replacement=*/true);
+  return true;
+}
+
+void SpaceLedger::UpdateQuota() {
+  const Time now = loop_.GetTime();
+  if (now < quota_expiry_) return;
+  quota_expiry_ = now + kQuotaLifetime;
+  const UsableCapacity capacity = ComputeUsableCapacity(state_);
+  if (capacity.usable_bytes >= totals_.capacity.usable_bytes || now >= capacity_expiry_) {
+    totals_.capacity = capacity;
+    capacity_expiry_ = now + kCapacityDecreaseDelay;
+  }
+
+  absl::erase_if(accounts_, [&](auto& entry) {
+    if (state_.stores.contains(entry.first)) return false;
+    ForgetDiskUsages(entry.second);
+    return true;
+  });
+  std::vector<DeviceFill> devices;
+  double present_bytes = 1;
+  double reported_bytes = 0;
+  bool has_unreported_data = false;
+  for (const auto& [id, store] : state_.placement.stores) {
+    Account& account = accounts_[id];
+    if (!store.is_up) ForgetDiskUsages(account);
+    if (!store.is_leaving) present_bytes += static_cast<double>(store.capacity_bytes);
+    if (store.is_up && !store.is_leaving && account.has_report) {
+      devices.push_back({static_cast<double>(store.capacity_bytes), account.data_bytes});
+      reported_bytes += account.data_bytes;
+    } else if (!state_.stores.at(id).segments.empty()) {
+      has_unreported_data = true;
+    }
+  }
+  double estimated_bytes = 0;
+  if (has_unreported_data) {
+    for (const auto& [id, disk] : state_.disks) {
+      estimated_bytes += 2 * EstimateReplicaBytes(id) * static_cast<double>(disk.segments.size());
+    }
+  }
+  totals_.data_bytes = std::max(reported_bytes, estimated_bytes);
+  const double usable_bytes = totals_.capacity.usable_bytes;
+  const double budget_bytes = usable_bytes - (totals_.data_bytes - reported_bytes);
+  quota_ = totals_.capacity.has_server_reserve
+               ? DivideBudget(devices, budget_bytes, usable_bytes / present_bytes)
+               : FillQuota{.base_fill = kMaxWriteFill};
+}
+
+const SpaceLedger::Totals& SpaceLedger::GetTotals() {
+  UpdateQuota();
+  return totals_;
+}
+
+uint64_t SpaceLedger::GetWriteLimit(StoreId store) {
+  UpdateQuota();
+  const Account& account = GetAccount(store);
+  const double capacity_bytes = GetCapacityBytes(store);
+  const double unreserved_bytes = kMaxEvacuationFill * capacity_bytes - account.reserved_bytes;
+  const double quota_bytes = quota_.GetLimitBytes({capacity_bytes, account.data_bytes});
+  return static_cast<uint64_t>(std::max(0.0, std::min(unreserved_bytes, quota_bytes)));
+}
+
+}  // namespace petal

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "metadata/usable_capacity.h"
+#include "protocol/messages.pb.h"
+#include "runtime/event_loop.h"
+
+namespace petal {
+
+// The leader's account of data-block space. A segment's extra replicas (see
+// SegmentConfig::GetExtraReplicas) each reserve the segment's whole size, because overwrites and
+// copies, which are never refused, can fill them. New data gets the space that remains.
+class SpaceLedger {
+ public:
+  struct Totals {
+    UsableCapacity capacity;
+    // Two copies of every disk, however many it has at present.
+    double data_bytes = 0;
+  };
+
+  SpaceLedger(EventLoop& loop, const GlobalState& state);
+
+  void RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat);
+  void RecordActivation(SegmentId id, const SegmentConfig& old_config);
+
+  // Returns the mean bytes of a current replica of `disk`; 0 until one is reported.
+  double EstimateReplicaBytes(DiskId disk) const;
+  // Returns the fraction of `store` that is used or reserved once it has a replica of `disk`.
+  double PredictFill(StoreId store, DiskId disk) const;
+  // Copies to it have stopped or are about to.
+  bool IsOutOfSpace(StoreId store) const;
+
+  // These reserve space for a config that is about to be activated.
+  void ReserveSpare(SegmentId id, StoreId store) { Reserve(id, store, /*is_replacement=*/false); }
+  // For a copy that is to replace another extra replica. Returns false if `store` lacks the space
+  // until earlier such copies have finished, and the replicas that they replace are dropped.
+  bool ReserveReplacement(SegmentId id, StoreId store);
+
+  const Totals& GetTotals();
+  // Returns the bytes that `store` may hold, without its extra replicas, before it refuses new
+  // data.
+  uint64_t GetWriteLimit(StoreId store);
+
+ private:
+  struct DiskUsage {
+    DiskId disk = 0;
+    uint32_t replica_count = 0;
+    uint64_t used_bytes = 0;
+  };
+  struct Reservation {
+    double bytes = 0;
+    bool is_replacement = false;
+    Time time;
+  };
+  struct Account {
+    void AddReservation(const Reservation& reservation, double sign);
+
+    bool has_report = false;
+    double used_bytes = 0;
+    // Without the extra replicas.
+    double data_bytes = 0;
+    std::vector<DiskUsage> disk_usages;
+    absl::btree_map<SegmentId, Reservation> reservations;
+    // The sums over all of `reservations`, and over the replacements.
+    double reserved_bytes = 0;
+    double replacement_bytes = 0;
+  };
+
+  const Account& GetAccount(StoreId store) const;
+  double GetCapacityBytes(StoreId store) const;
+  bool IsReplacement(const SegmentConfig& config, const ReplicaEntry& entry) const;
+  void Reserve(SegmentId id, StoreId store, bool is_replacement);
+  void UpdateReservations(StoreId store, Account& account);
+  void ForgetDiskUsages(Account& account);
+  void UpdateQuota();
+
+  EventLoop& loop_;
+  const GlobalState& state_;
+  absl::flat_hash_map<StoreId, Account> accounts_;
+  // The sums over the accounts' disk_usages.
+  absl::flat_hash_map<DiskId, DiskUsage> disk_totals_;
+  Totals totals_;
+  FillQuota quota_;
+  Time quota_expiry_;
+  // Until then, a lower usable capacity than that of totals_ does not apply.
+  Time capacity_expiry_;
+};
+
+}  // namespace petal

@@ -1,0 +1,88 @@
+#include "metadata/usable_capacity.h"
+
+#include <algorithm>
+#include <numeric>
+#include <vector>
+
+#include "protocol/fill_limits.h"
+
+namespace petal {
+namespace {
+
+// Bounds the excess that outdated reports of the other devices can admit.
+constexpr double kMaxGrowthFill = 0.10;
+// This last fraction of the budget is not lent, so that the limits of a full cluster are stable.
+constexpr double kUnlentBudgetFraction = 0.05;
+constexpr int kBisectionCount = 14;
+
+// Returns the bytes that fit with their two copies on different servers. `capacities` is ascending.
+double ComputeMirroredBytes(std::span<const double> capacities) {
+  if (capacities.empty()) return 0;
+  const double total = std::accumulate(capacities.begin(), capacities.end(), 0.0);
+  return kMaxWriteFill * std::min(total, 2 * (total - capacities.back()));
+}
+
+double ComputeLossTolerantBytes(std::span<const double> capacities) {
+  return ComputeMirroredBytes(capacities.size() < 3 ? capacities
+                                                    : capacities.first(capacities.size() - 1));
+}
+
+}  // namespace
+
+UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded_server) {
+  std::vector<double> member_capacities;
+  std::vector<double> present_capacities;
+  for (const auto& [id, server] : state.servers) {
+    if (id == excluded_server || server.is_draining()) continue;
+    double member_bytes = 0;
+    double present_bytes = 0;
+    for (const StoreId store : state.server_stores.at(id)) {
+      const pb::StoreRecord& record = state.stores.at(store).record;
+      if (record.is_replaced()) continue;
+      member_bytes += static_cast<double>(record.capacity_bytes());
+      if (!record.is_expelled()) present_bytes += static_cast<double>(record.capacity_bytes());
+    }
+    if (member_bytes > 0) member_capacities.push_back(member_bytes);
+    if (present_bytes > 0) present_capacities.push_back(present_bytes);
+  }
+  std::ranges::sort(member_capacities);
+  std::ranges::sort(present_capacities);
+  return {.usable_bytes = std::min(ComputeMirroredBytes(present_capacities),
+                                   ComputeLossTolerantBytes(member_capacities)),
+          .loss_tolerant_bytes = ComputeLossTolerantBytes(present_capacities),
+          .has_server_reserve = member_capacities.size() >= 3};
+}
+
+double FillQuota::GetLimitBytes(DeviceFill device) const {
+  return std::clamp(device.data_bytes + growth_fill * device.capacity_bytes,
+                    base_fill * device.capacity_bytes, kMaxWriteFill * device.capacity_bytes);
+}
+
+FillQuota DivideBudget(std::span<const DeviceFill> devices, double budget_bytes,
+                       double max_base_fill) {
+  double capacity_bytes = 1;
+  double free_bytes = budget_bytes;
+  for (const DeviceFill device : devices) {
+    capacity_bytes += device.capacity_bytes;
+    free_bytes -= device.data_bytes;
+  }
+  if (free_bytes <= 0) return {.growth_fill = free_bytes / capacity_bytes};
+  const double lent_bytes = (free_bytes - kUnlentBudgetFraction * budget_bytes) / 2;
+  FillQuota quota{.base_fill = std::min(max_base_fill, kMaxWriteFill),
+                  .growth_fill = std::clamp(lent_bytes / capacity_bytes, 0.0, kMaxGrowthFill)};
+  const auto is_within_budget = [&] {
+    double total_bytes = 0;
+    for (const DeviceFill device : devices) total_bytes += quota.GetLimitBytes(device);
+    return total_bytes <= budget_bytes;
+  };
+  if (is_within_budget()) return quota;
+  double step = std::exchange(quota.base_fill, 0);
+  for (int count = 0; count < kBisectionCount; ++count) {
+    step /= 2;
+    quota.base_fill += step;
+    if (!is_within_budget()) quota.base_fill -= step;
+  }
+  return quota;
+}
+
+}  // namespace petal

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <span>
+
+#include "metadata/global_state.h"
+
+// How much data a cluster admits, and how that amount is divided among its devices. All byte counts
+// include both copies.
+namespace petal {
+
+struct UsableCapacity {
+  // From three servers up, it omits the largest one. An expelled server counts as that one until
+  // it is removed, so a failure does not lower it.
+  double usable_bytes = 0;
+  // What would keep two copies if the largest server that is not expelled failed now. Equal to
+  // `usable_bytes` with fewer than three such servers.
+  double loss_tolerant_bytes = 0;
+  // False with fewer than three servers, where only the fill of each device limits the data.
+  bool has_server_reserve = false;
+};
+
+// Omits draining servers and `excluded_server`. Takes O(stores).
+UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded_server = 0);
+
+struct DeviceFill {
+  double capacity_bytes = 0;
+  double data_bytes = 0;
+};
+
+// Every device may fill to `base_fill`. A fuller one may still grow by `growth_fill`, at the
+// expense of the emptier ones, so that an imbalance refuses no write while the cluster has space.
+struct FillQuota {
+  double base_fill = 0;
+  double growth_fill = 0;
+
+  double GetLimitBytes(DeviceFill device) const;
+};
+
+// Returns the quota with the highest base_fill up to `max_base_fill` under which the limits of
+// `devices` add up to at most `budget_bytes`.
+FillQuota DivideBudget(std::span<const DeviceFill> devices, double budget_bytes,
+                       double max_base_fill);
+
+}  // namespace petal

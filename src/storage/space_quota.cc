@@ -1,0 +1,56 @@
+#include "storage/space_quota.h"
+
+#include <algorithm>
+
+#include "protocol/fill_limits.h"
+
+namespace petal {
+namespace {
+
+// The changes of the used space, as divisors of the capacity, after which the extra replicas are
+// counted again, and the disks' sizes are reported again.
+constexpr uint64_t kRecountDivisor = 1024;
+constexpr uint64_t kReportDivisor = 128;
+
+bool HasUsageChanged(const StoreUsage& usage, uint64_t old_used_bytes, uint64_t divisor) {
+  const auto [low, high] = std::minmax(usage.used_bytes, old_used_bytes);
+  return high - low > usage.capacity_bytes / divisor;
+}
+
+}  // namespace
+
+void SpaceQuota::SetExtra(SegmentId segment, bool is_extra) {
+  have_extra_segments_changed_ |=
+      is_extra ? extra_segments_.insert(segment).second : extra_segments_.erase(segment) != 0;
+}
+
+uint64_t SpaceQuota::CountExtraBytes() {
+  extra_bytes_ = 0;
+  for (const SegmentId segment : extra_segments_) extra_bytes_ += blocks_.GetUsedBytes(segment);
+  counted_used_bytes_ = blocks_.GetUsage().used_bytes;
+  have_extra_segments_changed_ = false;
+  return extra_bytes_;
+}
+
+uint64_t SpaceQuota::GetWritableBytes() {
+  const StoreUsage usage = blocks_.GetUsage();
+  if (have_extra_segments_changed_ ||
+      HasUsageChanged(usage, counted_used_bytes_, kRecountDivisor)) {
+    CountExtraBytes();
+  }
+  const auto used_bytes = static_cast<double>(usage.used_bytes);
+  const double data_bytes = used_bytes - static_cast<double>(extra_bytes_);
+  const double writable_bytes =
+      std::min(kMaxWriteFill * static_cast<double>(usage.capacity_bytes) - used_bytes,
+               static_cast<double>(limit_bytes_) - data_bytes);
+  return static_cast<uint64_t>(std::max(0.0, writable_bytes));
+}
+
+bool SpaceQuota::TakeUsageChange() {
+  const StoreUsage usage = blocks_.GetUsage();
+  if (!HasUsageChanged(usage, reported_used_bytes_, kReportDivisor)) return false;
+  reported_used_bytes_ = usage.used_bytes;
+  return true;
+}
+
+}  // namespace petal
