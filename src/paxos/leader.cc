@@ -182,6 +182,8 @@ void Leader::Flush() {
 
 std::vector<std::string> Leader::ListRecipients() const {
   std::vector<std::string> addresses = context_.ListPeers();
+  const auto& vacant_addresses = context_.configuration.vacant_addresses();
+  addresses.insert(addresses.end(), vacant_addresses.begin(), vacant_addresses.end());
   if (!learner_address_.empty() && context_.FindVoter(learner_address_) == nullptr) {
     addresses.push_back(learner_address_);
   }

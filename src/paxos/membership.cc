@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/coverage.h"
@@ -11,6 +12,11 @@ namespace petal::paxos {
 namespace {
 
 constexpr Duration kNewMemberTimeout = 5s;
+
+bool IsMemberAddress(const Context& context, const std::string& address) {
+  return context.FindVoter(address) != nullptr ||
+         std::ranges::count(context.configuration.vacant_addresses(), address) != 0;
+}
 
 }  // namespace
 
@@ -31,8 +37,8 @@ Status Membership::ValidateReplacement(const std::string& old_address,
         "{} is still being replaced; retry once that has finished", replacement_->old_address));
   }
   if (new_address.empty()) return absl::InvalidArgumentError("new_address is empty");
-  const bool has_old = context_.FindVoter(old_address) != nullptr;
-  const bool has_new = context_.FindVoter(new_address) != nullptr;
+  const bool has_old = IsMemberAddress(context_, old_address);
+  const bool has_new = IsMemberAddress(context_, new_address);
   if (!has_old && !has_new) {
     return absl::NotFoundError(fmt::format("{} is not a member", old_address));
   }
@@ -50,6 +56,9 @@ void Membership::ObservePeer(const Header& header) {
 void Membership::Advance() {
   if (!leader_.IsReady()) return;
   for (const std::string& address : context_.ListPeers()) PromoteIfCaughtUp(address, address);
+  for (const std::string& address : context_.configuration.vacant_addresses()) {
+    PromoteIfCaughtUp(address, address);
+  }
   if (replacement_ && context_.FindVoter(replacement_->new_address) == nullptr) {
     PromoteIfCaughtUp(replacement_->old_address, replacement_->new_address);
   }
@@ -64,6 +73,12 @@ void Membership::PromoteIfCaughtUp(const std::string& old_address, const std::st
   }
   Configuration configuration = context_.configuration;
   configuration.set_version(configuration.version() + 1);
+  auto& vacant_addresses = *configuration.mutable_vacant_addresses();
+  if (const auto vacancy = std::ranges::find(vacant_addresses, old_address);
+      vacancy != vacant_addresses.end()) {
+    vacant_addresses.erase(vacancy);
+    configuration.add_voters()->set_address(old_address);
+  }
   for (Voter& voter : *configuration.mutable_voters()) {
     if (voter.address() != old_address) continue;
     voter.set_address(new_address);
@@ -110,6 +125,9 @@ std::vector<MemberStatus> Membership::ListMembers(const std::string& leader_addr
     members.push_back(std::move(member));
   };
   for (const Voter& voter : context_.configuration.voters()) add_member(voter.address(), true);
+  for (const std::string& address : context_.configuration.vacant_addresses()) {
+    add_member(address, false);
+  }
   if (!context_.HasGroup()) {
     for (const std::string& address : context_.options.addresses) add_member(address, false);
   }
