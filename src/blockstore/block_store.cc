@@ -80,7 +80,9 @@ class LoggedBlockStore final : public BlockStore {
 
   std::vector<SegmentId> ListReplicas() const override {
     std::vector<SegmentId> segments;
-    for (const auto& [segment, replica] : state_.GetReplicas()) segments.push_back(segment);
+    for (const auto& [segment, replica] : state_.GetReplicas()) {
+      if (segment.disk != kReservedDiskId) segments.push_back(segment);
+    }
     return segments;
   }
   const ReplicaProgress& GetProgress(SegmentId segment) const override {

@@ -38,13 +38,15 @@ SpaceManager::SpaceManager(const Superblock& superblock, const StoreState& state
       log_reservation_(state, log, superblock.GetLogCapacity()) {}
 
 StoreUsage SpaceManager::GetUsage() const {
+  const uint64_t reserved_count = state_.GetReservedBlockCount();
   const uint64_t log_overflow_bytes = log_reservation_.GetBlockCount() * kBlockSize;
-  return {.capacity_bytes = capacity_block_count_ * kBlockSize,
-          .used_bytes = state_.GetDataBlockCount() * kBlockSize + log_overflow_bytes,
-          .log_overflow_bytes = log_overflow_bytes,
-          .metadata_used_bytes = state_.GetImageSize(),
-          .change_log_bytes = state_.GetChangeLogSize(),
-          .change_log_budget_bytes = log_reservation_.GetChangeLogBudget()};
+  return {
+      .capacity_bytes = (capacity_block_count_ - reserved_count) * kBlockSize,
+      .used_bytes = (state_.GetDataBlockCount() - reserved_count) * kBlockSize + log_overflow_bytes,
+      .log_overflow_bytes = log_overflow_bytes,
+      .metadata_used_bytes = state_.GetImageSize(),
+      .change_log_bytes = state_.GetChangeLogSize(),
+      .change_log_budget_bytes = log_reservation_.GetChangeLogBudget()};
 }
 
 FreeQueue& SpaceManager::GetFreeQueue() {

@@ -70,7 +70,7 @@ bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
   const auto [position, is_new] = replica_lookup_.try_emplace(header.segment);
   if (is_new) position->second = (replicas_[header.segment] = std::make_unique<Replica>()).get();
   Replica& replica = *position->second;
-  if (!is_new) AddToTotals(replica, -1);
+  if (!is_new) AddToTotals(header.segment, replica, -1);
   if (DependsOnDeferredWrites(header.type)) ApplyDeferredWrites(replica, freed);
   if (header.type == RecordType::kDeleteReplica) {
     replica.index.Clear({0, kSegmentBlockLimit}, freed);
@@ -79,7 +79,7 @@ bool StoreState::Apply(ByteSpan record, FreeQueue& freed) {
     return true;
   }
   const bool is_valid = ApplyToReplica(header.type, reader, replica, freed);
-  AddToTotals(replica, 1);
+  AddToTotals(header.segment, replica, 1);
   return is_valid && reader.IsValid() && reader.GetRemainingSize() == 0;
 }
 
@@ -91,12 +91,15 @@ void StoreState::FinishReplay(size_t thread_count) {
     ApplyDeferredWrites(*replicas[index], freed);
   });
   is_replaying_ = false;
-  for (const Replica* replica : replicas) AddToTotals(*replica, 1);
+  for (const auto& [segment, replica] : replicas_) AddToTotals(segment, *replica, 1);
 }
 
-void StoreState::AddToTotals(const Replica& replica, int sign) {
+void StoreState::AddToTotals(SegmentId segment, const Replica& replica, int sign) {
   if (is_replaying_) return;
   data_block_count_ += sign * replica.index.GetDataBlockCount();
+  if (segment.disk == kReservedDiskId) {
+    reserved_block_count_ += sign * replica.index.GetDataBlockCount();
+  }
   change_count_ += sign * replica.changes.size();
   image_size_ += sign * GetReplicaImageSize(replica);
 }

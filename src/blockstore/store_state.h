@@ -32,6 +32,8 @@ class StoreState {
   bool HasReplica(SegmentId segment) const { return replica_lookup_.contains(segment); }
   const std::string& GetProperties() const { return properties_; }
   uint64_t GetDataBlockCount() const { return data_block_count_; }
+  // The part of GetDataBlockCount that kReservedDiskId takes.
+  uint64_t GetReservedBlockCount() const { return reserved_block_count_; }
   // The log bytes that a checkpoint of the replicas takes, to within 2%.
   uint64_t GetImageSize() const { return image_size_; }
   // The part of GetImageSize that the change logs take.
@@ -46,7 +48,7 @@ class StoreState {
   void FinishReplay(size_t thread_count);
 
  private:
-  void AddToTotals(const Replica& replica, int sign);
+  void AddToTotals(SegmentId segment, const Replica& replica, int sign);
   static void ApplyDeferredWrites(Replica& replica, FreeQueue& freed);
   bool ApplyToReplica(RecordType type, ByteReader& reader, Replica& replica, FreeQueue& freed);
   bool ApplyWrite(RecordType type, ByteReader& reader, Replica& replica, FreeQueue& freed);
@@ -57,6 +59,7 @@ class StoreState {
   Replica empty_replica_;
   std::string properties_;
   uint64_t data_block_count_ = 0;
+  uint64_t reserved_block_count_ = 0;
   uint64_t image_size_ = 0;
   uint64_t change_count_ = 0;
   bool is_replaying_ = false;

@@ -11,6 +11,10 @@
 
 namespace petal {
 
+// The replicas of this disk hold a storage server's own data. ListReplicas omits them, and their
+// blocks lower the capacity instead of counting as used.
+inline constexpr DiskId kReservedDiskId = std::numeric_limits<DiskId>::max();
+
 enum class RecordKind : uint8_t {
   kData = 0,
   kZero = 1,     // A tombstone: reads as zeros and hides lower layers.
