@@ -1,0 +1,117 @@
+"""Upgrades a cluster of the release in PETAL_OLD_BINARY, one node at a time, under verified load."""
+
+import itertools
+import os
+import signal
+
+import pytest
+
+from local_cluster import PETAL_BINARY, run_checked, wait_until
+from nbd_io import has_pattern, write_pattern
+from verified_load import DISK_SIZE, VerifiedLoad
+
+OLD_BINARY = os.environ.get("PETAL_OLD_BINARY", "")
+METADATA = [f"metadata-{index}" for index in range(3)]
+STORAGE = [f"storage-{index}" for index in range(4)]
+GATEWAYS = [f"gateway-{index}" for index in range(2)]
+ORDERS = {
+    "metadata-first": METADATA + STORAGE + GATEWAYS,
+    "gateways-first": GATEWAYS + STORAGE + METADATA,
+    "storage-first": STORAGE + GATEWAYS + METADATA,
+    "storage-last": GATEWAYS + METADATA + STORAGE,
+    "interleaved": [node for nodes in itertools.zip_longest(STORAGE, METADATA, GATEWAYS)
+                    for node in nodes if node],
+}
+
+pytestmark = pytest.mark.skipif(not OLD_BINARY, reason="PETAL_OLD_BINARY is not set")
+
+
+class MixedCluster:
+    """A cluster that the old release creates, and whose nodes each run one of the two releases."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.binaries = dict.fromkeys(METADATA + STORAGE + GATEWAYS, OLD_BINARY)
+        run_checked(OLD_BINARY, "cluster", "up", "--dir", cluster.directory, "--base-port",
+                    cluster.base_port, "--servers", len(STORAGE), "--gateways", len(GATEWAYS),
+                    "--device-size", "512M")
+
+    def run_old_command(self, *arguments):
+        return run_checked(OLD_BINARY, "--config", self.cluster.config_path, "--timeout", 120,
+                           *arguments).strip()
+
+    def create_attached_disk(self, name, gateway):
+        self.run_old_command("disk", "create", name, "--size", DISK_SIZE)
+        return self.run_old_command("disk", "attach", name, "--gateway", gateway)
+
+    def start_node(self, node):
+        run_checked(self.binaries[node], "cluster", "start-node", "--dir", self.cluster.directory,
+                    node)
+
+    def upgrade_node(self, node):
+        self.cluster.stop_node(node, signal.SIGTERM)
+        self.binaries[node] = PETAL_BINARY
+        self.start_node(node)
+        assert os.path.samefile(f"/proc/{self.cluster.get_pid(node)}/exe", PETAL_BINARY)
+
+    def kill_and_restart_node(self, node, load):
+        self.cluster.stop_node(node)
+        if node not in GATEWAYS:
+            load.wait_for_progress()
+        self.start_node(node)
+
+    def wait_until_serving(self, load):
+        load.wait_for_progress()
+        self.cluster.wait_until_healthy()
+
+    def get_feature_level(self):
+        return self.cluster.run_json("status")["feature_level"]
+
+
+@pytest.mark.parametrize("order", ORDERS.values(), ids=ORDERS)
+def test_rolling_upgrade_under_load(new_cluster, order):
+    mixed = MixedCluster(new_cluster)
+    old_level = mixed.get_feature_level()
+    idle_uri = mixed.create_attached_disk("idle", "gateway-0")
+    write_pattern(idle_uri, seed=1)
+    mixed.run_old_command("snapshot", "create", "idle@old")
+    write_pattern(idle_uri, seed=2)
+    uris = [mixed.create_attached_disk(f"disk-of-{gateway}", gateway) for gateway in GATEWAYS]
+
+    with VerifiedLoad(uris) as load:
+        load.allow_reconnection()
+        load.wait_for_progress()
+        victims = itertools.cycle(reversed(STORAGE))
+        for index, node in enumerate(order[:-1]):
+            mixed.upgrade_node(node)
+            mixed.wait_until_serving(load)
+            is_halfway = index == len(order) // 2
+            for victim in [next(victims)] + (METADATA + GATEWAYS if is_halfway else []):
+                mixed.kill_and_restart_node(victim, load)
+                mixed.wait_until_serving(load)
+            if is_halfway:
+                new_cluster.run("snapshot", "create", "idle@mixed")
+                write_pattern(idle_uri, seed=3)
+                mixed_uri = new_cluster.create_attached_disk("mixed", DISK_SIZE)
+                write_pattern(mixed_uri, seed=4)
+            print(f"longest stall after upgrading {node}: {load.take_longest_stall():.3f} s")
+            assert mixed.get_feature_level() == old_level, f"after upgrading {node}"
+
+        # The absence of the last old node must not raise the level either.
+        mixed.kill_and_restart_node(order[-1], load)
+        mixed.wait_until_serving(load)
+        assert mixed.get_feature_level() == old_level
+        mixed.upgrade_node(order[-1])
+        wait_until(lambda: mixed.get_feature_level() > old_level, "the feature level rises")
+        mixed.wait_until_serving(load)
+        mixed.kill_and_restart_node(next(victims), load)
+        mixed.wait_until_serving(load)
+
+    new_cluster.manage("down")
+    new_cluster.manage("up")
+    assert mixed.get_feature_level() > old_level
+    assert has_pattern(new_cluster.attach_disk("idle@old"), seed=1)
+    assert has_pattern(new_cluster.attach_disk("idle@mixed"), seed=2)
+    assert has_pattern(idle_uri, seed=3) and has_pattern(mixed_uri, seed=4)
+    for disk in new_cluster.run_json("disk", "list"):
+        new_cluster.run("disk", "scrub", disk["name"])
