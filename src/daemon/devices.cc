@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <fstream>
+#include <future>
+#include <thread>
 #include <utility>
 
 #include "base/parse.h"
 #include "blockstore/device_format.h"
+#include "daemon/descriptor_closer.h"
 #include "daemon/device_files.h"
 #include "runtime/future.h"
 #include "runtime/uring/uring_device.h"
@@ -17,6 +20,10 @@ namespace {
 
 constexpr Duration kSlowdownPollInterval = 50ms;
 constexpr Duration kOpenPollInterval = 5ms;
+// A healthy device is probed within this time, and so does not wait for a poll.
+constexpr Duration kProbeWaitTime = 500us;
+// Lets a probe report its own timeout, which names the cause.
+constexpr Duration kProbeGraceTime = 2s;
 constexpr int64_t kMaxSlowdown = 10000;
 
 using StoreResult = StatusOr<std::unique_ptr<BlockStore>>;
@@ -100,6 +107,10 @@ std::string DescribeRemedy(const std::filesystem::path& path, const Status& stat
       path.string());
 }
 
+Status MakeSilenceError(Duration timeout) {
+  return absl::DeadlineExceededError("no response for " + FormatDuration(timeout));
+}
+
 // Recovery has no useful time bound, but each completed operation soon leads to another.
 Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration timeout) {
   uint64_t operation_count = 0;
@@ -107,12 +118,42 @@ Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration 
   for (Duration silence{}; !pending.result.has_value(); silence += kOpenPollInterval) {
     if (operation_count != pending.device->GetOperationCount()) silence = {};
     operation_count = pending.device->GetOperationCount();
-    if (silence >= timeout) {
-      co_return absl::DeadlineExceededError("no response for " + FormatDuration(timeout));
-    }
+    if (silence >= timeout) co_return MakeSilenceError(timeout);
     co_await Sleep(loop, kOpenPollInterval);
   }
   co_return *std::move(pending.result);
+}
+
+// Even open(2) can block on a hung device, so another thread tries it first. An earlier process
+// holds the device's lock for as long as one of its operations is in flight.
+Task<Status> ProbeDevice(EventLoop& loop, std::filesystem::path path, Duration timeout) {
+  std::packaged_task<Status(const std::string&, Duration)> probe(WaitForDeviceLock);
+  std::future<Status> result = probe.get_future();
+  std::thread(std::move(probe), path.string(), timeout).detach();
+  for (Duration silence{}; result.wait_for(kProbeWaitTime) != std::future_status::ready;
+       silence += kOpenPollInterval) {
+    if (silence >= timeout + kProbeGraceTime) co_return MakeSilenceError(timeout);
+    co_await Sleep(loop, kOpenPollInterval);
+  }
+  co_return result.get();
+}
+
+Task<StatusOr<std::unique_ptr<Device>>> OpenDevice(UringLoop& loop, const DeviceConfig& device,
+                                                   const DeviceFileConfig& files, Duration timeout,
+                                                   PendingStore& pending) {
+  const Status status = co_await ProbeDevice(loop, device.path, timeout);
+  if (absl::IsFailedPrecondition(status)) {
+    co_return absl::UnavailableError(GetMessage(status) + "; if no process does, the device hangs");
+  }
+  if (absl::IsNotFound(status)) {
+    PETAL_CO_ASSIGN_OR_RETURN(pending.is_new_file, CreateMissingDeviceFile(device, files));
+  } else if (!status.ok()) {
+    co_return status;
+  }
+  StatusOr<std::unique_ptr<Device>> opened = OpenUringDevice(loop, device.path);
+  // The kernel sets the size of a disk whose controller has failed to 0.
+  if (opened.ok() && (*opened)->GetSize() == 0) co_return absl::UnavailableError("its size is 0");
+  co_return std::move(opened);
 }
 
 }  // namespace
@@ -122,7 +163,8 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
                                                                const StorageConfig& config,
                                                                Duration timeout,
                                                                PendingStore& pending) {
-  StatusOr<std::unique_ptr<Device>> opened = OpenUringDevice(loop, device.path);
+  StatusOr<std::unique_ptr<Device>> opened =
+      co_await OpenDevice(loop, device, config.device_files, timeout, pending);
   Status status = opened.status();
   if (status.ok()) {
     if (config.rate_limit.operations_per_second != 0 || config.rate_limit.bytes_per_second != 0) {
@@ -141,6 +183,7 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
     status = store.status();
     if (pending.result.has_value()) pending.device.reset();
   }
+  if (absl::IsDeadlineExceeded(status)) StartDescriptorCloser();
   status = AddDevicePath(device.path, status);
   if (IsConfigurationMistake(status)) co_return status;
   spdlog::error("continuing without a device: {}; {}", GetMessage(status),

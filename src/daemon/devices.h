@@ -23,10 +23,10 @@ struct PendingStore {
   std::unique_ptr<MeteredDevice> device;
 };
 
-// Opens the block store on `device`, and formats a regular file that holds only zeros. A device
-// that is missing, damaged, unreadable or silent for `timeout` is logged and yields nothing, so
-// that the server's other devices serve. An error is a configuration mistake: for example, the
-// device holds other data or is in use.
+// Opens the block store on `device`. Creates a missing file if so configured, and formats a regular
+// file that holds only zeros. A device that is missing, damaged, unreadable, or in use or silent
+// for `timeout`, is logged and yields nothing, so that the server's other devices serve. An error
+// is a configuration mistake: for example, the device holds other data.
 Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
                                                                const DeviceConfig& device,
                                                                const StorageConfig& config,

@@ -5,13 +5,16 @@
 #include <utility>
 
 #include "daemon/credential_files.h"
-#include "daemon/device_files.h"
+#include "daemon/descriptor_closer.h"
 #include "daemon/devices.h"
 #include "daemon/services.h"
 #include "runtime/future.h"
 
 namespace petal {
 namespace {
+
+// Below the default device_timeout, so that a kill in response to an offline device comes later.
+constexpr Duration kHangTime = 1s;
 
 // What the threads of one storage daemon share.
 struct StorageDaemon {
@@ -35,6 +38,9 @@ struct StorageDaemon {
 
 // `server` is null on a thread without a usable device.
 struct StorageService final : Service {
+  // The destruction of the members waits for a hung device.
+  ~StorageService() override { StartDescriptorCloser(kHangTime); }
+
   void HandOver(Callback on_done) override {
     server ? server->HandOver(std::move(on_done)) : Service::HandOver(std::move(on_done));
   }
@@ -44,7 +50,16 @@ struct StorageService final : Service {
 
   std::deque<PendingStore> pending_stores;
   std::unique_ptr<StorageServer> server;
+  TaskScope tasks;
 };
+
+Task<> WatchForHungDevice(EventLoop& loop, std::vector<const BlockStore*> stores) {
+  const auto is_hung = [](const BlockStore* store) {
+    return store->GetOldestOperationAge() >= kHangTime;
+  };
+  while (std::ranges::none_of(stores, is_hung)) co_await Sleep(loop, kHangTime / 2);
+  StartDescriptorCloser();
+}
 
 using OpenResult = StatusOr<std::optional<StorageDevice>>;
 
@@ -63,8 +78,7 @@ Task<StatusOr<std::vector<StorageDevice>>> OpenDevices(UringLoop& loop, StorageD
   std::vector<const DeviceConfig*> own_devices;
   for (size_t index = thread_index; index < config.devices.size(); index += config.thread_count) {
     own_devices.push_back(&config.devices[index]);
-    PETAL_CO_ASSIGN_OR_RETURN(pending_stores.emplace_back().is_new_file,
-                              CreateMissingDeviceFile(config.devices[index], config.device_files));
+    pending_stores.emplace_back();
   }
   std::deque<Future<OpenResult>> results;
   TaskScope tasks;
@@ -83,10 +97,10 @@ Task<StatusOr<std::vector<StorageDevice>>> OpenDevices(UringLoop& loop, StorageD
     } else if (opened.ok() &&
                daemon.AddDeviceFailure(own_devices[index]->label, pending_stores[index].failure) ==
                    config.devices.size()) {
+      const Status& failure = pending_stores[index].failure;
       status = absl::UnavailableError(fmt::format(
-          "none of the devices of {} is usable; check that {} exists and is readable, or set "
-          "device_files.size to create files",
-          config.name, config.devices.front().path.string()));
+          "none of the devices of {} is usable: {}{}", config.name, GetMessage(failure),
+          absl::IsNotFound(failure) ? ", or set device_files.size to create files" : ""));
     }
   }
   PETAL_CO_RETURN_IF_ERROR(status);
@@ -108,11 +122,14 @@ Task<ServiceResult> StartStorageService(UringLoop& loop, Network& network, Stora
   options.address = config.address.Format(thread_index);
   options.listen_address =
       GetListenAddress(config.address, config.listen_host).Format(thread_index);
-  const size_t device_count = devices.size();
+  std::vector<const BlockStore*> stores;
+  stores.reserve(devices.size());
+  for (const StorageDevice& device : devices) stores.push_back(device.store.get());
   PETAL_CO_ASSIGN_OR_RETURN(service->server,
                             StorageServer::Start(loop, network, std::move(devices), options));
   spdlog::info("storage server {} listening on {}; devices: {}", config.name,
-               options.listen_address, device_count);
+               options.listen_address, stores.size());
+  service->tasks.Spawn(WatchForHungDevice(loop, std::move(stores)));
   co_return std::move(service);
 }
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cli/local/process.h"
+#include "daemon/pid_file.h"
 
 namespace petal {
 namespace {
@@ -26,6 +27,16 @@ Status RetryStart(const LocalNode& node, Status status, Time retry_deadline, Tim
     status = WaitUntilReady(node, ready_pipe, deadline);
   }
   return status;
+}
+
+// A process with a hung device cannot finish exiting, but releases its pid file and other locks.
+bool WaitUntilStopped(const LocalNode& node, const NodeProcess& process, Time deadline) {
+  for (bool is_released = false; !process.WaitForExit(std::min(deadline, GetDeadline(1s)));) {
+    if (is_released) break;
+    if (GetDeadline(0s) >= deadline) return false;
+    is_released = FindPidFileHolder(node.GetPidPath()).value_or(-1) == 0;
+  }
+  return true;
 }
 
 }  // namespace
@@ -56,23 +67,23 @@ Status StartNodes(const std::vector<LocalNode>& nodes, Duration timeout) {
 }
 
 Status StopNodes(const std::vector<LocalNode>& nodes, int signal_number) {
-  std::vector<std::pair<std::string, NodeProcess>> processes;
+  std::vector<std::pair<LocalNode, NodeProcess>> processes;
   for (const LocalNode& node : nodes) {
     PETAL_ASSIGN_OR_RETURN(std::optional<NodeProcess> process, NodeProcess::Find(node));
     if (!process) continue;
     process->SendSignal(signal_number);
     process->SendSignal(SIGCONT);
-    processes.emplace_back(node.GetName(), *std::move(process));
+    processes.emplace_back(node, *std::move(process));
   }
   const Time deadline = GetDeadline(kStopTimeout);
   Status status;
-  for (const auto& [name, process] : processes) {
-    if (process.WaitForExit(deadline)) continue;
+  for (const auto& [node, process] : processes) {
+    if (WaitUntilStopped(node, process, deadline)) continue;
     process.SendSignal(SIGKILL);
-    if (process.WaitForExit(GetDeadline(kStopTimeout))) continue;
+    if (WaitUntilStopped(node, process, GetDeadline(kStopTimeout))) continue;
     status.Update(absl::DeadlineExceededError(fmt::format(
         "{} has not exited after SIGKILL; check that you own it and that its devices respond",
-        name)));
+        node.GetName())));
   }
   return status;
 }
@@ -90,7 +101,8 @@ StatusOr<std::vector<LocalNode>> ResumeAndListStoppedNodes(const std::vector<Loc
   std::vector<LocalNode> stopped_nodes;
   for (const LocalNode& node : nodes) {
     PETAL_ASSIGN_OR_RETURN(const std::optional<NodeProcess> process, NodeProcess::Find(node));
-    if (!process || (process->IsKilled() && process->WaitForExit(GetDeadline(kStopTimeout)))) {
+    if (!process ||
+        (process->IsKilled() && WaitUntilStopped(node, *process, GetDeadline(kStopTimeout)))) {
       stopped_nodes.push_back(node);
     } else {
       process->SendSignal(SIGCONT);

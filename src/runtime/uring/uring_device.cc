@@ -181,6 +181,9 @@ Status MakeDeviceError(const char* action, const std::string& path, int error) {
     case ENODEV:
     case ENOMEDIUM:
     case ENXIO:
+    case EROFS:
+    case ESTALE:
+    case EUCLEAN:
       return absl::UnavailableError(describe("check the hardware and the kernel log"));
     case ENOSPC:
     case EDQUOT:
@@ -208,8 +211,8 @@ bool DetectNativeDurableWrite(dev_t number) {
 }
 
 // Returns an errno, or 0. On a block device, O_EXCL also excludes mounts.
-int OpenAndLock(const std::string& path, FileDescriptor& file) {
-  file = FileDescriptor(open(path.c_str(), O_RDWR | O_EXCL | O_CLOEXEC));
+int OpenAndLock(const std::string& path, int flags, FileDescriptor& file) {
+  file = FileDescriptor(open(path.c_str(), flags | O_EXCL | O_CLOEXEC));
   if (file.IsOpen() && flock(file.Get(), LOCK_EX | LOCK_NB) == 0) return 0;
   return errno == EWOULDBLOCK ? EBUSY : errno;
 }
@@ -219,7 +222,7 @@ int OpenAndLock(const std::string& path, FileDescriptor& file) {
 StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::string& path) {
   FileDescriptor file;
   const Time deadline = loop.GetTime() + kLockTimeout;
-  while (const int error = OpenAndLock(path, file)) {
+  while (const int error = OpenAndLock(path, O_RDWR, file)) {
     if (error != EBUSY || loop.GetTime() >= deadline) return MakeDeviceError("open", path, error);
     std::this_thread::sleep_for(kLockRetryDelay);
     // Drops this ring's references to a block device that was just closed, and with them O_EXCL.
@@ -246,6 +249,19 @@ StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::st
   return std::make_unique<UringDevice>(loop.GetRing(), path, std::move(file),
                                        size / kBlockSize * kBlockSize, is_in_memory,
                                        has_native_durable_write);
+}
+
+Status WaitForDeviceLock(const std::string& path, Duration timeout) {
+  FileDescriptor file;
+  const Time deadline = std::chrono::steady_clock::now() + timeout;
+  // After a descriptor for writing is closed, udev would lock the device to probe it.
+  while (const int error = OpenAndLock(path, O_RDONLY | O_NONBLOCK, file)) {
+    if (error != EBUSY || std::chrono::steady_clock::now() >= deadline) {
+      return MakeDeviceError("open", path, error);
+    }
+    std::this_thread::sleep_for(kLockRetryDelay);
+  }
+  return absl::OkStatus();
 }
 
 Status CreateDeviceFile(const std::string& path, uint64_t size, bool is_sparse) {

@@ -15,6 +15,10 @@ namespace petal {
 // to 1 s for the lock, which a killed process holds until its last write has finished.
 StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::string& path);
 
+// Blocks until OpenUringDevice could lock `path`, and fails as that does after `timeout`. It may
+// block for longer on a hung device. Thread-safe.
+Status WaitForDeviceLock(const std::string& path, Duration timeout);
+
 // Durably creates a file of `size` bytes that read as zeros, with mode 0600. Fails with
 // AlreadyExists if `path` exists. After a crash the file is absent or complete. Blocks.
 Status CreateDeviceFile(const std::string& path, uint64_t size, bool is_sparse = false);
