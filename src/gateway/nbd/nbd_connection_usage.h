@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "gateway/nbd/nbd_resources.h"
@@ -7,7 +8,7 @@
 namespace petal {
 
 // The operations and memory of one connection, counted against its own, its disk's and the server's
-// limits. A connection's reserved share is available whatever the others hold.
+// limits. A connection's reserved memory is available whatever the others hold.
 class NbdConnectionUsage {
  public:
   NbdConnectionUsage(NbdResources& resources, NbdDiskUsage& disk)
@@ -29,6 +30,36 @@ class NbdConnectionUsage {
            (GetBytes() + bytes <= limits.max_bytes_per_connection &&
             disk_.bytes + bytes <= limits.max_bytes_per_disk &&
             resources_.total_bytes + bytes <= limits.max_total_bytes);
+  }
+
+  // Returns whether the disk may execute another operation of `bytes`.
+  bool MayExecute(size_t bytes) const {
+    const NbdLimits& limits = resources_.limits;
+    if (disk_.execution.operation_count == 0 ||
+        (resources_.execution.operation_count < limits.saturation_operations &&
+         resources_.execution.bytes + bytes <= limits.max_total_bytes)) {
+      return true;
+    }
+    const auto get_share = [&](size_t reservation) {
+      return std::min(reservation,
+                      reservation * limits.max_reserving_disks / resources_.busy_disk_count);
+    };
+    return disk_.execution.operation_count < get_share(limits.reserved_operations_per_connection) &&
+           disk_.execution.bytes + bytes <= get_share(limits.reserved_bytes_per_connection);
+  }
+
+  void BeginExecution(size_t bytes) {
+    if (disk_.execution.operation_count++ == 0) ++resources_.busy_disk_count;
+    ++resources_.execution.operation_count;
+    disk_.execution.bytes += bytes;
+    resources_.execution.bytes += bytes;
+  }
+
+  void EndExecution(size_t bytes) {
+    if (--disk_.execution.operation_count == 0) --resources_.busy_disk_count;
+    --resources_.execution.operation_count;
+    disk_.execution.bytes -= bytes;
+    resources_.execution.bytes -= bytes;
   }
 
   void AddOperation(size_t bytes) {

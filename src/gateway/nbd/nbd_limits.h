@@ -30,6 +30,12 @@ struct NbdLimits {
   size_t max_bytes_per_disk = 16 * kMiB;
   size_t max_total_bytes = 24 * kMiB;
 
+  // While its disks execute this many operations, or max_total_bytes, a server is saturated. All
+  // connections of a disk then share one reservation for them, which shrinks in proportion if more
+  // than max_reserving_disks are busy. A disk may always execute one operation.
+  size_t saturation_operations = 1024;
+  size_t max_reserving_disks = 16;
+
   // This long after its arrival, a large write neither waits for nor blocks those of other disks.
   Duration large_write_stall_timeout = 250ms;
 };

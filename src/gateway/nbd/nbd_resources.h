@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "gateway/nbd/large_write_queue.h"
 #include "gateway/nbd/nbd_limits.h"
@@ -37,11 +38,27 @@ struct NbdOperation {
   std::unique_ptr<LargeWriteQueue::Ticket> ticket;
 };
 
+class NbdTransmission;
+
+// Operations that have been submitted to a Disk, and are not complete.
+struct NbdExecution {
+  size_t operation_count = 0;
+  size_t bytes = 0;
+};
+
 // What the connections of one disk hold.
 struct NbdDiskUsage {
   size_t operation_count = 0;
   size_t bytes = 0;
   size_t large_write_bytes = 0;
+  NbdExecution execution;
+
+  // The connections that wait for a share of `execution`, in FIFO order.
+  struct Waiter {
+    NbdTransmission* transmission = nullptr;
+    size_t bytes = 0;
+  };
+  std::vector<Waiter> waiters;
 };
 
 // What the connections of one server share.
@@ -51,6 +68,8 @@ struct NbdResources {
 
   const NbdLimits limits;
   size_t total_bytes = 0;
+  NbdExecution execution;
+  size_t busy_disk_count = 0;
   LargeWriteQueue large_writes;
   BufferPool buffers{16 * kMiB};
   ObjectPool<NbdRequest> requests;

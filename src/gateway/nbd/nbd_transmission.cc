@@ -12,6 +12,13 @@ namespace petal {
 using nbd::Command;
 using nbd::Error;
 
+namespace {
+
+// Requests that need no operation, such as flushes, are limited by nothing else.
+constexpr size_t kMaxStepsPerCall = 1024;
+
+}  // namespace
+
 NbdTransmission::NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd::Features features,
                                  NbdResources& resources, NbdDiskUsage& disk_usage,
                                  Callback on_finished)
@@ -25,7 +32,11 @@ NbdTransmission::NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd
 size_t NbdTransmission::Consume(ByteSpan data) {
   ByteSpan input = data;
   Step step = Step::kProgress;
-  while (step == Step::kProgress) {
+  for (size_t step_count = 0; step == Step::kProgress; ++step_count) {
+    if (step_count >= kMaxStepsPerCall && stream_->GetQueuedBytes() != 0) {
+      step = Step::kBlocked;
+      break;
+    }
     step = current_request_ == nullptr ? ReadHeader(input) : AdvanceCurrentRequest(input);
   }
   UpdateUsage();
@@ -49,6 +60,8 @@ void NbdTransmission::Resume() {
 
 void NbdTransmission::Abandon() {
   stream_ = nullptr;
+  std::erase_if(usage_.GetDiskUsage().waiters,
+                [this](const auto& waiter) { return waiter.transmission == this; });
   if (receiving_operation_ != nullptr) ReleaseOperation(*std::exchange(receiving_operation_, {}));
   for (const auto& [offset, operation] : reordered_operations_) ReleaseOperation(*operation);
   reordered_operations_.clear();
@@ -157,6 +170,7 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
   if (header.command == Command::kRead) {
     disk_->Read(operation->offset, operation->GetData(), BindCompletion(*operation));
   } else if (header.command == Command::kBlockStatus) {
+    usage_.BeginExecution(operation->charged_bytes);
     disk_->GetExtents(operation->offset, length,
                       [this, operation](const StatusOr<std::vector<DiskExtent>>& extents) {
                         if (extents.ok() && stream_ != nullptr) {
@@ -175,7 +189,7 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
 }
 
 NbdOperation* NbdTransmission::CreateOperation(uint32_t length, size_t charged_bytes) {
-  if (!HasCapacity(charged_bytes)) return nullptr;
+  if (!HasCapacity(charged_bytes) || !TakeExecutionTurn(charged_bytes)) return nullptr;
   NbdRequest& request = *current_request_;
   NbdOperation& operation = resources_.operations.Acquire();
   operation.request = &request;
@@ -188,10 +202,13 @@ NbdOperation* NbdTransmission::CreateOperation(uint32_t length, size_t charged_b
 }
 
 StatusCallback NbdTransmission::BindCompletion(NbdOperation& operation) {
+  usage_.BeginExecution(operation.charged_bytes);
   return [this, &operation](const Status& status) { OnOperationDone(operation, status); };
 }
 
 void NbdTransmission::OnOperationDone(NbdOperation& operation, const Status& status) {
+  usage_.EndExecution(operation.charged_bytes);
+  ResumeWaiters();
   NbdRequest& request = *operation.request;
   operation.error = nbd::ConvertToError(status);
   if (stream_ != nullptr && IsOrderedRead(request.header)) {
@@ -274,6 +291,27 @@ bool NbdTransmission::IsOrderedRead(const nbd::RequestHeader& header) const {
 bool NbdTransmission::HasCapacity(size_t bytes) {
   UpdateUsage();
   return usage_.HasCapacity(bytes);
+}
+
+bool NbdTransmission::TakeExecutionTurn(size_t bytes) {
+  auto& waiters = usage_.GetDiskUsage().waiters;
+  if (std::exchange(has_execution_turn_, false) || (waiters.empty() && usage_.MayExecute(bytes))) {
+    return true;
+  }
+  if (!std::exchange(is_waiter_, true)) waiters.push_back({this, bytes});
+  return false;
+}
+
+void NbdTransmission::ResumeWaiters() {
+  auto& waiters = usage_.GetDiskUsage().waiters;
+  while (!waiters.empty() && usage_.MayExecute(waiters.front().bytes)) {
+    NbdTransmission& next = *waiters.front().transmission;
+    waiters.erase(waiters.begin());
+    next.is_waiter_ = false;
+    next.has_execution_turn_ = true;
+    next.Resume();
+    next.has_execution_turn_ = false;
+  }
 }
 
 void NbdTransmission::UpdateUsage() {

@@ -11,7 +11,7 @@ namespace petal {
 
 // The transmission phase of one connection. It submits requests to the disk in the order received,
 // and pauses its stream while a limit is reached. Apart from large writes, it waits only for memory
-// that it holds itself.
+// that it holds itself, and for operations that its own disk executes.
 //
 // It may be destroyed only while IsIdle(), or once the disk's callbacks have been dropped.
 class NbdTransmission {
@@ -61,6 +61,9 @@ class NbdTransmission {
   // True for a read of several operations whose data must be contiguous in the stream.
   bool IsOrderedRead(const nbd::RequestHeader& header) const;
   bool HasCapacity(size_t bytes);
+  // Returns false, and joins the disk's waiters, unless an operation of `bytes` may execute now.
+  bool TakeExecutionTurn(size_t bytes);
+  void ResumeWaiters();
   void UpdateUsage();
 
   Stream* stream_;  // Null once abandoned.
@@ -77,6 +80,8 @@ class NbdTransmission {
   // The completed operations of an ordered read that wait for an earlier one, by offset.
   std::map<uint64_t, NbdOperation*> reordered_operations_;
   bool is_blocked_ = false;
+  bool is_waiter_ = false;
+  bool has_execution_turn_ = false;
   bool is_disconnecting_ = false;
 };
 

@@ -76,6 +76,39 @@ TEST_F(NbdLimitsTest, AClientThatReadsNoReplyDelaysNoOtherDisk) {
   ExpectOtherDiskIsServed();
 }
 
+TEST_F(NbdLimitsTest, ManyConnectionsSubmitBoundedWorkAndAreAllServed) {
+  constexpr size_t kReadCount = 40;
+  std::vector<MemoryDisk*> targets;
+  for (int index = 0; index < 16; ++index) {
+    MemoryDisk& target = *targets.emplace_back(&disks.AddDisk(*loop, std::to_string(index), kMiB));
+    target.SetStalled(true);
+    for (size_t count = 0; count < limits.max_connections_per_disk; ++count) {
+      Send(Connect(target.GetName()), Repeat(EncodeRequest(Command::kRead, 0, 1), kReadCount));
+    }
+  }
+  RunUntil([&] { return targets.back()->GetPendingCount() != 0; });
+  EXPECT_EQ(targets.back()->GetPendingCount(), limits.reserved_operations_per_connection);
+  ExpectOtherDiskIsServed();
+  clients.pop_back();
+  clients.pop_back();  // This one is a waiter.
+  for (MemoryDisk* target : targets) target->SetStalled(false);
+  for (RecordingStream& client : clients)
+    Receive(client, kReadCount * (sizeof(nbd::SimpleReply) + 1));
+}
+
+TEST_F(NbdLimitsTest, ReservationOfASaturatedServerShrinksWithItsBusyDisks) {
+  RestartServer({.max_total_bytes = 0, .max_reserving_disks = 1});
+  for (const size_t expected_count : {4, 2, 1, 1, 1}) {
+    MemoryDisk& target = disks.AddDisk(*loop, std::to_string(clients.size()), kMiB);
+    target.SetStalled(true);
+    for (int index = 0; index < 3; ++index) {
+      Send(Connect(target.GetName()), Repeat(EncodeRequest(Command::kRead, 0, 512 * kKiB), 10));
+    }
+    RunUntil([&] { return target.GetPendingCount() != 0; });
+    EXPECT_EQ(target.GetPendingCount(), expected_count);
+  }
+}
+
 TEST_F(NbdLimitsTest, ALargeWriteReachesTheDiskInOneCall) {
   EXPECT_EQ(Execute(Connect("disk"), EncodeWrite(1, std::string(32 * kMiB, 'x'))), Error::kNone);
   EXPECT_EQ(disk.write_count, 1);
