@@ -51,9 +51,9 @@ const ReplicaProgress& MirrorScenario::GetProgress(const StorageNode& node) {
   return node.GetStores().front()->GetProgress({.disk = 1, .index = 0});
 }
 
-void MirrorScenario::CorruptFirstBlock(const StorageNode& node, RequestId write) {
+void MirrorScenario::CorruptBlock(const StorageNode& node, RequestId write, uint64_t offset) {
   DriveBlock expected;
-  FillWritePattern(write, /*offset=*/0, expected);
+  FillWritePattern(write, offset, expected);
   SimulatedDrive& drive = *node.GetDrives().front();
   for (const auto& [index, block] : drive.CopyImage()) {
     if (*block == expected) drive.FlipBit(index * kBlockSize);

@@ -27,8 +27,11 @@ class MirrorScenario : public Scenario {
   // `node` must have opened its store.
   static const ReplicaProgress& GetProgress(const StorageNode& node);
 
-  // Flips a bit in the stored copy of the disk's first block, as request `write` wrote it.
-  static void CorruptFirstBlock(const StorageNode& node, RequestId write = 1);
+  // Flips a bit in the stored copy of the disk's block at `offset`, as request `write` wrote it.
+  static void CorruptBlock(const StorageNode& node, RequestId write, uint64_t offset);
+  static void CorruptFirstBlock(const StorageNode& node, RequestId write = 1) {
+    CorruptBlock(node, write, /*offset=*/0);
+  }
 
   // Kills `node` and waits until it is bypassed.
   Status TakeOffline(StorageNode& node);

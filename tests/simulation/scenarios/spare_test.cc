@@ -89,6 +89,8 @@ TEST_F(SpareTest, InterruptedMergeLeavesNoDataOfAnUnacknowledgedWrite) {
   ASSERT_FALSE(GetProgress(*right_).IsComplete());
 
   network_.Heal();
+  // The only intact copy of this block must survive the full copy that follows.
+  CorruptBlock(*left_, /*write=*/1, /*offset=*/4 * kStripeSize);
   left_->Start();
   ASSERT_TRUE(simulation_.RunUntil([&] { return GetProgress(*right_).join_epoch != 0; }, 30s));
   CrashOwner();

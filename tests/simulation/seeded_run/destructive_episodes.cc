@@ -4,7 +4,7 @@ namespace petal {
 namespace {
 
 // Corrupts blocks of one drive of `node`, or makes it fail or misbehave from now on.
-void DamageDrive(Random& random, StorageNode& node) {
+void DamageDrive(Random& random, StorageNode& node, bool only_corrupts = false) {
   node.MarkDamaged();
   SimulatedDrive& drive = *random.DrawElement(node.GetDrives());
   DriveOptions& options = drive.GetOptions();
@@ -12,7 +12,7 @@ void DamageDrive(Random& random, StorageNode& node) {
     RecordFault(name, node.GetName());
     probability = random.DrawOneOf({0.02, 0.2, 1.0});
   };
-  const uint64_t kind = random.DrawBelow(8);
+  const uint64_t kind = random.DrawBetween(only_corrupts ? 5 : 0, 7);
   if (kind == 0) return set_probability("lost writes", options.lost_write_probability);
   if (kind == 1)
     return set_probability("misdirected writes", options.misdirected_write_probability);
@@ -93,6 +93,26 @@ Status RunDriveDamage(Run& run) {
   PETAL_RETURN_IF_ERROR(run.ReadEverything());
   node.Kill();
   node.Wipe();
+  return run.Stabilize();
+}
+
+// No block is lost if its only intact copy is away, even while the segment is re-mirrored.
+Status RunDamageBesideAbsence(Run& run) {
+  const Duration expulsion_timeout = run.config.cluster.cluster.timing.expulsion_timeout;
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  std::vector<StorageNode*> nodes = run.faults.ListStorageNodes();
+  StorageNode& damaged_node = *run.random.DrawElement(nodes);
+  std::erase(nodes, &damaged_node);
+  StorageNode& absent_node = *run.random.DrawElement(nodes);
+  DamageDrive(run.random, damaged_node, /*only_corrupts=*/true);
+  run.faults.Crash(absent_node);
+  run.io_workload.StartBursts();
+  run.simulation.RunFor(std::min<Duration>(expulsion_timeout, 30s) + 3s);
+  absent_node.Start();
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  PETAL_RETURN_IF_ERROR(run.ReadEverything());
+  damaged_node.Kill();
+  damaged_node.Wipe();
   return run.Stabilize();
 }
 

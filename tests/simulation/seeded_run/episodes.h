@@ -45,6 +45,7 @@ Status RunExpulsion(Run& run);
 Status RunStorageRollback(Run& run);
 Status RunMetadataRollback(Run& run);
 Status RunDriveDamage(Run& run);
+Status RunDamageBesideAbsence(Run& run);
 Status RunSurvivorLoss(Run& run);
 
 // These may destroy every copy, so only safety can be checked after them.

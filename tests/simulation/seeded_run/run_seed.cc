@@ -62,6 +62,7 @@ constexpr auto kEpisodes = std::to_array<Episode>({
     {"storage rollback", RunStorageRollback},
     {"metadata rollback", RunMetadataRollback},
     {"drive damage", RunDriveDamage},
+    {"damage beside an absence", RunDamageBesideAbsence},
     {"survivor loss", RunSurvivorLoss},
     {"takeover", RunTakeover},
     {"partitioned owner", RunPartitionedOwner},
