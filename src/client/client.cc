@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/coverage.h"
+#include "client/call_relay.h"
 #include "client/exported_disk.h"
 #include "client/suspect_reporter.h"
 #include "protocol/conversions.h"
@@ -14,6 +15,8 @@
 
 namespace petal {
 namespace {
+
+constexpr uint64_t kMaxStuckSegmentCount = 32;
 
 class ClientNode final : public Client, private LeaderLink::Delegate, private ServerLink::Delegate {
  public:
@@ -115,7 +118,26 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
   pb::Request BuildHeartbeat() override {
     pb::Request request;
     request.mutable_gateway_heartbeat()->set_applied_epoch(leader_.GetEpoch());
+    AddStuckSegments(*request.mutable_gateway_heartbeat());
     return request;
+  }
+
+  // Adds a uniform sample, so that segments without any copy do not hide the others.
+  void AddStuckSegments(pb::GatewayHeartbeat& heartbeat) {
+    uint64_t stuck_count = 0;
+    for (auto& [id, session] : sessions_) {
+      if (!session.HasRequests()) continue;
+      for (uint32_t index = 0; index < session.GetSegmentCount(); ++index) {
+        if (session.FindSegment(index)->HasLease()) continue;
+        if (++stuck_count <= kMaxStuckSegmentCount) {
+          *heartbeat.add_stuck_segments() = Encode(SegmentId{id, index});
+        } else if (const uint64_t position = node_.loop.GetRandom() % stuck_count;
+                   position < kMaxStuckSegmentCount) {
+          *heartbeat.mutable_stuck_segments(static_cast<int>(position)) =
+              Encode(SegmentId{id, index});
+        }
+      }
+    }
   }
 
   void ApplyUpdate(const pb::MapUpdate& update) override {
@@ -223,6 +245,8 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
           node_.loop, request.measure_load(), [this] { return SampleLoad(); },
           std::move(responder)));
     }
+    if (request.has_relay_call())
+      return call_relay_.ForwardCall(request.relay_call(), std::move(responder));
     if (!request.has_seal_owner()) return;
     const SegmentView view = Decode(request.seal_owner().view());
     ApplySegmentView(view);
@@ -258,6 +282,7 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
   ClientContext context_;
   LeaderLink leader_;
   SuspectReporter suspect_reporter_{node_, leader_};
+  CallRelay call_relay_{node_, context_};
   Epoch highest_epoch_ = 0;
   std::map<DiskId, DiskSession> sessions_;
   std::map<std::string, std::shared_ptr<ExportedDisk>> exports_;

@@ -21,6 +21,35 @@ bool IsInEveryWriteSet(const ReplicaEntry& entry, const ReplicaReport& report) {
          (entry.IsInWriteSet() && report.progress.join_epoch == entry.join_epoch);
 }
 
+// Its registration has shown no rollback since it entered its state.
+bool IsTrusted(const SegmentFacts& facts, const ReplicaEntry& entry) {
+  return entry.incarnation >= facts.get_store(entry.store).trusted_since;
+}
+
+// The survivor of a planned bypass may have been dead already, and the owner too. Every write set
+// has held the bypassed replica or the member that joined then, so together they are a witness.
+std::optional<Requirement> FindJointRequirement(const SegmentFacts& facts,
+                                                const SealEvidence& evidence, Version watermark) {
+  const SegmentConfig& config = facts.segment.config;
+  for (const ReplicaReport& bypassed : evidence.reports) {
+    const ReplicaEntry& old_member = *config.FindReplica(bypassed.store);
+    if (old_member.IsInWriteSet() || old_member.join_epoch == 0 || !IsTrusted(facts, old_member) ||
+        bypassed.progress.last < watermark) {
+      continue;
+    }
+    for (const ReplicaReport& joined : evidence.reports) {
+      const ReplicaEntry& new_member = *config.FindReplica(joined.store);
+      if (new_member.IsInWriteSet() && new_member.join_epoch == old_member.join_epoch &&
+          IsTrusted(facts, new_member)) {
+        MarkCovered("metadata.joint_witnesses");
+        return Requirement{.version = std::max(bypassed.progress.last, joined.progress.last),
+                           .lease_end = std::max(bypassed.lease_end, joined.lease_end)};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 bool MeetsRequirement(const ReplicaReport& report, Version version) {
   return report.progress.IsComplete() && report.progress.last >= version;
 }
@@ -74,8 +103,7 @@ std::optional<Requirement> FindRequirement(const SegmentFacts& facts,
   Time lease_end = Time::max();
   for (const ReplicaReport& report : evidence.reports) {
     const ReplicaEntry& entry = *config.FindReplica(report.store);
-    const bool is_trusted = entry.incarnation >= facts.get_store(entry.store).trusted_since &&
-                            report.progress.last >= witnessed;
+    const bool is_trusted = IsTrusted(facts, entry) && report.progress.last >= witnessed;
     if (!is_trusted || !IsInEveryWriteSet(entry, report)) continue;
     lease_end = std::min(lease_end, report.lease_end);
     const Requirement bound{report.progress.last, report.incarnation == entry.incarnation};
@@ -84,7 +112,8 @@ std::optional<Requirement> FindRequirement(const SegmentFacts& facts,
       best = bound;
     }
   }
-  if (best) best->lease_end = lease_end;
+  if (!best) return FindJointRequirement(facts, evidence, witnessed);
+  best->lease_end = lease_end;
   return best;
 }
 
@@ -167,11 +196,11 @@ std::optional<CatchUpStep> PlanDeferredMerge(const SegmentFacts& facts,
     const StoreFacts store = facts.get_store(report.store);
     const bool has_second_copy =
         bypasses_complete_replica || config.FindReplica(report.store)->IsMerging();
-    if (!has_second_copy || store.is_avoided) continue;
+    if (!has_second_copy || store.MustLeave()) continue;
     for (const ReplicaReport& spare : evidence.reports) {
       const StoreFacts spare_store = facts.get_store(spare.store);
       if (config.FindReplica(spare.store)->state == ReplicaState::kSpare &&
-          !spare_store.is_avoided && spare_store.server != store.server &&
+          !spare_store.MustLeave() && spare_store.server != store.server &&
           spare.progress.last >= requirement.version &&
           CoversGap(spare.progress, report.progress)) {
         return CatchUpStep{report.store, spare.store, spare.progress.last,
@@ -194,7 +223,7 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
                               : authority->progress.last;
   const bool has_preferred_current = std::any_of(
       evidence.reports.begin(), evidence.reports.end(), [&](const ReplicaReport& report) {
-        return MeetsRequirement(report, version) && !facts.get_store(report.store).is_avoided;
+        return MeetsRequirement(report, version) && !facts.get_store(report.store).MustLeave();
       });
 
   SegmentConfig config = facts.segment.config;
@@ -203,9 +232,9 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
     const ReplicaReport* report = FindReport(evidence, entry.store);
     // A merge needs its spare, even if that has come to be avoided since the merge was planned.
     const bool is_source = merging != nullptr && merging->deferred_merge_source == entry.store;
-    const bool is_avoided = !is_source && facts.get_store(entry.store).is_avoided;
+    const bool is_avoided = !is_source && facts.get_store(entry.store).MustLeave();
     if (report != nullptr && report == merging) {
-      // The sealed owner has this epoch already, so it grants itself no lease as for a new member.
+      // The sealed owner has this epoch already, so version 0.3.0 grants itself no lease for it.
       entry = {entry.store, ReplicaState::kCurrent, report->incarnation, config.epoch};
     } else if (report != nullptr && MeetsRequirement(*report, version) &&
                !(is_avoided && has_preferred_current)) {

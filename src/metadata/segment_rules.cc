@@ -98,7 +98,7 @@ void AddSpare(const SegmentFacts& facts, SegmentConfig& config) {
 }
 
 void AdjustSpare(const SegmentFacts& facts, SegmentConfig& config) {
-  if (config.has_owner && !SpansTwoServers(facts, config, &ReplicaEntry::IsInWriteSet)) {
+  if (config.has_owner && !HasTwoCopiesOfNewWrites(facts, config)) {
     AddSpare(facts, config);
   }
   auto* spare =
@@ -114,12 +114,16 @@ void AdjustSpare(const SegmentFacts& facts, SegmentConfig& config) {
 
 }  // namespace
 
+bool HasTwoCopiesOfNewWrites(const SegmentFacts& facts, const SegmentConfig& config) {
+  return SpansTwoServers(facts, config, &ReplicaEntry::IsInWriteSet);
+}
+
 bool NeedsSeal(const SegmentFacts& facts) {
   const SegmentConfig& config = facts.segment.config;
   if (facts.segment.proposal != 0 || facts.ChangesGeneration()) return true;
   const bool has_preferred_current =
       std::any_of(config.replicas.begin(), config.replicas.end(), [&](const ReplicaEntry& entry) {
-        return entry.IsCurrent() && !facts.get_store(entry.store).is_avoided;
+        return entry.IsCurrent() && !facts.get_store(entry.store).MustLeave();
       });
   return std::any_of(
       config.replicas.begin(), config.replicas.end(), [&](const ReplicaEntry& entry) {
@@ -127,7 +131,7 @@ bool NeedsSeal(const SegmentFacts& facts) {
         const StoreFacts store = facts.get_store(entry.store);
         const bool is_needed = entry.IsCurrent() && !entry.IsMerging() && !has_preferred_current;
         return store.liveness == Liveness::kDown || store.incarnation != entry.incarnation ||
-               (store.is_avoided && !is_needed);
+               (store.MustLeave() && !is_needed);
       });
 }
 
@@ -151,7 +155,7 @@ void AdjustReplicas(const SegmentFacts& facts, SegmentConfig& config) {
 std::optional<SegmentConfig> PlanChange(const SegmentFacts& facts) {
   SegmentConfig config = facts.segment.config;
   for (ReplicaEntry& entry : config.replicas) {
-    if (entry.join_epoch != 0 &&
+    if (entry.IsInWriteSet() && entry.join_epoch != 0 &&
         facts.get_store(entry.store).synced_join_epoch == entry.join_epoch) {
       entry.state = ReplicaState::kCurrent;
       entry.join_epoch = 0;

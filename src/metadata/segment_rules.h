@@ -9,10 +9,13 @@
 namespace petal {
 
 // The pure rules by which a segment's config changes. A planned change only adds replicas that are
-// not current, promotes synced ones and drops surplus ones, so it is activated at once. Any other
-// change first seals the replicas; see seal_rules.h.
+// not current, promotes synced ones, drops surplus ones or follows bypass_rules.h, so it is
+// activated at once. Any other change first seals the replicas; see seal_rules.h.
 
 enum class Liveness { kUnknown, kUp, kDown };
+
+// From best to worst.
+enum class Usability { kHealthy, kStraggler, kAvoided, kDown };
 
 // What the leader knows about one store, with respect to one segment.
 struct StoreFacts {
@@ -22,6 +25,10 @@ struct StoreFacts {
   Liveness liveness = Liveness::kUnknown;
   // It works, but is to stay out of the write set unless the segment cannot do without it.
   bool is_avoided = false;
+  // It is avoided only for being late, so it leaves a write set only at no cost in redundancy.
+  bool is_straggler = false;
+  // The leader reaches it only through the segment's owner.
+  bool is_relayed = false;
   // It has failed repeatedly or has only just returned, and joins a write set only where a write
   // would otherwise be at risk.
   bool is_delayed = false;
@@ -31,6 +38,12 @@ struct StoreFacts {
   Epoch synced_join_epoch = 0;
 
   bool MayJoin() const { return liveness == Liveness::kUp && !is_avoided; }
+  bool MustLeave() const { return is_avoided && !is_straggler; }
+  Usability GetUsability() const {
+    if (liveness == Liveness::kDown) return Usability::kDown;
+    if (MustLeave()) return Usability::kAvoided;
+    return is_avoided ? Usability::kStraggler : Usability::kHealthy;
+  }
 };
 
 struct SegmentFacts {
@@ -56,6 +69,7 @@ struct SegmentFacts {
   bool ChangesGeneration() const { return generation != segment.config.generation; }
 };
 
+// Only for a segment without a planned bypass.
 bool NeedsSeal(const SegmentFacts& facts);
 
 // Returns nothing if the config is to stay. Only for a segment that needs no seal.
@@ -64,6 +78,8 @@ std::optional<SegmentConfig> PlanChange(const SegmentFacts& facts);
 // Returns whether `entry` stays in the config as kOffline when it is bypassed. A spare does too,
 // because it may hold the only intact copy of a write.
 bool IsKeptOffline(const SegmentFacts& facts, const ReplicaEntry& entry);
+
+bool HasTwoCopiesOfNewWrites(const SegmentFacts& facts, const SegmentConfig& config);
 
 // Moves `config` towards the segment's homes, with the steps that a planned change allows.
 void AdjustReplicas(const SegmentFacts& facts, SegmentConfig& config);

@@ -181,10 +181,16 @@ class Responder {
   Responder& operator=(Responder&&) = delete;
   ~Responder() { Send(absl::AbortedError("the operation was cancelled")); }
 
+  // `filter` replaces a successful response before it is sent.
+  void SetResponseFilter(std::function<pb::Response(const pb::Response&)> filter) {
+    filter_ = std::move(filter);
+  }
+
   // Only the first call has an effect.
   void Send(CallResult result) {
     if (const auto channel = std::exchange(channel_, {}).lock()) {
       --channel->responder_count_;
+      if (filter_ && result.ok()) result = filter_(*result);
       channel->Respond(id_, std::move(result));
       channel->UpdateThrottling();
     }
@@ -200,6 +206,7 @@ class Responder {
  private:
   std::weak_ptr<Channel> channel_;
   uint64_t id_;
+  std::function<pb::Response(const pb::Response&)> filter_;
 };
 
 // Pings the peer whenever it has been silent for `timeout`, and closes `channel` if it stays silent

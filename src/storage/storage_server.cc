@@ -159,6 +159,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     pb::Request request;
     pb::ServerHeartbeat& heartbeat = *request.mutable_server_heartbeat();
     heartbeat.set_is_stopping(is_stopping_);
+    heartbeat.set_applied_epoch(leader_.GetEpoch());
     ReportUnusableDevices(heartbeat);
     for (LocalStore* store : booted_stores_) {
       if (store->GetId() != 0) *heartbeat.add_stores() = store->BuildHeartbeat(includes_disk_usage);
@@ -174,8 +175,11 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       HandleLeaderRequest(self, request);
     };
     switch (channel.GetPeer().role()) {
-      case pb::ROLE_GATEWAY:
-        return GatewayConnection::CreateHandlers(stores_, channel);
+      case pb::ROLE_GATEWAY: {
+        Channel::Handlers handlers = GatewayConnection::CreateHandlers(stores_, channel);
+        handlers.on_request = std::bind_front(&StorageNode::HandleRelayedRequest, this);
+        return handlers;
+      }
       case pb::ROLE_STORAGE:
       case pb::ROLE_METADATA:
         return Channel::Handlers{.on_request = on_request};
@@ -185,8 +189,19 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     }
   }
 
-  void HandleLeaderRequest(Channel& channel, const pb::Request& request) override {
+  void HandleRelayedRequest(Channel& channel, const pb::Request& request) {
     Responder responder(channel, request);
+    const StatusOr<pb::Request> relayed =
+        stores_.OpenRelayedRequest(request.relayed_request(), responder);
+    if (!relayed.ok() || relayed->has_ping()) return responder.SendStatus(relayed.status());
+    DispatchLeaderRequest(*relayed, std::move(responder));
+  }
+
+  void HandleLeaderRequest(Channel& channel, const pb::Request& request) override {
+    DispatchLeaderRequest(request, Responder(channel, request));
+  }
+
+  void DispatchLeaderRequest(const pb::Request& request, Responder responder) {
     if (request.has_seal()) {
       tasks_.Spawn(SealReplicas(request.seal(), std::move(responder)));
     } else if (request.has_catch_up()) {

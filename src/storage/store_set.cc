@@ -77,6 +77,22 @@ pb::SegmentView StoreSet::SignView(const SegmentView& view) {
   return view_signer_.Sign(Encode(view));
 }
 
+StatusOr<pb::Request> StoreSet::OpenRelayedRequest(const pb::SignedMessage& message,
+                                                   Responder& responder) {
+  PETAL_ASSIGN_OR_RETURN(const pb::RelayedRequest relayed, view_signer_.VerifyRequest(message));
+  const LocalStore* store = FindStore(relayed.store());
+  if (store == nullptr || store->GetIncarnation() != relayed.incarnation()) {
+    return absl::NotFoundError("this server does not run that incarnation of the store");
+  }
+  PETAL_RETURN_IF_ERROR(store->GetHealth());
+  responder.SetResponseFilter([signer = view_signer_, message](const pb::Response& body) mutable {
+    pb::Response response;
+    *response.mutable_relayed_response() = signer.SignResponse(body, message);
+    return response;
+  });
+  return relayed.request();
+}
+
 void StoreSet::ApplyView(const SegmentView& view) {
   highest_epoch_ = std::max(highest_epoch_, view.config.epoch);
   addresses_.insert(view.addresses.begin(), view.addresses.end());

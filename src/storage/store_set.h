@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/channel.h"
 #include "protocol/view_signer.h"
 #include "storage/local_store.h"
 
@@ -27,6 +28,9 @@ class StoreSet {
   // As above, for a view that a gateway has sent. It is ignored unless it is authentic.
   void ApplyGatewayView(const pb::SegmentView& view);
   pb::SegmentView SignView(const SegmentView& view);
+  // Returns the leader's request in `message`, and makes `responder` sign its response. Fails
+  // unless the request is authentic and names a working store under its present incarnation.
+  StatusOr<pb::Request> OpenRelayedRequest(const pb::SignedMessage& message, Responder& responder);
 
   // Returns whether the snapshot of `layer` is attached to `gateway`.
   bool MayReadSnapshot(DiskId disk, Layer layer, const std::string& gateway) const;

@@ -260,6 +260,7 @@ void SetExpelled(GlobalState& state, const pb::Command::SetExpelled& command) {
     if (store == nullptr || store->record.is_replaced()) continue;
     pb::StoreRecord record = store->record;
     record.set_is_expelled(command.is_expelled());
+    record.set_is_fenced(command.is_expelled() && (record.is_fenced() || command.is_fenced()));
     state.PutStore(record);
   }
 }

@@ -44,7 +44,7 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
       detector_(context_, monitor_, servers_),
       slow_detector_(context_, monitor_, servers_),
       reconciler_(context_, monitor_, servers_, gateways_, detector_),
-      membership_(context_, monitor_, reconciler_),
+      membership_(context_, monitor_, servers_, gateways_, reconciler_),
       problem_finder_(context_, monitor_, reports_, gateways_, membership_, feature_gate_),
       admin_(context_, monitor_, reports_, servers_, gateways_, reconciler_, membership_,
              problem_finder_) {
@@ -162,8 +162,9 @@ void Leader::HandleClosedChannel(Channel& channel) {
 }
 
 Status Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat& heartbeat) {
-  const ServerSession* session = servers_.FindSession(channel);
+  ServerSession* session = servers_.FindSession(channel);
   if (session == nullptr) return absl::UnavailableError("not registered");
+  session->applied_epoch = heartbeat.applied_epoch();
   std::vector<StoreId> healthy;
   for (const pb::ServerHeartbeat::Store& store : heartbeat.stores()) {
     if (servers_.FindSession(store.id()) != session) {
@@ -235,6 +236,9 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
     status = gateways_.Subscribe(channel, request.subscribe().known_epoch());
   } else if (request.has_gateway_heartbeat()) {
     session->applied_epoch = request.gateway_heartbeat().applied_epoch();
+    for (const pb::SegmentId& segment : request.gateway_heartbeat().stuck_segments()) {
+      if (session->known_disks.contains(segment.disk())) reconciler_.RecordStuck(Decode(segment));
+    }
     problem_finder_.GetReportedProblems().RecordHeartbeat(*session, request.gateway_heartbeat());
   } else if (request.has_suspect()) {
     HandleSuspects(*session, request.suspect());

@@ -25,9 +25,11 @@ constexpr double kUsageWeight = 0.1;
 }  // namespace
 
 MembershipManager::MembershipManager(LeaderContext& context, StoreMonitor& monitor,
+                                     ServerSessions& servers, GatewaySessions& gateways,
                                      const Reconciler& reconciler)
     : context_(context),
       monitor_(monitor),
+      fence_(context, servers, gateways),
       reconciler_(reconciler),
       placement_lock_(context.node.loop, 1) {
   tasks_.Spawn(Run());
@@ -47,6 +49,7 @@ Task<> MembershipManager::Run() {
     if (now >= expulsion_time) {
       expulsion_time = now + kExpulsionInterval;
       co_await UpdateExpulsions();
+      co_await fence_.RecordFencedStores();
       co_await RecordFailureHistories();
     }
     if (now >= planning_time_) co_await RunPlanner();
@@ -96,8 +99,9 @@ Task<> MembershipManager::UpdateExpulsions() {
       MarkCovered(is_expelled ? "metadata.expel" : "metadata.readmit");
       std::string event = fmt::format("{} devices of {} ", entry.second.size(),
                                       state.servers.at(entry.first).name());
-      event += is_expelled ? fmt::format("are expelled after {:g} s down", ToSeconds(timeout))
-                           : "have returned after their expulsion";
+      event += is_expelled
+                   ? fmt::format("have been down for {:g} s; their slots move", ToSeconds(timeout))
+                   : "have returned after their expulsion";
       const Status status = co_await SetExpelled(entry.second, is_expelled, std::move(event));
       status.IgnoreError();
     }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "metadata/leader/expulsion_fence.h"
 #include "metadata/leader/reconciler.h"
 #include "runtime/semaphore.h"
 
@@ -11,7 +12,8 @@ namespace petal {
 // the placement planner, and records failure histories and commit counters.
 class MembershipManager {
  public:
-  MembershipManager(LeaderContext& context, StoreMonitor& monitor, const Reconciler& reconciler);
+  MembershipManager(LeaderContext& context, StoreMonitor& monitor, ServerSessions& servers,
+                    GatewaySessions& gateways, const Reconciler& reconciler);
 
   // The planner runs again soon, and the cluster counts as rebalancing until it has.
   void RequestPlanning();
@@ -24,6 +26,8 @@ class MembershipManager {
   Semaphore& GetPlacementLock() { return placement_lock_; }
 
   Task<Status> SetExpelled(std::vector<StoreId> stores, bool is_expelled, std::string event);
+  // It is expelled, and can complete no write.
+  bool IsFenced(const StoreState& store) const { return fence_.IsFenced(store); }
   void RecordDiskUsage(const pb::ServerHeartbeat::Store& heartbeat);
 
  private:
@@ -36,6 +40,7 @@ class MembershipManager {
 
   LeaderContext& context_;
   StoreMonitor& monitor_;
+  ExpulsionFence fence_;
   const Reconciler& reconciler_;
   Semaphore placement_lock_;
   std::set<ServerId> held_servers_;

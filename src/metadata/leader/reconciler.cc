@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/coverage.h"
+#include "metadata/bypass_rules.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -23,6 +25,8 @@ constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kStartPollInterval = 200ms;
 constexpr Duration kSweepInterval = 2s;
+// While most servers are down, every gateway reports its segments as stuck.
+constexpr size_t kMaxStuckProbesPerTick = 32;
 constexpr Duration kBootQuietTime = 1500ms;
 constexpr Duration kMaxBootWait = 20s;
 
@@ -32,9 +36,11 @@ Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSess
                        GatewaySessions& gateways, FailureDetector& detector)
     : context_(context),
       monitor_(monitor),
+      servers_(servers),
+      gateways_(gateways),
       detector_(detector),
-      sealer_(context, monitor, servers, gateways, detector,
-              [this](SegmentId id) { return GetFacts(id); }),
+      relay_(context, gateways),
+      sealer_(context, servers, gateways, detector, [this](SegmentId id) { return GetFacts(id); }),
       copy_limiter_(context, monitor, [this](SegmentId id) { return changing_.Contains(id); }),
       examine_timer_(context.node.loop) {
   for (const auto& [disk_id, disk] : context.state.disks) {
@@ -136,8 +142,13 @@ StoreFacts Reconciler::GetStoreFacts(SegmentId id, StoreId store) const {
   StoreFacts facts = monitor_.GetFacts(store);
   facts.is_delayed = facts.is_delayed || monitor_.FindJoinTime(store, id.disk).has_value();
   const auto notes = notes_.find(id);
-  if (notes == notes_.end() || (notes->second.avoided.empty() && notes->second.synced.empty())) {
-    return facts;
+  if (notes == notes_.end()) return facts;
+  if (const auto& paths = notes->second.owner_paths;
+      paths && paths->contains(store) && !HasDirectPath(store)) {
+    facts.is_relayed = paths->at(store);
+    facts.liveness = facts.is_relayed ? Liveness::kUp : Liveness::kDown;
+    facts.is_avoided = true;
+    facts.is_straggler = false;
   }
   const SegmentRecord* segment = context_.state.FindSegment(id);
   if (segment == nullptr) return facts;
@@ -158,7 +169,8 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
   const auto choose_spare = [this, id](const SegmentConfig& config) {
     const auto may_join = [&](StoreId store) { return GetStoreFacts(id, store).MayJoin(); };
     const StoreId spare = spares_.ChooseSpare(id.disk, config, [&](StoreId store) {
-      return may_join(store) && !detector_.IsSuspected(context_.state.GetAddress(store));
+      return may_join(store) && HasDirectPath(store) &&
+             !detector_.IsSuspected(context_.state.GetAddress(store));
     });
     // A suspected store is probably alive, and without a spare writes would get one copy.
     return spare != 0 ? spare : spares_.ChooseSpare(id.disk, config, may_join);
@@ -180,6 +192,7 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
 }
 
 void Reconciler::Tick() {
+  stuck_probe_count_ = 0;
   const Time now = context_.GetTime();
   for (; !retries_.empty() && retries_.begin()->first <= now; retries_.erase(retries_.begin())) {
     Mark(retries_.begin()->second, /*may_block_requests=*/true);
@@ -264,39 +277,157 @@ void Reconciler::Examine(SegmentId id) {
   Notes& notes = found_notes == notes_.end() ? empty_notes : found_notes->second;
   const Time now = context_.GetTime();
   std::erase_if(notes.avoided, [&](const auto& entry) { return entry.second <= now; });
-  const bool needs_seal = facts && (notes.needs_check || NeedsSeal(*facts));
-  if (!facts || (!needs_seal && context_.state.IsSettled(id))) {
-    if (facts && !notes.avoided.empty()) return;
+  const auto is_healthy = [&](const ReplicaEntry& entry) {
+    return facts->get_store(entry.store).GetUsability() == Usability::kHealthy;
+  };
+  if (!facts || (!notes.needs_check && context_.state.IsSettled(id) &&
+                 std::ranges::all_of(facts->segment.config.replicas, is_healthy))) {
+    if (facts && !notes.avoided.empty()) return notes.owner_paths.reset();
     unsettled_.Erase(id);
     notes_.erase(id);
     return;
   }
   unsettled_.Insert(id);
-  if (now < notes.retry_time) return;
+  if (now < notes.retry_time || !StartChange(id, *facts, notes)) notes.owner_paths.reset();
+}
+
+bool Reconciler::StartChange(SegmentId id, const SegmentFacts& facts, Notes& notes) {
   std::optional<SegmentConfig> planned_config;
-  if (needs_seal) {
-    const auto& replicas = facts->segment.config.replicas;
-    const bool can_seal =
-        std::any_of(replicas.begin(), replicas.end(),
-                    [&](const ReplicaEntry& entry) { return monitor_.IsUp(entry.store); });
-    if (!can_seal && !facts->accepts_data_loss) return;
-    if (ShouldWaitForReplicas(*facts)) return ScheduleSweep(kStartPollInterval);
+  if (!notes.needs_check) planned_config = PlanBypass(facts);
+  const auto may_survive = [&](const ReplicaEntry& entry) {
+    return entry.IsCurrent() && !HasLostSession(entry.store);
+  };
+  if (planned_config && std::ranges::none_of(planned_config->replicas, may_survive))
+    planned_config.reset();
+  if (planned_config) {
+    MarkCovered("metadata.planned_bypass");
+  } else if (notes.needs_check || NeedsSeal(facts)) {
+    if (NeedsOwnerProbe(facts, notes)) {
+      changes_.Spawn(ProbeThroughOwner(id));
+      return false;
+    }
+    if (!MaySeal(facts, notes)) return false;
+    if (ShouldWaitForReplicas(facts)) {
+      ScheduleSweep(kStartPollInterval);
+      return false;
+    }
     notes.needs_check = false;
   } else {
-    for (const StoreId home : facts->homes) {
+    for (const StoreId home : facts.homes) {
       const std::optional<Time> join_time = monitor_.FindJoinTime(home, id.disk);
       if (join_time) retries_.emplace(*join_time, id);
     }
-    planned_config = PlanChange(*facts);
-    if (!planned_config) return;
+    SegmentFacts join_facts = facts;
+    join_facts.get_store = [&](StoreId store) {
+      StoreFacts store_facts = facts.get_store(store);
+      if (store_facts.MayJoin() && (!HasDirectPath(store) || IsBypassUnconfirmed(id, store))) {
+        store_facts.is_delayed = true;
+        ScheduleSweep(kStartPollInterval);
+      }
+      return store_facts;
+    };
+    planned_config = PlanChange(join_facts);
+    if (!planned_config) return false;
   }
   changing_.Insert(id);
   changes_.Spawn(RunChange(id, std::move(planned_config)));
+  return true;
+}
+
+bool Reconciler::HasDirectPath(StoreId store) const {
+  return servers_.FindSession(store) != nullptr && !detector_.IsUnreachable(store);
+}
+
+bool Reconciler::HasLostSession(StoreId store) const {
+  return monitor_.IsUp(store) && servers_.FindSession(store) == nullptr;
+}
+
+bool Reconciler::IsBypassUnconfirmed(SegmentId id, StoreId store) const {
+  const DiskState& disk = context_.state.disks.at(id.disk);
+  const SegmentConfig& config = disk.segments[id.index].config;
+  const ReplicaEntry* bypassed = config.FindReplica(store);
+  if (bypassed == nullptr || bypassed->IsInWriteSet() || bypassed->join_epoch == 0) return false;
+  const auto has_applied = [&](const auto* session) {
+    return session != nullptr && session->applied_epoch >= bypassed->join_epoch;
+  };
+  return !has_applied(gateways_.FindSession(disk.record.owner(), id.disk)) &&
+         std::ranges::none_of(config.replicas, [&](const ReplicaEntry& entry) {
+           return entry.IsCurrent() && has_applied(servers_.FindSession(entry.store));
+         });
+}
+
+bool Reconciler::MaySeal(const SegmentFacts& facts, const Notes& notes) const {
+  // Without an answer from the owner, the current replicas may still serve it with the spare.
+  const bool may_serve = notes.owner_paths == OwnerRelay::Paths() && facts.segment.proposal == 0 &&
+                         !facts.ChangesGeneration();
+  return facts.accepts_data_loss ||
+         std::ranges::any_of(facts.segment.config.replicas, [&](const ReplicaEntry& entry) {
+           return facts.get_store(entry.store).liveness == Liveness::kUp &&
+                  !(may_serve && entry.state == ReplicaState::kSpare);
+         });
+}
+
+bool Reconciler::NeedsOwnerProbe(const SegmentFacts& facts, const Notes& notes) const {
+  if (notes.owner_paths || !facts.has_owner || facts.feature_level < kFeatureLevelV04) return false;
+  bool reaches_all = true;
+  bool reaches_copy = false;
+  bool reaches_any = monitor_.IsUp(facts.homes[0]) || monitor_.IsUp(facts.homes[1]);
+  for (const ReplicaEntry& entry : facts.segment.config.replicas) {
+    const bool has_path = HasDirectPath(entry.store);
+    reaches_all = reaches_all && has_path;
+    reaches_copy = reaches_copy || (has_path && entry.state != ReplicaState::kSpare);
+    reaches_any = reaches_any || has_path;
+  }
+  // A segment without any reachable store waits for RecordStuck.
+  if (reaches_all || !reaches_any) return false;
+  // A takeover seals at once, which ends the old owner's lease sooner.
+  return (!reaches_copy && !facts.ChangesGeneration()) || notes.has_relayed_store ||
+         notes.retry_delay != Duration::zero();
+}
+
+void Reconciler::RecordStuck(SegmentId id) {
+  const SegmentRecord* segment = context_.state.FindSegment(id);
+  if (segment == nullptr || stuck_probe_count_ == kMaxStuckProbesPerTick ||
+      !context_.session_requests.IsEmpty() || context_.state.feature_level < kFeatureLevelV04 ||
+      std::ranges::all_of(segment->config.replicas, [&](const ReplicaEntry& entry) {
+        return !entry.IsInWriteSet() || HasDirectPath(entry.store);
+      })) {
+    return;
+  }
+  ++stuck_probe_count_;
+  changes_.Spawn(ProbeThroughOwner(id));
+}
+
+Task<> Reconciler::ProbeThroughOwner(SegmentId id) {
+  if (probing_.Contains(id)) co_return;
+  probing_.Insert(id);
+  const SegmentConfig config = context_.state.FindSegment(id)->config;
+  std::vector<StoreId> stores;
+  for (const ReplicaEntry& entry : config.replicas) {
+    if (!HasDirectPath(entry.store)) stores.push_back(entry.store);
+  }
+  // The caller may be examining the segment.
+  co_await Sleep(context_.node.loop, Duration::zero());
+  OwnerRelay::Paths paths = co_await relay_.ProbeStores(id.disk, stores);
+  probing_.Erase(id);
+  if (is_backlogged_ || sweep_cursor_) ScheduleBatch(kBatchInterval);
+  const SegmentRecord* segment = context_.state.FindSegment(id);
+  if (changing_.Contains(id) || segment == nullptr || segment->config.epoch != config.epoch ||
+      std::ranges::any_of(stores, [&](StoreId store) { return HasDirectPath(store); })) {
+    co_return Mark(id, /*may_block_requests=*/true);
+  }
+  Notes& notes = notes_[id];
+  notes.has_relayed_store =
+      std::ranges::any_of(paths, [](const auto& path) { return path.second; });
+  notes.owner_paths = std::move(paths);
+  notes.retry_time = {};
+  Examine(id);
 }
 
 void Reconciler::RecordOutcome(SegmentId id, bool has_changed) {
   if (has_changed && !notes_.contains(id)) return;
   Notes& notes = notes_[id];
+  notes.owner_paths.reset();
   notes.retry_time = has_changed ? Time() : context_.GetTime() + notes.retry_delay;
   notes.retry_delay = has_changed
                           ? Duration::zero()
@@ -311,7 +442,10 @@ Task<> Reconciler::RunChange(SegmentId id, std::optional<SegmentConfig> planned_
         co_await sealer_.Activate(id, *context_.state.FindSegment(id), *planned_config);
     has_changed = epoch != 0;
   } else {
-    has_changed = co_await sealer_.ChangeSegment(id);
+    const auto notes = notes_.find(id);
+    const bool is_owner_silent =
+        notes != notes_.end() && notes->second.owner_paths == OwnerRelay::Paths();
+    has_changed = co_await sealer_.ChangeSegment(id, is_owner_silent);
   }
   changing_.Erase(id);
   RecordOutcome(id, has_changed);

@@ -33,6 +33,9 @@ class Reconciler {
   void AvoidReplica(SegmentId id, StoreId store, Duration duration);
   bool IsAvoided(SegmentId id, StoreId store) const;
 
+  // The owner cannot serve the segment. A member that the leader does not reach may have failed.
+  void RecordStuck(SegmentId id);
+
   // Examines the segments that wait for time to pass.
   void Tick();
 
@@ -59,6 +62,10 @@ class Reconciler {
     // Until when.
     std::map<StoreId, Time> avoided;
     bool needs_check = false;
+    // Set from the end of a probe through the owner until the end of the change that it causes.
+    std::optional<OwnerRelay::Paths> owner_paths;
+    // The last such probe reached a store.
+    bool has_relayed_store = false;
     Duration retry_delay = Duration::zero();
     Time retry_time;
   };
@@ -77,6 +84,18 @@ class Reconciler {
   size_t ExamineMarked(SegmentQueue& queue, size_t max_count);
   void ContinueSweep(size_t max_count);
   void Examine(SegmentId id);
+  // Returns false if the segment is to stay as it is for now.
+  bool StartChange(SegmentId id, const SegmentFacts& facts, Notes& notes);
+  bool HasDirectPath(StoreId store) const;
+  // Its connection has just closed, so it has probably failed.
+  bool HasLostSession(StoreId store) const;
+  // Returns whether a planned bypass has removed `store`, and neither the owner nor a survivor has
+  // confirmed it. Both may be dead, and a rejoin would end the store's role as a joint witness.
+  bool IsBypassUnconfirmed(SegmentId id, StoreId store) const;
+  // Returns whether a seal may lead to a config, and would not just stop a segment that serves.
+  bool MaySeal(const SegmentFacts& facts, const Notes& notes) const;
+  bool NeedsOwnerProbe(const SegmentFacts& facts, const Notes& notes) const;
+  Task<> ProbeThroughOwner(SegmentId id);
   void RecordOutcome(SegmentId id, bool has_changed);
   // While servers are starting, a segment whose replicas have all restarted waits for the rest.
   bool ShouldWaitForReplicas(const SegmentFacts& facts) const;
@@ -84,7 +103,10 @@ class Reconciler {
 
   LeaderContext& context_;
   StoreMonitor& monitor_;
+  ServerSessions& servers_;
+  GatewaySessions& gateways_;
   FailureDetector& detector_;
+  OwnerRelay relay_;
   Sealer sealer_;
   CopyLimiter copy_limiter_;
   SpareChooser spares_{context_, monitor_};
@@ -97,6 +119,9 @@ class Reconciler {
   bool is_backlogged_ = false;
   SegmentSet unsettled_;
   SegmentSet changing_;
+  SegmentSet probing_;
+  // Since the last Tick.
+  size_t stuck_probe_count_ = 0;
   // When the present backlog began.
   Time backlog_time_;
   absl::node_hash_map<SegmentId, Notes> notes_;

@@ -22,12 +22,17 @@ void EncodeViewReference(SegmentId id, const SegmentConfig& config, pb::SegmentV
   view.mutable_config()->set_generation(config.generation);
 }
 
+void EncodeSeal(SegmentId id, const SegmentFacts& facts, pb::Seal::Segment& seal) {
+  EncodeViewReference(id, facts.segment.config, *seal.mutable_view());
+  seal.set_epoch(facts.segment.proposal);
+  seal.set_keeps_generation(!facts.ChangesGeneration());
+}
+
 }  // namespace
 
-Sealer::Sealer(LeaderContext& context, StoreMonitor& monitor, ServerSessions& servers,
-               GatewaySessions& gateways, FailureDetector& detector, FactsGetter get_facts)
+Sealer::Sealer(LeaderContext& context, ServerSessions& servers, GatewaySessions& gateways,
+               FailureDetector& detector, FactsGetter get_facts)
     : context_(context),
-      monitor_(monitor),
       servers_(servers),
       gateways_(gateways),
       detector_(detector),
@@ -39,7 +44,7 @@ Future<Epoch> Sealer::Activate(SegmentId id, const SegmentRecord& segment,
   return context_.log.CommitSegmentChange(id, segment, &config);
 }
 
-Task<bool> Sealer::ChangeSegment(SegmentId id) {
+Task<bool> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
   const Epoch proposal =
       co_await context_.log.CommitSegmentChange(id, *context_.state.FindSegment(id), nullptr);
   std::optional<SegmentFacts> facts = get_facts_(id);
@@ -56,7 +61,9 @@ Task<bool> Sealer::ChangeSegment(SegmentId id) {
   const auto& replicas = segment.config.replicas;
   const bool may_serve =
       std::any_of(replicas.begin(), replicas.end(), [&](const ReplicaEntry& entry) {
-        return entry.IsCurrent() && !monitor_.IsDown(entry.store);
+        return entry.IsCurrent() &&
+               (is_owner_silent ||
+                attempt.facts.get_store(entry.store).liveness != Liveness::kDown);
       });
   if (may_serve && !attempt.facts.ChangesGeneration()) {
     MarkCovered("metadata.proposal_superseded");
@@ -72,7 +79,7 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   std::vector<StoreId> staying;
   std::vector<StoreId> others;
   for (const ReplicaEntry& entry : facts.segment.config.replicas) {
-    const bool is_staying = entry.IsInWriteSet() && !facts.get_store(entry.store).is_avoided;
+    const bool is_staying = entry.IsInWriteSet() && !facts.get_store(entry.store).MustLeave();
     (is_staying ? staying : others).push_back(entry.store);
   }
   co_await SealReplicas(attempt, std::move(staying));
@@ -107,7 +114,8 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   if (!config && facts.accepts_data_loss) config = BuildRecoveredConfig(facts, evidence);
   // If the authority vanished before the others had caught up, they can continue without it.
   const auto can_serve = [&](const ReplicaEntry& entry) {
-    return entry.IsCurrent() && !detector_.IsUnreachable(entry.store);
+    return entry.IsCurrent() &&
+           (!detector_.IsUnreachable(entry.store) || facts.get_store(entry.store).is_relayed);
   };
   if (config && std::ranges::none_of(config->replicas, can_serve)) {
     MarkCovered("metadata.authority_lost");
@@ -135,10 +143,15 @@ Task<bool> Sealer::WaitForLease(Attempt& attempt, Time lease_end) {
 
 Task<> Sealer::SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed) {
   const Time deadline = context_.GetTime() + kSessionTimeout;
-  while (true) {
+  std::vector<Future<OptionalReport>> replies;
+  std::erase_if(unsealed, [&](StoreId store) {
+    if (!attempt.facts.get_store(store).is_relayed) return false;
+    replies.push_back(SealThroughOwner(attempt, store));
+    return true;
+  });
+  for (; context_.GetTime() <= deadline; replies.clear()) {
     std::erase_if(unsealed, [&](StoreId store) { return detector_.IsUnreachable(store); });
-    if (unsealed.empty() || context_.GetTime() > deadline) co_return;
-    std::vector<Future<OptionalReport>> replies;
+    if (unsealed.empty() && replies.empty()) co_return;
     for (const StoreId store : unsealed) {
       if (servers_.FindSession(store) == nullptr) continue;
       Batch& batch = batches_[store];
@@ -154,6 +167,24 @@ Task<> Sealer::SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed) {
     }
     if (!unsealed.empty()) co_await Sleep(context_.node.loop, kPollInterval);
   }
+}
+
+Future<Sealer::OptionalReport> Sealer::SealThroughOwner(const Attempt& attempt, StoreId store) {
+  MarkCovered("metadata.seal_through_owner");
+  Future<OptionalReport> reply(context_.node.loop);
+  if (context_.state.FindSegment(attempt.id) == nullptr) {
+    reply.GetSetter()(std::nullopt);
+    return reply;
+  }
+  pb::Request request;
+  request.mutable_seal()->set_store(store);
+  pb::Seal::Segment& segment = *request.mutable_seal()->add_segments();
+  EncodeSeal(attempt.id, attempt.facts, segment);
+  // The store gets no map updates.
+  *segment.mutable_view() = Encode(context_.state.BuildView(attempt.id));
+  tasks_.Spawn(CallRelayedStore(attempt.id.disk, store, std::move(request),
+                                2 * context_.node.GetTiming().device_timeout, reply.GetSetter()));
+  return reply;
 }
 
 Future<CallResult> Sealer::CallOwner(GatewaySession& session, const Attempt& attempt) {
@@ -197,8 +228,8 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
     *request.mutable_segment() = Encode(attempt.id);
     request.set_seal_epoch(attempt.facts.segment.proposal);
     request.set_source_store(step.source);
-    if (const ServerSession* source = servers_.FindSession(step.source))
-      request.set_source_address(source->address);
+    if (context_.state.FindStore(step.source) != nullptr)
+      request.set_source_address(context_.state.GetAddress(step.source));
     *request.mutable_target() = Encode(step.target);
     const bool is_deferred = step.kind == CatchUpStep::Kind::kDeferredMerge;
     request.set_is_merge(is_deferred || step.kind == CatchUpStep::Kind::kMerge);
@@ -207,8 +238,10 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
         is_deferred && watermark) {
       *request.mutable_owner_watermark() = Encode(*watermark);
     }
-    tasks_.Spawn(CallStore(step.store, call, kCatchUpTimeout,
-                           {replies.emplace_back(context_.node.loop).GetSetter()}));
+    const ReportCallback on_done = replies.emplace_back(context_.node.loop).GetSetter();
+    tasks_.Spawn(attempt.facts.get_store(step.store).is_relayed
+                     ? CallRelayedStore(attempt.id.disk, step.store, call, kCatchUpTimeout, on_done)
+                     : CallStore(step.store, call, kCatchUpTimeout, {on_done}));
   }
   for (size_t i = 0; i < steps.size(); ++i) {
     Future<OptionalReport>& reply = replies[i];
@@ -227,12 +260,8 @@ void Sealer::FlushBatches() {
     request->mutable_seal()->set_store(store);
     ServerSession* session = servers_.FindSession(store);
     for (const Attempt* attempt : batch.attempts) {
-      pb::Seal::Segment& segment = *request->mutable_seal()->add_segments();
-      const SegmentConfig& config = attempt->facts.segment.config;
-      if (session != nullptr) servers_.FlushUpdate(*session, config.epoch);
-      EncodeViewReference(attempt->id, config, *segment.mutable_view());
-      segment.set_epoch(attempt->facts.segment.proposal);
-      segment.set_keeps_generation(!attempt->facts.ChangesGeneration());
+      if (session != nullptr) servers_.FlushUpdate(*session, attempt->facts.segment.config.epoch);
+      EncodeSeal(attempt->id, attempt->facts, *request->mutable_seal()->add_segments());
     }
     tasks_.Spawn(CallStore(store, *request, 2 * context_.node.GetTiming().device_timeout,
                            std::move(batch.callbacks)));
@@ -262,23 +291,36 @@ Task<> Sealer::CallStore(StoreId store, const pb::Request& request, Duration tim
       if (!has_answer && detector_.AdmitReport(address)) detector_.Suspect(address);
     }
   }
-  const pb::SealReports& reports =
-      *result && (*result)->ok() ? (**result)->seal_reports() : pb::SealReports::default_instance();
+  if (!*result) *result = absl::UnavailableError("the store is unreachable");
   for (int i = 0; i < static_cast<int>(callbacks.size()); ++i) {
-    OptionalReport report;
-    if (i < reports.reports_size() && reports.reports(i).has_progress()) {
-      const pb::SealReports::Report& message = reports.reports(i);
-      const Duration lease_age(
-          std::min<uint64_t>(message.lease_age_ns(), timing.read_lease.count()));
-      report = {store,
-                incarnation,
-                Decode(message.progress()),
-                Decode(message.witnessed()),
-                context_.GetTime() + timing.read_lease - lease_age,
-                message.has_deferred_merge() ? source : 0};
-    }
-    callbacks[i](report);
+    callbacks[i](DecodeReport(
+        **result, i,
+        {.store = store, .incarnation = incarnation, .deferred_merge_source = source}));
   }
+}
+
+Task<> Sealer::CallRelayedStore(DiskId disk, StoreId store, pb::Request request, Duration timeout,
+                                ReportCallback on_done) {
+  const StoreState* state = context_.state.FindStore(store);
+  const ReplicaReport report{.store = store,
+                             .incarnation = state == nullptr ? 0 : state->record.incarnation(),
+                             .deferred_merge_source = request.catch_up().source_store()};
+  const CallResult result = co_await relay_.CallStore(disk, store, std::move(request), timeout);
+  on_done(DecodeReport(result, 0, report));
+}
+
+Sealer::OptionalReport Sealer::DecodeReport(const CallResult& result, int index,
+                                            ReplicaReport report) const {
+  if (!result.ok() || index >= result->seal_reports().reports_size()) return std::nullopt;
+  const pb::SealReports::Report& message = result->seal_reports().reports(index);
+  if (!message.has_progress()) return std::nullopt;
+  const Duration read_lease = context_.node.GetTiming().read_lease;
+  const Duration lease_age(std::min<uint64_t>(message.lease_age_ns(), read_lease.count()));
+  report.progress = Decode(message.progress());
+  report.witnessed = Decode(message.witnessed());
+  report.lease_end = context_.GetTime() + read_lease - lease_age;
+  if (!message.has_deferred_merge()) report.deferred_merge_source = 0;
+  return report;
 }
 
 }  // namespace petal

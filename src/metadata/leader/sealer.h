@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "metadata/leader/failure_detector.h"
-#include "metadata/leader/gateway_sessions.h"
+#include "metadata/leader/owner_relay.h"
 #include "metadata/seal_rules.h"
 
 namespace petal {
@@ -17,12 +17,12 @@ class Sealer {
   // Returns the present facts of a segment; nothing once its disk is deleted.
   using FactsGetter = std::function<std::optional<SegmentFacts>(SegmentId)>;
 
-  Sealer(LeaderContext& context, StoreMonitor& monitor, ServerSessions& servers,
-         GatewaySessions& gateways, FailureDetector& detector, FactsGetter get_facts);
+  Sealer(LeaderContext& context, ServerSessions& servers, GatewaySessions& gateways,
+         FailureDetector& detector, FactsGetter get_facts);
 
   // Returns whether it activated a config that follows the facts. A change that cannot be sealed
-  // demotes nobody.
-  Task<bool> ChangeSegment(SegmentId id);
+  // demotes nobody. With `is_owner_silent`, replicas that are down may still serve the owner.
+  Task<bool> ChangeSegment(SegmentId id, bool is_owner_silent);
 
   // Commits `config` as the successor of `segment`.
   Future<Epoch> Activate(SegmentId id, const SegmentRecord& segment, const SegmentConfig& config);
@@ -58,13 +58,19 @@ class Sealer {
   // suspends.
   Task<> CallStore(StoreId store, const pb::Request& request, Duration timeout,
                    std::vector<ReportCallback> callbacks);
+  // As CallStore, through the owner of `disk`.
+  Task<> CallRelayedStore(DiskId disk, StoreId store, pb::Request request, Duration timeout,
+                          ReportCallback on_done);
+  // Completes `report`, which names the store, its incarnation and the source of a catch-up.
+  OptionalReport DecodeReport(const CallResult& result, int index, ReplicaReport report) const;
+  Future<OptionalReport> SealThroughOwner(const Attempt& attempt, StoreId store);
   void FlushBatches();
 
   LeaderContext& context_;
-  StoreMonitor& monitor_;
   ServerSessions& servers_;
   GatewaySessions& gateways_;
   FailureDetector& detector_;
+  OwnerRelay relay_{context_, gateways_};
   FactsGetter get_facts_;
   std::map<StoreId, Batch> batches_;
   Timer flush_timer_;

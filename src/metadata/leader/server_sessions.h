@@ -24,6 +24,7 @@ struct ServerSession {
   bool is_subscribed = false;
   // Of the last update.
   Epoch sent_epoch = 0;
+  Epoch applied_epoch = 0;
   absl::btree_set<SegmentId> changed_segments;
   absl::btree_set<DiskId> changed_disks;
   size_t sent_revocation_count = 0;

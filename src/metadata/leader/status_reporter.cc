@@ -140,15 +140,6 @@ void StatusReporter::CompleteDisks(pb::AdminResponse& response) const {
   }
 }
 
-bool StatusReporter::IsOutOfMembership(const StoreState& store) const {
-  return store.record.is_expelled() &&
-         std::none_of(store.segments.begin(), store.segments.end(), [&](SegmentId id) {
-           return context_.state.FindSegment(id)
-               ->config.FindReplica(store.record.id())
-               ->IsInWriteSet();
-         });
-}
-
 pb::ServerInfo StatusReporter::DescribeServer(const pb::ServerRecord& server) const {
   const GlobalState& state = context_.state;
   pb::ServerInfo info;
@@ -160,7 +151,7 @@ pb::ServerInfo StatusReporter::DescribeServer(const pb::ServerRecord& server) co
   for (const StoreId id : state.server_stores.at(server.id())) {
     const StoreState& store = state.stores.at(id);
     if (store.record.is_replaced() && !state.HoldsData(id)) continue;
-    const bool is_out = IsOutOfMembership(store);
+    const bool is_out = membership_.IsFenced(store);
     is_up = is_up || (monitor_.IsUp(id) && !is_out);
     is_expelled = is_expelled && is_out;
     holds_data = holds_data || state.HoldsData(id);

@@ -56,7 +56,6 @@ class StatusReporter {
   // Every other disk is ok. Examining all segments would block the leader of a large cluster.
   absl::flat_hash_set<DiskId> ListAffectedDisks() const;
   // Expelled, and no longer in any write set.
-  bool IsOutOfMembership(const StoreState& store) const;
   void CountAffectedDisk(const DiskState& disk, absl::FunctionRef<double(DiskId)> get_replica_bytes,
                          SegmentCounts& counts) const;
   // `disk` is degraded or unavailable.

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "client/client_context.h"
+#include "runtime/semaphore.h"
+
+namespace petal {
+
+// Forwards the leader's signed requests to storage servers that only this gateway reaches.
+class CallRelay {
+ public:
+  CallRelay(Node& node, ClientContext& context) : node_(node), context_(context) {}
+
+  // Responds with the server's signed response, or with FailedPrecondition if there is none.
+  void ForwardCall(const pb::RelayCall& call, Responder responder) {
+    tasks_.Spawn(RunCall(call, std::move(responder)));
+  }
+
+ private:
+  struct Target {
+    // A server stops reading a connection, and so its I/O requests, at kMaxClientRequestCount.
+    explicit Target(EventLoop& loop) : permits(loop, Channel::kMaxClientRequestCount / 2) {}
+
+    Semaphore permits;
+    std::shared_ptr<Channel> channel;
+    // When a call last timed out. The calls that were waiting for a permit then fail too.
+    Time silence_time = Time::min();
+  };
+
+  Task<> RunCall(pb::RelayCall call, Responder responder);
+  Task<CallResult> CallServer(const pb::RelayCall& call);
+  Task<> FailWhenSilent(std::shared_ptr<Channel> channel,
+                        std::function<void(CallResult)> on_failure);
+
+  Node& node_;
+  ClientContext& context_;
+  // By address.
+  std::map<std::string, Target> targets_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "metadata/leader/gateway_sessions.h"
+
+namespace petal {
+
+// Calls stores to which the leader has no path through the gateway that owns a disk. Requests and
+// responses are signed with the view key, so the gateway can drop them but not forge them.
+class OwnerRelay {
+ public:
+  // Whether each store answers the owner, under its registered incarnation and with a working
+  // device. A store is absent if the owner did not answer the leader.
+  using Paths = std::map<StoreId, bool>;
+
+  OwnerRelay(LeaderContext& context, GatewaySessions& gateways)
+      : context_(context), gateways_(gateways) {}
+
+  // Fails with FailedPrecondition if the owner got no valid response from `store`.
+  Task<CallResult> CallStore(DiskId disk, StoreId store, pb::Request request, Duration timeout);
+
+  Task<Paths> ProbeStores(DiskId disk, std::vector<StoreId> stores);
+
+ private:
+  using ResultCallback = std::function<void(CallResult)>;
+
+  Task<> ProbeStore(DiskId disk, StoreId store, ResultCallback on_done);
+  Task<> FailWhenDisconnected(std::string gateway, DiskId disk, ResultCallback on_failure);
+
+  LeaderContext& context_;
+  GatewaySessions& gateways_;
+};
+
+}  // namespace petal
