@@ -26,6 +26,8 @@ class RevocationList {
   // Fails with Unauthenticated if `credential` is revoked.
   Status Check(const Identity& credential) const;
 
+  const std::set<uint64_t>& GetSerials() const { return serials_; }
+
   void Watch(std::weak_ptr<Channel> channel);
 
  private:

@@ -9,6 +9,7 @@
 #include "protocol/load_report.h"
 #include "protocol/problem_kinds.h"
 #include "storage/gateway_connection.h"
+#include "storage/recovery_records.h"
 #include "storage/repair_source.h"
 #include "storage/replica.h"
 #include "storage/replica_comparison.h"
@@ -87,6 +88,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       for (LocalStore* store : booted_stores_) {
         store->Sweep(leader_.GetChannel() ? leader_.GetEpoch() : 0);
       }
+      recovery_records_.Sweep();
       peers_.CloseIdleConnections();
     }
   }
@@ -167,7 +169,10 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     return request;
   }
 
-  void ApplyUpdate(const pb::MapUpdate& update) override { stores_.ApplyUpdate(update); }
+  void ApplyUpdate(const pb::MapUpdate& update) override {
+    stores_.ApplyUpdate(update);
+    recovery_records_.ApplyUpdate(update);
+  }
 
   StatusOr<Channel::Handlers> AcceptPeer(Channel& channel) {
     const auto on_request = [this](Channel& self, const pb::Request& request) {
@@ -221,6 +226,8 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       LocalStore* store = stores_.FindStore(request.scrub().store());
       if (store != nullptr)
         store->GetScrubber().HandleRequest(request.scrub(), std::move(responder));
+    } else if (request.has_recovery()) {
+      recovery_records_.HandleRequest(request.recovery(), std::move(responder));
     } else if (request.has_measure_load()) {
       tasks_.Spawn(AnswerMeasureLoad(
           node_.loop, request.measure_load(), [this] { return SampleLoad(); },
@@ -302,6 +309,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   std::vector<LocalStore*> booted_stores_;
   ChannelListener listener_;
   LeaderLink leader_;
+  RecoveryRecords recovery_records_{node_, stores_, [this] { leader_.RegisterAgain(); }};
   bool is_stopping_ = false;
   Time disk_usage_time_;
   TaskScope tasks_;

@@ -34,6 +34,15 @@ class StoreProperties {
   pb::ChecksumErrorHistory& GetChecksumErrors() { return *message_.mutable_checksum_errors(); }
   pb::ScrubState& GetScrubState() { return *message_.mutable_scrub(); }
 
+  // As GetScrubState.
+  pb::RecoveryHints& GetRecoveryHints() { return *message_.mutable_recovery_hints(); }
+
+  // Ends the incarnation, so that no replica serves until a leader above `epoch` registers it.
+  void Fence(Epoch epoch) {
+    incarnation_ = 0;
+    RaiseHighestEpoch(epoch);
+  }
+
   // Adds the properties to the block store's next commit.
   void Save();
 

@@ -23,6 +23,8 @@ class StoreSet {
   Replica* FindReplica(StoreId store, SegmentId segment) const;
 
   void ApplyUpdate(const pb::MapUpdate& update);
+  // Serves nothing, and accepts no forwarded view, until the next ApplyUpdate.
+  void WaitForNextMap() { update_epoch_ = 0; }
   // Applies a view that arrived ahead of the leader's updates.
   void ApplyForwardedView(const SegmentView& view);
   // As above, for a view that a gateway has sent. It is ignored unless it is authentic.

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/channel.h"
+#include "storage/blob_table.h"
+#include "storage/store_set.h"
+
+namespace petal {
+
+// Keeps on each store what a recovery of the global state needs: the records of the disks that have
+// a replica there, and any backup that the leader sends. See docs/metadata-recovery.md.
+class RecoveryRecords {
+ public:
+  // `on_fenced` must end the session with the leader.
+  RecoveryRecords(Node& node, StoreSet& stores, std::function<void()> on_fenced);
+
+  // Call it right after StoreSet::ApplyUpdate, so that a disk's record is durable before its data.
+  void ApplyUpdate(const pb::MapUpdate& update);
+  // Drops the records of disks that have left a store, and repeats failed writes.
+  void Sweep();
+  void HandleRequest(const pb::RecoveryRequest& request, Responder responder);
+
+ private:
+  struct StoreRecords {
+    LocalStore& store;
+    BlobTable disk_table;
+    BlobTable backup_table;
+    // The serialized records, grouped by their key in `disk_table`.
+    std::map<uint32_t, std::map<DiskId, std::string>> disks;
+    std::set<uint32_t> changed_keys;
+  };
+
+  static void DropAbsentDisks(StoreRecords& records);
+  static void WriteChanges(StoreRecords& records);
+  Task<> AnswerRequest(StoreRecords& records, pb::RecoveryRequest request, Responder responder);
+  Task<Status> FenceStore(StoreRecords& records, Epoch epoch, pb::StoreInventory& inventory);
+
+  Node& node_;
+  StoreSet& stores_;
+  std::function<void()> on_fenced_;
+  std::vector<StoreRecords> store_records_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal
