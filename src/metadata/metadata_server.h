@@ -23,6 +23,10 @@ struct MetadataOptions {
   paxos::LogOptions log;
   // Milliseconds since 1970, only to label events. Without it they carry 0.
   std::function<int64_t()> get_unix_time_ms;
+
+  const std::string& GetListenAddress() const {
+    return listen_address.empty() ? address : listen_address;
+  }
 };
 
 // One replica of the global state, on one event loop. While it leads, it also detects failures,

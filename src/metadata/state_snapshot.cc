@@ -116,6 +116,13 @@ Status CheckStateFormat(uint32_t format_version) {
                   format_version, max_version));
 }
 
+Status ParseCommand(std::string_view bytes, pb::Command& command) {
+  if (!command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return absl::DataLossError("the Paxos log holds a malformed command");
+  }
+  return CheckStateFormat(command.format_version());
+}
+
 std::string SaveState(const GlobalState& state) {
   ArenaMessage<pb::Snapshot> arena;
   pb::Snapshot& snapshot = *arena;

@@ -16,4 +16,7 @@ StatusOr<GlobalState> RestoreState(std::string_view bytes);
 // Fails unless this release can apply a command or snapshot of `format_version`.
 Status CheckStateFormat(uint32_t format_version);
 
+// Fails for a malformed command or an unknown format version.
+Status ParseCommand(std::string_view bytes, pb::Command& command);
+
 }  // namespace petal

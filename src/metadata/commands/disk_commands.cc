@@ -34,7 +34,7 @@ Status ValidateSize(uint64_t size_bytes, uint64_t slot_count) {
     return absl::InvalidArgumentError(fmt::format(
         "invalid size of {} bytes; use a positive multiple of 512, such as 200G", size_bytes));
   }
-  const uint64_t max_size = std::min(kMaxDiskSize, slot_count * kMaxSegmentSize);
+  const uint64_t max_size = GetMaxDiskSize(slot_count);
   if (size_bytes > max_size) {
     return absl::InvalidArgumentError(
         fmt::format("the size is too large; use at most {}T", max_size / kTiB));
@@ -69,6 +69,10 @@ void CreateDisk(GlobalState& state, const pb::AdminRequest::CreateDisk& request,
 }
 
 }  // namespace
+
+uint64_t GetMaxDiskSize(uint64_t slot_count) {
+  return std::min(kMaxDiskSize, slot_count * kMaxSegmentSize);
+}
 
 uint32_t ChooseSlotCount(const pb::AdminRequest::CreateDisk& request) {
   if (request.slot_count() != 0) return request.slot_count();

@@ -32,4 +32,6 @@ inline Mutation ReplaceDisk(pb::DiskRecord record) {
   return [record = std::move(record)](GlobalState& state) { state.PutDisk(record); };
 }
 
+uint64_t GetMaxDiskSize(uint64_t slot_count);
+
 }  // namespace petal

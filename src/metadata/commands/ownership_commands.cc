@@ -22,26 +22,6 @@ bool Contains(const Container& values, const Value& value) {
   return std::find(values.begin(), values.end(), value) != values.end();
 }
 
-// Starts the next generation, owned by `gateway` or, if that is empty, by nobody.
-void ChangeOwner(const GlobalState& state, pb::DiskRecord& disk, const std::string& gateway) {
-  if (disk.owner_instance() != 0) {
-    disk.set_previous_instance(disk.owner_instance());
-    disk.set_previous_generation(disk.generation());
-  }
-  disk.set_generation(disk.generation() + 1);
-  disk.set_owner_instance(gateway.empty() ? 0 : state.gateways.at(gateway).instance());
-  if (!gateway.empty() && disk.owner_instance() != disk.previous_instance()) {
-    disk.set_tenure_start(disk.generation());
-  }
-  disk.set_owner(std::string(gateway));  // `gateway` may be a field of `disk`.
-  disk.set_release_requested(false);
-  disk.clear_successor();
-  // Only the owner that ordered the writes could have made the cut.
-  if (!disk.snapshots().empty() && disk.snapshots().rbegin()->is_pending()) {
-    disk.mutable_snapshots()->RemoveLast();
-  }
-}
-
 void EndLease(GlobalState& state, DiskId disk, Generation generation) {
   for (SegmentRecord& segment : state.disks.at(disk).segments) {
     if (segment.config.generation == generation) segment.is_lease_free = true;
@@ -113,6 +93,25 @@ void ReplaceGatewayInstance(GlobalState& state, const pb::RegisterGateway& reque
 }
 
 }  // namespace
+
+void ChangeOwner(const GlobalState& state, pb::DiskRecord& disk, const std::string& gateway) {
+  if (disk.owner_instance() != 0) {
+    disk.set_previous_instance(disk.owner_instance());
+    disk.set_previous_generation(disk.generation());
+  }
+  disk.set_generation(disk.generation() + 1);
+  disk.set_owner_instance(gateway.empty() ? 0 : state.gateways.at(gateway).instance());
+  if (!gateway.empty() && disk.owner_instance() != disk.previous_instance()) {
+    disk.set_tenure_start(disk.generation());
+  }
+  disk.set_owner(std::string(gateway));  // `gateway` may be a field of `disk`.
+  disk.set_release_requested(false);
+  disk.clear_successor();
+  // Only the owner that ordered the writes could have made the cut.
+  if (!disk.snapshots().empty() && disk.snapshots().rbegin()->is_pending()) {
+    disk.mutable_snapshots()->RemoveLast();
+  }
+}
 
 StatusOr<Mutation> PrepareGatewayRegistration(const GlobalState& state,
                                               const pb::RegisterGateway& request) {

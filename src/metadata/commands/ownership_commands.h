@@ -21,6 +21,9 @@ const pb::Attachment& GetAttachment(
     const google::protobuf::RepeatedPtrField<pb::AttachmentRecord>& records,
     const std::string& gateway);
 
+// Starts the next generation, owned by `gateway` or, if that is empty, by nobody.
+void ChangeOwner(const GlobalState& state, pb::DiskRecord& disk, const std::string& gateway);
+
 // Returns the disk part of "DISK" or "DISK@SNAPSHOT".
 inline std::string GetDiskName(const std::string& export_name) {
   return export_name.substr(0, export_name.find('@'));

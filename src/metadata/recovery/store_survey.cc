@@ -1,0 +1,111 @@
+#include "metadata/recovery/store_survey.h"
+
+#include <fmt/format.h>
+
+#include "base/coverage.h"
+#include "metadata/recovery/backup.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kCallTimeout = 20s;
+
+}  // namespace
+
+StoreSurvey::StoreSurvey(Node& node)
+    : node_(node),
+      listener_(
+          node,
+          [this](Channel&) {
+            return Channel::Handlers{.on_request =
+                                         std::bind_front(&StoreSurvey::HandleRequest, this)};
+          },
+          [](const std::string&) { return false; }) {}
+
+void StoreSurvey::HandleRequest(Channel& channel, const pb::Request& request) {
+  const pb::Hello& peer = channel.GetPeer();
+  const bool is_storage = peer.role() == pb::ROLE_STORAGE;
+  if (request.has_find_leader()) {
+    pb::Response response;
+    response.mutable_leader_hint()->set_is_leader(is_storage);
+    return channel.Respond(request.id(), std::move(response));
+  }
+  if (is_storage && request.register_server().name() == peer.name()) {
+    pb::RegisterServer server = request.register_server();
+    server.clear_stores();
+    for (const pb::RegisterServer::Store& store : request.register_server().stores()) {
+      if (store.has_failed() || stores_.contains(store.uuid())) continue;
+      if (pending_uuids_.insert(store.uuid()).second) tasks_.Spawn(AddStore({server, store}));
+    }
+  }
+  channel.Respond(request.id(), absl::UnavailableError("the metadata is being recovered"));
+}
+
+Future<CallResult> StoreSurvey::CallStore(const SurveyedStore& store, pb::RecoveryRequest action) {
+  std::shared_ptr<Channel>& channel = channels_[store.server.address()];
+  if (!channel || !channel->IsOpen()) {
+    channel = Channel::Connect(node_, pb::ROLE_STORAGE, store.server.address());
+  }
+  action.set_store_uuid(store.description.uuid());
+  pb::Request request;
+  *request.mutable_recovery() = std::move(action);
+  return channel->Call(request, kCallTimeout);
+}
+
+Future<CallResult> StoreSurvey::FetchBackupChunk(const SurveyedStore& store, uint32_t index) {
+  pb::RecoveryRequest action;
+  action.set_get_backup_chunk(index);
+  return CallStore(store, std::move(action));
+}
+
+Task<> StoreSurvey::AddStore(SurveyedStore store) {
+  const std::string uuid = store.description.uuid();
+  const CallResult result = co_await FetchBackupChunk(store, 0);
+  pending_uuids_.erase(uuid);
+  // Its server tries to register again.
+  if (!result.ok()) co_return;
+  store.hints = result->recovery().hints();
+  backups_.emplace(result->recovery().backup_chunk().epoch(), uuid);
+  stores_.emplace(uuid, std::move(store));
+}
+
+Task<StatusOr<GlobalState>> StoreSurvey::LoadBackup(const SurveyedStore& store) {
+  std::string bytes;
+  for (uint32_t index = 0, chunk_count = 1; index < chunk_count; ++index) {
+    PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response, co_await FetchBackupChunk(store, index));
+    chunk_count = response.recovery().backup_chunk().chunk_count();
+    bytes += response.recovery().backup_chunk().data();
+  }
+  co_return DecodeBackup(bytes, node_.cluster.cluster_id);
+}
+
+Task<> StoreSurvey::LoadNewerBackup(GlobalState& state) {
+  while (!backups_.empty() && backups_.rbegin()->first > state.epoch) {
+    const std::string uuid = backups_.extract(std::prev(backups_.end())).value().second;
+    StatusOr<GlobalState> backup = co_await LoadBackup(stores_.at(uuid));
+    if (!backup.ok()) continue;
+    MarkCovered("recovery.stored_backup");
+    state = *std::move(backup);
+  }
+}
+
+Task<Status> StoreSurvey::FenceStores(SurveyedStores& stores, Epoch fence_epoch) {
+  pb::RecoveryRequest action;
+  action.set_fence_epoch(fence_epoch);
+  std::vector<Future<CallResult>> replies;
+  for (const auto& [uuid, store] : stores) replies.push_back(CallStore(store, action));
+  auto next_reply = replies.begin();
+  for (auto& [uuid, store] : stores) {
+    Future<CallResult>& reply = *next_reply++;
+    CallResult result = co_await reply;
+    if (!result.ok()) {
+      co_return absl::UnavailableError(fmt::format(
+          "cannot fence device {} of {}: {}; disks wait until this command is run again",
+          store.description.label(), store.server.name(), GetMessage(result.status())));
+    }
+    store.inventory = std::move(*result->mutable_recovery()->mutable_inventory());
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace petal

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "metadata/recovery/state_rebuilder.h"
+#include "protocol/channel_listener.h"
+
+namespace petal {
+
+// Finds and queries the stores of a cluster without a leader. It listens at a metadata server's
+// address, where every storage server tries to register.
+class StoreSurvey {
+ public:
+  explicit StoreSurvey(Node& node);
+
+  Status Listen(const std::string& address) { return listener_.Listen(address); }
+
+  // The working stores that have answered so far.
+  const SurveyedStores& GetStores() const { return stores_; }
+  // Those that have registered, but not yet answered.
+  bool HasPendingStores() const { return !pending_uuids_.empty(); }
+
+  // Replaces `state` by the newest intact backup on those stores, if that is newer.
+  Task<> LoadNewerBackup(GlobalState& state);
+
+  // Fences each of `stores`, and sets its inventory.
+  Task<Status> FenceStores(SurveyedStores& stores, Epoch fence_epoch);
+
+ private:
+  void HandleRequest(Channel& channel, const pb::Request& request);
+  Task<> AddStore(SurveyedStore store);
+  Task<StatusOr<GlobalState>> LoadBackup(const SurveyedStore& store);
+  Future<CallResult> CallStore(const SurveyedStore& store, pb::RecoveryRequest action);
+  Future<CallResult> FetchBackupChunk(const SurveyedStore& store, uint32_t index);
+
+  Node& node_;
+  ChannelListener listener_;
+  std::map<std::string, std::shared_ptr<Channel>> channels_;
+  SurveyedStores stores_;
+  std::set<std::string> pending_uuids_;
+  // The epoch of each backup that has not been tried, and its store's UUID.
+  std::set<std::pair<Epoch, std::string>> backups_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal
