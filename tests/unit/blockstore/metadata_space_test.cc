@@ -111,6 +111,18 @@ TEST_F(MetadataSpaceTest, TombstonesOfAGapLeaveSpaceForDataAndEndWithTheGap) {
   EXPECT_LT(GetUsage().metadata_used_bytes, kKiB);
 }
 
+TEST_F(MetadataSpaceTest, CompactionKeepsTheTombstonesOfAGap) {
+  GetStore().SetProgress(kSegment, {.gap = Gap{}});
+  ASSERT_TRUE(GetStore().Zero(kSegment, MakeStamp(1), {0, 1}).ok());
+  ASSERT_TRUE(GetStore().Zero(kSegment, MakeStamp(2), {1, 2}).ok());
+  GetStore().SetLayers(kSegment, {.head = 3, .snapshots = {0}});
+  host.GetSimulation().RunFor(1s);
+  EXPECT_EQ(GetCoverageCounts()["blockstore.index_compacted"], 1);
+  ASSERT_TRUE(WriteDurably(0, MakeBlocks(1, 2), 0).ok());
+  EXPECT_EQ(ReadValue(0, 3), 0);
+  EXPECT_EQ(ReadValue(1, 3), 0);
+}
+
 TEST_F(MetadataSpaceTest, MetadataFollowsTheLiveSnapshots) {
   const uint64_t block_count = GetUsage().capacity_bytes / kBlockSize * 77 / 100;
   for (uint64_t i = 0; i < block_count; ++i) ASSERT_TRUE(Write(i, MakeBlocks(1)).ok());
