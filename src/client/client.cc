@@ -118,6 +118,9 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
   pb::Request BuildHeartbeat() override {
     pb::Request request;
     request.mutable_gateway_heartbeat()->set_applied_epoch(leader_.GetEpoch());
+    for (const auto& [id, session] : sessions_) {
+      session.AddProblems(*request.mutable_gateway_heartbeat());
+    }
     AddStuckSegments(*request.mutable_gateway_heartbeat());
     return request;
   }

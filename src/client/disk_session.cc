@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "protocol/problem_kinds.h"
 
 namespace petal {
 namespace {
@@ -12,6 +13,11 @@ namespace {
 constexpr Duration kOwnerRetryInterval = 100ms;
 // A disk without requests for this long lets its leases end; its next read renews them first.
 constexpr Duration kIdleTimeout = 60s;
+// Above the longest wait that a failover or a change of owner may cause.
+constexpr Duration kStallTime = 5s;
+constexpr Duration kMinErrorReportTime = 1min;
+// Requests this soon after an error may have been sent before the guest was paused for it.
+constexpr Duration kGuestPauseDelay = 1s;
 
 std::deque<Segment> CreateSegments(ClientContext& context, uint32_t segment_count) {
   std::deque<Segment> segments;
@@ -144,6 +150,7 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
 
 void DiskSession::SubmitAdmitted(Request& request) {
   last_request_time_ = context_.GetLoop().GetEventTime();
+  request.admission_time = last_request_time_;
   const bool is_snapshot_read = request.layer != kTopLayer;
   if (is_snapshot_read || IsAdmitting()) return pipeline_.Submit(request);
   deferred_.push_back(&request);
@@ -239,6 +246,26 @@ void DiskSession::ReleaseIfOutOfSpace() {
   if (full_segments_.empty()) return;
   SetGeneration(0);
   UpdateOwnership();
+}
+
+void DiskSession::AddProblems(pb::GatewayHeartbeat& heartbeat) const {
+  const Time now = context_.GetLoop().GetTime();
+  const Request* oldest = pipeline_.FindOldestRequest();
+  if (oldest != nullptr && now - oldest->admission_time > kStallTime) {
+    AddProblemReport(heartbeat, ProblemKind::kDiskStalled,
+                     fmt::format("after {:.0f} s, it {}", ToSeconds(now - oldest->admission_time),
+                                 DescribeWait(oldest->offset)),
+                     id_);
+  }
+  const auto add_error = [&](ProblemKind kind, const std::optional<RequestError>& error) {
+    if (!error || error->status == MakeDetachedError()) return;
+    const bool has_guest_resumed = last_request_time_ > error->time + kGuestPauseDelay;
+    if (has_guest_resumed && now - error->time > kMinErrorReportTime) return;
+    AddProblemReport(heartbeat, kind, GetMessage(error->status), id_);
+  };
+  const DiskStatistics& statistics = context_.GetStatistics().at(id_);
+  add_error(ProblemKind::kDiskOutOfSpace, statistics.space_error);
+  add_error(ProblemKind::kDiskErrors, statistics.other_error);
 }
 
 void DiskSession::RenewLeases() {

@@ -34,6 +34,8 @@ class DiskSession {
   bool IsThrottled() const { return !limiter_.IsEmpty(); }
   // See Disk::DescribeWait.
   std::string DescribeWait(uint64_t offset) const;
+  // Reports a stalled request and recent errors.
+  void AddProblems(pb::GatewayHeartbeat& heartbeat) const;
 
   // Keeps the read leases of a disk in use. Call it three times per lease period.
   void RenewLeases();

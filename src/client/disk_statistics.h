@@ -1,11 +1,18 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/metrics.h"
+#include "base/status.h"
 
 namespace petal {
+
+struct RequestError {
+  Status status;
+  Time time;
+};
 
 // The requests to one disk and its snapshots, since they were attached to this gateway.
 struct DiskStatistics {
@@ -15,6 +22,9 @@ struct DiskStatistics {
   RequestStatistics zeroes;
   uint64_t error_count = 0;
   uint64_t hedge_count = 0;
+  // The last failure for lack of space, and the last for any other reason.
+  std::optional<RequestError> space_error;
+  std::optional<RequestError> other_error;
 
   void Report(MetricSink& sink, const std::string& gateway) const;
 };

@@ -30,6 +30,8 @@ struct Request {
   ByteSpan write_data;
   StatusCallback on_done;
   Time start_time;
+  // When it passed the disk's rate limits.
+  Time admission_time = Time::max();
   // For kExtents, the allocated disk blocks in any order; `on_done` reads it.
   std::vector<BlockRange>* allocated = nullptr;
 

@@ -39,8 +39,18 @@ void RequestPipeline::Recycle(Request& request) {
   requests_.Release(request);
 }
 
+const Request* RequestPipeline::FindOldestRequest() const {
+  if (!HasRequests()) return nullptr;
+  const Request& oldest =
+      *std::ranges::min_element(requests_.GetObjects(), {}, &Request::admission_time);
+  return oldest.admission_time == Time::max() ? nullptr : &oldest;
+}
+
 void RequestPipeline::Fail(Request& request, const Status& status) {
   ++statistics_.error_count;
+  auto& error =
+      absl::IsResourceExhausted(status) ? statistics_.space_error : statistics_.other_error;
+  error = RequestError{status, context_.GetLoop().GetEventTime()};
   context_.Post([on_done = std::move(request.on_done), status]() mutable { on_done(status); });
   Recycle(request);
 }

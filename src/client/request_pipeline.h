@@ -46,6 +46,8 @@ class RequestPipeline {
   // No request for the writable disk is in progress.
   bool IsIdle() const { return lock_.IsEmpty(); }
   bool HasRequests() const { return requests_.GetUsedCount() != 0; }
+  // Returns the unfinished request with the earliest admission_time; null if none is admitted.
+  const Request* FindOldestRequest() const;
 
  private:
   using Step = void (RequestPipeline::*)(Request&);

@@ -23,6 +23,8 @@ class ObjectPool {
   void Release(T& object) { free_objects_.push_back(&object); }
 
   size_t GetUsedCount() const { return objects_.size() - free_objects_.size(); }
+  // Includes the released ones.
+  const std::deque<T>& GetObjects() const { return objects_; }
 
  private:
   std::deque<T> objects_;

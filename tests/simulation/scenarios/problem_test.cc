@@ -158,13 +158,37 @@ TEST_F(TwoServerProblemTest, WritesWithOneCopyAreReported) {
   ExpectNoProblems();
 }
 
+TEST_F(TwoServerProblemTest, StalledRequestIsReported) {
+  network_.Partition({"gateway-0"}, {left_->GetName(), right_->GetName()});
+  ASSERT_EQ(RunRequest(kWriteFirstBlock, 6s).code(), StatusCode::kDeadlineExceeded);
+  ExpectProblem({.kind = kDiskStalled, .node = "gateway-0", .disk = "disk", .detail = "segment 0"});
+  network_.Heal();
+  ASSERT_OK(ReadDisk());
+  ExpectNoProblems();
+}
+
+TEST_F(TwoServerProblemTest, WaitForARateLimitIsNotAStall) {
+  ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'disk' iops: 1"));
+  simulation_.RunFor(1s);
+  for (int count = 0; count < 30; ++count) GetGateway(0).SubmitRequest("disk", kReadFirstBlock);
+  ExpectNoProblems();
+  EXPECT_FALSE(GetGateway(0).ListPendingRequests().empty());
+}
+
+TEST_F(TwoServerProblemTest, FailedRequestIsReportedUntilTheGuestResumes) {
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  CorruptFirstBlock(*left_);
+  CorruptFirstBlock(*right_);
+  ASSERT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDataLoss);
+  simulation_.RunFor(2min);
+  ExpectProblem({.kind = kDiskErrors, .node = "gateway-0", .disk = "disk", .detail = "intact"});
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  simulation_.RunFor(3 * kScrubPeriod);
+  ExpectNoProblems();
+}
+
 TEST_F(TwoServerProblemTest, ChecksumErrorsAreReportedAcrossRestartsUntilACleanScrubPass) {
-  DriveBlock first_block;
-  FillWritePattern(/*id=*/1, /*offset=*/0, first_block);
-  SimulatedDrive& drive = *left_->GetDrives().front();
-  for (const auto& [index, block] : drive.CopyImage()) {
-    if (*block == first_block) drive.FlipBit(index * kBlockSize);
-  }
+  CorruptFirstBlock(*left_);
   ASSERT_OK(cluster_.CallAdmin("scrub_disk", "name: 'disk'"));
   const Problem problem{kChecksumErrors, left_->GetName(), "drive-0", "", "1 checksum error"};
   ExpectProblem(problem);
@@ -187,6 +211,7 @@ TEST_F(TwoServerProblemTest, FullDeviceAndRefusedWritesAreReported) {
   ASSERT_EQ(status.code(), StatusCode::kResourceExhausted);
   simulation_.RunFor(2min);
   ExpectProblem({.kind = kDeviceFull, .node = left_->GetName(), .device = "drive-0"});
+  ExpectProblem({.kind = kDiskOutOfSpace, .node = "gateway-0", .disk = "disk"});
   ExpectProblem({.kind = kDiskOversized, .disk = "disk"});
   ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, kDiskSize, kSize - kDiskSize}));
   ExpectNoProblems();
