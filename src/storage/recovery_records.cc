@@ -36,7 +36,8 @@ void UpdateHints(LocalStore& store, const pb::MapUpdate& update) {
 
 Status PutBackupChunk(LocalStore& store, BlobTable& table, const pb::BackupChunk& chunk) {
   if (chunk.index() == 0) table.DeleteAllValues();
-  if (store.IsPastSoftLimit()) return absl::ResourceExhaustedError("the device is full");
+  if (store.IsPastRepairLimit(RepairUrgency::kBackground))
+    return absl::ResourceExhaustedError("the device is full");
   return table.PutValue(chunk.index(), chunk.SerializeAsString());
 }
 
