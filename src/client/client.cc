@@ -131,7 +131,7 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
     for (auto& [id, session] : sessions_) {
       if (!session.HasRequests()) continue;
       for (uint32_t index = 0; index < session.GetSegmentCount(); ++index) {
-        if (session.FindSegment(index)->HasLease()) continue;
+        if (!session.FindSegment(index)->IsStuck()) continue;
         if (++stuck_count <= kMaxStuckSegmentCount) {
           *heartbeat.add_stuck_segments() = Encode(SegmentId{id, index});
         } else if (const uint64_t position = node_.loop.GetRandom() % stuck_count;

@@ -42,6 +42,7 @@ class Segment {
   std::span<const Member> GetMembers() { return write_set_.GetMembers(); }
   // No current replica has the space for the oldest unfinished write, which blocks the later ones.
   bool IsOutOfSpace();
+  bool IsStuck() const { return write_set_.IsStuck(); }
   std::string DescribeState() const { return write_set_.DescribeState(); }
 
   void SetChainShare(double left_share) { reader_.GetBalancer().SetChainShare(left_share); }

@@ -99,6 +99,14 @@ void WriteSet::ExtendLease(Member& member, const IoReply& reply) {
   member.has_accepted = true;
 }
 
+bool WriteSet::IsStuck() const {
+  const auto is_blocking = [&](const Member& member) {
+    return member.is_refusing || member.link->IsFailing() ||
+           member.link->GetSilence() > context_.GetTiming().heartbeat_interval;
+  };
+  return generation_ != 0 && (!HasLease() || std::ranges::any_of(members_, is_blocking));
+}
+
 std::string WriteSet::DescribeState() const {
   std::string text = fmt::format("at epoch {}", view_.config.epoch);
   if (!IsActive()) text += IsOwned() ? ", which is sealed" : ", which is not handed over";

@@ -83,6 +83,8 @@ class WriteSet {
   // Records an accepted request of the present epoch.
   void ExtendLease(Member& member, const IoReply& reply);
 
+  // This gateway owns the disk, but a write to the segment would wait.
+  bool IsStuck() const;
   // Returns the epoch and each member's lease, writes and connection, for a diagnostic message.
   std::string DescribeState() const;
 

@@ -12,6 +12,7 @@ using EpisodeFunction = Status (*)(Run& run);
 Status RunOverlappingFaults(Run& run);
 Status RunSingleFault(Run& run);
 Status RunPartialPartition(Run& run);
+Status RunFailureBesideMetadataPartition(Run& run);
 Status RunFlapping(Run& run);
 Status RunMetadataOutage(Run& run);
 Status RunRollingRestart(Run& run);

@@ -53,6 +53,7 @@ constexpr auto kEpisodes = std::to_array<Episode>({
     {"overlapping faults", RunOverlappingFaults},
     {"single fault", RunSingleFault},
     {"partial partition", RunPartialPartition},
+    {"failure beside a metadata partition", RunFailureBesideMetadataPartition},
     {"flapping", RunFlapping},
     {"metadata outage", RunMetadataOutage},
     {"rolling restart", RunRollingRestart},

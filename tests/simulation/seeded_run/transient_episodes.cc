@@ -47,6 +47,28 @@ Status RunPartialPartition(Run& run) {
   return run.CheckProgress();
 }
 
+Status RunFailureBesideMetadataPartition(Run& run) {
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  StorageNode& failed = run.faults.DrawStorageNode();
+  StorageNode& partitioned = run.faults.DrawStorageNode();
+  // A partitioned server that is bypassed first remains a copy only together with a spare.
+  if (&failed == &partitioned || run.faults.ListStorageNodes().size() < 3) return absl::OkStatus();
+  const bool fails_first = run.random.DrawChance(0.5);
+  for (const bool is_failure : {fails_first, !fails_first}) {
+    run.io_workload.StartBursts();
+    if (is_failure) {
+      run.faults.InjectNodeFault(failed);
+    } else {
+      RecordFault("metadata partition", partitioned.GetName());
+      run.cluster.PartitionFromMetadata(partitioned);
+    }
+    run.RunForRandomDuration();
+    // Long enough for the leader to give up on the partitioned server.
+    if (run.random.DrawChance(0.3)) run.simulation.RunFor(20s);
+  }
+  return run.CheckProgress();
+}
+
 Status RunFlapping(Run& run) {
   PETAL_RETURN_IF_ERROR(run.Stabilize());
   StorageNode& node = run.faults.DrawStorageNode();
