@@ -17,7 +17,7 @@
   (replicas[s].view == request_view && IS_ACTIVE(s) && \
    (OWN_ENTRY(s).state != CURRENT || \
     ((!PROGRESS(s).has_gap || replicas[s].has_deferred_merge) && \
-     PROGRESS(s).last >= MAX(replicas[s].witnessed, watermark))))
+     PROGRESS(s).last >= MAX(replicas[s].highest_watermark, watermark))))
 
 inline cancel_sync(s) {
   replicas[s].sync_phase = SYNC_IDLE;
@@ -117,7 +117,8 @@ inline attach_replica(s, request_watermark) {
 
 inline admit_request(s, request_watermark) {
   /* Without a rollback it never exceeds the last version of a witness, and only adds states. */
-  replicas[s].witnessed = (ROLLBACK -> MAX(replicas[s].witnessed, request_watermark) : 0);
+  replicas[s].highest_watermark =
+      (ROLLBACK -> MAX(replicas[s].highest_watermark, request_watermark) : 0);
   if
   :: OWN_ENTRY(s).state != CURRENT -> attach_replica(s, request_watermark)
   :: else
@@ -163,7 +164,7 @@ inline trim_changes(s) {
 inline boot_store(s) {
   printf("store %d restarts\n", s);
   replicas[s].incarnation++;
-  replicas[s].witnessed = 0;
+  replicas[s].highest_watermark = 0;
   replicas[s].delta_cursor = 0;
   cancel_sync(s);
   drop_deferred_merge(s);

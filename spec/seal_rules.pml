@@ -18,7 +18,7 @@
 #define CAN_ACTIVATE_CONFIG (HAS_AUTHORITY || HAS_DEFERRED_MERGE)
 #define CAN_CONTINUE (!CHANGES_GENERATION && is_continuous && CAN_ACTIVATE_CONFIG)
 
-hidden byte witnessed_version, is_bound_continuous, agreed_version, moving_stores;
+hidden byte highest_reported, is_bound_continuous, agreed_version, moving_stores;
 
 #define IS_TRUSTED(s) (reports[s].is_present && ENTRY(epoch, s).incarnation >= trusted_since[s])
 #define WAS_REPLACED_BY(s, spare) \
@@ -32,7 +32,7 @@ inline find_joint_requirement() {
       if
       :: required_version == 0 && WAS_REPLACED_BY(store, peer) && IS_TRUSTED(store) &&
          (IS_TRUSTED(peer) || WITHOUT_seal_of_replacement) &&
-         REPORTED(store).last >= witnessed_version ->
+         REPORTED(store).last >= highest_reported ->
         required_version = MAX(REPORTED(store).last, REPORTED(peer).last);
         reports[store].is_witness = true;
         reports[store].older_leases = reports[store].older_leases | reports[peer].older_leases
@@ -43,14 +43,14 @@ inline find_joint_requirement() {
   skip
 }
 
-/* It runs in the event that seals the replicas, so their `witnessed` is the reported one. */
+/* It runs in the event that seals the replicas, so `highest_watermark` is the reported one. */
 inline find_requirement() {
-  witnessed_version = START_VERSION(epoch);
+  highest_reported = START_VERSION(epoch);
   FOR_STORES(store) {
     if
     :: reports[store].is_present ->
-      witnessed_version = MAX(witnessed_version, replicas[store].witnessed);
-      witnessed_version = MAX(witnessed_version, REPORTED(store).acknowledged)
+      highest_reported = MAX(highest_reported, replicas[store].highest_watermark);
+      highest_reported = MAX(highest_reported, REPORTED(store).acknowledged)
     :: else
     fi
   };
@@ -58,7 +58,8 @@ inline find_requirement() {
   is_continuous = false;
   FOR_STORES(store) {
     reports[store].is_witness =
-        IS_TRUSTED(store) && REPORTED(store).last >= witnessed_version && IS_IN_EVERY_WRITE_SET(store);
+        IS_TRUSTED(store) && REPORTED(store).last >= highest_reported &&
+        IS_IN_EVERY_WRITE_SET(store);
     is_bound_continuous =
         reports[store].incarnation == ENTRY(epoch, store).incarnation || WITHOUT_continuous_witness;
     if

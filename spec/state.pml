@@ -61,7 +61,7 @@ typedef Replica {
   unsigned view : 3;
   unsigned incarnation : 2;
   unsigned is_sealed : 1;
-  unsigned witnessed : 4;
+  unsigned highest_watermark : 4;
   unsigned sync_phase : 2;
   unsigned sync_blocks : 2;    /* The blocks that this phase has yet to copy. */
   unsigned delta_cursor : 1;   /* 1 once a delta has copied block 0 of two. */

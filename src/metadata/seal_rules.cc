@@ -96,14 +96,14 @@ std::optional<Requirement> FindRequirement(const SegmentFacts& facts,
   if (!config.has_owner) return Requirement{config.GetStartVersion(), true, Time()};
   if (evidence.owner_watermark) return Requirement{*evidence.owner_watermark, true};
 
-  Version witnessed = config.GetStartVersion();
+  Version highest_watermark = config.GetStartVersion();
   for (const ReplicaReport& report : evidence.reports)
-    witnessed = std::max(witnessed, report.witnessed);
+    highest_watermark = std::max(highest_watermark, report.highest_watermark);
   std::optional<Requirement> best;
   Time lease_end = Time::max();
   for (const ReplicaReport& report : evidence.reports) {
     const ReplicaEntry& entry = *config.FindReplica(report.store);
-    const bool is_trusted = IsTrusted(facts, entry) && report.progress.last >= witnessed;
+    const bool is_trusted = IsTrusted(facts, entry) && report.progress.last >= highest_watermark;
     if (!is_trusted || !IsInEveryWriteSet(entry, report)) continue;
     lease_end = std::min(lease_end, report.lease_end);
     const Requirement bound{report.progress.last, report.incarnation == entry.incarnation};
@@ -112,7 +112,7 @@ std::optional<Requirement> FindRequirement(const SegmentFacts& facts,
       best = bound;
     }
   }
-  if (!best) return FindJointRequirement(facts, evidence, witnessed);
+  if (!best) return FindJointRequirement(facts, evidence, highest_watermark);
   best->lease_end = lease_end;
   return best;
 }
@@ -189,7 +189,7 @@ std::optional<CatchUpStep> PlanDeferredMerge(const SegmentFacts& facts,
   // Until the merge ends, the writes in the gap need a second copy: that of a bypassed replica.
   const bool bypasses_complete_replica =
       std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
-        return entry.IsCurrent() && !entry.IsMerging() &&
+        return entry.state == ReplicaState::kCurrent &&
                FindReport(evidence, entry.store) == nullptr;
       });
   for (const ReplicaReport& report : evidence.reports) {
@@ -235,7 +235,7 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
     const bool is_avoided = !is_source && facts.get_store(entry.store).MustLeave();
     if (report != nullptr && report == merging) {
       // The sealed owner has this epoch already, so version 0.3.0 grants itself no lease for it.
-      entry = {entry.store, ReplicaState::kCurrent, report->incarnation, config.epoch};
+      entry = {entry.store, ReplicaState::kMerging, report->incarnation, config.epoch};
     } else if (report != nullptr && MeetsRequirement(*report, version) &&
                !(is_avoided && has_preferred_current)) {
       entry = {entry.store, ReplicaState::kCurrent, report->incarnation};

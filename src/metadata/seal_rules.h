@@ -16,7 +16,7 @@ struct ReplicaReport {
   Epoch incarnation = 0;
   ReplicaProgress progress;
   // The highest watermark that an owner has shown to the replica.
-  Version witnessed;
+  Version highest_watermark;
   // On the leader's clock, no lease that it granted lasts beyond this time.
   Time lease_end;
   // Not 0 if it lacks older writes, but has prepared to serve while it merges them from this spare.

@@ -30,7 +30,7 @@ void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Sna
        config.base.generation, config.base.sequence, config.replicas.size()});
   for (const ReplicaEntry& entry : config.replicas) {
     const Epoch incarnation_age = state.store_boots.at(entry.store).incarnation - entry.incarnation;
-    add({entry.store, static_cast<uint64_t>(entry.state), incarnation_age, entry.join_epoch});
+    add({entry.store, entry.EncodeState(), incarnation_age, entry.join_epoch});
   }
 }
 
@@ -83,9 +83,10 @@ StatusOr<std::vector<SegmentRecord>> RestoreSegments(const GlobalState& state,
           replica_state > static_cast<uint64_t>(ReplicaState::kOffline)) {
         return MakeDamageError();
       }
-      entry.state = static_cast<ReplicaState>(replica_state);
       entry.incarnation = state.stores.at(entry.store).record.incarnation() - next();
       entry.join_epoch = next();
+      entry.state =
+          ReplicaEntry::DecodeState(static_cast<ReplicaState>(replica_state), entry.join_epoch);
     }
   }
   if (position != value_count) return MakeDamageError();

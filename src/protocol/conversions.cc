@@ -45,7 +45,7 @@ void EncodeInto(const SegmentConfig& config, pb::SegmentConfig& message) {
   for (const ReplicaEntry& entry : config.replicas) {
     pb::ReplicaEntry& replica = *message.add_replicas();
     replica.set_store(entry.store);
-    replica.set_state(static_cast<uint32_t>(entry.state));
+    replica.set_state(entry.EncodeState());
     replica.set_incarnation(entry.incarnation);
     replica.set_join_epoch(entry.join_epoch);
   }
@@ -60,8 +60,10 @@ SegmentConfig Decode(const pb::SegmentConfig& message) {
                        .is_covered = message.is_covered()};
   for (const pb::ReplicaEntry& replica : message.replicas()) {
     const auto state = std::min(replica.state(), static_cast<uint32_t>(ReplicaState::kOffline));
-    config.replicas.push_back({replica.store(), static_cast<ReplicaState>(state),
-                               replica.incarnation(), replica.join_epoch()});
+    config.replicas.push_back(
+        {replica.store(),
+         ReplicaEntry::DecodeState(static_cast<ReplicaState>(state), replica.join_epoch()),
+         replica.incarnation(), replica.join_epoch()});
   }
   return config;
 }

@@ -16,6 +16,7 @@ enum class ReplicaState : uint8_t {
   kSyncing = 1,  // Takes new writes while it copies older data.
   kSpare = 2,    // Takes new writes in place of an absent replica, and copies nothing.
   kOffline = 3,  // Bypassed; keeps its data for a delta sync.
+  kMerging = 4,  // The only current replica, which has yet to copy older writes from the spare.
 };
 
 struct ReplicaEntry {
@@ -23,21 +24,29 @@ struct ReplicaEntry {
   ReplicaState state = ReplicaState::kCurrent;
   // The start of the store to which `state` applies. After a restart the replica serves nothing.
   Epoch incarnation = 0;
-  // When it entered the write set without being current; 0 for one that is current or offline. For
-  // one that is merging, it is the epoch of the config before the merge.
+  // For kSyncing and kSpare, when it entered the write set; for kMerging, the epoch before the
+  // merge; for kOffline, when a planned bypass replaced it while it was current. Otherwise 0.
   Epoch join_epoch = 0;
 
-  bool IsCurrent() const { return state == ReplicaState::kCurrent; }
-  // It serves as the only current replica, but has yet to copy older writes from the spare.
-  bool IsMerging() const { return IsCurrent() && join_epoch != 0; }
+  // Messages and snapshots represent kMerging as kCurrent with a join_epoch, as version 0.3.0 does.
+  static ReplicaState DecodeState(ReplicaState encoded, Epoch join_epoch) {
+    return encoded == ReplicaState::kCurrent && join_epoch != 0 ? ReplicaState::kMerging : encoded;
+  }
+  uint32_t EncodeState() const {
+    return static_cast<uint32_t>(IsMerging() ? ReplicaState::kCurrent : state);
+  }
+
+  // It serves reads.
+  bool IsCurrent() const { return state == ReplicaState::kCurrent || IsMerging(); }
+  bool IsMerging() const { return state == ReplicaState::kMerging; }
   // Every write needs the acknowledgement of the whole write set.
   bool IsInWriteSet() const { return state != ReplicaState::kOffline; }
   friend bool operator==(const ReplicaEntry&, const ReplicaEntry&) = default;
 };
 
 inline const char* GetStateName(const ReplicaEntry& entry) {
-  constexpr const char* kNames[] = {"current", "syncing", "spare", "offline"};
-  return entry.IsMerging() ? "merging" : kNames[static_cast<int>(entry.state)];
+  constexpr const char* kNames[] = {"current", "syncing", "spare", "offline", "merging"};
+  return kNames[static_cast<int>(entry.state)];
 }
 
 // One segment's part of a placement map. It is immutable: a change makes a value with a new epoch.

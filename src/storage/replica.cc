@@ -175,10 +175,10 @@ IoResult Replica::AdmitRequest(const IoRequest& request, const std::string& gate
   if (IsSealed() && !is_read) return IoResult::kRetry;
 
   const Version watermark{view_.config.generation, is_snapshot_read ? 0 : request.watermark};
-  witnessed_ = std::max(witnessed_, watermark);
+  highest_watermark_ = std::max(highest_watermark_, watermark);
   if (entry_->IsCurrent()) {
     const ReplicaProgress& progress = GetProgress();
-    if ((!progress.IsComplete() && merge_ == nullptr) || progress.last < witnessed_) {
+    if ((!progress.IsComplete() && merge_ == nullptr) || progress.last < highest_watermark_) {
       MarkCovered("storage.behind_watermark");
       MarkFaulty();
       return IoResult::kRetry;
@@ -250,7 +250,8 @@ Status Replica::Seal(Epoch epoch) {
 pb::SealReports::Report Replica::BuildSealReport() const {
   pb::SealReports::Report report;
   *report.mutable_progress() = Encode(GetProgress());
-  *report.mutable_witnessed() = Encode(std::max(witnessed_, GetProgress().acknowledged));
+  *report.mutable_highest_watermark() =
+      Encode(std::max(highest_watermark_, GetProgress().acknowledged));
   report.set_lease_age_ns((store_.GetContext().node.loop.GetTime() - lease_time_).count());
   return report;
 }

@@ -101,7 +101,7 @@ class Replica {
   SegmentView view_;
   const ReplicaEntry* entry_ = nullptr;  // Points into view_.
   Epoch seal_epoch_ = 0;
-  Version witnessed_;
+  Version highest_watermark_;
   Time view_time_;
   Time lease_time_;
   bool is_faulty_ = false;

@@ -28,12 +28,12 @@ void ReplaceStores(GlobalState& state, const pb::StoreRecord& record) {
 }
 
 void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std::string& address,
-                   const pb::RegisterServer::Store& store, const pb::Boot& witnessed) {
+                   const pb::RegisterServer::Store& store, const pb::Boot& observed_boot) {
   pb::StoreRecord record;
   if (const pb::StoreRecord* known = FindStoreRecord(state, store.uuid())) {
     if (known->boot_id() == store.boot_id()) return;
     record = *known;
-    if (!IsStoreIntact(record, store, witnessed)) {
+    if (!IsStoreIntact(record, store, observed_boot)) {
       MarkCovered("metadata.store_rolled_back");
       record.set_trusted_since(state.epoch);
       state.AddEvent(fmt::format("device {} of {} returned with older data than it acknowledged",
@@ -82,7 +82,7 @@ void RegisterStores(GlobalState& state, const pb::Command::RegisterStores& comma
   }
   for (int i = 0; i < request.stores_size(); ++i) {
     RegisterStore(state, server, request.address(), request.stores(i),
-                  i < command.witnessed_size() ? command.witnessed(i) : pb::Boot());
+                  i < command.observed_boots_size() ? command.observed_boots(i) : pb::Boot());
   }
 }
 
@@ -135,9 +135,10 @@ const pb::StoreRecord* FindStoreRecord(const GlobalState& state, const std::stri
 }
 
 bool IsStoreIntact(const pb::StoreRecord& record, const pb::RegisterServer::Store& store,
-                   const pb::Boot& witnessed) {
-  const uint64_t commit_counter = std::max(
-      record.commit_counter(), witnessed.id() == record.boot_id() ? witnessed.commit_counter() : 0);
+                   const pb::Boot& observed_boot) {
+  const uint64_t commit_counter =
+      std::max(record.commit_counter(),
+               observed_boot.id() == record.boot_id() ? observed_boot.commit_counter() : 0);
   return std::any_of(
       store.earlier_boots().begin(), store.earlier_boots().end(), [&](const pb::Boot& boot) {
         return boot.id() == record.boot_id() && boot.commit_counter() >= commit_counter;

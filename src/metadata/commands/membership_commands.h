@@ -10,7 +10,7 @@ namespace petal {
 const pb::StoreRecord* FindStoreRecord(const GlobalState& state, const std::string& uuid);
 // Returns whether the store's present boot continues from everything that was seen of its last one.
 bool IsStoreIntact(const pb::StoreRecord& record, const pb::RegisterServer::Store& store,
-                   const pb::Boot& witnessed);
+                   const pb::Boot& observed_boot);
 
 StatusOr<Mutation> PrepareDrain(const GlobalState& state,
                                 const pb::AdminRequest::DrainServer& request);

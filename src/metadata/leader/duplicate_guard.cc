@@ -33,7 +33,7 @@ void AddIncumbents(const GlobalState& state, const pb::Command::RegisterStores& 
   bool holds_needed_data = false;
   if (known != nullptr) {
     if (known->boot_id() == store.boot_id() || known->server() != server->id()) return;
-    const bool is_intact = IsStoreIntact(*known, store, command.witnessed(index));
+    const bool is_intact = IsStoreIntact(*known, store, command.observed_boots(index));
     holds_needed_data = is_intact && state.HoldsData(known->id());
     incumbents.push_back({*known, !is_intact && known->address() != command.request().address(),
                           absl::c_linear_search(known->earlier_boot_ids(), store.boot_id())});

@@ -317,7 +317,7 @@ Sealer::OptionalReport Sealer::DecodeReport(const CallResult& result, int index,
   const Duration read_lease = context_.node.GetTiming().read_lease;
   const Duration lease_age(std::min<uint64_t>(message.lease_age_ns(), read_lease.count()));
   report.progress = Decode(message.progress());
-  report.witnessed = Decode(message.witnessed());
+  report.highest_watermark = Decode(message.highest_watermark());
   report.lease_end = context_.GetTime() + read_lease - lease_age;
   if (!message.has_deferred_merge()) report.deferred_merge_source = 0;
   return report;

@@ -84,12 +84,12 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
       continue;
     }
     *registration.mutable_request()->add_stores() = store;
-    pb::Boot& witnessed = *registration.add_witnessed();
+    pb::Boot& observed_boot = *registration.add_observed_boots();
     if (id == state.store_ids.end()) continue;
     const pb::StoreRecord& record = state.stores.at(id->second).record;
     if (monitor_.GetHealth(id->second).incarnation != record.incarnation()) continue;
-    witnessed.set_id(record.boot_id());
-    witnessed.set_commit_counter(monitor_.GetHealth(id->second).commit_counter);
+    observed_boot.set_id(record.boot_id());
+    observed_boot.set_commit_counter(monitor_.GetHealth(id->second).commit_counter);
   }
   PETAL_CO_RETURN_IF_ERROR(co_await AdmitStores(context_, monitor_, *this, channel, registration));
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareStoreRegistration(state, registration));

@@ -57,8 +57,8 @@ TEST_F(SealRulesTest, RolledBackStoreIsNoWitness) {
   EXPECT_EQ(FormatReplicas(BuildConfig()), "1:syncing 2:current");
 }
 
-TEST_F(SealRulesTest, ReplicaBehindAWitnessedWatermarkIsNoWitness) {
-  AddReport(1, 3).witnessed = {1, 4};
+TEST_F(SealRulesTest, ReplicaBehindAReportedWatermarkIsNoWitness) {
+  AddReport(1, 3).highest_watermark = {1, 4};
   EXPECT_FALSE(FindRequirement(facts_, evidence_).has_value());
 }
 
@@ -109,7 +109,7 @@ TEST_F(SealRulesTest, DeferredMergeNeedsABypassedCompleteReplicaAndTheSameOwner)
   facts_.generation = 2;
   EXPECT_FALSE(PlanDeferredMerge(facts_, evidence_, {{1, 9}}));
   facts_.generation = 1;
-  config_.replicas[0].join_epoch = 9;
+  config_.replicas[0].state = ReplicaState::kMerging;
   EXPECT_FALSE(PlanDeferredMerge(facts_, evidence_, {{1, 9}}));
 }
 
@@ -139,7 +139,7 @@ TEST_F(SealRulesTest, MergingReplicaKeepsItsSpareAndAdmitsNoHome) {
 TEST_F(SealRulesTest, MergingReplicaSyncsFromTheBypassedOneAndNeverEndsItsRun) {
   BypassSecondStore();
   config_.replicas[0].state = ReplicaState::kOffline;
-  config_.replicas[1] = {2, ReplicaState::kCurrent, 1, 9};
+  config_.replicas[1] = {2, ReplicaState::kMerging, 1, 9};
   AddReport(1, 7);
   AddReport(2, 8).progress = {.last = {1, 8}, .run_start = {1, 7}, .gap = Gap{.base = {1, 5}}};
   AddSpareReport(5, 9);
