@@ -1,10 +1,12 @@
 """Importing and exporting raw images, growth, and the return of space."""
 
+import bz2
 import gzip
 import lzma
 import random
 import re
 import signal
+import struct
 import subprocess
 
 import nbd
@@ -72,8 +74,12 @@ def test_export_to_another_name_of_standard_output_writes_only_the_image(cluster
 def test_import_of_another_format_needs_the_raw_flag(cluster, tmp_path):
     source = tmp_path / "image"
     contents = {"gzip": gzip.compress(DATA), "xz": lzma.compress(DATA[:KIB])}
-    for name in ["qcow2", "VMDK", "VHDX"]:
-        run_checked("qemu-img", "create", "-f", name.lower(), source, "1M")
+    contents["bzip2"] = bz2.compress(DATA[:KIB])
+    run_checked("tar", "-cf", source, __file__)
+    contents["tar"] = source.read_bytes()
+    for name in ["qcow2", "VMDK", "VDI", "QED", "VHD", "VHDX"]:
+        driver = "vpc" if name == "VHD" else name.lower()
+        run_checked("qemu-img", "create", "-f", driver, source, "1M")
         contents[name] = source.read_bytes()
     for name, content in contents.items():
         source.write_bytes(content)
@@ -83,6 +89,27 @@ def test_import_of_another_format_needs_the_raw_flag(cluster, tmp_path):
     assert list_disk_names(cluster) == []
     cluster.run("disk", "import", source, "vm", "--raw")
     assert list_disk_names(cluster) == ["vm"]
+
+
+def test_import_refuses_an_image_that_is_shorter_than_its_partition_table(cluster, tmp_path):
+    def make_mbr(partition_type, sector_count):
+        entry = struct.pack("<B3xB3xII", 0, partition_type, 1, sector_count)
+        return bytes(446) + entry + bytes(48) + b"\x55\xaa"
+
+    last_sector = len(DATA) // 512 - 1
+    gpt_header = b"EFI PART" + bytes(24) + struct.pack("<Q", last_sector)
+    source = tmp_path / "image"
+    for name, header in [("mbr", make_mbr(0x83, last_sector)),
+                         ("gpt", make_mbr(0xee, 0xffffffff) + gpt_header)]:
+        image = header + DATA[len(header):]
+        with start_petal(cluster, "disk", "import", "-", name) as process:
+            assert b"is truncated" in process.communicate(image[:-512], TIMEOUT_SECONDS)[1]
+        source.write_bytes(image[:-512])
+        assert "is truncated" in cluster.get_error("disk", "import", source, name)
+        cluster.run("disk", "import", source, f"{name}-short", "--raw")
+        source.write_bytes(image)
+        cluster.run("disk", "import", source, name)
+    assert list_disk_names(cluster) == ["gpt", "gpt-short", "mbr", "mbr-short"]
 
 
 def test_block_device_round_trip(cluster, tmp_path):
@@ -194,5 +221,5 @@ def test_import_into_a_full_cluster_fails_instead_of_waiting(new_cluster, tmp_pa
                          "disk", "import", source, "vm")
     assert result.returncode in (1, 2), result
     # An import that lasts over a second prints its progress first.
-    assert re.fullmatch(r"(Importing vm: .+\n)*petal: a device is full.*\n", result.stderr), result
+    assert re.fullmatch(r"(Importing vm: .+\n)*petal: no space is left.*\n", result.stderr), result
     assert list_disk_names(new_cluster) == []

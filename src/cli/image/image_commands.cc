@@ -169,7 +169,7 @@ void AddImportCommand(CommandLine& command_line, CLI::App& group) {
                 "Fail unless the image has this size; it detects a pipe that ends early");
   command.GetApp().add_flag(
       "--raw", options->assume_raw,
-      "Accept an image that starts like a qcow2, VMDK, VHDX or compressed file");
+      "Accept an image that looks truncated, or like another format such as qcow2");
   command.SetAction([options](const GlobalOptions& global) -> Status {
     PETAL_ASSIGN_OR_RETURN(const CopyResult result, ImportImage(global, *options));
     PrintCopyResult(global, "Imported", options->name, result);

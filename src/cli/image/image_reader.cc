@@ -6,42 +6,14 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 
 #include "base/units.h"
 #include "cli/image/image_file.h"
+#include "cli/image/image_header.h"
 #include "cli/image/interruption.h"
 
 namespace petal {
-namespace {
-
-// Fails if `first_bytes` has the magic number of a container or of a compressed file.
-Status CheckIsRawImage(const std::filesystem::path& path, std::string_view first_bytes) {
-  struct Format {
-    std::string_view magic;
-    const char* name;
-    const char* converter;
-  };
-  constexpr std::array<Format, 6> kFormats = {{
-      {"QFI\xfb", "qcow2", "qemu-img convert -O raw"},
-      {"KDMV", "VMDK", "qemu-img convert -O raw"},
-      {"vhdxfile", "VHDX", "qemu-img convert -O raw"},
-      {"\x1f\x8b\x08", "gzip", "gzip -d"},
-      {"\xfd\x37zXZ", "xz", "xz -d"},
-      {"\x28\xb5\x2f\xfd", "zstd", "zstd -d"},
-  }};
-  for (const Format& format : kFormats) {
-    if (!first_bytes.starts_with(format.magic)) continue;
-    return absl::InvalidArgumentError(
-        fmt::format("{} has the {} format, not raw; convert it with `{}`, or add --raw to import "
-                    "its bytes unchanged",
-                    path.string(), format.name, format.converter));
-  }
-  return absl::OkStatus();
-}
-
-}  // namespace
 
 StatusOr<ImageReader> ImageReader::Open(const std::filesystem::path& path, bool assume_raw) {
   ImageReader reader;
@@ -61,12 +33,20 @@ StatusOr<ImageReader> ImageReader::Open(const std::filesystem::path& path, bool 
   return reader;
 }
 
+StatusOr<ImageReader::Chunk> ImageReader::EndImage(uint64_t size) const {
+  if (size >= min_size_) return Chunk{size};
+  return absl::InvalidArgumentError(
+      fmt::format("{} is truncated: it has {} bytes, and its partition table needs {}; add --raw "
+                  "to import it anyway",
+                  path_.string(), size, min_size_));
+}
+
 StatusOr<ImageReader::Chunk> ImageReader::ReadChunk(uint64_t max_length) {
   if (size_) {
     // A block device does not support SEEK_DATA.
     const off_t next = lseek(file_.Get(), static_cast<off_t>(offset_), SEEK_DATA);
     if (next >= 0) offset_ = std::max<uint64_t>(offset_, next / kBlockSize * kBlockSize);
-    if (offset_ >= *size_ || (next < 0 && errno == ENXIO)) return Chunk{*size_};
+    if (offset_ >= *size_ || (next < 0 && errno == ENXIO)) return EndImage(*size_);
     max_length = std::min(max_length, *size_ - offset_);
     if (lseek(file_.Get(), static_cast<off_t>(offset_), SEEK_SET) < 0) {
       return MakeFileError("seek in", path_);
@@ -83,7 +63,12 @@ StatusOr<ImageReader::Chunk> ImageReader::ReadChunk(uint64_t max_length) {
     length += count;
   }
   chunk.data.resize(length);
-  if (offset_ == 0 && !assume_raw_) PETAL_RETURN_IF_ERROR(CheckIsRawImage(path_, chunk.data));
+  if (length == 0) return EndImage(offset_);
+  if (offset_ == 0 && !assume_raw_) {
+    PETAL_RETURN_IF_ERROR(CheckIsRawImage(path_, chunk.data));
+    min_size_ = GetPartitionedSize(chunk.data);
+    if (size_ && *size_ < min_size_) return EndImage(*size_);
+  }
   offset_ += length;
   return chunk;
 }

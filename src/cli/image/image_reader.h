@@ -17,7 +17,8 @@ class ImageReader {
     std::string data;
   };
 
-  // Without `assume_raw`, ReadChunk fails for a known format that is not raw, such as qcow2.
+  // Without `assume_raw`, ReadChunk fails for a known format that is not raw, such as qcow2, and
+  // for an image that is shorter than its partition table says.
   static StatusOr<ImageReader> Open(const std::filesystem::path& path, bool assume_raw);
 
   // Unknown for a pipe.
@@ -27,10 +28,13 @@ class ImageReader {
   StatusOr<Chunk> ReadChunk(uint64_t max_length);
 
  private:
+  StatusOr<Chunk> EndImage(uint64_t size) const;
+
   std::filesystem::path path_;
   FileDescriptor file_;
   bool assume_raw_ = false;
   std::optional<uint64_t> size_;
+  uint64_t min_size_ = 0;
   uint64_t offset_ = 0;
 };
 
