@@ -1,4 +1,4 @@
-"""A TCP proxy that delays the connections of one process as packet loss would."""
+"""A TCP proxy that delays the connections of some processes as packet loss would."""
 
 import contextlib
 import glob
@@ -30,14 +30,14 @@ def has_connection(pid: int, local_port: int, remote_port: int) -> bool:
 class LossyProxy:
     """Forwards `port` from 127.0.0.1 to `target_host` while the context is open.
 
-    While `lossy_pid` is set, each transmission on that process's connections, in either direction,
+    Each transmission on a connection of a process in `lossy_pids`, in either direction,
     is lost with LOSS_PROBABILITY, and the data behind it waits for the retransmission.
     """
 
     def __init__(self, port: int, target_host: str) -> None:
         self.port = port
         self.target_host = target_host
-        self.lossy_pid: int | None = None
+        self.lossy_pids: list[int] = []
         # The segments that were lost MAX_LOSS_COUNT times, and then delivered.
         self.long_delay_count = 0
         self.random = random.Random(port)
@@ -67,14 +67,14 @@ class LossyProxy:
             replies.join()
 
     def forward_data(self, source: socket.socket, target: socket.socket, client_port: int) -> None:
-        is_lossy_by_pid: dict[int | None, bool] = {None: False}
+        is_lossy_by_pid: dict[int, bool] = {}
         with contextlib.suppress(OSError):
             target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 16):
-                pid = self.lossy_pid
-                if pid is not None and pid not in is_lossy_by_pid:
+                pids = self.lossy_pids
+                for pid in pids - is_lossy_by_pid.keys():
                     is_lossy_by_pid[pid] = has_connection(pid, client_port, self.port)
-                if is_lossy_by_pid[pid]:
+                if any(is_lossy_by_pid[pid] for pid in pids):
                     self.wait_for_delivery()
                 target.sendall(data)
         with contextlib.suppress(OSError):
@@ -86,3 +86,11 @@ class LossyProxy:
                 return
             time.sleep(RETRANSMISSION_SECONDS * 2 ** loss_count)
         self.long_delay_count += 1
+
+
+class BlockingProxy(LossyProxy):
+    """Delivers nothing on the connections of `lossy_pids` until that list is empty again."""
+
+    def wait_for_delivery(self) -> None:
+        while self.lossy_pids:
+            time.sleep(RETRANSMISSION_SECONDS)

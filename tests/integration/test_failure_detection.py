@@ -1,4 +1,4 @@
-"""A lost rack and a lossy link to the leader, under verified load."""
+"""A lost rack and lossy or broken links to the leader, under verified load."""
 
 import contextlib
 import signal
@@ -8,7 +8,7 @@ import tomllib
 import pytest
 
 from local_cluster import wait_until
-from lossy_proxy import LossyProxy
+from lossy_proxy import BlockingProxy, LossyProxy
 from verified_load import DISK_SIZE, VerifiedLoad
 
 EXPULSION_SECONDS = 2
@@ -61,12 +61,12 @@ def test_lost_rack_leaves_disks_available_and_starts_no_remirroring(
         assert cluster.run_json("status")["repair_bytes_total"] > 0
 
 
-def start_proxy(cluster, node):
+def start_proxy(cluster, node, proxy_class=LossyProxy):
     """Moves the listener of the stopped `node` to PROXIED_HOST, and takes over its address."""
     config_path = cluster.directory / node / "node.toml"
     config = config_path.read_text()
     config_path.write_text(f'listen_host = "{PROXIED_HOST}"\n{config}')
-    return LossyProxy(int(tomllib.loads(config)["address"].split(":")[1]), PROXIED_HOST)
+    return proxy_class(int(tomllib.loads(config)["address"].split(":")[1]), PROXIED_HOST)
 
 
 def test_lossy_link_to_the_leader_demotes_no_server(new_cluster, record_property):
@@ -85,8 +85,8 @@ def test_lossy_link_to_the_leader_demotes_no_server(new_cluster, record_property
             segments = cluster.run_json("disk", "show", "disk")["segments"]
             down_count = count_events(cluster, "storage-1 is down")
             load.take_longest_stall()
-            proxies[leader].lossy_pid = cluster.get_pid("storage-1")
-            proxies["storage-1"].lossy_pid = cluster.get_pid(leader)
+            proxies[leader].lossy_pids = [cluster.get_pid("storage-1")]
+            proxies["storage-1"].lossy_pids = [cluster.get_pid(leader)]
             # Each of these delays lasts 3 s: three missed heartbeats and a probe's timeout.
             wait_until(lambda: proxies[leader].long_delay_count >= 3,
                        "the link has had 3 long delays")
@@ -102,3 +102,42 @@ def test_lossy_link_to_the_leader_demotes_no_server(new_cluster, record_property
                            "the leader declares storage-1 down")
             finally:
                 cluster.stop_node("storage-1")
+
+
+@contextlib.contextmanager
+def start_with_metadata_proxies(cluster, *options):
+    """Yields a function that cuts exactly the given storage servers from the metadata servers."""
+    cluster.create(*options, server_count=4)
+    cluster.manage("down")
+    with contextlib.ExitStack() as stack:
+        proxies = [stack.enter_context(start_proxy(cluster, node, BlockingProxy))
+                   for node in cluster.list_nodes("metadata")]
+        cluster.manage("up")
+
+        def set_partition(*nodes):
+            for proxy in proxies:
+                proxy.lossy_pids = [cluster.get_pid(node) for node in nodes]
+
+        stack.callback(set_partition)
+        yield set_partition
+
+
+def test_disk_serves_beside_a_killed_server_and_a_partitioned_neighbour(new_cluster):
+    cluster = new_cluster
+    with start_with_metadata_proxies(cluster) as set_partition:
+        uri = cluster.create_attached_disk("disk", DISK_SIZE)
+        with VerifiedLoad([uri]) as load:
+            load.wait_for_progress()
+            replicas = cluster.run_json("disk", "show", "disk")["segments"][0]["replicas"]
+            survivor, killed = (replica["server"] for replica in replicas[:2])
+            set_partition(survivor)
+            cluster.stop_node(killed)
+            load.wait_for_progress()
+            wait_until(lambda: cluster.run_json("status")["up_server_count"] == 2,
+                       "the leader gives up on the survivor")
+            load.wait_for_progress()
+            # A new owner needs a seal of the survivor, which that owner relays.
+            load.allow_reconnection()
+            cluster.stop_node("gateway-0")
+            cluster.manage("start-node", "gateway-0")
+            load.wait_for_progress()
