@@ -249,12 +249,13 @@ def migrate_guest(site):
     site.guest = None
 
 
-def run_libvirt_guests(site):
-    def start_domain(machine, element):
-        machine.write_file("domain.xml", DOMAIN_TEMPLATE.format(element))
-        machine.run("sudo virsh create domain.xml")
-        return lambda command: machine.run(f"sudo virsh qemu-monitor-command vm-1 --hmp {command}")
+def start_domain(machine, element):
+    machine.write_file("domain.xml", DOMAIN_TEMPLATE.format(element))
+    machine.run("sudo virsh create domain.xml")
+    return lambda command: machine.run(f"sudo virsh qemu-monitor-command vm-1 --hmp {command}")
 
+
+def run_libvirt_guests(site):
     site.admin.run("petal disk attach vm-1 --gateway compute-1 --force --uid 64055")
     disk = site.run_documented("petal disk attach vm-1 --gateway compute-1 --format libvirt-disk")
     run_monitor_command = start_domain(site.admin, f"<devices>{disk}</devices>")
@@ -382,13 +383,71 @@ def replace_package_by_installation(site, directory):
     site.wait_until_healthy(4)
 
 
-def test_documented_procedures(tmp_path):
+def build_image(tmp_path):
+    """Returns the old package, the present one, and the machines' image directory."""
     run_checked("cpack", "--config", PETAL_BINARY.parent / "CPackConfig.cmake", "-B", tmp_path)
     (package,) = tmp_path.glob("*.deb")
     old_package = Path(os.environ.get("PETAL_OLD_PACKAGE", package))
     image_directory = tmp_path / "image"
     run_checked(GUEST_SOURCES / "build-debian-image", image_directory, old_package, package,
                 timeout=3600)
+    return old_package, package, image_directory
+
+
+def start_all_roles(site):
+    """Forms a cluster on one machine. Its second storage server is a transient unit."""
+    machine = site.admin
+    machine.run("petal cluster init --dir petal --metadata-servers 10.0.0.1:7400 && "
+                "echo export PETAL_CONFIG=~/petal/petal.toml >>.profile")
+    machine.run("cat >>petal/petal.toml", TIMING)
+    for role, name in (("metadata", "metadata-1"), ("storage", "storage-1"),
+                       ("gateway", "compute-1")):
+        site.start_daemon(machine, role, name)
+    machine.write_file("second.toml", 'name = "second"\naddress = "10.0.1.1:7420"\n'
+                       'metrics_address = "off"\ndevices = ["device"]\ndevice_files.size = "64M"\n')
+    machine.run("petal credential issue storage second --output second.pem && "
+                "sudo systemd-run petal storage --node-config ~/second.toml")
+    site.wait_until_healthy(3)
+
+
+def test_upgrade_and_libvirt_on_one_machine(tmp_path):
+    old_package, package, image_directory = build_image(tmp_path)
+    with reserve_ports() as base_port, contextlib.ExitStack() as stack:
+        (machine,) = start_machines(stack, tmp_path, image_directory, ["server-1"], base_port)
+        site = Site([machine] * 6)
+        site.prepare_machine(machine, old_package)
+        start_all_roles(site)
+        machine.write_file("image", build_write_loop(tmp_path))
+        attach_command = "petal disk attach vm-1 --gateway compute-1"
+        machine.run("petal disk create vm-1 --size 1G && sudo adduser admin petal")
+        old_uri = machine.run(attach_command).strip()
+
+        site.install_package(machine, package)
+        for role in ("metadata", "storage", "gateway"):
+            site.restart_daemon(machine, role)
+            pid = machine.run(f"systemctl show --value --property MainPID petal-{role}").strip()
+            assert machine.run(f"stat -c %U /proc/{pid}") == f"petal-{role}\n"
+            assert machine.run(f"cd / && sudo -u petal-{role} find /etc/petal -name '*.pem' "
+                               "-readable") == f"/etc/petal/{role}.pem\n"
+        machine.run("sudo systemctl restart 'run-*.service'")
+        site.wait_until_healthy(3)
+        wait_until(lambda: site.get_status()["feature_level"] > 0, "the level rises")
+        machine.run(f"sudo -u admin qemu-img convert -n -O raw image '{old_uri}'")
+
+        machine.run("petal disk detach vm-1 --gateway compute-1")
+        run_monitor_command = start_domain(
+            machine, machine.run(f"{attach_command} --uid 70001 --format libvirt")
+            + "<seclabel type='static' model='dac' relabel='yes'><label>+70001:libvirt-qemu"
+            "</label></seclabel>")
+        machine.run("virt-xml-validate domain.xml")
+        machine.run(f'! sudo -u admin qemu-img info "$({attach_command})"')
+        wait_for_writes(run_monitor_command)
+        site.restart_daemon(machine, "gateway")
+        wait_for_writes(run_monitor_command)
+
+
+def test_documented_procedures(tmp_path):
+    old_package, package, image_directory = build_image(tmp_path)
     names = ["server-1", "server-2", "server-3", "server-4", "compute-1", "compute-2"]
     with reserve_ports() as base_port, contextlib.ExitStack() as stack:
         site = Site(start_machines(stack, tmp_path, image_directory, names, base_port))
