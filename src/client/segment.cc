@@ -129,7 +129,7 @@ Version Segment::Seal(Epoch epoch) {
 
 bool Segment::IsOutOfSpace() {
   return !writer_.IsIdle() && std::ranges::all_of(GetMembers(), [&](const Member& member) {
-    return !member.entry.IsCurrent() || member.no_space_sequence == write_set_.GetWatermark() + 1;
+    return !member.entry.IsCurrent() || member.no_space_sequence > member.durable_sequence;
   });
 }
 

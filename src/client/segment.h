@@ -40,7 +40,7 @@ class Segment {
   Version Seal(Epoch epoch);
 
   std::span<const Member> GetMembers() { return write_set_.GetMembers(); }
-  // No current replica has the space for the oldest unfinished write, which blocks the later ones.
+  // No current replica has the space for its next write, which blocks the later ones.
   bool IsOutOfSpace();
   bool IsStuck() const { return write_set_.IsStuck(); }
   std::string DescribeState() const { return write_set_.DescribeState(); }

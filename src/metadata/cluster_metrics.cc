@@ -90,6 +90,9 @@ void ReportClusterMetrics(const pb::ClusterStatus& status, MetricSink& sink) {
                   static_cast<double>(status.repair_bytes_total()));
   add_gauge("cluster_disks", "Virtual disks.", status.disk_count());
   add_gauge("cluster_capacity_bytes", "Space on the devices that are up.", status.capacity_bytes());
+  add_gauge("cluster_data_bytes", "One copy of all disks and snapshots.", status.data_bytes());
+  add_gauge("cluster_usable_bytes", "The most data that the cluster admits.",
+            status.usable_bytes());
   add_gauge("cluster_used_bytes", "Data on the devices that are up.", status.used_bytes());
   add_gauge("cluster_provisioned_bytes", "The sum of the disk sizes.", status.provisioned_bytes());
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/coverage.h"
+
 namespace petal {
 namespace {
 
@@ -40,6 +42,24 @@ bool ToleratesFailure(const SegmentFacts& facts, const SegmentConfig& config) {
          SpansTwoServers(facts, config, &ReplicaEntry::IsCurrent);
 }
 
+// Returns whether `entry` only stands in for an absent replica, on a device that needs the space.
+bool IsSpareOnFullDevice(const SegmentFacts& facts, const ReplicaEntry& entry) {
+  return entry.IsInWriteSet() && !entry.IsCurrent() && !facts.IsHome(entry.store) &&
+         facts.is_out_of_space(entry.store);
+}
+
+bool MayStartCopy(const SegmentFacts& facts, const SegmentConfig& config, StoreId home) {
+  if (std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
+        return IsSpareOnFullDevice(facts, entry);
+      })) {
+    return true;
+  }
+  if (HasCoveringSpare(config) && !facts.admit_copy(home)) return false;
+  return config.GetExtraReplicas().empty() ||
+         !SpansTwoServers(facts, config, &ReplicaEntry::IsInWriteSet) ||
+         facts.reserve_replacement(home);
+}
+
 void AddHomes(const SegmentFacts& facts, SegmentConfig& config) {
   const bool may_delay = ToleratesFailure(facts, config);
   for (const StoreId home : facts.homes) {
@@ -50,7 +70,7 @@ void AddHomes(const SegmentFacts& facts, SegmentConfig& config) {
     if (is_listed && entry->IsInWriteSet()) continue;
     const StoreFacts store = facts.get_store(home);
     if (!store.MayJoin() || (store.is_delayed && may_delay)) continue;
-    if (!is_listed && HasCoveringSpare(config) && !facts.admit_copy(home)) continue;
+    if (!is_listed && !MayStartCopy(facts, config, home)) continue;
     if (!is_listed) entry = &config.replicas.emplace_back();
     *entry = {home, ReplicaState::kSyncing, store.incarnation, kNewJoinEpoch};
   }
@@ -95,6 +115,21 @@ void AddSpare(const SegmentFacts& facts, SegmentConfig& config) {
   config.is_covered = is_empty && HasReplicaJustLeft(facts, config);
   if (is_empty) entry = &config.replicas.emplace_back();
   *entry = {spare, ReplicaState::kSpare, facts.get_store(spare).incarnation, kNewJoinEpoch};
+}
+
+// Otherwise the copies to two devices could each wait for the space of a spare that the other copy
+// is to replace.
+void DropSpareOnFullDevice(const SegmentFacts& facts, SegmentConfig& config) {
+  const auto* spare = std::ranges::find_if(config.replicas, [&](const ReplicaEntry& entry) {
+    return IsSpareOnFullDevice(facts, entry);
+  });
+  if (spare == config.replicas.end() || facts.may_hold_last_copy(config, spare->store)) return;
+  const auto is_other_member = [&](const ReplicaEntry& entry) {
+    return entry.IsInWriteSet() && &entry != spare;
+  };
+  if (!SpansTwoServers(facts, config, is_other_member)) return;
+  MarkCovered("metadata.drop_spare_on_full_device");
+  config.replicas.erase(spare);
 }
 
 void AdjustSpare(const SegmentFacts& facts, SegmentConfig& config) {
@@ -149,6 +184,7 @@ void AdjustReplicas(const SegmentFacts& facts, SegmentConfig& config) {
   if (config.HasMergingReplica()) return;
   AddHomes(facts, config);
   DropSurplusReplicas(facts, config);
+  DropSpareOnFullDevice(facts, config);
   AdjustSpare(facts, config);
 }
 

@@ -59,6 +59,9 @@ struct SegmentFacts {
   std::function<StoreId(const SegmentConfig&)> choose_spare;
   // Returns whether a new home may start its copy now, while a spare takes the second copies.
   std::function<bool(StoreId)> admit_copy = [](StoreId) { return true; };
+  // Returns whether a new home has the space for its copy, while another extra replica exists.
+  std::function<bool(StoreId)> reserve_replacement = [](StoreId) { return true; };
+  std::function<bool(StoreId)> is_out_of_space = [](StoreId) { return false; };
   // Returns whether a current replica of the config may have a damaged block that is intact on the
   // store.
   std::function<bool(const SegmentConfig&, StoreId)> may_hold_last_copy =

@@ -50,7 +50,7 @@ UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded
   return {.usable_bytes = std::min(ComputeMirroredBytes(present_capacities),
                                    ComputeLossTolerantBytes(member_capacities)),
           .loss_tolerant_bytes = ComputeLossTolerantBytes(present_capacities),
-          .has_server_reserve = member_capacities.size() >= 3};
+          .has_server_reserve = member_capacities.size() >= 3 && present_capacities.size() >= 2};
 }
 
 double FillQuota::GetLimitBytes(DeviceFill device) const {

@@ -15,7 +15,8 @@ struct UsableCapacity {
   // What would keep two copies if the largest server that is not expelled failed now. Equal to
   // `usable_bytes` with fewer than three such servers.
   double loss_tolerant_bytes = 0;
-  // False with fewer than three servers, where only the fill of each device limits the data.
+  // False with fewer than three servers, or with all but one expelled. Then only the fill of each
+  // device limits the data.
   bool has_server_reserve = false;
 };
 

@@ -141,6 +141,7 @@ Task<Status> LeaderLink::RunSession() {
     const CallResult result = co_await channel_->Call(
         delegate_.BuildHeartbeat(), node_.GetTiming().ScaleLeaderTimeout(kHeartbeatTimeout));
     if (!result.ok()) co_return result.status();
+    delegate_.HandleHeartbeatResponse(*result);
     co_await WaitForWork(node_.GetTiming().heartbeat_interval);
   }
 }

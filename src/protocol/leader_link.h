@@ -20,6 +20,7 @@ class LeaderLink {
     // Registers on a new connection. The link then subscribes to map updates.
     virtual Task<Status> Register(Channel& channel) = 0;
     virtual pb::Request BuildHeartbeat() = 0;
+    virtual void HandleHeartbeatResponse(const pb::Response& /*response*/) {}
     virtual void ApplyUpdate(const pb::MapUpdate& update) = 0;
     virtual void HandleLeaderRequest(Channel& channel, const pb::Request& request) = 0;
   };

@@ -41,6 +41,8 @@ enum class ProblemKind {
   kDeviceSlow,
   kChecksumErrors,
   kMetadataServerDown,
+  kClusterFull,
+  kNoFailureReserve,
   kDiskOversized,
   kDeviceFull,
   kReplicaBypassed,

@@ -100,7 +100,7 @@ class LocalStore final : private FairScheduler::Backend {
   uint64_t trimmed_change_bytes_ = 0;
   StoreStatistics statistics_;
   IntegrityReporter integrity_reporter_{context_.node, properties_, statistics_};
-  SpaceQuota quota_{*device_.store};
+  SpaceQuota quota_{*device_.store, context_.request_heartbeat};
   LoadMeter load_;
   DeviceMonitor monitor_;
   FairScheduler scheduler_;

@@ -20,8 +20,14 @@ bool HasUsageChanged(const StoreUsage& usage, uint64_t old_used_bytes, uint64_t 
 }  // namespace
 
 void SpaceQuota::SetExtra(SegmentId segment, bool is_extra) {
-  have_extra_segments_changed_ |=
-      is_extra ? extra_segments_.insert(segment).second : extra_segments_.erase(segment) != 0;
+  if (is_extra) {
+    have_extra_segments_changed_ |= extra_segments_.insert(segment).second;
+  } else if (extra_segments_.erase(segment) != 0) {
+    have_extra_segments_changed_ = true;
+    const auto byte_count = static_cast<double>(blocks_.GetUsedBytes(segment));
+    promoted_bytes_ += byte_count;
+    limit_bytes_ += byte_count;
+  }
 }
 
 uint64_t SpaceQuota::CountExtraBytes() {
@@ -38,6 +44,7 @@ uint64_t SpaceQuota::GetWritableBytes() {
       HasUsageChanged(usage, counted_used_bytes_, kRecountDivisor)) {
     CountExtraBytes();
   }
+  if (HasUsageChanged(usage, reported_used_bytes_, kReportDivisor)) request_report_();
   const auto used_bytes = static_cast<double>(usage.used_bytes);
   const double data_bytes = used_bytes - static_cast<double>(extra_bytes_);
   const double writable_bytes =
@@ -47,6 +54,7 @@ uint64_t SpaceQuota::GetWritableBytes() {
 }
 
 bool SpaceQuota::TakeUsageChange() {
+  promoted_bytes_ = 0;
   const StoreUsage usage = blocks_.GetUsage();
   if (!HasUsageChanged(usage, reported_used_bytes_, kReportDivisor)) return false;
   reported_used_bytes_ = usage.used_bytes;

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <functional>
 #include <limits>
 
 #include "blockstore/block_store.h"
@@ -12,10 +13,14 @@ namespace petal {
 // of a server, so the extra replicas that use that space do not count against it.
 class SpaceQuota {
  public:
-  explicit SpaceQuota(const BlockStore& blocks) : blocks_(blocks) {}
+  // `request_report` runs when the used space has changed so much that the leader must learn of it.
+  SpaceQuota(const BlockStore& blocks, std::function<void()> request_report)
+      : blocks_(blocks), request_report_(std::move(request_report)) {}
 
-  // The last limit stays in force while no leader is reachable.
-  void SetLimit(uint64_t limit_bytes) { limit_bytes_ = limit_bytes; }
+  // `limit_bytes` answers the last report. It stays in force while no leader is reachable.
+  void SetLimit(uint64_t limit_bytes) {
+    limit_bytes_ = static_cast<double>(limit_bytes) + promoted_bytes_;
+  }
   // See SegmentConfig::GetExtraReplicas.
   void SetExtra(SegmentId segment, bool is_extra);
 
@@ -23,13 +28,15 @@ class SpaceQuota {
   uint64_t CountExtraBytes();
   uint64_t GetWritableBytes();
 
-  // Returns true, once, after each change of the used space that the leader's estimates of the
-  // disks' sizes must follow at once.
+  // Call it for each report. Returns whether that must include the sizes of the disks.
   bool TakeUsageChange();
 
  private:
   const BlockStore& blocks_;
-  uint64_t limit_bytes_ = std::numeric_limits<uint64_t>::max();
+  std::function<void()> request_report_;
+  double limit_bytes_ = std::numeric_limits<double>::infinity();
+  // Of the replicas that have ceased to be extra since the last report. They are not new data.
+  double promoted_bytes_ = 0;
   absl::flat_hash_set<SegmentId> extra_segments_;
   // The last result of CountExtraBytes, and the device's used bytes at that time.
   uint64_t extra_bytes_ = 0;

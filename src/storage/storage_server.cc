@@ -169,6 +169,13 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     return request;
   }
 
+  void HandleHeartbeatResponse(const pb::Response& response) override {
+    for (const pb::WriteLimits::Store& limit : response.write_limits().stores()) {
+      LocalStore* store = stores_.FindStore(limit.id());
+      if (store != nullptr) store->GetQuota().SetLimit(limit.limit_bytes());
+    }
+  }
+
   void ApplyUpdate(const pb::MapUpdate& update) override {
     stores_.ApplyUpdate(update);
     recovery_records_.ApplyUpdate(update);

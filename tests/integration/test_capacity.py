@@ -4,7 +4,7 @@ import nbd
 import pytest
 
 from local_cluster import MIB, PETAL_BINARY, run_process
-from nbd_io import STRIPE_SIZE, connect_nbd, has_pattern, write_pattern
+from nbd_io import PATTERN_LENGTH, STRIPE_SIZE, connect_nbd, has_pattern, write_pattern
 
 
 def fill_disk(uri, seed):
@@ -37,6 +37,26 @@ def test_allocated_zeros_on_a_full_cluster_replace_data_or_change_nothing(new_cl
         assert handle.pread(20 * MIB, 20 * MIB) == bytes(20 * MIB)
     assert has_stripes(uri, 1, 40 * MIB, length)
     new_cluster.wait_for_used_bytes(2 * length)
+
+
+def test_full_cluster_serves_overwrites_and_remirrors_after_the_loss_of_a_server(new_cluster):
+    cluster = new_cluster
+    cluster.create("--device-size", "64M", server_count=4)
+    uri, other_uri = (cluster.create_attached_disk(name, "1G") for name in ("disk", "other"))
+    write_pattern(other_uri, seed=1)
+    length = fill_disk(uri, seed=1)
+    usable_bytes = cluster.run_json("status")["usable_bytes"]
+    assert 0.95 * usable_bytes < PATTERN_LENGTH + length < 1.02 * usable_bytes
+
+    cluster.stop_node("storage-0")
+    for offset in range(0, length, STRIPE_SIZE):
+        write_pattern(uri, 2 + offset, offset, STRIPE_SIZE)
+    write_pattern(other_uri, seed=2)
+    cluster.wait_for_used_bytes(2 * (PATTERN_LENGTH + length))
+    cluster.run("server", "remove", "storage-0")
+    cluster.wait_until_healthy()
+    cluster.stop_node("storage-1")
+    assert has_stripes(uri, 2, 0, length) and has_pattern(other_uri, seed=2)
 
 
 def test_timeout_ends_the_wait_for_copies_that_have_no_target(cluster):

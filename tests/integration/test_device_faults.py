@@ -91,7 +91,8 @@ def test_full_cluster_refuses_only_new_allocations(new_cluster, remedy):
     end_offset = 0
     while try_write_stripe(uri, end_offset):
         end_offset += STRIPE_SIZE
-    assert end_offset + PATTERN_LENGTH > 64 * MIB, "two thirds of the raw capacity are usable"
+    server_bytes = cluster.run_json("status")["capacity_bytes"] / 3
+    assert end_offset + PATTERN_LENGTH > 0.85 * server_bytes, "two servers are usable"
 
     # A full cluster also restarts.
     cluster.kill_nodes(*cluster.list_nodes("storage"))

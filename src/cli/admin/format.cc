@@ -117,6 +117,7 @@ std::string FormatStatus(const pb::ClusterStatus& status) {
        fmt::format("{} of {} up", status.up_server_count(), status.server_count())},
       {"Devices", fmt::format("{} of {} up", status.up_device_count(), status.device_count())},
       {"Gateways", FormatGateways(status)},
+      {"Data", FormatUsage(status.data_bytes(), status.usable_bytes()) + " usable"},
       {"Space used", FormatUsage(status.used_bytes(), status.capacity_bytes())},
       {"Disks", fmt::format("{} ({} provisioned)", status.disk_count(),
                             FormatSize(status.provisioned_bytes()))},

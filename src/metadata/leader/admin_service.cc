@@ -305,14 +305,16 @@ Task<Status> AdminService::Drain(const pb::AdminRequest& request) {
   const pb::AdminRequest::DrainServer& drain = request.drain_server();
   PETAL_CO_ASSIGN_OR_RETURN(const pb::ServerRecord* server,
                             GetServer(context_.state, drain.name()));
-  double used_bytes = 0;
   double remaining_capacity = 0;
   for (const auto& [id, store] : context_.state.placement.stores) {
-    used_bytes += static_cast<double>(store.used_bytes);
     if (store.is_leaving || store.server == server->id()) continue;
     remaining_capacity += static_cast<double>(store.capacity_bytes);
   }
-  if (!drain.cancel() && !server->is_draining() && used_bytes > kMaxFill * remaining_capacity) {
+  const double max_bytes =
+      std::min(kMaxFill * remaining_capacity,
+               ComputeUsableCapacity(context_.state, server->id()).usable_bytes);
+  if (!drain.cancel() && !server->is_draining() &&
+      context_.space.GetTotals().data_bytes > max_bytes) {
     co_return absl::FailedPreconditionError(fmt::format(
         "the other servers have no room for the data of {}; add a server first", drain.name()));
   }

@@ -7,6 +7,7 @@
 #include "base/message_limiter.h"
 #include "metadata/global_state.h"
 #include "metadata/leader/damage_reports.h"
+#include "metadata/leader/space_ledger.h"
 #include "metadata/leader/work_queue.h"
 #include "paxos/replicated_log.h"
 #include "protocol/arena_message.h"
@@ -87,6 +88,7 @@ struct LeaderContext {
   WorkQueue session_requests{node.loop};
   // Closing a session closes its channel, so an update may refer to its session.
   WorkQueue map_updates{node.loop};
+  SpaceLedger space{node.loop, state};
   DamageReports damage{state};
 
   Time GetTime() const { return node.loop.GetTime(); }

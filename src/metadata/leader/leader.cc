@@ -79,6 +79,7 @@ Task<> Leader::RunCleanup() {
 }
 
 void Leader::OnSegmentActivated(SegmentId id, const SegmentConfig& old_config) {
+  context_.space.RecordActivation(id, old_config);
   servers_.OnSegmentActivated(id, old_config);
   gateways_.OnSegmentActivated(id);
   reconciler_.MarkSegment(id);
@@ -146,7 +147,7 @@ void Leader::DispatchRequest(Channel& channel, const pb::Request& request, Respo
   } else if (request.has_subscribe()) {
     responder.SendStatus(servers_.Subscribe(channel, request.subscribe().known_epoch()));
   } else if (request.has_server_heartbeat()) {
-    responder.SendStatus(HandleServerHeartbeat(channel, request.server_heartbeat()));
+    responder.Send(HandleServerHeartbeat(channel, request.server_heartbeat()));
   } else {
     responder.SendStatus(absl::PermissionDeniedError("this credential does not allow the request"));
   }
@@ -161,7 +162,7 @@ void Leader::HandleClosedChannel(Channel& channel) {
   }
 }
 
-Status Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat& heartbeat) {
+CallResult Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat& heartbeat) {
   ServerSession* session = servers_.FindSession(channel);
   if (session == nullptr) return absl::UnavailableError("not registered");
   session->applied_epoch = heartbeat.applied_epoch();
@@ -172,6 +173,7 @@ Status Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat
     }
     context_.damage.RecordHeartbeat(store);
     reports_.RecordHeartbeat(store);
+    context_.space.RecordHeartbeat(store);
     monitor_.RecordHeartbeat(store, heartbeat.is_stopping());
     if (!store.failure().empty()) {
       monitor_.MarkDown({store.id()}, store.failure());
@@ -179,12 +181,17 @@ Status Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat
     }
     healthy.push_back(store.id());
     if (store.is_slow()) slow_detector_.Suspect(store.id());
-    membership_.RecordDiskUsage(store);
     HandleReplicaReports(store);
   }
   monitor_.MarkUp(healthy);
   problem_finder_.GetReportedProblems().RecordHeartbeat(*session, heartbeat);
-  return absl::OkStatus();
+  pb::Response response;
+  for (const StoreId store : healthy) {
+    pb::WriteLimits::Store& limit = *response.mutable_write_limits()->add_stores();
+    limit.set_id(store);
+    limit.set_limit_bytes(context_.space.GetWriteLimit(store));
+  }
+  return response;
 }
 
 void Leader::HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat) {

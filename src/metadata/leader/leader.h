@@ -31,7 +31,7 @@ class Leader final : private StateObserver {
   void OnCredentialsRevoked() override;
 
   void DispatchRequest(Channel& channel, const pb::Request& request, Responder responder);
-  Status HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat& heartbeat);
+  CallResult HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat& heartbeat);
   void HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat);
   void HandleGatewayRequest(Channel& channel, const pb::Request& request, Responder responder);
   Task<CallResult> HandleOwnerRequest(pb::Command command);

@@ -19,8 +19,6 @@ constexpr Duration kIdlePlanningInterval = 10s;
 constexpr Duration kCounterInterval = 5s;
 // From this many servers down at once, the cause is probably shared and temporary.
 constexpr size_t kMassFailureCount = 3;
-// The weight of one report in the estimate of a disk's size.
-constexpr double kUsageWeight = 0.1;
 
 }  // namespace
 
@@ -108,23 +106,12 @@ Task<> MembershipManager::UpdateExpulsions() {
   }
 }
 
-void MembershipManager::RecordDiskUsage(const pb::ServerHeartbeat::Store& heartbeat) {
-  for (const pb::ServerHeartbeat::DiskUsage& usage : heartbeat.disk_usages()) {
-    if (usage.replica_count() == 0) continue;
-    const double bytes = static_cast<double>(usage.used_bytes()) / usage.replica_count();
-    double& estimate = replica_bytes_.try_emplace(usage.disk(), bytes).first->second;
-    estimate += kUsageWeight * (bytes - estimate);
-  }
-}
-
 void MembershipManager::UpdatePlacementInput() {
   GlobalState& state = context_.state;
-  absl::erase_if(replica_bytes_, [&](const auto& entry) {
-    const auto disk = state.placement.disks.find(entry.first);
-    if (disk == state.placement.disks.end()) return true;
-    disk->second.used_bytes = static_cast<uint64_t>(entry.second) * disk->second.slots.size();
-    return false;
-  });
+  for (auto& [id, disk] : state.placement.disks) {
+    disk.used_bytes =
+        static_cast<uint64_t>(context_.space.EstimateReplicaBytes(id)) * disk.slots.size();
+  }
   state.placement.active_copy_counts.clear();
   const SegmentSet& unsettled = reconciler_.GetUnsettledSegments();
   for (auto next = unsettled.FindFrom({}); next; next = unsettled.FindAfter(*next)) {

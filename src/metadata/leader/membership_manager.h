@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "metadata/leader/expulsion_fence.h"
 #include "metadata/leader/reconciler.h"
 #include "runtime/semaphore.h"
@@ -28,7 +26,6 @@ class MembershipManager {
   Task<Status> SetExpelled(std::vector<StoreId> stores, bool is_expelled, std::string event);
   // It is expelled, and can complete no write.
   bool IsFenced(const StoreState& store) const { return fence_.IsFenced(store); }
-  void RecordDiskUsage(const pb::ServerHeartbeat::Store& heartbeat);
 
  private:
   Task<> Run();
@@ -46,8 +43,6 @@ class MembershipManager {
   std::set<ServerId> held_servers_;
   bool is_balanced_ = false;
   Time planning_time_;
-  // The mean bytes of one replica of each disk, as the reports arrive.
-  absl::flat_hash_map<DiskId, double> replica_bytes_;
   TaskScope tasks_;
 };
 

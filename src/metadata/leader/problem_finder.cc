@@ -116,6 +116,16 @@ void ProblemFinder::AddServerProblems(const pb::ServerRecord& server, ProblemSet
 
 void ProblemFinder::AddSpaceProblems(ProblemSet& problems) const {
   const GlobalState& state = context_.state;
+  const SpaceLedger::Totals& space = context_.space.GetTotals();
+  const auto add_if_exceeded = [&](ProblemKind kind, double limit_bytes, double min_fraction) {
+    if (limit_bytes == 0 || space.data_bytes <= min_fraction * limit_bytes) return;
+    problems.insert(
+        {.kind = kind, .detail = fmt::format("{:.0f}%", 100 * space.data_bytes / limit_bytes)});
+  };
+  if (space.capacity.has_server_reserve) {
+    add_if_exceeded(kClusterFull, space.capacity.usable_bytes, 0.9);
+    add_if_exceeded(kNoFailureReserve, space.capacity.loss_tolerant_bytes, 1);
+  }
   bool has_full_device = false;
   for (const auto& [id, store] : state.placement.stores) {
     const double fill =

@@ -24,6 +24,7 @@ constexpr Duration kMaxUpdateDelay = 100ms;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kStartPollInterval = 200ms;
+constexpr Duration kSpacePollInterval = 200ms;
 constexpr Duration kSweepInterval = 2s;
 // While most servers are down, every gateway reports its segments as stuck.
 constexpr size_t kMaxStuckProbesPerTick = 32;
@@ -168,12 +169,17 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
   const pb::DiskRecord& disk = state.disks.at(id.disk).record;
   const auto choose_spare = [this, id](const SegmentConfig& config) {
     const auto may_join = [&](StoreId store) { return GetStoreFacts(id, store).MayJoin(); };
-    const StoreId spare = spares_.ChooseSpare(id.disk, config, [&](StoreId store) {
+    const StoreId spare = spares_.ChooseSpare(id, config, [&](StoreId store) {
       return may_join(store) && HasDirectPath(store) &&
              !detector_.IsSuspected(context_.state.GetAddress(store));
     });
     // A suspected store is probably alive, and without a spare writes would get one copy.
-    return spare != 0 ? spare : spares_.ChooseSpare(id.disk, config, may_join);
+    return spare != 0 ? spare : spares_.ChooseSpare(id, config, may_join);
+  };
+  const auto reserve_replacement = [this, id](StoreId store) {
+    if (context_.space.ReserveReplacement(id, store)) return true;
+    ScheduleSweep(kSpacePollInterval);
+    return false;
   };
   return SegmentFacts{
       .segment = *segment,
@@ -184,6 +190,8 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
       .get_store = [this, id](StoreId store) { return GetStoreFacts(id, store); },
       .choose_spare = choose_spare,
       .admit_copy = [this, id](StoreId store) { return copy_limiter_.AdmitCopy(id, store); },
+      .reserve_replacement = reserve_replacement,
+      .is_out_of_space = [this](StoreId store) { return context_.space.IsOutOfSpace(store); },
       .may_hold_last_copy =
           [this, id](const SegmentConfig& config, StoreId store) {
             return context_.damage.MayHoldLastCopy(id, config, store);

@@ -9,7 +9,9 @@
 namespace petal {
 namespace {
 
+// The quota is computed again after this time, or a change by this fraction of the usable capacity.
 constexpr Duration kQuotaLifetime = 100ms;
+constexpr double kMaxChangedFraction = 0.001;
 // A reservation ends after this time unless a config names its store.
 constexpr Duration kActivationTimeout = 1s;
 // A third server lowers the usable capacity until all of its devices have registered.
@@ -24,7 +26,7 @@ void SpaceLedger::Account::AddReservation(const Reservation& reservation, double
   if (reservation.is_replacement) replacement_bytes += sign * reservation.bytes;
 }
 
-SpaceLedger::SpaceLedger(EventLoop& loop, const GlobalState& state) : loop_(loop), state_(state) {
+SpaceLedger::SpaceLedger(EventLoop& loop, GlobalState& state) : loop_(loop), state_(state) {
   for (const auto& [id, disk] : state.disks) {
     for (uint32_t index = 0; index < disk.segments.size(); ++index) {
       if (!disk.segments[index].config.GetExtraReplicas().empty())
@@ -45,36 +47,40 @@ double SpaceLedger::GetCapacityBytes(StoreId store) const {
 }
 
 void SpaceLedger::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat) {
+  PlacementStore& planned = state_.placement.stores.at(heartbeat.id());
+  planned.used_bytes = heartbeat.used_bytes();
+  planned.extra_bytes = std::min(heartbeat.extra_bytes(), heartbeat.used_bytes());
   Account& account = accounts_[heartbeat.id()];
   account.has_report = true;
   account.used_bytes = static_cast<double>(heartbeat.used_bytes());
-  account.data_bytes =
-      std::max(0.0, account.used_bytes - static_cast<double>(heartbeat.extra_bytes()));
+  const auto data_bytes = static_cast<double>(planned.used_bytes - planned.extra_bytes);
+  changed_bytes_ += std::abs(data_bytes - std::exchange(account.data_bytes, data_bytes));
   if (heartbeat.includes_disk_usages()) ForgetDiskUsages(account);
   for (const pb::ServerHeartbeat::DiskUsage& usage : heartbeat.disk_usages()) {
     if (!heartbeat.includes_disk_usages() || usage.replica_count() == 0) continue;
     account.disk_usages.push_back({usage.disk(), usage.replica_count(), usage.used_bytes()});
-    DiskUsage& total = disk_totals_[usage.disk()];
+    DiskTotal& total = disk_totals_[usage.disk()];
     total.replica_count += usage.replica_count();
     total.used_bytes += usage.used_bytes();
+    total.mean_bytes = static_cast<double>(total.used_bytes) / std::max(1U, total.replica_count);
   }
   UpdateReservations(heartbeat.id(), account);
 }
 
 void SpaceLedger::ForgetDiskUsages(Account& account) {
   for (const DiskUsage& usage : account.disk_usages) {
-    DiskUsage& total = disk_totals_[usage.disk];
+    DiskTotal& total = disk_totals_[usage.disk];
     total.replica_count -= usage.replica_count;
     total.used_bytes -= usage.used_bytes;
-    if (total.replica_count == 0) disk_totals_.erase(usage.disk);
+    if (total.replica_count == 0 && !state_.disks.contains(usage.disk))
+      disk_totals_.erase(usage.disk);
   }
   account.disk_usages.clear();
 }
 
 double SpaceLedger::EstimateReplicaBytes(DiskId disk) const {
   const auto total = disk_totals_.find(disk);
-  if (total == disk_totals_.end()) return 0;
-  return static_cast<double>(total->second.used_bytes) / std::max(1U, total->second.replica_count);
+  return total == disk_totals_.end() ? 0 : total->second.mean_bytes;
 }
 
 // A copy without a source makes no progress, and must not keep others from starting.
@@ -155,7 +161,11 @@ bool SpaceLedger::ReserveReplacement(SegmentId id, StoreId store) {
 
 void SpaceLedger::UpdateQuota() {
   const Time now = loop_.GetTime();
-  if (now < quota_expiry_) return;
+  if (now < quota_expiry_ &&
+      changed_bytes_ <= kMaxChangedFraction * totals_.capacity.usable_bytes) {
+    return;
+  }
+  changed_bytes_ = 0;
   quota_expiry_ = now + kQuotaLifetime;
   const UsableCapacity capacity = ComputeUsableCapacity(state_);
   if (capacity.usable_bytes >= totals_.capacity.usable_bytes || now >= capacity_expiry_) {

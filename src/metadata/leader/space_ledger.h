@@ -22,8 +22,9 @@ class SpaceLedger {
     double data_bytes = 0;
   };
 
-  SpaceLedger(EventLoop& loop, const GlobalState& state);
+  SpaceLedger(EventLoop& loop, GlobalState& state);
 
+  // Also updates the store's bytes in the planner's input.
   void RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat);
   void RecordActivation(SegmentId id, const SegmentConfig& old_config);
 
@@ -50,6 +51,13 @@ class SpaceLedger {
     DiskId disk = 0;
     uint32_t replica_count = 0;
     uint64_t used_bytes = 0;
+  };
+  // The sum over the accounts' usages of one disk.
+  struct DiskTotal {
+    uint32_t replica_count = 0;
+    uint64_t used_bytes = 0;
+    // As of the last report, so it outlasts a restart of all of the disk's stores.
+    double mean_bytes = 0;
   };
   struct Reservation {
     double bytes = 0;
@@ -79,13 +87,14 @@ class SpaceLedger {
   void UpdateQuota();
 
   EventLoop& loop_;
-  const GlobalState& state_;
+  GlobalState& state_;
   absl::flat_hash_map<StoreId, Account> accounts_;
-  // The sums over the accounts' disk_usages.
-  absl::flat_hash_map<DiskId, DiskUsage> disk_totals_;
+  absl::flat_hash_map<DiskId, DiskTotal> disk_totals_;
   Totals totals_;
   FillQuota quota_;
   Time quota_expiry_;
+  // The sum of the changes of data_bytes that were reported since quota_ was computed.
+  double changed_bytes_ = 0;
   // Until then, a lower usable capacity than that of totals_ does not apply.
   Time capacity_expiry_;
 };

@@ -1,7 +1,8 @@
 #include "metadata/leader/spare_chooser.h"
 
+#include <algorithm>
+#include <compare>
 #include <optional>
-#include <tuple>
 
 #include "protocol/fill_limits.h"
 
@@ -12,6 +13,21 @@ constexpr size_t kSpareCandidateCount = 4;
 // The spares of one failure are chosen before the global state shows any of them.
 constexpr Duration kAddedLoadMemory = 2s;
 constexpr size_t kRingCandidateCount = 8;
+
+// The lowest rank is the best.
+struct SpareRank {
+  // The device could not hold the whole segment.
+  bool lacks_space;
+  bool is_second_choice;
+  // Beyond kMaxFill, with the whole segment.
+  double excess_fill;
+  size_t added_load_count;
+  size_t segment_count;
+  StoreId store;
+
+  bool IsGood() const { return !is_second_choice && excess_fill == 0; }
+  friend auto operator<=>(const SpareRank&, const SpareRank&) = default;
+};
 
 }  // namespace
 
@@ -33,20 +49,19 @@ void SpareChooser::CountInheritedReads(const SegmentConfig& config) {
   }
 }
 
-StoreId SpareChooser::ChooseSpare(DiskId disk, const SegmentConfig& config,
+StoreId SpareChooser::ChooseSpare(SegmentId id, const SegmentConfig& config,
                                   const std::function<bool(StoreId)>& is_usable) {
   const GlobalState& state = context_.state;
   CountInheritedReads(config);
   // A few random candidates spread the spares almost as evenly as a search of all stores would.
-  std::optional<std::tuple<bool, size_t, size_t, StoreId>> best;
+  std::optional<SpareRank> best;
   size_t candidate_count = 0;
   // Returns whether to look further.
   const auto rank_store = [&](StoreId store) {
     const auto planned = state.placement.stores.find(store);
     if (planned == state.placement.stores.end() || !is_usable(store)) return true;
     const PlacementStore& candidate = planned->second;
-    bool is_excluded = static_cast<double>(candidate.used_bytes) >
-                       kMaxFill * static_cast<double>(candidate.capacity_bytes);
+    bool is_excluded = context_.space.IsOutOfSpace(store);
     bool is_second_choice = candidate.is_leaving || monitor_.GetHealth(store).is_waiting_to_rejoin;
     for (const ReplicaEntry& entry : config.replicas) {
       const ServerId server = state.store_boots.at(entry.store).server;
@@ -55,13 +70,18 @@ StoreId SpareChooser::ChooseSpare(DiskId disk, const SegmentConfig& config,
                           state.placement.server_racks.at(candidate.server);
     }
     if (is_excluded) return true;
-    const std::tuple rank(is_second_choice, added_load_counts_[store],
-                          state.stores.at(store).segments.size(), store);
+    const double fill = context_.space.PredictFill(store, id.disk);
+    const SpareRank rank{fill > kMaxEvacuationFill,
+                         is_second_choice,
+                         std::max(0.0, fill - kMaxFill),
+                         added_load_counts_[store],
+                         state.stores.at(store).segments.size(),
+                         store};
     if (!best || rank < *best) best = rank;
-    return ++candidate_count < kSpareCandidateCount * (std::get<0>(*best) ? 8 : 1);
+    return ++candidate_count < kSpareCandidateCount * (best->IsGood() ? 1 : 8);
   };
-  const auto has_good_candidate = [&] { return candidate_count >= 2 && !std::get<0>(*best); };
-  const std::vector<StoreId>& slots = state.placement.disks.at(disk).slots;
+  const auto has_good_candidate = [&] { return candidate_count >= 2 && best->IsGood(); };
+  const std::vector<StoreId>& slots = state.placement.disks.at(id.disk).slots;
   if (state.servers.size() > 2 * slots.size()) {
     for (size_t count = 0; count < kRingCandidateCount && !has_good_candidate(); ++count) {
       rank_store(slots[context_.node.loop.GetRandom() % slots.size()]);
@@ -69,7 +89,8 @@ StoreId SpareChooser::ChooseSpare(DiskId disk, const SegmentConfig& config,
   }
   if (!has_good_candidate()) monitor_.VisitUpStores(rank_store);
   if (!best) return 0;
-  const StoreId spare = std::get<StoreId>(*best);
+  const StoreId spare = best->store;
+  context_.space.ReserveSpare(id, spare);
   ++added_load_counts_[spare];
   return spare;
 }

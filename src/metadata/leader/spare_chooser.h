@@ -17,9 +17,9 @@ class SpareChooser {
 
   // Returns a store that may join, on a server that `config` does not use; 0 if there is none.
   // Successive calls spread the spares evenly, away from the stores that inherit the reads.
-  // In a cluster much larger than the ring of `disk`, it prefers the stores of that ring, to which
-  // the gateway is already connected.
-  StoreId ChooseSpare(DiskId disk, const SegmentConfig& config,
+  // In a cluster much larger than the disk's ring, it prefers the stores of that ring, to which
+  // the gateway is already connected. It reserves the segment's size on the spare.
+  StoreId ChooseSpare(SegmentId id, const SegmentConfig& config,
                       const std::function<bool(StoreId)>& is_usable);
 
  private:

@@ -343,6 +343,9 @@ void StatusReporter::AddServers(pb::ClusterStatus& status) const {
     }
   }
   status.set_server_count(static_cast<uint32_t>(state.servers.size()));
+  const SpaceLedger::Totals& space = context_.space.GetTotals();
+  status.set_data_bytes(static_cast<uint64_t>(space.data_bytes / 2));
+  status.set_usable_bytes(static_cast<uint64_t>(space.capacity.usable_bytes / 2));
   status.set_repair_bytes_total(repair_bytes);
 }
 

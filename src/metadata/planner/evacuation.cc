@@ -137,8 +137,20 @@ void RecolorRing(ClusterModel& model, RingIndex ring, std::array<ServerIndex, 2>
   for (const auto& [position, color] : moves) {
     std::ranges::copy(ListSlots(model, position), std::back_inserter(slots[color]));
   }
+  // The two servers exchange slots, so each has the space of those that it gives away.
+  const auto add_source_bytes = [&](double sign) {
+    for (const std::vector<DiskSlot>& moved_slots : slots) {
+      for (const DiskSlot slot : moved_slots) {
+        Store& source = model.stores[model.GetStore(slot)];
+        source.planned_bytes += sign * model.disks[slot.disk].slot_bytes;
+        source.reported_bytes += sign * model.disks[slot.disk].slot_bytes;
+      }
+    }
+  };
+  add_source_bytes(-1);
   const std::array targets = {ChooseStores(model, pair[0], slots[0], kRequired),
                               ChooseStores(model, pair[1], slots[1], kRequired)};
+  add_source_bytes(1);
   if (!targets[0] || !targets[1]) return;
   for (const auto& [position, color] : moves) model.SetServer(position, pair[color]);
   model.MoveSlots(slots[0], *targets[0]);

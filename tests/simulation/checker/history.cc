@@ -94,7 +94,7 @@ void History::EndAdminRequest(const pb::AdminRequest& request, const Status& sta
 }
 
 std::string History::DescribeRequest(RequestId id) const {
-  constexpr std::array kKindNames = {"read", "write", "write_zeroes", "get_extents"};
+  constexpr std::array kKindNames = {"read", "write", "write_zeroes", "get_extents", "write allocated zeroes"};
   const Request& request = requests_[id];
   const Session& session = sessions_[request.session_id];
   std::string outcome = "pending";

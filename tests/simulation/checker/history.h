@@ -14,7 +14,7 @@
 
 namespace petal {
 
-enum class RequestKind { kRead, kWrite, kWriteZeroes, kGetExtents };
+enum class RequestKind { kRead, kWrite, kWriteZeroes, kGetExtents, kWriteAllocatedZeroes };
 
 struct DiskRequest {
   RequestKind kind = RequestKind::kRead;
@@ -22,7 +22,7 @@ struct DiskRequest {
   uint64_t length = kBlockSize;
 
   bool IsMutation() const {
-    return kind == RequestKind::kWrite || kind == RequestKind::kWriteZeroes;
+    return kind != RequestKind::kRead && kind != RequestKind::kGetExtents;
   }
 
   friend bool operator==(const DiskRequest&, const DiskRequest&) = default;

@@ -75,6 +75,9 @@ bool GatewayNode::SubmitRequest(const std::string& export_name, const DiskReques
     case RequestKind::kWriteZeroes:
       disk->WriteZeroes(request.offset, request.length, finish);
       break;
+    case RequestKind::kWriteAllocatedZeroes:
+      disk->WriteAllocatedZeroes(request.offset, request.length, finish);
+      break;
     case RequestKind::kGetExtents:
       disk->GetExtents(request.offset, request.length, [this, id](const auto& extents) {
         history_.EndExtentsRequest(id, extents);

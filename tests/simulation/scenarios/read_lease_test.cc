@@ -33,8 +33,11 @@ TEST_F(ReadLeaseTest, OwnerWithALongerConfiguredLeaseUsesThatOfTheLeader) {
 
 TEST_F(ReadLeaseTest, SealedOwnerLosesTheLeaseThatAnUnsealedReplicaRenews) {
   for (StorageNode& node : cluster_.GetStorageNodes()) {
-    if (&node != left_) node.Kill();
+    if (&node != left_ && &node != right_) node.Kill();
   }
+  // The leader must know that no spare is left.
+  simulation_.RunFor(1s);
+  right_->Kill();
   ASSERT_OK(WaitForState(*right_, "offline"));
   ASSERT_EQ(FindReplica("spare"), nullptr);
   cluster_.PartitionFromMetadata(*left_);

@@ -241,14 +241,15 @@ TEST_F(SmallDriveTakeoverTest, SpaceCheckCountsAWriteThatStillReadsItsEdges) {
   }
 
   // Below its soft limit, the device has space for only one of these misaligned writes.
-  std::vector<StatusCode> results;
+  std::map<uint64_t, StatusCode> results;
   for (const uint64_t offset : {20 * kMiB + 512, 24 * kMiB + 512}) {
     ASSERT_TRUE(GetGateway(0).SubmitRequest(
         "large", {RequestKind::kWrite, offset, kMiB},
-        [&](const Status& status) { results.push_back(status.code()); }));
+        [&, offset](const Status& status) { results[offset] = status.code(); }));
   }
   ASSERT_TRUE(simulation_.RunUntil([&] { return results.size() == 2; }, 30s));
-  EXPECT_EQ(results, std::vector({StatusCode::kOk, StatusCode::kResourceExhausted}));
+  EXPECT_EQ(results.begin()->second, StatusCode::kOk);
+  EXPECT_EQ(results.rbegin()->second, StatusCode::kResourceExhausted);
 }
 
 TEST_F(SmallDriveTakeoverTest, WriteThatWaitsForSpaceIsAbortedAndNeverSent) {

@@ -1,0 +1,162 @@
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/problem_scenario.h"
+
+namespace petal {
+namespace {
+
+constexpr uint64_t kDriveSize = 24 * kMiB;
+constexpr Duration kExpulsionTimeout = 30s;
+
+// Besides "disk", gateway-0 has the disk "filler", which is larger than the cluster.
+class SpaceReserveScenario : public ProblemScenario {
+ protected:
+  SpaceReserveScenario(size_t storage_count, int slot_count)
+      : ProblemScenario({.storage_count = storage_count,
+                         .drive_size = kDriveSize,
+                         .cluster = {.timing = {.expulsion_timeout = kExpulsionTimeout}}}),
+        slot_count_(slot_count) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(ProblemScenario::SetUp());
+    cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+    cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+    ASSERT_OK(cluster_.CallAdmin(
+        "create_disk",
+        fmt::format("name: 'filler' slot_count: {} size_bytes: {}", slot_count_, kGiB)));
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'filler' gateway: 'gateway-0'"));
+  }
+
+  Status AppendStripe() {
+    PETAL_RETURN_IF_ERROR(cluster_.RunRequest(GetGateway(0), "filler",
+                                              {RequestKind::kWrite, written_bytes_, kStripeSize}));
+    written_bytes_ += kStripeSize;
+    return absl::OkStatus();
+  }
+
+  // Writes until the data takes `fraction` of the usable capacity.
+  Status FillTo(double fraction) {
+    const double target_bytes = fraction * static_cast<double>(GetClusterStatus().usable_bytes());
+    while (static_cast<double>(kDiskSize + written_bytes_) < target_bytes)
+      PETAL_RETURN_IF_ERROR(AppendStripe());
+    return absl::OkStatus();
+  }
+
+  // Retries refused writes, as the limits of the devices change.
+  void FillCompletely() {
+    for (int attempt = 0; attempt < 5; ++attempt) {
+      EXPECT_EQ(FillTo(2).code(), StatusCode::kResourceExhausted);
+      simulation_.RunFor(1s);
+    }
+  }
+
+  Status AccessAllData(RequestKind kind) {
+    for (uint64_t offset = 0; offset < written_bytes_; offset += kStripeSize) {
+      PETAL_RETURN_IF_ERROR(
+          cluster_.RunRequest(GetGateway(0), "filler", {kind, offset, kStripeSize}, 3s));
+    }
+    return RunRequest({kind, 0, kDiskSize});
+  }
+
+  // Allocates and frees one block of each segment again and again.
+  Status AllocateFor(Duration duration) {
+    const Duration deadline = simulation_.GetElapsedTime() + duration;
+    for (uint64_t stripe = 0; simulation_.GetElapsedTime() < deadline; ++stripe) {
+      const uint64_t offset = written_bytes_ + stripe % slot_count_ * kStripeSize;
+      for (const RequestKind kind : {RequestKind::kWrite, RequestKind::kWriteZeroes}) {
+        PETAL_RETURN_IF_ERROR(cluster_.RunRequest(GetGateway(0), "filler", {kind, offset}));
+      }
+      simulation_.RunFor(10ms);
+    }
+    return absl::OkStatus();
+  }
+
+  Status RemoveFirstServer() {
+    return cluster_.CallAdmin("remove_server", "name: 'storage-0'").status();
+  }
+
+  const int slot_count_;
+  uint64_t written_bytes_ = 0;
+};
+
+class FullClusterTest : public SpaceReserveScenario, public testing::WithParamInterface<size_t> {
+ protected:
+  FullClusterTest() : SpaceReserveScenario(GetParam(), /*slot_count=*/32) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Servers, FullClusterTest, testing::Values(3, 4, 6));
+
+TEST_P(FullClusterTest, KeepsTwoCopiesOfOverwritesAndRemirrorsAfterTheLossOfAServer) {
+  FillCompletely();
+  const pb::ClusterStatus status = GetClusterStatus();
+  EXPECT_NEAR(status.usable_bytes(), 0.45 * status.capacity_bytes() * (GetParam() - 1) / GetParam(),
+              1);
+  EXPECT_NEAR(status.data_bytes(), kDiskSize + written_bytes_, kStripeSize);
+  EXPECT_LE(status.data_bytes(), status.usable_bytes());
+  ExpectProblem({.kind = ProblemKind::kClusterFull});
+
+  GetStorage(0).Kill();
+  ASSERT_OK(AccessAllData(RequestKind::kWrite));
+  cluster_.FindLeader()->Kill();
+  FillCompletely();
+  EXPECT_LE(kDiskSize + written_bytes_, status.usable_bytes());
+  ASSERT_OK(RemoveFirstServer());
+  ASSERT_OK(cluster_.WaitUntilHealthy(10s));
+  ASSERT_OK(AccessAllData(RequestKind::kRead));
+  EXPECT_FALSE(HasReached("storage.out_of_space"));
+  EXPECT_FALSE(HasReached("metadata.drop_spare_on_full_device"));
+}
+
+TEST_P(FullClusterTest, AdmitsOnlyWhatCanBeRemirroredWhileAServerIsAway) {
+  ASSERT_OK(FillTo(0.5));
+  GetStorage(0).Kill();
+  ASSERT_OK(FillTo(0.85));
+  FillCompletely();
+  ASSERT_OK(AccessAllData(RequestKind::kWrite));
+  ASSERT_OK(RemoveFirstServer());
+  ASSERT_OK(cluster_.WaitUntilHealthy(10s));
+}
+
+template <size_t kStorageCount, int kSlotCount = 32>
+class SpaceReserveScenarioWithServers : public SpaceReserveScenario {
+ protected:
+  SpaceReserveScenarioWithServers() : SpaceReserveScenario(kStorageCount, kSlotCount) {}
+};
+
+using SpaceReserveTest = SpaceReserveScenarioWithServers<4>;
+using TwoServerSpaceTest = SpaceReserveScenarioWithServers<2>;
+
+TEST_F(SpaceReserveTest, ExpulsionAndReturnOfAServerRefuseNoWrite) {
+  ASSERT_OK(FillTo(0.85));
+  GetStorage(0).Kill();
+  ASSERT_OK(AccessAllData(RequestKind::kWrite));
+  ASSERT_OK(AllocateFor(kExpulsionTimeout + 5s));
+  ASSERT_OK(cluster_.WaitUntilHealthy(10s));
+  EXPECT_TRUE(HasReached("metadata.copy_waits_for_space"));
+  ExpectProblem({.kind = ProblemKind::kNoFailureReserve});
+  GetStorage(0).Start();
+  ASSERT_OK(AllocateFor(5s));
+  ExpectNoProblems();
+}
+
+TEST_F(SpaceReserveTest, DrainIsRefusedUnlessTheOthersKeepAReserve) {
+  ASSERT_OK(FillTo(0.67));
+  simulation_.RunFor(1s);
+  EXPECT_EQ(cluster_.CallAdmin("drain_server", "name: 'storage-0'").status().code(),
+            StatusCode::kFailedPrecondition);
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, 0, kDiskSize}));
+  simulation_.RunFor(1s);
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: 'storage-0'"));
+  ASSERT_OK(AllocateFor(5s));
+  ASSERT_OK(RemoveFirstServer());
+}
+
+TEST_F(TwoServerSpaceTest, ThirdServerRefusesNoWrite) {
+  ASSERT_OK(FillTo(0.85));
+  cluster_.AddStorageNode();
+  ASSERT_OK(AllocateFor(5s));
+  ExpectNoProblems();
+}
+
+}  // namespace
+}  // namespace petal
