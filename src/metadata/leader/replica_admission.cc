@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <optional>
+
 #include "base/coverage.h"
 #include "base/units.h"
 #include "protocol/replica_size.h"
