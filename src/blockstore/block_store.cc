@@ -179,6 +179,7 @@ class LoggedBlockStore final : public BlockStore {
     const auto first_kept = std::ranges::find_if(
         changes, [&](const Change& change) { return change.version > progress.horizon; });
     checkpointer_.HandleChangesRemoval(segment, first_kept - changes.begin());
+    if (progress.gap && progress.gap->delta_cursor != 0) log_.UpgradeFormat();
     BeginRecord(record_, RecordType::kSetProgress, segment);
     AppendProgress(record_, progress);
     AppendValues(record_, static_cast<uint64_t>(changes.end() - first_kept));

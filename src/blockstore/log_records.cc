@@ -3,6 +3,10 @@
 namespace petal::blockstore {
 namespace {
 
+// The flags of a Gap. The second needs format version 2.
+constexpr uint8_t kHoldsOnlyRunFlag = 1;
+constexpr uint8_t kDeltaCursorFlag = 2;
+
 void AppendVersion(ByteVector& output, Version version) {
   AppendValues(output, version.generation, version.sequence);
 }
@@ -44,16 +48,27 @@ void AppendProgress(ByteVector& output, const ReplicaProgress& progress) {
   if (!progress.gap.has_value()) return;
   AppendVersion(output, progress.gap->base);
   AppendVersion(output, progress.gap->watermark);
-  AppendValues(output, progress.gap->copy_cursor, uint8_t{progress.gap->holds_only_run});
+  const bool has_delta_cursor = progress.gap->delta_cursor != 0;
+  const uint8_t flags = (progress.gap->holds_only_run ? kHoldsOnlyRunFlag : 0) |
+                        (has_delta_cursor ? kDeltaCursorFlag : 0);
+  AppendValues(output, progress.gap->copy_cursor, flags);
+  if (!has_delta_cursor) return;
+  AppendValues(output, progress.gap->delta_cursor);
+  AppendVersion(output, progress.gap->delta_watermark);
 }
 
 ReplicaProgress ReadProgress(ByteReader& reader) {
   ReplicaProgress progress = {ReadVersion(reader), ReadVersion(reader), ReadVersion(reader),
                               ReadVersion(reader), reader.Read<Epoch>()};
-  if (reader.Read<uint8_t>() != 0) {
-    progress.gap = Gap{ReadVersion(reader), ReadVersion(reader), reader.Read<uint64_t>(),
-                       reader.Read<uint8_t>() != 0};
+  if (reader.Read<uint8_t>() == 0) return progress;
+  Gap gap{ReadVersion(reader), ReadVersion(reader), reader.Read<uint64_t>()};
+  const auto flags = reader.Read<uint8_t>();
+  gap.holds_only_run = (flags & kHoldsOnlyRunFlag) != 0;
+  if ((flags & kDeltaCursorFlag) != 0) {
+    gap.delta_cursor = reader.Read<uint64_t>();
+    gap.delta_watermark = ReadVersion(reader);
   }
+  progress.gap = gap;
   return progress;
 }
 

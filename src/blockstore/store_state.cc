@@ -13,7 +13,10 @@ namespace {
 uint64_t GetReplicaImageSize(const Replica& replica) {
   constexpr uint64_t kFixedSize = 109;  // A kReplicaImage and an empty kPagesImage.
   constexpr uint64_t kGapSize = 33;
-  return kFixedSize + (replica.progress.IsComplete() ? 0 : kGapSize) +
+  constexpr uint64_t kDeltaCursorSize = 20;
+  const std::optional<Gap>& gap = replica.progress.gap;
+  return kFixedSize + (gap ? kGapSize : 0) +
+         (gap && gap->delta_cursor != 0 ? kDeltaCursorSize : 0) +
          replica.layers.snapshots.size() * sizeof(Layer) +
          (replica.changes.empty() ? 0 : sizeof(RecordHeader)) +
          replica.changes.size() * kEncodedChangeSize + replica.index.GetEncodedSize();

@@ -20,6 +20,10 @@ struct Gap {
   // The replica was empty when its run started and has copied nothing, so its records are exactly
   // the writes of the run. Such a replica can complete one that left during the run.
   bool holds_only_run = false;
+  // A delta sync has copied the blocks below this one. For them, `delta_watermark` replaces
+  // `watermark`. Only the replica itself uses these two, so messages omit them.
+  uint64_t delta_cursor = 0;
+  Version delta_watermark;
 
   friend bool operator==(const Gap&, const Gap&) = default;
 };
@@ -49,6 +53,10 @@ struct ReplicaProgress {
     const Version version = GetCompleteVersion();
     return version >= target_start && version.generation == generation &&
            last.generation == generation;
+  }
+  // The blocks below the result lack none of the skipped writes.
+  uint64_t GetSyncedBlockLimit() const {
+    return gap && gap->delta_watermark == run_start ? gap->delta_cursor : 0;
   }
   bool HoldsOnlyRun() const { return gap && gap->holds_only_run; }
   friend bool operator==(const ReplicaProgress&, const ReplicaProgress&) = default;

@@ -53,10 +53,9 @@ void Repairer::LowerUrgency(RepairUrgency urgency) {
   if (urgency_ != RepairUrgency::kBlocking) urgency_ = std::max(urgency_, urgency);
 }
 
-Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Version run_start,
+Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Gap gap, Version run_start,
                                                       std::optional<Version> merge_end) {
   const ReplicaProgress& progress = replica_.GetProgress();
-  const Gap gap = progress.gap.value_or(Gap{progress.last, progress.acknowledged});
   pb::Request request;
   pb::ListMissed& list = *request.mutable_list_missed();
   list.set_store(source_.store);
@@ -88,6 +87,7 @@ Task<Status> Repairer::Sync() {
 Task<Status> Repairer::SyncFrom(RepairSource source) {
   if (replica_.GetProgress().IsComplete()) co_return absl::OkStatus();
   MarkCovered("repair.sync_under_seal");
+  ForgetDeltaCursor();
   source_ = std::move(source);
   co_return co_await CloseGap();
 }
@@ -110,9 +110,10 @@ Task<Status> Repairer::CloseGap() {
 // Moves the gap's watermark to the start of the run, by copying or by requiring a full copy.
 Task<Status> Repairer::CopyMissedBlocks() {
   const Version run_start = replica_.GetProgress().run_start;
-  if (replica_.GetProgress().gap->watermark == run_start) co_return absl::OkStatus();
+  const Gap gap = *replica_.GetProgress().gap;
+  if (gap.watermark == run_start) co_return absl::OkStatus();
   PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed,
-                            co_await ListMissed(run_start, std::nullopt));
+                            co_await ListMissed(gap, run_start, std::nullopt));
 
   const Version from = Decode(missed.from());
   const bool needs_full_copy = missed.needs_full_copy() || replica_.GetProgress().horizon > from;
@@ -126,22 +127,65 @@ Task<Status> Repairer::CopyMissedBlocks() {
     const std::vector<BlockRange> missed_ranges = Decode(missed.ranges());
     ranges.insert(ranges.end(), missed_ranges.begin(), missed_ranges.end());
     MergeRanges(ranges);
+    ranges = ClipRanges(ranges, {0, gap.copy_cursor});
+    PETAL_CO_RETURN_IF_ERROR(co_await UpdateCopiedBlocks());
     PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(ranges), Mode::kDelta));
   }
   UpdateProgress([&](ReplicaProgress& progress) {
     progress.gap->base = progress.gap->watermark = run_start;
-    if (!needs_full_copy) return;
-    progress.gap->copy_cursor = 0;
+    progress.gap->delta_cursor = 0;
+    if (needs_full_copy) progress.gap->copy_cursor = 0;
+    if (progress.gap->copy_cursor == kSegmentBlockLimit) return;
     progress.horizon = std::max(progress.horizon, run_start);
   });
   co_return absl::OkStatus();
 }
 
+Task<Status> Repairer::UpdateCopiedBlocks() {
+  const ReplicaProgress progress = replica_.GetProgress();
+  const uint64_t cursor = progress.gap->delta_cursor;
+  if (cursor == progress.GetSyncedBlockLimit()) co_return absl::OkStatus();
+  const Gap gap{progress.gap->delta_watermark, progress.gap->delta_watermark};
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed,
+                            co_await ListMissed(gap, progress.run_start, std::nullopt));
+  // The delta then starts from its first block.
+  if (missed.needs_full_copy() || replica_.GetProgress().horizon > gap.watermark) {
+    co_return absl::OkStatus();
+  }
+  MarkCovered("repair.delta_resumed_in_new_run");
+  // Its kRepair changes need no second copy: it has itself logged each write that they contain.
+  std::vector<BlockRange> ranges = Decode(missed.ranges());
+  for (const Change& write : ListWritesAfter(replica_.GetChanges(), gap.watermark)) {
+    if (write.version <= progress.run_start) ranges.push_back(write.blocks);
+  }
+  MergeRanges(ranges);
+  ranges = ClipRanges(ranges, {0, cursor});
+  PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(ranges), Mode::kBelowDeltaCursor));
+  SetDeltaCursor(cursor);
+  co_return absl::OkStatus();
+}
+
+void Repairer::SetDeltaCursor(uint64_t block) {
+  // Version 0.3.0 could not open the store again. A sync under a seal may copy writes that this
+  // replica has not logged.
+  if (context_.node.feature_level < kFeatureLevelV04 || urgency_ == RepairUrgency::kBlocking)
+    return;
+  UpdateProgress([&](ReplicaProgress& progress) {
+    progress.gap->delta_cursor = block;
+    progress.gap->delta_watermark = progress.run_start;
+  });
+}
+
+void Repairer::ForgetDeltaCursor() {
+  if (replica_.GetProgress().IsComplete()) return;
+  UpdateProgress([](ReplicaProgress& progress) { progress.gap->delta_cursor = 0; });
+}
+
 Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Mode mode) {
   std::span<BlockRange> remaining = ranges;
-  if (mode != Mode::kFullCopy && replica_.GetDeltaCursor() != 0) {
+  if (mode != Mode::kFullCopy && replica_.GetProgress().GetSyncedBlockLimit() != 0) {
     MarkCovered("repair.delta_resumed");
-    RemovePrefix(remaining, replica_.GetDeltaCursor());
+    RemovePrefix(remaining, replica_.GetProgress().GetSyncedBlockLimit());
   }
   while (!remaining.empty()) {
     const Semaphore::Permit permit =
@@ -150,7 +194,7 @@ Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Mode mode) {
     PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, mode));
     const uint64_t end = batch.ranges.back().end;
     RemovePrefix(remaining, end);
-    if (mode == Mode::kDelta) replica_.SetDeltaCursor(end);
+    if (mode == Mode::kDelta) SetDeltaCursor(end);
     if (mode == Mode::kFullCopy) {
       UpdateProgress([&](ReplicaProgress& progress) { progress.gap->copy_cursor = end; });
     }
@@ -311,8 +355,10 @@ Task<StatusOr<std::vector<BlockRange>>> Repairer::PrepareMerge(RepairSource sour
   if (keeps_run && (progress.IsComplete() || progress.run_start > version)) {
     co_return absl::FailedPreconditionError("this replica has no gap that ends at the watermark");
   }
-  PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed,
-                            co_await ListMissed(target, keeps_run ? progress.run_start : version));
+  const Gap gap = progress.gap.value_or(Gap{progress.last, progress.acknowledged});
+  PETAL_CO_ASSIGN_OR_RETURN(
+      const pb::MissedBlocks missed,
+      co_await ListMissed(gap, target, keeps_run ? progress.run_start : version));
   const Version from = Decode(missed.from());
   // The source cannot revert this replica's changes, so they must all be on its history.
   const ChangeLog& changes = replica_.GetChanges();
@@ -331,6 +377,7 @@ Task<StatusOr<std::vector<BlockRange>>> Repairer::PrepareMerge(RepairSource sour
   if (keeps_run) {
     MarkCovered("repair.merge_below_run");
   } else {
+    ForgetDeltaCursor();
     replica_.SkipTo(version);
   }
   if (missed.has_ranges()) co_return Decode(missed.ranges());

@@ -39,16 +39,22 @@ class Repairer {
   Task<StatusOr<uint64_t>> MergeBatch(RepairSource source, std::vector<BlockRange> ranges);
 
  private:
-  enum class Mode { kDelta, kFullCopy, kMerge };
+  enum class Mode { kDelta, kBelowDeltaCursor, kFullCopy, kMerge };
 
   Status ChooseSource();
   // A catch-up under a seal keeps its urgency.
   void LowerUrgency(RepairUrgency urgency);
-  Task<StatusOr<pb::MissedBlocks>> ListMissed(Version run_start, std::optional<Version> merge_end);
+  Task<StatusOr<pb::MissedBlocks>> ListMissed(Gap gap, Version run_start,
+                                              std::optional<Version> merge_end);
   // Fetches a non-empty prefix of `ranges`.
   Task<StatusOr<RecordBatch>> Fetch(std::span<const BlockRange> ranges);
   Task<Status> CloseGap();
   Task<Status> CopyMissedBlocks();
+  // Copies what the blocks below the delta cursor have missed since an earlier run copied them.
+  Task<Status> UpdateCopiedBlocks();
+  void SetDeltaCursor(uint64_t block);
+  // For a catch-up, which may copy writes that this replica has not logged.
+  void ForgetDeltaCursor();
   Task<Status> CopyRanges(std::vector<BlockRange> ranges, Mode mode);
   Task<Status> InstallWhenReady(const RecordBatch& batch, Mode mode);
   // Installs the part of `batch` from `next_block` on, and advances it.

@@ -19,6 +19,20 @@ constexpr Duration kMinRepairRetryDelay = 10ms;
 constexpr Duration kMaxRepairRetryDelay = 500ms;
 constexpr Duration kStallTimeout = 2s;
 
+// Returns the gap of a replica whose run ends. The blocks that it has copied have also received the
+// writes of that run.
+Gap GetGapAfterRun(const ReplicaProgress& progress) {
+  if (!progress.gap) return {.base = progress.last, .watermark = progress.acknowledged};
+  Gap gap = *progress.gap;
+  const Version watermark = std::max(progress.acknowledged, progress.run_start);
+  if (progress.GetSyncedBlockLimit() != 0) gap.delta_watermark = watermark;
+  if (gap.copy_cursor != kSegmentBlockLimit && gap.watermark == progress.run_start) {
+    gap.base = progress.last;
+    gap.watermark = watermark;
+  }
+  return gap;
+}
+
 }  // namespace
 
 Replica::Replica(LocalStore& store, SegmentId id) : store_(store), id_(id) {}
@@ -42,7 +56,6 @@ void Replica::ApplyView(const SegmentView& view) {
                                 *new_entry == *entry_ &&
                                 view.config.generation == view_.config.generation;
   if (!keeps_membership || !is_syncing_) CancelRepair();
-  if (!keeps_membership) delta_cursor_ = 0;
   const bool was_member = IsMember();
   view_ = view;
   entry_ = view_.config.FindReplica(store_.GetId());
@@ -101,14 +114,13 @@ void Replica::ApplyLayers(const LayerSet& layers) {
 
 void Replica::SkipTo(Version version) {
   ReplicaProgress progress = GetProgress();
-  if (!progress.gap) progress.gap = Gap{.base = progress.last, .watermark = progress.acknowledged};
+  progress.gap = GetGapAfterRun(progress);
   progress.gap->holds_only_run =
       store_.GetBlocks()
           .FindRangeEnd(id_, {0, kSegmentBlockLimit}, Tombstones::kAll, 1)
           .record_count == 0;
   progress.last = progress.run_start = version;
   progress.join_epoch = 0;
-  delta_cursor_ = 0;
   store_.GetBlocks().SetProgress(id_, progress);
 }
 
@@ -328,8 +340,8 @@ Task<Status> Replica::DeferMerge(const pb::CatchUp& request) {
                             co_await repairer.PrepareMerge(source, Decode(request.target()),
                                                            Decode(request.owner_watermark())));
   MarkCovered("repair.merge_deferred");
-  merge_ = std::make_unique<DeferredMerge>(*this, source,
-                                           ClipRanges(ranges, {delta_cursor_, kSegmentBlockLimit}));
+  merge_ = std::make_unique<DeferredMerge>(
+      *this, source, ClipRanges(ranges, {GetProgress().GetSyncedBlockLimit(), kSegmentBlockLimit}));
   co_return absl::OkStatus();
 }
 

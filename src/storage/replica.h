@@ -74,9 +74,6 @@ class Replica {
 
   // Continues from `version` without the writes up to it, which opens or widens the gap.
   void SkipTo(Version version);
-  // The blocks below this one lack none of the skipped writes. It is forgotten at a restart.
-  uint64_t GetDeltaCursor() const { return delta_cursor_; }
-  void SetDeltaCursor(uint64_t block) { delta_cursor_ = block; }
 
  private:
   // The owner has contacted this non-current replica since it joined the write set.
@@ -110,7 +107,6 @@ class Replica {
   // promotion.
   bool is_syncing_ = false;
   bool is_synced_ = false;
-  uint64_t delta_cursor_ = 0;
   // The owner's watermark when the replica last joined the write set.
   Version attach_watermark_;
   // Set from a catch-up that defers a merge, for as long as the replica is merging.
