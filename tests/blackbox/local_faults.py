@@ -217,7 +217,9 @@ class FaultInjector:
         with self.recorder.log_interval("outage", name=self.name, nodes=[server]):
             self.nodes.flip_bits(server, self.random, 0.05)
             self.recorder.scan_disks()
-            self.restart_quickly([server])
+            with self.nodes.stop_nodes(self.name, [server]):
+                self.sleep_randomly(0.3)
+                self.nodes.start_or_format(server)
             self.recorder.scan_disks()
             # Damage that no read found would be a second lost copy during a later fault.
             self.replace_data(server, self.nodes.erase_data)

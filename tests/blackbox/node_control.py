@@ -86,6 +86,16 @@ class NodeControl:
         shutil.rmtree(self.get_data_directory(node))
         self.get_data_directory(node).mkdir()
 
+    def start_or_format(self, node: str) -> None:
+        """Starts `node`, or, as an operator would, formats a device that is too damaged to open."""
+        result = local_cluster.run_process(local_cluster.PETAL_BINARY, "cluster", "start-node",
+                                           "--dir", self.cluster.directory, node)
+        if result.returncode == 0:
+            return
+        device = self.get_data_directory(node) / "device-0"
+        assert f"--erase-data {device}" in self.cluster.read_log(node), result.stderr
+        local_cluster.run_petal("storage", "format", "--erase-data", device)
+
     def save_image(self, node: str) -> None:
         with self.pause_nodes("save_image", [node]):
             time.sleep(DEVICE_DRAIN_SECONDS)
