@@ -110,6 +110,8 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
   bool IsEstablished() const { return is_established_; }
   // The peer's credential permits the role and the name in it.
   const pb::Hello& GetPeer() const { return peer_; }
+  // The serial of the peer's credential; 0 before its hello.
+  uint64_t GetPeerSerial() const { return credential_ ? credential_->serial : 0; }
   // Fails if the peer's credential or its relay's is revoked.
   Status CheckNotRevoked() const;
   size_t GetQueuedBytes() const { return stream_ ? stream_->GetQueuedBytes() : 0; }

@@ -86,11 +86,12 @@ StatusOr<std::vector<Identity>> SelectCredentials(const Authority& authority,
 }
 
 Status RevokeCredentials(const GlobalOptions& global, const std::string& selector,
-                         const std::string& role) {
+                         const std::string& role, bool force) {
   PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
   PETAL_ASSIGN_OR_RETURN(const Authority authority, OpenAuthority(global));
   PETAL_ASSIGN_OR_RETURN(const auto identities, SelectCredentials(authority, selector, role));
   pb::AdminRequest request;
+  request.mutable_revoke_credentials()->set_force(force);
   Json document = Json::array();
   std::string text;
   for (const Identity& identity : identities) {
@@ -144,8 +145,10 @@ void AddCredentialCommands(CommandLine& command_line) {
   revoke.add_option("CREDENTIAL", *selector, "A serial, or a name for all its credentials")
       ->required();
   revoke.add_option("--role", *role, "Only the credentials with this role")->check(is_role);
-  command_line.SetAction(revoke, [selector, role](const GlobalOptions& global) {
-    return RevokeCredentials(global, *selector, *role);
+  const auto force = std::make_shared<bool>();
+  revoke.add_flag("--force", *force, "Even if its server holds the only available copy of data");
+  command_line.SetAction(revoke, [selector, role, force](const GlobalOptions& global) {
+    return RevokeCredentials(global, *selector, *role, *force);
   });
 }
 

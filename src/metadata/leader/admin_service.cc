@@ -10,6 +10,7 @@
 #include "metadata/commands/ownership_commands.h"
 #include "metadata/leader/node_queries.h"
 #include "metadata/leader/replica_admission.h"
+#include "metadata/leader/revocation_guard.h"
 #include "protocol/fill_limits.h"
 
 namespace petal {
@@ -142,6 +143,11 @@ Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminRe
     co_return absl::OkStatus();
   }
   Semaphore::Permit lock;
+  if (request.has_revoke_credentials()) {
+    lock = co_await revocation_lock_.Acquire();
+    PETAL_CO_RETURN_IF_ERROR(
+        co_await CheckRevocation(context_, servers_, request.revoke_credentials()));
+  }
   if (request.has_delete_disk()) lock = co_await membership_.GetPlacementLock().Acquire();
   co_return co_await Commit(request);
 }

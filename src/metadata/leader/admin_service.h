@@ -52,6 +52,7 @@ class AdminService {
   ServerSessions& servers_;
   GatewaySessions& gateways_;
   MembershipManager& membership_;
+  Semaphore revocation_lock_{context_.node.loop, 1};
   DiskCreator creator_;
   StatusReporter reporter_;
 };
