@@ -57,3 +57,28 @@ gateway's peak memory grew by 12 to 57 MiB over the four kinds of bad client.
 Splitting an update into several frames needs a rule for a subscriber that has applied half of one.
 Raising the frame limit for servers only, to 256 MiB, and limiting a cluster to 2^20 slots needs none.
 Gateways and administrators, which are less trusted, got lower limits than before.
+
+## Many bad clients
+
+The limits bounded one bad client, and were multiplied by their number. Each stalled long write held the shared
+capacity for its own second, and each connection could always submit 2 MiB of reads.
+
+A long write's timeout now runs from its arrival, so waits overlap; the bound on memory is the same 32 MiB for each
+disk. For reads, a window for the whole thread with a fair queue was rejected on paper: disks that wait for a failed
+server would hold it, and stall the others. Instead, a saturated thread gives the reservation to each disk and not to
+each connection, so that a request waits only for requests of its own disk.
+
+The table has another disk's longest request, from one run each: 57 bad disks, three servers with devices in memory,
+two gateway threads, on 32 shared cores at a load average of 16 (0.3.0, `-O2`) and 26 (new, `-O1`).
+
+| bad clients | 0.3.0 | new |
+|---|---|---|
+| 30 stalled writes of 32 MiB, against writes of 4 MiB | 15.02 s | 0.26 s |
+| 900 connections with unread replies of 32 MiB | 1.01 s | 0.14 s |
+| of 64 KiB | 1.12 s | 0.14 s |
+| of 4 KiB | 0.63 s | 0.07 s |
+| of 1 byte | 0.44 s | 0.11 s |
+| of flushes | 0.23 s | 0.11 s |
+
+The unread replies still take 2 MiB for each connection, 1.9 GiB in all. Reading no request while a reply is unsent
+would save some, but could deadlock a client that sends its whole queue before it reads.

@@ -14,7 +14,10 @@ and no shared cache lines, and experiments run 240 daemons on one machine.
 | A small HTTP server on our own event loop | Not built. The guess was that the library's server would poll often; it does not (below). |
 
 The library's `Exposer` adds two threads. Its destructor waits for a 2 s poll (0.99 s in one
-measurement), which would lengthen every restart, so the daemon never destroys it.
+measurement), which would lengthen every restart, so the daemon never destroyed it.
+
+Debian builds the `Exposer`'s HTTP server, civetweb, without IPv6 (`mg_check_feature(8)` returns 0), so
+libevent's replaced it, on one thread. prometheus-cpp still formats the text.
 
 The histogram is the load generator's, with 32 buckets per power of two. A scrape folds it into 16
 buckets. `top` subtracts two copies of it, which gives percentiles within 3%.
