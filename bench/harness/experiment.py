@@ -29,6 +29,7 @@ _SKEW_ARGUMENTS = ["--hot-share=0.4", "--zipf=0.6"]
 _INTERVAL_SECONDS = 0.25
 # Device operations per thread of the load generator, which must not become the bottleneck.
 _IOPS_PER_THREAD = 8000
+_UNLIMITED_THREAD_COUNT = 4
 
 
 def create_parser(description: str | None, server_count: int, iops: int) -> argparse.ArgumentParser:
@@ -41,7 +42,7 @@ def create_parser(description: str | None, server_count: int, iops: int) -> argp
     parser.add_argument("--base-port", type=int, help="the cluster's first port, or any free one")
     parser.add_argument("--servers", type=int, default=server_count, help="storage servers")
     parser.add_argument("--device-iops", type=int, default=iops,
-                        help="4 KiB blocks that each server's one device transfers per second")
+                        help="4 KiB blocks per second of each server's device; 0 sets no limit")
     parser.add_argument("--disks-per-server", type=float, default=1)
     parser.add_argument("--disk-mib", type=int, default=8, help="prewritten size of each disk")
     parser.add_argument("--load", type=float, default=0.8,
@@ -66,14 +67,18 @@ class Setup:
     bench_arguments: list[str] = field(default_factory=list)
     # Runs on each new cluster before the load starts.
     prepare: Callable[[LocalCluster], None] = lambda cluster: None
+    # Otherwise the load generator runs its own gateways.
+    uses_nbd: bool = False
 
     @contextlib.contextmanager
     def run_cluster(self) -> Iterator[LocalCluster]:
         options = self.options
         device_mib = math.ceil(10 * options.disks_per_server * options.disk_mib)
         arguments = [f"--servers={options.servers}", f"--device-size={device_mib}M",
-                     f"--device-iops={options.device_iops}",
-                     f"--device-bandwidth={options.device_iops * BLOCK_BYTES}", *self.up_arguments]
+                     *self.up_arguments]
+        if options.device_iops:
+            arguments += [f"--device-iops={options.device_iops}",
+                          f"--device-bandwidth={options.device_iops * BLOCK_BYTES}"]
         if options.base_port:
             arguments.append(f"--base-port={options.base_port}")
         with run_local_cluster(options.petal, options.dir, arguments) as cluster:
@@ -85,9 +90,12 @@ class Setup:
         options = self.options
         disk_count = round(options.servers * options.disks_per_server)
         thread_count = min(8, math.ceil(options.servers * options.device_iops / _IOPS_PER_THREAD))
+        thread_count = thread_count or _UNLIMITED_THREAD_COUNT
+        gateways = ("--gateway=gateway-0" if self.uses_nbd
+                    else f"--clients={min(disk_count, max(8, 4 * thread_count))}")
         return run_load(cluster.get_command_prefix(), [
             f"--disks={disk_count}", f"--working-set={options.disk_mib}M", "--timeout=120s",
-            f"--threads={thread_count}", f"--clients={min(disk_count, max(8, 4 * thread_count))}",
+            f"--threads={thread_count}", gateways,
             f"--seed={options.seed}", *(_SKEW_ARGUMENTS if options.skew else []),
             *self.bench_arguments, *arguments])
 
@@ -190,8 +198,10 @@ def hold_open_loop(setup: Setup, capacity: Capacity, cluster: LocalCluster) -> I
 
 
 def describe_experiment(options: argparse.Namespace) -> str:
+    limit = (f"rate-limited to {options.device_iops} blocks/s" if options.device_iops
+             else "not rate-limited")
     return (f"{host.describe_hardware(options.dir)}; {options.servers} servers with one device "
-            f"each, rate-limited to {options.device_iops} blocks/s; {options.load:.0%} load, "
+            f"each, {limit}; {options.load:.0%} load, "
             f"{'skewed' if options.skew else 'uniform'}")
 
 

@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "client/server_link.h"
 #include "emulated_nodes.h"
 #include "protocol/conversions.h"
 
@@ -76,7 +75,8 @@ Task<> EmulatedGateway::ReportSuspects() {
       const auto earlier = earlier_times.find(*member.address);
       const Time failure_time = earlier == earlier_times.end() ? now : earlier->second;
       if (!failure_times_.emplace(*member.address, failure_time).second) continue;
-      reporter_.Report(*member.address, now - failure_time > ServerLink::kPersistentFailureTime);
+      // PathFinder needs about this long to find a server unreachable.
+      reporter_.Report({.address = *member.address, .is_persistent = now - failure_time > 1s});
     }
   }
 }

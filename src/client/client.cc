@@ -18,7 +18,9 @@ namespace {
 
 constexpr uint64_t kMaxStuckSegmentCount = 32;
 
-class ClientNode final : public Client, private LeaderLink::Delegate, private ServerLink::Delegate {
+class ClientNode final : public Client,
+                         private LeaderLink::Delegate,
+                         private LinkMonitor::Delegate {
  public:
   ClientNode(EventLoop& loop, Network& network, ClientOptions options)
       : options_(std::move(options)),
@@ -276,8 +278,23 @@ class ClientNode final : public Client, private LeaderLink::Delegate, private Se
     for (auto& [id, session] : sessions_) session.HandleLinkLoss(link);
   }
 
-  void ReportSuspect(const std::string& address, bool is_persistent) override {
-    suspect_reporter_.Report(address, is_persistent);
+  PathFinder::Usage GetUsage(const std::string& address) override {
+    auto usage = PathFinder::Usage::kNone;
+    for (auto& [id, session] : sessions_) {
+      for (uint32_t index = 0; index < session.GetSegmentCount(); ++index) {
+        const SegmentView& view = session.FindSegment(index)->GetView();
+        for (const ReplicaEntry& entry : view.config.replicas) {
+          if (view.GetAddress(entry) != address) continue;
+          if (entry.IsInWriteSet()) return PathFinder::Usage::kInWriteSet;
+          usage = PathFinder::Usage::kOffline;
+        }
+      }
+    }
+    return usage;
+  }
+
+  void ReportSuspect(Suspicion suspicion) override {
+    suspect_reporter_.Report(std::move(suspicion));
   }
 
   const ClientOptions options_;

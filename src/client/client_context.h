@@ -7,7 +7,7 @@
 
 #include "client/disk_statistics.h"
 #include "client/hedge_policy.h"
-#include "client/server_link.h"
+#include "client/link_monitor.h"
 #include "protocol/node.h"
 
 namespace petal {
@@ -26,11 +26,11 @@ struct StoreCondition {
 // What the disks of one client share. References to links and conditions stay valid.
 class ClientContext {
  public:
-  ClientContext(Node& node, ServerLink::Delegate& delegate, bool shifts_reads, bool allows_polling)
+  ClientContext(Node& node, LinkMonitor::Delegate& delegate, bool shifts_reads, bool allows_polling)
       : node_(node),
-        delegate_(delegate),
         shifts_reads_(shifts_reads),
         allows_polling_(allows_polling),
+        links_(node, delegate),
         post_timer_(node.loop) {}
 
   EventLoop& GetLoop() const { return node_.loop; }
@@ -51,9 +51,7 @@ class ClientContext {
   }
   bool IsPolling(Time now) const { return now < polling_deadline_; }
 
-  ServerLink& GetLink(const std::string& address) {
-    return links_.try_emplace(address, node_, delegate_, reconnect_budget_, address).first->second;
-  }
+  ServerLink& GetLink(const std::string& address) { return links_.GetLink(address); }
 
   // Runs `callback` from the event loop, unless the client is destroyed first.
   void Post(Callback callback) {
@@ -65,16 +63,14 @@ class ClientContext {
 
  private:
   Node& node_;
-  ServerLink::Delegate& delegate_;
   const bool shifts_reads_;
   const bool allows_polling_;
   HedgePolicy hedge_policy_;
-  ReconnectBudget reconnect_budget_;
   uint64_t read_count_ = 0;
   Time polling_deadline_;
   std::map<StoreId, StoreCondition> conditions_;
   std::map<DiskId, DiskStatistics> statistics_;
-  std::map<std::string, ServerLink> links_;
+  LinkMonitor links_;
   std::vector<Callback> posted_;
   Timer post_timer_;
 };

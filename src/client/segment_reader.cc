@@ -120,7 +120,7 @@ void SegmentReader::HedgeSlowReads() {
     if (!has_choice || !std::has_single_bit(pending.asked_mask) || !MayRead(pending)) continue;
     const Duration remaining = pending.send_time + policy.GetDelay() - now;
     const ServerLink& link = *members[std::countr_zero(pending.asked_mask)].link;
-    const bool is_suspected = link.GetSilence() >= context_.GetTiming().suspicion_timeout / 2;
+    const bool is_suspected = link.GetSilence() >= context_.GetTiming().suspicion_timeout;
     if (remaining <= Duration::zero() && (is_suspected || policy.TakeToken())) {
       MarkCovered("client.hedge");
       ++context_.GetStatistics()[write_set_.GetView().id.disk].hedge_count;

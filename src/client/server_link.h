@@ -1,19 +1,20 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <set>
+#include <span>
 #include <string>
+#include <vector>
 
-#include "client/reconnect_budget.h"
+#include "client/store_latency.h"
 #include "protocol/channel.h"
 #include "protocol/io_messages.h"
 #include "protocol/segment_config.h"
 
 namespace petal {
 
-// A gateway's connection to one storage server. It connects on demand, notices silence, and goes
-// through a neighbouring server when only the direct path is broken.
+// A gateway's connection to one storage server. It connects on demand and measures the replies.
+// It keeps a silent connection; LinkMonitor decides what silence means.
 class ServerLink {
  public:
   class Delegate {
@@ -23,79 +24,87 @@ class ServerLink {
     virtual void HandleReply(const IoReply& reply, ByteSpan payload) = 0;
     // The requests sent on `link` so far may never be answered.
     virtual void HandleLinkLoss(ServerLink& link) = 0;
-    virtual void ReportSuspect(const std::string& address, bool is_persistent) = 0;
   };
 
-  // A server that no path reaches for this long is reported as persistently unreachable.
-  static constexpr Duration kPersistentFailureTime = 3s;
+  class Observer {
+   public:
+    virtual ~Observer() = default;
 
-  ServerLink(Node& node, Delegate& delegate, ReconnectBudget& budget, std::string address);
+    // `link` has a request, and was idle or abandoned before.
+    virtual void HandleBusyLink() = 0;
+    // For each reply and each answered ping.
+    virtual void RecordRoundTrip(Duration latency) = 0;
+    virtual void HandleFailedConnection(ServerLink& link) = 0;
+  };
 
-  // Opens a connection if needed. Returns false while it waits to reconnect.
+  ServerLink(Node& node, Delegate& delegate, Observer& observer, std::string address)
+      : node_(node), delegate_(delegate), observer_(observer), address_(std::move(address)) {}
+
+  const std::string& GetAddress() const { return address_; }
+
+  // Opens a direct connection if it has none. Returns false while it waits to reconnect.
   bool Connect();
-  // For a server that the leader has just heard from.
+  // For a server that the leader has just heard from, and that no request has been sent since.
   void EndReconnectDelay();
   // Only after Connect has returned true.
   void Send(const IoRequest& request, ByteSpan data);
   void SendView(const SegmentView& view);
+  // A server that only waits for its device answers this at once. At most one is outstanding.
+  void SendPing();
 
+  // Continues on the established `channel`, and reports a link loss.
+  void ReplaceChannel(std::shared_ptr<Channel> channel, bool is_relayed);
+  // Null without a connection.
+  const std::shared_ptr<Channel>& GetChannel() const { return channel_; }
+  bool IsRelayed() const { return channel_ && is_relayed_; }
   // Changes with every new connection. Never 0.
   uint64_t GetConnectionNumber() const { return connection_number_; }
+
+  // The server does not answer, and no write set contains it. The mark ends with either of these.
+  void MarkAbandoned() { abandon_time_ = node_.loop.GetTime(); }
+  bool IsAbandoned() const { return GetAnswerTime() < abandon_time_; }
+
+  // When the present connection last delivered a byte from the server; Time::min() if never.
+  Time GetAnswerTime() const;
   // How long requests have been waiting without any byte from the server.
   Duration GetSilence() const;
+  bool HasRequests() const { return outstanding_count_ != 0; }
   // The last connection failed, and the server has not answered since.
   bool IsFailing() const { return failure_count_ != 0; }
+  // When the first of those consecutive failures occurred.
+  Time GetFailureTime() const { return failure_time_; }
+  std::span<StoreLatency> GetLatencies() { return latencies_; }
   std::string DescribeState() const;
 
   // Names a server that shares a segment with this one, and can therefore relay to it.
   void AddNeighbour(const std::string& address);
+  const std::set<std::string>& GetNeighbours() const { return neighbours_; }
 
  private:
   void UseChannel(std::shared_ptr<Channel> channel, bool is_relayed);
-  std::string ChooseRelay();
+  StoreLatency& GetLatency(const IoTag& tag);
   void HandleFrame(FrameType type, ByteSpan body);
-  void ScheduleSilenceCheck(Duration delay);
-  void CheckSilence();
-  // The server's host has accepted the connection, whose handshake may be in a busy server's queue.
-  bool IsHandshakeQueued() const { return channel_ && !is_relayed_ && channel_->IsHandshaking(); }
-  void SuspendConnection();
-  void ResumeConnection();
-  void CloseSuspendedConnection();
   void HandleFailure(const Status& status);
   void DropConnection();
-  void ReportSuspect(bool is_refused);
-  Task<> RestoreDirectPath();
 
   Node& node_;
   Delegate& delegate_;
-  ReconnectBudget& budget_;
+  Observer& observer_;
   const std::string address_;
   std::set<std::string> neighbours_;
-  std::shared_ptr<Channel> channel_;
   bool is_relayed_ = false;
+  bool has_pending_ping_ = false;
   uint64_t connection_number_ = 1;
   uint64_t outstanding_count_ = 0;
   // Since when outstanding_count_ has been positive.
   Time busy_time_;
-  // The slowest recent reply's latency. Each faster reply halves it.
-  Duration peak_latency_ = Duration::zero();
-  Time ping_time_;
-  Time suspect_time_;
-  // Consecutive failed connections, and when the first of them failed.
+  std::vector<StoreLatency> latencies_;
+  // Consecutive failed connections.
   uint32_t failure_count_ = 0;
   Time failure_time_;
-  // Until then the server was not running, which says nothing about the path to it.
-  Time refusal_time_;
   Time reconnect_time_;
-  bool prefers_relay_ = false;
-  size_t relay_count_ = 0;
-  // A direct connection that was given up as silent, and its unanswered requests. It is used again
-  // if it answers before another one does.
-  std::shared_ptr<Channel> suspended_channel_;
-  uint64_t suspended_request_count_ = 0;
-  Timer suspension_timer_;
-  Timer silence_timer_;
-  TaskScope tasks_;
+  Time abandon_time_ = Time::min();
+  std::shared_ptr<Channel> channel_;
 };
 
 }  // namespace petal

@@ -1,36 +1,43 @@
 #include "client/suspect_reporter.h"
 
-#include "client/server_link.h"
-
 namespace petal {
 namespace {
 
 // Further reports are dropped. If they waited, they would be outdated when they arrived.
 constexpr size_t kMaxReportsPerMessage = 40;
-// The pause after a message is this times the square of its number of reports.
-constexpr Duration kPauseUnit = 20ms;
-constexpr Duration kMaxPause = 1s;
+constexpr Duration kMaxInterval = 1s;
 
 }  // namespace
 
-void SuspectReporter::Report(const std::string& address, bool is_persistent) {
-  if (waiting_.size() < kMaxReportsPerMessage) waiting_[address] = is_persistent;
-  timer_.StartIfIdle(std::max(next_send_time_ - node_.loop.GetTime(), Duration::zero()),
-                     [this] { SendReports(); });
+void SuspectReporter::Report(Suspicion suspicion) {
+  if (waiting_.size() == kMaxReportsPerMessage || !leader_.GetChannel()) return;
+  const Time now = node_.loop.GetTime();
+  Repetition& last = repetitions_[suspicion];
+  const Duration age = now - last.time;
+  // A new leader knows none of the earlier reports.
+  const bool is_repeated = age < 2 * last.interval && age <= leader_.GetSessionAge();
+  if (is_repeated && age < last.interval) return;
+  last = {now, is_repeated ? std::min(2 * last.interval, kMaxInterval)
+                           : node_.GetTiming().suspicion_timeout};
+  waiting_.insert(std::move(suspicion));
+  timer_.StartIfIdle(std::max(next_send_time_ - now, Duration::zero()), [this] { SendReports(); });
 }
 
 void SuspectReporter::SendReports() {
-  // Until recently, it may have been this gateway that was cut off.
-  const bool was_connected = leader_.GetSessionAge() > ServerLink::kPersistentFailureTime;
   pb::Request request;
-  int count = 0;
-  for (const auto& [address, is_persistent] : std::exchange(waiting_, {})) {
-    pb::Suspect& report =
-        count++ == 0 ? *request.mutable_suspect() : *request.mutable_suspect()->add_others();
-    report.set_address(address);
-    report.set_is_persistent(is_persistent && was_connected);
+  pb::Suspect* report = nullptr;
+  int server_count = 0;
+  for (const Suspicion& suspicion : std::exchange(waiting_, {})) {
+    if (report == nullptr || report->address() != suspicion.address) {
+      report =
+          server_count++ == 0 ? request.mutable_suspect() : request.mutable_suspect()->add_others();
+      report->set_address(suspicion.address);
+    }
+    if (suspicion.is_persistent) report->set_is_persistent(true);
+    if (suspicion.slow_store != 0) report->add_slow_stores(suspicion.slow_store);
   }
-  next_send_time_ = node_.loop.GetTime() + std::min(count * count * kPauseUnit, kMaxPause);
+  const Duration pause = server_count * server_count * node_.GetTiming().suspicion_timeout / 2;
+  next_send_time_ = node_.loop.GetTime() + std::min(pause, kMaxInterval);
   leader_.SendUrgent(request);
 }
 

@@ -16,9 +16,11 @@ struct Timing {
 
   // Between a node's reports to the leader.
   Duration heartbeat_interval = 500ms;
-  // A gateway reports a server that has left requests unanswered for this long.
-  Duration suspicion_timeout = 80ms;
-  // The leader declares a suspected server down if no probe is answered within this time.
+  // A gateway reports a server that has left requests unanswered for this long, or for longer if
+  // all round trips are long.
+  Duration suspicion_timeout = 20ms;
+  // The leader bypasses a reported server that is late by a tenth of this, or by more if other
+  // servers have been late too. It declares it down if no peer then reaches it within this time.
   Duration probe_timeout = 150ms;
   // A device with an operation outstanding for this long goes offline.
   Duration device_timeout = 2s;

@@ -38,6 +38,7 @@ enum class ProblemKind {
   kDeviceDown,
   kDeviceUnusable,
   kServerUnstable,
+  kServerSlow,
   kDeviceSlow,
   kChecksumErrors,
   kMetadataServerDown,

@@ -7,14 +7,15 @@
 
 #include "base/coverage.h"
 #include "blockstore/block_buffer.h"
+#include "protocol/peer_probe.h"
 
 namespace petal {
 namespace {
 
-// One operation on an idle slow device takes no longer than one on a loaded healthy device.
-constexpr uint64_t kTestReadCount = 8;
+constexpr uint64_t kTestReadCount = kTestBlockCount - 1;
 constexpr int kMaxPendingTestCount = 16;
-constexpr Duration kWarningInterval = 10s;
+// A repair transfer without a budget may occupy a healthy device for this long.
+constexpr Duration kBulkTransferTime = 1s;
 
 }  // namespace
 
@@ -37,16 +38,12 @@ void DeviceMonitor::CheckHealth() {
   context_.request_heartbeat();
 }
 
-void DeviceMonitor::CheckSpeed() {
-  const Time now = context_.node.loop.GetTime();
-  const bool was_slow = speed_.IsSlow();
-  speed_.AddSample(now, load_.GetTotals(now));
-  if (was_slow || !speed_.IsSlow() || !health_.ok()) return;
-  MarkCovered("storage.device_slow");
-  context_.request_heartbeat();
-  if (now < next_warning_time_) return;
-  next_warning_time_ = now + kWarningInterval;
-  spdlog::warn("device {} has become much slower", device_.label);
+CallResult DeviceMonitor::MeasureQueue() const {
+  if (context_.node.loop.GetTime() < load_.GetBulkTransferTime() + kBulkTransferTime)
+    return absl::UnavailableError("repair is using the whole device");
+  pb::Response response;
+  response.set_queued_block_count(load_.GetOutstandingBytes() / kBlockSize);
+  return response;
 }
 
 void DeviceMonitor::StartTest(StatusCallback on_done) {

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "storage/load_meter.h"
-#include "storage/speed_monitor.h"
 #include "storage/store_properties.h"
 
 namespace petal {
 
-// Decides whether one device has failed, hangs or is slow, and requests a heartbeat on each change.
+// Decides whether one device has failed or hangs, and requests a heartbeat on each change. It also
+// runs the tests by which the leader finds a slow device.
 class DeviceMonitor {
  public:
   // The arguments must outlive this object. Saving `properties` is the write of a test.
@@ -21,14 +21,13 @@ class DeviceMonitor {
 
   // Detects a failed, hung or recovered device.
   void CheckHealth();
-  // Detects a slow device. Call it every SpeedMonitor::kSampleInterval.
-  void CheckSpeed();
   // Commits once and reads a few random blocks, for a comparison with other devices. `on_done` may
   // run inside this method.
   void StartTest(StatusCallback on_done);
+  // Answers measure_queue. Fails while repair may be occupying the device.
+  CallResult MeasureQueue() const;
 
   const Status& GetHealth() const { return health_; }
-  bool IsSlow() const { return speed_.IsSlow(); }
 
  private:
   const StorageContext& context_;
@@ -37,8 +36,6 @@ class DeviceMonitor {
   StoreProperties& properties_;
   Callback on_offline_;
   Status health_;
-  SpeedMonitor speed_;
-  Time next_warning_time_;
   int pending_test_count_ = 0;
 };
 

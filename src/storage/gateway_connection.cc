@@ -229,7 +229,7 @@ GatewayConnection::Operation GatewayConnection::BeginOperation(LocalStore& store
   const uint32_t byte_count = GetChargedBytes(request);
   pending_bytes_ += byte_count;
   const Time now = store.GetContext().node.loop.GetEventTime();
-  store.GetLoadMeter().BeginRequest(now, byte_count, request.tag.operation == IoOperation::kWrite);
+  store.GetLoadMeter().BeginRequest(now, byte_count);
   if ((request.flags & IoRequest::kPollingFlag) != 0) {
     store.GetContext().node.loop.SetPollingDeadline(now + kMaxPollingTime);
   }
@@ -248,8 +248,7 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
   pending_bytes_ -= operation.byte_count;
   const Time now = store.GetContext().node.loop.GetTime();
   if (pending_bytes_ == 0) store.GetContext().node.loop.SetPollingDeadline(now);
-  store.GetLoadMeter().EndRequest(now, operation.byte_count,
-                                  operation.tag.operation == IoOperation::kWrite);
+  store.GetLoadMeter().EndRequest(now, operation.byte_count);
   StoreStatistics& statistics = store.GetStatistics();
   (operation.tag.operation == IoOperation::kRead ? statistics.reads : statistics.writes)
       .Record(now - operation.arrival_time, operation.byte_count - kRequestOverheadBytes);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <optional>
 
 #include "base/units.h"
 
@@ -11,31 +10,16 @@ namespace petal {
 // Measures a store's foreground load from the number of outstanding requests.
 class LoadMeter {
  public:
-  // Sums since the start. Differences between two readings describe the time in between.
-  struct Totals {
-    // Time with at least one request outstanding, and the sum of all requests' latencies.
-    double busy_seconds = 0;
-    double request_seconds = 0;
-    double request_count = 0;
-    double byte_count = 0;
-    // These two are not sums: the outstanding writes of several blocks, and when repair last began
-    // a transfer that was not sized for the foreground load.
-    double pending_large_write_bytes = 0;
-    std::optional<Time> bulk_transfer_time;
-  };
-
-  void BeginRequest(Time now, uint64_t byte_count, bool is_write) {
+  void BeginRequest(Time now, uint64_t byte_count) {
     Advance(now);
-    totals_.pending_large_write_bytes += GetLargeWriteBytes(byte_count, is_write);
+    outstanding_bytes_ += byte_count;
     ++outstanding_count_;
   }
 
-  void EndRequest(Time now, uint64_t byte_count, bool is_write) {
+  void EndRequest(Time now, uint64_t byte_count) {
     Advance(now);
+    outstanding_bytes_ -= byte_count;
     --outstanding_count_;
-    ++totals_.request_count;
-    totals_.byte_count += static_cast<double>(byte_count);
-    totals_.pending_large_write_bytes -= GetLargeWriteBytes(byte_count, is_write);
     completion_rate_ += 1 / kAveragingSeconds;
   }
 
@@ -47,7 +31,9 @@ class LoadMeter {
     pinned_fraction_ += ((is_pinned ? 1 : 1e-6) - pinned_fraction_) / 128;
   }
 
-  void RecordBulkTransfer(Time now) { totals_.bulk_transfer_time = now; }
+  // For a repair transfer that is not sized for the foreground load.
+  void RecordBulkTransfer(Time now) { bulk_transfer_time_ = now; }
+  Time GetBulkTransferTime() const { return bulk_transfer_time_; }
 
   // Requests that wait for their turn count only in GetLoad and GetQueuedCount, so that the other
   // figures describe the device. `count` may be negative.
@@ -58,11 +44,7 @@ class LoadMeter {
 
   int GetQueuedCount() const { return queued_count_; }
   uint32_t GetOutstandingCount() const { return outstanding_count_; }
-
-  const Totals& GetTotals(Time now) {
-    Advance(now);
-    return totals_;
-  }
+  uint64_t GetOutstandingBytes() const { return outstanding_bytes_; }
 
   double GetMeanCount(Time now) {
     Advance(now);
@@ -110,10 +92,6 @@ class LoadMeter {
 
   static double ConvertToLoad(double mean_count) { return mean_count / (1 + mean_count); }
 
-  static double GetLargeWriteBytes(uint64_t byte_count, bool is_write) {
-    return is_write && byte_count >= 2 * kBlockSize ? static_cast<double>(byte_count) : 0;
-  }
-
   void Advance(Time now) {
     if (now == time_) return;
     const double seconds = ToSeconds(now - time_);
@@ -123,8 +101,6 @@ class LoadMeter {
     // Without this it would decay to a subnormal number, on which arithmetic is slow.
     if (queued_count_ == 0 && mean_queued_count_ < 1e-6) mean_queued_count_ = 0;
     completion_rate_ -= weight * completion_rate_;
-    if (outstanding_count_ != 0) totals_.busy_seconds += seconds;
-    totals_.request_seconds += seconds * outstanding_count_;
     time_ = now;
   }
 
@@ -135,7 +111,8 @@ class LoadMeter {
   double completion_rate_ = 0;
   Duration read_latency_{};
   double pinned_fraction_ = 0;
-  Totals totals_;
+  uint64_t outstanding_bytes_ = 0;
+  Time bulk_transfer_time_ = Time::min();
   Time time_;
 };
 

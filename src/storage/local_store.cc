@@ -129,7 +129,6 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
   message.set_used_bytes(GetBlocks().GetUsage().used_bytes);
   message.set_extra_bytes(quota_.CountExtraBytes());
   message.set_repair_bytes(repair_bytes_);
-  message.set_is_slow(monitor_.IsSlow());
   message.set_failure(GetMessage(GetHealth()));
   message.set_utilization(static_cast<float>(load_.GetLoad(context_.node.loop.GetTime())));
   for (const SegmentId segment : reported_) FindReplica(segment)->ReportCondition(message);

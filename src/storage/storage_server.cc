@@ -9,6 +9,7 @@
 #include "protocol/load_report.h"
 #include "protocol/problem_kinds.h"
 #include "storage/gateway_connection.h"
+#include "storage/peer_prober.h"
 #include "storage/recovery_records.h"
 #include "storage/repair_source.h"
 #include "storage/replica.h"
@@ -20,6 +21,7 @@
 namespace petal {
 namespace {
 
+constexpr Duration kHealthCheckInterval = 100ms;
 constexpr Duration kSweepInterval = 5s;
 constexpr Duration kDiskUsageInterval = 5s;
 constexpr Duration kHandOverPollInterval = 5ms;
@@ -35,7 +37,9 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
         stores_(context_, std::move(devices)),
         listener_(
             node_, [this](Channel& channel) { return AcceptPeer(channel); },
-            [this](const std::string& address) { return stores_.IsKnownAddress(address); }),
+            [this](const std::string& address) {
+              return stores_.IsKnownAddress(address) || prober_.IsVerified(address);
+            }),
         leader_(node_, *this) {}
 
   Status Start() {
@@ -74,14 +78,13 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     Time sweep_time = node_.loop.GetTime() + kSweepInterval;
     while (true) {
       const Time sleep_time = node_.loop.GetTime();
-      co_await Sleep(node_.loop, SpeedMonitor::kSampleInterval);
+      co_await Sleep(node_.loop, kHealthCheckInterval);
       // After a pause of the process, completions are waiting and their operations look overdue.
-      if (node_.loop.GetTime() - sleep_time > 2 * SpeedMonitor::kSampleInterval) {
-        co_await Sleep(node_.loop, SpeedMonitor::kSampleInterval);
+      if (node_.loop.GetTime() - sleep_time > 2 * kHealthCheckInterval) {
+        co_await Sleep(node_.loop, kHealthCheckInterval);
       }
       for (LocalStore* store : booted_stores_) {
         store->GetMonitor().CheckHealth();
-        store->GetMonitor().CheckSpeed();
       }
       if (node_.loop.GetTime() < sweep_time) continue;
       sweep_time = node_.loop.GetTime() + kSweepInterval;
@@ -90,6 +93,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       }
       recovery_records_.Sweep();
       peers_.CloseIdleConnections();
+      prober_.CloseIdleConnections();
     }
   }
 
@@ -189,7 +193,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     switch (channel.GetPeer().role()) {
       case pb::ROLE_GATEWAY: {
         Channel::Handlers handlers = GatewayConnection::CreateHandlers(stores_, channel);
-        handlers.on_request = std::bind_front(&StorageNode::HandleRelayedRequest, this);
+        handlers.on_request = std::bind_front(&StorageNode::HandleGatewayRequest, this);
         return handlers;
       }
       case pb::ROLE_STORAGE:
@@ -199,6 +203,12 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
         return absl::UnauthenticatedError(
             "this is a storage server; check the metadata addresses in the configuration file");
     }
+  }
+
+  void HandleGatewayRequest(Channel& channel, const pb::Request& request) {
+    if (!request.has_probe()) return HandleRelayedRequest(channel, request);
+    const std::string& address = request.probe().address();
+    prober_.AnswerProbe(address, stores_.IsKnownAddress(address), Responder(channel, request));
   }
 
   void HandleRelayedRequest(Channel& channel, const pb::Request& request) {
@@ -221,7 +231,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       Replica* replica = stores_.FindReplica(catch_up.store(), Decode(catch_up.segment()));
       if (replica != nullptr) replica->StartCatchUp(catch_up, std::move(responder));
     } else if (request.has_probe()) {
-      tasks_.Spawn(ProbePeer(request.probe().address(), std::move(responder)));
+      prober_.AnswerProbe(request.probe().address(), /*is_verified=*/true, std::move(responder));
     } else if (request.has_test_store()) {
       LocalStore* store = stores_.FindStore(request.test_store());
       if (store == nullptr || !store->GetHealth().ok()) return;
@@ -229,6 +239,9 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
           [responder = std::move(responder)](const Status& status) mutable {
             responder.SendStatus(status);
           });
+    } else if (request.has_measure_queue()) {
+      LocalStore* store = stores_.FindStore(request.measure_queue());
+      if (store != nullptr) responder.Send(store->GetMonitor().MeasureQueue());
     } else if (request.has_scrub()) {
       LocalStore* store = stores_.FindStore(request.scrub().store());
       if (store != nullptr)
@@ -299,14 +312,6 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     responder.Send(durable.ok() ? CallResult(std::move(response)) : durable);
   }
 
-  Task<> ProbePeer(std::string address, Responder responder) {
-    const auto channel = Channel::Connect(node_, pb::ROLE_STORAGE, address);
-    const CallResult result = co_await channel->Call(MakePing(), node_.GetTiming().probe_timeout);
-    pb::Response response;
-    response.set_is_reachable(result.ok());
-    responder.Send(std::move(response));
-  }
-
   const StorageOptions options_;
   Node node_;
   PeerPool peers_;
@@ -316,6 +321,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   std::vector<LocalStore*> booted_stores_;
   ChannelListener listener_;
   LeaderLink leader_;
+  PeerProber prober_{node_, leader_};
   RecoveryRecords recovery_records_{node_, stores_, [this] { leader_.RegisterAgain(); }};
   bool is_stopping_ = false;
   Time disk_usage_time_;

@@ -8,6 +8,7 @@
 #include "metadata/global_state.h"
 #include "metadata/leader/damage_reports.h"
 #include "metadata/leader/space_ledger.h"
+#include "metadata/leader/store_counters.h"
 #include "metadata/leader/work_queue.h"
 #include "paxos/replicated_log.h"
 #include "protocol/arena_message.h"
@@ -84,6 +85,7 @@ struct LeaderContext {
   GlobalState& state;
   CommandLog& log;
   ViewSigner view_signer;
+  StoreCounters counters;
   // Registrations and subscriptions.
   WorkQueue session_requests{node.loop};
   // Closing a session closes its channel, so an update may refer to its session.

@@ -19,7 +19,7 @@ bool CopyLimiter::HasRoom(StoreId store, Target& target) const {
     return entry == nullptr ? !is_changing_(copy.first) : entry->state != ReplicaState::kSyncing;
   });
   return target.start_times.empty() ||
-         monitor_.GetHealth(store).utilization < kMinLimitedUtilization;
+         context_.counters.Get(store).utilization < kMinLimitedUtilization;
 }
 
 bool CopyLimiter::AdmitCopy(SegmentId id, StoreId target) {

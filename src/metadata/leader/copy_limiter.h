@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "metadata/leader/store_monitor.h"
+#include "metadata/leader/command_log.h"
 
 namespace petal {
 
@@ -14,9 +14,8 @@ namespace petal {
 class CopyLimiter {
  public:
   // `is_changing` tells whether a change of the segment's config is under way.
-  CopyLimiter(LeaderContext& context, StoreMonitor& monitor,
-              std::function<bool(SegmentId)> is_changing)
-      : context_(context), monitor_(monitor), is_changing_(std::move(is_changing)) {}
+  CopyLimiter(LeaderContext& context, std::function<bool(SegmentId)> is_changing)
+      : context_(context), is_changing_(std::move(is_changing)) {}
 
   // Returns whether `target` may join the segment now. If not, the segment waits for that store.
   bool AdmitCopy(SegmentId id, StoreId target);
@@ -33,7 +32,6 @@ class CopyLimiter {
   bool HasRoom(StoreId store, Target& target) const;
 
   LeaderContext& context_;
-  StoreMonitor& monitor_;
   std::function<bool(SegmentId)> is_changing_;
   std::map<StoreId, Target> targets_;
 };

@@ -88,7 +88,7 @@ std::string ExplainStoreDelay(const LeaderContext& context, const StoreMonitor& 
                               const pb::RegisterServer& request, const Incumbent& incumbent) {
   const pb::StoreRecord& record = incumbent.record;
   const Duration absence = monitor.IsDown(record.id())
-                               ? context.GetTime() - monitor.GetHealth(record.id()).change_time
+                               ? context.GetTime() - monitor.GetExclusions(record.id()).change_time
                                : Duration::zero();
   if (incumbent.has_displaced_newcomer) {
     if (absence >= kReadmissionDelay) return "";

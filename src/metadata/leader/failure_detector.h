@@ -1,64 +1,77 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <set>
 #include <string>
 
-#include "metadata/leader/overload_estimator.h"
-#include "metadata/leader/server_sessions.h"
+#include "metadata/leader/straggler_policy.h"
 
 namespace petal {
 
-// Decides whether a suspected storage server is down. A refused connection is proof. Silence counts
-// only if another storage server confirms it, so neither a paused leader nor a bad link to the
+// Probes suspected storage servers, and turns the results into exclusions. A server that a gateway
+// and the leader both find late is bypassed at once. It is down if it refuses connections, or if
+// another storage server confirms its silence, so neither a paused leader nor a bad link to the
 // leader takes a healthy server out.
 class FailureDetector {
  public:
-  FailureDetector(LeaderContext& context, StoreMonitor& monitor, ServerSessions& sessions)
-      : context_(context), monitor_(monitor), sessions_(sessions) {}
+  FailureDetector(LeaderContext& context, StoreMonitor& monitor, ServerSessions& sessions);
 
-  // Probes the server at `address`, unless it is down or being probed.
+  // Probes the server at `address`, unless it is down or being probed. In an overloaded cluster
+  // every server is suspected all the time, so a call may be ignored; the caller repeats it.
   void Suspect(const std::string& address);
-  bool IsSuspected(const std::string& address) const { return probing_.contains(address); }
+  bool IsSuspected(const std::string& address) const { return probes_.contains(address); }
+
+  // Acts on one report of the gateway process `instance`. Its `others` are ignored. Unless
+  // `may_start_exclusion`, a persistent report only extends an exclusion for that gateway.
+  void HandleReport(const pb::Suspect& report, uint64_t instance, bool may_start_exclusion,
+                    const std::string& gateway);
 
   // Returns whether a call to `store` is pointless: it is down, or the leader has not heard from it
   // for several heartbeats. In the latter case it may still serve gateways.
   bool IsUnreachable(StoreId store) const;
 
-  // Returns whether to act on the report of a gateway or a slow seal. In an overloaded cluster
-  // these name every server all the time, so probes of servers that have recently answered one
-  // share a limited rate.
-  bool AdmitReport(const std::string& address);
-
-  // Suspects the servers that have missed their heartbeats, a limited number per call.
+  // Suspects the servers that have missed their heartbeats.
   void Tick();
 
  private:
   enum class Verdict { kAlive, kRefused, kSilent, kInconclusive };
   struct Round;
+  struct Probe {
+    TestTarget target;
+    // Of the last report of a gateway.
+    Time report_time = Time::min();
+    // The leader's ping is late, and that has not yet been acted on.
+    bool is_late = false;
+    // Compared with other devices if the server answers.
+    std::set<StoreId> slow_stores;
+  };
 
-  Task<> Probe(std::string address);
-  Task<Verdict> RunRound(std::string address, bool may_use_session);
-  Task<> WatchRound(std::shared_ptr<Round> round, std::string address);
-  void AskWitnesses(const std::shared_ptr<Round>& round, const std::string& address);
-  std::vector<std::shared_ptr<Channel>> ChooseWitnesses(const std::string& address);
-  std::vector<StoreId> ListStoresNotDown(const std::string& address) const;
+  Task<> RunProbe(TestTarget target);
+  Task<Verdict> RunRound(TestTarget target, bool may_use_session);
+  Task<> WatchForLateness(std::shared_ptr<SpeedTest> test);
+  Task<> WatchForSilence(std::shared_ptr<Round> round, TestTarget target);
+  void AskPeers(const std::shared_ptr<Round>& round, const TestTarget& target);
+  bool IsReported(const Probe& probe) const;
+  void BypassIfReported(Probe& probe);
+  void ApplyVerdict(const std::string& address, Verdict verdict);
+  bool HasMissedHeartbeats(const ServerSession& session, Duration heartbeat_interval) const;
 
   LeaderContext& context_;
   StoreMonitor& monitor_;
   ServerSessions& sessions_;
-  OverloadEstimator overload_{context_.node.GetTiming().probe_timeout};
-  absl::flat_hash_set<std::string> probing_;
+  PeerComparison comparison_;
+  StragglerPolicy stragglers_;
+  // By address.
+  absl::flat_hash_map<std::string, Probe> probes_;
   // The next Tick continues after this address.
   std::string last_suspected_address_;
-  // Servers take turns as witnesses.
-  std::string next_witness_address_;
   // The probes that began without a session.
   size_t connecting_count_ = 0;
-  // When each server last answered a probe, and the token bucket for probing those again.
+  // When each server last answered a probe, and the budget for probing those again.
   absl::flat_hash_map<std::string, Time> answer_times_;
-  Time next_repeat_time_;
+  TokenBucket repeat_budget_;
   // When each server without a session was first probed.
   std::map<std::string, Time> unregistered_times_;
   TaskScope tasks_;

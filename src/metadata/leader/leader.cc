@@ -14,10 +14,6 @@ namespace {
 constexpr Duration kTickInterval = 25ms;
 constexpr Duration kCleanupInterval = 1s;
 constexpr int kTicksPerDetection = 10;
-constexpr Duration kFaultyAvoidanceTime = 1s;
-constexpr Duration kUnreachableAvoidanceTime = 10s;
-// A gateway's persistent failure to reach a store that is up for less may predate its start.
-constexpr Duration kMinUpTimeForAvoidance = 3s;
 // An owner that is asked to release a disk loses it after this much silence. With the wait for its
 // lease and the commits in between, that must stay below the 5 s of docs/promises.md.
 constexpr Duration kOwnerSilenceTimeout = 1750ms;
@@ -36,13 +32,15 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
                const std::function<void(Channel&)>& disconnect)
     : log_(node, log, state.feature_level, std::move(get_unix_time_ms)),
       context_{node, state, log_},
-      monitor_(context_, [this](StoreId store) { reconciler_.HandleHealthChange(store); }),
+      monitor_(context_,
+               [this](StoreId store, bool affects_settled) {
+                 reconciler_.MarkStore(store, affects_settled);
+               }),
       reports_(context_, monitor_),
       servers_(context_, monitor_, disconnect),
       gateways_(context_, disconnect),
       feature_gate_(context_, member_levels, servers_, gateways_),
       detector_(context_, monitor_, servers_),
-      slow_detector_(context_, monitor_, servers_),
       reconciler_(context_, monitor_, servers_, gateways_, detector_),
       membership_(context_, monitor_, servers_, gateways_, reconciler_),
       problem_finder_(context_, monitor_, reports_, gateways_, membership_, feature_gate_),
@@ -148,6 +146,10 @@ void Leader::DispatchRequest(Channel& channel, const pb::Request& request, Respo
     responder.SendStatus(servers_.Subscribe(channel, request.subscribe().known_epoch()));
   } else if (request.has_server_heartbeat()) {
     responder.Send(HandleServerHeartbeat(channel, request.server_heartbeat()));
+  } else if (role == pb::ROLE_STORAGE && request.has_probe()) {
+    pb::Response response;
+    response.set_is_reachable(servers_.GetEndpoints().contains(request.probe().address()));
+    responder.Send(std::move(response));
   } else {
     responder.SendStatus(absl::PermissionDeniedError("this credential does not allow the request"));
   }
@@ -174,16 +176,20 @@ CallResult Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeart
     context_.damage.RecordHeartbeat(store);
     reports_.RecordHeartbeat(store);
     context_.space.RecordHeartbeat(store);
-    monitor_.RecordHeartbeat(store, heartbeat.is_stopping());
+    context_.counters.RecordHeartbeat(store, context_.state, context_.GetTime());
     if (!store.failure().empty()) {
-      monitor_.MarkDown({store.id()}, store.failure());
+      monitor_.Exclude({store.id()}, ExclusionReason::kDown, store.failure());
       continue;
     }
     healthy.push_back(store.id());
-    if (store.is_slow()) slow_detector_.Suspect(store.id());
     HandleReplicaReports(store);
   }
   monitor_.MarkUp(healthy);
+  if (heartbeat.is_stopping()) {
+    monitor_.Exclude(healthy, ExclusionReason::kStopping);
+  } else {
+    monitor_.EndExclusion(healthy, ExclusionReason::kStopping);
+  }
   problem_finder_.GetReportedProblems().RecordHeartbeat(*session, heartbeat);
   pb::Response response;
   for (const StoreId store : healthy) {
@@ -211,7 +217,11 @@ void Leader::HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat) {
     log_.AddRecurringEvent(fmt::format(
         "replicas on device {} of {} are bypassed: they lack acknowledged writes or space",
         state.stores.at(store).record.label(), state.GetServerOf(store).name()));
-    reconciler_.AvoidReplica(Decode(report.segment()), store, kFaultyAvoidanceTime);
+    const SegmentId id = Decode(report.segment());
+    if (monitor_.GetExclusions(store).Contains(ExclusionReason::kFaulty, GetSegmentScope(id)))
+      continue;
+    monitor_.Exclude({store}, ExclusionReason::kFaulty, "", GetSegmentScope(id));
+    reconciler_.CheckUnderSeal(id);
   }
   for (const auto& report : heartbeat.stalled()) {
     if (!is_up_to_date(report)) continue;
@@ -270,46 +280,11 @@ Task<CallResult> Leader::HandleOwnerRequest(pb::Command command) {
 
 void Leader::HandleSuspects(const GatewaySession& session, const pb::Suspect& message) {
   MarkCovered("metadata.suspect_message");
-  std::set<StoreId> unreachable;
-  const auto handle_report = [&](const pb::Suspect& report) {
-    if (detector_.AdmitReport(report.address())) detector_.Suspect(report.address());
-    const auto endpoint = servers_.GetEndpoints().find(report.address());
-    if (!report.is_persistent() || endpoint == servers_.GetEndpoints().end()) return;
-    for (const StoreId store : endpoint->second) {
-      const Duration up_time = context_.GetTime() - monitor_.GetHealth(store).change_time;
-      if (monitor_.IsUp(store) && up_time >= kMinUpTimeForAvoidance) unreachable.insert(store);
-    }
-  };
-  handle_report(message);
-  std::ranges::for_each(message.others(), handle_report);
   // During a mass change the servers are busy with handshakes, and the reports are repeated.
-  if (!unreachable.empty() && !reconciler_.IsBacklogged())
-    AvoidUnreachableStores(session, unreachable);
-}
-
-// The stores are up, but this gateway cannot reach them by any path.
-void Leader::AvoidUnreachableStores(const GatewaySession& session,
-                                    const std::set<StoreId>& stores) {
-  const GlobalState& state = context_.state;
-  for (const DiskId disk_id : session.known_disks) {
-    // The known_disks of a superseded instance are not updated, and may name a deleted disk.
-    const DiskState* disk = state.FindDisk(disk_id);
-    if (disk == nullptr || disk->record.owner_instance() != session.instance) continue;
-    for (uint32_t index = 0; index < disk->segments.size(); ++index) {
-      const SegmentConfig& config = disk->segments[index].config;
-      for (const ReplicaEntry& entry : config.replicas) {
-        if (!entry.IsInWriteSet() || !stores.contains(entry.store) ||
-            !config.HasOtherCurrentReplica(entry.store)) {
-          continue;
-        }
-        MarkCovered("metadata.avoid_unreachable");
-        log_.AddRecurringEvent(
-            fmt::format("{} is bypassed for the disks of {}, which cannot reach it",
-                        state.GetServerOf(entry.store).name(), session.name));
-        reconciler_.AvoidReplica({disk_id, index}, entry.store, kUnreachableAvoidanceTime);
-      }
-    }
-  }
+  const bool may_start_exclusion = !reconciler_.IsBacklogged();
+  detector_.HandleReport(message, session.instance, may_start_exclusion, session.name);
+  for (const pb::Suspect& report : message.others())
+    detector_.HandleReport(report, session.instance, may_start_exclusion, session.name);
 }
 
 void Leader::RevokeOverdueOwners() {

@@ -5,7 +5,6 @@
 
 #include "metadata/leader/admin_service.h"
 #include "metadata/leader/feature_gate.h"
-#include "metadata/leader/slow_store_detector.h"
 
 namespace petal {
 
@@ -36,7 +35,6 @@ class Leader final : private StateObserver {
   void HandleGatewayRequest(Channel& channel, const pb::Request& request, Responder responder);
   Task<CallResult> HandleOwnerRequest(pb::Command command);
   void HandleSuspects(const GatewaySession& session, const pb::Suspect& message);
-  void AvoidUnreachableStores(const GatewaySession& session, const std::set<StoreId>& stores);
   Task<> RunTicks();
   Task<> RunCleanup();
   void RevokeOverdueOwners();
@@ -50,7 +48,6 @@ class Leader final : private StateObserver {
   GatewaySessions gateways_;
   FeatureGate feature_gate_;
   FailureDetector detector_;
-  SlowStoreDetector slow_detector_;
   Reconciler reconciler_;
   MembershipManager membership_;
   ProblemFinder problem_finder_;

@@ -75,17 +75,14 @@ Task<> MembershipManager::UpdateExpulsions() {
   std::set<ServerId> down_servers;
   std::set<ServerId> up_servers;
   for (const auto& [id, store] : state.stores) {
-    const StoreHealth& health = monitor_.GetHealth(id);
     const ServerId server = store.record.server();
-    if (health.liveness == Liveness::kUp) up_servers.insert(server);
+    if (monitor_.IsUp(id)) up_servers.insert(server);
     if (store.record.is_expelled()) {
       if (monitor_.GetFacts(id).MayJoin() && !store.record.is_replaced())
         returned[server].push_back(id);
-    } else if (health.liveness == Liveness::kDown) {
-      down_servers.insert(server);
-      if (context_.GetTime() - health.change_time > timeout) overdue[server].push_back(id);
-    } else if (health.slow_bypass_time && context_.GetTime() - *health.slow_bypass_time > timeout) {
-      overdue[server].push_back(id);
+    } else if (const Exclusion* absence = monitor_.GetExclusions(id).FindAbsence()) {
+      if (monitor_.IsDown(id)) down_servers.insert(server);
+      if (context_.GetTime() - absence->start_time > timeout) overdue[server].push_back(id);
     }
   }
   std::erase_if(down_servers, [&](ServerId server) { return up_servers.contains(server); });
@@ -140,9 +137,8 @@ Task<> MembershipManager::RunPlanner() {
   const GlobalState& state = context_.state;
   planning_time_ = context_.GetTime() + kBusyPlanningInterval;
   const bool knows_all_stores =
-      std::all_of(state.stores.begin(), state.stores.end(), [&](const auto& entry) {
-        return monitor_.GetHealth(entry.first).liveness != Liveness::kUnknown;
-      });
+      std::all_of(state.stores.begin(), state.stores.end(),
+                  [&](const auto& entry) { return monitor_.GetExclusions(entry.first).is_known; });
   if (!knows_all_stores || reconciler_.IsBacklogged()) co_return;
 
   const Semaphore::Permit lock = co_await placement_lock_.Acquire();
@@ -186,16 +182,16 @@ Task<> MembershipManager::RecordCounters() {
   };
   pb::Command command;
   for (const auto& [id, store] : state.stores) {
-    const StoreHealth& health = monitor_.GetHealth(id);
-    const bool has_advanced = health.incarnation == store.record.incarnation() &&
-                              health.commit_counter > store.record.commit_counter();
+    const StoreCounters::Counters reported = context_.counters.Get(id);
+    const bool has_advanced = reported.incarnation == store.record.incarnation() &&
+                              reported.commit_counter > store.record.commit_counter();
     if (!has_advanced && !may_forget(store.record)) continue;
     pb::Command::Counters::Store& counters = *command.mutable_counters()->add_stores();
     counters.set_id(id);
     counters.set_incarnation(store.record.incarnation());
     if (!has_advanced) continue;
-    counters.set_commit_counter(health.commit_counter);
-    counters.set_repair_bytes(health.repair_bytes);
+    counters.set_commit_counter(reported.commit_counter);
+    counters.set_repair_bytes(reported.repair_bytes);
   }
   if (!command.has_counters()) co_return;
   // It may forget a store that a concurrent plan would use.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "metadata/leader/straggler_policy.h"
 #include "protocol/fill_limits.h"
 
 namespace petal {
@@ -98,15 +99,18 @@ void ProblemFinder::AddServerProblems(const pb::ServerRecord& server, ProblemSet
   const bool is_up = std::ranges::any_of(stores, [&](StoreId id) { return monitor_.IsUp(id); });
   for (const StoreId id : stores) {
     if (state.stores.at(id).record.is_replaced()) continue;
-    const StoreHealth& health = monitor_.GetHealth(id);
+    const StoreExclusions& exclusions = monitor_.GetExclusions(id);
+    const Exclusion* absence = exclusions.FindAbsence();
     if (monitor_.IsDown(id) && is_up) {
-      problems.insert(MakeDeviceProblem(state, kDeviceDown, id, health.reason));
+      problems.insert(MakeDeviceProblem(state, kDeviceDown, id, absence->detail));
     } else if (monitor_.IsDown(id)) {
-      problems.insert({.kind = kServerDown, .node = server.name(), .detail = health.reason});
-    } else if (monitor_.IsBypassedAsSlow(id)) {
+      problems.insert({.kind = kServerDown, .node = server.name(), .detail = absence->detail});
+    } else if (absence != nullptr && absence->detail == StragglerPolicy::kServerDetail) {
+      problems.insert({.kind = kServerSlow, .node = server.name()});
+    } else if (absence != nullptr) {
       problems.insert(MakeDeviceProblem(state, kDeviceSlow, id));
-    } else if (monitor_.IsUp(id) && health.is_waiting_to_rejoin) {
-      const Duration delay = std::max(health.rejoin_time - context_.GetTime(), Duration());
+    } else if (const Exclusion* flapping = exclusions.Find(ExclusionReason::kFlapping)) {
+      const Duration delay = std::max(flapping->end_time - context_.GetTime(), Duration());
       problems.insert({.kind = kServerUnstable,
                        .node = server.name(),
                        .detail = fmt::format("{:.0f} s", ToSeconds(delay))});

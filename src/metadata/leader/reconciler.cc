@@ -42,7 +42,7 @@ Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSess
       detector_(detector),
       relay_(context, gateways),
       sealer_(context, servers, gateways, detector, [this](SegmentId id) { return GetFacts(id); }),
-      copy_limiter_(context, monitor, [this](SegmentId id) { return changing_.Contains(id); }),
+      copy_limiter_(context, [this](SegmentId id) { return changing_.Contains(id); }),
       examine_timer_(context.node.loop) {
   for (const auto& [disk_id, disk] : context.state.disks) {
     for (uint32_t index = 0; index < disk.segments.size(); ++index) {
@@ -75,11 +75,6 @@ void Reconciler::MarkDisk(DiskId disk) {
   }
 }
 
-void Reconciler::HandleHealthChange(StoreId store) {
-  if (context_.state.FindStore(store) == nullptr) return;
-  MarkStore(store, /*includes_settled=*/!monitor_.GetFacts(store).MayJoin());
-}
-
 void Reconciler::MarkStore(StoreId store, bool includes_settled) {
   const auto [entry, is_new] = marked_stores_.try_emplace(store, includes_settled);
   entry->second = entry->second || includes_settled;
@@ -101,8 +96,6 @@ void Reconciler::ExpandMarkedStores(size_t max_count) {
       if (!includes_settled && !unsettled_.Contains(id)) continue;
       if (const auto notes = notes_.find(id); notes != notes_.end()) {
         notes->second.retry_time = {};
-        // An avoided store may now be the segment's only possible second copy.
-        if (monitor_.IsDown(store)) notes->second.avoided.clear();
       }
       Mark(id, /*may_block_requests=*/true);
     }
@@ -121,27 +114,15 @@ void Reconciler::RecordSynced(StoreId store, const pb::ServerHeartbeat::Replica&
   if (std::exchange(notes_[id].synced[store], synced) != synced) MarkSegment(id);
 }
 
-bool Reconciler::IsAvoided(SegmentId id, StoreId store) const {
-  const auto notes = notes_.find(id);
-  if (notes == notes_.end()) return false;
-  const auto avoided = notes->second.avoided.find(store);
-  return avoided != notes->second.avoided.end() && avoided->second > context_.GetTime();
-}
-
-void Reconciler::AvoidReplica(SegmentId id, StoreId store, Duration duration) {
-  if (IsAvoided(id, store)) return;
-  Notes& notes = notes_[id];
-  notes.avoided[store] = context_.GetTime() + duration;
-  notes.needs_check = true;
-  retries_.emplace(notes.avoided[store], id);
+void Reconciler::CheckUnderSeal(SegmentId id) {
+  notes_[id].needs_check = true;
   Mark(id, /*may_block_requests=*/true);
 }
 
 StoreFacts Reconciler::GetStoreFacts(SegmentId id, StoreId store) const {
   // A change in progress may still name a store of a deleted disk that has since been removed.
   if (!context_.state.store_boots.contains(store)) return {.liveness = Liveness::kDown};
-  StoreFacts facts = monitor_.GetFacts(store);
-  facts.is_delayed = facts.is_delayed || monitor_.FindJoinTime(store, id.disk).has_value();
+  StoreFacts facts = monitor_.GetFacts(store, id);
   const auto notes = notes_.find(id);
   if (notes == notes_.end()) return facts;
   if (const auto& paths = notes->second.owner_paths;
@@ -153,7 +134,6 @@ StoreFacts Reconciler::GetStoreFacts(SegmentId id, StoreId store) const {
   }
   const SegmentRecord* segment = context_.state.FindSegment(id);
   if (segment == nullptr) return facts;
-  facts.is_avoided = facts.is_avoided || IsAvoided(id, store);
   const auto synced = notes->second.synced.find(store);
   if (synced != notes->second.synced.end() && synced->second.incarnation == facts.incarnation &&
       synced->second.generation == segment->config.generation) {
@@ -259,7 +239,7 @@ void Reconciler::ContinueSweep(size_t max_count) {
 
 bool Reconciler::ShouldWaitForReplicas(const SegmentFacts& facts) const {
   const Time now = context_.GetTime();
-  const Time boot_time = monitor_.GetBootTime();
+  const Time boot_time = context_.counters.GetBootTime();
   if (boot_time == Time() || now - boot_time >= kBootQuietTime) return false;
   bool has_absent_member = false;
   bool has_starting_member = false;
@@ -270,8 +250,8 @@ bool Reconciler::ShouldWaitForReplicas(const SegmentFacts& facts) const {
     } else if (store.incarnation == entry.incarnation) {
       return false;
     } else {
-      has_starting_member =
-          has_starting_member || now - monitor_.GetHealth(entry.store).change_time < kMaxBootWait;
+      has_starting_member = has_starting_member ||
+                            now - monitor_.GetExclusions(entry.store).change_time < kMaxBootWait;
     }
   }
   return has_absent_member && has_starting_member;
@@ -284,13 +264,11 @@ void Reconciler::Examine(SegmentId id) {
   const auto found_notes = notes_.find(id);
   Notes& notes = found_notes == notes_.end() ? empty_notes : found_notes->second;
   const Time now = context_.GetTime();
-  std::erase_if(notes.avoided, [&](const auto& entry) { return entry.second <= now; });
   const auto is_healthy = [&](const ReplicaEntry& entry) {
     return facts->get_store(entry.store).GetUsability() == Usability::kHealthy;
   };
   if (!facts || (!notes.needs_check && context_.state.IsSettled(id) &&
                  std::ranges::all_of(facts->segment.config.replicas, is_healthy))) {
-    if (facts && !notes.avoided.empty()) return notes.owner_paths.reset();
     unsettled_.Erase(id);
     notes_.erase(id);
     return;

@@ -23,15 +23,12 @@ class Reconciler {
   // For a change that no request waits for.
   void MarkSegment(SegmentId id) { Mark(id, /*may_block_requests=*/false); }
   void MarkDisk(DiskId disk);
-  // The store's record has changed, or it may have to leave its write sets.
-  void MarkStore(StoreId store) { MarkStore(store, /*includes_settled=*/true); }
-  // The monitor's facts about the store have changed.
-  void HandleHealthChange(StoreId store);
+  // The store's record or its exclusions have changed.
+  void MarkStore(StoreId store, bool includes_settled = true);
 
   void RecordSynced(StoreId store, const pb::ServerHeartbeat::Replica& report);
-  // Checks the segment under a seal, and keeps `store` out of its write set for `duration`.
-  void AvoidReplica(SegmentId id, StoreId store, Duration duration);
-  bool IsAvoided(SegmentId id, StoreId store) const;
+  // For a segment with a replica that reports a fault.
+  void CheckUnderSeal(SegmentId id);
 
   // The owner cannot serve the segment. A member that the leader does not reach may have failed.
   void RecordStuck(SegmentId id);
@@ -59,8 +56,6 @@ class Reconciler {
     };
 
     std::map<StoreId, Synced> synced;
-    // Until when.
-    std::map<StoreId, Time> avoided;
     bool needs_check = false;
     // Set from the end of a probe through the owner until the end of the change that it causes.
     std::optional<OwnerRelay::Paths> owner_paths;
@@ -73,7 +68,6 @@ class Reconciler {
   std::optional<SegmentFacts> GetFacts(SegmentId id);
   StoreFacts GetStoreFacts(SegmentId id, StoreId store) const;
   void Mark(SegmentId id, bool may_block_requests);
-  void MarkStore(StoreId store, bool includes_settled);
   // Marks about `max_count` segments of the marked stores.
   void ExpandMarkedStores(size_t max_count);
   void ScheduleSweep(Duration delay);

@@ -286,9 +286,9 @@ Task<> Sealer::CallStore(StoreId store, const pb::Request& request, Duration tim
     while (!*result && !detector_.IsUnreachable(store)) {
       Future<bool> is_answered(context_.node.loop);
       *wake = is_answered.GetSetter();
-      is_answered.SetAfter(timing.suspicion_timeout / 2, false);
+      is_answered.SetAfter(2 * timing.suspicion_timeout, false);
       const bool has_answer = co_await is_answered;
-      if (!has_answer && detector_.AdmitReport(address)) detector_.Suspect(address);
+      if (!has_answer) detector_.Suspect(address);
     }
   }
   if (!*result) *result = absl::UnavailableError("the store is unreachable");

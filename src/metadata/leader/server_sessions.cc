@@ -87,14 +87,14 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
     pb::Boot& observed_boot = *registration.add_observed_boots();
     if (id == state.store_ids.end()) continue;
     const pb::StoreRecord& record = state.stores.at(id->second).record;
-    if (monitor_.GetHealth(id->second).incarnation != record.incarnation()) continue;
+    if (context_.counters.Get(id->second).incarnation != record.incarnation()) continue;
     observed_boot.set_id(record.boot_id());
-    observed_boot.set_commit_counter(monitor_.GetHealth(id->second).commit_counter);
+    observed_boot.set_commit_counter(context_.counters.Get(id->second).commit_counter);
   }
   PETAL_CO_RETURN_IF_ERROR(co_await AdmitStores(context_, monitor_, *this, channel, registration));
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareStoreRegistration(state, registration));
   if (mutation) {
-    monitor_.RecordBoot();
+    context_.counters.RecordBoot(context_.GetTime());
     PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
   }
   if (!channel->IsOpen() || FindSession(*channel) != nullptr) {
@@ -129,7 +129,8 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
                  std::back_inserter(missing),
                  [&](StoreId id) { return !store_sessions_.contains(id); });
   }
-  for (const StoreId store : missing) monitor_.MarkDown({store}, "the server started without it");
+  for (const StoreId store : missing)
+    monitor_.Exclude({store}, ExclusionReason::kDown, "the server started without it");
   co_return response;
 }
 

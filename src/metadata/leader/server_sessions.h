@@ -52,6 +52,11 @@ class ServerSessions {
   const IndexedMap<std::string, ServerSession>& GetSessions() const { return sessions_; }
   // The stores last registered at each address.
   const IndexedMap<std::string, std::set<StoreId>>& GetEndpoints() const { return endpoints_; }
+  std::vector<StoreId> ListStores(const std::string& address) const {
+    const auto endpoint = endpoints_.find(address);
+    if (endpoint == endpoints_.end()) return {};
+    return {endpoint->second.begin(), endpoint->second.end()};
+  }
 
   void OnStoreChanged(StoreId store);
   void OnSegmentActivated(SegmentId id, const SegmentConfig& old_config);

@@ -62,7 +62,7 @@ StoreId SpareChooser::ChooseSpare(SegmentId id, const SegmentConfig& config,
     if (planned == state.placement.stores.end() || !is_usable(store)) return true;
     const PlacementStore& candidate = planned->second;
     bool is_excluded = context_.space.IsOutOfSpace(store);
-    bool is_second_choice = candidate.is_leaving || monitor_.GetHealth(store).is_waiting_to_rejoin;
+    bool is_second_choice = candidate.is_leaving || monitor_.GetFacts(store).is_delayed;
     for (const ReplicaEntry& entry : config.replicas) {
       const ServerId server = state.store_boots.at(entry.store).server;
       is_excluded |= entry.store == store || (entry.IsInWriteSet() && server == candidate.server);

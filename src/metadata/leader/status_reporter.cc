@@ -41,7 +41,7 @@ Health StatusReporter::GetSegmentHealth(SegmentId id) const {
     const StoreBoot& store = state.store_boots.at(entry.store);
     has_source = has_source || entry.incarnation == store.incarnation;
     if (entry.incarnation != store.incarnation || !monitor_.IsUp(entry.store) ||
-        reconciler_.IsAvoided(id, entry.store)) {
+        monitor_.HasScopedExclusion(entry.store, id)) {
       continue;
     }
     has_two_copies = has_two_copies || (first_server != 0 && first_server != store.server);
@@ -217,7 +217,7 @@ void StatusReporter::AddDiskProblems(const DiskState& disk, ProblemSet& problems
         if (health == Health::kUnavailable) needed_servers.insert(server.name());
       } else if (entry.IsInWriteSet()) {
         writing_servers.insert(server.id());
-      } else if (reconciler_.IsAvoided(id, entry.store)) {
+      } else if (monitor_.HasScopedExclusion(entry.store, id)) {
         problems.insert({.kind = kReplicaBypassed, .node = server.name(), .disk = name});
       }
     }
@@ -330,10 +330,11 @@ void StatusReporter::AddServers(pb::ClusterStatus& status) const {
     status.set_up_server_count(status.up_server_count() + (is_up ? 1 : 0));
     for (const StoreId id : stores) {
       const pb::StoreRecord& store = state.stores.at(id).record;
-      const StoreHealth& health = monitor_.GetHealth(id);
+      const StoreCounters::Counters counters = context_.counters.Get(id);
       const uint64_t used_bytes = state.placement.stores.at(id).used_bytes;
-      repair_bytes += std::max(store.repair_bytes(),
-                               health.incarnation == store.incarnation() ? health.repair_bytes : 0);
+      repair_bytes +=
+          std::max(store.repair_bytes(),
+                   counters.incarnation == store.incarnation() ? counters.repair_bytes : 0);
       if (store.is_replaced()) continue;
       status.set_device_count(status.device_count() + 1);
       if (!monitor_.IsUp(id)) continue;

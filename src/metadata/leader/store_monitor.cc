@@ -3,242 +3,220 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/coverage.h"
 
 namespace petal {
 namespace {
 
-// A store rejoins at once after this many recent failures, and later after more.
-constexpr uint32_t kToleratedFailureCount = 2;
-constexpr Duration kFirstRejoinDelay = 1s;
-// Each period for which it then stays up forgets one failure.
-constexpr Duration kFailureMemory = 30s;
-// Bypassing more servers as slow would overload the others.
-constexpr size_t kMinSlowServerLimit = 2;
-constexpr size_t kServersPerSlowServer = 20;
-// The gateways' join times for one server are this far apart, times the number of servers that have
-// come back together. A server has connections from a limited number of gateways.
+using enum ExclusionReason;
+using EventKind = ExclusionEvent::Kind;
+
+// A returning server takes this long for each gateway, and the servers that return together take
+// turns. A server has connections from a limited number of gateways.
 constexpr Duration kJoinInterval = 5ms;
 constexpr size_t kMaxJoiningGatewayCount = 400;
+constexpr Duration kMaxJoinPeriod = 10s;
 // The changes of one group of gateways share their messages.
 constexpr uint32_t kJoinGroupCount = 32;
-constexpr Duration kMinJoinPeriod = 100ms;
-constexpr Duration kMaxJoinPeriod = 10s;
-// The weight of one heartbeat in the planner's long-term utilization.
-constexpr double kUtilizationWeight = 0.002;
 
 }  // namespace
 
-StoreMonitor::StoreMonitor(LeaderContext& context, std::function<void(StoreId)> on_change)
+StoreMonitor::StoreMonitor(LeaderContext& context, ChangeCallback on_change)
     : context_(context),
       on_change_(std::move(on_change)),
       unknown_{.change_time = context.GetTime()} {
   for (const auto& [id, store] : context.state.stores) {
-    const uint32_t failure_count = store.record.failure_history().recent_failure_count();
-    if (failure_count == 0) continue;
-    EditHealth(id).failure_count = failure_count;
-    failed_stores_.insert(id);
+    if (id >= table_.size()) table_.resize(id + size_t{1}, unknown_);
+    table_[id].failure_count = store.record.failure_history().recent_failure_count();
+    // A new leader shares no clock with its predecessor, so it starts a pending delay again.
+    table_[id].has_pending_delay = store.record.failure_history().has_pending_delay();
   }
 }
 
-StoreHealth& StoreMonitor::EditHealth(StoreId store) {
-  if (store >= stores_.size()) stores_.resize(store + size_t{1}, unknown_);
-  return stores_.at(store);
+std::vector<StoreId> StoreMonitor::ListStores(ExclusionReason reason) const {
+  std::vector<StoreId> stores;
+  std::ranges::copy_if(excluded_stores_, std::back_inserter(stores), [&](StoreId store) {
+    return table_[store].Contains(reason) && context_.state.FindStore(store) != nullptr;
+  });
+  return stores;
+}
+
+bool StoreMonitor::HasScopedExclusion(StoreId store, SegmentId segment) const {
+  const StoreExclusions& exclusions = GetExclusions(store);
+  const DiskState* disk = exclusions.rows.empty() ? nullptr : context_.state.FindDisk(segment.disk);
+  return disk != nullptr && (exclusions.Contains(kUnreachable, disk->record.owner_instance()) ||
+                             exclusions.Contains(kFaulty, GetSegmentScope(segment)));
+}
+
+void StoreMonitor::VisitUpStores(absl::FunctionRef<bool(StoreId)> visit) {
+  if (up_stores_.empty()) {
+    for (StoreId store = 0; store < table_.size(); ++store) {
+      if (IsUp(store)) up_stores_.push_back(store);
+    }
+  }
+  for (size_t remaining = up_stores_.size(); remaining != 0; --remaining) {
+    std::swap(up_stores_[context_.node.loop.GetRandom() % remaining], up_stores_[remaining - 1]);
+    if (!visit(up_stores_[remaining - 1])) return;
+  }
 }
 
 StoreFacts StoreMonitor::GetFacts(StoreId store) const {
   const StoreBoot& boot = context_.state.store_boots.at(store);
-  const StoreHealth& health = GetHealth(store);
-  const Duration long_down_time = context_.node.GetTiming().expulsion_timeout / 10;
-  const std::optional<Time> absence_time =
-      health.liveness == Liveness::kDown ? health.change_time : health.slow_bypass_time;
-  return {.server = boot.server,
-          .incarnation = boot.incarnation,
-          .trusted_since = boot.trusted_since,
-          .liveness = health.liveness,
-          .is_avoided = health.is_stopping || health.slow_bypass_time.has_value(),
-          .is_delayed = health.is_waiting_to_rejoin,
-          .is_long_down = absence_time && context_.GetTime() - *absence_time > long_down_time};
+  const StoreExclusions& exclusions = GetExclusions(store);
+  StoreFacts facts{.server = boot.server,
+                   .incarnation = boot.incarnation,
+                   .trusted_since = boot.trusted_since,
+                   .liveness = exclusions.is_known ? Liveness::kUp : Liveness::kUnknown};
+  if (exclusions.rows.empty()) return facts;
+  if (exclusions.FindOutage() != nullptr) facts.liveness = Liveness::kDown;
+  facts.is_avoided = exclusions.Contains(kStopping) || exclusions.Contains(kSlow);
+  facts.is_straggler = facts.is_avoided && !exclusions.Contains(kStopping);
+  facts.is_delayed = exclusions.Contains(kFlapping);
+  const Exclusion* absence = exclusions.FindAbsence();
+  facts.is_long_down = absence != nullptr && context_.GetTime() - absence->start_time >
+                                                 context_.node.GetTiming().expulsion_timeout / 10;
+  return facts;
 }
 
-std::string StoreMonitor::DescribeStores(const std::vector<StoreId>& stores) const {
-  const GlobalState& state = context_.state;
-  const pb::ServerRecord& server = state.GetServerOf(stores.front());
-  if (stores.size() > 1 || state.server_stores.at(server.id()).size() == 1) return server.name();
-  return fmt::format("device {} of {}", state.stores.at(stores.front()).record.label(),
-                     server.name());
-}
-
-void StoreMonitor::SetLiveness(StoreId store, Liveness liveness) {
-  StoreHealth& health = EditHealth(store);
-  health.liveness = liveness;
-  health.change_time = context_.GetTime();
-  context_.state.placement.stores.at(store).is_up = liveness == Liveness::kUp;
-  up_stores_.clear();
-  on_change_(store);
-}
-
-uint32_t StoreMonitor::CountRecentFailures(const StoreHealth& health) const {
-  if (health.liveness != Liveness::kUp || health.slow_bypass_time) return health.failure_count;
-  const Duration up_time = context_.GetTime() - std::max(health.change_time, health.rejoin_time);
-  return health.failure_count -
-         std::clamp<int64_t>(up_time / kFailureMemory, 0, health.failure_count);
-}
-
-std::optional<pb::Command> StoreMonitor::BuildHistoryCommand() const {
-  pb::Command command;
-  for (const StoreId id : failed_stores_) {
-    const StoreState* store = context_.state.FindStore(id);
-    const StoreHealth& health = GetHealth(id);
-    if (store == nullptr || health.liveness == Liveness::kUnknown) continue;
-    const uint32_t failure_count = CountRecentFailures(health);
-    const bool has_pending_delay =
-        failure_count > kToleratedFailureCount &&
-        (IsDown(id) || health.is_waiting_to_rejoin || health.slow_bypass_time);
-    const pb::FailureHistory& recorded = store->record.failure_history();
-    if (recorded.recent_failure_count() == failure_count &&
-        recorded.has_pending_delay() == has_pending_delay) {
-      continue;
-    }
-    pb::Command::FailureHistories::Store& entry =
-        *command.mutable_failure_histories()->add_stores();
-    entry.set_id(id);
-    entry.mutable_history()->set_recent_failure_count(failure_count);
-    entry.mutable_history()->set_has_pending_delay(has_pending_delay);
+StoreFacts StoreMonitor::GetFacts(StoreId store, SegmentId segment) const {
+  StoreFacts facts = GetFacts(store);
+  if (HasScopedExclusion(store, segment)) {
+    facts.is_avoided = true;
+    facts.is_straggler = false;
   }
-  return command.has_failure_histories() ? std::optional(std::move(command)) : std::nullopt;
+  facts.is_delayed = facts.is_delayed || FindJoinTime(store, segment.disk).has_value();
+  return facts;
 }
 
-Duration StoreMonitor::DelayRejoining(StoreId store) {
-  StoreHealth& health = EditHealth(store);
-  health.rejoin_time = context_.GetTime();
-  if (health.failure_count <= kToleratedFailureCount) return Duration::zero();
-  MarkCovered("metadata.rejoin_delayed");
-  const uint32_t exponent = std::min(health.failure_count - kToleratedFailureCount - 1, 20U);
-  const Duration delay = std::min(kFirstRejoinDelay * (int64_t{1} << exponent),
-                                  context_.node.GetTiming().expulsion_timeout / 2);
-  health.rejoin_time += delay;
-  health.is_waiting_to_rejoin = true;
-  waiting_to_rejoin_.insert(store);
-  return delay;
+std::optional<Time> StoreMonitor::FindJoinTime(StoreId store, DiskId disk) const {
+  const Exclusion* exclusion = GetExclusions(store).Find(kReturning);
+  const DiskState* state = exclusion == nullptr ? nullptr : context_.state.FindDisk(disk);
+  if (state == nullptr) return std::nullopt;
+  // An instance is a random odd number, and 0 if the disk has no owner.
+  const auto group = static_cast<int64_t>(state->record.owner_instance() / 2 % kJoinGroupCount);
+  const Time join_time = exclusion->start_time +
+                         (exclusion->end_time - exclusion->start_time) * group / kJoinGroupCount;
+  return join_time > context_.GetTime() ? std::optional(join_time) : std::nullopt;
 }
 
-bool StoreMonitor::HasTwoServersWithout(StoreId excluded_store) const {
+bool StoreMonitor::HasTwoServersWithout(const std::vector<StoreId>& stores,
+                                        uint64_t instance) const {
   std::optional<ServerId> first_server;
   for (const auto& [store, state] : context_.state.stores) {
-    if (store == excluded_store || !GetFacts(store).MayJoin()) continue;
+    if (std::ranges::count(stores, store) != 0 || !GetFacts(store).MayJoin() ||
+        GetExclusions(store).Contains(kUnreachable, instance)) {
+      continue;
+    }
     if (first_server && *first_server != state.record.server()) return true;
     first_server = state.record.server();
   }
   return false;
 }
 
-bool StoreMonitor::MayBypassAsSlow(StoreId store) const {
-  const GlobalState& state = context_.state;
-  if (state.FindStore(store) == nullptr || !IsUp(store)) return false;
-  std::set<ServerId> slow_servers = {state.stores.at(store).record.server()};
-  for (const StoreId slow_store : slow_stores_) {
-    const StoreState* slow = state.FindStore(slow_store);
-    if (slow != nullptr && !slow->record.is_expelled()) slow_servers.insert(slow->record.server());
-  }
-  return slow_servers.size() <=
-             std::max(kMinSlowServerLimit, state.servers.size() / kServersPerSlowServer) &&
-         HasTwoServersWithout(store);
-}
-
-void StoreMonitor::BypassAsSlow(StoreId store) {
-  MarkCovered("metadata.bypass_slow_store");
-  StoreHealth& health = stores_.at(store);
-  health.failure_count = CountRecentFailures(health) + 1;
-  failed_stores_.insert(store);
-  health.slow_bypass_time = context_.GetTime();
-  slow_stores_.insert(store);
-  context_.log.AddEvent(DescribeStores({store}) + " is bypassed: it has become much slower");
-  on_change_(store);
-}
-
-void StoreMonitor::EndSlowBypass(StoreId store, const std::string& reason) {
-  if (slow_stores_.erase(store) == 0) return;
-  stores_.at(store).slow_bypass_time.reset();
-  if (context_.state.FindStore(store) == nullptr) return;
-  DelayRejoining(store);
-  context_.log.AddEvent(fmt::format("{} is used again: {}", DescribeStores({store}), reason));
-  on_change_(store);
-}
-
-void StoreMonitor::EndUnaffordableSlowBypasses() {
-  for (const StoreId store : std::set(slow_stores_)) {
-    const bool is_removed = context_.state.FindStore(store) == nullptr;
-    if (is_removed || (IsUp(store) && !HasTwoServersWithout(store))) {
-      EndSlowBypass(store, "although it is slow, new writes need it for their second copy");
+std::vector<StoreId> StoreMonitor::ApplyEvent(const std::vector<StoreId>& stores,
+                                              const ExclusionEvent& event) {
+  const auto summarize = [](const StoreExclusions& exclusions) {
+    return std::tuple(exclusions.rows.size(), exclusions.IsUp(), exclusions.Contains(kSlow));
+  };
+  const Time now = context_.GetTime();
+  std::vector<StoreId> changed_stores;
+  for (const StoreId store : stores) {
+    if (context_.state.FindStore(store) == nullptr) {
+      excluded_stores_.erase(store);
+      continue;
     }
+    if (store >= table_.size()) table_.resize(store + size_t{1}, unknown_);
+    StoreExclusions& exclusions = table_[store];
+    const auto old_summary = summarize(exclusions);
+    exclusions = ApplyExclusionEvent(std::move(exclusions), event, now,
+                                     context_.node.GetTiming().expulsion_timeout / 2);
+    if (summarize(exclusions) == old_summary) continue;
+    excluded_stores_.erase(store);
+    if (!exclusions.rows.empty()) excluded_stores_.insert(store);
+    context_.state.placement.stores.at(store).is_up = !IsDown(store);
+    if (const Exclusion* delay = exclusions.Find(kFlapping);
+        delay != nullptr && delay->start_time == now) {
+      MarkCovered("metadata.rejoin_delayed");
+    }
+    changed_stores.push_back(store);
+    up_stores_.clear();
+    on_change_(store, /*affects_settled=*/event.kind == EventKind::kStart);
   }
+  return changed_stores;
 }
 
 void StoreMonitor::MarkUp(const std::vector<StoreId>& stores) {
-  std::vector<StoreId> returned;
-  Duration delay = Duration::zero();
-  for (const StoreId store : stores) {
-    if (IsUp(store) || context_.state.FindStore(store) == nullptr) continue;
-    if (IsDown(store)) returned.push_back(store);
-    EditHealth(store).has_returned = IsDown(store);
-    // A new leader shares no clock with its predecessor, so it starts a pending delay again.
-    if (IsDown(store) ||
-        context_.state.stores.at(store).record.failure_history().has_pending_delay()) {
-      delay = DelayRejoining(store);
-    }
-    SetLiveness(store, Liveness::kUp);
+  if (std::ranges::all_of(stores, [&](StoreId store) { return IsUp(store); })) return;
+  const Time now = context_.GetTime();
+  const bool has_returned = std::ranges::any_of(stores, [&](StoreId id) { return IsDown(id); });
+  if (has_returned) {
+    const auto gateway_count =
+        static_cast<int64_t>(std::min(context_.state.gateways.size(), kMaxJoiningGatewayCount));
+    join_end_time_ = std::min(std::max(join_end_time_, now) + kJoinInterval * gateway_count,
+                              now + kMaxJoinPeriod);
   }
+  const std::vector<StoreId> returned =
+      ApplyEvent(stores, {.kind = EventKind::kHeartbeat, .join_end_time = join_end_time_});
   if (returned.empty()) return;
-  return_times_.push_back(context_.GetTime());
   std::string text = DescribeStores(returned) + " is up";
-  if (delay != Duration::zero()) {
-    text +=
-        fmt::format("; it rejoins in {:g} s because it has failed repeatedly", ToSeconds(delay));
+  if (const Exclusion* delay = table_[returned.front()].Find(kFlapping)) {
+    text += fmt::format("; it rejoins in {:g} s because it has failed repeatedly",
+                        ToSeconds(delay->end_time - now));
   }
-  context_.log.AddEvent(std::move(text));
+  if (has_returned) context_.log.AddEvent(std::move(text));
 }
 
-void StoreMonitor::MarkDown(const std::vector<StoreId>& stores, const std::string& reason,
-                            bool is_own_fault) {
-  std::vector<StoreId> failed;
-  for (const StoreId store : stores) {
-    const StoreState* state = context_.state.FindStore(store);
-    if (IsDown(store) || state == nullptr) continue;
-    StoreHealth& health = EditHealth(store);
-    health.failure_count = CountRecentFailures(health);
-    if (health.liveness == Liveness::kUp && !health.is_stopping && is_own_fault) {
-      ++health.failure_count;
-      failed_stores_.insert(store);
+void StoreMonitor::Exclude(const std::vector<StoreId>& stores, ExclusionReason reason,
+                           const std::string& detail, ExclusionScope scope) {
+  std::vector<StoreId> excluded = ApplyEvent(stores, {EventKind::kStart, reason, scope, detail});
+  std::erase_if(excluded,
+                [&](StoreId id) { return context_.state.stores.at(id).record.is_expelled(); });
+  if (excluded.empty()) return;
+  const std::string name = DescribeStores(excluded);
+  if (reason == kStopping) {
+    for (const StoreId store : excluded) ReportOnlyCopies(store);
+  } else if (reason == kSlow) {
+    context_.log.AddEvent(fmt::format("{} is bypassed: {}", name, detail));
+  } else if (reason == kUnreachable) {
+    MarkCovered("metadata.avoid_unreachable");
+    context_.log.AddRecurringEvent(
+        fmt::format("{} is bypassed for the disks of {}, which cannot reach it", name, detail));
+  } else if (reason == kDown || reason == kIsolated) {
+    context_.log.AddEvent(
+        fmt::format("{} is down: {}", name, table_[excluded.front()].FindOutage()->detail));
+    // The gateway repeats its report if that still applies.
+    EndUnaffordableExclusions(kUnreachable);
+  }
+  EndUnaffordableExclusions(kSlow);
+}
+
+void StoreMonitor::EndExclusion(const std::vector<StoreId>& stores, ExclusionReason reason,
+                                const std::string& detail, ExclusionScope scope) {
+  const std::vector<StoreId> readmitted = ApplyEvent(stores, {EventKind::kEnd, reason, scope});
+  if (readmitted.empty() || detail.empty()) return;
+  context_.log.AddEvent(fmt::format("{} is used again: {}", DescribeStores(readmitted), detail));
+}
+
+void StoreMonitor::EndUnaffordableExclusions(ExclusionReason reason) {
+  std::vector<std::pair<StoreId, ExclusionScope>> candidates;
+  for (const StoreId store : excluded_stores_) {
+    const auto& rows = table_[store].rows;
+    for (auto row = rows.lower_bound({reason, 0}); row != rows.end() && row->first.first == reason;
+         ++row) {
+      candidates.emplace_back(store, row->first.second);
     }
-    health.reason = health.is_stopping ? "it was stopped" : reason;
-    health.is_stopping = false;
-    if (!state->record.is_expelled()) failed.push_back(store);
-    SetLiveness(store, Liveness::kDown);
   }
-  if (failed.empty()) return;
-  context_.log.AddEvent(
-      fmt::format("{} is down: {}", DescribeStores(failed), GetHealth(failed.front()).reason));
-  EndUnaffordableSlowBypasses();
+  for (const auto& [store, scope] : candidates) {
+    if (!HasTwoServersWithout({store}, scope))
+      EndExclusion({store}, reason, "new writes need it for their second copy", scope);
+  }
 }
 
-void StoreMonitor::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, bool is_stopping) {
-  const StoreId store = heartbeat.id();
-  StoreHealth& health = EditHealth(store);
-  // The first heartbeat may come seconds after the registration, if many servers start together.
-  const Epoch incarnation = context_.state.store_boots.at(store).incarnation;
-  if (std::exchange(health.incarnation, incarnation) != incarnation) RecordBoot();
-  health.commit_counter = heartbeat.commit_counter();
-  health.repair_bytes = heartbeat.repair_bytes();
-  health.utilization = heartbeat.utilization();
-  PlacementStore& planned = context_.state.placement.stores.at(store);
-  planned.used_bytes = heartbeat.used_bytes();
-  planned.utilization += kUtilizationWeight * (heartbeat.utilization() - planned.utilization);
-  if (std::exchange(health.is_stopping, is_stopping) == is_stopping) return;
-  if (is_stopping) ReportOnlyCopies(store);
-  on_change_(store);
-  EndUnaffordableSlowBypasses();
+void StoreMonitor::Tick() {
+  ApplyEvent({excluded_stores_.begin(), excluded_stores_.end()}, {.kind = EventKind::kTick});
+  EndUnaffordableExclusions(kSlow);
 }
 
 void StoreMonitor::ReportOnlyCopies(StoreId store) {
@@ -252,46 +230,31 @@ void StoreMonitor::ReportOnlyCopies(StoreId store) {
   }
 }
 
-std::optional<Time> StoreMonitor::FindJoinTime(StoreId store, DiskId disk) const {
-  if (return_times_.empty()) return std::nullopt;
-  const StoreHealth& health = GetHealth(store);
-  const Time now = context_.GetTime();
-  if (!IsUp(store) || now - health.change_time > kMaxJoinPeriod || !health.has_returned)
-    return std::nullopt;
-  const size_t gateway_count = std::min(context_.state.gateways.size(), kMaxJoiningGatewayCount);
-  const Duration period = std::min(
-      kMaxJoinPeriod, kJoinInterval * static_cast<int64_t>(gateway_count * return_times_.size()));
-  const DiskState* state = context_.state.FindDisk(disk);
-  if (period < kMinJoinPeriod || state == nullptr) return std::nullopt;
-  // An instance is a random odd number, and 0 if the disk has no owner.
-  const auto group = static_cast<int64_t>(state->record.owner_instance() / 2 % kJoinGroupCount);
-  const Time join_time = health.change_time + period * group / kJoinGroupCount;
-  return join_time > now ? std::optional(join_time) : std::nullopt;
+std::string StoreMonitor::DescribeStores(const std::vector<StoreId>& stores) const {
+  const GlobalState& state = context_.state;
+  const pb::ServerRecord& server = state.GetServerOf(stores.front());
+  if (stores.size() > 1 || state.server_stores.at(server.id()).size() == 1) return server.name();
+  return fmt::format("device {} of {}", state.stores.at(stores.front()).record.label(),
+                     server.name());
 }
 
-void StoreMonitor::VisitUpStores(absl::FunctionRef<bool(StoreId)> visit) {
-  if (up_stores_.empty()) {
-    for (StoreId store = 0; store < stores_.size(); ++store) {
-      if (IsUp(store)) up_stores_.push_back(store);
+std::optional<pb::Command> StoreMonitor::BuildHistoryCommand() const {
+  pb::Command command;
+  for (const auto& [id, store] : context_.state.stores) {
+    const StoreExclusions& exclusions = GetExclusions(id);
+    const uint32_t failure_count = exclusions.CountRecentFailures(context_.GetTime());
+    const pb::FailureHistory& recorded = store.record.failure_history();
+    if (!exclusions.is_known || (recorded.recent_failure_count() == failure_count &&
+                                 recorded.has_pending_delay() == exclusions.has_pending_delay)) {
+      continue;
     }
+    pb::Command::FailureHistories::Store& entry =
+        *command.mutable_failure_histories()->add_stores();
+    entry.set_id(id);
+    entry.mutable_history()->set_recent_failure_count(failure_count);
+    entry.mutable_history()->set_has_pending_delay(exclusions.has_pending_delay);
   }
-  for (size_t remaining = up_stores_.size(); remaining != 0; --remaining) {
-    std::swap(up_stores_[context_.node.loop.GetRandom() % remaining], up_stores_[remaining - 1]);
-    if (!visit(up_stores_[remaining - 1])) return;
-  }
-}
-
-void StoreMonitor::Tick() {
-  while (!return_times_.empty() && context_.GetTime() - return_times_.front() > kMaxJoinPeriod)
-    return_times_.pop_front();
-  EndUnaffordableSlowBypasses();
-  std::erase_if(waiting_to_rejoin_, [&](StoreId store) {
-    StoreHealth& health = stores_.at(store);
-    if (context_.GetTime() < health.rejoin_time) return false;
-    health.is_waiting_to_rejoin = false;
-    on_change_(store);
-    return true;
-  });
+  return command.has_failure_histories() ? std::optional(std::move(command)) : std::nullopt;
 }
 
 }  // namespace petal

@@ -13,10 +13,10 @@ constexpr Duration kRepairRateWindow = 10s;
 }  // namespace
 
 void StoreReports::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat) {
-  const StoreHealth& health = monitor_.GetHealth(heartbeat.id());
-  if (health.incarnation == context_.state.stores.at(heartbeat.id()).record.incarnation() &&
-      heartbeat.repair_bytes() > health.repair_bytes) {
-    RecordRepair(heartbeat.repair_bytes() - health.repair_bytes);
+  const StoreCounters::Counters counters = context_.counters.Get(heartbeat.id());
+  if (counters.incarnation == context_.state.stores.at(heartbeat.id()).record.incarnation() &&
+      heartbeat.repair_bytes() > counters.repair_bytes) {
+    RecordRepair(heartbeat.repair_bytes() - counters.repair_bytes);
   }
   if (reports_.size() > context_.state.stores.size()) {
     absl::erase_if(reports_,

@@ -142,8 +142,12 @@ void SimulatedDrive::Submit(Operation operation) {
 }
 
 void SimulatedDrive::ScheduleExecution(uint64_t id) {
+  Duration delay = DrawHalfLatency();
+  const auto entry = operations_.find(id);
+  if (entry != operations_.end() && entry->second.kind == OperationKind::kWrite)
+    delay += options_.added_write_latency;
   // Not an event of the process: a drive keeps working while that is paused.
-  simulation_.Schedule(DrawHalfLatency(), [weak_self = std::weak_ptr(self_), id] {
+  simulation_.Schedule(delay, [weak_self = std::weak_ptr(self_), id] {
     if (const auto self = weak_self.lock()) (*self)->Execute(id);
   });
 }

@@ -22,6 +22,7 @@ using DriveImage = absl::btree_map<uint64_t, std::shared_ptr<const DriveBlock>>;
 struct DriveOptions {
   Duration min_latency = 20us;
   Duration max_latency = 300us;
+  Duration added_write_latency = 0us;
   double read_error_probability = 0;
   double write_error_probability = 0;  // A failed write may still change the data.
   double flush_error_probability = 0;

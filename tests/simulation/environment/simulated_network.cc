@@ -131,6 +131,8 @@ Duration SimulatedNetwork::DrawLatency(Link link) {
   Random& random = simulation_.GetRandom();
   const auto entry = link_latencies_.find(link);
   const Duration latency = entry == link_latencies_.end() ? options_.min_latency : entry->second;
+  if (random.DrawChance(std::max(link.first->loss_probability, link.second->loss_probability)))
+    return latency + options_.max_retransmit_delay;
   const bool is_long = random.DrawChance(options_.long_delay_probability);
   return latency + random.DrawDuration({}, is_long ? options_.max_long_delay : options_.max_jitter);
 }

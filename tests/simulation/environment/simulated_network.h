@@ -43,6 +43,7 @@ struct SimulatedHost {
   SimulatedProcess* process = nullptr;  // Null unless running.
   bool is_powered = true;
   bool refuses_connections = false;
+  double loss_probability = 0;
   std::map<std::string, std::weak_ptr<Network::AcceptCallback>> listeners_by_port;
 };
 
@@ -55,6 +56,10 @@ class SimulatedNetwork {
 
   NetworkOptions& GetOptions() { return options_; }
   const NetworkCounters& GetCounters() const { return counters_; }
+  // Counts the attempts of `source` to connect to `destination`.
+  uint64_t CountConnections(const std::string& source, const std::string& destination) {
+    return connection_counts_[GetLink(source, destination)];
+  }
 
   // By default, a host named ROLE-N has that role, any other host is an administrator, and each has
   // its own serial. A change applies to later connections.
@@ -62,6 +67,12 @@ class SimulatedNetwork {
 
   // Overrides NetworkOptions::min_latency in one direction.
   void SetLinkLatency(const std::string& source, const std::string& destination, Duration latency);
+
+  // Each packet from or to `host` is lost with `probability`, and then arrives after
+  // NetworkOptions::max_retransmit_delay.
+  void SetPacketLoss(const std::string& host, double probability) {
+    GetHost(host).loss_probability = probability;
+  }
 
   // Block and unblock one direction.
   void BlockLink(const std::string& source, const std::string& destination);
@@ -103,6 +114,7 @@ class SimulatedNetwork {
   std::map<std::string, SimulatedHost> hosts_;
   std::set<Link> blocked_links_;  // Ordered by address, so never iterated.
   std::map<Link, Duration> link_latencies_;
+  std::map<Link, uint64_t> connection_counts_;
   std::vector<std::weak_ptr<SimulatedSocket>> sockets_;
   std::vector<std::shared_ptr<SimulatedSocket>> blocked_senders_;
 };

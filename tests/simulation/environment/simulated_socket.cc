@@ -18,6 +18,9 @@ class SimulatedSocket::SocketStream final : public Stream {
   size_t GetQueuedBytes() const override { return socket_->output_.size(); }
   std::string GetPeerHost() const override { return socket_->peer_->host_->name; }
   const Identity* GetPeerIdentity() const override { return &socket_->peer_->identity_; }
+  bool IsHandshaking() const override {
+    return socket_->is_established_ && !socket_->has_received_data_;
+  }
 
   void Write(ByteSpan data) override {
     if (!socket_->is_open_) return;
@@ -56,6 +59,7 @@ std::unique_ptr<Stream> SimulatedSocket::Connect(SimulatedNetwork& network, Simu
   initialize(client, source, connection->server);
   initialize(connection->server, destination, client);
   ++network.counters_.connection_count;
+  ++network.connection_counts_[{&source, &destination}];
   client.is_open_ = source.process != nullptr;
   if (client.is_open_) client.SendPacket(PacketKind::kConnect, std::move(port));
   return std::make_unique<SocketStream>(client.Share());
@@ -155,6 +159,7 @@ void SimulatedSocket::ReceivePacket(const Packet& packet) {
   }
   if (packet.kind == PacketKind::kData) {
     received_.append(packet.data);
+    has_received_data_ = true;
   } else if (packet.kind == PacketKind::kRefuse) {
     close_status_ = absl::FailedPreconditionError("connection refused by " + peer_->host_->name);
   } else {

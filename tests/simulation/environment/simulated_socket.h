@@ -59,6 +59,7 @@ class SimulatedSocket {
   StreamHandler* handler_ = nullptr;
   bool is_open_ = false;
   bool is_established_ = false;
+  bool has_received_data_ = false;  // Until then, a TLS handshake would be incomplete.
   bool is_reading_paused_ = false;
   bool is_send_scheduled_ = false;
   bool is_notify_scheduled_ = false;

@@ -74,16 +74,24 @@ TEST_F(FailureDetectionTest, BadLinkToTheLeaderDemotesNoServer) {
   EXPECT_EQ(CountEvents(" is down"), 0);
 }
 
-TEST_F(FailureDetectionTest, DiskServesIfTheMetadataServersFailDuringAFalseAlarm) {
+// The parameter is the time from the start of the leader's probe to the outage.
+class FalseAlarmTest : public FailureDetectionTest,
+                       public ::testing::WithParamInterface<Duration> {};
+
+TEST_P(FalseAlarmTest, DiskServesIfTheMetadataServersFail) {
   StorageNode& node = GetFirstHome();
   node.Pause();
-  ASSERT_FALSE(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}, 200ms).ok());
-  ASSERT_TRUE(HasReached("metadata.probe"));
+  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite}));
+  ASSERT_OK(cluster_.WaitForMark("metadata.probe"));
+  simulation_.RunFor(GetParam());
   for (MetadataNode& metadata_node : cluster_.GetMetadataNodes()) metadata_node.PowerOff();
   node.Start();
   ASSERT_OK(WriteDisk());
   ASSERT_OK(ReadDisk());
 }
+
+INSTANTIATE_TEST_SUITE_P(Delays, FalseAlarmTest,
+                         ::testing::Values(1ms, 15ms, 15500us, 16ms, 17ms, 20ms, 100ms));
 
 TEST_F(FailureDetectionTest, BypassDoesNotWaitForTheSurvivorsDevice) {
   StorageNode& node = GetFirstHome();
@@ -103,7 +111,7 @@ TEST_F(FailureDetectionTest, RepeatedShortPausesCauseNoEpochChange) {
   for (int round = 0; round < 10; ++round) {
     epochs.insert(GetFirstSegmentEpoch());
     node.Pause();
-    ASSERT_FALSE(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}, 150ms).ok());
+    ASSERT_FALSE(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}, 30ms).ok());
     node.Start();
     ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kRead}, 50ms));
     simulation_.RunFor(5s);
@@ -176,7 +184,7 @@ TEST_F(FailureDetectionTest, FlappingServerRejoinsEverMoreRarely) {
     node.Pause();
     const Duration start_time = simulation_.GetElapsedTime();
     ASSERT_OK(WriteDisk());
-    if (simulation_.GetElapsedTime() - start_time > 200ms) ++stall_count;
+    if (simulation_.GetElapsedTime() - start_time > 30ms) ++stall_count;
     simulation_.RunFor(2s);
     node.Start();
     simulation_.RunFor(1500ms);
@@ -251,7 +259,7 @@ TEST_F(FailureDetectionTest, LoadedDevicesThatSlowDownTogetherAreNotBypassed) {
   }
   simulation_.RunFor(10s);
   ASSERT_OK(load.Stop());
-  EXPECT_TRUE(HasReached("storage.device_slow"));
+  EXPECT_GE(load.GetMaxLatency(), 100ms);
   EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
 }
 

@@ -118,6 +118,8 @@ TEST_F(EightDriveShareTest, RemovedDeviceMovesOnlyItsShare) {
   const uint64_t start_bytes = GetRepairBytes();
   GetStorage(0).GetDrives()[0]->SetHung(true);
   ASSERT_OK(WriteStripe(ListSegments().front().index));
+  // Writes bypass the device before it is down.
+  simulation_.RunFor(2 * Timing().device_timeout);
   ASSERT_OK(cluster_.CallAdmin("remove_server", "name: 'storage-0' device: 'drive-0'"));
   simulation_.RunFor(1min);
   EXPECT_EQ(cluster_.CallAdmin("get_status")->status().degraded_segment_count(), 0);

@@ -37,14 +37,14 @@ using ReconnectionTest = MirrorScenarioWithServers<3>;
 TEST_F(ReconnectionTest, PausedServerIsUsedAgainWithoutAHandshake) {
   left_->Pause();
   ASSERT_OK(RunRequest(kWriteFirstBlock));
-  // The gateway gives the connection up, and would otherwise close it.
   simulation_.RunFor(2s);
   left_->Start();
-  ASSERT_OK(cluster_.WaitForMark("client.resume_connection"));
+  ASSERT_TRUE(HasReached("client.abandon_link"));
   ASSERT_OK(cluster_.WaitUntilHealthy());
   const uint64_t connection_count = network_.GetCounters().connection_count;
   ASSERT_OK(WriteDisk());
   EXPECT_EQ(network_.GetCounters().connection_count, connection_count);
+  EXPECT_EQ(network_.CountConnections("gateway-0", left_->GetName()), 1U);
   ASSERT_OK(ReadEachCopy());
 }
 

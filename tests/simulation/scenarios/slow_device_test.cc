@@ -4,7 +4,7 @@
 namespace petal {
 namespace {
 
-// Only two of the servers have load, so only those can notice that their devices are slow.
+// Only two of the servers have load, so a gateway can compare only those.
 template <size_t kStorageCount>
 class SlowDeviceScenario : public MirrorScenario {
  protected:
@@ -36,6 +36,8 @@ class SlowDeviceScenario : public MirrorScenario {
     return WaitForState(node, "offline");
   }
 
+  Duration GetMaxLatency() const { return load_ ? load_->GetMaxLatency() : Duration(); }
+
  private:
   std::optional<ClosedLoop> load_;
 };
@@ -53,7 +55,7 @@ TEST_F(SlowDeviceTest, SlowDeviceIsBypassedWithinASecondUntilItRecovers) {
 TEST_F(SlowDeviceTest, DevicesThatSlowDownTogetherAreNotBypassed) {
   SetAllLatencies(100ms);
   simulation_.RunFor(10s);
-  EXPECT_TRUE(HasReached("metadata.slowness_unconfirmed"));
+  EXPECT_GE(GetMaxLatency(), 100ms);
   EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
 }
 
@@ -62,7 +64,7 @@ TEST_F(SlowDeviceTest, StallOfASharedDiskBypassesNoDevice) {
     for (StorageNode& node : cluster_.GetStorageNodes()) node.GetDrives().front()->SetHung(is_hung);
     simulation_.RunFor(1s);
   }
-  EXPECT_TRUE(HasReached("storage.device_slow"));
+  EXPECT_GT(GetMaxLatency(), 990ms);
   EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
 }
 
@@ -97,7 +99,7 @@ using TwoServerSlowDeviceTest = SlowDeviceScenario<2>;
 TEST_F(TwoServerSlowDeviceTest, SlowDeviceKeepsItsCopyWhenNoSpareExists) {
   SetLatency(*left_, 100ms);
   simulation_.RunFor(3s);
-  EXPECT_TRUE(HasReached("storage.device_slow"));
+  EXPECT_TRUE(HasReached("client.slow_store"));
   EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
   EXPECT_EQ(cluster_.CallAdmin("get_status")->status().health(), "ok");
 }

@@ -125,7 +125,7 @@ TEST_F(StormTest, NewLeaderProbesALimitedNumberOfUnregisteredServers) {
   const std::shared_ptr<Channel> channel = RegisterGateway(*leader_);
   ReportAllServers(*channel);
   simulation_.RunFor(20ms);
-  EXPECT_EQ(GetCoverageCounts()["metadata.probe"], 64U);
+  EXPECT_EQ(GetCoverageCounts()["metadata.probe"], 32U);
 }
 
 TEST_F(StormTest, RepeatedReportsOfLiveServersCauseFewProbes) {
@@ -156,7 +156,7 @@ TEST_F(StormTest, ProbesWaitLongerWhileSeveralServersAnswerSlowly) {
   const uint64_t connection_count = network_.GetCounters().connection_count;
   pause_servers(15, 400ms);
   EXPECT_FALSE(HasReached("metadata.silent_failure"));
-  // No witness was asked.
+  // No peer was asked.
   EXPECT_EQ(network_.GetCounters().connection_count, connection_count);
   pause_servers(1, 800ms);
   EXPECT_EQ(GetCoverageCounts()["metadata.silent_failure"], 1U);
@@ -181,25 +181,28 @@ TEST_F(StormTest, GatewayWithoutServersSendsFewReportsAndConnections) {
   ASSERT_OK(load.Stop());
 }
 
-TEST_F(StormTest, GatewayWhoseNetworkStallsReplacesFewConnections) {
+TEST_F(StormTest, GatewayWhoseNetworkStallsReplacesNoConnection) {
   ConnectGatewayToAllServers();
   for (const StorageNode& server : cluster_.GetStorageNodes()) {
     network_.Partition({GetGateway(0).GetName()}, {server.GetName()});
   }
   simulation_.RunFor(3s);
-  EXPECT_GT(GetCoverageCounts()["client.replace_connection"], 32U);
-  EXPECT_LE(GetCoverageCounts()["client.replace_connection"], 32U + 12);
+  EXPECT_GT(GetCoverageCounts()["client.path_search"], 32U);
+  EXPECT_FALSE(HasReached("client.replace_connection"));
   network_.Heal();
   ASSERT_OK(WriteDisk());
 }
 
-TEST_F(StormTest, GatewayRelaysToManyServersWithoutWaitingForItsBudget) {
+TEST_F(StormTest, GatewayRelaysToManyServersAtOnce) {
   ConnectGatewayToAllServers();
+  uint64_t cut_count = 0;
   for (size_t index = 0; index < kServerCount / 2; ++index) {
+    cut_count += network_.CountConnections("gateway-0", GetStorage(index).GetName());
     network_.Partition({GetGateway(0).GetName()}, {GetStorage(index).GetName()});
   }
-  simulation_.RunFor(4s);
-  EXPECT_GE(GetCoverageCounts()["channel.relay"], 50U);
+  simulation_.RunFor(3s);
+  EXPECT_GE(cut_count, 50U);
+  EXPECT_EQ(GetCoverageCounts()["channel.relay"], cut_count);
 }
 
 TEST_F(StormTest, GatewayKeepsConnectionsWhoseRepliesAreSlow) {
@@ -210,11 +213,10 @@ TEST_F(StormTest, GatewayKeepsConnectionsWhoseRepliesAreSlow) {
     for (StorageNode& server : cluster_.GetStorageNodes()) server.Start();
     simulation_.RunFor(5ms);
   };
-  write_slowly();
-  const uint64_t first_count = std::exchange(GetCoverageCounts()["client.replace_connection"], 0);
-  EXPECT_GT(first_count, 0U);
-  for (int round = 0; round < 10; ++round) write_slowly();
-  EXPECT_LE(GetCoverageCounts()["client.replace_connection"], first_count);
+  for (int round = 0; round < 11; ++round) write_slowly();
+  EXPECT_TRUE(HasReached("client.path_search"));
+  for (const StorageNode& server : cluster_.GetStorageNodes())
+    EXPECT_LE(network_.CountConnections("gateway-0", server.GetName()), 1U);
   for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
   ASSERT_OK(WriteDisk());
 }
@@ -233,14 +235,14 @@ TEST_F(StormTest, GatewayDoesNotCountItsOwnPauseAsSilence) {
   for (StorageNode& server : cluster_.GetStorageNodes()) server.Pause();
   ClosedLoop load(simulation_, cluster_, "disk", /*depth=*/8, 4 * kKiB, kDiskSize);
   // The gateway has sent its pings, and is paused before it would report a suspect.
-  simulation_.RunFor(50ms);
+  simulation_.RunFor(12ms);
   GetGateway(0).Pause();
   simulation_.RunFor(600ms);
   GetGateway(0).Start();
   EXPECT_EQ(CountConnectionsDuring(10ms), 0U);
   for (StorageNode& server : cluster_.GetStorageNodes()) server.Start();
   ASSERT_OK(load.Stop());
-  EXPECT_FALSE(HasReached("client.resume_connection"));
+  EXPECT_FALSE(HasReached("client.path_search"));
 }
 
 class ManyGatewaysTest : public Scenario {

@@ -7,7 +7,7 @@ namespace {
 
 LoadMeter CreateMeter(int outstanding_count, Duration read_latency) {
   LoadMeter meter;
-  for (int i = 0; i < outstanding_count; ++i) meter.BeginRequest(Time(), kBlockSize, false);
+  for (int i = 0; i < outstanding_count; ++i) meter.BeginRequest(Time(), kBlockSize);
   for (int i = 0; i < 100; ++i) meter.RecordReadLatency(read_latency);
   return meter;
 }
@@ -37,8 +37,8 @@ TEST(LoadMeterTest, PinnedReadsDoubleTheWeightedQueueLength) {
 TEST(LoadMeterTest, ExcessThatDrainsQuicklyIsNotBusier) {
   LoadMeter meter = CreateMeter(64, 3ms);
   for (Time now; now < Time(1s); now += 50us) {
-    meter.EndRequest(now, kBlockSize, false);
-    meter.BeginRequest(now, kBlockSize, false);
+    meter.EndRequest(now, kBlockSize);
+    meter.BeginRequest(now, kBlockSize);
   }
   EXPECT_FALSE(meter.IsBusierThanPeer(ConvertToLoad(40)));
 }

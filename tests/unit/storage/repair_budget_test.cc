@@ -13,7 +13,7 @@ namespace {
 class RepairBudgetTest : public ::testing::Test {
  protected:
   RepairBudgetTest() {
-    for (int i = 0; i < 8; ++i) load_.BeginRequest(loop_.GetTime(), kBlockSize, false);
+    for (int i = 0; i < 8; ++i) load_.BeginRequest(loop_.GetTime(), kBlockSize);
     tasks_.Spawn(RunForeground());
     simulation_.RunFor(1s);
   }
@@ -21,9 +21,9 @@ class RepairBudgetTest : public ::testing::Test {
   Task<> RunForeground() {
     while (true) {
       co_await Sleep(loop_, 1ms);
-      load_.EndRequest(loop_.GetTime(), kBlockSize, false);
+      load_.EndRequest(loop_.GetTime(), kBlockSize);
       budget_.OnForegroundDone();
-      load_.BeginRequest(loop_.GetTime(), kBlockSize, false);
+      load_.BeginRequest(loop_.GetTime(), kBlockSize);
     }
   }
 
@@ -60,10 +60,10 @@ TEST_F(RepairBudgetTest, OnlyRemirroringStartsBehindAShortQueue) {
     transfers.Spawn(RunTransfers(urgency, false, 1ms, record_count));
     simulation_.RunFor(20ms);
     const uint64_t first_count = record_count;
-    for (int i = 0; i < 5; ++i) load_.EndRequest(loop_.GetTime(), kBlockSize, false);
+    for (int i = 0; i < 5; ++i) load_.EndRequest(loop_.GetTime(), kBlockSize);
     simulation_.RunFor(3ms);
     EXPECT_EQ(record_count > first_count, urgency == RepairUrgency::kRedundancy);
-    for (int i = 0; i < 5; ++i) load_.BeginRequest(loop_.GetTime(), kBlockSize, false);
+    for (int i = 0; i < 5; ++i) load_.BeginRequest(loop_.GetTime(), kBlockSize);
   }
 }
 

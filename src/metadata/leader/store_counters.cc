@@ -1,0 +1,23 @@
+#include "metadata/leader/store_counters.h"
+
+namespace petal {
+namespace {
+
+// The weight of one heartbeat in the planner's long-term utilization.
+constexpr double kUtilizationWeight = 0.002;
+
+}  // namespace
+
+void StoreCounters::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, GlobalState& state,
+                                    Time now) {
+  Counters& counters = counters_[heartbeat.id()];
+  // The first heartbeat may come seconds after the registration, if many servers start together.
+  const Epoch incarnation = state.store_boots.at(heartbeat.id()).incarnation;
+  if (counters.incarnation != incarnation) RecordBoot(now);
+  counters = {incarnation, heartbeat.commit_counter(), heartbeat.repair_bytes(),
+              heartbeat.utilization()};
+  PlacementStore& planned = state.placement.stores.at(heartbeat.id());
+  planned.utilization += kUtilizationWeight * (heartbeat.utilization() - planned.utilization);
+}
+
+}  // namespace petal

@@ -1,0 +1,85 @@
+// A gateway reaches a server through any other one, or has it bypassed for as long as it cannot.
+
+#include "simulation/scenarios/loaded_scenario.h"
+
+namespace petal {
+namespace {
+
+class PartialPartitionTest : public LoadedScenario {
+ protected:
+  PartialPartitionTest() : LoadedScenario({.storage_count = 8}) {}
+
+  void CutGatewayFrom(size_t index) {
+    network_.Partition({"gateway-0"}, {GetStorage(index).GetName()});
+  }
+};
+
+TEST_F(PartialPartitionTest, GatewayRelaysThroughTheOnlyServerThatItReaches) {
+  StartLoad(/*requests_per_second=*/300);
+  for (size_t index = 1; index < 8; ++index) CutGatewayFrom(index);
+  simulation_.RunFor(5s);
+  network_.Heal();
+  EXPECT_LT(MeasureStallMs(6s), 800);
+  EXPECT_EQ(GetCoverageCounts()["client.direct_path_restored"], 7U);
+  EXPECT_EQ(CountEvents(" is bypassed"), 0);
+}
+
+TEST_F(PartialPartitionTest, ServerThatOnlyTheMetadataServersReachStallsRequestsOnce) {
+  StartLoad(/*requests_per_second=*/200);
+  CutGatewayFrom(0);
+  for (size_t index = 1; index < 8; ++index)
+    network_.Partition({"storage-0"}, {GetStorage(index).GetName()});
+  simulation_.RunFor(2s);
+  EXPECT_LT(GetLoad().GetWorstLatencyMs(), 1300);
+  GetLoad().ResetLatencies();
+  simulation_.RunFor(30s);
+  EXPECT_TRUE(HasProblem("storage-0"));
+  network_.Heal();
+  ASSERT_OK(cluster_.WaitUntilHealthy(5s));
+  EXPECT_LT(MeasureStallMs(0s), 30);
+}
+
+TEST_F(PartialPartitionTest, SlowReplyDoesNotDelayALaterRelay) {
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Pause();
+  GetStorage(0).Pause();
+  ASSERT_FALSE(
+      cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite, 0, kDiskSize}, 2500ms).ok());
+  GetStorage(0).Start();
+  ASSERT_TRUE(
+      simulation_.RunUntil([&] { return GetGateway(0).ListPendingRequests().empty(); }, 1s));
+  CutGatewayFrom(0);
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite, 0, kDiskSize}, 500ms));
+}
+
+TEST_F(PartialPartitionTest, GatewayThatWasCutFromEveryServerHasNoneBypassed) {
+  StartLoad(/*requests_per_second=*/20);
+  for (size_t index = 0; index < 8; ++index) CutGatewayFrom(index);
+  simulation_.RunFor(10s);
+  // TCP has backed off.
+  network_.GetOptions().max_retransmit_delay = 10s;
+  network_.Heal();
+  EXPECT_LT(MeasureStallMs(5s), 12000);
+  EXPECT_EQ(CountEvents(" is bypassed"), 0);
+}
+
+class PausedRackTest : public LoadedScenario {
+ protected:
+  static constexpr size_t kServerCount = 24;
+
+  PausedRackTest() : LoadedScenario({.storage_count = kServerCount, .rack_count = 4}) {}
+};
+
+TEST_F(PausedRackTest, GatewayKeepsItsConnectionsAndNoHealthyServerIsBypassed) {
+  StartLoad(/*requests_per_second=*/500);
+  for (size_t index = 0; index < kServerCount; index += 4) GetStorage(index).Pause();
+  simulation_.RunFor(10s);
+  for (size_t index = 0; index < kServerCount; index += 4) GetStorage(index).Start();
+  ASSERT_OK(cluster_.WaitUntilHealthy(5s));
+  EXPECT_LT(MeasureStallMs(1s), 500);
+  EXPECT_FALSE(HasReached("metadata.avoid_unreachable"));
+  EXPECT_FALSE(HasReached("client.replace_connection"));
+  EXPECT_FALSE(HasReached("channel.relay"));
+}
+
+}  // namespace
+}  // namespace petal

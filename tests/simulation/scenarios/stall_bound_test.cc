@@ -1,0 +1,51 @@
+// The longest wait of a request through one failure, in simulated time.
+
+#include "simulation/scenarios/loaded_scenario.h"
+
+namespace petal {
+namespace {
+
+using StallBoundTest = LoadedScenario;
+
+TEST_F(StallBoundTest, Kill) {
+  StartLoad(/*requests_per_second=*/5000);
+  GetStorage(0).Kill();
+  EXPECT_LT(MeasureStallMs(1s), 30);
+}
+
+TEST_F(StallBoundTest, SilentFailure) {
+  StartLoad(/*requests_per_second=*/5000);
+  GetStorage(0).PowerOff();
+  EXPECT_LT(MeasureStallMs(1s), 60);
+}
+
+TEST_F(StallBoundTest, ReturnAfterAPowerLoss) {
+  StartLoad(/*requests_per_second=*/5000);
+  GetStorage(0).PowerOff();
+  simulation_.RunFor(1s);
+  GetStorage(0).Start();
+  EXPECT_LT(MeasureStallMs(1s), 60);
+  ASSERT_OK(cluster_.WaitUntilHealthy(1s));
+}
+
+// More pauses than the budget for false alarms has tokens.
+TEST_F(StallBoundTest, PausesOfServersInTurn) {
+  StartLoad(/*requests_per_second=*/300);
+  for (size_t index = 0; index < 8; ++index) {
+    GetStorage(index).Pause();
+    simulation_.RunFor(3s);
+    GetStorage(index).Start();
+    simulation_.RunFor(1s);
+  }
+  EXPECT_LT(MeasureStallMs(0s), 60);
+}
+
+TEST_F(StallBoundTest, KillOfTheLeaderAndAServer) {
+  StartLoad(/*requests_per_second=*/5000);
+  cluster_.FindLeader()->Kill();
+  GetStorage(0).Kill();
+  EXPECT_LT(MeasureStallMs(2s), 400);
+}
+
+}  // namespace
+}  // namespace petal
