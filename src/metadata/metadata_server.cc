@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/coverage.h"
 #include "metadata/cluster_metrics.h"
 #include "metadata/commands/commands.h"
 #include "metadata/leader/leader.h"
 #include "metadata/paxos_transport.h"
+#include "metadata/recovery/state_rebuilder.h"
 #include "metadata/state_snapshot.h"
 #include "protocol/arena_message.h"
 #include "protocol/channel_listener.h"
@@ -38,8 +40,7 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
             [this](const std::string& address) { return IsClusterAddress(address); }) {}
 
   Status Start(paxos::Storage& storage) {
-    PETAL_RETURN_IF_ERROR(listener_.Listen(
-        options_.listen_address.empty() ? options_.address : options_.listen_address));
+    PETAL_RETURN_IF_ERROR(listener_.Listen(options_.GetListenAddress()));
     options_.log.election_timeout =
         node_.GetTiming().ScaleLeaderTimeout(options_.log.election_timeout);
     options_.log.address = options_.address;
@@ -72,9 +73,7 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
   std::string ApplyCommand(std::string_view bytes) override {
     ArenaMessage<pb::Command> arena;
     pb::Command& command = *arena;
-    ExitOnError(ParseMessage(AsBytes(bytes), command)
-                    ? CheckStateFormat(command.format_version())
-                    : absl::DataLossError("the Paxos log holds a malformed command"));
+    ExitOnError(ParseCommand(bytes, command));
     const pb::CommandResult result = petal::ApplyCommand(state_, command);
     if (command.admin().request().has_revoke_credentials()) {
       node_.revocations.Add(state_.revoked_serials);
@@ -95,7 +94,7 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
   void OnLeadershipChanged(bool is_leader) override {
     spdlog::info("{} at epoch {}", is_leader ? "leading" : "no longer leading", state_.epoch);
     leader_.reset();
-    if (!is_leader) return;
+    if (!is_leader || is_superseded_) return;
     leader_ =
         std::make_unique<Leader>(node_, state_, *log_, member_levels_, options_.get_unix_time_ms,
                                  [this](Channel& channel) { listener_.Disconnect(channel); });
@@ -130,7 +129,22 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
             .on_closed = on_closed};
   }
 
+  // Storage servers would otherwise alternate between this group and its successor.
+  void StopLeadingIfSuperseded(const Channel& channel, const pb::RegisterServer& registration) {
+    if (!leader_ || channel.GetPeer().role() != pb::ROLE_STORAGE ||
+        registration.highest_epoch() < state_.epoch + kRecoveryEpochGap / 2) {
+      return;
+    }
+    MarkCovered("metadata.group_superseded");
+    spdlog::critical(
+        "`petal metadata recover` has replaced this group; restart this server with an empty data "
+        "directory");
+    is_superseded_ = true;
+    leader_.reset();
+  }
+
   void HandleRequest(Channel& channel, const pb::Request& request) {
+    StopLeadingIfSuperseded(channel, request.register_server());
     if (request.has_find_leader()) {
       pb::Response response;
       response.mutable_leader_hint()->set_is_leader(IsLeader());
@@ -146,6 +160,7 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
   MetadataOptions options_;
   Node node_;
   GlobalState state_;
+  bool is_superseded_ = false;
   MemberFeatureLevels member_levels_;
   size_t state_bytes_ = 0;
   Time next_measurement_time_;

@@ -11,6 +11,7 @@
 #include "metadata/leader/node_queries.h"
 #include "metadata/leader/replica_admission.h"
 #include "metadata/leader/revocation_guard.h"
+#include "metadata/recovery/backup.h"
 #include "protocol/fill_limits.h"
 
 namespace petal {
@@ -103,6 +104,8 @@ Status AdminService::AnswerQuery(const pb::AdminRequest& request,
   } else if (request.has_list_revocations()) {
     response.mutable_revoked_serials()->Add(state.revoked_serials.begin(),
                                             state.revoked_serials.end());
+  } else if (request.has_get_backup()) {
+    response.set_backup(EncodeBackup(state, context_.node.cluster.cluster_id));
   } else if (request.has_list_events()) {
     response.mutable_events()->Add(state.events.begin(), state.events.end());
   } else {

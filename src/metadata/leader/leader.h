@@ -4,6 +4,7 @@
 #include <map>
 
 #include "metadata/leader/admin_service.h"
+#include "metadata/leader/backup_writer.h"
 #include "metadata/leader/feature_gate.h"
 
 namespace petal {
@@ -47,6 +48,7 @@ class Leader final : private StateObserver {
   ServerSessions servers_;
   GatewaySessions gateways_;
   FeatureGate feature_gate_;
+  BackupWriter backup_writer_{context_, servers_};
   FailureDetector detector_;
   Reconciler reconciler_;
   MembershipManager membership_;

@@ -13,7 +13,13 @@
 namespace petal {
 namespace {
 
-void DescribeLayers(const pb::DiskRecord& disk, pb::DiskLayers& message) {
+void DescribeLayers(const DiskState& state, pb::DiskLayers& message) {
+  const pb::DiskRecord& disk = state.record;
+  // Concatenated messages are parsed as one.
+  pb::DiskRecord geometry;
+  geometry.set_slot_count(static_cast<uint32_t>(state.segments.size()));
+  disk.AppendToString(message.mutable_record());
+  geometry.AppendToString(message.mutable_record());
   message.set_disk(disk.id());
   message.mutable_layers()->set_head(disk.head_layer());
   for (const pb::SnapshotRecord& snapshot : disk.snapshots()) {
@@ -231,6 +237,7 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
   if (!state.terms.empty()) update.set_term_id(state.terms.back().term_id());
   update.set_is_complete(is_complete);
   update.set_view_key(state.view_key);
+  update.set_last_store_id(state.last_store_id);
   context_.AddMetadataAddresses(update);
   context_.AddRevocations(update, session.sent_revocation_count);
   for (const SegmentId id : std::exchange(session.changed_segments, {})) {
@@ -239,7 +246,7 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
   }
   for (const DiskId id : std::exchange(session.changed_disks, {})) {
     if (const DiskState* disk = state.FindDisk(id)) {
-      DescribeLayers(disk->record, *update.add_layers());
+      DescribeLayers(*disk, *update.add_layers());
     } else {
       update.add_deleted_disks(id);
     }

@@ -1,0 +1,102 @@
+#include "metadata/leader/backup_writer.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/coverage.h"
+#include "metadata/recovery/backup.h"
+
+namespace petal {
+namespace {
+
+constexpr size_t kCopyCount = 3;
+constexpr size_t kChunkBytes = 256 * kKiB;
+constexpr Duration kMinInterval = 10s;
+constexpr Duration kMaxInterval = 10min;
+// Serializing blocks the leader, so the minimum interval grows with the state.
+constexpr Duration kIntervalPerByte = 20us;
+
+// A change of this value starts a backup after the minimum interval.
+auto SummarizeDirectory(const GlobalState& state) {
+  return std::tuple(state.last_store_id, state.stores.size(), state.last_disk_id,
+                    state.disks.size(), state.revoked_serials.size());
+}
+
+}  // namespace
+
+BackupWriter::BackupWriter(LeaderContext& context, ServerSessions& servers)
+    : context_(context), servers_(servers) {
+  tasks_.Spawn(RunBackups());
+}
+
+Task<> BackupWriter::RunBackups() {
+  const GlobalState& state = context_.state;
+  decltype(SummarizeDirectory(state)) saved_directory;
+  Time due_time = context_.GetTime();
+  Duration interval = kMinInterval;
+  while (true) {
+    co_await Sleep(context_.node.loop, interval);
+    if (state.feature_level < kFeatureLevelV04) continue;
+    const auto directory = SummarizeDirectory(state);
+    if (directory == saved_directory && context_.GetTime() < due_time) continue;
+    const std::string backup = EncodeBackup(state, context_.node.cluster.cluster_id);
+    interval = std::max(kMinInterval, kIntervalPerByte * static_cast<int64_t>(backup.size()));
+    const size_t copy_count = co_await WriteCopies(backup, state.epoch);
+    if (copy_count == 0) continue;
+    MarkCovered("metadata.backup_written");
+    saved_directory = directory;
+    due_time = context_.GetTime() + kMaxInterval;
+  }
+}
+
+// One at a time, because a store drops its former backup at the first chunk.
+Task<size_t> BackupWriter::WriteCopies(const std::string& backup, Epoch epoch) {
+  std::set<StoreId> tried_stores;
+  std::set<ServerId> used_servers;
+  while (used_servers.size() < kCopyCount && tried_stores.size() < 16 * kCopyCount) {
+    const StoreId store = ChooseStore(tried_stores, used_servers);
+    if (store == 0) break;
+    tried_stores.insert(store);
+    const ServerId server = context_.state.GetServerOf(store).id();
+    const Status status = co_await WriteCopy(store, backup, epoch);
+    if (status.ok()) used_servers.insert(server);
+  }
+  co_return used_servers.size();
+}
+
+StoreId BackupWriter::ChooseStore(const std::set<StoreId>& tried_stores,
+                                  const std::set<ServerId>& used_servers) const {
+  const auto& racks = context_.state.placement.server_racks;
+  StoreId same_rack_store = 0;
+  for (const auto& [id, store] : context_.state.stores) {
+    const ServerId server = store.record.server();
+    if (tried_stores.contains(id) || used_servers.contains(server) || store.record.is_expelled() ||
+        servers_.FindSession(id) == nullptr) {
+      continue;
+    }
+    const auto shares_rack = [&](ServerId other) { return racks.at(other) == racks.at(server); };
+    if (std::ranges::none_of(used_servers, shares_rack)) return id;
+    if (same_rack_store == 0) same_rack_store = id;
+  }
+  return same_rack_store;
+}
+
+Task<Status> BackupWriter::WriteCopy(StoreId store, const std::string& backup, Epoch epoch) {
+  pb::Request request;
+  request.mutable_recovery()->set_store_uuid(context_.state.stores.at(store).record.uuid());
+  pb::BackupChunk& chunk = *request.mutable_recovery()->mutable_put_backup_chunk();
+  chunk.set_epoch(epoch);
+  chunk.set_chunk_count(DivideRoundingUp(backup.size(), kChunkBytes));
+  for (uint32_t index = 0; index < chunk.chunk_count(); ++index) {
+    const ServerSession* session = servers_.FindSession(store);
+    if (session == nullptr) co_return absl::UnavailableError("the store has disconnected");
+    chunk.set_index(index);
+    chunk.set_data(backup.substr(index * kChunkBytes, kChunkBytes));
+    const CallResult result =
+        co_await session->channel->Call(request, context_.node.GetTiming().device_timeout);
+    PETAL_CO_RETURN_IF_ERROR(result.status());
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace petal
