@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/output.h"
+#include "cli/recover_command.h"
 #include "daemon/credential_files.h"
 #include "daemon/devices.h"
 #include "daemon/services.h"
@@ -56,7 +57,9 @@ void AddFormatCommand(CommandLine& command_line, CLI::App& storage) {
 }  // namespace
 
 void AddDaemonCommands(CommandLine& command_line) {
-  AddDaemonCommand(command_line, "metadata", "Run a metadata server", &ConfigureMetadataDaemon);
+  AddRecoverCommand(command_line,
+                    AddDaemonCommand(command_line, "metadata", "Run a metadata server",
+                                     &ConfigureMetadataDaemon));
   AddFormatCommand(command_line, AddDaemonCommand(command_line, "storage", "Run a storage server",
                                                   &ConfigureStorageDaemon));
   AddDaemonCommand(command_line, "gateway", "Run an NBD gateway", &ConfigureGatewayDaemon);

@@ -1,3 +1,5 @@
+#include "daemon/metadata_service.h"
+
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
@@ -10,6 +12,7 @@
 #include "metadata/metadata_server.h"
 #include "paxos/sqlite_storage.h"
 #include "runtime/future.h"
+#include "runtime/tls/tls_network.h"
 
 namespace petal {
 namespace {
@@ -41,19 +44,27 @@ class MetadataService final : public Service {
   TaskScope tasks_;
 };
 
-Task<ServiceResult> StartMetadataService(UringLoop& loop, Network& network,
-                                         const ClusterOptions& cluster,
-                                         const MetadataConfig& config) {
-  const auto post_to_loop = [&loop](Callback callback) {
+StatusOr<std::unique_ptr<paxos::Storage>> OpenPaxosStorage(UringLoop& loop,
+                                                           const MetadataConfig& config) {
+  return paxos::OpenSqliteStorage(config.data_directory, [&loop](Callback callback) {
     loop.PostFromAnyThread(std::move(callback));
-  };
-  PETAL_CO_ASSIGN_OR_RETURN(auto storage,
-                            paxos::OpenSqliteStorage(config.data_directory, post_to_loop));
+  });
+}
+
+MetadataOptions BuildOptions(const ClusterOptions& cluster, const MetadataConfig& config) {
   MetadataOptions options;
   options.cluster = cluster;
   options.get_unix_time_ms = [] { return absl::ToUnixMillis(absl::Now()); };
   options.address = config.address.Format();
   options.listen_address = GetListenAddress(config.address, config.listen_host).Format();
+  return options;
+}
+
+Task<ServiceResult> StartMetadataService(UringLoop& loop, Network& network,
+                                         const ClusterOptions& cluster,
+                                         const MetadataConfig& config) {
+  PETAL_CO_ASSIGN_OR_RETURN(auto storage, OpenPaxosStorage(loop, config));
+  const MetadataOptions options = BuildOptions(cluster, config);
   PETAL_CO_ASSIGN_OR_RETURN(auto server, MetadataServer::Start(loop, network, *storage, options));
   spdlog::info("metadata server listening on {}", options.listen_address);
   if (std::ranges::count(cluster.metadata_addresses, options.address) == 0) {
@@ -75,6 +86,18 @@ StatusOr<DaemonServices> ConfigureMetadataDaemon(const ClusterOptions& cluster,
     return StartMetadataService(loop, network, cluster, config);
   };
   return DaemonServices{{starter}, config.metrics_address};
+}
+
+StatusOr<RecoverySummary> RecoverMetadataServer(const ClusterOptions& cluster,
+                                                const std::filesystem::path& path,
+                                                const RecoveryOptions& options) {
+  PETAL_ASSIGN_OR_RETURN(const MetadataConfig config, LoadMetadataConfig(path));
+  PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_METADATA, config.address.Format()));
+  PETAL_ASSIGN_OR_RETURN(const auto loop, UringLoop::Create());
+  TlsNetwork network(*loop, cluster.tls);
+  PETAL_ASSIGN_OR_RETURN(const auto storage, OpenPaxosStorage(*loop, config));
+  return loop->RunTask(
+      RecoverMetadata(*loop, network, *storage, BuildOptions(cluster, config), options));
 }
 
 }  // namespace petal

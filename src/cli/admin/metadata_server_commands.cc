@@ -5,6 +5,7 @@
 #include "cli/admin/admin_call.h"
 #include "cli/admin/admin_command.h"
 #include "daemon/address.h"
+#include "runtime/staged_file.h"
 
 namespace petal {
 namespace {
@@ -36,11 +37,34 @@ Status ReplaceMetadataServer(const GlobalOptions& global, const pb::AdminRequest
   return absl::OkStatus();
 }
 
+Status WriteBackup(const GlobalOptions& global, const std::string& path, bool overwrite) {
+  PETAL_ASSIGN_OR_RETURN(StagedFile file, StagedFile::Create(path));
+  pb::AdminRequest request;
+  request.mutable_get_backup();
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
+  PETAL_RETURN_IF_ERROR(WriteAll(file.GetDescriptor(), path, response.backup()));
+  PETAL_RETURN_IF_ERROR(file.Commit(overwrite));
+  PrintResult(global.json, {{"file", path}, {"size_bytes", response.backup().size()}},
+              fmt::format("Saved the global state to {}.\n", path));
+  return absl::OkStatus();
+}
+
+void AddBackupCommand(CommandLine& command_line, CLI::App& group) {
+  const auto path = std::make_shared<std::string>();
+  const auto overwrite = std::make_shared<bool>();
+  AdminCommand command(command_line, group, "backup", "Save the global state to a file");
+  command.GetApp().add_option("FILE", *path, "The file to create")->required();
+  command.GetApp().add_flag("--overwrite", *overwrite, "Replace FILE if it exists");
+  command.SetAction(
+      [=](const GlobalOptions& global) { return WriteBackup(global, *path, *overwrite); });
+}
+
 }  // namespace
 
 void AddMetadataServerCommands(CommandLine& command_line) {
   CLI::App& group =
       *command_line.GetRoot().add_subcommand("metadata-server", "Manage metadata servers");
+  AddBackupCommand(command_line, group);
   AdminCommand command(command_line, group, "replace",
                        "Replace a metadata server by a running one with an empty data directory");
   pb::AdminRequest& request = command.GetRequest();

@@ -53,4 +53,7 @@ Status RunSurvivorLoss(Run& run);
 Status RunOverlappingRollbacks(Run& run);
 Status RunOverlappingDriveDamage(Run& run);
 
+// recovery_episodes.cc
+Status RunMetadataDisaster(Run& run);
+
 }  // namespace petal

@@ -76,6 +76,7 @@ constexpr auto kEpisodes = std::to_array<Episode>({
     {"interrupted deferred merge", RunInterruptedDeferredMerge},
     {"unwitnessed rollback", RunUnwitnessedRollback},
     {"disk recovery", RunDiskRecovery},
+    {"metadata disaster", RunMetadataDisaster},
     {"metadata replacement", RunMetadataReplacement},
     {"outage during migration", RunOutageDuringMigration},
 });

@@ -1,0 +1,32 @@
+#include "simulation/cluster/metadata_recovery.h"
+
+namespace petal {
+namespace {
+
+Task<> StoreResult(Task<StatusOr<RecoverySummary>> recovery, std::optional<Status>& result) {
+  const StatusOr<RecoverySummary> summary = co_await recovery;
+  result = summary.status();
+}
+
+}  // namespace
+
+Status RunMetadataRecovery(SimulatedCluster& cluster, MetadataNode& node,
+                           const RecoveryOptions& options) {
+  SimulatedPaxosStorage storage;
+  storage.RestoreImage(node.SaveImage());
+  SimulatedProcess& process = node.GetProcess();
+  process.Restart();
+  paxos::Storage& open_storage = process.Adopt(storage.Open(process));
+  const MetadataOptions member{.cluster = cluster.GetConfig().cluster,
+                               .address = node.GetAddress()};
+  std::optional<Status> result;
+  process.Emplace<TaskScope>().Spawn(StoreResult(
+      RecoverMetadata(process, process.GetNetwork(), open_storage, member, options), result));
+  process.GetSimulation().RunUntil([&] { return result.has_value(); }, 5min);
+  node.Kill();
+  node.RestoreImage(storage.CopyImage());
+  if (result == absl::OkStatus()) cluster.GetAgreementChecker().ForgetChosenValues();
+  return result.value_or(absl::DeadlineExceededError("the recovery did not finish"));
+}
+
+}  // namespace petal
