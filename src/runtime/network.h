@@ -62,6 +62,10 @@ class Stream {
   // Bytes written that the operating system has not yet accepted.
   virtual size_t GetQueuedBytes() const = 0;
 
+  // Bytes written that the peer's host has not yet acknowledged, if the stream can tell. Costs a
+  // system call.
+  virtual size_t GetUnacknowledgedBytes() const { return GetQueuedBytes(); }
+
   // While paused, OnData is not called and the peer sees backpressure. Resuming offers the
   // unconsumed bytes again.
   virtual void SetReadingPaused(bool paused) = 0;

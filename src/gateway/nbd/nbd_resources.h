@@ -51,6 +51,8 @@ struct NbdDiskUsage {
   size_t operation_count = 0;
   size_t bytes = 0;
   size_t large_write_bytes = 0;
+  // See PeerProbe.
+  uint64_t writer_count = 0;
   NbdExecution execution;
 
   // The connections that wait for a share of `execution`, in FIFO order.
@@ -63,9 +65,12 @@ struct NbdDiskUsage {
 
 // What the connections of one server share.
 struct NbdResources {
-  NbdResources(EventLoop& loop, const NbdLimits& server_limits)
-      : limits(server_limits), large_writes(loop, limits.large_write_stall_timeout) {}
+  NbdResources(EventLoop& server_loop, const NbdLimits& server_limits)
+      : loop(server_loop),
+        limits(server_limits),
+        large_writes(loop, limits.large_write_stall_timeout) {}
 
+  EventLoop& loop;
   const NbdLimits limits;
   size_t total_bytes = 0;
   NbdExecution execution;

@@ -27,7 +27,8 @@ NbdTransmission::NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd
       features_(features),
       resources_(resources),
       usage_(resources, disk_usage),
-      on_finished_(std::move(on_finished)) {}
+      on_finished_(std::move(on_finished)),
+      probe_(resources.loop, stream, disk_usage.writer_count, [this] { Resume(); }) {}
 
 size_t NbdTransmission::Consume(ByteSpan data) {
   ByteSpan input = data;
@@ -72,6 +73,7 @@ void NbdTransmission::Abandon() {
 NbdTransmission::Step NbdTransmission::ReadHeader(ByteSpan& input) {
   // Requests without an operation also add output.
   if (is_disconnecting_ || !HasCapacity(sizeof(nbd::SimpleReply))) return Step::kBlocked;
+  if (probe_.HasStartedReply()) return Step::kBlocked;
   if (input.size() < sizeof(nbd::RequestHeader)) return Step::kNeedsInput;
   const auto header = LoadStruct<nbd::RequestHeader>(input);
   input = input.subspan(sizeof(header));
@@ -96,7 +98,7 @@ NbdTransmission::Step NbdTransmission::ReadHeader(ByteSpan& input) {
 
 NbdTransmission::Step NbdTransmission::AdvanceCurrentRequest(ByteSpan& input) {
   NbdRequest& request = *current_request_;
-  if (request.unassigned_length != 0) {
+  if (request.unassigned_length != 0 || receiving_operation_ != nullptr) {
     return request.header.command == Command::kWrite ? ReceivePayload(input)
                                                      : SubmitNextOperation();
   }
@@ -135,6 +137,7 @@ NbdTransmission::Step NbdTransmission::ReceivePayload(ByteSpan& input) {
   request.unassigned_length -= part.size();
   if (request.unassigned_length != 0) return Step::kNeedsInput;
   if (operation != nullptr) {
+    if (const Step step = ConfirmPeer(); step != Step::kProgress) return step;
     receiving_operation_ = nullptr;
     disk_->Write(operation->offset, operation->GetData(), BindCompletion(*operation));
     if (operation->ticket && disk_->IsThrottled()) operation->ticket->MarkStalled();
@@ -147,6 +150,10 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
   const nbd::RequestHeader& header = request.header;
   const bool is_first = request.unassigned_length == header.length;
   if (is_first && IsOrderedRead(header) && !IsIdle()) return Step::kBlocked;
+
+  if (header.command == Command::kTrim || header.command == Command::kWriteZeroes) {
+    if (const Step step = ConfirmPeer(); step != Step::kProgress) return step;
+  }
 
   const bool has_buffer = header.command == Command::kRead;
   const bool allocates_zeros = header.HasFlag(nbd::kCommandFlagNoHole);
@@ -186,6 +193,15 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
     disk_->WriteZeroes(operation->offset, length, BindCompletion(*operation));
   }
   return Step::kProgress;
+}
+
+NbdTransmission::Step NbdTransmission::ConfirmPeer() {
+  if (probe_.IsRequired() && usage_.GetOperationCount() != current_request_->operation_count) {
+    return Step::kBlocked;
+  }
+  const PeerProbe::Result result = probe_.Confirm(*stream_);
+  if (result == PeerProbe::Result::kFailed) return Step::kFatal;
+  return result == PeerProbe::Result::kConfirmed ? Step::kProgress : Step::kBlocked;
 }
 
 NbdOperation* NbdTransmission::CreateOperation(uint32_t length, size_t charged_bytes) {
@@ -276,7 +292,8 @@ void NbdTransmission::ReleaseOperation(NbdOperation& operation) {
 
 void NbdTransmission::FinishIfComplete(NbdRequest& request) {
   if (request.operation_count != 0 || &request == current_request_) return;
-  if (stream_ != nullptr && !request.is_replied) {
+  if (stream_ != nullptr && !request.is_replied &&
+      !probe_.FinishReply(*stream_, {.error = request.error, .cookie = request.header.cookie})) {
     nbd::WriteFinalReply(*stream_, request.header, features_, request.error);
   }
   resources_.requests.Release(request);

@@ -5,6 +5,7 @@
 
 #include "client/disk.h"
 #include "gateway/nbd/nbd_connection_usage.h"
+#include "gateway/nbd/peer_probe.h"
 #include "runtime/network.h"
 
 namespace petal {
@@ -47,6 +48,8 @@ class NbdTransmission {
   Step AdvanceCurrentRequest(ByteSpan& input);
   Step ReceivePayload(ByteSpan& input);
   Step SubmitNextOperation();
+  // Returns kProgress once the current request may change the disk.
+  Step ConfirmPeer();
 
   // Returns null if a limit is reached.
   NbdOperation* CreateOperation(uint32_t length, size_t charged_bytes);
@@ -72,6 +75,7 @@ class NbdTransmission {
   NbdResources& resources_;
   NbdConnectionUsage usage_;
   Callback on_finished_;
+  PeerProbe probe_;
 
   // The request that must be fully submitted before the next header is read.
   NbdRequest* current_request_ = nullptr;

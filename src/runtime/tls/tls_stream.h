@@ -32,6 +32,9 @@ class TlsStream final : public Stream, private StreamHandler {
   size_t GetQueuedBytes() const override {
     return early_output_.GetSize() + content_size_ + transport_->GetQueuedBytes();
   }
+  size_t GetUnacknowledgedBytes() const override {
+    return early_output_.GetSize() + content_size_ + transport_->GetUnacknowledgedBytes();
+  }
   void SetReadingPaused(bool paused) override;
   bool IsPeerClosed() const override { return !close_status_.ok() || transport_->IsPeerClosed(); }
   std::string GetPeerHost() const override { return transport_->GetPeerHost(); }

@@ -1,6 +1,8 @@
 #include "runtime/uring/uring_stream.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -93,6 +95,12 @@ void UringStream::SetReadingPaused(bool paused) {
   if (!paused || !send_error_.ok()) {
     delivery_timer_.StartIfIdle(Duration::zero(), [this] { DeliverInput({}); });
   }
+}
+
+size_t UringStream::GetUnacknowledgedBytes() const {
+  int byte_count = 0;
+  ioctl(socket_.Get(), SIOCOUTQ, &byte_count);
+  return GetQueuedBytes() + byte_count;
 }
 
 bool UringStream::IsPeerClosed() const {

@@ -30,6 +30,7 @@ class UringStream final : public Stream, private SubmissionHook {
   void WriteBuffer(BufferPool::Buffer buffer, size_t size) override;
   void WriteBeforeClose(ByteSpan data) override;
   size_t GetQueuedBytes() const override { return output_.GetSize(); }
+  size_t GetUnacknowledgedBytes() const override;
   void SetReadingPaused(bool paused) override;
   bool IsPeerClosed() const override;
   std::string GetPeerHost() const override { return petal::GetPeerHost(socket_); }

@@ -61,6 +61,52 @@ TEST_F(NbdLifecycleTest, UnreadRequestsOfAClosedConnectionNeverFollowThoseOfANew
   EXPECT_EQ(GetCoverageCounts()["nbd.closed_connection_fenced"], 1);
 }
 
+class NbdTcpTest : public RawClientFixture {
+ protected:
+  NbdTcpTest() {
+    std::tie(listener, address) = ListenOnFreePort(
+        "127.0.0.1",
+        [this](std::unique_ptr<Stream> stream) { server->AddConnection(std::move(stream)); });
+  }
+};
+
+TEST_F(NbdTcpTest, RequestsAheadOfAnUndeliveredCloseNeverFollowThoseOfANewConnection) {
+  RestartServer({.max_operations_per_connection = 1});
+  for (const std::string& old_request :
+       {EncodeWrite(0, "old"), EncodeRequest(Command::kTrim, 0, kBlockSize)}) {
+    RecordingStream& old_client = Connect("disk");
+    disk.SetStalled(true);
+    // The last write fills the receive window, so the FIN stays in the client's kernel.
+    Send(old_client,
+         EncodeWrite(100, "first") + old_request + EncodeWrite(kMiB, std::string(32 * kMiB, 'x')));
+    RunUntil([&] { return disk.GetPendingCount() == 1; });
+    RunFor(20ms);
+    old_client.stream.reset();
+
+    RecordingStream& new_client = Connect("disk");
+    Send(new_client, EncodeWrite(0, "new"));
+    RunUntil([&] { return disk.GetPendingCount() == 2; });
+    disk.SetStalled(false);
+    new_client.stream.reset();
+    RunUntil([&] { return server->GetConnectionCount() == 0; });
+    EXPECT_EQ(disk.contents.substr(0, 3), "new");
+  }
+}
+
+TEST_F(NbdTcpTest, OpenConnectionsKeepWritingBesideNewOnes) {
+  RecordingStream& client = Connect("disk");
+  disk.failing_offset = kBlockSize;
+  for (int round = 0; round < 10; ++round) {
+    EXPECT_EQ(Execute(Connect("disk"), EncodeWrite(0, "b")), Error::kNone);
+    Send(client, EncodeRequest(Command::kRead, 0, 1) + EncodeWrite(kBlockSize, "x") +
+                     EncodeRequest(Command::kFlush, 0, 0));
+    EXPECT_EQ(Receive(client, sizeof(nbd::SimpleReply) + 1).back(), 'b');
+    EXPECT_EQ(ReceiveStruct<nbd::SimpleReply>(client).error, Error::kIo);
+    EXPECT_EQ(ReceiveStruct<nbd::SimpleReply>(client).error, Error::kNone);
+    EXPECT_EQ(Execute(client, EncodeWrite(0, "a")), Error::kNone);
+  }
+}
+
 TEST_F(NbdLifecycleTest, ClosesOnlyTheConnectionsOfADetachedDisk) {
   RecordingStream& idle_client = Connect("disk");
   RecordingStream& busy_client = Connect("disk");
