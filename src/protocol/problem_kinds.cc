@@ -22,7 +22,7 @@ constexpr ProblemDefinition kDefinitions[] = {
      "Failures are not handled until a majority of them works."},
     {kMetadataRolledBack, "metadata_rolled_back", kCritical, kLeader,
      "The metadata servers hold an older state than the storage servers have seen",
-     "Restore the newest data of the metadata servers."},
+     "Stop the metadata servers, and run `petal metadata recover` on one."},
     {kDiskUnavailable, "disk_unavailable", kCritical, kLeader,
      "Disk {disk} has no usable copy of {detail}, and its requests wait",
      "Start those servers; if they are lost, run `petal disk recover {disk} --accept-data-loss`."},

@@ -107,7 +107,8 @@ StatusOr<bool> ValidateStore(const GlobalState& state, const pb::RegisterServer&
   if (former != state.former_stores.end()) return former->second;
   if (!store.was_registered()) return true;
   return absl::FailedPreconditionError(fmt::format(
-      "the metadata servers have lost the record of device {}; restore their data", store.label()));
+      "the metadata servers have lost the record of device {}; see `petal metadata recover`",
+      store.label()));
 }
 
 // The store is forgotten once it holds no data, like one that was replaced.

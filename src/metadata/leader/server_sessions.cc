@@ -69,8 +69,8 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   if (is_behind && context_.log.GetHaltReason().ok()) {
     MarkCovered("metadata.leader_behind");
     context_.log.Halt(absl::FailedPreconditionError(
-        fmt::format("the global state lacks changes that {} has seen; restore the newest data of "
-                    "the metadata servers",
+        fmt::format("the global state lacks changes that {} has seen; stop the metadata servers, "
+                    "and run `petal metadata recover` on one",
                     request.name())));
     spdlog::critical("{}", GetMessage(context_.log.GetHaltReason()));
   }
