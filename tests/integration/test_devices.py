@@ -9,8 +9,7 @@ import tempfile
 
 import pytest
 
-from local_cluster import (KIB, MIB, PETAL_BINARY, get_petal_error, run_checked, run_petal,
-                           run_process, wait_until)
+from local_cluster import KIB, MIB, get_petal_error, run_checked, run_petal, run_process, wait_until
 from nbd_io import has_pattern, write_pattern
 
 

@@ -13,7 +13,8 @@ def test_concurrent_revocations_keep_a_metadata_majority(cluster):
     with ThreadPoolExecutor() as pool:
         results = list(pool.map(revoke_credential, cluster.list_nodes("metadata")))
     assert sorted("no majority" in result.stderr for result in results) == [False, True, True]
-    assert [entry["state"] for entry in cluster.run_json("credential", "list")].count("revoked") == 1
+    states = [entry["state"] for entry in cluster.run_json("credential", "list")]
+    assert states.count("revoked") == 1
     cluster.run("disk", "create", "disk", "--size", "1G")
 
 

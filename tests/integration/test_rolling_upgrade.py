@@ -1,4 +1,4 @@
-"""Upgrades a cluster of the release in PETAL_OLD_BINARY, one node at a time, under verified load."""
+"""Upgrades a cluster of PETAL_OLD_BINARY, one node at a time, under verified load."""
 
 import itertools
 import os

@@ -3,6 +3,7 @@
 import socket
 import ssl
 import stat
+import struct
 
 import nbd
 import pytest
@@ -27,6 +28,23 @@ def connect_with_tls(uri, certificate_directory):
     handle.set_tls_certificates(str(certificate_directory))
     handle.connect_uri(uri)
     return handle
+
+
+def assert_disconnect_ends_with_close_notify(port, export_name, certificate_directory):
+    context = ssl.create_default_context(cafile=certificate_directory / "ca-cert.pem")
+    context.load_cert_chain(certificate_directory / "client-cert.pem",
+                            certificate_directory / "client-key.pem")
+    with socket.create_connection(("127.0.0.1", port)) as connection:
+        connection.recv(18, socket.MSG_WAITALL)
+        connection.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 5, 0))  # NBD_OPT_STARTTLS
+        connection.recv(20, socket.MSG_WAITALL)
+        context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+        with context.wrap_socket(connection, server_hostname="127.0.0.1",
+                                 suppress_ragged_eofs=False) as stream:
+            stream.sendall(struct.pack(">8sII", b"IHAVEOPT", 1, len(export_name)) + export_name)
+            assert len(stream.recv(10)) == 10
+            stream.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 2, 0, 0, 0))  # NBD_CMD_DISC
+            assert stream.recv(1) == b""
 
 
 def test_only_an_admin_credential_of_this_cluster_administers(cluster, tmp_path):
@@ -157,6 +175,8 @@ def test_nbd_over_tls(cluster, tmp_path):
     handle = connect_with_tls(uri, tmp_path / "client")
     assert handle.get_tls_negotiated() and handle.pread(8 * MIB, 0) == b"\x5a" * 8 * MIB
     connect_with_tls(uri, tmp_path / "client").shutdown()
+    assert_disconnect_ends_with_close_notify(port, handle.get_export_name().encode(),
+                                             tmp_path / "client")
 
     plain_uri = uri.replace("nbds:", "nbd:")
     with pytest.raises(nbd.Error, match="TLS"):

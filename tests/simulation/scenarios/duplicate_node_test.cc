@@ -6,9 +6,10 @@ namespace petal {
 namespace {
 
 class DuplicateServerTest : public Scenario {
- protected:
+ public:
   ~DuplicateServerTest() override { copy_.Kill(); }
 
+ protected:
   void SetUp() override {
     Scenario::SetUp();
     copy_.SetRegisteredName(original_.GetName());
