@@ -11,8 +11,8 @@ namespace {
 
 // Bounds the excess that outdated reports of the other devices can admit.
 constexpr double kMaxGrowthFill = 0.10;
-// This last fraction of the budget is not lent, so that the limits of a full cluster are stable.
-constexpr double kUnlentBudgetFraction = 0.05;
+// This last fraction of the usable bytes is not lent, so that a full cluster's limits are stable.
+constexpr double kUnlentFraction = 0.05;
 constexpr int kBisectionCount = 14;
 
 // Returns the bytes that fit with their two copies on different servers. `capacities` is ascending.
@@ -32,6 +32,7 @@ double ComputeLossTolerantBytes(std::span<const double> capacities) {
 UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded_server) {
   std::vector<double> member_capacities;
   std::vector<double> present_capacities;
+  double present_device_count = 0;
   for (const auto& [id, server] : state.servers) {
     if (id == excluded_server || server.is_draining()) continue;
     double member_bytes = 0;
@@ -40,17 +41,31 @@ UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded
       const pb::StoreRecord& record = state.stores.at(store).record;
       if (record.is_replaced()) continue;
       member_bytes += static_cast<double>(record.capacity_bytes());
-      if (!record.is_expelled()) present_bytes += static_cast<double>(record.capacity_bytes());
+      if (record.is_expelled()) continue;
+      ++present_device_count;
+      present_bytes += static_cast<double>(record.capacity_bytes());
     }
     if (member_bytes > 0) member_capacities.push_back(member_bytes);
     if (present_bytes > 0) present_capacities.push_back(present_bytes);
   }
   std::ranges::sort(member_capacities);
   std::ranges::sort(present_capacities);
-  return {.usable_bytes = std::min(ComputeMirroredBytes(present_capacities),
-                                   ComputeLossTolerantBytes(member_capacities)),
-          .loss_tolerant_bytes = ComputeLossTolerantBytes(present_capacities),
-          .has_server_reserve = member_capacities.size() >= 3 && present_capacities.size() >= 2};
+  UsableCapacity capacity{
+      .usable_bytes = std::min(ComputeMirroredBytes(present_capacities),
+                               ComputeLossTolerantBytes(member_capacities)),
+      .loss_tolerant_bytes = ComputeLossTolerantBytes(present_capacities),
+      .has_server_reserve = member_capacities.size() >= 3 && present_capacities.size() >= 2};
+  if (member_capacities.size() > 3 && present_capacities.size() > 2) {
+    capacity.device_count =
+        present_device_count * capacity.usable_bytes / ComputeMirroredBytes(present_capacities);
+  }
+  return capacity;
+}
+
+double UsableCapacity::SubtractSlotSlack(double data_bytes, double slot_bytes) const {
+  const double slack_bytes = std::min((device_count - 1) * slot_bytes, data_bytes);
+  return std::clamp(kMaxEvacuationFill / kMaxWriteFill * usable_bytes - slack_bytes, 0.0,
+                    usable_bytes);
 }
 
 double FillQuota::GetLimitBytes(DeviceFill device) const {
@@ -58,8 +73,9 @@ double FillQuota::GetLimitBytes(DeviceFill device) const {
                     base_fill * device.capacity_bytes, kMaxWriteFill * device.capacity_bytes);
 }
 
-FillQuota DivideBudget(std::span<const DeviceFill> devices, double budget_bytes,
+FillQuota DivideBudget(std::span<const DeviceFill> devices, double usable_bytes, double other_bytes,
                        double max_base_fill) {
+  const double budget_bytes = usable_bytes - other_bytes;
   double capacity_bytes = 1;
   double free_bytes = budget_bytes;
   for (const DeviceFill device : devices) {
@@ -67,7 +83,7 @@ FillQuota DivideBudget(std::span<const DeviceFill> devices, double budget_bytes,
     free_bytes -= device.data_bytes;
   }
   if (free_bytes <= 0) return {.growth_fill = free_bytes / capacity_bytes};
-  const double lent_bytes = (free_bytes - kUnlentBudgetFraction * budget_bytes) / 2;
+  const double lent_bytes = (free_bytes - kUnlentFraction * usable_bytes) / 2;
   FillQuota quota{.base_fill = std::min(max_base_fill, kMaxWriteFill),
                   .growth_fill = std::clamp(lent_bytes / capacity_bytes, 0.0, kMaxGrowthFill)};
   const auto is_within_budget = [&] {

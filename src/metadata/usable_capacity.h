@@ -18,6 +18,13 @@ struct UsableCapacity {
   // False with fewer than three servers, or with all but one expelled. Then only the fill of each
   // device limits the data.
   bool has_server_reserve = false;
+  // The devices that provide `usable_bytes`; 0 if they are on two servers, which each hold all
+  // data.
+  double device_count = 0;
+
+  // A slot is never split, so each device can be left with almost one slot of free space. Returns
+  // the usable bytes that remain if `data_bytes` are in slots of `slot_bytes`.
+  double SubtractSlotSlack(double data_bytes, double slot_bytes) const;
 };
 
 // Omits draining servers and `excluded_server`. Takes O(stores).
@@ -38,8 +45,8 @@ struct FillQuota {
 };
 
 // Returns the quota with the highest base_fill up to `max_base_fill` under which the limits of
-// `devices` add up to at most `budget_bytes`.
-FillQuota DivideBudget(std::span<const DeviceFill> devices, double budget_bytes,
+// `devices`, and the `other_bytes` that absent devices hold, add up to at most `usable_bytes`.
+FillQuota DivideBudget(std::span<const DeviceFill> devices, double usable_bytes, double other_bytes,
                        double max_base_fill);
 
 }  // namespace petal

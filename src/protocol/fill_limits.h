@@ -11,14 +11,14 @@ inline constexpr double kMaxFill = 0.85;
 // The soft limit: owners refuse writes that need new space on a fuller device.
 inline constexpr double kMaxWriteFill = 0.90;
 // The leader counts a copy to a fuller device as stalled, so that the planner may move its slot.
-inline constexpr double kStalledCopyFill = 0.94;
+inline constexpr double kStalledCopyFill = 0.97;
 // Repair allocates nothing on a fuller device. Restoring redundancy may use most of the reserve.
-inline constexpr double kMaxBackgroundRepairFill = 0.95;
+inline constexpr double kMaxBackgroundRepairFill = 0.98;
 inline constexpr double kMaxUrgentRepairFill = 0.99;
 // The limit for the slots of a failed device, and for a device's data plus its reservations.
 inline constexpr double kMaxEvacuationFill = 0.97;
 // A fuller device gets no spare, and drops those that a segment's new home can replace.
-inline constexpr double kOutOfSpaceFill = 0.98;
+inline constexpr double kOutOfSpaceFill = 0.975;
 
 static_assert(kMaxOptionalFill < kMaxFill && kMaxFill < kMaxWriteFill,
               "a device must shed slots before it refuses writes");
@@ -27,7 +27,7 @@ static_assert(kStalledCopyFill < kMaxBackgroundRepairFill,
 static_assert(kMaxWriteFill < kMaxBackgroundRepairFill &&
                   kMaxBackgroundRepairFill < kMaxUrgentRepairFill,
               "writes must leave space for repair");
-static_assert(kMaxEvacuationFill < kOutOfSpaceFill && kOutOfSpaceFill < kMaxUrgentRepairFill,
+static_assert(kMaxEvacuationFill < kOutOfSpaceFill && kOutOfSpaceFill < kMaxBackgroundRepairFill,
               "a device must drop its spares before repair stops");
 
 }  // namespace petal

@@ -16,6 +16,8 @@ constexpr double kMaxChangedFraction = 0.001;
 constexpr Duration kActivationTimeout = 1s;
 // A third server lowers the usable capacity until all of its devices have registered.
 constexpr Duration kCapacityDecreaseDelay = 3s;
+// The last report of a store that is down counts for this long.
+constexpr Duration kReportLifetime = 10s;
 // The replacements that may be under way together on a device beyond kMaxFill.
 constexpr double kMaxReplacementFill = 0.03;
 
@@ -51,7 +53,7 @@ void SpaceLedger::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat) {
   planned.used_bytes = heartbeat.used_bytes();
   planned.extra_bytes = std::min(heartbeat.extra_bytes(), heartbeat.used_bytes());
   Account& account = accounts_[heartbeat.id()];
-  account.has_report = true;
+  account.report_time = loop_.GetEventTime();
   account.used_bytes = static_cast<double>(heartbeat.used_bytes());
   const auto data_bytes = static_cast<double>(planned.used_bytes - planned.extra_bytes);
   changed_bytes_ += std::abs(data_bytes - std::exchange(account.data_bytes, data_bytes));
@@ -159,6 +161,25 @@ bool SpaceLedger::ReserveReplacement(SegmentId id, StoreId store) {
   return true;
 }
 
+void SpaceLedger::UpdateTotals(double reported_bytes, bool is_complete) {
+  const UsableCapacity capacity = ComputeUsableCapacity(state_);
+  if (capacity.usable_bytes >= capacity_.usable_bytes || loop_.GetTime() >= capacity_expiry_) {
+    capacity_ = capacity;
+    capacity_expiry_ = loop_.GetTime() + kCapacityDecreaseDelay;
+  }
+  double estimated_bytes = 0;
+  double weighted_slot_bytes = 0;
+  for (const auto& [id, disk] : state_.disks) {
+    const double slot_bytes = 2 * EstimateReplicaBytes(id);
+    const double disk_bytes = slot_bytes * static_cast<double>(disk.segments.size());
+    estimated_bytes += disk_bytes;
+    weighted_slot_bytes += disk_bytes * slot_bytes;
+  }
+  totals_ = {capacity_, is_complete ? reported_bytes : std::max(reported_bytes, estimated_bytes)};
+  totals_.capacity.usable_bytes = capacity_.SubtractSlotSlack(
+      totals_.data_bytes, weighted_slot_bytes / std::max(1.0, estimated_bytes));
+}
+
 void SpaceLedger::UpdateQuota() {
   const Time now = loop_.GetTime();
   if (now < quota_expiry_ &&
@@ -167,12 +188,6 @@ void SpaceLedger::UpdateQuota() {
   }
   changed_bytes_ = 0;
   quota_expiry_ = now + kQuotaLifetime;
-  const UsableCapacity capacity = ComputeUsableCapacity(state_);
-  if (capacity.usable_bytes >= totals_.capacity.usable_bytes || now >= capacity_expiry_) {
-    totals_.capacity = capacity;
-    capacity_expiry_ = now + kCapacityDecreaseDelay;
-  }
-
   absl::erase_if(accounts_, [&](auto& entry) {
     if (state_.stores.contains(entry.first)) return false;
     ForgetDiskUsages(entry.second);
@@ -180,30 +195,28 @@ void SpaceLedger::UpdateQuota() {
   });
   std::vector<DeviceFill> devices;
   double present_bytes = 1;
-  double reported_bytes = 0;
-  bool has_unreported_data = false;
+  double up_bytes = 0;
+  double down_bytes = 0;
+  bool is_complete = true;
   for (const auto& [id, store] : state_.placement.stores) {
     Account& account = accounts_[id];
     if (!store.is_up) ForgetDiskUsages(account);
     if (!store.is_leaving) present_bytes += static_cast<double>(store.capacity_bytes);
-    if (store.is_up && !store.is_leaving && account.has_report) {
-      devices.push_back({static_cast<double>(store.capacity_bytes), account.data_bytes});
-      reported_bytes += account.data_bytes;
-    } else if (!state_.stores.at(id).segments.empty()) {
-      has_unreported_data = true;
+    if (!store.is_leaving && account.report_time) {
+      if (store.is_up) {
+        devices.push_back({static_cast<double>(store.capacity_bytes), account.data_bytes});
+        up_bytes += account.data_bytes;
+        continue;
+      }
+      if (now - *account.report_time < kReportLifetime) down_bytes += account.data_bytes;
     }
+    is_complete = is_complete && state_.stores.at(id).segments.empty();
   }
-  double estimated_bytes = 0;
-  if (has_unreported_data) {
-    for (const auto& [id, disk] : state_.disks) {
-      estimated_bytes += 2 * EstimateReplicaBytes(id) * static_cast<double>(disk.segments.size());
-    }
-  }
-  totals_.data_bytes = std::max(reported_bytes, estimated_bytes);
+  UpdateTotals(up_bytes + down_bytes, is_complete);
   const double usable_bytes = totals_.capacity.usable_bytes;
-  const double budget_bytes = usable_bytes - (totals_.data_bytes - reported_bytes);
   quota_ = totals_.capacity.has_server_reserve
-               ? DivideBudget(devices, budget_bytes, usable_bytes / present_bytes)
+               ? DivideBudget(devices, usable_bytes, totals_.data_bytes - up_bytes,
+                              usable_bytes / present_bytes)
                : FillQuota{.base_fill = kMaxWriteFill};
 }
 

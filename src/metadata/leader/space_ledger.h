@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <vector>
 
 #include "metadata/usable_capacity.h"
@@ -67,7 +68,7 @@ class SpaceLedger {
   struct Account {
     void AddReservation(const Reservation& reservation, double sign);
 
-    bool has_report = false;
+    std::optional<Time> report_time;
     double used_bytes = 0;
     // Without the extra replicas.
     double data_bytes = 0;
@@ -84,18 +85,22 @@ class SpaceLedger {
   void Reserve(SegmentId id, StoreId store, bool is_replacement);
   void UpdateReservations(StoreId store, Account& account);
   void ForgetDiskUsages(Account& account);
+  // `reported_bytes` is a lower bound of the data, and is exact if `is_complete`.
+  void UpdateTotals(double reported_bytes, bool is_complete);
   void UpdateQuota();
 
   EventLoop& loop_;
   GlobalState& state_;
   absl::flat_hash_map<StoreId, Account> accounts_;
   absl::flat_hash_map<DiskId, DiskTotal> disk_totals_;
+  // Before the slack of large slots is subtracted.
+  UsableCapacity capacity_;
   Totals totals_;
   FillQuota quota_;
   Time quota_expiry_;
   // The sum of the changes of data_bytes that were reported since quota_ was computed.
   double changed_bytes_ = 0;
-  // Until then, a lower usable capacity than that of totals_ does not apply.
+  // Until then, a lower usable capacity than capacity_ does not apply.
   Time capacity_expiry_;
 };
 

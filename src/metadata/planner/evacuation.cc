@@ -6,6 +6,7 @@
 
 #include "metadata/placement.h"
 #include "metadata/planner/cluster_model.h"
+#include "metadata/planner/position_exchange.h"
 #include "metadata/planner/position_moves.h"
 #include "metadata/planner/rebalancing.h"
 
@@ -184,6 +185,7 @@ void Evacuate(ClusterModel& model) {
         }
       }
     }
+    if (pass.skips_up_devices && model.GetMoveCount() == 0) EvacuateByExchange(model);
   }
 }
 

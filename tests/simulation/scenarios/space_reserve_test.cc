@@ -84,13 +84,15 @@ class FullClusterTest : public SpaceReserveScenario, public testing::WithParamIn
   FullClusterTest() : SpaceReserveScenario(GetParam(), /*slot_count=*/32) {}
 };
 
-INSTANTIATE_TEST_SUITE_P(Servers, FullClusterTest, testing::Values(3, 4, 6));
+INSTANTIATE_TEST_SUITE_P(Servers, FullClusterTest, testing::Values(3, 4, 5, 8, 16));
 
 TEST_P(FullClusterTest, KeepsTwoCopiesOfOverwritesAndRemirrorsAfterTheLossOfAServer) {
-  FillCompletely();
-  const pb::ClusterStatus status = GetClusterStatus();
+  pb::ClusterStatus status = GetClusterStatus();
   EXPECT_NEAR(status.usable_bytes(), 0.45 * status.capacity_bytes() * (GetParam() - 1) / GetParam(),
               1);
+  FillCompletely();
+  status = GetClusterStatus();
+  EXPECT_GE(status.data_bytes(), 0.9 * status.usable_bytes());
   EXPECT_NEAR(status.data_bytes(), kDiskSize + written_bytes_, kStripeSize);
   EXPECT_LE(status.data_bytes(), status.usable_bytes());
   ExpectProblem({.kind = ProblemKind::kClusterFull});
@@ -110,8 +112,8 @@ TEST_P(FullClusterTest, KeepsTwoCopiesOfOverwritesAndRemirrorsAfterTheLossOfASer
 TEST_P(FullClusterTest, AdmitsOnlyWhatCanBeRemirroredWhileAServerIsAway) {
   ASSERT_OK(FillTo(0.5));
   GetStorage(0).Kill();
-  ASSERT_OK(FillTo(0.85));
   FillCompletely();
+  EXPECT_GE(kDiskSize + written_bytes_, 0.85 * GetClusterStatus().usable_bytes());
   ASSERT_OK(AccessAllData(RequestKind::kWrite));
   ASSERT_OK(RemoveFirstServer());
   ASSERT_OK(cluster_.WaitUntilHealthy(10s));
@@ -125,6 +127,7 @@ class SpaceReserveScenarioWithServers : public SpaceReserveScenario {
 
 using SpaceReserveTest = SpaceReserveScenarioWithServers<4>;
 using TwoServerSpaceTest = SpaceReserveScenarioWithServers<2>;
+using LargeSegmentTest = SpaceReserveScenarioWithServers<4, 4>;
 
 TEST_F(SpaceReserveTest, ExpulsionAndReturnOfAServerRefuseNoWrite) {
   ASSERT_OK(FillTo(0.85));
@@ -156,6 +159,15 @@ TEST_F(TwoServerSpaceTest, ThirdServerRefusesNoWrite) {
   cluster_.AddStorageNode();
   ASSERT_OK(AllocateFor(5s));
   ExpectNoProblems();
+}
+
+TEST_F(LargeSegmentTest, SpareThatBlocksRemirroringIsDropped) {
+  FillCompletely();
+  GetStorage(0).Kill();
+  ASSERT_OK(AccessAllData(RequestKind::kWrite));
+  ASSERT_OK(RemoveFirstServer());
+  EXPECT_TRUE(HasReached("metadata.drop_spare_on_full_device"));
+  ASSERT_OK(AccessAllData(RequestKind::kRead));
 }
 
 }  // namespace

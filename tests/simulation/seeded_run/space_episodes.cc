@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "base/coverage.h"
 #include "protocol/geometry.h"
 #include "simulation/seeded_run/episodes.h"
 
@@ -69,6 +70,45 @@ Status InjectTransientFault(Run& run) {
   return run.ReadEverything();
 }
 
+// Requires that no write is refused, and that each gets two copies.
+Status OverwriteFiller(Run& run, const Filler& filler) {
+  run.cluster.GetDurabilityChecker().SetRequiredCopyCount(2);
+  const RequestKind kind = run.random.DrawOneOf(
+      {RequestKind::kWrite, RequestKind::kWrite, RequestKind::kWriteAllocatedZeroes});
+  const uint64_t step = run.random.DrawOneOf({kStripeSize, 8 * kMiB});
+  for (uint64_t offset = 0; offset < filler.written_bytes; offset += step) {
+    PETAL_RETURN_IF_ERROR(
+        run.cluster.RunRequest(*filler.gateway, filler.name,
+                               {kind, offset, std::min(step, filler.written_bytes - offset)}));
+  }
+  run.cluster.GetDurabilityChecker().SetRequiredCopyCount(1);
+  return absl::OkStatus();
+}
+
+// P4, P7: the other servers take all overwrites, and then all data, of a server that is lost.
+Status ReplaceServerOfFullCluster(Run& run, const Filler& filler) {
+  StorageNode& node = run.faults.DrawStorageNode();
+  RecordFault("loss of a server of a full cluster", node.GetName());
+  run.faults.Retire(node);
+  PETAL_RETURN_IF_ERROR(OverwriteFiller(run, filler));
+  MarkCovered("space.overwritten_during_failure");
+  const std::string fields = fmt::format("name: '{}'", node.GetName());
+  // The request stays pending, and expels the server.
+  run.cluster.CallAdmin("remove_server", fields, 1ms).IgnoreError();
+  run.InjectFaultAtMark("repair.full_copy");
+  run.faults.Heal();
+  // The request is refused while the fault makes a segment unavailable.
+  PETAL_RETURN_IF_ERROR(run.CheckProgress());
+  run.simulation.RunFor(5s);
+  const Status removed =
+      run.cluster.CallAdmin("remove_server", fields, SimulatedCluster::kHealthTimeout).status();
+  if (!absl::IsNotFound(removed)) PETAL_RETURN_IF_ERROR(removed);
+  PETAL_RETURN_IF_ERROR(run.ReadEverything());
+  MarkCovered("space.remirrored_when_full");
+  run.cluster.AddStorageNode();
+  return absl::OkStatus();
+}
+
 // Requires that zeroing the fillers makes the drives writable again, and then deletes them.
 Status FreeSpace(Run& run, std::span<const Filler> fillers) {
   const size_t server_count = run.cluster.GetStorageNodes().size();
@@ -100,9 +140,11 @@ Status RunFullDrives(Run& run) {
   PETAL_RETURN_IF_ERROR(run.Stabilize());
   PETAL_ASSIGN_OR_RETURN(std::vector<Filler> fillers, CreateFillers(run));
   PETAL_RETURN_IF_ERROR(run.cluster.WaitUntilHealthy());
-  PETAL_RETURN_IF_ERROR(RaceForSpace(run, fillers));
+  const bool loses_server = run.config.cluster.storage_count >= 3 && run.random.DrawChance(0.8);
+  if (!loses_server) PETAL_RETURN_IF_ERROR(RaceForSpace(run, fillers));
   PETAL_RETURN_IF_ERROR(WriteUntilRefused(run, fillers.front()));
   RecordFault("full drives");
+  if (loses_server) PETAL_RETURN_IF_ERROR(ReplaceServerOfFullCluster(run, fillers.front()));
   PETAL_RETURN_IF_ERROR(InjectTransientFault(run));
   return FreeSpace(run, fillers);
 }

@@ -194,21 +194,36 @@ TEST(PlanEvacuationTest, StopsAtTheFillLimit) {
   EXPECT_GT(metrics.total.bytes, metrics.total.capacity_bytes / 100 * 84);
 }
 
+// The data would fill all servers but one to 90%.
+void CheckEvacuationOfFullCluster(const PlannerCluster::Shape& shape, DiskId disk_count,
+                                  ServerId failed) {
+  SCOPED_TRACE(fmt::format("server {} of {} in {} racks, {} disks", failed, shape.server_count,
+                           shape.rack_count, disk_count));
+  PlannerCluster cluster(shape);
+  cluster.CreateDisks(static_cast<int>(disk_count), 0);
+  const uint64_t data_bytes = kTiB / 20 * 9 * shape.device_count * (shape.server_count - 1);
+  for (DiskId disk = 1; disk <= disk_count; ++disk)
+    cluster.SetDiskBytes(disk, data_bytes / disk_count);
+  cluster.MarkLeaving(failed);
+  cluster.MarkDown(failed);
+  for (int call_count = 0; !cluster.Evacuate().IsEmpty(); cluster.FinishCopies())
+    ASSERT_LT(++call_count, 100);
+  const PlacementMetrics metrics = MeasurePlacement(cluster.input);
+  EXPECT_EQ(metrics.invalid_slot_count, 0);
+  EXPECT_EQ(metrics.leaving_slot_count, 0);
+  EXPECT_LE(metrics.max_store_fill, 0.97);
+}
+
 TEST(PlanEvacuationTest, MovesEverySlotOfAFailedServerOfAFullCluster) {
-  for (const uint32_t server_count : {3, 4, 5, 12, 60}) {
-    SCOPED_TRACE(fmt::format("{} servers", server_count));
-    PlannerCluster cluster({.server_count = server_count});
-    const DiskId disk_count = 4 * (server_count - 1);
-    cluster.CreateDisks(static_cast<int>(disk_count), 0);
-    for (DiskId disk = 1; disk <= disk_count; ++disk) cluster.SetDiskBytes(disk, kTiB / 80 * 9);
-    cluster.MarkLeaving(1);
-    cluster.MarkDown(1);
-    int call_count = 0;
-    while (!cluster.Evacuate().IsEmpty()) ASSERT_LT(++call_count, 100);
-    const PlacementMetrics metrics = MeasurePlacement(cluster.input);
-    EXPECT_EQ(metrics.invalid_slot_count, 0);
-    EXPECT_EQ(metrics.leaving_slot_count, 0);
-    EXPECT_LE(metrics.max_store_fill, 0.97);
+  for (const uint32_t server_count : {3, 4, 6, 12, 60}) {
+    for (const uint32_t rack_count : {0, 2, 3}) {
+      for (const uint32_t device_count : {1, 2}) {
+        for (const ServerId failed : {1, 2, 3}) {
+          CheckEvacuationOfFullCluster({server_count, device_count, rack_count},
+                                       server_count * device_count / 2, failed);
+        }
+      }
+    }
   }
 }
 

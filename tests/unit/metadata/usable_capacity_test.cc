@@ -65,7 +65,8 @@ TEST(DivideBudgetTest, AdmitsAtMostTheBudgetAndLetsEveryDeviceGrowUntilItIsNearl
     }
     const auto device_count = static_cast<double>(devices.size());
     const double budget_bytes = 900 * (device_count - 1);
-    const FillQuota quota = DivideBudget(devices, budget_bytes, budget_bytes / 1000 / device_count);
+    const FillQuota quota =
+        DivideBudget(devices, budget_bytes, 0, budget_bytes / 1000 / device_count);
     double total_writable_bytes = 0;
     for (const DeviceFill device : devices) {
       const double writable_bytes = std::max(0.0, quota.GetLimitBytes(device) - device.data_bytes);

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "metadata/planner/cluster_model.h"
+
+namespace petal::planner {
+
+// Evacuates the positions of failed servers for which every server with space is a neighbor, as
+// happens among few, nearly full servers. Another server takes such a position, and passes one of
+// its own on to a server with space.
+void EvacuateByExchange(ClusterModel& model);
+
+}  // namespace petal::planner
