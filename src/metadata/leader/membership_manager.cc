@@ -19,6 +19,8 @@ constexpr Duration kIdlePlanningInterval = 10s;
 constexpr Duration kCounterInterval = 5s;
 // From this many servers down at once, the cause is probably shared and temporary.
 constexpr size_t kMassFailureCount = 3;
+// Their expulsion is held for this long, or while the other servers lack the space for their data.
+constexpr Duration kMaxHoldTime = 1h;
 
 }  // namespace
 
@@ -74,6 +76,8 @@ Task<> MembershipManager::UpdateExpulsions() {
   std::map<ServerId, std::vector<StoreId>> returned;
   std::set<ServerId> down_servers;
   std::set<ServerId> up_servers;
+  std::set<ServerId> long_held_servers;
+  double up_capacity_bytes = 0;
   for (const auto& [id, store] : state.stores) {
     const ServerId server = store.record.server();
     if (monitor_.IsUp(id)) up_servers.insert(server);
@@ -82,11 +86,18 @@ Task<> MembershipManager::UpdateExpulsions() {
         returned[server].push_back(id);
     } else if (const Exclusion* absence = monitor_.GetExclusions(id).FindAbsence()) {
       if (monitor_.IsDown(id)) down_servers.insert(server);
-      if (context_.GetTime() - absence->start_time > timeout) overdue[server].push_back(id);
+      const Duration absence_time = context_.GetTime() - absence->start_time;
+      if (absence_time > timeout) overdue[server].push_back(id);
+      if (absence_time - kMaxHoldTime > timeout) long_held_servers.insert(server);
+    } else if (monitor_.IsUp(id) && !state.placement.stores.at(id).is_leaving) {
+      up_capacity_bytes += static_cast<double>(store.record.capacity_bytes());
     }
   }
   std::erase_if(down_servers, [&](ServerId server) { return up_servers.contains(server); });
   held_servers_ = down_servers.size() >= kMassFailureCount ? down_servers : std::set<ServerId>();
+  if (context_.space.GetTotals().data_bytes < kMaxFill * up_capacity_bytes) {
+    for (const ServerId server : long_held_servers) held_servers_.erase(server);
+  }
 
   for (const bool is_expelled : {true, false}) {
     for (const auto& entry : is_expelled ? overdue : returned) {
@@ -120,10 +131,12 @@ void MembershipManager::UpdatePlacementInput() {
       const ReplicaEntry* entry = segment->config.FindReplica(home);
       if ((entry != nullptr && entry->IsCurrent()) || !monitor_.IsUp(home)) continue;
       // A copy to a full device makes no progress, and must not keep the planner from moving it.
-      const PlacementStore& target = state.placement.stores.at(home);
+      PlacementStore& target = state.placement.stores.at(home);
       const bool is_full = static_cast<double>(target.used_bytes) >
                            kStalledCopyFill * static_cast<double>(target.capacity_bytes);
       if (!is_full) involved.insert(home);
+      // It has dropped its spares, so it needs all of its bytes.
+      if (context_.space.IsOutOfSpace(home)) target.extra_bytes = 0;
     }
     if (involved.empty()) continue;
     for (const ReplicaEntry& entry : segment->config.replicas) {

@@ -134,6 +134,11 @@ void RecolorRing(ClusterModel& model, RingIndex ring, std::array<ServerIndex, 2>
       std::min(list_moves(0), list_moves(1),
                [](const auto& left, const auto& right) { return left.size() < right.size(); });
 
+  // The disks that do not fit in this change get a template of their own.
+  const std::span<const DiskIndex> disks = model.rings[ring].disks;
+  if (disks.size() * moves.size() > kMaxMovesPerCall) {
+    model.SplitRing(ring, disks.subspan(kMaxMovesPerCall / moves.size()));
+  }
   std::array<std::vector<DiskSlot>, 2> slots;
   for (const auto& [position, color] : moves) {
     std::ranges::copy(ListSlots(model, position), std::back_inserter(slots[color]));

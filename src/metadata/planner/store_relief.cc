@@ -15,8 +15,8 @@ constexpr double kMinHotStoreShare = 0.7;
 // Bounds the time of a step in a full cluster, where every device looks for a target in vain.
 constexpr int kMaxServerSearchesPerStep = 256;
 
-bool IsFilling(const Store& store) {
-  return std::max(store.planned_bytes, store.reported_bytes) > kMaxFill * store.capacity;
+bool IsFilling(const Store& store, double max_fill = kMaxFill) {
+  return std::max(store.planned_bytes, store.reported_bytes) > max_fill * store.capacity;
 }
 
 bool IsHot(const ClusterModel& model, const Store& store) {
@@ -71,10 +71,29 @@ void ShedToOtherServers(ClusterModel& model, StoreIndex index, int& search_count
   }
 }
 
+// The copies to a device beyond kMaxEvacuationFill may never finish, so it moves one position to
+// any server that stays within that limit, whatever its rack.
+void ShedFromOverfullStore(ClusterModel& model, StoreIndex index, int& search_count) {
+  const Store& store = model.stores[index];
+  model.SetMaxFill(kMaxEvacuationFill);
+  // A copy, because a move changes the list.
+  const std::vector<Position> positions = model.servers[store.server].positions;
+  for (const Position position : positions) {
+    const std::vector<DiskSlot> slots = ListSlotsOnStore(model, position, index);
+    if (!ShouldShed(model, store, slots)) continue;
+    if (++search_count > kMaxServerSearchesPerStep || MoveToSibling(model, slots[0], kRequired) ||
+        MoveToBestServer(model, position, slots, kRequired, AcceptAnyServer)) {
+      break;
+    }
+  }
+  model.SetMaxFill(kMaxFill);
+}
+
 }  // namespace
 
 void RelieveStores(ClusterModel& model) {
   int search_count = 0;
+  int overfull_search_count = 0;
   for (StoreIndex index = 0; index < model.stores.size() && !IsStepFull(model); ++index) {
     const Store& store = model.stores[index];
     // While a copy is under way, the reported figures do not show its effect yet.
@@ -85,6 +104,10 @@ void RelieveStores(ClusterModel& model) {
     ShedToSiblings(model, index);
     if (store.copy_count == 0 && !model.servers[store.server].is_busy) {
       ShedToOtherServers(model, index, search_count);
+    }
+    if (store.copy_count == 0 && IsFilling(store, kMaxEvacuationFill) &&
+        overfull_search_count < kMaxServerSearchesPerStep) {
+      ShedFromOverfullStore(model, index, overfull_search_count);
     }
   }
 }

@@ -127,7 +127,7 @@ class SpaceReserveScenarioWithServers : public SpaceReserveScenario {
 
 using SpaceReserveTest = SpaceReserveScenarioWithServers<4>;
 using TwoServerSpaceTest = SpaceReserveScenarioWithServers<2>;
-using LargeSegmentTest = SpaceReserveScenarioWithServers<4, 4>;
+using MassFailureTest = SpaceReserveScenarioWithServers<12, 2>;
 
 TEST_F(SpaceReserveTest, ExpulsionAndReturnOfAServerRefuseNoWrite) {
   ASSERT_OK(FillTo(0.85));
@@ -161,13 +161,18 @@ TEST_F(TwoServerSpaceTest, ThirdServerRefusesNoWrite) {
   ExpectNoProblems();
 }
 
-TEST_F(LargeSegmentTest, SpareThatBlocksRemirroringIsDropped) {
-  FillCompletely();
-  GetStorage(0).Kill();
-  ASSERT_OK(AccessAllData(RequestKind::kWrite));
-  ASSERT_OK(RemoveFirstServer());
-  EXPECT_TRUE(HasReached("metadata.drop_spare_on_full_device"));
-  ASSERT_OK(AccessAllData(RequestKind::kRead));
+TEST_F(MassFailureTest, RemirroringIsHeldForOnlyAnHour) {
+  left_->Kill();
+  // Two more servers die that share no segment with it.
+  const pb::AdminResponse listing = cluster_.CallAdmin("list_servers").value();
+  int kill_count = 1;
+  for (const pb::ServerInfo& server : listing.servers()) {
+    if (server.devices(0).replica_count() != 0 || ++kill_count > 3) continue;
+    std::ranges::find(cluster_.GetStorageNodes(), server.name(), &StorageNode::GetName)->Kill();
+  }
+  simulation_.RunFor(1h);
+  ExpectProblem({.kind = ProblemKind::kRemirroringHeld});
+  ASSERT_OK(cluster_.WaitUntilHealthy(kExpulsionTimeout));
 }
 
 }  // namespace

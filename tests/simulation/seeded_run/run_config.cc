@@ -17,7 +17,7 @@ RunConfig RunConfig::Draw(Random& random) {
   cluster.drive_size = random.DrawOneOf({64, 128}) * kMiB;
   cluster.rack_count = random.DrawOneOf({0, 0, 2, 3});
   if (config.has_small_drives) {
-    cluster.storage_count = random.DrawOneOf({2, 2, 2, 3, 4});
+    cluster.storage_count = random.DrawOneOf({2, 2, 3, 4, 5});
     cluster.max_drive_count = 1;
     cluster.grows_when_full = true;
     cluster.drive_size = random.DrawOneOf({8, 16, 16}) * kMiB;

@@ -173,6 +173,20 @@ TEST(PlanEvacuationTest, RecolorsRingsForTheLastTwoServers) {
   EXPECT_TRUE(cluster.Evacuate().IsEmpty());
 }
 
+TEST(PlanEvacuationTest, RecolorsATemplateWithManyDisksInSeveralChanges) {
+  PlannerCluster cluster({.server_count = 3});
+  const PlacementDisk disk = cluster.input.disks.at(cluster.CreateDisk(0, 1024));
+  for (DiskId id = 2; id <= 500; ++id) {
+    AddPlacedDisk(cluster.input, id, {.ring_template = disk.ring_template, .slots = disk.slots});
+  }
+  cluster.MarkLeaving(2);
+  for (size_t move_count = 1; move_count != 0;) {
+    move_count = cluster.Evacuate().slot_moves.size();
+    ASSERT_LE(move_count, 65536);
+  }
+  EXPECT_EQ(CheckPlacement(cluster).leaving_slot_count, 0);
+}
+
 TEST(PlanEvacuationTest, LeavesSlotsThatHaveNoTarget) {
   PlannerCluster cluster({.server_count = 2});
   cluster.CreateDisks(4, kGiB);

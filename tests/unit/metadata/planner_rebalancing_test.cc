@@ -209,5 +209,15 @@ TEST(PlanRebalancingTest, ConvergesAfterRandomEvents) {
   }
 }
 
+TEST(PlanRebalancingTest, OverfullDeviceShedsToOneBeyondTheUsualLimit) {
+  PlannerCluster cluster({.server_count = 4});
+  cluster.CreateDisks(18, 0);
+  for (DiskId disk = 1; disk <= 18; ++disk) cluster.SetDiskBytes(disk, kTiB / 10);
+  cluster.input.stores[1].capacity_bytes = cluster.input.stores[1].used_bytes;
+  ASSERT_TRUE(cluster.Rebalance());
+  EXPECT_LE(MeasurePlacement(cluster.input).max_store_fill, 0.97);
+  EXPECT_LE(cluster.moved_bytes, kTiB / 25);
+}
+
 }  // namespace
 }  // namespace petal
