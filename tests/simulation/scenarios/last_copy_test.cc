@@ -121,5 +121,24 @@ TEST_F(LastCopyTest, ExpelledCopyIsDroppedOnceItsDeviceIsReplaced) {
   EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDataLoss);
 }
 
+TEST_F(LastCopyTest, DamageToTheLastWriteOfAnIdleStoreIsNotTakenForATornWrite) {
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_) node.Kill();
+  }
+  ASSERT_OK(RunRequest(kWriteSecondBlock));
+  // Without a new epoch, the store has no other reason to commit.
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  GetGateway(0).Kill();
+  simulation_.RunFor(11s);
+  left_->Kill();
+  CorruptFirstBlock(*left_, /*write=*/4);
+  left_->Start();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  ASSERT_OK(ForceTakeover());
+  EXPECT_EQ(cluster_.RunRequest(GetGateway(1), "disk", kReadFirstBlock).code(),
+            StatusCode::kDeadlineExceeded);
+}
+
 }  // namespace
 }  // namespace petal
