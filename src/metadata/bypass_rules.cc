@@ -44,7 +44,7 @@ std::optional<SegmentConfig> BypassMembers(const SegmentFacts& facts, Usability 
       if (usability == Usability::kStraggler && store.incarnation == entry.incarnation) continue;
       return std::nullopt;
     }
-    entry = {entry.store, ReplicaState::kOffline, entry.incarnation};
+    entry = MakeOfflineEntry(entry);
   }
   if (config == old_config) return std::nullopt;
   AdjustReplicas(facts, config);

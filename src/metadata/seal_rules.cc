@@ -249,7 +249,7 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
     } else if (!IsKeptOffline(facts, entry)) {
       continue;
     } else {
-      entry = {entry.store, ReplicaState::kOffline, entry.incarnation};
+      entry = MakeOfflineEntry(entry);
     }
     config.replicas.push_back(entry);
   }

@@ -76,6 +76,19 @@ void AddHomes(const SegmentFacts& facts, SegmentConfig& config) {
   }
 }
 
+// The source of a move needs only a delta, while the move's target copies everything.
+void AddReturnedSources(const SegmentFacts& facts, SegmentConfig& config) {
+  for (ReplicaEntry& entry : config.replicas) {
+    if (entry.IsInWriteSet() || facts.IsHome(entry.store) || entry.incarnation == 0 ||
+        SpansTwoServers(facts, config, &ReplicaEntry::IsCurrent)) {
+      continue;
+    }
+    const StoreFacts store = facts.get_store(entry.store);
+    if (!store.MayJoin() || (store.is_delayed && ToleratesFailure(facts, config))) continue;
+    entry = {entry.store, ReplicaState::kSyncing, store.incarnation, kNewJoinEpoch};
+  }
+}
+
 void DropSurplusReplicas(const SegmentFacts& facts, SegmentConfig& config) {
   if (!SpansTwoServers(facts, config, &ReplicaEntry::IsCurrent)) return;
   const bool are_homes_current =
@@ -178,11 +191,17 @@ bool IsKeptOffline(const SegmentFacts& facts, const ReplicaEntry& entry) {
          facts.segment.config.replicas.size() <= kMaxKeptReplicaCount;
 }
 
+ReplicaEntry MakeOfflineEntry(const ReplicaEntry& entry) {
+  const bool is_spare = entry.state == ReplicaState::kSpare;
+  return {entry.store, ReplicaState::kOffline, is_spare ? 0 : entry.incarnation};
+}
+
 void AdjustReplicas(const SegmentFacts& facts, SegmentConfig& config) {
   // The spare must stay. A bypassed replica that rejoined would skip writes, and could then no
   // longer close the gap if the spare failed.
   if (config.HasMergingReplica()) return;
   AddHomes(facts, config);
+  AddReturnedSources(facts, config);
   DropSurplusReplicas(facts, config);
   DropSpareOnFullDevice(facts, config);
   AdjustSpare(facts, config);

@@ -81,6 +81,8 @@ std::optional<SegmentConfig> PlanChange(const SegmentFacts& facts);
 // Returns whether `entry` stays in the config as kOffline when it is bypassed. A spare does too,
 // because it may hold the only intact copy of a write.
 bool IsKeptOffline(const SegmentFacts& facts, const ReplicaEntry& entry);
+// Returns that entry. A spare's has incarnation 0, because no delta sync could complete it.
+ReplicaEntry MakeOfflineEntry(const ReplicaEntry& entry);
 
 bool HasTwoCopiesOfNewWrites(const SegmentFacts& facts, const SegmentConfig& config);
 

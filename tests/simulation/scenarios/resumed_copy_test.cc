@@ -107,5 +107,26 @@ TEST_F(ResumedCopyTest, ResumedDeltaRevertsAnUnacknowledgedWriteBelowItsCursor) 
   EXPECT_TRUE(HasReached("repair.delta_resumed_in_new_run"));
 }
 
+class MoveSourceTest : public ResumedCopyTest {
+ protected:
+  MoveSourceTest() : ResumedCopyTest(/*storage_count=*/3) {}
+};
+
+TEST_F(MoveSourceTest, ReturningSourceIsCurrentBeforeTheMoveEnds) {
+  ASSERT_OK(AccessEveryBlock(RequestKind::kWrite));
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + right_->GetName() + "'"));
+  ASSERT_OK(cluster_.WaitForMark("metadata.move_slots"));
+  simulation_.RunFor(100ms);
+  StorageNode& target = *FindReplica("syncing");
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteCopiedBlocks());
+  right_->Start();
+  simulation_.RunFor(1500ms);
+  EXPECT_EQ(GetState(*right_), "current");
+  EXPECT_EQ(GetState(target), "syncing");
+  ASSERT_OK(WaitForState(*right_, ""));
+  ASSERT_OK(AccessEveryBlock(RequestKind::kRead));
+}
+
 }  // namespace
 }  // namespace petal
