@@ -42,7 +42,8 @@ CallResult DeviceMonitor::MeasureQueue() const {
   if (context_.node.loop.GetTime() < load_.GetBulkTransferTime() + kBulkTransferTime)
     return absl::UnavailableError("repair is using the whole device");
   pb::Response response;
-  response.set_queued_block_count(load_.GetOutstandingBytes() / kBlockSize);
+  response.set_queued_block_count(load_.GetOutstandingBytes() / kBlockSize +
+                                  load_.GetRepairWindow(context_.node.loop.GetTime()));
   return response;
 }
 

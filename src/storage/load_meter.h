@@ -32,6 +32,13 @@ class LoadMeter {
   }
 
   // For a repair transfer that is not sized for the foreground load.
+  // Repair may have up to `record_count` records in flight until `end_time`.
+  void RecordRepairWindow(uint64_t record_count, Time end_time) {
+    repair_window_ = record_count;
+    repair_window_end_ = end_time;
+  }
+  uint64_t GetRepairWindow(Time now) const { return now < repair_window_end_ ? repair_window_ : 0; }
+
   void RecordBulkTransfer(Time now) { bulk_transfer_time_ = now; }
   Time GetBulkTransferTime() const { return bulk_transfer_time_; }
 
@@ -112,6 +119,8 @@ class LoadMeter {
   Duration read_latency_{};
   double pinned_fraction_ = 0;
   uint64_t outstanding_bytes_ = 0;
+  uint64_t repair_window_ = 0;
+  Time repair_window_end_;
   Time bulk_transfer_time_ = Time::min();
   Time time_;
 };

@@ -28,6 +28,16 @@ constexpr double kMaxTransferSize = 1024;
 // load rises. journal/remirroring.md has the effect of both values.
 constexpr double kShortQueueCount = 3;
 constexpr double kMinRedundancyTransferSize = 6;
+// Covers the time between two transfers of one copy.
+constexpr Duration kLanePriorityTime = 100ms;
+// The event loop copies and verifies a transfer in one step, which requests wait for.
+constexpr uint64_t kMaxLoadedTransferSize = 128;
+constexpr uint64_t kMaxIdleTransferSize = 256;
+
+// A window holds at least two transfers, so that one is prepared while the device works.
+uint64_t GetWindowTransferSize(uint64_t window, bool is_loaded) {
+  return std::min(window / 2, is_loaded ? kMaxLoadedTransferSize : kMaxIdleTransferSize);
+}
 
 Duration ConvertWaitTime(double seconds) {
   return std::chrono::duration_cast<Duration>(
@@ -35,8 +45,7 @@ Duration ConvertWaitTime(double seconds) {
 }
 
 Semaphore::Priority GetPriority(RepairUrgency urgency, bool is_covered) {
-  const bool is_low =
-      urgency == RepairUrgency::kBackground || (urgency == RepairUrgency::kDelta && is_covered);
+  const bool is_low = urgency == RepairUrgency::kDelta && is_covered;
   return is_low ? Semaphore::Priority::kLow : Semaphore::Priority::kHigh;
 }
 
@@ -59,23 +68,60 @@ double RepairBudget::GetLatencySeconds() {
 }
 
 RepairBudget::Lane& RepairBudget::GetLane(RepairUrgency urgency) {
-  return urgency == RepairUrgency::kDelta ? deltas_ : copies_;
+  return lanes_[static_cast<size_t>(urgency) - static_cast<size_t>(RepairUrgency::kDelta)];
+}
+
+Time RepairBudget::GetYieldEnd(RepairUrgency urgency) {
+  Time end;
+  for (const Lane* lane = lanes_.data(); lane != &GetLane(urgency); ++lane) {
+    end = std::max(end, lane->priority_end);
+  }
+  return end;
+}
+
+uint64_t RepairBudget::GetWindow(RepairUrgency urgency) {
+  const Time now = loop_.GetTime();
+  if (now < GetYieldEnd(urgency)) return 0;
+  return HasForegroundLoad() ? window_.GetLoadedRecordCount(now) : window_.GetIdleRecordCount();
+}
+
+void RepairBudget::PauseForCatchUp() { resume_time_ = loop_.GetTime() + kCatchUpPriorityTime; }
+
+void RepairBudget::RecordForegroundLatency(Time now, Duration latency) {
+  window_.RecordForegroundLatency(now, latency);
+  for (const RepairUrgency urgency : {RepairUrgency::kRedundancy, RepairUrgency::kBackground}) {
+    Lane& lane = GetLane(urgency);
+    if (lane.on_idle && (IsIdle(urgency) || GetWindow(urgency) != 0)) {
+      return std::exchange(lane.on_idle, nullptr)(true);
+    }
+  }
 }
 
 Task<Semaphore::Permit> RepairBudget::AcquireFetchPermit(RepairUrgency urgency, bool is_covered) {
   const bool is_blocking = urgency == RepairUrgency::kBlocking;
-  if (is_blocking) resume_time_ = loop_.GetTime() + kCatchUpPriorityTime;
+  if (is_blocking) PauseForCatchUp();
   Semaphore& permits = is_blocking ? blocking_fetches_ : GetLane(urgency).fetches;
   co_return co_await permits.Acquire(GetPriority(urgency, is_covered));
 }
 
 Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency, bool is_covered) {
   if (urgency == RepairUrgency::kBlocking) co_return nullptr;
-  Semaphore& turns = GetLane(urgency).turns;
-  turns.SetLimit(HasForegroundLoad() ? 1 : kIdleConcurrency);
-  Semaphore::Permit permit = co_await turns.Acquire(GetPriority(urgency, is_covered));
+  Lane& lane = GetLane(urgency);
+  const uint64_t window = GetWindow(urgency);
+  lane.turns.SetLimit(window == 0 ? 1
+                                  : window / GetWindowTransferSize(window, HasForegroundLoad()));
+  Semaphore::Permit permit = co_await lane.turns.Acquire(GetPriority(urgency, is_covered));
+  lane.priority_end = loop_.GetTime() + kLanePriorityTime;
+  const Time yield_deadline = loop_.GetTime() + ConvertWaitTime(kMaxWaitSeconds);
+  while (urgency == RepairUrgency::kBackground &&
+         loop_.GetTime() < std::min(GetYieldEnd(urgency), yield_deadline)) {
+    co_await Sleep(loop_, kLanePriorityTime);
+  }
   if (loop_.GetTime() < resume_time_) co_await Sleep(loop_, resume_time_ - loop_.GetTime());
-  if (urgency != RepairUrgency::kDelta) {
+  if (GetWindow(urgency) != 0) {
+    window_.RecordUse(loop_.GetTime());
+    load_.RecordRepairWindow(GetWindow(urgency), loop_.GetTime() + kLanePriorityTime);
+  } else if (urgency != RepairUrgency::kDelta) {
     co_await WaitUntilIdleOrOverdue(urgency);
   } else if (is_covered && GetLatencySeconds() > kBacklogSeconds &&
              load_.GetMeanCount(loop_.GetTime()) > kBacklogCount) {
@@ -88,20 +134,19 @@ Task<> RepairBudget::WaitUntilIdleOrOverdue(RepairUrgency urgency) {
   if (!IsIdle(urgency) && loop_.GetTime() < copy_deadline_) {
     Future<bool> idle(loop_);
     idle.SetAfter(copy_deadline_ - loop_.GetTime(), false);
-    on_idle_ = idle.GetSetter();
-    waiter_urgency_ = urgency;
+    GetLane(urgency).on_idle = idle.GetSetter();
     co_await idle;
   }
   const Time now = loop_.GetTime();
   const double queue_count =
-      GetLoadedTransferSize(urgency, Direction::kRead) / std::max(1.0, load_.GetMeanCount(now));
+      GetFloorTransferSize(urgency, Direction::kRead) / std::max(1.0, load_.GetMeanCount(now));
   // Transfers ahead of the floor postpone the deadline, so that none is forced into a brief queue.
   const double lead_seconds = std::max(0.0, ToSeconds(copy_deadline_ - now));
   copy_deadline_ =
       now + ConvertWaitTime(lead_seconds + GetLatencySeconds() * queue_count / kMinRateFraction);
 }
 
-double RepairBudget::GetLoadedTransferSize(RepairUrgency urgency, Direction direction) {
+double RepairBudget::GetFloorTransferSize(RepairUrgency urgency, Direction direction) {
   // Behind a long queue every transfer takes a whole latency, so feedback alone would starve it.
   return std::max({GetLane(urgency).transfer_sizes[static_cast<int>(direction)],
                    kMinQueueFraction * load_.GetMeanCount(loop_.GetTime()),
@@ -110,17 +155,36 @@ double RepairBudget::GetLoadedTransferSize(RepairUrgency urgency, Direction dire
 
 uint64_t RepairBudget::GetTransferSize(Direction direction, RepairUrgency urgency,
                                        uint64_t max_record_count) {
-  if (urgency == RepairUrgency::kBlocking || !HasForegroundLoad()) {
-    load_.RecordBulkTransfer(loop_.GetTime());
-    return max_record_count;
+  const bool is_blocking = urgency == RepairUrgency::kBlocking;
+  if (is_blocking || !HasForegroundLoad()) load_.RecordBulkTransfer(loop_.GetTime());
+  if (is_blocking) return max_record_count;
+  if (const uint64_t window = GetWindow(urgency); window != 0) {
+    return std::min(max_record_count, GetWindowTransferSize(window, HasForegroundLoad()));
   }
   return std::min(max_record_count,
-                  static_cast<uint64_t>(GetLoadedTransferSize(urgency, direction)));
+                  static_cast<uint64_t>(GetFloorTransferSize(urgency, direction)));
+}
+
+void RepairBudget::HoldUntilDurable(Semaphore::Permit turn, Future<Status> durable,
+                                    RepairUrgency urgency, uint64_t record_count) {
+  writes_.Spawn(FinishWrite(std::move(turn), std::move(durable), urgency, record_count));
+}
+
+Task<> RepairBudget::FinishWrite(Semaphore::Permit turn, Future<Status> durable,
+                                 RepairUrgency urgency, uint64_t record_count) {
+  const Time start_time = loop_.GetTime();
+  const Status status = co_await durable;
+  if (status.ok())
+    RecordTransfer(Direction::kWrite, urgency, record_count, loop_.GetTime() - start_time);
+  turn.reset();
 }
 
 void RepairBudget::RecordTransfer(Direction direction, RepairUrgency urgency, uint64_t record_count,
                                   Duration duration) {
-  if (urgency == RepairUrgency::kBlocking || !HasForegroundLoad()) return;
+  if (urgency == RepairUrgency::kBlocking) return;
+  GetLane(urgency).priority_end = loop_.GetTime() + kLanePriorityTime;
+  if (!HasForegroundLoad()) return window_.RecordIdleTransfer(record_count, duration);
+  if (GetWindow(urgency) != 0) return window_.RecordUse(loop_.GetTime());
   double& size = GetLane(urgency).transfer_sizes[static_cast<int>(direction)];
   const double latency = GetLatencySeconds();
   const double allowed = std::min(

@@ -2,9 +2,11 @@
 
 #include <array>
 
+#include "base/status.h"
 #include "runtime/semaphore.h"
 #include "runtime/task.h"
 #include "storage/load_meter.h"
+#include "storage/repair_window.h"
 
 namespace petal {
 
@@ -17,9 +19,10 @@ enum class RepairUrgency : uint8_t {
   kBackground = 3,  // Rebalancing and scrubbing.
 };
 
-// Gives background work the capacity of one device that foreground requests leave, with a floor so
-// that it always finishes. A transfer starts when the device is idle, or for kRedundancy nearly
-// idle, and is sized to delay the next request by about one normal latency.
+// Gives background work the capacity of one device that foreground requests leave. The most urgent
+// work has the device's RepairWindow. Other work, and all while that is closed, has a floor so that
+// it always finishes: one transfer at a time starts when the device is idle, or for kRedundancy
+// nearly idle, and is sized to delay the next request by about one normal latency.
 class RepairBudget {
  public:
   enum class Direction { kRead = 0, kWrite = 1 };
@@ -30,8 +33,7 @@ class RepairBudget {
   RepairBudget(EventLoop& loop, LoadMeter& load)
       : loop_(loop),
         load_(load),
-        deltas_(loop),
-        copies_(loop),
+        lanes_{Lane(loop), Lane(loop), Lane(loop)},
         blocking_fetches_(loop, kMaxFetchCount) {}
 
   // Waits for the turn of one device transfer, which lasts while the permit is held. Among deltas,
@@ -46,42 +48,55 @@ class RepairBudget {
   void RecordTransfer(Direction direction, RepairUrgency urgency, uint64_t record_count,
                       Duration duration);
 
-  void OnForegroundDone() {
-    if (on_idle_ && IsIdle(waiter_urgency_)) std::exchange(on_idle_, nullptr)(true);
-  }
+  // Holds the `turn` of a write until it is `durable`, and then records the transfer.
+  void HoldUntilDurable(Semaphore::Permit turn, Future<Status> durable, RepairUrgency urgency,
+                        uint64_t record_count);
+
+  // Returns the records that work of `urgency` may have in flight; 0 if it has only its floor.
+  uint64_t GetWindow(RepairUrgency urgency);
+
+  // Pauses other transfers for a short time, because requests wait for this device.
+  void PauseForCatchUp();
+
+  void RecordForegroundLatency(Time now, Duration latency);
 
  private:
-  static constexpr size_t kIdleConcurrency = 2;
   static constexpr size_t kMaxFetchCount = 16;
 
   struct Lane {
-    explicit Lane(EventLoop& loop) : turns(loop, kIdleConcurrency), fetches(loop, kMaxFetchCount) {}
+    explicit Lane(EventLoop& loop) : turns(loop, 1), fetches(loop, kMaxFetchCount) {}
 
     Semaphore turns;
     Semaphore fetches;
-    // In records, by direction; used only while there is foreground load.
+    // In records, by direction; used only without a window.
     std::array<double, 2> transfer_sizes = {4, 4};
+    // Until then, less urgent work yields to it.
+    Time priority_end;
+    std::function<void(bool)> on_idle;
   };
 
   bool IsIdle(RepairUrgency urgency);
   bool HasForegroundLoad();
+  // Returns until when more urgent work has priority.
+  Time GetYieldEnd(RepairUrgency urgency);
   double GetLatencySeconds();
   Lane& GetLane(RepairUrgency urgency);
-  double GetLoadedTransferSize(RepairUrgency urgency, Direction direction);
+  double GetFloorTransferSize(RepairUrgency urgency, Direction direction);
   Task<> WaitUntilIdleOrOverdue(RepairUrgency urgency);
+  Task<> FinishWrite(Semaphore::Permit turn, Future<Status> durable, RepairUrgency urgency,
+                     uint64_t record_count);
 
   EventLoop& loop_;
   LoadMeter& load_;
-  // Long copies hold their permits while they wait for an idle device, so deltas have their own.
-  Lane deltas_;
-  Lane copies_;
+  RepairWindow window_;
+  // By urgency, from kDelta on. Long copies hold their permits while they wait for an idle device.
+  std::array<Lane, 3> lanes_;
   Semaphore blocking_fetches_;
-  std::function<void(bool)> on_idle_;
-  RepairUrgency waiter_urgency_ = RepairUrgency::kBackground;
   // When a long copy would fall below its floor, and until when a catch-up has the device to
   // itself.
   Time copy_deadline_;
   Time resume_time_;
+  TaskScope writes_;
 };
 
 }  // namespace petal

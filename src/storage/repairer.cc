@@ -44,9 +44,14 @@ Status Repairer::ChooseSource() {
   }
   if (sources.empty()) return absl::UnavailableError("no current replica");
   source_ = sources[context_.node.loop.GetRandom() % sources.size()];
-  // Restoring redundancy goes before rebalancing.
-  if (sources.size() >= 2) urgency_ = RepairUrgency::kBackground;
   return absl::OkStatus();
+}
+
+RepairUrgency Repairer::GetUrgency() const {
+  const bool has_two_copies =
+      std::ranges::count_if(replica_.GetView().config.replicas, &ReplicaEntry::IsCurrent) >= 2;
+  return has_two_copies && urgency_ != RepairUrgency::kBlocking ? RepairUrgency::kBackground
+                                                                : urgency_;
 }
 
 void Repairer::LowerUrgency(RepairUrgency urgency) {
@@ -73,7 +78,7 @@ Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Gap gap, Version run_start
 Task<StatusOr<RecordBatch>> Repairer::Fetch(std::span<const BlockRange> ranges) {
   PETAL_CO_ASSIGN_OR_RETURN(
       RecordBatch batch,
-      co_await FetchRecords(store_, source_, replica_.GetId(), ranges, urgency_));
+      co_await FetchRecords(store_, source_, replica_.GetId(), ranges, GetUrgency()));
   // The source has freed the records that only its deleted snapshots saw.
   replica_.ApplyLayers(batch.layers);
   co_return batch;
@@ -189,7 +194,7 @@ Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Mode mode) {
   }
   while (!remaining.empty()) {
     const Semaphore::Permit permit =
-        co_await store_.GetRepairBudget().AcquireFetchPermit(urgency_, replica_.IsCovered());
+        co_await store_.GetRepairBudget().AcquireFetchPermit(GetUrgency(), replica_.IsCovered());
     PETAL_CO_ASSIGN_OR_RETURN(const RecordBatch batch, co_await Fetch(remaining));
     PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, mode));
     const uint64_t end = batch.ranges.back().end;
@@ -220,22 +225,36 @@ Task<Status> Repairer::InstallWhenReady(const RecordBatch& batch, Mode mode) {
     co_await Sleep(loop, kOwnerPollInterval);
   }
   replica_.SetStalled(false);
-  const Semaphore::Permit turn =
-      co_await store_.GetRepairBudget().WaitForTurn(urgency_, replica_.IsCovered());
-  const Time start_time = loop.GetTime();
-  uint64_t next_block = 0;
-  const auto install = [&] { return Install(batch, mode, next_block); };
-  PETAL_CO_RETURN_IF_ERROR(co_await RetryWhileBusy(store_, install));
-  const std::vector<BlockRecord> damaged = ListDamagedRecords(batch.records);
-  if (!damaged.empty()) MarkCovered("repair.damaged_source");
-  replica_.RecordDamage(damaged);
-  // A catch-up becomes durable as a whole before it is reported, which saves a commit per batch.
-  if (urgency_ == RepairUrgency::kBlocking) co_return absl::OkStatus();
-  PETAL_CO_RETURN_IF_ERROR(co_await store_.WaitDurable());
-  store_.GetRepairBudget().RecordTransfer(RepairBudget::Direction::kWrite, urgency_,
-                                          batch.records.records.size(),
-                                          loop.GetTime() - start_time);
+  // The window may have shrunk since the batch was requested.
+  for (uint64_t next_block = 0; next_block < kSegmentBlockLimit;) {
+    PETAL_CO_ASSIGN_OR_RETURN(next_block, co_await InstallTransfer(batch, mode, next_block));
+  }
   co_return absl::OkStatus();
+}
+
+Task<StatusOr<uint64_t>> Repairer::InstallTransfer(const RecordBatch& batch, Mode mode,
+                                                   uint64_t next_block) {
+  constexpr auto kWrite = RepairBudget::Direction::kWrite;
+  RepairBudget& budget = store_.GetRepairBudget();
+  const RepairUrgency urgency = GetUrgency();
+  Semaphore::Permit turn = co_await budget.WaitForTurn(urgency, replica_.IsCovered());
+  const std::vector<BlockRecord>& records = batch.records.records;
+  const auto first = std::ranges::lower_bound(records, next_block, {}, &BlockRecord::block);
+  uint64_t record_count = records.end() - first;
+  BlockRange blocks{next_block, kSegmentBlockLimit};
+  if (const uint64_t size = budget.GetTransferSize(kWrite, urgency, record_count);
+      record_count > 2 * size) {
+    record_count = size;
+    blocks.end = first[static_cast<ptrdiff_t>(size) - 1].block + 1;
+  }
+  const auto install = [&] { return Install(batch, mode, blocks); };
+  PETAL_CO_RETURN_IF_ERROR(co_await RetryWhileBusy(store_, install));
+  // A catch-up becomes durable as a whole before it is reported, which saves a commit per batch.
+  if (urgency == RepairUrgency::kBlocking) co_return blocks.end;
+  budget.HoldUntilDurable(std::move(turn), store_.WaitDurable(), urgency, record_count);
+  // Within a window, the next fetch overlaps the commit. A cursor follows its data in the log.
+  if (budget.GetWindow(urgency) == 0) PETAL_CO_RETURN_IF_ERROR(co_await store_.WaitDurable());
+  co_return blocks.end;
 }
 
 void Repairer::AddTombstones(const Replacement& part, std::vector<BlockRecord>& records) const {
@@ -256,7 +275,7 @@ void Repairer::AddTombstones(const Replacement& part, std::vector<BlockRecord>& 
   records = std::move(combined);
 }
 
-Status Repairer::Install(const RecordBatch& batch, Mode mode, uint64_t& next_block) {
+Status Repairer::Install(const RecordBatch& batch, Mode mode, BlockRange& blocks) {
   const ReplicaProgress& own = replica_.GetProgress();
   const Version position =
       mode == Mode::kMerge ? batch.progress.last : batch.progress.GetCompleteVersion();
@@ -293,7 +312,8 @@ Status Repairer::Install(const RecordBatch& batch, Mode mode, uint64_t& next_blo
   uint64_t overlaid_count = 0;
   for (size_t index = 0; index < parts.size();) {
     Replacement part = parts[index];
-    part.blocks.begin = std::max(part.blocks.begin, next_block);
+    part.blocks = {std::max(part.blocks.begin, blocks.begin),
+                   std::min(part.blocks.end, blocks.end)};
     if (part.blocks.begin >= part.blocks.end || part.layers.begin == part.layers.end) {
       ++index;
       continue;
@@ -321,7 +341,7 @@ Status Repairer::Install(const RecordBatch& batch, Mode mode, uint64_t& next_blo
     }
     if (mode == Mode::kMerge) AddTombstones(part, kept_records);
     const uint64_t data_count = kept_data.size() / kBlockSize;
-    if (mode != Mode::kMerge && store_.IsPastRepairLimit(urgency_) &&
+    if (mode != Mode::kMerge && store_.IsPastRepairLimit(GetUrgency()) &&
         store_.GetBlocks()
                 .FindRangeEnd(replica_.GetId(), part.blocks, Tombstones::kHidingData, data_count)
                 .record_count < data_count) {
@@ -330,7 +350,11 @@ Status Repairer::Install(const RecordBatch& batch, Mode mode, uint64_t& next_blo
     if (layers.end != LayerRange().end) MarkCovered("repair.newer_write");
     PETAL_RETURN_IF_ERROR(store_.GetBlocks().Install(
         replica_.GetId(), part.blocks, layers, kept_records, AsBytes(kept_data), logs_change));
-    next_block = part.blocks.end;
+    std::erase_if(kept_records,
+                  [](const BlockRecord& each) { return each.kind != RecordKind::kDamaged; });
+    if (!kept_records.empty()) MarkCovered("repair.damaged_source");
+    replica_.RecordDamage(kept_records);
+    blocks.begin = part.blocks.end;
   }
   return absl::OkStatus();
 }
@@ -389,7 +413,8 @@ Task<StatusOr<uint64_t>> Repairer::MergeBatch(RepairSource source, std::vector<B
   // A blocking permit would pause the rest of the merge for as long as reads keep arriving.
   Semaphore::Permit permit;
   if (urgency_ != RepairUrgency::kBlocking) {
-    permit = co_await store_.GetRepairBudget().AcquireFetchPermit(urgency_, replica_.IsCovered());
+    permit =
+        co_await store_.GetRepairBudget().AcquireFetchPermit(GetUrgency(), replica_.IsCovered());
   }
   PETAL_CO_ASSIGN_OR_RETURN(const RecordBatch batch, co_await Fetch(ranges));
   PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, Mode::kMerge));

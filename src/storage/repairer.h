@@ -42,6 +42,8 @@ class Repairer {
   enum class Mode { kDelta, kBelowDeltaCursor, kFullCopy, kMerge };
 
   Status ChooseSource();
+  // Restoring redundancy goes before rebalancing, and a move may become either at any time.
+  RepairUrgency GetUrgency() const;
   // A catch-up under a seal keeps its urgency.
   void LowerUrgency(RepairUrgency urgency);
   Task<StatusOr<pb::MissedBlocks>> ListMissed(Gap gap, Version run_start,
@@ -57,8 +59,11 @@ class Repairer {
   void ForgetDeltaCursor();
   Task<Status> CopyRanges(std::vector<BlockRange> ranges, Mode mode);
   Task<Status> InstallWhenReady(const RecordBatch& batch, Mode mode);
-  // Installs the part of `batch` from `next_block` on, and advances it.
-  Status Install(const RecordBatch& batch, Mode mode, uint64_t& next_block);
+  // Installs the next blocks of `batch`, from `next_block` on, as one transfer. Returns their end.
+  Task<StatusOr<uint64_t>> InstallTransfer(const RecordBatch& batch, Mode mode,
+                                           uint64_t next_block);
+  // Installs the part of `batch` in `blocks`, and advances blocks.begin.
+  Status Install(const RecordBatch& batch, Mode mode, BlockRange& blocks);
   // Adds to `records` of a merge the tombstones that hide this replica's data below `part`.
   void AddTombstones(const Replacement& part, std::vector<BlockRecord>& records) const;
   Task<Status> ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Version target);

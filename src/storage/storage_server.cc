@@ -304,6 +304,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       if (replica != nullptr && replica->GetView().config.epoch == view.config.epoch &&
           replica->Seal(segment.epoch()).ok()) {
         report = replica->BuildSealReport();
+        if (!replica->IsActive()) store->GetRepairBudget().PauseForCatchUp();
         needs_commit = needs_commit || !segment.keeps_generation() || replica->MayBecomeCurrent();
       }
     }

@@ -113,7 +113,17 @@ TEST_F(DeferredMergeTest, BypassedReplicaMergesIfTheMergingOneIsLost) {
   ASSERT_OK(ReadEachCopy());
 }
 
-TEST_F(DeferredMergeTest, MergingReplicaKeepsItsChangeLogWhenMetadataSpaceIsScarce) {
+// A partition only slows the merge, which continues through a relay. So it needs more blocks.
+class LongDeferredMergeTest : public DeferredMergeTest {
+  void WriteWhileReplicaIsOffline() override {
+    ASSERT_OK(cluster_.CallAdmin("resize_disk",
+                                 fmt::format("name: 'disk' size_bytes: {}", 4 * kDiskSize)));
+    simulation_.RunFor(1s);
+    ASSERT_OK(RunRequest({RequestKind::kWrite, 0, 4 * kDiskSize}));
+  }
+};
+
+TEST_F(LongDeferredMergeTest, MergingReplicaKeepsItsChangeLogWhenMetadataSpaceIsScarce) {
   network_.Partition({right_->GetName()}, {spare_->GetName()});
   const auto pending_count = std::make_shared<int>(0);
   for (uint64_t index = 0; !HasReached("storage.merge_lacks_metadata_space"); ++index) {

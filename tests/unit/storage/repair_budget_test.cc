@@ -10,6 +10,7 @@ namespace petal {
 namespace {
 
 // A device that is never idle: 8 requests are outstanding, and one completes every millisecond.
+// Its tail latency keeps the window closed.
 class RepairBudgetTest : public ::testing::Test {
  protected:
   RepairBudgetTest() {
@@ -22,7 +23,7 @@ class RepairBudgetTest : public ::testing::Test {
     while (true) {
       co_await Sleep(loop_, 1ms);
       load_.EndRequest(loop_.GetTime(), kBlockSize);
-      budget_.OnForegroundDone();
+      budget_.RecordForegroundLatency(loop_.GetTime(), /*latency=*/20ms);
       load_.BeginRequest(loop_.GetTime(), kBlockSize);
     }
   }
