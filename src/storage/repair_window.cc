@@ -2,27 +2,19 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstdlib>
 
 namespace petal {
 namespace {
 
-double GetKnob(const char* name, double fallback) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? fallback : std::atof(text);
-}
-
-// 0: percentile; 1: mean latency, additive increase; 2: a fixed window; 3: no window under load.
-const double kController = GetKnob("PETAL_CONTROLLER", 0);
 constexpr double kTailFraction = 0.1;
-const double kTargetFactor = GetKnob("PETAL_TARGET_FACTOR", 1.3);
-const double kMinTargetSeconds = GetKnob("PETAL_MIN_TARGET", 0.002);
-const double kMaxBaselineSeconds = GetKnob("PETAL_MAX_BASELINE", 0.01);
+constexpr double kTargetFactor = 1.3;
+constexpr double kMinTargetSeconds = 0.002;
+constexpr double kMaxBaselineSeconds = 0.01;
 
 constexpr Duration kMinInterval = 10ms;
 constexpr int kMinIntervalRequestCount = 10;
 // The changes of the logarithms in an interval, for each unit of error in the tail fraction.
-const double kWindowGain = GetKnob("PETAL_GAIN", 1);
+constexpr double kWindowGain = 1;
 constexpr double kBaselineGain = 0.1;
 constexpr double kSlowStartFactor = 1.5;
 
@@ -44,7 +36,6 @@ constexpr Duration kRestartTime = 1s;
 }  // namespace
 
 uint64_t RepairWindow::GetLoadedRecordCount(Time now) const {
-  if (kController >= 2) return kController == 2 ? 256 : 0;
   const bool is_open = record_count_ >= kMinOpenRecordCount &&
                        baseline_seconds_ <= kMaxBaselineSeconds &&
                        now.time_since_epoch() % kProbePeriod >= kProbeTime;
@@ -58,13 +49,11 @@ double RepairWindow::GetTargetSeconds() const {
 void RepairWindow::RecordForegroundLatency(Time now, Duration latency) {
   const double seconds = ToSeconds(latency);
   ++request_count_;
-  latency_sum_ += seconds;
   above_baseline_count_ += seconds > baseline_seconds_ ? 1 : 0;
   above_target_count_ += seconds > GetTargetSeconds() ? 1 : 0;
   if (request_count_ < kMinIntervalRequestCount || now - interval_start_ < kMinInterval) return;
   EndInterval(now);
   interval_start_ = now;
-  latency_sum_ = 0;
   request_count_ = above_baseline_count_ = above_target_count_ = 0;
 }
 
@@ -73,18 +62,10 @@ void RepairWindow::EndInterval(Time now) {
     return static_cast<double>(tail_count) / request_count_ - kTailFraction;
   };
   const bool was_used = use_time_ >= interval_start_;
-  const double mean = latency_sum_ / request_count_;
   if (!was_used) baseline_seconds_ *= std::exp(kBaselineGain * get_error(above_baseline_count_));
-  if (!was_used) baseline_mean_ = std::lerp(baseline_mean_, mean, 0.03);
   if (now - use_time_ > kRestartTime) {
     record_count_ = kMinOpenRecordCount;
     is_in_slow_start_ = true;
-    return;
-  }
-  if (kController == 1) {
-    const bool is_late = mean > std::max(kMinTargetSeconds / 2, kTargetFactor * baseline_mean_);
-    record_count_ = is_late ? 0.7 * record_count_ : record_count_ + (was_used ? 8 : 1);
-    record_count_ = std::clamp(record_count_, kMinRecordCount, kMaxLoadedRecordCount);
     return;
   }
   // Only a window that is in use, or closed, learns anything.

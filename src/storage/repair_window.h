@@ -38,9 +38,6 @@ class RepairWindow {
   int request_count_ = 0;
   int above_baseline_count_ = 0;
   int above_target_count_ = 0;
-  // EXPERIMENT
-  double latency_sum_ = 0;
-  double baseline_mean_ = 0.005;
 };
 
 }  // namespace petal
