@@ -56,7 +56,13 @@ void EmulatedGateway::ApplyUpdate(const pb::MapUpdate& update) {
 }
 
 void EmulatedGateway::HandleLeaderRequest(Channel& channel, const pb::Request& request) {
-  if (!request.has_seal_owner()) return;
+  if (!request.has_seal_owner()) {
+    // An emulated attachment has no endpoint, and there is no connection to relay a call on.
+    return Responder(channel, request)
+        .SendStatus(request.has_get_endpoint()
+                        ? absl::OkStatus()
+                        : absl::FailedPreconditionError("the gateway is emulated"));
+  }
   pb::Response response;
   *response.mutable_owner_watermark() =
       Encode(views_.at(Decode(request.seal_owner().view().id())).config.GetStartVersion());

@@ -66,6 +66,7 @@ pb::Request EmulatedServer::BuildHeartbeat() {
   const bool includes_disk_usages = node_.loop.GetTime() >= disk_usage_time_;
   if (includes_disk_usages) disk_usage_time_ = node_.loop.GetTime() + kDiskUsageInterval;
   pb::Request request;
+  request.mutable_server_heartbeat()->set_applied_epoch(leader_.GetEpoch());
   for (const auto& [id, store] : stores_) {
     pb::ServerHeartbeat::Store& message = *request.mutable_server_heartbeat()->add_stores();
     message.set_id(id);
