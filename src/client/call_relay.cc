@@ -23,18 +23,15 @@ Task<CallResult> CallRelay::CallServer(const pb::RelayCall& call) {
   if (target.silence_time > arrival_time) co_return absl::UnavailableError("the server is silent");
   ServerLink& link = context_.GetLink(call.address());
   if (!link.Connect()) co_return absl::UnavailableError("the last connection to the server failed");
-  if (!target.channel || !target.channel->IsOpen()) {
-    target.channel = Channel::Connect(node_, pb::ROLE_STORAGE, call.address());
-  }
 
   pb::Request request;
   *request.mutable_relayed_request() = call.request();
   Future<CallResult> answered(loop);
   TaskScope watcher;
-  watcher.Spawn(FailWhenSilent(target.channel, answered.GetSetter()));
-  target.channel->Call(request,
-                       Duration(std::min<uint64_t>(call.timeout_ns(), kMaxCallTimeout.count())),
-                       answered.GetSetter());
+  watcher.Spawn(FailWhenSilent(link.GetChannel(), answered.GetSetter()));
+  link.GetChannel()->Call(request,
+                          Duration(std::min<uint64_t>(call.timeout_ns(), kMaxCallTimeout.count())),
+                          answered.GetSetter());
   CallResult result = co_await answered;
   if (absl::IsDeadlineExceeded(result.status())) target.silence_time = loop.GetTime();
   co_return result;

@@ -11,7 +11,7 @@ namespace petal {
 // Forwards the leader's signed requests to storage servers that only this gateway reaches.
 class CallRelay {
  public:
-  CallRelay(Node& node, ClientContext& context) : node_(node), context_(context) {}
+  explicit CallRelay(ClientContext& context) : context_(context) {}
 
   // Responds with the server's signed response, or with FailedPrecondition if there is none.
   void ForwardCall(const pb::RelayCall& call, Responder responder) {
@@ -24,7 +24,6 @@ class CallRelay {
     explicit Target(EventLoop& loop) : permits(loop, Channel::kMaxClientRequestCount / 2) {}
 
     Semaphore permits;
-    std::shared_ptr<Channel> channel;
     // When a call last timed out. The calls that were waiting for a permit then fail too.
     Time silence_time = Time::min();
   };
@@ -34,7 +33,6 @@ class CallRelay {
   Task<> FailWhenSilent(std::shared_ptr<Channel> channel,
                         std::function<void(CallResult)> on_failure);
 
-  Node& node_;
   ClientContext& context_;
   // By address.
   std::map<std::string, Target> targets_;

@@ -302,7 +302,7 @@ class ClientNode final : public Client,
   ClientContext context_;
   LeaderLink leader_;
   SuspectReporter suspect_reporter_{node_, leader_};
-  CallRelay call_relay_{node_, context_};
+  CallRelay call_relay_{context_};
   Epoch highest_epoch_ = 0;
   std::map<DiskId, DiskSession> sessions_;
   std::map<std::string, std::shared_ptr<ExportedDisk>> exports_;

@@ -17,6 +17,19 @@ namespace {
 
 constexpr size_t kMaxNameLength = 63;
 
+// An expelled store that only the owner reaches is used again if it holds the only copy.
+void EndFences(GlobalState& state, const SegmentConfig& old_config, const SegmentConfig& config) {
+  for (const ReplicaEntry& old_entry : old_config.replicas) {
+    const ReplicaEntry* entry = config.FindReplica(old_entry.store);
+    if (old_entry.IsInWriteSet() || entry == nullptr || !entry->IsCurrent()) continue;
+    pb::StoreRecord& record = state.stores.at(entry->store).record;
+    if (!record.is_fenced()) continue;
+    record.set_is_fenced(false);
+    state.AddEvent(fmt::format("device {} of {} serves again after its expulsion", record.label(),
+                               state.GetServerOf(entry->store).name()));
+  }
+}
+
 bool ApplySegmentChange(GlobalState& state, const pb::Command::SegmentChange& change) {
   const SegmentId id = Decode(change.segment());
   const SegmentRecord* segment = state.FindSegment(id);
@@ -42,6 +55,7 @@ bool ApplySegmentChange(GlobalState& state, const pb::Command::SegmentChange& ch
       return false;
     }
   }
+  EndFences(state, segment->config, config);
   state.ActivateSegment(id, std::move(config));
   return true;
 }

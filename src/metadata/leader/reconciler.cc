@@ -55,7 +55,10 @@ Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSess
 
 void Reconciler::Mark(SegmentId id, bool may_block_requests) {
   // The end of a change examines the segment.
-  if (changing_.Contains(id)) return;
+  if (changing_.Contains(id)) {
+    if (may_block_requests) marked_again_.Insert(id);
+    return;
+  }
   unsettled_.Insert(id);
   ScheduleBatch(Duration::zero());
   if (urgent_.Contains(id)) return;
@@ -183,7 +186,8 @@ void Reconciler::Tick() {
   stuck_probe_count_ = 0;
   const Time now = context_.GetTime();
   for (; !retries_.empty() && retries_.begin()->first <= now; retries_.erase(retries_.begin())) {
-    Mark(retries_.begin()->second, /*may_block_requests=*/true);
+    const SegmentId id = retries_.begin()->second;
+    if (!changing_.Contains(id)) Mark(id, /*may_block_requests=*/true);
   }
   if (now < sweep_time_ || sweep_cursor_) return;
   sweep_time_ = now + kSweepInterval;
@@ -414,7 +418,9 @@ void Reconciler::RecordOutcome(SegmentId id, bool has_changed) {
   if (has_changed && !notes_.contains(id)) return;
   Notes& notes = notes_[id];
   notes.owner_paths.reset();
-  notes.retry_time = has_changed ? Time() : context_.GetTime() + notes.retry_delay;
+  // The attempt may have failed only because its facts changed.
+  notes.retry_time =
+      has_changed || marked_again_.Contains(id) ? Time() : context_.GetTime() + notes.retry_delay;
   notes.retry_delay = has_changed
                           ? Duration::zero()
                           : std::clamp(2 * notes.retry_delay, kMinRetryDelay, kMaxRetryDelay);
@@ -435,7 +441,12 @@ Task<> Reconciler::RunChange(SegmentId id, std::optional<SegmentConfig> planned_
   }
   changing_.Erase(id);
   RecordOutcome(id, has_changed);
-  Examine(id);
+  if (has_changed && !marked_again_.Contains(id) && is_backlogged_) {
+    MarkSegment(id);
+  } else {
+    marked_again_.Erase(id);
+    Examine(id);
+  }
   if (context_.state.FindSegment(id) != nullptr) {
     for (const StoreId home : context_.state.GetHomes(id)) {
       for (const SegmentId waiting : copy_limiter_.TakeReadySegments(home)) MarkSegment(waiting);

@@ -113,6 +113,8 @@ class Reconciler {
   bool is_backlogged_ = false;
   SegmentSet unsettled_;
   SegmentSet changing_;
+  // Those of changing_ that were marked as urgent meanwhile.
+  SegmentSet marked_again_;
   SegmentSet probing_;
   // Since the last Tick.
   size_t stuck_probe_count_ = 0;

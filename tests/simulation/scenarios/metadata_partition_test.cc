@@ -149,5 +149,22 @@ TEST_F(ExpulsionTest, BypassedServerIsNotReportedWhileItsOldWriteSetServes) {
   EXPECT_TRUE(IsReportedAsExpelled(*bypassed));
 }
 
+TEST_F(ExpulsionTest, ExpelledServerIsReportedAsBackBeforeItServesTheOnlyCopy) {
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_ && &node != right_) node.Kill();
+  }
+  cluster_.PartitionFromMetadata(*left_);
+  ASSERT_OK(WaitForState(*left_, "offline"));
+  cluster_.CallAdmin("remove_server", "name: '" + left_->GetName() + "'", 2s).IgnoreError();
+  simulation_.RunFor(2s);
+  ASSERT_TRUE(IsReportedAsExpelled(*left_));
+  right_->Kill();
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 3s));
+  const pb::AdminResponse events = cluster_.CallAdmin("list_events").value();
+  EXPECT_TRUE(std::ranges::any_of(events.events(), [](const pb::Event& event) {
+    return absl::StrContains(event.text(), "serves again after its expulsion");
+  }));
+}
+
 }  // namespace
 }  // namespace petal
