@@ -16,7 +16,9 @@ class LoadedScenario : public Scenario {
       : Scenario(config, static_cast<int>(config.storage_count)) {}
 
   void TearDown() override {
-    if (load_) EXPECT_EQ(load_->Stop(), absl::OkStatus());
+    if (load_) {
+      EXPECT_EQ(load_->Stop(), absl::OkStatus());
+    }
     Scenario::TearDown();
   }
 
