@@ -27,6 +27,8 @@ enum class ProblemKind {
   kMetadataUnavailable,
   kMetadataRolledBack,
   kDiskUnavailable,
+  kBlocksLost,
+  kBlocksUnavailable,
   kCopiesDiffer,
   kGatewayDown,
   kDiskOutOfSpace,

@@ -60,6 +60,19 @@ void AddRackConflicts(const GlobalState& state, ProblemSet& problems) {
   }
 }
 
+void AddDamagedBlocks(const LeaderContext& context, ProblemSet& problems) {
+  std::map<std::pair<ProblemKind, DiskId>, uint64_t> block_counts;
+  for (const DamageReports::Damage& damage : context.damage.ListDamagedSegments()) {
+    const ProblemKind kind = damage.is_lost ? kBlocksLost : kBlocksUnavailable;
+    block_counts[{kind, damage.segment.disk}] += damage.block_count;
+  }
+  for (const auto& [key, block_count] : block_counts) {
+    problems.insert({.kind = key.first,
+                     .disk = context.state.disks.at(key.second).record.name(),
+                     .detail = FormatCount(block_count, "block")});
+  }
+}
+
 }  // namespace
 
 void ProblemFinder::AddProblems(ProblemSet& problems) {
@@ -69,6 +82,7 @@ void ProblemFinder::AddProblems(ProblemSet& problems) {
   for (const auto& [id, server] : state.servers) AddServerProblems(server, problems);
   AddSpaceProblems(problems);
   AddGatewayProblems(problems);
+  AddDamagedBlocks(context_, problems);
   AddRackConflicts(state, problems);
   if (const size_t held_count = membership_.GetHeldServers().size(); held_count != 0) {
     problems.insert({.kind = kRemirroringHeld, .detail = std::to_string(held_count)});

@@ -18,6 +18,21 @@ const char* GetHealthName(Health health) {
   return kNames[static_cast<int>(health)];
 }
 
+// Names the device where its server runs, and otherwise only the server.
+std::string DescribeDownStores(const GlobalState& state, const StoreMonitor& monitor,
+                               const std::set<StoreId>& stores) {
+  std::set<std::string> names;
+  for (const StoreId store : stores) {
+    const pb::ServerRecord& server = state.GetServerOf(store);
+    const bool is_server_up = std::ranges::any_of(state.server_stores.at(server.id()),
+                                                  [&](StoreId id) { return monitor.IsUp(id); });
+    const std::string& label = state.stores.at(store).record.label();
+    names.insert(is_server_up ? fmt::format("device {} of {}", label, server.name())
+                              : server.name());
+  }
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
 void ApplyHealthLimit(ProblemKind kind, std::string& health) {
   if (GetDefinition(kind).degrades_health && health != GetHealthName(Health::kUnavailable)) {
     health = GetHealthName(Health::kDegraded);
@@ -49,6 +64,11 @@ Health StatusReporter::GetSegmentHealth(SegmentId id) const {
   }
   if (!has_source) return Health::kUnavailable;
   if (!has_two_copies) return Health::kDegraded;
+  // Reads of damaged blocks wait for an offline replica, which only `disk recover` gives up.
+  if (!std::ranges::all_of(segment.config.replicas, &ReplicaEntry::IsInWriteSet)) {
+    const auto damage = context_.damage.FindDamage(id);
+    if (damage && !damage->is_lost) return Health::kUnavailable;
+  }
   return state.IsSettled(id) ? Health::kOk : Health::kRebalancing;
 }
 
@@ -204,7 +224,7 @@ void StatusReporter::AddDiskProblems(const DiskState& disk, ProblemSet& problems
   const GlobalState& state = context_.state;
   const std::string& name = disk.record.name();
   std::map<ProblemKind, size_t> segment_counts;
-  std::set<std::string> needed_servers;
+  std::set<StoreId> needed_stores;
   for (uint32_t index = 0; index < disk.segments.size(); ++index) {
     const SegmentId id{disk.record.id(), index};
     const Health health = GetSegmentHealth(id);
@@ -214,7 +234,7 @@ void StatusReporter::AddDiskProblems(const DiskState& disk, ProblemSet& problems
     for (const ReplicaEntry& entry : config.replicas) {
       const pb::ServerRecord& server = state.GetServerOf(entry.store);
       if (monitor_.IsDown(entry.store)) {
-        if (health == Health::kUnavailable) needed_servers.insert(server.name());
+        if (health == Health::kUnavailable) needed_stores.insert(entry.store);
       } else if (entry.IsInWriteSet()) {
         writing_servers.insert(server.id());
       } else if (monitor_.HasScopedExclusion(entry.store, id)) {
@@ -230,8 +250,8 @@ void StatusReporter::AddDiskProblems(const DiskState& disk, ProblemSet& problems
   }
   for (const auto& [kind, count] : segment_counts) {
     std::string detail = FormatCount(count, "segment");
-    if (kind == kDiskUnavailable && !needed_servers.empty()) {
-      detail += fmt::format(" without {}", fmt::join(needed_servers, ", "));
+    if (kind == kDiskUnavailable && !needed_stores.empty()) {
+      detail += " without " + DescribeDownStores(state, monitor_, needed_stores);
     }
     problems.insert({.kind = kind, .disk = name, .detail = std::move(detail)});
   }

@@ -97,6 +97,26 @@ TEST_F(ProblemTest, RemovalOfAnOnlyCopyIsRefusedForADeviceAndAfterExpulsion) {
   }
 }
 
+TEST_F(ProblemTest, BlockThatOnlyADeadServerHoldsIsReportedUntilItsLossIsAccepted) {
+  CorruptFirstBlock(*left_);
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(cluster_.CallAdmin("scrub_disk", "name: 'disk'"));
+  ExpectProblem({.kind = kBlocksUnavailable, .disk = "disk", .detail = "1 block"});
+  simulation_.RunFor(cluster_.GetConfig().cluster.timing.expulsion_timeout + 20s);
+  EXPECT_EQ(GetClusterStatus().health(), "unavailable");
+  const std::string fields = "name: '" + right_->GetName() + "'";
+  EXPECT_THAT(GetMessage(cluster_.CallAdmin("remove_server", fields).status()),
+              HasSubstr("disk recover disk --accept-data-loss"));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  ASSERT_OK(cluster_.CallAdmin("remove_server", fields));
+  ExpectProblem({.kind = kBlocksLost, .disk = "disk", .detail = "1 block"});
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  ASSERT_OK(ReadDisk());
+}
+
 TEST_F(ProblemTest, RecurringFaultDoesNotDisplaceOtherEvents) {
   const size_t event_count = ListEvents().size();
   for (int count = 0; count < 200; ++count) {
@@ -182,6 +202,9 @@ TEST_F(TwoServerProblemTest, FailedRequestIsReportedUntilTheGuestResumes) {
   ASSERT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDataLoss);
   simulation_.RunFor(2min);
   ExpectProblem({.kind = kDiskErrors, .node = "gateway-0", .disk = "disk", .detail = "intact"});
+  ExpectProblem({.kind = kBlocksLost, .disk = "disk", .detail = "1 block"});
+  EXPECT_EQ(GetClusterStatus().health(), "degraded");
+  EXPECT_EQ(cluster_.CallAdmin("list_disks").value().disks(0).health(), "degraded");
   ASSERT_OK(RunRequest(kWriteFirstBlock));
   simulation_.RunFor(3 * kScrubPeriod);
   ExpectNoProblems();
