@@ -152,6 +152,9 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
       channel.Respond(request.id(), std::move(response));
     } else if (leader_) {
       leader_->HandleRequest(channel, request);
+    } else if (request.has_suspect() && channel.GetPeer().role() == pb::ROLE_GATEWAY &&
+               request.id() == 0) {
+      log_->ReportSilentLeader(request.suspect().address());
     } else {
       channel.Respond(request.id(), absl::UnavailableError("the metadata server no longer leads"));
     }

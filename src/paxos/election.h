@@ -32,6 +32,9 @@ class Election {
   void HandleTakeOver(const Header& header);
   void HandlePromise(const Header& header, const Promise& promise);
   void HandlePeerExit(const std::string& address);
+  void SuspectLeader(const std::string& address) {
+    is_leader_suspected_ = is_leader_suspected_ || address == leader_address_;
+  }
   void HandleTick();
 
  private:
@@ -43,6 +46,8 @@ class Election {
   Leader& leader_;
   std::string leader_address_;
   uint64_t leader_silent_ticks_ = 0;
+  // A client has reported the leader as silent since its last message.
+  bool is_leader_suspected_ = false;
   // Until the next pre-vote starts.
   uint64_t remaining_ticks_ = 0;
   // Lengthens each further candidacy, for storage that is slower than the election timeout.

@@ -23,6 +23,7 @@ class Member final : public ReplicatedLog {
 
   void ReceiveMessage(std::string_view bytes) override;
   void ReportConnectionRefused(const std::string& address) override;
+  void ReportSilentLeader(const std::string& address) override { election_.SuspectLeader(address); }
   void Propose(std::string command, ProposalCallback on_done) override;
   void ConfirmLeadership(StatusCallback on_done) override;
   void ReplaceMember(const std::string& old_address, const std::string& new_address,

@@ -86,6 +86,9 @@ class ReplicatedLog {
   virtual void ReceiveMessage(std::string_view message) = 0;
   // A hint that the process at `address` has exited, which starts an election early.
   virtual void ReportConnectionRefused(const std::string& address) = 0;
+  // A hint that the leader at `address` leaves a client's request unanswered. Unless this member
+  // hears from it again, it starts an election after two thirds of election_timeout.
+  virtual void ReportSilentLeader(const std::string& address) = 0;
 
   // The applied commands of one leadership are a prefix of those proposed, with no other command
   // between them. Unavailable means that this member is not the leader or has ceased to be; the

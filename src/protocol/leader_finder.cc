@@ -86,6 +86,14 @@ void LeaderFinder::RefreshConnections() {
   }
 }
 
+void LeaderFinder::ReportSilentLeader() {
+  pb::Request request;
+  request.mutable_suspect()->set_address(leader_address_);
+  for (const auto& [path, connection] : connections_) {
+    if (path.first != leader_address_) connection.channel->Notify(request);
+  }
+}
+
 bool LeaderFinder::IsNeedlessRelay(const Channel& channel) const {
   const auto entry = connections_.find({leader_address_, ""});
   if (entry == connections_.end()) return false;

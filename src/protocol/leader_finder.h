@@ -37,6 +37,9 @@ class LeaderFinder {
   // the last call of RefreshConnections.
   bool IsNeedlessRelay(const Channel& channel) const;
 
+  // Tells the other metadata servers, on the kept connections, that the leader does not answer.
+  void ReportSilentLeader();
+
   // Remembers a metadata server that the configuration may not list.
   void AddAddress(const std::string& address);
   // Replaces all addresses by the present members, unless `members` is empty.

@@ -65,6 +65,10 @@ void LeaderLink::SendUrgent(const pb::Request& request) {
     RequestHeartbeat();
   };
   channel_->Call(request, urgent_timeout_, on_done);
+  // Requests wait for the leader, so the others should not wait for their whole election timeout.
+  silence_timer_.StartIfIdle(node_.GetTiming().election_timeout / 4, [this, send_time] {
+    if (is_subscribed_ && channel_->GetLastReceiveTime() <= send_time) finder_.ReportSilentLeader();
+  });
 }
 
 void LeaderLink::RegisterAgain() {

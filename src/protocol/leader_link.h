@@ -81,6 +81,7 @@ class LeaderLink {
   bool has_work_ = false;
   std::function<void(bool)> wake_;
   Duration urgent_timeout_;
+  Timer silence_timer_{node_.loop};
   TaskScope tasks_;
 };
 

@@ -47,5 +47,19 @@ TEST_F(StallBoundTest, KillOfTheLeaderAndAServer) {
   EXPECT_LT(MeasureStallMs(2s), 400);
 }
 
+TEST_F(StallBoundTest, SilentFailureOfTheLeaderAndAServer) {
+  StartLoad();
+  for (size_t index = 0; index < 6; ++index) {
+    MetadataNode& leader = *cluster_.FindLeader();
+    leader.PowerOff();
+    GetStorage(index).PowerOff();
+    simulation_.RunFor(1s);
+    leader.Start();
+    GetStorage(index).Start();
+    ASSERT_OK(cluster_.WaitUntilHealthy(5s));
+  }
+  EXPECT_LT(MeasureStallMs(0s), 400);
+}
+
 }  // namespace
 }  // namespace petal
