@@ -9,6 +9,7 @@
 #include "base/coverage.h"
 #include "client/call_relay.h"
 #include "client/exported_disk.h"
+#include "client/stuck_segments.h"
 #include "client/suspect_reporter.h"
 #include "protocol/conversions.h"
 #include "protocol/load_report.h"
@@ -16,7 +17,8 @@
 namespace petal {
 namespace {
 
-constexpr uint64_t kMaxStuckSegmentCount = 32;
+// The leader paces a bulk change by the confirmations of its updates.
+constexpr int kViewsPerConfirmation = 64;
 
 class ClientNode final : public Client,
                          private LeaderLink::Delegate,
@@ -123,26 +125,8 @@ class ClientNode final : public Client,
     for (const auto& [id, session] : sessions_) {
       session.AddProblems(*request.mutable_gateway_heartbeat());
     }
-    AddStuckSegments(*request.mutable_gateway_heartbeat());
+    AddStuckSegments(sessions_, node_.loop, *request.mutable_gateway_heartbeat());
     return request;
-  }
-
-  // Adds a uniform sample, so that segments without any copy do not hide the others.
-  void AddStuckSegments(pb::GatewayHeartbeat& heartbeat) {
-    uint64_t stuck_count = 0;
-    for (auto& [id, session] : sessions_) {
-      if (!session.HasRequests()) continue;
-      for (uint32_t index = 0; index < session.GetSegmentCount(); ++index) {
-        if (!session.FindSegment(index)->IsStuck()) continue;
-        if (++stuck_count <= kMaxStuckSegmentCount) {
-          *heartbeat.add_stuck_segments() = Encode(SegmentId{id, index});
-        } else if (const uint64_t position = node_.loop.GetRandom() % stuck_count;
-                   position < kMaxStuckSegmentCount) {
-          *heartbeat.mutable_stuck_segments(static_cast<int>(position)) =
-              Encode(SegmentId{id, index});
-        }
-      }
-    }
   }
 
   void ApplyUpdate(const pb::MapUpdate& update) override {
@@ -154,6 +138,7 @@ class ClientNode final : public Client,
     // A snapshot may be read only through segment views that are at least as new as it is.
     for (const pb::SegmentView& view : update.segments()) ApplySegmentView(Decode(view));
     ApplyDiskViews(update);
+    if (update.segments_size() >= kViewsPerConfirmation) leader_.RequestHeartbeat();
     if (on_revoked_ && !update.revoked_serials().empty()) context_.Post([this] { on_revoked_(); });
     for (Callback& on_ready : std::exchange(ready_callbacks_, {}))
       context_.Post(std::move(on_ready));

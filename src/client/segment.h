@@ -42,6 +42,7 @@ class Segment {
   std::span<const Member> GetMembers() { return write_set_.GetMembers(); }
   // No current replica has the space for its next write, which blocks the later ones.
   bool IsOutOfSpace();
+  bool HasRequests() const { return !writer_.IsIdle() || !reader_.IsIdle(); }
   bool IsStuck() const { return write_set_.IsStuck(); }
   std::string DescribeState() const { return write_set_.DescribeState(); }
 

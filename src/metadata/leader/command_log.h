@@ -89,7 +89,8 @@ struct LeaderContext {
   // Registrations and subscriptions.
   WorkQueue session_requests{node.loop};
   // Closing a session closes its channel, so an update may refer to its session.
-  WorkQueue map_updates{node.loop};
+  WorkQueue gateway_updates{node.loop};
+  WorkQueue server_updates{node.loop};
   SpaceLedger space{node.loop, state};
   DamageReports damage{state};
 

@@ -18,9 +18,8 @@ constexpr size_t kSmallBatchSize = 32;
 constexpr size_t kMarksPerChange = 16;
 constexpr size_t kMinDeferrableCount = 16;
 constexpr Duration kBatchInterval = 1ms;
-// In a long recovery, a message for each iteration's few changes would take a fifth of the time.
-constexpr int kBacklogAgePerUpdateDelay = 16;
-constexpr Duration kMaxUpdateDelay = 100ms;
+// While urgent segments wait.
+constexpr Duration kServerUpdateDelay = 500ms;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kStartPollInterval = 200ms;
@@ -47,13 +46,14 @@ Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSess
   for (const auto& [disk_id, disk] : context.state.disks) {
     for (uint32_t index = 0; index < disk.segments.size(); ++index) {
       if (!context.state.IsSettled({disk_id, index})) {
-        Mark({disk_id, index}, /*may_block_requests=*/true);
+        Mark({disk_id, index}, Urgency::kUrgent);
       }
     }
   }
 }
 
-void Reconciler::Mark(SegmentId id, bool may_block_requests) {
+void Reconciler::Mark(SegmentId id, Urgency urgency) {
+  const bool may_block_requests = urgency != Urgency::kDeferrable;
   // The end of a change examines the segment.
   if (changing_.Contains(id)) {
     if (may_block_requests) marked_again_.Insert(id);
@@ -64,6 +64,9 @@ void Reconciler::Mark(SegmentId id, bool may_block_requests) {
   if (urgent_.Contains(id)) return;
   const DiskState* disk = context_.state.FindDisk(id.disk);
   const bool is_urgent = may_block_requests && disk != nullptr && !disk->record.owner().empty();
+  if (is_urgent && urgency == Urgency::kFailover) {
+    return urgent_.Add(static_cast<uint32_t>(disk->record.owner_instance()), id);
+  }
   const TemplateId ring_template =
       disk == nullptr ? 0 : context_.state.placement.disks.at(id.disk).ring_template;
   (is_urgent ? urgent_ : deferrable_).Add(ring_template, id);
@@ -74,7 +77,7 @@ void Reconciler::MarkDisk(DiskId disk) {
     if (const auto notes = notes_.find({disk, index}); notes != notes_.end()) {
       notes->second.retry_time = {};
     }
-    Mark({disk, index}, /*may_block_requests=*/true);
+    Mark({disk, index}, Urgency::kUrgent);
   }
 }
 
@@ -92,7 +95,9 @@ void Reconciler::ExpandMarkedStores(size_t max_count) {
     const StoreState* state = context_.state.FindStore(store);
     if (state == nullptr) continue;
     // It may be the home or the only possible spare of a segment that does not name it.
-    if (monitor_.GetFacts(store).MayJoin()) ScheduleSweep(kMinRetryDelay);
+    const StoreFacts facts = monitor_.GetFacts(store);
+    if (facts.MayJoin()) ScheduleSweep(kMinRetryDelay);
+    const bool is_leaving = facts.GetUsability() != Usability::kHealthy;
     if (!includes_settled && unsettled_.IsEmpty()) continue;
     count += state->segments.size();
     for (const SegmentId id : state->segments) {
@@ -100,7 +105,7 @@ void Reconciler::ExpandMarkedStores(size_t max_count) {
       if (const auto notes = notes_.find(id); notes != notes_.end()) {
         notes->second.retry_time = {};
       }
-      Mark(id, /*may_block_requests=*/true);
+      Mark(id, is_leaving ? Urgency::kFailover : Urgency::kUrgent);
     }
   }
 }
@@ -119,7 +124,7 @@ void Reconciler::RecordSynced(StoreId store, const pb::ServerHeartbeat::Replica&
 
 void Reconciler::CheckUnderSeal(SegmentId id) {
   notes_[id].needs_check = true;
-  Mark(id, /*may_block_requests=*/true);
+  Mark(id, Urgency::kUrgent);
 }
 
 StoreFacts Reconciler::GetStoreFacts(SegmentId id, StoreId store) const {
@@ -187,7 +192,7 @@ void Reconciler::Tick() {
   const Time now = context_.GetTime();
   for (; !retries_.empty() && retries_.begin()->first <= now; retries_.erase(retries_.begin())) {
     const SegmentId id = retries_.begin()->second;
-    if (!changing_.Contains(id)) Mark(id, /*may_block_requests=*/true);
+    if (!changing_.Contains(id)) Mark(id, Urgency::kUrgent);
   }
   if (now < sweep_time_ || sweep_cursor_) return;
   sweep_time_ = now + kSweepInterval;
@@ -207,16 +212,16 @@ bool Reconciler::HasRoomForBatch() const {
 void Reconciler::ExamineBatch() {
   const size_t batch_size = context_.session_requests.IsEmpty() ? kBatchSize : kSmallBatchSize;
   ExpandMarkedStores(kMarksPerChange * batch_size);
-  if (HasRoomForBatch()) {
-    size_t count = ExamineMarked(urgent_, batch_size - kMinDeferrableCount);
+  size_t count = HasRoomForBatch() ? ExamineMarked(stuck_, batch_size / 2) : 0;
+  if (HasRoomForBatch() && !gateways_.HasLaggingGateway()) {
+    count += ExamineMarked(urgent_, batch_size - kMinDeferrableCount - count);
     count += ExamineMarked(deferrable_, batch_size - count);
     ContinueSweep(batch_size - count);
   }
-  if (!is_backlogged_) backlog_time_ = context_.GetTime();
-  is_backlogged_ = !store_queue_.empty() || !urgent_.IsEmpty() || !deferrable_.IsEmpty();
-  const Duration backlog_age =
-      urgent_.IsEmpty() ? Duration::zero() : context_.GetTime() - backlog_time_;
-  context_.map_updates.SetDelay(std::min(backlog_age / kBacklogAgePerUpdateDelay, kMaxUpdateDelay));
+  is_backlogged_ =
+      !store_queue_.empty() || !stuck_.IsEmpty() || !urgent_.IsEmpty() || !deferrable_.IsEmpty();
+  // An owner hands each view to the servers that it needs, and a seal sends the view first.
+  context_.server_updates.SetDelay(urgent_.IsEmpty() ? Duration::zero() : kServerUpdateDelay);
   // The marks of this batch have asked for another one at once.
   examine_timer_.Cancel();
   // At the limit, the next change that ends starts the next batch.
@@ -376,9 +381,11 @@ bool Reconciler::NeedsOwnerProbe(const SegmentFacts& facts, const Notes& notes) 
 }
 
 void Reconciler::RecordStuck(SegmentId id) {
+  if (!context_.session_requests.IsEmpty()) return;
+  if (urgent_.Contains(id)) return stuck_.Add(/*group=*/0, id);
+  if (stuck_probe_count_ == kMaxStuckProbesPerTick) return;
   const SegmentRecord* segment = context_.state.FindSegment(id);
-  if (segment == nullptr || stuck_probe_count_ == kMaxStuckProbesPerTick ||
-      !context_.session_requests.IsEmpty() || context_.state.feature_level < kFeatureLevelV04 ||
+  if (segment == nullptr || context_.state.feature_level < kFeatureLevelV04 ||
       std::ranges::all_of(segment->config.replicas, [&](const ReplicaEntry& entry) {
         return !entry.IsInWriteSet() || HasDirectPath(entry.store);
       })) {
@@ -404,7 +411,7 @@ Task<> Reconciler::ProbeThroughOwner(SegmentId id) {
   const SegmentRecord* segment = context_.state.FindSegment(id);
   if (changing_.Contains(id) || segment == nullptr || segment->config.epoch != config.epoch ||
       std::ranges::any_of(stores, [&](StoreId store) { return HasDirectPath(store); })) {
-    co_return Mark(id, /*may_block_requests=*/true);
+    co_return Mark(id, Urgency::kUrgent);
   }
   Notes& notes = notes_[id];
   notes.has_relayed_store =

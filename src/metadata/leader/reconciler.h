@@ -21,7 +21,7 @@ class Reconciler {
              GatewaySessions& gateways, FailureDetector& detector);
 
   // For a change that no request waits for.
-  void MarkSegment(SegmentId id) { Mark(id, /*may_block_requests=*/false); }
+  void MarkSegment(SegmentId id) { Mark(id, Urgency::kDeferrable); }
   void MarkDisk(DiskId disk);
   // The store's record or its exclusions have changed.
   void MarkStore(StoreId store, bool includes_settled = true);
@@ -45,6 +45,9 @@ class Reconciler {
   bool IsBacklogged() const { return is_backlogged_; }
 
  private:
+  // Requests may wait for kFailover and kUrgent. A failover needs a message only to the owner.
+  enum class Urgency { kFailover, kUrgent, kDeferrable };
+
   // What the leader remembers about an unsettled segment. Most have no entry.
   struct Notes {
     struct Synced {
@@ -67,7 +70,7 @@ class Reconciler {
 
   std::optional<SegmentFacts> GetFacts(SegmentId id);
   StoreFacts GetStoreFacts(SegmentId id, StoreId store) const;
-  void Mark(SegmentId id, bool may_block_requests);
+  void Mark(SegmentId id, Urgency urgency);
   // Marks about `max_count` segments of the marked stores.
   void ExpandMarkedStores(size_t max_count);
   void ScheduleSweep(Duration delay);
@@ -107,7 +110,8 @@ class Reconciler {
   // The marked stores in order, and for each whether its settled segments are to be marked too.
   std::deque<StoreId> store_queue_;
   absl::flat_hash_map<StoreId, bool> marked_stores_;
-  // The marked segments whose owner may be waiting, and the others.
+  // The marked segments whose owner has reported that it waits, may be waiting, and does not wait.
+  SegmentQueue stuck_;
   SegmentQueue urgent_;
   SegmentQueue deferrable_;
   bool is_backlogged_ = false;
@@ -118,8 +122,6 @@ class Reconciler {
   SegmentSet probing_;
   // Since the last Tick.
   size_t stuck_probe_count_ = 0;
-  // When the present backlog began.
-  Time backlog_time_;
   absl::node_hash_map<SegmentId, Notes> notes_;
   // By the time of their next examination.
   std::set<std::pair<Time, SegmentId>> retries_;

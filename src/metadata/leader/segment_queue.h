@@ -5,21 +5,20 @@
 #include <utility>
 
 #include "metadata/leader/segment_set.h"
-#include "metadata/placement.h"
 
 namespace petal {
 
 // A set of segments that is emptied in a cyclic order, so that none waits for longer than one cycle
-// however often others are added again. The segments of one ring template are adjacent in that
-// order. They share their servers, so a batch of them needs few messages.
+// however often others are added again. The segments of one group are adjacent in that order. They
+// share their servers or their owner, so a batch of them needs few messages.
 class SegmentQueue {
  public:
   bool IsEmpty() const { return segments_.IsEmpty(); }
   bool Contains(SegmentId id) const { return segments_.Contains(id); }
 
-  void Add(TemplateId ring_template, SegmentId id) {
+  void Add(uint32_t group, SegmentId id) {
     segments_.Insert(id);
-    disks_.emplace(ring_template, id.disk);
+    disks_.emplace(group, id.disk);
   }
 
   // The queue must not be empty.
@@ -42,8 +41,8 @@ class SegmentQueue {
  private:
   SegmentSet segments_;
   // Each segment's disk is listed here, or is `disk_` with an index from `next_index_` on.
-  absl::btree_set<std::pair<TemplateId, DiskId>> disks_;
-  std::pair<TemplateId, DiskId> disk_;
+  absl::btree_set<std::pair<uint32_t, DiskId>> disks_;
+  std::pair<uint32_t, DiskId> disk_;
   uint32_t next_index_ = 0;
 };
 

@@ -13,6 +13,13 @@
 namespace petal {
 namespace {
 
+template <typename Id>
+std::vector<Id> TakeDistinct(std::vector<Id>& ids) {
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  return std::exchange(ids, {});
+}
+
 void DescribeLayers(const DiskState& state, pb::DiskLayers& message) {
   const pb::DiskRecord& disk = state.record;
   // Concatenated messages are parsed as one.
@@ -157,8 +164,9 @@ Status ServerSessions::Subscribe(Channel& channel, Epoch known_epoch) {
       continue;
     for (const SegmentId id : state.stores.at(store).segments) {
       const DiskState& disk = state.disks.at(id.disk);
-      if (disk.segments[id.index].config.epoch > known_epoch) session->changed_segments.insert(id);
-      if (disk.record.epoch() > known_epoch) session->changed_disks.insert(id.disk);
+      const bool is_new = is_complete || disk.segments[id.index].config.epoch > known_epoch;
+      if (is_new) session->changed_segments.push_back(id);
+      if (is_new || disk.record.epoch() > known_epoch) session->changed_disks.push_back(id.disk);
     }
   }
   session->is_subscribed = true;
@@ -200,10 +208,20 @@ ServerSession* ServerSessions::MarkChanged(StoreId store) {
 }
 
 void ServerSessions::OnSegmentActivated(SegmentId id, const SegmentConfig& old_config) {
-  for (const SegmentConfig* config : {&old_config, &context_.state.FindSegment(id)->config}) {
-    for (const ReplicaEntry& entry : config->replicas) {
-      if (ServerSession* session = MarkChanged(entry.store)) session->changed_segments.insert(id);
-    }
+  const SegmentConfig& config = context_.state.FindSegment(id)->config;
+  const auto mark_segment = [&](StoreId store, bool includes_disk) {
+    ServerSession* session = MarkChanged(store);
+    if (session == nullptr) return;
+    session->changed_segments.push_back(id);
+    if (includes_disk) session->changed_disks.push_back(id.disk);
+  };
+  for (const ReplicaEntry& entry : config.replicas) {
+    mark_segment(entry.store, /*includes_disk=*/old_config.FindReplica(entry.store) == nullptr);
+  }
+  // If the disk is deleted before the update, a dropped store gets no view and must learn of that.
+  for (const ReplicaEntry& entry : old_config.replicas) {
+    if (config.FindReplica(entry.store) == nullptr)
+      mark_segment(entry.store, /*includes_disk=*/true);
   }
 }
 
@@ -211,7 +229,7 @@ void ServerSessions::OnDiskChanged(const DiskState& disk) {
   for (const SegmentRecord& segment : disk.segments) {
     for (const ReplicaEntry& entry : segment.config.replicas) {
       if (ServerSession* session = MarkChanged(entry.store)) {
-        session->changed_disks.insert(disk.record.id());
+        session->changed_disks.push_back(disk.record.id());
       }
     }
   }
@@ -223,7 +241,7 @@ void ServerSessions::UpdateAllSessions() {
 
 void ServerSessions::ScheduleUpdate(ServerSession& session) {
   if (!session.is_subscribed) return;
-  context_.map_updates.SubmitUpdate(
+  context_.server_updates.SubmitUpdate(
       session.channel, [this, &session] { SendUpdate(session, /*is_complete=*/false); });
 }
 
@@ -240,11 +258,10 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
   update.set_last_store_id(state.last_store_id);
   context_.AddMetadataAddresses(update);
   context_.AddRevocations(update, session.sent_revocation_count);
-  for (const SegmentId id : std::exchange(session.changed_segments, {})) {
-    session.changed_disks.insert(id.disk);
+  for (const SegmentId id : TakeDistinct(session.changed_segments)) {
     if (state.disks.contains(id.disk)) EncodeInto(state.BuildView(id), *update.add_segments());
   }
-  for (const DiskId id : std::exchange(session.changed_disks, {})) {
+  for (const DiskId id : TakeDistinct(session.changed_disks)) {
     if (const DiskState* disk = state.FindDisk(id)) {
       DescribeLayers(*disk, *update.add_layers());
     } else {

@@ -25,8 +25,9 @@ struct ServerSession {
   // Of the last update.
   Epoch sent_epoch = 0;
   Epoch applied_epoch = 0;
-  absl::btree_set<SegmentId> changed_segments;
-  absl::btree_set<DiskId> changed_disks;
+  // With duplicates.
+  std::vector<SegmentId> changed_segments;
+  std::vector<DiskId> changed_disks;
   size_t sent_revocation_count = 0;
 };
 

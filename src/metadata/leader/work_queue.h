@@ -22,7 +22,10 @@ class WorkQueue {
   bool IsEmpty() const { return jobs_.empty(); }
 
   // An empty queue waits for this long before it runs a job, so that more changes share an update.
-  void SetDelay(Duration delay) { delay_ = delay; }
+  void SetDelay(Duration delay) {
+    if (delay < std::exchange(delay_, delay) && !IsEmpty())
+      timer_.Start(delay, [this] { RunJobs(); });
+  }
 
   // `job` runs from the event loop. The caller bounds the number of waiting jobs.
   void Submit(Job job) {
