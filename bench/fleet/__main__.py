@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 from typing import Callable
 
-from fleet import control, figures, layout, monitor, processes
+from fleet import control, figures, layout, monitor, processes, repair
 from harness.errors import exit_on_error
 
 _RATE_HELP = "over all hosts; several, separated by commas, are equal steps of the duration"
@@ -65,6 +65,9 @@ def create_parser() -> argparse.ArgumentParser:
     command.add_argument("records", type=Path, nargs="+", help="outputs of `monitor`")
     command.add_argument("--phase", type=figures.parse_phase, action="append", required=True,
                          metavar="NAME:START_SECONDS:END_SECONDS")
+
+    command = add_command("copies", repair.print_copies)
+    command.add_argument("--seconds", type=int, required=True)
 
     command = add_command("usage", processes.print_usage)
     command.add_argument("--seconds", type=float, default=5)

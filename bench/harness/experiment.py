@@ -17,7 +17,6 @@ from harness.cluster import LocalCluster, run_local_cluster
 from harness.errors import BenchmarkError
 from harness.load import Load, run_load
 from harness.metrics import ServerSamples, sample_servers
-from harness.plot import draw_timeline
 from harness.reports import Report, get_longest_stall_us, get_worst_disk_p99_us, merge_timelines
 
 Figures = dict[str, float]
@@ -165,6 +164,8 @@ class Run:
             self.samples.get_rates(BUSY_SECONDS, start_unix_s, end_unix_s).values())
 
     def draw_plot(self, path: Path, title: str) -> None:
+        # Only the benchmarks that draw need matplotlib.
+        from harness.plot import draw_timeline
         loads = {node: [(time, 100 * rate / self.capacity.server_iops)
                         for time, rate in self.samples.get_series(node, REQUESTS)]
                  for node in self.samples.by_node}

@@ -71,6 +71,10 @@ Task<Status> RestoreFromSource(LocalStore& store, RepairSource source, SegmentId
 Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView view,
                                               std::vector<BlockRecord> records,
                                               std::set<StoreId>& failed_stores) {
+  if (!records.empty()) {
+    spdlog::warn("segment {}.{} has damaged data from block {}; restoring it from a peer",
+                 view.id.disk, view.id.index, records.front().block);
+  }
   // Offline replicas come last, because asking them usually ends in a timeout.
   for (const bool is_in_write_set : {true, false}) {
     for (const ReplicaEntry& entry : view.config.replicas) {
