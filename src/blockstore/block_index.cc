@@ -29,6 +29,7 @@ void BlockIndex::SplitRun(uint32_t page_index) {
   run->second.page_count = page_index - run->first;
   PageRun upper = {end_page_index - page_index, run->second.page};
   encoded_size_ += GetRunSize(upper.page);
+  page_layer_count_ += upper.page.GetLayers().size();
   runs_.emplace(page_index, std::move(upper));
 }
 
@@ -37,7 +38,9 @@ BlockIndex::RunMap::iterator BlockIndex::UpdateRun(RunMap::iterator run, Functio
   IndexPage& page = run->second.page;
   data_block_count_ -= page.GetDataBlockCount();
   encoded_size_ -= GetRunSize(page);
+  page_layer_count_ -= page.GetLayers().size();
   function(page);
+  page_layer_count_ += page.GetLayers().size();
   data_block_count_ += page.GetDataBlockCount();
   encoded_size_ += GetRunSize(page);
   return page.IsEmpty() ? runs_.erase(run) : std::next(run);

@@ -17,6 +17,7 @@ class BlockIndex {
   uint64_t GetDataBlockCount() const { return data_block_count_; }
   // The size of all pages in EncodePages' output.
   uint64_t GetEncodedSize() const { return encoded_size_; }
+  uint64_t GetPageLayerCount() const { return page_layer_count_; }
 
   // Returns the part of `blocks` in the page that starts at `first_block`.
   static BlockMask GetPageMask(uint64_t first_block, BlockRange blocks);
@@ -122,6 +123,7 @@ class BlockIndex {
   RunMap runs_;
   uint64_t data_block_count_ = 0;
   uint64_t encoded_size_ = 0;
+  uint64_t page_layer_count_ = 0;
 };
 
 }  // namespace petal::blockstore

@@ -46,7 +46,8 @@ StoreUsage SpaceManager::GetUsage() const {
       .log_overflow_bytes = log_overflow_bytes,
       .metadata_used_bytes = state_.GetImageSize(),
       .change_log_bytes = state_.GetChangeLogSize(),
-      .change_log_budget_bytes = log_reservation_.GetChangeLogBudget()};
+      .change_log_budget_bytes = log_reservation_.GetChangeLogBudget(),
+      .memory_bytes = state_.EstimateMemorySize()};
 }
 
 FreeQueue& SpaceManager::GetFreeQueue() {

@@ -103,6 +103,7 @@ void StoreState::AddToTotals(SegmentId segment, const Replica& replica, int sign
   if (segment.disk == kReservedDiskId) {
     reserved_block_count_ += sign * replica.index.GetDataBlockCount();
   }
+  page_layer_count_ += sign * replica.index.GetPageLayerCount();
   change_count_ += sign * replica.changes.size();
   image_size_ += sign * GetReplicaImageSize(replica);
 }

@@ -38,6 +38,8 @@ class StoreState {
   uint64_t GetImageSize() const { return image_size_; }
   // The part of GetImageSize that the change logs take.
   uint64_t GetChangeLogSize() const { return change_count_ * kEncodedChangeSize; }
+  // See StoreUsage::memory_bytes. The factors follow from journal/index-memory.md.
+  uint64_t EstimateMemorySize() const { return image_size_ * 9 / 8 + page_layer_count_ * 300; }
 
   // Returns false if `record` is malformed; it may then be partly applied.
   bool Apply(ByteSpan record, FreeQueue& freed);
@@ -62,6 +64,7 @@ class StoreState {
   uint64_t reserved_block_count_ = 0;
   uint64_t image_size_ = 0;
   uint64_t change_count_ = 0;
+  uint64_t page_layer_count_ = 0;
   bool is_replaying_ = false;
   std::vector<IndexRecord> written_records_;  // Reused by each write.
 };

@@ -80,6 +80,8 @@ struct StoreUsage {
   // budget, or they take space from block data.
   uint64_t change_log_bytes = 0;
   uint64_t change_log_budget_bytes = 0;
+  // An estimate of the memory that the index and the change logs take.
+  uint64_t memory_bytes = 0;
 };
 
 }  // namespace petal

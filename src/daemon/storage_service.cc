@@ -7,11 +7,21 @@
 #include "daemon/credential_files.h"
 #include "daemon/descriptor_closer.h"
 #include "daemon/devices.h"
+#include "daemon/memory_limit.h"
 #include "daemon/services.h"
 #include "runtime/future.h"
 
 namespace petal {
 namespace {
+
+// Leaves a quarter of the memory, at most 2 GiB, for buffers and the operating system.
+std::shared_ptr<MemoryBudget> GetProcessMemoryBudget() {
+  static const auto kBudget = [] {
+    const uint64_t limit = GetMemoryLimit();
+    return std::make_shared<MemoryBudget>(limit - std::min(limit / 4, 2 * kGiB));
+  }();
+  return kBudget;
+}
 
 // Below the default device_timeout, so that a kill in response to an offline device comes later.
 constexpr Duration kHangTime = 1s;
@@ -118,6 +128,7 @@ Task<ServiceResult> StartStorageService(UringLoop& loop, Network& network, Stora
   options.cluster = daemon.cluster;
   options.name = config.name;
   options.rack = config.rack;
+  options.memory_budget = GetProcessMemoryBudget();
   options.get_device_failures = [&daemon] { return daemon.GetDeviceFailures(); };
   options.address = config.address.Format(thread_index);
   options.listen_address =

@@ -86,6 +86,10 @@ constexpr ProblemDefinition kDefinitions[] = {
      "Add larger devices, or delete its data or snapshots."},
     {kDeviceFull, "device_full", kWarning, kLeader, "Device {device} of {node} is {detail} full",
      "Add servers or delete data."},
+    {kMemoryFull, "memory_full", kWarning, kStorage,
+     "The indexes of {node} take {detail} of its memory; device {device} accepts no new data above "
+     "90%",
+     "Add memory or servers, or delete data or snapshots."},
     {kReplicaBypassed, "replica_bypassed", kWarning, kLeader,
      "Disk {disk} bypasses {node}, although that is up",
      "Check the server's free space, and its network to the disk's gateway.",

@@ -48,6 +48,7 @@ enum class ProblemKind {
   kNoFailureReserve,
   kDiskOversized,
   kDeviceFull,
+  kMemoryFull,
   kReplicaBypassed,
   kDiskUnmirrored,
   kDiskDegraded,

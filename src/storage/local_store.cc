@@ -1,10 +1,13 @@
 #include "storage/local_store.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
 #include "protocol/fill_limits.h"
+#include "protocol/problem_kinds.h"
 #include "storage/replica.h"
 #include "storage/scrubber.h"
 
@@ -83,6 +86,7 @@ void LocalStore::DeleteUnlisted(const std::set<SegmentId>& listed, Epoch epoch) 
 }
 
 void LocalStore::Sweep(Epoch epoch) {
+  memory_.SetUsedBytes(GetBlocks().GetUsage().memory_bytes);
   if (!GetHealth().ok()) return;
   properties_.RaiseHighestEpoch(epoch);
   // Recovery takes damage to the last batch for a torn write, so no write stays in it for long.
@@ -138,6 +142,11 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
   message.set_utilization(static_cast<float>(load_.GetLoad(context_.node.loop.GetTime())));
   for (const SegmentId segment : reported_) FindReplica(segment)->ReportCondition(message);
   integrity_reporter_.AddProblems(!replicas_.empty(), message);
+  memory_.SetUsedBytes(GetBlocks().GetUsage().memory_bytes);
+  if (memory_.GetServerFraction() > kMaxFill) {
+    AddProblemReport(message, ProblemKind::kMemoryFull,
+                     fmt::format("{:.0f}%", 100 * memory_.GetServerFraction()));
+  }
   message.set_scrub_progress(static_cast<float>(scrubber_->GetProgress()));
   *message.mutable_mismatched_segments() = properties_.GetScrubState().mismatched_segments();
   for (const auto& [segment, replica] : replicas_) {
@@ -178,7 +187,8 @@ size_t LocalStore::CountOnlyCopies() const {
 
 double LocalStore::GetUsedFraction() const {
   const StoreUsage usage = GetBlocks().GetUsage();
-  return static_cast<double>(usage.used_bytes) / static_cast<double>(usage.capacity_bytes);
+  return std::max(memory_.GetServerFraction(), static_cast<double>(usage.used_bytes) /
+                                                   static_cast<double>(usage.capacity_bytes));
 }
 
 bool LocalStore::IsPastRepairLimit(RepairUrgency urgency) const {

@@ -90,6 +90,7 @@ class LocalStore final : private FairScheduler::Backend {
   void WaitForCommit(Callback on_done) override;
 
   void DeleteReplica(SegmentId segment);
+  // Of the device or of the server's memory, whichever is fuller.
   double GetUsedFraction() const;
 
   StorageContext& context_;
@@ -102,7 +103,8 @@ class LocalStore final : private FairScheduler::Backend {
   uint64_t trimmed_change_bytes_ = 0;
   StoreStatistics statistics_;
   IntegrityReporter integrity_reporter_{context_.node, properties_, statistics_};
-  SpaceQuota quota_{*device_.store, context_.request_heartbeat};
+  MemoryShare memory_{context_.options.memory_budget};
+  SpaceQuota quota_{*device_.store, memory_, context_.request_heartbeat};
   LoadMeter load_;
   DeviceMonitor monitor_;
   FairScheduler scheduler_;

@@ -39,6 +39,7 @@ uint64_t SpaceQuota::CountExtraBytes() {
 }
 
 uint64_t SpaceQuota::GetWritableBytes() {
+  if (memory_.GetServerFraction() > kMaxWriteFill) return 0;
   const StoreUsage usage = blocks_.GetUsage();
   if (have_extra_segments_changed_ ||
       HasUsageChanged(usage, counted_used_bytes_, kRecountDivisor)) {

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "blockstore/block_store.h"
+#include "storage/memory_budget.h"
 
 namespace petal {
 
@@ -14,8 +15,9 @@ namespace petal {
 class SpaceQuota {
  public:
   // `request_report` runs when the used space has changed so much that the leader must learn of it.
-  SpaceQuota(const BlockStore& blocks, std::function<void()> request_report)
-      : blocks_(blocks), request_report_(std::move(request_report)) {}
+  SpaceQuota(const BlockStore& blocks, const MemoryShare& memory,
+             std::function<void()> request_report)
+      : blocks_(blocks), memory_(memory), request_report_(std::move(request_report)) {}
 
   // `limit_bytes` answers the last report. It stays in force while no leader is reachable.
   void SetLimit(uint64_t limit_bytes) {
@@ -33,6 +35,7 @@ class SpaceQuota {
 
  private:
   const BlockStore& blocks_;
+  const MemoryShare& memory_;
   std::function<void()> request_report_;
   double limit_bytes_ = std::numeric_limits<double>::infinity();
   // Of the replicas that have ceased to be extra since the last report. They are not new data.

@@ -12,6 +12,7 @@
 #include "runtime/device.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
+#include "storage/memory_budget.h"
 
 namespace petal {
 
@@ -40,6 +41,8 @@ struct StorageOptions {
   size_t max_change_count = 1 << 18;
   // The most records in one repair transfer.
   uint64_t repair_batch_records = 256;
+  // Shared by all threads. Null means no limit.
+  std::shared_ptr<MemoryBudget> memory_budget;
   // Of all threads, because one without a device has no StorageServer. May be null.
   std::function<DeviceFailures()> get_device_failures;
 };

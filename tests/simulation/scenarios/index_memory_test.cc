@@ -1,0 +1,40 @@
+#include "simulation/scenarios/problem_scenario.h"
+
+namespace petal {
+namespace {
+
+// The two servers share one budget, as the threads of a server do.
+class IndexMemoryTest : public ProblemScenario {
+ protected:
+  static constexpr uint64_t kMemoryLimit = 256 * kKiB;
+
+  IndexMemoryTest()
+      : ProblemScenario(
+            {.storage_count = 2,
+             .storage = {.memory_budget = std::make_shared<MemoryBudget>(kMemoryLimit)}}) {}
+};
+
+TEST_F(IndexMemoryTest, SparseWritesAreRefusedBeforeTheIndexesExceedTheMemory) {
+  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  ASSERT_OK(cluster_.CallAdmin("create_disk",
+                               fmt::format("name: 'thin' size_bytes: {} slot_count: 2", kTiB)));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'thin' gateway: 'gateway-0'"));
+  const auto run_request = [&](RequestKind kind, uint64_t index) {
+    simulation_.RunFor(20ms);
+    return cluster_.RunRequest(GetGateway(0), "thin", {kind, index * 64 * kMiB});
+  };
+  uint64_t count = 0;
+  Status status;
+  while ((status = run_request(RequestKind::kWrite, count)).ok()) ASSERT_LT(++count, 1000);
+  EXPECT_TRUE(absl::IsResourceExhausted(status)) << status;
+  EXPECT_LT(cluster_.GetConfig().storage.memory_budget->used_bytes, kMemoryLimit);
+  ExpectProblem({.kind = ProblemKind::kMemoryFull, .node = "storage-0", .device = "drive-0"});
+  ASSERT_OK(WriteDisk());
+  for (uint64_t index = 0; index < count; ++index) {
+    ASSERT_OK(run_request(RequestKind::kWriteZeroes, index));
+  }
+  ASSERT_OK(run_request(RequestKind::kWrite, count));
+}
+
+}  // namespace
+}  // namespace petal
