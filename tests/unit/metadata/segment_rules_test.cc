@@ -42,6 +42,20 @@ TEST_F(SegmentRulesTest, SpareStaysUntilTheReturningStoreHasSyncedUnderItsJoinEp
   EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:current");
 }
 
+TEST_F(SegmentRulesTest, NewHomeWaitsForSpaceUnlessTheSpareFillsItsOwnDevice) {
+  BypassSecondStore();
+  facts_.is_out_of_space = [](StoreId store) { return store == 3; };
+  EXPECT_EQ(PlanChange(facts_), std::nullopt) << "new writes need the spare";
+  stores_[4] = {.server = 4, .incarnation = 1, .liveness = Liveness::kUp};
+  facts_.homes = {1, 4};
+  facts_.reserve_replacement = [](StoreId) { return false; };
+  EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:offline 4:syncing");
+  facts_.may_hold_last_copy = [](const SegmentConfig&, StoreId) { return true; };
+  EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:offline 3:spare 4:syncing");
+  facts_.is_out_of_space = [](StoreId) { return false; };
+  EXPECT_EQ(PlanChange(facts_), std::nullopt);
+}
+
 TEST_F(SegmentRulesTest, MigrationDropsTheSourceWhenItPromotesTheTarget) {
   facts_.homes = {1, 3};
   EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:current 3:syncing");
