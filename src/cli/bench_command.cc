@@ -5,6 +5,7 @@
 #include <memory>
 #include <random>
 
+#include "cli/protocol_option.h"
 #include "loadgen/bench.h"
 #include "loadgen/report.h"
 
@@ -42,9 +43,12 @@ void AddTargetOptions(CLI::App& command, bench::BenchOptions& options) {
   command.add_flag("--keep-disks", target.keep_disks, "Detach the disks but do not delete them")
       ->excludes(uri);
   CLI::Option* gateway =
-      command.add_option("--gateway", target.gateways, "Attach to these gateways and use NBD")
+      command.add_option("--gateway", target.gateways, "Attach the disks to these gateways")
           ->delimiter(',')
           ->excludes(uri);
+  AddProtocolOption(command, [&target](auto protocol) {
+    target.protocol = protocol;
+  })->needs(gateway);
   command
       .add_option("--clients", target.client_count,
                   "Number of gateways to run in this process (default: one per thread)")

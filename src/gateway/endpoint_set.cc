@@ -15,6 +15,10 @@ namespace {
 
 constexpr Duration kListenRetryInterval = 1s;
 
+bool UsesVhostUser(const pb::Attachment& attachment) {
+  return attachment.protocol() == pb::Attachment::VHOST_USER;
+}
+
 }  // namespace
 
 // It is also the directory of the NBD connections to its own socket, which may outlive the
@@ -62,6 +66,7 @@ void EndpointSet::Update(Client& client) {
     if (client.FindDisk(entry.first) == endpoint.disk) return false;
     if (HasOwnSocket(endpoint.attachment)) sockets_.RemoveSocket(endpoint.attachment);
     endpoint.Close();
+    vhost_user_server_.CloseConnections(entry.first);
     return true;
   });
   for (const std::string& name : client.ListDisks()) {
@@ -72,10 +77,14 @@ void EndpointSet::Update(Client& client) {
     endpoint->disk = client.FindDisk(name);
   }
   OpenSockets();
+  vhost_user_server_.ReportSizes();
 }
 
 void EndpointSet::Stop() {
-  for (const auto& [name, endpoint] : std::exchange(endpoints_, {})) endpoint->Close();
+  for (const auto& [name, endpoint] : std::exchange(endpoints_, {})) {
+    endpoint->Close();
+    vhost_user_server_.CloseConnections(name);
+  }
 }
 
 StatusOr<pb::Endpoint> EndpointSet::DescribeEndpoint(const std::string& disk_name) const {
@@ -88,6 +97,7 @@ StatusOr<pb::Endpoint> EndpointSet::DescribeEndpoint(const std::string& disk_nam
   pb::Endpoint description;
   if (HasOwnSocket(endpoint.attachment)) {
     description.set_address("unix:" + sockets_.GetSocketPath(endpoint.attachment).string());
+    if (UsesVhostUser(endpoint.attachment)) return description;
     description.set_export_name(disk_name);
   } else {
     description.set_address(nbd_address_);
@@ -115,7 +125,7 @@ std::vector<std::string> EndpointSet::ListQualifiedNames() const {
 }
 
 bool EndpointSet::HasOwnSocket(const pb::Attachment& attachment) const {
-  return attachment.id() != 0 && nbd_address_.starts_with("unix:");
+  return attachment.id() != 0 && (UsesVhostUser(attachment) || nbd_address_.starts_with("unix:"));
 }
 
 void EndpointSet::OpenSockets() {
@@ -133,6 +143,9 @@ void EndpointSet::OpenSockets() {
 Status EndpointSet::OpenSocket(Endpoint& endpoint) {
   PETAL_ASSIGN_OR_RETURN(FileDescriptor socket, sockets_.Listen(endpoint.attachment));
   const auto on_accept = [this, &endpoint](FileDescriptor connection) {
+    if (UsesVhostUser(endpoint.attachment)) {
+      return vhost_user_server_.AddConnection(std::move(connection), endpoint.disk);
+    }
     nbd_server_.AddConnection(std::make_unique<UringStream>(loop_, std::move(connection)),
                               /*handover=*/nullptr, endpoint.shared_from_this());
   };

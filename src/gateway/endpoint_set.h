@@ -8,6 +8,7 @@
 #include "client/client.h"
 #include "gateway/nbd/nbd_server.h"
 #include "gateway/socket_directory.h"
+#include "gateway/vhost_user/server.h"
 #include "runtime/uring/uring_loop.h"
 
 namespace petal {
@@ -16,6 +17,7 @@ namespace petal {
 // attachment's identifier, so a client of an earlier attachment cannot reach a later one.
 //
 //   attachment                     address            NBD export name
+//   vhost-user                     its own socket
 //   on a gateway with "unix:PATH"  its own socket     DISK, or empty
 //   on a gateway with "HOST:PORT"  the NBD address    DISK~ID
 //   without an identifier          the NBD address    DISK
@@ -32,6 +34,7 @@ class EndpointSet {
   void Update(Client& client);
 
   // Stops listening and releases every disk. The socket files stay, for the next process.
+  // Destroy the disks before the set, because they use its buffers.
   void Stop();
 
   // Returns the endpoint of "DISK" or "DISK@SNAPSHOT", or why it is not open.
@@ -54,6 +57,7 @@ class EndpointSet {
   UringLoop& loop_;
   SocketDirectory& sockets_;
   NbdServer& nbd_server_;
+  vhost_user::Server vhost_user_server_{loop_};
   const std::string nbd_address_;
   const bool uses_tls_;
   // By disk name.

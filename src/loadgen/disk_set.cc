@@ -10,14 +10,16 @@
 
 #include "client/temporary_gateway.h"
 #include "loadgen/nbd_disk.h"
+#include "loadgen/vhost_user_disk.h"
 #include "protocol/admin_client.h"
+#include "runtime/address.h"
 
 namespace petal::bench {
 namespace {
 
 class ExportSet final : public DiskSet {
  public:
-  ExportSet(EventLoop& loop, Network& network, const BenchOptions& options)
+  ExportSet(UringLoop& loop, Network& network, const BenchOptions& options)
       : loop_(loop), network_(network), options_(options) {}
 
   Task<StatusOr<Disk*>> OpenDisk(uint32_t run_index) override {
@@ -31,8 +33,16 @@ class ExportSet final : public DiskSet {
     co_return disks_.emplace_back(std::move(disk)).get();
   }
 
+  Task<StatusOr<Disk*>> OpenVhostUser(std::string name, std::string endpoint_address) {
+    PETAL_CO_ASSIGN_OR_RETURN(const Address address, ParseAddress(endpoint_address));
+    PETAL_CO_ASSIGN_OR_RETURN(
+        std::unique_ptr<Disk> disk,
+        co_await OpenVhostUserDisk(loop_, name, address.unix_path, options_.timeout));
+    co_return disks_.emplace_back(std::move(disk)).get();
+  }
+
  private:
-  EventLoop& loop_;
+  UringLoop& loop_;
   Network& network_;
   const BenchOptions& options_;
   std::vector<std::unique_ptr<Disk>> disks_;
@@ -40,7 +50,7 @@ class ExportSet final : public DiskSet {
 
 class CreatedDiskSet final : public DiskSet {
  public:
-  CreatedDiskSet(EventLoop& loop, TlsNetwork& network, const BenchOptions& options)
+  CreatedDiskSet(UringLoop& loop, TlsNetwork& network, const BenchOptions& options)
       : loop_(loop),
         network_(network),
         target_(options.target),
@@ -61,7 +71,7 @@ class CreatedDiskSet final : public DiskSet {
     return admin_.Call(request, timeout_);
   }
 
-  EventLoop& loop_;
+  UringLoop& loop_;
   Network& network_;
   const TargetOptions& target_;
   Duration timeout_;
@@ -104,7 +114,11 @@ Task<StatusOr<Disk*>> CreatedDiskSet::OpenDisk(uint32_t run_index) {
   }
   request.mutable_attach_disk()->set_name(name);
   request.mutable_attach_disk()->set_gateway(gateway);
+  request.mutable_attach_disk()->set_protocol(target_.protocol);
   PETAL_CO_ASSIGN_OR_RETURN(response, co_await SendRequest(request));
+  if (target_.protocol == pb::Attachment::VHOST_USER) {
+    co_return co_await exports_.OpenVhostUser(name, response.endpoint().address());
+  }
   co_return co_await exports_.OpenUri(response.uri());
 }
 
@@ -128,7 +142,7 @@ Task<Status> CreatedDiskSet::CloseDisk(uint32_t run_index) {
 
 }  // namespace
 
-std::unique_ptr<DiskSet> CreateDiskSet(EventLoop& loop, TlsNetwork& network,
+std::unique_ptr<DiskSet> CreateDiskSet(UringLoop& loop, TlsNetwork& network,
                                        const BenchOptions& options) {
   if (!options.target.uris.empty())
     return std::make_unique<ExportSet>(loop, network.GetTransport(), options);

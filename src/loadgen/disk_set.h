@@ -9,6 +9,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/task.h"
 #include "runtime/tls/tls_network.h"
+#include "runtime/uring/uring_loop.h"
 
 namespace petal::bench {
 
@@ -26,7 +27,7 @@ class DiskSet {
 
 // Returns the NBD exports in `options.target.uris` if there are any. Otherwise the set creates and
 // attaches its disks, and never touches a disk that existed before. `options` must outlive it.
-std::unique_ptr<DiskSet> CreateDiskSet(EventLoop& loop, TlsNetwork& network,
+std::unique_ptr<DiskSet> CreateDiskSet(UringLoop& loop, TlsNetwork& network,
                                        const BenchOptions& options);
 
 }  // namespace petal::bench

@@ -11,6 +11,7 @@
 
 #include "base/parse.h"
 #include "client/disk.h"
+#include "gateway/vhost_user/virtio.h"
 #include "loadgen/nbd_uri.h"
 
 namespace petal::bench {
@@ -22,6 +23,12 @@ constexpr int64_t kMaxPeriodCount = 1'000'000;
 constexpr uint64_t kMaxTotalWorkingSetBytes = 16 * kTiB;
 
 bool IsFraction(double value) { return value >= 0 && value <= 1; }
+
+bool HasWholeSectors(const WorkloadOptions& workload) {
+  const auto is_whole = [](uint64_t bytes) { return bytes % vhost_user::kSectorSize == 0; };
+  return is_whole(workload.misalignment_bytes) &&
+         std::ranges::all_of(workload.sizes, is_whole, &WeightedSize::bytes);
+}
 
 Status ValidateUris(const std::vector<std::string>& uris) {
   std::set<NbdUri> exports;
@@ -66,6 +73,8 @@ Status ValidateOptions(const BenchOptions& options) {
       {options.thread_count <= target.disk_count, "--threads must not exceed the number of disks"},
       {options.thread_count <= target.client_count && target.client_count <= target.disk_count,
        "--clients must be between --threads and --disks"},
+      {target.protocol != pb::Attachment::VHOST_USER || HasWholeSectors(workload),
+       "with --protocol vhost-user, request sizes and misalignments must be multiples of 512"},
       {options.duration > 0s, "--duration must be positive"},
       {is_valid_period(options.interval), "--interval must be at least a millionth of --duration"},
       {is_valid_period(options.window), "--window must be at least a millionth of --duration"},

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "base/units.h"
 #include "protocol/cluster_options.h"
+#include "protocol/map.pb.h"
 
 namespace petal::bench {
 
@@ -38,9 +39,10 @@ struct TargetOptions {
   std::string name_prefix;
   uint32_t disk_count = 8;
   uint64_t disk_bytes = 200 * kGiB;
-  // Disks are attached to these in turn and used through NBD. If there are none, the process
-  // registers `client_count` gateways of its own and uses the client library.
+  // Disks are attached to these in turn and used through `protocol`. If there are none, the
+  // process registers `client_count` gateways of its own and uses the client library.
   std::vector<std::string> gateways;
+  pb::Attachment::Protocol protocol = pb::Attachment::NBD;
   uint32_t client_count = 1;
   bool keep_disks = false;
   // Unless empty, the disks are placed like the disk of this name.

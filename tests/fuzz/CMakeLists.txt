@@ -17,6 +17,8 @@ function(petal_add_fuzzer name run_count)
 endfunction()
 
 petal_add_fuzzer(nbd 20000 SOURCES nbd_fuzzer.cc LIBRARIES petal_gateway)
+petal_add_fuzzer(virtqueue 10000 SOURCES virtqueue_fuzzer.cc LIBRARIES petal_gateway)
+petal_add_fuzzer(vhost_user 10000 SOURCES vhost_user_fuzzer.cc LIBRARIES petal_gateway)
 petal_add_fuzzer(tls 2000 SOURCES tls_fuzzer.cc)
 petal_add_fuzzer(block_store 2000 SOURCES block_store_fuzzer.cc ../unit/blockstore/store_host.cc
                  LIBRARIES petal_blockstore)

@@ -10,11 +10,17 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
-from local_cluster import REPOSITORY, TIMEOUT_SECONDS, LocalCluster, run_checked
+from local_cluster import GIB, REPOSITORY, TIMEOUT_SECONDS, LocalCluster, run_checked, wait_until
 
 GUEST_SOURCES = Path(__file__).parent / "guest"
 KERNEL_DIRECTORY = REPOSITORY / "build/guest-kernel"
 ROOT_DISK_SIZE = "128M"
+# Under emulation, QEMU 7.2 misses some of the processors' writes during a migration if the size is
+# a multiple of 256 KiB. QEMU's commit 03bfc2188f fixes that.
+MEMORY_SIZE = "262152K"
+# vhost-user needs it.
+SHARED_MEMORY_OPTIONS = ("-object", f"memory-backend-memfd,id=ram,size={MEMORY_SIZE},share=on",
+                         "-machine", "memory-backend=ram")
 
 
 def list_module_paths(names: Iterable[str]) -> list[Path]:
@@ -65,12 +71,37 @@ class Qemu:
                 return message["return"]
         raise AssertionError(f"QEMU exited during the command {name}")
 
+    def start_migration(self, destination: "Qemu", address: str) -> None:
+        """Copies all memory once, and then throttles the migration until finish_migration."""
+        def has_copied_memory() -> bool:
+            migration = self.execute_command("query-migrate")
+            assert migration["status"] != "failed", migration
+            return bool(migration.get("ram", {}).get("dirty-sync-count", 0) >= 2)
+
+        destination.execute_command("migrate-incoming", {"uri": address})
+        self.execute_command("migrate-set-parameters",
+                             {"max-bandwidth": GIB // 20, "downtime-limit": 1})
+        self.execute_command("migrate", {"uri": address})
+        wait_until(has_copied_memory, "the first pass ends")
+        self.execute_command("migrate-set-parameters", {"max-bandwidth": 1000})
+
+    def finish_migration(self) -> None:
+        def is_finished() -> bool:
+            return self.execute_command("query-migrate")["status"] in ("completed", "failed")
+
+        self.execute_command("migrate-set-parameters",
+                             {"max-bandwidth": GIB, "downtime-limit": 1000})
+        wait_until(is_finished, "the migration ends")
+        assert self.execute_command("query-migrate")["status"] == "completed"
+
 
 @contextlib.contextmanager
 def run_qemu(directory: Path, *options: str) -> Iterator[Qemu]:
     """Starts QEMU in `directory`, and kills it at the end of the block."""
-    command = ["qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults", "-display",
+    command = ["qemu-system-x86_64", "-accel", "tcg", "-m", MEMORY_SIZE, "-nodefaults", "-display",
                "none", "-qmp", "stdio", *options]
+    if any("vhost-user" in option for option in options):
+        command += SHARED_MEMORY_OPTIONS
     with subprocess.Popen(command, cwd=directory, text=True, stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE) as process:
         try:

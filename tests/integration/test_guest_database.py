@@ -6,14 +6,22 @@ import re
 import pytest
 
 from linux_guest import ROOT_DISK_SIZE, Guest, attach_root_disk
-from local_cluster import GIB, run_checked, wait_until
+from local_cluster import run_checked, wait_until
+
+pytestmark = pytest.mark.parametrize("protocol", ["nbd", "vhost-user"])
 
 
-def create_database_guest(cluster, directory):
+def create_database_guest(cluster, directory, protocol):
     uri = cluster.create_attached_disk("root", ROOT_DISK_SIZE)
     guest = Guest(directory)
     guest.install_root(uri, "database-init", ["/usr/bin/sqlite3"])
-    return guest, uri
+    reattach_root_disk(cluster, protocol)
+    return guest
+
+
+def reattach_root_disk(cluster, protocol):
+    cluster.run("disk", "detach", "root", "--gateway", "gateway-0")
+    return cluster.attach_disk("root", "--protocol", protocol)
 
 
 def list_commits(guest):
@@ -47,10 +55,10 @@ def verify_disk(guest, uri):
     assert int(intact_count) == min(200, len(stored.splitlines()))
 
 
-def test_commits_survive_failures_of_every_role(new_cluster, tmp_path, record_property):
+def test_commits_survive_failures_of_every_role(new_cluster, tmp_path, record_property, protocol):
     cluster = new_cluster
     cluster.create(server_count=4)
-    guest, uri = create_database_guest(cluster, tmp_path)
+    guest = create_database_guest(cluster, tmp_path, protocol)
     with guest.run_qemu(*attach_root_disk(cluster)):
         wait_for_commits(guest)
         cluster.run("snapshot", "create", "root@early")
@@ -66,7 +74,7 @@ def test_commits_survive_failures_of_every_role(new_cluster, tmp_path, record_pr
         cluster.kill_nodes(*cluster.list_nodes())
         cluster.manage("up")
         wait_for_commits(guest)
-    verify_disk(guest, uri)
+    verify_disk(guest, reattach_root_disk(cluster, "nbd"))
     record_property("committed transactions", len(list_commits(guest)))
 
     # The check detects lost transactions: a snapshot is intact, but lacks the later commits.
@@ -74,35 +82,27 @@ def test_commits_survive_failures_of_every_role(new_cluster, tmp_path, record_pr
         verify_disk(guest, cluster.attach_disk("root@early"))
 
 
-def migrate_guest(source, destination, address):
-    def is_finished():
-        return source.execute_command("query-migrate")["status"] in ("completed", "failed")
-
-    destination.execute_command("migrate-incoming", {"uri": address})
-    source.execute_command("migrate-set-parameters", {"max-bandwidth": GIB, "downtime-limit": 1000})
-    source.execute_command("migrate", {"uri": address})
-    wait_until(is_finished, "the migration ends")
-    assert source.execute_command("query-migrate")["status"] == "completed"
-
-
-def test_live_migration_to_another_gateway_and_back(new_cluster, tmp_path):
+def test_live_migration_to_another_gateway_and_back(new_cluster, tmp_path, protocol):
     cluster = new_cluster
     cluster.create("--gateways", 2)
-    guest, uri = create_database_guest(cluster, tmp_path)
+    guest = create_database_guest(cluster, tmp_path, protocol)
     with contextlib.ExitStack() as stack:
         source = stack.enter_context(guest.run_qemu(*attach_root_disk(cluster)))
         wait_for_commits(guest)
         for old_gateway, new_gateway in [("gateway-0", "gateway-1"), ("gateway-1", "gateway-0")]:
-            options = attach_root_disk(cluster, "--shared", gateway=new_gateway)
+            options = attach_root_disk(cluster, "--shared", "--protocol", protocol,
+                                       gateway=new_gateway)
             destination = stack.enter_context(guest.run_qemu(*options, "-incoming", "defer"))
             wait_for_commits(guest)
             assert cluster.run_json("disk", "show", "root")["owner"] == old_gateway
 
-            migrate_guest(source, destination, f"unix:{new_gateway}.sock")
+            source.start_migration(destination, f"unix:{new_gateway}.sock")
+            wait_for_commits(guest)
+            source.finish_migration()
             wait_for_commits(guest)
             assert cluster.run_json("disk", "show", "root")["owner"] == new_gateway
             source.process.kill()
             cluster.run("disk", "detach", "root", "--gateway", old_gateway)
             wait_for_commits(guest)
             source = destination
-    verify_disk(guest, cluster.attach_disk("root"))
+    verify_disk(guest, reattach_root_disk(cluster, "nbd"))

@@ -5,6 +5,7 @@
 
 #include "cli/admin/admin_command.h"
 #include "cli/admin/vm_options.h"
+#include "cli/protocol_option.h"
 
 namespace petal {
 namespace {
@@ -18,7 +19,7 @@ struct OutputOptions {
 
 std::map<std::string, std::string (*)(const VmDisk&)> GetFormatters() {
   return {{"qemu", FormatQemuOptions},
-          {"libvirt", FormatLibvirtCommandLine},
+          {"libvirt", FormatLibvirtXml},
           {"libvirt-disk", FormatLibvirtDisk}};
 }
 
@@ -26,17 +27,25 @@ Status AttachDisk(const GlobalOptions& global, const pb::AdminRequest& request,
                   const OutputOptions& options) {
   const pb::AdminRequest::AttachDisk& attach = request.attach_disk();
   PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
-  if (!response.has_endpoint() && (attach.uid() != 0 || !options.format.empty())) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} is attached at {}, but --uid and --format need 0.4.0 on the leader and the "
-                    "gateway; finish upgrading every node",
-                    attach.name(), response.uri()));
+  const bool needs_endpoint =
+      attach.uid() != 0 || attach.protocol() != pb::Attachment::NBD || !options.format.empty();
+  if (needs_endpoint && !response.has_endpoint()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} is attached at {}, but --protocol, --uid and --format need 0.4.0 on the leader and the "
+        "gateway; finish upgrading every node",
+        attach.name(), response.uri()));
   }
   Json document = {{"uri", response.uri()}};
   std::string text = response.uri();
+  VmDisk disk{attach.name(), response.endpoint(), {}, options.tls_directory};
+  if (disk.UsesVhostUser() || !options.format.empty()) {
+    PETAL_ASSIGN_OR_RETURN(disk.address, ParseAddress(disk.endpoint.address()));
+  }
+  if (disk.UsesVhostUser()) {
+    text = disk.address.unix_path;
+    document = {{"socket", text}};
+  }
   if (!options.format.empty()) {
-    PETAL_ASSIGN_OR_RETURN(const Address address, ParseAddress(response.endpoint().address()));
-    const VmDisk disk{attach.name(), response.endpoint(), address, options.tls_directory};
     document[options.format] = text = GetFormatters().at(options.format)(disk);
   }
   PrintResult(global.json, document, text + "\n");
@@ -47,7 +56,7 @@ Status AttachDisk(const GlobalOptions& global, const pb::AdminRequest& request,
 
 void AddAttachCommand(CommandLine& command_line, CLI::App& group) {
   AdminCommand command(command_line, group, "attach",
-                       "Export a disk or snapshot from a gateway, and print its NBD URI");
+                       "Export a disk or snapshot from a gateway, and print its NBD URI or socket");
   CLI::App& app = command.GetApp();
   auto* action = command.GetRequest().mutable_attach_disk();
   command.AddName("NAME", "DISK, or DISK@SNAPSHOT for a read-only export", action->mutable_name());
@@ -63,6 +72,7 @@ void AddAttachCommand(CommandLine& command_line, CLI::App& group) {
          "--uid", [action](uint32_t uid) { action->set_uid(uid); },
          "The only other user who may open the socket: the numeric ID of the VM's user")
       ->check(CLI::Range(1U, std::numeric_limits<uint32_t>::max() - 1));
+  AddProtocolOption(app, [action](auto protocol) { action->set_protocol(protocol); });
   const auto options = std::make_shared<OutputOptions>();
   app.add_option("--format", options->format, "Print QEMU options or libvirt XML instead")
       ->check(CLI::IsMember(GetFormatters()));

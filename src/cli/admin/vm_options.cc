@@ -16,6 +16,8 @@ namespace petal {
 namespace {
 
 constexpr int kReconnectDelaySeconds = 600;
+// The shortest that QEMU 7.2 accepts.
+constexpr int kVhostUserReconnectSeconds = 1;
 constexpr int kOpenTimeoutSeconds = 60;
 constexpr size_t kMaxNodeNameLength = 31;
 
@@ -37,6 +39,15 @@ std::string GetNodeName(const VmDisk& disk) {
 std::vector<QemuOption> ListQemuOptions(const VmDisk& disk) {
   const std::string node_name = GetNodeName(disk);
   std::vector<QemuOption> options;
+  if (disk.UsesVhostUser()) {
+    options.push_back({"-chardev",
+                       {{"backend", "socket"},
+                        {"id", node_name},
+                        {"path", disk.address.unix_path},
+                        {"reconnect", kVhostUserReconnectSeconds}}});
+    options.push_back({"-device", {{"driver", "vhost-user-blk-pci"}, {"chardev", node_name}}});
+    return options;
+  }
   Json node = {
       {"driver", "nbd"}, {"node-name", node_name}, {"export", disk.endpoint.export_name()}};
   if (disk.address.IsUnix()) {
@@ -104,7 +115,8 @@ std::string FormatQemuOptions(const VmDisk& disk) {
   return absl::StrJoin(words, " ");
 }
 
-std::string FormatLibvirtCommandLine(const VmDisk& disk) {
+std::string FormatLibvirtXml(const VmDisk& disk) {
+  if (disk.UsesVhostUser()) return FormatLibvirtDisk(disk);
   std::string text = "<qemu:commandline xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>\n";
   for (const QemuOption& option : ListQemuOptions(disk)) {
     // QEMU creates key=value devices before JSON ones, so they would take libvirt's PCI slots.
@@ -117,6 +129,16 @@ std::string FormatLibvirtCommandLine(const VmDisk& disk) {
 }
 
 std::string FormatLibvirtDisk(const VmDisk& disk) {
+  if (disk.UsesVhostUser()) {
+    return fmt::format(R"(<disk type='vhostuser' device='disk'>
+  <driver name='qemu' type='raw'/>
+  <source type='unix' path='{}'>
+    <reconnect enabled='yes' timeout='{}'/>
+  </source>
+  <target dev='vda' bus='virtio'/>
+</disk>)",
+                       EscapeXml(disk.address.unix_path), kVhostUserReconnectSeconds);
+  }
   const std::string host =
       disk.address.IsUnix()
           ? fmt::format("transport='unix' socket='{}'", EscapeXml(disk.address.unix_path))

@@ -9,6 +9,10 @@ namespace petal {
 
 // What a VM needs to know of an attachment. docs/qemu.md explains each option.
 struct VmDisk {
+  bool UsesVhostUser() const {
+    return endpoint.attachment().protocol() == pb::Attachment::VHOST_USER;
+  }
+
   // "DISK" or "DISK@SNAPSHOT".
   std::string name;
   pb::Endpoint endpoint;
@@ -21,10 +25,11 @@ struct VmDisk {
 // Returns one line of QEMU options. Only an argument that needs it is quoted for the shell.
 std::string FormatQemuOptions(const VmDisk& disk);
 
-// Returns a <qemu:commandline> element for a libvirt <domain>.
-std::string FormatLibvirtCommandLine(const VmDisk& disk);
+// Returns the element that reconnects with libvirt 9.0: <disk> for vhost-user, and
+// <qemu:commandline> for NBD.
+std::string FormatLibvirtXml(const VmDisk& disk);
 
-// Returns a <disk> element for libvirt's <devices>. libvirt ignores its <reconnect> before 9.2.
+// Returns a <disk> element for libvirt's <devices>. For NBD, version 9.0 ignores its <reconnect>.
 std::string FormatLibvirtDisk(const VmDisk& disk);
 
 }  // namespace petal

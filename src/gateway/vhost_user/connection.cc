@@ -1,0 +1,331 @@
+#include "gateway/vhost_user/connection.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <bit>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace petal::vhost_user {
+namespace {
+
+constexpr uint64_t kProtocolFeatures = kProtocolMultipleQueues | kProtocolSharedLog |
+                                       kProtocolReplyAck | kProtocolBackEndChannel |
+                                       kProtocolConfig | kProtocolInflight;
+// QEMU passes on features that only it offered, such as VIRTIO_F_ANY_LAYOUT. Only these change the
+// meaning of the rings.
+constexpr uint64_t kIncompatibleFeatures =
+    GetFeatureMask(VIRTIO_F_RING_PACKED) | GetFeatureMask(VIRTIO_F_ACCESS_PLATFORM);
+
+// Returns the bytes that the tables of `description` need.
+StatusOr<uint64_t> GetInflightSize(const InflightDescription& description) {
+  if (description.queue_count == 0 || description.queue_count > kMaxQueueCount ||
+      description.queue_size > kMaxQueueSize) {
+    return absl::InvalidArgumentError(fmt::format("invalid queue count {} or queue size {}",
+                                                  description.queue_count, description.queue_size));
+  }
+  return description.queue_count * InflightTable::GetByteCount(description.queue_size);
+}
+
+}  // namespace
+
+Connection::Connection(UringLoop& loop, FileDescriptor socket, std::shared_ptr<Disk> disk,
+                       BufferPool& buffers)
+    : loop_(loop), disk_(std::move(disk)), device_(loop, disk_, memory_, buffers, *this, {}) {
+  socket_ = std::make_unique<MessageSocket>(
+      loop.GetRing(), std::move(socket), [this](StatusOr<Message> message) {
+        CloseOnError(message.ok() ? HandleMessage(*message) : message.status());
+      });
+}
+
+void Connection::ReportSize() {
+  // QEMU ignores the message while the device is stopped.
+  if (!device_.HasStartedQueues() || reported_size_ == disk_->GetSize()) return;
+  // If the channel is full, it already holds this message.
+  SendMessage(back_end_channel_, {.request = kConfigChangeRequest}).IgnoreError();
+}
+
+void Connection::Close() {
+  device_.Close();
+  queues_.clear();
+  memory_ = GuestMemory();
+  inflight_memory_.reset();
+  back_end_channel_ = FileDescriptor();
+  disk_.reset();
+  socket_.reset();
+}
+
+void Connection::NotifyGuest(uint32_t queue_index) {
+  if (const auto& call = queues_.at(queue_index).call) call->Signal();
+}
+
+void Connection::OnQueueStopped(uint32_t queue_index, uint16_t next_available_index) {
+  is_stopping_queue_ = false;
+  queues_.at(queue_index).config.base = next_available_index;
+  const VringState state{queue_index, next_available_index};
+  CloseOnError(SendReply(Request::kGetVringBase, GetStructBytes(state)));
+}
+
+void Connection::CloseOnError(const Status& status) {
+  if (status.ok()) return;
+  if (!absl::IsAborted(status)) {
+    spdlog::warn("closing a vhost-user connection to disk {}: {}", disk_->GetName(),
+                 GetMessage(status));
+  }
+  Close();
+}
+
+Status Connection::HandleMessage(Message& message) {
+  const Header& header = message.header;
+  if (is_stopping_queue_) {
+    return absl::InvalidArgumentError("a message arrived before the reply to GET_VRING_BASE");
+  }
+  Status status = AnswerQuery(message);
+  if (absl::IsUnimplemented(status)) {
+    status = ApplySetting(message);
+    if ((header.flags & kFlagNeedsReply) != 0) {
+      const uint64_t result = status.ok() ? 0 : 1;
+      status.Update(SendReply(header.request, GetStructBytes(result)));
+    }
+  }
+  return {status.code(),
+          fmt::format("message {}: {}", static_cast<uint32_t>(header.request), GetMessage(status))};
+}
+
+Status Connection::AnswerQuery(Message& message) {
+  const Request request = message.header.request;
+  const auto send_number = [&](uint64_t value) {
+    return SendReply(request, GetStructBytes(value));
+  };
+  switch (request) {
+    case Request::kGetFeatures:
+      return send_number(GetBlockFeatures(*disk_) | kFeatureLogAll | kFeatureProtocolFeatures);
+    case Request::kGetProtocolFeatures:
+      return send_number(kProtocolFeatures);
+    case Request::kGetQueueCount:
+      return send_number(kMaxQueueCount);
+    case Request::kGetConfig:
+      return SendConfig(message);
+    case Request::kGetInflightFd:
+      return SendInflightFile(message);
+    case Request::kGetVringBase:
+      return StopQueue(message);
+    case Request::kSetLogBase:
+      PETAL_RETURN_IF_ERROR(SetLog(message));
+      return send_number(0);
+    default:
+      return absl::UnimplementedError("not a query");
+  }
+}
+
+Status Connection::ApplySetting(Message& message) {
+  switch (message.header.request) {
+    case Request::kSetOwner:
+    case Request::kResetOwner:
+    case Request::kSetProtocolFeatures:
+    case Request::kSetLogFd:
+    case Request::kSetVringError:
+      return absl::OkStatus();
+    case Request::kSetFeatures:
+      return SetFeatures(message);
+    case Request::kSetMemoryTable:
+      return SetMemoryTable(message);
+    case Request::kSetInflightFd:
+      return SetInflightFile(message);
+    case Request::kSetVringSize:
+    case Request::kSetVringBase:
+    case Request::kSetVringEnable:
+      return SetQueueState(message);
+    case Request::kSetVringAddress:
+      return SetQueueAddress(message);
+    case Request::kSetVringKick:
+    case Request::kSetVringCall:
+      return SetQueueEventFd(message);
+    case Request::kSetBackEndChannel: {
+      PETAL_ASSIGN_OR_RETURN(back_end_channel_, message.TakeFile());
+      return absl::OkStatus();
+    }
+    default:
+      return absl::InvalidArgumentError("the message is not supported");
+  }
+}
+
+Status Connection::SendReply(Request request, ByteSpan payload, const FileDescriptor* file) {
+  return SendMessage(socket_->GetSocket(), {request, kVersion | kFlagReply}, payload, file);
+}
+
+Status Connection::SendConfig(const Message& message) {
+  PETAL_ASSIGN_OR_RETURN(const auto header, message.ReadPayload<ConfigHeader>());
+  if (header.offset > kMaxConfigSize || header.size > kMaxConfigSize - header.offset) {
+    return SendReply(Request::kGetConfig, {});
+  }
+  const virtio_blk_config config = GetBlockConfig(*disk_);
+  std::string space(AsStringView(GetStructBytes(config)));
+  space.resize(kMaxConfigSize);
+  std::string reply(AsStringView(GetStructBytes(header)));
+  reply.append(space, header.offset, header.size);
+  reported_size_ = disk_->GetSize();
+  return SendReply(Request::kGetConfig, AsBytes(reply));
+}
+
+Status Connection::SendInflightFile(const Message& message) {
+  PETAL_ASSIGN_OR_RETURN(auto description, message.ReadPayload<InflightDescription>());
+  PETAL_ASSIGN_OR_RETURN(description.size, GetInflightSize(description));
+  description.file_offset = 0;
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, SharedMemory::CreateFile(description.size));
+  return SendReply(Request::kGetInflightFd, GetStructBytes(description), &file);
+}
+
+Status Connection::StopQueue(const Message& message) {
+  PETAL_ASSIGN_OR_RETURN(auto state, message.ReadPayload<VringState>());
+  PETAL_ASSIGN_OR_RETURN(Queue * queue, GetQueue(state.index));
+  queue->kick.reset();
+  if (!device_.IsStarted(state.index)) {
+    state.value = queue->config.base;
+    return SendReply(Request::kGetVringBase, GetStructBytes(state));
+  }
+  is_stopping_queue_ = true;
+  device_.StopQueue(state.index);
+  return absl::OkStatus();
+}
+
+Status Connection::SetLog(Message& message) {
+  PETAL_ASSIGN_OR_RETURN(const auto description, message.ReadPayload<LogDescription>());
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, message.TakeFile());
+  PETAL_ASSIGN_OR_RETURN(auto log,
+                         SharedMemory::Map(file, description.file_offset, description.size));
+  // QEMU sets the feature before the first log only if it starts the device during a migration.
+  // At a disconnection, version 7.2 discards the dirty pages that it has not yet collected.
+  const bool may_have_lost_pages = (features_ & kFeatureLogAll) != 0 && !memory_.HasLog();
+  memory_.SetLog(std::move(log));
+  if (may_have_lost_pages) memory_.LogAllRegions();
+  for (auto& [index, queue] : queues_) PETAL_RETURN_IF_ERROR(StartQueueIfReady(queue));
+  return absl::OkStatus();
+}
+
+Status Connection::SetFeatures(const Message& message) {
+  PETAL_ASSIGN_OR_RETURN(const auto features, message.ReadPayload<uint64_t>());
+  if ((features & kIncompatibleFeatures) != 0) {
+    return absl::InvalidArgumentError("packed rings and an IOMMU are not supported");
+  }
+  if ((features_ & ~features & kFeatureLogAll) != 0) memory_.SetLog(nullptr);
+  features_ = features;
+  return absl::OkStatus();
+}
+
+Status Connection::SetMemoryTable(const Message& message) {
+  PETAL_ASSIGN_OR_RETURN(const auto header, message.ReadPayload<MemoryTableHeader>());
+  std::vector<MemoryRegion> regions;
+  for (size_t index = 0; index < header.region_count; ++index) {
+    const size_t offset = sizeof(header) + index * sizeof(MemoryRegion);
+    PETAL_ASSIGN_OR_RETURN(regions.emplace_back(), message.ReadPayload<MemoryRegion>(offset));
+  }
+  PETAL_RETURN_IF_ERROR(memory_.SetRegions(regions, message.files));
+  for (const auto& [index, queue] : queues_) {
+    if (device_.IsStarted(index)) PETAL_RETURN_IF_ERROR(device_.MapRings(queue.config.address));
+  }
+  return absl::OkStatus();
+}
+
+Status Connection::SetInflightFile(Message& message) {
+  PETAL_ASSIGN_OR_RETURN(const auto description, message.ReadPayload<InflightDescription>());
+  PETAL_ASSIGN_OR_RETURN(const uint64_t size, GetInflightSize(description));
+  if (device_.HasStartedQueues() || description.size < size ||
+      description.file_offset % alignof(uint64_t) != 0) {
+    return absl::InvalidArgumentError("a queue is started, or the size or offset is invalid");
+  }
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, message.TakeFile());
+  PETAL_ASSIGN_OR_RETURN(inflight_memory_, SharedMemory::Map(file, description.file_offset, size));
+  inflight_description_ = description;
+  return absl::OkStatus();
+}
+
+Status Connection::SetQueueState(const Message& message) {
+  PETAL_ASSIGN_OR_RETURN(const auto state, message.ReadPayload<VringState>());
+  PETAL_ASSIGN_OR_RETURN(Queue * queue, GetQueue(state.index));
+  if (message.header.request == Request::kSetVringEnable) {
+    queue->is_enabled = state.value != 0;
+    if (queue->is_enabled && device_.IsStarted(state.index)) device_.KickQueue(state.index);
+    return StartQueueIfReady(*queue);
+  }
+  if (device_.IsStarted(state.index)) return absl::InvalidArgumentError("the queue is started");
+  if (message.header.request == Request::kSetVringBase) {
+    queue->config.base = state.value;
+  } else {
+    queue->config.size = state.value;
+  }
+  return absl::OkStatus();
+}
+
+Status Connection::SetQueueAddress(const Message& message) {
+  PETAL_ASSIGN_OR_RETURN(const auto address, message.ReadPayload<VringAddress>());
+  PETAL_ASSIGN_OR_RETURN(Queue * queue, GetQueue(address.index));
+  queue->config.address = address;
+  return device_.IsStarted(address.index) ? device_.MapRings(address) : absl::OkStatus();
+}
+
+Status Connection::SetQueueEventFd(Message& message) {
+  PETAL_ASSIGN_OR_RETURN(const auto value, message.ReadPayload<uint64_t>());
+  const uint32_t index = value % kMaxQueueCount;
+  PETAL_ASSIGN_OR_RETURN(Queue * queue, GetQueue(index));
+  const bool is_call = message.header.request == Request::kSetVringCall;
+  if (is_call && (value & kVringHasNoDescriptor) != 0) {
+    queue->call.reset();
+    return absl::OkStatus();
+  }
+  PETAL_ASSIGN_OR_RETURN(FileDescriptor file, message.TakeFile());
+  PETAL_RETURN_IF_ERROR(CheckIsEventFd(file));
+  if (is_call) {
+    queue->call = std::make_unique<EventSender>(loop_.GetRing(), std::move(file));
+    // The front end may already have stopped reading the previous descriptor.
+    if (device_.IsStarted(index)) NotifyGuest(index);
+    return absl::OkStatus();
+  }
+  if ((features_ & kFeatureProtocolFeatures) == 0) queue->is_enabled = true;
+  queue->kick =
+      std::make_unique<EventReceiver>(loop_.GetRing(), std::move(file), [this, queue, index] {
+        if (queue->is_enabled && device_.IsStarted(index)) device_.KickQueue(index);
+      });
+  return StartQueueIfReady(*queue);
+}
+
+StatusOr<Connection::Queue*> Connection::GetQueue(uint32_t index) {
+  if (index >= kMaxQueueCount) {
+    return absl::InvalidArgumentError(fmt::format("invalid queue index {}", index));
+  }
+  Queue& queue = queues_[index];
+  queue.config.address.index = index;
+  return &queue;
+}
+
+Status Connection::StartQueueIfReady(Queue& queue) {
+  Virtqueue::Config& config = queue.config;
+  const uint32_t index = config.address.index;
+  const bool awaits_log = (features_ & kFeatureLogAll) != 0 && !memory_.HasLog();
+  if (device_.IsStarted(index) || !queue.is_enabled || queue.kick == nullptr || awaits_log) {
+    return absl::OkStatus();
+  }
+  if (!std::has_single_bit(config.size) || config.size > kMaxQueueSize) {
+    return absl::InvalidArgumentError(fmt::format("invalid queue size {}", config.size));
+  }
+  std::optional<InflightTable> inflight;
+  if (inflight_memory_ != nullptr) {
+    const InflightDescription& description = inflight_description_;
+    if (index >= description.queue_count || config.size > description.queue_size) {
+      return absl::InvalidArgumentError("the queue exceeds the table of requests in flight");
+    }
+    const size_t offset = index * InflightTable::GetByteCount(description.queue_size);
+    inflight.emplace(&inflight_memory_->GetBytes()[offset], config.size);
+  }
+  config.uses_event_index = (features_ & GetFeatureMask(VIRTIO_RING_F_EVENT_IDX)) != 0;
+  const bool is_first = !device_.HasStartedQueues();
+  device_.StartQueue(config, inflight);
+  // The previous back end may have ended between a completion and its interrupt.
+  NotifyGuest(index);
+  if (is_first) ReportSize();
+  return absl::OkStatus();
+}
+
+}  // namespace petal::vhost_user

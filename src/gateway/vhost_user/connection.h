@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "gateway/vhost_user/block_device.h"
+#include "gateway/vhost_user/event_fd.h"
+#include "gateway/vhost_user/message_socket.h"
+#include "runtime/uring/uring_loop.h"
+
+namespace petal::vhost_user {
+
+// The back end of one vhost-user connection: it applies the front end's messages to a BlockDevice.
+// An invalid message closes it.
+//
+// It may be destroyed only if IsFinished(), or once the disk's callbacks have been dropped.
+class Connection final : private BlockDevice::Delegate {
+ public:
+  Connection(UringLoop& loop, FileDescriptor socket, std::shared_ptr<Disk> disk,
+             BufferPool& buffers);
+
+  // Tells the front end to read the configuration again, unless it has the disk's present size.
+  void ReportSize();
+
+  // Releases the socket, the guest's memory and the disk.
+  void Close();
+
+  bool IsFinished() const { return disk_ == nullptr && device_.IsIdle(); }
+
+ private:
+  struct Queue {
+    Virtqueue::Config config;
+    bool is_enabled = false;
+    std::unique_ptr<EventReceiver> kick;
+    std::unique_ptr<EventSender> call;
+  };
+
+  void NotifyGuest(uint32_t queue_index) override;
+  void OnQueueStopped(uint32_t queue_index, uint16_t next_available_index) override;
+
+  void CloseOnError(const Status& status);
+  Status HandleMessage(Message& message);
+  // Returns Unimplemented for a message that has no reply of its own.
+  Status AnswerQuery(Message& message);
+  Status ApplySetting(Message& message);
+  Status SendReply(Request request, ByteSpan payload, const FileDescriptor* file = nullptr);
+
+  Status SendConfig(const Message& message);
+  Status SendInflightFile(const Message& message);
+  Status StopQueue(const Message& message);
+  Status SetLog(Message& message);
+  Status SetFeatures(const Message& message);
+  Status SetMemoryTable(const Message& message);
+  Status SetInflightFile(Message& message);
+  Status SetQueueState(const Message& message);
+  Status SetQueueAddress(const Message& message);
+  Status SetQueueEventFd(Message& message);
+
+  StatusOr<Queue*> GetQueue(uint32_t index);
+  // Does nothing unless the queue is stopped, enabled and has its kick descriptor.
+  Status StartQueueIfReady(Queue& queue);
+
+  UringLoop& loop_;
+  // Null once closed.
+  std::shared_ptr<Disk> disk_;
+  uint64_t features_ = 0;
+  GuestMemory memory_;
+  std::unique_ptr<SharedMemory> inflight_memory_;
+  InflightDescription inflight_description_;
+  BlockDevice device_;
+  std::map<uint32_t, Queue> queues_;
+  // The front end waits for the reply to GET_VRING_BASE.
+  bool is_stopping_queue_ = false;
+  // The disk's size at the last GET_CONFIG.
+  std::optional<uint64_t> reported_size_;
+  FileDescriptor back_end_channel_;
+  std::unique_ptr<MessageSocket> socket_;
+};
+
+}  // namespace petal::vhost_user

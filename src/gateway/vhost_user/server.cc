@@ -1,0 +1,38 @@
+#include "gateway/vhost_user/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gateway/vhost_user/connection.h"
+
+namespace petal::vhost_user {
+
+Server::Server(UringLoop& loop) : loop_(loop) {}
+
+Server::~Server() = default;
+
+void Server::AddConnection(FileDescriptor socket, const std::shared_ptr<Disk>& disk) {
+  RemoveFinishedConnections();
+  if (connections_.count(disk->GetName()) >= kMaxConnectionsPerDisk) {
+    return spdlog::warn("disk {} has its limit of {} vhost-user connections: close one of them",
+                        disk->GetName(), kMaxConnectionsPerDisk);
+  }
+  connections_.emplace(disk->GetName(),
+                       std::make_unique<Connection>(loop_, std::move(socket), disk, buffers_));
+}
+
+void Server::CloseConnections(const std::string& disk_name) {
+  for (auto [entry, end] = connections_.equal_range(disk_name); entry != end; ++entry) {
+    entry->second->Close();
+  }
+  RemoveFinishedConnections();
+}
+
+void Server::ReportSizes() {
+  for (const auto& [name, connection] : connections_) connection->ReportSize();
+}
+
+void Server::RemoveFinishedConnections() {
+  std::erase_if(connections_, [](const auto& entry) { return entry.second->IsFinished(); });
+}
+
+}  // namespace petal::vhost_user

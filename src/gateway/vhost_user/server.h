@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "client/disk.h"
+#include "runtime/buffer_pool.h"
+#include "runtime/uring/file_descriptor.h"
+#include "runtime/uring/uring_loop.h"
+
+namespace petal::vhost_user {
+
+class Connection;
+
+// Serves disks as vhost-user-blk devices, on the sockets that it is given.
+//
+// Disks use the server's buffers. Shut down in this order: close the connections of every disk,
+// destroy the disks, destroy the server.
+class Server {
+ public:
+  // A migration within one host needs two. Closed ones count until their requests have ended.
+  static constexpr size_t kMaxConnectionsPerDisk = 4;
+
+  explicit Server(UringLoop& loop);
+  ~Server();
+
+  // Closes `socket` if the disk has too many connections.
+  void AddConnection(FileDescriptor socket, const std::shared_ptr<Disk>& disk);
+
+  void CloseConnections(const std::string& disk_name);
+
+  // Informs the guests whose disks have grown.
+  void ReportSizes();
+
+ private:
+  void RemoveFinishedConnections();
+
+  UringLoop& loop_;
+  BufferPool buffers_{16 * kMiB};
+  // By disk name.
+  std::multimap<std::string, std::unique_ptr<Connection>> connections_;
+};
+
+}  // namespace petal::vhost_user

@@ -1,0 +1,114 @@
+"""A Linux guest, and the load generator, use disks through vhost-user-blk."""
+
+import contextlib
+import filecmp
+import random
+import shlex
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from linux_guest import ROOT_DISK_SIZE, Guest
+from local_cluster import MIB, wait_until
+from nbd_io import connect_nbd, write_pattern
+
+DATA_SIZE = 16 * MIB
+
+
+def attach_disks(cluster, *options, gateway="gateway-0"):
+    """Returns the QEMU options of a VM with two processors and both disks."""
+    return ["-smp", "2"] + [word for name in ("root", "data") for word in shlex.split(
+        cluster.attach_disk(name, "--protocol=vhost-user", "--format=qemu", *options,
+                            gateway=gateway))]
+
+
+@pytest.fixture
+def guest(new_cluster, tmp_path):
+    new_cluster.create("--gateways", 2, "--metadata-servers", 1)
+    guest = Guest(tmp_path)
+    guest.install_root(new_cluster.create_attached_disk("root", ROOT_DISK_SIZE), "read-loop-init",
+                       ["/usr/sbin/blkdiscard"])
+    write_pattern(new_cluster.create_attached_disk("data", DATA_SIZE), seed=1, length=DATA_SIZE)
+    for name in ("root", "data"):
+        new_cluster.run("disk", "detach", name, "--gateway", "gateway-0")
+    return guest
+
+
+def wait_for_reads(guest, disk_size=DATA_SIZE):
+    def count_passes():
+        console = guest.read_console()
+        assert "panic" not in console and "I/O error" not in console, console[-3000:]
+        return console.count(f"guest: read {disk_size // 512} sectors")
+
+    expected_count = count_passes() + 2
+    wait_until(lambda: count_passes() >= expected_count, f"the guest reads {disk_size} bytes")
+
+
+def test_queues_discard_zeroing_and_resizing(new_cluster, guest):
+    cluster = new_cluster
+    with guest.run_qemu(*attach_disks(cluster)) as qemu:
+        assert Path(cluster.attach_disk("data")).is_socket()
+        assert "another --protocol" in cluster.get_error(
+            "disk", "attach", "data", "--gateway", "gateway-0", "--protocol", "nbd")
+        wait_for_reads(guest)
+        assert "guest: data, 4096, write through, mq/0 mq/1\n" in guest.read_console()
+
+        cluster.run("disk", "resize", "data", "--size", "17M")
+        wait_for_reads(guest, 17 * MIB)
+        qemu.execute_command("stop")
+        cluster.run("disk", "resize", "data", "--size", "18M")
+        qemu.execute_command("cont")
+        wait_for_reads(guest, 18 * MIB)
+        cluster.stop_node("gateway-0")
+        cluster.run("disk", "resize", "data", "--size", "19M")
+        cluster.manage("start-node", "gateway-0")
+        wait_for_reads(guest, 19 * MIB)
+
+    cluster.run("disk", "detach", "data", "--gateway", "gateway-0")
+    with connect_nbd(cluster.attach_disk("data")) as handle:
+        expected = bytes(2 * MIB) + random.Random(1).randbytes(DATA_SIZE)[2 * MIB:]
+        assert handle.pread(DATA_SIZE, 0) == expected
+    wait_until(lambda: cluster.run_json("disk", "show", "data")["used_bytes"] == DATA_SIZE - MIB,
+               "only the discarded range is free")
+
+
+@pytest.mark.parametrize("restarts_gateway", [False, True])
+def test_migration_copies_every_page_that_the_gateway_wrote(new_cluster, guest, restarts_gateway):
+    cluster = new_cluster
+    with contextlib.ExitStack() as stack:
+        source = stack.enter_context(guest.run_qemu(*attach_disks(cluster)))
+        options = attach_disks(cluster, "--shared", gateway="gateway-1")
+        destination = stack.enter_context(guest.run_qemu(*options, "-incoming", "defer", "-S"))
+        wait_for_reads(guest)
+        source.start_migration(destination, "unix:migration")
+        wait_for_reads(guest)
+        if restarts_gateway:
+            cluster.kill_nodes("gateway-0")
+            cluster.manage("start-node", "gateway-0")
+            wait_for_reads(guest)
+        source.finish_migration()
+        wait_until(lambda: destination.execute_command("query-status")["status"] == "paused",
+                   "the destination has the state")
+        paths = [guest.directory / name for name in ("source-memory", "destination-memory")]
+        for qemu, path in zip((source, destination), paths):
+            stack.callback(path.unlink, missing_ok=True)
+            qemu.execute_command("pmemsave", {"val": MIB, "size": 255 * MIB, "filename": str(path)})
+        assert filecmp.cmp(*paths, shallow=False)
+        destination.execute_command("cont")
+        wait_for_reads(guest)
+
+
+def test_requests_in_flight_survive_gateway_crashes(cluster):
+    with ThreadPoolExecutor() as pool:
+        run = pool.submit(cluster.run_json, "bench", "--gateway=gateway-0", "--protocol=vhost-user",
+                          "--disks=2", "--depth=64", "--working-set=8M", "--duration=4s")
+        wait_until(lambda: run.done() or len(cluster.run_json(
+            "top", "--count=1", "--interval=100ms")["disks"]) == 2, "both disks have requests")
+        for signal_number in (signal.SIGKILL, signal.SIGTERM, signal.SIGKILL):
+            cluster.stop_node("gateway-0", signal_number)
+            cluster.manage("start-node", "gateway-0")
+            cluster.run("top", "--count=1", "--interval=300ms")
+        # The command fails on any wrong read, and aborts on a repeated completion.
+        run.result()
