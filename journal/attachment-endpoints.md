@@ -39,6 +39,18 @@ A restarted gateway does not know its attachments until it reaches the leader, a
 retry delay up to 16 s. The socket files therefore stay at an exit, and the next process listens on all of them
 at once. Clients wait in the backlog, and the sockets of ended attachments are removed without an `accept`.
 
+## Old connections within one attachment
+
+The gateway discards a closed connection's unread requests when a new one arrives. Over TCP it could not see
+the close: with a full receive window, the FIN waits in the client's kernel behind the requests. A test
+showed an old write, and an old trim, replacing newer data.
+
+| option | verdict |
+|---|---|
+| A new connection closes the older ones | Ends `CAN_MULTI_CONN`, and `nbdinfo` would disconnect a VM. |
+| TCP keepalive | An orphaned socket still acknowledges it. |
+| Send one byte of the write's reply early, and wait for its acknowledgement | Chosen. Linux answers data for a closed socket with a reset. It costs one delayed ACK after each new writer. |
+
 ## Users of the daemons
 
 `LoadCredential=` would need no change of owner, but it changes the command line, so drop-ins that replace
