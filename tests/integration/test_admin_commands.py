@@ -201,6 +201,7 @@ def test_without_a_quorum(cluster):
                          "--timeout", "2s")
     assert result.returncode == 1
     assert json.loads(result.stdout)["health"] == "unavailable"
+    assert json.loads(result.stdout)["problem_details"][0]["kind"] == "metadata_unavailable"
     assert re.search("majority|quorum", cluster.get_error("disk", "list", "--timeout", "2s"))
 
 

@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "cli/admin/format.h"
+#include "protocol/problem_set.h"
 
 namespace petal {
 namespace {
@@ -43,6 +44,21 @@ TEST(FormatStatusTest, FitsOneScreenForALargeCluster) {
   EXPECT_LE(std::ranges::count(text, '\n'), 24);
   EXPECT_THAT(text, testing::HasSubstr("12500: vm-0, vm-1, vm-2 and others"));
   EXPECT_THAT(text, testing::HasSubstr("0 of 400 connected"));
+}
+
+TEST(FormatStatusTest, NumerousProblemsDoNotHideAnotherKind) {
+  ProblemSet problems = {{.kind = ProblemKind::kUpgradeUnfinished, .node = "storage-7"}};
+  for (int index = 0; index < 12500; ++index) {
+    problems.insert({.kind = ProblemKind::kDiskDegraded, .disk = "vm-" + std::to_string(index)});
+  }
+  pb::ClusterStatus status;
+  EncodeProblems(problems, status);
+  EXPECT_EQ(status.problem_details_size(), 101);
+  const std::string text = FormatStatus(status);
+  EXPECT_LE(std::ranges::count(text, '\n'), 24);
+  EXPECT_THAT(text, testing::HasSubstr("warning: 12501 problems"));
+  EXPECT_THAT(text, testing::HasSubstr("12496 more like this"));
+  EXPECT_THAT(text, testing::HasSubstr("storage-7"));
 }
 
 }  // namespace
