@@ -5,6 +5,8 @@
 #include <random>
 #include <set>
 
+#include "metadata/placement.h"
+
 namespace petal {
 namespace {
 
