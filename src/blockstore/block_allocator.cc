@@ -35,8 +35,15 @@ const Allocation& BlockAllocator::Allocate(SegmentId segment, uint64_t first_blo
 void BlockAllocator::RecordWrite(uint32_t block_count, uint64_t batch_number) {
   if (std::exchange(batch_number_, batch_number) != batch_number) {
     previous_batch_write_count_ = std::exchange(batch_write_count_, 0);
-    next_location_ = 0;
+    // A new run for each batch would soon split every long run of the device.
+    const uint32_t expected_count =
+        std::min(std::exchange(batch_block_count_, 0), FreeSpaceMap::kMaxRunLength);
+    if (previous_batch_write_count_ < 2 ||
+        free_space_.CountFreeBlocksAt(next_location_, expected_count) < expected_count) {
+      next_location_ = 0;
+    }
   }
+  batch_block_count_ += block_count;
   ++batch_write_count_;
   // The floor keeps the average out of the slow subnormal range.
   large_write_share_ = std::max(

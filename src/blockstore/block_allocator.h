@@ -14,11 +14,12 @@ struct Allocation {
 
 // Chooses the locations of new data, to minimize the device requests of writes and later reads.
 //
-// The writes of a batch follow each other in the longest free run, which merges them. But that
-// splits the runs that large writes need. So a write takes the shortest run that holds it if it has
-// nothing to merge with, or if long runs are scarce and large writes are common. Once all runs are
-// short, so does a cold write: it fills an isolated free block for a long time, and the free space
-// collects among the hot data. The numbers behind these rules are in journal/block-allocation.md.
+// The writes of a batch follow each other in the longest free run, or after the last batch, which
+// merges them. But that splits the runs that large writes need. So a write takes the shortest run
+// that holds it if it has nothing to merge with, or if long runs are scarce and large writes are
+// common. Once all runs are short, so does a cold write: it fills an isolated free block for a long
+// time, and the free space collects among the hot data. The numbers behind these rules are in
+// journal/block-allocation.md.
 class BlockAllocator {
  public:
   BlockAllocator(FreeSpaceMap& free_space, uint64_t total_block_count)
@@ -43,6 +44,7 @@ class BlockAllocator {
   const uint64_t total_block_count_;
   uint64_t batch_number_ = 0;
   uint64_t batch_write_count_ = 0;
+  uint32_t batch_block_count_ = 0;
   uint64_t previous_batch_write_count_ = 0;
   double large_write_share_ = 0;  // A moving average. A large write has more than one block.
   uint64_t next_location_ = 0;    // After the batch's last hot extent. Location 0 is never free.
