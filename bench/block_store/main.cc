@@ -267,6 +267,25 @@ void MeasureSequentialReads(const Options& options) {
   }
 }
 
+void MeasureDefragmentation(const Options& options) {
+  for (const uint64_t percent : {20, 50, 86}) {
+    StoreDriver driver(options.directory, options.device_mib * kMiB, DataMode::kStored);
+    const uint64_t block_count = FillStore(driver, percent);
+    const auto run_load = [&](const char* label, const Load& load) {
+      PrintResult(fmt::format("{}% full, {}", percent, label), driver.RunLoad(load));
+    };
+    const Load scan = MakeSequentialLoad(block_count, 1);
+    run_load("fresh scan", scan);
+    run_load("3 random overwrites",
+             {3 * block_count, 32, 0, ChooseRandomBlock(driver, block_count)});
+    run_load("scan at once", scan);
+    const double seconds = driver.WaitForDefragmentation();
+    fmt::print("{}% full, idle: {:.2f} moves a block in {:.1f} s\n", percent,
+               Divide(driver.GetStore().GetDefragmentedBytes(), block_count * kBlockSize), seconds);
+    run_load("scan after that", scan);
+  }
+}
+
 }  // namespace
 }  // namespace petal::blockstore
 
@@ -276,6 +295,7 @@ int main(int argc, char** argv) {
       {"aging", MeasureAging},
       {"checkpoints", MeasureCheckpoints},
       {"cpu", MeasureCpu},
+      {"defragmentation", MeasureDefragmentation},
       {"first-writes", MeasureFirstWrites},
       {"memory", MeasureMemory},
       {"restart", MeasureRestart},
@@ -289,7 +309,7 @@ int main(int argc, char** argv) {
   app.add_option("--memory-dir", options.memory_directory,
                  "The same for `cpu`, `first-writes` and `memory`")
       ->check(CLI::ExistingDirectory);
-  app.add_option("--device-mib", options.device_mib, "For `aging`, `checkpoints` and `sequential`")
+  app.add_option("--device-mib", options.device_mib, "For the suites that store data")
       ->check(CLI::Range(64, 1 << 20));
   app.add_option("--index-gib", options.index_gib,
                  "The stored data for `cpu`, `first-writes` and `restart`")

@@ -51,6 +51,7 @@ StoreDriver::StoreDriver(const std::string& directory, uint64_t device_size, Dat
   device_ = std::make_unique<ObservedDevice>(
       *loop_, std::move(file), mode == DataMode::kStored ? ByteSpan() : data_.GetBlocks(0));
   store_ = loop_->RunTask(BlockStore::Format(*loop_, *device_, options_)).value();
+  if (mode == DataMode::kStored) store_->EnableDefragmentation();
 }
 
 LoadResult StoreDriver::RunLoad(const Load& load) {
@@ -68,6 +69,18 @@ LoadResult StoreDriver::RunLoad(const Load& load) {
   result_.writes = result_.checkpoint_writes;
   result_.writes.Merge(result_.other_writes);
   return std::exchange(result_, {});
+}
+
+double StoreDriver::WaitForDefragmentation() {
+  const Time start_time = loop_->GetTime();
+  Time last_move_time = start_time;
+  while (loop_->GetTime() - last_move_time < 2s) {
+    const uint64_t moved_bytes = store_->GetDefragmentedBytes();
+    loop_->StartTimer(50ms, [this] { loop_->Stop(); });
+    loop_->Run();
+    if (store_->GetDefragmentedBytes() != moved_bytes) last_move_time = loop_->GetTime();
+  }
+  return ToSeconds(last_move_time - start_time);
 }
 
 uint64_t GetResidentBytes() {

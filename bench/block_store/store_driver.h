@@ -69,6 +69,9 @@ class StoreDriver {
   // Sets the layer of later requests.
   void SetLayer(Layer layer) { layer_ = layer; }
   LoadResult RunLoad(const Load& load);
+  // Runs without requests until the store has moved no data for 2 s. Returns the seconds before
+  // that.
+  double WaitForDefragmentation();
   // Destroys the store without a shutdown, as a crash does, and times how a new process opens
   // it. Requires kDiscarded.
   RestartResult Restart();

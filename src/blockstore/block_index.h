@@ -56,6 +56,18 @@ class BlockIndex {
     }
   }
 
+  // Calls `function(page, first_block)` for the pages with data among the next `max_run_count` runs
+  // from `first_block` on. Returns the block to continue at, or kSegmentBlockLimit.
+  template <typename Function>
+  uint64_t VisitDataPages(uint64_t first_block, uint64_t max_run_count, Function function) const {
+    auto run = FindRun({first_block, kSegmentBlockLimit});
+    for (; run != runs_.end() && max_run_count > 0; ++run, --max_run_count) {
+      if (run->second.page.GetDataBlockCount() > 0)
+        function(run->second.page, GetBlocks(run).begin);
+    }
+    return run == runs_.end() ? kSegmentBlockLimit : GetBlocks(run).begin;
+  }
+
   // Replaces one record and returns the former one; a tombstone if there was none.
   IndexEntry Put(uint64_t block, Layer layer, IndexEntry entry);
   // Stores `records` in order, and erases the records that they hide. Adjacent ones of the same

@@ -6,6 +6,8 @@
 #include "blockstore/argument_checks.h"
 #include "blockstore/block_reader.h"
 #include "blockstore/checkpointer.h"
+#include "blockstore/defragmenter.h"
+#include "blockstore/discarder.h"
 #include "blockstore/index_collector.h"
 #include "blockstore/index_queries.h"
 #include "blockstore/layer_groups.h"
@@ -43,13 +45,19 @@ class LoggedBlockStore final : public BlockStore {
                                store_->superblock.GetLogCapacity() / kMinIntervalsPerRing),
                       options.image_record_bytes),
         reader_(loop, device, log_),
-        space_(store_->superblock, state_, store_->free_space, log_, reader_,
+        space_(loop, store_->superblock, state_, store_->free_space, log_, reader_,
                options.max_pending_bytes),
         collector_(loop, state_, options.collection_slice_size,
                    [this](RecordType type, SegmentId segment, BlockRange blocks) {
                      CollectSlice(type, segment, blocks);
                    }),
-        reclaim_timer_(loop) {
+        reclaim_timer_(loop),
+        mover_({loop, device}, state_, store_->free_space, log_,
+               [this](SegmentId segment, std::span<const IndexRecord> records) {
+                 Relocate(segment, records);
+               }),
+        discarder_({loop, device}, store_->free_space, space_, log_, MakePacer(),
+                   options.discard_delay) {
     UpdateLogReservation();
   }
 
@@ -61,6 +69,13 @@ class LoggedBlockStore final : public BlockStore {
   const std::string& GetProperties() const override { return state_.GetProperties(); }
   void WaitDurable(StatusCallback on_done) override { log_.WaitDurable(std::move(on_done)); }
   void EnableIndexCompaction() override { collector_.EnableCompaction(); }
+  void EnableDefragmentation() override {
+    if (!defragmenter_)
+      defragmenter_.emplace(state_, store_->free_space, space_, mover_, MakePacer());
+  }
+  uint64_t GetDefragmentedBytes() const override {
+    return defragmenter_ ? defragmenter_->GetMovedBlockCount() * kBlockSize : 0;
+  }
   bool HasSpaceForReplica(SegmentId segment) const override {
     return space_.HasSpaceForReplica(segment);
   }
@@ -116,7 +131,7 @@ class LoggedBlockStore final : public BlockStore {
       AppendValues(record_,
                    IndexEntry{locations[i], ComputeDataChecksum(segment, first_block + i, block)});
     }
-    CommitRecord();
+    CommitRequest(segment, count);
     return absl::OkStatus();
   }
 
@@ -127,7 +142,7 @@ class LoggedBlockStore final : public BlockStore {
     BeginRecord(record_, RecordType::kZero, segment);
     AppendStamp(record_, stamp);
     AppendValues(record_, blocks);
-    CommitRecord();
+    CommitRequest(segment, 0);
     return absl::OkStatus();
   }
 
@@ -156,7 +171,7 @@ class LoggedBlockStore final : public BlockStore {
       }
       AppendValues(record_, IndexRecord{static_cast<uint32_t>(record.block), record.layer, entry});
     }
-    CommitRecord();
+    CommitRequest(segment, data.size() / kBlockSize);
     return absl::OkStatus();
   }
 
@@ -195,17 +210,20 @@ class LoggedBlockStore final : public BlockStore {
 
   void DeleteReplica(SegmentId segment) override {
     checkpointer_.HandleReplicaDeletion(segment);
+    if (defragmenter_) defragmenter_->HandleReplicaDeletion(segment);
     BeginRecord(record_, RecordType::kDeleteReplica, segment);
     CommitRecord();
   }
 
   void Read(SegmentId segment, Layer layer, BlockRange blocks, ReadCallback on_done) override {
+    activity_.RecordRequest();
     reader_.Read(segment, GetIndex(segment), layer, blocks, std::move(on_done));
   }
   void ReadRecords(SegmentId segment, std::span<const BlockRange> ranges, Tombstones tombstones,
                    RecordsCallback on_done) override {
     std::vector<BlockRange> clamped(ranges.size());
     std::ranges::transform(ranges, clamped.begin(), ClampRange);
+    activity_.RecordRequest();
     reader_.ReadRecords(segment, GetIndex(segment), clamped, tombstones, std::move(on_done));
   }
   std::vector<BlockRecord> ListRecords(SegmentId segment, BlockRange blocks) const override {
@@ -246,6 +264,22 @@ class LoggedBlockStore final : public BlockStore {
     return locations;
   }
 
+  // Commits the record of a Write, Zero or Install that stores `block_count` blocks.
+  void CommitRequest(SegmentId segment, uint64_t block_count) {
+    CommitRecord();
+    activity_.RecordRequest();
+    if (defragmenter_) defragmenter_->RecordWrite(segment, block_count);
+  }
+
+  void Relocate(SegmentId segment, std::span<const IndexRecord> records) {
+    log_.UpgradeFormat();
+    BeginRecord(record_, RecordType::kRelocate, segment);
+    AppendArray(record_, records);
+    CommitRecord();
+  }
+
+  BackgroundPacer MakePacer() const { return {loop_, activity_, options_.idle_time}; }
+
   void CommitRecord() {
     if (!log_.GetHealth().ok()) return;
     const ByteSpan record = FinishRecord(record_);
@@ -255,6 +289,7 @@ class LoggedBlockStore final : public BlockStore {
     checkpointer_.Advance(record.size());
     if (log_.GetOpenBytes() >= options_.max_batch_bytes) log_.SealBatch();
     UpdateLogReservation();
+    discarder_.HandleMutation();
   }
 
   // Mutations pay for checkpoints, but a full device may get none until its reservation shrinks.
@@ -289,6 +324,10 @@ class LoggedBlockStore final : public BlockStore {
   ByteVector record_;
   IndexCollector collector_;
   Timer reclaim_timer_;
+  ForegroundActivity activity_{log_, reader_};
+  BlockMover mover_;
+  std::optional<Defragmenter> defragmenter_;
+  Discarder discarder_;
 };
 
 }  // namespace

@@ -34,6 +34,10 @@ struct BlockStoreOptions {
   uint64_t image_record_bytes = 2 * kKiB;
   // The index pages, counted once per layer, that one background step examines after SetLayers.
   uint64_t collection_slice_size = 256;
+  // Defragmentation and discards run at full speed after this time without a request.
+  Duration idle_time = 1s;
+  // Free space is discarded once it has been unused for one to two times this.
+  Duration discard_delay = 10s;
   // Open updates the indexes and rebuilds the free space on a thread for each this many bytes of
   // replayed log, up to 8. Must not be 0.
   uint64_t log_bytes_per_recovery_thread = 16 * kMiB;
@@ -89,6 +93,10 @@ class BlockStore {
   // From now on, the background also merges the layers of each layer group (see layer_groups.h),
   // and erases the tombstones of complete replicas that hide no data. Peers must tolerate that.
   virtual void EnableIndexCompaction() = 0;
+  // From now on, the background rewrites scattered data. That raises the format version.
+  virtual void EnableDefragmentation() = 0;
+  // The bytes that it has moved since the store was opened.
+  virtual uint64_t GetDefragmentedBytes() const = 0;
 
   // Runs `on_done` once every earlier mutation is durable. Callbacks run in order.
   virtual void WaitDurable(StatusCallback on_done) = 0;

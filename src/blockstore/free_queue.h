@@ -39,6 +39,10 @@ class FreeQueue {
     return true;
   }
 
+  bool IsEmpty() const { return groups_.empty(); }
+  // Requires an entry.
+  uint64_t GetLastBatchNumber() const { return groups_.back().batch_number; }
+
   // Forgets all entries without freeing their locations.
   void Clear() { groups_.clear(); }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 
 namespace petal::blockstore {
 namespace {
@@ -45,10 +46,12 @@ uint16_t GetRunClasses(uint64_t group) {
 
 }  // namespace
 
-FreeSpaceMap::FreeSpaceMap(std::vector<uint64_t> groups) : groups_(std::move(groups)) {
+FreeSpaceMap::FreeSpaceMap(std::vector<uint64_t> groups)
+    : groups_(std::move(groups)), states_(groups_.size()) {
   levels_.emplace_back(groups_.size());
   for (size_t i = 0; i < groups_.size(); ++i) {
     free_count_ += std::popcount(groups_[i]);
+    states_[i] = groups_[i] == kEmptyGroup ? GroupState::kEmpty : GroupState::kUsed;
     levels_[0][i] = GetRunClasses(groups_[i]);
   }
   for (size_t level = 0; levels_[level].size() > 1; ++level) {
@@ -85,6 +88,8 @@ void FreeSpaceMap::Take(Extent extent) {
     const uint32_t count = std::min(extent.GetEnd() - location, kGroupSize - location % kGroupSize);
     const uint64_t bits = MakeBits(location % kGroupSize, count);
     PETAL_CHECK((groups_[location / kGroupSize] & bits) == bits);
+    if (groups_[location / kGroupSize] == kEmptyGroup)
+      states_[location / kGroupSize] = GroupState::kUsed;
     groups_[location / kGroupSize] -= bits;
     UpdateSummaries(location / kGroupSize);
     location += count;
@@ -95,8 +100,45 @@ void FreeSpaceMap::Free(Location location) {
   const uint64_t bit = MakeBits(location % kGroupSize, 1);
   PETAL_CHECK((groups_[location / kGroupSize] & bit) == 0);
   groups_[location / kGroupSize] |= bit;
+  if (groups_[location / kGroupSize] == kEmptyGroup)
+    states_[location / kGroupSize] = GroupState::kEmpty;
   ++free_count_;
   UpdateSummaries(location / kGroupSize);
+}
+
+void FreeSpaceMap::MarkEmptyGroupsUnused() {
+  for (size_t index = FindState(0, GroupState::kEmpty); index < states_.size();
+       index = FindState(index, GroupState::kEmpty)) {
+    states_[index] = GroupState::kUnused;
+  }
+}
+
+Extent FreeSpaceMap::FindUnusedGroups(uint64_t begin, uint64_t max_count) const {
+  size_t index = FindState(begin / kGroupSize, GroupState::kUnused);
+  Extent extent = {static_cast<Location>(index * kGroupSize), 0};
+  for (; index < states_.size() && states_[index] == GroupState::kUnused &&
+         extent.count + kGroupSize <= max_count;
+       ++index) {
+    extent.count += kGroupSize;
+  }
+  return extent;
+}
+
+void FreeSpaceMap::FreeDiscardedGroups(Extent extent) {
+  free_count_ += extent.count;
+  for (size_t index = extent.location / kGroupSize; index < extent.GetEnd() / kGroupSize; ++index) {
+    PETAL_CHECK(groups_[index] == 0);
+    groups_[index] = kEmptyGroup;
+    states_[index] = GroupState::kDiscarded;
+    UpdateSummaries(index);
+  }
+}
+
+// A 4 TB device has 15 million groups, which memchr scans in under a millisecond.
+size_t FreeSpaceMap::FindState(size_t begin_index, GroupState state) const {
+  const void* const found = std::memchr(states_.data() + begin_index, static_cast<int>(state),
+                                        states_.size() - begin_index);
+  return found == nullptr ? states_.size() : static_cast<const GroupState*>(found) - states_.data();
 }
 
 Extent FreeSpaceMap::FindRunOfClass(int length_class) const {

@@ -16,16 +16,20 @@ struct Extent {
 };
 
 // The free blocks, indexed by the length of their runs. A run is a maximal free extent within one
-// aligned group of kMaxRunLength blocks. It takes 10 bits for 8 blocks.
+// aligned group of kMaxRunLength blocks. It takes 11 bits for 8 blocks.
 class FreeSpaceMap {
  public:
   static constexpr uint32_t kMaxRunLength = 64;
+  static constexpr uint64_t kEmptyGroup = ~uint64_t{0};
 
   FreeSpaceMap() : FreeSpaceMap(std::vector<uint64_t>(1)) {}
   // Bit i of groups[k] is set if location k * kMaxRunLength + i is free. Requires a group.
   explicit FreeSpaceMap(std::vector<uint64_t> groups);
 
   uint64_t GetFreeCount() const { return free_count_; }
+  uint64_t GetGroupCount() const { return groups_.size(); }
+  // A bit for each free block of the group.
+  uint64_t GetGroup(uint64_t index) const { return groups_[index]; }
   // Returns the number of consecutive free blocks from `location` on, up to `limit`.
   uint32_t CountFreeBlocksAt(uint64_t location, uint32_t limit) const;
 
@@ -40,15 +44,28 @@ class FreeSpaceMap {
   void Take(Extent extent);
   void Free(Location location);
 
+  // Marks the empty groups that have not been discarded since their last use. Take ends that state.
+  void MarkEmptyGroupsUnused();
+  // Returns the first consecutive unused groups from the location `begin` on, with at most
+  // `max_count` blocks. The result is empty if there are none.
+  Extent FindUnusedGroups(uint64_t begin, uint64_t max_count) const;
+  // Frees a result of FindUnusedGroups that was taken.
+  void FreeDiscardedGroups(Extent extent);
+
  private:
   using ClassMask = uint16_t;  // A set of length classes.
   static constexpr size_t kFanOut = 32;
 
+  enum class GroupState : uint8_t { kUsed, kEmpty, kUnused, kDiscarded };
+
+  // Returns the group count if no group from `begin_index` on has `state`.
+  size_t FindState(size_t begin_index, GroupState state) const;
   Extent FindRunOfClass(int length_class) const;
   void UpdateSummaries(size_t group_index);
   ClassMask CombineChildren(size_t level, size_t parent_index) const;
 
   std::vector<uint64_t> groups_;  // A bit for each free block.
+  std::vector<GroupState> states_;
   // A tree. Level 0 has the classes of each group's runs, and each higher level has the union of
   // kFanOut elements of the level below. The last level has one element.
   std::vector<std::vector<ClassMask>> levels_;

@@ -104,8 +104,10 @@ void ListDataReferences(ByteSpan record, std::vector<DataReference>& references)
     for (uint64_t block = reader.Read<BlockRange>().begin; reader.GetRemainingSize() > 0; ++block) {
       add_reference(block, reader.Read<IndexEntry>());
     }
-  } else if (header.type == RecordType::kInstall) {
-    reader.ReadBytes(sizeof(BlockRange) + sizeof(LayerRange) + sizeof(uint8_t));
+  } else if (header.type == RecordType::kInstall || header.type == RecordType::kRelocate) {
+    if (header.type == RecordType::kInstall) {
+      reader.ReadBytes(sizeof(BlockRange) + sizeof(LayerRange) + sizeof(uint8_t));
+    }
     while (reader.GetRemainingSize() > 0) {
       const auto installed = reader.Read<IndexRecord>();
       add_reference(installed.block, installed.entry);

@@ -21,7 +21,8 @@ enum class RecordType : uint32_t {
   kChangesImage = 10,  // Changes, last first, that precede those already restored.
   kPagesImage = 11,    // See BlockIndex::EncodePages.
   // Since format version 2.
-  kCompact = 12,  // BlockRange.
+  kCompact = 12,   // BlockRange.
+  kRelocate = 13,  // IndexRecords that replace records with the same data.
 };
 
 // The flags of a kInstall record. It appends a kRepair change.

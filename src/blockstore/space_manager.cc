@@ -23,10 +23,11 @@ Status MakeDeviceFullError() {
 
 }  // namespace
 
-SpaceManager::SpaceManager(const Superblock& superblock, const StoreState& state,
+SpaceManager::SpaceManager(EventLoop& loop, const Superblock& superblock, const StoreState& state,
                            FreeSpaceMap& free_space, LogWriter& log, const BlockReader& reader,
                            uint64_t max_pending_bytes)
-    : state_(state),
+    : loop_(loop),
+      state_(state),
       free_space_(free_space),
       log_(log),
       reader_(reader),
@@ -127,6 +128,26 @@ std::optional<Location> SpaceManager::AllocateOverflowBlock() {
   const auto location = static_cast<Location>(next_overflow_location_++);
   free_space_.Take({location, 1});
   return location;
+}
+
+uint64_t SpaceManager::CountSpareLocations() const {
+  const uint64_t free_count = log_.GetHealth().ok() ? free_space_.GetFreeCount() : 0;
+  const uint64_t reserved_count = log_reservation_.GetBlockCount() - log_.GetOverflowBlockCount();
+  return (free_count - std::min(free_count, reserved_count)) / 2;
+}
+
+Task<> SpaceManager::ReleaseFreedLocations() {
+  if (free_queue_.IsEmpty()) co_return;
+  log_.RequireBatch(free_queue_.GetLastBatchNumber() + 1);
+  Future<Status> durable(loop_);
+  log_.WaitDurable(durable.GetSetter());
+  const Status status = co_await durable;
+  while (status.ok()) {
+    const uint64_t free_count = free_space_.GetFreeCount();
+    ReleaseLocations(BlockStore::kMaxTransferBlocks);
+    if (free_queue_.IsEmpty() || free_space_.GetFreeCount() == free_count) break;
+    co_await Sleep(loop_, 1ms);
+  }
 }
 
 uint64_t SpaceManager::GetCreationSize(SegmentId segment) const {

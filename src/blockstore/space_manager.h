@@ -13,8 +13,9 @@ namespace petal::blockstore {
 // Block data and the LogReservation share the data area.
 class SpaceManager {
  public:
-  SpaceManager(const Superblock& superblock, const StoreState& state, FreeSpaceMap& free_space,
-               LogWriter& log, const BlockReader& reader, uint64_t max_pending_bytes);
+  SpaceManager(EventLoop& loop, const Superblock& superblock, const StoreState& state,
+               FreeSpaceMap& free_space, LogWriter& log, const BlockReader& reader,
+               uint64_t max_pending_bytes);
 
   StoreUsage GetUsage() const;
   bool IsAtPendingLimit() const { return log_.GetPendingBytes() >= max_pending_bytes_; }
@@ -41,6 +42,11 @@ class SpaceManager {
 
   std::optional<Location> AllocateOverflowBlock();
 
+  // The free locations that optional work may take for a while. 0 if the store has failed.
+  uint64_t CountSpareLocations() const;
+  // Makes the locations that earlier mutations have freed reusable, except those under a read.
+  Task<> ReleaseFreedLocations();
+
  private:
   // The image bytes that any mutation of `segment` adds by creating the replica.
   uint64_t GetCreationSize(SegmentId segment) const;
@@ -50,6 +56,7 @@ class SpaceManager {
   // Returns whether `block_count` locations are free afterwards.
   bool ReleaseLocations(uint64_t block_count);
 
+  EventLoop& loop_;
   const StoreState& state_;
   FreeSpaceMap& free_space_;
   LogWriter& log_;

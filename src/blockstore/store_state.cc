@@ -145,6 +145,13 @@ bool StoreState::ApplyToReplica(RecordType type, ByteReader& reader, Replica& re
       }
       return true;
     }
+    case RecordType::kRelocate:
+      while (reader.GetRemainingSize() >= sizeof(IndexRecord)) {
+        const auto record = reader.Read<IndexRecord>();
+        const IndexEntry former = replica.index.Put(record.block, record.layer, record.entry);
+        if (former.HasData()) freed.Add(former);
+      }
+      return true;
     case RecordType::kReplicaImage:
       replica = Replica{ReadProgress(reader), ReadLayers(reader)};
       return true;

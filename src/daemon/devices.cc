@@ -150,7 +150,8 @@ Task<StatusOr<std::unique_ptr<Device>>> OpenDevice(UringLoop& loop, const Device
   } else if (!status.ok()) {
     co_return status;
   }
-  StatusOr<std::unique_ptr<Device>> opened = OpenUringDevice(loop, device.path);
+  StatusOr<std::unique_ptr<Device>> opened =
+      OpenUringDevice(loop, device.path, files.allocation == FileAllocation::kSparse);
   // The kernel sets the size of a disk whose controller has failed to 0.
   if (opened.ok() && (*opened)->GetSize() == 0) co_return absl::UnavailableError("its size is 0");
   co_return std::move(opened);

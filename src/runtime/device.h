@@ -41,6 +41,13 @@ class Device {
   // Whether WriteDurably is one request without a flush: the device has FUA, or no volatile cache.
   virtual bool HasNativeDurableWrite() const { return false; }
 
+  // Whether Discard may return space: on an SSD, a thin volume or a sparse file.
+  virtual bool SupportsDiscard() const { return false; }
+  // Requires SupportsDiscard. The content of the range is undefined from now on, until a write that
+  // starts after the callback. Fails with Unimplemented if the device refuses all discards. One
+  // call at a time.
+  virtual void Discard(uint64_t /*offset*/, uint64_t /*length*/, StatusCallback /*on_done*/) {}
+
   // A decorator adds its own metrics and those of the device that it wraps.
   virtual void ReportMetrics(MetricSink& /*sink*/, const MetricLabels& /*labels*/) const {}
 };

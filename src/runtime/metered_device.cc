@@ -33,6 +33,11 @@ void MeteredDevice::WriteDurably(uint64_t offset, ByteSpan data, StatusCallback 
   device_->WriteDurably(offset, data, RecordError(std::move(on_done)));
 }
 
+void MeteredDevice::Discard(uint64_t offset, uint64_t length, StatusCallback on_done) {
+  discarded_bytes_ += length;
+  device_->Discard(offset, length, std::move(on_done));
+}
+
 void MeteredDevice::ReportMetrics(MetricSink& sink, const MetricLabels& labels) const {
   const auto report = [&](const char* operation, const Transfers& transfers) {
     MetricLabels operation_labels = labels;
@@ -46,6 +51,8 @@ void MeteredDevice::ReportMetrics(MetricSink& sink, const MetricLabels& labels) 
   report("write", writes_);
   sink.AddCounter("device_flushes_total", "Flushes submitted to the device.", labels,
                   static_cast<double>(flush_count_));
+  sink.AddCounter("device_discarded_bytes_total", "Free space that was submitted for discard.",
+                  labels, static_cast<double>(discarded_bytes_));
   device_->ReportMetrics(sink, labels);
 }
 

@@ -19,6 +19,8 @@ class MeteredDevice final : public Device {
   void Flush(StatusCallback on_done) override;
   void WriteDurably(uint64_t offset, ByteSpan data, StatusCallback on_done) override;
   bool HasNativeDurableWrite() const override { return device_->HasNativeDurableWrite(); }
+  bool SupportsDiscard() const override { return device_->SupportsDiscard(); }
+  void Discard(uint64_t offset, uint64_t length, StatusCallback on_done) override;
   void ReportMetrics(MetricSink& sink, const MetricLabels& labels) const override;
 
   uint64_t GetOperationCount() const {
@@ -43,6 +45,7 @@ class MeteredDevice final : public Device {
   Transfers reads_;
   Transfers writes_;
   uint64_t flush_count_ = 0;
+  uint64_t discarded_bytes_ = 0;
   std::unique_ptr<Device> device_;
 };
 

@@ -31,6 +31,12 @@ class RateLimitedDevice final : public Device {
     device_->Flush(Enqueue(Duration::zero(), std::move(on_done)));
   }
 
+  bool SupportsDiscard() const override { return device_->SupportsDiscard(); }
+
+  void Discard(uint64_t offset, uint64_t length, StatusCallback on_done) override {
+    device_->Discard(offset, length, Enqueue(GetTransferTime(0), std::move(on_done)));
+  }
+
   void ReportMetrics(MetricSink& sink, const MetricLabels& labels) const override {
     const Duration backlog = std::max(busy_until_ - loop_.GetTime(), Duration::zero());
     sink.AddCounter("device_busy_seconds_total",

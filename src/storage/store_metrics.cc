@@ -32,6 +32,8 @@ void ReportStoreMetrics(LocalStore& store, MetricSink& sink) {
               store.GetRepairBytes());
   add_counter("storage_checksum_errors_total", "Reads of data that was damaged or unreadable.",
               statistics.checksum_error_count);
+  add_counter("storage_defragmented_bytes_total", "Bytes moved within the device.",
+              store.GetBlocks().GetDefragmentedBytes());
   add_counter("scrub_bytes_total", "Bytes that the scrub has verified.", statistics.scrubbed_bytes);
   add_counter("scrub_passes_total", "Scrub passes since the device was formatted.",
               store.GetProperties().GetScrubState().pass_count());

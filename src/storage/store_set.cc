@@ -51,8 +51,12 @@ void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
     for (const ReplicaEntry& entry : view.config.replicas) listed[entry.store].insert(view.id);
   }
   for (const auto& store : stores_) {
-    // An older peer expects a record to have the same layer on every replica.
-    if (update.feature_level() >= kFeatureLevelV04) store->GetBlocks().EnableIndexCompaction();
+    // An older peer expects a record to have the same layer on every replica, and until then this
+    // server may be downgraded.
+    if (update.feature_level() >= kFeatureLevelV04) {
+      store->GetBlocks().EnableIndexCompaction();
+      store->GetBlocks().EnableDefragmentation();
+    }
     store->GetProperties().RecordUpdate(update, listed.contains(store->GetId()));
     if (update.is_complete()) store->DeleteUnlisted(listed[store->GetId()], update.epoch());
     for (const DiskId disk : update.deleted_disks()) store->DeleteDisk(disk);

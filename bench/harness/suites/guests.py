@@ -1,6 +1,7 @@
 """The request patterns of guests, through NBD, on 6 storage servers."""
 
 import argparse
+import time
 
 import nbd
 
@@ -34,6 +35,8 @@ _AGING_TRAFFIC = {
     "skewed 4K": "--bs=4k --random_distribution=zoned:80/20:20/80",
     "4K-64K": "--bssplit=4k/60:16k/25:64k/15",
 }
+# More than two servers keep space free for the loss of one, and would not reach 86%.
+_AGING_SERVERS = ("--servers=2", "--devices=3", "--threads=3")
 _DISK_BYTES = 200 << 30
 _TRIM_BYTES = 2 << 30
 
@@ -92,9 +95,35 @@ def _measure_aging(cluster: LocalCluster, seconds: float, traffic_name: str) -> 
         "gateway_mib": host.get_peak_memory_mib(cluster.get_pid("gateway-0"))}
 
 
+def _measure_scan(cluster: LocalCluster, seconds: float) -> Results:
+    disk_mib = 608
+    disks = systems.create_petal_system(cluster, 1, disk_mib).disks
+    sequential = ["--bs=1M", "--iodepth=8"]
+
+    def measure_read_rate() -> float:
+        return run_fio(disks, ["--rw=read", *sequential], seconds).get_mib_per_second("read")
+
+    run_fio(disks, ["--rw=write", *sequential])
+    figures = {"fresh_mib_s": measure_read_rate()}
+    run_fio(disks, ["--rw=randwrite", "--bs=4k", "--iodepth=128", f"--io_size={2 * disk_mib}M"])
+    end_time = time.monotonic()
+    figures["overwritten_mib_s"] = measure_read_rate()
+    time.sleep(max(0.0, end_time + 60 - time.monotonic()))
+    figures["minute_later_mib_s"] = measure_read_rate()
+    status = cluster.get_status()
+    yield f"{status['used_bytes'] / status['capacity_bytes']:.0%} full, sequential read", figures
+
+
+def measure_scan(options: argparse.Namespace) -> Results:
+    """Sequential reads before, directly after and a minute after two random overwrites."""
+    for device_mib in (1024, 256):
+        with run_cluster(options, *_AGING_SERVERS, f"--device-size={device_mib}M") as cluster:
+            yield from _measure_scan(cluster, options.seconds)
+
+
 def measure_aging(options: argparse.Namespace) -> Results:
     """The same disks on large and on 85% full devices, after three random overwrites."""
     for traffic_name in _AGING_TRAFFIC:
         for device_mib in (1024, 256):
-            with run_cluster(options, "--servers=6", f"--device-size={device_mib}M") as cluster:
+            with run_cluster(options, *_AGING_SERVERS, f"--device-size={device_mib}M") as cluster:
                 yield from _measure_aging(cluster, options.seconds, traffic_name)

@@ -2,16 +2,20 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <thread>
 
 #include "runtime/object_pool.h"
@@ -26,19 +30,36 @@ constexpr Duration kLockRetryDelay = 2ms;
 // A result must fit in an int. A longer transfer continues like a short one.
 constexpr size_t kMaxTransferBytes = 1 * kGiB;
 
+constexpr Duration kDiscardPollInterval = 500us;
+
+enum class DiscardMethod { kNone, kPunchHole, kBlockDevice };
+
+// Blocks. Returns an errno, or 0.
+int DiscardRange(int descriptor, DiscardMethod method, uint64_t offset, uint64_t length) {
+  const std::array<uint64_t, 2> range = {offset, length};
+  const int result = method == DiscardMethod::kBlockDevice
+                         ? ioctl(descriptor, BLKDISCARD, range.data())
+                         : fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                     static_cast<off_t>(offset), static_cast<off_t>(length));
+  return result == 0 ? 0 : errno;
+}
+
 class UringDevice final : public Device {
  public:
-  UringDevice(Ring& ring, std::string path, FileDescriptor file, uint64_t size, bool is_in_memory,
-              bool has_native_durable_write)
-      : ring_(ring),
+  UringDevice(UringLoop& loop, std::string path, FileDescriptor file, uint64_t size,
+              bool is_in_memory, bool has_native_durable_write, DiscardMethod discard_method)
+      : ring_(loop.GetRing()),
         path_(std::move(path)),
         file_(std::move(file)),
         size_(size),
         is_in_memory_(is_in_memory),
-        has_native_durable_write_(has_native_durable_write) {}
+        has_native_durable_write_(has_native_durable_write),
+        discard_method_(discard_method),
+        discard_timer_(loop) {}
 
   ~UringDevice() override {
     requests_ = {};  // Waits for the kernel.
+    if (discard_result_.valid()) discard_result_.wait();
     // Closing is not enough: a completed request may reference the file until the next poll.
     flock(file_.Get(), LOCK_UN);
   }
@@ -63,6 +84,17 @@ class UringDevice final : public Device {
     StartRequest(Type::kFlush, 0, {}, std::move(on_done));
   }
 
+  bool SupportsDiscard() const override { return discard_method_ != DiscardMethod::kNone; }
+
+  // The io_uring of Linux 6.1 cannot discard on a block device, so a thread does it.
+  void Discard(uint64_t offset, uint64_t length, StatusCallback on_done) override {
+    PETAL_CHECK((offset | length) % kBlockSize == 0 && !discard_result_.valid());
+    // With both policies, a process that cannot start a thread discards in PollDiscard.
+    discard_result_ = std::async(std::launch::async | std::launch::deferred, DiscardRange,
+                                 file_.Get(), discard_method_, offset, length);
+    PollDiscard(std::move(on_done));
+  }
+
  private:
   enum class Type { kRead, kWrite, kDurableWrite, kFlush };
 
@@ -78,6 +110,17 @@ class UringDevice final : public Device {
     StatusCallback on_done;
     Operation operation;
   };
+
+  void PollDiscard(StatusCallback on_done) {
+    discard_timer_.Start(kDiscardPollInterval, [this, on_done = std::move(on_done)]() mutable {
+      if (discard_result_.wait_for(0s) == std::future_status::timeout)
+        return PollDiscard(std::move(on_done));
+      const int error = discard_result_.get();
+      if (error == 0) return on_done(absl::OkStatus());
+      on_done({error == EOPNOTSUPP ? StatusCode::kUnimplemented : StatusCode::kUnavailable,
+               fmt::format("cannot discard on {}: {}", path_, DescribeErrno(error))});
+    });
+  }
 
   void StartWrite(Type type, uint64_t offset, ByteSpan data, StatusCallback on_done) {
     StartRequest(type, offset, {const_cast<uint8_t*>(data.data()), data.size()},
@@ -158,6 +201,9 @@ class UringDevice final : public Device {
   uint64_t size_;
   bool is_in_memory_;
   bool has_native_durable_write_;
+  DiscardMethod discard_method_;
+  std::future<int> discard_result_;
+  Timer discard_timer_;
   int flush_error_ = 0;
   ObjectPool<Request> requests_;
 };
@@ -195,19 +241,32 @@ Status MakeDeviceError(const char* action, const std::string& path, int error) {
   }
 }
 
-// Whether the block device `number` has FUA or no volatile cache. Only speed depends on the answer:
-// on any other device, the kernel follows an RWF_DSYNC write with a flush.
-bool DetectNativeDurableWrite(dev_t number) {
+// Returns an attribute of the block device `number`; empty if it has none.
+std::string ReadQueueAttribute(dev_t number, const char* name) {
   std::filesystem::path directory =
       fmt::format("/sys/dev/block/{}:{}", major(number), minor(number));
   if (access((directory / "partition").c_str(), F_OK) == 0) directory /= "..";
-  const auto read_attribute = [&directory](const char* name) {
-    std::ifstream file(directory / "queue" / name);
-    std::string line;
-    std::getline(file, line);
-    return line;
-  };
-  return read_attribute("fua") == "1" || read_attribute("write_cache") == "write through";
+  std::ifstream file(directory / "queue" / name);
+  std::string line;
+  std::getline(file, line);
+  return line;
+}
+
+// Whether the block device `number` has FUA or no volatile cache. Only speed depends on the answer:
+// on any other device, the kernel follows an RWF_DSYNC write with a flush.
+bool DetectNativeDurableWrite(dev_t number) {
+  return ReadQueueAttribute(number, "fua") == "1" ||
+         ReadQueueAttribute(number, "write_cache") == "write through";
+}
+
+// A hole in a preallocated file could make a later write fail with ENOSPC.
+DiscardMethod ChooseDiscardMethod(const struct stat& attributes, bool is_sparse) {
+  if (S_ISREG(attributes.st_mode)) {
+    const bool has_hole = attributes.st_blocks * S_BLKSIZE < attributes.st_size;
+    return is_sparse || has_hole ? DiscardMethod::kPunchHole : DiscardMethod::kNone;
+  }
+  const std::string max_bytes = ReadQueueAttribute(attributes.st_rdev, "discard_max_bytes");
+  return max_bytes.empty() || max_bytes == "0" ? DiscardMethod::kNone : DiscardMethod::kBlockDevice;
 }
 
 // Returns an errno, or 0. On a block device, O_EXCL also excludes mounts.
@@ -219,7 +278,8 @@ int OpenAndLock(const std::string& path, int flags, FileDescriptor& file) {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::string& path) {
+StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::string& path,
+                                                  bool is_sparse) {
   FileDescriptor file;
   const Time deadline = loop.GetTime() + kLockTimeout;
   while (const int error = OpenAndLock(path, O_RDWR, file)) {
@@ -246,9 +306,9 @@ StatusOr<std::unique_ptr<Device>> OpenUringDevice(UringLoop& loop, const std::st
   if (is_regular) fcntl(file.Get(), F_SETFL, fcntl(file.Get(), F_GETFL) | O_NOATIME);
   const bool has_native_durable_write =
       is_in_memory || DetectNativeDurableWrite(is_regular ? attributes.st_dev : attributes.st_rdev);
-  return std::make_unique<UringDevice>(loop.GetRing(), path, std::move(file),
-                                       size / kBlockSize * kBlockSize, is_in_memory,
-                                       has_native_durable_write);
+  return std::make_unique<UringDevice>(loop, path, std::move(file), size / kBlockSize * kBlockSize,
+                                       is_in_memory, has_native_durable_write,
+                                       ChooseDiscardMethod(attributes, is_sparse));
 }
 
 Status WaitForDeviceLock(const std::string& path, Duration timeout) {

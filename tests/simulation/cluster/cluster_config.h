@@ -19,6 +19,7 @@ struct ClusterConfig {
   uint64_t first_drive_size = 0;  // For the drives of storage-0; 0 selects drive_size.
   DeviceRateLimit drive_rate_limit;
   bool has_native_durable_write = false;
+  bool supports_discard = false;
   // Two copies need space, so when status keeps asking for servers, the operator adds one.
   bool grows_when_full = false;
   size_t rack_count = 0;  // 0 leaves the racks unknown.

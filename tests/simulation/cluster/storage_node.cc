@@ -20,6 +20,7 @@ StorageNode::StorageNode(Simulation& simulation, const ClusterConfig& config,
 void StorageNode::AddDrive(uint64_t size) {
   drives_.push_back(&GetProcess().AddDrive(size));
   drives_.back()->SetNativeDurableWrite(GetConfig().has_native_durable_write);
+  drives_.back()->SetDiscardSupport(GetConfig().supports_discard);
   drives_.back()->SetDurabilityObserver(on_durable_);
 }
 

@@ -39,6 +39,15 @@ class SimulatedDrive::OpenDevice final : public Device {
 
   bool HasNativeDurableWrite() const override { return drive_.has_native_durable_write_; }
 
+  bool SupportsDiscard() const override { return drive_.supports_discard_; }
+
+  void Discard(uint64_t offset, uint64_t length, StatusCallback on_done) override {
+    PETAL_CHECK((offset | length) % kBlockSize == 0 && offset + length <= drive_.size_);
+    Operation operation{OperationKind::kDiscard, offset, {}, {}, std::move(on_done)};
+    operation.discard_length = length;
+    Submit(std::move(operation));
+  }
+
   void Flush(StatusCallback on_done) override {
     Operation operation{OperationKind::kFlush, 0, {}, {}, std::move(on_done)};
     for (const auto& entry : drive_.operations_) operation.concurrent_ids.push_back(entry.first);
@@ -158,9 +167,10 @@ void SimulatedDrive::Execute(uint64_t id) {
   if (is_hung_) return hung_ids_.push_back(id);
   Operation& operation = entry->second;
   operation.is_executed = true;
-  const bool is_ok = operation.kind == OperationKind::kRead    ? ExecuteRead(operation)
-                     : operation.kind == OperationKind::kWrite ? ExecuteWrite(id, operation)
-                                                               : ExecuteFlush(id, operation);
+  const bool is_ok = operation.kind == OperationKind::kRead      ? ExecuteRead(operation)
+                     : operation.kind == OperationKind::kWrite   ? ExecuteWrite(id, operation)
+                     : operation.kind == OperationKind::kDiscard ? ExecuteDiscard(id, operation)
+                                                                 : ExecuteFlush(id, operation);
   if (!is_ok) ++counters_.error_count;
   if (is_ok && operation.is_durable_write) {
     PersistWrites([id](const CachedWrite& write) { return write.operation_id == id; });
@@ -212,6 +222,17 @@ bool SimulatedDrive::ExecuteWrite(uint64_t id, const Operation& operation) {
     unreadable_blocks_.erase(block_index);
   }
   return is_ok;
+}
+
+bool SimulatedDrive::ExecuteDiscard(uint64_t id, const Operation& operation) {
+  counters_.discarded_bytes += operation.discard_length;
+  const auto zeros = std::make_shared<const DriveBlock>();
+  const uint64_t end_index = (operation.offset + operation.discard_length) / kBlockSize;
+  for (uint64_t index = operation.offset / kBlockSize; index < end_index; ++index) {
+    if (durable_blocks_.contains(index) || cache_.contains(index))
+      cache_[index].push_back({id, zeros});
+  }
+  return !random_.DrawChance(options_.write_error_probability);
 }
 
 bool SimulatedDrive::ExecuteFlush(uint64_t id, const Operation& operation) {

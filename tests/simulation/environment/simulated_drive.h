@@ -36,6 +36,7 @@ struct DriveCounters {
   uint64_t flush_count = 0;
   uint64_t read_bytes = 0;
   uint64_t written_bytes = 0;
+  uint64_t discarded_bytes = 0;
   uint64_t error_count = 0;
   uint64_t lost_write_count = 0;
   uint64_t misdirected_write_count = 0;
@@ -67,6 +68,9 @@ class SimulatedDrive {
   // With `is_enabled`, Device::WriteDurably makes only its own blocks durable, as FUA does.
   void SetNativeDurableWrite(bool is_enabled) { has_native_durable_write_ = is_enabled; }
 
+  // With `is_enabled`, Device::Discard works like a write of zeros.
+  void SetDiscardSupport(bool is_enabled) { supports_discard_ = is_enabled; }
+
   // While hung, operations neither take effect nor complete.
   void SetHung(bool is_hung);
 
@@ -87,7 +91,7 @@ class SimulatedDrive {
   friend class SimulatedProcess;
   class OpenDevice;
 
-  enum class OperationKind { kRead, kWrite, kFlush };
+  enum class OperationKind { kRead, kWrite, kFlush, kDiscard };
 
   struct Operation {
     OperationKind kind;
@@ -98,6 +102,7 @@ class SimulatedDrive {
     std::vector<uint64_t> concurrent_ids;  // For a flush: the operations that it does not cover.
     bool is_executed = false;
     bool is_durable_write = false;
+    uint64_t discard_length = 0;
   };
 
   struct CachedWrite {
@@ -114,6 +119,7 @@ class SimulatedDrive {
   void Execute(uint64_t id);
   bool ExecuteRead(const Operation& operation);
   bool ExecuteWrite(uint64_t id, const Operation& operation);
+  bool ExecuteDiscard(uint64_t id, const Operation& operation);
   bool ExecuteFlush(uint64_t id, const Operation& operation);
   // Makes the newest cached write of each block for which `is_covered` holds durable.
   void PersistWrites(const std::function<bool(const CachedWrite&)>& is_covered);
@@ -135,6 +141,7 @@ class SimulatedDrive {
   uint64_t next_operation_id_ = 0;
   const OpenDevice* open_device_ = nullptr;
   bool is_hung_ = false;
+  bool supports_discard_ = false;
   bool has_native_durable_write_ = false;
   // Lets a scheduled event detect that the drive was destroyed.
   const std::shared_ptr<SimulatedDrive*> self_ = std::make_shared<SimulatedDrive*>(this);

@@ -47,6 +47,9 @@ RunConfig RunConfig::Draw(Random& random) {
     cluster.block_store.log_block_count = cluster.drive_size / kBlockSize / 62;
   }
   cluster.block_store.image_record_bytes = random.DrawOneOf<uint64_t>({1, 2 * kKiB});
+  cluster.block_store.idle_time = random.DrawOneOf<Duration>({8ms, 1s});
+  cluster.block_store.discard_delay = random.DrawOneOf<Duration>({20ms, 10s});
+  cluster.supports_discard = random.DrawChance(0.5);
   return config;
 }
 

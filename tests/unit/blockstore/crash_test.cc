@@ -58,7 +58,7 @@ TEST(CrashTest, RecoversAPrefixWithEveryConfirmedMutation) {
                  "waiting_for_freed_blocks", "changes_removed_during_image",
                  "replica_deleted_during_image", "hidden_records_collected",
                  "damaged_record_keeps_data", "superseded_images_skipped", "log_overflow",
-                 "log_reservation_reclaimed"});
+                 "stripe_defragmented", "move_abandoned", "discard", "log_reservation_reclaimed"});
 }
 
 // Whatever the device does before the last batch, Open fails or no block has older data.

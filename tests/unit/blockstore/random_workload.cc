@@ -24,8 +24,11 @@ RandomWorkload::RandomWorkload(uint64_t seed)
       .checkpoint_interval_bytes = random_.DrawOneOf<uint64_t>({0, 0, 4 * kKiB, 32 * kMiB}),
       .image_record_bytes = random_.DrawOneOf<uint64_t>({1, 200, 2 * kKiB}),
       .collection_slice_size = random_.DrawOneOf<uint64_t>({1, 256}),
+      .idle_time = 80us,
+      .discard_delay = 1ms,
       .log_bytes_per_recovery_thread = seed % 5 == 4 ? kKiB : 32 * kMiB};
   host_.GetDrive().SetNativeDurableWrite(seed % 4 == 3);
+  host_.GetDrive().SetDiscardSupport(seed % 2 == 0);
   EXPECT_EQ(host_.Format(), absl::OkStatus());
 }
 
@@ -64,6 +67,7 @@ WriteStamp RandomWorkload::DrawStamp(SegmentId segment) {
 }
 
 void RandomWorkload::RunOperations(uint64_t count) {
+  host_.GetStore().EnableDefragmentation();
   for (uint64_t i = 0; i < count && !testing::Test::HasFailure(); ++i) {
     const SegmentId segment = DrawSegment();
     const uint64_t choice = random_.DrawBelow(100);

@@ -53,6 +53,23 @@ class UringDeviceTest : public UringFixture, public testing::WithParamInterface<
   Status first_error;
 };
 
+TEST_P(UringDeviceTest, DiscardsOnlyInSparseFiles) {
+  EXPECT_FALSE(device->SupportsDiscard());
+  device.reset();
+  device = OpenUringDevice(*loop, path, /*is_sparse=*/true).value();
+  ASSERT_TRUE(device->SupportsDiscard());
+  image->bytes.fill(1);
+  device->Write(0, image->bytes, Track());
+  ASSERT_EQ(WaitForAll(), absl::OkStatus());
+  device->Discard(kBlockSize, kDeviceSize - 2 * kBlockSize, Track());
+  ASSERT_EQ(WaitForAll(), absl::OkStatus());
+  device->Read(0, image->bytes, Track());
+  ASSERT_EQ(WaitForAll(), absl::OkStatus());
+  EXPECT_EQ(std::ranges::count(image->bytes, 1), 2 * kBlockSize);
+  device.reset();
+  EXPECT_TRUE(OpenUringDevice(*loop, path).value()->SupportsDiscard());
+}
+
 TEST_P(UringDeviceTest, ReadsBackConcurrentWritesAfterReopening) {
   EXPECT_EQ(device->GetSize(), kDeviceSize);
   const std::string expected = MakeRandomBytes(kDeviceSize, 1);
