@@ -116,9 +116,10 @@ void EmulatedServer::ApplyConfig(StoreId id, SegmentId segment, const SegmentCon
 pb::Response EmulatedServer::BuildSealReports(const pb::Seal& seal) const {
   pb::Response response;
   for (const pb::Seal::Segment& segment : seal.segments()) {
-    const SegmentConfig& config = stores_.at(seal.store()).configs.at(Decode(segment.view().id()));
+    const StoreId store = segment.store() != 0 ? segment.store() : seal.store();
+    const SegmentConfig& config = stores_.at(store).configs.at(Decode(segment.view().id()));
     const ReplicaProgress progress{.last = config.GetStartVersion(),
-                                   .join_epoch = config.FindReplica(seal.store())->join_epoch};
+                                   .join_epoch = config.FindReplica(store)->join_epoch};
     *response.mutable_seal_reports()->add_reports()->mutable_progress() = Encode(progress);
   }
   return response;

@@ -237,16 +237,31 @@ class ClientNode final : public Client,
     }
     if (request.has_relay_call())
       return call_relay_.ForwardCall(request.relay_call(), std::move(responder));
-    if (!request.has_seal_owner()) return;
-    const SegmentView view = Decode(request.seal_owner().view());
+    if (!request.has_seal_owner() && !request.has_seal_owned_segments()) return;
+    pb::Response response;
+    for (const pb::Seal::Segment& segment : request.seal_owned_segments().segments()) {
+      pb::SealReports::Report& report = *response.mutable_seal_reports()->add_reports();
+      const std::optional<Version> watermark = SealSegment(Decode(segment.view()), segment.epoch());
+      if (watermark) EncodeInto(*watermark, *report.mutable_highest_watermark());
+    }
+    if (request.has_seal_owner()) {
+      const std::optional<Version> watermark =
+          SealSegment(Decode(request.seal_owner().view()), request.seal_owner().epoch());
+      if (!watermark) return;
+      EncodeInto(*watermark, *response.mutable_owner_watermark());
+    }
+    responder.Send(std::move(response));
+  }
+
+  // Returns the watermark, or nothing if this gateway is not the owner under `view`.
+  std::optional<Version> SealSegment(const SegmentView& view, Epoch seal_epoch) {
     ApplySegmentView(view);
     Segment* segment = FindSegment(view.id);
-    if (segment == nullptr || segment->GetView().config.epoch != view.config.epoch) return;
+    if (segment == nullptr || segment->GetView().config.epoch != view.config.epoch)
+      return std::nullopt;
     // Only a session that has lived through the whole generation knows its watermark.
-    if (!sessions_.at(view.id.disk).HasOwned(view.config.generation)) return;
-    pb::Response response;
-    *response.mutable_owner_watermark() = Encode(segment->Seal(request.seal_owner().epoch()));
-    responder.Send(std::move(response));
+    if (!sessions_.at(view.id.disk).HasOwned(view.config.generation)) return std::nullopt;
+    return segment->Seal(seal_epoch);
   }
 
   void HandleReply(const IoReply& reply, ByteSpan payload) override {

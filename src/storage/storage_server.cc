@@ -290,26 +290,32 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   }
 
   Task<> SealReplicas(pb::Seal request, Responder responder) {
-    LocalStore* store = stores_.FindStore(request.store());
-    if (store == nullptr || !store->GetHealth().ok()) co_return;
     pb::Response response;
-    bool needs_commit = false;
+    std::vector<LocalStore*> committing_stores;
     for (const pb::Seal::Segment& segment : request.segments()) {
       const SegmentView view = Decode(segment.view());
       // A view without replicas only names a config. Applying it would delete the replica.
       if (!view.config.replicas.empty()) stores_.ApplyForwardedView(view);
-      Replica* replica = store->FindReplica(view.id);
+      LocalStore* store =
+          stores_.FindStore(segment.store() != 0 ? segment.store() : request.store());
+      Replica* replica =
+          store != nullptr && store->GetHealth().ok() ? store->FindReplica(view.id) : nullptr;
       pb::SealReports::Report& report = *response.mutable_seal_reports()->add_reports();
       // A report without progress tells the leader that this replica is not sealed.
       if (replica != nullptr && replica->GetView().config.epoch == view.config.epoch &&
           replica->Seal(segment.epoch()).ok()) {
         report = replica->BuildSealReport();
         if (!replica->IsActive()) store->GetRepairBudget().PauseForCatchUp();
-        needs_commit = needs_commit || !segment.keeps_generation() || replica->MayBecomeCurrent();
+        const bool needs_commit = !segment.keeps_generation() || replica->MayBecomeCurrent();
+        if (needs_commit && std::ranges::count(committing_stores, store) == 0)
+          committing_stores.push_back(store);
       }
     }
     Status durable;
-    if (needs_commit) durable = co_await store->WaitDurable();
+    for (LocalStore* store : committing_stores) {
+      const Status status = co_await store->WaitDurable();
+      durable.Update(status);
+    }
     responder.Send(durable.ok() ? CallResult(std::move(response)) : durable);
   }
 

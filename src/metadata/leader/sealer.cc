@@ -1,5 +1,7 @@
 #include "metadata/leader/sealer.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "base/coverage.h"
@@ -26,6 +28,31 @@ void EncodeSeal(SegmentId id, const SegmentFacts& facts, pb::Seal::Segment& seal
   EncodeViewReference(id, facts.segment.config, *seal.mutable_view());
   seal.set_epoch(facts.segment.proposal);
   seal.set_keeps_generation(!facts.ChangesGeneration());
+}
+
+bool AcceptsBatches(const Channel& channel) {
+  return channel.GetPeer().feature_level() >= kFeatureLevelV04;
+}
+
+std::optional<Version> DecodeWatermark(const CallResult& result, int index) {
+  if (result.ok() && result->has_owner_watermark()) return Decode(result->owner_watermark());
+  if (!result.ok() || index >= result->seal_reports().reports_size()) return std::nullopt;
+  const pb::SealReports::Report& report = result->seal_reports().reports(index);
+  if (!report.has_highest_watermark()) return std::nullopt;
+  return Decode(report.highest_watermark());
+}
+
+// Returns the groups in the order of their first elements.
+template <typename Call, typename KeyGetter>
+std::vector<std::vector<Call>> GroupCalls(std::vector<Call> calls, KeyGetter get_key) {
+  std::vector<std::vector<Call>> groups;
+  absl::flat_hash_map<std::invoke_result_t<KeyGetter, const Call&>, size_t> indexes;
+  for (Call& call : calls) {
+    const auto [entry, is_new] = indexes.try_emplace(get_key(call), groups.size());
+    if (is_new) groups.emplace_back();
+    groups[entry->second].push_back(std::move(call));
+  }
+  return groups;
 }
 
 }  // namespace
@@ -154,10 +181,9 @@ Task<> Sealer::SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed) {
     if (unsealed.empty() && replies.empty()) co_return;
     for (const StoreId store : unsealed) {
       if (servers_.FindSession(store) == nullptr) continue;
-      Batch& batch = batches_[store];
-      batch.attempts.push_back(&attempt);
-      batch.callbacks.emplace_back(replies.emplace_back(context_.node.loop).GetSetter());
-      flush_timer_.StartIfIdle(Duration::zero(), [this] { FlushBatches(); });
+      replica_seals_.push_back(
+          {&attempt, store, replies.emplace_back(context_.node.loop).GetSetter()});
+      ScheduleFlush();
     }
     for (Future<OptionalReport>& reply : replies) {
       const OptionalReport report = co_await reply;
@@ -187,26 +213,43 @@ Future<Sealer::OptionalReport> Sealer::SealThroughOwner(const Attempt& attempt, 
   return reply;
 }
 
-Future<CallResult> Sealer::CallOwner(GatewaySession& session, const Attempt& attempt) {
-  const SegmentRecord& segment = attempt.facts.segment;
-  gateways_.FlushUpdate(session, segment.config.epoch);
+GatewaySession* Sealer::FindOwner(const Attempt& attempt) {
+  const DiskState* disk = context_.state.FindDisk(attempt.id.disk);
+  if (disk == nullptr || disk->record.generation() != attempt.facts.segment.config.generation)
+    return nullptr;
+  return gateways_.FindSession(disk->record.owner(), attempt.id.disk);
+}
+
+void Sealer::CallOwner(GatewaySession& session, std::vector<OwnerCall> calls) {
   ArenaMessage<pb::Request> request;
-  EncodeViewReference(attempt.id, segment.config, *request->mutable_seal_owner()->mutable_view());
-  request->mutable_seal_owner()->set_epoch(segment.proposal);
-  return session.channel->Call(*request, kOwnerTimeout);
+  for (const OwnerCall& call : calls) {
+    const SegmentRecord& segment = call.attempt->facts.segment;
+    gateways_.FlushUpdate(session, segment.config.epoch);
+    if (AcceptsBatches(*session.channel)) {
+      EncodeSeal(call.attempt->id, call.attempt->facts,
+                 *request->mutable_seal_owned_segments()->add_segments());
+    } else {
+      EncodeViewReference(call.attempt->id, segment.config,
+                          *request->mutable_seal_owner()->mutable_view());
+      request->mutable_seal_owner()->set_epoch(segment.proposal);
+    }
+  }
+  session.channel->Call(*request, kOwnerTimeout,
+                        [calls = std::move(calls)](const CallResult& result) {
+                          for (int index = 0; index < std::ssize(calls); ++index)
+                            calls[index].on_done(DecodeWatermark(result, index));
+                        });
 }
 
 Task<> Sealer::SealOwner(Attempt& attempt) {
-  const DiskState* disk = context_.state.FindDisk(attempt.id.disk);
-  if (disk == nullptr || disk->record.generation() != attempt.facts.segment.config.generation)
-    co_return;
-  GatewaySession* session = gateways_.FindSession(disk->record.owner(), attempt.id.disk);
-  if (session == nullptr || attempt.evidence.reports.empty()) co_return;
-  Future<CallResult> answer = CallOwner(*session, attempt);
-  const CallResult result = co_await answer;
-  if (!result.ok()) co_return;
+  if (attempt.evidence.reports.empty()) co_return;
+  Future<std::optional<Version>> answered(context_.node.loop);
+  owner_seals_.push_back({&attempt, answered.GetSetter()});
+  ScheduleFlush();
+  const std::optional<Version> watermark = co_await answered;
+  if (!watermark) co_return;
   MarkCovered("metadata.owner_sealed");
-  attempt.evidence.owner_watermark = Decode(result->owner_watermark());
+  attempt.evidence.owner_watermark = watermark;
 }
 
 Task<> Sealer::DeferMerge(Attempt& attempt) {
@@ -241,7 +284,7 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
     const ReportCallback on_done = replies.emplace_back(context_.node.loop).GetSetter();
     tasks_.Spawn(attempt.facts.get_store(step.store).is_relayed
                      ? CallRelayedStore(attempt.id.disk, step.store, call, kCatchUpTimeout, on_done)
-                     : CallStore(step.store, call, kCatchUpTimeout, {on_done}));
+                     : CallServer(call, kCatchUpTimeout, {{&attempt, step.store, on_done}}));
   }
   for (size_t i = 0; i < steps.size(); ++i) {
     Future<OptionalReport>& reply = replies[i];
@@ -254,36 +297,73 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
   }
 }
 
-void Sealer::FlushBatches() {
-  for (auto& [store, batch] : std::exchange(batches_, {})) {
+void Sealer::ScheduleFlush() {
+  flush_timer_.StartIfIdle(Duration::zero(), [this] {
+    FlushReplicaSeals();
+    FlushOwnerSeals();
+  });
+}
+
+void Sealer::FlushReplicaSeals() {
+  const auto get_key = [this](const ReplicaCall& call) {
+    const ServerSession* session = servers_.FindSession(call.store);
+    const SegmentFacts& facts = call.attempt->facts;
+    // A report that waits for its device must not delay those of the server's other devices.
+    const bool may_share =
+        session != nullptr && AcceptsBatches(*session->channel) && !facts.ChangesGeneration() &&
+        facts.segment.config.FindReplica(call.store)->state == ReplicaState::kCurrent;
+    return std::pair(session, may_share ? 0 : call.store);
+  };
+  for (std::vector<ReplicaCall>& calls : GroupCalls(std::exchange(replica_seals_, {}), get_key)) {
     ArenaMessage<pb::Request> request;
-    request->mutable_seal()->set_store(store);
-    ServerSession* session = servers_.FindSession(store);
-    for (const Attempt* attempt : batch.attempts) {
-      if (session != nullptr) servers_.FlushUpdate(*session, attempt->facts.segment.config.epoch);
-      EncodeSeal(attempt->id, attempt->facts, *request->mutable_seal()->add_segments());
+    request->mutable_seal()->set_store(calls.front().store);
+    ServerSession* session = servers_.FindSession(calls.front().store);
+    for (const ReplicaCall& call : calls) {
+      const SegmentFacts& facts = call.attempt->facts;
+      if (session != nullptr) servers_.FlushUpdate(*session, facts.segment.config.epoch);
+      pb::Seal::Segment& segment = *request->mutable_seal()->add_segments();
+      EncodeSeal(call.attempt->id, facts, segment);
+      if (call.store != calls.front().store) segment.set_store(call.store);
     }
-    tasks_.Spawn(CallStore(store, *request, 2 * context_.node.GetTiming().device_timeout,
-                           std::move(batch.callbacks)));
+    tasks_.Spawn(
+        CallServer(*request, 2 * context_.node.GetTiming().device_timeout, std::move(calls)));
   }
 }
 
-Task<> Sealer::CallStore(StoreId store, const pb::Request& request, Duration timeout,
-                         std::vector<ReportCallback> callbacks) {
+void Sealer::FlushOwnerSeals() {
+  const auto get_key = [this](const OwnerCall& call) {
+    const GatewaySession* session = FindOwner(*call.attempt);
+    const bool may_share = session == nullptr || AcceptsBatches(*session->channel);
+    return std::pair(session, may_share ? nullptr : call.attempt);
+  };
+  for (std::vector<OwnerCall>& calls : GroupCalls(std::exchange(owner_seals_, {}), get_key)) {
+    if (GatewaySession* session = FindOwner(*calls.front().attempt)) {
+      CallOwner(*session, std::move(calls));
+    } else {
+      for (const OwnerCall& call : calls) call.on_done(std::nullopt);
+    }
+  }
+}
+
+Task<> Sealer::CallServer(const pb::Request& request, Duration timeout,
+                          std::vector<ReplicaCall> calls) {
   const Timing& timing = context_.node.GetTiming();
   // A store that goes down while its server stays up never answers.
+  const auto is_unreachable = [this](const ReplicaCall& call) {
+    return detector_.IsUnreachable(call.store);
+  };
   const auto result = std::make_shared<std::optional<CallResult>>();
   const StoreId source = request.catch_up().source_store();
-  Epoch incarnation = 0;
-  if (const ServerSession* session = servers_.FindSession(store)) {
-    incarnation = context_.state.store_boots.at(store).incarnation;
+  if (const ServerSession* session = servers_.FindSession(calls.front().store)) {
+    for (ReplicaCall& call : calls)
+      call.incarnation = context_.state.store_boots.at(call.store).incarnation;
     const std::string address = session->address;
     const auto wake = std::make_shared<std::function<void(bool)>>([](bool) {});
     session->channel->Call(request, timeout, [result, wake](CallResult answer) {
       *result = std::move(answer);
       (*wake)(true);
     });
-    while (!*result && !detector_.IsUnreachable(store)) {
+    while (!*result && !std::ranges::all_of(calls, is_unreachable)) {
       Future<bool> is_answered(context_.node.loop);
       *wake = is_answered.GetSetter();
       is_answered.SetAfter(2 * timing.suspicion_timeout, false);
@@ -292,10 +372,11 @@ Task<> Sealer::CallStore(StoreId store, const pb::Request& request, Duration tim
     }
   }
   if (!*result) *result = absl::UnavailableError("the store is unreachable");
-  for (int i = 0; i < static_cast<int>(callbacks.size()); ++i) {
-    callbacks[i](DecodeReport(
-        **result, i,
-        {.store = store, .incarnation = incarnation, .deferred_merge_source = source}));
+  for (int index = 0; index < std::ssize(calls); ++index) {
+    const ReplicaCall& call = calls[index];
+    call.on_done(DecodeReport(
+        **result, index,
+        {.store = call.store, .incarnation = call.incarnation, .deferred_merge_source = source}));
   }
 }
 

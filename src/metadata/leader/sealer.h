@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -38,10 +37,18 @@ class Sealer {
 
   using ReportCallback = std::function<void(OptionalReport)>;
 
-  // The seals for one store that share a request. Each attempt waits for its callback.
-  struct Batch {
-    std::vector<const Attempt*> attempts;
-    std::vector<ReportCallback> callbacks;
+  using WatermarkCallback = std::function<void(std::optional<Version>)>;
+
+  // `attempt` waits for `on_done`.
+  struct ReplicaCall {
+    const Attempt* attempt;
+    StoreId store;
+    ReportCallback on_done;
+    Epoch incarnation = 0;
+  };
+  struct OwnerCall {
+    const Attempt* attempt;
+    WatermarkCallback on_done;
   };
 
   Task<std::optional<SegmentConfig>> ChooseConfig(Attempt& attempt);
@@ -49,22 +56,25 @@ class Sealer {
   Task<> SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed);
   Task<> SealOwner(Attempt& attempt);
   Task<> DeferMerge(Attempt& attempt);
-  Future<CallResult> CallOwner(GatewaySession& session, const Attempt& attempt);
+  // Null unless the owner of the attempt's config has a session.
+  GatewaySession* FindOwner(const Attempt& attempt);
+  void CallOwner(GatewaySession& session, std::vector<OwnerCall> calls);
   Task<> CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps);
   // Returns false if the change has become pointless in the meantime.
   Task<bool> WaitForLease(Attempt& attempt, Time lease_end);
 
-  // Calls a store, and reports one result for each callback. It uses `request` only until it first
-  // suspends.
-  Task<> CallStore(StoreId store, const pb::Request& request, Duration timeout,
-                   std::vector<ReportCallback> callbacks);
-  // As CallStore, through the owner of `disk`.
+  // Calls the server of the stores in `calls`, and reports one result for each. It uses `request`
+  // only until it first suspends.
+  Task<> CallServer(const pb::Request& request, Duration timeout, std::vector<ReplicaCall> calls);
+  // As CallServer, through the owner of `disk`.
   Task<> CallRelayedStore(DiskId disk, StoreId store, pb::Request request, Duration timeout,
                           ReportCallback on_done);
   // Completes `report`, which names the store, its incarnation and the source of a catch-up.
   OptionalReport DecodeReport(const CallResult& result, int index, ReplicaReport report) const;
   Future<OptionalReport> SealThroughOwner(const Attempt& attempt, StoreId store);
-  void FlushBatches();
+  void ScheduleFlush();
+  void FlushReplicaSeals();
+  void FlushOwnerSeals();
 
   LeaderContext& context_;
   ServerSessions& servers_;
@@ -72,7 +82,9 @@ class Sealer {
   FailureDetector& detector_;
   OwnerRelay relay_{context_, gateways_};
   FactsGetter get_facts_;
-  std::map<StoreId, Batch> batches_;
+  // The seals of this loop iteration, which share their requests.
+  std::vector<ReplicaCall> replica_seals_;
+  std::vector<OwnerCall> owner_seals_;
   Timer flush_timer_;
   TaskScope tasks_;
 };

@@ -11,6 +11,7 @@ namespace {
 constexpr int kMaxListedDiskCount = 100;
 constexpr size_t kSegmentsPerIteration = 16384;
 constexpr Duration kCountingPause = 20ms;
+constexpr Duration kBacklogCountingPause = 200ms;
 constexpr Duration kProblemCheckInterval = 2s;
 
 const char* GetHealthName(Health health) {
@@ -232,13 +233,15 @@ void StatusReporter::AddDiskProblems(const DiskState& disk, ProblemSet& problems
     const SegmentConfig& config = disk.segments[index].config;
     std::set<ServerId> writing_servers;
     for (const ReplicaEntry& entry : config.replicas) {
-      const pb::ServerRecord& server = state.GetServerOf(entry.store);
       if (monitor_.IsDown(entry.store)) {
         if (health == Health::kUnavailable) needed_stores.insert(entry.store);
       } else if (entry.IsInWriteSet()) {
-        writing_servers.insert(server.id());
+        if (health != Health::kUnavailable)
+          writing_servers.insert(state.store_boots.at(entry.store).server);
       } else if (monitor_.HasScopedExclusion(entry.store, id)) {
-        problems.insert({.kind = kReplicaBypassed, .node = server.name(), .disk = name});
+        problems.insert({.kind = kReplicaBypassed,
+                         .node = state.GetServerOf(entry.store).name(),
+                         .disk = name});
       }
     }
     if (health == Health::kUnavailable) {
@@ -298,7 +301,9 @@ Task<> StatusReporter::CountSegments() {
     examined_count += disk.segments.size();
     if (examined_count < kSegmentsPerIteration) continue;
     examined_count = 0;
-    co_await Sleep(context_.node.loop, kCountingPause);
+    // Requests wait for the reconciler, so its backlog gets most of the time.
+    const Duration pause = reconciler_.IsBacklogged() ? kBacklogCountingPause : kCountingPause;
+    co_await Sleep(context_.node.loop, pause);
     entry = disks.lower_bound(id + 1);
   }
   counts_ = std::move(counts);
