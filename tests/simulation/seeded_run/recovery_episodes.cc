@@ -13,8 +13,11 @@ Status RunMetadataDisaster(Run& run) {
   run.RunRandomFaults(run.random.DrawBelow(8));
   // An administrative change that has reached no store would be lost with the majority.
   PETAL_RETURN_IF_ERROR(run.Stabilize());
-  run.io_workload.StartBursts();
-  run.RunRandomFaults(run.random.DrawBelow(12));
+  for (uint64_t count = run.random.DrawBetween(1, 12); count > 0; --count) {
+    run.io_workload.StartBursts();
+    run.faults.InjectOrEndFault(/*may_crash=*/true);
+    run.RunForRandomDuration();
+  }
 
   RecordFault("loss of the metadata majority", survivor.GetName());
   for (MetadataNode* node : nodes) {
