@@ -13,12 +13,12 @@ namespace {
 TEST(SegmentQueueTest, TakesSegmentsInTheCyclicOrderOfTemplates) {
   std::mt19937 random(1);  // NOLINT(cert-msc51-cpp)
   SegmentQueue queue;
-  std::set<std::pair<TemplateId, SegmentId>> expected;
-  std::pair<TemplateId, SegmentId> last_taken;
+  std::set<std::pair<uint32_t, SegmentId>> expected;
+  std::pair<uint32_t, SegmentId> last_taken;
   for (int step = 0; step < 100'000; ++step) {
     const SegmentId id{static_cast<DiskId>(1 + random() % 9),
                        static_cast<uint32_t>(random() % 130)};
-    const std::pair<TemplateId, SegmentId> entry(id.disk % 3, id);
+    const std::pair<uint32_t, SegmentId> entry(id.disk % 3, id);
     ASSERT_EQ(queue.Contains(id), expected.contains(entry));
     ASSERT_EQ(queue.IsEmpty(), expected.empty());
     if (expected.empty() || random() % 2 == 0) {
