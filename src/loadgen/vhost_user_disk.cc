@@ -19,6 +19,8 @@ namespace {
 using vhost_user::kSectorSize;
 using vhost_user::SharedMemory;
 
+// KVM's default halt_poll_ns on x86.
+constexpr Duration kHaltPollingTime = 200us;
 constexpr uint16_t kQueueSize = 256;
 constexpr vhost_user::VringAddress kRingAddress{
     .descriptors = kBlockSize, .used = 2 * kBlockSize, .available = 3 * kBlockSize};
@@ -108,6 +110,7 @@ class VhostUserDisk final : public Disk {
     if (available_index_ == old_index) return;
     available_.GetIndex().store(available_index_, std::memory_order_release);
     if (used_.ExpectsNotification(old_index, available_index_)) front_end_.Kick();
+    loop_.SetPollingDeadline(loop_.GetTime() + kHaltPollingTime);
   }
 
   void FillSlot(uint16_t head, const Request& request) {

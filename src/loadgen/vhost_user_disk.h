@@ -14,9 +14,9 @@ namespace petal::bench {
 // if the first attempt does or takes longer than `timeout`. After that the disk reconnects for
 // ever, and leaves the recovery of its requests to the back end, as QEMU does.
 //
-// It sleeps until the back end's interrupt, and copies data to and from the shared memory. It
-// reports every extent as allocated, and zeroes less than 4 GiB at a time. Offsets and lengths must
-// be multiples of 512.
+// Like an idle processor under KVM, it polls for 200 us after a request, and then sleeps until the
+// interrupt. It copies data to and from the shared memory, reports every extent as allocated, and
+// zeroes less than 4 GiB at a time. Offsets and lengths must be multiples of 512.
 Task<StatusOr<std::unique_ptr<Disk>>> OpenVhostUserDisk(UringLoop& loop, std::string name,
                                                         std::string socket_path, Duration timeout);
 
