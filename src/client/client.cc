@@ -13,6 +13,7 @@
 #include "client/suspect_reporter.h"
 #include "protocol/conversions.h"
 #include "protocol/load_report.h"
+#include "protocol/problem_kinds.h"
 
 namespace petal {
 namespace {
@@ -60,6 +61,10 @@ class ClientNode final : public Client,
 
   void SetEndpointCallback(EndpointCallback describe_endpoint) override {
     describe_endpoint_ = std::move(describe_endpoint);
+  }
+
+  void SetServingCallback(ServingCallback check_serving) override {
+    check_serving_ = std::move(check_serving);
   }
 
   void SetDetachCallback(absl::AnyInvocable<void(const Disk&)> on_detached) override {
@@ -124,6 +129,12 @@ class ClientNode final : public Client,
     request.mutable_gateway_heartbeat()->set_applied_epoch(leader_.GetEpoch());
     for (const auto& [id, session] : sessions_) {
       session.AddProblems(*request.mutable_gateway_heartbeat());
+    }
+    for (const auto& [name, disk] : exports_) {
+      const Status status = check_serving_ ? check_serving_(name) : absl::OkStatus();
+      if (status.ok()) continue;
+      AddProblemReport(*request.mutable_gateway_heartbeat(), ProblemKind::kVmDeviceStopped,
+                       GetMessage(status), disk->GetId());
     }
     AddStuckSegments(sessions_, node_.loop, *request.mutable_gateway_heartbeat());
     return request;
@@ -309,6 +320,7 @@ class ClientNode final : public Client,
   std::vector<Callback> ready_callbacks_;
   Callback on_exports_changed_;
   EndpointCallback describe_endpoint_;
+  ServingCallback check_serving_;
   absl::AnyInvocable<void(const Disk&)> on_detached_;
   Callback on_revoked_;
   TaskScope tasks_;

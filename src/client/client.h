@@ -53,6 +53,10 @@ class Client : public DiskDirectory {
   using EndpointCallback = absl::AnyInvocable<StatusOr<pb::Endpoint>(const std::string& name)>;
   virtual void SetEndpointCallback(EndpointCallback describe_endpoint) = 0;
 
+  // Each heartbeat reports the errors of `check_serving`, for the names in ListDisks, as problems.
+  using ServingCallback = absl::AnyInvocable<Status(const std::string& name)>;
+  virtual void SetServingCallback(ServingCallback check_serving) = 0;
+
   // `on_detached` runs after a disk has left the directory. Its requests then fail with Aborted.
   virtual void SetDetachCallback(absl::AnyInvocable<void(const Disk&)> on_detached) = 0;
 

@@ -40,6 +40,11 @@ class EndpointSet {
   // Returns the endpoint of "DISK" or "DISK@SNAPSHOT", or why it is not open.
   StatusOr<pb::Endpoint> DescribeEndpoint(const std::string& disk_name) const;
 
+  // Fails if a VM waits at the endpoint of that disk, for a cause other than the disk.
+  Status CheckServing(const std::string& disk_name) const {
+    return vhost_user_server_.CheckServing(disk_name);
+  }
+
   // Returns the disk that `export_name` selects at the NBD address, or null.
   std::shared_ptr<Disk> FindSharedExport(const std::string& export_name) const;
 

@@ -69,6 +69,8 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
       endpoints_->Update(*client_);
       threads_->SetExports(thread_index_, endpoints_->ListQualifiedNames());
     });
+    client_->SetServingCallback(
+        [this](const std::string& name) { return endpoints_->CheckServing(name); });
     client_->SetEndpointCallback(
         [this](const std::string& name) { return endpoints_->DescribeEndpoint(name); });
     client_->WaitUntilReady([this] { threads_->ReportReady(); });

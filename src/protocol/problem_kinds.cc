@@ -51,6 +51,9 @@ constexpr ProblemDefinition kDefinitions[] = {
     {kDiskStalled, "disk_stalled", kCritical, kGateway,
      "A request to disk {disk} on {node} is stalled: {detail}",
      "Resolve the other problems, and check the gateway's network."},
+    {kVmDeviceStopped, "vm_device_stopped", kCritical, kGateway,
+     "A VM's vhost-user device for disk {disk} on {node} is stopped: {detail}",
+     "Pause and resume the VM, or reset it, as the description says."},
 
     {kRemirroringHeld, "remirroring_held", kWarning, kLeader,
      "{detail} servers are down together, so re-mirroring is held",

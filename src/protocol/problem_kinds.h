@@ -34,6 +34,7 @@ enum class ProblemKind {
   kDiskOutOfSpace,
   kDiskErrors,
   kDiskStalled,
+  kVmDeviceStopped,
 
   kRemirroringHeld,
   kServerDown,

@@ -444,6 +444,25 @@ def test_upgrade_and_libvirt_on_one_machine(tmp_path):
         wait_for_writes(run_monitor_command)
         site.restart_daemon(machine, "gateway")
         wait_for_writes(run_monitor_command)
+        machine.run("sudo virsh destroy vm-1 && petal disk detach vm-1 --gateway compute-1")
+        run_vhost_user_domain(site)
+
+
+def run_vhost_user_domain(site):
+    def has_writes():
+        load = json.loads(machine.run("petal top --count 1 --json"))
+        return any(disk["name"] == "vm-2" and disk["writes"]["operations_per_second"] > 0
+                   for disk in load["disks"])
+
+    machine = site.admin
+    machine.run("truncate --size 64M image && petal disk import image vm-2")
+    disk = machine.run("petal disk attach vm-2 --gateway compute-1 --protocol vhost-user "
+                       "--uid 64055 --format libvirt")
+    start_domain(machine, f"{list_code_blocks('xml', 'vhost-user')[0]}<devices>{disk}</devices>")
+    machine.run("virt-xml-validate domain.xml")
+    wait_until(has_writes, "the guest writes")
+    site.restart_daemon(machine, "gateway")
+    wait_until(has_writes, "the guest writes again")
 
 
 def test_documented_procedures(tmp_path):

@@ -46,7 +46,21 @@ def wait_for_reads(guest, disk_size=DATA_SIZE):
     wait_until(lambda: count_passes() >= expected_count, f"the guest reads {disk_size} bytes")
 
 
-def test_queues_discard_zeroing_and_resizing(new_cluster, guest):
+def restart_gateway_of_paused_vm(cluster, qemu):
+    """QEMU 7.2 then ignores its new connection. Applies the remedy that `status` names."""
+    qemu.execute_command("stop")
+    cluster.stop_node("gateway-0")
+    wait_until(lambda: str(qemu.execute_command("query-chardev")).count("disconnected") == 2,
+               "QEMU has lost both connections")
+    qemu.execute_command("cont")
+    cluster.manage("start-node", "gateway-0")
+    wait_until(lambda: "pause and resume the VM" in cluster.run("status"), "status names it")
+    qemu.execute_command("stop")
+    qemu.execute_command("cont")
+    wait_until(lambda: "pause and resume" not in cluster.run("status"), "the problem ends")
+
+
+def test_queues_discard_zeroing_resizing_and_pausing(new_cluster, guest):
     cluster = new_cluster
     with guest.run_qemu(*attach_disks(cluster)) as qemu:
         assert Path(cluster.attach_disk("data")).is_socket()
@@ -64,6 +78,8 @@ def test_queues_discard_zeroing_and_resizing(new_cluster, guest):
         cluster.stop_node("gateway-0")
         cluster.run("disk", "resize", "data", "--size", "19M")
         cluster.manage("start-node", "gateway-0")
+        wait_for_reads(guest, 19 * MIB)
+        restart_gateway_of_paused_vm(cluster, qemu)
         wait_for_reads(guest, 19 * MIB)
 
     cluster.run("disk", "detach", "data", "--gateway", "gateway-0")

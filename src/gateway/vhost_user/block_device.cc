@@ -27,7 +27,7 @@ BlockDevice::BlockDevice(EventLoop& loop, std::shared_ptr<Disk> disk, GuestMemor
 
 void BlockDevice::StartQueue(const Virtqueue::Config& config,
                              std::optional<InflightTable> inflight) {
-  if (queues_.empty()) has_failed_ = false;
+  if (queues_.empty()) failure_ = absl::OkStatus();
   const uint32_t index = config.address.index;
   Queue& queue =
       queues_[index] = {index, config.base, std::make_unique<Virtqueue>(memory_, config, inflight)};
@@ -76,7 +76,7 @@ void BlockDevice::TakeRequests() {
     // Requests that complete at once are limited by nothing else.
     if (count == limits_.max_request_count) return MarkChanged(queue);
     ready_queues_.pop_front();
-    queue.is_ready = !has_failed_ && TakeRequest(queue);
+    queue.is_ready = failure_.ok() && TakeRequest(queue);
     if (queue.is_ready) ready_queues_.push_back(&queue);
     if (queue.is_stopping) MarkChanged(queue);
   }
@@ -182,7 +182,8 @@ void BlockDevice::Release(Operation& operation) {
 }
 
 void BlockDevice::Fail(const Status& status) {
-  if (std::exchange(has_failed_, true)) return;
+  if (!failure_.ok()) return;
+  failure_ = status;
   spdlog::error("a VM's requests to disk {} wait until the VM is reset: {}", disk_->GetName(),
                 GetMessage(status));
 }
@@ -201,7 +202,7 @@ void BlockDevice::FinishBatch() {
     const uint32_t index = queue.index;
     if (queue.ring != nullptr && queue.ring->TakeNotification()) delegate_.NotifyGuest(index);
     if (!queue.is_stopping || queue.is_ready || queue.operation_count != 0) continue;
-    if (!has_failed_) queue.ring->Stop();
+    if (failure_.ok()) queue.ring->Stop();
     const uint16_t base = queue.ring != nullptr ? queue.ring->GetNextAvailableIndex() : queue.base;
     queues_.erase(index);
     delegate_.OnQueueStopped(index, base);

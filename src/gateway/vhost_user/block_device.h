@@ -44,6 +44,8 @@ class BlockDevice {
   // An invalid ring or descriptor chain fails the device: no queue takes further requests until all
   // have been stopped, as at a reset.
   void StartQueue(const Virtqueue::Config& config, std::optional<InflightTable> inflight);
+  // Why the device has failed, or OK.
+  const Status& GetFailure() const { return failure_; }
   bool IsStarted(uint32_t queue_index) const { return queues_.contains(queue_index); }
   bool HasStartedQueues() const { return !queues_.empty(); }
 
@@ -112,7 +114,7 @@ class BlockDevice {
   // Writes that wait for free space.
   std::vector<Operation*> deferred_operations_;
   size_t buffer_bytes_ = 0;
-  bool has_failed_ = false;
+  Status failure_;
   Timer batch_timer_;
   Timer retry_timer_;
 };

@@ -19,6 +19,8 @@ constexpr uint64_t kProtocolFeatures = kProtocolMultipleQueues | kProtocolShared
 constexpr uint64_t kIncompatibleFeatures =
     GetFeatureMask(VIRTIO_F_RING_PACKED) | GetFeatureMask(VIRTIO_F_ACCESS_PLATFORM);
 
+constexpr Duration kFirstMessageTimeout = 3s;
+
 // Returns the bytes that the tables of `description` need.
 StatusOr<uint64_t> GetInflightSize(const InflightDescription& description) {
   if (description.queue_count == 0 || description.queue_count > kMaxQueueCount ||
@@ -45,6 +47,18 @@ void Connection::ReportSize() {
   if (!device_.HasStartedQueues() || reported_size_ == disk_->GetSize()) return;
   // If the channel is full, it already holds this message.
   SendMessage(back_end_channel_, {.request = kConfigChangeRequest}).IgnoreError();
+}
+
+Status Connection::CheckServing() const {
+  if (disk_ == nullptr) return absl::OkStatus();
+  // If the connection ends while the device is stopped, QEMU 7.2 ignores all later connections
+  // until it next starts the device.
+  if (silence_start_ && loop_.GetTime() - *silence_start_ > kFirstMessageTimeout) {
+    return absl::UnavailableError(
+        "QEMU has not started it after connecting; pause and resume the VM");
+  }
+  if (device_.GetFailure().ok()) return absl::OkStatus();
+  return absl::UnavailableError(GetMessage(device_.GetFailure()) + "; reset the VM");
 }
 
 void Connection::Close() {
@@ -79,6 +93,7 @@ void Connection::CloseOnError(const Status& status) {
 
 Status Connection::HandleMessage(Message& message) {
   const Header& header = message.header;
+  silence_start_.reset();
   if (is_stopping_queue_) {
     return absl::InvalidArgumentError("a message arrived before the reply to GET_VRING_BASE");
   }

@@ -23,6 +23,9 @@ class Connection final : private BlockDevice::Delegate {
   // Tells the front end to read the configuration again, unless it has the disk's present size.
   void ReportSize();
 
+  // Returns why the guest waits, and the remedy, if the cause is not the disk.
+  Status CheckServing() const;
+
   // Releases the socket, the guest's memory and the disk.
   void Close();
 
@@ -64,6 +67,8 @@ class Connection final : private BlockDevice::Delegate {
   UringLoop& loop_;
   // Null once closed.
   std::shared_ptr<Disk> disk_;
+  // Empty after the first message.
+  std::optional<Time> silence_start_ = loop_.GetTime();
   uint64_t features_ = 0;
   GuestMemory memory_;
   std::unique_ptr<SharedMemory> inflight_memory_;

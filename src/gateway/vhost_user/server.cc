@@ -27,6 +27,13 @@ void Server::CloseConnections(const std::string& disk_name) {
   RemoveFinishedConnections();
 }
 
+Status Server::CheckServing(const std::string& disk_name) const {
+  for (auto [entry, end] = connections_.equal_range(disk_name); entry != end; ++entry) {
+    PETAL_RETURN_IF_ERROR(entry->second->CheckServing());
+  }
+  return absl::OkStatus();
+}
+
 void Server::ReportSizes() {
   for (const auto& [name, connection] : connections_) connection->ReportSize();
 }

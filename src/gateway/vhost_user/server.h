@@ -30,6 +30,9 @@ class Server {
 
   void CloseConnections(const std::string& disk_name);
 
+  // Returns the first error of Connection::CheckServing for this disk.
+  Status CheckServing(const std::string& disk_name) const;
+
   // Informs the guests whose disks have grown.
   void ReportSizes();
 
