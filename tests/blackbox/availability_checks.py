@@ -1,18 +1,22 @@
 """Checks that requests were answered, in time and without an error: P4, P7 and P8."""
 
-import itertools
+import bisect
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from record import (CLOSED_BY_CLIENT, DISCONNECTED, MODIFYING_KINDS, NO_SPACE, UNANSWERED, Event,
-                    Record, Request, Violation)
-
-Interval = tuple[float, float]
+from reachability import Interval, Topology
+from record import (CLOSED_BY_CLIENT, DISCONNECTED, FAULT_KINDS, MODIFYING_KINDS, NO_SPACE,
+                    UNANSWERED, Event, Record, Request, Violation)
 
 # What a gateway answers while it stops.
 SHUTDOWN_ERRORS = (DISCONNECTED, "ESHUTDOWN")
 # The default of timing.read_lease.
 READ_LEASE_SECONDS = 3.0
+# Shorter waits are not examined.
+MINIMUM_STALL_SECONDS = 0.1
+# A gateway may read the requests of one burst from its connections in any order.
+REORDERING_SECONDS = 0.05
 
 
 class Stall(NamedTuple):
@@ -21,44 +25,37 @@ class Stall(NamedTuple):
     seconds: float
     end: float
     request: Request
+    # The same, if a wait behind a conflicting request without a reachable copy counts too.
+    seconds_with_ordering: float = 0
 
 
-class Period(NamedTuple):
-    """An interval in which no outage starts or ends."""
-
-    start: float
-    end: float
-    down_nodes: set[str]
-    has_majority: bool
-
-
-def list_periods(record: Record) -> list[Period]:
-    metadata_servers = set(record.list_events("cluster")[0].nodes)
-    outages = record.list_events("outage", "crash")
-    times = sorted({time for outage in outages for time in (outage.start, outage.end)})
-    periods = []
-    for start, end in itertools.pairwise(times):
-        down = {node for outage in outages if outage.start <= start and end <= outage.end
-                for node in outage.nodes}
-        periods.append(
-            Period(start, end, down, 2 * len(metadata_servers - down) > len(metadata_servers)))
-    return periods
-
-
-def list_exempt_intervals(record: Record, gateway: str) -> list[Interval]:
-    """Returns the sorted intervals in which no promise obliges `gateway` to answer."""
-    metadata_servers = set(record.list_events("cluster")[0].nodes)
-    gateways = {client.nodes[0] for client in record.clients.values()}
+def list_gateway_exemptions(topology: Topology, gateway: str) -> list[Interval]:
+    """Returns the intervals in which no promise obliges `gateway` to answer any request."""
     intervals = []
     has_failure_without_majority = False
-    for start, end, down, has_majority in list_periods(record):
-        storage_servers = down - metadata_servers - gateways
+    for period in topology.periods:
         # P8 holds "until something else fails", and that failure needs a majority to recover.
-        has_failure_without_majority = not has_majority and (
-            has_failure_without_majority or bool(storage_servers) or gateway in down)
-        # Any two storage servers may hold both copies of a block.
-        if gateway in down or len(storage_servers) >= 2 or has_failure_without_majority:
+        has_failure_without_majority = not topology.can_elect_leader(period) and (
+            has_failure_without_majority
+            or not all(period.has_link(gateway, server) for server in topology.storage_servers))
+        if gateway in period.down_nodes or has_failure_without_majority:
+            intervals.append((period.start, period.end))
+    return intervals
+
+
+def list_client_exemptions(record: Record, topology: Topology, client: Event) -> list[Interval]:
+    """Returns the intervals in which `client` is fenced, or its gateway cannot open its export."""
+    gateway = client.nodes[0]
+    fence = record.fences.get(client.client_id)
+    intervals = [(fence.start, client.end)] if fence else []
+    # P8 covers neither a snapshot, which may have just been attached, nor a disk that moves.
+    for start, end in merge_intervals([(period.start, period.end) for period in topology.periods
+                                       if not topology.has_majority(period, gateway)]):
+        if client.name:
             intervals.append((start, end))
+        intervals += [(max(start, load.start), end) for load in record.clients.values()
+                      if (load.kind, load.disk) == ("load", client.disk)
+                      and load.nodes != client.nodes and load.overlaps(start, end)]
     return intervals
 
 
@@ -78,25 +75,78 @@ def is_moving(record: Record, disk: str, start: float, end: float) -> bool:
                 if load.disk == disk and load.overlaps(start, end)}) > 1
 
 
+def has_conflict(first: Request, second: Request) -> bool:
+    return ((first.kind in MODIFYING_KINDS or second.kind in MODIFYING_KINDS)
+            and max(first.blocks.start, second.blocks.start)
+            < min(first.blocks.stop, second.blocks.stop))
+
+
+def propagate_exemptions(requests: list[Request],
+                         exemptions: list[list[Interval]]) -> list[list[Interval]]:
+    """Extends `exemptions` along the order in which one gateway applies conflicting requests.
+
+    `requests` are sorted by their start, and `exemptions` has an entry for each.
+    """
+    exemptions = list(exemptions)
+    starts = [request.start for request in requests]
+    changed_indexes = [index for index, intervals in enumerate(exemptions) if intervals]
+    while changed_indexes:
+        index = changed_indexes.pop()
+        earlier = requests[index]
+        for later_index in range(bisect.bisect(starts, earlier.start - REORDERING_SECONDS),
+                                 bisect.bisect(starts, earlier.end)):
+            if has_conflict(earlier, requests[later_index]):
+                merged = merge_intervals(exemptions[later_index] + exemptions[index])
+                if merged != exemptions[later_index]:
+                    exemptions[later_index] = merged
+                    changed_indexes.append(later_index)
+    return exemptions
+
+
+def measure_export_stalls(record: Record, topology: Topology,
+                          requests: list[Request]) -> Iterator[Stall]:
+    """Measures `requests`, which have one export and one gateway and are sorted by their start."""
+    client = record.clients[requests[0].client_id]
+    gateway, maps = client.nodes[0], record.list_maps(client.disk)
+    by_gateway = list_gateway_exemptions(topology, gateway)
+    by_client = {client_id: list_client_exemptions(record, topology, record.clients[client_id])
+                 for client_id in {request.client_id for request in requests}}
+    by_segment = topology.list_unreachable_intervals(gateway, maps)
+    by_request = [
+        merge_intervals([(max(start, request.start), min(end, request.end))
+                         for segment in request.list_segments(len(maps[0].segments))
+                         for start, end in by_segment[segment]
+                         if start < request.end and request.start < end] if maps else [])
+        for request in requests]
+    for request, own, inherited in zip(requests, by_request,
+                                       propagate_exemptions(requests, by_request)):
+        exempt = by_gateway + by_client[request.client_id]
+        yield measure_stall(request, merge_intervals(exempt + inherited))._replace(
+            seconds_with_ordering=measure_stall(request, merge_intervals(exempt + own)).seconds)
+
+
+def measure_stalls(record: Record) -> Iterator[Stall]:
+    topology = Topology(record)
+    requests_by_export = defaultdict(list)
+    for request in record.requests:
+        if request.end - request.start >= MINIMUM_STALL_SECONDS:
+            client = record.clients[request.client_id]
+            requests_by_export[client.nodes[0], client.disk, client.name].append(request)
+    for requests in requests_by_export.values():
+        yield from measure_export_stalls(record, topology,
+                                         sorted(requests, key=lambda request: request.start))
+
+
 def list_stalls(record: Record, minimum_seconds: float) -> list[Stall]:
-    """Returns the stalls of the load clients from `minimum_seconds` up, the longest first."""
-    exempt_by_gateway = {gateway: list_exempt_intervals(record, gateway)
-                         for gateway in {client.nodes[0] for client in record.clients.values()}}
-    without_majority = merge_intervals(
-        [(period.start, period.end) for period in list_periods(record) if not period.has_majority])
-    stalls = []
-    for client_id, client in record.clients.items():
-        exempt = list(exempt_by_gateway[client.nodes[0]])
-        if fence := record.fences.get(client_id):
-            exempt.append((fence.start, client.end))
-        # P8 covers neither a snapshot, which may have just been attached, nor a disk that moves.
-        exempt += [(start, end) for start, end in without_majority
-                   if client.name or is_moving(record, client.disk, start, start)]
-        exempt = merge_intervals(exempt)
-        stalls += [measure_stall(request, exempt)
-                   for request in record.requests_by_client[client_id]
-                   if request.end - request.start >= minimum_seconds]
-    return sorted((stall for stall in stalls if stall.seconds >= minimum_seconds), reverse=True)
+    """Returns the stalls of all clients from `minimum_seconds` up, the longest first."""
+    return sorted((stall for stall in measure_stalls(record) if stall.seconds >= minimum_seconds),
+                  reverse=True)
+
+
+def count_ordered_stalls(record: Record, stall_limit_seconds: float) -> int:
+    """Counts the requests that only a wait behind a conflicting request keeps under the limit."""
+    return sum(stall.seconds < stall_limit_seconds <= stall.seconds_with_ordering
+               for stall in measure_stalls(record))
 
 
 def merge_intervals(intervals: list[Interval]) -> list[Interval]:
@@ -111,7 +161,7 @@ def merge_intervals(intervals: list[Interval]) -> list[Interval]:
 
 def find_stall_cause(record: Record, stall: Stall) -> str:
     """Returns the name of the last fault or fence that started before `stall` ended."""
-    events = [event for event in record.list_events("outage", "crash", "fence")
+    events = [event for event in record.list_events(*FAULT_KINDS, "fence")
               if event.start < stall.end]
     cause = max(events, key=lambda event: event.start, default=None)
     return "no fault" if cause is None else cause.name or cause.kind
@@ -121,6 +171,15 @@ def check_availability(record: Record, stall_limit_seconds: float) -> Iterator[V
     for stall in list_stalls(record, stall_limit_seconds):
         yield Violation("availability", f"the {record.describe_request(stall.request)} waited "
                         f"{stall.seconds:.1f} s after {find_stall_cause(record, stall)}")
+
+
+def list_silences(record: Record, gateway: str) -> list[Event]:
+    """Returns the faults that stopped `gateway`, or cut it from every metadata server."""
+    metadata_servers = set(record.list_events("cluster")[0].nodes)
+    return [event for event in record.list_events("outage") if gateway in event.nodes] + [
+        event for event in record.list_events("partition")
+        if any(gateway in side and metadata_servers.issubset(other_side)
+               for side, other_side in [(event.nodes, event.peers), (event.peers, event.nodes)])]
 
 
 def is_error_expected(record: Record, request: Request, crashes: list[Event],
@@ -138,10 +197,10 @@ def is_error_expected(record: Record, request: Request, crashes: list[Event],
     if request.error == "EIO" and request.kind in MODIFYING_KINDS:
         # A silent owner loses a shared disk to the other gateway, and may not send a write again.
         # A write that starts after the owner's lease has ended is not sent, and must wait.
-        return any(gateway in outage.nodes and outage.overlaps(request.start, request.end)
+        return any(outage.overlaps(request.start, request.end)
                    and request.start <= outage.start + READ_LEASE_SECONDS
                    and is_moving(record, client.disk, outage.start, outage.end)
-                   for outage in record.list_events("outage"))
+                   for outage in list_silences(record, gateway))
     start = request.start
     if request.error == DISCONNECTED and request.handshake_end is not None:
         # Linux may close a killed process's io_uring sockets after its successor has started.

@@ -7,9 +7,10 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from availability_checks import check_availability, check_errors, find_stall_cause, list_stalls
-from data_checks import check_disk_data, check_fences, check_read_back
-from record import MODIFYING_KINDS, NO_SPACE, Record, Violation, read_record
+from availability_checks import (MINIMUM_STALL_SECONDS, check_availability, check_errors,
+                                 count_ordered_stalls, find_stall_cause, list_stalls)
+from data_checks import check_disk_data, check_expulsions, check_fences, check_read_back
+from record import FAULT_KINDS, MODIFYING_KINDS, NO_SPACE, Record, Violation, read_record
 
 # Covers a read lease, a leader election and a repair in sequence, on a busy machine.
 STALL_LIMIT_SECONDS = 15.0
@@ -23,19 +24,19 @@ def check_record(record: Record, stall_limit_seconds: float) -> list[Violation]:
     violations: list[Violation] = []
     for disk in record.list_events("disk"):
         violations += check_disk_data(record, disk.disk)
-    return [*violations, *check_fences(record), *check_read_back(record), *check_errors(record),
-            *check_availability(record, stall_limit_seconds)]
+    return [*violations, *check_fences(record), *check_expulsions(record), *check_read_back(record),
+            *check_errors(record), *check_availability(record, stall_limit_seconds)]
 
 
 def format_counts(counts: Counter[str]) -> str:
     return ", ".join(f"{name} {count}" for name, count in sorted(counts.items()))
 
 
-def format_report(record: Record, violations: list[Violation]) -> str:
+def format_report(record: Record, violations: list[Violation], stall_limit_seconds: float) -> str:
     longest_stalls: dict[str, float] = {}
-    for stall in list_stalls(record, 0.1):
+    for stall in list_stalls(record, MINIMUM_STALL_SECONDS):
         longest_stalls.setdefault(find_stall_cause(record, stall), stall.seconds)
-    outages = record.list_events("outage", "crash")
+    outages = record.list_events(*FAULT_KINDS)
     snapshot_names = {client.name for client in record.clients.values() if client.name}
     indeterminate_count = sum(bool(request.error) and request.kind in MODIFYING_KINDS
                               for request in record.requests)
@@ -46,6 +47,8 @@ def format_report(record: Record, violations: list[Violation]) -> str:
         f"{sum(request.error == NO_SPACE for request in record.requests)} got {NO_SPACE}",
         f"snapshots read: {len(snapshot_names)}; fences: {len(record.fences)}",
         f"outages: {len(outages)} ({format_counts(Counter(event.name for event in outages))})",
+        "over the stall limit behind a conflicting request without a reachable copy: "
+        f"{count_ordered_stalls(record, stall_limit_seconds)}",
         "longest stalls: " + ", ".join(
             f"{cause} {seconds:.2f} s" for cause, seconds in longest_stalls.items())]
     counts: Counter[str] = Counter()
@@ -64,7 +67,7 @@ def main() -> int:
     arguments = parser.parse_args()
     record = read_record(arguments.record_directory)
     violations = check_record(record, arguments.stall_limit)
-    print(format_report(record, violations))
+    print(format_report(record, violations, arguments.stall_limit))
     return 1 if violations else 0
 
 

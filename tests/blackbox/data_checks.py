@@ -1,5 +1,6 @@
 """Checks the data that reads returned: P1, P2, P3, P5 and P6."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -131,6 +132,24 @@ def check_fences(record: Record) -> Iterator[Violation]:
             if request.kind in MODIFYING_KINDS and request.start > fence.end and not request.error:
                 yield Violation("fencing", f"the {record.describe_request(request)} succeeded "
                                 f"after the fence at {fence.end:.6f}")
+
+
+def check_expulsions(record: Record) -> Iterator[Violation]:
+    """A write needs its whole write set, so none may succeed while that has an expelled server."""
+    for expulsion, disk_map in itertools.product(record.list_events("expulsion"),
+                                                 record.list_events("map")):
+        if not expulsion.overlaps(disk_map.start, disk_map.end):
+            continue
+        segments = {index for index, replicas in enumerate(disk_map.segments)
+                    for server, state in replicas
+                    if server in expulsion.nodes and state != "offline"}
+        for request in record.list_requests(disk_map.disk) if segments else ():
+            if (request.kind == "write" and not request.error
+                    and expulsion.contains(request.start, request.end)
+                    and disk_map.contains(request.start, request.end)
+                    and segments & request.list_segments(len(disk_map.segments))):
+                yield Violation("expulsion", f"{expulsion.nodes[0]} was expelled, but completed "
+                                f"the {record.describe_request(request)}")
 
 
 def check_read_back(record: Record) -> Iterator[Violation]:

@@ -42,14 +42,32 @@ def write_until_refused(uri: str) -> None:
                 time.sleep(RECONNECT_SECONDS)
 
 
+def check_overwrites(uri: str) -> None:
+    """Overwrites and reads one written stripe of each segment, which needs no new space."""
+    handle = nbd.NBD()
+    try:
+        handle.connect_uri(uri)
+        for offset in range(STRIPE_SIZE, (REFUSAL_COUNT + 1) * STRIPE_SIZE, STRIPE_SIZE):
+            data = os.urandom(STRIPE_SIZE)
+            handle.pwrite(data, offset)
+            if handle.pread(STRIPE_SIZE, offset) != data:
+                raise ClusterError(f"the overwrite at offset {offset} of {uri} was lost")
+        handle.shutdown()
+    except nbd.Error as error:
+        raise ClusterError(f"an overwrite of {uri} failed in a full cluster: {error}") from error
+
+
 @contextlib.contextmanager
-def fill_devices(recorder: Recorder) -> Iterator[None]:
-    """Keeps the devices at the limit for new data during the block."""
+def fill_devices(recorder: Recorder) -> Iterator[str]:
+    """Keeps the devices at the limit for new data during the block. Yields the filler's URI."""
     disk, gateway = f"filler-{recorder.seed}-{next(recorder.ids)}", recorder.gateways[0]
     with recorder.log_interval("full"):
         recorder.run_petal("disk", "create", disk, "--size", FILLER_DISK_SIZE)
-        write_until_refused(recorder.run_petal("disk", "attach", disk, "--gateway", gateway))
-        yield
+        uri = recorder.run_petal("disk", "attach", disk, "--gateway", gateway)
+        write_until_refused(uri)
+        status = recorder.get_status()
+        print(f"filled {status['data_bytes']} of {status['usable_bytes']} usable bytes", flush=True)
+        yield uri
         recorder.run_repeatable_command("disk", "detach", disk, "--gateway", gateway)
         recorder.run_petal("disk", "delete", disk)
         time.sleep(RECLAIM_SECONDS)

@@ -1,19 +1,24 @@
 """The faults of a run on one machine. Each starts on a healthy cluster, and undoes itself."""
 
 import contextlib
+import json
 import random
 import signal
 import time
 from collections.abc import Callable
 
-from device_filler import fill_devices
+from background_task import run_in_background
+from device_filler import check_overwrites, fill_devices
 from nbd_client import RECONNECT_COMMAND
 from node_control import NodeControl
 from read_flood import flood_with_reads
+from recorder import DISK_SIZE, TIMEOUT_SECONDS
 
 EXPULSION_SECONDS = 5
 # Above timing.read_lease, so that a gateway must renew its leases during the fault.
 LEASE_EXPIRY_SECONDS = 3.5
+# Lets a client of an ended attachment try to reconnect about ten times.
+STALE_CLIENT_SECONDS = 0.5
 MINIMUM_SERVER_COUNT = 4
 MAXIMUM_SERVER_COUNT = 7
 
@@ -47,6 +52,13 @@ class FaultInjector:
     def choose_server(self) -> str:
         return self.random.choice(self.nodes.storage_servers)
 
+    def choose_neighbours(self) -> list[str]:
+        """Returns the two servers of one segment."""
+        disk = json.loads(self.recorder.run_petal(
+            "disk", "show", self.random.choice(self.recorder.disks), "--json"))
+        replicas = self.random.choice(disk["segments"])["replicas"]
+        return [replica["server"] for replica in replicas if replica["state"] != "spare"][:2]
+
     def restart_tolerated(self, nodes: list[str], signal_number: int = signal.SIGKILL) -> None:
         with self.nodes.stop_nodes(self.name, nodes, signal_number):
             self.wait_for_progress(nodes)
@@ -71,6 +83,12 @@ class FaultInjector:
 
     def inject_kill_two_servers(self) -> None:
         self.restart_quickly(self.random.sample(self.nodes.storage_servers, 2))
+
+    def inject_stop_neighbours(self) -> None:
+        """Some segments have no copy for longer than the stall limit. The others must serve."""
+        first, second = self.choose_neighbours()
+        with self.kill_or_pause_node(first), self.kill_or_pause_node(second):
+            time.sleep(self.stall_limit_seconds + 2)
 
     def inject_kill_all_servers(self) -> None:
         self.restart_quickly(self.random.sample(self.nodes.storage_servers,
@@ -136,6 +154,16 @@ class FaultInjector:
             with self.nodes.pause_nodes(self.name, [server]):
                 self.sleep_randomly(0.7)
             self.sleep_randomly(0.3)
+
+    def inject_stutter_server(self) -> None:
+        server = self.choose_server()
+        with run_in_background(lambda stop: self.nodes.stutter_node(self.name, server, stop)):
+            self.recorder.wait_for_status(
+                lambda status: any(problem.get("node") == server
+                                   for problem in status["problem_details"]),
+                f"a problem names {server}")
+            self.wait_for_progress()
+            self.sleep_randomly(4)
 
     def inject_flap_all_servers(self) -> None:
         """Servers that wait to rejoin after flapping must still take over from a failed one."""
@@ -212,6 +240,23 @@ class FaultInjector:
     def inject_roll_back_metadata(self) -> None:
         self.roll_back_node(self.random.choice(self.nodes.metadata_servers))
 
+    def inject_recover_metadata(self) -> None:
+        """A takeover and a snapshot that are newer than every backup must survive the recovery."""
+        backup_path = str(self.recorder.directory.with_name("metadata-backup"))
+        self.recorder.run_petal("metadata-server", "backup", backup_path, "--overwrite")
+        disk = self.random.choice(self.recorder.disks)
+        old_client = self.recorder.start_move(disk, True)
+        # Recovery may undo an administrative change that has reached no storage server.
+        with self.recorder.snapshot_lock:
+            self.recorder.rotate_snapshots(self.recorder.disks.index(disk))
+            if self.random.random() < 0.5:
+                self.restart_tolerated([self.choose_server()])
+            self.nodes.recover_metadata(
+                self.name, self.random.choice(self.nodes.metadata_servers),
+                self.random.random() < 0.6, self.random.choice([[], ["--backup", backup_path]]))
+        self.wait_for_progress()
+        self.recorder.finish_move(old_client)
+
     def inject_flip_bits(self) -> None:
         server = self.choose_server()
         with self.recorder.log_interval("outage", name=self.name, nodes=[server]):
@@ -238,6 +283,20 @@ class FaultInjector:
             self.random.choice([self.inject_kill_server, self.inject_kill_all_servers,
                                 self.inject_pause_server, self.inject_move_forced])()
             self.wait_for_progress()
+
+    def inject_lose_server_when_full(self) -> None:
+        """The reserve must hold the overwrites, and a second copy of all the server's data."""
+        server = self.choose_server()
+        with fill_devices(self.recorder) as filler_uri:
+            self.nodes.wait_until_healthy()
+            with self.nodes.stop_nodes(self.name, [server]):
+                check_overwrites(filler_uri)
+                self.wait_for_progress()
+                self.recorder.wait_for_status(
+                    lambda status: status["health"] in ("ok", "rebalancing"),
+                    f"the data of {server} is re-mirrored")
+                self.nodes.erase_data(server)
+                check_overwrites(filler_uri)
 
     def inject_flood_reads(self) -> None:
         """The gateway's socket workers carry the recorded requests; slow devices decline reads."""
@@ -274,6 +333,42 @@ class FaultInjector:
             old_client = self.recorder.start_move(disk, True)
         self.sleep_randomly(0.5)
         self.recorder.finish_move(old_client)
+
+    def inject_return_disk(self) -> None:
+        """A disk returns to a gateway on which the client of its ended attachment still runs."""
+        disk = self.random.choice(self.recorder.disks)
+        stale_client = self.recorder.load_clients[disk]
+        if self.random.random() < 0.5:
+            self.recorder.start_move(disk, True)
+            self.recorder.finish_move(self.recorder.start_move(disk, True))
+        else:
+            self.recorder.detach_client(stale_client)
+            self.recorder.load_clients[disk] = self.recorder.start_client(
+                "load", disk, self.recorder.get_gateway(disk))
+        if self.random.random() < 0.5:
+            self.restart_quickly(stale_client.event.nodes)
+        time.sleep(STALE_CLIENT_SECONDS)
+        self.recorder.stop_client(stale_client)
+
+    def inject_reuse_disk_name(self) -> None:
+        """The client of a deleted disk still runs. A new disk of that name must stay empty."""
+        recorder = self.recorder
+        disk, gateway = f"reused-{next(recorder.ids)}", self.random.choice(self.nodes.gateways)
+        recorder.run_petal("disk", "create", disk, "--size", DISK_SIZE)
+        stale_client = recorder.start_client("load", disk, gateway)
+        stale_client.request_progress()
+        stale_client.wait_for_progress(time.monotonic() + TIMEOUT_SECONDS)
+        recorder.detach_client(stale_client)
+        recorder.run_petal("disk", "delete", disk)
+        # The record identifies disks by name.
+        stale_client.event.disk = f"deleted-{disk}"
+        recorder.create_disk(disk)
+        recorder.run_petal("disk", "attach", disk, "--gateway", gateway)
+        time.sleep(STALE_CLIENT_SECONDS)
+        recorder.stop_client(stale_client)
+        recorder.wait_for_scan(recorder.start_client("scan", disk, gateway))
+        recorder.run_repeatable_command("disk", "detach", disk, "--gateway", gateway)
+        recorder.run_petal("disk", "delete", disk)
 
     def inject_move_without_server(self) -> None:
         move = self.random.choice([self.inject_move_shared, self.inject_move_forced,

@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -19,6 +20,8 @@ import local_cluster as local_cluster  # noqa: E402
 
 # Lets the device writes of a paused process finish before its files are copied.
 DEVICE_DRAIN_SECONDS = 0.3
+STUTTER_PAUSE_SECONDS = 0.15
+STUTTER_RUN_SECONDS = 0.05
 
 
 def is_healthy(status: Any) -> bool:
@@ -78,6 +81,25 @@ class NodeControl:
             self.cluster.kill_nodes(*nodes, signal_number=signal.SIGSTOP)
             yield
             self.cluster.kill_nodes(*nodes, signal_number=signal.SIGCONT)
+
+    def stutter_node(self, fault: str, node: str, stop: threading.Event) -> None:
+        with self.recorder.log_interval("slowdown", name=fault, nodes=[node]):
+            while not stop.wait(STUTTER_RUN_SECONDS):
+                self.cluster.kill_nodes(node, signal_number=signal.SIGSTOP)
+                time.sleep(STUTTER_PAUSE_SECONDS)
+                self.cluster.kill_nodes(node, signal_number=signal.SIGCONT)
+
+    def recover_metadata(self, fault: str, member: str, is_member_erased: bool,
+                         options: list[str]) -> None:
+        """Erases the other metadata servers, and follows docs/metadata-recovery.md on `member`."""
+        others = [node for node in self.metadata_servers if node != member]
+        with self.stop_nodes(fault, [member, *others]):
+            for node in self.metadata_servers if is_member_erased else others:
+                self.erase_data(node)
+            # The command makes every device stop serving.
+            with self.recorder.log_interval("outage", name=fault, nodes=self.storage_servers):
+                self.recorder.run_petal("metadata", "recover", "--node-config",
+                                        self.cluster.directory / member / "node.toml", *options)
 
     def get_data_directory(self, node: str) -> Path:
         return self.cluster.directory / node / "data"

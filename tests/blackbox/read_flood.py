@@ -3,11 +3,10 @@
 import contextlib
 import threading
 import time
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 
+from background_task import run_in_background
 from nbd_client import RECONNECT_SECONDS
 from recorder import DISK_SIZE
 
@@ -36,13 +35,5 @@ def send_reads_with_reconnection(uri: str, stop: threading.Event) -> None:
             time.sleep(RECONNECT_SECONDS)
 
 
-@contextlib.contextmanager
-def flood_with_reads(uri: str) -> Iterator[None]:
-    stop = threading.Event()
-    with ThreadPoolExecutor() as executor:
-        flood = executor.submit(send_reads_with_reconnection, uri, stop)
-        try:
-            yield
-        finally:
-            stop.set()
-        flood.result()
+def flood_with_reads(uri: str) -> contextlib.AbstractContextManager[None]:
+    return run_in_background(lambda stop: send_reads_with_reconnection(uri, stop))

@@ -9,6 +9,8 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+from cell_data import CELLS_PER_BLOCK
+
 RequestKind = Literal["connect", "read", "write", "zero", "trim", "flush", "status"]
 MODIFYING_KINDS = ("write", "zero", "trim")
 
@@ -20,6 +22,9 @@ UNANSWERED = "unanswered"
 NO_SPACE = "ENOSPC"
 
 EVENT_FILE_NAME = "events.jsonl"
+FAULT_KINDS = ("outage", "crash", "partition", "slowdown")
+# A disk's stripes of 64 blocks go to its segments in turn.
+CELLS_PER_STRIPE = 64 * CELLS_PER_BLOCK
 
 
 class Request(NamedTuple):
@@ -43,24 +48,37 @@ class Request(NamedTuple):
     def cells(self) -> range:
         return range(self.first_cell, self.first_cell + self.cell_count)
 
+    @property
+    def blocks(self) -> range:
+        return range(self.first_cell // CELLS_PER_BLOCK,
+                     (self.cells.stop + CELLS_PER_BLOCK - 1) // CELLS_PER_BLOCK)
+
+    def list_segments(self, segment_count: int) -> set[int]:
+        return {cell // CELLS_PER_STRIPE % segment_count for cell in self.cells}
+
 
 @dataclasses.dataclass
 class Event:
     """An interval in which something other than an NBD request happened.
 
-    kind      fields
-    cluster   `nodes` are the metadata servers.
-    disk      `disk` was created with `cell_count` cells.
-    load      Client `client_id` sent random requests to `disk` through gateway `nodes[0]`.
-    scan      Likewise, but it read all of `disk` once, or its snapshot `name` if that is set.
-    snapshot  `snapshot create DISK@NAME` ran. `error` is set if it failed.
-    fence     `disk attach --force` took `disk` from client `client_id`.
-    outage    Fault `name` stopped or isolated `nodes`, or invalidated their data.
-    crash     An outage that also closes the nodes' connections.
-    full      Another disk filled the devices up to their limit.
+    kind       fields
+    cluster    `nodes` are the metadata servers.
+    disk       `disk` was created with `cell_count` cells.
+    load       Client `client_id` sent random requests to `disk` through gateway `nodes[0]`.
+    scan       Likewise, but it read all of `disk` once, or its snapshot `name` if that is set.
+    snapshot   `snapshot create DISK@NAME` ran. `error` is set if it failed.
+    fence      `disk attach --force` or `disk detach` took `disk` from client `client_id`.
+    outage     Fault `name` stopped or isolated `nodes`, or invalidated their data.
+    crash      An outage that also closes the nodes' connections.
+    partition  Fault `name` cut each of `nodes` from each of `peers`, in one direction or both.
+    slowdown   Fault `name` slowed `nodes` down. It excuses nothing.
+    full       Another disk filled the cluster up to its usable capacity.
+    map        `disk show` gave `generation`, and in `segments` each replica's server and state.
+    expulsion  `server list` showed `nodes[0]` as expelled.
     """
 
-    kind: Literal["cluster", "disk", "load", "scan", "snapshot", "fence", "outage", "crash", "full"]
+    kind: Literal["cluster", "disk", "load", "scan", "snapshot", "fence", "outage", "crash",
+                  "partition", "slowdown", "full", "map", "expulsion"]
     start: float
     end: float
     disk: str = ""
@@ -69,6 +87,12 @@ class Event:
     client_id: int = 0
     cell_count: int = 0
     error: str = ""
+    peers: list[str] = dataclasses.field(default_factory=list)
+    generation: int = 0
+    segments: list[list[list[str]]] = dataclasses.field(default_factory=list)
+
+    def contains(self, start: float, end: float) -> bool:
+        return self.start <= start and end <= self.end
 
     def overlaps(self, start: float, end: float) -> bool:
         return self.start <= end and start <= self.end
@@ -86,6 +110,10 @@ class Record:
 
     def list_events(self, *kinds: str) -> list[Event]:
         return [event for event in self.events if event.kind in kinds]
+
+    def list_maps(self, disk: str) -> list[Event]:
+        return sorted((event for event in self.list_events("map") if event.disk == disk),
+                      key=lambda event: event.start)
 
     def list_requests(self, disk: str, snapshot_name: str = "") -> list[Request]:
         return [request for client_id, client in self.clients.items()

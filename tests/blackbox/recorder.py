@@ -72,6 +72,8 @@ class Recorder:
         self.load_clients: dict[str, Client] = {}
         self.running_clients: dict[int, Client] = {}
         self.live_snapshots: list[tuple[str, str]] = []
+        # Another thread holds this to suspend cycle_snapshots().
+        self.snapshot_lock = threading.Lock()
         self.ids = itertools.count(1)
         directory.mkdir(parents=True)
 
@@ -108,13 +110,16 @@ class Recorder:
                 raise ClusterError(f"timeout while waiting until {description}: {status}")
             time.sleep(0.05)
 
+    def create_disk(self, disk: str) -> None:
+        with self.log_interval("disk", disk=disk, cell_count=CELL_COUNT):
+            self.run_petal("disk", "create", disk, "--size", DISK_SIZE)
+
     def start_load(self, disk_count: int, gateways: list[str], metadata_servers: list[str]) -> None:
         self.gateways = gateways
         self.log_event(Event("cluster", time.monotonic(), time.monotonic(), nodes=metadata_servers))
         for index in range(disk_count):
             disk = f"check-{self.seed}-{index}"
-            with self.log_interval("disk", disk=disk, cell_count=CELL_COUNT):
-                self.run_petal("disk", "create", disk, "--size", DISK_SIZE)
+            self.create_disk(disk)
             self.disks.append(disk)
             self.load_clients[disk] = self.start_client(
                 "load", disk, gateways[index % len(gateways)])
@@ -122,7 +127,8 @@ class Recorder:
         self.wait_for_progress(self.disks, TIMEOUT_SECONDS)
 
     def get_profile_name(self, disk: str) -> str:
-        return LOAD_PROFILE_NAMES[self.disks.index(disk) % len(LOAD_PROFILE_NAMES)]
+        index = self.disks.index(disk) if disk in self.disks else 0
+        return LOAD_PROFILE_NAMES[index % len(LOAD_PROFILE_NAMES)]
 
     def start_client(self, kind: Any, disk: str, gateway: str, *attach_options: str,
                      snapshot_name: str = "") -> Client:
@@ -175,6 +181,12 @@ class Recorder:
         self.wait_for_progress([disk], TIMEOUT_SECONDS)
         return old_client
 
+    def detach_client(self, client: Client) -> None:
+        """Ends the attachment of `client`, which keeps running and reconnecting."""
+        disk, gateway = client.event.disk, client.event.nodes[0]
+        with self.log_interval("fence", disk=disk, client_id=client.event.client_id):
+            self.run_repeatable_command("disk", "detach", disk, "--gateway", gateway)
+
     def finish_move(self, old_client: Client) -> None:
         self.stop_client(old_client)
         disk, gateway = old_client.event.disk, old_client.event.nodes[0]
@@ -217,17 +229,21 @@ class Recorder:
         self.wait_for_scan(self.start_client("scan", disk, gateway, snapshot_name=name))
         self.run_repeatable_command("disk", "detach", f"{disk}@{name}", "--gateway", gateway)
 
+    def rotate_snapshots(self, index: int) -> None:
+        self.create_snapshot(self.disks[index % len(self.disks)])
+        if len(self.live_snapshots) > LIVE_SNAPSHOT_LIMIT:
+            # Not always the oldest, so that layers in the middle are deleted too.
+            disk, name = self.live_snapshots.pop(index * index % 7 % len(self.live_snapshots))
+            self.scan_snapshot(disk, name, self.gateways[index // 3 % len(self.gateways)])
+            self.run_repeatable_command("snapshot", "delete", f"{disk}@{name}")
+
     def cycle_snapshots(self, stop: threading.Event, interval_seconds: float) -> None:
         """Creates snapshots until `stop` is set, and reads each before it deletes it."""
         for index in itertools.count():
             if stop.wait(interval_seconds):
                 return
-            self.create_snapshot(self.disks[index % len(self.disks)])
-            if len(self.live_snapshots) > LIVE_SNAPSHOT_LIMIT:
-                # Not always the oldest, so that layers in the middle are deleted too.
-                disk, name = self.live_snapshots.pop(index * index % 7 % len(self.live_snapshots))
-                self.scan_snapshot(disk, name, self.gateways[index // 3 % len(self.gateways)])
-                self.run_repeatable_command("snapshot", "delete", f"{disk}@{name}")
+            with self.snapshot_lock:
+                self.rotate_snapshots(index)
 
     def scan_live_snapshots(self) -> None:
         for disk, name in self.live_snapshots:

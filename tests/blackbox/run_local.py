@@ -8,13 +8,13 @@ import argparse
 import itertools
 import random
 import sys
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from background_task import run_in_background
 from check_record import STALL_LIMIT_SECONDS, check_record, format_report
 from local_faults import EXPULSION_SECONDS, FAULT_NAMES, FaultInjector
+from map_sampler import MapSampler
 from node_control import NodeControl, local_cluster
 from record import Violation, read_record
 from recorder import ClusterError, Recorder
@@ -54,16 +54,12 @@ def record_run(cluster: local_cluster.LocalCluster, recorder: Recorder,
                arguments: argparse.Namespace) -> None:
     nodes = NodeControl(cluster, recorder)
     recorder.start_load(arguments.disks, nodes.gateways, nodes.metadata_servers)
-    stop = threading.Event()
-    with ThreadPoolExecutor() as executor:
-        snapshots = executor.submit(recorder.cycle_snapshots, stop, SNAPSHOT_INTERVAL_SECONDS)
-        try:
+    with run_in_background(MapSampler(recorder).sample_until_stopped):
+        with run_in_background(
+                lambda stop: recorder.cycle_snapshots(stop, SNAPSHOT_INTERVAL_SECONDS)):
             inject_faults(FaultInjector(nodes, arguments.seed, arguments.stall_limit), arguments)
-        finally:
-            stop.set()
-        snapshots.result()
-    recorder.stop_clients()
-    read_back_copies(nodes)
+        recorder.stop_clients()
+        read_back_copies(nodes)
 
 
 def find_crash_reports(directory: Path) -> list[Violation]:
@@ -98,7 +94,7 @@ def run_and_check(arguments: argparse.Namespace) -> list[Violation]:
     record = read_record(recorder.directory)
     violations += find_crash_reports(cluster.directory)
     violations += check_record(record, arguments.stall_limit)
-    print(format_report(record, violations))
+    print(format_report(record, violations, arguments.stall_limit))
     if not arguments.keep_devices:
         for device in cluster.directory.glob("storage-*/*/device-*"):
             device.unlink()

@@ -3,7 +3,7 @@
 
 The gateways' NBD URIs must work on this machine. SIGTERM ends the load and reads every disk back;
 then SIGUSR1 reads them back again, and a second SIGTERM exits. Append each fault to events.jsonl
-as an outage or a crash before running check_record.py.
+before running check_record.py.
 """
 
 import argparse
@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from device_filler import fill_devices
+from map_sampler import MapSampler
 from recorder import Recorder
 
 FULL_SECONDS = 15
@@ -64,6 +65,7 @@ def main() -> None:
     stop = threading.Event()
     with ThreadPoolExecutor() as executor:
         tasks = [executor.submit(recorder.cycle_snapshots, stop, arguments.snapshot_interval),
+                 executor.submit(MapSampler(recorder).sample_until_stopped, stop),
                  executor.submit(cycle_moves, recorder, stop, arguments.move_interval)]
         if arguments.fill_interval is not None:
             tasks.append(executor.submit(cycle_fills, recorder, stop, arguments.fill_interval))

@@ -8,10 +8,11 @@ import pytest
 from cell_data import CORRUPT, UNKNOWN, ZERO, decode_cells, decode_extents, encode_cells
 from check_record import check_record
 from linearizability import Operation, find_unexplained_operation
-from record import DISCONNECTED, NO_SPACE, UNANSWERED, Event, Record, Request
+from record import CELLS_PER_STRIPE, DISCONNECTED, NO_SPACE, UNANSWERED, Event, Record, Request
 
 OWNER, NEW_OWNER, SNAPSHOT_READER, SCANNER = 1, 2, 3, 4
 METADATA_SERVERS = ["metadata-0", "metadata-1", "metadata-2"]
+STORAGE_SERVERS = ["storage-0", "storage-1", "storage-2"]
 STALL_LIMIT_SECONDS = 10
 SNAPSHOT = Event("snapshot", 10, 15, "disk", "first")
 FENCE = Event("fence", 10, 11, "disk", client_id=OWNER)
@@ -32,6 +33,14 @@ def make_snapshot_read(first_value, second_value):
     return make_read([first_value] * 4 + [second_value] * 4, 30, 31, SNAPSHOT_READER)
 
 
+def make_map(start, first_segment, generation=1):
+    """`first_segment` maps server numbers to states. Segments 1 and 2 continue a ring of three."""
+    segments = [first_segment, {1: "current", 2: "current"}, {2: "current", 0: "current"}]
+    return Event("map", start, 99, "disk", generation=generation, segments=[
+        [[STORAGE_SERVERS[index], state] for index, state in segment.items()]
+        for segment in segments])
+
+
 def find_failed_checks(requests, events=(), cell_count=0, move_time=0):
     """Checks a record of one disk. The read-back must cover `cell_count` cells."""
     record = Record([
@@ -41,7 +50,7 @@ def find_failed_checks(requests, events=(), cell_count=0, move_time=0):
         Event("load", move_time, 99, "disk", nodes=["gateway-1"], client_id=NEW_OWNER),
         Event("scan", 0, 99, "disk", "first", ["gateway-1"], SNAPSHOT_READER),
         Event("scan", 0, 99, "disk", nodes=["gateway-0"], client_id=SCANNER),
-        *events], requests)
+        make_map(0, {0: "current", 1: "current"}), *events], requests)
     return {violation.check for violation in check_record(record, STALL_LIMIT_SECONDS)}
 
 
@@ -174,6 +183,67 @@ def test_availability(stopped_nodes, outage_end, is_exempt):
     outage = Event("outage", 1, outage_end, nodes=stopped_nodes)
     expected = set() if is_exempt else {"availability"}
     assert find_failed_checks([make_write(1, 0, 21)], [outage], move_time=50) == expected
+
+
+@pytest.mark.parametrize("cells, is_exempt", [
+    (range(4), True), (range(CELLS_PER_STRIPE, CELLS_PER_STRIPE + 4), False),
+    (range(CELLS_PER_STRIPE - 4, CELLS_PER_STRIPE + 4), True),
+    (range(2 * CELLS_PER_STRIPE, 3 * CELLS_PER_STRIPE), False),
+    (range(3 * CELLS_PER_STRIPE, 3 * CELLS_PER_STRIPE + 4), True)])
+def test_two_stopped_servers_excuse_only_their_common_segment(cells, is_exempt):
+    outage = Event("outage", 1, 20, nodes=STORAGE_SERVERS[:2])
+    expected = set() if is_exempt else {"availability"}
+    assert find_failed_checks([make_write(1, 0, 21, cells)], [outage]) == expected
+
+
+@pytest.mark.parametrize("kind, start, first_cell, client_id, is_exempt", [
+    ("zero", 2, CELLS_PER_STRIPE, OWNER, True), ("zero", 0, CELLS_PER_STRIPE, OWNER, False),
+    ("read", 2, CELLS_PER_STRIPE, OWNER, False), ("zero", 2, CELLS_PER_STRIPE + 4, OWNER, False),
+    ("zero", 2, CELLS_PER_STRIPE, NEW_OWNER, False)])
+def test_request_may_wait_only_behind_a_conflicting_one(kind, start, first_cell, client_id,
+                                                        is_exempt):
+    requests = [make_read([ZERO] * 8, 1, 21, first_cell=CELLS_PER_STRIPE - 4),
+                make_read(ZERO, start, 21, client_id, first_cell)._replace(kind=kind)]
+    expected = set() if is_exempt else {"availability"}
+    outage = Event("outage", 1, 20, nodes=STORAGE_SERVERS[:2])
+    assert find_failed_checks(requests, [outage]) == expected
+
+
+@pytest.mark.parametrize("nodes, peers, is_exempt", [
+    (["storage-1"], METADATA_SERVERS, False), (["gateway-0"], METADATA_SERVERS, False),
+    (["gateway-0"], ["storage-1"], False), (["storage-1"], ["gateway-1", "storage-2"], False),
+    (["storage-1"], ["gateway-0", "storage-2"], True), (["gateway-0"], STORAGE_SERVERS, True)])
+def test_partition_excuses_only_a_copy_without_any_path(nodes, peers, is_exempt):
+    events = [Event("crash", 1, 20, nodes=["storage-0"]),
+              Event("partition", 1, 20, nodes=nodes, peers=peers)]
+    expected = set() if is_exempt else {"availability"}
+    assert find_failed_checks([make_write(1, 0, 21)], events, move_time=50) == expected
+
+
+@pytest.mark.parametrize("maps, is_exempt", [
+    ([make_map(1, {0: "offline", 1: "current"})], True),
+    ([make_map(1, {0: "offline", 1: "current", 2: "spare"})], False),
+    ([make_map(1, {0: "offline", 1: "current"}),
+      make_map(2, {0: "offline", 1: "current", 2: "spare"})], True),
+    ([make_map(1, {0: "offline", 1: "current", 2: "spare"}, generation=2)], True),
+    ([make_map(1, {0: "merging", 1: "offline", 2: "spare"})], False),
+    ([make_map(1, {0: "offline", 1: "offline"})], False)])
+def test_returned_server_is_a_copy_only_with_its_covering_spare(maps, is_exempt):
+    events = [*maps, Event("crash", 3, 20, nodes=["storage-1"])]
+    expected = set() if is_exempt else {"availability"}
+    assert find_failed_checks([make_write(1, 0, 21)], events) == expected
+
+
+def test_slowdown_excuses_nothing():
+    slowdown = Event("slowdown", 1, 20, nodes=STORAGE_SERVERS)
+    assert find_failed_checks([make_write(1, 0, 21)], [slowdown]) == {"availability"}
+
+
+@pytest.mark.parametrize("server, write_start, expected", [
+    ("storage-0", 6, {"expulsion"}), ("storage-0", 4, set()), ("storage-2", 6, set())])
+def test_expelled_server_may_not_complete_a_write(server, write_start, expected):
+    expulsion = Event("expulsion", 5, 9, nodes=[server])
+    assert find_failed_checks([make_write(1, write_start, 7)], [expulsion]) == expected
 
 
 def test_disk_that_moves_needs_the_metadata_servers():
