@@ -18,9 +18,6 @@
 namespace petal {
 namespace {
 
-// The leader paces a bulk change by the confirmations of its updates.
-constexpr int kViewsPerConfirmation = 64;
-
 class ClientNode final : public Client,
                          private LeaderLink::Delegate,
                          private LinkMonitor::Delegate {
@@ -149,7 +146,6 @@ class ClientNode final : public Client,
     // A snapshot may be read only through segment views that are at least as new as it is.
     for (const pb::SegmentView& view : update.segments()) ApplySegmentView(Decode(view));
     ApplyDiskViews(update);
-    if (update.segments_size() >= kViewsPerConfirmation) leader_.RequestHeartbeat();
     if (on_revoked_ && !update.revoked_serials().empty()) context_.Post([this] { on_revoked_(); });
     for (Callback& on_ready : std::exchange(ready_callbacks_, {}))
       context_.Post(std::move(on_ready));

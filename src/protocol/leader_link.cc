@@ -158,6 +158,7 @@ void LeaderLink::HandleRequest(Channel& channel, const pb::Request& request) {
   finder_.SetAddresses(request.map_update().metadata_addresses());
   node_.revocations.Add(request.map_update().revoked_serials());
   delegate_.ApplyUpdate(request.map_update());
+  if (request.map_update().segments_size() >= kConfirmedViewCount) RequestHeartbeat();
 }
 
 }  // namespace petal

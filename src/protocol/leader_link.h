@@ -25,6 +25,9 @@ class LeaderLink {
     virtual void HandleLeaderRequest(Channel& channel, const pb::Request& request) = 0;
   };
 
+  // An update with this many views is confirmed at once; the leader paces bulk changes by that.
+  static constexpr int kConfirmedViewCount = 64;
+
   LeaderLink(Node& node, Delegate& delegate);
 
   void Start();

@@ -9,6 +9,7 @@
 #include "metadata/leader/damage_reports.h"
 #include "metadata/leader/space_ledger.h"
 #include "metadata/leader/store_counters.h"
+#include "metadata/leader/update_pacer.h"
 #include "metadata/leader/work_queue.h"
 #include "paxos/replicated_log.h"
 #include "protocol/arena_message.h"
@@ -89,8 +90,9 @@ struct LeaderContext {
   // Registrations and subscriptions.
   WorkQueue session_requests{node.loop};
   // Closing a session closes its channel, so an update may refer to its session.
-  WorkQueue gateway_updates{node.loop};
-  WorkQueue server_updates{node.loop};
+  WorkQueue urgent_updates{node.loop};
+  WorkQueue deferrable_updates{node.loop};
+  UpdatePacer pacer;
   SpaceLedger space{node.loop, state};
   DamageReports damage{state};
 

@@ -12,8 +12,6 @@ namespace {
 
 constexpr Duration kLibraryClientTimeout = 3s;
 constexpr Duration kFirstRegistrationTimeout = 20s;
-constexpr size_t kMaxUnconfirmedViewCount = 512;
-constexpr Duration kMaxConfirmationWait = 100ms;
 constexpr Duration kGatewayTimeout = 24h;
 constexpr Duration kReplacementPingTimeout = 3s;
 
@@ -169,12 +167,6 @@ bool GatewaySessions::IsConnected(const std::string& gateway, DiskId disk) {
          GetSilence(gateway, disk) < 4 * context_.node.GetTiming().heartbeat_interval;
 }
 
-bool GatewaySessions::HasLaggingGateway() {
-  if (context_.GetTime() >= lagging_end_time_) return false;
-  const auto entry = sessions_.find(lagging_key_);
-  return entry != sessions_.end() && entry->second.applied_epoch < lagging_epoch_;
-}
-
 bool GatewaySessions::IsUnused(const pb::GatewayRecord& gateway) {
   const std::string& name = gateway.name();
   if (!context_.state.gateway_disks[name].empty()) return false;
@@ -217,7 +209,7 @@ void GatewaySessions::UpdateAllSessions() {
 
 void GatewaySessions::ScheduleUpdate(GatewaySession& session) {
   if (!session.is_subscribed) return;
-  context_.gateway_updates.SubmitUpdate(session.channel, [this, &session] { SendUpdate(session); });
+  context_.urgent_updates.SubmitUpdate(session.channel, [this, &session] { SendUpdate(session); });
 }
 
 void GatewaySessions::OnSegmentActivated(SegmentId id) {
@@ -247,7 +239,6 @@ void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
   pb::MapUpdate& update = *request->mutable_map_update();
   update.set_epoch(state.epoch);
   update.set_feature_level(state.feature_level);
-  if (session.applied_epoch >= session.sent_epoch) session.unconfirmed_view_count = 0;
   session.sent_epoch = state.epoch;
   context_.AddMetadataAddresses(update);
   context_.AddRevocations(update, session.sent_revocation_count);
@@ -271,14 +262,7 @@ void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
     context_.EncodeSignedView(state.BuildView(id), *update.add_segments());
   }
   session.changed_disks.clear();
-  session.unconfirmed_view_count += update.segments_size();
-  if (session.unconfirmed_view_count > kMaxUnconfirmedViewCount) {
-    session.unconfirmed_view_count = 0;
-    lagging_epoch_ = state.epoch;
-    lagging_key_ = {session.name, session.shard_index};
-    // A gateway that is silent, or that does not confirm updates at once, delays no other.
-    lagging_end_time_ = session.channel->GetLastReceiveTime() + kMaxConfirmationWait;
-  }
+  context_.pacer.RecordSent(session.channel, state.epoch, update.segments_size());
   session.channel->Notify(*request);
 }
 

@@ -23,8 +23,6 @@ struct GatewaySession {
   // Of the last update.
   Epoch sent_epoch = 0;
   Epoch applied_epoch = 0;
-  // The views sent since it had last applied all.
-  size_t unconfirmed_view_count = 0;
   absl::btree_set<DiskId> known_disks;
   std::set<DiskId> changed_disks;
   absl::btree_set<SegmentId> changed_segments;
@@ -57,9 +55,6 @@ class GatewaySessions {
   bool MayStillRegister(const std::string& gateway, DiskId disk);
   bool IsConnected(const std::string& gateway, DiskId disk);
 
-  // A gateway has yet to apply many views. Further ones would delay those that its writes wait for.
-  bool HasLaggingGateway();
-
   // Forgets the gateways that have no disk and have been away for long.
   Task<Status> ForgetUnusedGateways();
 
@@ -89,10 +84,6 @@ class GatewaySessions {
   IndexedMap<Key, GatewaySession> sessions_;
   absl::flat_hash_map<const Channel*, GatewaySession*> channel_sessions_;
   std::map<std::string, Time> close_times_;
-  // The last session that exceeded kMaxUnconfirmedViewCount, and until when that counts.
-  Key lagging_key_;
-  Epoch lagging_epoch_ = 0;
-  Time lagging_end_time_;
   // By gateway name, the instance whose registration command is under way.
   std::map<std::string, uint64_t> committing_instances_;
 };

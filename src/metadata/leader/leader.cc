@@ -168,6 +168,7 @@ CallResult Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeart
   ServerSession* session = servers_.FindSession(channel);
   if (session == nullptr) return absl::UnavailableError("not registered");
   session->applied_epoch = heartbeat.applied_epoch();
+  context_.pacer.RecordApplied(channel, session->applied_epoch);
   std::vector<StoreId> healthy;
   for (const pb::ServerHeartbeat::Store& store : heartbeat.stores()) {
     if (servers_.FindSession(store.id()) != session) {
@@ -253,6 +254,7 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
     status = gateways_.Subscribe(channel, request.subscribe().known_epoch());
   } else if (request.has_gateway_heartbeat()) {
     session->applied_epoch = request.gateway_heartbeat().applied_epoch();
+    context_.pacer.RecordApplied(channel, session->applied_epoch);
     for (const pb::SegmentId& segment : request.gateway_heartbeat().stuck_segments()) {
       if (session->known_disks.contains(segment.disk())) reconciler_.RecordStuck(Decode(segment));
     }

@@ -20,6 +20,8 @@ constexpr size_t kMinDeferrableCount = 16;
 constexpr Duration kBatchInterval = 1ms;
 // While urgent segments wait.
 constexpr Duration kServerUpdateDelay = 500ms;
+// A node that may have failed delays the changes of the others for this long at most.
+constexpr Duration kMaxPacingSilence = 250ms;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kStartPollInterval = 200ms;
@@ -213,7 +215,7 @@ void Reconciler::ExamineBatch() {
   const size_t batch_size = context_.session_requests.IsEmpty() ? kBatchSize : kSmallBatchSize;
   ExpandMarkedStores(kMarksPerChange * batch_size);
   size_t count = HasRoomForBatch() ? ExamineMarked(stuck_, batch_size / 2) : 0;
-  if (HasRoomForBatch() && !gateways_.HasLaggingGateway()) {
+  if (HasRoomForBatch() && !context_.pacer.HasLaggingNode(context_.GetTime() - kMaxPacingSilence)) {
     count += ExamineMarked(urgent_, batch_size - kMinDeferrableCount - count);
     count += ExamineMarked(deferrable_, batch_size - count);
     ContinueSweep(batch_size - count);
@@ -221,7 +223,7 @@ void Reconciler::ExamineBatch() {
   is_backlogged_ =
       !store_queue_.empty() || !stuck_.IsEmpty() || !urgent_.IsEmpty() || !deferrable_.IsEmpty();
   // An owner hands each view to the servers that it needs, and a seal sends the view first.
-  context_.server_updates.SetDelay(urgent_.IsEmpty() ? Duration::zero() : kServerUpdateDelay);
+  context_.deferrable_updates.SetDelay(urgent_.IsEmpty() ? Duration::zero() : kServerUpdateDelay);
   // The marks of this batch have asked for another one at once.
   examine_timer_.Cancel();
   // At the limit, the next change that ends starts the next batch.

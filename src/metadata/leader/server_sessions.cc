@@ -13,6 +13,9 @@
 namespace petal {
 namespace {
 
+// A larger update would block the server for too long.
+constexpr size_t kMaxDeferredViewCount = 256;
+
 template <typename Id>
 std::vector<Id> TakeDistinct(std::vector<Id>& ids) {
   std::ranges::sort(ids);
@@ -241,8 +244,10 @@ void ServerSessions::UpdateAllSessions() {
 
 void ServerSessions::ScheduleUpdate(ServerSession& session) {
   if (!session.is_subscribed) return;
-  context_.server_updates.SubmitUpdate(
-      session.channel, [this, &session] { SendUpdate(session, /*is_complete=*/false); });
+  const bool may_wait = session.changed_segments.size() < kMaxDeferredViewCount;
+  (may_wait ? context_.deferrable_updates : context_.urgent_updates)
+      .SubmitUpdate(session.channel,
+                    [this, &session] { SendUpdate(session, /*is_complete=*/false); });
 }
 
 void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
@@ -268,6 +273,7 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
       update.add_deleted_disks(id);
     }
   }
+  context_.pacer.RecordSent(session.channel, state.epoch, update.segments_size());
   session.channel->Notify(*request);
 }
 
