@@ -100,10 +100,13 @@ def test_migration_copies_every_page_that_the_gateway_wrote(new_cluster, guest, 
         wait_for_reads(guest)
         source.start_migration(destination, "unix:migration")
         wait_for_reads(guest)
+        # The guest stops reading into one buffer, so only the present log shows it as dirty.
+        cluster.run("disk", "resize", "data", "--size", "17M")
+        wait_for_reads(guest, 17 * MIB)
         if restarts_gateway:
             cluster.kill_nodes("gateway-0")
             cluster.manage("start-node", "gateway-0")
-            wait_for_reads(guest)
+            wait_for_reads(guest, 17 * MIB)
         source.finish_migration()
         wait_until(lambda: destination.execute_command("query-status")["status"] == "paused",
                    "the destination has the state")
@@ -113,7 +116,7 @@ def test_migration_copies_every_page_that_the_gateway_wrote(new_cluster, guest, 
             qemu.execute_command("pmemsave", {"val": MIB, "size": 255 * MIB, "filename": str(path)})
         assert filecmp.cmp(*paths, shallow=False)
         destination.execute_command("cont")
-        wait_for_reads(guest)
+        wait_for_reads(guest, 17 * MIB)
 
 
 def test_requests_in_flight_survive_gateway_crashes(cluster):
