@@ -73,7 +73,8 @@ void PrintFinalTimings(PlannerCluster& cluster) {
   PrintTiming("PlanEvacuation, final size, 40 servers", cluster.evacuation_timing);
 }
 
-bool RunSimulation(const GrowthOptions& options, uint32_t final_server_count) {
+bool RunSimulation(const GrowthOptions& options, uint32_t final_server_count,
+                   double delay_seconds) {
   GrowthSimulation simulation(options);
   const PlannerCluster& cluster = simulation.cluster;
   const PlacementInput initial_input = cluster.input;
@@ -93,8 +94,8 @@ bool RunSimulation(const GrowthOptions& options, uint32_t final_server_count) {
   PrintTiming("PlanRebalancing", cluster.rebalancing_timing);
   const PlacementInput final_input = cluster.input;
   PrintFinalTimings(simulation.cluster);
-  PrintLayoutComparison(initial_input, options.seed);
-  PrintLayoutComparison(final_input, options.seed);
+  PrintLayoutComparison(initial_input, options.seed, delay_seconds);
+  PrintLayoutComparison(final_input, options.seed, delay_seconds);
   fmt::print(
       "\nworst server deviation {:.1f}%, device deviation {:.1f}%, join/min {:.3f}, scatter width "
       "{}; overall moved/min {:.3f}; broken rules {}: {}\n",
@@ -110,11 +111,14 @@ bool RunSimulation(const GrowthOptions& options, uint32_t final_server_count) {
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   petal::GrowthOptions options;
   uint32_t final_server_count = 1000;
+  double delay_seconds = 120;
   CLI::App app("Simulates the placement planner on a growing cluster; exits with 1 on a miss.");
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", options.seed, "Seed for disk sizes and deaths");
   app.add_option("--servers", final_server_count, "Final number of servers")
       ->check(CLI::Range(options.initial_server_count + 1, 10'000U));
+  app.add_option("--rebuild-delay", delay_seconds, "Seconds from a failure to its rebuild")
+      ->check(CLI::NonNegativeNumber);
   CLI11_PARSE(app, argc, argv);
-  return petal::RunSimulation(options, final_server_count) ? 0 : 1;
+  return petal::RunSimulation(options, final_server_count, delay_seconds) ? 0 : 1;
 }

@@ -14,7 +14,6 @@ namespace petal {
 namespace {
 
 constexpr double kRebuildBytesPerSecond = 500e6;
-constexpr double kExpulsionSeconds = 600;
 // One death every 3 days among 240 servers.
 constexpr double kDeathsPerServerYear = 0.5;
 constexpr double kSecondsPerYear = 365 * 24 * 3600;
@@ -64,7 +63,7 @@ class LayoutBuilder {
       placement.slots.push_back(first_stores_[servers_[slot]]);
     }
     AddPlacedDisk(result, disk, placement);
-    result.disks[disk].used_bytes = used_bytes;
+    SetPlacedDiskBytes(result, disk, used_bytes);
   }
 
   const PlacementInput& input_;
@@ -92,7 +91,8 @@ BytesByServer ComputeReceivedBytes(Layout layout, PlacementInput& input, ServerI
   return received;
 }
 
-void PrintLayout(std::string_view name, Layout layout, LayoutBuilder& builder) {
+void PrintLayout(std::string_view name, Layout layout, LayoutBuilder& builder,
+                 double delay_seconds) {
   PlacementInput input = builder.Build(layout);
   const PlacementMetrics metrics = MeasurePlacement(input);
   double rebuild_seconds = 0;
@@ -106,7 +106,7 @@ void PrintLayout(std::string_view name, Layout layout, LayoutBuilder& builder) {
     const double seconds = static_cast<double>(bottleneck_bytes) / kRebuildBytesPerSecond;
     rebuild_seconds += seconds / kSampledDeathCount;
     exposure_seconds +=
-        static_cast<double>(sent.size()) * (kExpulsionSeconds + seconds) / kSampledDeathCount;
+        static_cast<double>(sent.size()) * (delay_seconds + seconds) / kSampledDeathCount;
   }
   const auto server_count = static_cast<double>(metrics.servers.size());
   const double losses_per_year = server_count * kDeathsPerServerYear * kDeathsPerServerYear *
@@ -120,14 +120,14 @@ void PrintLayout(std::string_view name, Layout layout, LayoutBuilder& builder) {
 
 }  // namespace
 
-void PrintLayoutComparison(const PlacementInput& input, uint64_t seed) {
+void PrintLayoutComparison(const PlacementInput& input, uint64_t seed, double delay_seconds) {
   fmt::print("\n{:<14}{:>14}{:>13}{:>18}{:>19}{:>13}\n",
              fmt::format("{} servers", input.server_racks.size()), "scatter width", "rebuild min",
              "yearly loss risk", "fatal server pairs", "GB per loss");
   LayoutBuilder builder(input, seed);
-  PrintLayout("planner", Layout::kPlanner, builder);
-  PrintLayout("global ring", Layout::kGlobalRing, builder);
-  PrintLayout("random rings", Layout::kRandomRings, builder);
+  PrintLayout("planner", Layout::kPlanner, builder, delay_seconds);
+  PrintLayout("global ring", Layout::kGlobalRing, builder, delay_seconds);
+  PrintLayout("random rings", Layout::kRandomRings, builder, delay_seconds);
 }
 
 }  // namespace petal

@@ -8,6 +8,7 @@ namespace petal {
 
 // Prints rebuild time and risk of data loss for `input`, and for the same servers and disks on one
 // global ring and on independent random rings. docs/placement.md states the model.
-void PrintLayoutComparison(const PlacementInput& input, uint64_t seed);
+// A rebuild starts `delay_seconds` after a failure.
+void PrintLayoutComparison(const PlacementInput& input, uint64_t seed, double delay_seconds);
 
 }  // namespace petal

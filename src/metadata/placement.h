@@ -1,10 +1,12 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <map>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "base/indexed_map.h"
@@ -33,13 +35,17 @@ struct PlacementStore {
   bool is_leaving = false;
   // The part of `used_bytes` in spares and unfinished copies, whose data counts at other devices.
   uint64_t extra_bytes = 0;
+  // It is down, and its slots move although it is not expelled yet.
+  bool is_presumed_lost = false;
+
+  bool IsEvacuated() const { return is_leaving || is_presumed_lost; }
 };
 
 // The planner's view of one disk. Segment i is stored on slots i and (i + 1) % slots.size().
 struct PlacementDisk {
   TemplateId ring_template = 0;
   std::vector<StoreId> slots;
-  // Bytes of one copy, as last reported.
+  // Bytes of one copy, as last reported. Only SetPlacedDiskBytes may change it.
   uint64_t used_bytes = 0;
 
   // A slot holds two segments.
@@ -62,10 +68,16 @@ struct PlacementInput {
   IndexedMap<DiskId, PlacementDisk> disks;
   // Devices that are the source or target of a copy still under way, with the number of segments.
   std::map<StoreId, uint32_t> active_copy_counts;
+  // The segments that cause much of a device's utilization, each with its part of it.
+  std::map<StoreId, std::map<SegmentId, double>> busy_segments;
+  // The disks' sizes are changing, so an imbalance counts only if the slot counts show it too.
+  bool are_sizes_changing = false;
 
   // Derived from `disks`, without entries of 0.
   std::map<TemplateId, uint32_t> template_disk_counts;
   absl::btree_map<StoreId, uint32_t> store_slot_counts;
+  // The sum of each device's slots. Unlike the devices' reports, these are all of the same age.
+  absl::flat_hash_map<StoreId, uint64_t> store_slot_bytes;
 };
 
 // A change to the placement, which the global state applies as one command.
@@ -101,6 +113,8 @@ void AddPlacedDisk(PlacementInput& input, DiskId disk, const DiskPlacement& plac
 // Removes `disk`, which must exist, and its template if no other disk uses it.
 void RemovePlacedDisk(PlacementInput& input, DiskId disk);
 
+void SetPlacedDiskBytes(PlacementInput& input, DiskId disk, uint64_t used_bytes);
+
 // Applies `change` and deletes the templates that no disk uses. No disk may have been added,
 // removed or moved since `change` was planned.
 void ApplyPlacementChange(PlacementInput& input, const PlacementChange& change);
@@ -117,6 +131,12 @@ StatusOr<DiskPlacement> PlaceDisk(const PlacementInput& input, DiskId disk, uint
 // When only two servers remain, it also moves slots between those two, and may move both slots of
 // one segment.
 PlacementChange PlanEvacuation(const PlacementInput& input);
+
+// By disk and slot index: the device that had the slot, and still has data of it.
+using FormerHomes = std::map<std::pair<DiskId, uint32_t>, StoreId>;
+
+// Moves slots back to their former homes, each with the other slots of its template position.
+PlacementChange PlanReturn(const PlacementInput& input, const FormerHomes& former_homes);
 
 // Returns the next bounded step towards balance, or an empty change. `input` counts the bytes of a
 // moved slot at its old device until the copy is done.

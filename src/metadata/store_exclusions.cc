@@ -39,6 +39,7 @@ void StartOutage(StoreExclusions& state, const ExclusionEvent& event, Time now) 
   state.change_time = now;
   Exclusion outage{.start_time = now,
                    .detail = state.Contains(kStopping) ? "it was stopped" : event.detail};
+  outage.is_announced = state.Contains(kStopping);
   state.rows = {{{event.reason, kWholeStore}, std::move(outage)}};
   state.is_known = true;
 }

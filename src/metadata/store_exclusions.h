@@ -37,6 +37,8 @@ struct Exclusion {
   Time end_time = Time::max();
   // The cause, for the operator.
   std::string detail;
+  // It is an outage that follows kStopping.
+  bool is_announced = false;
 };
 
 // One store's rows of the exclusion table. Only the failure history is replicated.

@@ -230,6 +230,7 @@ GatewayConnection::Operation GatewayConnection::BeginOperation(LocalStore& store
   pending_bytes_ += byte_count;
   const Time now = store.GetContext().node.loop.GetEventTime();
   store.GetLoadMeter().BeginRequest(now, byte_count);
+  store.GetActivity().RecordRequest(request.tag.segment);
   if ((request.flags & IoRequest::kPollingFlag) != 0) {
     store.GetContext().node.loop.SetPollingDeadline(now + kMaxPollingTime);
   }

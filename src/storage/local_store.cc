@@ -155,6 +155,7 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
   }
   if (!quota_.TakeUsageChange() && !includes_disk_usage) return message;
   message.set_includes_disk_usages(true);
+  activity_.ReportBusySegments(message);
   pb::ServerHeartbeat::DiskUsage* usage = nullptr;
   for (const auto& [segment, replica] : replicas_) {
     if (!replica->IsCurrent()) continue;

@@ -11,6 +11,7 @@
 #include "storage/integrity_reporter.h"
 #include "storage/load_meter.h"
 #include "storage/repair_budget.h"
+#include "storage/segment_activity.h"
 #include "storage/space_quota.h"
 #include "storage/storage_context.h"
 #include "storage/store_properties.h"
@@ -73,6 +74,7 @@ class LocalStore final : private FairScheduler::Backend {
   BlockStore& GetBlocks() const { return *device_.store; }
   StoreProperties& GetProperties() { return properties_; }
   DeviceMonitor& GetMonitor() { return monitor_; }
+  SegmentActivity& GetActivity() { return activity_; }
   SpaceQuota& GetQuota() { return quota_; }
   LoadMeter& GetLoadMeter() { return load_; }
   FairScheduler& GetScheduler() { return scheduler_; }
@@ -104,6 +106,7 @@ class LocalStore final : private FairScheduler::Backend {
   StoreStatistics statistics_;
   IntegrityReporter integrity_reporter_{context_.node, properties_, statistics_};
   MemoryShare memory_{context_.options.memory_budget};
+  SegmentActivity activity_;
   SpaceQuota quota_{*device_.store, memory_, context_.request_heartbeat};
   LoadMeter load_;
   DeviceMonitor monitor_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 
 #include "base/coverage.h"
@@ -21,6 +22,12 @@ constexpr Duration kCounterInterval = 5s;
 constexpr size_t kMassFailureCount = 3;
 // Their expulsion is held for this long, or while the other servers lack the space for their data.
 constexpr Duration kMaxHoldTime = 1h;
+// The disks' sizes count as changing for this long after their sum has changed.
+constexpr Duration kSizeSettlingTime = 1h;
+
+bool DiffersByOnePercent(double bytes, double old_bytes) {
+  return std::abs(bytes - old_bytes) > old_bytes / 100;
+}
 
 }  // namespace
 
@@ -99,6 +106,7 @@ Task<> MembershipManager::UpdateExpulsions() {
     for (const ServerId server : long_held_servers) held_servers_.erase(server);
   }
 
+  if (early_evacuation_.UpdateStores(held_servers_, up_servers.size())) RequestPlanning();
   for (const bool is_expelled : {true, false}) {
     for (const auto& entry : is_expelled ? overdue : returned) {
       if (held_servers_.contains(entry.first) || !state.servers.contains(entry.first)) continue;
@@ -114,12 +122,27 @@ Task<> MembershipManager::UpdateExpulsions() {
   }
 }
 
+void MembershipManager::UpdateDiskSizes() {
+  PlacementInput& input = context_.state.placement;
+  double total_bytes = 0;
+  for (const auto& [id, disk] : input.disks) {
+    const double bytes =
+        context_.space.EstimateReplicaBytes(id) * static_cast<double>(disk.slots.size());
+    total_bytes += bytes;
+    if (DiffersByOnePercent(bytes, static_cast<double>(disk.used_bytes))) {
+      SetPlacedDiskBytes(input, id, static_cast<uint64_t>(std::min(bytes, 0x1p62)));
+    }
+  }
+  if (DiffersByOnePercent(total_bytes, settled_bytes_)) {
+    settled_bytes_ = total_bytes;
+    size_change_time_ = context_.GetTime();
+  }
+  input.are_sizes_changing = context_.GetTime() - size_change_time_ < kSizeSettlingTime;
+}
+
 void MembershipManager::UpdatePlacementInput() {
   GlobalState& state = context_.state;
-  for (auto& [id, disk] : state.placement.disks) {
-    disk.used_bytes =
-        static_cast<uint64_t>(context_.space.EstimateReplicaBytes(id)) * disk.slots.size();
-  }
+  UpdateDiskSizes();
   state.placement.active_copy_counts.clear();
   const SegmentSet& unsettled = reconciler_.GetUnsettledSegments();
   for (auto next = unsettled.FindFrom({}); next; next = unsettled.FindAfter(*next)) {
@@ -158,6 +181,7 @@ Task<> MembershipManager::RunPlanner() {
   UpdatePlacementInput();
   PlacementChange change = PlanEvacuation(state.placement);
   const bool is_evacuation = !change.IsEmpty();
+  if (change.IsEmpty()) change = PlanReturn(state.placement, early_evacuation_.TakeFormerHomes());
   if (change.IsEmpty() && held_servers_.empty()) change = PlanRebalancing(state.placement);
   if (change.IsEmpty()) {
     // While copies are under way, the planner may only be holding back.
@@ -168,7 +192,7 @@ Task<> MembershipManager::RunPlanner() {
   }
   MarkCovered("metadata.move_slots");
   if (!change.slot_moves.empty()) {
-    context_.log.AddRecurringEvent(is_evacuation ? "data is moving off draining or expelled devices"
+    context_.log.AddRecurringEvent(is_evacuation ? "data is moving off draining or failed devices"
                                                  : "data is moving to balance the devices");
   }
   is_balanced_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/leader/early_evacuation.h"
 #include "metadata/leader/expulsion_fence.h"
 #include "metadata/leader/reconciler.h"
 #include "runtime/semaphore.h"
@@ -33,16 +34,21 @@ class MembershipManager {
   Task<> RunPlanner();
   Task<> RecordFailureHistories();
   Task<> RecordCounters();
+  void UpdateDiskSizes();
   void UpdatePlacementInput();
 
   LeaderContext& context_;
   StoreMonitor& monitor_;
   ExpulsionFence fence_;
+  EarlyEvacuation early_evacuation_{context_, monitor_};
   const Reconciler& reconciler_;
   Semaphore placement_lock_;
   std::set<ServerId> held_servers_;
   bool is_balanced_ = false;
   Time planning_time_;
+  // The sum of the disks' sizes at its last large change, and the time of that.
+  double settled_bytes_ = 0;
+  Time size_change_time_;
   TaskScope tasks_;
 };
 

@@ -142,6 +142,8 @@ void ProblemFinder::AddSpaceProblems(ProblemSet& problems) const {
   };
   if (space.capacity.has_server_reserve) {
     add_if_exceeded(kClusterFull, space.capacity.usable_bytes, 0.9);
+  }
+  if (space.capacity.loss_tolerant_bytes < space.capacity.usable_bytes) {
     add_if_exceeded(kNoFailureReserve, space.capacity.loss_tolerant_bytes, 1);
   }
   bool has_full_device = false;

@@ -10,7 +10,8 @@ namespace petal {
 namespace {
 
 // The quota is computed again after this time, or a change by this fraction of the usable capacity.
-constexpr Duration kQuotaLifetime = 100ms;
+constexpr Duration kMinQuotaLifetime = 100ms;
+constexpr Duration kQuotaLifetimePerStore = 100us;
 constexpr double kMaxChangedFraction = 0.001;
 // A reservation ends after this time unless a config names its store.
 constexpr Duration kActivationTimeout = 1s;
@@ -187,7 +188,8 @@ void SpaceLedger::UpdateQuota() {
     return;
   }
   changed_bytes_ = 0;
-  quota_expiry_ = now + kQuotaLifetime;
+  quota_expiry_ = now + std::max(kMinQuotaLifetime, kQuotaLifetimePerStore *
+                                                        static_cast<int64_t>(state_.stores.size()));
   absl::erase_if(accounts_, [&](auto& entry) {
     if (state_.stores.contains(entry.first)) return false;
     ForgetDiskUsages(entry.second);
@@ -201,7 +203,7 @@ void SpaceLedger::UpdateQuota() {
   for (const auto& [id, store] : state_.placement.stores) {
     Account& account = accounts_[id];
     if (!store.is_up) ForgetDiskUsages(account);
-    if (!store.is_leaving) present_bytes += static_cast<double>(store.capacity_bytes);
+    if (!store.IsEvacuated()) present_bytes += static_cast<double>(store.capacity_bytes);
     if (!store.is_leaving && account.report_time) {
       if (store.is_up) {
         devices.push_back({static_cast<double>(store.capacity_bytes), account.data_bytes});

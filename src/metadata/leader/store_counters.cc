@@ -1,5 +1,7 @@
 #include "metadata/leader/store_counters.h"
 
+#include "protocol/conversions.h"
+
 namespace petal {
 namespace {
 
@@ -18,6 +20,11 @@ void StoreCounters::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat,
               heartbeat.utilization()};
   PlacementStore& planned = state.placement.stores.at(heartbeat.id());
   planned.utilization += kUtilizationWeight * (heartbeat.utilization() - planned.utilization);
+  if (!heartbeat.includes_disk_usages()) return;
+  state.placement.busy_segments.erase(heartbeat.id());
+  for (const pb::ServerHeartbeat::BusySegment& report : heartbeat.busy_segments()) {
+    state.placement.busy_segments[heartbeat.id()][Decode(report.segment())] = report.utilization();
+  }
 }
 
 }  // namespace petal

@@ -16,6 +16,10 @@ constexpr size_t kMinPositionBudget = 512;
 constexpr double kTargetUtilizationFloor = 0.5;
 constexpr double kTargetUtilizationMargin = 0.1;
 
+// A device is hot if its utilization exceeds both the floor and the mean plus the margin.
+constexpr double kHotUtilizationFloor = 0.7;
+constexpr double kHotUtilizationMargin = 0.2;
+
 // A slot holds two segments.
 constexpr uint32_t kCopiesPerMove = 2;
 
@@ -35,6 +39,30 @@ StoreIndex ClusterModel::GetStore(DiskSlot slot) const {
   const Disk& disk = disks[slot.disk];
   return store_indexes_[(disk.new_slots.empty() ? disk.original->slots
                                                 : disk.new_slots)[slot.slot]];
+}
+
+double ClusterModel::GetUtilization(DiskSlot slot) const {
+  const Disk& disk = disks[slot.disk];
+  const auto segments = input_->busy_segments.find(disk.original->slots[slot.slot]);
+  if (segments == input_->busy_segments.end()) return 0;
+  double utilization = 0;
+  for (const auto& [id, part] : segments->second) {
+    const bool is_in_slot =
+        id.index == slot.slot || (id.index + 1) % disk.original->slots.size() == slot.slot;
+    if (id.disk == disk.id && is_in_slot) utilization += part;
+  }
+  return utilization;
+}
+
+bool ClusterModel::IsHot(double utilization) const {
+  return utilization > kHotUtilizationFloor &&
+         utilization > mean_utilization + kHotUtilizationMargin;
+}
+
+bool ClusterModel::WouldOverload(const Store& store, DiskSlot slot) const {
+  const double utilization = GetUtilization(slot);
+  return utilization > 0 &&
+         IsHot(std::max(store.utilization, store.busy_utilization) + utilization);
 }
 
 double ClusterModel::GetFreeBytes(const Store& store, Eligibility eligibility) const {
@@ -61,9 +89,11 @@ void ClusterModel::SummarizeServer(Server& server) {
   double load = 0;
   std::array<double, 3> free_bytes = {-1, -1, -1};
   server.is_busy = false;
+  server.slot_count = 0;
   for (const StoreIndex index : server.stores) {
     const Store& store = stores[index];
     load += store.load;
+    server.slot_count += store.slot_count;
     server.has_leaving_store |= store.is_leaving;
     server.is_busy |= !store.is_leaving && (!store.is_up || store.IsBusy());
     for (const Eligibility eligibility : {kLastResort, kRequired, kOptional}) {
@@ -82,6 +112,8 @@ void ClusterModel::MoveSlots(std::span<const DiskSlot> slots, std::span<const St
     Store& source = stores[GetStore(slots[i])];
     Store& target = stores[targets[i]];
     for (const auto& [store, sign] : {std::pair(&source, -1), std::pair(&target, 1)}) {
+      store->slot_count += sign;
+      store->busy_utilization += sign * GetUtilization(slots[i]);
       store->load += sign * disk.slot_load;
       store->planned_bytes += sign * disk.slot_bytes;
       store->reported_bytes += sign * disk.slot_bytes;

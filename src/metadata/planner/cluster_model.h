@@ -21,6 +21,9 @@ using DiskIndex = uint32_t;
 // Rebalancing starts no move at a device with this many segment copies under way.
 inline constexpr uint32_t kMaxCopiesPerStore = 8;
 
+// A change must fit in one Paxos command, at up to 17 bytes a move.
+inline constexpr size_t kMaxMovesPerCall = 32768;
+
 // Which devices may receive a slot. Each value selects a subset of the one before it.
 enum Eligibility : uint8_t {
   kLastResort,  // Not leaving, and within the model's maximum fill.
@@ -46,10 +49,13 @@ struct Store {
   StoreId id = 0;
   ServerIndex server = 0;
   uint32_t copy_count = 0;
+  int slot_count = 0;
   bool is_up = true;
   bool is_leaving = false;
   double capacity = 0;
   double utilization = 0;
+  // The sum over its busy slots. Unlike `utilization`, it does not lag behind moves.
+  double busy_utilization = 0;
   double load = 0;
   // The sum over its slots, which does not depend on the progress of copies.
   double planned_bytes = 0;
@@ -62,6 +68,7 @@ struct Store {
 struct Server {
   ServerId id = 0;
   uint32_t rack = 0;
+  int slot_count = 0;
   // Of the devices that are not leaving; 0 if the whole server leaves.
   double capacity = 0;
   double leaving_capacity = 0;
@@ -101,9 +108,9 @@ struct Disk {
 class ClusterModel {
  public:
   // Takes O(stores + template positions), and leaves `disks`, `graph` and Server::positions empty.
-  // Loads come from reported bytes; `new_slot_count` is the size of the disk to be placed.
+  // `new_slot_count` is the size of the disk to be placed.
   static ClusterModel BuildForNewDisk(const PlacementInput& input, uint32_t new_slot_count);
-  // Takes O(slots). Loads come from the sizes of the disks.
+  // Takes O(stores + template positions + disks).
   static ClusterModel BuildForMoves(const PlacementInput& input);
   // Fills `graph`, without the edges of leaving servers. BuildForMoves has done so.
   void BuildGraph();
@@ -113,6 +120,12 @@ class ClusterModel {
   size_t GetPositionCount() const;
   TemplateId GetUnusedTemplateId() const { return rings.empty() ? 1 : rings.back().id + 1; }
   StoreIndex GetStore(DiskSlot slot) const;
+  StoreIndex GetStoreIndex(StoreId id) const { return store_indexes_.at(id); }
+  // The part of its device's utilization that `slot` causes; 0 unless it is busy.
+  double GetUtilization(DiskSlot slot) const;
+  bool IsHot(double utilization) const;
+  // Whether `slot` is busy, and would make `store` hot.
+  bool WouldOverload(const Store& store, DiskSlot slot) const;
   // The bytes that `store` can still receive; negative if it is not eligible.
   double GetFreeBytes(const Store& store, Eligibility eligibility) const;
   // Returns kNoServer for a leaving server, which `graph` omits, and otherwise `server`.
@@ -148,16 +161,21 @@ class ClusterModel {
   double slot_allowance = 0;
   // The load-weighted mean load of a slot. A smaller imbalance is rounding error.
   double load_granularity = 0;
+  // Slots per byte of capacity.
+  double mean_slot_density = 0;
+  bool are_sizes_changing = false;
 
  private:
   explicit ClusterModel(const PlacementInput& input);
   void AddDisks(const PlacementInput& input);
+  void SetStoreLoads();
   void SummarizeServer(Server& server);
   void SummarizeServers();
   void UpdateEdges(Position position, int delta);
   void AddRingEdges(const Ring& ring);
   void AddRingPositions(RingIndex ring);
 
+  const PlacementInput* input_;
   std::vector<StoreIndex> store_indexes_;  // By StoreId.
   size_t move_count_ = 0;
   double max_fill_ = kMaxFill;

@@ -16,8 +16,6 @@ namespace {
 
 // Bounds the time of one call in an almost full cluster, where most positions fit only in parts.
 constexpr int kMaxBisectionsPerCall = 128;
-// A change must fit in one Paxos command, at up to 17 bytes a move.
-constexpr size_t kMaxMovesPerCall = 32768;
 // Templates are never merged, so splits that only save copying stop at this multiple of the budget.
 constexpr size_t kMaxPositionBudgetFactor = 2;
 
@@ -199,7 +197,7 @@ void Evacuate(ClusterModel& model) {
 
 PlacementChange PlanEvacuation(const PlacementInput& input) {
   if (std::ranges::none_of(input.stores, [&](const auto& entry) {
-        return entry.second.is_leaving && input.store_slot_counts.contains(entry.first);
+        return entry.second.IsEvacuated() && input.store_slot_counts.contains(entry.first);
       })) {
     return {};
   }

@@ -19,7 +19,23 @@ PlacementDisk& GetDisk(PlacementInput& input, DiskId disk) {
   return entry->second;
 }
 
+void AddSlotBytes(PlacementInput& input, StoreId store, int64_t byte_count) {
+  if ((input.store_slot_bytes[store] += byte_count) == 0) input.store_slot_bytes.erase(store);
+}
+
+int64_t GetWholeSlotBytes(const PlacementDisk& disk) {
+  return static_cast<int64_t>(disk.used_bytes / disk.slots.size() * 2);
+}
+
 }  // namespace
+
+void SetPlacedDiskBytes(PlacementInput& input, DiskId disk, uint64_t used_bytes) {
+  PlacementDisk& entry = GetDisk(input, disk);
+  const int64_t old_slot_bytes = GetWholeSlotBytes(entry);
+  entry.used_bytes = used_bytes;
+  for (const StoreId store : entry.slots)
+    AddSlotBytes(input, store, GetWholeSlotBytes(entry) - old_slot_bytes);
+}
 
 void AddPlacedDisk(PlacementInput& input, DiskId disk, const DiskPlacement& placement) {
   if (!placement.new_template_servers.empty()) {
@@ -34,6 +50,7 @@ void AddPlacedDisk(PlacementInput& input, DiskId disk, const DiskPlacement& plac
 }
 
 void RemovePlacedDisk(PlacementInput& input, DiskId disk) {
+  SetPlacedDiskBytes(input, disk, 0);
   const PlacementDisk& removed = GetDisk(input, disk);
   for (const StoreId store : removed.slots) DecrementCount(input.store_slot_counts, store);
   DecrementCount(input.template_disk_counts, removed.ring_template);
@@ -55,6 +72,9 @@ void ApplyPlacementChange(PlacementInput& input, const PlacementChange& change) 
     std::vector<StoreId>& slots = GetDisk(input, move.disk).slots;
     PETAL_CHECK(move.slot < slots.size());
     DecrementCount(input.store_slot_counts, slots[move.slot]);
+    const int64_t slot_bytes = GetWholeSlotBytes(GetDisk(input, move.disk));
+    AddSlotBytes(input, slots[move.slot], -slot_bytes);
+    AddSlotBytes(input, move.store, slot_bytes);
     slots[move.slot] = move.store;
     ++input.store_slot_counts[move.store];
   }

@@ -36,7 +36,9 @@ uint32_t GetIndex(const std::vector<uint32_t>& table, uint32_t id) {
 }  // namespace
 
 ClusterModel::ClusterModel(const PlacementInput& input)
-    : store_indexes_(MakeIndexTable(input.stores)) {
+    : are_sizes_changing(input.are_sizes_changing),
+      input_(&input),
+      store_indexes_(MakeIndexTable(input.stores)) {
   std::vector<ServerIndex> server_indexes = MakeIndexTable(input.server_racks);
   servers.reserve(input.server_racks.size());
   for (const auto& [id, rack] : input.server_racks) {
@@ -53,11 +55,11 @@ ClusterModel::ClusterModel(const PlacementInput& input)
     stores.push_back({.id = id,
                       .server = server,
                       .is_up = store.is_up,
-                      .is_leaving = store.is_leaving,
+                      .is_leaving = store.IsEvacuated(),
                       .capacity = static_cast<double>(store.capacity_bytes),
                       .utilization = store.utilization,
                       .reported_bytes = static_cast<double>(store.used_bytes - store.extra_bytes)});
-    if (store.is_leaving) {
+    if (store.IsEvacuated()) {
       servers[server].leaving_capacity += stores.back().capacity;
       continue;
     }
@@ -68,6 +70,13 @@ ClusterModel::ClusterModel(const PlacementInput& input)
     ++up_store_count;
   }
   mean_utilization /= static_cast<double>(std::max<size_t>(up_store_count, 1));
+
+  for (const auto& [id, count] : input.store_slot_counts) {
+    stores[GetIndex(store_indexes_, id)].slot_count = static_cast<int>(count);
+  }
+  for (const auto& [id, bytes] : input.store_slot_bytes) {
+    stores[GetIndex(store_indexes_, id)].planned_bytes = static_cast<double>(bytes);
+  }
 
   std::vector<uint32_t> racks;
   for (const Server& server : servers) {
@@ -87,18 +96,15 @@ ClusterModel::ClusterModel(const PlacementInput& input)
 ClusterModel ClusterModel::BuildForNewDisk(const PlacementInput& input, uint32_t new_slot_count) {
   ClusterModel model(input);
   double slot_count = new_slot_count;
-  for (const auto& [id, count] : input.store_slot_counts) {
-    model.stores[GetIndex(model.store_indexes_, id)].load = count;
-    slot_count += count;
-  }
   double bytes = 0;
-  for (const Store& store : model.stores) bytes += store.reported_bytes;
+  for (const Store& store : model.stores) {
+    slot_count += store.slot_count;
+    bytes += store.planned_bytes;
+  }
   // A new disk is empty now, but is expected to grow like the others.
   model.slot_allowance =
       ComputeAllowance(model.total_capacity, bytes, slot_count) + bytes / slot_count;
-  for (Store& store : model.stores) {
-    store.load = store.load * model.slot_allowance + store.reported_bytes;
-  }
+  model.SetStoreLoads();
   model.SummarizeServers();
   return model;
 }
@@ -108,7 +114,13 @@ ClusterModel ClusterModel::BuildForMoves(const PlacementInput& input) {
   for (const auto& [id, count] : input.active_copy_counts) {
     if (input.stores.contains(id)) model.stores[model.store_indexes_[id]].copy_count = count;
   }
+  for (const auto& [id, segments] : input.busy_segments) {
+    if (!input.stores.contains(id)) continue;
+    for (const auto& [segment, part] : segments)
+      model.stores[model.store_indexes_[id]].busy_utilization += part;
+  }
   model.AddDisks(input);
+  model.SetStoreLoads();
   for (Server& server : model.servers) server.positions.reserve(kMaxScatterWidth);
   for (RingIndex ring = 0; ring < model.rings.size(); ++ring) model.AddRingPositions(ring);
   model.SummarizeServers();
@@ -124,8 +136,6 @@ void ClusterModel::AddDisks(const PlacementInput& input) {
   }();
   double bytes = 0;
   double slot_count = 0;
-  // By StoreId. Unlike `stores`, it fits in the CPU's cache during the scan of every slot.
-  std::vector<double> store_bytes(store_indexes_.size());
   for (const auto& [id, count] : input.template_disk_counts) {
     rings[GetIndex(ring_indexes, id)].disks.reserve(count);
   }
@@ -136,7 +146,6 @@ void ClusterModel::AddDisks(const PlacementInput& input) {
     const RingIndex ring = GetIndex(ring_indexes, disk.ring_template);
     rings[ring].disks.push_back(disks.size());
     disks.push_back({.id = id, .ring = ring, .original = &disk, .slot_bytes = disk.GetSlotBytes()});
-    for (const StoreId store : disk.slots) store_bytes.at(store) += disks.back().slot_bytes;
     bytes += disk_bytes;
     slot_count += disk_slot_count;
   }
@@ -149,19 +158,21 @@ void ClusterModel::AddDisks(const PlacementInput& input) {
     load_granularity += static_cast<double>(disk.original->slots.size()) * disk.slot_load *
                         disk.slot_load / total_load;
   }
-  for (const auto& [id, count] : input.store_slot_counts) {
-    Store& store = stores[GetIndex(store_indexes_, id)];
-    store.planned_bytes = store_bytes[id];
-    store.load = store.planned_bytes + slot_allowance * count;
-  }
+}
+
+void ClusterModel::SetStoreLoads() {
+  for (Store& store : stores) store.load = store.planned_bytes + slot_allowance * store.slot_count;
 }
 
 void ClusterModel::SummarizeServers() {
   double total_load = 0;
+  double slot_count = 0;
   for (Server& server : servers) {
     SummarizeServer(server);
     total_load += server.load;
+    slot_count += server.slot_count;
   }
+  mean_slot_density = slot_count / std::max(total_capacity, 1.0);
   mean_density = total_load / std::max(total_capacity, 1.0);
 }
 

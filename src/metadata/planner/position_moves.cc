@@ -73,13 +73,11 @@ bool MoveToBestServer(ClusterModel& model, Position position, std::span<const Di
 }
 
 bool MoveToSibling(ClusterModel& model, DiskSlot slot, Eligibility eligibility) {
-  const Disk& disk = model.disks[slot.disk];
   const StoreIndex source = model.GetStore(slot);
-  const std::optional<StoreIndex> target =
-      ChooseStore(model, model.stores[source].server, disk.slot_load, disk.slot_bytes, eligibility);
-  if (!target || *target == source) return false;
-  if (eligibility == kOptional && model.stores[*target].IsBusy()) return false;
-  model.MoveSlots({&slot, 1}, {&*target, 1});
+  const auto targets = ChooseStores(model, model.stores[source].server, {&slot, 1}, eligibility);
+  if (!targets || targets->front() == source) return false;
+  if (eligibility == kOptional && model.stores[targets->front()].IsBusy()) return false;
+  model.MoveSlots({&slot, 1}, *targets);
   return true;
 }
 

@@ -24,6 +24,14 @@ inline bool IsOutsideTolerance(const ClusterModel& model, double load, double sh
   return std::abs(load - share) > std::max(tolerance * share, 0.99 * model.load_granularity);
 }
 
+// Returns whether only the sizes of the slots cause `load_excess`, because `slot_count` is near
+// `slot_share` or differs the other way.
+inline bool IsDueToSlotSizes(double load_excess, int slot_count, double slot_share,
+                             double tolerance) {
+  const double slot_excess = std::copysign(1.0, load_excess) * (slot_count - slot_share);
+  return slot_excess <= std::max(tolerance * slot_share, 0.99);
+}
+
 // Whether the load of `server` is far enough from the mean to justify a move between servers.
 bool IsUnbalanced(const ClusterModel& model, const Server& server);
 

@@ -50,6 +50,7 @@ bool IsAllowedMove(const ClusterModel& model, Position position, ServerIndex tar
     return false;
   }
   const Server& server = model.servers[target];
+  if (WouldOverloadServer(model, ListSlots(model, position), target)) return false;
   if (mode == BalancingMode::kStrict &&
       !AvoidsOvershoot(model, model.servers[source], server, ring.load)) {
     return false;
@@ -159,7 +160,10 @@ bool IsUnbalanced(const ClusterModel& model, const Server& server) {
       std::min(server.leaving_capacity, kMaxCoveredFraction * server.capacity);
   const double max_share = share + model.mean_density * covered_capacity;
   return IsOutsideTolerance(model, server.load, std::clamp(server.load, share, max_share),
-                            kServerTolerance);
+                            kServerTolerance) &&
+         !(model.are_sizes_changing &&
+           IsDueToSlotSizes(server.load - share, server.slot_count,
+                            model.mean_slot_density * server.capacity, kServerTolerance));
 }
 
 bool KeepsFailedShare(const ClusterModel& model, const Server& server) {

@@ -9,6 +9,9 @@ namespace {
 
 // Once kStoreTolerance is exceeded, the moves of that step continue down to this fraction.
 constexpr double kStoreGoalTolerance = 0.10;
+// Below this fill, a device with its share of the slots has this wider tolerance for its bytes.
+constexpr double kMaxUnevenFill = 0.70;
+constexpr double kUnevenTolerance = 0.50;
 
 bool IsUsable(const Store& store) {
   return store.is_up && !store.is_leaving && store.capacity > 0 && !store.IsBusy();
@@ -29,7 +32,8 @@ bool MoveBestSlot(ClusterModel& model, StoreIndex store, bool is_source) {
       const Disk& disk = model.disks[index];
       const StoreIndex source = model.GetStore({index, position.slot});
       if ((is_source && source != store) || !IsUsable(model.stores[source]) ||
-          disk.slot_bytes > free_bytes) {
+          disk.slot_bytes > free_bytes ||
+          model.WouldOverload(model.stores[*target], {index, position.slot})) {
         continue;
       }
       const double gain = ComputeGain(model.stores[source], model.stores[*target], disk.slot_load);
@@ -61,8 +65,14 @@ void BalanceStores(ClusterModel& model, BalancingMode mode) {
     for (const StoreIndex index : server.stores) {
       const Store& store = model.stores[index];
       const double share = server.load / server.capacity * store.capacity;
+      const double slot_share = server.slot_count / server.capacity * store.capacity;
+      const bool may_differ = model.are_sizes_changing ||
+                              (store.planned_bytes < kMaxUnevenFill * store.capacity &&
+                               !IsOutsideTolerance(model, store.load, share, kUnevenTolerance));
       double tolerance = kStoreTolerance;
-      while (IsUsable(store) && IsOutsideTolerance(model, store.load, share, tolerance)) {
+      while (IsUsable(store) && IsOutsideTolerance(model, store.load, share, tolerance) &&
+             !(may_differ &&
+               IsDueToSlotSizes(store.load - share, store.slot_count, slot_share, tolerance))) {
         if (IsStepFull(model) || ++search_count > kMaxSearchesPerStep) return;
         if (!MoveBestSlot(model, index, store.load > share)) break;
         tolerance = kStoreGoalTolerance;

@@ -6,9 +6,6 @@
 namespace petal::planner {
 namespace {
 
-// A device is hot if its utilization exceeds both the floor and the mean plus the margin.
-constexpr double kHotUtilizationFloor = 0.7;
-constexpr double kHotUtilizationMargin = 0.2;
 // A hot device keeps this fraction of its share. The utilization is a long-term average that lags
 // behind the moves, so without a floor the device would be emptied.
 constexpr double kMinHotStoreShare = 0.7;
@@ -17,11 +14,6 @@ constexpr int kMaxServerSearchesPerStep = 256;
 
 bool IsFilling(const Store& store, double max_fill = kMaxFill) {
   return std::max(store.planned_bytes, store.reported_bytes) > max_fill * store.capacity;
-}
-
-bool IsHot(const ClusterModel& model, const Store& store) {
-  return store.utilization > kHotUtilizationFloor &&
-         store.utilization > model.mean_utilization + kHotUtilizationMargin;
 }
 
 // Whether moving `slots` off `store` relieves it.
@@ -34,7 +26,7 @@ bool ShouldShed(const ClusterModel& model, const Store& store, std::span<const D
   }
   if (slots.empty() || store.IsBusy()) return false;
   return (IsFilling(store) && bytes > 0) ||
-         (IsHot(model, store) &&
+         (model.IsHot(store.utilization) &&
           store.load - load >= kMinHotStoreShare * model.mean_density * store.capacity);
 }
 
@@ -45,11 +37,24 @@ std::vector<DiskSlot> ListSlotsOnStore(const ClusterModel& model, Position posit
   return slots;
 }
 
+// Returns the positions of the server of `store`, first those that cause most of its utilization.
+std::vector<Position> ListBusiestPositions(const ClusterModel& model, StoreIndex store) {
+  std::vector<Position> positions = model.servers[model.stores[store].server].positions;
+  if (model.stores[store].busy_utilization == 0) return positions;
+  std::ranges::stable_sort(positions, std::greater(), [&](Position position) {
+    double utilization = 0;
+    for (const DiskSlot slot : ListSlotsOnStore(model, position, store))
+      utilization += model.GetUtilization(slot);
+    return utilization;
+  });
+  return positions;
+}
+
 void ShedToSiblings(ClusterModel& model, StoreIndex index) {
   const Store& store = model.stores[index];
   const Server& server = model.servers[store.server];
   if (server.free_bytes[kOptional] < 0) return;
-  for (const Position position : server.positions) {
+  for (const Position position : ListBusiestPositions(model, index)) {
     for (const DiskSlot slot : ListSlotsOnStore(model, position, index)) {
       if (ShouldShed(model, store, {&slot, 1})) MoveToSibling(model, slot, kOptional);
     }
@@ -58,9 +63,7 @@ void ShedToSiblings(ClusterModel& model, StoreIndex index) {
 
 void ShedToOtherServers(ClusterModel& model, StoreIndex index, int& search_count) {
   const Store& store = model.stores[index];
-  // A copy, because a move changes the list.
-  const std::vector<Position> positions = model.servers[store.server].positions;
-  for (const Position position : positions) {
+  for (const Position position : ListBusiestPositions(model, index)) {
     if (search_count >= kMaxServerSearchesPerStep) return;
     const std::vector<DiskSlot> slots = ListSlotsOnStore(model, position, index);
     if (!ShouldShed(model, store, slots)) continue;
@@ -98,7 +101,7 @@ void RelieveStores(ClusterModel& model) {
     const Store& store = model.stores[index];
     // While a copy is under way, the reported figures do not show its effect yet.
     if (!store.is_up || store.is_leaving || store.copy_count > 0 ||
-        !(IsFilling(store) || IsHot(model, store))) {
+        !(IsFilling(store) || model.IsHot(store.utilization))) {
       continue;
     }
     ShedToSiblings(model, index);

@@ -55,12 +55,16 @@ StoreCandidates ListCandidates(const ClusterModel& model, ServerIndex server,
   return candidates;
 }
 
-std::optional<StoreIndex> AssignSlot(StoreCandidates& candidates, double load, double bytes) {
+std::optional<StoreIndex> AssignSlot(StoreCandidates& candidates, double load, double bytes,
+                                     absl::FunctionRef<bool(StoreIndex)> filter) {
   StoreCandidate* best = nullptr;
   double best_density = 0;
   for (StoreCandidate& candidate : candidates) {
     const double density = (candidate.load + load / 2) * candidate.inverse_capacity;
-    if (candidate.free_bytes < bytes || (best != nullptr && density >= best_density)) continue;
+    if (candidate.free_bytes < bytes || (best != nullptr && density >= best_density) ||
+        !filter(candidate.store)) {
+      continue;
+    }
     best = &candidate;
     best_density = density;
   }
@@ -122,7 +126,7 @@ std::optional<ServerChoice> ChooseServer(const ClusterModel& model, const Server
 std::optional<StoreIndex> ChooseStore(const ClusterModel& model, ServerIndex server, double load,
                                       double bytes, Eligibility eligibility) {
   StoreCandidates candidates = ListCandidates(model, server, eligibility);
-  return AssignSlot(candidates, load, bytes);
+  return AssignSlot(candidates, load, bytes, [](StoreIndex) { return true; });
 }
 
 std::optional<std::vector<StoreIndex>> ChooseStores(const ClusterModel& model, ServerIndex server,
@@ -137,11 +141,23 @@ std::optional<std::vector<StoreIndex>> ChooseStores(const ClusterModel& model, S
   std::vector<StoreIndex> targets(slots.size());
   for (const size_t i : order) {
     const Disk& disk = model.disks[slots[i].disk];
-    const std::optional<StoreIndex> store = AssignSlot(candidates, disk.slot_load, disk.slot_bytes);
+    const std::optional<StoreIndex> store =
+        AssignSlot(candidates, disk.slot_load, disk.slot_bytes, [&](StoreIndex index) {
+          return eligibility != kOptional || !model.WouldOverload(model.stores[index], slots[i]);
+        });
     if (!store) return std::nullopt;
     targets[i] = *store;
   }
   return targets;
+}
+
+bool WouldOverloadServer(const ClusterModel& model, std::span<const DiskSlot> slots,
+                         ServerIndex server) {
+  return std::ranges::any_of(slots, [&](DiskSlot slot) {
+    return std::ranges::all_of(model.servers[server].stores, [&](StoreIndex store) {
+      return model.WouldOverload(model.stores[store], slot);
+    });
+  });
 }
 
 int CountRackConflicts(const ClusterModel& model, Position position, ServerIndex server) {

@@ -54,10 +54,15 @@ std::optional<ServerChoice> ChooseServer(const ClusterModel& model, const Server
 std::optional<StoreIndex> ChooseStore(const ClusterModel& model, ServerIndex server, double load,
                                       double bytes, Eligibility eligibility);
 
-// Returns a device of `server` for each of `slots`, or nothing if they do not all fit.
+// Returns a device of `server` for each of `slots`, or nothing if they do not all fit. With
+// kOptional, no slot goes to a device that it would make hot.
 std::optional<std::vector<StoreIndex>> ChooseStores(const ClusterModel& model, ServerIndex server,
                                                     std::span<const DiskSlot> slots,
                                                     Eligibility eligibility);
+
+// Whether one of `slots` would make every device of `server` hot.
+bool WouldOverloadServer(const ClusterModel& model, std::span<const DiskSlot> slots,
+                         ServerIndex server);
 
 // Returns how many of the position's two neighbors are in the rack of `server`.
 int CountRackConflicts(const ClusterModel& model, Position position, ServerIndex server);

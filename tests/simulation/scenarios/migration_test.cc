@@ -163,8 +163,11 @@ TEST_F(DeviceShareTest, PersistentlyHotDeviceShedsSlots) {
   simulation_.RunFor(1min);
   EXPECT_EQ(ListSegments(), segments);
   simulation_.RunFor(7min);
-  ASSERT_OK(load.Stop());
   EXPECT_LT(ListSegments().size(), segments.size());
+  const uint64_t repair_bytes = GetRepairBytes();
+  simulation_.RunFor(8min);
+  EXPECT_EQ(GetRepairBytes(), repair_bytes) << "slots keep moving";
+  ASSERT_OK(load.Stop());
 }
 
 }  // namespace

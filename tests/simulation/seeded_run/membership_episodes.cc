@@ -23,6 +23,20 @@ Status WaitForServerState(Run& run, const std::string& name, const std::string& 
   return absl::DeadlineExceededError(name + " did not reach the state " + state);
 }
 
+// The server returns, or other faults begin, while its slots move.
+Status RunEarlyEvacuation(Run& run) {
+  StorageNode& node = run.faults.DrawStorageNode();
+  RecordFault("outage of minutes", node.GetName());
+  run.StartLoad();
+  run.faults.Crash(node);
+  if (!run.cluster.WaitForMark("metadata.early_evacuation", 130s).ok()) return absl::OkStatus();
+  run.cluster.WaitForMark("metadata.move_slots", 1s).IgnoreError();
+  run.StartLoad();
+  if (run.random.DrawChance(0.5)) node.Start();
+  run.RunRandomFaults(run.random.DrawBelow(10));
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 Status RunAddServer(Run& run) {
@@ -84,8 +98,9 @@ Status RunMetadataReplacement(Run& run) {
 
 Status RunExpulsion(Run& run) {
   const Duration timeout = run.config.cluster.cluster.timing.expulsion_timeout;
-  if (!CanLoseServer(run) || timeout > 1min) return absl::OkStatus();
+  if (!CanLoseServer(run)) return absl::OkStatus();
   PETAL_RETURN_IF_ERROR(run.Stabilize());
+  if (timeout > 1min) return RunEarlyEvacuation(run);
   StorageNode& node = run.faults.DrawStorageNode();
   RecordFault("expulsion", node.GetName());
   run.StartLoad();

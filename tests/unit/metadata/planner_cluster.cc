@@ -78,9 +78,9 @@ void PlannerCluster::CreateDisks(int disk_count, uint64_t used_bytes, uint32_t s
 }
 
 void PlannerCluster::SetDiskBytes(DiskId disk, uint64_t used_bytes) {
-  PlacementDisk& entry = input.disks.at(disk);
+  const PlacementDisk& entry = input.disks.at(disk);
   const uint64_t old_slot_bytes = GetSlotBytes(entry);
-  entry.used_bytes = used_bytes;
+  SetPlacedDiskBytes(input, disk, used_bytes);
   for (const StoreId store : entry.slots) {
     input.stores[store].used_bytes += GetSlotBytes(entry) - old_slot_bytes;
   }

@@ -20,6 +20,16 @@ TEST(PlaceDiskTest, SpreadsFewDisksEvenlyWithAllNeighbors) {
   }
 }
 
+TEST(PlaceDiskTest, SpreadsDisksEvenlyAlthoughSomeReportsAreOutdated) {
+  PlannerCluster cluster({.server_count = 12});
+  for (int index = 0; index < 20; ++index) {
+    cluster.CreateDisk(100 * kGiB);
+    for (const StoreId store : {1, 2, 3, 4, 5, 6}) cluster.input.stores[store].used_bytes = 0;
+  }
+  for (const auto& [id, usage] : CheckPlacement(cluster).servers)
+    EXPECT_THAT(usage.slot_count, AnyOf(53, 54));
+}
+
 TEST(PlaceDiskTest, MirrorsEvenlyOnTheOtherServers) {
   PlannerCluster cluster({.server_count = 6});
   cluster.CreateDisks(8, 32 * kGiB);

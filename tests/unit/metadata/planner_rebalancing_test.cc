@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 #include <random>
 
 #include "unit/metadata/planner_checks.h"
@@ -79,6 +81,50 @@ TEST(PlanRebalancingTest, MovesNothingWhileSmallDisksFillUnevenly) {
   }
 }
 
+// Creates empty disks, and fills them one after another to 40% of the capacity, while rebalancing.
+// Returns the fraction of the data that has moved.
+double FillNewCluster(const PlannerCluster::Shape& shape, DiskId disk_count,
+                      double size_deviation) {
+  PlannerCluster cluster(shape);
+  cluster.CreateDisks(static_cast<int>(disk_count), 0);
+  std::vector<DiskId> disks(disk_count);
+  std::iota(disks.begin(), disks.end(), 1);
+  std::mt19937_64 random(1);
+  std::ranges::shuffle(disks, random);
+  const double mean_bytes = 0.2 * kTiB * shape.server_count * shape.device_count / disk_count;
+  cluster.input.are_sizes_changing = true;
+  for (size_t index = 0; index < disks.size(); ++index) {
+    const double exponent =
+        size_deviation * (std::normal_distribution<double>()(random) - size_deviation / 2);
+    cluster.SetDiskBytes(disks[index],
+                         static_cast<uint64_t>(mean_bytes * std::min(std::exp(exponent), 10.0)));
+    EXPECT_TRUE(index % (disk_count / 10) != 0 || cluster.Rebalance());
+  }
+  cluster.input.are_sizes_changing = false;
+  EXPECT_TRUE(cluster.Rebalance());
+  const PlacementMetrics metrics = CheckPlacement(cluster);
+  EXPECT_LE(metrics.server_byte_deviation, 0.10);
+  return static_cast<double>(cluster.moved_bytes) / static_cast<double>(metrics.total.bytes);
+}
+
+TEST(PlanRebalancingTest, MovesUnderOnePercentWhileANewClusterFills) {
+  EXPECT_EQ(FillNewCluster({12, 4}, 20, /*size_deviation=*/0), 0);
+  EXPECT_EQ(FillNewCluster({240, 12, 12}, 3000, /*size_deviation=*/0), 0);
+  EXPECT_LT(FillNewCluster({240, 12, 12}, 3000, /*size_deviation=*/0.8), 0.01);
+}
+
+TEST(PlanRebalancingTest, FillsNewServersAndDevicesWhileSizesChange) {
+  PlannerCluster cluster({.server_count = 12, .device_count = 4});
+  cluster.CreateDisks(100, 100 * kGiB);
+  cluster.input.are_sizes_changing = true;
+  cluster.AddServers({.server_count = 2, .device_count = 4});
+  cluster.AddDevice(1);
+  ASSERT_TRUE(cluster.Rebalance());
+  const PlacementMetrics metrics = CheckPlacement(cluster);
+  EXPECT_LE(metrics.server_byte_deviation, 0.10);
+  EXPECT_LE(metrics.store_byte_deviation, 0.27);
+}
+
 TEST(PlanRebalancingTest, SplitsARingThatAllDisksShare) {
   PlannerCluster cluster({.server_count = 4});
   for (DiskId disk = 1; disk <= 400; ++disk) {
@@ -138,6 +184,37 @@ TEST(PlanRebalancingTest, RelievesAHotDeviceWithoutEmptyingIt) {
     for (auto& [id, store] : cluster.input.stores) store.utilization = id == 1 ? 0.9 : 0.3;
     ASSERT_TRUE(cluster.Rebalance());
     EXPECT_NEAR(CheckPlacement(cluster).stores[1].slot_count / 64.0, 0.75, 0.06);
+  }
+}
+
+TEST(PlanRebalancingTest, SeparatesTwoBusySlotsAndKeepsThemApart) {
+  for (const uint32_t device_count : {1, 4}) {
+    PlannerCluster cluster({.server_count = 8, .device_count = device_count});
+    cluster.CreateDisks(static_cast<int>(2 * device_count), 512 * kGiB);
+    std::vector<SegmentId> slots;
+    for (const auto& [id, disk] : cluster.input.disks) {
+      for (uint32_t index = 0; index < disk.slots.size(); ++index) {
+        if (disk.slots[index] == 1) slots.push_back({id, index});
+      }
+    }
+    const std::array busy_slots = {slots.back(), slots[slots.size() - 2]};
+    // Sets the utilizations that the busy slots cause, and returns the highest.
+    const auto apply_load = [&] {
+      cluster.input.busy_segments.clear();
+      for (auto& [id, store] : cluster.input.stores) store.utilization = 0;
+      double utilization = 0;
+      for (const SegmentId slot : busy_slots) {
+        const StoreId store = cluster.input.disks[slot.disk].slots[slot.index];
+        cluster.input.busy_segments[store][slot] = 0.45;
+        utilization = cluster.input.stores[store].utilization += 0.45;
+      }
+      return utilization;
+    };
+    ASSERT_EQ(apply_load(), 0.9);
+    for (int round = 0; round < 3; ++round) {
+      ASSERT_TRUE(cluster.Rebalance());
+      EXPECT_EQ(apply_load(), 0.45) << device_count << " devices, round " << round;
+    }
   }
 }
 

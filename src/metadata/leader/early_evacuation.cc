@@ -1,0 +1,67 @@
+#include "metadata/leader/early_evacuation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/coverage.h"
+
+namespace petal {
+namespace {
+
+// The delay is a fraction of the expulsion timeout, and outlasts a restart of the process.
+constexpr int kExpulsionTimeoutDivisor = 5;
+constexpr Duration kMinDelay = 2min;
+// An evacuation to two servers moves slots between those, which a return could not reverse.
+constexpr size_t kMinUpServerCount = 3;
+
+}  // namespace
+
+bool EarlyEvacuation::UpdateStores(const std::set<ServerId>& held_servers, size_t up_server_count) {
+  const Duration delay =
+      std::max(kMinDelay, context_.node.GetTiming().expulsion_timeout / kExpulsionTimeoutDivisor);
+  bool has_changed = false;
+  for (auto& [id, store] : context_.state.placement.stores) {
+    const Exclusion* outage = monitor_.GetExclusions(id).FindOutage();
+    const bool is_lost = outage != nullptr && !outage->is_announced && !store.is_leaving &&
+                         context_.GetTime() - outage->start_time > delay &&
+                         up_server_count >= kMinUpServerCount &&
+                         !held_servers.contains(store.server);
+    if (std::exchange(store.is_presumed_lost, is_lost) == is_lost) continue;
+    has_changed = true;
+    if (!is_lost) continue;
+    MarkCovered("metadata.early_evacuation");
+    evacuated_stores_.insert(id);
+    context_.log.AddRecurringEvent(
+        fmt::format("devices of {} failed {:g} s ago; their data is re-mirrored unless they return",
+                    context_.state.GetServerOf(id).name(), ToSeconds(delay)));
+  }
+  return has_changed;
+}
+
+FormerHomes EarlyEvacuation::TakeFormerHomes() {
+  const GlobalState& state = context_.state;
+  FormerHomes former_homes;
+  std::erase_if(evacuated_stores_, [&](StoreId store) {
+    if (!state.stores.contains(store)) return true;
+    if (!monitor_.IsUp(store) || state.placement.stores.at(store).IsEvacuated()) return false;
+    for (const SegmentId id : state.stores.at(store).segments) {
+      const SegmentConfig& config = state.FindSegment(id)->config;
+      const auto is_new = [&](StoreId home) {
+        return config.FindReplica(home) == nullptr || config.IsExtraReplica(home);
+      };
+      const auto [left, right] = state.GetHomes(id);
+      if (config.IsExtraReplica(store) || left == store || right == store ||
+          is_new(left) == is_new(right)) {
+        continue;
+      }
+      const auto slot_count = static_cast<uint32_t>(state.disks.at(id.disk).segments.size());
+      former_homes[{id.disk, is_new(left) ? id.index : (id.index + 1) % slot_count}] = store;
+    }
+    return true;
+  });
+  return former_homes;
+}
+
+}  // namespace petal
