@@ -128,7 +128,19 @@ void LocalStore::SetReported(SegmentId segment, bool is_reported) {
     return;
   }
   reported_.insert(segment);
+  unsent_reports_.insert(segment);
   context_.request_heartbeat();
+}
+
+void LocalStore::ScanReplicas() {
+  constexpr Duration kIntervalPerReplica = 50us;
+  next_scan_time_ = context_.node.loop.GetTime() + kIntervalPerReplica * std::ssize(replicas_);
+  quota_.CountExtraBytes();
+  unsent_reports_ = reported_;
+  syncing_bytes_ = 0;
+  for (const auto& [segment, replica] : replicas_) {
+    if (!replica->IsCurrent()) syncing_bytes_ += GetBlocks().GetUsedBytes(segment);
+  }
 }
 
 pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) {
@@ -136,11 +148,17 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
   message.set_id(GetId());
   message.set_commit_counter(GetBlocks().GetCommitCounter());
   message.set_used_bytes(GetBlocks().GetUsage().used_bytes);
-  message.set_extra_bytes(quota_.CountExtraBytes());
+  // A bulk change causes many heartbeats a second, and few of them may visit every replica.
+  const Time now = context_.node.loop.GetTime();
+  if (includes_disk_usage || now >= next_scan_time_) ScanReplicas();
+  message.set_extra_bytes(quota_.GetExtraBytes());
+  message.set_syncing_bytes(syncing_bytes_);
   message.set_repair_bytes(repair_bytes_);
   message.set_failure(GetMessage(GetHealth()));
   message.set_utilization(static_cast<float>(load_.GetLoad(context_.node.loop.GetTime())));
-  for (const SegmentId segment : reported_) FindReplica(segment)->ReportCondition(message);
+  for (const SegmentId segment : std::exchange(unsent_reports_, {})) {
+    if (reported_.contains(segment)) FindReplica(segment)->ReportCondition(message);
+  }
   integrity_reporter_.AddProblems(!replicas_.empty(), message);
   memory_.SetUsedBytes(GetBlocks().GetUsage().memory_bytes);
   if (memory_.GetServerFraction() > kMaxFill) {
@@ -149,10 +167,6 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
   }
   message.set_scrub_progress(static_cast<float>(scrubber_->GetProgress()));
   *message.mutable_mismatched_segments() = properties_.GetScrubState().mismatched_segments();
-  for (const auto& [segment, replica] : replicas_) {
-    if (replica->IsCurrent()) continue;
-    message.set_syncing_bytes(message.syncing_bytes() + GetBlocks().GetUsedBytes(segment));
-  }
   if (!quota_.TakeUsageChange() && !includes_disk_usage) return message;
   message.set_includes_disk_usages(true);
   activity_.ReportBusySegments(message);

@@ -91,6 +91,8 @@ class LocalStore final : private FairScheduler::Backend {
   bool IsAtPendingLimit() const override;
   void WaitForCommit(Callback on_done) override;
 
+  // Updates the parts of a heartbeat that take O(replicas).
+  void ScanReplicas();
   void DeleteReplica(SegmentId segment);
   // Of the device or of the server's memory, whichever is fuller.
   double GetUsedFraction() const;
@@ -113,6 +115,10 @@ class LocalStore final : private FairScheduler::Backend {
   FairScheduler scheduler_;
   RepairBudget repair_budget_;
   std::set<SegmentId> reported_;
+  // Those for the next heartbeat. ScanReplicas adds all again.
+  std::set<SegmentId> unsent_reports_;
+  Time next_scan_time_;
+  uint64_t syncing_bytes_ = 0;
   absl::btree_map<SegmentId, std::unique_ptr<Replica>> replicas_;
   std::unique_ptr<Scrubber> scrubber_;
 };

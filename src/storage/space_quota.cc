@@ -21,28 +21,25 @@ bool HasUsageChanged(const StoreUsage& usage, uint64_t old_used_bytes, uint64_t 
 
 void SpaceQuota::SetExtra(SegmentId segment, bool is_extra) {
   if (is_extra) {
-    have_extra_segments_changed_ |= extra_segments_.insert(segment).second;
+    if (extra_segments_.insert(segment).second) extra_bytes_ += blocks_.GetUsedBytes(segment);
   } else if (extra_segments_.erase(segment) != 0) {
-    have_extra_segments_changed_ = true;
+    extra_bytes_ -= std::min(extra_bytes_, blocks_.GetUsedBytes(segment));
     const auto byte_count = static_cast<double>(blocks_.GetUsedBytes(segment));
     promoted_bytes_ += byte_count;
     limit_bytes_ += byte_count;
   }
 }
 
-uint64_t SpaceQuota::CountExtraBytes() {
+void SpaceQuota::CountExtraBytes() {
   extra_bytes_ = 0;
   for (const SegmentId segment : extra_segments_) extra_bytes_ += blocks_.GetUsedBytes(segment);
   counted_used_bytes_ = blocks_.GetUsage().used_bytes;
-  have_extra_segments_changed_ = false;
-  return extra_bytes_;
 }
 
 uint64_t SpaceQuota::GetWritableBytes() {
   if (memory_.GetServerFraction() > kMaxWriteFill) return 0;
   const StoreUsage usage = blocks_.GetUsage();
-  if (have_extra_segments_changed_ ||
-      HasUsageChanged(usage, counted_used_bytes_, kRecountDivisor)) {
+  if (HasUsageChanged(usage, counted_used_bytes_, kRecountDivisor)) {
     CountExtraBytes();
   }
   if (HasUsageChanged(usage, reported_used_bytes_, kReportDivisor)) request_report_();

@@ -27,7 +27,8 @@ class SpaceQuota {
   void SetExtra(SegmentId segment, bool is_extra);
 
   // Takes O(extra replicas).
-  uint64_t CountExtraBytes();
+  void CountExtraBytes();
+  uint64_t GetExtraBytes() const { return extra_bytes_; }
   uint64_t GetWritableBytes();
 
   // Call it for each report. Returns whether that must include the sizes of the disks.
@@ -41,10 +42,9 @@ class SpaceQuota {
   // Of the replicas that have ceased to be extra since the last report. They are not new data.
   double promoted_bytes_ = 0;
   absl::flat_hash_set<SegmentId> extra_segments_;
-  // The last result of CountExtraBytes, and the device's used bytes at that time.
+  // The sum at the last CountExtraBytes, and the device's used bytes at that time.
   uint64_t extra_bytes_ = 0;
   uint64_t counted_used_bytes_ = 0;
-  bool have_extra_segments_changed_ = false;
   uint64_t reported_used_bytes_ = 0;
 };
 
