@@ -109,6 +109,17 @@ bool GlobalState::HasSeenKey(uint64_t idempotency_key) const {
   return std::count(idempotency_keys.begin(), idempotency_keys.end(), idempotency_key) != 0;
 }
 
+const std::set<DiskId>& GlobalState::GetGatewayDisks(const std::string& gateway) const {
+  static const std::set<DiskId> kNoDisks;
+  const std::set<DiskId>* ids = FindValue(gateway_disks, gateway);
+  return ids == nullptr ? kNoDisks : *ids;
+}
+
+void GlobalState::EditPlacement(PlacementEdit edit) {
+  edit(placement);
+  if (observer != nullptr) observer->OnPlacementEdited(edit);
+}
+
 void GlobalState::PutServer(const pb::ServerRecord& record) {
   // Servers with the same rack name share a number; any other gets an unused one.
   uint32_t rack_number = 0;
@@ -122,7 +133,7 @@ void GlobalState::PutServer(const pb::ServerRecord& record) {
       rack_number = std::max(rack_number, number);
     ++rack_number;
   }
-  placement.server_racks[record.id()] = rack_number;
+  EditPlacement([&](PlacementInput& input) { input.server_racks[record.id()] = rack_number; });
   servers[record.id()] = record;
   server_ids[record.name()] = record.id();
   for (const StoreId store : server_stores[record.id()]) PutStore(stores.at(store).record);
@@ -132,7 +143,7 @@ void GlobalState::RemoveServer(ServerId id) {
   while (!server_stores.at(id).empty()) RemoveStore(*server_stores.at(id).begin(), false);
   server_stores.erase(id);
   server_ids.erase(servers.at(id).name());
-  placement.server_racks.erase(id);
+  EditPlacement([&](PlacementInput& input) { input.server_racks.erase(id); });
   servers.erase(id);
 }
 
@@ -144,10 +155,12 @@ void GlobalState::PutStore(const pb::StoreRecord& record) {
   store_boots[record.id()] = {record.server(), address->second, record.incarnation(),
                               record.trusted_since()};
   server_stores[record.server()].insert(record.id());
-  PlacementStore& planned = placement.stores[record.id()];
-  planned.server = record.server();
-  planned.capacity_bytes = record.capacity_bytes();
-  planned.is_leaving = record.is_expelled() || servers.at(record.server()).is_draining();
+  EditPlacement([&](PlacementInput& input) {
+    PlacementStore& planned = input.stores[record.id()];
+    planned.server = record.server();
+    planned.capacity_bytes = record.capacity_bytes();
+    planned.is_leaving = record.is_expelled() || servers.at(record.server()).is_draining();
+  });
   if (observer != nullptr) observer->OnStoreChanged(record.id());
 }
 
@@ -159,15 +172,17 @@ void GlobalState::RemoveStore(StoreId id, bool may_return) {
   store_ids.erase(record.uuid());
   store_boots.erase(id);
   server_stores.at(record.server()).erase(id);
-  placement.stores.erase(id);
-  placement.active_copy_counts.erase(id);
+  EditPlacement([&](PlacementInput& input) {
+    input.stores.erase(id);
+    input.active_copy_counts.erase(id);
+  });
   stores.erase(id);
   if (observer != nullptr) observer->OnStoreChanged(id);
 }
 
 void GlobalState::AddDisk(DiskState disk, const DiskPlacement& ring) {
   const DiskId id = disk.record.id();
-  AddPlacedDisk(placement, id, ring);
+  EditPlacement([&](PlacementInput& input) { AddPlacedDisk(input, id, ring); });
   disk_ids[disk.record.name()] = id;
   for (const std::string& gateway : disk.ListGateways()) gateway_disks[gateway].insert(id);
   const DiskState& added = disks[id] = std::move(disk);
@@ -210,7 +225,7 @@ void GlobalState::RemoveDisk(DiskId id) {
       stores.at(entry.store).removal_epoch = epoch;
     }
   }
-  RemovePlacedDisk(placement, id);
+  EditPlacement([&](PlacementInput& input) { RemovePlacedDisk(input, id); });
   disk_ids.erase(disk.record.name());
   disks.erase(id);
 }

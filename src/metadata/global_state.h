@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <deque>
@@ -70,6 +71,8 @@ struct StoreBoot {
   Epoch trusted_since = 0;
 };
 
+using PlacementEdit = absl::FunctionRef<void(PlacementInput&)>;
+
 // Learns of changes while a command is applied, and must only record them.
 class StateObserver {
  public:
@@ -79,6 +82,8 @@ class StateObserver {
   // `old_gateways` is the earlier result of ListGateways.
   virtual void OnDiskChanged(const DiskState& disk, const std::set<std::string>& old_gateways) = 0;
   virtual void OnDiskDeleting(const DiskState& disk) = 0;
+  // `edit` has been applied to GlobalState::placement.
+  virtual void OnPlacementEdited(PlacementEdit edit) = 0;
   virtual void OnSlotMoved(DiskId disk, uint32_t slot) = 0;
   // It was added, restarted, expelled, readmitted or removed, or its server drains.
   virtual void OnStoreChanged(StoreId store) = 0;
@@ -86,8 +91,7 @@ class StateObserver {
 };
 
 // Petal's global state: membership, the disk directory, attachments and placement maps. Only
-// commands change it, through the methods below, which keep the indexes and tell the observer. The
-// leader also keeps the load and usage fields of `placement` up to date; no command reads them.
+// commands change it, through the methods below, which keep the indexes and tell the observer.
 struct GlobalState {
   Epoch epoch = 0;
   FeatureLevel feature_level = kFeatureLevelV03;
@@ -103,6 +107,7 @@ struct GlobalState {
   IndexedMap<StoreId, StoreState> stores;
   IndexedMap<std::string, pb::GatewayRecord> gateways;
   IndexedMap<DiskId, DiskState> disks;
+  // Without usage, load or liveness; see LeaderContext::placement.
   PlacementInput placement;
   // The UUIDs of forgotten stores, and whether each may register again as a new one.
   std::map<std::string, bool> former_stores;
@@ -147,11 +152,13 @@ struct GlobalState {
     return addresses[store_boots.at(store).address_index];
   }
   const pb::ServerRecord& GetServerOf(StoreId store) const;
+  const std::set<DiskId>& GetGatewayDisks(const std::string& gateway) const;
   bool HoldsData(StoreId store) const;
   bool HasSeenKey(uint64_t idempotency_key) const;
   // Returns false if `stamp` is provably not a point of this state's history.
   bool IsOnHistory(const pb::EpochStamp& stamp) const;
 
+  void EditPlacement(PlacementEdit edit);
   void PutServer(const pb::ServerRecord& record);
   void RemoveServer(ServerId id);
   void PutStore(const pb::StoreRecord& record);

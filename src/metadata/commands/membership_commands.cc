@@ -249,7 +249,7 @@ StatusOr<Mutation> PreparePlacementChange(const GlobalState& state,
     change.slot_moves.push_back({move.disk(), move.slot(), move.store()});
   }
   return Mutation([change = std::move(change)](GlobalState& target) {
-    ApplyPlacementChange(target.placement, change);
+    target.EditPlacement([&](PlacementInput& input) { ApplyPlacementChange(input, change); });
     for (const PlacementChange::SlotMove& move : change.slot_moves) {
       if (target.observer != nullptr) target.observer->OnSlotMoved(move.disk, move.slot);
     }

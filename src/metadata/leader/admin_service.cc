@@ -315,7 +315,7 @@ Task<Status> AdminService::Drain(const pb::AdminRequest& request) {
   PETAL_CO_ASSIGN_OR_RETURN(const pb::ServerRecord* server,
                             GetServer(context_.state, drain.name()));
   double remaining_capacity = 0;
-  for (const auto& [id, store] : context_.state.placement.stores) {
+  for (const auto& [id, store] : context_.placement.stores) {
     if (store.is_leaving || store.server == server->id()) continue;
     remaining_capacity += static_cast<double>(store.capacity_bytes);
   }

@@ -82,9 +82,10 @@ class CommandLog {
 // What the parts of a leader share. They exist only while this server leads.
 struct LeaderContext {
   Node& node;
-  // Only the volatile fields of state.placement may be written directly.
-  GlobalState& state;
+  const GlobalState& state;
   CommandLog& log;
+  // Follows state.placement, and adds the usage, load and liveness that this leader has observed.
+  PlacementInput placement = state.placement;
   ViewSigner view_signer;
   StoreCounters counters;
   // Registrations and subscriptions.
@@ -93,7 +94,7 @@ struct LeaderContext {
   WorkQueue urgent_updates{node.loop};
   WorkQueue deferrable_updates{node.loop};
   UpdatePacer pacer;
-  SpaceLedger space{node.loop, state};
+  SpaceLedger space{node.loop, state, placement};
   DamageReports damage{state};
 
   Time GetTime() const { return node.loop.GetTime(); }

@@ -10,11 +10,12 @@ namespace {
 // Placing a disk blocks the event loop for 1 to 2 ms in a cluster of 12,000 devices.
 constexpr size_t kMaxBatchSize = 24;
 
-StatusOr<DiskPlacement> ChooseRing(const GlobalState& state, DiskId disk,
+StatusOr<DiskPlacement> ChooseRing(const LeaderContext& context, DiskId disk,
                                    const pb::AdminRequest::CreateDisk& request) {
-  if (request.ring_of().empty()) return PlaceDisk(state.placement, disk, ChooseSlotCount(request));
-  PETAL_ASSIGN_OR_RETURN(const DiskState* model, GetDisk(state, request.ring_of()));
-  const PlacementDisk& placed = state.placement.disks.at(model->record.id());
+  if (request.ring_of().empty())
+    return PlaceDisk(context.placement, disk, ChooseSlotCount(request));
+  PETAL_ASSIGN_OR_RETURN(const DiskState* model, GetDisk(context.state, request.ring_of()));
+  const PlacementDisk& placed = context.placement.disks.at(model->record.id());
   return DiskPlacement{.ring_template = placed.ring_template, .slots = placed.slots};
 }
 
@@ -37,7 +38,7 @@ Task<> DiskCreator::RunBatches() {
 }
 
 std::vector<DiskCreator::Creation> DiskCreator::PlaceNextBatch() {
-  GlobalState& state = context_.state;
+  const GlobalState& state = context_.state;
   std::vector<Creation> batch;
   DiskId last_disk = state.last_disk_id;
   for (; !waiting_.empty() && batch.size() < kMaxBatchSize; waiting_.pop_front()) {
@@ -48,15 +49,16 @@ std::vector<DiskCreator::Creation> DiskCreator::PlaceNextBatch() {
       creation.on_done(mutation.status());
       continue;
     }
-    const auto ring = ChooseRing(state, last_disk + 1, admin.request().create_disk());
-    const Status admission = ring.ok() ? AdmitDiskReplicas(state, ring->slots) : ring.status();
+    const auto ring = ChooseRing(context_, last_disk + 1, admin.request().create_disk());
+    const Status admission =
+        ring.ok() ? AdmitDiskReplicas(state, context_.placement, ring->slots) : ring.status();
     if (!admission.ok()) {
       creation.on_done(admission);
       continue;
     }
     // The next choice must see this disk. If its command is refused, so is any that uses its new
     // template, with an error that makes the caller retry.
-    AddPlacedDisk(state.placement, ++last_disk, *ring);
+    AddPlacedDisk(context_.placement, ++last_disk, *ring);
     admin.set_ring_template(ring->ring_template);
     admin.mutable_new_template_servers()->Add(ring->new_template_servers.begin(),
                                               ring->new_template_servers.end());
@@ -64,7 +66,8 @@ std::vector<DiskCreator::Creation> DiskCreator::PlaceNextBatch() {
     batch.push_back(std::move(creation));
   }
   // Only commands may change the placement for longer than this call.
-  for (; last_disk != state.last_disk_id; --last_disk) RemovePlacedDisk(state.placement, last_disk);
+  for (; last_disk != state.last_disk_id; --last_disk)
+    RemovePlacedDisk(context_.placement, last_disk);
   return batch;
 }
 

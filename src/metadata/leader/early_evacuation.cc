@@ -22,7 +22,7 @@ bool EarlyEvacuation::UpdateStores(const std::set<ServerId>& held_servers, size_
   const Duration delay =
       std::max(kMinDelay, context_.node.GetTiming().expulsion_timeout / kExpulsionTimeoutDivisor);
   bool has_changed = false;
-  for (auto& [id, store] : context_.state.placement.stores) {
+  for (auto& [id, store] : context_.placement.stores) {
     const Exclusion* outage = monitor_.GetExclusions(id).FindOutage();
     const bool is_lost = outage != nullptr && !outage->is_announced && !store.is_leaving &&
                          context_.GetTime() - outage->start_time > delay &&
@@ -45,7 +45,7 @@ FormerHomes EarlyEvacuation::TakeFormerHomes() {
   FormerHomes former_homes;
   std::erase_if(evacuated_stores_, [&](StoreId store) {
     if (!state.stores.contains(store)) return true;
-    if (!monitor_.IsUp(store) || state.placement.stores.at(store).IsEvacuated()) return false;
+    if (!monitor_.IsUp(store) || context_.placement.stores.at(store).IsEvacuated()) return false;
     for (const SegmentId id : state.stores.at(store).segments) {
       const SegmentConfig& config = state.FindSegment(id)->config;
       const auto is_new = [&](StoreId home) {

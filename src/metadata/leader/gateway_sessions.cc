@@ -169,7 +169,7 @@ bool GatewaySessions::IsConnected(const std::string& gateway, DiskId disk) {
 
 bool GatewaySessions::IsUnused(const pb::GatewayRecord& gateway) {
   const std::string& name = gateway.name();
-  if (!context_.state.gateway_disks[name].empty()) return false;
+  if (!context_.state.GetGatewayDisks(name).empty()) return false;
   const auto session = sessions_.lower_bound({name, 0});
   const bool has_session = session != sessions_.end() && session->first.first == name;
   // A program that uses the client library is not expected back.
@@ -234,7 +234,7 @@ void GatewaySessions::OnDiskChanged(const DiskState& disk,
 }
 
 void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
-  GlobalState& state = context_.state;
+  const GlobalState& state = context_.state;
   ArenaMessage<pb::Request> request;
   pb::MapUpdate& update = *request->mutable_map_update();
   update.set_epoch(state.epoch);
@@ -244,7 +244,7 @@ void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
   context_.AddRevocations(update, session.sent_revocation_count);
   const bool is_present = FindSession(session.name, session.shard_index) == &session;
   const uint32_t shard_count = is_present ? state.gateways.at(session.name).shard_count() : 1;
-  for (const DiskId id : state.gateway_disks[session.name]) {
+  for (const DiskId id : state.GetGatewayDisks(session.name)) {
     if (!is_present || id % shard_count != session.shard_index) continue;
     update.add_disk_ids(id);
     const bool is_new = session.known_disks.insert(id).second;

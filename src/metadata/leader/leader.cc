@@ -30,7 +30,8 @@ Task<> Respond(Task<CallResult> handler, Responder responder) {
 Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
                const MemberFeatureLevels& member_levels, std::function<int64_t()> get_unix_time_ms,
                const std::function<void(Channel&)>& disconnect)
-    : log_(node, log, state.feature_level, std::move(get_unix_time_ms)),
+    : observer_(state.observer),
+      log_(node, log, state.feature_level, std::move(get_unix_time_ms)),
       context_{node, state, log_},
       monitor_(context_,
                [this](StoreId store, bool affects_settled) {
@@ -46,8 +47,7 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
       problem_finder_(context_, monitor_, reports_, gateways_, membership_, feature_gate_),
       admin_(context_, monitor_, reports_, servers_, gateways_, reconciler_, membership_,
              problem_finder_) {
-  state.observer = this;
-  for (auto& [id, store] : state.placement.stores) store.is_up = true;
+  observer_ = this;
   for (const auto& [id, disk] : state.disks) {
     if (disk.record.release_requested()) release_times_[id] = context_.GetTime();
   }
@@ -55,7 +55,7 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
   tasks_.Spawn(RunCleanup());
 }
 
-Leader::~Leader() { context_.state.observer = nullptr; }
+Leader::~Leader() { observer_ = nullptr; }
 
 Task<> Leader::RunTicks() {
   for (int tick = 0;; tick = (tick + 1) % kTicksPerDetection) {
@@ -177,7 +177,8 @@ CallResult Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeart
     context_.damage.RecordHeartbeat(store);
     reports_.RecordHeartbeat(store);
     context_.space.RecordHeartbeat(store);
-    context_.counters.RecordHeartbeat(store, context_.state, context_.GetTime());
+    context_.counters.RecordHeartbeat(store, context_.state, context_.placement,
+                                      context_.GetTime());
     if (!store.failure().empty()) {
       monitor_.Exclude({store.id()}, ExclusionReason::kDown, store.failure());
       continue;

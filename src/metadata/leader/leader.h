@@ -26,6 +26,7 @@ class Leader final : private StateObserver {
   void OnSegmentActivated(SegmentId id, const SegmentConfig& old_config) override;
   void OnDiskChanged(const DiskState& disk, const std::set<std::string>& old_gateways) override;
   void OnDiskDeleting(const DiskState& disk) override;
+  void OnPlacementEdited(PlacementEdit edit) override { edit(context_.placement); }
   void OnSlotMoved(DiskId disk, uint32_t slot) override;
   void OnStoreChanged(StoreId store) override;
   void OnCredentialsRevoked() override;
@@ -41,6 +42,8 @@ class Leader final : private StateObserver {
   void RevokeOverdueOwners();
   Task<> RevokeOwner(DiskId disk, std::string reason);
 
+  // The only part of the global state that the leader writes directly.
+  StateObserver*& observer_;
   CommandLog log_;
   LeaderContext context_;
   StoreMonitor monitor_;

@@ -96,7 +96,7 @@ Task<> MembershipManager::UpdateExpulsions() {
       const Duration absence_time = context_.GetTime() - absence->start_time;
       if (absence_time > timeout) overdue[server].push_back(id);
       if (absence_time - kMaxHoldTime > timeout) long_held_servers.insert(server);
-    } else if (monitor_.IsUp(id) && !state.placement.stores.at(id).is_leaving) {
+    } else if (monitor_.IsUp(id) && !context_.placement.stores.at(id).is_leaving) {
       up_capacity_bytes += static_cast<double>(store.record.capacity_bytes());
     }
   }
@@ -123,7 +123,7 @@ Task<> MembershipManager::UpdateExpulsions() {
 }
 
 void MembershipManager::UpdateDiskSizes() {
-  PlacementInput& input = context_.state.placement;
+  PlacementInput& input = context_.placement;
   double total_bytes = 0;
   for (const auto& [id, disk] : input.disks) {
     const double bytes =
@@ -141,9 +141,9 @@ void MembershipManager::UpdateDiskSizes() {
 }
 
 void MembershipManager::UpdatePlacementInput() {
-  GlobalState& state = context_.state;
+  const GlobalState& state = context_.state;
   UpdateDiskSizes();
-  state.placement.active_copy_counts.clear();
+  context_.placement.active_copy_counts.clear();
   const SegmentSet& unsettled = reconciler_.GetUnsettledSegments();
   for (auto next = unsettled.FindFrom({}); next; next = unsettled.FindAfter(*next)) {
     const SegmentId id = *next;
@@ -154,7 +154,7 @@ void MembershipManager::UpdatePlacementInput() {
       const ReplicaEntry* entry = segment->config.FindReplica(home);
       if ((entry != nullptr && entry->IsCurrent()) || !monitor_.IsUp(home)) continue;
       // A copy to a full device makes no progress, and must not keep the planner from moving it.
-      PlacementStore& target = state.placement.stores.at(home);
+      PlacementStore& target = context_.placement.stores.at(home);
       const bool is_full = static_cast<double>(target.used_bytes) >
                            kStalledCopyFill * static_cast<double>(target.capacity_bytes);
       if (!is_full) involved.insert(home);
@@ -165,7 +165,7 @@ void MembershipManager::UpdatePlacementInput() {
     for (const ReplicaEntry& entry : segment->config.replicas) {
       if (entry.IsCurrent()) involved.insert(entry.store);
     }
-    for (const StoreId store : involved) ++state.placement.active_copy_counts[store];
+    for (const StoreId store : involved) ++context_.placement.active_copy_counts[store];
   }
 }
 
@@ -179,13 +179,14 @@ Task<> MembershipManager::RunPlanner() {
 
   const Semaphore::Permit lock = co_await placement_lock_.Acquire();
   UpdatePlacementInput();
-  PlacementChange change = PlanEvacuation(state.placement);
+  PlacementChange change = PlanEvacuation(context_.placement);
   const bool is_evacuation = !change.IsEmpty();
-  if (change.IsEmpty()) change = PlanReturn(state.placement, early_evacuation_.TakeFormerHomes());
-  if (change.IsEmpty() && held_servers_.empty()) change = PlanRebalancing(state.placement);
+  if (change.IsEmpty())
+    change = PlanReturn(context_.placement, early_evacuation_.TakeFormerHomes());
+  if (change.IsEmpty() && held_servers_.empty()) change = PlanRebalancing(context_.placement);
   if (change.IsEmpty()) {
     // While copies are under way, the planner may only be holding back.
-    if (!state.placement.active_copy_counts.empty()) co_return;
+    if (!context_.placement.active_copy_counts.empty()) co_return;
     is_balanced_ = true;
     planning_time_ = context_.GetTime() + kIdlePlanningInterval;
     co_return;
@@ -214,7 +215,8 @@ Task<> MembershipManager::RecordCounters() {
   std::optional<std::set<ServerId>> failed_share_servers;
   const auto may_forget = [&](const pb::StoreRecord& record) {
     if (!record.is_replaced() || state.HoldsData(record.id())) return false;
-    if (!failed_share_servers) failed_share_servers = ListServersWithFailedShares(state.placement);
+    if (!failed_share_servers)
+      failed_share_servers = ListServersWithFailedShares(context_.placement);
     return !failed_share_servers->contains(record.server());
   };
   pb::Command command;

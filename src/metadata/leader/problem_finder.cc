@@ -21,7 +21,8 @@ Problem MakeDeviceProblem(const GlobalState& state, ProblemKind kind, StoreId st
 }
 
 // More devices of the present sizes would not relieve the devices that hold these disks.
-void AddOversizedDisks(const GlobalState& state, ProblemSet& problems) {
+void AddOversizedDisks(const LeaderContext& context, ProblemSet& problems) {
+  const GlobalState& state = context.state;
   std::vector<uint64_t> capacities;
   for (const auto& [id, store] : state.placement.stores) {
     if (!store.is_leaving) capacities.push_back(store.capacity_bytes);
@@ -30,7 +31,7 @@ void AddOversizedDisks(const GlobalState& state, ProblemSet& problems) {
   // The two copies of a segment need two devices, so the second largest one is the limit.
   std::ranges::nth_element(capacities, capacities.begin() + 1, std::greater());
   const double max_slot_bytes = kMaxOptionalFill * static_cast<double>(capacities[1]);
-  for (const auto& [id, disk] : state.placement.disks) {
+  for (const auto& [id, disk] : context.placement.disks) {
     if (disk.GetSlotBytes() <= max_slot_bytes) continue;
     problems.insert({.kind = kDiskOversized, .disk = state.disks.at(id).record.name()});
   }
@@ -147,14 +148,14 @@ void ProblemFinder::AddSpaceProblems(ProblemSet& problems) const {
     add_if_exceeded(kNoFailureReserve, space.capacity.loss_tolerant_bytes, 1);
   }
   bool has_full_device = false;
-  for (const auto& [id, store] : state.placement.stores) {
+  for (const auto& [id, store] : context_.placement.stores) {
     const double fill =
         static_cast<double>(store.used_bytes) / static_cast<double>(store.capacity_bytes);
     if (fill < kMaxFill || !monitor_.IsUp(id)) continue;
     has_full_device = true;
     problems.insert(MakeDeviceProblem(state, kDeviceFull, id, fmt::format("{:.0f}%", 100 * fill)));
   }
-  if (has_full_device) AddOversizedDisks(state, problems);
+  if (has_full_device) AddOversizedDisks(context_, problems);
 }
 
 void ProblemFinder::AddGatewayProblems(ProblemSet& problems) const {

@@ -24,15 +24,14 @@ uint64_t GetSizeLimit(const GlobalState& state, StoreId store) {
 }
 
 // Returns a store that would exceed its limit if each of `slots` took `added_size` more bytes.
-std::optional<StoreId> FindExhaustedStore(const GlobalState& state,
+std::optional<StoreId> FindExhaustedStore(const GlobalState& state, const PlacementInput& placement,
                                           const std::vector<StoreId>& slots, uint64_t added_size) {
   std::map<StoreId, uint64_t> sizes;
   for (const StoreId store : slots) sizes[store] += added_size;
   bool may_exceed_limit = false;
   for (auto& [store, size] : sizes) {
-    const auto entry = state.placement.store_slot_counts.find(store);
-    const uint64_t slot_count =
-        entry == state.placement.store_slot_counts.end() ? 0 : entry->second;
+    const auto entry = placement.store_slot_counts.find(store);
+    const uint64_t slot_count = entry == placement.store_slot_counts.end() ? 0 : entry->second;
     may_exceed_limit |=
         size + slot_count * GetSlotSize(kMaxSnapshotCount) > GetSizeLimit(state, store);
     size += slot_count * GetSlotSize(0);
@@ -59,8 +58,9 @@ std::string DescribeStore(const GlobalState& state, StoreId store) {
 
 }  // namespace
 
-Status AdmitDiskReplicas(const GlobalState& state, const std::vector<StoreId>& slots) {
-  const std::optional<StoreId> store = FindExhaustedStore(state, slots, GetSlotSize(0));
+Status AdmitDiskReplicas(const GlobalState& state, const PlacementInput& placement,
+                         const std::vector<StoreId>& slots) {
+  const std::optional<StoreId> store = FindExhaustedStore(state, placement, slots, GetSlotSize(0));
   if (!store.has_value()) return absl::OkStatus();
   MarkCovered("metadata.disk_lacks_metadata_space");
   return absl::ResourceExhaustedError(fmt::format(
@@ -72,7 +72,7 @@ Status AdmitDiskReplicas(const GlobalState& state, const std::vector<StoreId>& s
 Status AdmitSnapshot(const GlobalState& state, const DiskState& disk) {
   const std::vector<StoreId>& slots = state.placement.disks.at(disk.record.id()).slots;
   const std::optional<StoreId> store =
-      FindExhaustedStore(state, slots, GetSlotSize(1) - GetSlotSize(0));
+      FindExhaustedStore(state, state.placement, slots, GetSlotSize(1) - GetSlotSize(0));
   if (!store.has_value()) return absl::OkStatus();
   MarkCovered("metadata.snapshot_lacks_metadata_space");
   return absl::ResourceExhaustedError(fmt::format(

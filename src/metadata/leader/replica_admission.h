@@ -10,8 +10,9 @@ namespace petal {
 //
 // Both functions fail with ResourceExhausted, and name the device and the remedy.
 
-// `slots` is the ring of a disk that is not in state.placement yet.
-Status AdmitDiskReplicas(const GlobalState& state, const std::vector<StoreId>& slots);
+// `slots` is the ring of a disk that is not in `placement` yet.
+Status AdmitDiskReplicas(const GlobalState& state, const PlacementInput& placement,
+                         const std::vector<StoreId>& slots);
 Status AdmitSnapshot(const GlobalState& state, const DiskState& disk);
 
 }  // namespace petal

@@ -29,7 +29,8 @@ void SpaceLedger::Account::AddReservation(const Reservation& reservation, double
   if (reservation.is_replacement) replacement_bytes += sign * reservation.bytes;
 }
 
-SpaceLedger::SpaceLedger(EventLoop& loop, GlobalState& state) : loop_(loop), state_(state) {
+SpaceLedger::SpaceLedger(EventLoop& loop, const GlobalState& state, PlacementInput& placement)
+    : loop_(loop), state_(state), placement_(placement) {
   for (const auto& [id, disk] : state.disks) {
     for (uint32_t index = 0; index < disk.segments.size(); ++index) {
       if (!disk.segments[index].config.GetExtraReplicas().empty())
@@ -50,7 +51,7 @@ double SpaceLedger::GetCapacityBytes(StoreId store) const {
 }
 
 void SpaceLedger::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat) {
-  PlacementStore& planned = state_.placement.stores.at(heartbeat.id());
+  PlacementStore& planned = placement_.stores.at(heartbeat.id());
   planned.used_bytes = heartbeat.used_bytes();
   planned.extra_bytes = std::min(heartbeat.extra_bytes(), heartbeat.used_bytes());
   Account& account = accounts_[heartbeat.id()];
@@ -89,7 +90,7 @@ double SpaceLedger::EstimateReplicaBytes(DiskId disk) const {
 // A copy without a source makes no progress, and must not keep others from starting.
 bool SpaceLedger::IsReplacement(const SegmentConfig& config, const ReplicaEntry& entry) const {
   const auto is_source = [&](const ReplicaEntry& peer) {
-    return peer.IsCurrent() && state_.placement.stores.at(peer.store).is_up;
+    return peer.IsCurrent() && placement_.stores.at(peer.store).is_up;
   };
   return entry.state == ReplicaState::kSyncing && &entry != config.GetExtraReplicas().data() &&
          std::ranges::any_of(config.replicas, is_source);
@@ -200,7 +201,7 @@ void SpaceLedger::UpdateQuota() {
   double up_bytes = 0;
   double down_bytes = 0;
   bool is_complete = true;
-  for (const auto& [id, store] : state_.placement.stores) {
+  for (const auto& [id, store] : placement_.stores) {
     Account& account = accounts_[id];
     if (!store.is_up) ForgetDiskUsages(account);
     if (!store.IsEvacuated()) present_bytes += static_cast<double>(store.capacity_bytes);

@@ -23,7 +23,7 @@ class SpaceLedger {
     double data_bytes = 0;
   };
 
-  SpaceLedger(EventLoop& loop, GlobalState& state);
+  SpaceLedger(EventLoop& loop, const GlobalState& state, PlacementInput& placement);
 
   // Also updates the store's bytes in the planner's input.
   void RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat);
@@ -90,7 +90,8 @@ class SpaceLedger {
   void UpdateQuota();
 
   EventLoop& loop_;
-  GlobalState& state_;
+  const GlobalState& state_;
+  PlacementInput& placement_;
   absl::flat_hash_map<StoreId, Account> accounts_;
   absl::flat_hash_map<DiskId, DiskTotal> disk_totals_;
   // Before the slack of large slots is subtracted.

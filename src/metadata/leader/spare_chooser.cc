@@ -58,16 +58,16 @@ StoreId SpareChooser::ChooseSpare(SegmentId id, const SegmentConfig& config,
   size_t candidate_count = 0;
   // Returns whether to look further.
   const auto rank_store = [&](StoreId store) {
-    const auto planned = state.placement.stores.find(store);
-    if (planned == state.placement.stores.end() || !is_usable(store)) return true;
+    const auto planned = context_.placement.stores.find(store);
+    if (planned == context_.placement.stores.end() || !is_usable(store)) return true;
     const PlacementStore& candidate = planned->second;
     bool is_excluded = context_.space.IsOutOfSpace(store);
     bool is_second_choice = candidate.is_leaving || monitor_.GetFacts(store).is_delayed;
     for (const ReplicaEntry& entry : config.replicas) {
       const ServerId server = state.store_boots.at(entry.store).server;
       is_excluded |= entry.store == store || (entry.IsInWriteSet() && server == candidate.server);
-      is_second_choice |= state.placement.server_racks.at(server) ==
-                          state.placement.server_racks.at(candidate.server);
+      is_second_choice |= context_.placement.server_racks.at(server) ==
+                          context_.placement.server_racks.at(candidate.server);
     }
     if (is_excluded) return true;
     const double fill = context_.space.PredictFill(store, id.disk);
@@ -81,7 +81,7 @@ StoreId SpareChooser::ChooseSpare(SegmentId id, const SegmentConfig& config,
     return ++candidate_count < kSpareCandidateCount * (best->IsGood() ? 1 : 8);
   };
   const auto has_good_candidate = [&] { return candidate_count >= 2 && best->IsGood(); };
-  const std::vector<StoreId>& slots = state.placement.disks.at(id.disk).slots;
+  const std::vector<StoreId>& slots = context_.placement.disks.at(id.disk).slots;
   if (state.servers.size() > 2 * slots.size()) {
     for (size_t count = 0; count < kRingCandidateCount && !has_good_candidate(); ++count) {
       rank_store(slots[context_.node.loop.GetRandom() % slots.size()]);

@@ -181,7 +181,7 @@ pb::ServerInfo StatusReporter::DescribeServer(const pb::ServerRecord& server) co
     device.set_address(store.record.address());
     device.set_state(is_out ? "expelled" : monitor_.IsUp(id) ? "up" : "down");
     device.set_capacity_bytes(store.record.capacity_bytes());
-    device.set_used_bytes(state.placement.stores.at(id).used_bytes);
+    device.set_used_bytes(context_.placement.stores.at(id).used_bytes);
     device.set_scrub_progress(reports_.GetScrubProgress(id));
     device.set_replica_count(static_cast<uint32_t>(store.segments.size()));
   }
@@ -356,7 +356,7 @@ void StatusReporter::AddServers(pb::ClusterStatus& status) const {
     for (const StoreId id : stores) {
       const pb::StoreRecord& store = state.stores.at(id).record;
       const StoreCounters::Counters counters = context_.counters.Get(id);
-      const uint64_t used_bytes = state.placement.stores.at(id).used_bytes;
+      const uint64_t used_bytes = context_.placement.stores.at(id).used_bytes;
       repair_bytes +=
           std::max(store.repair_bytes(),
                    counters.incarnation == store.incarnation() ? counters.repair_bytes : 0);

@@ -10,20 +10,20 @@ constexpr double kUtilizationWeight = 0.002;
 
 }  // namespace
 
-void StoreCounters::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, GlobalState& state,
-                                    Time now) {
+void StoreCounters::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat,
+                                    const GlobalState& state, PlacementInput& placement, Time now) {
   Counters& counters = counters_[heartbeat.id()];
   // The first heartbeat may come seconds after the registration, if many servers start together.
   const Epoch incarnation = state.store_boots.at(heartbeat.id()).incarnation;
   if (counters.incarnation != incarnation) RecordBoot(now);
   counters = {incarnation, heartbeat.commit_counter(), heartbeat.repair_bytes(),
               heartbeat.utilization()};
-  PlacementStore& planned = state.placement.stores.at(heartbeat.id());
+  PlacementStore& planned = placement.stores.at(heartbeat.id());
   planned.utilization += kUtilizationWeight * (heartbeat.utilization() - planned.utilization);
   if (!heartbeat.includes_disk_usages()) return;
-  state.placement.busy_segments.erase(heartbeat.id());
+  placement.busy_segments.erase(heartbeat.id());
   for (const pb::ServerHeartbeat::BusySegment& report : heartbeat.busy_segments()) {
-    state.placement.busy_segments[heartbeat.id()][Decode(report.segment())] = report.utilization();
+    placement.busy_segments[heartbeat.id()][Decode(report.segment())] = report.utilization();
   }
 }
 

@@ -25,7 +25,8 @@ class StoreCounters {
   }
 
   // Also updates the planner's input in `state`.
-  void RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, GlobalState& state, Time now);
+  void RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, const GlobalState& state,
+                       PlacementInput& placement, Time now);
 
   // When a store last registered a new boot.
   void RecordBoot(Time now) { boot_time_ = now; }

@@ -135,7 +135,7 @@ std::vector<StoreId> StoreMonitor::ApplyEvent(const std::vector<StoreId>& stores
     if (summarize(exclusions) == old_summary) continue;
     excluded_stores_.erase(store);
     if (!exclusions.rows.empty()) excluded_stores_.insert(store);
-    context_.state.placement.stores.at(store).is_up = !IsDown(store);
+    context_.placement.stores.at(store).is_up = !IsDown(store);
     if (const Exclusion* delay = exclusions.Find(kFlapping);
         delay != nullptr && delay->start_time == now) {
       MarkCovered("metadata.rejoin_delayed");
