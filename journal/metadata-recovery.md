@@ -31,6 +31,9 @@ revive a fenced VM, so the whole record is stored, not only name and size.
 - The stores' own blocks first counted as used bytes, so an empty cluster no longer reported zero.
   They now lower the capacity.
 - Disk identifier 0 was the first choice for those blocks; the block store's model test uses it.
+- The first version trusted every store that answered. Review restored a sole survivor from an old image
+  and read old data. A store is now checked against the boot that the stale state records.
+- Unknown stores were renumbered, and a second recovery took the gap for missing devices.
 
 ## Limits of the evidence
 

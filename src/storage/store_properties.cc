@@ -56,6 +56,7 @@ void StoreProperties::SetRegistration(StoreId id, Epoch incarnation) {
   if (id == id_ && incarnation == incarnation_) return;
   id_ = id;
   incarnation_ = incarnation;
+  GetRecoveryHints().set_incarnation(incarnation);
   message_.mutable_boots()->DeleteSubrange(0, message_.boots_size() - 1);
   message_.set_highest_epoch(std::max(message_.highest_epoch(), incarnation));
   Save();

@@ -56,8 +56,8 @@ Status MakeMissingStoresError(std::vector<std::string> descriptions) {
     descriptions.push_back(fmt::format("and {} more", count - kMaxListedStoreCount));
   }
   return absl::FailedPreconditionError(fmt::format(
-      "no answer from {}; they may hold the newest writes, so start their servers, or pass "
-      "--accept-data-loss to remove them from the cluster",
+      "{}; the newest writes may be missing, so start every storage server with its latest data, "
+      "or pass --accept-data-loss",
       fmt::join(descriptions, ", ")));
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/coverage.h"
+#include "metadata/commands/membership_commands.h"
 #include "metadata/recovery/disk_rebuilder.h"
 #include "protocol/conversions.h"
 
@@ -27,6 +28,13 @@ bool IsMember(const GlobalState& state, const pb::RegisterServer::Store& store) 
   return store.was_registered() && (former == state.former_stores.end() || former->second);
 }
 
+// A store forgets its earlier boots when it registers, so `record` proves nothing after that.
+bool IsRolledBack(const pb::StoreRecord& record, const SurveyedStore& store) {
+  return store.description.boot_id() != record.boot_id() &&
+         store.hints.incarnation() <= record.incarnation() &&
+         !IsStoreIntact(record, store.description, pb::Boot());
+}
+
 ServerId EnsureServer(GlobalState& state, const pb::RegisterServer& server) {
   if (const pb::ServerRecord* known = state.FindServer(server.name())) return known->id();
   pb::ServerRecord record;
@@ -44,7 +52,9 @@ void PutSurveyedStore(GlobalState& state, const SurveyedStore& store, Epoch fenc
     record = state.stores.at(id->second).record;
   } else {
     MarkCovered("recovery.unknown_store");
-    record.set_id(++state.last_store_id);
+    const StoreId former_id = store.hints.store_id();
+    const bool is_free = former_id != 0 && !state.stores.contains(former_id);
+    record.set_id(is_free ? former_id : ++state.last_store_id);
     record.set_server(EnsureServer(state, store.server));
     record.set_uuid(description.uuid());
   }
@@ -92,17 +102,21 @@ void AddDiskEvidence(StoreId store, const SurveyedStore& surveyed, DiskEvidenceM
 std::vector<std::string> ListMissingStores(const GlobalState& state, const SurveyedStores& stores) {
   std::vector<std::string> descriptions;
   for (const auto& [id, store] : state.stores) {
-    if (stores.contains(store.record.uuid())) continue;
+    const auto surveyed = stores.find(store.record.uuid());
+    const bool has_answered = surveyed != stores.end();
+    if (has_answered && !IsRolledBack(store.record, surveyed->second)) continue;
     if (store.record.is_replaced() && !state.HoldsData(id)) continue;
     descriptions.push_back(
-        fmt::format("device {} of {}", store.record.label(), state.GetServerOf(id).name()));
+        fmt::format("device {} of {} {}", store.record.label(), state.GetServerOf(id).name(),
+                    has_answered ? "has older data than it acknowledged" : "does not answer"));
   }
   std::set<StoreId> later_ids;
   for (const auto& [uuid, store] : stores) {
     if (store.hints.store_id() > state.last_store_id) later_ids.insert(store.hints.store_id());
   }
   const size_t count = GetLastStoreId(state, stores) - state.last_store_id - later_ids.size();
-  if (count != 0) descriptions.push_back(fmt::format("{} devices newer than the backup", count));
+  if (count != 0)
+    descriptions.push_back(fmt::format("{} devices newer than the backup do not answer", count));
   return descriptions;
 }
 
@@ -122,10 +136,11 @@ Status RebuildState(GlobalState& state, const SurveyedStores& stores, Epoch fenc
   state.terms.clear();
   state.last_store_id = GetLastStoreId(state, stores);
   for (const auto& [id, store] : state.stores) {
-    if (stores.contains(store.record.uuid())) {
-      store_evidence.trusted_since[id] = store.record.trusted_since();
-    } else {
+    const auto surveyed = stores.find(store.record.uuid());
+    if (surveyed == stores.end()) {
       AbandonStore(state, store.record);
+    } else if (!IsRolledBack(store.record, surveyed->second)) {
+      store_evidence.trusted_since[id] = store.record.trusted_since();
     }
   }
   DiskEvidenceMap disks;

@@ -26,7 +26,7 @@ struct SurveyedStore {
 // By UUID.
 using SurveyedStores = std::map<std::string, SurveyedStore>;
 
-// Describes the stores that may hold data but are not in `stores`.
+// Describes the stores that may hold data but are not in `stores`, and those that were rolled back.
 std::vector<std::string> ListMissingStores(const GlobalState& state, const SurveyedStores& stores);
 
 // Returns an epoch that the former group cannot have reached.

@@ -178,5 +178,29 @@ TEST_F(TwoServerRecoveryTest, CopyThatIsKnownToBeStaleStaysUnavailable) {
   EXPECT_EQ(ReadDisk().code(), StatusCode::kDeadlineExceeded);
 }
 
+TEST_F(TwoServerRecoveryTest, SurvivorWithAnOldImageServesNoOldData) {
+  const StorageNode::Image image = GetStorage(1).SaveImage();
+  GetStorage(0).Kill();
+  ASSERT_OK(WriteDisk());
+  simulation_.RunFor(10s);
+  DestroyMetadata(GetMetadata(0).SaveImage());
+  GetStorage(1).Kill();
+  GetStorage(1).RestoreImage(image);
+  RestartServersAndGateways();
+  EXPECT_THAT(GetMessage(RecoverAndStart()), HasSubstr("storage-1 has older data"));
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  EXPECT_EQ(ReadDisk().code(), StatusCode::kDeadlineExceeded);
+}
+
+TEST_F(TwoServerRecoveryTest, SecondRecoveryWithoutABackupMissesNoDevice) {
+  for (int round = 0; round < 2; ++round) {
+    DestroyMetadata();
+    ASSERT_OK(RecoverAndStart());
+    ASSERT_OK(ReadDisk());
+    ASSERT_OK(WriteDisk());
+  }
+  EXPECT_FALSE(HasReached("recovery.stored_backup"));
+}
+
 }  // namespace
 }  // namespace petal
