@@ -24,7 +24,8 @@ order would need no table, but one stalled segment would then stall the whole qu
 the load generator saw a request completed twice within three restarts.
 
 **A write waits on a full device.** QEMU has no `werror=stop` for this device, and an error would stop the
-guest's file system.
+guest's file system. At first such a write kept its buffer and held up a stop, so a full cluster blocked the guest's
+reads and QEMU's monitor. Now only its head is kept, and it is parsed again at each retry.
 
 **A truncated memory file** raises SIGBUS, which would kill every VM's gateway. Requiring sealed memfds would
 exclude hugetlbfs files, so a handler replaces the mapping and fails that device.

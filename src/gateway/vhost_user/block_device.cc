@@ -49,7 +49,10 @@ void BlockDevice::KickQueue(uint32_t queue_index) {
 void BlockDevice::StopQueue(uint32_t queue_index) {
   Queue& queue = queues_.at(queue_index);
   queue.is_stopping = true;
-  if (queue.ring != nullptr) queue.ring->LimitToAvailable();
+  if (queue.ring != nullptr) {
+    queue.ring->LimitToAvailable();
+    if (!queue.ring->KeepsRequestsAtStop()) queue.ring->RetryDeferredChains();
+  }
   KickQueue(queue_index);
 }
 
@@ -63,7 +66,6 @@ void BlockDevice::Close() {
   ready_queues_.clear();
   changed_queues_.clear();
   queues_.clear();
-  for (Operation* operation : std::exchange(deferred_operations_, {})) Release(*operation);
 }
 
 void BlockDevice::TakeRequests() {
@@ -144,13 +146,11 @@ void BlockDevice::SubmitPart(Operation& operation) {
 
 void BlockDevice::FinishPart(Operation& operation, const Status& status) {
   if (disk_ == nullptr) return Release(operation);
-  if (absl::IsResourceExhausted(status) || absl::IsFailedPrecondition(status)) {
-    // QEMU cannot pause the VM for this device's errors, and an error would stop its file system.
-    deferred_operations_.push_back(&operation);
-    return retry_timer_.StartIfIdle(kSpaceRetryInterval, [this] {
-      for (Operation* deferred : std::exchange(deferred_operations_, {})) SubmitPart(*deferred);
-    });
-  }
+  // QEMU cannot pause the VM for this device's errors, and an error would stop its file system.
+  const bool needs_space = absl::IsResourceExhausted(status) || absl::IsFailedPrecondition(status);
+  const Queue& queue = *operation.queue;
+  if (needs_space && (!queue.is_stopping || queue.ring->KeepsRequestsAtStop()))
+    return Defer(operation);
   if (!status.ok() || (operation.request.kind == Kind::kRead &&
                        !memory_.Write(operation.chain.writable, operation.finished_length,
                                       {operation.buffer.get(), operation.part_length}))) {
@@ -170,15 +170,27 @@ void BlockDevice::Complete(Operation& operation, uint8_t status) {
   } else {
     Fail(absl::InvalidArgumentError("a status byte is not in shared guest memory"));
   }
-  --queue.operation_count;
   Release(operation);
-  MarkChanged(queue);
+}
+
+void BlockDevice::Defer(Operation& operation) {
+  operation.queue->ring->DeferChain(operation.chain.head);
+  Release(operation);
+  retry_timer_.StartIfIdle(kSpaceRetryInterval, [this] {
+    for (auto& [index, queue] : queues_) {
+      if (!queue.is_stopping && failure_.ok() && queue.ring->RetryDeferredChains())
+        KickQueue(index);
+    }
+  });
 }
 
 void BlockDevice::Release(Operation& operation) {
   buffer_bytes_ -= operation.charged_bytes;
   operation.buffer.reset();
   operations_.Release(operation);
+  if (disk_ == nullptr) return;
+  --operation.queue->operation_count;
+  MarkChanged(*operation.queue);
 }
 
 void BlockDevice::Fail(const Status& status) {

@@ -52,7 +52,8 @@ class BlockDevice {
   // Looks for new requests in a started queue.
   void KickQueue(uint32_t queue_index);
 
-  // Completes the requests that are in a started queue now, and stops it.
+  // Completes the requests that are in a started queue now, and stops it. Writes that wait for
+  // free space stay in the InflightTable, or fail during a migration.
   void StopQueue(uint32_t queue_index);
 
   // As Virtqueue::MapRings, for a started queue. After an error, call Close.
@@ -93,6 +94,8 @@ class BlockDevice {
   void SubmitPart(Operation& operation);
   void FinishPart(Operation& operation, const Status& status);
   void Complete(Operation& operation, uint8_t status);
+  // Frees `operation`, and repeats its request later.
+  void Defer(Operation& operation);
   void Release(Operation& operation);
   void Fail(const Status& status);
   void MarkChanged(Queue& queue);
@@ -111,8 +114,6 @@ class BlockDevice {
   // The queues that may need an interrupt, or may have become idle.
   std::vector<Queue*> changed_queues_;
   ObjectPool<Operation> operations_;
-  // Writes that wait for free space.
-  std::vector<Operation*> deferred_operations_;
   size_t buffer_bytes_ = 0;
   Status failure_;
   Timer batch_timer_;

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "gateway/vhost_user/connection.h"
-
 namespace petal::vhost_user {
 
 Server::Server(UringLoop& loop) : loop_(loop) {}

@@ -5,13 +5,12 @@
 #include <string>
 
 #include "client/disk.h"
+#include "gateway/vhost_user/connection.h"
 #include "runtime/buffer_pool.h"
 #include "runtime/uring/file_descriptor.h"
 #include "runtime/uring/uring_loop.h"
 
 namespace petal::vhost_user {
-
-class Connection;
 
 // Serves disks as vhost-user-blk devices, on the sockets that it is given.
 //

@@ -29,7 +29,7 @@ Status Virtqueue::Start() {
     const auto distance = static_cast<uint16_t>(used_.GetEventIndex().load() - used_index_);
     if (used_index_ != 0 && distance != kStoppedEventDistance) {
       return absl::FailedPreconditionError(
-          "the VM was migrated or saved while its gateway was down, so its requests are unknown");
+          "the VM was migrated or saved without a complete stop, so its requests are unknown");
     }
     if (config_.base != used_index_) {
       return absl::InvalidArgumentError(
@@ -42,7 +42,9 @@ Status Virtqueue::Start() {
   return absl::OkStatus();
 }
 
-void Virtqueue::Stop() { SetEventIndex(used_index_ + kStoppedEventDistance); }
+void Virtqueue::Stop() {
+  if (next_available_ == used_index_) SetEventIndex(used_index_ + kStoppedEventDistance);
+}
 
 Status Virtqueue::MapRings(const VringAddress& address) {
   const uint32_t size = config_.size;
@@ -145,6 +147,11 @@ void Virtqueue::CompleteChain(uint16_t head, uint32_t written_length) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
   if (inflight_) inflight_->EndCompletion(head, used_index_);
   LogUsedRingWrite(0, UsedRing::kHeaderSize);
+}
+
+bool Virtqueue::RetryDeferredChains() {
+  recovered_heads_.insert(recovered_heads_.end(), deferred_heads_.begin(), deferred_heads_.end());
+  return !std::exchange(deferred_heads_, {}).empty();
 }
 
 bool Virtqueue::TakeNotification() {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "gateway/vhost_user/guest_memory.h"
 #include "gateway/vhost_user/inflight_table.h"
@@ -37,7 +38,7 @@ class Virtqueue {
   // Resumes where the previous back end stopped or crashed. After an error, destroy the queue.
   Status Start();
 
-  // Records in guest memory that no request is in flight. Destroy the queue next.
+  // If no request is in flight, records that in guest memory. Destroy the queue next.
   void Stop();
 
   // Required after the memory regions or `address` have changed. After an error, destroy the queue.
@@ -50,6 +51,13 @@ class Virtqueue {
   void LimitToAvailable() { end_index_ = available_.GetIndex().load(); }
 
   void CompleteChain(uint16_t head, uint32_t written_length);
+
+  // Leaves a request in flight. PopChain returns it again after RetryDeferredChains.
+  void DeferChain(uint16_t head) { deferred_heads_.push_back(head); }
+  // Returns false if there are none.
+  bool RetryDeferredChains();
+  // Whether the next Start would find the requests that are in flight at a Stop.
+  bool KeepsRequestsAtStop() const { return inflight_.has_value() && !memory_.HasLog(); }
 
   // Returns whether the guest expects an interrupt for the completions since the last call.
   bool TakeNotification();
@@ -68,8 +76,9 @@ class Virtqueue {
   const volatile vring_desc* descriptors_ = nullptr;
   AvailableRing available_;
   UsedRing used_;
-  // The requests that the previous back end had in flight.
+  // The requests that the previous back end had in flight, and those to retry.
   std::deque<uint16_t> recovered_heads_;
+  std::vector<uint16_t> deferred_heads_;
   uint16_t next_available_ = 0;
   std::optional<uint16_t> end_index_;
   uint16_t used_index_ = 0;

@@ -43,6 +43,13 @@ class VirtioBlockDeviceTest : public testing::Test {
     simulation.RunFor(1ms);
   }
 
+  ByteSpan StartLogging() {
+    auto log = SharedMemory::Map(SharedMemory::CreateFile(8).value(), 0, 8).value();
+    const ByteSpan bitmap = log->GetBytes();
+    guest.memory.SetLog(std::move(log));
+    return bitmap;
+  }
+
   void ResetDevice() {
     StopQueues();
     std::ranges::fill(guest.GetBytes().first(kData.address), 0);
@@ -137,6 +144,28 @@ TEST_F(VirtioBlockDeviceTest, WriteWaitsForFreeSpace) {
   EXPECT_EQ(disk.contents[0], 'w');
 }
 
+TEST_F(VirtioBlockDeviceTest, WriteThatWaitsForSpaceDelaysNeitherReadsNorAPause) {
+  guest.StartDevice({.max_request_count = 1, .max_buffer_bytes = 1});
+  CompleteOutOfOrder();
+  disk.failing_offset = 0;
+  StopQueues();
+  ASSERT_FALSE(guest.device->HasStartedQueues());
+  EXPECT_EQ(guest.GetStatus(0), VirtioGuest::kNoStatus);
+  disk.failing_offset.reset();
+  guest.StartQueue(0);
+  simulation.RunFor(1ms);
+  EXPECT_EQ(guest.GetStatus(0), VIRTIO_BLK_S_OK);
+}
+
+TEST_F(VirtioBlockDeviceTest, WriteThatWaitsForSpaceFailsAtTheEndOfAMigration) {
+  CompleteOutOfOrder();
+  disk.failing_offset = 0;
+  StartLogging();
+  StopQueues();
+  EXPECT_FALSE(guest.device->HasStartedQueues());
+  EXPECT_EQ(guest.GetStatus(0), VIRTIO_BLK_S_IOERR);
+}
+
 TEST_F(VirtioBlockDeviceTest, NextBackEndRepeatsExactlyTheRequestsInFlight) {
   CompleteOutOfOrder();
   guest.PrepareRequest(6, VIRTIO_BLK_T_IN, 0, {kMiB, kBlockSize});
@@ -159,14 +188,17 @@ TEST_F(VirtioBlockDeviceTest, CrashDuringACompletionNeitherLosesNorRepeatsIt) {
 TEST_F(VirtioBlockDeviceTest, StopWaitsForEveryRequestAndADestinationContinues) {
   CompleteOutOfOrder();
   guest.PublishRequest(3);
+  StartLogging();
+  disk.SetStalled(true);
   StopQueues();
   EXPECT_FALSE(guest.stopped_indexes.contains(0));
+  disk.SetStalled(false);
   simulation.RunFor(1s);
   EXPECT_EQ(guest.stopped_indexes.at(0), 3);
   guest.ClearInflightTables();
   guest.StartDevice();
   EXPECT_EQ(Execute(VIRTIO_BLK_T_IN, 0, kData, 6), VIRTIO_BLK_S_OK);
-  EXPECT_THAT(ListUsedHeads(), ElementsAre(3, 3, 0, 6));
+  EXPECT_THAT(ListUsedHeads(), ElementsAre(3, 0, 3, 6));
 }
 
 TEST_F(VirtioBlockDeviceTest, DestinationRefusesAQueueThatWasNotStopped) {
@@ -216,9 +248,7 @@ TEST_F(VirtioBlockDeviceTest, InterruptsOnlyWhenTheGuestExpectsIt) {
 }
 
 TEST_F(VirtioBlockDeviceTest, LogsThePagesOfDataStatusAndUsedRing) {
-  auto log = SharedMemory::Map(SharedMemory::CreateFile(8).value(), 0, 8).value();
-  const ByteSpan bitmap = log->GetBytes();
-  guest.memory.SetLog(std::move(log));
+  const ByteSpan bitmap = StartLogging();
   guest.PrepareRequest(0, VIRTIO_BLK_T_IN, 0, {7 * kLogPageSize + 1, 2 * kLogPageSize});
   guest.GetDescriptor(2).addr = 4 * kLogPageSize;
   Publish(0);
