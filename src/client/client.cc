@@ -18,6 +18,8 @@
 namespace petal {
 namespace {
 
+constexpr int kRenewedDisksPerStep = 8;
+
 class ClientNode final : public Client,
                          private LeaderLink::Delegate,
                          private LinkMonitor::Delegate {
@@ -82,17 +84,35 @@ class ClientNode final : public Client,
   void SetRevocationCallback(Callback on_revoked) override { on_revoked_ = std::move(on_revoked); }
 
  private:
+  // Takes a third of the lease. All renewals of a thousand disks at once would stall their
+  // requests.
+  Task<> RenewLeases() {
+    // The leader may name any lease, and a tiny one must not make this a busy loop.
+    const Duration period = std::max<Duration>(node_.GetTiming().read_lease / 3, 10ms);
+    const Time start_time = node_.loop.GetTime();
+    const int64_t step_count = std::ssize(sessions_) / kRenewedDisksPerStep + 1;
+    DiskId next_disk = 0;
+    for (int64_t step = 1; step <= step_count; ++step) {
+      co_await Sleep(node_.loop, start_time + period * step / step_count - node_.loop.GetTime());
+      auto entry = sessions_.lower_bound(next_disk);
+      for (int count = 0;
+           entry != sessions_.end() && (count < kRenewedDisksPerStep || step == step_count);
+           ++count, ++entry) {
+        entry->second.RenewLeases();
+        next_disk = entry->first + 1;
+      }
+    }
+  }
+
   Task<> RunPeriodicWork() {
     while (true) {
-      // The leader may name any lease, and a tiny one must not make this a busy loop.
-      co_await Sleep(node_.loop, std::max<Duration>(node_.GetTiming().read_lease / 3, 10ms));
+      co_await RenewLeases();
       // A session that no longer concerns this gateway has a default view.
       std::erase_if(sessions_, [](const auto& entry) {
         return entry.second.GetView().id() == 0 && !entry.second.HasRequests();
       });
       std::erase_if(context_.GetStatistics(),
                     [this](const auto& entry) { return !sessions_.contains(entry.first); });
-      for (auto& [id, session] : sessions_) session.RenewLeases();
     }
   }
 
