@@ -55,17 +55,27 @@ UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded
                                ComputeLossTolerantBytes(member_capacities)),
       .loss_tolerant_bytes = ComputeLossTolerantBytes(present_capacities),
       .has_server_reserve = member_capacities.size() >= 3 && present_capacities.size() >= 2};
-  if (member_capacities.size() > 3 && present_capacities.size() > 2) {
+  if (capacity.has_server_reserve) {
     capacity.device_count =
         present_device_count * capacity.usable_bytes / ComputeMirroredBytes(present_capacities);
   }
   return capacity;
 }
 
-double UsableCapacity::SubtractSlotSlack(double data_bytes, double slot_bytes) const {
-  const double slack_bytes = std::min((device_count - 1) * slot_bytes, data_bytes);
-  return std::clamp(kMaxEvacuationFill / kMaxWriteFill * usable_bytes - slack_bytes, 0.0,
-                    usable_bytes);
+double UsableCapacity::SubtractSlotSlack(std::vector<DiskSize> disks) const {
+  // Two devices each hold all data, however it is divided.
+  if (device_count < 2.5) return usable_bytes;
+  const double margin_bytes = (kMaxEvacuationFill / kMaxWriteFill - 1) * usable_bytes;
+  const auto get_max_slack = [&](DiskSize disk) { return (device_count - 1) * disk.slot_bytes; };
+  std::erase_if(disks, [&](DiskSize disk) { return get_max_slack(disk) <= margin_bytes; });
+  std::ranges::sort(disks, std::greater(), &DiskSize::slot_bytes);
+  double slack_bytes = margin_bytes;
+  double larger_bytes = 0;
+  for (const DiskSize disk : disks) {
+    larger_bytes += disk.total_bytes;
+    slack_bytes = std::max(slack_bytes, std::min(get_max_slack(disk), larger_bytes));
+  }
+  return std::max(0.0, usable_bytes - (slack_bytes - margin_bytes));
 }
 
 double FillQuota::GetLimitBytes(DeviceFill device) const {

@@ -1,12 +1,18 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "metadata/global_state.h"
 
 // How much data a cluster admits, and how that amount is divided among its devices. All byte counts
 // include both copies.
 namespace petal {
+
+struct DiskSize {
+  double slot_bytes = 0;
+  double total_bytes = 0;
+};
 
 struct UsableCapacity {
   // From three servers up, it omits the largest one. An expelled server counts as that one until
@@ -18,13 +24,12 @@ struct UsableCapacity {
   // False with fewer than three servers, or with all but one expelled. Then only the fill of each
   // device limits the data.
   bool has_server_reserve = false;
-  // The devices that provide `usable_bytes`; 0 if they are on two servers, which each hold all
-  // data.
+  // The devices that provide `usable_bytes`.
   double device_count = 0;
 
   // A slot is never split, so each device can be left with almost one slot of free space. Returns
-  // the usable bytes that remain if `data_bytes` are in slots of `slot_bytes`.
-  double SubtractSlotSlack(double data_bytes, double slot_bytes) const;
+  // the usable bytes that remain.
+  double SubtractSlotSlack(std::vector<DiskSize> disks) const;
 };
 
 // Omits draining servers and `excluded_server`. Takes O(stores).

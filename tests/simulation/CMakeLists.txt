@@ -37,7 +37,7 @@ add_test(NAME simulator_seeds COMMAND petal_simulator --seeds 1-100 --require-ma
          repair.merge_on_demand blockstore.index_compacted blockstore.log_overflow
          blockstore.log_reservation_reclaimed client.skip_zero_of_hole
          metadata.disk_lacks_metadata_space simulator.large_device_log_share_overflowed
-         client.withdraw_write metadata.copy_waits_for_space
+         client.withdraw_write metadata.early_evacuation
          space.overwritten_during_failure space.remirrored_when_full
          metadata.move_slots metadata.rejoin_delayed repair.delta_resumed)
 add_test(NAME simulator_replay COMMAND petal_simulator --seeds 101-108 --check-replay)

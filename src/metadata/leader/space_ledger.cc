@@ -170,16 +170,14 @@ void SpaceLedger::UpdateTotals(double reported_bytes, bool is_complete) {
     capacity_expiry_ = loop_.GetTime() + kCapacityDecreaseDelay;
   }
   double estimated_bytes = 0;
-  double weighted_slot_bytes = 0;
+  std::vector<DiskSize> disks;
   for (const auto& [id, disk] : state_.disks) {
     const double slot_bytes = 2 * EstimateReplicaBytes(id);
-    const double disk_bytes = slot_bytes * static_cast<double>(disk.segments.size());
-    estimated_bytes += disk_bytes;
-    weighted_slot_bytes += disk_bytes * slot_bytes;
+    disks.push_back({slot_bytes, slot_bytes * static_cast<double>(disk.segments.size())});
+    estimated_bytes += disks.back().total_bytes;
   }
   totals_ = {capacity_, is_complete ? reported_bytes : std::max(reported_bytes, estimated_bytes)};
-  totals_.capacity.usable_bytes = capacity_.SubtractSlotSlack(
-      totals_.data_bytes, weighted_slot_bytes / std::max(1.0, estimated_bytes));
+  totals_.capacity.usable_bytes = capacity_.SubtractSlotSlack(std::move(disks));
 }
 
 void SpaceLedger::UpdateQuota() {

@@ -11,50 +11,73 @@ namespace {
 constexpr size_t kMaxServerCount = 16;
 // Each attempt copies the model.
 constexpr int kMaxAttemptsPerCall = 64;
+constexpr size_t kMaxChainLength = 32;
 
 double SumBytes(const ClusterModel& model, Position position) {
   const Ring& ring = model.rings[position.ring];
   return ring.load - model.slot_allowance * static_cast<double>(ring.disks.size());
 }
 
-// Returns whether adjacent positions differ once `target` has `passed`, and its server has
-// `failed`.
-bool KeepsNeighborsDistinct(const ClusterModel& model, Position failed, Position passed,
-                            ServerIndex target) {
-  const auto get_new_server = [&](Position position) {
-    if (position == passed) return target;
-    if (position == failed) position = passed;
+// Each position of `chain` goes to the server of the next one, and the last to `target`.
+struct Exchange {
+  ServerIndex GetNewServer(const ClusterModel& model, Position position) const {
+    const auto link = std::ranges::find(chain, position);
+    if (link == chain.end() - 1) return target;
+    if (link != chain.end()) position = link[1];
     return model.rings[position.ring].servers[position.slot];
-  };
-  for (const Position position : {failed, passed}) {
-    const auto size = static_cast<uint32_t>(model.rings[position.ring].servers.size());
-    for (const uint32_t step : {1U, size - 1}) {
-      const Position neighbor = {position.ring, (position.slot + step) % size};
-      if (get_new_server(neighbor) == get_new_server(position)) return false;
-    }
   }
-  return true;
+
+  std::span<const Position> chain;
+  ServerIndex target = kNoServer;
+};
+
+Position GetAdjacentPosition(const ClusterModel& model, Position position, int direction) {
+  const auto size = static_cast<uint32_t>(model.rings[position.ring].servers.size());
+  return {position.ring, (position.slot + size + direction) % size};
+}
+
+bool KeepsNeighborsDistinct(const ClusterModel& model, const Exchange& exchange) {
+  return std::ranges::all_of(exchange.chain, [&](Position position) {
+    const ServerIndex server = exchange.GetNewServer(model, position);
+    return server != exchange.GetNewServer(model, GetAdjacentPosition(model, position, -1)) &&
+           server != exchange.GetNewServer(model, GetAdjacentPosition(model, position, 1));
+  });
+}
+
+// Returns false, and changes nothing, unless a server can take the last position of `chain`.
+bool MoveChain(ClusterModel& model, std::span<const Position> chain, int& attempt_count) {
+  for (Exchange exchange{chain, 0}; exchange.target < model.servers.size(); ++exchange.target) {
+    if (model.servers[exchange.target].free_bytes[kRequired] < SumBytes(model, chain.back()) ||
+        !KeepsNeighborsDistinct(model, exchange) || ++attempt_count > kMaxAttemptsPerCall) {
+      continue;
+    }
+    ClusterModel trial = model;
+    const auto move_position = [&](Position position) {
+      return MoveToServer(trial, position, ListSlots(trial, position),
+                          exchange.GetNewServer(model, position), kRequired);
+    };
+    if (!std::all_of(chain.rbegin(), chain.rend(), move_position)) continue;
+    model = std::move(trial);
+    return true;
+  }
+  return false;
 }
 
 void ExchangePosition(ClusterModel& model, Position failed, int& attempt_count) {
-  for (ServerIndex server = 0; server < model.servers.size(); ++server) {
-    const double free_bytes = model.servers[server].free_bytes[kRequired];
-    for (const Position passed : model.servers[server].positions) {
-      const double passed_bytes = SumBytes(model, passed);
-      if (free_bytes < 0 || free_bytes + passed_bytes < SumBytes(model, failed)) continue;
-      for (ServerIndex target = 0; target < model.servers.size(); ++target) {
-        if (target == server || model.servers[target].free_bytes[kRequired] < passed_bytes ||
-            !KeepsNeighborsDistinct(model, failed, passed, target)) {
-          continue;
-        }
-        if (++attempt_count > kMaxAttemptsPerCall) return;
-        ClusterModel trial = model;
-        if (MoveToServer(trial, passed, ListSlots(trial, passed), target, kRequired) &&
-            MoveToServer(trial, failed, ListSlots(trial, failed), server, kRequired)) {
-          model = std::move(trial);
-          return;
-        }
-      }
+  for (const Server& server : model.servers) {
+    const double free_bytes = server.free_bytes[kRequired];
+    for (const Position passed : server.positions) {
+      if (free_bytes < 0 || free_bytes + SumBytes(model, passed) < SumBytes(model, failed))
+        continue;
+      if (MoveChain(model, std::array{failed, passed}, attempt_count)) return;
+    }
+  }
+  // Where two servers alternate around the position, they all shift by one.
+  for (const int direction : {1, -1}) {
+    std::vector<Position> chain = {failed};
+    while (chain.size() < std::min(kMaxChainLength, model.rings[failed.ring].servers.size())) {
+      chain.push_back(GetAdjacentPosition(model, chain.back(), direction));
+      if (MoveChain(model, chain, attempt_count)) return;
     }
   }
 }

@@ -94,7 +94,8 @@ void History::EndAdminRequest(const pb::AdminRequest& request, const Status& sta
 }
 
 std::string History::DescribeRequest(RequestId id) const {
-  constexpr std::array kKindNames = {"read", "write", "write_zeroes", "get_extents", "write allocated zeroes"};
+  constexpr std::array kKindNames = {"read", "write", "write_zeroes", "get_extents",
+                                     "write allocated zeroes"};
   const Request& request = requests_[id];
   const Session& session = sessions_[request.session_id];
   std::string outcome = "pending";
@@ -128,8 +129,11 @@ bool History::IsErrorAllowed(const Request& request, StatusCode code) {
              session.attachment_change_count != attachments_[session.export_name].GetChangeCount();
     case StatusCode::kPermissionDenied:
       return is_mutation && snapshots_.contains(session.export_name);
-    case StatusCode::kResourceExhausted:
     case StatusCode::kFailedPrecondition:
+      if (request.parameters.offset % kBlockSize + request.parameters.length <= kBlockSize)
+        return false;
+      [[fallthrough]];
+    case StatusCode::kResourceExhausted:
       return is_mutation && allowed_errors_.contains(code);
     default:
       return allowed_errors_.contains(code);

@@ -22,8 +22,8 @@ StatusOr<std::vector<Filler>> CreateFillers(Run& run) {
     const Filler& filler = fillers.emplace_back(
         Filler{&gateway, fmt::format("filler{}", run.simulation.GetEventCount()),
                run.config.cluster.drive_size * run.cluster.GetStorageNodes().size()});
-    const std::string fields =
-        fmt::format("name: '{}' size_bytes: {} slot_count: 32", filler.name, filler.size);
+    const std::string fields = fmt::format("name: '{}' size_bytes: {} slot_count: {}", filler.name,
+                                           filler.size, run.random.DrawOneOf({4, 32}));
     PETAL_RETURN_IF_ERROR(run.cluster.CallAdmin("create_disk", fields).status());
     PETAL_RETURN_IF_ERROR(
         run.cluster.CallAdmin("attach_disk", FormatAttachmentFields(filler.name, gateway.GetName()))
@@ -52,9 +52,10 @@ Status RaceForSpace(Run& run, std::span<Filler> fillers) {
 }
 
 Status WriteUntilRefused(Run& run, Filler& filler) {
-  for (; filler.written_bytes < filler.size; filler.written_bytes += kStripeSize) {
-    Status status = run.cluster.RunRequest(
-        *filler.gateway, filler.name, {RequestKind::kWrite, filler.written_bytes, kStripeSize});
+  const uint64_t length = run.random.DrawOneOf({kStripeSize, kMiB});
+  for (; filler.written_bytes < filler.size; filler.written_bytes += length) {
+    Status status = run.cluster.RunRequest(*filler.gateway, filler.name,
+                                           {RequestKind::kWrite, filler.written_bytes, length});
     if (absl::IsResourceExhausted(status)) return absl::OkStatus();
     if (!status.ok()) return status;
   }
