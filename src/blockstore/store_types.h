@@ -34,6 +34,8 @@ struct BlockRecord {
 struct RecordSet {
   std::vector<BlockRecord> records;
   std::string data;
+  // A record is kDamaged only because the device failed to read it, which may be transient.
+  bool has_read_error = false;
 };
 
 // Which tombstones a query lists or counts. A replica with a gap has one for each trimmed block, so

@@ -33,7 +33,9 @@ constexpr ProblemDefinition kDefinitions[] = {
      /*has_own_events=*/false, /*degrades_health=*/true},
     {kBlocksUnavailable, "blocks_unavailable", kCritical, kLeader,
      "Disk {disk} has no reachable intact copy of {detail}, and reads wait",
-     "Start the servers that are down, or remove those that are lost.", /*has_own_events=*/false,
+     "Start the servers that are down. If they are lost, run `petal disk recover {disk} "
+     "--accept-data-loss`.",
+     /*has_own_events=*/false,
      /*degrades_health=*/true},
     {kCopiesDiffer, "copies_differ", kCritical, kLeader,
      "The intact copies of {detail} of disk {disk} differ",

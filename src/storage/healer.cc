@@ -17,7 +17,7 @@ constexpr RepairUrgency kUrgency = RepairUrgency::kDelta;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kMaxLostRetryDelay = 60s;
-// A read error may be transient, so a replica is asked this often before it may be dropped.
+// Corruption on the way from a device may be transient, so a replica is asked this often.
 constexpr int kLostPassCount = 3;
 constexpr uint64_t kStepRecordCount = 256;
 // Past this many ranges, blocks are remembered in aligned groups, which bounds the memory.
@@ -51,19 +51,23 @@ Task<Status> RestoreBatch(LocalStore& store, SegmentId segment, const RecordSet&
   co_return absl::OkStatus();
 }
 
-Task<Status> RestoreFromSource(LocalStore& store, RepairSource source, SegmentId segment,
-                               std::vector<BlockRecord>& damaged) {
+// Returns whether the source had a read error.
+Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, SegmentId segment,
+                                       std::vector<BlockRecord>& damaged) {
   std::vector<BlockRange> ranges;
   ranges.reserve(damaged.size());
   for (const BlockRecord& record : damaged) ranges.push_back({record.block, record.block + 1});
   MergeRanges(ranges);
+  bool has_read_error = false;
   while (!ranges.empty()) {
     PETAL_CO_ASSIGN_OR_RETURN(const RecordBatch batch,
                               co_await FetchRecords(store, source, segment, ranges, kUrgency));
     PETAL_CO_RETURN_IF_ERROR(co_await RestoreBatch(store, segment, batch.records, damaged));
+    has_read_error = has_read_error || batch.records.has_read_error;
     ranges = ClipRanges(ranges, {batch.ranges.back().end, kSegmentBlockLimit});
   }
-  co_return co_await store.WaitDurable();
+  PETAL_CO_RETURN_IF_ERROR(co_await store.WaitDurable());
+  co_return has_read_error;
 }
 
 }  // namespace
@@ -83,8 +87,15 @@ Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView vie
         continue;
       }
       const RepairSource source{entry.store, view.GetAddress(entry)};
-      const Status status = co_await RestoreFromSource(store, source, view.id, records);
-      if (!status.ok()) failed_stores.insert(entry.store);
+      const StatusOr<bool> has_read_error =
+          co_await RestoreFromSource(store, source, view.id, records);
+      // A later read may succeed, so a replica that the leader could drop has not yet answered.
+      const bool may_be_dropped =
+          !entry.IsCurrent() ||
+          std::ranges::count_if(view.config.replicas, &ReplicaEntry::IsInWriteSet) > 2;
+      if (!has_read_error.ok() || (*has_read_error && may_be_dropped)) {
+        failed_stores.insert(entry.store);
+      }
     }
   }
   co_return records;

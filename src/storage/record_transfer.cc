@@ -18,6 +18,7 @@ void EncodeRecords(RecordSet records, pb::Records& message) {
     message.add_fields(static_cast<uint32_t>(record.kind));
     message.add_fields(record.checksum);
   }
+  message.set_has_read_error(records.has_read_error);
   message.set_data(std::move(records.data));
 }
 
@@ -47,6 +48,7 @@ StatusOr<RecordSet> DecodeRecords(pb::Records& message) {
   if (data_count * kBlockSize != message.data().size()) {
     return absl::InvalidArgumentError("the size of the data does not match the records");
   }
+  result.has_read_error = message.has_read_error();
   result.data = std::move(*message.mutable_data());
   return result;
 }

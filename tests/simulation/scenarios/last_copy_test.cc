@@ -51,6 +51,43 @@ TEST_F(LastCopyTest, ExpelledServerReturnsAndRestoresTheBlock) {
   CheckRestoration();
 }
 
+TEST_F(LastCopyTest, ExpelledCopyIsKeptThroughTransientReadErrors) {
+  ASSERT_NO_FATAL_FAILURE(ExpelLastCopy());
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + right_->GetName() + "'"));
+  right_->Start();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return !right_->GetStores().empty(); }, 10s));
+  DriveOptions& options = right_->GetDrives().front()->GetOptions();
+  options.read_error_probability = 1;
+  simulation_.RunFor(1500ms);
+  options.read_error_probability = 0;
+  simulation_.RunFor(10s);
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(LastCopyTest, MoveLosesNothingToTransientReadErrorsOnBothCopies) {
+  for (StorageNode* node : {left_, right_}) {
+    node->GetDrives().front()->GetOptions().read_error_probability = 1;
+    ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + node->GetName() + "'"));
+  }
+  simulation_.RunFor(15s);
+  for (StorageNode* node : {left_, right_})
+    node->GetDrives().front()->GetOptions().read_error_probability = 0;
+  simulation_.RunFor(70s);
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(LastCopyTest, DrainLosesNothingToTransientReadErrorsOnTheOnlyCopy) {
+  right_->Kill();
+  right_->Wipe();
+  left_->GetDrives().front()->GetOptions().read_error_probability = 0.3;
+  right_->Start();
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + left_->GetName() + "'"));
+  simulation_.RunFor(30s);
+  left_->GetDrives().front()->GetOptions().read_error_probability = 0;
+  simulation_.RunFor(70s);
+  ASSERT_OK(ReadDisk());
+}
+
 TEST_F(LastCopyTest, ExpelledCopyIsKeptOverARestartOfEveryOtherNode) {
   ASSERT_NO_FATAL_FAILURE(ExpelLastCopy());
   for (SimulatedNode* node : cluster_.ListNodes()) {
