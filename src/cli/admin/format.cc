@@ -129,6 +129,10 @@ std::string FormatStatus(const pb::ClusterStatus& status) {
                              FormatSize(status.repair_bytes_total()))},
       {"Scrub", FormatPercent(status.scrub_progress()) + " of the present pass"},
   };
+  // A leader of version 0.3.0 reports neither a severity nor the usable capacity.
+  if (status.severity().empty()) {
+    std::erase_if(table, [](const auto& row) { return row.front() == "Data"; });
+  }
   if (!status.disks_at_risk().empty()) {
     const int name_count = std::min(3, status.disks_at_risk_size());
     table.push_back(

@@ -46,6 +46,13 @@ TEST(FormatStatusTest, FitsOneScreenForALargeCluster) {
   EXPECT_THAT(text, testing::HasSubstr("0 of 400 connected"));
 }
 
+TEST(FormatStatusTest, OmitsTheUsableCapacityIfTheLeaderDoesNotReportIt) {
+  pb::ClusterStatus status;
+  EXPECT_THAT(FormatStatus(status), testing::Not(testing::HasSubstr("usable")));
+  EncodeProblems({}, status);
+  EXPECT_THAT(FormatStatus(status), testing::HasSubstr("usable"));
+}
+
 TEST(FormatStatusTest, NumerousProblemsDoNotHideAnotherKind) {
   ProblemSet problems = {{.kind = ProblemKind::kUpgradeUnfinished, .node = "storage-7"}};
   for (int index = 0; index < 12500; ++index) {
