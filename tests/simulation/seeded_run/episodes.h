@@ -11,6 +11,8 @@ using EpisodeFunction = Status (*)(Run& run);
 // In transient_episodes.cc: no durable data is destroyed.
 Status RunOverlappingFaults(Run& run);
 Status RunSingleFault(Run& run);
+// Bounds the stall at the failure of one server, and perhaps of the leader with it.
+Status RunTimedFailure(Run& run);
 Status RunPartialPartition(Run& run);
 Status RunFailureBesideMetadataPartition(Run& run);
 Status RunFlapping(Run& run);

@@ -89,8 +89,8 @@ Status Run::Stabilize() {
   return cluster.WaitUntilHealthy();
 }
 
-Status Run::CheckProgress(ExportFilter filter) {
-  return SubmitAndWait(filter, [&](GatewayNode& gateway, const Disk& disk) {
+Status Run::CheckProgress(ExportFilter filter, Duration timeout) {
+  return SubmitAndWait(filter, timeout, [&](GatewayNode& gateway, const Disk& disk) {
     const uint64_t end = std::min(disk.GetSize(), kMaxSegmentCount * kStripeSize);
     for (uint64_t offset = 0; offset < end; offset += kStripeSize) {
       gateway.SubmitRequest(disk.GetName(), {RequestKind::kRead, offset});
@@ -145,7 +145,7 @@ Status Run::AttachEverything() {
 }
 
 Status Run::ReadEverything() {
-  return SubmitAndWait(SelectAll, [](GatewayNode& gateway, const Disk& disk) {
+  return SubmitAndWait(SelectAll, kStallBound, [](GatewayNode& gateway, const Disk& disk) {
     // In stripes, so that one unavailable segment does not hide the others.
     for (uint64_t offset = 0; offset < disk.GetSize(); offset += kStripeSize) {
       const uint64_t length = std::min(kStripeSize, disk.GetSize() - offset);
@@ -162,7 +162,7 @@ Status Run::CompareCopies() {
   return ReadEverything();
 }
 
-Status Run::SubmitAndWait(ExportFilter filter,
+Status Run::SubmitAndWait(ExportFilter filter, Duration timeout,
                           absl::FunctionRef<void(GatewayNode&, const Disk&)> submit) {
   std::vector<std::pair<GatewayNode*, RequestId>> requests;
   for (GatewayNode& gateway : cluster.GetGatewayNodes()) {
@@ -180,9 +180,9 @@ Status Run::SubmitAndWait(ExportFilter filter,
     }
     return requests.empty();
   };
-  if (simulation.RunUntil(is_done, SimulatedCluster::kRequestTimeout)) return absl::OkStatus();
+  if (simulation.RunUntil(is_done, timeout)) return absl::OkStatus();
   return absl::DeadlineExceededError(
-      fmt::format("P4: no answer within {} s to {}", ToSeconds(SimulatedCluster::kRequestTimeout),
+      fmt::format("P4: no answer within {} s to {}", ToSeconds(timeout),
                   cluster.GetHistory().DescribeRequest(requests.back().second)));
 }
 

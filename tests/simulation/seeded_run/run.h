@@ -16,6 +16,9 @@ namespace petal {
 struct Run {
   using ExportFilter = absl::FunctionRef<bool(const GatewayNode&, const Disk&)>;
 
+  // The longest wait that any promise allows is 5 s, for the silent owner of a shared disk.
+  static constexpr Duration kStallBound = 6s;
+
   explicit Run(uint64_t seed);
 
   // Starts both workloads, and returns when requests are likely to be in flight.
@@ -42,7 +45,7 @@ struct Run {
 
   // P4: requires that pending requests, and a new read and write of each segment, complete on the
   // selected exports.
-  Status CheckProgress(ExportFilter filter);
+  Status CheckProgress(ExportFilter filter, Duration timeout = kStallBound);
   Status CheckProgress();
 
   // P1, P7: as CheckProgress, and each write must be durable on two servers when acknowledged.
@@ -77,7 +80,7 @@ struct Run {
 
  private:
   // Calls `submit` for each selected export, and waits for all its requests up to those submitted.
-  Status SubmitAndWait(ExportFilter filter,
+  Status SubmitAndWait(ExportFilter filter, Duration timeout,
                        absl::FunctionRef<void(GatewayNode&, const Disk&)> submit);
 };
 

@@ -94,6 +94,7 @@ std::vector<Episode> DrawEpisodes(Run& run) {
   if (run.random.DrawChance(0.2)) {
     episodes.push_back({"interrupted deferred merge", RunInterruptedDeferredMerge});
   }
+  if (run.random.DrawChance(0.3)) episodes.push_back({"timed failure", RunTimedFailure});
   if (run.random.DrawChance(0.15)) {
     episodes.push_back(
         run.random.DrawOneOf<Episode>({{"overlapping rollbacks", RunOverlappingRollbacks},
