@@ -9,8 +9,8 @@ namespace {
 
 // Among more servers, two neighbors hold too little of the free space to matter.
 constexpr size_t kMaxServerCount = 16;
-// Each attempt copies the model.
-constexpr int kMaxAttemptsPerCall = 64;
+// Each attempt copies the model. This bounds the disks and positions that one call copies.
+constexpr size_t kMaxCopiedEntryCount = 1 << 19;
 constexpr size_t kMaxChainLength = 32;
 
 double SumBytes(const ClusterModel& model, Position position) {
@@ -45,10 +45,10 @@ bool KeepsNeighborsDistinct(const ClusterModel& model, const Exchange& exchange)
 }
 
 // Returns false, and changes nothing, unless a server can take the last position of `chain`.
-bool MoveChain(ClusterModel& model, std::span<const Position> chain, int& attempt_count) {
+bool MoveChain(ClusterModel& model, std::span<const Position> chain, int& attempt_budget) {
   for (Exchange exchange{chain, 0}; exchange.target < model.servers.size(); ++exchange.target) {
     if (model.servers[exchange.target].free_bytes[kRequired] < SumBytes(model, chain.back()) ||
-        !KeepsNeighborsDistinct(model, exchange) || ++attempt_count > kMaxAttemptsPerCall) {
+        !KeepsNeighborsDistinct(model, exchange) || --attempt_budget < 0) {
       continue;
     }
     ClusterModel trial = model;
@@ -63,13 +63,13 @@ bool MoveChain(ClusterModel& model, std::span<const Position> chain, int& attemp
   return false;
 }
 
-void ExchangePosition(ClusterModel& model, Position failed, int& attempt_count) {
+void ExchangePosition(ClusterModel& model, Position failed, int& attempt_budget) {
   for (const Server& server : model.servers) {
     const double free_bytes = server.free_bytes[kRequired];
     for (const Position passed : server.positions) {
       if (free_bytes < 0 || free_bytes + SumBytes(model, passed) < SumBytes(model, failed))
         continue;
-      if (MoveChain(model, std::array{failed, passed}, attempt_count)) return;
+      if (MoveChain(model, std::array{failed, passed}, attempt_budget)) return;
     }
   }
   // Where two servers alternate around the position, they all shift by one.
@@ -77,7 +77,7 @@ void ExchangePosition(ClusterModel& model, Position failed, int& attempt_count) 
     std::vector<Position> chain = {failed};
     while (chain.size() < std::min(kMaxChainLength, model.rings[failed.ring].servers.size())) {
       chain.push_back(GetAdjacentPosition(model, chain.back(), direction));
-      if (MoveChain(model, chain, attempt_count)) return;
+      if (MoveChain(model, chain, attempt_budget)) return;
     }
   }
 }
@@ -93,8 +93,10 @@ void EvacuateByExchange(ClusterModel& model) {
     failed_positions.insert(failed_positions.end(), server.positions.begin(),
                             server.positions.end());
   }
-  int attempt_count = 0;
-  for (const Position position : failed_positions) ExchangePosition(model, position, attempt_count);
+  auto attempt_budget =
+      static_cast<int>(kMaxCopiedEntryCount / (1 + model.disks.size() + model.GetPositionCount()));
+  for (const Position position : failed_positions)
+    ExchangePosition(model, position, attempt_budget);
 }
 
 }  // namespace petal::planner

@@ -1,8 +1,10 @@
 #include <fmt/format.h>
 
+#include <random>
 #include <set>
 
 #include "metadata/commands/membership_commands.h"
+#include "metadata/usable_capacity.h"
 #include "paxos/replicated_log.h"
 #include "unit/metadata/planner_checks.h"
 
@@ -238,6 +240,42 @@ TEST(PlanEvacuationTest, MovesEverySlotOfAFailedServerOfAFullCluster) {
         }
       }
     }
+  }
+}
+
+TEST(PlanEvacuationTest, MovesEverySlotAtTheUsableCapacityOfRandomClustersWithLargeSlots) {
+  for (uint64_t seed = 0; seed < 3000; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto draw = [&](uint32_t limit) { return static_cast<uint32_t>(random() % limit); };
+    const PlannerCluster::Shape shape{3 + draw(8), 1 + draw(3), draw(4)};
+    PlannerCluster cluster(shape);
+    std::vector<DiskSize> disks;
+    for (uint32_t count = 1 + draw(8); count > 0; --count) {
+      const bool is_large = count == 1 || draw(8) == 0;
+      const uint32_t slot_count = is_large ? kDefaultSlotCount : 2 + 2 * draw(16);
+      const double bytes = (is_large ? 30 : 0.3 * (1 + draw(8))) * kTiB;
+      cluster.CreateDisk(0, slot_count);
+      disks.push_back({bytes / slot_count, bytes});
+    }
+    const double device_count = (shape.server_count - 1) * shape.device_count;
+    const UsableCapacity capacity{.usable_bytes = 0.9 * kTiB * device_count,
+                                  .device_count = device_count};
+    for (double total_bytes = 1e30; total_bytes > capacity.SubtractSlotSlack(disks);) {
+      total_bytes = 0;
+      for (DiskSize& disk : disks) {
+        disk = {0.99 * disk.slot_bytes, 0.99 * disk.total_bytes};
+        total_bytes += disk.total_bytes;
+      }
+    }
+    for (DiskId id = 1; id <= disks.size(); ++id)
+      cluster.SetDiskBytes(id, static_cast<uint64_t>(disks[id - 1].total_bytes / 2));
+    const ServerId failed = 1 + draw(shape.server_count);
+    cluster.MarkLeaving(failed);
+    cluster.MarkDown(failed);
+    for (int call_count = 0; !cluster.Evacuate().IsEmpty(); cluster.FinishCopies())
+      ASSERT_LT(++call_count, 100) << seed;
+    const PlacementMetrics metrics = MeasurePlacement(cluster.input);
+    EXPECT_EQ(metrics.invalid_slot_count + metrics.leaving_slot_count, 0) << "seed " << seed;
   }
 }
 
