@@ -97,6 +97,11 @@ bool SpaceLedger::IsReplacement(const SegmentConfig& config, const ReplicaEntry&
 }
 
 void SpaceLedger::UpdateReservations(StoreId store, Account& account) {
+  // A bulk change causes many heartbeats a second, and thousands of reservations.
+  constexpr Duration kIntervalPerReservation = 100us;
+  const Time now = loop_.GetEventTime();
+  if (now < account.next_update_time) return;
+  account.next_update_time = now + kIntervalPerReservation * std::ssize(account.reservations);
   account.reserved_bytes = account.replacement_bytes = 0;
   for (auto entry = account.reservations.begin(); entry != account.reservations.end();) {
     auto& [id, reservation] = *entry;

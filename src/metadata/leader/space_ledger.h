@@ -77,6 +77,7 @@ class SpaceLedger {
     // The sums over all of `reservations`, and over the replacements.
     double reserved_bytes = 0;
     double replacement_bytes = 0;
+    Time next_update_time;
   };
 
   const Account& GetAccount(StoreId store) const;
