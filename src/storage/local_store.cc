@@ -155,6 +155,7 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
   message.set_syncing_bytes(syncing_bytes_);
   message.set_repair_bytes(repair_bytes_);
   message.set_failure(GetMessage(GetHealth()));
+  message.set_has_repair_headroom(repair_budget_.HasHeadroom());
   message.set_utilization(static_cast<float>(load_.GetLoad(context_.node.loop.GetTime())));
   for (const SegmentId segment : std::exchange(unsent_reports_, {})) {
     if (reported_.contains(segment)) FindReplica(segment)->ReportCondition(message);

@@ -55,6 +55,8 @@ class RepairBudget {
   // Returns the records that work of `urgency` may have in flight; 0 if it has only its floor.
   uint64_t GetWindow(RepairUrgency urgency);
 
+  bool HasHeadroom() const { return window_.HasHeadroom(); }
+
   // Pauses other transfers for a short time, because requests wait for this device.
   void PauseForCatchUp();
 

@@ -18,6 +18,9 @@ class RepairWindow {
   uint64_t GetLoadedRecordCount(Time now) const;
   uint64_t GetIdleRecordCount() const { return static_cast<uint64_t>(idle_record_count_); }
 
+  // The loaded window is larger than one copy can fill.
+  bool HasHeadroom() const;
+
   void RecordForegroundLatency(Time now, Duration latency);
   // A transfer within the loaded window is in flight.
   void RecordUse(Time now) { use_time_ = now; }
@@ -30,11 +33,14 @@ class RepairWindow {
   double record_count_ = 16;
   double idle_record_count_ = 32;
   bool is_in_slow_start_ = true;
-  // The percentile while the window is not in use.
-  double baseline_seconds_ = 0.005;
+  // The percentile and the mean number of outstanding requests while the window is not in use.
+  double baseline_seconds_ = 0.002;
+  double baseline_request_count_ = 0;
+  int baseline_interval_count_ = 0;
   Time use_time_;
 
   Time interval_start_;
+  double latency_sum_ = 0;
   int request_count_ = 0;
   int above_baseline_count_ = 0;
   int above_target_count_ = 0;

@@ -6,6 +6,8 @@ namespace petal {
 namespace {
 
 constexpr double kMinLimitedUtilization = 0.5;
+// For a loaded store whose repair window one copy cannot fill.
+constexpr size_t kMaxCopyCount = 3;
 // A copy stops counting after this time, so one that cannot finish does not block the others.
 constexpr Duration kMaxCountedTime = 30s;
 
@@ -18,8 +20,9 @@ bool CopyLimiter::HasRoom(StoreId store, Target& target) const {
     const ReplicaEntry* entry = segment->config.FindReplica(store);
     return entry == nullptr ? !is_changing_(copy.first) : entry->state != ReplicaState::kSyncing;
   });
-  return target.start_times.empty() ||
-         context_.counters.Get(store).utilization < kMinLimitedUtilization;
+  const StoreCounters::Counters counters = context_.counters.Get(store);
+  return target.start_times.size() < (counters.has_repair_headroom ? kMaxCopyCount : 1) ||
+         counters.utilization < kMinLimitedUtilization;
 }
 
 bool CopyLimiter::AdmitCopy(SegmentId id, StoreId target) {

@@ -17,7 +17,7 @@ void StoreCounters::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat,
   const Epoch incarnation = state.store_boots.at(heartbeat.id()).incarnation;
   if (counters.incarnation != incarnation) RecordBoot(now);
   counters = {incarnation, heartbeat.commit_counter(), heartbeat.repair_bytes(),
-              heartbeat.utilization()};
+              heartbeat.utilization(), heartbeat.has_repair_headroom()};
   PlacementStore& planned = placement.stores.at(heartbeat.id());
   planned.utilization += kUtilizationWeight * (heartbeat.utilization() - planned.utilization);
   if (!heartbeat.includes_disk_usages()) return;

@@ -17,6 +17,7 @@ class StoreCounters {
     uint64_t commit_counter = 0;
     uint64_t repair_bytes = 0;
     double utilization = 0;
+    bool has_repair_headroom = false;
   };
 
   Counters Get(StoreId store) const {

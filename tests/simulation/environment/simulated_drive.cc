@@ -155,6 +155,7 @@ void SimulatedDrive::ScheduleExecution(uint64_t id) {
   const auto entry = operations_.find(id);
   if (entry != operations_.end() && entry->second.kind == OperationKind::kWrite)
     delay += options_.added_write_latency;
+  if (entry != operations_.end()) delay += ReserveService(entry->second, 2 * delay);
   // Not an event of the process: a drive keeps working while that is paused.
   simulation_.Schedule(delay, [weak_self = std::weak_ptr(self_), id] {
     if (const auto self = weak_self.lock()) (*self)->Execute(id);
@@ -261,6 +262,20 @@ void SimulatedDrive::PersistWrites(const std::function<bool(const CachedWrite&)>
 const DriveBlock& SimulatedDrive::GetDurableBlock(uint64_t block_index) const {
   const auto entry = durable_blocks_.find(block_index);
   return entry == durable_blocks_.end() ? kZeroBlock : *entry->second;
+}
+
+Duration SimulatedDrive::ReserveService(const Operation& operation, Duration latency) {
+  const Duration now = simulation_.GetElapsedTime();
+  channel_end_times_.resize(options_.channel_count);
+  const auto channel = std::ranges::min_element(channel_end_times_);
+  Duration start_time = channel == channel_end_times_.end() ? now : std::max(now, *channel);
+  const uint64_t byte_count = operation.read_buffer.size() + operation.write_data.size();
+  if (options_.bytes_per_second != 0 && byte_count != 0) {
+    start_time = bus_end_time_ = std::max(start_time, bus_end_time_) +
+                                 Duration(byte_count * std::nano::den / options_.bytes_per_second);
+  }
+  if (channel != channel_end_times_.end()) *channel = start_time + latency;
+  return start_time - now;
 }
 
 Duration SimulatedDrive::DrawHalfLatency() {

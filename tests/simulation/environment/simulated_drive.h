@@ -22,6 +22,10 @@ using DriveImage = absl::btree_map<uint64_t, std::shared_ptr<const DriveBlock>>;
 struct DriveOptions {
   Duration min_latency = 20us;
   Duration max_latency = 300us;
+  // The operations that it works on at once, and the rate that their transfers share. 0 is
+  // unlimited.
+  size_t channel_count = 0;
+  uint64_t bytes_per_second = 0;
   Duration added_write_latency = 0us;
   double read_error_probability = 0;
   double write_error_probability = 0;  // A failed write may still change the data.
@@ -125,6 +129,8 @@ class SimulatedDrive {
   void PersistWrites(const std::function<bool(const CachedWrite&)>& is_covered);
   const DriveBlock& GetDurableBlock(uint64_t block_index) const;
   Duration DrawHalfLatency();
+  // Reserves a channel and the bus, and returns how long the operation waits for both.
+  Duration ReserveService(const Operation& operation, Duration latency);
 
   Simulation& simulation_;
   Random& random_;
@@ -138,6 +144,9 @@ class SimulatedDrive {
   std::set<uint64_t> unreadable_blocks_;
   std::map<uint64_t, Operation> operations_;
   std::vector<uint64_t> hung_ids_;
+  // In elapsed simulated time, when each becomes free.
+  std::vector<Duration> channel_end_times_;
+  Duration bus_end_time_{};
   uint64_t next_operation_id_ = 0;
   const OpenDevice* open_device_ = nullptr;
   bool is_hung_ = false;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "simulation/scenarios/scenario.h"
 
@@ -30,6 +32,13 @@ class ClosedLoop {
 
   Duration GetMaxLatency() const { return max_latency_; }
 
+  // Returns the 99th percentile of the latencies since the previous call; 0 if there are none.
+  Duration TakeP99() {
+    std::vector<Duration> latencies = std::exchange(latencies_, {});
+    std::ranges::sort(latencies);
+    return latencies.empty() ? Duration::zero() : latencies[latencies.size() * 99 / 100];
+  }
+
  private:
   void SubmitRequest() {
     Random& random = simulation_.GetRandom();
@@ -39,7 +48,8 @@ class ClosedLoop {
     const auto on_done = [this, start_time = simulation_.GetElapsedTime()](const Status& status) {
       --pending_count_;
       status_.Update(status);
-      max_latency_ = std::max(max_latency_, simulation_.GetElapsedTime() - start_time);
+      latencies_.push_back(simulation_.GetElapsedTime() - start_time);
+      max_latency_ = std::max(max_latency_, latencies_.back());
       if (!is_stopped_) SubmitRequest();
     };
     PETAL_CHECK(gateway_.SubmitRequest(disk_, request, on_done));
@@ -55,6 +65,7 @@ class ClosedLoop {
   bool is_stopped_ = false;
   Status status_;
   Duration max_latency_{};
+  std::vector<Duration> latencies_;
 };
 
 }  // namespace petal

@@ -4,15 +4,16 @@
 namespace petal {
 namespace {
 
-// Each of the disk's segments has one stripe, and drives take 2 ms for an operation. A spare that
-// becomes the new home needs no admission, so there must be enough segments for the others to
-// queue.
+// Each of the disk's segments has one stripe. A spare that becomes the new home needs no admission,
+// so there must be enough servers and segments for the others to queue.
 class RepairOrderTest : public Scenario {
  protected:
   static constexpr int kSlotCount = 64;
   static constexpr uint64_t kWideDiskSize = kSlotCount * kStripeSize;
 
-  RepairOrderTest() : Scenario({.cluster = {.timing = {.expulsion_timeout = 3s}}}, kSlotCount) {}
+  RepairOrderTest()
+      : Scenario({.storage_count = 6, .cluster = {.timing = {.expulsion_timeout = 3s}}},
+                 kSlotCount) {}
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(Scenario::SetUp());
@@ -20,9 +21,13 @@ class RepairOrderTest : public Scenario {
                                  fmt::format("name: 'disk' size_bytes: {}", kWideDiskSize)));
     simulation_.RunFor(1s);
     ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite, 0, kWideDiskSize}));
+    SetDriveLatency(2ms);
+  }
+
+  void SetDriveLatency(Duration latency) {
     for (StorageNode& node : cluster_.GetStorageNodes()) {
       DriveOptions& drive = node.GetDrives().front()->GetOptions();
-      drive.min_latency = drive.max_latency = 2ms;
+      drive.min_latency = drive.max_latency = latency;
     }
   }
 
@@ -58,9 +63,18 @@ class RepairOrderTest : public Scenario {
 };
 
 TEST_F(RepairOrderTest, LoadedStoreCopiesOneSegmentWithASpareAtATime) {
-  ClosedLoop load(simulation_, cluster_, "disk", 8, kBlockSize, kWideDiskSize);
+  SetDriveLatency(8ms);
+  ClosedLoop load(simulation_, cluster_, "disk", 16, kBlockSize, kWideDiskSize);
   simulation_.RunFor(1s);
   EXPECT_EQ(RunRemirroring(), 1);
+  EXPECT_TRUE(HasReached("metadata.copy_waits"));
+  ASSERT_OK(load.Stop());
+}
+
+TEST_F(RepairOrderTest, LoadedStoreWithHeadroomCopiesUpToThreeSegments) {
+  ClosedLoop load(simulation_, cluster_, "disk", 16, kBlockSize, kWideDiskSize);
+  simulation_.RunFor(1s);
+  EXPECT_LE(RunRemirroring(), 3);
   EXPECT_TRUE(HasReached("metadata.copy_waits"));
   ASSERT_OK(load.Stop());
 }
