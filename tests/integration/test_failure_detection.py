@@ -1,4 +1,4 @@
-"""A lost rack and lossy or broken links to the leader, under verified load."""
+"""A lost rack, a stuttering server and lossy or broken links to the leader, under verified load."""
 
 import contextlib
 import signal
@@ -59,6 +59,28 @@ def test_lost_rack_leaves_disks_available_and_starts_no_remirroring(
         cluster.manage("up")
         cluster.wait_until_healthy()
         assert cluster.run_json("status")["repair_bytes_total"] > 0
+
+
+def test_stuttering_server_is_bypassed_and_named_until_it_recovers(new_cluster):
+    cluster = new_cluster
+    cluster.create(server_count=4)
+    cluster.manage("down")
+    # The pauses are then far above the timeout of a bypass, and below that of an outage.
+    restart_with_long_timeouts(cluster)
+
+    def stutter_and_check_status():
+        cluster.kill_nodes("storage-1", signal_number=signal.SIGSTOP)
+        try:
+            time.sleep(0.6)
+            return "storage-1 is bypassed because it answers" in cluster.run("status")
+        finally:
+            cluster.kill_nodes("storage-1", signal_number=signal.SIGCONT)
+
+    with VerifiedLoad([cluster.create_attached_disk("disk", DISK_SIZE)]) as load:
+        load.wait_for_progress()
+        wait_until(stutter_and_check_status, "status names storage-1 as slow")
+        load.wait_for_progress()
+        cluster.wait_until_healthy()
 
 
 def start_proxy(cluster, node, proxy_class=LossyProxy):

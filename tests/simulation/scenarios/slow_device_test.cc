@@ -68,6 +68,24 @@ TEST_F(SlowDeviceTest, StallOfASharedDiskBypassesNoDevice) {
   EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
 }
 
+TEST_F(SlowDeviceTest, ReportedDeviceStaysIfMostOthersAreAsSlow) {
+  SetAllLatencies(100ms);
+  SetLatency(*right_, 200us);
+  simulation_.RunFor(10s);
+  EXPECT_TRUE(HasReached("metadata.slowness_unconfirmed"));
+  EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
+}
+
+TEST_F(SlowDeviceTest, ReportedDeviceStaysIfMostOthersStallToo) {
+  for (const bool is_hung : {true, false}) {
+    for (StorageNode& node : cluster_.GetStorageNodes())
+      node.GetDrives().front()->SetHung(is_hung && &node != right_);
+    simulation_.RunFor(1s);
+  }
+  EXPECT_TRUE(HasReached("metadata.slowness_unconfirmed"));
+  EXPECT_FALSE(HasReached("metadata.bypass_slow_store"));
+}
+
 TEST_F(SlowDeviceTest, BypassEndsWhenTheOtherDevicesAreNoFaster) {
   ASSERT_OK(SlowDownUntilBypassed(*left_));
   SetAllLatencies(20ms);

@@ -133,10 +133,11 @@ TEST_F(StragglerTest, RareStallsOfEveryServerStayWithinTheBudget) {
 }
 
 TEST_F(StragglerTest, AtMostTwoOfTwelveLiveServersAreBypassed) {
-  StartLoad();
+  StartLoad(/*requests_per_second=*/300);
   for (size_t index = 0; index < 3; ++index) {
     GetStorage(4 * index).GetDrives().front()->GetOptions().added_write_latency = 100ms;
-    simulation_.RunFor(1s);
+    // Long enough for the timeout to forget this device.
+    simulation_.RunFor(6s);
   }
   EXPECT_EQ(CountEvents(" is bypassed") - CountEvents(" is used again"), 2);
 }
@@ -145,19 +146,67 @@ class RateLimitedStragglerTest : public StragglerTest {
  protected:
   RateLimitedStragglerTest()
       : StragglerTest({.storage_count = 8, .drive_rate_limit = {.bytes_per_second = 4 * kMiB}}) {}
+
+  static constexpr uint64_t kHotDiskSize = 8 * kMiB;
+
+  // Creates "hot", which uses only two servers.
+  void CreateHotDisk() {
+    ASSERT_OK(cluster_.CallAdmin(
+        "create_disk", fmt::format("name: 'hot' slot_count: 2 size_bytes: {}", kHotDiskSize)));
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'hot' gateway: 'gateway-0'"));
+  }
+
+  void ExpectOnlyFalseSuspicions() {
+    EXPECT_GT(std::exchange(GetCoverageCounts()["metadata.slowness_unconfirmed"], 0), 0U);
+    EXPECT_EQ(CountEvents(" is bypassed"), 0);
+  }
 };
 
-TEST_F(RateLimitedStragglerTest, OverloadedDevicesAreNotBypassed) {
+TEST_F(RateLimitedStragglerTest, SmallRequestsOverloadDevicesWithoutABypass) {
   StartLoad(/*requests_per_second=*/200);
-  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'hot' slot_count: 2 size_bytes: 8388608"));
-  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'hot' gateway: 'gateway-0'"));
+  CreateHotDisk();
   for (const uint64_t length : {uint64_t{kBlockSize}, 64 * kKiB}) {
-    ClosedLoop overload(simulation_, cluster_, "hot", /*depth=*/64, length, 8 * kMiB);
+    ClosedLoop overload(simulation_, cluster_, "hot", /*depth=*/64, length, kHotDiskSize);
     simulation_.RunFor(3s);
     ASSERT_OK(overload.Stop());
+    ExpectOnlyFalseSuspicions();
   }
-  EXPECT_TRUE(HasReached("metadata.slowness_unconfirmed"));
-  EXPECT_EQ(CountEvents(" is bypassed"), 0);
+}
+
+TEST_F(RateLimitedStragglerTest, LargeWritesAndReadsOverloadDevicesWithoutABypass) {
+  StartLoad(/*requests_per_second=*/200);
+  CreateHotDisk();
+  for (const RequestKind kind : {RequestKind::kWrite, RequestKind::kRead}) {
+    // Each is 16 requests of 256 KiB at once.
+    for (int round = 0; round < 4; ++round)
+      ASSERT_OK(cluster_.RunRequest(GetGateway(0), "hot", {kind, 0, 4 * kMiB}));
+    ExpectOnlyFalseSuspicions();
+  }
+}
+
+TEST_F(RateLimitedStragglerTest, RequestsWaitBehindRepairWithoutABypass) {
+  CreateHotDisk();
+  const auto response = cluster_.CallAdmin("show_disk", "name: 'hot'");
+  const auto get_home = [&](int index) -> StorageNode& {
+    const std::string& name = response->disks(0).segments(0).replicas(index).server();
+    return *std::ranges::find(cluster_.GetStorageNodes(), name, &StorageNode::GetName);
+  };
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "hot", {RequestKind::kWrite, 0, kMiB}));
+  get_home(0).Kill();
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "hot", {RequestKind::kWrite, 0, kHotDiskSize}));
+  simulation_.RunFor(5s);
+  GetCoverageCounts().clear();
+
+  // After a change of owner the merge runs under a seal, and takes all of the spares' devices.
+  OpenLoop load(simulation_, cluster_, {"disk"}, kDiskSize, /*requests_per_second=*/500);
+  get_home(1).Kill();
+  cluster_.CallAdmin("attach_disk", "name: 'hot' gateway: 'gateway-1' force: true", 100ms)
+      .IgnoreError();
+  get_home(0).Start();
+  simulation_.RunFor(5s);
+  ASSERT_OK(load.Stop());
+  EXPECT_TRUE(HasReached("repair.merge"));
+  ExpectOnlyFalseSuspicions();
 }
 
 }  // namespace
