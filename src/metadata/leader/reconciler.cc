@@ -19,7 +19,7 @@ constexpr size_t kMarksPerChange = 16;
 constexpr size_t kMinDeferrableCount = 16;
 constexpr Duration kBatchInterval = 1ms;
 // While urgent segments wait.
-constexpr Duration kServerUpdateDelay = 500ms;
+constexpr Duration kServerUpdateDelay = 1500ms;
 // A node that may have failed delays the changes of the others for this long at most.
 constexpr Duration kMaxPacingSilence = 250ms;
 constexpr Duration kMinRetryDelay = 20ms;
