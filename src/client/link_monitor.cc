@@ -24,7 +24,8 @@ Duration LinkMonitor::GetFailoverTime() const {
   return node_.GetTiming().suspicion_timeout + 2 * node_.GetTiming().probe_timeout;
 }
 
-void LinkMonitor::HandleBusyLink() {
+void LinkMonitor::HandleBusyLink(ServerLink& link) {
+  if (silences_.try_emplace(&link).second) busy_links_.push_back(&link);
   check_timer_.StartIfIdle(GetCheckInterval(), [this] { CheckLinks(); });
 }
 
@@ -41,12 +42,13 @@ void LinkMonitor::CheckLinks() {
   if (min_round_trip_ != Duration::max())
     round_trip_ = std::exchange(min_round_trip_, Duration::max());
   median_latencies_ = {};
-  for (auto& [address, link] : links_) {
-    if (link.IsAbandoned()) continue;
-    if (link.HasRequests()) HandleBusyLink();
-    if (!link.HasRequests()) silences_.erase(&link);
-    if (!link.HasRequests() || !CheckSilence(link)) CheckLatencies(link);
-  }
+  std::erase_if(busy_links_, [this](ServerLink* link) {
+    const bool is_busy = link->HasRequests() && !link->IsAbandoned();
+    if (is_busy ? !CheckSilence(*link) : !link->IsAbandoned()) CheckLatencies(*link);
+    if (!is_busy) silences_.erase(link);
+    return !is_busy;
+  });
+  if (!busy_links_.empty()) check_timer_.Start(GetCheckInterval(), [this] { CheckLinks(); });
 }
 
 bool LinkMonitor::CheckSilence(ServerLink& link) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "client/path_finder.h"
 #include "client/server_link.h"
@@ -26,7 +27,7 @@ class LinkMonitor final : private ServerLink::Observer {
   ServerLink& GetLink(const std::string& address);
 
  private:
-  void HandleBusyLink() override;
+  void HandleBusyLink(ServerLink& link) override;
   void RecordRoundTrip(Duration latency) override;
   void HandleFailedConnection(ServerLink& link) override;
 
@@ -43,7 +44,9 @@ class LinkMonitor final : private ServerLink::Observer {
   Delegate& delegate_;
   std::map<std::string, ServerLink> links_;
   PathFinder paths_;
-  // The silence of each link, without the time for which this thread was blocked.
+  // The links that have had a request since the last check, and the silence of each, without the
+  // time for which this thread was blocked.
+  std::vector<ServerLink*> busy_links_;
   absl::flat_hash_map<const ServerLink*, Duration> silences_;
   // The fastest answer of any server since the last check, and in the last interval that had one.
   Duration min_round_trip_ = Duration::max();

@@ -69,7 +69,7 @@ void ServerLink::Send(const IoRequest& request, ByteSpan data) {
   if (outstanding_count_++ != 0 && abandon_time_ == Time::min()) return;
   abandon_time_ = Time::min();
   busy_time_ = node_.loop.GetTime();
-  observer_.HandleBusyLink();
+  observer_.HandleBusyLink(*this);
 }
 
 void ServerLink::SendView(const SegmentView& view) {

@@ -31,7 +31,7 @@ class ServerLink {
     virtual ~Observer() = default;
 
     // `link` has a request, and was idle or abandoned before.
-    virtual void HandleBusyLink() = 0;
+    virtual void HandleBusyLink(ServerLink& link) = 0;
     // For each reply and each answered ping.
     virtual void RecordRoundTrip(Duration latency) = 0;
     virtual void HandleFailedConnection(ServerLink& link) = 0;

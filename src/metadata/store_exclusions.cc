@@ -40,7 +40,8 @@ void StartOutage(StoreExclusions& state, const ExclusionEvent& event, Time now) 
   Exclusion outage{.start_time = now,
                    .detail = state.Contains(kStopping) ? "it was stopped" : event.detail};
   outage.is_announced = state.Contains(kStopping);
-  state.rows = {{{event.reason, kWholeStore}, std::move(outage)}};
+  state.rows.clear();
+  state.rows[{event.reason, kWholeStore}] = std::move(outage);
   state.is_known = true;
 }
 

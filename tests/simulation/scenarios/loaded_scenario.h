@@ -8,12 +8,16 @@
 
 namespace petal {
 
-// A cluster with default settings, and an open loop on disks that each use every server. Every
+// A cluster with default settings, and an open loop on disks that each use up to 32 servers. Every
 // write must be durable on two servers when it is acknowledged.
 class LoadedScenario : public Scenario {
  protected:
   explicit LoadedScenario(const ClusterConfig& config = {.storage_count = 12})
-      : Scenario(config, static_cast<int>(config.storage_count)) {}
+      : Scenario(config, GetSlotCount(config)) {}
+
+  static int GetSlotCount(const ClusterConfig& config) {
+    return std::min(static_cast<int>(config.storage_count), 32);
+  }
 
   void TearDown() override {
     if (load_) {
@@ -28,7 +32,7 @@ class LoadedScenario : public Scenario {
     for (const std::string name : {"disk-1", "disk-2", "disk-3"}) {
       ASSERT_OK(cluster_.CallAdmin("create_disk",
                                    fmt::format("name: '{}' slot_count: {} size_bytes: {}", name,
-                                               cluster_.GetConfig().storage_count, kDiskSize)));
+                                               GetSlotCount(cluster_.GetConfig()), kDiskSize)));
       ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: '" + name + "' gateway: 'gateway-0'"));
       disks.push_back(name);
     }

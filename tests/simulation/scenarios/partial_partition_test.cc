@@ -64,16 +64,19 @@ TEST_F(PartialPartitionTest, GatewayThatWasCutFromEveryServerHasNoneBypassed) {
 
 class PausedRackTest : public LoadedScenario {
  protected:
-  static constexpr size_t kServerCount = 24;
+  static constexpr size_t kServerCount = 120;
+  static constexpr size_t kRackCount = 6;
 
-  PausedRackTest() : LoadedScenario({.storage_count = kServerCount, .rack_count = 4}) {}
+  PausedRackTest()
+      : LoadedScenario(
+            {.storage_count = kServerCount, .drive_size = 32 * kMiB, .rack_count = kRackCount}) {}
 };
 
 TEST_F(PausedRackTest, GatewayKeepsItsConnectionsAndNoHealthyServerIsBypassed) {
   StartLoad(/*requests_per_second=*/500);
-  for (size_t index = 0; index < kServerCount; index += 4) GetStorage(index).Pause();
+  for (size_t index = 0; index < kServerCount; index += kRackCount) GetStorage(index).Pause();
   simulation_.RunFor(10s);
-  for (size_t index = 0; index < kServerCount; index += 4) GetStorage(index).Start();
+  for (size_t index = 0; index < kServerCount; index += kRackCount) GetStorage(index).Start();
   ASSERT_OK(cluster_.WaitUntilHealthy(5s));
   EXPECT_LT(MeasureStallMs(1s), 500);
   EXPECT_FALSE(HasReached("metadata.avoid_unreachable"));
