@@ -143,6 +143,7 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
     for (Request* request : admitted) pipeline_.Submit(*request);
   }
   if (generation_ != 0) pipeline_.BeginCut(view.head_layer());
+  if (generation_ != 0 && !view.has_pending_snapshot()) pipeline_.CancelCut();
   // A pending call was for the previous view.
   tasks_.CancelAll();
   UpdateOwnership();

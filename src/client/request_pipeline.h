@@ -30,6 +30,10 @@ class RequestPipeline {
   // Issues later writes in `layer`, and holds their completions until the earlier ones are done.
   void BeginCut(Layer layer);
   bool IsCutComplete() const { return older_write_count_ == 0; }
+  // The snapshot was aborted: completes the held writes.
+  void CancelCut() {
+    if (!IsCutComplete()) BeginGeneration(head_layer_);
+  }
 
   // The segments will send all unfinished writes again in `layer`.
   void BeginGeneration(Layer layer);

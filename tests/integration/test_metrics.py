@@ -57,9 +57,9 @@ def test_leader_reports_a_failure(cluster):
     assert get_metric("metadata_leader") == 1
     assert get_metric("metadata_state_bytes") > 0
     assert get_metric("cluster_segments") == 32
-    sealed_count = get_metric("metadata_epoch_changes_total", kind="sealed")
+    planned_count = get_metric("metadata_epoch_changes_total", kind="planned")
     cluster.stop_node("storage-1")
-    wait_until(lambda: get_metric("metadata_epoch_changes_total", kind="sealed") > sealed_count,
+    wait_until(lambda: get_metric("metadata_epoch_changes_total", kind="planned") > planned_count,
                "an epoch change is counted")
     assert get_metric("cluster_storage_servers", state="down") == 1
     assert get_metric("cluster_health", health="degraded") == 1

@@ -92,6 +92,9 @@ StatusOr<Mutation> PrepareCommand(const GlobalState& state, const pb::Command& c
       return Mutation([&](GlobalState& target) {
         RecordFailureHistories(target, command.failure_histories());
       });
+    case pb::Command::kAbortSnapshots:
+      return Mutation(
+          [&](GlobalState& target) { AbortSnapshots(target, command.abort_snapshots()); });
     case pb::Command::kRaiseFeatureLevel:
       if (command.raise_feature_level() > kMaxFeatureLevel) {
         return absl::InvalidArgumentError("unknown feature level");

@@ -234,6 +234,19 @@ StatusOr<Mutation> PrepareCreateSnapshot(const GlobalState& state,
   return ReplaceDisk(std::move(record));
 }
 
+void AbortSnapshots(GlobalState& state, const pb::Command::AbortSnapshots& command) {
+  for (const pb::Command::AbortSnapshots::Cut& cut : command.cuts()) {
+    const DiskState* disk = state.FindDisk(cut.disk());
+    if (disk == nullptr || !disk->HasPendingSnapshot() ||
+        disk->record.head_layer() != cut.head_layer()) {
+      continue;
+    }
+    pb::DiskRecord record = disk->record;
+    record.mutable_snapshots()->RemoveLast();
+    state.PutDisk(std::move(record));
+  }
+}
+
 StatusOr<int> GetSnapshotIndex(const DiskState& disk, const std::string& name) {
   for (int index = 0; index < disk.record.snapshots_size(); ++index) {
     const pb::SnapshotRecord& snapshot = disk.record.snapshots(index);

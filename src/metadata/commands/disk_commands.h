@@ -32,6 +32,8 @@ inline Mutation ReplaceDisk(pb::DiskRecord record) {
   return [record = std::move(record)](GlobalState& state) { state.PutDisk(record); };
 }
 
+void AbortSnapshots(GlobalState& state, const pb::Command::AbortSnapshots& command);
+
 uint64_t GetMaxDiskSize(uint64_t slot_count);
 
 }  // namespace petal

@@ -256,6 +256,9 @@ Task<Status> AdminService::CreateSnapshot(const pb::AdminRequest& request) {
   PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, create.disk()));
   if (!disk->record.owner().empty() && disk->FindSnapshot(create.snapshot()) == nullptr) {
     PETAL_CO_RETURN_IF_ERROR(CheckGatewayConnected(disk->record.owner(), disk->record.id()));
+    if (!reporter_.IsAvailable(*disk)) {
+      co_return absl::UnavailableError("the disk has an unavailable segment; check `petal status`");
+    }
   }
   PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
   const auto check = [&](const DiskState& present) {

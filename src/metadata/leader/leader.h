@@ -6,6 +6,7 @@
 #include "metadata/leader/admin_service.h"
 #include "metadata/leader/backup_writer.h"
 #include "metadata/leader/feature_gate.h"
+#include "metadata/leader/snapshot_watchdog.h"
 
 namespace petal {
 
@@ -57,6 +58,7 @@ class Leader final : private StateObserver {
   MembershipManager membership_;
   ProblemFinder problem_finder_;
   AdminService admin_;
+  SnapshotWatchdog snapshot_watchdog_{context_, admin_.GetReporter()};
   // Since when each disk's owner has been asked to release it.
   std::map<DiskId, Time> release_times_;
   std::set<DiskId> revoking_;

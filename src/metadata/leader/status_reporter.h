@@ -39,6 +39,9 @@ class StatusReporter {
   pb::ServerInfo DescribeServer(const pb::ServerRecord& server) const;
 
   Health GetSegmentHealth(SegmentId id) const;
+  bool IsAvailable(const DiskState& disk) const {
+    return GetDiskHealth(disk) != Health::kUnavailable;
+  }
 
  private:
   struct SegmentCounts {
