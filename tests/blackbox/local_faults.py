@@ -407,3 +407,11 @@ class FaultInjector:
 
 FAULT_NAMES = [name.removeprefix("inject_") for name in vars(FaultInjector)
                if name.startswith("inject_")]
+GUEST_FAULT_NAMES = [name for name in FAULT_NAMES if name not in (
+    # These end a load client's attachment or connection, or need NBD access to its disk.
+    "close_connections", "fence_paused_gateway", "flip_bits", "flood_reads", "move_forced",
+    "move_without_server", "recover_metadata", "return_disk", "reuse_disk_name",
+    # virtio-blk has no ENOSPC, so a write waits for space.
+    "fill_devices", "lose_server_when_full",
+    # A guest sends one trim or write-zeroes at a time, so one without a copy delays all others.
+    "stop_neighbours")]

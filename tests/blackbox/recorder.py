@@ -130,10 +130,18 @@ class Recorder:
         index = self.disks.index(disk) if disk in self.disks else 0
         return LOAD_PROFILE_NAMES[index % len(LOAD_PROFILE_NAMES)]
 
+    def attach_export(self, export: str, gateway: str, *options: str) -> str:
+        return self.run_petal("disk", "attach", export, "--gateway", gateway, *options)
+
+    def attach_for_load(self, disk: str, gateway: str, *options: str) -> str:
+        """Returns the NBD URI for a new load client."""
+        return self.attach_export(disk, gateway, *options)
+
     def start_client(self, kind: Any, disk: str, gateway: str, *attach_options: str,
                      snapshot_name: str = "") -> Client:
         export = f"{disk}@{snapshot_name}" if snapshot_name else disk
-        uri = self.run_petal("disk", "attach", export, "--gateway", gateway, *attach_options)
+        attach = self.attach_for_load if kind == "load" else self.attach_export
+        uri = attach(export, gateway, *attach_options)
         client_id = next(self.ids)
         settings = nbd_client.ClientSettings(
             client_id, uri, str(get_request_path(self.directory, client_id)), CELL_COUNT,

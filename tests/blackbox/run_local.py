@@ -13,7 +13,8 @@ from pathlib import Path
 
 from background_task import run_in_background
 from check_record import STALL_LIMIT_SECONDS, check_record, format_report
-from local_faults import EXPULSION_SECONDS, FAULT_NAMES, FaultInjector
+from guest_recorder import GuestRecorder
+from local_faults import EXPULSION_SECONDS, FAULT_NAMES, GUEST_FAULT_NAMES, FaultInjector
 from map_sampler import MapSampler
 from node_control import NodeControl, local_cluster
 from record import Violation, read_record
@@ -77,8 +78,9 @@ def run_and_check(arguments: argparse.Namespace) -> list[Violation]:
     violations = []
     with local_cluster.reserve_ports() as base_port:
         cluster = local_cluster.LocalCluster(output / "cluster", base_port)
-        recorder = Recorder([str(local_cluster.PETAL_BINARY), "--config", str(cluster.config_path)],
-                            output / "record", arguments.seed, arguments.rate)
+        recorder = (GuestRecorder if arguments.vhost_user else Recorder)(
+            [str(local_cluster.PETAL_BINARY), "--config", str(cluster.config_path)],
+            output / "record", arguments.seed, arguments.rate)
         rate_limit = ["--device-iops", arguments.device_iops] if arguments.device_iops else []
         cluster.create("--gateways", 2, "--device-size", "256M", *rate_limit,
                        "--expulsion-timeout", arguments.expulsion_timeout, server_count=5)
@@ -108,15 +110,21 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=600, help="how long to inject faults")
     parser.add_argument("--disks", type=int, default=6)
     parser.add_argument("--rate", type=float, default=1000, help="requests per second and disk")
-    parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES, default=FAULT_NAMES,
-                        metavar="FAULT", help=f"default: all of {', '.join(FAULT_NAMES)}")
+    parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES, metavar="FAULT",
+                        help=f"default: all of {', '.join(FAULT_NAMES)}")
     parser.add_argument("--stall-limit", type=float, default=STALL_LIMIT_SECONDS, metavar="SECONDS")
     parser.add_argument("--expulsion-timeout", default=str(EXPULSION_SECONDS), metavar="DURATION",
                         help="with more than the default, expel_running_server expels nothing")
     parser.add_argument("--device-iops", type=int,
                         help="limit each device, so that it declines reads and merges take longer")
     parser.add_argument("--keep-devices", action="store_true", help="keep the device files")
+    parser.add_argument("--vhost-user", action="store_true",
+                        help="send each disk's load through a Linux guest and vhost-user-blk")
     arguments = parser.parse_args(command_line)
+    supported_faults = GUEST_FAULT_NAMES if arguments.vhost_user else FAULT_NAMES
+    arguments.faults = arguments.faults or supported_faults
+    if unsupported_faults := sorted(set(arguments.faults) - set(supported_faults)):
+        parser.error(f"--vhost-user does not support {', '.join(unsupported_faults)}")
     if arguments.output_directory.exists():
         parser.error(f"{arguments.output_directory} exists; name a new directory")
     return arguments

@@ -4,7 +4,7 @@ import random
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from cell_data import CELLS_PER_BLOCK
+from cell_data import BLOCK_SIZE, CELLS_PER_BLOCK, get_cell_offset
 from record import RequestKind
 
 Workload = Iterator[tuple[RequestKind, range]]
@@ -15,6 +15,7 @@ KIND_WEIGHTS: dict[RequestKind, int] = {
 ALIGNED_KINDS = ("trim", "status")
 # The two largest span several stripes, and so several pairs of servers.
 BLOCK_COUNT_WEIGHTS = {1: 750, 2: 150, 4: 70, 16: 25, 70: 4, 140: 1}
+SECTOR_SIZE = 512
 HOT_BLOCK_COUNT = 12
 HOT_FRACTION = 0.35
 RECENT_FRACTION = 0.25
@@ -74,6 +75,19 @@ def generate_contended_load(seed: int, cell_count: int) -> Workload:
             yield kind, range(0) if kind == "flush" else range(first, first + length)
 
 
+def generate_sector_load(seed: int, cell_count: int) -> Workload:
+    """Widens requests so that a guest splits none within a block: to sectors, or to blocks."""
+    for kind, cells in generate_load(seed, cell_count):
+        first, end = cells.start, cells.stop
+        is_in_one_block = first // CELLS_PER_BLOCK == (end - 1) // CELLS_PER_BLOCK
+        alignment = SECTOR_SIZE if is_in_one_block else BLOCK_SIZE
+        while get_cell_offset(first) % alignment:
+            first -= 1
+        while get_cell_offset(end) % alignment:
+            end += 1
+        yield kind, range(first, end)
+
+
 def generate_scan(cell_count: int) -> Workload:
     for first in range(0, cell_count, SCAN_CELL_COUNT):
         yield "read", range(first, min(first + SCAN_CELL_COUNT, cell_count))
@@ -91,6 +105,7 @@ PROFILES = {
     "mixed": Profile(generate_load, 16, 16),
     "contended": Profile(generate_contended_load, 16, 16),
     "serial": Profile(generate_load, 1, 128),
+    "sectors": Profile(generate_sector_load, 16, 16),
     "scan": Profile(lambda _, cell_count: generate_scan(cell_count), 16, 16),
 }
 # The disks of a run take these in turn.
