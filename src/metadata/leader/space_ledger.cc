@@ -182,7 +182,11 @@ void SpaceLedger::UpdateTotals(double reported_bytes, bool is_complete) {
     estimated_bytes += disks.back().total_bytes;
   }
   totals_ = {capacity_, is_complete ? reported_bytes : std::max(reported_bytes, estimated_bytes)};
-  totals_.capacity.usable_bytes = capacity_.SubtractSlotSlack(std::move(disks));
+  const double usable_bytes = capacity_.SubtractSlotSlack(std::move(disks));
+  // The slack grows with the data, by at most as much, so the last writes must leave space for it.
+  const double slack_growth = std::clamp((usable_bytes - totals_.data_bytes) / 2, 0.0,
+                                         capacity_.usable_bytes - usable_bytes);
+  totals_.capacity.usable_bytes = usable_bytes - slack_growth;
 }
 
 void SpaceLedger::UpdateQuota() {

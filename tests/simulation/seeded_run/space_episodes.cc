@@ -94,7 +94,8 @@ Status ReplaceServerOfFullCluster(Run& run, const Filler& filler) {
   PETAL_RETURN_IF_ERROR(OverwriteFiller(run, filler));
   MarkCovered("space.overwritten_during_failure");
   const std::string fields = fmt::format("name: '{}'", node.GetName());
-  // The request stays pending, and expels the server.
+  // Once the server counts as down, the request expels it and stays pending.
+  run.simulation.RunFor(1s);
   run.cluster.CallAdmin("remove_server", fields, 1ms).IgnoreError();
   run.InjectFaultAtMark("repair.full_copy");
   run.faults.Heal();
@@ -138,6 +139,8 @@ Status FreeSpace(Run& run, std::span<const Filler> fillers) {
 
 Status RunFullDrives(Run& run) {
   if (!run.config.has_small_drives) return absl::OkStatus();
+  // The workload would trim blocks of the fillers, whose overwrites would then need new space.
+  run.io_workload.Stop();
   PETAL_RETURN_IF_ERROR(run.Stabilize());
   PETAL_ASSIGN_OR_RETURN(std::vector<Filler> fillers, CreateFillers(run));
   PETAL_RETURN_IF_ERROR(run.cluster.WaitUntilHealthy());
