@@ -298,7 +298,21 @@ class ClientNode final : public Client,
       if (ParseMessage(payload, view)) ApplySegmentView(Decode(view));
     }
     Segment* segment = FindSegment(reply.tag.segment);
-    if (segment != nullptr) segment->HandleReply(reply, payload);
+    if (segment == nullptr) return;
+    if (reply.result == IoResult::kRetry) SendSnapshotGrant(segment->GetView(), reply.tag);
+    segment->HandleReply(reply, payload);
+  }
+
+  // The server that has refused a read may not have heard of the snapshot's attachment.
+  void SendSnapshotGrant(const SegmentView& view, const IoTag& refused) {
+    const bool is_read =
+        refused.operation == IoOperation::kRead || refused.operation == IoOperation::kListExtents;
+    const std::string& grant = sessions_.at(refused.segment.disk).GetView().snapshot_grant();
+    const ReplicaEntry* entry = view.config.FindReplica(refused.store);
+    if (!is_read || grant.empty() || entry == nullptr) return;
+    if (const auto& channel = context_.GetLink(view.GetAddress(*entry)).GetChannel()) {
+      channel->SendFrame(FrameType::kRequest, AsBytes(grant));
+    }
   }
 
   void HandleLinkLoss(ServerLink& link) override {

@@ -104,7 +104,7 @@ bool WriteSet::IsStuck() const {
     return member.is_refusing || member.link->IsFailing() ||
            member.link->GetSilence() > context_.GetTiming().heartbeat_interval;
   };
-  return generation_ != 0 && (!HasLease() || std::ranges::any_of(members_, is_blocking));
+  return (generation_ != 0 && !HasLease()) || std::ranges::any_of(members_, is_blocking);
 }
 
 std::string WriteSet::DescribeState() const {

@@ -83,7 +83,7 @@ class WriteSet {
   // Records an accepted request of the present epoch.
   void ExtendLease(Member& member, const IoReply& reply);
 
-  // This gateway owns the disk, but a write to the segment would wait.
+  // A member fails to answer, or this gateway owns the disk but has no lease.
   bool IsStuck() const;
   // Returns the epoch and each member's lease, writes and connection, for a diagnostic message.
   std::string DescribeState() const;

@@ -117,11 +117,14 @@ std::optional<Requirement> FindRequirement(const SegmentFacts& facts,
   return best;
 }
 
+bool HasAuthority(const SealEvidence& evidence, const Requirement& requirement) {
+  return FindAuthority(evidence, requirement.version) != nullptr;
+}
+
 bool CanContinue(const SegmentFacts& facts, const SealEvidence& evidence,
                  const Requirement& requirement) {
   return !facts.ChangesGeneration() && requirement.is_continuous &&
-         (FindAuthority(evidence, requirement.version) != nullptr ||
-          FindDeferredMerge(evidence) != nullptr);
+         (HasAuthority(evidence, requirement) || FindDeferredMerge(evidence) != nullptr);
 }
 
 std::vector<CatchUpStep> PlanReplays(const SegmentFacts& facts, const SealEvidence& evidence) {
@@ -151,7 +154,7 @@ std::vector<CatchUpStep> PlanReplays(const SegmentFacts& facts, const SealEviden
 std::vector<CatchUpStep> PlanMerges(const SegmentFacts& facts, const SealEvidence& evidence,
                                     const Requirement& requirement) {
   std::vector<CatchUpStep> steps;
-  if (FindAuthority(evidence, requirement.version) != nullptr) return steps;
+  if (HasAuthority(evidence, requirement)) return steps;
   for (const ReplicaReport& report : evidence.reports) {
     const ReplicaProgress& progress = report.progress;
     const bool is_merging = facts.segment.config.FindReplica(report.store)->IsMerging();
@@ -182,7 +185,7 @@ std::vector<CatchUpStep> PlanMerges(const SegmentFacts& facts, const SealEvidenc
 std::optional<CatchUpStep> PlanDeferredMerge(const SegmentFacts& facts,
                                              const SealEvidence& evidence,
                                              const Requirement& requirement) {
-  if (facts.ChangesGeneration() || FindAuthority(evidence, requirement.version) != nullptr) {
+  if (facts.ChangesGeneration() || HasAuthority(evidence, requirement)) {
     return std::nullopt;
   }
   const SegmentConfig& config = facts.segment.config;

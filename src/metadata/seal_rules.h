@@ -56,6 +56,9 @@ struct CatchUpStep {
 // Returns nothing if the evidence does not show that writes have stopped, and where.
 std::optional<Requirement> FindRequirement(const SegmentFacts& facts, const SealEvidence& evidence);
 
+// Returns whether a complete replica meets the requirement.
+bool HasAuthority(const SealEvidence& evidence, const Requirement& requirement);
+
 // Returns whether the same owner continues with a replica that never stopped. It then sends the
 // unacknowledged writes again itself, so no catch-up is needed.
 bool CanContinue(const SegmentFacts& facts, const SealEvidence& evidence,

@@ -84,6 +84,10 @@ pb::SegmentView StoreSet::SignView(const SegmentView& view) {
 StatusOr<pb::Request> StoreSet::OpenRelayedRequest(const pb::SignedMessage& message,
                                                    Responder& responder) {
   PETAL_ASSIGN_OR_RETURN(const pb::RelayedRequest relayed, view_signer_.VerifyRequest(message));
+  if (relayed.request().has_map_update()) {
+    ApplySnapshotGrant(relayed.request().map_update());
+    return MakePing();
+  }
   const LocalStore* store = FindStore(relayed.store());
   if (store == nullptr || store->GetIncarnation() != relayed.incarnation()) {
     return absl::NotFoundError("this server does not run that incarnation of the store");
@@ -104,6 +108,17 @@ void StoreSet::ApplyView(const SegmentView& view) {
   for (const auto& store : stores_) {
     Replica* replica = store->ApplyView(view);
     if (replica != nullptr && disk != disks_.end()) replica->ApplyLayers(disk->second.layers);
+  }
+}
+
+void StoreSet::ApplySnapshotGrant(const pb::MapUpdate& grant) {
+  // A later update of the leader may have ended the attachment.
+  if (grant.epoch() <= update_epoch_) return;
+  MarkCovered("storage.snapshot_grant");
+  for (const pb::DiskLayers& disk : grant.layers()) {
+    for (const pb::SnapshotReader& reader : disk.snapshot_readers()) {
+      disks_[disk.disk()].snapshot_readers.emplace(reader.layer(), reader.gateway());
+    }
   }
 }
 

@@ -31,7 +31,8 @@ class StoreSet {
   void ApplyGatewayView(const pb::SegmentView& view);
   pb::SegmentView SignView(const SegmentView& view);
   // Returns the leader's request in `message`, and makes `responder` sign its response. Fails
-  // unless the request is authentic and names a working store under its present incarnation.
+  // unless the request is authentic and names a working store under its present incarnation. It
+  // applies a DiskView.snapshot_grant itself, and then returns a ping.
   StatusOr<pb::Request> OpenRelayedRequest(const pb::SignedMessage& message, Responder& responder);
 
   // Returns whether the snapshot of `layer` is attached to `gateway`.
@@ -50,6 +51,7 @@ class StoreSet {
     Layer min_write_layer = 0;
   };
 
+  void ApplySnapshotGrant(const pb::MapUpdate& grant);
   void ApplyView(const SegmentView& view);
 
   std::vector<std::unique_ptr<LocalStore>> stores_;

@@ -43,6 +43,29 @@ pb::DiskView DescribeDisk(const DiskState& disk, const std::string& gateway) {
   return view;
 }
 
+// A server that is cut from the leader learns of new snapshot attachments only from the gateway.
+void AddSnapshotGrant(LeaderContext& context, const std::string& gateway, pb::DiskView& view) {
+  if (context.state.feature_level < kFeatureLevelV04 ||
+      std::ranges::none_of(view.exports(), &pb::DiskView::Export::snapshot_layer)) {
+    return;
+  }
+  pb::RelayedRequest relayed;
+  pb::MapUpdate& grant = *relayed.mutable_request()->mutable_map_update();
+  grant.set_epoch(context.state.epoch);
+  pb::DiskLayers& disk = *grant.add_layers();
+  disk.set_disk(view.id());
+  for (const pb::DiskView::Export& description : view.exports()) {
+    if (description.snapshot_layer() == 0) continue;
+    pb::SnapshotReader& reader = *disk.add_snapshot_readers();
+    reader.set_gateway(gateway);
+    reader.set_layer(description.snapshot_layer());
+  }
+  pb::Request request;
+  context.view_signer.SetKey(context.state.view_key);
+  *request.mutable_relayed_request() = context.view_signer.SignRequest(relayed);
+  view.set_snapshot_grant(request.SerializeAsString());
+}
+
 }  // namespace
 
 GatewaySessions::GatewaySessions(LeaderContext& context, std::function<void(Channel&)> disconnect)
@@ -250,7 +273,8 @@ void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
     const bool is_new = session.known_disks.insert(id).second;
     if (!is_new && !session.changed_disks.contains(id)) continue;
     const DiskState& disk = state.disks.at(id);
-    *update.add_disks() = DescribeDisk(disk, session.name);
+    pb::DiskView& view = *update.add_disks() = DescribeDisk(disk, session.name);
+    AddSnapshotGrant(context_, session.name, view);
     for (uint32_t index = 0; is_new && index < disk.segments.size(); ++index) {
       // A changed record may be a new attachment.
       if (std::max(disk.record.epoch(), disk.segments[index].config.epoch) <= known_epoch) continue;

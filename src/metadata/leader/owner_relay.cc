@@ -10,12 +10,20 @@ constexpr Duration kMaxQueueTime = 30min;
 
 }  // namespace
 
+const GatewaySession* OwnerRelay::FindGateway(DiskId disk) {
+  const DiskState* state = context_.state.FindDisk(disk);
+  if (state == nullptr) return nullptr;
+  if (!state->record.owner().empty()) return gateways_.FindSession(state->record.owner(), disk);
+  for (const std::string& gateway : state->ListGateways()) {
+    if (gateways_.IsConnected(gateway, disk)) return gateways_.FindSession(gateway, disk);
+  }
+  return nullptr;
+}
+
 Task<CallResult> OwnerRelay::CallStore(DiskId disk, StoreId store, pb::Request request,
                                        Duration timeout) {
   const GlobalState& state = context_.state;
-  const DiskState* disk_state = state.FindDisk(disk);
-  const GatewaySession* session =
-      disk_state == nullptr ? nullptr : gateways_.FindSession(disk_state->record.owner(), disk);
+  const GatewaySession* session = FindGateway(disk);
   if (session == nullptr || state.FindStore(store) == nullptr) {
     co_return absl::UnavailableError("the disk's owner has no session, or the store was removed");
   }

@@ -7,8 +7,9 @@
 
 namespace petal {
 
-// Calls stores to which the leader has no path through the gateway that owns a disk. Requests and
-// responses are signed with the view key, so the gateway can drop them but not forge them.
+// Calls stores to which the leader has no path through the gateway that owns a disk, or without an
+// owner through one that reads its snapshots. Requests and responses are signed with the view key,
+// so the gateway can drop them but not forge them.
 class OwnerRelay {
  public:
   // Whether each store answers the owner, under its registered incarnation and with a working
@@ -26,6 +27,8 @@ class OwnerRelay {
  private:
   using ResultCallback = std::function<void(CallResult)>;
 
+  // Returns null if the gateway has no session.
+  const GatewaySession* FindGateway(DiskId disk);
   Task<> ProbeStore(DiskId disk, StoreId store, ResultCallback on_done);
   Task<> FailWhenDisconnected(std::string gateway, DiskId disk, ResultCallback on_failure);
 

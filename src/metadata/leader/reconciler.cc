@@ -299,11 +299,15 @@ bool Reconciler::StartChange(SegmentId id, const SegmentFacts& facts, Notes& not
   if (planned_config) {
     MarkCovered("metadata.planned_bypass");
   } else if (notes.needs_check || NeedsSeal(facts)) {
-    if (NeedsOwnerProbe(facts, notes)) {
+    if (NeedsOwnerProbe(facts, notes) && !context_.state.disks.at(id.disk).ListGateways().empty()) {
       changes_.Spawn(ProbeThroughOwner(id));
       return false;
     }
-    if (!MaySeal(facts, notes)) return false;
+    if (!MaySeal(facts, notes)) {
+      // Status must not call the segment unavailable if it serves its owner.
+      if (facts.has_owner && !notes.owner_paths) RecordStuck(id);
+      return false;
+    }
     if (ShouldWaitForReplicas(facts)) {
       ScheduleSweep(kStartPollInterval);
       return false;
@@ -365,7 +369,7 @@ bool Reconciler::MaySeal(const SegmentFacts& facts, const Notes& notes) const {
 }
 
 bool Reconciler::NeedsOwnerProbe(const SegmentFacts& facts, const Notes& notes) const {
-  if (notes.owner_paths || !facts.has_owner || facts.feature_level < kFeatureLevelV04) return false;
+  if (notes.owner_paths || facts.feature_level < kFeatureLevelV04) return false;
   bool reaches_all = true;
   bool reaches_copy = false;
   bool reaches_any = monitor_.IsUp(facts.homes[0]) || monitor_.IsUp(facts.homes[1]);
@@ -380,6 +384,11 @@ bool Reconciler::NeedsOwnerProbe(const SegmentFacts& facts, const Notes& notes) 
   // A takeover seals at once, which ends the old owner's lease sooner.
   return (!reaches_copy && !facts.ChangesGeneration()) || notes.has_relayed_store ||
          notes.retry_delay != Duration::zero();
+}
+
+bool Reconciler::IsServedThroughOwner(SegmentId id) const {
+  const auto notes = notes_.find(id);
+  return notes != notes_.end() && notes->second.has_relayed_current;
 }
 
 void Reconciler::RecordStuck(SegmentId id) {
@@ -418,6 +427,9 @@ Task<> Reconciler::ProbeThroughOwner(SegmentId id) {
   Notes& notes = notes_[id];
   notes.has_relayed_store =
       std::ranges::any_of(paths, [](const auto& path) { return path.second; });
+  notes.has_relayed_current = std::ranges::any_of(paths, [&](const auto& path) {
+    return path.second && config.FindReplica(path.first)->IsCurrent();
+  });
   notes.owner_paths = std::move(paths);
   notes.retry_time = {};
   Examine(id);

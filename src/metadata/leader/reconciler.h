@@ -33,6 +33,9 @@ class Reconciler {
   // The owner cannot serve the segment. A member that the leader does not reach may have failed.
   void RecordStuck(SegmentId id);
 
+  // At the last probe, the owner reached a current replica that the leader does not reach.
+  bool IsServedThroughOwner(SegmentId id) const;
+
   // Examines the segments that wait for time to pass.
   void Tick();
 
@@ -62,8 +65,9 @@ class Reconciler {
     bool needs_check = false;
     // Set from the end of a probe through the owner until the end of the change that it causes.
     std::optional<OwnerRelay::Paths> owner_paths;
-    // The last such probe reached a store.
+    // The last such probe reached a store, and a current replica.
     bool has_relayed_store = false;
+    bool has_relayed_current = false;
     Duration retry_delay = Duration::zero();
     Time retry_time;
   };

@@ -112,6 +112,10 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   co_await SealReplicas(attempt, std::move(staying));
   std::optional<Requirement> requirement = FindRequirement(facts, evidence);
   if (!requirement || !CanContinue(facts, evidence, *requirement)) {
+    // A takeover would otherwise wait for the commit of a slow device that stays offline.
+    if (requirement && requirement->is_continuous && HasAuthority(evidence, *requirement)) {
+      std::erase_if(others, [&](StoreId store) { return facts.get_store(store).is_straggler; });
+    }
     co_await SealReplicas(attempt, std::move(others));
     requirement = FindRequirement(facts, evidence);
     if (!facts.ChangesGeneration() && !(requirement && requirement->is_continuous)) {

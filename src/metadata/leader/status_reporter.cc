@@ -63,7 +63,8 @@ Health StatusReporter::GetSegmentHealth(SegmentId id) const {
     has_two_copies = has_two_copies || (first_server != 0 && first_server != store.server);
     first_server = store.server;
   }
-  if (!has_source) return Health::kUnavailable;
+  if (!has_source)
+    return reconciler_.IsServedThroughOwner(id) ? Health::kDegraded : Health::kUnavailable;
   if (!has_two_copies) return Health::kDegraded;
   // Reads of damaged blocks wait for an offline replica, which only `disk recover` gives up.
   if (!std::ranges::all_of(segment.config.replicas, &ReplicaEntry::IsInWriteSet)) {

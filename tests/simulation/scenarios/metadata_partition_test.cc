@@ -63,6 +63,7 @@ TEST_P(MetadataPartitionTest, DiskServesIfOneOfTwoPartitionedServersLosesItsDevi
   StartPartition(*left_);
   StartPartition(*right_);
   ASSERT_OK(RunLoad(GetParam().duration, 30ms));
+  EXPECT_NE(cluster_.CallAdmin("get_status").value().status().health(), "unavailable");
   StorageNode* failed = GetState(*left_) == "current" ? right_ : left_;
   failed->GetDrives().front()->GetOptions().write_error_probability = 1;
   ASSERT_OK(RunRequest(kWriteFirstBlock, 3s));
@@ -81,6 +82,27 @@ TEST_P(MetadataPartitionTest, PartitionedSurvivorGetsASecondSpareAndANewOwner) {
   ASSERT_OK(ReadDisk(1));
   ASSERT_OK(WriteDisk(1));
   EXPECT_TRUE(HasReached("metadata.seal_through_owner"));
+}
+
+TEST_P(MetadataPartitionTest, PartitionedSurvivorServesANewSnapshot) {
+  ASSERT_OK(TakeOffline(*right_));
+  StartPartition(*left_);
+  ASSERT_OK(RunLoad(GetParam().duration, 30ms));
+  ASSERT_OK(CreateSnapshot("first"));
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk@first", kReadFirstBlock, 30ms));
+  ASSERT_OK(ReadDisk(0, "disk@first"));
+}
+
+TEST_P(MetadataPartitionTest, SnapshotOfADiskWithoutOwnerIsReadFromThePartitionedServer) {
+  ASSERT_OK(CreateSnapshot("first"));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  StartPartition(*left_);
+  simulation_.RunFor(GetParam().duration);
+  right_->Kill();
+  ASSERT_OK(
+      cluster_.RunRequest(GetGateway(0), "disk@first", {RequestKind::kRead, 0, kDiskSize}, 1s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Partitions, MetadataPartitionTest,

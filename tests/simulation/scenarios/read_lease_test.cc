@@ -41,6 +41,8 @@ TEST_F(ReadLeaseTest, SealedOwnerLosesTheLeaseThatAnUnsealedReplicaRenews) {
   ASSERT_OK(WaitForState(*right_, "offline"));
   ASSERT_EQ(FindReplica("spare"), nullptr);
   cluster_.PartitionFromMetadata(*left_);
+  // The leader seals nothing while its probe through the owner reaches left_.
+  network_.BlockLink("gateway-0", left_->GetName());
   simulation_.RunFor(5s);
   right_->Start();
   // A segment whose owner is not sealed before the split stays unavailable.
@@ -48,6 +50,7 @@ TEST_F(ReadLeaseTest, SealedOwnerLosesTheLeaseThatAnUnsealedReplicaRenews) {
     ASSERT_OK(cluster_.WaitForMark("metadata.owner_sealed"));
   }
   cluster_.SplitNetwork({&GetGateway(0), left_});
+  network_.UnblockLink("gateway-0", left_->GetName());
   ASSERT_OK(WaitForState(*right_, "current"));
   ExpectNoReadAfterTakeover();
 }
