@@ -158,7 +158,10 @@ void LeaderLink::HandleRequest(Channel& channel, const pb::Request& request) {
   finder_.SetAddresses(request.map_update().metadata_addresses());
   node_.revocations.Add(request.map_update().revoked_serials());
   delegate_.ApplyUpdate(request.map_update());
-  if (request.map_update().segments_size() >= kConfirmedViewCount) RequestHeartbeat();
+  unconfirmed_view_count_ += request.map_update().segments_size();
+  if (unconfirmed_view_count_ < kConfirmedViewCount) return;
+  unconfirmed_view_count_ = 0;
+  RequestHeartbeat();
 }
 
 }  // namespace petal

@@ -25,7 +25,7 @@ class LeaderLink {
     virtual void HandleLeaderRequest(Channel& channel, const pb::Request& request) = 0;
   };
 
-  // An update with this many views is confirmed at once; the leader paces bulk changes by that.
+  // A heartbeat follows this many views at once; the leader paces bulk changes by that.
   static constexpr int kConfirmedViewCount = 64;
 
   LeaderLink(Node& node, Delegate& delegate);
@@ -82,6 +82,7 @@ class LeaderLink {
   Time subscribe_time_;
   Epoch epoch_ = 0;
   bool has_work_ = false;
+  int unconfirmed_view_count_ = 0;
   std::function<void(bool)> wake_;
   Duration urgent_timeout_;
   Timer silence_timer_{node_.loop};

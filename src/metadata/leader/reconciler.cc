@@ -16,6 +16,7 @@ constexpr size_t kBatchSize = 256;
 constexpr size_t kSmallBatchSize = 32;
 // Marking a segment is this many times cheaper than changing it.
 constexpr size_t kMarksPerChange = 16;
+constexpr uint32_t kMaxGroupedDiskCount = 61;
 constexpr size_t kMinDeferrableCount = 16;
 constexpr Duration kBatchInterval = 1ms;
 // While urgent segments wait.
@@ -67,7 +68,12 @@ void Reconciler::Mark(SegmentId id, Urgency urgency) {
   const DiskState* disk = context_.state.FindDisk(id.disk);
   const bool is_urgent = may_block_requests && disk != nullptr && !disk->record.owner().empty();
   if (is_urgent && urgency == Urgency::kFailover) {
-    return urgent_.Add(static_cast<uint32_t>(disk->record.owner_instance()), id);
+    // Owners of many disks take turns, because each names its stuck segments when it gets views.
+    const bool has_many_disks =
+        context_.state.GetGatewayDisks(disk->record.owner()).size() > kMaxGroupedDiskCount;
+    return urgent_.Add(has_many_disks ? id.disk % kMaxGroupedDiskCount
+                                      : static_cast<uint32_t>(disk->record.owner_instance()),
+                       id);
   }
   const TemplateId ring_template =
       disk == nullptr ? 0 : context_.state.placement.disks.at(id.disk).ring_template;

@@ -52,6 +52,12 @@ TEST_F(SlowDeviceTest, SlowDeviceIsBypassedWithinASecondUntilItRecovers) {
   ASSERT_OK(cluster_.WaitUntilHealthy(15s));
 }
 
+TEST_F(SlowDeviceTest, ChangeOfOwnerDoesNotWaitForABypassedSlowDevice) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  ASSERT_OK(SlowDownUntilBypassed(*left_));
+  ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kWriteFirstBlock, 50ms));
+}
+
 TEST_F(SlowDeviceTest, DevicesThatSlowDownTogetherAreNotBypassed) {
   SetAllLatencies(100ms);
   simulation_.RunFor(10s);
