@@ -11,6 +11,12 @@ constexpr uint64_t kMaxSegmentCount = 8;
 
 bool SelectAll(const GatewayNode&, const Disk&) { return true; }
 
+bool HasSlowDrive(const StorageNode& node) {
+  return std::ranges::any_of(node.GetDrives(), [](SimulatedDrive* drive) {
+    return drive->GetOptions().max_latency > DriveOptions().max_latency;
+  });
+}
+
 }  // namespace
 
 Run::Run(uint64_t seed)
@@ -180,6 +186,9 @@ Status Run::SubmitAndWait(ExportFilter filter, Duration timeout,
     }
     return requests.empty();
   };
+  // Without a spare, and in a change of owner, requests wait for many operations of a slow drive.
+  if (std::ranges::any_of(cluster.GetStorageNodes(), HasSlowDrive))
+    timeout = SimulatedCluster::kRequestTimeout;
   if (simulation.RunUntil(is_done, timeout)) return absl::OkStatus();
   return absl::DeadlineExceededError(
       fmt::format("P4: no answer within {} s to {}", ToSeconds(timeout),
