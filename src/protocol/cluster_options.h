@@ -18,7 +18,7 @@ struct Timing {
   Duration heartbeat_interval = 500ms;
   // A gateway reports a server that has left requests unanswered for this long, or for longer if
   // all round trips are long.
-  Duration suspicion_timeout = 20ms;
+  Duration suspicion_timeout = 16ms;
   // The leader bypasses a reported server that is late by a tenth of this, or by more if other
   // servers have been late too. It declares it down if no peer then reaches it within this time.
   Duration probe_timeout = 150ms;
