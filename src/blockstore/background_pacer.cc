@@ -15,7 +15,7 @@ constexpr int kPauseFactor = 100;
 Task<> BackgroundPacer::BeginStep() {
   // Lets the event loop receive requests between steps that need no I/O.
   co_await Sleep(loop_, 1us);
-  if (idle_time_ > Duration::zero() && activity_.GetRequestCount() != request_count_) {
+  if (activity_.GetRequestCount() != request_count_) {
     int free_sample_count = 0;
     int idle_sample_count = 0;
     while (idle_sample_count < kSampleCount &&

@@ -34,35 +34,22 @@ Task<> BlockMover::MoveBlocks(std::span<const BlockMove> moves) {
 }
 
 Task<> BlockMover::ReadBlocks(std::span<const BlockMove> moves) {
-  // One read covers ascending blocks of one group, with the gaps between them.
-  std::vector<Extent> extents;
-  buffer_indexes_.clear();
-  uint32_t block_count = 0;
-  for (const BlockMove& move : moves) {
-    const Location location = move.entry.location;
-    if (extents.empty() || location < extents.back().GetEnd() ||
-        location / FreeSpaceMap::kMaxRunLength !=
-            extents.back().location / FreeSpaceMap::kMaxRunLength) {
-      extents.push_back({location, 0});
-    }
-    const uint32_t added_count = location + 1 - extents.back().GetEnd();
-    extents.back().count += added_count;
-    block_count += added_count;
-    buffer_indexes_.push_back(block_count - 1);
-  }
-  if (buffer_.GetBlockCount() < block_count) buffer_ = BlockBuffer(block_count);
+  if (buffer_.GetBlockCount() < moves.size()) buffer_ = BlockBuffer(moves.size());
   std::deque<Future<Status>> reads;
-  for (size_t index = 0, buffer_index = 0; index < extents.size() || !reads.empty();) {
-    if (index == extents.size() || reads.size() == kMaxReadDepth) {
+  for (size_t index = 0; index < moves.size() || !reads.empty();) {
+    if (index == moves.size() || reads.size() == kMaxReadDepth) {
       Future<Status>& oldest = reads.front();
       const Status status = co_await oldest;
       status.IgnoreError();
       reads.pop_front();
       continue;
     }
-    reads.push_back(
-        io_.Read(extents[index].location, buffer_.GetBlocks(buffer_index, extents[index].count)));
-    buffer_index += extents[index++].count;
+    const uint64_t location = moves[index].entry.location;
+    size_t count = 1;
+    while (index + count < moves.size() && moves[index + count].entry.location == location + count)
+      ++count;
+    reads.push_back(io_.Read(location, buffer_.GetBlocks(index, count)));
+    index += count;
   }
 }
 
@@ -70,7 +57,7 @@ void BlockMover::CommitMoves(std::span<const BlockMove> moves) {
   std::vector<IndexRecord> records;
   for (size_t i = 0; i < moves.size(); ++i) {
     const BlockMove& move = moves[i];
-    const ByteSpan data = buffer_.GetBlocks(buffer_indexes_[i]);
+    const ByteSpan data = buffer_.GetBlocks(i);
     const std::optional<Layer> layer = FindLayer(state_.GetReplica(move.segment).index, move);
     if (layer.has_value() &&
         ComputeDataChecksum(move.segment, move.block, data) == move.entry.checksum) {

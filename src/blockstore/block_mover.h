@@ -29,8 +29,7 @@ class BlockMover {
   Task<> MoveBlocks(std::span<const BlockMove> moves);
 
  private:
-  // Reads the data of moves[i] into block buffer_indexes_[i] of buffer_. CommitMoves detects a
-  // failed read.
+  // Reads the data of moves[i] into block i of buffer_. CommitMoves detects a failed read.
   Task<> ReadBlocks(std::span<const BlockMove> moves);
   void CommitMoves(std::span<const BlockMove> moves);
 
@@ -40,7 +39,6 @@ class BlockMover {
   LogWriter& log_;
   CommitFunction commit_;
   BlockBuffer buffer_;
-  std::vector<uint32_t> buffer_indexes_;
 };
 
 }  // namespace petal::blockstore

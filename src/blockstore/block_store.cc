@@ -8,7 +8,6 @@
 #include "blockstore/checkpointer.h"
 #include "blockstore/defragmenter.h"
 #include "blockstore/discarder.h"
-#include "blockstore/group_cleaner.h"
 #include "blockstore/index_collector.h"
 #include "blockstore/index_queries.h"
 #include "blockstore/layer_groups.h"
@@ -57,10 +56,6 @@ class LoggedBlockStore final : public BlockStore {
                [this](SegmentId segment, std::span<const IndexRecord> records) {
                  Relocate(segment, records);
                }),
-        cleaner_({loop, device}, state_, store_->free_space, space_, log_, reader_,
-                 [this](SegmentId segment, std::span<const IndexRecord> records) {
-                   Relocate(segment, records);
-                 }),
         discarder_({loop, device}, store_->free_space, space_, log_, MakePacer(),
                    options.discard_delay) {
     UpdateLogReservation();
@@ -274,7 +269,6 @@ class LoggedBlockStore final : public BlockStore {
     CommitRecord();
     activity_.RecordRequest();
     if (defragmenter_) defragmenter_->RecordWrite(segment, block_count);
-    cleaner_.RecordWrite();
   }
 
   void Relocate(SegmentId segment, std::span<const IndexRecord> records) {
@@ -333,7 +327,6 @@ class LoggedBlockStore final : public BlockStore {
   ForegroundActivity activity_{log_, reader_};
   BlockMover mover_;
   std::optional<Defragmenter> defragmenter_;
-  GroupCleaner cleaner_;
   Discarder discarder_;
 };
 

@@ -120,9 +120,6 @@ bool GroupEvacuator::CanEvacuate(Group& group) const {
   });
   std::ranges::stable_sort(group.moves, {},
                            [](const BlockMove& move) { return move.entry.location; });
-  if (packs_destinations_) {
-    return !group.moves.empty() && group.moves.size() + std::popcount(free_bits) + 4 >= kGroupSize;
-  }
   // Any other block belongs to the log, or was written after the scan.
   return !group.moves.empty() && group.moves.size() + std::popcount(free_bits) == kGroupSize &&
          !HasProtectedRun(group.moves);
@@ -130,15 +127,6 @@ bool GroupEvacuator::CanEvacuate(Group& group) const {
 
 bool GroupEvacuator::TakeDestinations(std::span<BlockMove> moves) {
   size_t count = 0;
-  while (packs_destinations_) {
-    Extent run = free_space_.FindLongestRun();
-    if (free_space_.CountFreeBlocksAt(next_destination_, 1) > 0) run.location = next_destination_;
-    run.count = free_space_.CountFreeBlocksAt(run.location, moves.size() - count);
-    free_space_.Take(run);
-    for (uint32_t i = 0; i < run.count; ++i) moves[count++].destination = run.location + i;
-    next_destination_ = run.GetEnd();
-    if (count == moves.size()) return true;
-  }
   for (uint64_t i = 0; i < std::min(kWindowGroupCount, free_space_.GetGroupCount()); ++i) {
     uint64_t free_bits = free_space_.GetGroup(destination_group_index_);
     if (free_bits == FreeSpaceMap::kEmptyGroup || GetGroupNumber(destination_group_index_) != 0)

@@ -19,8 +19,6 @@ class GroupEvacuator {
   // Replaces the chosen groups by the emptiest ones of the next part of the device.
   Task<> ChooseGroups(BackgroundPacer& pacer);
   void ForgetGroups();
-  // From now on, destinations are the longest free runs.
-  void PackDestinations() { packs_destinations_ = true; }
   // Returns the moves for up to `group_count` of the chosen groups, with their destinations taken.
   std::vector<BlockMove> PlanMoves(size_t group_count);
 
@@ -48,8 +46,6 @@ class GroupEvacuator {
   // For each group from window_begin_ on, 1 + its original index in groups_; 0 if it was not
   // chosen.
   std::vector<uint32_t> group_numbers_;
-  bool packs_destinations_ = false;
-  uint64_t next_destination_ = 0;
   uint64_t window_begin_ = 0;
   uint64_t next_window_begin_ = 0;
   uint64_t destination_group_index_ = 0;
