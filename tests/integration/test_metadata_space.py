@@ -8,8 +8,9 @@ from pathlib import Path
 
 from format_fixture import DISK_SIZE, SNAPSHOT_CONTENT, manage_stopped_cluster
 from full_log_fixture import FULL_LOG_ARCHIVE_PATH
-from local_cluster import GIB, MIB, PETAL_BINARY, LocalCluster, run_process
-from nbd_io import BLOCK_SIZE, connect_nbd, has_pattern, write_pattern
+from local_cluster import GIB, KIB, MIB, PETAL_BINARY, LocalCluster, run_process
+from metrics import sum_metric
+from nbd_io import BLOCK_SIZE, STRIPE_SIZE, connect_nbd, has_pattern, write_pattern
 
 
 def run_until_refused(cluster: LocalCluster, commands: Iterable[str]) -> str:
@@ -42,6 +43,10 @@ def test_scattered_trims_take_no_space_on_spares(new_cluster: LocalCluster) -> N
     new_cluster.create("--device-size", "8M")
     uri = new_cluster.create_attached_disk("disk", MIB)
     write_pattern(uri, seed=1, length=MIB)
+    new_cluster.run("disk", "create", "thin", "--size", 1024 * GIB, "--slots", 6)
+    thin_uri = new_cluster.attach_disk("thin")
+    # Only the spare of a segment that has been written has a gap.
+    write_pattern(thin_uri, seed=3, length=6 * STRIPE_SIZE)
     new_cluster.stop_node("storage-0")
     error_numbers: set[int] = set()
 
@@ -49,7 +54,7 @@ def test_scattered_trims_take_no_space_on_spares(new_cluster: LocalCluster) -> N
         error_numbers.add(error.value)
         return 1
 
-    with connect_nbd(new_cluster.create_attached_disk("thin", 1024 * GIB)) as handle:
+    with connect_nbd(thin_uri) as handle:
         for block in random.Random(1).sample(range(1024 * GIB // BLOCK_SIZE), 60_000):
             handle.aio_trim(BLOCK_SIZE, block * BLOCK_SIZE, record_result)
             while handle.aio_in_flight() >= 64:
@@ -57,6 +62,8 @@ def test_scattered_trims_take_no_space_on_spares(new_cluster: LocalCluster) -> N
         while handle.aio_in_flight() > 0:
             handle.poll(-1)
     assert error_numbers == {0}
+    for node in ("storage-1", "storage-2"):
+        assert sum_metric(new_cluster, node, "petal_storage_metadata_bytes") < 320 * KIB
     write_pattern(uri, seed=2, length=MIB)
     assert has_pattern(uri, seed=2, length=MIB)
     assert "lack acknowledged writes or space" not in new_cluster.run("events")

@@ -119,6 +119,7 @@ bool RandomWorkload::CheckAdmission(const Status& status, uint64_t data_block_co
   } else if (!absl::IsUnavailable(status)) {
     EXPECT_EQ(status, absl::OkStatus());
   }
+  EXPECT_TRUE(usage.log_overflow_bytes == 0 || host_.GetOptions().log_block_count != 0);
   EXPECT_LE(usage.used_bytes - usage.log_overflow_bytes, usage.capacity_bytes);
   return status.ok();
 }
