@@ -5,11 +5,11 @@ import time
 
 import nbd
 
-from harness import host, systems
+from harness import host, metrics, systems
 from harness.cluster import LocalCluster
 from harness.fio import run_fio
 from harness.options import run_cluster
-from harness.suites.common import Results, measure_load, time_call_ms
+from harness.suites.common import Figures, Results, measure_load, time_call_ms
 
 _UP_ARGUMENTS = ("--servers=6", "--device-size=1G")
 _MANY_DISKS = "--disks=8 --threads=4 --working-set=32M"
@@ -96,22 +96,33 @@ def _measure_aging(cluster: LocalCluster, seconds: float, traffic_name: str) -> 
 
 
 def _measure_scan(cluster: LocalCluster, seconds: float) -> Results:
-    disk_mib = 608
-    disks = systems.create_petal_system(cluster, 1, disk_mib).disks
-    sequential = ["--bs=1M", "--iodepth=8"]
+    disk_count, disk_mib = 8, 76
+    disks = systems.create_petal_system(cluster, disk_count, disk_mib).disks
 
-    def measure_read_rate() -> float:
-        return run_fio(disks, ["--rw=read", *sequential], seconds).get_mib_per_second("read")
+    def sum_counter(name: str) -> float:
+        addresses = metrics.list_addresses(cluster, "storage").values()
+        return sum(metrics.scrape_node(address)[name] for address in addresses)
 
-    run_fio(disks, ["--rw=write", *sequential])
-    figures = {"fresh_mib_s": measure_read_rate()}
-    run_fio(disks, ["--rw=randwrite", "--bs=4k", "--iodepth=128", f"--io_size={2 * disk_mib}M"])
+    def measure_reads() -> Figures:
+        names = ("device_operations_total:read", "device_bytes_total:read")
+        start_counts = [sum_counter(name) for name in names]
+        result = run_fio(disks, ["--rw=read", "--bs=1M"], seconds)
+        read_count, byte_count = (sum_counter(name) - start
+                                  for name, start in zip(names, start_counts))
+        return {"mib_s": result.get_mib_per_second("read"),
+                "device_reads_per_mib": read_count / byte_count * 2**20,
+                "moved_mib": sum_counter("storage_defragmented_bytes_total") / 2**20}
+
+    run_fio(disks, ["--rw=write", "--bs=1M"])
+    figures = {"fresh": measure_reads()}
+    run_fio(disks, ["--rw=randwrite", "--bs=4k", "--iodepth=32", f"--io_size={2 * disk_mib}M"])
     end_time = time.monotonic()
-    figures["overwritten_mib_s"] = measure_read_rate()
+    figures["overwritten"] = measure_reads()
     time.sleep(max(0.0, end_time + 60 - time.monotonic()))
-    figures["minute_later_mib_s"] = measure_read_rate()
+    figures["a minute later"] = measure_reads()
     status = cluster.get_status()
-    yield f"{status['used_bytes'] / status['capacity_bytes']:.0%} full, sequential read", figures
+    for name, values in figures.items():
+        yield f"{status['used_bytes'] / status['capacity_bytes']:.0%} full, scan, {name}", values
 
 
 def measure_scan(options: argparse.Namespace) -> Results:
