@@ -26,7 +26,11 @@ target_link_libraries(scenario_test PRIVATE petal_simulated_cluster GTest::gmock
 add_executable(petal_simulator main.cc)
 target_link_libraries(petal_simulator PRIVATE petal_simulated_cluster petal_seed_pool CLI11::CLI11)
 
-add_test(NAME scenario_test COMMAND scenario_test)
+foreach(index RANGE 7)
+  add_test(NAME scenario_test_${index} COMMAND scenario_test)
+  set_tests_properties(scenario_test_${index} PROPERTIES
+                       ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${index}")
+endforeach()
 add_test(NAME simulator_seeds COMMAND petal_simulator --seeds 1-100 --require-marks
          client.damaged_replica client.hedge client.hold_for_cut client.no_space
          client.reissue_writes metadata.accept_data_loss metadata.expel metadata.lease_wait
