@@ -53,3 +53,10 @@ Dropping the spare at a quota breaks P7, and making it copy the segment costs fa
 can tell: it holds the range's lock, and a current replica lists the extents. A trim of a hole is then a read.
 That costs one more round trip for a trim of data, only while a member has a gap. Tombstones of longer trims,
 and those from 0.3.0 gateways, stop at 85% of the device.
+
+## Memory
+
+The log's limit had never bounded memory: a page costs about 300 bytes, so a 4 TB device could hold 130 GB of
+sparse index. The stores of a server now add their estimates to one budget, which has the fill limits of a
+device. An equal share for each device was simpler, but would refuse writes early on a server with unequal
+devices. The resident size is exact, but need not fall after a deletion. The planner does not see this budget.
