@@ -106,11 +106,22 @@ SegmentConfig RebuildConfig(const SegmentConfig& stale_config, const pb::DiskRec
   return config;
 }
 
+// The disk cannot be refused, so as a last resort it gets slots on stores that are leaving.
+StatusOr<DiskPlacement> PlaceExistingDisk(const PlacementInput& input,
+                                          const pb::DiskRecord& record) {
+  StatusOr<DiskPlacement> ring = PlaceDisk(input, record.id(), record.slot_count());
+  if (ring.ok()) return ring;
+  MarkCovered("recovery.place_on_leaving_stores");
+  PlacementInput all_stores = input;
+  for (auto& [id, store] : all_stores.stores) store.is_leaving = false;
+  return PlaceDisk(all_stores, record.id(), record.slot_count());
+}
+
 // Removes the disk from `state`, or chooses a ring for one that `state` lacks.
 StatusOr<DiskPlacement> TakeRing(GlobalState& state, const pb::DiskRecord& record) {
   if (!state.disks.contains(record.id())) {
     MarkCovered("recovery.unknown_disk");
-    return PlaceDisk(state.placement, record.id(), record.slot_count());
+    return PlaceExistingDisk(state.placement, record);
   }
   const PlacementDisk& placed = state.placement.disks.at(record.id());
   DiskPlacement ring{placed.ring_template, state.placement.ring_templates.at(placed.ring_template),

@@ -192,6 +192,21 @@ TEST_F(TwoServerRecoveryTest, SurvivorWithAnOldImageServesNoOldData) {
   EXPECT_EQ(ReadDisk().code(), StatusCode::kDeadlineExceeded);
 }
 
+TEST_F(TwoServerRecoveryTest, KeepsAnUnknownDiskAlthoughTheStaleStateHasOneUsableServer) {
+  GetStorage(0).Kill();
+  ASSERT_OK(cluster_.WaitForMark("metadata.expel", 15min));
+  simulation_.RunFor(2s);
+  const MetadataNode::Image image = GetMetadata(0).SaveImage();
+  GetStorage(0).Start();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'new' size_bytes: 4096"));
+  simulation_.RunFor(50ms);
+  DestroyMetadata(image);
+  ASSERT_OK(RecoverAndStart());
+  EXPECT_TRUE(HasReached("recovery.place_on_leaving_stores"));
+  ASSERT_OK(cluster_.CallAdmin("show_disk", "name: 'new'"));
+}
+
 TEST_F(TwoServerRecoveryTest, SecondRecoveryWithoutABackupMissesNoDevice) {
   for (int round = 0; round < 2; ++round) {
     DestroyMetadata();
