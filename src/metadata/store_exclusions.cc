@@ -40,7 +40,8 @@ void StartOutage(StoreExclusions& state, const ExclusionEvent& event, Time now) 
   Exclusion outage{.start_time = now,
                    .detail = state.Contains(kStopping) ? "it was stopped" : event.detail};
   outage.is_announced = state.Contains(kStopping);
-  state.rows.clear();
+  // A slow device also exceeds the device timeout, and is no faster when it responds again.
+  absl::erase_if(state.rows, [](const auto& row) { return row.first.first != kSlow; });
   state.rows[{event.reason, kWholeStore}] = std::move(outage);
   state.is_known = true;
 }

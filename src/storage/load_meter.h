@@ -31,7 +31,6 @@ class LoadMeter {
     pinned_fraction_ += ((is_pinned ? 1 : 1e-6) - pinned_fraction_) / 128;
   }
 
-  // For a repair transfer that is not sized for the foreground load.
   // Repair may have up to `record_count` records in flight until `end_time`.
   void RecordRepairWindow(uint64_t record_count, Time end_time) {
     repair_window_ = record_count;
@@ -39,6 +38,7 @@ class LoadMeter {
   }
   uint64_t GetRepairWindow(Time now) const { return now < repair_window_end_ ? repair_window_ : 0; }
 
+  // For a repair transfer that is not sized for the foreground load.
   void RecordBulkTransfer(Time now) { bulk_transfer_time_ = now; }
   Time GetBulkTransferTime() const { return bulk_transfer_time_; }
 

@@ -248,8 +248,10 @@ void FailureDetector::ApplyVerdict(const std::string& address, Verdict verdict) 
   unregistered_times_.erase(address);
   answer_times_.erase(address);
   sessions_.Close(address);
-  monitor_.Exclude(sessions_.ListStores(address),
-                   is_proven ? ExclusionReason::kDown : ExclusionReason::kIsolated, detail);
+  const std::vector<StoreId> stores = sessions_.ListStores(address);
+  monitor_.Exclude(stores, is_proven ? ExclusionReason::kDown : ExclusionReason::kIsolated, detail);
+  // The outage explains why it was late, so it need not pass any test when it returns.
+  monitor_.EndExclusion(stores, ExclusionReason::kSlow);
 }
 
 }  // namespace petal

@@ -32,7 +32,7 @@ std::set<ServerId> StragglerPolicy::ListSlowServers() const {
   std::set<ServerId> servers;
   for (const StoreId store : monitor_.ListStores(ExclusionReason::kSlow)) {
     const pb::StoreRecord& record = context_.state.stores.at(store).record;
-    if (!record.is_expelled()) servers.insert(record.server());
+    if (!record.is_expelled() && !monitor_.IsDown(store)) servers.insert(record.server());
   }
   return servers;
 }
@@ -73,17 +73,24 @@ void StragglerPolicy::SuspectDevice(const TestTarget& target) {
     tasks_.Spawn(TestDevice(target));
 }
 
-Task<bool> StragglerPolicy::RepeatTest(TestTarget target, int test_count, Verdict expected) {
+Task<bool> StragglerPolicy::PassesTests(TestTarget target, int test_count) {
   for (; test_count > 0; --test_count) {
     const Verdict verdict = co_await comparison_.RunTest(target);
-    if (verdict != expected) co_return false;
+    if (verdict != Verdict::kTimely) co_return false;
   }
   co_return true;
 }
 
 Task<> StragglerPolicy::TestDevice(TestTarget target) {
   tested_devices_.insert(target.store);
-  const bool is_late = co_await RepeatTest(target, kConclusiveCount, Verdict::kLate);
+  // The queue of a slow device grows, and with it the limit of each further test.
+  const Time deadline = context_.GetTime() + context_.node.GetTiming().probe_timeout;
+  bool is_late = true;
+  for (int count = 0; is_late && count < kConclusiveCount && context_.GetTime() < deadline;
+       ++count) {
+    const Verdict verdict = co_await comparison_.RunTest(target);
+    is_late = verdict == Verdict::kLate;
+  }
   if (!is_late) MarkCovered("metadata.slowness_unconfirmed");
   if (is_late && MayBypass(target)) HandleLateTarget(target);
   // Gateways report an overloaded device all the time, and each test adds to its load.
@@ -104,7 +111,7 @@ Task<> StragglerPolicy::WaitForRecovery(TestTarget target, std::vector<StoreId> 
   for (int timely_count = 0; timely_count < kConclusiveCount && !stores.empty();) {
     co_await Sleep(context_.node.loop, kRecoveryTestInterval);
     const int test_count = target.store == 0 ? PeerComparison::kPingSeriesLength : 1;
-    const bool is_timely = co_await RepeatTest(target, test_count, Verdict::kTimely);
+    const bool is_timely = co_await PassesTests(target, test_count);
     timely_count = is_timely ? timely_count + 1 : 0;
     std::erase_if(stores, has_ended);
     // The server may have restarted at another address.

@@ -35,8 +35,8 @@ class StragglerPolicy {
   std::set<ServerId> ListSlowServers() const;
   size_t GetServerLimit() const;
   TokenBucket::Rate GetBudgetRate() const;
-  // Returns whether `test_count` consecutive tests have the `expected` verdict.
-  Task<bool> RepeatTest(TestTarget target, int test_count, PeerComparison::Verdict expected);
+  // Returns whether `test_count` consecutive tests are timely.
+  Task<bool> PassesTests(TestTarget target, int test_count);
   Task<> TestDevice(TestTarget target);
   Task<> WaitForRecovery(TestTarget target, std::vector<StoreId> stores, bool has_token);
 

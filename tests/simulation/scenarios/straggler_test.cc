@@ -209,5 +209,27 @@ TEST_F(RateLimitedStragglerTest, RequestsWaitBehindRepairWithoutABypass) {
   ExpectOnlyFalseSuspicions();
 }
 
+// Devices that serve one block at a time, at 1,000 a second.
+class SerialDeviceTest : public LoadedScenario {
+ protected:
+  SerialDeviceTest()
+      : LoadedScenario({.storage_count = 12,
+                        .drive_rate_limit = {.bytes_per_second = 1000 * kBlockSize,
+                                             .get_slowdown = [this] { return GetSlowdown(); }}}) {}
+
+  int64_t GetSlowdown() const { return simulation_.GetCurrentProcess() == slow_process_ ? 20 : 1; }
+
+  const SimulatedProcess* slow_process_ = nullptr;
+};
+
+TEST_F(SerialDeviceTest, LoadedDeviceThatBecomesSlowIsBypassedBeforeItsQueueGrowsLong) {
+  StartLoad(/*requests_per_second=*/4500);
+  simulation_.RunFor(3s);
+  slow_process_ = &GetStorage(0).GetProcess();
+  EXPECT_LT(MeasureStallMs(6s), 600);
+  EXPECT_EQ(CountEvents(" is bypassed"), 1);
+  EXPECT_EQ(CountEvents(" is used again"), 0);
+}
+
 }  // namespace
 }  // namespace petal

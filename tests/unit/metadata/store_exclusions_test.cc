@@ -52,6 +52,14 @@ TEST_F(StoreExclusionsTest, SlownessThatEndsInAnOutageIsOneFailure) {
   EXPECT_EQ(FailAndReturn({kSlow}), 1s);
 }
 
+TEST_F(StoreExclusionsTest, DeviceIsStillSlowWhenItRespondsAgain) {
+  Apply({kStart, kSlow});
+  Apply({kStart, kDown});
+  Apply({kHeartbeat});
+  EXPECT_TRUE(state_.IsUp());
+  EXPECT_TRUE(state_.Contains(kSlow));
+}
+
 TEST_F(StoreExclusionsTest, StopAndIsolationAreNoFailures) {
   FailAndReturn({kStopping, kDown});
   FailAndReturn({kIsolated});
