@@ -6,11 +6,24 @@ namespace petal {
 namespace {
 
 constexpr Duration kMaxCallTimeout = 1h;
+// Longer than the interval at which the leader repeats a call.
+constexpr Duration kFailureMemory = 3s;
 
 }  // namespace
 
+bool CallRelay::HasRecentFailure(const std::string& address) const {
+  const auto target = targets_.find(address);
+  return target != targets_.end() &&
+         target->second.failure_time > context_.GetLoop().GetTime() - kFailureMemory;
+}
+
 Task<> CallRelay::RunCall(pb::RelayCall call, Responder responder) {
+  const Time start_time = context_.GetLoop().GetTime();
   CallResult result = co_await CallServer(call);
+  if (ServerLink& link = context_.GetLink(call.address()); link.GetAnswerTime() < start_time) {
+    targets_.at(call.address()).failure_time = context_.GetLoop().GetTime();
+    link.StartPathSearch();
+  }
   if (!result.ok()) result = absl::FailedPreconditionError(GetMessage(result.status()));
   responder.Send(std::move(result));
 }

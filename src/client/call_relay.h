@@ -18,6 +18,9 @@ class CallRelay {
     tasks_.Spawn(RunCall(call, std::move(responder)));
   }
 
+  // The leader needs a path to the server, although no write set may contain it.
+  bool HasRecentFailure(const std::string& address) const;
+
  private:
   struct Target {
     // A server stops reading a connection, and so its I/O requests, at kMaxClientRequestCount.
@@ -26,6 +29,8 @@ class CallRelay {
     Semaphore permits;
     // When a call last timed out. The calls that were waiting for a permit then fail too.
     Time silence_time = Time::min();
+    // When a call last found no working connection.
+    Time failure_time = Time::min();
   };
 
   Task<> RunCall(pb::RelayCall call, Responder responder);

@@ -326,7 +326,8 @@ class ClientNode final : public Client,
         const SegmentView& view = session.FindSegment(index)->GetView();
         for (const ReplicaEntry& entry : view.config.replicas) {
           if (view.GetAddress(entry) != address) continue;
-          if (entry.IsInWriteSet()) return PathFinder::Usage::kInWriteSet;
+          if (entry.IsInWriteSet() || call_relay_.HasRecentFailure(address))
+            return PathFinder::Usage::kInWriteSet;
           usage = PathFinder::Usage::kOffline;
         }
       }

@@ -30,6 +30,7 @@ class LinkMonitor final : private ServerLink::Observer {
   void HandleBusyLink(ServerLink& link) override;
   void RecordRoundTrip(Duration latency) override;
   void HandleFailedConnection(ServerLink& link) override;
+  void StartPathSearch(ServerLink& link) override { paths_.StartSearch(link); }
 
   Duration GetCheckInterval() const { return node_.GetTiming().suspicion_timeout / 4; }
   // By then the leader has bypassed a server that is really down.

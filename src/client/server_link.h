@@ -35,6 +35,7 @@ class ServerLink {
     // For each reply and each answered ping.
     virtual void RecordRoundTrip(Duration latency) = 0;
     virtual void HandleFailedConnection(ServerLink& link) = 0;
+    virtual void StartPathSearch(ServerLink& link) = 0;
   };
 
   ServerLink(Node& node, Delegate& delegate, Observer& observer, std::string address)
@@ -52,6 +53,8 @@ class ServerLink {
   // A server that only waits for its device answers this at once. At most one is outstanding.
   void SendPing();
 
+  // For a server that has not answered a call other than an I/O request.
+  void StartPathSearch() { observer_.StartPathSearch(*this); }
   // Continues on the established `channel`, and reports a link loss.
   void ReplaceChannel(std::shared_ptr<Channel> channel, bool is_relayed);
   // Null without a connection.

@@ -114,6 +114,19 @@ INSTANTIATE_TEST_SUITE_P(Partitions, MetadataPartitionTest,
                                               info.param.includes_storage ? "WithStorage" : "");
                          });
 
+using RelayedPartitionTest = MirrorScenarioWithServers<4>;
+
+TEST_F(RelayedPartitionTest, ServerThatOnlyOtherServersReachServesAfterItsPeerIsKilled) {
+  cluster_.PartitionFromMetadata(*left_);
+  network_.Partition({"gateway-0"}, {left_->GetName()});
+  ASSERT_OK(WriteDisk());
+  simulation_.RunFor(2s);
+  ASSERT_EQ(GetState(*left_), "offline");
+  right_->Kill();
+  ASSERT_OK(RunRequest({RequestKind::kRead, 0, kDiskSize}, 2s));
+  ASSERT_OK(WriteDisk());
+}
+
 class ExpulsionTest : public MirrorScenario {
  protected:
   ExpulsionTest()
