@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "client/backlog_detector.h"
 #include "client/disk_statistics.h"
 #include "client/hedge_policy.h"
 #include "client/link_monitor.h"
@@ -50,7 +49,6 @@ class ClientContext {
     polling_deadline_ = GetLoop().GetTime() + duration;
     GetLoop().SetPollingDeadline(polling_deadline_);
   }
-  BacklogDetector& GetBacklogDetector() { return backlog_detector_; }
   bool IsPolling(Time now) const { return now < polling_deadline_; }
 
   ServerLink& GetLink(const std::string& address) { return links_.GetLink(address); }
@@ -64,7 +62,6 @@ class ClientContext {
   }
 
  private:
-  BacklogDetector backlog_detector_;
   Node& node_;
   const bool shifts_reads_;
   const bool allows_polling_;

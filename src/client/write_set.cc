@@ -70,7 +70,6 @@ bool WriteSet::Send(Member& member, IoRequest request, ByteSpan data) {
   const Time now = context_.GetLoop().GetEventTime();
   request.tag.send_time_ns = now.time_since_epoch().count();
   if (context_.IsPolling(now)) request.flags |= IoRequest::kPollingFlag;
-  if (context_.GetBacklogDetector().IsBacklogged()) request.flags |= IoRequest::kBacklogFlag;
   request.watermark = watermark_;
   link.Send(request, data);
   return true;

@@ -53,8 +53,6 @@ struct IoRequest {
   static constexpr uint32_t kSnapshotFlag = 1;
   // The gateway polls for the reply, and asks the server to poll for its device.
   static constexpr uint32_t kPollingFlag = 2;
-  // The gateway has a backlog, and asks the store to slow its repair.
-  static constexpr uint32_t kBacklogFlag = 4;
   // Another replica can serve this read, so a store with a long queue may decline it. The flags
   // from kPeerLoadShift on are then the IoReply::load that the other store last reported.
   static constexpr uint32_t kMayDeclineFlag = 0x8000;

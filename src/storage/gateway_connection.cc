@@ -231,7 +231,6 @@ GatewayConnection::Operation GatewayConnection::BeginOperation(LocalStore& store
   const Time now = store.GetContext().node.loop.GetEventTime();
   store.GetLoadMeter().BeginRequest(now, byte_count);
   store.GetActivity().RecordRequest(request.tag.segment);
-  if ((request.flags & IoRequest::kBacklogFlag) != 0) store.GetRepairBudget().RecordBacklog();
   if ((request.flags & IoRequest::kPollingFlag) != 0) {
     store.GetContext().node.loop.SetPollingDeadline(now + kMaxPollingTime);
   }

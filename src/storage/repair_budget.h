@@ -60,7 +60,6 @@ class RepairBudget {
   // Pauses other transfers for a short time, because requests wait for this device.
   void PauseForCatchUp();
 
-  void RecordBacklog() { window_.RecordBacklog(); }
   void RecordForegroundLatency(Time now, Duration latency);
 
  private:

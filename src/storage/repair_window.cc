@@ -69,7 +69,7 @@ void RepairWindow::RecordForegroundLatency(Time now, Duration latency) {
   EndInterval(now);
   interval_start_ = now;
   latency_sum_ = 0;
-  request_count_ = above_baseline_count_ = above_target_count_ = backlog_count_ = 0;
+  request_count_ = above_baseline_count_ = above_target_count_ = 0;
 }
 
 void RepairWindow::EndInterval(Time now) {
@@ -86,14 +86,14 @@ void RepairWindow::EndInterval(Time now) {
     baseline_request_count_ = std::lerp(
         baseline_request_count_, latency_sum_ / ToSeconds(now - interval_start_), kSampleWeight);
   }
-  if (now - use_time_ > kRestartTime && backlog_count_ == 0) {
+  if (now - use_time_ > kRestartTime) {
     record_count_ = kMinOpenRecordCount;
     is_in_slow_start_ = true;
     return;
   }
   // Only a window that is in use, or closed, learns anything.
   if (!was_used && record_count_ >= kMinOpenRecordCount) return;
-  const double error = get_error(std::clamp(backlog_count_, above_target_count_, request_count_));
+  const double error = get_error(above_target_count_);
   is_in_slow_start_ = is_in_slow_start_ && error < 0;
   record_count_ *= is_in_slow_start_ ? kSlowStartFactor : std::exp(-kWindowGain * error);
   record_count_ = std::clamp(record_count_, kMinRecordCount, kMaxLoadedRecordCount);

@@ -22,8 +22,6 @@ class RepairWindow {
   bool HasHeadroom() const;
 
   void RecordForegroundLatency(Time now, Duration latency);
-  // A request has arrived from a gateway with a backlog. It counts as above the target.
-  void RecordBacklog() { ++backlog_count_; }
   // A transfer within the loaded window is in flight.
   void RecordUse(Time now) { use_time_ = now; }
   void RecordIdleTransfer(uint64_t record_count, Duration duration);
@@ -46,7 +44,6 @@ class RepairWindow {
   int request_count_ = 0;
   int above_baseline_count_ = 0;
   int above_target_count_ = 0;
-  int backlog_count_ = 0;
 };
 
 }  // namespace petal
