@@ -60,13 +60,25 @@ bool MayStartCopy(const SegmentFacts& facts, const SegmentConfig& config, StoreI
          facts.reserve_replacement(home);
 }
 
+// A spare that has become a home stops covering when it copies, so it waits until the replica that
+// it covers is current again or is not expected back.
+bool MustKeepCovering(const SegmentFacts& facts, const SegmentConfig& config) {
+  return config.is_covered && !SpansTwoServers(facts, config, &ReplicaEntry::IsCurrent) &&
+         std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
+           return !entry.IsCurrent() && !config.IsExtraReplica(entry.store) &&
+                  !facts.IsHome(entry.store) && !facts.is_leaving(entry.store);
+         });
+}
+
 void AddHomes(const SegmentFacts& facts, SegmentConfig& config) {
   const bool may_delay = ToleratesFailure(facts, config);
   for (const StoreId home : facts.homes) {
     auto* entry = std::find_if(config.replicas.begin(), config.replicas.end(),
                                [&](const ReplicaEntry& each) { return each.store == home; });
     const bool is_listed = entry != config.replicas.end();
-    if (is_listed && entry->state == ReplicaState::kSpare) entry->state = ReplicaState::kSyncing;
+    if (is_listed && entry->state == ReplicaState::kSpare && !MustKeepCovering(facts, config)) {
+      entry->state = ReplicaState::kSyncing;
+    }
     if (is_listed && entry->IsInWriteSet()) continue;
     const StoreFacts store = facts.get_store(home);
     if (!store.MayJoin() || (store.is_delayed && may_delay)) continue;

@@ -62,6 +62,8 @@ struct SegmentFacts {
   // Returns whether a new home has the space for its copy, while another extra replica exists.
   std::function<bool(StoreId)> reserve_replacement = [](StoreId) { return true; };
   std::function<bool(StoreId)> is_out_of_space = [](StoreId) { return false; };
+  // Returns whether the store is expelled or draining.
+  std::function<bool(StoreId)> is_leaving = [](StoreId) { return true; };
   // Returns whether a current replica of the config may have a damaged block that is intact on the
   // store.
   std::function<bool(const SegmentConfig&, StoreId)> may_hold_last_copy =

@@ -188,6 +188,11 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
       .admit_copy = [this, id](StoreId store) { return copy_limiter_.AdmitCopy(id, store); },
       .reserve_replacement = reserve_replacement,
       .is_out_of_space = [this](StoreId store) { return context_.space.IsOutOfSpace(store); },
+      .is_leaving =
+          [this](StoreId store) {
+            const auto planned = context_.placement.stores.find(store);
+            return planned == context_.placement.stores.end() || planned->second.is_leaving;
+          },
       .may_hold_last_copy =
           [this, id](const SegmentConfig& config, StoreId store) {
             return context_.damage.MayHoldLastCopy(id, config, store);

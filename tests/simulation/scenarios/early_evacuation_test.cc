@@ -19,10 +19,16 @@ class EarlyEvacuationTest : public MirrorScenarioWithServers<5> {
     EXPECT_FALSE(HasReached("metadata.move_slots"));
   }
 
-  // Returns while the data of `right_` is being copied from the slow drive of `left_`.
-  void StartSlowEvacuation() {
+  // Its next home is a large server, which joins too late to be a spare.
+  void CrashRightServer() {
     ASSERT_OK(TakeOffline(*right_));
     ASSERT_OK(RunRequest(kWriteFirstBlock));
+    cluster_.AddStorageNode(/*size_factor=*/2);
+  }
+
+  // Returns while the data of `right_` is being copied from the slow drive of `left_`.
+  void StartSlowEvacuation() {
+    ASSERT_NO_FATAL_FAILURE(CrashRightServer());
     DriveOptions& drive = left_->GetDrives().front()->GetOptions();
     drive.min_latency = drive.max_latency = 200ms;
     ASSERT_OK(cluster_.WaitForMark("metadata.move_slots", 125s));
@@ -32,7 +38,7 @@ class EarlyEvacuationTest : public MirrorScenarioWithServers<5> {
 };
 
 TEST_F(EarlyEvacuationTest, CrashedServerIsRemirroredAfterTwoMinutes) {
-  right_->PowerOff();
+  ASSERT_NO_FATAL_FAILURE(CrashRightServer());
   ASSERT_OK(cluster_.WaitUntilHealthy(125s));
   EXPECT_FALSE(HasReached("metadata.expel"));
   simulation_.RunFor(10min);

@@ -56,6 +56,18 @@ TEST_F(SegmentRulesTest, NewHomeWaitsForSpaceUnlessTheSpareFillsItsOwnDevice) {
   EXPECT_EQ(PlanChange(facts_), std::nullopt);
 }
 
+TEST_F(SegmentRulesTest, SpareThatBecomesAHomeCoversUntilTheExpulsionOrTheReturn) {
+  BypassSecondStore();
+  facts_.homes = {1, 3};
+  EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:offline 3:syncing");
+  facts_.is_leaving = [](StoreId) { return false; };
+  EXPECT_EQ(PlanChange(facts_), std::nullopt);
+  stores_[2].liveness = Liveness::kUp;
+  EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:syncing 3:spare");
+  config_.replicas[1].state = ReplicaState::kCurrent;
+  EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:current 3:syncing");
+}
+
 TEST_F(SegmentRulesTest, MigrationDropsTheSourceWhenItPromotesTheTarget) {
   facts_.homes = {1, 3};
   EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:current 3:syncing");
