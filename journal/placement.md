@@ -108,10 +108,40 @@ until there are twice the intended templates; the 1.33 is that limit. After 34 s
 The leader used to forget a removed device once it was empty, which ended the allowance and started the
 second move. It now keeps the record while the server needs it.
 
+## New disks moved data
+
+A check of 0.3.0 saw 92 to 120 replicas a server for 20 equal disks on 12 servers, and 8% of a new cluster of 240
+move. I guessed that `PlaceDisk` was uneven. With exact reports it was within one slot, and three real runs gave 104
+to 108. I found two other causes.
+
+- `PlaceDisk` used each device's last report. Reports have different ages, so it corrected differences that did
+  not exist. It now sums the sizes of the slots.
+- Rebalancing followed disks that filled one after another, and moved data towards devices whose turn had not come.
+
+Data moved while empty disks fill a cluster to 40% in random order, with seven rounds of rebalancing:
+
+| servers × devices, disks | before | ignoring bytes while sizes change, unless slot counts agree |
+|---|---|---|
+| 12 × 4, 20 | 3.9% | 0 |
+| 240 × 1, 240 | 10.6% | 0 |
+| 240 × 12, 3,000 | 5.9% | 0 |
+
+Unequal disks leave a real imbalance, mostly between the devices of a server. With log-normal sizes on 240 × 12:
+
+| tolerance of a device under 70% full that has its share of slots | moved | worst device while growing |
+|---|---|---|
+| 20%, as for others | 3.7% | 26% |
+| 50% (kept) | 0.8% | 54% |
+| none | 0.6% | 67% |
+
+## A hot slot returned to its cooled device
+
+The planner knew only each device's utilization. The hot slot made its next device hot, which shed it to the
+cooled one, since that had the least data. Barring the cooled device for a time would only send the slot around the
+others. Stores now sample every 17th request and report their busy segments. A busy slot moves only where it does not
+make the device hot. If it saturates any device, it stays and the other slots leave.
+
 ## Not solved
 
-- A hot device sheds arbitrary slots, because the input has no load per disk. Its utilization is a lagging
-  average, so it stops at 70% of its share and not when it has cooled. In
-  `migration_test.cc`, rebalancing returns the hot slot to the cooled device two minutes later.
 - Without state there is no hysteresis between steps. An added device can stop 20% short of its siblings.
 - A few servers end with a width of only 9 to 11.

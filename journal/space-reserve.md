@@ -34,15 +34,18 @@ I assumed that if the bytes fit, the slots would. The seeds and the scenarios on
 - From three servers to two, the rings are recolored and the two exchange slots. The planner counted what each
   received, and not what it gave away.
 - Among four servers, a failed position between two different neighbors has one legal target, which can be full.
-  Another server now takes it and passes one of its own positions on.
+  Another server now takes it and passes one of its own positions on. The black-box check still found a stuck slot
+  on five servers. Random clusters then showed rings in which two servers alternate, and must all shift by one.
 - Sizes are means over a disk's segments, and change. A device that was given too much now sheds to any server.
 - One disk of 32 slots that fills 16 servers has slots of 42% of a device, and no device has room for a third. The
-  usable capacity now leaves one typical slot of slack on each device. With 200 GB disks on 4 TB devices that is
+  usable capacity now leaves one slot of slack on each device. The mean slot was too small a measure when
+  sizes were mixed, and the largest alone would let one disk halve a large cluster, so the slack is at most the bytes in such
+  slots. With 200 GB disks on 4 TB devices that is
   0.3%, within the 7% between the limits for writes and for evacuation, and costs nothing.
 
 Making each spare the future home would need no double space. It would tie the choice of spares, which must take
-microseconds and prefers connected servers, to the planner. Pacing the copies was enough: in 1,000 seeds, 55 full
-clusters lost a server and all re-mirrored.
+microseconds and prefers connected servers, to the planner. Pacing the copies was enough: in 1,400 seeds, 81 full
+clusters lost a server and re-mirrored.
 
 ## A write that no replica can store
 
