@@ -45,6 +45,16 @@ The specification says none of this.
 We also designed a record of the requests in flight inside the unpublished part of the used ring, which would
 migrate with the guest. It was dropped, because the lost dirty pages make such a migration unsafe anyway.
 
+## What it gained
+
+`docs/vhost-user.md` has the table. QEMU's CPU time fell from 75 to 28 µs a request, and nothing else changed beyond
+the noise. We expected a lower latency in `petal bench`, but its NBD client is already as direct as a virtqueue: the
+time is in the round trip to the servers and in the device.
+
+We guessed that the front end's wake-up hid a gain, and made it poll for 200 µs as KVM does. Reads took 198 µs
+(170-305) with polling and 208 (197-262) without, so that was not the cause. The gateway does not poll the rings;
+that is untried.
+
 ## Wrong guesses in the tests
 
 Comparing all memory after a migration failed in 2 of 5 runs, once by ten bytes in one page. We suspected our log. QEMU 7.2's
