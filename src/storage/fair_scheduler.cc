@@ -20,6 +20,9 @@ constexpr double kHeavyDemandRatio = 8;
 // the light disks, which raises their demand.
 constexpr double kHysteresisFactor = 0.25;
 constexpr double kMaxGuaranteedWindow = 16;
+// On the target of a copy, the window is at least what the device completes in this time.
+constexpr double kCopyTargetQueueSeconds = 0.008;
+constexpr double kMaxCopyTargetWindow = 64;
 
 }  // namespace
 
@@ -207,6 +210,12 @@ void FairScheduler::ClassifyFlows(Time now) {
   // A device that many disks keep busy cannot reach its idle latency, and needs its group commits.
   min_window_ = std::min(kMaxGuaranteedWindow,
                          std::max<double>(heavy_flow_count_, 2 * light_mean_unit_count));
+  // Nor can the target of a copy, and a heavy disk must not pay for the delay that repair causes.
+  if (load_.IsCopyTarget(now)) {
+    min_window_ = std::max(
+        min_window_,
+        std::min(kMaxCopyTargetWindow, kCopyTargetQueueSeconds * load_.GetCompletionRate(now)));
+  }
 }
 
 }  // namespace petal

@@ -262,7 +262,7 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
                IoReply::kHeavySegmentBlocks);
   const auto flags =
       static_cast<uint16_t>(operation.flags | block_limit << IoReply::kBlockLimitShift);
-  store.GetRepairBudget().RecordForegroundLatency(now, now - operation.ticket.start_time);
+  store.GetRepairBudget().RecordForegroundLatency(now, now - operation.arrival_time);
   if (result == IoResult::kRetry) store.GetMonitor().CheckHealth();
   if (const auto channel = channel_.lock()) {
     SendReply(*channel, &store, {operation.tag, result, flags}, payload);

@@ -39,6 +39,11 @@ class LoadMeter {
   uint64_t GetRepairWindow(Time now) const { return now < repair_window_end_ ? repair_window_ : 0; }
 
   // For a repair transfer that is not sized for the foreground load.
+  void RecordRepairWrite(Time now) { repair_write_time_ = now; }
+  bool IsCopyTarget(Time now) const {
+    return repair_write_time_ != Time() && now - repair_write_time_ < kCopyTargetTime;
+  }
+
   void RecordBulkTransfer(Time now) { bulk_transfer_time_ = now; }
   Time GetBulkTransferTime() const { return bulk_transfer_time_; }
 
@@ -56,6 +61,12 @@ class LoadMeter {
   double GetMeanCount(Time now) {
     Advance(now);
     return mean_count_;
+  }
+
+  // In requests a second.
+  double GetCompletionRate(Time now) {
+    Advance(now);
+    return completion_rate_;
   }
 
   // Of recent requests, by Little's law.
@@ -95,6 +106,8 @@ class LoadMeter {
   static constexpr double kMinGainSeconds = 0.004;
   // A parallel device answers reads sooner than this although many requests are outstanding.
   static constexpr Duration kMinBusyReadLatency = 2ms;
+  // Longer than the pauses of a copy at its floor, and between rounds of moves.
+  static constexpr Duration kCopyTargetTime = 2s;
   static constexpr double kAveragingSeconds = 0.1;
 
   static double ConvertToLoad(double mean_count) { return mean_count / (1 + mean_count); }
@@ -121,6 +134,7 @@ class LoadMeter {
   uint64_t outstanding_bytes_ = 0;
   uint64_t repair_window_ = 0;
   Time repair_window_end_;
+  Time repair_write_time_;
   Time bulk_transfer_time_ = Time::min();
   Time time_;
 };

@@ -167,6 +167,7 @@ uint64_t RepairBudget::GetTransferSize(Direction direction, RepairUrgency urgenc
 
 void RepairBudget::HoldUntilDurable(Semaphore::Permit turn, Future<Status> durable,
                                     RepairUrgency urgency, uint64_t record_count) {
+  load_.RecordRepairWrite(loop_.GetTime());
   writes_.Spawn(FinishWrite(std::move(turn), std::move(durable), urgency, record_count));
 }
 

@@ -33,11 +33,13 @@ class FairSchedulerTest : public ::testing::Test, public FairScheduler::Backend 
     auto dispatch = [=, this, number = disks_[disk].submitted_count++, start = loop_.GetTime()] {
       EXPECT_EQ(number, disks_[disk].dispatched_count++);
       EXPECT_LT(pending_count_++, max_pending_count_);
+      load_.BeginRequest(loop_.GetTime(), kBlockSize);
       Time& free_time = *std::min_element(free_times_.begin(), free_times_.end());
       free_time = std::max(free_time, loop_.GetTime()) + kServiceTime;
-      loop_.StartTimer(free_time - loop_.GetTime(),
+      loop_.StartTimer(free_time - loop_.GetTime() + repair_delay_,
                        [=, this, ticket = scheduler_.BeginRequest(cost)] {
                          --pending_count_;
+                         load_.EndRequest(loop_.GetTime(), kBlockSize);
                          scheduler_.EndRequest(ticket);
                          disks_[disk].latencies.push_back(loop_.GetTime() - start);
                          if (repeats) Submit(disk, true);
@@ -82,10 +84,26 @@ class FairSchedulerTest : public ::testing::Test, public FairScheduler::Backend 
   // With a limit, every request is a write.
   int max_pending_count_ = kNoLimit;
   int pending_count_ = 0;
+  Duration repair_delay_{};
   std::vector<Time> free_times_{1};
   std::map<DiskId, Counters> disks_;
   uint64_t queued_count_ = 0;
 };
+
+TEST_F(FairSchedulerTest, HeavyDiskDoesNotPayForTheDelayOfACopy) {
+  free_times_.resize(64);
+  RunLightDisk(5s);
+  StartClosedLoop(1, 32);
+  repair_delay_ = 2ms;
+  for (int second = 0; second < 10; ++second) {
+    ResetCounters();
+    load_.RecordRepairWrite(loop_.GetTime());
+    RunLightDisk(1s);
+  }
+  EXPECT_EQ(queued_count_, 0);
+  RunLightDisk(5s);
+  EXPECT_NE(queued_count_, 0);
+}
 
 TEST_F(FairSchedulerTest, QueuesNothingAmongEqualDisks) {
   for (DiskId disk = 1; disk <= 8; ++disk) StartClosedLoop(disk, 32);
