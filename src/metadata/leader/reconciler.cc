@@ -413,6 +413,13 @@ void Reconciler::RecordStuck(SegmentId id) {
       })) {
     return;
   }
+  // Such a member is the likely cause. It must not become the survivor before its verdict.
+  if (std::ranges::any_of(segment->config.replicas, [&](const ReplicaEntry& entry) {
+        return entry.IsCurrent() && HasDirectPath(entry.store) &&
+               detector_.IsSuspected(context_.state.GetAddress(entry.store));
+      })) {
+    return;
+  }
   ++stuck_probe_count_;
   changes_.Spawn(ProbeThroughOwner(id));
 }

@@ -1,6 +1,7 @@
 // A gateway reaches a server through any other one, or has it bypassed for as long as it cannot.
 
 #include "simulation/scenarios/loaded_scenario.h"
+#include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
 namespace {
@@ -61,6 +62,34 @@ TEST_F(PartialPartitionTest, GatewayThatWasCutFromEveryServerHasNoneBypassed) {
   EXPECT_LT(MeasureStallMs(5s), 12000);
   EXPECT_EQ(CountEvents(" is bypassed"), 0);
 }
+
+TEST_F(PartialPartitionTest, LeaderThatIsCutFromEveryServerBypassesOnlyThePausedOne) {
+  StartLoad(/*requests_per_second=*/200);
+  const std::string leader = cluster_.FindLeader()->GetName();
+  for (const StorageNode& node : cluster_.GetStorageNodes())
+    network_.Partition({leader}, {node.GetName()});
+  GetStorage(3).Pause();
+  EXPECT_LT(MeasureStallMs(6s), 1500);
+  EXPECT_EQ(CountEvents(" is bypassed") + CountEvents(" is down"), CountEvents("storage-3 is "));
+}
+
+// The parameter is the time between the two faults, which shifts them against the heartbeats.
+class SuspectedSurvivorTest : public MirrorScenarioWithServers<4>,
+                              public ::testing::WithParamInterface<Duration> {};
+
+TEST_P(SuspectedSurvivorTest, ServerThatOnlyTheOwnerReachesIsNotBypassedForASilentOne) {
+  for (const StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != right_) cluster_.PartitionFromMetadata(node);
+  }
+  simulation_.RunFor(GetParam());
+  right_->Pause();
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 2s));
+  EXPECT_EQ(GetState(*left_), "current");
+  EXPECT_EQ(GetCoverageCounts()["metadata.planned_bypass"], 2U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, SuspectedSurvivorTest,
+                         ::testing::Values(1100ms, 1200ms, 1300ms, 1400ms, 1500ms));
 
 class PausedRackTest : public LoadedScenario {
  protected:
