@@ -162,9 +162,12 @@ void FailureDetector::AskPeers(const std::shared_ptr<Round>& round, const TestTa
 Task<> FailureDetector::WatchForSilence(std::shared_ptr<Round> round, TestTarget target) {
   // A peer's first probe costs the server a TLS handshake, so they are asked only once it is late.
   for (Duration elapsed{}; elapsed < comparison_.GetTimeout(target);) {
-    const Duration delay = comparison_.GetTimeout(target) - elapsed;
+    const Duration timeout = comparison_.GetTimeout(target);
+    const Duration delay = elapsed == Duration::zero() ? timeout / 2 : timeout - elapsed;
     co_await Sleep(context_.node.loop, delay);
     elapsed += delay;
+    // A gateway still gets answers, so the peers may show in time that only this link is slow.
+    if (!probes_.at(target.address).slow_stores.empty()) break;
   }
   AskPeers(round, target);
   co_await Sleep(context_.node.loop, context_.node.GetTiming().probe_timeout);

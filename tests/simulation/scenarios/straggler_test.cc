@@ -184,6 +184,18 @@ TEST_F(RateLimitedStragglerTest, LargeWritesAndReadsOverloadDevicesWithoutABypas
   }
 }
 
+TEST_F(RateLimitedStragglerTest, OverloadAndABadLinkFromTheLeaderCauseNoBypass) {
+  StartLoad(/*requests_per_second=*/200);
+  CreateHotDisk();
+  const auto response = cluster_.CallAdmin("show_disk", "name: 'hot'");
+  network_.BlockLink(cluster_.FindLeader()->GetName(),
+                     response->disks(0).segments(0).replicas(0).server());
+  ClosedLoop overload(simulation_, cluster_, "hot", /*depth=*/64, kBlockSize, kHotDiskSize);
+  simulation_.RunFor(3s);
+  ASSERT_OK(overload.Stop());
+  ExpectOnlyFalseSuspicions();
+}
+
 TEST_F(RateLimitedStragglerTest, RequestsWaitBehindRepairWithoutABypass) {
   CreateHotDisk();
   const auto response = cluster_.CallAdmin("show_disk", "name: 'hot'");
