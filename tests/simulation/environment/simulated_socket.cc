@@ -15,7 +15,9 @@ class SimulatedSocket::SocketStream final : public Stream {
   ~SocketStream() override { socket_->Close(); }
 
   void SetHandler(StreamHandler* handler) override { socket_->handler_ = handler; }
-  size_t GetQueuedBytes() const override { return socket_->output_.size(); }
+  size_t GetQueuedBytes() const override {
+    return socket_->output_.size() - socket_->output_offset_;
+  }
   std::string GetPeerHost() const override { return socket_->peer_->host_->name; }
   const Identity* GetPeerIdentity() const override { return &socket_->peer_->identity_; }
   bool IsHandshaking() const override {
@@ -68,6 +70,7 @@ std::unique_ptr<Stream> SimulatedSocket::Connect(SimulatedNetwork& network, Simu
 void SimulatedSocket::Close() {
   if (!std::exchange(is_open_, false)) return;
   output_.clear();
+  output_offset_ = 0;
   SendPacket(PacketKind::kClose);
 }
 
@@ -111,17 +114,20 @@ void SimulatedSocket::SendOutput() {
   Random& random = network_->simulation_.GetRandom();
   if (random.DrawChance(options.reset_probability)) Reset();
   if (!is_established_ || unread_bytes_ >= options.window_size) return;
-  const size_t total_size = std::min(output_.size(), options.window_size - unread_bytes_);
+  const size_t total_size =
+      std::min(output_.size() - output_offset_, options.window_size - unread_bytes_);
   for (size_t offset = 0; offset < total_size;) {
     size_t size = total_size - offset;
     if (random.DrawChance(options.fragment_probability)) {
       // Half of the splits are near the start, where a message header is.
       size = random.DrawBetween(1, random.DrawChance(0.5) ? size : std::min<size_t>(size, 64));
     }
-    SendPacket(PacketKind::kData, output_.substr(offset, size));
+    SendPacket(PacketKind::kData, output_.substr(output_offset_ + offset, size));
     offset += size;
   }
-  output_.erase(0, total_size);
+  // Erasing after each small packet would take quadratic time.
+  output_offset_ += total_size;
+  if (2 * output_offset_ >= output_.size()) output_.erase(0, std::exchange(output_offset_, 0));
   unread_bytes_ += total_size;
   network_->counters_.sent_bytes += total_size;
   PETAL_CHECK(handler_ != nullptr);

@@ -66,11 +66,12 @@ class SimulatedSocket {
   bool is_delivery_scheduled_ = false;
   std::optional<Status> close_status_;  // Received, and reported after the data before it.
   std::string unfiltered_output_;       // Left by NetworkOptions::filter_output.
-  std::string output_;                  // Written and not yet sent.
-  std::list<Packet> packets_;           // In flight to the peer.
-  size_t unread_bytes_ = 0;             // In `packets_` or in the peer's `received_`.
-  std::string received_;                // Arrived and not yet read by the process.
-  std::string input_;                   // Read and not yet consumed by the handler.
+  std::string output_;                  // Written, and not yet sent from output_offset_ on.
+  size_t output_offset_ = 0;
+  std::list<Packet> packets_;  // In flight to the peer.
+  size_t unread_bytes_ = 0;    // In `packets_` or in the peer's `received_`.
+  std::string received_;       // Arrived and not yet read by the process.
+  std::string input_;          // Read and not yet consumed by the handler.
   bool has_unoffered_input_ = false;
 };
 
