@@ -34,6 +34,9 @@ revive a fenced VM, so the whole record is stored, not only name and size.
 - The first version trusted every store that answered. Review restored a sole survivor from an old image
   and read old data. A store is now checked against the boot that the stale state records.
 - Unknown stores were renumbered, and a second recovery took the gap for missing devices.
+- Three of 34,000 seeds stayed unhealthy after a recovery: a cancelled drain came back, a disk that was
+  deleted while its servers were away came back without data, and an outdated config made a whole
+  segment look lost.
 
 ## Limits of the evidence
 

@@ -62,7 +62,12 @@ void StartGeneration(GlobalState& state, const DiskEvidence& evidence, pb::DiskR
 }
 
 // Returns whether the stale config shows that only missing or rolled-back stores had every write.
-bool HasLostWriteSet(const SegmentConfig& stale_config, const StoreEvidence& stores) {
+bool HasLostWriteSet(const SegmentConfig& stale_config, const std::vector<StoredReplica>& replicas,
+                     const StoreEvidence& stores) {
+  const bool is_outdated = std::ranges::any_of(replicas, [&](const StoredReplica& replica) {
+    return replica.progress.join_epoch > stale_config.epoch;
+  });
+  if (is_outdated || !stale_config.has_owner) return false;
   return std::ranges::none_of(stale_config.replicas, [&](const ReplicaEntry& entry) {
     const auto trusted_since = stores.trusted_since.find(entry.store);
     return entry.IsInWriteSet() && trusted_since != stores.trusted_since.end() &&
@@ -85,8 +90,9 @@ SegmentConfig RebuildConfig(const SegmentConfig& stale_config, const pb::DiskRec
                        .has_owner = true};
   // With an unknown base, no replica of an earlier generation may enter this one.
   config.base = is_generation_known ? stale_config.base : config.GetStartVersion();
-  const bool may_lack_writes = (is_generation_known && HasLostWriteSet(stale_config, stores)) ||
-                               (!has_stored_replica && !stores.is_complete);
+  const bool may_lack_writes =
+      (is_generation_known && HasLostWriteSet(stale_config, replicas, stores)) ||
+      (!has_stored_replica && !stores.is_complete);
   // No seal trusts an incarnation below the fence, so the segment then needs `disk recover`.
   const Epoch incarnation = stores.fence_epoch - (may_lack_writes ? 1 : 0);
   const Version last = std::ranges::max(replicas, {}, [](const StoredReplica& replica) {
@@ -185,6 +191,9 @@ Status RebuildDisks(GlobalState& state, const StoreEvidence& stores, DiskEvidenc
   std::vector<DiskEvidence*> live_disks;
   for (auto& [id, evidence] : disks) {
     if (state.disks.contains(id)) {
+      // A store that was away at a deletion drops its replicas without learning the reason.
+      const bool had_replicas = state.disks.at(id).segments.front().config.generation != 0;
+      evidence.is_deleted |= stores.is_complete && had_replicas && evidence.segments.empty();
       if (evidence.is_deleted) state.RemoveDisk(id);
     } else if (id <= state.last_disk_id || evidence.segments.empty()) {
       evidence.is_deleted = true;

@@ -82,6 +82,17 @@ void AbandonStore(GlobalState& state, pb::StoreRecord record) {
                              record.label(), state.GetServerOf(record.id()).name()));
 }
 
+// They may have been cancelled since.
+void CancelDrains(GlobalState& state) {
+  for (const auto& [id, server] : state.servers) {
+    if (!server.is_draining()) continue;
+    pb::ServerRecord record = server;
+    record.set_is_draining(false);
+    state.PutServer(record);
+    state.AddEvent(fmt::format("the metadata recovery stopped draining {}", record.name()));
+  }
+}
+
 void AddDiskEvidence(StoreId store, const SurveyedStore& surveyed, DiskEvidenceMap& disks) {
   for (const DiskId id : surveyed.hints.deleted_disks()) disks[id].is_deleted = true;
   for (const std::string& bytes : surveyed.inventory.disks().records()) {
@@ -143,6 +154,7 @@ Status RebuildState(GlobalState& state, const SurveyedStores& stores, Epoch fenc
       store_evidence.trusted_since[id] = store.record.trusted_since();
     }
   }
+  CancelDrains(state);
   DiskEvidenceMap disks;
   std::set<uint64_t> serials(state.revoked_serials.begin(), state.revoked_serials.end());
   for (const auto& [uuid, store] : stores) {
