@@ -63,13 +63,19 @@ bool MoveChain(ClusterModel& model, std::span<const Position> chain, int& attemp
   return false;
 }
 
-void ExchangePosition(ClusterModel& model, Position failed, int& attempt_budget) {
+int GetAttemptBudget(const ClusterModel& model) {
+  return static_cast<int>(kMaxCopiedEntryCount /
+                          (1 + model.disks.size() + model.GetPositionCount()));
+}
+
+// Returns whether it has moved `failed`.
+bool ExchangePosition(ClusterModel& model, Position failed, int& attempt_budget) {
   for (const Server& server : model.servers) {
     const double free_bytes = server.free_bytes[kRequired];
     for (const Position passed : server.positions) {
       if (free_bytes < 0 || free_bytes + SumBytes(model, passed) < SumBytes(model, failed))
         continue;
-      if (MoveChain(model, std::array{failed, passed}, attempt_budget)) return;
+      if (MoveChain(model, std::array{failed, passed}, attempt_budget)) return true;
     }
   }
   // Where two servers alternate around the position, they all shift by one.
@@ -77,12 +83,21 @@ void ExchangePosition(ClusterModel& model, Position failed, int& attempt_budget)
     std::vector<Position> chain = {failed};
     while (chain.size() < std::min(kMaxChainLength, model.rings[failed.ring].servers.size())) {
       chain.push_back(GetAdjacentPosition(model, chain.back(), direction));
-      if (MoveChain(model, chain, attempt_budget)) return;
+      if (MoveChain(model, chain, attempt_budget)) return true;
     }
   }
+  return false;
 }
 
 }  // namespace
+
+void ShedByExchange(ClusterModel& model, std::span<const Position> positions) {
+  if (model.server_count > kMaxServerCount) return;
+  int attempt_budget = GetAttemptBudget(model);
+  for (const Position position : positions) {
+    if (ExchangePosition(model, position, attempt_budget)) return;
+  }
+}
 
 void EvacuateByExchange(ClusterModel& model) {
   if (model.server_count > kMaxServerCount) return;
@@ -93,8 +108,7 @@ void EvacuateByExchange(ClusterModel& model) {
     failed_positions.insert(failed_positions.end(), server.positions.begin(),
                             server.positions.end());
   }
-  auto attempt_budget =
-      static_cast<int>(kMaxCopiedEntryCount / (1 + model.disks.size() + model.GetPositionCount()));
+  int attempt_budget = GetAttemptBudget(model);
   for (const Position position : failed_positions)
     ExchangePosition(model, position, attempt_budget);
 }

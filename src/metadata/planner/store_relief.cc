@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "metadata/planner/position_exchange.h"
 #include "metadata/planner/position_moves.h"
 #include "metadata/planner/rebalancing.h"
 
@@ -75,20 +76,21 @@ void ShedToOtherServers(ClusterModel& model, StoreIndex index, int& search_count
 }
 
 // The copies to a device beyond kMaxEvacuationFill may never finish, so it moves one position to
-// any server that stays within that limit, whatever its rack.
+// any server that stays within that limit, whatever its rack. It invalidates references into
+// `model`.
 void ShedFromOverfullStore(ClusterModel& model, StoreIndex index, int& search_count) {
-  const Store& store = model.stores[index];
-  model.SetMaxFill(kMaxEvacuationFill);
-  // A copy, because a move changes the list.
-  const std::vector<Position> positions = model.servers[store.server].positions;
-  for (const Position position : positions) {
+  std::vector<Position> positions = model.servers[model.stores[index].server].positions;
+  std::erase_if(positions, [&](Position position) {
+    return !ShouldShed(model, model.stores[index], ListSlotsOnStore(model, position, index));
+  });
+  const auto ends_search = [&](Position position) {
     const std::vector<DiskSlot> slots = ListSlotsOnStore(model, position, index);
-    if (!ShouldShed(model, store, slots)) continue;
-    if (++search_count > kMaxServerSearchesPerStep || MoveToSibling(model, slots[0], kRequired) ||
-        MoveToBestServer(model, position, slots, kRequired, AcceptAnyServer)) {
-      break;
-    }
-  }
+    return ++search_count > kMaxServerSearchesPerStep ||
+           MoveToSibling(model, slots[0], kRequired) ||
+           MoveToBestServer(model, position, slots, kRequired, AcceptAnyServer);
+  };
+  model.SetMaxFill(kMaxEvacuationFill);
+  if (std::ranges::none_of(positions, ends_search)) ShedByExchange(model, positions);
   model.SetMaxFill(kMaxFill);
 }
 

@@ -286,6 +286,18 @@ TEST(PlanRebalancingTest, ConvergesAfterRandomEvents) {
   }
 }
 
+TEST(PlanRebalancingTest, OverfullDeviceShedsAlthoughEachPositionAdjoinsBothOtherServers) {
+  PlannerCluster cluster({.server_count = 3, .rack_count = 3});
+  std::vector<uint32_t> ring;
+  while (ring.size() < kDefaultSlotCount) ring.insert(ring.end(), {1, 2, 1, 3});
+  AddPlacedDisk(cluster.input, 1, {1, ring, ring});
+  cluster.SetDiskBytes(1, kTiB / 10 * 11);
+  ASSERT_TRUE(cluster.Rebalance());
+  const PlacementMetrics metrics = MeasurePlacement(cluster.input);
+  EXPECT_EQ(metrics.invalid_slot_count, 0);
+  EXPECT_LE(metrics.max_store_fill, 0.97);
+}
+
 TEST(PlanRebalancingTest, OverfullDeviceShedsToOneBeyondTheUsualLimit) {
   PlannerCluster cluster({.server_count = 4});
   cluster.CreateDisks(18, 0);
