@@ -241,3 +241,46 @@ These causes come from the record, the logs and the code. None was reproduced se
 The revocation after a healed partition counted the owner's silence during the partition, so the gateway that
 reconnected first took the disk at once. Silence now counts only from the request for a release. The bound of 5 s is
 unchanged, but a disk whose owner died long ago moves 1.75 s later.
+
+## Fourth round: a request's own copies
+
+The checker excused every wait while any two servers were down, and knew no partial partition. To show
+the gap, a gateway was paused for 7 s, without an event in the record, while two servers were down. The old
+rule found nothing in that record, and the new one found 131 violations.
+
+| source of a request's copies | verdict |
+|---|---|
+| The ring at the disk's creation | Not built. It is wrong after any bypass or move, and knows no spare. |
+| Asking the cluster which segments are available | Not built. A frozen segment would excuse itself. |
+| Replica states from `disk show`, reachability from the injected faults | Chosen. An absent replica and its covering spare count as a copy, so a bypass of the wrong server excuses nothing. That exposed findings 5 and 6. |
+
+A bypass without a spare is still trusted. The duration of `disk attach --force` is not a stall, because the
+old client is fenced and the new one has not started.
+
+### Findings
+
+Findings 4 to 6 came from 14 network namespaces on one machine. Most of those runs combined a random partition of 9 s with
+the kill or pause of one server, 12 times. The fixed timetable on separate machines showed only finding 4.
+
+| | commit | violation | result |
+|---|---|---|---|
+| 1 | fdd670f | With two neighbours down, 77 requests with reachable copies waited for up to 7.1 s. Each overlapped an earlier request that crossed into a segment without a copy. | Not fixed: overlapping requests must take effect in order. P4 allows it. The checker excuses and counts these requests. |
+| 2 | about fdd670f | At 98% of the usable capacity, one slot was not re-mirrored within 120 s. The next 8 attempts passed. | Fixed in c09f7de. |
+| 3 | 8e3ff37 | A snapshot's cut waited for a segment without a copy, and held every later write of the disk for 5.8 s. | Fixed in ffb63e4. |
+| 4 | c17d619 | A newly attached snapshot could not be read from a server that was cut from the metadata servers, for up to 29.9 s. | Fixed in 5733c47. |
+| 5 | 845fee9 | A server that only other storage servers reached was bypassed as slow. When its neighbour failed, disks waited until the partition healed, for 10.4 s. | Fixed in 8539845. |
+| 6 | 373c291 | A server that only the gateways reached was declared down. When its neighbour failed, disks waited until the partition healed, for 7.0 s. | Open. |
+
+Twice a healthy server was bypassed while its neighbour was paused, which cost 2.1 and 2.4 s.
+
+### Wrong guesses in the checker
+
+- The first rule for partitions ended an owner's lease 3 s after it lost the metadata servers, and reported
+  one `EIO`. Storage servers renew that lease, so it lasts until a takeover. The rule now ends it at the new
+  owner's first answer.
+- The checker expects space 5 s after the filler disk is deleted. In one run a server was cut from the metadata
+  servers at that time, kept the deleted data, and refused 243 writes until just after the partition healed. Its device
+  was still full, so no promise was broken. The rule is unchanged, and reports that case.
+- With `--vhost-user`, two faults failed for reasons of that protocol, and that mode now omits them. In a full cluster
+  writes waited for 8.5 s, as documented. With two neighbours down, write-zeroes requests with reachable copies waited
+  behind a trim without one, probably because the guest's kernel serializes both.

@@ -182,6 +182,18 @@ def list_silences(record: Record, gateway: str) -> list[Event]:
                for side, other_side in [(event.nodes, event.peers), (event.peers, event.nodes)])]
 
 
+def find_latest_lease_end(record: Record, client: Event, silence: Event) -> float:
+    """Returns the time by which the read lease of `client`'s silent gateway has ended."""
+    lease_end = silence.start + READ_LEASE_SECONDS
+    if silence.kind != "partition":
+        return lease_end
+    # The storage servers renew the lease until a takeover, and the new owner waits for its end.
+    return max(lease_end, min(
+        (request.end for request in record.list_requests(client.disk)
+         if record.clients[request.client_id].nodes != client.nodes and request.cell_count
+         and request.end > silence.start and not request.error), default=lease_end))
+
+
 def is_error_expected(record: Record, request: Request, crashes: list[Event],
                       full_intervals: list[Event]) -> bool:
     if request.error == NO_SPACE:
@@ -198,7 +210,7 @@ def is_error_expected(record: Record, request: Request, crashes: list[Event],
         # A silent owner loses a shared disk to the other gateway, and may not send a write again.
         # A write that starts after the owner's lease has ended is not sent, and must wait.
         return any(outage.overlaps(request.start, request.end)
-                   and request.start <= outage.start + READ_LEASE_SECONDS
+                   and request.start <= find_latest_lease_end(record, client, outage)
                    and is_moving(record, client.disk, outage.start, outage.end)
                    for outage in list_silences(record, gateway))
     start = request.start

@@ -264,6 +264,16 @@ def test_only_writes_of_a_silent_owner_of_a_shared_disk_may_fail():
     assert find_failed_checks([write_after_lease], [pause]) == {"unexpected error"}
 
 
+@pytest.mark.parametrize("write_start, has_takeover, expected", [
+    (7, True, set()), (9, True, {"unexpected error"}), (7, False, {"unexpected error"})])
+def test_owner_without_metadata_servers_has_a_lease_until_the_takeover(write_start, has_takeover,
+                                                                       expected):
+    partition = Event("partition", 1, 10, nodes=["gateway-0"], peers=METADATA_SERVERS)
+    takeover = [make_read(ZERO, 4, 8, NEW_OWNER)] if has_takeover else []
+    requests = [*takeover, make_write(1, write_start, 11, error="EIO")]
+    assert find_failed_checks(requests, [partition]) == expected
+
+
 def is_valid_order(operations):
     value = [ZERO] * 4
     for index, operation in enumerate(operations):
