@@ -37,6 +37,8 @@ I assumed that if the bytes fit, the slots would. The seeds and the scenarios on
   Another server now takes it and passes one of its own positions on. The black-box check still found a stuck slot
   on five servers. Random clusters then showed rings in which two servers alternate, and must all shift by one.
 - Sizes are means over a disk's segments, and change. A device that was given too much now sheds to any server.
+  Five of 34,000 seeds still hung. In four, that device held every second position, so it needed the exchange too. In one,
+  the block store refused a new replica past 90%, below the planner's 97%.
 - One disk of 32 slots that fills 16 servers has slots of 42% of a device, and no device has room for a third. The
   usable capacity now leaves one slot of slack on each device. The mean slot was too small a measure when
   sizes were mixed, and the largest alone would let one disk halve a large cluster, so the slack is at most the bytes in such

@@ -117,7 +117,7 @@ bool SpaceManager::HasSpaceForReplica(SegmentId segment) const {
       GetCreationSize(segment) + state_.GetReplicas().size() * kGrowthPerReplica, 0);
   return reserved_count == log_reservation_.GetBlockCount() ||
          state_.GetDataBlockCount() + reserved_count <=
-             GetBlockLimit(capacity_block_count_, kMaxWriteFill);
+             GetBlockLimit(capacity_block_count_, kMaxBackgroundRepairFill);
 }
 
 std::optional<Location> SpaceManager::AllocateOverflowBlock() {
