@@ -135,4 +135,5 @@ machine, median and range of three alternating runs:
 
 The requests fall by 40%, but the gain in throughput is within the range. Data that is fully
 scattered reads at the device's IOPS. Only rewriting it would help; that adds up to one device byte
-per byte written, helps the second scan only, and is not built.
+per byte written, helps the second scan only, and was not built then. [Defragmentation](defragmentation.md)
+came later.
