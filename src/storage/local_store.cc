@@ -59,6 +59,7 @@ void LocalStore::ApplyLayers(DiskId disk, const LayerSet& layers) {
 void LocalStore::DeleteReplica(SegmentId segment) {
   replicas_.erase(segment);
   reported_.erase(segment);
+  damaged_.erase(segment);
   quota_.SetExtra(segment, false);
   GetBlocks().DeleteReplica(segment);
 }
@@ -132,6 +133,15 @@ void LocalStore::SetReported(SegmentId segment, bool is_reported) {
   context_.request_heartbeat();
 }
 
+void LocalStore::SetDamaged(SegmentId segment, bool is_damaged) {
+  if (!is_damaged) {
+    damaged_.erase(segment);
+    return;
+  }
+  damaged_.insert(segment);
+  context_.request_heartbeat();
+}
+
 void LocalStore::ScanReplicas() {
   constexpr Duration kIntervalPerReplica = 50us;
   next_scan_time_ = context_.node.loop.GetTime() + kIntervalPerReplica * std::ssize(replicas_);
@@ -160,6 +170,7 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
   for (const SegmentId segment : std::exchange(unsent_reports_, {})) {
     if (reported_.contains(segment)) FindReplica(segment)->ReportCondition(message);
   }
+  for (const SegmentId segment : damaged_) FindReplica(segment)->ReportDamage(message);
   integrity_reporter_.AddProblems(!replicas_.empty(), message);
   memory_.SetUsedBytes(GetBlocks().GetUsage().memory_bytes);
   if (memory_.GetServerFraction() > kMaxFill) {

@@ -57,6 +57,8 @@ class LocalStore final : private FairScheduler::Backend {
 
   // Replicas whose condition goes into every heartbeat until it ends.
   void SetReported(SegmentId segment, bool is_reported);
+  // Every heartbeat lists the damaged replicas, because the leader takes an omitted one for intact.
+  void SetDamaged(SegmentId segment, bool is_damaged);
   pb::ServerHeartbeat::Store BuildHeartbeat(bool includes_disk_usage);
 
   // Returns whether a replica is in a write set that could do without it, now or once a peer has
@@ -115,6 +117,7 @@ class LocalStore final : private FairScheduler::Backend {
   FairScheduler scheduler_;
   RepairBudget repair_budget_;
   std::set<SegmentId> reported_;
+  std::set<SegmentId> damaged_;
   // Those for the next heartbeat. ScanReplicas adds all again.
   std::set<SegmentId> unsent_reports_;
   Time next_scan_time_;

@@ -428,13 +428,16 @@ void Replica::SetStalled(bool is_stalled) {
 }
 
 void Replica::UpdateReport() {
-  const bool has_damage = healer_ != nullptr && healer_->HasDamage();
   // A seal may make an inactive replica current, so the leader must know of its damage too.
-  store_.SetReported(id_, has_damage || (IsActive() && (is_synced_ || is_faulty_ || is_stalled_)));
+  store_.SetDamaged(id_, healer_ != nullptr && healer_->HasDamage());
+  store_.SetReported(id_, IsActive() && (is_synced_ || is_faulty_ || is_stalled_));
+}
+
+void Replica::ReportDamage(pb::ServerHeartbeat::Store& heartbeat) const {
+  if (healer_ != nullptr) healer_->ReportDamage(heartbeat);
 }
 
 void Replica::ReportCondition(pb::ServerHeartbeat::Store& heartbeat) const {
-  if (healer_ != nullptr) healer_->ReportDamage(heartbeat);
   if (!is_faulty_ && !is_stalled_ && !is_synced_) return;
   pb::ServerHeartbeat::Replica& report = is_faulty_    ? *heartbeat.add_faulty()
                                          : is_stalled_ ? *heartbeat.add_stalled()

@@ -57,6 +57,7 @@ class Replica {
   // The owner has not sent the writes that repair is waiting for.
   void SetStalled(bool is_stalled);
   void ReportCondition(pb::ServerHeartbeat::Store& heartbeat) const;
+  void ReportDamage(pb::ServerHeartbeat::Store& heartbeat) const;
   // Has the next heartbeat sent at once if there is a condition to report.
   void UpdateReport();
 

@@ -51,6 +51,23 @@ TEST_F(LastCopyTest, ExpelledServerReturnsAndRestoresTheBlock) {
   CheckRestoration();
 }
 
+TEST_F(LastCopyTest, ExpelledCopyIsKeptWhileManyOtherSegmentsChange) {
+  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'wide' slot_count: 1024 size_bytes: 1048576"));
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  ASSERT_NO_FATAL_FAILURE(ExpelLastCopy());
+  // Each finished move causes a heartbeat, and the leader must know of the damage after each one.
+  StorageNode& other = *std::ranges::find_if(
+      cluster_.GetStorageNodes(),
+      [&](const StorageNode& node) { return &node != right_ && GetState(node) != "current"; });
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + other.GetName() + "'"));
+  for (int count = 0; count < 2000; ++count, simulation_.RunFor(1ms)) {
+    ASSERT_EQ(cluster_.CallAdmin("show_disk", "name: 'disk'")->disks(0).health(), "unavailable");
+  }
+  EXPECT_EQ(GetState(*right_), "offline");
+  right_->Start();
+  CheckRestoration();
+}
+
 TEST_F(LastCopyTest, ExpelledCopyIsKeptThroughTransientReadErrors) {
   ASSERT_NO_FATAL_FAILURE(ExpelLastCopy());
   ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + right_->GetName() + "'"));
