@@ -46,6 +46,8 @@ Status RaceForSpace(Run& run, std::span<Filler> fillers) {
   }
   if (run.simulation.RunUntil([&] { return *reply_count == fillers.size(); },
                               SimulatedCluster::kRequestTimeout)) {
+    // A write that used a report from before the race would still be a part of it.
+    run.simulation.RunFor(50ms);
     return absl::OkStatus();
   }
   return absl::DeadlineExceededError("P4: a write waits for space");
