@@ -43,9 +43,14 @@ bool ToleratesFailure(const SegmentFacts& facts, const SegmentConfig& config) {
 }
 
 // Returns whether `entry` only stands in for an absent replica, on a device that needs the space.
+// While that replica may return, the spare holds the second copy of the writes that it has missed.
 bool IsSpareOnFullDevice(const SegmentFacts& facts, const ReplicaEntry& entry) {
   return entry.IsInWriteSet() && !entry.IsCurrent() && !facts.IsHome(entry.store) &&
-         facts.is_out_of_space(entry.store);
+         facts.is_out_of_space(entry.store) &&
+         std::ranges::any_of(facts.segment.config.replicas, [&](const ReplicaEntry& absent) {
+           return !absent.IsInWriteSet() && !facts.segment.config.IsExtraReplica(absent.store) &&
+                  facts.is_leaving(absent.store);
+         });
 }
 
 bool MayStartCopy(const SegmentFacts& facts, const SegmentConfig& config, StoreId home) {

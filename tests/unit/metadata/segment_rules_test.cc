@@ -50,6 +50,9 @@ TEST_F(SegmentRulesTest, NewHomeWaitsForSpaceUnlessTheSpareFillsItsOwnDevice) {
   facts_.homes = {1, 4};
   facts_.reserve_replacement = [](StoreId) { return false; };
   EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:offline 4:syncing");
+  const auto is_leaving = std::exchange(facts_.is_leaving, [](StoreId) { return false; });
+  EXPECT_EQ(PlanChange(facts_), std::nullopt) << "store 2 may return";
+  facts_.is_leaving = is_leaving;
   facts_.may_hold_last_copy = [](const SegmentConfig&, StoreId) { return true; };
   EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:offline 3:spare 4:syncing");
   facts_.is_out_of_space = [](StoreId) { return false; };
