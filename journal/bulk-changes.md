@@ -36,8 +36,8 @@ In the last run, healthy servers were still bypassed as slow four times, each fo
 | `status` pauses longer during a backlog | it took 12% of a cold start, and then 3% |
 
 Together they moved the median rack loss at 240 servers from 1.7 to 1.5 s. At 1,000 servers the rack and
-the cold start were faster in two of three pairs of runs, with equal medians. In five of the six pairs,
-whichever version ran second lost its rack faster, so **no gain is established.** Other work of the same
+the cold start were faster in two of three pairs of runs, with about equal medians. In all three pairs,
+whichever version ran second was faster, so **no gain is established.** Other work of the same
 release added to the leader's cost: space reservations, write limits and problems. The kill of one server
 among 1,000 went from 0.10 to 0.31 s, and we did not find out why.
 
