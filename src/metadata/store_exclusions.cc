@@ -36,8 +36,8 @@ void StartOutage(StoreExclusions& state, const ExclusionEvent& event, Time now) 
       state,
       event.reason == kDown && state.IsUp() && !state.Contains(kStopping) && !state.Contains(kSlow),
       now);
-  state.change_time = now;
-  Exclusion outage{.start_time = now,
+  if (state.FindOutage() == nullptr) state.change_time = now;
+  Exclusion outage{.start_time = state.change_time,
                    .detail = state.Contains(kStopping) ? "it was stopped" : event.detail};
   outage.is_announced = state.Contains(kStopping);
   // A slow device also exceeds the device timeout, and is no faster when it responds again.
@@ -47,7 +47,8 @@ void StartOutage(StoreExclusions& state, const ExclusionEvent& event, Time now) 
 }
 
 void StartExclusion(StoreExclusions& state, const ExclusionEvent& event, Time now) {
-  if (state.FindOutage() != nullptr || state.Contains(event.reason)) return;
+  if (state.Contains(kDown) || state.Contains(event.reason)) return;
+  if (state.Contains(kIsolated) && event.reason != kDown) return;
   Time end_time = Time::max();
   switch (event.reason) {
     case kDown:

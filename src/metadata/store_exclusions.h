@@ -15,7 +15,7 @@ namespace petal {
 // they start and end.
 
 enum class ExclusionReason : uint8_t {
-  kDown,         // Its process has exited, its peers confirm its silence, or its device has failed.
+  kDown,         // Its process has exited, nobody reaches it, or its device has failed.
   kIsolated,     // It does not reach the leader, but may still serve gateways.
   kStopping,     // It is about to shut down.
   kSlow,         // It answers much later than its peers, or has just fallen silent.

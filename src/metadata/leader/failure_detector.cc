@@ -65,6 +65,13 @@ void FailureDetector::Suspect(const std::string& address) {
 
 void FailureDetector::HandleReport(const pb::Suspect& report, uint64_t instance,
                                    bool may_start_exclusion, const std::string& gateway) {
+  if (report.slow_stores().empty()) {
+    std::vector<StoreId> isolated = sessions_.ListStores(report.address());
+    std::erase_if(isolated, [&](StoreId store) {
+      return !monitor_.GetExclusions(store).Contains(ExclusionReason::kIsolated);
+    });
+    monitor_.Exclude(isolated, ExclusionReason::kDown, "it does not answer");
+  }
   Suspect(report.address());
   if (const auto entry = probes_.find(report.address()); entry != probes_.end()) {
     Probe& probe = entry->second;
@@ -225,10 +232,11 @@ Task<> FailureDetector::RunProbe(TestTarget target) {
   }
   // Otherwise the verdict is about an earlier process or connection.
   const ServerSession* session = sessions_.FindSession(address);
-  if (session == nullptr || session->epoch == session_epoch) ApplyVerdict(address, verdict);
+  if (session == nullptr || session->epoch == session_epoch) ApplyVerdict(probe, verdict);
 }
 
-void FailureDetector::ApplyVerdict(const std::string& address, Verdict verdict) {
+void FailureDetector::ApplyVerdict(const Probe& probe, Verdict verdict) {
+  const std::string& address = probe.target.address;
   const bool is_proven = verdict == Verdict::kRefused || verdict == Verdict::kSilent;
   std::string detail =
       verdict == Verdict::kRefused ? "its process has exited" : "it does not answer";
@@ -252,7 +260,10 @@ void FailureDetector::ApplyVerdict(const std::string& address, Verdict verdict) 
   answer_times_.erase(address);
   sessions_.Close(address);
   const std::vector<StoreId> stores = sessions_.ListStores(address);
-  monitor_.Exclude(stores, is_proven ? ExclusionReason::kDown : ExclusionReason::kIsolated, detail);
+  // Gateways may still reach a silent server that none of them has reported.
+  const bool is_down =
+      verdict == Verdict::kRefused || (is_proven && probe.report_time != Time::min());
+  monitor_.Exclude(stores, is_down ? ExclusionReason::kDown : ExclusionReason::kIsolated, detail);
   // The outage explains why it was late, so it need not pass any test when it returns.
   monitor_.EndExclusion(stores, ExclusionReason::kSlow);
 }

@@ -55,7 +55,7 @@ class FailureDetector {
   void AskPeers(const std::shared_ptr<Round>& round, const TestTarget& target);
   bool IsReported(const Probe& probe) const;
   void BypassIfReported(Probe& probe);
-  void ApplyVerdict(const std::string& address, Verdict verdict);
+  void ApplyVerdict(const Probe& probe, Verdict verdict);
   bool HasMissedHeartbeats(const ServerSession& session, Duration heartbeat_interval) const;
 
   LeaderContext& context_;

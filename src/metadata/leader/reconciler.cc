@@ -135,10 +135,27 @@ void Reconciler::CheckUnderSeal(SegmentId id) {
   Mark(id, Urgency::kUrgent);
 }
 
+bool Reconciler::MayServeOwner(SegmentId id, StoreId store) const {
+  const GlobalState& state = context_.state;
+  if (!monitor_.GetExclusions(store).Contains(ExclusionReason::kIsolated) ||
+      state.FindSegment(id) == nullptr || state.stores.at(store).record.is_expelled()) {
+    return false;
+  }
+  const SegmentConfig& config = state.FindSegment(id)->config;
+  const pb::DiskRecord& disk = state.disks.at(id.disk).record;
+  const ReplicaEntry* own = config.FindReplica(store);
+  return own != nullptr && own->IsCurrent() && config.has_owner &&
+         config.generation == disk.generation() && gateways_.IsConnected(disk.owner(), id.disk) &&
+         std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
+           return entry.IsCurrent() && !monitor_.IsDown(entry.store);
+         });
+}
+
 StoreFacts Reconciler::GetStoreFacts(SegmentId id, StoreId store) const {
   // A change in progress may still name a store of a deleted disk that has since been removed.
   if (!context_.state.store_boots.contains(store)) return {.liveness = Liveness::kDown};
   StoreFacts facts = monitor_.GetFacts(store, id);
+  if (MayServeOwner(id, store)) facts.liveness = Liveness::kUnknown;
   const auto notes = notes_.find(id);
   if (notes == notes_.end()) return facts;
   if (const auto& paths = notes->second.owner_paths;
@@ -287,7 +304,8 @@ void Reconciler::Examine(SegmentId id) {
   Notes& notes = found_notes == notes_.end() ? empty_notes : found_notes->second;
   const Time now = context_.GetTime();
   const auto is_healthy = [&](const ReplicaEntry& entry) {
-    return facts->get_store(entry.store).GetUsability() == Usability::kHealthy;
+    return facts->get_store(entry.store).GetUsability() == Usability::kHealthy &&
+           !monitor_.IsDown(entry.store);
   };
   if (!facts || (!notes.needs_check && context_.state.IsSettled(id) &&
                  std::ranges::all_of(facts->segment.config.replicas, is_healthy))) {

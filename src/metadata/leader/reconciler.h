@@ -73,6 +73,9 @@ class Reconciler {
   };
 
   std::optional<SegmentFacts> GetFacts(SegmentId id);
+  // The store is isolated, but the owner has not reported it. It is not bypassed, since it could
+  // not reach its spare if the other current replica failed.
+  bool MayServeOwner(SegmentId id, StoreId store) const;
   StoreFacts GetStoreFacts(SegmentId id, StoreId store) const;
   void Mark(SegmentId id, Urgency urgency);
   // Marks about `max_count` segments of the marked stores.

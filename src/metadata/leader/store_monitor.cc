@@ -118,7 +118,8 @@ bool StoreMonitor::HasTwoServersWithout(const std::vector<StoreId>& stores,
 std::vector<StoreId> StoreMonitor::ApplyEvent(const std::vector<StoreId>& stores,
                                               const ExclusionEvent& event) {
   const auto summarize = [](const StoreExclusions& exclusions) {
-    return std::tuple(exclusions.rows.size(), exclusions.IsUp(), exclusions.Contains(kSlow));
+    return std::tuple(exclusions.rows.size(), exclusions.IsUp(), exclusions.Contains(kDown),
+                      exclusions.Contains(kSlow));
   };
   const Time now = context_.GetTime();
   std::vector<StoreId> changed_stores;
@@ -170,10 +171,11 @@ void StoreMonitor::MarkUp(const std::vector<StoreId>& stores) {
 
 void StoreMonitor::Exclude(const std::vector<StoreId>& stores, ExclusionReason reason,
                            const std::string& detail, ExclusionScope scope) {
+  const bool was_down = std::ranges::all_of(stores, [&](StoreId id) { return IsDown(id); });
   std::vector<StoreId> excluded = ApplyEvent(stores, {EventKind::kStart, reason, scope, detail});
   std::erase_if(excluded,
                 [&](StoreId id) { return context_.state.stores.at(id).record.is_expelled(); });
-  if (excluded.empty()) return;
+  if (excluded.empty() || was_down) return;
   const std::string name = DescribeStores(excluded);
   if (reason == kStopping) {
     for (const StoreId store : excluded) ReportOnlyCopies(store);

@@ -91,6 +91,30 @@ TEST_P(SuspectedSurvivorTest, ServerThatOnlyTheOwnerReachesIsNotBypassedForASile
 INSTANTIATE_TEST_SUITE_P(Delays, SuspectedSurvivorTest,
                          ::testing::Values(1100ms, 1200ms, 1300ms, 1400ms, 1500ms));
 
+using OwnerOnlyTest = MirrorScenarioWithServers<4>;
+
+// Once bypassed, it could not merge the spare's records.
+TEST_F(OwnerOnlyTest, ServerThatOnlyGatewaysReachStaysCurrentAndSurvivesItsNeighbour) {
+  cluster_.PartitionFromMetadata(*left_);
+  for (const StorageNode& node : cluster_.GetStorageNodes())
+    network_.Partition({left_->GetName()}, {node.GetName()});
+  for (int second = 0; second < 20; ++second) {
+    simulation_.RunFor(1s);
+    ASSERT_OK(RunRequest(kWriteFirstBlock, 30ms));
+  }
+  EXPECT_EQ(GetState(*left_), "current");
+  right_->Kill();
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 200ms));
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(OwnerOnlyTest, ServerThatFailedUnderAnIdleDiskIsBypassedAtTheFirstRequest) {
+  simulation_.RunFor(2min);
+  left_->PowerOff();
+  simulation_.RunFor(10s);
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 60ms));
+}
+
 class PausedRackTest : public LoadedScenario {
  protected:
   static constexpr size_t kServerCount = 120;
