@@ -56,6 +56,8 @@ because the measured round trips set the timeout there. So 15 ms stayed.
 - **A report of a slow store and a lost ping bypassed a healthy server**, whose link from the leader was cut. Such a
   server's peers are now asked early enough to clear it. A report of silence has no such veto, because a peer's one
   ping would hide packet loss.
+- **The leader and the peers declared a server down that answered every gateway.** Once bypassed it could not reach its
+  spare, so disks froze when its neighbour died. Without a gateway's report it is now only isolated, and stays current.
 - **The wrong guess about a kill** was that the leader reacts slowly. It reacts within 1 ms. The kernel closes the
   sockets of an idle killed server only after 10 to 15 ms.
 - **A bound of 6 s for every stall** failed 3 of about 14,000 seeds. Each had a drive with up to 400 ms per operation, in
