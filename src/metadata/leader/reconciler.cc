@@ -400,18 +400,26 @@ bool Reconciler::MaySeal(const SegmentFacts& facts, const Notes& notes) const {
 bool Reconciler::NeedsOwnerProbe(const SegmentFacts& facts, const Notes& notes) const {
   if (notes.owner_paths || facts.feature_level < kFeatureLevelV04) return false;
   bool reaches_all = true;
+  bool reaches_current = false;
   bool reaches_copy = false;
+  // Such a replica probably still serves the owner.
+  bool has_isolated_current = false;
   bool reaches_any = monitor_.IsUp(facts.homes[0]) || monitor_.IsUp(facts.homes[1]);
   for (const ReplicaEntry& entry : facts.segment.config.replicas) {
     const bool has_path = HasDirectPath(entry.store);
     reaches_all = reaches_all && has_path;
     reaches_copy = reaches_copy || (has_path && entry.state != ReplicaState::kSpare);
     reaches_any = reaches_any || has_path;
+    has_isolated_current |=
+        entry.IsCurrent() &&
+        monitor_.GetExclusions(entry.store).Contains(ExclusionReason::kIsolated);
+    reaches_current |= entry.IsCurrent() && has_path;
   }
   // A segment without any reachable store waits for RecordStuck.
   if (reaches_all || !reaches_any) return false;
+  const bool may_serve = !reaches_copy || (has_isolated_current && !reaches_current);
   // A takeover seals at once, which ends the old owner's lease sooner.
-  return (!reaches_copy && !facts.ChangesGeneration()) || notes.has_relayed_store ||
+  return (may_serve && !facts.ChangesGeneration()) || notes.has_relayed_store ||
          notes.retry_delay != Duration::zero();
 }
 

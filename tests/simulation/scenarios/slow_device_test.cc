@@ -58,6 +58,14 @@ TEST_F(SlowDeviceTest, ChangeOfOwnerDoesNotWaitForABypassedSlowDevice) {
   ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kWriteFirstBlock, 50ms));
 }
 
+TEST_F(SlowDeviceTest, SlowDeviceDoesNotReplaceASurvivorThatServesTheOwner) {
+  ASSERT_OK(SlowDownUntilBypassed(*left_));
+  cluster_.PartitionFromMetadata(*right_);
+  simulation_.RunFor(18s);
+  EXPECT_EQ(GetState(*right_), "current");
+  EXPECT_FALSE(HasReached("repair.merge"));
+}
+
 TEST_F(SlowDeviceTest, DevicesThatSlowDownTogetherAreNotBypassed) {
   SetAllLatencies(100ms);
   simulation_.RunFor(10s);
