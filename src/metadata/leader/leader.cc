@@ -253,6 +253,7 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
   Status status;
   if (request.has_subscribe()) {
     status = gateways_.Subscribe(channel, request.subscribe().known_epoch());
+    monitor_.ForgetGatewayReports(session->instance);
   } else if (request.has_gateway_heartbeat()) {
     session->applied_epoch = request.gateway_heartbeat().applied_epoch();
     context_.pacer.RecordApplied(channel, session->applied_epoch);

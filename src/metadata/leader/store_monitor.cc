@@ -201,6 +201,14 @@ void StoreMonitor::EndExclusion(const std::vector<StoreId>& stores, ExclusionRea
   context_.log.AddEvent(fmt::format("{} is used again: {}", DescribeStores(readmitted), detail));
 }
 
+void StoreMonitor::ForgetGatewayReports(uint64_t instance) {
+  std::vector<StoreId> stores;
+  std::ranges::copy_if(excluded_stores_, std::back_inserter(stores), [&](StoreId store) {
+    return table_[store].Contains(kUnreachable, instance);
+  });
+  EndExclusion(stores, kUnreachable, "", instance);
+}
+
 void StoreMonitor::EndUnaffordableExclusions(ExclusionReason reason) {
   std::vector<std::pair<StoreId, ExclusionScope>> candidates;
   for (const StoreId store : excluded_stores_) {

@@ -54,6 +54,9 @@ class StoreMonitor {
                const std::string& detail = "", ExclusionScope scope = kWholeStore);
   void EndExclusion(const std::vector<StoreId>& stores, ExclusionReason reason,
                     const std::string& detail = "", ExclusionScope scope = kWholeStore);
+  // Ends the kUnreachable exclusions of a gateway instance that has reconnected. A partition may
+  // have delayed the reports of its former connection, and it repeats those that still apply.
+  void ForgetGatewayReports(uint64_t instance);
 
   // Ends the exclusions whose time is over, and those that a second copy cannot do without.
   void Tick();

@@ -20,7 +20,8 @@ PlacementDisk& GetDisk(PlacementInput& input, DiskId disk) {
 }
 
 void AddSlotBytes(PlacementInput& input, StoreId store, int64_t byte_count) {
-  if ((input.store_slot_bytes[store] += byte_count) == 0) input.store_slot_bytes.erase(store);
+  input.store_slot_bytes[store] += byte_count;
+  if (input.store_slot_bytes[store] == 0) input.store_slot_bytes.erase(store);
 }
 
 int64_t GetWholeSlotBytes(const PlacementDisk& disk) {

@@ -21,9 +21,7 @@ struct DiskRequest {
   uint64_t offset = 0;
   uint64_t length = kBlockSize;
 
-  bool IsMutation() const {
-    return kind != RequestKind::kRead && kind != RequestKind::kGetExtents;
-  }
+  bool IsMutation() const { return kind != RequestKind::kRead && kind != RequestKind::kGetExtents; }
 
   friend bool operator==(const DiskRequest&, const DiskRequest&) = default;
 };

@@ -40,6 +40,18 @@ TEST_F(PartialPartitionTest, ServerThatOnlyTheMetadataServersReachStallsRequests
   EXPECT_LT(MeasureStallMs(0s), 30);
 }
 
+TEST_F(PartialPartitionTest, ReportsOfAFormerConnectionKeepNoServerBypassed) {
+  StartLoad(/*requests_per_second=*/200);
+  CutGatewayFrom(0);
+  for (size_t index = 1; index < 8; ++index)
+    network_.Partition({"storage-0"}, {GetStorage(index).GetName()});
+  ASSERT_OK(cluster_.WaitForMark("metadata.avoid_unreachable"));
+  network_.Heal();
+  network_.ResetConnections("gateway-0");
+  simulation_.RunFor(2s);
+  EXPECT_EQ(cluster_.CallAdmin("get_status")->status().health(), "ok");
+}
+
 TEST_F(PartialPartitionTest, SlowReplyDoesNotDelayALaterRelay) {
   for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Pause();
   GetStorage(0).Pause();
