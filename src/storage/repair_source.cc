@@ -34,7 +34,8 @@ CallResult ListMissedBlocks(const Replica& replica, const pb::ListMissed& reques
 
   pb::Response response;
   pb::MissedBlocks& missed = *response.mutable_missed_blocks();
-  const bool knows_base = IsOnHistory(progress, changes, gap.base);
+  const bool knows_base =
+      IsOnHistory(progress, changes, gap.base) || replica.IsOnTrimmedHistory(gap.base);
   const Version from =
       knows_base && (request.is_merge() || gap.base >= progress.horizon) ? gap.base : gap.watermark;
   *missed.mutable_from() = Encode(from);

@@ -150,5 +150,51 @@ TEST_F(ShortChangeLogTest, SpareCoversAfterItsChangeLogOverflowed) {
   EXPECT_TRUE(HasReached("repair.merge"));
 }
 
+TEST_F(ShortChangeLogTest, SpareCoversAfterItTrimmedTheGenerationOfTheBypass) {
+  // This write is in flight at the bypass, so right_ stops above the start of the spare's run.
+  ASSERT_OK(WriteToOneReplica(*right_, *left_));
+  right_->Kill();
+  network_.Heal();
+  ASSERT_OK(RunRequest({RequestKind::kWrite, kBlockSize}));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  for (uint64_t block = 2; block < 20; ++block) {
+    ASSERT_OK(RunRequest({RequestKind::kWrite, block * kBlockSize}));
+  }
+  simulation_.RunFor(6s);
+  const ReplicaProgress spare_progress = GetProgress(*FindReplica("spare"));
+  ASSERT_GT(spare_progress.horizon.generation, spare_progress.run_start.generation);
+  left_->Kill();
+  right_->Start();
+  ASSERT_OK(ReadDisk());
+  EXPECT_TRUE(HasReached("repair.merge"));
+}
+
+TEST_F(ShortChangeLogTest, TrimmedGenerationExcludesAnAbandonedWrite) {
+  ASSERT_OK(WriteToOneReplica(*right_, *left_));
+  const Version first_write = GetProgress(*right_).last;
+  // This write exceeds the network's window, so the owner crashes before the spare receives it.
+  ASSERT_OK(
+      WriteToOneReplica(*right_, *left_, {RequestKind::kWrite, 2 * kStripeSize, kStripeSize}));
+  const StorageNode& spare = *std::ranges::find_if(
+      cluster_.GetStorageNodes(),
+      [&](const StorageNode& node) { return &node != left_ && &node != right_; });
+  right_->Kill();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return GetProgress(spare).last == first_write; }, 5s));
+  CrashOwner();
+  ASSERT_OK(ForceTakeover());
+  for (uint64_t block = 0; block < 20; ++block) {
+    ASSERT_OK(
+        cluster_.RunRequest(GetGateway(1), "disk", {RequestKind::kWrite, block * kBlockSize}));
+  }
+  ASSERT_OK(ReadDisk(1));
+  simulation_.RunFor(6s);
+  ASSERT_GT(GetProgress(spare).horizon.generation, first_write.generation);
+  left_->Kill();
+  right_->Start();
+  EXPECT_EQ(ReadDisk(1).code(), StatusCode::kDeadlineExceeded);
+  ASSERT_OK(ReadEachCopy(1));
+}
+
 }  // namespace
 }  // namespace petal
