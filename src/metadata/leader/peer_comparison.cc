@@ -119,14 +119,16 @@ Task<PeerComparison::Verdict> PeerComparison::Compare(std::shared_ptr<SpeedTest>
 
 Future<std::optional<PeerComparison::Reference>> PeerComparison::TestPeers(SpeedTest& test) {
   Future<std::optional<Reference>> reference(context_.node.loop);
-  const std::vector<const ServerSession*> peers = ChoosePeers(test.target);
+  std::vector<const ServerSession*> peers = ChoosePeers(test.target);
+  // A server has no usable store until its first heartbeat. It gets no test, so `reference` must
+  // not wait for its result.
+  std::erase_if(peers, [&](const ServerSession* peer) { return FindUsableStore(*peer) == 0; });
   reference.SetAfter(peers.empty() ? Duration::zero() : context_.node.GetTiming().device_timeout,
                      std::nullopt);
   test.on_done = std::bind_front(reference.GetSetter(), std::nullopt);
   const auto missing_count = std::make_shared<size_t>((peers.size() + 1) / 2);
   for (const ServerSession* peer : peers) {
     const StoreId store = FindUsableStore(*peer);
-    if (store == 0) continue;
     const TestTarget target{context_.state.store_boots.at(store).server, peer->address,
                             test.target.store == 0 ? 0 : store};
     const std::shared_ptr<SpeedTest> started_test =

@@ -61,5 +61,23 @@ TEST_F(StallBoundTest, SilentFailureOfTheLeaderAndAServer) {
   EXPECT_LT(MeasureStallMs(0s), 400);
 }
 
+// A new leader knows a server's stores one round trip after its registration. With some of these
+// latencies, it starts to compare the silent server with its peers within that interval.
+TEST_F(StallBoundTest, SilentFailureIsProbedBeforeTheFirstHeartbeatsOfItsPeers) {
+  StartLoad(/*requests_per_second=*/300);
+  for (int index = 0; index < 6; ++index) {
+    simulation_.GetNetwork().GetOptions().min_latency = 1ms + index * 200us;
+    MetadataNode& leader = *cluster_.FindLeader();
+    StorageNode& server = GetStorage(static_cast<size_t>(index));
+    leader.PowerOff();
+    server.PowerOff();
+    simulation_.RunFor(1s);
+    leader.Start();
+    server.Start();
+    ASSERT_OK(cluster_.WaitUntilHealthy(5s));
+  }
+  EXPECT_LT(MeasureStallMs(0s), 400);
+}
+
 }  // namespace
 }  // namespace petal
