@@ -151,6 +151,20 @@ std::vector<CatchUpStep> PlanReplays(const SegmentFacts& facts, const SealEviden
   return independent;
 }
 
+void ExcludeDamagedSources(const std::vector<CatchUpStep>& replays, const Requirement& requirement,
+                           SealEvidence& evidence) {
+  for (const CatchUpStep& step : replays) {
+    const ReplicaReport* target = FindReport(evidence, step.store);
+    if (target == nullptr || !target->is_source_damaged ||
+        !MeetsRequirement(*target, requirement.version)) {
+      continue;
+    }
+    MarkCovered("metadata.damaged_tail");
+    std::erase_if(evidence.reports,
+                  [&](const ReplicaReport& report) { return report.store == step.source; });
+  }
+}
+
 std::vector<CatchUpStep> PlanMerges(const SegmentFacts& facts, const SealEvidence& evidence,
                                     const Requirement& requirement) {
   std::vector<CatchUpStep> steps;

@@ -21,6 +21,8 @@ struct ReplicaReport {
   Time lease_end;
   // Not 0 if it lacks older writes, but has prepared to serve while it merges them from this spare.
   StoreId deferred_merge_source = 0;
+  // Its catch-up stopped at a write that is damaged on the source.
+  bool is_source_damaged = false;
 };
 
 struct SealEvidence {
@@ -66,6 +68,11 @@ bool CanContinue(const SegmentFacts& facts, const SealEvidence& evidence,
 
 // Returns the steps that give every replica the last writes that only some have received.
 std::vector<CatchUpStep> PlanReplays(const SegmentFacts& facts, const SealEvidence& evidence);
+
+// Removes the report of each source of `replays` that has only a damaged copy of a write that was
+// never acknowledged. As the authority, it would replace the block's last intact version.
+void ExcludeDamagedSources(const std::vector<CatchUpStep>& replays, const Requirement& requirement,
+                           SealEvidence& evidence);
 
 // Returns alternative steps, each of which may complete a replica from one that covers its gap.
 // Empty if a complete replica exists.

@@ -368,6 +368,7 @@ Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
   pb::SealReports::Report& report = *response.mutable_seal_reports()->add_reports();
   report = BuildSealReport();
   report.set_has_deferred_merge(merge_ != nullptr);
+  report.set_is_source_damaged(absl::IsDataLoss(status));
   Status durable;
   if (merge_ == nullptr || !is_watermark_durable) durable = co_await store_.WaitDurable();
   responder.Send(durable.ok() ? CallResult(std::move(response)) : durable);

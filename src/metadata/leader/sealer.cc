@@ -128,7 +128,9 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
     if (evidence.owner_watermark) requirement = FindRequirement(facts, evidence);
   }
   if (requirement && !CanContinue(facts, evidence, *requirement)) {
-    co_await CatchUp(attempt, PlanReplays(facts, evidence));
+    const std::vector<CatchUpStep> replays = PlanReplays(facts, evidence);
+    co_await CatchUp(attempt, replays);
+    ExcludeDamagedSources(replays, *requirement, attempt.evidence);
     for (const CatchUpStep& merge : PlanMerges(facts, evidence, *requirement)) {
       if (PlanMerges(facts, evidence, *requirement).empty()) break;
       co_await CatchUp(attempt, std::vector<CatchUpStep>(1, merge));
@@ -405,6 +407,7 @@ Sealer::OptionalReport Sealer::DecodeReport(const CallResult& result, int index,
   report.highest_watermark = Decode(message.highest_watermark());
   report.lease_end = context_.GetTime() + read_lease - lease_age;
   if (!message.has_deferred_merge()) report.deferred_merge_source = 0;
+  report.is_source_damaged = message.is_source_damaged();
   return report;
 }
 

@@ -68,6 +68,16 @@ TEST_F(LastCopyTest, ExpelledCopyIsKeptWhileManyOtherSegmentsChange) {
   CheckRestoration();
 }
 
+TEST_F(LastCopyTest, TakeoverAbandonsAnUnacknowledgedWriteWhoseOnlyCopyIsDamaged) {
+  ASSERT_OK(WriteToOneReplica(*left_, *right_));
+  CrashOwner();
+  CorruptFirstBlock(*left_, /*write=*/3);
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(ReadDisk(1));
+  EXPECT_TRUE(HasReached("metadata.damaged_tail"));
+  ASSERT_OK(ReadEachCopy(1));
+}
+
 TEST_F(LastCopyTest, ExpelledCopyIsKeptThroughTransientReadErrors) {
   ASSERT_NO_FATAL_FAILURE(ExpelLastCopy());
   ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + right_->GetName() + "'"));
