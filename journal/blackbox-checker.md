@@ -260,7 +260,7 @@ old client is fenced and the new one has not started.
 ### Findings
 
 Findings 4 to 6 came from 14 network namespaces on one machine. Most of those runs combined a random partition of 9 s with
-the kill or pause of one server, 12 times. The fixed timetable on separate machines showed only finding 4.
+the kill or pause of one server, 12 times. The timetable on separate machines showed only finding 4, and then gained the other two cases.
 
 | | commit | violation | result |
 |---|---|---|---|
@@ -269,7 +269,7 @@ the kill or pause of one server, 12 times. The fixed timetable on separate machi
 | 3 | 8e3ff37 | A snapshot's cut waited for a segment without a copy, and held every later write of the disk for 5.8 s. | Fixed in ffb63e4. |
 | 4 | c17d619 | A newly attached snapshot could not be read from a server that was cut from the metadata servers, for up to 29.9 s. | Fixed in 5733c47. |
 | 5 | 845fee9 | A server that only other storage servers reached was bypassed as slow. When its neighbour failed, disks waited until the partition healed, for 10.4 s. | Fixed in 8539845. |
-| 6 | 373c291 | A server that only the gateways reached was declared down. When its neighbour failed, disks waited until the partition healed, for 7.0 s. | Open. |
+| 6 | 373c291 | A server that only the gateways reached was declared down. When its neighbour failed, disks waited until the partition healed, for 7.0 s. | Partly fixed in 81b92d4. It recurred on separate machines. |
 
 Twice a healthy server was bypassed while its neighbour was paused, which cost 2.1 and 2.4 s.
 
@@ -283,4 +283,18 @@ Twice a healthy server was bypassed while its neighbour was paused, which cost 2
   was still full, so no promise was broken. The rule is unchanged, and reports that case.
 - With `--vhost-user`, two faults failed for reasons of that protocol, and that mode now omits them. In a full cluster
   writes waited for 8.5 s, as documented. With two neighbours down, write-zeroes requests with reachable copies waited
-  behind a trim without one, probably because the guest's kernel serializes both.
+  behind a trim without one, probably because the guest's kernel serializes both. A review removed those requests, and
+  every third read still waited. That fits one connection of `qemu-nbd` at its limit of 16 requests. Neither cause is proven.
+
+### Runs on 14 machines
+
+| commit | requests | faults | violations | longest stall |
+|---|---|---|---|---|
+| 845fee9 | 0.50 million | 28 | **6 of availability**, all finding 4 | 29.0 s |
+| ed0aac4 | 0.61 million | 32 | **52 of availability**, all finding 6 | 7.9 s |
+
+The first fix for finding 6 passed three runs in network namespaces. On separate machines the isolated server was
+bypassed as slow 1.1 s into the partition, and declared down 0.14 s later.
+
+In the same run, `disk attach --force` named a gateway that had lost the metadata servers 0.3 s before. The healthy
+owner was fenced at once, and the command returned after 13 s, 2 s after the partition healed. No client was served in between.

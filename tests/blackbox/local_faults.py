@@ -413,5 +413,6 @@ GUEST_FAULT_NAMES = [name for name in FAULT_NAMES if name not in (
     "move_without_server", "recover_metadata", "return_disk", "reuse_disk_name",
     # virtio-blk has no ENOSPC, so a write waits for space.
     "fill_devices", "lose_server_when_full",
-    # A guest sends one trim or write-zeroes at a time, so one without a copy delays all others.
+    # Requests without a copy delay others, probably inside the guest: its kernel serializes trims
+    # and write-zeroes, and qemu-nbd accepts 16 requests on each connection.
     "stop_neighbours")]
