@@ -8,7 +8,7 @@
 
 namespace petal {
 
-// Forwards the leader's signed requests to storage servers that only this gateway reaches.
+// Forwards signed requests to storage servers that their authors cannot reach.
 class CallRelay {
  public:
   explicit CallRelay(ClientContext& context) : context_(context) {}

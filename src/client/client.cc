@@ -315,6 +315,12 @@ class ClientNode final : public Client,
     }
   }
 
+  void HandleServerRequest(Channel& channel, const pb::Request& request) override {
+    Responder responder(channel, request);
+    if (request.has_relay_call())
+      call_relay_.ForwardCall(request.relay_call(), std::move(responder));
+  }
+
   void HandleLinkLoss(ServerLink& link) override {
     for (auto& [id, session] : sessions_) session.HandleLinkLoss(link);
   }

@@ -43,7 +43,8 @@ void ServerLink::UseChannel(std::shared_ptr<Channel> channel, bool is_relayed) {
   is_relayed_ = is_relayed;
   channel_ = std::move(channel);
   channel_->SetHandlers(
-      {.on_frame = [this](Channel&, FrameType type, ByteSpan body) { HandleFrame(type, body); },
+      {.on_request = std::bind_front(&Delegate::HandleServerRequest, &delegate_),
+       .on_frame = [this](Channel&, FrameType type, ByteSpan body) { HandleFrame(type, body); },
        .on_closed = [this](Channel&, const Status& status) { HandleFailure(status); }});
 }
 

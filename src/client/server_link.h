@@ -24,6 +24,7 @@ class ServerLink {
     virtual void HandleReply(const IoReply& reply, ByteSpan payload) = 0;
     // The requests sent on `link` so far may never be answered.
     virtual void HandleLinkLoss(ServerLink& link) = 0;
+    virtual void HandleServerRequest(Channel& /*channel*/, const pb::Request& /*request*/) {}
   };
 
   class Observer {

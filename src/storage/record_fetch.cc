@@ -5,6 +5,7 @@
 #include "protocol/conversions.h"
 #include "storage/change_log.h"
 #include "storage/record_transfer.h"
+#include "storage/replica.h"
 
 namespace petal {
 namespace {
@@ -14,8 +15,13 @@ constexpr Duration kBusyRetryDelay = 100us;
 
 }  // namespace
 
-Task<CallResult> CallSource(LocalStore& store, const RepairSource& source, pb::Request request) {
-  return store.GetContext().peers.Call(source.address, std::move(request), kCallTimeout);
+Task<CallResult> CallSource(LocalStore& store, const RepairSource& source, SegmentId segment,
+                            pb::Request request) {
+  const Replica* replica = store.FindReplica(segment);
+  const SegmentView no_view;
+  return store.GetContext().owner_path.CallReplica(
+      replica != nullptr ? replica->GetView() : no_view, source.store, source.address,
+      std::move(request), kCallTimeout);
 }
 
 Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source, SegmentId segment,
@@ -37,7 +43,7 @@ Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source,
   fetch.set_urgency(static_cast<uint32_t>(urgency));
   fetch.set_accepts_zero_runs(true);
   PETAL_CO_ASSIGN_OR_RETURN(pb::Response response,
-                            co_await CallSource(store, source, std::move(request)));
+                            co_await CallSource(store, source, segment, std::move(request)));
 
   pb::Records& message = *response.mutable_records();
   RecordBatch batch;

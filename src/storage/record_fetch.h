@@ -26,7 +26,8 @@ struct RecordBatch {
   std::vector<ZeroRun> zero_runs;
 };
 
-Task<CallResult> CallSource(LocalStore& store, const RepairSource& source, pb::Request request);
+Task<CallResult> CallSource(LocalStore& store, const RepairSource& source, SegmentId segment,
+                            pb::Request request);
 
 // Fetches a non-empty prefix of `ranges` for a replica on `store`.
 Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source, SegmentId segment,

@@ -70,8 +70,9 @@ Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Gap gap, Version run_start
   list.set_is_merge(merge_end.has_value());
   if (merge_end) *list.mutable_merge_end() = Encode(*merge_end);
   list.set_generation(progress.last.generation);
-  PETAL_CO_ASSIGN_OR_RETURN(pb::Response response,
-                            co_await CallSource(store_, source_, std::move(request)));
+  PETAL_CO_ASSIGN_OR_RETURN(
+      pb::Response response,
+      co_await CallSource(store_, source_, replica_.GetId(), std::move(request)));
   co_return std::move(*response.mutable_missed_blocks());
 }
 
@@ -429,8 +430,9 @@ Task<Status> Repairer::ReplayTail(RepairSource source, Version target) {
   *list.mutable_segment() = Encode(replica_.GetId());
   *list.mutable_after() = Encode(replica_.GetProgress().last);
   *list.mutable_target() = Encode(target);
-  PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response,
-                            co_await CallSource(store_, source_, std::move(request)));
+  PETAL_CO_ASSIGN_OR_RETURN(
+      const pb::Response response,
+      co_await CallSource(store_, source_, replica_.GetId(), std::move(request)));
 
   MarkCovered("repair.replay_tail");
   WriteStamp stamp;

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "protocol/node.h"
+#include "storage/owner_path.h"
 #include "storage/peer_pool.h"
 #include "storage/storage_server.h"
 
@@ -13,6 +14,7 @@ struct StorageContext {
   Node& node;
   const StorageOptions& options;
   PeerPool& peers;
+  OwnerPath& owner_path;
   // Sends the next heartbeat at once.
   std::function<void()> request_heartbeat;
 };

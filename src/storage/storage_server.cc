@@ -33,7 +33,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       : options_(std::move(options)),
         node_{loop, network, options_.cluster, pb::ROLE_STORAGE, options_.name},
         peers_(node_),
-        context_{node_, options_, peers_, [this] { leader_.RequestHeartbeat(); }},
+        context_{node_, options_, peers_, owner_path_, [this] { leader_.RequestHeartbeat(); }},
         stores_(context_, std::move(devices)),
         listener_(
             node_, [this](Channel& channel) { return AcceptPeer(channel); },
@@ -182,16 +182,19 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
 
   void ApplyUpdate(const pb::MapUpdate& update) override {
     stores_.ApplyUpdate(update);
+    owner_path_.SetKey(update.view_key());
     recovery_records_.ApplyUpdate(update);
   }
 
   StatusOr<Channel::Handlers> AcceptPeer(Channel& channel) {
     const auto on_request = [this](Channel& self, const pb::Request& request) {
-      if (self.GetPeer().role() == pb::ROLE_STORAGE) return HandlePeerRequest(self, request);
+      if (self.GetPeer().role() == pb::ROLE_STORAGE)
+        return HandlePeerRequest(request, Responder(self, request));
       HandleLeaderRequest(self, request);
     };
     switch (channel.GetPeer().role()) {
       case pb::ROLE_GATEWAY: {
+        owner_path_.AddGateway(channel);
         Channel::Handlers handlers = GatewayConnection::CreateHandlers(stores_, channel);
         handlers.on_request = std::bind_front(&StorageNode::HandleGatewayRequest, this);
         return handlers;
@@ -216,6 +219,9 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     const StatusOr<pb::Request> relayed =
         stores_.OpenRelayedRequest(request.relayed_request(), responder);
     if (!relayed.ok() || relayed->has_ping()) return responder.SendStatus(relayed.status());
+    if (relayed->has_list_missed() || relayed->has_list_tail() || relayed->has_fetch_records()) {
+      return HandlePeerRequest(*relayed, std::move(responder), channel.GetPeer().name());
+    }
     DispatchLeaderRequest(*relayed, std::move(responder));
   }
 
@@ -258,10 +264,19 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     }
   }
 
-  void HandlePeerRequest(Channel& channel, const pb::Request& request) {
-    Responder responder(channel, request);
-    const auto find_source = [this](const auto& query) -> Replica* {
+  bool IsLeaderSilent() {
+    const std::shared_ptr<Channel> channel = leader_.GetChannel();
+    return !channel || node_.loop.GetTime() - channel->GetLastReceiveTime() >
+                           2 * node_.GetTiming().heartbeat_interval;
+  }
+
+  // `gateway` has relayed the request, unless it is empty. Only a segment's owner may see its data.
+  void HandlePeerRequest(const pb::Request& request, Responder responder,
+                         const std::string& gateway = "") {
+    const auto find_source = [&](const auto& query) -> Replica* {
       Replica* replica = stores_.FindReplica(query.store(), Decode(query.segment()));
+      if (replica != nullptr && !gateway.empty() && gateway != replica->GetView().owner)
+        return nullptr;
       return replica != nullptr && replica->GetStore().GetHealth().ok() ? replica : nullptr;
     };
     if (request.has_list_missed()) {
@@ -322,6 +337,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   const StorageOptions options_;
   Node node_;
   PeerPool peers_;
+  OwnerPath owner_path_{node_, peers_, [this] { return IsLeaderSilent(); }};
   StorageContext context_;
   StoreSet stores_;
   size_t booting_count_ = 0;

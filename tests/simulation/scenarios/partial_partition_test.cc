@@ -120,6 +120,21 @@ TEST_F(OwnerOnlyTest, ServerThatOnlyGatewaysReachStaysCurrentAndSurvivesItsNeigh
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(OwnerOnlyTest, BypassedServerThatOnlyGatewaysReachMergesThroughTheOwner) {
+  cluster_.PartitionFromMetadata(*left_);
+  for (const StorageNode& node : cluster_.GetStorageNodes())
+    network_.Partition({left_->GetName()}, {node.GetName()});
+  left_->Pause();
+  ASSERT_OK(WriteDisk());
+  left_->Start();
+  simulation_.RunFor(2s);
+  ASSERT_EQ(GetState(*left_), "offline");
+  right_->PowerOff();
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 3s));
+  ASSERT_OK(RunRequest({RequestKind::kRead, 0, kDiskSize}, 3s));
+  EXPECT_TRUE(HasReached("repair.through_owner"));
+}
+
 TEST_F(OwnerOnlyTest, ServerThatFailedUnderAnIdleDiskIsBypassedAtTheFirstRequest) {
   simulation_.RunFor(2min);
   left_->PowerOff();
