@@ -73,3 +73,21 @@ because the measured round trips set the timeout there. So 15 ms stayed.
 
 The aim was a third of the constants. The limiters that remain bound the leader's handshakes, its repeated probes,
 a gateway's reports and the handshakes of a returning server.
+
+## A server that only gateways reach
+
+The check on 14 machines failed at `ed0aac4` with stalls of 7.9 s. A server was cut from all other servers,
+one late reply bypassed it, and its neighbour then lost power. It could not reach its spare to merge.
+
+| option | result |
+|---|---|
+| Count a gateway's report only after 75 ms of silence, if the leader has already lost contact | Three scenarios failed. A dead server under an idle disk missed the 60 ms bound, and a paused rack stalled 1,365 ms instead of under 500. A pause of 60 ms cannot be told from a death within 60 ms. Not committed. |
+| Let the bypassed server fetch the spare's records through the owner, with signed calls (`dd52197`) | Chosen. Eight forced cases on real processes stalled for at most 1.0 s. |
+
+## What large runs of seeds found
+
+| commit | seeds | failed | causes |
+|---|---|---|---|
+| `63ade6b` | about 34,000 | 21 | Heartbeats omitted damage reports (12), re-mirroring on full drives (5), metadata recovery (3), an isolated survivor (1). |
+| `ed0aac4` | 234,064 | 4 | A damaged unacknowledged write at a takeover, delayed reports of a gateway, a spare that had trimmed a generation, and peers without a first heartbeat. |
+| `dd52197` | 123,100 | 3 | Stalls beside a metadata partition, which `a029a78` has too. Not fixed. |
