@@ -265,11 +265,11 @@ the kill or pause of one server, 12 times. The timetable on separate machines sh
 | | commit | violation | result |
 |---|---|---|---|
 | 1 | fdd670f | With two neighbours down, 77 requests with reachable copies waited for up to 7.1 s. Each overlapped an earlier request that crossed into a segment without a copy. | Not fixed: overlapping requests must take effect in order. P4 allows it. The checker excuses and counts these requests. |
-| 2 | about fdd670f | At 98% of the usable capacity, one slot was not re-mirrored within 120 s. The next 8 attempts passed. | Fixed in c09f7de. |
+| 2 | about fdd670f | At 98% of the usable capacity, one slot was not re-mirrored within 120 s. The next 8 attempts, at 84c657c, passed. | Fixed in c09f7de. |
 | 3 | 8e3ff37 | A snapshot's cut waited for a segment without a copy, and held every later write of the disk for 5.8 s. | Fixed in ffb63e4. |
 | 4 | c17d619 | A newly attached snapshot could not be read from a server that was cut from the metadata servers, for up to 29.9 s. | Fixed in 5733c47. |
 | 5 | 845fee9 | A server that only other storage servers reached was bypassed as slow. When its neighbour failed, disks waited until the partition healed, for 10.4 s. | Fixed in 8539845. |
-| 6 | 373c291 | A server that only the gateways reached was declared down. When its neighbour failed, disks waited until the partition healed, for 7.0 s. | Partly fixed in 81b92d4. It recurred on separate machines. |
+| 6 | 373c291 | A server that only the gateways reached was declared down. When its neighbour failed, disks waited until the partition healed, for 7.0 s. | Partly fixed in 81b92d4. It recurred on separate machines. Fixed in dd52197, except during a change of owner. |
 
 Twice a healthy server was bypassed while its neighbour was paused, which cost 2.1 and 2.4 s.
 
@@ -292,9 +292,14 @@ Twice a healthy server was bypassed while its neighbour was paused, which cost 2
 |---|---|---|---|---|
 | 845fee9 | 0.50 million | 28 | **6 of availability**, all finding 4 | 29.0 s |
 | ed0aac4 | 0.61 million | 32 | **52 of availability**, all finding 6 | 7.9 s |
+| dd52197 | 0.60 million | 32 | none | 1.95 s |
 
 The first fix for finding 6 passed three runs in network namespaces. On separate machines the isolated server was
 bypassed as slow 1.1 s into the partition, and declared down 0.14 s later.
 
-In the same run, `disk attach --force` named a gateway that had lost the metadata servers 0.3 s before. The healthy
+At dd52197 the same timetable did not bypass that server, so that run does not test the second fix. In network namespaces,
+a pause of 0.4 s forced the bypass for eight pairs of servers. All 56 affected segments continued on the isolated server
+during the partition, with stalls of at most 1.0 s. The runs on one machine had no violation at ed0aac4, a029a78 and dd52197.
+
+In the run at ed0aac4, `disk attach --force` named a gateway that had lost the metadata servers 0.3 s before. The healthy
 owner was fenced at once, and the command returned after 13 s, 2 s after the partition healed. No client was served in between.
