@@ -11,6 +11,7 @@ using FeatureLevel = uint32_t;
 
 inline constexpr FeatureLevel kFeatureLevelV03 = 0;
 inline constexpr FeatureLevel kFeatureLevelV04 = 1;
-inline constexpr FeatureLevel kMaxFeatureLevel = kFeatureLevelV04;
+inline constexpr FeatureLevel kFeatureLevelV05 = 2;
+inline constexpr FeatureLevel kMaxFeatureLevel = kFeatureLevelV05;
 
 }  // namespace petal
