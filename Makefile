@@ -26,7 +26,8 @@ OPTIONAL_TOOLS = $(if $(shell command -v ccache),-DCMAKE_CXX_COMPILER_LAUNCHER=c
 
 .PHONY: build package install run stop test test-release test-sanitize test-fuzz lint \
 	build-release build-sanitize build-fuzz unit-release unit-sanitize integration-release \
-	integration-sanitize generated-headers configure-tests build-packages test-packages
+	integration-sanitize generated-headers configure-tests build-packages test-packages \
+	build-old-releases
 .NOTPARALLEL:
 
 build: build/build.ninja
@@ -62,6 +63,9 @@ build-fuzz: test-packages
 		-DPETAL_SANITIZE=ON $(OPTIONAL_TOOLS)
 	cmake --build build-fuzz --parallel $(JOBS) --target fuzzers
 
+build-old-releases: test-packages
+	tests/build-releases $(JOBS)
+
 # test-VARIANT is the unit tests, the simulator and the integration tests of one build.
 test-release: unit-release integration-release
 test-sanitize: unit-sanitize integration-sanitize
@@ -72,10 +76,10 @@ unit-release: build-release
 unit-sanitize: build-sanitize
 	$(CTEST) --test-dir build-sanitize
 
-integration-release: build-release
+integration-release: build-release build-old-releases
 	PETAL_BINARY=build/petal $(PYTEST)
 
-integration-sanitize: build-sanitize
+integration-sanitize: build-sanitize build-old-releases
 	PETAL_BINARY=build-sanitize/petal $(PYTEST)
 
 test-fuzz: build-fuzz

@@ -13,8 +13,11 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 REPOSITORY = Path(__file__).resolve().parents[2]
 PETAL_BINARY = Path(os.environ.get("PETAL_BINARY", REPOSITORY / "build/petal")).resolve()
+RELEASED_VERSIONS = ("0.3.0", "0.4.0")
 FIRST_PORT = int(os.environ.get("PETAL_TEST_FIRST_PORT", "12000"))
 PORTS_PER_CLUSTER = 40
 PORT_RANGE_COUNT = 25
@@ -46,6 +49,14 @@ def run_checked(*arguments: object, **options: Any) -> str:
 
 def run_petal(*arguments: object, **options: Any) -> str:
     return run_checked(PETAL_BINARY, *arguments, **options)
+
+
+def get_release_binary(version: str) -> Path:
+    """Returns the petal command of one of RELEASED_VERSIONS."""
+    path = REPOSITORY / f"build/releases/petal-{version}"
+    if not path.exists():
+        pytest.skip(f"{path} is missing; run `make build-old-releases` in a full clone")
+    return path
 
 
 def get_petal_error(*arguments: object) -> str:

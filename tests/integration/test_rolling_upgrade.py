@@ -1,4 +1,4 @@
-"""Upgrades a cluster of PETAL_OLD_BINARY, one node at a time, under verified load."""
+"""Upgrades a cluster of each release, one node at a time, under verified load."""
 
 import itertools
 import os
@@ -6,11 +6,11 @@ import signal
 
 import pytest
 
-from local_cluster import PETAL_BINARY, run_checked, wait_until
+from local_cluster import (PETAL_BINARY, RELEASED_VERSIONS, get_release_binary, run_checked,
+                           wait_until)
 from nbd_io import has_pattern, write_pattern
 from verified_load import DISK_SIZE, VerifiedLoad
 
-OLD_BINARY = os.environ.get("PETAL_OLD_BINARY", "")
 METADATA = [f"metadata-{index}" for index in range(3)]
 STORAGE = [f"storage-{index}" for index in range(4)]
 GATEWAYS = [f"gateway-{index}" for index in range(2)]
@@ -23,21 +23,20 @@ ORDERS = {
                     for node in nodes if node],
 }
 
-pytestmark = pytest.mark.skipif(not OLD_BINARY, reason="PETAL_OLD_BINARY is not set")
-
 
 class MixedCluster:
     """A cluster that the old release creates, and whose nodes each run one of the two releases."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, old_binary):
         self.cluster = cluster
-        self.binaries = dict.fromkeys(METADATA + STORAGE + GATEWAYS, OLD_BINARY)
-        run_checked(OLD_BINARY, "cluster", "up", "--dir", cluster.directory, "--base-port",
+        self.old_binary = old_binary
+        self.binaries = dict.fromkeys(METADATA + STORAGE + GATEWAYS, old_binary)
+        run_checked(old_binary, "cluster", "up", "--dir", cluster.directory, "--base-port",
                     cluster.base_port, "--servers", len(STORAGE), "--gateways", len(GATEWAYS),
                     "--device-size", "512M")
 
     def run_old_command(self, *arguments):
-        return run_checked(OLD_BINARY, "--config", self.cluster.config_path, "--timeout", 120,
+        return run_checked(self.old_binary, "--config", self.cluster.config_path, "--timeout", 120,
                            *arguments).strip()
 
     def create_attached_disk(self, name, gateway):
@@ -69,8 +68,9 @@ class MixedCluster:
 
 
 @pytest.mark.parametrize("order", ORDERS.values(), ids=ORDERS)
-def test_rolling_upgrade_under_load(new_cluster, order):
-    mixed = MixedCluster(new_cluster)
+@pytest.mark.parametrize("version", RELEASED_VERSIONS)
+def test_rolling_upgrade_under_load(new_cluster, version, order):
+    mixed = MixedCluster(new_cluster, get_release_binary(version))
     old_level = mixed.get_feature_level()
     idle_uri = mixed.create_attached_disk("idle", "gateway-0")
     write_pattern(idle_uri, seed=1)
