@@ -95,6 +95,8 @@ class StateObserver {
 struct GlobalState {
   Epoch epoch = 0;
   FeatureLevel feature_level = kFeatureLevelV03;
+  // Distinguishes installations that share a cluster ID. Random; 0 below feature level 2.
+  uint64_t installation_id = 0;
   ServerId last_server_id = 0;
   StoreId last_store_id = 0;
   DiskId last_disk_id = 0;
