@@ -6,11 +6,14 @@ import re
 import shlex
 import shutil
 import subprocess
+import sys
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
-from local_cluster import GIB, REPOSITORY, TIMEOUT_SECONDS, LocalCluster, run_checked, wait_until
+import migration_relay
+from local_cluster import (GIB, MIB, REPOSITORY, TIMEOUT_SECONDS, LocalCluster, run_checked,
+                           wait_until)
 
 GUEST_SOURCES = Path(__file__).parent / "guest"
 KERNEL_DIRECTORY = REPOSITORY / "build/guest-kernel"
@@ -58,8 +61,9 @@ def attach_root_disk(cluster: LocalCluster, *options: str, gateway: str = "gatew
 class Qemu:
     """A QEMU process with a QMP monitor on its standard input and output."""
 
-    def __init__(self, process: "subprocess.Popen[str]") -> None:
+    def __init__(self, process: "subprocess.Popen[str]", directory: Path) -> None:
         self.process = process
+        self.hold_path = directory / migration_relay.HOLD_FILE_NAME
 
     def execute_command(self, name: str, arguments: dict[str, Any] | None = None) -> Any:
         assert self.process.stdin and self.process.stdout
@@ -72,18 +76,22 @@ class Qemu:
         raise AssertionError(f"QEMU exited during the command {name}")
 
     def start_migration(self, destination: "Qemu", address: str) -> None:
-        """Copies all memory once, and then throttles the migration until finish_migration."""
+        """Copies all memory once, and then holds the migration until finish_migration.
+
+        QEMU sends its largest memory block first, so the guest's padding ROM follows the RAM. The
+        migration cannot end while most of that ROM is unsent.
+        """
         def has_copied_memory() -> bool:
             migration = self.execute_command("query-migrate")
-            assert migration["status"] != "failed", migration
-            return bool(migration.get("ram", {}).get("dirty-sync-count", 0) >= 2)
+            assert migration["status"] in ("setup", "active"), migration
+            return self.hold_path.exists()
 
         destination.execute_command("migrate-incoming", {"uri": address})
         self.execute_command("migrate-set-parameters",
                              {"max-bandwidth": GIB // 20, "downtime-limit": 1})
-        self.execute_command("migrate", {"uri": address})
+        relay = [sys.executable, migration_relay.__file__, address.removeprefix("unix:")]
+        self.execute_command("migrate", {"uri": f"exec:exec {shlex.join(relay)}"})
         wait_until(has_copied_memory, "the first pass ends")
-        self.execute_command("migrate-set-parameters", {"max-bandwidth": 1000})
 
     def finish_migration(self) -> None:
         def is_finished() -> bool:
@@ -91,6 +99,7 @@ class Qemu:
 
         self.execute_command("migrate-set-parameters",
                              {"max-bandwidth": GIB, "downtime-limit": 1000})
+        self.hold_path.unlink(missing_ok=True)
         wait_until(is_finished, "the migration ends")
         assert self.execute_command("query-migrate")["status"] == "completed"
 
@@ -105,7 +114,7 @@ def run_qemu(directory: Path, *options: str) -> Iterator[Qemu]:
     with subprocess.Popen(command, cwd=directory, text=True, stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE) as process:
         try:
-            qemu = Qemu(process)
+            qemu = Qemu(process, directory)
             qemu.execute_command("qmp_capabilities")
             yield qemu
         finally:
@@ -126,6 +135,8 @@ class Guest:
         subprocess.run(["cpio", "--quiet", "--create", "--format=newc", "--file=../initramfs"],
                        input=paths, text=True, cwd=tree, check=True)
         (directory / "console").touch()
+        pattern = migration_relay.PADDING_PATTERN
+        (directory / "padding").write_bytes(pattern * (4 * MIB // len(pattern)))
 
     def install_root(self, uri: str, init_script: str, programs: Iterable[str] = ()) -> None:
         """Writes ext4 with busybox, and the host's `programs` and their libraries, to `uri`."""
@@ -142,7 +153,8 @@ class Guest:
             self.directory, "-chardev", "file,id=console,path=console,append=on",
             "-serial", "chardev:console", "-no-reboot", "-initrd", "initramfs",
             "-kernel", str(next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*"))),
-            "-append", "console=ttyS0 quiet panic=-1 no_timer_check", *options)
+            "-append", "console=ttyS0 quiet panic=-1 no_timer_check",
+            "-device", "pci-testdev,romfile=padding,addr=0x10", *options)
 
     def run_until_reboot(self, *options: str) -> None:
         with self.run_qemu(*options) as qemu:

@@ -164,7 +164,11 @@ TEST_F(TlsStreamTest, IsHandshakingFromTheConnectionUntilTheAuthentication) {
   RecordingStream client(client_network.Connect(address));
   EXPECT_FALSE(client.stream->IsHandshaking());
   EXPECT_EQ(client.stream->GetQueuedBytes(), 0U);
+  // A handshake can end between two polls, unless the client leaves the server's reply unread.
+  client.stream->SetReadingPaused(true);
   RunUntil([&] { return client.stream->IsHandshaking(); });
+  EXPECT_EQ(client.stream->GetPeerIdentity(), nullptr);
+  client.stream->SetReadingPaused(false);
   RunUntil([&] { return client.stream->GetPeerIdentity() != nullptr; });
   EXPECT_FALSE(client.stream->IsHandshaking());
 }
