@@ -112,13 +112,17 @@ class ServiceThread {
 };
 
 // A daemon serves its disks even if it cannot serve metrics.
-void ServeMetrics(const std::string& address, const std::list<ServiceThread>& threads) {
-  if (address.empty()) return;
+std::jthread ServeMetrics(const std::string& address, const std::list<ServiceThread>& threads) {
+  if (address.empty()) return {};
   std::vector<MetricsSource> sources(threads.size());
   std::ranges::transform(threads, sources.begin(), &ServiceThread::GetMetricsSource);
-  const Status status = StartMetricsServer(address, std::move(sources));
-  if (!status.ok()) return spdlog::error("{}", GetMessage(status));
+  StatusOr<std::jthread> server = StartMetricsServer(address, std::move(sources));
+  if (!server.ok()) {
+    spdlog::error("{}", GetMessage(server.status()));
+    return {};
+  }
   spdlog::info("serving metrics on http://{}/metrics", address);
+  return *std::move(server);
 }
 
 }  // namespace
@@ -148,8 +152,10 @@ Status RunDaemon(const DaemonOptions& options, const DaemonServices& services) {
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
 
   int signal_number = 0;
+  // It ends before `pid_file` is unlocked, which tells the next process that the port is free.
+  std::jthread metrics_server;
   if (status.ok()) {
-    ServeMetrics(services.metrics_address, threads);
+    metrics_server = ServeMetrics(services.metrics_address, threads);
     spdlog::info("started as process {}", getpid());
     sd_notify(/*unset_environment=*/0, "READY=1");
     if (options.ready_descriptor >= 0) {

@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
+#include <sys/eventfd.h>
 
 #include <array>
 #include <future>
@@ -15,6 +16,7 @@
 #include <memory>
 #include <thread>
 
+#include "runtime/uring/file_descriptor.h"
 #include "runtime/uring/resolver.h"
 
 namespace petal {
@@ -115,7 +117,8 @@ void AnswerScrape(evhttp_request* request, void* sources) {
 
 }  // namespace
 
-Status StartMetricsServer(const std::string& address, std::vector<MetricsSource> sources) {
+StatusOr<std::jthread> StartMetricsServer(const std::string& address,
+                                          std::vector<MetricsSource> sources) {
   PETAL_ASSIGN_OR_RETURN(const Address parsed, ParseAddress(address));
   PETAL_ASSIGN_OR_RETURN(const auto candidates, ResolveAddress(parsed));
   std::unique_ptr<event_base, decltype(&event_base_free)> loop(event_base_new(), event_base_free);
@@ -141,12 +144,22 @@ Status StartMetricsServer(const std::string& address, std::vector<MetricsSource>
   evhttp_set_timeout(server.get(), kIdleTimeoutSeconds);
   evhttp_set_max_headers_size(server.get(), kMaxHeaderBytes);
   evhttp_set_max_body_size(server.get(), 0);
-  std::thread([loop = std::move(loop), server = std::move(server),
-               sources = std::move(sources)]() mutable {
+  FileDescriptor stop_event(eventfd(0, EFD_CLOEXEC));
+  const auto stop_loop = [](int, short, void* base) {
+    event_base_loopbreak(static_cast<event_base*>(base));
+  };
+  if (!stop_event.IsOpen() ||
+      event_base_once(loop.get(), stop_event.Get(), EV_READ, stop_loop, loop.get(), nullptr) != 0) {
+    return absl::UnavailableError("cannot serve metrics: " + DescribeErrno(errno));
+  }
+  return std::jthread([loop = std::move(loop), server = std::move(server),
+                       stop_event = std::move(stop_event),
+                       sources = std::move(sources)](const std::stop_token& token) mutable {
+    const std::stop_callback on_stop(token, [&] { eventfd_write(stop_event.Get(), 1); });
     evhttp_set_cb(server.get(), "/metrics", AnswerScrape, &sources);
     event_base_dispatch(loop.get());
-  }).detach();
-  return absl::OkStatus();
+    server.reset();
+  });
 }
 
 }  // namespace petal

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "base/metrics.h"
@@ -15,8 +16,9 @@ using MetricsReporter = std::function<void(MetricSink&)>;
 // metrics, or drops it if that thread has stopped.
 using MetricsSource = std::function<void(std::function<void(const MetricsReporter&)>)>;
 
-// Serves http://ADDRESS/metrics in the Prometheus text format until the process exits, on a
-// thread that sleeps between scrapes. `address` is "IP:PORT" or "[IPV6]:PORT".
-Status StartMetricsServer(const std::string& address, std::vector<MetricsSource> sources);
+// Serves http://ADDRESS/metrics in the Prometheus text format on a thread that sleeps between
+// scrapes. Destroying the result frees the port. `address` is "IP:PORT" or "[IPV6]:PORT".
+StatusOr<std::jthread> StartMetricsServer(const std::string& address,
+                                          std::vector<MetricsSource> sources);
 
 }  // namespace petal
