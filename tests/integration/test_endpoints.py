@@ -13,7 +13,8 @@ import nbd
 import pytest
 
 from linux_guest import build_write_loop, run_qemu
-from local_cluster import PORTS_PER_CLUSTER, TIMEOUT_SECONDS, run_checked, run_process, wait_until
+from local_cluster import (PORTS_PER_CLUSTER, TIMEOUT_SECONDS, get_release_binary, run_checked,
+                           run_process, wait_until)
 from nbd_io import (BLOCK_SIZE, connect_nbd, get_socket_path, has_pattern, list_exports, open_nbd,
                     write_pattern)
 from verified_load import VerifiedLoad
@@ -149,11 +150,9 @@ def test_attach_reports_a_socket_that_cannot_be_created(cluster):
     write_pattern(cluster.attach_disk("disk"), seed=1)
 
 
-@pytest.mark.skipif("PETAL_OLD_BINARY" not in os.environ,
-                    reason="set PETAL_OLD_BINARY to the petal command of 0.3.0")
 def test_attachment_of_the_previous_release_keeps_its_endpoint_until_the_detach(new_cluster):
     cluster = new_cluster
-    run_checked(os.environ["PETAL_OLD_BINARY"], "cluster", "up", "--dir", cluster.directory,
+    run_checked(get_release_binary("0.3.0"), "cluster", "up", "--dir", cluster.directory,
                 "--servers", 3, "--base-port", cluster.base_port)
     old_uri = cluster.create_attached_disk("disk", "64M")
     with VerifiedLoad([old_uri]) as load:
@@ -186,6 +185,15 @@ def wait_for_writes(qemu):
 
     expected_count = get_write_count() + 5
     wait_until(lambda: get_write_count() >= expected_count, "the guest writes")
+
+
+def test_printed_options_enable_tcp_keepalive(cluster, tmp_path):
+    port = cluster.base_port + PORTS_PER_CLUSTER - 2
+    configure_gateway(cluster, f'nbd_address = "127.0.0.1:{port}"\n')
+    cluster.create_attached_disk("disk", "64M")
+    with run_qemu(tmp_path, "-S", *shlex.split(cluster.attach_disk("disk", "--format", "qemu"))):
+        wait_until(lambda: "keepalive" in run_checked("ss", "-tno", f"dport = :{port}"),
+                   "QEMU's socket has a keepalive timer")
 
 
 def test_printed_options_keep_a_vm_running_through_a_gateway_restart(cluster, tmp_path):

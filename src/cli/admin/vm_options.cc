@@ -55,7 +55,9 @@ std::vector<QemuOption> ListQemuOptions(const VmDisk& disk) {
   } else {
     node.update({{"server.type", "inet"},
                  {"server.host", disk.address.host},
-                 {"server.port", disk.address.port}});
+                 {"server.port", disk.address.port},
+                 // Otherwise QEMU waits for ever for a reply from a host that has restarted.
+                 {"server.keep-alive", "on"}});
   }
   if (disk.endpoint.uses_tls()) {
     node["tls-creds"] = node_name + "-tls";
