@@ -37,7 +37,7 @@ The specification says none of this.
 | behaviour | consequence | answer |
 |---|---|---|
 | `vhost_user_async_close` clears `started`, so `vhost_sync_dirty_bitmap` discards the log. | A gateway crash during a migration corrupts guest memory. Reproduced. | A back end that starts during a migration marks all memory dirty. |
-| A migration completes without a back end, and the table is not migrated. | The destination would repeat the wrong requests. | A clean stop leaves a mark in the used ring's event index. Without it or a table, a queue does not start. |
+| A migration completes without a back end, and the table is not migrated. | The destination would repeat the wrong requests. | A clean stop leaves a mark in the used ring. Without it or a table, a queue does not start. |
 | A reconnection starts the queues even after the VM has migrated away. | Requests left in the source's ring would overwrite the destination's newer writes. | A stop completes everything in the ring, not only what is in flight. |
 | A configuration change is ignored while the device is stopped, and not read after a reconnection. | A resize would be lost. | The gateway reports the size at each start. |
 | A disconnection while the device is stopped removes the socket's handlers for good. | The guest waits until the next pause and resume. Reproduced. | None is possible in the back end. It reports a connection that stays silent. |

@@ -19,6 +19,8 @@ namespace {
 constexpr const char* kAclAttribute = "system.posix_acl_access";
 // Every user can read in /proc/net/unix the name under which a socket was bound.
 constexpr const char* kTemporaryName = "new";
+// Tells the next process the protocol of a socket file. The bit has no effect on a socket.
+constexpr std::filesystem::perms kVhostUserMark = std::filesystem::perms::sticky_bit;
 
 // The value of kAclAttribute that admits the owner and one further user. Unlike chown, setting it
 // needs no privilege.
@@ -55,6 +57,12 @@ Status ChangeMode(const std::filesystem::path& path, mode_t mode) {
   return MakeFileError("change the mode of", path);
 }
 
+Status MarkAsVhostUser(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::permissions(path, kVhostUserMark, std::filesystem::perm_options::add, error);
+  return error ? MakeFileError("change the mode of", path) : absl::OkStatus();
+}
+
 }  // namespace
 
 Status SocketDirectory::Open() {
@@ -67,7 +75,9 @@ Status SocketDirectory::Open() {
   if (error) return MakeFileError("list", path_);
   for (const std::filesystem::directory_entry& entry : entries) {
     if (!entry.is_socket(error) || !IsAttachmentId(entry.path().filename())) continue;
-    PETAL_ASSIGN_OR_RETURN(inherited_sockets_[entry], CreateSocketFile(entry, ReadAclUid(entry)));
+    FileDescriptor& socket = inherited_sockets_[entry];
+    if ((entry.status(error).permissions() & kVhostUserMark) == kVhostUserMark) continue;
+    PETAL_ASSIGN_OR_RETURN(socket, CreateSocketFile(entry, ReadAclUid(entry)));
   }
   return absl::OkStatus();
 }
@@ -75,8 +85,14 @@ Status SocketDirectory::Open() {
 StatusOr<FileDescriptor> SocketDirectory::Listen(const pb::Attachment& attachment) {
   const std::lock_guard lock(mutex_);
   const std::filesystem::path path = GetSocketPath(attachment);
-  if (auto inherited = inherited_sockets_.extract(path)) return std::move(inherited.mapped());
-  return CreateSocketFile(path, attachment.uid());
+  const bool uses_vhost_user = attachment.protocol() == pb::Attachment::VHOST_USER;
+  auto inherited = inherited_sockets_.extract(path);
+  if (!inherited || inherited.mapped().Get() < 0) {
+    return CreateSocketFile(path, attachment.uid(), uses_vhost_user);
+  }
+  // The socket files of 0.4.0 have no mark.
+  if (uses_vhost_user) PETAL_RETURN_IF_ERROR(MarkAsVhostUser(path));
+  return std::move(inherited.mapped());
 }
 
 void SocketDirectory::RemoveSocket(const pb::Attachment& attachment) const {
@@ -94,7 +110,8 @@ std::filesystem::path SocketDirectory::GetSocketPath(const pb::Attachment& attac
 }
 
 StatusOr<FileDescriptor> SocketDirectory::CreateSocketFile(const std::filesystem::path& path,
-                                                           uint32_t uid) const {
+                                                           uint32_t uid,
+                                                           bool uses_vhost_user) const {
   const std::filesystem::path temporary_path = path_ / kTemporaryName;
   PETAL_ASSIGN_OR_RETURN(FileDescriptor socket,
                          OpenListeningSocket("unix:" + temporary_path.string()));
@@ -103,6 +120,7 @@ StatusOr<FileDescriptor> SocketDirectory::CreateSocketFile(const std::filesystem
   } else if (has_group_access_) {
     PETAL_RETURN_IF_ERROR(ChangeMode(temporary_path, S_IRUSR | S_IWUSR | S_IRGRP | S_IWGRP));
   }
+  if (uses_vhost_user) PETAL_RETURN_IF_ERROR(MarkAsVhostUser(temporary_path));
   if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeFileError("create", path);
   return socket;
 }

@@ -23,9 +23,11 @@ class SocketDirectory {
   SocketDirectory(std::filesystem::path path, bool has_group_access)
       : path_(std::move(path)), has_group_access_(has_group_access) {}
 
-  // Creates the directory, and listens again on the sockets of the previous process. Their clients
-  // then wait in the backlog until the gateway knows its attachments. Call it first, and only once
-  // no other process uses the directory.
+  // Creates the directory, and listens again on the NBD sockets of the previous process. Their
+  // clients then wait in the backlog until the gateway knows its attachments. A vhost-user socket
+  // refuses connections until then: QEMU blocks while it waits for its first reply, and version 7.2
+  // never uses the device again if that connection ends. Call it first, and only once no other
+  // process uses the directory.
   Status Open();
 
   // Returns the listening socket of `attachment`, with its permissions set.
@@ -40,11 +42,13 @@ class SocketDirectory {
 
  private:
   // Atomically replaces the file at `path` by a listening socket that `uid` may open.
-  StatusOr<FileDescriptor> CreateSocketFile(const std::filesystem::path& path, uint32_t uid) const;
+  StatusOr<FileDescriptor> CreateSocketFile(const std::filesystem::path& path, uint32_t uid,
+                                            bool uses_vhost_user = false) const;
 
   const std::filesystem::path path_;
   const bool has_group_access_;
   std::mutex mutex_;
+  // The descriptor of a vhost-user socket is closed.
   std::map<std::filesystem::path, FileDescriptor> inherited_sockets_;
 };
 

@@ -55,7 +55,7 @@ constexpr ProblemDefinition kDefinitions[] = {
      "Resolve the other problems, and check the gateway's network."},
     {kVmDeviceStopped, "vm_device_stopped", kCritical, kGateway,
      "A VM's vhost-user device for disk {disk} on {node} is stopped: {detail}",
-     "Pause and resume the VM, or reset it, as the description says."},
+     "Follow the description: it names the step that the VM needs."},
 
     {kRemirroringHeld, "remirroring_held", kWarning, kLeader,
      "{detail} servers are down together, so re-mirroring is held",

@@ -5,12 +5,14 @@ import filecmp
 import random
 import shlex
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from linux_guest import ROOT_DISK_SIZE, Guest
+from expected_failure import check_promise, mark_known_bug
+from linux_guest import ROOT_DISK_SIZE, Guest, build_write_loop, run_qemu
 from local_cluster import MIB, wait_until
 from nbd_io import connect_nbd, write_pattern
 
@@ -117,6 +119,132 @@ def test_migration_copies_every_page_that_the_gateway_wrote(new_cluster, guest, 
         assert filecmp.cmp(*paths, shallow=False)
         destination.execute_command("cont")
         wait_for_reads(guest, 17 * MIB)
+
+
+def attach_boot_disk(cluster, directory):
+    """Returns the QEMU options, as text, of a disk whose boot sector keeps writing."""
+    with connect_nbd(cluster.create_attached_disk("boot", "64M")) as handle:
+        handle.pwrite(build_write_loop(directory), 0)
+    cluster.run("disk", "detach", "boot", "--gateway", "gateway-0")
+    return cluster.attach_disk("boot", "--protocol=vhost-user", "--format=qemu")
+
+
+def wait_for_boot(cluster):
+    wait_until(lambda: cluster.run_json("disk", "show", "boot")["used_bytes"] > 16 * 4096,
+               "the boot sector has written 16 blocks")
+
+
+def test_bios_boots_from_a_queue_of_256_entries(cluster, tmp_path):
+    """SeaBIOS then keeps a variable directly behind the used ring."""
+    with run_qemu(tmp_path, *shlex.split(attach_boot_disk(cluster, tmp_path) + ",queue-size=256")):
+        wait_for_boot(cluster)
+
+
+def test_vm_continues_after_two_gateway_restarts_without_a_leader(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.create("--metadata-servers", 1)
+    with run_qemu(tmp_path, *shlex.split(attach_boot_disk(cluster, tmp_path))):
+        wait_for_boot(cluster)
+        cluster.stop_node("metadata-0")
+        for _ in range(2):
+            cluster.manage("start-node", "gateway-0")
+            # Longer than QEMU's reconnection interval.
+            time.sleep(2)
+        cluster.manage("start-node", "metadata-0")
+        wait_until(lambda: cluster.run_json("top", "--count=1", "--interval=300ms")["disks"],
+                   "the disk has requests")
+
+
+def wait_for_disconnections(qemu, expected_count):
+    wait_until(
+        lambda: str(qemu.execute_command("query-chardev")).count("disconnected") == expected_count,
+        f"QEMU lacks {expected_count} connections")
+
+
+def has_incomplete_vm(cluster):
+    return "without a complete stop" in cluster.run("status")
+
+
+def test_guest_does_not_run_if_one_of_its_disks_missed_the_end_of_a_migration(new_cluster, guest):
+    cluster = new_cluster
+    options = ["-smp", "2"]
+    for name, gateway in (("root", "gateway-0"), ("data", "gateway-1")):
+        options += shlex.split(
+            cluster.attach_disk(name, "--protocol=vhost-user", "--format=qemu", gateway=gateway))
+    with guest.run_qemu(*options) as source:
+        wait_for_reads(guest)
+        options = attach_disks(cluster, "--shared", gateway="gateway-1")
+        with guest.run_qemu(*options, "-incoming", "defer") as destination:
+            source.start_migration(destination, "unix:migration")
+            cluster.stop_node("gateway-0")
+            wait_for_disconnections(source, 1)
+            source.finish_migration()
+            console = guest.read_console()
+            wait_until(lambda: has_incomplete_vm(cluster), "status reports the VM")
+            time.sleep(3)
+            assert guest.read_console() == console
+        cluster.manage("start-node", "gateway-0")
+        source.execute_command("cont")
+        wait_for_reads(guest)
+
+
+@mark_known_bug("QEMU 7.2 ends a migration without waiting for its reconnection")
+def test_migration_that_ends_just_after_a_gateway_restart(new_cluster, guest):
+    cluster = new_cluster
+    options = [word.replace("reconnect=1", "reconnect=3600") for word in attach_disks(cluster)]
+    with guest.run_qemu(*options) as source:
+        wait_for_reads(guest)
+        options = attach_disks(cluster, "--shared", gateway="gateway-1")
+        with guest.run_qemu(*options, "-incoming", "defer") as destination:
+            source.start_migration(destination, "unix:migration")
+            cluster.manage("start-node", "gateway-0")
+            cluster.wait_until_healthy()
+            source.finish_migration()
+            expected_count = guest.read_console().count("guest: read") + 3
+            wait_until(lambda: has_incomplete_vm(cluster)
+                       or guest.read_console().count("guest: read") >= expected_count,
+                       "the guest reads, or status reports the VM")
+            check_promise(not has_incomplete_vm(cluster), "the VM continues on the destination")
+
+
+def test_vm_that_is_paused_during_a_gateway_restart_migrates(new_cluster, guest):
+    cluster = new_cluster
+    with guest.run_qemu(*attach_disks(cluster)) as source:
+        wait_for_reads(guest)
+        cluster.stop_node("gateway-0")
+        wait_for_disconnections(source, 2)
+
+        def pause_with_a_request():
+            source.execute_command("cont")
+            time.sleep(0.2)
+            source.execute_command("stop")
+            return has_unanswered_request(source)
+
+        wait_until(pause_with_a_request, "the paused guest has a request")
+        cluster.manage("start-node", "gateway-0")
+        wait_until(lambda: "seems paused" in cluster.read_log("gateway-0"),
+                   "the gateway makes QEMU update its position in the queues")
+        wait_for_disconnections(source, 0)
+        options = attach_disks(cluster, "--shared", gateway="gateway-1")
+        with guest.run_qemu(*options, "-incoming", "defer", "-S") as destination:
+            source.start_migration(destination, "unix:migration")
+            source.finish_migration()
+            wait_until(lambda: destination.execute_command("query-status")["status"] == "paused",
+                       "the destination has the state")
+            destination.execute_command("cont")
+            wait_for_reads(guest)
+
+
+def has_unanswered_request(qemu):
+    def read_index(ring_address):
+        return qemu.execute_command(
+            "human-monitor-command", {"command-line": f"xp /1hx {ring_address + 2}"}).split()[-1]
+
+    queues = [qemu.execute_command("x-query-virtio-queue-status",
+                                   {"path": device["path"], "queue": index})
+              for device in qemu.execute_command("x-query-virtio") for index in range(2)]
+    return any(read_index(queue["vring-avail"]) != read_index(queue["vring-used"])
+               for queue in queues)
 
 
 def test_requests_in_flight_survive_gateway_crashes(cluster):

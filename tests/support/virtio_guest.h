@@ -105,6 +105,7 @@ class VirtioGuest final : public BlockDevice::Delegate {
   void OnQueueStopped(uint32_t queue_index, uint16_t next_available_index) override {
     stopped_indexes[queue_index] = next_available_index;
   }
+  void OnBaseOutdated() override { ++outdated_base_count; }
 
   const std::shared_ptr<MemoryDisk> disk;
   const FileDescriptor file;
@@ -113,6 +114,7 @@ class VirtioGuest final : public BlockDevice::Delegate {
   bool uses_event_index = true;
   BlockDevice* device = nullptr;
   int interrupt_count = 0;
+  int outdated_base_count = 0;
   std::map<uint32_t, uint16_t> stopped_indexes;
 
  private:

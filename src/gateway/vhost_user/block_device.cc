@@ -12,6 +12,9 @@ namespace {
 using Kind = BlockRequest::Kind;
 
 constexpr Duration kSpaceRetryInterval = 500ms;
+constexpr Duration kPausePollInterval = 20ms;
+// A guest that ignores its completions for this many polls counts as paused.
+constexpr int kPausedPollCount = 25;
 
 }  // namespace
 
@@ -23,7 +26,8 @@ BlockDevice::BlockDevice(EventLoop& loop, std::shared_ptr<Disk> disk, GuestMemor
       delegate_(delegate),
       limits_(limits),
       batch_timer_(loop),
-      retry_timer_(loop) {}
+      retry_timer_(loop),
+      pause_timer_(loop) {}
 
 void BlockDevice::StartQueue(const Virtqueue::Config& config,
                              std::optional<InflightTable> inflight) {
@@ -38,6 +42,31 @@ void BlockDevice::StartQueue(const Virtqueue::Config& config,
   KickQueue(index);
 }
 
+void BlockDevice::WatchForPausedGuest() {
+  pause_timer_.Start(kPausePollInterval, [this] { CheckForPausedGuest(); });
+}
+
+void BlockDevice::CheckForPausedGuest() {
+  if (!failure_.ok()) return;
+  const auto has_ring = [this](bool (Virtqueue::*predicate)() const) {
+    return std::ranges::any_of(
+        queues_, [&](const auto& entry) { return (*entry.second.ring.*predicate)(); });
+  };
+  if (has_ring(&Virtqueue::HasDriverActivity)) {
+    for (const auto& [index, queue] : queues_) KickQueue(index);
+    return;
+  }
+  WatchForPausedGuest();
+  if (!IsIdle()) return;
+  // A disconnection would lose the dirty log, and a mark would then vouch for incomplete memory.
+  if (!memory_.HasLog()) {
+    for (const auto& [index, queue] : queues_) queue.ring->Stop();
+  }
+  if (has_ring(&Virtqueue::HasCompletedSinceStart) && ++idle_poll_count_ == kPausedPollCount) {
+    delegate_.OnBaseOutdated();
+  }
+}
+
 void BlockDevice::KickQueue(uint32_t queue_index) {
   Queue& queue = queues_.at(queue_index);
   if (!std::exchange(queue.is_ready, true)) ready_queues_.push_back(&queue);
@@ -49,6 +78,7 @@ void BlockDevice::KickQueue(uint32_t queue_index) {
 void BlockDevice::StopQueue(uint32_t queue_index) {
   Queue& queue = queues_.at(queue_index);
   queue.is_stopping = true;
+  pause_timer_.Cancel();
   if (queue.ring != nullptr) {
     queue.ring->LimitToAvailable();
     if (!queue.ring->KeepsRequestsAtStop()) queue.ring->RetryDeferredChains();
@@ -63,6 +93,7 @@ Status BlockDevice::MapRings(const VringAddress& address) {
 
 void BlockDevice::Close() {
   disk_.reset();
+  pause_timer_.Cancel();
   ready_queues_.clear();
   changed_queues_.clear();
   queues_.clear();
@@ -196,7 +227,7 @@ void BlockDevice::Release(Operation& operation) {
 void BlockDevice::Fail(const Status& status) {
   if (!failure_.ok()) return;
   failure_ = status;
-  spdlog::error("a VM's requests to disk {} wait until the VM is reset: {}", disk_->GetName(),
+  spdlog::error("a VM's device for disk {} takes no further requests: {}", disk_->GetName(),
                 GetMessage(status));
 }
 

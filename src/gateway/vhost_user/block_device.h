@@ -27,6 +27,9 @@ class BlockDevice {
     virtual void NotifyGuest(uint32_t queue_index) = 0;
     // Ends StopQueue. May call Close.
     virtual void OnQueueStopped(uint32_t queue_index, uint16_t next_available_index) = 0;
+    // Requests have completed for a guest that seems paused, so the front end may save a base that
+    // is behind the used index. No request is in progress. May call Close.
+    virtual void OnBaseOutdated() = 0;
 
    protected:
     ~Delegate() = default;
@@ -48,6 +51,11 @@ class BlockDevice {
   const Status& GetFailure() const { return failure_; }
   bool IsStarted(uint32_t queue_index) const { return queues_.contains(queue_index); }
   bool HasStartedQueues() const { return !queues_.empty(); }
+
+  // Call it when a front end starts the device after a reconnection. QEMU does that even for a
+  // paused VM, which it then saves without stopping the device. So until the guest shows that it
+  // runs, the idle queues carry their stop marks, and are polled.
+  void WatchForPausedGuest();
 
   // Looks for new requests in a started queue.
   void KickQueue(uint32_t queue_index);
@@ -101,6 +109,7 @@ class BlockDevice {
   void MarkChanged(Queue& queue);
   // Runs once after a batch of events: takes requests, sends interrupts and finishes stops.
   void FinishBatch();
+  void CheckForPausedGuest();
 
   // Null once closed.
   std::shared_ptr<Disk> disk_;
@@ -118,6 +127,8 @@ class BlockDevice {
   Status failure_;
   Timer batch_timer_;
   Timer retry_timer_;
+  Timer pause_timer_;
+  int idle_poll_count_ = 0;
 };
 
 }  // namespace petal::vhost_user

@@ -13,7 +13,7 @@ namespace {
 
 constexpr uint64_t kProtocolFeatures = kProtocolMultipleQueues | kProtocolSharedLog |
                                        kProtocolReplyAck | kProtocolBackEndChannel |
-                                       kProtocolConfig | kProtocolInflight;
+                                       kProtocolConfig | kProtocolInflight | kProtocolStatus;
 // QEMU passes on features that only it offered, such as VIRTIO_F_ANY_LAYOUT. Only these change the
 // meaning of the rings.
 constexpr uint64_t kIncompatibleFeatures =
@@ -58,7 +58,11 @@ Status Connection::CheckServing() const {
         "QEMU has not started it after connecting; pause and resume the VM");
   }
   if (device_.GetFailure().ok()) return absl::OkStatus();
-  return absl::UnavailableError(GetMessage(device_.GetFailure()) + "; reset the VM");
+  const char* remedy = absl::IsDataLoss(device_.GetFailure())
+                           ? "; kill this QEMU, and then resume the VM on the source, or kill the "
+                             "source's QEMU and boot the VM again"
+                           : "; reset the VM";
+  return absl::UnavailableError(GetMessage(device_.GetFailure()) + remedy);
 }
 
 void Connection::Close() {
@@ -80,6 +84,13 @@ void Connection::OnQueueStopped(uint32_t queue_index, uint16_t next_available_in
   queues_.at(queue_index).config.base = next_available_index;
   const VringState state{queue_index, next_available_index};
   CloseOnError(SendReply(Request::kGetVringBase, GetStructBytes(state)));
+}
+
+// QEMU takes the used index as the base at a disconnection, and then reconnects.
+void Connection::OnBaseOutdated() {
+  spdlog::info("the VM of disk {} seems paused; its QEMU must reconnect before it can be saved",
+               disk_->GetName());
+  Close();
 }
 
 void Connection::CloseOnError(const Status& status) {
@@ -121,6 +132,13 @@ Status Connection::AnswerQuery(Message& message) {
       return send_number(kProtocolFeatures);
     case Request::kGetQueueCount:
       return send_number(kMaxQueueCount);
+    case Request::kGetStatus:
+      // QEMU asks at the end of a start, and runs the guest only after the reply. A guest whose
+      // memory lacks pages must not run: it would use them as the data of completed reads.
+      if (device_.HasStartedQueues() && absl::IsDataLoss(device_.GetFailure())) {
+        return absl::OkStatus();
+      }
+      return send_number(device_status_);
     case Request::kGetConfig:
       return SendConfig(message);
     case Request::kGetInflightFd:
@@ -145,6 +163,10 @@ Status Connection::ApplySetting(Message& message) {
       return absl::OkStatus();
     case Request::kSetFeatures:
       return SetFeatures(message);
+    case Request::kSetStatus: {
+      PETAL_ASSIGN_OR_RETURN(device_status_, message.ReadPayload<uint64_t>());
+      return absl::OkStatus();
+    }
     case Request::kSetMemoryTable:
       return SetMemoryTable(message);
     case Request::kSetInflightFd:
@@ -336,6 +358,9 @@ Status Connection::StartQueueIfReady(Queue& queue) {
   }
   config.uses_event_index = (features_ & GetFeatureMask(VIRTIO_RING_F_EVENT_IDX)) != 0;
   const bool is_first = !device_.HasStartedQueues();
+  if (!std::exchange(has_started_device_, true) && inflight && inflight->IsInitialized()) {
+    device_.WatchForPausedGuest();
+  }
   device_.StartQueue(config, inflight);
   // The previous back end may have ended between a completion and its interrupt.
   NotifyGuest(index);

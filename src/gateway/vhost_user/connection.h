@@ -41,6 +41,7 @@ class Connection final : private BlockDevice::Delegate {
 
   void NotifyGuest(uint32_t queue_index) override;
   void OnQueueStopped(uint32_t queue_index, uint16_t next_available_index) override;
+  void OnBaseOutdated() override;
 
   void CloseOnError(const Status& status);
   Status HandleMessage(Message& message);
@@ -70,6 +71,8 @@ class Connection final : private BlockDevice::Delegate {
   // Empty after the first message.
   std::optional<Time> silence_start_ = loop_.GetTime();
   uint64_t features_ = 0;
+  uint64_t device_status_ = 0;
+  bool has_started_device_ = false;
   GuestMemory memory_;
   std::unique_ptr<SharedMemory> inflight_memory_;
   InflightDescription inflight_description_;

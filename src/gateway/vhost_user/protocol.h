@@ -29,6 +29,8 @@ enum class Request : uint32_t {
   kGetConfig = 24,
   kGetInflightFd = 31,
   kSetInflightFd = 32,
+  kSetStatus = 39,
+  kGetStatus = 40,
 };
 
 // On the back-end channel.
@@ -49,6 +51,7 @@ inline constexpr uint64_t kProtocolReplyAck = 1ULL << 3;
 inline constexpr uint64_t kProtocolBackEndChannel = 1ULL << 5;
 inline constexpr uint64_t kProtocolConfig = 1ULL << 9;
 inline constexpr uint64_t kProtocolInflight = 1ULL << 12;
+inline constexpr uint64_t kProtocolStatus = 1ULL << 16;
 
 inline constexpr size_t kMaxRegionCount = 8;
 // The messages that carry an eventfd have 8 bits for the queue's index.

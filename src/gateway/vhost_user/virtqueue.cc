@@ -11,39 +11,66 @@ namespace petal::vhost_user {
 namespace {
 
 // A stopped queue's event index is this far from its used index, which a running queue's never is.
+// Without VIRTIO_RING_F_EVENT_IDX that field need not exist, and the mark is
+// VRING_USED_F_NO_NOTIFY.
 constexpr uint16_t kStoppedEventDistance = 0x8000;
 
 }  // namespace
 
 Status Virtqueue::Start() {
   PETAL_RETURN_IF_ERROR(MapRings(config_.address));
-  notified_index_ = used_index_ = used_.GetIndex().load();
+  initial_used_index_ = notified_index_ = used_index_ = used_.GetIndex().load();
+  initial_driver_fields_ = ReadDriverFields();
   if (inflight_ && inflight_->IsInitialized()) {
     PETAL_ASSIGN_OR_RETURN(const std::vector<uint16_t> heads, inflight_->Recover(used_index_));
     if (!heads.empty()) MarkCovered("vhost_user.recovered_requests");
     recovered_heads_.assign(heads.begin(), heads.end());
     next_available_ = used_index_ + heads.size();
   } else {
-    // QEMU 7.2 completes a migration even if the source's back end has died. It then loses the
-    // requests in flight and the last dirty pages.
-    const auto distance = static_cast<uint16_t>(used_.GetEventIndex().load() - used_index_);
-    if (used_index_ != 0 && distance != kStoppedEventDistance) {
-      return absl::FailedPreconditionError(
-          "the VM was migrated or saved without a complete stop, so its requests are unknown");
-    }
     if (config_.base != used_index_) {
       return absl::InvalidArgumentError(
           fmt::format("the base {} differs from the used index {}", config_.base, used_index_));
     }
+    // QEMU 7.2 completes a migration even if the source's back end has died. It then loses the
+    // requests in flight and the last dirty pages.
+    if (used_index_ != 0 && !HasStopMark()) {
+      return absl::DataLossError(
+          "the VM was migrated or saved without a complete stop, so its state is incomplete");
+    }
     next_available_ = used_index_;
     if (inflight_) inflight_->Initialize(used_index_);
   }
-  SetEventIndex(next_available_);
+  ClearStopMark();
   return absl::OkStatus();
 }
 
 void Virtqueue::Stop() {
-  if (next_available_ == used_index_) SetEventIndex(used_index_ + kStoppedEventDistance);
+  // Start needs no mark at the used index 0, at which zeroed memory would look intact.
+  if (next_available_ != used_index_ || used_index_ == 0 || !IsUsedRingIntact()) return;
+  has_set_stop_mark_ = true;
+  SetUsedFlags(VRING_USED_F_NO_NOTIFY);
+  SetEventIndex(used_index_ + kStoppedEventDistance);
+}
+
+bool Virtqueue::HasStopMark() const {
+  // A VM that was saved under 0.4.0 has the mark in the event index, whatever its features.
+  const auto distance = static_cast<uint16_t>(used_.GetEventIndex().load() - used_index_);
+  return distance == kStoppedEventDistance || used_.GetFlags().load() == VRING_USED_F_NO_NOTIFY;
+}
+
+void Virtqueue::ClearStopMark() {
+  has_set_stop_mark_ = false;
+  SetUsedFlags(0);
+  SetEventIndex(next_available_);
+}
+
+bool Virtqueue::HasDriverActivity() const {
+  return ReadDriverFields() != initial_driver_fields_ && IsUsedRingIntact();
+}
+
+std::array<uint16_t, 3> Virtqueue::ReadDriverFields() const {
+  return {available_.GetFlags().load(), available_.GetIndex().load(),
+          config_.uses_event_index ? available_.GetEventIndex().load() : uint16_t{0}};
 }
 
 Status Virtqueue::MapRings(const VringAddress& address) {
@@ -75,6 +102,8 @@ StatusOr<bool> Virtqueue::PopChain(DescriptorChain& chain) {
 }
 
 StatusOr<std::optional<uint16_t>> Virtqueue::PopHead() {
+  if (!IsUsedRingIntact()) return absl::InvalidArgumentError("the guest overwrote the used ring");
+  if (has_set_stop_mark_) ClearStopMark();
   if (!recovered_heads_.empty()) {
     const uint16_t head = recovered_heads_.front();
     recovered_heads_.pop_front();
@@ -162,7 +191,14 @@ bool Virtqueue::TakeNotification() {
   return (available_.GetFlags().load() & VRING_AVAIL_F_NO_INTERRUPT) == 0;
 }
 
+void Virtqueue::SetUsedFlags(uint16_t flags) {
+  if (config_.uses_event_index) return;
+  used_.GetFlags().store(flags);
+  LogUsedRingWrite(0, sizeof(flags));
+}
+
 void Virtqueue::SetEventIndex(uint16_t index) {
+  if (!config_.uses_event_index) return;
   used_.GetEventIndex().store(index);
   LogUsedRingWrite(used_.GetEventIndexOffset(), sizeof(index));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -36,10 +37,16 @@ class Virtqueue {
       : memory_(memory), config_(config), inflight_(inflight) {}
 
   // Resumes where the previous back end stopped or crashed. After an error, destroy the queue.
+  // DataLoss means that the VM was migrated or saved without a stop mark.
   Status Start();
 
-  // If no request is in flight, records that in guest memory. Destroy the queue next.
+  // If no request is in flight, records that in guest memory. While this stop mark is set, the
+  // guest sends no kicks. PopChain clears it.
   void Stop();
+
+  // Whether the guest has changed the available ring since Start, which a paused one cannot.
+  bool HasDriverActivity() const;
+  bool HasCompletedSinceStart() const { return used_index_ != initial_used_index_; }
 
   // Required after the memory regions or `address` have changed. After an error, destroy the queue.
   Status MapRings(const VringAddress& address);
@@ -67,6 +74,12 @@ class Virtqueue {
  private:
   StatusOr<std::optional<uint16_t>> PopHead();
   Status ReadChain(DescriptorChain& chain) const;
+  // False if the guest has reused the ring's memory without a reset, as kexec does.
+  bool IsUsedRingIntact() const { return used_.GetIndex().load() == used_index_; }
+  bool HasStopMark() const;
+  void ClearStopMark();
+  std::array<uint16_t, 3> ReadDriverFields() const;
+  void SetUsedFlags(uint16_t flags);
   void SetEventIndex(uint16_t index);
   void LogUsedRingWrite(size_t offset, size_t length);
 
@@ -83,6 +96,9 @@ class Virtqueue {
   std::optional<uint16_t> end_index_;
   uint16_t used_index_ = 0;
   uint16_t notified_index_ = 0;
+  uint16_t initial_used_index_ = 0;
+  std::array<uint16_t, 3> initial_driver_fields_{};
+  bool has_set_stop_mark_ = false;
 };
 
 }  // namespace petal::vhost_user

@@ -210,6 +210,88 @@ TEST_F(VirtioBlockDeviceTest, DestinationRefusesAQueueThatWasNotStopped) {
   EXPECT_THAT(ListUsedHeads(), ElementsAre(3));
 }
 
+TEST_F(VirtioBlockDeviceTest, WithoutEventIndexNothingIsWrittenBehindTheUsedRing) {
+  constexpr uint16_t kGuestVariable = 0x1234;
+  guest.uses_event_index = false;
+  guest.GetUsedRing().GetEventIndex() = kGuestVariable;
+  for (int migration_count = 0; migration_count < 3; ++migration_count) {
+    guest.ClearInflightTables();
+    guest.StartDevice();
+    EXPECT_EQ(guest.GetUsedRing().GetFlags().load(), 0);
+    EXPECT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
+    StopQueues();
+    EXPECT_EQ(guest.GetUsedRing().GetEventIndex().load(), kGuestVariable);
+  }
+  guest.StartDevice();
+  guest.ClearInflightTables();
+  guest.StartDevice();
+  EXPECT_TRUE(absl::IsDataLoss(guest.device->GetFailure()));
+}
+
+TEST_F(VirtioBlockDeviceTest, AcceptsTheStopMarkOfRelease04WithoutEventIndex) {
+  ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
+  StopQueues();
+  guest.uses_event_index = false;
+  guest.ClearInflightTables();
+  guest.StartDevice();
+  EXPECT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
+}
+
+TEST_F(VirtioBlockDeviceTest, StopWritesNothingToRingsWhoseMemoryTheGuestHasReused) {
+  ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
+  const MutableByteSpan rings = guest.GetBytes().first(kData.address);
+  std::ranges::fill(rings, 0);
+  guest.GetAvailableRing().GetIndex() = 1;
+  const std::string expected(AsStringView(rings));
+  StopQueues();
+  EXPECT_TRUE(AsStringView(rings) == expected);
+}
+
+TEST_F(VirtioBlockDeviceTest, GuestThatIsPausedAtAReconnectionCanBeSavedWithoutAStop) {
+  CompleteOutOfOrder();
+  for (int connection_count = 0; connection_count < 2; ++connection_count) {
+    guest.StartDevice();
+    guest.device->WatchForPausedGuest();
+    simulation.RunFor(5s);
+    EXPECT_EQ(guest.outdated_base_count, 1);
+  }
+  guest.ClearInflightTables();
+  guest.StartDevice();
+  EXPECT_EQ(Execute(VIRTIO_BLK_T_IN, 0, kData, 6), VIRTIO_BLK_S_OK);
+  EXPECT_THAT(ListUsedHeads(), ElementsAre(3, 0, 6));
+}
+
+TEST_F(VirtioBlockDeviceTest, RequestWithoutAKickEndsTheWatchForAPausedGuest) {
+  for (const bool uses_event_index : {true, false}) {
+    guest.uses_event_index = uses_event_index;
+    ResetDevice();
+    ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
+    guest.StartDevice();
+    guest.device->WatchForPausedGuest();
+    simulation.RunFor(5s);
+    guest.PrepareRequest(0, VIRTIO_BLK_T_IN, 0, kData, /*queue=*/1);
+    guest.PublishRequest(0, /*queue=*/1);
+    simulation.RunFor(50ms);
+    EXPECT_EQ(guest.GetStatus(0, /*queue=*/1), VIRTIO_BLK_S_OK);
+    simulation.RunFor(5s);
+    EXPECT_EQ(guest.outdated_base_count, 0);
+    guest.ClearInflightTables();
+    guest.StartDevice();
+    EXPECT_TRUE(absl::IsDataLoss(guest.device->GetFailure()));
+  }
+}
+
+TEST_F(VirtioBlockDeviceTest, ReconnectionDuringAMigrationSetsNoStopMark) {
+  CompleteOutOfOrder();
+  StartLogging();
+  guest.StartDevice();
+  guest.device->WatchForPausedGuest();
+  simulation.RunFor(5s);
+  guest.ClearInflightTables();
+  guest.StartDevice();
+  EXPECT_TRUE(absl::IsDataLoss(guest.device->GetFailure()));
+}
+
 TEST_F(VirtioBlockDeviceTest, ClosedDeviceWritesNoGuestMemory) {
   disk.contents[0] = 'r';
   disk.SetStalled(true);
