@@ -3,9 +3,12 @@
 namespace petal::blockstore {
 namespace {
 
-// The flags of a Gap. The second needs format version 2.
+// The flags of a Gap. The second needs format version 2. Version 0.4.0 ignores the later ones, and
+// version 0.3.0 takes any flag for the first.
 constexpr uint8_t kHoldsOnlyRunFlag = 1;
 constexpr uint8_t kDeltaCursorFlag = 2;
+constexpr uint8_t kVerifiedRunFlag = 4;
+constexpr uint8_t kStartedEmptyFlag = 8;
 
 void AppendVersion(ByteVector& output, Version version) {
   AppendValues(output, version.generation, version.sequence);
@@ -49,7 +52,9 @@ void AppendProgress(ByteVector& output, const ReplicaProgress& progress) {
   AppendVersion(output, progress.gap->base);
   AppendVersion(output, progress.gap->watermark);
   const bool has_delta_cursor = progress.gap->delta_cursor != 0;
-  const uint8_t flags = (progress.gap->holds_only_run ? kHoldsOnlyRunFlag : 0) |
+  const uint8_t flags = (progress.gap->holds_only_run ? kHoldsOnlyRunFlag | kVerifiedRunFlag : 0) |
+                        (progress.gap->may_hold_only_run ? kHoldsOnlyRunFlag : 0) |
+                        (progress.gap->started_empty ? kStartedEmptyFlag : 0) |
                         (has_delta_cursor ? kDeltaCursorFlag : 0);
   AppendValues(output, progress.gap->copy_cursor, flags);
   if (!has_delta_cursor) return;
@@ -63,7 +68,9 @@ ReplicaProgress ReadProgress(ByteReader& reader) {
   if (reader.Read<uint8_t>() == 0) return progress;
   Gap gap{ReadVersion(reader), ReadVersion(reader), reader.Read<uint64_t>()};
   const auto flags = reader.Read<uint8_t>();
-  gap.holds_only_run = (flags & kHoldsOnlyRunFlag) != 0;
+  gap.holds_only_run = (flags & kVerifiedRunFlag) != 0;
+  gap.may_hold_only_run = (flags & kHoldsOnlyRunFlag) != 0 && !gap.holds_only_run;
+  gap.started_empty = (flags & kStartedEmptyFlag) != 0;
   if ((flags & kDeltaCursorFlag) != 0) {
     gap.delta_cursor = reader.Read<uint64_t>();
     gap.delta_watermark = ReadVersion(reader);

@@ -260,6 +260,7 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
       const Version last = report->progress.last;
       const bool keeps_run = !entry.IsCurrent() && IsInEveryWriteSet(entry, *report) &&
                              (facts.ChangesGeneration() ? last == version : last >= version);
+      if (IsInEveryWriteSet(entry, *report)) entry.is_new_spare = false;
       if (entry.IsCurrent()) entry.state = ReplicaState::kSyncing;
       if (!keeps_run) entry.join_epoch = kNewJoinEpoch;
       entry.incarnation = report->incarnation;

@@ -141,10 +141,12 @@ void AddSpare(const SegmentFacts& facts, SegmentConfig& config) {
   }
   if (spare == 0) return;
   auto* entry = std::ranges::find(config.replicas, spare, &ReplicaEntry::store);
-  const bool is_empty = entry == config.replicas.end();
-  config.is_covered = is_empty && HasReplicaJustLeft(facts, config);
-  if (is_empty) entry = &config.replicas.emplace_back();
+  const bool is_new = entry == config.replicas.end();
+  config.is_covered = is_new && HasReplicaJustLeft(facts, config);
+  if (is_new) entry = &config.replicas.emplace_back();
   *entry = {spare, ReplicaState::kSpare, facts.get_store(spare).incarnation, kNewJoinEpoch};
+  // The store may have missed the view that dropped an earlier replica.
+  entry->is_new_spare = is_new && facts.feature_level >= kFeatureLevelV05;
 }
 
 // Otherwise the copies to two devices could each wait for the space of a spare that the other copy
@@ -229,8 +231,7 @@ std::optional<SegmentConfig> PlanChange(const SegmentFacts& facts) {
   for (ReplicaEntry& entry : config.replicas) {
     if (entry.IsInWriteSet() && entry.join_epoch != 0 &&
         facts.get_store(entry.store).synced_join_epoch == entry.join_epoch) {
-      entry.state = ReplicaState::kCurrent;
-      entry.join_epoch = 0;
+      entry = {entry.store, ReplicaState::kCurrent, entry.incarnation};
     }
   }
   AdjustReplicas(facts, config);

@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kHasOwnerFlag = 1;
 constexpr uint64_t kCoveredFlag = 2;
 constexpr uint64_t kLeaseFreeFlag = 4;
+// Beside the state of a replica.
+constexpr uint64_t kNewSpareFlag = 8;
 // Typical sizes in a snapshot.
 constexpr size_t kBytesPerDisk = kKiB;
 constexpr size_t kBytesPerStore = 256;
@@ -30,7 +32,8 @@ void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Sna
        config.base.generation, config.base.sequence, config.replicas.size()});
   for (const ReplicaEntry& entry : config.replicas) {
     const Epoch incarnation_age = state.store_boots.at(entry.store).incarnation - entry.incarnation;
-    add({entry.store, entry.EncodeState(), incarnation_age, entry.join_epoch});
+    const uint64_t state_and_flags = entry.EncodeState() | (entry.is_new_spare ? kNewSpareFlag : 0);
+    add({entry.store, state_and_flags, incarnation_age, entry.join_epoch});
   }
 }
 
@@ -78,7 +81,9 @@ StatusOr<std::vector<SegmentRecord>> RestoreSegments(const GlobalState& state,
     for (uint64_t count = next(); count > 0; --count) {
       ReplicaEntry& entry = config.replicas.emplace_back();
       entry.store = static_cast<StoreId>(next());
-      const uint64_t replica_state = next();
+      const uint64_t state_and_flags = next();
+      const uint64_t replica_state = state_and_flags & ~kNewSpareFlag;
+      entry.is_new_spare = (state_and_flags & kNewSpareFlag) != 0;
       if (position > value_count || !state.stores.contains(entry.store) ||
           replica_state > static_cast<uint64_t>(ReplicaState::kOffline)) {
         return MakeDamageError();

@@ -48,6 +48,7 @@ void EncodeInto(const SegmentConfig& config, pb::SegmentConfig& message) {
     replica.set_state(entry.EncodeState());
     replica.set_incarnation(entry.incarnation);
     replica.set_join_epoch(entry.join_epoch);
+    replica.set_is_new_spare(entry.is_new_spare);
   }
 }
 
@@ -63,7 +64,7 @@ SegmentConfig Decode(const pb::SegmentConfig& message) {
     config.replicas.push_back(
         {replica.store(),
          ReplicaEntry::DecodeState(static_cast<ReplicaState>(state), replica.join_epoch()),
-         replica.incarnation(), replica.join_epoch()});
+         replica.incarnation(), replica.join_epoch(), replica.is_new_spare()});
   }
   return config;
 }
@@ -93,13 +94,18 @@ pb::Gap Encode(const Gap& gap) {
   *message.mutable_base() = Encode(gap.base);
   *message.mutable_watermark() = Encode(gap.watermark);
   message.set_copy_cursor(gap.copy_cursor);
+  message.set_unverified_holds_only_run(gap.holds_only_run);
   message.set_holds_only_run(gap.holds_only_run);
+  message.set_started_empty(gap.started_empty);
   return message;
 }
 
 Gap Decode(const pb::Gap& message) {
-  return {Decode(message.base()), Decode(message.watermark()), message.copy_cursor(),
-          message.holds_only_run()};
+  return {.base = Decode(message.base()),
+          .watermark = Decode(message.watermark()),
+          .copy_cursor = message.copy_cursor(),
+          .holds_only_run = message.holds_only_run(),
+          .started_empty = message.started_empty()};
 }
 
 pb::ReplicaProgress Encode(const ReplicaProgress& progress) {

@@ -24,6 +24,11 @@ struct Gap {
   // `watermark`. Only the replica itself uses these two, so messages omit them.
   uint64_t delta_cursor = 0;
   Version delta_watermark;
+  // The replica was empty when its run started, so none of its records is stale.
+  bool started_empty = false;
+  // A version before 0.5.0 has stored `holds_only_run`, which it also set for some replicas with
+  // older records. Messages omit it.
+  bool may_hold_only_run = false;
 
   friend bool operator==(const Gap&, const Gap&) = default;
 };

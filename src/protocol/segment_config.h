@@ -27,6 +27,9 @@ struct ReplicaEntry {
   // For kSyncing and kSpare, when it entered the write set; for kMerging, the epoch before the
   // merge; for kOffline, when a planned bypass replaced it while it was current. Otherwise 0.
   Epoch join_epoch = 0;
+  // For kSpare: the store was outside the config, so what it holds from before it joined belongs to
+  // a replica that was dropped. Needs kFeatureLevelV05.
+  bool is_new_spare = false;
 
   // Messages and snapshots represent kMerging as kCurrent with a join_epoch, as version 0.3.0 does.
   static ReplicaState DecodeState(ReplicaState encoded, Epoch join_epoch) {

@@ -77,6 +77,13 @@ StatusOr<std::vector<ZeroRun>> DecodeZeroRuns(const pb::Records& message) {
   return runs;
 }
 
+bool HasRecords(const BlockStore& blocks, SegmentId segment, BlockRange range,
+                Tombstones tombstones, uint64_t record_count) {
+  // The prefix ends before a block whose records would exceed the count, so it may have fewer.
+  const BlockStore::RangeEnd prefix = blocks.FindRangeEnd(segment, range, tombstones, record_count);
+  return prefix.end < range.end || prefix.record_count >= record_count;
+}
+
 void LimitRanges(const BlockStore& blocks, SegmentId segment, Tombstones tombstones,
                  uint64_t max_record_count, std::vector<BlockRange>& ranges) {
   uint64_t record_count = 0;

@@ -18,6 +18,10 @@ void EncodeZeroRuns(std::span<const ZeroRun> runs, pb::Records& message);
 // Fails unless they are ascending and disjoint.
 StatusOr<std::vector<ZeroRun>> DecodeZeroRuns(const pb::Records& message);
 
+// Returns whether `range` has at least `record_count` records in all layers.
+bool HasRecords(const BlockStore& blocks, SegmentId segment, BlockRange range,
+                Tombstones tombstones, uint64_t record_count);
+
 // Shortens `ranges` to the longest prefix with at most `max_record_count` records.
 void LimitRanges(const BlockStore& blocks, SegmentId segment, Tombstones tombstones,
                  uint64_t max_record_count, std::vector<BlockRange>& ranges);

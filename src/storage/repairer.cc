@@ -77,6 +77,7 @@ Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Gap gap, Version run_start
 }
 
 Task<StatusOr<RecordBatch>> Repairer::Fetch(std::span<const BlockRange> ranges) {
+  MarkCovered("repair.fetch");
   PETAL_CO_ASSIGN_OR_RETURN(
       RecordBatch batch,
       co_await FetchRecords(store_, source_, replica_.GetId(), ranges, GetUrgency()));
@@ -291,7 +292,11 @@ Status Repairer::Install(const RecordBatch& batch, Mode mode, BlockRange& blocks
   if (!is_usable) return absl::AbortedError("the source is behind this replica");
 
   if (own.HoldsOnlyRun()) {
-    UpdateProgress([](ReplicaProgress& progress) { progress.gap->holds_only_run = false; });
+    UpdateProgress([&](ReplicaProgress& progress) {
+      progress.gap->holds_only_run = false;
+      // Version 0.3.0 would read it as holds_only_run.
+      if (context_.node.feature_level < kFeatureLevelV04) progress.gap->started_empty = false;
+    });
   }
   // A full copy lies below the horizon, except for writes in flight that only the source has.
   const bool logs_change = mode != Mode::kFullCopy || batch.progress.last > own.last;
@@ -299,15 +304,19 @@ Status Repairer::Install(const RecordBatch& batch, Mode mode, BlockRange& blocks
   ByteSpan data = AsBytes(batch.records.data);
   std::vector<BlockRecord> kept_records;
   std::string kept_data;
+  const LayerSet& live_layers = store_.GetBlocks().GetLayers(replica_.GetId());
   std::vector<Replacement> replacements;
   if (mode == Mode::kMerge) {
     replacements = ListOverlays(batch.records.records, batch.zero_runs);
+    // An install erases hidden records, so a tombstone in a dead layer below may not remain.
+    for (Replacement& overlay : replacements) {
+      overlay.layers.begin = GetLayerGroup(live_layers, overlay.layers.begin).begin;
+    }
   } else {
     for (const BlockRange range : batch.ranges) replacements.push_back({range});
   }
   std::vector<Change> newer_writes = ListWritesAfter(replica_.GetChanges(), position);
   // Compaction may have moved their records down.
-  const LayerSet& live_layers = store_.GetBlocks().GetLayers(replica_.GetId());
   for (Change& write : newer_writes) write.layer = GetLayerGroup(live_layers, write.layer).begin;
   const std::vector<Replacement> parts = ExcludeNewerWrites(replacements, newer_writes);
   uint64_t overlaid_count = 0;
@@ -343,9 +352,8 @@ Status Repairer::Install(const RecordBatch& batch, Mode mode, BlockRange& blocks
     if (mode == Mode::kMerge) AddTombstones(part, kept_records);
     const uint64_t data_count = kept_data.size() / kBlockSize;
     if (mode != Mode::kMerge && store_.IsPastRepairLimit(GetUrgency()) &&
-        store_.GetBlocks()
-                .FindRangeEnd(replica_.GetId(), part.blocks, Tombstones::kHidingData, data_count)
-                .record_count < data_count) {
+        !HasRecords(store_.GetBlocks(), replica_.GetId(), part.blocks, Tombstones::kHidingData,
+                    data_count)) {
       return absl::ResourceExhaustedError("the device is full");
     }
     if (layers.end != LayerRange().end) MarkCovered("repair.newer_write");

@@ -9,6 +9,7 @@
 #include "storage/change_log.h"
 #include "storage/deferred_merge.h"
 #include "storage/healer.h"
+#include "storage/record_transfer.h"
 #include "storage/repairer.h"
 
 namespace petal {
@@ -59,16 +60,23 @@ void Replica::ApplyView(const SegmentView& view) {
                                 view.config.generation == view_.config.generation;
   if (!keeps_membership || !is_syncing_) CancelRepair();
   const bool was_member = IsMember();
+  const bool has_missed_drop = new_entry != nullptr && new_entry->is_new_spare &&
+                               view_.config.epoch < new_entry->join_epoch &&
+                               GetProgress().join_epoch < new_entry->join_epoch &&
+                               GetProgress() != ReplicaProgress();
+  if (has_missed_drop) MarkCovered("storage.missed_drop");
   view_ = view;
   entry_ = view_.config.FindReplica(store_.GetId());
   // A lease that an earlier write set granted ends within one period from now.
   view_time_ = lease_time_ = store_.GetContext().node.loop.GetTime();
   is_faulty_ = false;
   if (entry_ == nullptr || !entry_->IsMerging()) merge_.reset();
-  if (entry_ == nullptr) {
+  if (entry_ == nullptr || has_missed_drop) {
     healer_.reset();
     store_.GetBlocks().DeleteReplica(id_);
-  } else {
+  }
+  if (entry_ != nullptr) {
+    VerifyStoredRun();
     EnterGeneration();
     const bool needs_no_owner = !view_.config.has_owner && !IsSealed();
     if (needs_no_owner && IsActive() && !entry_->IsCurrent()) {
@@ -83,6 +91,21 @@ void Replica::ApplyView(const SegmentView& view) {
     UpdateRepair();
   }
   UpdateReport();
+}
+
+void Replica::VerifyStoredRun() {
+  ReplicaProgress progress = GetProgress();
+  if (!progress.gap || !progress.gap->may_hold_only_run) return;
+  const bool has_logged_every_record =
+      progress.horizon == Version() && progress.gap->copy_cursor == kSegmentBlockLimit;
+  const auto is_in_run = [&](const Change& change) {
+    return change.blocks.GetCount() == 0 ||
+           (change.kind != ChangeKind::kRepair && change.version > progress.run_start);
+  };
+  progress.gap->may_hold_only_run = false;
+  progress.gap->started_empty = progress.gap->holds_only_run =
+      has_logged_every_record && std::ranges::all_of(GetChanges(), is_in_run);
+  store_.GetBlocks().SetProgress(id_, progress);
 }
 
 void Replica::EnterGeneration() {
@@ -117,10 +140,8 @@ void Replica::ApplyLayers(const LayerSet& layers) {
 void Replica::SkipTo(Version version) {
   ReplicaProgress progress = GetProgress();
   progress.gap = GetGapAfterRun(progress);
-  progress.gap->holds_only_run =
-      store_.GetBlocks()
-          .FindRangeEnd(id_, {0, kSegmentBlockLimit}, Tombstones::kAll, 1)
-          .record_count == 0;
+  progress.gap->started_empty = progress.gap->holds_only_run =
+      !HasRecords(store_.GetBlocks(), id_, {0, kSegmentBlockLimit}, Tombstones::kAll, 1);
   progress.last = progress.run_start = version;
   progress.join_epoch = 0;
   trimmed_generation_ends_.clear();

@@ -83,6 +83,8 @@ class Replica {
   // The owner has contacted this non-current replica since it joined the write set.
   bool IsAttached() const;
   bool IsMerging() const { return IsActive() && entry_->IsMerging(); }
+  // Replaces Gap::may_hold_only_run by what the change log proves.
+  void VerifyStoredRun();
   void EnterGeneration();
   // Makes the replica need a full copy, from the beginning of the history.
   void ForgetHistory();
