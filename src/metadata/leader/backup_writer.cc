@@ -74,7 +74,10 @@ StoreId BackupWriter::ChooseStore(const std::set<StoreId>& tried_stores,
         servers_.FindSession(id) == nullptr) {
       continue;
     }
-    const auto shares_rack = [&](ServerId other) { return racks.at(other) == racks.at(server); };
+    const auto shares_rack = [&](ServerId other) {
+      // It may have been removed since it got its copy.
+      return racks.contains(other) && racks.at(other) == racks.at(server);
+    };
     if (std::ranges::none_of(used_servers, shares_rack)) return id;
     if (same_rack_store == 0) same_rack_store = id;
   }
