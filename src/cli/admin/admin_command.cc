@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <random>
 #include <utility>
 
 #include "cli/admin/admin_call.h"
@@ -13,6 +14,10 @@ StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
                                              const pb::AdminRequest& request) {
   PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
   return CallAdminBlocking(cluster, request, global.timeout);
+}
+
+uint64_t GenerateIdempotencyKey() {
+  return uint64_t{std::random_device()()} << 32 | std::random_device()();
 }
 
 const pb::DiskInfo& GetOnlyDisk(const pb::AdminResponse& response) {

@@ -26,6 +26,9 @@ void AddMetadataServerCommands(CommandLine& command_line);
 StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
                                              const pb::AdminRequest& request);
 
+// For a request that is sent several times, and must be applied once.
+uint64_t GenerateIdempotencyKey();
+
 const pb::DiskInfo& GetOnlyDisk(const pb::AdminResponse& response);
 StatusOr<pb::DiskInfo> FetchDisk(const GlobalOptions& global, const std::string& name);
 

@@ -76,6 +76,17 @@ void AddDetachCommand(CommandLine& command_line, CLI::App& group) {
   });
 }
 
+// Combining replicas can take minutes, and the leader itself ends a recovery that makes no
+// progress. So only an explicit --timeout limits the wait.
+Status RecoverDisk(const GlobalOptions& global, pb::AdminRequest request) {
+  request.set_idempotency_key(GenerateIdempotencyKey());
+  while (true) {
+    PETAL_RETURN_IF_ERROR(FetchDisk(global, request.recover_disk().name()).status());
+    Status status = SendAdminRequest(global, request).status();
+    if (!absl::IsDeadlineExceeded(status) || global.is_timeout_explicit) return status;
+  }
+}
+
 void AddRecoverCommand(CommandLine& command_line, CLI::App& group) {
   AdminCommand command(command_line, group, "recover",
                        "Continue each unavailable segment from its newest reachable replica");
@@ -90,11 +101,14 @@ void AddRecoverCommand(CommandLine& command_line, CLI::App& group) {
         "recovery can lose acknowledged writes; restart the missing servers instead, or add "
         "--accept-data-loss");
   });
-  command.SetFormatter([action](const pb::AdminResponse&) {
-    return CommandOutput{
-        ConvertToJson(*action),
-        fmt::format("Recovered disk {}. Check its file system before use.\n", action->name())};
-  });
+  command.SetAction(
+      [&request = command.GetRequest(), action](const GlobalOptions& global) -> Status {
+        PETAL_RETURN_IF_ERROR(RecoverDisk(global, request));
+        PrintResult(
+            global.json, ConvertToJson(*action),
+            fmt::format("Recovered disk {}. Check its file system before use.\n", action->name()));
+        return absl::OkStatus();
+      });
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <random>
 #include <thread>
 
 #include "cli/admin/admin_call.h"
@@ -66,7 +65,7 @@ StatusOr<pb::ServerInfo> WaitWhileDraining(const GlobalOptions& global, const st
 StatusOr<bool> RemoveServer(const GlobalOptions& global, pb::AdminRequest request, bool no_wait) {
   const std::string name = request.remove_server().name();
   const std::string label = request.remove_server().device();
-  request.set_idempotency_key(uint64_t{std::random_device()()} << 32 | std::random_device()());
+  request.set_idempotency_key(GenerateIdempotencyKey());
   ProgressPrinter progress("Removing " + name);
   const Time start_time = std::chrono::steady_clock::now();
   GlobalOptions attempt = global;

@@ -220,16 +220,19 @@ StatusOr<Mutation> PrepareDetach(const GlobalState& state,
   return ReplaceDisk(std::move(record));
 }
 
+Status CheckNoAttachments(const std::string& name, const Names& gateways) {
+  if (gateways.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("\"{0}\" is attached to {1}, whose guest or export would see its data change; "
+                  "run `petal disk detach {0} --gateway {1}` first",
+                  name, gateways.Get(0)));
+}
+
 StatusOr<Mutation> PrepareRecovery(const GlobalState& state,
                                    const pb::AdminRequest::RecoverDisk& request) {
   PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.name()));
   pb::DiskRecord record = disk->record;
-  if (!record.attachments().empty()) {
-    return absl::FailedPreconditionError(
-        fmt::format("disk \"{0}\" is attached to {1}, whose guest would see its data change; run "
-                    "`petal disk detach {0} --gateway {1}` first",
-                    record.name(), record.attachments(0)));
-  }
+  PETAL_RETURN_IF_ERROR(CheckNoAttachments(record.name(), record.attachments()));
   ChangeOwner(state, record, "");
   record.set_recovery_generation(record.generation());
   return Mutation([record](GlobalState& target) {

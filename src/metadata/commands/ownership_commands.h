@@ -16,6 +16,10 @@ StatusOr<Mutation> PrepareRecovery(const GlobalState& state,
                                    const pb::AdminRequest::RecoverDisk& request);
 StatusOr<Mutation> PrepareRevocation(const GlobalState& state, const pb::Command::Revoke& command);
 
+// Refuses a recovery that would change what `gateways` read from the disk or snapshot `name`.
+Status CheckNoAttachments(const std::string& name,
+                          const google::protobuf::RepeatedPtrField<std::string>& gateways);
+
 // Returns the default instance if `gateway` has no entry in `records`.
 const pb::Attachment& GetAttachment(
     const google::protobuf::RepeatedPtrField<pb::AttachmentRecord>& records,

@@ -274,49 +274,24 @@ Task<Status> AdminService::CreateSnapshot(const pb::AdminRequest& request) {
 
 Task<Status> AdminService::Recover(const pb::AdminRequest& request) {
   const std::string& name = request.recover_disk().name();
-  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, name));
-  if (!context_.state.HasSeenKey(request.idempotency_key()) &&
-      reporter_.DescribeDisk(*disk, false).health() != "unavailable") {
-    co_return absl::FailedPreconditionError(
-        fmt::format("disk \"{}\" has a usable copy of every segment; nothing was changed", name));
-  }
+  const uint64_t key = request.idempotency_key();
+  const auto admit = [&](const DiskState& disk) { return recoverer_.AdmitCommand(disk, key); };
+  PETAL_CO_RETURN_IF_ERROR(co_await WaitForDisk(name, admit));
   PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
-  PETAL_CO_RETURN_IF_ERROR(co_await ExpelLostHomes(name));
-  const auto check = [](const DiskState& present) {
-    if (present.IsHandedOver()) return absl::OkStatus();
-    return absl::UnavailableError("a segment has no server to continue on; add a server");
+  const auto advance = [&](const DiskState& disk) {
+    return recoverer_.ContinueRecovery(disk, key);
   };
-  co_return co_await WaitForDisk(name, check);
-}
-
-// A segment whose two ring slots are both down can continue only after they have moved. Their
-// servers' other down devices are expelled too, or the slots might move there as a last resort.
-Task<Status> AdminService::ExpelLostHomes(std::string disk_name) {
-  const GlobalState& state = context_.state;
-  const Semaphore::Permit lock = co_await membership_.GetPlacementLock().Acquire();
-  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, disk_name));
-  std::set<StoreId> stores;
-  for (uint32_t index = 0; index < disk->segments.size(); ++index) {
-    const std::array<StoreId, 2> homes = state.GetHomes({disk->record.id(), index});
-    if (!monitor_.IsDown(homes[0]) || !monitor_.IsDown(homes[1])) continue;
-    for (const StoreId home : homes) {
-      for (const StoreId store : state.server_stores.at(state.stores.at(home).record.server())) {
-        if (monitor_.IsDown(store) && !state.stores.at(store).record.is_expelled()) {
-          stores.insert(store);
-        }
-      }
-    }
-  }
-  if (stores.empty()) co_return absl::OkStatus();
-  const std::vector<StoreId> store_list(stores.begin(), stores.end());
-  std::string event = fmt::format("expelled {} devices to recover {}", stores.size(), disk_name);
-  co_return co_await membership_.SetExpelled(store_list, true, std::move(event));
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, name));
+  if (Status status = advance(*disk); !absl::IsUnavailable(status)) co_return status;
+  PETAL_CO_RETURN_IF_ERROR(co_await recoverer_.ExpelLostHomes(name));
+  co_return co_await WaitForDisk(name, advance);
 }
 
 Task<Status> AdminService::Drain(const pb::AdminRequest& request) {
   const pb::AdminRequest::DrainServer& drain = request.drain_server();
   PETAL_CO_ASSIGN_OR_RETURN(const pb::ServerRecord* server,
                             GetServer(context_.state, drain.name()));
+  if (!drain.cancel()) PETAL_CO_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
   double remaining_capacity = 0;
   for (const auto& [id, store] : context_.placement.stores) {
     if (store.is_leaving || store.server == server->id()) continue;
@@ -335,12 +310,26 @@ Task<Status> AdminService::Drain(const pb::AdminRequest& request) {
 
 Status AdminService::CheckHoldsNoOnlyCopy(StoreId store) const {
   const GlobalState& state = context_.state;
+  PETAL_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
   for (const SegmentId id : state.stores.at(store).segments) {
     if (reporter_.GetSegmentHealth(id) != Health::kUnavailable) continue;
     return absl::FailedPreconditionError(
         fmt::format("{0} may hold the only copy of data of disk \"{1}\"; start it, or run `petal "
                     "disk recover {1} --accept-data-loss`",
                     state.GetServerOf(store).name(), state.disks.at(id.disk).record.name()));
+  }
+  return absl::OkStatus();
+}
+
+Status AdminService::CheckHoldsNoOnlyIntactBlock(StoreId store) const {
+  const GlobalState& state = context_.state;
+  for (const SegmentId id : state.stores.at(store).segments) {
+    const std::optional<DamageReports::Damage> damage = context_.damage.FindDamage(id);
+    if (!damage || damage->is_lost) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "{0} may hold the only copy of damaged blocks of disk \"{1}\"; start it, or wait until "
+        "health is unavailable and run `petal disk recover {1} --accept-data-loss`",
+        state.GetServerOf(store).name(), state.disks.at(id.disk).record.name()));
   }
   return absl::OkStatus();
 }
@@ -360,6 +349,15 @@ Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
           "device {} of {} is in use; restart the server without it first", label, name));
     }
     PETAL_CO_RETURN_IF_ERROR(CheckHoldsNoOnlyCopy(id));
+    Status refusal = CheckHoldsNoOnlyIntactBlock(id);
+    if (refusal.ok()) continue;
+    // The other blocks need their second copy, without which `disk recover` gives up no replica.
+    if (!store.record.is_expelled()) {
+      std::string event = fmt::format("an operator expelled device {} of {}", label, name);
+      PETAL_CO_RETURN_IF_ERROR(
+          co_await membership_.SetExpelled(std::vector<StoreId>(1, id), true, std::move(event)));
+    }
+    co_return refusal;
   }
   Status status = co_await Commit(request);
   const pb::ServerRecord* server = state.FindServer(name);

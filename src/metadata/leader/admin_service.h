@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "metadata/leader/disk_creator.h"
-#include "metadata/leader/status_reporter.h"
+#include "metadata/leader/disk_recoverer.h"
 
 namespace petal {
 
@@ -12,7 +12,7 @@ namespace petal {
 class AdminService {
  public:
   AdminService(LeaderContext& context, StoreMonitor& monitor, const StoreReports& reports,
-               ServerSessions& servers, GatewaySessions& gateways, const Reconciler& reconciler,
+               ServerSessions& servers, GatewaySessions& gateways, Reconciler& reconciler,
                MembershipManager& membership, ProblemFinder& problem_finder)
       : context_(context),
         monitor_(monitor),
@@ -20,7 +20,8 @@ class AdminService {
         gateways_(gateways),
         membership_(membership),
         creator_(context, membership.GetPlacementLock()),
-        reporter_(context, monitor, reports, gateways, reconciler, membership, problem_finder) {}
+        reporter_(context, monitor, reports, gateways, reconciler, membership, problem_finder),
+        recoverer_(context, monitor, reconciler, membership, reporter_) {}
 
   Task<CallResult> HandleRequest(pb::AdminRequest request);
   StatusReporter& GetReporter() { return reporter_; }
@@ -37,11 +38,11 @@ class AdminService {
   Task<Status> Detach(const pb::AdminRequest& request);
   Task<Status> CreateSnapshot(const pb::AdminRequest& request);
   Task<Status> Recover(const pb::AdminRequest& request);
-  Task<Status> ExpelLostHomes(std::string disk_name);
   Task<Status> Drain(const pb::AdminRequest& request);
   Task<Status> RemoveServer(const pb::AdminRequest& request);
   // `store` is down.
   Status CheckHoldsNoOnlyCopy(StoreId store) const;
+  Status CheckHoldsNoOnlyIntactBlock(StoreId store) const;
   Status CheckGatewayConnected(const std::string& gateway, DiskId disk);
 
   // Polls `check` on the disk for a short time while it returns Unavailable.
@@ -55,6 +56,7 @@ class AdminService {
   Semaphore revocation_lock_{context_.node.loop, 1};
   DiskCreator creator_;
   StatusReporter reporter_;
+  DiskRecoverer recoverer_;
 };
 
 }  // namespace petal

@@ -26,8 +26,7 @@ const DamageReports::Damage* DamageReports::FindReport(SegmentId id, StoreId sto
 
 bool DamageReports::MayHoldLastCopy(SegmentId id, const SegmentConfig& config,
                                     StoreId store) const {
-  const StoreState* candidate = state_.FindStore(store);
-  if (candidate == nullptr || candidate->record.is_replaced()) return false;
+  if (state_.FindStore(store) == nullptr) return false;
   return std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
     if (!entry.IsCurrent() || entry.store == store) return false;
     const auto incarnation = incarnations_.find(entry.store);

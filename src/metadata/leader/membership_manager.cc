@@ -170,12 +170,8 @@ void MembershipManager::UpdatePlacementInput() {
 }
 
 Task<> MembershipManager::RunPlanner() {
-  const GlobalState& state = context_.state;
   planning_time_ = context_.GetTime() + kBusyPlanningInterval;
-  const bool knows_all_stores =
-      std::all_of(state.stores.begin(), state.stores.end(),
-                  [&](const auto& entry) { return monitor_.GetExclusions(entry.first).is_known; });
-  if (!knows_all_stores || reconciler_.IsBacklogged()) co_return;
+  if (!monitor_.CheckKnowsAllStores().ok() || reconciler_.IsBacklogged()) co_return;
 
   const Semaphore::Permit lock = co_await placement_lock_.Acquire();
   UpdatePlacementInput();

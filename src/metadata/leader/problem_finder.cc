@@ -166,7 +166,9 @@ void ProblemFinder::AddGatewayProblems(ProblemSet& problems) const {
       problems.insert({.kind = kGatewayDown, .node = gateway, .disk = std::move(name)});
     };
     for (const DiskId id : entry.second) {
-      if (gateways_.IsConnected(gateway, id) || gateways_.MayStillRegister(gateway, id)) continue;
+      const bool may_be_queued =
+          !context_.session_requests.IsEmpty() && gateways_.MayStillRegister(gateway, id);
+      if (gateways_.IsConnected(gateway, id) || may_be_queued) continue;
       const pb::DiskRecord& disk = context_.state.disks.at(id).record;
       add_if_attached(disk, disk.name());
       for (const pb::SnapshotRecord& snapshot : disk.snapshots()) {

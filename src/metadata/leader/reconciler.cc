@@ -43,7 +43,8 @@ Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSess
       gateways_(gateways),
       detector_(detector),
       relay_(context, gateways),
-      sealer_(context, servers, gateways, detector, [this](SegmentId id) { return GetFacts(id); }),
+      sealer_(context, monitor, servers, gateways, detector, losses_,
+              [this](SegmentId id) { return GetFacts(id); }),
       copy_limiter_(context, [this](SegmentId id) { return changing_.Contains(id); }),
       examine_timer_(context.node.loop) {
   for (const auto& [disk_id, disk] : context.state.disks) {
@@ -198,7 +199,7 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
       .segment = *segment,
       .generation = disk.generation(),
       .has_owner = !disk.owner().empty(),
-      .accepts_data_loss = disk.recovery_generation() > segment->config.generation,
+      .accepts_data_loss = losses_.CoversSegment(id),
       .homes = state.GetHomes(id),
       .get_store = [this, id](StoreId store) { return GetStoreFacts(id, store); },
       .choose_spare = choose_spare,
@@ -212,7 +213,8 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
           },
       .may_hold_last_copy =
           [this, id](const SegmentConfig& config, StoreId store) {
-            return context_.damage.MayHoldLastCopy(id, config, store);
+            return !losses_.IsReplicaGivenUp(id, store) &&
+                   context_.damage.MayHoldLastCopy(id, config, store);
           },
       .feature_level = state.feature_level};
 }

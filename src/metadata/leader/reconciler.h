@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "metadata/leader/accepted_losses.h"
 #include "metadata/leader/copy_limiter.h"
 #include "metadata/leader/sealer.h"
 #include "metadata/leader/segment_queue.h"
@@ -35,6 +36,8 @@ class Reconciler {
 
   // At the last probe, the owner reached a current replica that the leader does not reach.
   bool IsServedThroughOwner(SegmentId id) const;
+
+  AcceptedLosses& GetAcceptedLosses() { return losses_; }
 
   // Examines the segments that wait for time to pass.
   void Tick();
@@ -111,6 +114,7 @@ class Reconciler {
   GatewaySessions& gateways_;
   FailureDetector& detector_;
   OwnerRelay relay_;
+  AcceptedLosses losses_{context_, monitor_};
   Sealer sealer_;
   CopyLimiter copy_limiter_;
   SpareChooser spares_{context_, monitor_};

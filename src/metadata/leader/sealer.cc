@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kSessionTimeout = 1s;
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kLeasePollInterval = 50ms;
+constexpr Duration kSparePollInterval = 20ms;
 constexpr Duration kOwnerTimeout = 500ms;
 constexpr Duration kCatchUpTimeout = 30min;
 
@@ -42,6 +43,16 @@ std::optional<Version> DecodeWatermark(const CallResult& result, int index) {
   return Decode(report.highest_watermark());
 }
 
+// Returns whether exactly the replicas that are not down have reported, in their present boots.
+bool HasAllReports(const SegmentFacts& facts, const SealEvidence& evidence) {
+  return std::ranges::all_of(facts.segment.config.replicas, [&](const ReplicaEntry& entry) {
+    const StoreFacts store = facts.get_store(entry.store);
+    const auto report = std::ranges::find(evidence.reports, entry.store, &ReplicaReport::store);
+    if (report == evidence.reports.end()) return store.liveness == Liveness::kDown;
+    return store.liveness != Liveness::kDown && report->incarnation == store.incarnation;
+  });
+}
+
 // Returns the groups in the order of their first elements.
 template <typename Call, typename KeyGetter>
 std::vector<std::vector<Call>> GroupCalls(std::vector<Call> calls, KeyGetter get_key) {
@@ -57,12 +68,15 @@ std::vector<std::vector<Call>> GroupCalls(std::vector<Call> calls, KeyGetter get
 
 }  // namespace
 
-Sealer::Sealer(LeaderContext& context, ServerSessions& servers, GatewaySessions& gateways,
-               FailureDetector& detector, FactsGetter get_facts)
+Sealer::Sealer(LeaderContext& context, const StoreMonitor& monitor, ServerSessions& servers,
+               GatewaySessions& gateways, FailureDetector& detector, AcceptedLosses& losses,
+               FactsGetter get_facts)
     : context_(context),
+      monitor_(monitor),
       servers_(servers),
       gateways_(gateways),
       detector_(detector),
+      losses_(losses),
       get_facts_(std::move(get_facts)),
       flush_timer_(context.node.loop) {}
 
@@ -140,11 +154,24 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
 
   const Time lease_end = requirement ? requirement->lease_end
                                      : context_.GetTime() + context_.node.GetTiming().read_lease;
-  const bool is_still_needed = co_await WaitForLease(attempt, lease_end);
-  if (!is_still_needed) co_return std::nullopt;
+  while (true) {
+    const bool is_still_needed = co_await WaitForLease(attempt, lease_end);
+    if (!is_still_needed) co_return std::nullopt;
+    std::optional<SegmentConfig> config = BuildConfig(attempt, requirement);
+    if (!config || !MayFindSpareLater(facts, *config)) co_return config;
+    co_await Sleep(context_.node.loop, kSparePollInterval);
+  }
+}
+
+std::optional<SegmentConfig> Sealer::BuildConfig(
+    const Attempt& attempt, const std::optional<Requirement>& requirement) const {
+  const SegmentFacts& facts = attempt.facts;
+  const SealEvidence& evidence = attempt.evidence;
   std::optional<SegmentConfig> config;
   if (requirement) config = BuildSealedConfig(facts, evidence, *requirement);
-  if (!config && facts.accepts_data_loss) config = BuildRecoveredConfig(facts, evidence);
+  if (!config && facts.accepts_data_loss && HasAllReports(facts, evidence)) {
+    config = BuildRecoveredConfig(facts, evidence);
+  }
   // If the authority vanished before the others had caught up, they can continue without it.
   const auto can_serve = [&](const ReplicaEntry& entry) {
     return entry.IsCurrent() &&
@@ -152,9 +179,14 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   };
   if (config && std::ranges::none_of(config->replicas, can_serve)) {
     MarkCovered("metadata.authority_lost");
-    co_return std::nullopt;
+    return std::nullopt;
   }
-  co_return config;
+  return config;
+}
+
+bool Sealer::MayFindSpareLater(const SegmentFacts& facts, const SegmentConfig& config) const {
+  return config.has_owner && !HasTwoCopiesOfNewWrites(facts, config) &&
+         !monitor_.CheckKnowsAllStores().ok();
 }
 
 Task<bool> Sealer::WaitForLease(Attempt& attempt, Time lease_end) {
@@ -292,6 +324,7 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
                      ? CallRelayedStore(attempt.id.disk, step.store, call, kCatchUpTimeout, on_done)
                      : CallServer(call, kCatchUpTimeout, {{&attempt, step.store, on_done}}));
   }
+  losses_.BeginCatchUp(attempt.id.disk);
   for (size_t i = 0; i < steps.size(); ++i) {
     Future<OptionalReport>& reply = replies[i];
     const OptionalReport report = co_await reply;
@@ -301,6 +334,7 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
     });
     if (report && count != 0) attempt.evidence.reports.push_back(*report);
   }
+  losses_.EndCatchUp(attempt.id.disk);
 }
 
 void Sealer::ScheduleFlush() {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "metadata/leader/accepted_losses.h"
 #include "metadata/leader/failure_detector.h"
 #include "metadata/leader/owner_relay.h"
 #include "metadata/seal_rules.h"
@@ -16,8 +17,9 @@ class Sealer {
   // Returns the present facts of a segment; nothing once its disk is deleted.
   using FactsGetter = std::function<std::optional<SegmentFacts>(SegmentId)>;
 
-  Sealer(LeaderContext& context, ServerSessions& servers, GatewaySessions& gateways,
-         FailureDetector& detector, FactsGetter get_facts);
+  Sealer(LeaderContext& context, const StoreMonitor& monitor, ServerSessions& servers,
+         GatewaySessions& gateways, FailureDetector& detector, AcceptedLosses& losses,
+         FactsGetter get_facts);
 
   // Returns whether it activated a config that follows the facts. A change that cannot be sealed
   // demotes nobody. With `is_owner_silent`, replicas that are down may still serve the owner.
@@ -52,6 +54,11 @@ class Sealer {
   };
 
   Task<std::optional<SegmentConfig>> ChooseConfig(Attempt& attempt);
+  std::optional<SegmentConfig> BuildConfig(const Attempt& attempt,
+                                           const std::optional<Requirement>& requirement) const;
+  // New writes would have one copy, although a store that is not known yet may be able to take
+  // them.
+  bool MayFindSpareLater(const SegmentFacts& facts, const SegmentConfig& config) const;
   // Adds the reports of those that can be reached.
   Task<> SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed);
   Task<> SealOwner(Attempt& attempt);
@@ -77,9 +84,11 @@ class Sealer {
   void FlushOwnerSeals();
 
   LeaderContext& context_;
+  const StoreMonitor& monitor_;
   ServerSessions& servers_;
   GatewaySessions& gateways_;
   FailureDetector& detector_;
+  AcceptedLosses& losses_;
   OwnerRelay relay_{context_, gateways_};
   FactsGetter get_facts_;
   // The seals of this loop iteration, which share their requests.

@@ -35,6 +35,16 @@ StoreMonitor::StoreMonitor(LeaderContext& context, ChangeCallback on_change)
   }
 }
 
+Status StoreMonitor::CheckKnowsAllStores() const {
+  for (const auto& [id, store] : context_.state.stores) {
+    if (GetExclusions(id).is_known) continue;
+    return absl::UnavailableError(
+        fmt::format("the leader is still waiting for {}; try again shortly",
+                    context_.state.GetServerOf(id).name()));
+  }
+  return absl::OkStatus();
+}
+
 std::vector<StoreId> StoreMonitor::ListStores(ExclusionReason reason) const {
   std::vector<StoreId> stores;
   std::ranges::copy_if(excluded_stores_, std::back_inserter(stores), [&](StoreId store) {

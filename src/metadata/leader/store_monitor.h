@@ -29,6 +29,8 @@ class StoreMonitor {
   }
   bool IsUp(StoreId store) const { return GetExclusions(store).IsUp(); }
   bool IsDown(StoreId store) const { return GetExclusions(store).FindOutage() != nullptr; }
+  // Returns Unavailable until this leader has a heartbeat or a verdict for every store.
+  Status CheckKnowsAllStores() const;
   // The existing stores that are excluded as a whole for `reason`.
   std::vector<StoreId> ListStores(ExclusionReason reason) const;
   // Whether an exclusion concerns just `segment`, or just its owner.

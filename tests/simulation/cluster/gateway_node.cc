@@ -27,7 +27,6 @@ void GatewayNode::Launch() {
                         .name = GetRegisteredName(),
                         .instance_id = process.GetRandom() | 1,
                         .uri_template = "nbd://" + GetName() + "/{}"};
-  if (read_lease_) options.cluster.timing.read_lease = *read_lease_;
   // A real gateway cannot always prove that its predecessors have exited.
   if (process.GetRandom() % 2 == 0) options.exited_instance_ids = exited_instance_ids_;
   exited_instance_ids_.push_back(options.instance_id);

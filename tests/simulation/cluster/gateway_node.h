@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,9 +16,6 @@ class GatewayNode final : public SimulatedNode {
  public:
   GatewayNode(Simulation& simulation, const ClusterConfig& config, History& history,
               DurabilityChecker& checker, size_t index);
-
-  // From the next start, replaces the value in the configuration of the cluster.
-  void SetReadLease(Duration read_lease) { read_lease_ = read_lease; }
 
   // True if the client has registered and knows its attachments.
   bool IsReady() const { return instance_ != nullptr && instance_->is_ready; }
@@ -67,7 +63,6 @@ class GatewayNode final : public SimulatedNode {
   History& history_;
   DurabilityChecker& checker_;
   std::vector<uint64_t> exited_instance_ids_;
-  std::optional<Duration> read_lease_;
   Instance* instance_ = nullptr;
 };
 

@@ -42,6 +42,7 @@ void SimulatedNode::ReportStartError(const Status& status) {
 ClusterOptions SimulatedNode::GetClusterOptions() const {
   ClusterOptions options = config_.cluster;
   options.max_feature_level = max_feature_level_;
+  options.timing.read_lease = read_lease_;
   return options;
 }
 

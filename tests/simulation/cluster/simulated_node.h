@@ -22,6 +22,8 @@ class SimulatedNode {
   void Pause();
   // Selects the release that the node runs from its next start.
   void SetMaxFeatureLevel(FeatureLevel level) { max_feature_level_ = level; }
+  // From the next start, replaces the value in the configuration of the cluster.
+  void SetReadLease(Duration read_lease) { read_lease_ = read_lease; }
   // From its next start, the node registers under `name` instead of its host's name.
   void SetRegisteredName(std::string name) { registered_name_ = std::move(name); }
 
@@ -45,6 +47,7 @@ class SimulatedNode {
  private:
   const ClusterConfig& config_;
   FeatureLevel max_feature_level_ = config_.cluster.max_feature_level;
+  Duration read_lease_ = config_.cluster.timing.read_lease;
   SimulatedProcess process_;
   std::string registered_name_ = GetName();
   Status start_error_;

@@ -177,11 +177,15 @@ TEST_F(LastCopyTest, ExpelledCopyIsDroppedOnceItIsFoundDamagedToo) {
   CheckRestoration();
 }
 
-TEST_F(LastCopyTest, ExpelledCopyIsDroppedOnceItsDeviceIsReplaced) {
+TEST_F(LastCopyTest, CopyOfAReplacedDeviceIsDroppedOnceItsLossIsAccepted) {
   cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
   ASSERT_NO_FATAL_FAILURE(ExpelLastCopy());
   right_->Wipe();
   right_->Start();
+  EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDeadlineExceeded);
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
   EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDataLoss);
 }
 

@@ -1,0 +1,18 @@
+# W18: a new leader let writes have one copy
+
+**Found by.** An independent tester (a model) of replication.
+
+**Symptom.** The leader and a storage server exited together. Writes were acknowledged by the survivor alone,
+and the spare that joined later covered nothing.
+
+**Cause.** `AddSpare` found no store while the third server had not yet registered, and the sealer committed
+the config without a spare.
+
+**Fix.** The sealer holds back a config whose writes would have one copy until the leader has a heartbeat or a
+verdict for every store.
+
+**Cost.** Such writes wait for the registration, usually milliseconds. If the only possible spare runs but
+cannot reach the new leader, they wait for its verdict, up to 15 s.
+
+**Tests.** `NewLeaderTest.NoWriteHasOneCopyWhileAPossibleSpareHasYetToRegister`, which makes the race
+deterministic.

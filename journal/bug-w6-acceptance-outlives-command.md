@@ -1,0 +1,23 @@
+# W6: a failed `disk recover` erased data later
+
+**Found by.** An independent tester (a model) of the operators' commands.
+
+**Symptom.** `disk recover` exited with 1, the lost servers returned intact, and their segments were zeroed.
+The lead "an old `recovery_generation` may zero missing segments" is real too: under a later leader, adding
+servers zeroed them.
+
+**Cause.** The acceptance was a field of the global state that nothing cleared. `Sealer::ChooseConfig` also
+refreshed its facts after the lease wait, but not its evidence, so a server that returned during the wait
+became an empty home.
+
+**Fix.** The acceptance lives in the leader's memory, and expires 250 ms after the command's last poll.
+`recovery_generation` no longer permits anything. A recovered config needs a report from every replica that is
+not down, from its present boot. The leader fails a recovery that makes no progress for 15 s plus two leases,
+so the command needs no default timeout of its own.
+
+**Cost.** A change of leader fails the command, which must be run again. The leader can go on for under a
+second after the command is killed. A leader of an earlier release still acts on `recovery_generation`, so
+finish an upgrade of the metadata servers first.
+
+**Tests.** `LossAcceptanceTest.ServersThatReturnAfterAFailedCommandKeepTheirData` and
+`FailedCommandErasesNothingWhenServersJoinUnderALaterLeader`.

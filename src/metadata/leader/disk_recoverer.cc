@@ -1,0 +1,105 @@
+#include "metadata/leader/disk_recoverer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "metadata/commands/ownership_commands.h"
+
+namespace petal {
+namespace {
+
+Status CheckDetached(const DiskState& disk) {
+  PETAL_RETURN_IF_ERROR(CheckNoAttachments(disk.record.name(), disk.record.attachments()));
+  for (const pb::SnapshotRecord& snapshot : disk.record.snapshots()) {
+    PETAL_RETURN_IF_ERROR(
+        CheckNoAttachments(disk.record.name() + "@" + snapshot.name(), snapshot.attachments()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_key) {
+  if (context_.state.HasSeenKey(idempotency_key)) return absl::OkStatus();
+  PETAL_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
+  const DiskId id = disk.record.id();
+  std::set<uint32_t> indexes;
+  for (uint32_t index = 0; index < disk.segments.size(); ++index) {
+    if (reporter_.GetSegmentHealth({id, index}) == Health::kUnavailable) indexes.insert(index);
+  }
+  if (indexes.empty()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "disk \"{}\" has a usable copy of every segment; nothing was changed", disk.record.name()));
+  }
+  PETAL_RETURN_IF_ERROR(CheckDetached(disk));
+  if (!losses_.HasCommand(id, idempotency_key)) {
+    losses_.AddCommand(id, idempotency_key, std::move(indexes));
+  }
+  return losses_.CheckOutageTimes(id);
+}
+
+Status DiskRecoverer::ContinueRecovery(const DiskState& disk, uint64_t idempotency_key) {
+  if (disk.IsHandedOver() && reporter_.IsAvailable(disk)) return absl::OkStatus();
+  const DiskId id = disk.record.id();
+  PETAL_RETURN_IF_ERROR(CheckDetached(disk));
+  if (!losses_.HasCommand(id, idempotency_key) ||
+      disk.record.generation() != disk.record.recovery_generation()) {
+    return absl::FailedPreconditionError(
+        "a change of leader or another command has interrupted the recovery; check `petal status`, "
+        "and run this command again");
+  }
+  PETAL_RETURN_IF_ERROR(losses_.GetFailure(id));
+  if (losses_.RenewCommand(id)) reconciler_.MarkDisk(id);
+  if (!losses_.IsStalled(id)) return absl::UnavailableError(DescribeWait(disk));
+  losses_.FailCommand(id, DescribeWait(disk));
+  return losses_.GetFailure(id);
+}
+
+std::string DiskRecoverer::DescribeWait(const DiskState& disk) const {
+  for (uint32_t index = 0; index < disk.segments.size(); ++index) {
+    const SegmentId id{disk.record.id(), index};
+    if (reporter_.GetSegmentHealth(id) != Health::kUnavailable) continue;
+    if (!losses_.CoversSegment(id)) {
+      return fmt::format(
+          "segment {} waits for a server that failed after this command started; start it, or run "
+          "the command again to give it up too",
+          index);
+    }
+    const auto is_down = [&](StoreId home) { return monitor_.IsDown(home); };
+    if (std::ranges::all_of(context_.state.GetHomes(id), is_down)) {
+      return "a segment has no server to continue on; add a server, and run this command again";
+    }
+  }
+  return "the recovery has not finished; check `petal status`, and run this command again";
+}
+
+// A segment whose two ring slots are both down can continue only after they have moved, and a
+// replica that may hold a damaged block's last copy is dropped only after its slot has. Their
+// servers' other down devices are expelled too, or the slots might move there as a last resort.
+Task<Status> DiskRecoverer::ExpelLostHomes(std::string disk_name) {
+  const GlobalState& state = context_.state;
+  const Semaphore::Permit lock = co_await membership_.GetPlacementLock().Acquire();
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, disk_name));
+  std::set<StoreId> stores;
+  for (uint32_t index = 0; index < disk->segments.size(); ++index) {
+    const SegmentId id{disk->record.id(), index};
+    const std::array<StoreId, 2> homes = state.GetHomes(id);
+    const auto is_given_up = [&](StoreId home) { return losses_.IsReplicaGivenUp(id, home); };
+    if (!std::ranges::all_of(homes, is_given_up) && !context_.damage.FindDamage(id)) continue;
+    for (const StoreId home : homes) {
+      if (!is_given_up(home)) continue;
+      for (const StoreId store : state.server_stores.at(state.stores.at(home).record.server())) {
+        if (monitor_.IsDown(store) && !state.stores.at(store).record.is_expelled()) {
+          stores.insert(store);
+        }
+      }
+    }
+  }
+  if (stores.empty()) co_return absl::OkStatus();
+  const std::vector<StoreId> store_list(stores.begin(), stores.end());
+  std::string event = fmt::format("expelled {} devices to recover {}", stores.size(), disk_name);
+  co_return co_await membership_.SetExpelled(store_list, true, std::move(event));
+}
+
+}  // namespace petal

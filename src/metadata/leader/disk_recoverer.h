@@ -1,0 +1,37 @@
+#pragma once
+
+#include "metadata/leader/status_reporter.h"
+
+namespace petal {
+
+// The steps of `disk recover` before and after its command is committed.
+class DiskRecoverer {
+ public:
+  DiskRecoverer(LeaderContext& context, const StoreMonitor& monitor, Reconciler& reconciler,
+                MembershipManager& membership, const StatusReporter& reporter)
+      : context_(context),
+        monitor_(monitor),
+        reconciler_(reconciler),
+        losses_(reconciler.GetAcceptedLosses()),
+        membership_(membership),
+        reporter_(reporter) {}
+
+  // The first call for `idempotency_key` decides what is given up. Succeeds once that is due.
+  Status AdmitCommand(const DiskState& disk, uint64_t idempotency_key);
+  // Data is given up only while this is being polled. Succeeds once the disk is recovered.
+  Status ContinueRecovery(const DiskState& disk, uint64_t idempotency_key);
+  // Moves the slots without which a segment cannot continue.
+  Task<Status> ExpelLostHomes(std::string disk_name);
+
+ private:
+  std::string DescribeWait(const DiskState& disk) const;
+
+  LeaderContext& context_;
+  const StoreMonitor& monitor_;
+  Reconciler& reconciler_;
+  AcceptedLosses& losses_;
+  MembershipManager& membership_;
+  const StatusReporter& reporter_;
+};
+
+}  // namespace petal

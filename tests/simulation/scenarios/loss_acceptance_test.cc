@@ -1,0 +1,158 @@
+// An operator's command gives up only data that is lost, and only while the command runs.
+
+#include <gmock/gmock.h>
+
+#include "protocol/admin_client.h"
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr char kAttachment[] = "name: 'disk' gateway: 'gateway-0'";
+
+// Segment 0 has lost both copies, and survivor_ holds the only copy of segment 1.
+class PartialLossTest : public Scenario {
+ protected:
+  static constexpr DiskRequest kReadSegment1{RequestKind::kRead, 256 * kKiB, 256 * kKiB};
+
+  PartialLossTest() : Scenario({.storage_count = 6}) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(Scenario::SetUp());
+    const pb::DiskInfo disk = cluster_.CallAdmin("show_disk", "name: 'disk'").value().disks(0);
+    for (StorageNode& node : cluster_.GetStorageNodes()) {
+      const auto holds_segment = [&](int index) {
+        return std::ranges::count(disk.segments(index).replicas(), node.GetName(),
+                                  &pb::ReplicaInfo::server) != 0;
+      };
+      if (holds_segment(0)) {
+        node.Kill();
+      } else if (holds_segment(1)) {
+        survivor_ = &node;
+      }
+    }
+    ASSERT_NE(survivor_, nullptr);
+    simulation_.RunFor(2s);
+    ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
+    simulation_.RunFor(10s);
+  }
+
+  Status ReadSurvivingSegment() {
+    PETAL_RETURN_IF_ERROR(cluster_.CallAdmin("attach_disk", kAttachment).status());
+    return cluster_.RunRequest(GetGateway(0), "disk", kReadSegment1);
+  }
+
+  StorageNode* survivor_ = nullptr;
+};
+
+TEST_F(PartialLossTest, ServerThatRestartsAsTheCommandStartsKeepsItsSegments) {
+  survivor_->Kill();
+  simulation_.RunFor(500ms);
+  cluster_.CallAdmin("recover_disk", "name: 'disk'", 3s).IgnoreError();
+  survivor_->Start();
+  simulation_.RunFor(10s);
+  EXPECT_NE(cluster_.CallAdmin("show_disk", "name: 'disk'")->disks(0).health(), "unavailable");
+  ASSERT_OK(ReadSurvivingSegment());
+}
+
+TEST_F(PartialLossTest, ServerThatFailsDuringTheCommandKeepsItsSegments) {
+  survivor_->Pause();
+  cluster_.CallAdmin("recover_disk", "name: 'disk'", 1min).IgnoreError();
+  survivor_->Start();
+  simulation_.RunFor(10s);
+  ASSERT_OK(ReadSurvivingSegment());
+}
+
+class LossAcceptanceTest : public MirrorScenarioWithServers<3> {
+ protected:
+  std::string GetAdminError(const std::string& action, const std::string& fields) {
+    return std::string(cluster_.CallAdmin(action, fields).status().message());
+  }
+
+  std::string FormatDeviceFields() const {
+    return fmt::format("name: '{}' device: 'drive-0'", right_->GetName());
+  }
+
+  // Unlike SimulatedCluster::CallAdmin, it stops retrying at its timeout.
+  Task<> RunRecoverCommand(Duration timeout, Status& result) {
+    SimulatedProcess& process = cluster_.GetAdminProcess();
+    const pb::AdminRequest request = MakeAdminRequest("recover_disk", "name: 'disk'");
+    const auto response = co_await CallAdmin(process, process.GetNetwork(),
+                                             cluster_.GetConfig().cluster, request, timeout);
+    result = response.status();
+  }
+
+  // The command fails because no server is left.
+  void FailRecovery() {
+    GetGateway(0).Kill();
+    for (StorageNode& node : cluster_.GetStorageNodes()) node.Kill();
+    simulation_.RunFor(10s);
+    cluster_.CallAdmin("detach_disk", kAttachment, 10s).IgnoreError();
+    Status result;
+    TaskScope command;
+    command.Spawn(RunRecoverCommand(10s, result));
+    simulation_.RunFor(12s);
+    ASSERT_EQ(result.code(), StatusCode::kDeadlineExceeded);
+  }
+
+  void ExpectIntactDiskAfterReturn() {
+    left_->Start();
+    right_->Start();
+    simulation_.RunFor(10s);
+    GetGateway(0).Start();
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
+    ASSERT_OK(ReadDisk());
+  }
+};
+
+TEST_F(LossAcceptanceTest, ServersThatReturnAfterAFailedCommandKeepTheirData) {
+  ASSERT_NO_FATAL_FAILURE(FailRecovery());
+  ExpectIntactDiskAfterReturn();
+}
+
+TEST_F(LossAcceptanceTest, FailedCommandErasesNothingWhenServersJoinUnderALaterLeader) {
+  ASSERT_NO_FATAL_FAILURE(FailRecovery());
+  cluster_.FindLeader()->Kill();
+  cluster_.AddStorageNode();
+  cluster_.AddStorageNode();
+  simulation_.RunFor(1min);
+  ExpectIntactDiskAfterReturn();
+}
+
+TEST_F(LossAcceptanceTest, RecoveryIsRefusedWhileASnapshotIsAttached) {
+  ASSERT_OK(CreateSnapshot("backup"));
+  left_->Kill();
+  right_->Kill();
+  cluster_.AddStorageNode();
+  simulation_.RunFor(10s);
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
+  EXPECT_THAT(GetAdminError("recover_disk", "name: 'disk'"),
+              HasSubstr("petal disk detach disk@backup --gateway gateway-0"));
+  left_->Start();
+  ASSERT_OK(ReadDisk(0, "disk@backup"));
+}
+
+TEST_F(LossAcceptanceTest, RemovalOfADeviceWithTheOnlyIntactCopyOfABlockIsRefused) {
+  CorruptFirstBlock(*left_);
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(cluster_.CallAdmin("scrub_disk", "name: 'disk'"));
+  simulation_.RunFor(5s);
+  EXPECT_THAT(GetAdminError("remove_server", FormatDeviceFields()), HasSubstr("the only copy"));
+  simulation_.RunFor(30s);
+  right_->Start();
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(LossAcceptanceTest, RemovedDeviceRestoresABlockWhoseDamageIsFoundLater) {
+  CorruptFirstBlock(*left_);
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(cluster_.CallAdmin("remove_server", FormatDeviceFields()));
+  simulation_.RunFor(30s);
+  right_->Start();
+  ASSERT_OK(ReadDisk());
+}
+
+}  // namespace
+}  // namespace petal
