@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
+#include "client/requester.h"
 #include "runtime/event_loop.h"
 
 namespace petal {
@@ -31,7 +32,9 @@ struct DiskExtent {
 //   ResourceExhausted: a write needs more new space than is left, and none of it was written;
 //   FailedPrecondition: other gateways took that space during the write, which changed some blocks;
 //   DataLoss:          no intact copy of a block exists;
-//   Aborted:           the disk was detached, or another gateway took it during a write.
+//   Aborted:           the disk was detached, or another gateway took it during a write;
+//   Cancelled:         the `requester` of a write may have closed before another gateway used the
+//                      disk, and none of it was written. It must stay valid as a buffer does.
 class Disk {
  public:
   using ExtentsCallback = absl::AnyInvocable<void(StatusOr<std::vector<DiskExtent>>)>;
@@ -54,13 +57,16 @@ class Disk {
   virtual void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) = 0;
 
   // On success the data is durable on every copy, so there is nothing to flush.
-  virtual void Write(uint64_t offset, ByteSpan data, StatusCallback on_done) = 0;
+  virtual void Write(uint64_t offset, ByteSpan data, StatusCallback on_done,
+                     Requester* requester = nullptr) = 0;
 
   // Durably zeroes a range of any length, and frees its whole blocks.
-  virtual void WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) = 0;
+  virtual void WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done,
+                           Requester* requester = nullptr) = 0;
 
   // As Write with `length` zeros, for any length.
-  virtual void WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) = 0;
+  virtual void WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done,
+                                    Requester* requester = nullptr) = 0;
 
   // Describes a non-empty prefix of the range, as consecutive extents.
   virtual void GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) = 0;

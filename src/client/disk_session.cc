@@ -92,8 +92,10 @@ void DiskSession::SetGeneration(Generation generation) {
     for (Segment* segment : std::exchange(full_segments_, {}))
       RequestPipeline::WithdrawWrites(*segment);
   }
-  for (Segment& segment : segments_) segment.SetGeneration(generation, view_.head_layer());
-  if (generation != 0) pipeline_.BeginGeneration(view_.head_layer());
+  // Parts of the unfinished writes may be durable below a pending cut, so the rest goes there too.
+  const Layer layer = view_.head_layer() - (view_.has_pending_snapshot() ? 1 : 0);
+  for (Segment& segment : segments_) segment.SetGeneration(generation, layer);
+  if (generation != 0) pipeline_.BeginGeneration(layer);
 }
 
 void DiskSession::ApplyDiskView(const pb::DiskView& view) {
@@ -137,10 +139,10 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
   }
 
   if (is_owner && view.generation() > last_generation_) {
-    // They go ahead of a request to release, so that each change of owner makes progress.
-    std::deque<Request*> admitted = std::exchange(deferred_, {});
+    // They go ahead of a request to release, so that each change of owner makes progress, and
+    // ahead of what the callbacks of held writes submit during SetGeneration.
+    for (Request* request : std::exchange(deferred_, {})) pipeline_.Submit(*request);
     SetGeneration(view.generation());
-    for (Request* request : admitted) pipeline_.Submit(*request);
   }
   if (generation_ != 0) pipeline_.BeginCut(view.head_layer());
   if (generation_ != 0 && !view.has_pending_snapshot()) pipeline_.CancelCut();

@@ -87,19 +87,25 @@ void ExportedDisk::Read(uint64_t offset, MutableByteSpan buffer, StatusCallback 
   session_->Submit(*request);
 }
 
-void ExportedDisk::Write(uint64_t offset, ByteSpan data, StatusCallback on_done) {
+void ExportedDisk::Write(uint64_t offset, ByteSpan data, StatusCallback on_done,
+                         Requester* requester) {
   Request* request = CreateRequest(Request::Kind::kWrite, offset, data.size(), std::move(on_done));
   if (request == nullptr) return;
   request->write_data = data;
+  request->requester = requester;
   session_->Submit(*request);
 }
 
-void ExportedDisk::WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) {
+void ExportedDisk::WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done,
+                               Requester* requester) {
   Request* request = CreateRequest(Request::Kind::kZero, offset, length, std::move(on_done));
-  if (request != nullptr) session_->Submit(*request);
+  if (request == nullptr) return;
+  request->requester = requester;
+  session_->Submit(*request);
 }
 
-void ExportedDisk::WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) {
+void ExportedDisk::WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done,
+                                        Requester* requester) {
   // Its size is the most that one request has in flight.
   static const std::vector<uint8_t> kZeros(4 * kMiB);
   // It is validated as kZero, which has no maximum length.
@@ -107,6 +113,7 @@ void ExportedDisk::WriteAllocatedZeroes(uint64_t offset, uint64_t length, Status
   if (request == nullptr) return;
   request->kind = Request::Kind::kWrite;
   request->write_data = ByteSpan(kZeros).first(std::min<uint64_t>(length, kZeros.size()));
+  request->requester = requester;
   session_->Submit(*request);
 }
 

@@ -29,9 +29,11 @@ class ExportedDisk final : public Disk {
     return session_ == nullptr ? "waits for the detachment" : session_->DescribeWait(offset);
   }
   void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) override;
-  void Write(uint64_t offset, ByteSpan data, StatusCallback on_done) override;
-  void WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) override;
-  void WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) override;
+  void Write(uint64_t offset, ByteSpan data, StatusCallback on_done, Requester* requester) override;
+  void WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done,
+                   Requester* requester) override;
+  void WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done,
+                            Requester* requester) override;
   void GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) override;
 
  private:

@@ -29,6 +29,8 @@ struct Request {
   // If it is shorter than `length`, it holds zeros, which the write repeats.
   ByteSpan write_data;
   StatusCallback on_done;
+  // Null if the caller cannot abandon the write.
+  Requester* requester = nullptr;
   Time start_time;
   // When it passed the disk's rate limits.
   Time admission_time = Time::max();
@@ -45,7 +47,7 @@ struct Request {
   std::vector<uint8_t> edge_blocks;
   // For kZero: a query has found data in its blocks.
   bool covers_data = false;
-  // The tenure in which edge_blocks or covers_data was read, or in which the write was issued.
+  // The tenure in which the write was prepared: its requester, holes, space and edges.
   uint64_t tenure = 0;
   SpaceClaims space_claims;
   // It was issued, and a part of it was withdrawn from a segment without space.

@@ -7,6 +7,13 @@
 #include "client/partial_blocks.h"
 
 namespace petal {
+namespace {
+
+constexpr Duration kConfirmationInterval = 2ms;
+// A write whose client's host is silent delays overlapping requests, and the release of the disk.
+constexpr Duration kConfirmationTimeout = 3s;
+
+}  // namespace
 
 RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& segments,
                                  DiskStatistics& statistics, std::function<void()> on_progress)
@@ -15,6 +22,7 @@ RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& se
       statistics_(statistics),
       geometry_(static_cast<uint32_t>(segments.size())),
       on_progress_(std::move(on_progress)),
+      confirmation_timer_(context.GetLoop()),
       space_checker_(context, segments, [this](Request& request) {
         request.status.ok() ? AdmitWrite(request) : RefuseWrite(request);
       }) {}
@@ -47,10 +55,12 @@ const Request* RequestPipeline::FindOldestRequest() const {
 }
 
 void RequestPipeline::Fail(Request& request, const Status& status) {
-  ++statistics_.error_count;
-  auto& error =
-      absl::IsResourceExhausted(status) ? statistics_.space_error : statistics_.other_error;
-  error = RequestError{status, context_.GetLoop().GetEventTime()};
+  if (!absl::IsCancelled(status)) {
+    ++statistics_.error_count;
+    auto& error =
+        absl::IsResourceExhausted(status) ? statistics_.space_error : statistics_.other_error;
+    error = RequestError{status, context_.GetLoop().GetEventTime()};
+  }
   context_.Post([on_done = std::move(request.on_done), status]() mutable { on_done(status); });
   Recycle(request);
 }
@@ -90,8 +100,44 @@ void RequestPipeline::WaitForLeases(Request& request) {
 
 void RequestPipeline::StartWrite(Request& request) {
   if (!request.status.ok()) return RefuseWrite(request);
+  if (request.was_withdrawn) return ClaimSpace(request);
+  ConfirmRequester(request, context_.GetLoop().GetEventTime() + kConfirmationTimeout);
+}
+
+Requester::State RequestPipeline::CheckRequester(const Request& request) const {
+  if (request.requester == nullptr) return Requester::State::kOpen;
+  Time handover_time;
+  geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange) {
+    handover_time = std::max(handover_time, segments_[segment].GetHandoverTime());
+  });
+  return request.requester->CheckOpenSince(handover_time);
+}
+
+// An earlier owner may have served requests that were sent after the client abandoned this write.
+void RequestPipeline::ConfirmRequester(Request& request, Time deadline) {
+  bool is_owned = true;
+  geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange) {
+    is_owned &= segments_[segment].IsOwned();
+  });
+  if (!is_owned) return Start(request);
+  const Requester::State state = CheckRequester(request);
+  if (state == Requester::State::kUnknown && context_.GetLoop().GetTime() < deadline) {
+    unconfirmed_writes_.emplace_back(&request, deadline);
+    return confirmation_timer_.StartIfIdle(kConfirmationInterval, [this] { RetryConfirmations(); });
+  }
+  if (state != Requester::State::kOpen) {
+    request.status = absl::CancelledError("the client has abandoned the write");
+    return Finish(request);
+  }
+  request.tenure = tenure_;
   if (NeedsHoleQuery(request)) return IssueHoleQuery(request);
   ClaimSpace(request);
+}
+
+void RequestPipeline::RetryConfirmations() {
+  for (const auto& [request, deadline] : std::exchange(unconfirmed_writes_, {})) {
+    ConfirmRequester(*request, deadline);
+  }
 }
 
 void RequestPipeline::ClaimSpace(Request& request) {
@@ -103,7 +149,7 @@ void RequestPipeline::ClaimSpace(Request& request) {
 // take space in proportion to the disk's virtual size. Zeroing a hole changes nothing, and is not
 // sent then. A range that is too long for one query is sent: its tombstones are one run.
 bool RequestPipeline::NeedsHoleQuery(const Request& request) const {
-  if (request.kind != Request::Kind::kZero || request.was_withdrawn) return false;
+  if (request.kind != Request::Kind::kZero) return false;
   const auto has_gap = [](const ReplicaEntry& entry) {
     return entry.IsInWriteSet() && (!entry.IsCurrent() || entry.IsMerging());
   };
@@ -117,7 +163,6 @@ bool RequestPipeline::NeedsHoleQuery(const Request& request) const {
 }
 
 void RequestPipeline::IssueHoleQuery(Request& request) {
-  request.tenure = tenure_;
   geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange blocks) {
     ++request.pending_part_count;
     const auto on_done = [this, &request](const Status& status, ByteSpan extents) {
@@ -233,7 +278,6 @@ void RequestPipeline::IssueExtentQuery(Request& request) {
 void RequestPipeline::ReadEdges(Request& request) {
   if ((request.offset | request.length) % kBlockSize == 0) return IssueWrite(request);
   request.edge_blocks.resize(2 * kBlockSize);
-  request.tenure = tenure_;
   ForEachEdge(request, [&](uint64_t disk_block, MutableByteSpan buffer) {
     const uint32_t segment = geometry_.GetSegmentIndex(disk_block);
     const uint64_t block = geometry_.CountSegmentBlocks(segment, disk_block);
@@ -251,7 +295,6 @@ void RequestPipeline::MergeEdges(Request& request) {
     SpaceChecker::ReleaseClaims(request);
     return Finish(request);
   }
-  if (request.tenure != tenure_) return ReadEdges(request);
   ForEachEdge(request, [&](uint64_t disk_block, MutableByteSpan buffer) {
     ApplyToBlock(request, disk_block, buffer);
   });
@@ -272,7 +315,8 @@ void RequestPipeline::MergeWaitingRequests(Request& request) {
       MarkCovered("client.forward_to_read");
       const ByteSpan content = is_whole ? request.write_data : request.edge_blocks;
       std::memcpy(waiter.read_buffer.data(), &content[waiter.offset % kBlockSize], waiter.length);
-    } else if (waiter.kind != Request::Kind::kWrite || (waiter.length == kBlockSize) != is_whole) {
+    } else if (waiter.kind != Request::Kind::kWrite || (waiter.length == kBlockSize) != is_whole ||
+               CheckRequester(waiter) != Requester::State::kOpen) {
       return false;
     } else if (is_whole) {
       MarkCovered("client.coalesce_writes");
@@ -289,8 +333,11 @@ void RequestPipeline::MergeWaitingRequests(Request& request) {
 
 void RequestPipeline::IssueWrite(Request& request) {
   if (!request.was_withdrawn) {
+    if (request.tenure != tenure_) {
+      SpaceChecker::ReleaseClaims(request);
+      return Start(request);
+    }
     MergeWaitingRequests(request);
-    request.tenure = tenure_;
     request.layer = head_layer_;
     ++head_write_count_;
   }
@@ -421,6 +468,7 @@ void RequestPipeline::AbortAll(const Status& status) {
     request->status = status;
     RefuseWrite(*request);
   }
+  RetryConfirmations();
   EndTenure(status);
   for (Segment& segment : segments_) segment.AbortReads(kTopLayer, status);
   abort_status_ = absl::OkStatus();

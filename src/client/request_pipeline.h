@@ -62,6 +62,11 @@ class RequestPipeline {
   void Start(Request& request);
   void WaitForLeases(Request& request);
   void StartWrite(Request& request);
+  // Checks that the requester was open after the segments of `request` had been handed over.
+  Requester::State CheckRequester(const Request& request) const;
+  // Fails the write if the state of its requester is still unknown at `deadline`.
+  void ConfirmRequester(Request& request, Time deadline);
+  void RetryConfirmations();
   bool NeedsHoleQuery(const Request& request) const;
   void IssueHoleQuery(Request& request);
   void FinishHoleQuery(Request& request);
@@ -105,6 +110,9 @@ class RequestPipeline {
   uint64_t head_write_count_ = 0;
   uint64_t older_write_count_ = 0;
   std::vector<Request*> held_writes_;
+  // The writes that wait in ConfirmRequester, with their deadlines.
+  std::vector<std::pair<Request*, Time>> unconfirmed_writes_;
+  Timer confirmation_timer_;
   SpaceChecker space_checker_;
 };
 

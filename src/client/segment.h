@@ -19,6 +19,8 @@ class Segment {
   // Starts to act as the owner under `generation`, or with 0 stops. Unfinished writes are sent
   // again in `head_layer` once the segment is handed over.
   void SetGeneration(Generation generation, Layer head_layer);
+  bool IsOwned() const { return write_set_.IsOwned(); }
+  Time GetHandoverTime() const { return write_set_.GetHandoverTime(); }
 
   // If it is not 0, a read or write should have at most this many blocks.
   uint32_t GetBlockLimit() const { return write_set_.GetBlockLimit(); }

@@ -11,7 +11,10 @@ Duration WriteSet::GetLeasePeriod() const { return context_.GetTiming().read_lea
 
 void WriteSet::SetView(const SegmentView& view) {
   const bool is_same_generation = view.config.generation == view_.config.generation;
-  if (!is_same_generation) watermark_ = 0;
+  if (!is_same_generation) {
+    watermark_ = 0;
+    handover_time_ = context_.GetLoop().GetTime();
+  }
   const auto old_members = std::exchange(members_, {});
   // Every takeover waits for the lease of the old view, so reads need not wait for new members.
   const Time lease_expiry =

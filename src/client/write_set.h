@@ -50,6 +50,9 @@ class WriteSet {
   // The segment has been handed over to this gateway.
   bool IsOwned() const { return generation_ != 0 && view_.config.generation == generation_; }
 
+  // When the first view of the present generation arrived. No earlier owner has served since.
+  Time GetHandoverTime() const { return handover_time_; }
+
   // Completes no write and starts no read until the view's epoch is above `epoch`.
   void Seal(Epoch epoch) { seal_epoch_ = std::max(seal_epoch_, epoch); }
   bool IsActive() const { return IsOwned() && view_.config.epoch > seal_epoch_; }
@@ -94,6 +97,7 @@ class WriteSet {
   ClientContext& context_;
   SegmentView view_;
   Generation generation_ = 0;
+  Time handover_time_;
   Epoch seal_epoch_ = 0;
   uint64_t watermark_ = 0;
   std::vector<Member> members_;

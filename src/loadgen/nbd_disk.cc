@@ -38,14 +38,14 @@ class NbdDisk final : public Disk, private NbdConnection::Handler {
   void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) override {
     Submit({NbdCommand::kRead, offset, buffer.size(), buffer, {}, std::move(on_done)});
   }
-  void Write(uint64_t offset, ByteSpan data, StatusCallback on_done) override {
+  void Write(uint64_t offset, ByteSpan data, StatusCallback on_done, Requester*) override {
     Submit({NbdCommand::kWrite, offset, data.size(), {}, data, std::move(on_done)});
   }
-  void WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) override {
+  void WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done, Requester*) override {
     Submit({NbdCommand::kWriteZeroes, offset, length, {}, {}, std::move(on_done)});
   }
-  void WriteAllocatedZeroes(uint64_t /*offset*/, uint64_t /*length*/,
-                            StatusCallback on_done) override {
+  void WriteAllocatedZeroes(uint64_t /*offset*/, uint64_t /*length*/, StatusCallback on_done,
+                            Requester*) override {
     loop_.StartTimer(0s, [on_done = std::move(on_done)]() mutable {
       on_done(absl::UnimplementedError("this NBD client does not send NBD_CMD_FLAG_NO_HOLE"));
     });

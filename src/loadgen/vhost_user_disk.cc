@@ -61,14 +61,15 @@ class VhostUserDisk final : public Disk {
   void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) override {
     Submit({VIRTIO_BLK_T_IN, 0, offset, buffer.size(), buffer, {}, std::move(on_done)});
   }
-  void Write(uint64_t offset, ByteSpan data, StatusCallback on_done) override {
+  void Write(uint64_t offset, ByteSpan data, StatusCallback on_done, Requester*) override {
     Submit({VIRTIO_BLK_T_OUT, 0, offset, data.size(), {}, data, std::move(on_done)});
   }
-  void WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) override {
+  void WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done, Requester*) override {
     constexpr uint32_t kFlags = VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP;
     Submit({VIRTIO_BLK_T_WRITE_ZEROES, kFlags, offset, length, {}, {}, std::move(on_done)});
   }
-  void WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) override {
+  void WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done,
+                            Requester*) override {
     Submit({VIRTIO_BLK_T_WRITE_ZEROES, 0, offset, length, {}, {}, std::move(on_done)});
   }
   void GetExtents(uint64_t /*offset*/, uint64_t length, ExtentsCallback on_done) override {

@@ -74,6 +74,9 @@ class Stream {
   // that have not been consumed. Costs a system call.
   virtual bool IsPeerClosed() const { return false; }
 
+  // As IsPeerClosed, but false if the peer may have closed only its sending side.
+  virtual bool IsDisconnected() const { return IsPeerClosed(); }
+
   // The numeric address of the peer's host; empty if it has none or the stream is not connected.
   virtual std::string GetPeerHost() const { return ""; }
 

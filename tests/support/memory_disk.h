@@ -33,7 +33,7 @@ class MemoryDisk final : public Disk {
     }
   }
 
-  void Write(uint64_t offset, ByteSpan data, StatusCallback on_done) override {
+  void Write(uint64_t offset, ByteSpan data, StatusCallback on_done, Requester*) override {
     PETAL_CHECK(!is_read_only && data.size() <= kMaxTransferBytes);
     ++write_count;
     if (!Enqueue(offset, data.size(), data, std::move(on_done))) return;
@@ -41,14 +41,15 @@ class MemoryDisk final : public Disk {
     SetAllocated(offset / kBlockSize, DivideRoundingUp(offset + data.size(), kBlockSize), true);
   }
 
-  void WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) override {
+  void WriteZeroes(uint64_t offset, uint64_t length, StatusCallback on_done, Requester*) override {
     PETAL_CHECK(!is_read_only);
     if (!Enqueue(offset, length, {}, std::move(on_done))) return;
     std::memset(&contents[offset], 0, length);
     SetAllocated(DivideRoundingUp(offset, kBlockSize), (offset + length) / kBlockSize, false);
   }
 
-  void WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done) override {
+  void WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done,
+                            Requester*) override {
     PETAL_CHECK(!is_read_only);
     if (!Enqueue(offset, length, {}, std::move(on_done))) return;
     std::memset(&contents[offset], 0, length);

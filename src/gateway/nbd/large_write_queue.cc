@@ -5,14 +5,23 @@
 #include "base/coverage.h"
 
 namespace petal {
+namespace {
+
+// A payload has stopped if less than kMinPayloadProgress arrives within kPayloadTimeout.
+constexpr size_t kMinPayloadProgress = 64 * kKiB;
+constexpr Duration kPayloadTimeout = 1s;
+
+}  // namespace
 
 LargeWriteQueue::Ticket::Ticket(LargeWriteQueue& queue, size_t& disk_bytes, size_t length,
-                                Callback on_admitted)
+                                Callback on_admitted, Callback on_expired)
     : queue_(queue),
       disk_bytes_(disk_bytes),
       length_(length),
       on_admitted_(std::move(on_admitted)),
-      stall_timer_(queue.loop_) {
+      on_expired_(std::move(on_expired)),
+      stall_timer_(queue.loop_),
+      payload_timer_(queue.loop_) {
   PETAL_CHECK(length <= kCapacityBytes);
   queue_.waiting_tickets_.push_back(this);
   stall_timer_.Start(queue_.stall_timeout_, [this] { MarkStalled(); });
@@ -20,19 +29,49 @@ LargeWriteQueue::Ticket::Ticket(LargeWriteQueue& queue, size_t& disk_bytes, size
 }
 
 LargeWriteQueue::Ticket::~Ticket() {
-  if (!is_admitted_) {
-    queue_.waiting_tickets_.remove(this);
-  } else {
-    disk_bytes_ -= length_;
-  }
+  if (!is_admitted_) queue_.waiting_tickets_.remove(this);
+  SetCounter(nullptr);
   ReleaseSharedCapacity();
 }
 
 void LargeWriteQueue::Ticket::Admit() {
   is_admitted_ = true;
-  disk_bytes_ += length_;
+  SetCounter(&disk_bytes_);
+  progress_time_ = queue_.loop_.GetTime();
+  payload_timer_.Start(queue_.stall_timeout_, [this] { CheckPayload(); });
   if (!is_stalled_) queue_.active_bytes_ += length_;
   std::exchange(on_admitted_, nullptr)();
+}
+
+void LargeWriteQueue::Ticket::MarkSubmitted() {
+  payload_timer_.Cancel();
+  SetCounter(&disk_bytes_);
+}
+
+void LargeWriteQueue::Ticket::CheckPayload() {
+  if (queue_.incomplete_bytes_ + length_ <= kMaxIncompleteBytes) {
+    SetCounter(&queue_.incomplete_bytes_);
+    return queue_.ScheduleAdmission();
+  }
+  const Time now = queue_.loop_.GetTime();
+  if (recent_payload_bytes_ >= kMinPayloadProgress) {
+    recent_payload_bytes_ = 0;
+    progress_time_ = now;
+  }
+  const auto has_same_disk = [this](const Ticket* other) {
+    return &other->disk_bytes_ == &disk_bytes_;
+  };
+  if (now - progress_time_ > kPayloadTimeout &&
+      std::ranges::any_of(queue_.waiting_tickets_, has_same_disk)) {
+    return std::exchange(on_expired_, nullptr)();
+  }
+  payload_timer_.Start(queue_.stall_timeout_, [this] { CheckPayload(); });
+}
+
+void LargeWriteQueue::Ticket::SetCounter(size_t* counter) {
+  if (counter_ != nullptr) *counter_ -= length_;
+  counter_ = counter;
+  if (counter_ != nullptr) *counter_ += length_;
 }
 
 void LargeWriteQueue::Ticket::MarkStalled() {

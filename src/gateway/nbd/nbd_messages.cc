@@ -27,8 +27,8 @@ std::optional<uint16_t> GetValidFlags(Command command, Features features) {
   return std::nullopt;
 }
 
-void WriteChunkHeader(Stream& stream, const RequestHeader& request, ChunkType type, size_t length,
-                      bool is_final) {
+void WriteChunkHeader(ReplyStream& stream, const RequestHeader& request, ChunkType type,
+                      size_t length, bool is_final) {
   const ChunkHeader header{.flags = is_final ? kChunkFlagDone : 0,
                            .type = type,
                            .cookie = request.cookie,
@@ -49,7 +49,7 @@ Error ValidateRequest(const RequestHeader& request, const Disk& disk, Features f
 
   const bool is_write = command == Command::kWrite || command == Command::kWriteZeroes;
   if ((is_write || command == Command::kTrim) && disk.IsReadOnly()) return Error::kPermission;
-  if (const uint64_t size = disk.GetSize(); offset > size || length > size - offset) {
+  if (const uint64_t size = features.export_size; offset > size || length > size - offset) {
     return is_write ? Error::kNoSpace : Error::kInvalid;
   }
   if (length > Disk::kMaxTransferBytes &&
@@ -82,10 +82,11 @@ Error ConvertToError(const Status& disk_status) {
   }
 }
 
-void WriteFinalReply(Stream& stream, const RequestHeader& request, Features features, Error error) {
+void WriteFinalReply(ReplyStream& stream, const RequestHeader& request, Features features,
+                     Error error) {
   const bool has_payload =
       request.command == Command::kRead || request.command == Command::kBlockStatus;
-  if (!features.has_structured_replies || !has_payload) {
+  if (!features.has_structured_replies || !(has_payload || stream.HasStartedReply())) {
     stream.Write(GetStructBytes(SimpleReply{.error = error, .cookie = request.cookie}));
   } else if (error == Error::kNone) {
     WriteChunkHeader(stream, request, ChunkType::kNone, 0, /*is_final=*/true);
@@ -99,13 +100,13 @@ void WriteFinalReply(Stream& stream, const RequestHeader& request, Features feat
   }
 }
 
-void WriteDataChunkHeader(Stream& stream, const RequestHeader& request, uint64_t offset,
+void WriteDataChunkHeader(ReplyStream& stream, const RequestHeader& request, uint64_t offset,
                           uint32_t length, bool is_final) {
   WriteChunkHeader(stream, request, ChunkType::kOffsetData, sizeof(offset) + length, is_final);
   stream.Write(GetStructBytes(BigEndian(offset)));
 }
 
-void WriteBlockStatusReply(Stream& stream, const RequestHeader& request,
+void WriteBlockStatusReply(ReplyStream& stream, const RequestHeader& request,
                            std::span<const DiskExtent> extents) {
   const size_t max_count = request.HasFlag(kCommandFlagRequestOne) ? 1 : kMaxBlockDescriptorCount;
   std::vector<BlockDescriptor> descriptors;

@@ -5,7 +5,7 @@
 
 #include "client/disk.h"
 #include "gateway/nbd/nbd_protocol.h"
-#include "runtime/network.h"
+#include "gateway/nbd/reply_stream.h"
 
 // The checks and replies of the transmission phase.
 namespace petal::nbd {
@@ -18,14 +18,15 @@ Error ValidateRequest(const RequestHeader& request, const Disk& disk, Features f
 Error ConvertToError(const Status& disk_status);
 
 // Ends the reply to `request`. Without structured replies, a successful read's data follows this.
-void WriteFinalReply(Stream& stream, const RequestHeader& request, Features features, Error error);
+void WriteFinalReply(ReplyStream& stream, const RequestHeader& request, Features features,
+                     Error error);
 
 // `length` bytes of data must follow.
-void WriteDataChunkHeader(Stream& stream, const RequestHeader& request, uint64_t offset,
+void WriteDataChunkHeader(ReplyStream& stream, const RequestHeader& request, uint64_t offset,
                           uint32_t length, bool is_final);
 
 // Writes the whole reply to a block status request. `extents` must not be empty.
-void WriteBlockStatusReply(Stream& stream, const RequestHeader& request,
+void WriteBlockStatusReply(ReplyStream& stream, const RequestHeader& request,
                            std::span<const DiskExtent> extents);
 
 }  // namespace petal::nbd

@@ -83,7 +83,7 @@ void NbdNegotiation::ContinueOverTls(Stream& stream) {
 }
 
 nbd::Features NbdNegotiation::GetFeatures() const {
-  return {has_structured_replies_, allocation_disk_name_ == requested_disk_name_};
+  return {has_structured_replies_, allocation_disk_name_ == requested_disk_name_, disk_->GetSize()};
 }
 
 size_t NbdNegotiation::Consume(ByteSpan data) {

@@ -180,6 +180,8 @@ struct BlockDescriptor {
 struct Features {
   bool has_structured_replies = false;
   bool has_allocation_context = false;
+  // The size that the client was told. The disk may have grown since.
+  uint64_t export_size = 0;
 };
 
 }  // namespace petal::nbd

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "gateway/nbd/connection_fence.h"
 #include "gateway/nbd/large_write_queue.h"
 #include "gateway/nbd/nbd_limits.h"
 #include "gateway/nbd/nbd_protocol.h"
@@ -51,8 +52,7 @@ struct NbdDiskUsage {
   size_t operation_count = 0;
   size_t bytes = 0;
   size_t large_write_bytes = 0;
-  // See PeerProbe.
-  uint64_t writer_count = 0;
+  ConnectionFence::Group fences;
   NbdExecution execution;
 
   // The connections that wait for a share of `execution`, in FIFO order.

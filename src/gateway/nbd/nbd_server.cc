@@ -41,10 +41,7 @@ class NbdServer::Connection final : public StreamHandler {
   bool IsFinished() const { return !stream_ && (!transmission_ || transmission_->IsIdle()); }
 
   // After NBD_CMD_DISC, a client may have closed only its sending side, and is owed its replies.
-  bool IsClosedWithoutDisconnect() const {
-    return stream_ && !(transmission_ && transmission_->IsDisconnecting()) &&
-           stream_->IsPeerClosed();
-  }
+  bool IsDisconnected() const { return stream_ && stream_->IsDisconnected(); }
 
   bool IsRejected() const {
     const Identity* client = stream_ ? stream_->GetPeerIdentity() : nullptr;
@@ -206,9 +203,9 @@ bool NbdServer::AdmitToDisk(const std::string& disk_name) {
   if (entry == exports_.end()) return true;
   size_t connection_count = 0;
   for (Connection* connection : entry->second.connections) {
-    // A client that reconnects replays its unanswered requests and continues. Requests still in the
-    // old socket would then overwrite newer data.
-    if (connection->IsClosedWithoutDisconnect()) {
+    // A client that reconnects replays its unanswered requests, and needs the old connection's
+    // slot.
+    if (connection->IsDisconnected()) {
       MarkCovered("nbd.closed_connection_fenced");
       connection->Close();
     }

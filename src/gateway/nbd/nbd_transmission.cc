@@ -28,7 +28,8 @@ NbdTransmission::NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd
       resources_(resources),
       usage_(resources, disk_usage),
       on_finished_(std::move(on_finished)),
-      probe_(resources.loop, stream, disk_usage.writer_count, [this] { Resume(); }) {}
+      replies_(resources.loop, stream, features),
+      fence_(resources.loop, disk_usage.fences, replies_, [this] { Resume(); }) {}
 
 size_t NbdTransmission::Consume(ByteSpan data) {
   ByteSpan input = data;
@@ -61,6 +62,8 @@ void NbdTransmission::Resume() {
 
 void NbdTransmission::Abandon() {
   stream_ = nullptr;
+  replies_.Close();
+  fence_.Close();
   std::erase_if(usage_.GetDiskUsage().waiters,
                 [this](const auto& waiter) { return waiter.transmission == this; });
   if (receiving_operation_ != nullptr) ReleaseOperation(*std::exchange(receiving_operation_, {}));
@@ -73,7 +76,6 @@ void NbdTransmission::Abandon() {
 NbdTransmission::Step NbdTransmission::ReadHeader(ByteSpan& input) {
   // Requests without an operation also add output.
   if (is_disconnecting_ || !HasCapacity(sizeof(nbd::SimpleReply))) return Step::kBlocked;
-  if (probe_.HasStartedReply()) return Step::kBlocked;
   if (input.size() < sizeof(nbd::RequestHeader)) return Step::kNeedsInput;
   const auto header = LoadStruct<nbd::RequestHeader>(input);
   input = input.subspan(sizeof(header));
@@ -93,6 +95,7 @@ NbdTransmission::Step NbdTransmission::ReadHeader(ByteSpan& input) {
                         (error == Error::kNone && header.command != Command::kCache);
   current_request_ = &resources_.requests.Acquire();
   *current_request_ = {header, error, has_work ? uint32_t{header.length} : 0};
+  fence_.BeginRequest(header.offset, header.length);
   return Step::kProgress;
 }
 
@@ -119,7 +122,12 @@ NbdTransmission::Step NbdTransmission::ReceivePayload(ByteSpan& input) {
     if (is_large) {
       receiving_operation_->ticket = std::make_unique<LargeWriteQueue::Ticket>(
           resources_.large_writes, usage_.GetDiskUsage().large_write_bytes, length,
-          [this] { Resume(); });
+          [this] { Resume(); },
+          [this] {
+            spdlog::warn("closing an NBD connection to disk {}: its incomplete write blocks others",
+                         disk_->GetName());
+            on_finished_();
+          });
     }
   }
 
@@ -128,6 +136,7 @@ NbdTransmission::Step NbdTransmission::ReceivePayload(ByteSpan& input) {
   const ByteSpan part = input.first(std::min<size_t>(input.size(), request.unassigned_length));
   if (operation != nullptr) {
     if (operation->ticket && !operation->ticket->IsAdmitted()) return Step::kBlocked;
+    if (operation->ticket) operation->ticket->RecordPayload(part.size());
     if (!operation->buffer) operation->buffer = resources_.buffers.Allocate(length);
     // GCC 12 compiles std::ranges::copy from a const span to a loop over single bytes.
     std::copy(part.begin(), part.end(),
@@ -137,9 +146,10 @@ NbdTransmission::Step NbdTransmission::ReceivePayload(ByteSpan& input) {
   request.unassigned_length -= part.size();
   if (request.unassigned_length != 0) return Step::kNeedsInput;
   if (operation != nullptr) {
-    if (const Step step = ConfirmPeer(); step != Step::kProgress) return step;
+    if (const Step step = PassFence(/*is_write=*/true); step != Step::kProgress) return step;
+    if (operation->ticket) operation->ticket->MarkSubmitted();
     receiving_operation_ = nullptr;
-    disk_->Write(operation->offset, operation->GetData(), BindCompletion(*operation));
+    disk_->Write(operation->offset, operation->GetData(), BindCompletion(*operation), &replies_);
     if (operation->ticket && disk_->IsThrottled()) operation->ticket->MarkStalled();
   }
   return Step::kProgress;
@@ -150,10 +160,6 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
   const nbd::RequestHeader& header = request.header;
   const bool is_first = request.unassigned_length == header.length;
   if (is_first && IsOrderedRead(header) && !IsIdle()) return Step::kBlocked;
-
-  if (header.command == Command::kTrim || header.command == Command::kWriteZeroes) {
-    if (const Step step = ConfirmPeer(); step != Step::kProgress) return step;
-  }
 
   const bool has_buffer = header.command == Command::kRead;
   const bool allocates_zeros = header.HasFlag(nbd::kCommandFlagNoHole);
@@ -169,8 +175,16 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
     memory_bytes =
         std::min(nbd::kMaxBlockDescriptorCount * sizeof(nbd::BlockDescriptor), max_length);
   }
-  NbdOperation* operation = CreateOperation(length, BufferPool::RoundUpCapacity(memory_bytes));
-  if (operation == nullptr) return Step::kBlocked;
+  if (receiving_operation_ == nullptr) {
+    receiving_operation_ = CreateOperation(length, BufferPool::RoundUpCapacity(memory_bytes));
+    if (receiving_operation_ == nullptr) return Step::kBlocked;
+  }
+  if (is_first) {
+    const Step step =
+        PassFence(header.command == Command::kTrim || header.command == Command::kWriteZeroes);
+    if (step != Step::kProgress) return step;
+  }
+  NbdOperation* operation = std::exchange(receiving_operation_, nullptr);
   request.unassigned_length -= length;
   if (has_buffer) operation->buffer = resources_.buffers.Allocate(length);
 
@@ -181,27 +195,24 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
     disk_->GetExtents(operation->offset, length,
                       [this, operation](const StatusOr<std::vector<DiskExtent>>& extents) {
                         if (extents.ok() && stream_ != nullptr) {
-                          nbd::WriteBlockStatusReply(*stream_, operation->request->header,
+                          nbd::WriteBlockStatusReply(replies_, operation->request->header,
                                                      *extents);
                           operation->request->is_replied = true;
                         }
                         OnOperationDone(*operation, extents.status());
                       });
   } else if (allocates_zeros) {
-    disk_->WriteAllocatedZeroes(operation->offset, length, BindCompletion(*operation));
+    disk_->WriteAllocatedZeroes(operation->offset, length, BindCompletion(*operation), &replies_);
   } else {
-    disk_->WriteZeroes(operation->offset, length, BindCompletion(*operation));
+    disk_->WriteZeroes(operation->offset, length, BindCompletion(*operation), &replies_);
   }
   return Step::kProgress;
 }
 
-NbdTransmission::Step NbdTransmission::ConfirmPeer() {
-  if (probe_.IsRequired() && usage_.GetOperationCount() != current_request_->operation_count) {
-    return Step::kBlocked;
-  }
-  const PeerProbe::Result result = probe_.Confirm(*stream_);
-  if (result == PeerProbe::Result::kFailed) return Step::kFatal;
-  return result == PeerProbe::Result::kConfirmed ? Step::kProgress : Step::kBlocked;
+NbdTransmission::Step NbdTransmission::PassFence(bool is_write) {
+  const ConnectionFence::Result result = fence_.AdmitRequest(is_write);
+  if (result == ConnectionFence::Result::kClosed) return Step::kFatal;
+  return result == ConnectionFence::Result::kAdmitted ? Step::kProgress : Step::kBlocked;
 }
 
 NbdOperation* NbdTransmission::CreateOperation(uint32_t length, size_t charged_bytes) {
@@ -249,12 +260,12 @@ void NbdTransmission::WriteReadData(NbdOperation& operation) {
   request.replied_length += operation.length;
   request.is_replied = request.replied_length == request.header.length;
   if (features_.has_structured_replies) {
-    nbd::WriteDataChunkHeader(*stream_, request.header, operation.offset, operation.length,
+    nbd::WriteDataChunkHeader(replies_, request.header, operation.offset, operation.length,
                               request.is_replied);
   } else {
-    nbd::WriteFinalReply(*stream_, request.header, features_, Error::kNone);
+    nbd::WriteFinalReply(replies_, request.header, features_, Error::kNone);
   }
-  stream_->WriteBuffer(std::move(operation.buffer), operation.length);
+  replies_.WriteBuffer(std::move(operation.buffer), operation.length);
 }
 
 bool NbdTransmission::WriteOrderedReadData() {
@@ -265,16 +276,16 @@ bool NbdTransmission::WriteOrderedReadData() {
     if (request.error == Error::kNone) request.error = operation.error;
     if (features_.has_structured_replies) {
       if (request.replied_length == 0) {
-        nbd::WriteDataChunkHeader(*stream_, header, header.offset, header.length, false);
+        nbd::WriteDataChunkHeader(replies_, header, header.offset, header.length, false);
       }
       // The chunk is padded, and an error chunk follows it.
       if (request.error != Error::kNone) std::ranges::fill(operation.GetData(), 0);
-      stream_->Write(operation.GetData());
+      replies_.Write(operation.GetData());
     } else if (request.error == Error::kNone) {
       if (!std::exchange(request.is_replied, true)) {
-        nbd::WriteFinalReply(*stream_, header, features_, Error::kNone);
+        nbd::WriteFinalReply(replies_, header, features_, Error::kNone);
       }
-      stream_->Write(operation.GetData());
+      replies_.Write(operation.GetData());
     }
     request.replied_length += operation.length;
     ReleaseOperation(operation);
@@ -292,9 +303,8 @@ void NbdTransmission::ReleaseOperation(NbdOperation& operation) {
 
 void NbdTransmission::FinishIfComplete(NbdRequest& request) {
   if (request.operation_count != 0 || &request == current_request_) return;
-  if (stream_ != nullptr && !request.is_replied &&
-      !probe_.FinishReply(*stream_, {.error = request.error, .cookie = request.header.cookie})) {
-    nbd::WriteFinalReply(*stream_, request.header, features_, request.error);
+  if (stream_ != nullptr && !request.is_replied) {
+    nbd::WriteFinalReply(replies_, request.header, features_, request.error);
   }
   resources_.requests.Release(request);
 }

@@ -5,7 +5,6 @@
 
 #include "client/disk.h"
 #include "gateway/nbd/nbd_connection_usage.h"
-#include "gateway/nbd/peer_probe.h"
 #include "runtime/network.h"
 
 namespace petal {
@@ -37,8 +36,6 @@ class NbdTransmission {
   void ReleaseDisk() { disk_.reset(); }
 
   bool IsIdle() const { return usage_.GetOperationCount() == 0; }
-  // Whether NBD_CMD_DISC has been read, so that every request has been submitted.
-  bool IsDisconnecting() const { return is_disconnecting_; }
 
  private:
   enum class Step { kProgress, kNeedsInput, kBlocked, kFatal };
@@ -48,8 +45,8 @@ class NbdTransmission {
   Step AdvanceCurrentRequest(ByteSpan& input);
   Step ReceivePayload(ByteSpan& input);
   Step SubmitNextOperation();
-  // Returns kProgress once the current request may change the disk.
-  Step ConfirmPeer();
+  // Returns kProgress once the current request may be submitted.
+  Step PassFence(bool is_write);
 
   // Returns null if a limit is reached.
   NbdOperation* CreateOperation(uint32_t length, size_t charged_bytes);
@@ -75,11 +72,12 @@ class NbdTransmission {
   NbdResources& resources_;
   NbdConnectionUsage usage_;
   Callback on_finished_;
-  PeerProbe probe_;
+  ReplyStream replies_;
+  ConnectionFence fence_;
 
   // The request that must be fully submitted before the next header is read.
   NbdRequest* current_request_ = nullptr;
-  // The current write, while its payload arrives.
+  // The current operation, while its payload arrives or it waits for `fence_`.
   NbdOperation* receiving_operation_ = nullptr;
   // The completed operations of an ordered read that wait for an earlier one, by offset.
   std::map<uint64_t, NbdOperation*> reordered_operations_;

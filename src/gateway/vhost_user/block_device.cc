@@ -19,12 +19,14 @@ constexpr int kPausedPollCount = 25;
 }  // namespace
 
 BlockDevice::BlockDevice(EventLoop& loop, std::shared_ptr<Disk> disk, GuestMemory& memory,
-                         BufferPool& buffers, Delegate& delegate, Limits limits)
+                         BufferPool& buffers, Delegate& delegate, Limits limits,
+                         Requester* requester)
     : disk_(std::move(disk)),
       memory_(memory),
       buffers_(buffers),
       delegate_(delegate),
       limits_(limits),
+      requester_(requester),
       batch_timer_(loop),
       retry_timer_(loop),
       pause_timer_(loop) {}
@@ -166,17 +168,19 @@ void BlockDevice::SubmitPart(Operation& operation) {
       if (!memory_.Read(operation.chain.readable, data_offset, data)) {
         return Complete(operation, VIRTIO_BLK_S_IOERR);
       }
-      return disk_->Write(offset, data, on_done);
+      return disk_->Write(offset, data, on_done, requester_);
     }
     case Kind::kZero:
-      return disk_->WriteZeroes(offset, length, on_done);
+      return disk_->WriteZeroes(offset, length, on_done, requester_);
     case Kind::kAllocatedZero:
-      return disk_->WriteAllocatedZeroes(offset, length, on_done);
+      return disk_->WriteAllocatedZeroes(offset, length, on_done, requester_);
   }
 }
 
 void BlockDevice::FinishPart(Operation& operation, const Status& status) {
   if (disk_ == nullptr) return Release(operation);
+  // The socket has closed. A front end that reconnects must find the request still in flight.
+  if (absl::IsCancelled(status)) return Defer(operation);
   // QEMU cannot pause the VM for this device's errors, and an error would stop its file system.
   const bool needs_space = absl::IsResourceExhausted(status) || absl::IsFailedPrecondition(status);
   const Queue& queue = *operation.queue;

@@ -42,7 +42,7 @@ class BlockDevice {
   };
 
   BlockDevice(EventLoop& loop, std::shared_ptr<Disk> disk, GuestMemory& memory, BufferPool& buffers,
-              Delegate& delegate, Limits limits);
+              Delegate& delegate, Limits limits, Requester* requester = nullptr);
 
   // An invalid ring or descriptor chain fails the device: no queue takes further requests until all
   // have been stopped, as at a reset.
@@ -117,6 +117,7 @@ class BlockDevice {
   BufferPool& buffers_;
   Delegate& delegate_;
   const Limits limits_;
+  Requester* const requester_;
   std::map<uint32_t, Queue> queues_;
   // The queues that may hold requests.
   std::deque<Queue*> ready_queues_;

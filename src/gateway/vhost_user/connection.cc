@@ -8,6 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "runtime/uring/socket.h"
+
 namespace petal::vhost_user {
 namespace {
 
@@ -35,7 +37,7 @@ StatusOr<uint64_t> GetInflightSize(const InflightDescription& description) {
 
 Connection::Connection(UringLoop& loop, FileDescriptor socket, std::shared_ptr<Disk> disk,
                        BufferPool& buffers)
-    : loop_(loop), disk_(std::move(disk)), device_(loop, disk_, memory_, buffers, *this, {}) {
+    : loop_(loop), disk_(std::move(disk)), device_(loop, disk_, memory_, buffers, *this, {}, this) {
   socket_ = std::make_unique<MessageSocket>(
       loop.GetRing(), std::move(socket), [this](StatusOr<Message> message) {
         CloseOnError(message.ok() ? HandleMessage(*message) : message.status());
@@ -91,6 +93,11 @@ void Connection::OnBaseOutdated() {
   spdlog::info("the VM of disk {} seems paused; its QEMU must reconnect before it can be saved",
                disk_->GetName());
   Close();
+}
+
+// It polls for every write, because another connection of this gateway may have the newer request.
+Requester::State Connection::CheckOpenSince(Time /*time*/) {
+  return socket_ && !IsDisconnected(socket_->GetSocket()) ? State::kOpen : State::kClosed;
 }
 
 void Connection::CloseOnError(const Status& status) {

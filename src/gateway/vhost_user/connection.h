@@ -15,7 +15,7 @@ namespace petal::vhost_user {
 // An invalid message closes it.
 //
 // It may be destroyed only if IsFinished(), or once the disk's callbacks have been dropped.
-class Connection final : private BlockDevice::Delegate {
+class Connection final : private BlockDevice::Delegate, private Requester {
  public:
   Connection(UringLoop& loop, FileDescriptor socket, std::shared_ptr<Disk> disk,
              BufferPool& buffers);
@@ -42,6 +42,8 @@ class Connection final : private BlockDevice::Delegate {
   void NotifyGuest(uint32_t queue_index) override;
   void OnQueueStopped(uint32_t queue_index, uint16_t next_available_index) override;
   void OnBaseOutdated() override;
+
+  State CheckOpenSince(Time time) override;
 
   void CloseOnError(const Status& status);
   Status HandleMessage(Message& message);

@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <array>
 #include <cerrno>
@@ -71,6 +72,11 @@ Status MakeConnectionError(int error) {
     default:
       return absl::UnavailableError(DescribeErrno(error));
   }
+}
+
+bool IsDisconnected(const FileDescriptor& socket) {
+  pollfd request{.fd = socket.Get()};  // POLLHUP and POLLERR are always reported.
+  return poll(&request, 1, 0) > 0;
 }
 
 }  // namespace petal

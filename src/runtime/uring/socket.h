@@ -24,4 +24,7 @@ Status MakeConnectionError(int error);
 // Returns the numeric host of `address`; empty for a unix socket.
 std::string FormatHost(const SocketAddress& address);
 
+// Returns whether both directions of a connection have ended, even if input is still unread.
+bool IsDisconnected(const FileDescriptor& socket);
+
 }  // namespace petal

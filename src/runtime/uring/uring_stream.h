@@ -33,6 +33,7 @@ class UringStream final : public Stream, private SubmissionHook {
   size_t GetUnacknowledgedBytes() const override;
   void SetReadingPaused(bool paused) override;
   bool IsPeerClosed() const override;
+  bool IsDisconnected() const override { return is_closed_ || petal::IsDisconnected(socket_); }
   std::string GetPeerHost() const override { return petal::GetPeerHost(socket_); }
   bool IsConnecting() const override { return connector_ != nullptr; }
 

@@ -98,11 +98,11 @@ TEST_F(NbdTcpTest, OpenConnectionsKeepWritingBesideNewOnes) {
   disk.failing_offset = kBlockSize;
   for (int round = 0; round < 10; ++round) {
     EXPECT_EQ(Execute(Connect("disk"), EncodeWrite(0, "b")), Error::kNone);
-    Send(client, EncodeRequest(Command::kRead, 0, 1) + EncodeWrite(kBlockSize, "x") +
-                     EncodeRequest(Command::kFlush, 0, 0));
-    EXPECT_EQ(Receive(client, sizeof(nbd::SimpleReply) + 1).back(), 'b');
+    Send(client,
+         EncodeWrite(0, std::string(kBlockSize + 1, 'x')) + EncodeRequest(Command::kRead, 0, 1));
     EXPECT_EQ(ReceiveStruct<nbd::SimpleReply>(client).error, Error::kIo);
-    EXPECT_EQ(ReceiveStruct<nbd::SimpleReply>(client).error, Error::kNone);
+    EXPECT_EQ(Receive(client, sizeof(nbd::SimpleReply) + 1).back(), 'b');
+    EXPECT_EQ(Execute(client, EncodeRequest(Command::kFlush, 0, 0)), Error::kNone);
     EXPECT_EQ(Execute(client, EncodeWrite(0, "a")), Error::kNone);
   }
 }

@@ -139,7 +139,7 @@ TEST_F(NbdLimitsTest, AThrottledLargeWriteBlocksOnlyItsOwnDisk) {
   EXPECT_EQ(Execute(Connect("other"), write), Error::kNone);
 }
 
-TEST_F(NbdLimitsTest, AStalledLargeWriteBlocksOnlyItsOwnDisk) {
+TEST_F(NbdLimitsTest, AStalledLargeWriteBlocksNoOther) {
   RestartServer({.large_write_stall_timeout = 1ms});
   GetCoverageCounts().clear();
   RecordingStream& stalled_client = Connect("disk");
@@ -149,8 +149,6 @@ TEST_F(NbdLimitsTest, AStalledLargeWriteBlocksOnlyItsOwnDisk) {
   RecordingStream& waiting_client = Connect("disk");
   Send(waiting_client, write);
   EXPECT_EQ(Execute(Connect("other"), write), Error::kNone);
-  EXPECT_EQ(disk.write_count, 0);
-  stalled_client.stream.reset();
   EXPECT_EQ(ReceiveStruct<nbd::SimpleReply>(waiting_client).error, Error::kNone);
 }
 

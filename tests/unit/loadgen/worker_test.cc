@@ -32,11 +32,13 @@ class MemoryDisk final : public Disk {
     Submit([=, this] { std::copy_n(&content_[offset], buffer.size(), buffer.begin()); },
            std::move(on_done));
   }
-  void Write(uint64_t offset, ByteSpan data, StatusCallback on_done) override {
+  void Write(uint64_t offset, ByteSpan data, StatusCallback on_done, Requester*) override {
     Submit([=, this] { std::ranges::copy(data, &content_[offset]); }, std::move(on_done));
   }
-  void WriteZeroes(uint64_t, uint64_t, StatusCallback) override { ADD_FAILURE(); }
-  void WriteAllocatedZeroes(uint64_t, uint64_t, StatusCallback) override { ADD_FAILURE(); }
+  void WriteZeroes(uint64_t, uint64_t, StatusCallback, Requester*) override { ADD_FAILURE(); }
+  void WriteAllocatedZeroes(uint64_t, uint64_t, StatusCallback, Requester*) override {
+    ADD_FAILURE();
+  }
   void GetExtents(uint64_t, uint64_t, ExtentsCallback) override { ADD_FAILURE(); }
 
   void Stall(Duration duration) { stall_end_ = loop_.GetTime() + duration; }

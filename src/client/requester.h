@@ -1,0 +1,23 @@
+#pragma once
+
+#include "runtime/event_loop.h"
+
+namespace petal {
+
+// The connection on which a gateway received a write.
+//
+// A client that closes its connection abandons its unanswered writes. It, or its successor, then
+// continues on another connection or gateway, and those writes must not follow the newer requests.
+class Requester {
+ public:
+  enum class State { kOpen, kUnknown, kClosed };
+
+  // Returns kOpen if the client had the connection open at `time` or later. After kUnknown, call it
+  // again shortly. It must not call the disk.
+  virtual State CheckOpenSince(Time time) = 0;
+
+ protected:
+  ~Requester() = default;
+};
+
+}  // namespace petal

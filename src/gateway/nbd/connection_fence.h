@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "gateway/nbd/reply_stream.h"
+
+namespace petal {
+
+// Keeps the unread writes of a closed connection from following newer requests on the disk's other
+// connections. A write that overlaps another connection's submitted request is admitted only if its
+// own connection was open after that request had arrived.
+class ConnectionFence {
+  struct Access {
+    bool Overlaps(const Access& other) const { return begin < other.end && other.begin < end; }
+
+    const ConnectionFence* connection = nullptr;
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    Time arrival_time;
+    Time admission_time;
+  };
+
+ public:
+  enum class Result { kAdmitted, kPending, kClosed };
+
+  // What the connections of one disk share.
+  class Group {
+    friend class ConnectionFence;
+
+    std::vector<ConnectionFence*> members_;
+    // The latest requests that were admitted while it had several members, oldest first.
+    std::deque<Access> log_;
+    // The latest arrival of a request that has left the log. It counts as overlapping every write.
+    Time truncation_time_;
+  };
+
+  // `on_retry` must call AdmitRequest again.
+  ConnectionFence(EventLoop& loop, Group& group, ReplyStream& replies, Callback on_retry);
+  ~ConnectionFence() { Close(); }
+
+  // Leaves the group.
+  void Close();
+
+  // Call it when a request's header arrives.
+  void BeginRequest(uint64_t offset, uint64_t length);
+  // Call it directly before that request's first operation is submitted, until it is not kPending.
+  Result AdmitRequest(bool is_write);
+
+ private:
+  // A write that waits for the proof that its connection is open.
+  struct Confirmation {
+    // The latest arrival of an overlapping request that another connection has submitted.
+    Time conflict_time;
+    // When it first asked for a proof that covers conflict_time.
+    Time start_time;
+  };
+
+  bool IsBehindConfirmation() const;
+  Time FindConflictTime();
+  Requester::State ConfirmWrite();
+  void RecordAdmission();
+
+  EventLoop& loop_;
+  Group* group_;  // Null once closed.
+  ReplyStream& replies_;
+  Callback on_retry_;
+  Access request_;
+  std::optional<Confirmation> confirmation_;
+  Duration retry_delay_{};
+  Timer retry_timer_;
+};
+
+}  // namespace petal

@@ -1,0 +1,131 @@
+"""The writes of a closed NBD connection never follow a newer request, and open ones lose none."""
+
+import contextlib
+import signal
+import socket
+import struct
+from urllib.parse import urlparse
+
+import pytest
+
+from expected_failure import check_promise, mark_known_bug
+from local_cluster import MIB, PORTS_PER_CLUSTER, TIMEOUT_SECONDS
+from nbd_io import BLOCK_SIZE, connect_nbd, get_socket_path, open_nbd, send_read, send_write
+
+WRITE, DISCONNECT = 1, 2
+SUCCESS_REPLY = struct.pack(">IIQ", 0x67446698, 0, 0)
+OLD_BLOCK, NEW_BLOCK = b"o" * BLOCK_SIZE, b"n" * BLOCK_SIZE
+
+
+@pytest.fixture(params=["unix", "tcp"])
+def uri(request, new_cluster):
+    """A disk on gateway-0, in a cluster with two gateways."""
+    new_cluster.create("--gateways", 2)
+    if request.param == "tcp":
+        config = new_cluster.directory / "gateway-0/node.toml"
+        port = new_cluster.base_port + PORTS_PER_CLUSTER - 2
+        config.write_text(f'nbd_address = "127.0.0.1:{port}"\n' + config.read_text())
+        new_cluster.manage("start-node", "gateway-0")
+    return new_cluster.create_attached_disk("disk", "1G")
+
+
+def receive_bytes(client, length):
+    data = b""
+    while len(data) < length and (part := client.recv(length - len(data))):
+        data += part
+    return data
+
+
+def connect_raw(uri):
+    """Returns a socket in the transmission phase, with simple replies."""
+    parts = urlparse(uri)
+    client = socket.socket(socket.AF_INET if parts.port else socket.AF_UNIX)
+    client.settimeout(TIMEOUT_SECONDS)
+    client.connect((parts.hostname, parts.port) if parts.port else str(get_socket_path(uri)))
+    assert receive_bytes(client, 18).startswith(b"NBDMAGIC")
+    name = parts.path[1:].encode()
+    client.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name)
+    assert len(receive_bytes(client, 10)) == 10
+    return client
+
+
+def encode_request(command, offset=0, data=b""):
+    return struct.pack(">IHHQQI", 0x25609513, 0, command, 0, offset, len(data)) + data
+
+
+def write_block(client, offset, data):
+    client.sendall(encode_request(WRITE, offset, data))
+    assert receive_bytes(client, len(SUCCESS_REPLY)) == SUCCESS_REPLY
+
+
+def test_paused_gateway_executes_only_the_writes_of_open_connections(new_cluster, uri):
+    other_uri = new_cluster.attach_disk("disk", "--shared", gateway="gateway-1")
+    with connect_raw(uri) as client, connect_nbd(uri) as handle, connect_nbd(other_uri) as other:
+        write_block(client, 0, OLD_BLOCK)
+        new_cluster.kill_nodes("gateway-0", signal_number=signal.SIGSTOP)
+        try:
+            # The reply needs the revocation of gateway-0, so the signal has taken effect.
+            assert other.pread(BLOCK_SIZE, 0) == OLD_BLOCK
+            open_write = send_write(handle, BLOCK_SIZE, NEW_BLOCK)
+            client.sendall(encode_request(WRITE, 0, OLD_BLOCK))
+            # This fills the receive window, so a FIN stays in the client's kernel.
+            client.setblocking(False)
+            with contextlib.suppress(BlockingIOError):
+                client.sendall(encode_request(WRITE, MIB, bytes(MIB)) * 64)
+            client.close()
+            other.pwrite(NEW_BLOCK, 0)
+        finally:
+            new_cluster.kill_nodes("gateway-0", signal_number=signal.SIGCONT)
+        assert open_write.wait_for_reply()
+        assert other.pread(2 * BLOCK_SIZE, 0) == 2 * NEW_BLOCK
+
+
+def test_throttled_write_of_a_closed_connection_is_dropped(new_cluster, uri):
+    other_uri = new_cluster.attach_disk("disk", "--shared", gateway="gateway-1")
+    new_cluster.run("disk", "limit", "disk", "--bandwidth", "64K")
+    assert new_cluster.attach_disk("disk", "--shared") == uri  # Waits for the gateway's view.
+    with connect_nbd(uri) as handle, connect_nbd(other_uri) as other:
+        with connect_raw(uri) as client:
+            write_block(client, MIB, bytes(16 * MIB))  # Takes the bandwidth of four minutes.
+            client.sendall(encode_request(WRITE, 0, OLD_BLOCK))
+        other.pwrite(NEW_BLOCK, 0)
+        new_cluster.run("disk", "limit", "disk", "--clear")
+        assert handle.pread(BLOCK_SIZE, 0) == NEW_BLOCK
+
+
+def test_writes_before_a_disconnect_and_half_close_are_executed(new_cluster, uri):
+    write_count = 300
+    with connect_raw(uri) as client, connect_nbd(uri) as other:
+        other.pwrite(OLD_BLOCK, 0)
+        new_cluster.run("disk", "limit", "disk", "--iops", 1)
+        client.sendall(b"".join(encode_request(WRITE, index, b"n") for index in range(write_count))
+                       + encode_request(DISCONNECT))
+        client.shutdown(socket.SHUT_WR)
+        open_nbd(uri).shutdown()
+        new_cluster.run("disk", "limit", "disk", "--clear")
+        assert receive_bytes(client, MIB) == write_count * SUCCESS_REPLY
+        assert other.pread(write_count, 0) == write_count * b"n"
+
+
+def test_all_connections_write_and_read_one_block_together(uri):
+    handles = [open_nbd(uri) for _ in range(16)]
+    for _ in range(5):
+        for handle in 20 * handles:  # Makes the client's kernel delay its acknowledgements.
+            handle.pread(BLOCK_SIZE, 0)
+        requests = [send_write(handle, 0, NEW_BLOCK) for handle in handles]
+        requests += [send_read(handle, 0, BLOCK_SIZE) for handle in handles]
+        for request in requests:
+            assert request.wait_for_reply() and request.get_data() == NEW_BLOCK
+
+
+@mark_known_bug("NBD cannot reveal that the client of a proxy has closed its connection")
+@pytest.mark.parametrize("uri", ["tcp"], indirect=True)
+def test_write_that_a_proxy_forwards_after_the_close_is_dropped(uri):
+    client, proxy_input = socket.socketpair()
+    with proxy_input, connect_raw(uri) as proxy_output, connect_nbd(uri) as handle:
+        with client:
+            client.sendall(encode_request(WRITE, 0, OLD_BLOCK))
+        handle.pwrite(NEW_BLOCK, 0)
+        proxy_output.sendall(receive_bytes(proxy_input, MIB))
+        receive_bytes(proxy_output, len(SUCCESS_REPLY))
+        check_promise(handle.pread(BLOCK_SIZE, 0) != OLD_BLOCK, "the acknowledged write was lost")
