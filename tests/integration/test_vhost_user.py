@@ -14,6 +14,7 @@ import pytest
 from expected_failure import check_promise, mark_known_bug
 from linux_guest import ROOT_DISK_SIZE, Guest, build_write_loop, run_qemu
 from local_cluster import MIB, wait_until
+from metrics import sum_metric
 from nbd_io import connect_nbd, write_pattern
 
 DATA_SIZE = 16 * MIB
@@ -151,8 +152,9 @@ def test_vm_continues_after_two_gateway_restarts_without_a_leader(new_cluster, t
             # Longer than QEMU's reconnection interval.
             time.sleep(2)
         cluster.manage("start-node", "metadata-0")
-        wait_until(lambda: cluster.run_json("top", "--count=1", "--interval=300ms")["disks"],
-                   "the disk has requests")
+        wait_until(lambda: sum_metric(cluster, "gateway", "petal_gateway_exports") == 1
+                   and sum_metric(cluster, "gateway", "petal_disk_requests_total") > 16,
+                   "the disk has served 16 requests")
 
 
 def wait_for_disconnections(qemu, expected_count):
