@@ -119,7 +119,7 @@ void DropSurplusReplicas(const SegmentFacts& facts, SegmentConfig& config) {
   decltype(config.replicas) kept;
   for (ReplicaEntry entry : config.replicas) {
     if (is_surplus(entry)) {
-      if (facts.accepts_data_loss || !facts.may_hold_last_copy(config, entry.store)) continue;
+      if (!facts.may_hold_last_copy(config, entry.store)) continue;
       // After a restart, the new view makes the others ask for their blocks, at its new address.
       if (!entry.IsInWriteSet()) entry.incarnation = facts.get_store(entry.store).incarnation;
     }
