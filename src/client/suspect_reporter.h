@@ -34,6 +34,8 @@ class SuspectReporter {
   std::map<Suspicion, Repetition> repetitions_;
   std::set<Suspicion> waiting_;
   Time next_send_time_;
+  // The last servers of a failed rack are suspected right after a message with many others.
+  Time new_suspicion_send_time_;
   Timer timer_;
 };
 
