@@ -133,7 +133,14 @@ void FairScheduler::DispatchQueuedRequests() {
     WaitForCommitIfAtLimit();
     Flow* flow = SelectFlow();
     if (flow == nullptr) return;
-    DispatchFirstRequest(*flow);
+    const auto has_small_write = [flow] {
+      return !flow->queue.empty() && !flow->queue.front().cost.is_read &&
+             flow->queue.front().cost.unit_count == 1;
+    };
+    int remaining_count = has_small_write() ? window_.GetWritesPerCommit() : 1;
+    do {
+      DispatchFirstRequest(*flow);
+    } while (--remaining_count > 0 && has_small_write() && !AreWritesBlocked());
   }
 }
 

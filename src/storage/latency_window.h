@@ -14,12 +14,23 @@ class LatencyWindow {
  public:
   double GetUnitCount() const { return unit_count_; }
 
+  // The small writes that may share a commit beyond the window. Each further one costs the device
+  // about a read, so together they take less than twice as long as a lone write.
+  int GetWritesPerCommit() const {
+    const auto& [write, read] = idle_latencies_;
+    if (read.mean_seconds == 0) return 1;
+    return static_cast<int>(
+        std::clamp(std::round(write.mean_seconds / read.mean_seconds), 1.0, 3.0));
+  }
+
   // Records a small request that had the device to itself.
   void RecordIdleLatency(bool is_read, Duration latency) {
     IdleLatency& idle = idle_latencies_[is_read ? 1 : 0];
     idle.p99.RecordLatency(latency);
     const double seconds = ToSeconds(std::min(latency, idle.p99.GetEstimate()));
-    idle.mean_seconds = std::lerp(idle.mean_seconds, seconds, kSampleWeight);
+    // A busy device gives few samples.
+    idle.mean_seconds =
+        std::lerp(idle.mean_seconds, seconds, idle.mean_seconds == 0 ? 1 : kSampleWeight);
   }
 
   // Records a small request of a light disk. The window grows only if it `is_limiting`.
