@@ -98,7 +98,8 @@ class BlockStore {
   // The bytes that it has moved since the store was opened.
   virtual uint64_t GetDefragmentedBytes() const = 0;
 
-  // Runs `on_done` once every earlier mutation is durable. Callbacks run in order.
+  // Runs `on_done` once every earlier mutation is durable, and no damage can make recovery take it
+  // for a torn write. Callbacks run in order.
   virtual void WaitDurable(StatusCallback on_done) = 0;
 
   // Replica state. References are valid until the next mutation.

@@ -100,13 +100,22 @@ struct CheckpointState {
 struct Commit {
   uint64_t checksum = 0;  // Of the rest of the block.
   uint64_t magic = kCommitMagic;
-  uint64_t sequence = 0;      // Counts commit blocks, those that Open writes included.
+  uint64_t sequence = 0;      // Counts commit blocks, also those that only confirm a batch.
   uint64_t batch_number = 0;  // The commit counter.
   LogCursor batch_begin;      // The log before it was durable when this block was written.
   LogCursor end;
   CheckpointState checkpoint;
 
   Location GetLocation() const { return kSuperblockCount + sequence % kCommitSlotCount; }
+
+  // Returns whether the batch is acknowledged only once the next commit block is durable. Versions
+  // up to 0.4.0 do not wait for that. They copy `magic` unchanged, so it depends on `sequence`.
+  bool NeedsConfirmation() const { return magic == kCommitMagic + sequence; }
+  // Makes this the commit of an empty batch after the present one.
+  void BeginNextBatch() {
+    magic = kCommitMagic + ++sequence;
+    batch_begin = end;
+  }
 };
 
 static_assert(sizeof(Commit) == kLogPayloadOffset);

@@ -25,9 +25,8 @@ LogWriter::LogWriter(EventLoop& loop, Device& device, RecoveredStore& store,
 }
 
 void LogWriter::OpenBatch() {
-  ++open_commit_.sequence;
+  open_commit_.BeginNextBatch();
   ++open_commit_.batch_number;
-  open_commit_.batch_begin = open_commit_.end;
   if (spare_batches_.empty()) spare_batches_.emplace_back();
   batches_.splice(batches_.end(), spare_batches_, spare_batches_.begin());
 }
@@ -103,6 +102,12 @@ void LogWriter::SealBatch() {
   OpenBatch();
 }
 
+void LogWriter::SealConfirmation() {
+  PETAL_CHECK(GetOpenBytes() == 0);
+  --open_commit_.batch_number;
+  SealBatch();
+}
+
 void LogWriter::RequireBatch(uint64_t batch_number) {
   required_batch_number_ = std::max(required_batch_number_, batch_number);
   ScheduleSubmit();
@@ -110,21 +115,23 @@ void LogWriter::RequireBatch(uint64_t batch_number) {
 
 void LogWriter::WaitDurable(StatusCallback on_done) {
   waiters_.push_back({required_batch_number_, std::move(on_done)});
-  if (!health_.ok() || required_batch_number_ <= GetDurableBatchNumber()) {
+  if (!health_.ok() || required_batch_number_ <= confirmed_batch_number_) {
     waiter_timer_.StartIfIdle(Duration::zero(), [this] { RunWaiters(); });
   }
 }
 
 void LogWriter::ScheduleSubmit() {
   if (health_.ok() && !submit_time_.has_value() &&
-      required_batch_number_ > GetDurableBatchNumber()) {
+      required_batch_number_ > confirmed_batch_number_) {
     submit_timer_.StartIfIdle(Duration::zero(), [this] { SubmitBatch(); });
   }
 }
 
 void LogWriter::SubmitBatch() {
   if (!health_.ok()) return;
-  if (batches_.size() == 1) SealBatch();
+  if (batches_.size() == 1) {
+    required_batch_number_ < GetOpenBatchNumber() ? SealConfirmation() : SealBatch();
+  }
   const Batch& batch = batches_.front();
   submit_time_ = loop_.GetTime();
   const auto buffers = {&batch.data, &batch.cold_data, &batch.metadata};
@@ -160,6 +167,7 @@ void LogWriter::FinishFlush(const Status& status) {
 void LogWriter::FinishBatch() {
   submit_time_.reset();
   Batch& batch = batches_.front();
+  confirmed_batch_number_ = durable_commit_.batch_number;
   durable_commit_ = batch.commit;
   for (WriteBuffer* buffer : {&batch.data, &batch.cold_data}) {
     for (const WriteBuffer::Transfer& transfer : buffer->GetTransfers()) {
@@ -187,7 +195,7 @@ void LogWriter::RunWaiters() {
   const Status health = health_;
   // Waiters that the callbacks add have their own timer or batch.
   for (size_t count = waiters_.size(); count > 0; --count) {
-    if (health.ok() && waiters_.front().batch_number > GetDurableBatchNumber()) return;
+    if (health.ok() && waiters_.front().batch_number > confirmed_batch_number_) return;
     StatusCallback on_done = std::move(waiters_.front().on_done);
     waiters_.pop_front();
     on_done(health);

@@ -16,6 +16,10 @@ namespace petal::blockstore {
 // Group commit. Records and data join the open batch. One batch at a time goes to the device: its
 // data, full log blocks and commit block in parallel, and then one flush. A small
 // batch uses durable writes instead of the flush, if the device has them.
+//
+// Recovery cannot tell a damaged last batch from a torn one. So waiters run only once their batch
+// is confirmed: the next commit block is durable too. That is a later batch's, or else an empty
+// one.
 class LogWriter {
  public:
   // Takes a block from the store's free space. Returns nullopt if none is free.
@@ -28,6 +32,7 @@ class LogWriter {
   const Status& GetHealth() const { return health_; }
   uint64_t GetOpenBatchNumber() const { return open_commit_.batch_number; }
   uint64_t GetDurableBatchNumber() const { return durable_commit_.batch_number; }
+  uint64_t GetConfirmedBatchNumber() const { return confirmed_batch_number_; }
   LogCursor GetEnd() const { return open_commit_.end; }
   uint64_t GetOverflowBlockCount() const { return layout_.GetOverflowBlocks().size(); }
   // The bytes of data and records that are not durable yet, and those of the open batch.
@@ -71,6 +76,8 @@ class LogWriter {
   };
 
   void OpenBatch();
+  // Seals the empty open batch as a commit block that takes no batch number.
+  void SealConfirmation();
   // Adds log_tail_, which fills a log block, to the open batch.
   void AppendLogBlock();
   void ScheduleSubmit();
@@ -91,6 +98,7 @@ class LogWriter {
   Status health_;
   Commit durable_commit_;
   Commit open_commit_;
+  uint64_t confirmed_batch_number_ = durable_commit_.batch_number;
   ImageStart last_image_;
   ByteVector log_tail_;       // The bytes after the last full log block.
   std::list<Batch> batches_;  // The sealed batches, and then the open one.

@@ -1,5 +1,7 @@
 #include "blockstore/recovery.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/coverage.h"
 #include "blockstore/free_space_builder.h"
 #include "blockstore/heap_prefault.h"
@@ -39,10 +41,10 @@ Task<CommitSlots> ReadCommitSlots(DeviceIo io, const Superblock& superblock) {
   co_return slots;
 }
 
-// Returns false if a block does not match its checksum. A read error is no sign of a torn write:
-// that block stays, and its reads fail.
+// Returns whether every block matches its checksum. One that cannot be read counts as
+// `accepts_read_error`.
 Task<bool> VerifyData(DeviceIo io, const Superblock& superblock,
-                      std::span<const DataReference> references) {
+                      std::span<const DataReference> references, bool accepts_read_error) {
   for (const DataReference& reference : references) {
     if (reference.entry.location >= superblock.block_count) co_return false;
   }
@@ -57,9 +59,10 @@ Task<bool> VerifyData(DeviceIo io, const Superblock& superblock,
       Future<Status>& result = results[i];
       const Status status = co_await result;
       const DataReference& reference = references[i];
-      is_intact &= !status.ok() ||
-                   ComputeDataChecksum(reference.segment, reference.block, buffer.GetBlocks(i)) ==
-                       reference.entry.checksum;
+      is_intact &= !status.ok()
+                       ? accepts_read_error
+                       : ComputeDataChecksum(reference.segment, reference.block,
+                                             buffer.GetBlocks(i)) == reference.entry.checksum;
     }
     references = references.subspan(results.size());
   }
@@ -79,13 +82,22 @@ Task<StatusOr<bool>> IsBatchComplete(DeviceIo io, const Superblock& superblock,
       co_await LogLayout::Load(io, superblock, last.commit, begin.position);
   Status status = layout.status();
   if (status.ok()) status = co_await ReadLog(io, *layout, begin, last, visitor);
-  if (absl::IsUnavailable(status)) co_return absl::DataLossError(status.message());
+  // A read error is no sign of a torn write, so it drops no batch that may be acknowledged.
+  const bool may_be_acknowledged = !last.commit.NeedsConfirmation();
+  if (absl::IsUnavailable(status) && may_be_acknowledged)
+    co_return absl::DataLossError(status.message());
   if (!status.ok()) co_return false;
-  co_return co_await VerifyData(io, superblock, references);
+  co_return co_await VerifyData(io, superblock, references, may_be_acknowledged);
 }
 
-// Returns the commit of the last complete batch, with the highest sequence on the device.
-Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superblock) {
+struct LastCommit {
+  CommitBlock block;
+  // The next slot holds the commit block of an incomplete batch.
+  bool precedes_dropped_batch = false;
+};
+
+// Returns the commit of the last batch that is complete or may have been confirmed.
+Task<StatusOr<LastCommit>> FindLastCommit(DeviceIo io, const Superblock& superblock) {
   const CommitSlots slots = co_await ReadCommitSlots(io, superblock);
   const auto get_slot = [&slots](uint64_t sequence) -> const StatusOr<CommitBlock>& {
     return slots[sequence % kCommitSlotCount];
@@ -94,26 +106,44 @@ Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superb
   for (const StatusOr<CommitBlock>& slot : slots) {
     if (slot.ok()) sequence = std::max(sequence, slot->commit.sequence);
   }
-  // A read error is no sign of a torn write: the slot may hold an acknowledged batch.
-  if (absl::IsDataLoss(get_slot(sequence + 1).status())) co_return get_slot(sequence + 1).status();
   // A crash tears one commit block at most. Two invalid ones may hide an acknowledged batch.
   if (!get_slot(sequence).ok() || (!get_slot(sequence + 1).ok() && !get_slot(sequence + 2).ok())) {
     co_return absl::DataLossError("the latest commit blocks are damaged");
   }
 
   const CommitBlock& newest = *get_slot(sequence);
+  const Status& next_status = get_slot(sequence + 1).status();
+  if (!next_status.ok() && newest.commit.NeedsConfirmation()) {
+    // The next commit block, whether torn or damaged, was written after this batch was durable.
+    MarkCovered("blockstore.invalid_confirmation");
+    co_return LastCommit{newest};
+  }
+  if (absl::IsDataLoss(next_status)) co_return next_status;
   PETAL_CO_ASSIGN_OR_RETURN(const bool is_complete,
                             co_await IsBatchComplete(io, superblock, newest));
-  if (is_complete) co_return newest;
+  if (is_complete) co_return LastCommit{newest};
 
   MarkCovered("blockstore.torn_batch_dropped");
-  StatusOr<CommitBlock> previous = get_slot(sequence - 1);
+  const StatusOr<CommitBlock>& previous = get_slot(sequence - 1);
   if (!previous.ok() || previous->commit.sequence != sequence - 1 ||
       previous->commit.end != newest.commit.batch_begin) {
     co_return absl::DataLossError("the commit block before the torn batch is damaged");
   }
-  previous->commit.sequence = sequence;
-  co_return *previous;
+  spdlog::warn("dropping batch {} of a device, which is incomplete and {}",
+               newest.commit.batch_number,
+               newest.commit.NeedsConfirmation() ? "was not acknowledged"
+                                                 : "is the last of an earlier release");
+  co_return LastCommit{*previous, true};
+}
+
+// Advances `store.last` by an empty batch.
+Task<Status> WriteEmptyCommit(DeviceIo io, RecoveredStore& store) {
+  Commit& commit = store.last.commit;
+  commit.BeginNextBatch();
+  commit.checkpoint.last_overflow_location = store.log_layout.GetLastOverflowLocation();
+  const BlockBuffer buffer(1);
+  EncodeCommit(store.superblock, commit, store.last.log_tail, buffer.GetBlocks(0));
+  co_return co_await io.WriteDurably(commit.GetLocation(), buffer.GetBlocks(0));
 }
 
 Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) {
@@ -191,8 +221,9 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
   PETAL_CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await LoadSuperblock(io));
   auto store = std::make_unique<RecoveredStore>();
   store->superblock = superblock;
-  PETAL_CO_ASSIGN_OR_RETURN(store->last, co_await FindLastCommit(io, superblock));
-  Commit& commit = store->last.commit;
+  PETAL_CO_ASSIGN_OR_RETURN(const LastCommit last, co_await FindLastCommit(io, superblock));
+  store->last = last.block;
+  const Commit& commit = store->last.commit;
   const uint64_t replay_size = commit.end.position - commit.checkpoint.replay_start.position;
   const size_t thread_count =
       std::clamp<uint64_t>(replay_size / log_bytes_per_thread, 1, kMaxThreadCount);
@@ -203,14 +234,10 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
   }
   store->free_space = *std::move(free_space);
 
-  // An empty batch supersedes a dropped one for good, and ends the verification of a kept one, so
-  // that all free locations can be reused.
-  ++commit.sequence;
-  commit.batch_begin = commit.end;
-  commit.checkpoint.last_overflow_location = store->log_layout.GetLastOverflowLocation();
-  const BlockBuffer buffer(1);
-  EncodeCommit(superblock, commit, store->last.log_tail, buffer.GetBlocks(0));
-  PETAL_CO_RETURN_IF_ERROR(co_await io.WriteDurably(commit.GetLocation(), buffer.GetBlocks(0)));
+  // A dropped batch is replaced in its own slot, because a torn write to the next would confirm it.
+  if (last.precedes_dropped_batch) PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, *store));
+  // Confirms the last batch. That ends its verification, so all free locations can be reused.
+  PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, *store));
   co_return store;
 }
 

@@ -33,8 +33,9 @@ Task<Status> WriteSuperblocks(DeviceIo io, Superblock superblock) {
 // Returns the reason why a device without a valid superblock cannot be opened.
 Task<Status> ClassifyDevice(DeviceIo io, const BlockBuffer& header) {
   for (Location i = 0; i < kFirstLogLocation; ++i) {
-    const uint64_t magic = LoadStruct<Superblock>(header.GetBlocks(i)).magic;
-    if (magic == kSuperblockMagic || magic == kCommitMagic) {
+    const auto block = LoadStruct<Commit>(header.GetBlocks(i));
+    if (block.magic == kSuperblockMagic || block.magic == kCommitMagic ||
+        block.NeedsConfirmation()) {
       co_return absl::DataLossError("both superblocks are damaged");
     }
   }

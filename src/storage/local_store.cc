@@ -90,11 +90,6 @@ void LocalStore::Sweep(Epoch epoch) {
   memory_.SetUsedBytes(GetBlocks().GetUsage().memory_bytes);
   if (!GetHealth().ok()) return;
   properties_.RaiseHighestEpoch(epoch);
-  // Recovery takes damage to the last batch for a torn write, so no write stays in it for long.
-  if (GetBlocks().GetCommitCounter() > sweep_commit_counter_) {
-    sweep_commit_counter_ = GetBlocks().GetCommitCounter() + 1;
-    properties_.Save();
-  }
   auto& mismatched = *properties_.GetScrubState().mutable_mismatched_segments();
   const auto is_dropped = [&](const pb::SegmentId& segment) {
     return epoch != 0 && FindReplica(Decode(segment)) == nullptr;

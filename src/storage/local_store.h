@@ -103,8 +103,6 @@ class LocalStore final : private FairScheduler::Backend {
   StorageDevice device_;
   StoreProperties properties_;
   uint64_t repair_bytes_ = 0;
-  // Of the batch that Sweep last added.
-  uint64_t sweep_commit_counter_ = 0;
   // The least size of the change logs since TrimChangesIfScarce last trimmed.
   uint64_t trimmed_change_bytes_ = 0;
   StoreStatistics statistics_;

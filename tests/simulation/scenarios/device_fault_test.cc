@@ -3,14 +3,7 @@
 namespace petal {
 namespace {
 
-class BitRotTest : public MirrorScenarioWithServers<2> {
- protected:
-  // Damage to a store's last batch would be taken for a torn write at the next start.
-  void SetUp() override {
-    ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());
-    ASSERT_OK(RunRequest({RequestKind::kWrite, kBlockSize}));
-  }
-};
+using BitRotTest = MirrorScenarioWithServers<2>;
 
 TEST_F(BitRotTest, ReadRepairsTheDamagedCopy) {
   CorruptFirstBlock(*right_);

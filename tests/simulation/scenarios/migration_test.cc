@@ -100,11 +100,20 @@ class DeviceShareScenario : public Scenario {
 
 using DeviceShareTest = DeviceShareScenario<2>;
 
+// The device of slot 0 fails. With four servers, most slots have only one legal target, so the
+// slots of some other devices cannot be spread evenly without a further move.
 TEST_F(DeviceShareTest, FailedDeviceMovesOnlyItsShare) {
-  const uint64_t failed_bytes = GetUsage(0).used_bytes;
+  uint64_t failed_bytes = 0;
   const uint64_t start_bytes = GetRepairBytes();
-  GetStorage(0).GetDrives()[0]->SetHung(true);
-  ASSERT_OK(WriteStripe(ListSegments().front().index));
+  for (const StorageNode& node : cluster_.GetStorageNodes()) {
+    for (size_t index = 0; index < node.GetStores().size(); ++index) {
+      const BlockStore& store = *node.GetStores()[index];
+      if (store.GetUsedBytes({1, 0}) == 0 || store.GetUsedBytes({1, kSlotCount - 1}) == 0) continue;
+      ASSERT_EQ(std::exchange(failed_bytes, store.GetUsage().used_bytes), 0);
+      node.GetDrives()[index]->SetHung(true);
+    }
+  }
+  ASSERT_OK(WriteStripe(0));
   ASSERT_OK(cluster_.WaitForMark("metadata.expel"));
   simulation_.RunFor(1min);
   EXPECT_EQ(cluster_.CallAdmin("get_status")->status().degraded_segment_count(), 0);

@@ -7,12 +7,12 @@ namespace {
 
 using BlockStoreTest = StoreFixture;
 
-TEST_F(BlockStoreTest, LoneWriteTakesTwoBlocksAndOneFlush) {
+TEST_F(BlockStoreTest, LoneWriteTakesThreeBlocksAndTwoFlushes) {
   const DriveCounters before = host.GetDrive().GetCounters();
   ASSERT_TRUE(WriteDurably(5, MakeBlocks(1)).ok());
   const DriveCounters& after = host.GetDrive().GetCounters();
-  EXPECT_EQ(after.written_bytes - before.written_bytes, 2 * kBlockSize);
-  EXPECT_EQ(after.flush_count - before.flush_count, 1);
+  EXPECT_EQ(after.written_bytes - before.written_bytes, 3 * kBlockSize);
+  EXPECT_EQ(after.flush_count - before.flush_count, 2);
   EXPECT_EQ(GetStore().GetCommitCounter(), 1);
 }
 
@@ -33,7 +33,7 @@ TEST_F(BlockStoreTest, BatchOfScatteredBlocksIsOneDataWrite) {
   EXPECT_EQ(ReadValue(2000), 2);
   ASSERT_TRUE(host.WaitDurable().ok());
   const DriveCounters& after = host.GetDrive().GetCounters();
-  EXPECT_EQ(after.write_count - before.write_count, 2);
+  EXPECT_EQ(after.write_count - before.write_count, 3);
   EXPECT_EQ(after.read_count, before.read_count);
 }
 

@@ -61,7 +61,7 @@ TEST(CrashTest, RecoversAPrefixWithEveryConfirmedMutation) {
                  "stripe_defragmented", "move_abandoned", "discard", "log_reservation_reclaimed"});
 }
 
-// Whatever the device does before the last batch, Open fails or no block has older data.
+// Whatever the device does, Open fails or no block has older data.
 void RunDamageSeed(RandomWorkload& workload) {
   StoreHost& host = workload.GetHost();
   Random& random = host.GetSimulation().GetRandom();
@@ -73,8 +73,6 @@ void RunDamageSeed(RandomWorkload& workload) {
   host.GetDrive().GetOptions() = {};
   workload.SetProperties();
   workload.WaitDurable();
-  workload.SetProperties();
-  ASSERT_EQ(host.WaitDurable(), absl::OkStatus());  // The last batch may be lost.
   host.Crash(CrashKind::kPowerLoss);
 
   const DriveImage image = host.GetDrive().CopyImage();

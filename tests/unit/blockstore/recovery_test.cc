@@ -100,18 +100,6 @@ TEST_F(RecoveryTest, OpensALargeDevice) {
   EXPECT_LT(large.GetDrive().GetCounters().written_bytes, 16 * kBlockSize);
 }
 
-TEST_F(RecoveryTest, DroppedBatchDoesNotResurface) {
-  ASSERT_TRUE(WriteDurably(0, MakeBlocks(1)).ok());
-  ASSERT_TRUE(WriteDurably(0, MakeBlocks(2)).ok());
-  const uint64_t offset = FindOffset(2);
-  for (int i = 0; i < 2; ++i) {
-    host.GetDrive().FlipBit(offset);  // The second inversion completes the batch again.
-    ASSERT_TRUE(host.Restart().ok());
-    EXPECT_EQ(ReadValue(0), 1);
-    EXPECT_EQ(GetStore().GetCommitCounter(), 1);
-  }
-}
-
 TEST_F(RecoveryTest, DamagedLogBlockFailsOpen) {
   for (uint64_t i = 0; i < 100; ++i) ASSERT_TRUE(WriteDurably(0, MakeBlocks(i + 1)).ok());
   host.GetDrive().FlipBit(kFirstLogLocation * kBlockSize + 2000);
@@ -124,16 +112,6 @@ TEST_F(RecoveryTest, DamageToTheLastTwoCommitBlocksFailsOpen) {
   for (int i = 0; i < 2; ++i, --commit.sequence) {
     host.GetDrive().FlipBit(commit.GetLocation() * kBlockSize);
   }
-  EXPECT_TRUE(absl::IsDataLoss(host.Restart()));
-}
-
-TEST_F(RecoveryTest, UnreadableCommitBlockFailsOpenOnlyIfItMayBeTheLast) {
-  ASSERT_TRUE(WriteDurably(0, MakeBlocks(1)).ok());
-  Commit commit = ReadLastCommit();
-  --commit.sequence;
-  host.GetDrive().MakeUnreadable(commit.GetLocation() * kBlockSize);
-  ASSERT_TRUE(host.Restart().ok());
-  host.GetDrive().MakeUnreadable(ReadLastCommit().GetLocation() * kBlockSize);
   EXPECT_TRUE(absl::IsDataLoss(host.Restart()));
 }
 

@@ -1,0 +1,14 @@
+# W11: an unreadable torn sector destroyed the block's acknowledged data
+
+**Found by** an independent tester (a model) of the block store.
+
+**Symptom.** Power fails during an unacknowledged overwrite, the torn sector reads as `EIO`, and the peer starts late. The delta
+sync replaces the peer's intact block by the damage, and every later read fails.
+
+**Cause.** The last batch could be acknowledged, so `VerifyData` did not dare to drop it for a read error. For the same reason, an
+unreadable torn log block or commit block kept the whole store from opening.
+
+**Fix and cost.** Those of [W3](bug-w3-damaged-last-batch.md). The last batch is never acknowledged now, so recovery drops it whenever a
+block of it is unreadable.
+
+**Test.** `LastBatchTest.UnreadableBlockDropsAnUnacknowledgedBatch`, which failed before. The tester's case passes.
