@@ -5,24 +5,41 @@ import glob
 import os
 import random
 import socket
+import struct
 import threading
 import time
-from pathlib import Path
 
 LOSS_PROBABILITY = 0.7
 # Linux's minimum retransmission timeout. It doubles with each further loss of the same segment.
 RETRANSMISSION_SECONDS = 0.2
 MAX_LOSS_COUNT = 4
+NETLINK_SOCK_DIAG = 4
+SOCK_DIAG_BY_FAMILY = 20
+NLM_F_REQUEST = 1
+
+
+def find_socket_inode(local_port: int, remote_port: int) -> int:
+    """Returns the inode of the TCP socket with these ports of 127.0.0.1, or 0.
+
+    Reading /proc/net/tcp instead would delay the connections that the proxy must only forward.
+    """
+    address = socket.inet_aton("127.0.0.1")
+    # The structures inet_diag_sockid, and nlmsghdr with inet_diag_req_v2, of sock_diag(7).
+    identifier = struct.pack("!HH16s16sIq", local_port, remote_port, address, address, 0, -1)
+    request = struct.pack("=IHH8xBB2xi48s", 72, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, socket.AF_INET,
+                          socket.IPPROTO_TCP, -1, identifier)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, NETLINK_SOCK_DIAG) as kernel:
+        kernel.send(request)
+        reply_type, inode = struct.unpack_from("=4xH78xI", kernel.recv(4096))
+    return int(inode) if reply_type == SOCK_DIAG_BY_FAMILY else 0
 
 
 def has_connection(pid: int, local_port: int, remote_port: int) -> bool:
     """Returns whether process `pid` has a TCP socket with these ports."""
-    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
-    names = {f"socket:[{row[9]}]" for row in rows
-             if row[1].endswith(f":{local_port:04X}") and row[2].endswith(f":{remote_port:04X}")}
+    name = f"socket:[{find_socket_inode(local_port, remote_port)}]"
     for descriptor in glob.glob(f"/proc/{pid}/fd/*"):
         with contextlib.suppress(FileNotFoundError):
-            if os.readlink(descriptor) in names:
+            if os.readlink(descriptor) == name:
                 return True
     return False
 

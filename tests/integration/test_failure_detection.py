@@ -19,11 +19,11 @@ def count_events(cluster, text):
     return sum(text in event["text"] for event in cluster.run_json("events"))
 
 
-def restart_with_long_timeouts(cluster):
+def restart_with_long_timeouts(cluster, further_timers=""):
     """Prevents false alarms on a busy machine."""
     config = cluster.config_path.read_text()
     cluster.config_path.write_text(config.replace(
-        "[timing]\n", '[timing]\nprobe_timeout = "1s"\nelection_timeout = "3s"\n'))
+        "[timing]\n", '[timing]\nprobe_timeout = "1s"\nelection_timeout = "3s"\n' + further_timers))
     cluster.manage("up")
     cluster.wait_until_healthy()
 
@@ -98,7 +98,9 @@ def test_lossy_link_to_the_leader_demotes_no_server(new_cluster, record_property
     with contextlib.ExitStack() as stack:
         proxies = {node: stack.enter_context(start_proxy(cluster, node))
                    for node in ["storage-1", *cluster.list_nodes("metadata")]}
-        restart_with_long_timeouts(cluster)
+        # In the default proportion to probe_timeout. With 16 ms, the gateway also finds the server
+        # silent on a busy machine, and the link is no longer the only fault.
+        restart_with_long_timeouts(cluster, 'suspicion_timeout = "106ms"\n')
         uri = cluster.create_attached_disk("disk", DISK_SIZE)
         states = [server["state"] for server in cluster.run_json("status")["metadata_servers"]]
         leader = f"metadata-{states.index('leader')}"
