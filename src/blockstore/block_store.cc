@@ -246,9 +246,10 @@ class LoggedBlockStore final : public BlockStore {
     return blockstore::FindRangeEnd(GetIndex(segment), ClampRange(blocks), tombstones,
                                     max_record_count);
   }
-  std::vector<AllocatedExtent> GetExtents(SegmentId segment, Layer layer,
-                                          BlockRange blocks) const override {
-    return blockstore::GetExtents(GetIndex(segment), GetLayers(segment), layer, ClampRange(blocks));
+  std::vector<AllocatedExtent> GetExtents(SegmentId segment, Layer layer, BlockRange blocks,
+                                          Layer head_layer) const override {
+    return blockstore::GetExtents(GetIndex(segment), GetLayers(segment), layer, ClampRange(blocks),
+                                  head_layer);
   }
 
  private:

@@ -182,9 +182,10 @@ class BlockStore {
   virtual RangeEnd FindRangeEnd(SegmentId segment, BlockRange blocks, Tombstones tombstones,
                                 uint64_t max_record_count) const = 0;
 
-  // Returns the allocated parts of `blocks` as `layer` sees them, ascending.
-  virtual std::vector<AllocatedExtent> GetExtents(SegmentId segment, Layer layer,
-                                                  BlockRange blocks) const = 0;
+  // Returns the allocated parts of `blocks` as `layer` sees them, ascending. Unless `head_layer` is
+  // 0, it replaces the head of the LayerSet in deciding which of them are shared.
+  virtual std::vector<AllocatedExtent> GetExtents(SegmentId segment, Layer layer, BlockRange blocks,
+                                                  Layer head_layer = 0) const = 0;
 };
 
 }  // namespace petal

@@ -132,10 +132,10 @@ std::vector<BlockRange> ListDamagedBlocks(const BlockIndex& index) {
 }
 
 std::vector<AllocatedExtent> GetExtents(const BlockIndex& index, const LayerSet& live_layers,
-                                        Layer layer, BlockRange blocks) {
+                                        Layer layer, BlockRange blocks, Layer head_layer) {
   std::vector<AllocatedExtent> extents;
   // The head and the layers above it are live, but are not snapshots.
-  const Layer snapshot_end = std::min(layer, live_layers.head);
+  const Layer snapshot_end = std::min(layer, head_layer != 0 ? head_layer : live_layers.head);
   const auto add_page = [&](const IndexPage& page, uint64_t first_block, const BlockMask& mask) {
     BlockMask allocated;
     BlockMask shared;

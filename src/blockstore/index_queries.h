@@ -64,7 +64,7 @@ BlockStore::RangeEnd FindRangeEnd(const BlockIndex& index, BlockRange blocks, To
 std::vector<ZeroRun> ListZeroRuns(const BlockIndex& index, BlockRange blocks, size_t max_run_count);
 std::vector<BlockRange> ListDamagedBlocks(const BlockIndex& index);
 std::vector<AllocatedExtent> GetExtents(const BlockIndex& index, const LayerSet& live_layers,
-                                        Layer layer, BlockRange blocks);
+                                        Layer layer, BlockRange blocks, Layer head_layer);
 
 uint64_t CountDataBlocks(const BlockIndex& index, BlockRange blocks, LayerRange layers);
 

@@ -20,6 +20,20 @@ namespace {
 
 constexpr int kRenewedDisksPerStep = 8;
 
+// The leader closes the session of a gateway whose request is too large. The last problems
+// therefore lose their details, and are then omitted.
+void LimitProblems(pb::GatewayHeartbeat& heartbeat) {
+  constexpr int kMaxProblemCount = 1024;
+  constexpr int kMaxDetailCount = 64;
+  constexpr size_t kMaxDetailLength = 300;
+  auto& problems = *heartbeat.mutable_problems();
+  while (problems.size() > kMaxProblemCount) problems.RemoveLast();
+  for (int index = 0; index < problems.size(); ++index) {
+    std::string& detail = *problems[index].mutable_detail();
+    detail.resize(std::min(detail.size(), index < kMaxDetailCount ? kMaxDetailLength : 0));
+  }
+}
+
 class ClientNode final : public Client,
                          private LeaderLink::Delegate,
                          private LinkMonitor::Delegate {
@@ -153,6 +167,7 @@ class ClientNode final : public Client,
       AddProblemReport(*request.mutable_gateway_heartbeat(), ProblemKind::kVmDeviceStopped,
                        GetMessage(status), disk->GetId());
     }
+    LimitProblems(*request.mutable_gateway_heartbeat());
     AddStuckSegments(sessions_, node_.loop, *request.mutable_gateway_heartbeat());
     return request;
   }

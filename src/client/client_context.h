@@ -1,6 +1,5 @@
 #pragma once
 
-#include <limits>
 #include <map>
 #include <string>
 #include <vector>
@@ -15,12 +14,20 @@ namespace petal {
 // What a store said about itself in its last reply.
 struct StoreCondition {
   double load = 0;
-  // The new data that it accepts.
-  uint64_t writable_bytes = std::numeric_limits<uint64_t>::max();
+  // The new data that it accepts. The maximum means at least that much.
+  uint64_t writable_bytes = IoReply::kMaxWritableBytes;
+  // The most that this client may claim without a reservation.
+  uint64_t allowance_bytes = 0;
   // When the request that it answered was sent.
   Time time;
-  // The sum of this client's SpaceClaim entries for it.
+  // The sum of this client's SpaceClaim entries for it, and of the reserved ones among them.
   uint64_t claimed_bytes = 0;
+  uint64_t reserved_bytes = 0;
+  // Counts the increases of reserved_bytes.
+  uint64_t reservation_number = 0;
+  // The answer to the last reservation that it received, and that reservation's number.
+  SpaceReport report;
+  uint64_t reported_number = 0;
 };
 
 // What the disks of one client share. References to links and conditions stay valid.
@@ -35,6 +42,7 @@ class ClientContext {
 
   EventLoop& GetLoop() const { return node_.loop; }
   const Timing& GetTiming() const { return node_.GetTiming(); }
+  bool HasSpaceReservations() const { return node_.feature_level >= kFeatureLevelV05; }
   bool ShiftsReads() const { return shifts_reads_; }
   HedgePolicy& GetHedgePolicy() { return hedge_policy_; }
   StoreCondition& GetCondition(StoreId store) { return conditions_[store]; }

@@ -30,7 +30,7 @@ struct DiskExtent {
 //   OutOfRange:        the range exceeds GetSize();
 //   PermissionDenied:  a write to a snapshot;
 //   ResourceExhausted: a write needs more new space than is left, and none of it was written;
-//   FailedPrecondition: other gateways took that space during the write, which changed some blocks;
+//   FailedPrecondition: that space was taken during the write, which may have changed blocks;
 //   DataLoss:          no intact copy of a block exists;
 //   Aborted:           the disk was detached, or another gateway took it during a write;
 //   Cancelled:         the `requester` of a write may have closed before another gateway used the

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kOwnerRetryInterval = 100ms;
 // A disk without requests for this long lets its leases end; its next read renews them first.
 constexpr Duration kIdleTimeout = 60s;
+// Without the leader, only the replies to lease renewals bring new views. The leader revokes a
+// silent owner that has not followed a view for 2 s.
+constexpr int kMissedHeartbeatCount = 2;
 // Above the longest wait that a failover or a change of owner may cause.
 constexpr Duration kStallTime = 5s;
 constexpr Duration kMinErrorReportTime = 1min;
@@ -27,11 +30,17 @@ std::deque<Segment> CreateSegments(ClientContext& context, uint32_t segment_coun
 
 Status MakeDetachedError() { return absl::AbortedError("the disk was detached from this gateway"); }
 
-std::optional<uint64_t> FindAttachmentId(const pb::DiskView& view, Layer snapshot_layer) {
+const pb::DiskView::Export* FindExport(const pb::DiskView& view, Layer snapshot_layer) {
   for (const pb::DiskView::Export& description : view.exports()) {
-    if (description.snapshot_layer() == snapshot_layer) return description.attachment().id();
+    if (description.snapshot_layer() == snapshot_layer) return &description;
   }
-  return std::nullopt;
+  return nullptr;
+}
+
+std::optional<uint64_t> FindAttachmentId(const pb::DiskView& view, Layer snapshot_layer) {
+  const pb::DiskView::Export* description = FindExport(view, snapshot_layer);
+  if (description == nullptr) return std::nullopt;
+  return description->attachment().id();
 }
 
 }  // namespace
@@ -101,6 +110,8 @@ void DiskSession::SetGeneration(Generation generation) {
 void DiskSession::ApplyDiskView(const pb::DiskView& view) {
   const pb::DiskView old_view = std::exchange(view_, view);
   const bool is_owner = view.owner_instance() == instance_id_;
+  const pb::DiskView::Export* writable_export = FindExport(view, 0);
+  pipeline_.SetDiskSize(writable_export == nullptr ? 0 : writable_export->size_bytes());
   if (generation_ != 0 && view.generation() != generation_) {
     MarkCovered("client.deposed");
     const Generation lost_generation = generation_;
@@ -170,10 +181,15 @@ std::optional<pb::OwnerRequest::Action> DiskSession::ChooseAction() {
   if (view_.owner_instance() != instance_id_) {
     const bool has_work = !deferred_.empty() || !pipeline_.IsIdle();
     const bool is_free = !view_.is_shared() || view_.owner_instance() == 0;
-    if (HasExport(0) && (has_work || is_free)) return pb::OwnerRequest::ACQUIRE;
+    if (HasExport(0) && ((has_work && !is_cut_from_storage_) || is_free))
+      return pb::OwnerRequest::ACQUIRE;
     return std::nullopt;
   }
   if (!full_segments_.empty()) return pb::OwnerRequest::RELEASE;
+  if (view_.release_requested() && is_cut_from_storage_) {
+    SetGeneration(0);
+    return pb::OwnerRequest::RELEASE;
+  }
   if (view_.has_pending_snapshot()) {
     if (pipeline_.IsCutComplete()) return pb::OwnerRequest::COMMIT_SNAPSHOT;
     return std::nullopt;
@@ -251,6 +267,23 @@ void DiskSession::ReleaseIfOutOfSpace() {
   UpdateOwnership();
 }
 
+void DiskSession::CheckStoragePaths() {
+  const Time now = context_.GetLoop().GetTime();
+  if (!view_.release_requested() && !is_cut_from_storage_) {
+    storage_silence_start_ = Time::max();
+    return;
+  }
+  storage_silence_start_ = std::min(storage_silence_start_, now);
+  for (Segment& segment : segments_) {
+    for (const Member& member : segment.GetMembers()) {
+      storage_silence_start_ = std::max(storage_silence_start_, member.link->GetAnswerTime());
+      member.link->SendPing();
+    }
+  }
+  const bool is_cut = now - storage_silence_start_ > kStallTime;
+  if (std::exchange(is_cut_from_storage_, is_cut) != is_cut) UpdateOwnership();
+}
+
 void DiskSession::AddProblems(pb::GatewayHeartbeat& heartbeat) const {
   const Time now = context_.GetLoop().GetTime();
   const Request* oldest = pipeline_.FindOldestRequest();
@@ -273,8 +306,15 @@ void DiskSession::AddProblems(pb::GatewayHeartbeat& heartbeat) const {
 
 void DiskSession::RenewLeases() {
   ReleaseIfOutOfSpace();
-  if (context_.GetLoop().GetTime() - last_request_time_ > kIdleTimeout) return;
-  for (Segment& segment : segments_) segment.RenewLease(context_.GetTiming().read_lease * 2 / 3);
+  if (!pipeline_.IsIdle()) pipeline_.RepeatReservations();
+  CheckStoragePaths();
+  const Time now = context_.GetLoop().GetTime();
+  const Timing& timing = context_.GetTiming();
+  const auto leader = leader_.GetChannel();
+  const bool has_leader = leader && now - leader->GetLastReceiveTime() <
+                                        kMissedHeartbeatCount * timing.heartbeat_interval;
+  if (has_leader && now - last_request_time_ > kIdleTimeout) return;
+  for (Segment& segment : segments_) segment.RenewLease(timing.read_lease * 2 / 3);
 }
 
 }  // namespace petal

@@ -49,6 +49,8 @@ class DiskSession {
   bool IsAdmitting() const { return generation_ != 0 && !view_.release_requested(); }
   void SetGeneration(Generation generation);
   void ReleaseIfOutOfSpace();
+  // Pings the disk's servers while it holds up another gateway, or has done so for lack of a path.
+  void CheckStoragePaths();
   void UpdateOwnership();
   std::optional<pb::OwnerRequest::Action> ChooseAction();
   Task<> SendOwnerRequests();
@@ -76,6 +78,10 @@ class DiskSession {
   // Requests that wait for ownership.
   std::deque<Request*> deferred_;
   Time last_request_time_;
+  // Since when those pings have had no answer; Time::max() while none are sent.
+  Time storage_silence_start_ = Time::max();
+  // No server answers, so it leaves the disk to the other gateways.
+  bool is_cut_from_storage_ = false;
   Timer chain_timer_;
   Timer action_timer_;
   TaskScope tasks_;

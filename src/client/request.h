@@ -13,6 +13,8 @@ namespace petal {
 struct SpaceClaim {
   StoreCondition* store = nullptr;
   uint64_t byte_count = 0;
+  // The store is told of it, so that other gateways count it too.
+  bool is_reserved = false;
 };
 using SpaceClaims = absl::InlinedVector<SpaceClaim, 2>;
 
@@ -50,6 +52,8 @@ struct Request {
   // The tenure in which the write was prepared: its requester, holes, space and edges.
   uint64_t tenure = 0;
   SpaceClaims space_claims;
+  // The layer for which the space was checked.
+  Layer claim_layer = 0;
   // It was issued, and a part of it was withdrawn from a segment without space.
   bool was_withdrawn = false;
   // The blocks that a write of repeated zeros has yet to issue, and whether they read as zeros.

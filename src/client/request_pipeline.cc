@@ -141,6 +141,7 @@ void RequestPipeline::RetryConfirmations() {
 }
 
 void RequestPipeline::ClaimSpace(Request& request) {
+  request.claim_layer = request.was_withdrawn ? request.layer : head_layer_;
   if (!space_checker_.TryClaim(request)) return space_checker_.StartCheck(request);
   AdmitWrite(request);
 }
@@ -183,7 +184,7 @@ void RequestPipeline::FinishHoleQuery(Request& request) {
 void RequestPipeline::AdmitWrite(Request& request) {
   if (!request.was_withdrawn) return ReadEdges(request);
   if (request.tenure == tenure_) return IssueWrite(request);
-  SpaceChecker::ReleaseClaims(request);
+  space_checker_.ReleaseClaims(request);
   request.status = absl::AbortedError("another gateway took over the disk during the write");
   RefuseWrite(request);
 }
@@ -191,13 +192,34 @@ void RequestPipeline::AdmitWrite(Request& request) {
 void RequestPipeline::RefuseWrite(Request& request) {
   if (!request.was_withdrawn) return Finish(request);
   if (absl::IsResourceExhausted(request.status)) {
-    // A write of one block has had no effect, so the requests that it merged run by themselves.
-    for (Request* merged : std::exchange(request.merged_requests, {})) merged->is_merged = false;
-    if (request.GetBlocks().GetCount() > 1) {
-      request.status = absl::FailedPreconditionError(GetMessage(request.status));
-    }
+    if (request.GetBlocks().GetCount() == 1) return RefuseUnlessStored(request);
+    request.status = absl::FailedPreconditionError(GetMessage(request.status));
   }
   FinishInLayerOrder(request);
+}
+
+// A replica may have applied a withdrawn write just before the seal. It must then succeed.
+void RequestPipeline::RefuseUnlessStored(Request& request) {
+  ReadBlock(request.GetBlocks().begin, [this, &request](const Status& status, ByteSpan data) {
+    const ByteSpan content =
+        request.length == kBlockSize ? request.write_data : request.edge_blocks;
+    if (!status.ok()) {
+      request.status = status;
+    } else if (request.tenure != tenure_ || std::ranges::equal(data, content.first(kBlockSize))) {
+      request.status = absl::OkStatus();
+      return AdmitWrite(request);
+    } else {
+      // It has had no effect, so the requests that it merged run by themselves.
+      for (Request* merged : std::exchange(request.merged_requests, {})) merged->is_merged = false;
+    }
+    FinishInLayerOrder(request);
+  });
+}
+
+void RequestPipeline::ReadBlock(uint64_t disk_block, SegmentRead::DoneCallback on_done) {
+  const uint32_t segment = geometry_.GetSegmentIndex(disk_block);
+  const uint64_t block = geometry_.CountSegmentBlocks(segment, disk_block);
+  segments_[segment].Read({IoOperation::kRead, {block, block + 1}, kTopLayer, std::move(on_done)});
 }
 
 void RequestPipeline::FinishPart(Request& request, const Status& status, Step next) {
@@ -277,22 +299,24 @@ void RequestPipeline::IssueExtentQuery(Request& request) {
 
 void RequestPipeline::ReadEdges(Request& request) {
   if ((request.offset | request.length) % kBlockSize == 0) return IssueWrite(request);
-  request.edge_blocks.resize(2 * kBlockSize);
+  request.edge_blocks.assign(2 * kBlockSize, 0);
+  ++request.pending_part_count;
   ForEachEdge(request, [&](uint64_t disk_block, MutableByteSpan buffer) {
-    const uint32_t segment = geometry_.GetSegmentIndex(disk_block);
-    const uint64_t block = geometry_.CountSegmentBlocks(segment, disk_block);
+    // The bytes beyond the disk's end are zeros, so this replaces even a damaged last block.
+    if (request.offset <= disk_block * kBlockSize && request.offset + request.length == disk_size_)
+      return;
     ++request.pending_part_count;
-    const auto on_done = [this, &request, buffer](const Status& status, ByteSpan data) {
+    ReadBlock(disk_block, [this, &request, buffer](const Status& status, ByteSpan data) {
       std::copy(data.begin(), data.end(), buffer.begin());
       FinishPart(request, status, &RequestPipeline::MergeEdges);
-    };
-    segments_[segment].Read({IoOperation::kRead, {block, block + 1}, kTopLayer, on_done});
+    });
   });
+  FinishPart(request, absl::OkStatus(), &RequestPipeline::MergeEdges);
 }
 
 void RequestPipeline::MergeEdges(Request& request) {
   if (!request.status.ok()) {
-    SpaceChecker::ReleaseClaims(request);
+    space_checker_.ReleaseClaims(request);
     return Finish(request);
   }
   ForEachEdge(request, [&](uint64_t disk_block, MutableByteSpan buffer) {
@@ -333,8 +357,9 @@ void RequestPipeline::MergeWaitingRequests(Request& request) {
 
 void RequestPipeline::IssueWrite(Request& request) {
   if (!request.was_withdrawn) {
-    if (request.tenure != tenure_) {
-      SpaceChecker::ReleaseClaims(request);
+    // Another gateway may have changed its blocks, or a new snapshot may share them.
+    if (request.tenure != tenure_ || request.claim_layer != head_layer_) {
+      space_checker_.ReleaseClaims(request);
       return Start(request);
     }
     MergeWaitingRequests(request);
@@ -389,12 +414,11 @@ void RequestPipeline::IssueRepeatedZeros(Request& request) {
 // A snapshot must contain all or none of the request, and its cut must not wait for gigabytes. The
 // remaining blocks are therefore zeroed below the cut, and allocated above it.
 void RequestPipeline::ContinueRepeatedZeros(Request& request) {
-  const auto done_bytes = static_cast<double>(request.write_data.size());
-  const auto left_bytes = static_cast<double>(request.unissued_blocks.GetCount() * kBlockSize);
-  SpaceChecker::ReleaseClaims(request, done_bytes / (done_bytes + left_bytes));
+  space_checker_.LimitClaims(request, request.unissued_blocks);
   if (request.layer == head_layer_) return IssueRepeatedZeros(request);
   if (!std::exchange(request.are_unissued_blocks_zeroed, true)) {
     MarkCovered("client.cut_during_repeated_zeros");
+    space_checker_.ReserveBlocks(request, request.unissued_blocks);
     return IssueBlocks(request, request.unissued_blocks, {});
   }
   request.layer = head_layer_;
@@ -415,7 +439,7 @@ void RequestPipeline::FinishWrite(Request& request) {
   if (request.status.ok() && request.unissued_blocks.GetCount() != 0) {
     return ContinueRepeatedZeros(request);
   }
-  SpaceChecker::ReleaseClaims(request);
+  space_checker_.ReleaseClaims(request);
   if (request.status.code() == StatusCode::kResourceExhausted) return RestartWrite(request);
   FinishInLayerOrder(request);
 }

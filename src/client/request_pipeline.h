@@ -27,6 +27,10 @@ class RequestPipeline {
   void Submit(Request& request);
   void Fail(Request& request, const Status& status);
 
+  // 0 if it is unknown.
+  void SetDiskSize(uint64_t size) { disk_size_ = size; }
+  void RepeatReservations() { space_checker_.RepeatReservations(); }
+
   // Issues later writes in `layer`, and holds their completions until the earlier ones are done.
   void BeginCut(Layer layer);
   bool IsCutComplete() const { return older_write_count_ == 0; }
@@ -73,6 +77,8 @@ class RequestPipeline {
   void ClaimSpace(Request& request);
   void AdmitWrite(Request& request);
   void RefuseWrite(Request& request);
+  void RefuseUnlessStored(Request& request);
+  void ReadBlock(uint64_t disk_block, SegmentRead::DoneCallback on_done);
   void IssueRead(Request& request);
   void IssueExtentQuery(Request& request);
   void ReadEdges(Request& request);
@@ -104,6 +110,7 @@ class RequestPipeline {
   // Not OK during AbortAll.
   Status abort_status_;
   uint64_t tenure_ = 0;
+  uint64_t disk_size_ = 0;
 
   Layer head_layer_ = 0;
   // Issued writes that are not yet durable, in the head layer and below it.

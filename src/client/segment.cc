@@ -77,6 +77,7 @@ void Segment::ProcessReply(const IoReply& reply, ByteSpan payload) {
   if (grants_lease && reply.tag.GetSendTime() >= member->condition->time) {
     member->condition->load = static_cast<double>(reply.load) / IoReply::kLoadScale;
     member->condition->writable_bytes = reply.GetWritableBytes();
+    member->condition->allowance_bytes = reply.GetAllowanceBytes();
     member->condition->time = reply.tag.GetSendTime();
   }
   if (member != nullptr && reply.result == IoResult::kOk && UsesDevice(reply.tag.operation)) {
@@ -105,6 +106,10 @@ void Segment::ProcessReply(const IoReply& reply, ByteSpan payload) {
     case IoOperation::kRenewLease:
       if (member == nullptr) return;
       member->is_renewing = false;
+      if (reply.result == IoResult::kOk && payload.size() == sizeof(SpaceReport)) {
+        member->condition->report = LoadStruct<SpaceReport>(payload);
+        member->condition->reported_number = reply.tag.sequence;
+      }
       // A reply that arrives after the lease it grants has ended needs another attempt too.
       return RetryUnless(member->lease_expiry > context_.GetLoop().GetTime() && grants_lease);
   }
@@ -120,6 +125,11 @@ void Segment::HandleLinkLoss(const ServerLink& link) {
     RetryUnless(reader_.Send());
     ScheduleRetry();
   }
+}
+
+void Segment::SendReservations() {
+  for (Member& member : write_set_.GetMembers()) member.is_renewing = false;
+  RenewLease(context_.GetTiming().read_lease);
 }
 
 Version Segment::Seal(Epoch epoch) {

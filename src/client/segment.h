@@ -37,6 +37,8 @@ class Segment {
   // Renews the leases that end within `margin`.
   bool HasLease() const { return write_set_.HasLease(); }
   void RenewLease(Duration margin) { RetryUnless(write_set_.RenewLease(margin)); }
+  // Sends each member this client's present SpaceReservation, ahead of any later write.
+  void SendReservations();
 
   // Serves no more requests under epochs up to `epoch`, and returns the last acknowledged version.
   Version Seal(Epoch epoch);

@@ -67,6 +67,7 @@ bool SegmentReader::SendRead(PendingRead& pending) {
   IoRequest request{.tag = {.operation = read.operation, .sequence = pending.id},
                     .blocks = read.blocks,
                     .layer = read.layer};
+  const ByteSpan data = read.write_layer != 0 ? GetStructBytes(read.write_layer) : ByteSpan();
   while (true) {
     const auto [member, alternative] = ChooseMember(pending);
     if (member == nullptr) break;
@@ -75,7 +76,7 @@ bool SegmentReader::SendRead(PendingRead& pending) {
       const auto load = static_cast<uint32_t>(alternative->condition->load * IoReply::kLoadScale);
       request.flags |= IoRequest::kMayDeclineFlag | load << IoRequest::kPeerLoadShift;
     }
-    if (!write_set_.Send(*member, request)) {
+    if (!write_set_.Send(*member, request, data)) {
       pending.refused_mask |= GetMask(*member);
       continue;
     }

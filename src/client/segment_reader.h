@@ -17,6 +17,8 @@ struct SegmentRead {
   // A snapshot's layer, or kTopLayer.
   Layer layer = kTopLayer;
   DoneCallback on_done;
+  // If it is not 0, extents are shared as for a write in this layer.
+  Layer write_layer = 0;
 };
 
 // Sends each of a segment's reads to one current replica, and to another if that one is slow,

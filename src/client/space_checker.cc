@@ -9,6 +9,9 @@ namespace petal {
 namespace {
 
 constexpr Duration kPollInterval = 2ms;
+constexpr Duration kMinReportDelay = 250us;
+constexpr Duration kMaxReportDelay = 8ms;
+constexpr Duration kMaxBackoff = 200ms;
 // A check uses the last report of a store that stays silent for this long.
 constexpr Duration kReportTimeout = 500ms;
 // Earlier writes may need less than they have claimed. After this time their claims count in full.
@@ -25,15 +28,33 @@ void AddClaims(Segment& segment, uint64_t block_count, SpaceClaims& claims) {
   }
 }
 
-void ChargeClaims(SpaceClaims claims, Request& request) {
-  for (const SpaceClaim& claim : claims) claim.store->claimed_bytes += claim.byte_count;
+void ChargeClaims(SpaceClaims claims, bool is_reserved, Request& request) {
+  for (SpaceClaim& claim : claims) {
+    claim.store->claimed_bytes += claim.byte_count;
+    claim.is_reserved = is_reserved;
+    if (!is_reserved) continue;
+    claim.store->reserved_bytes += claim.byte_count;
+    ++claim.store->reservation_number;
+  }
   request.space_claims = std::move(claims);
 }
 
-bool FitsAlone(const SpaceClaim& claim) { return claim.byte_count <= claim.store->writable_bytes; }
+bool IsLowerBound(const StoreCondition& store) {
+  return store.writable_bytes == IoReply::kMaxWritableBytes;
+}
 
+bool MayFitAlone(const SpaceClaim& claim) {
+  return IsLowerBound(*claim.store) || claim.byte_count <= claim.store->writable_bytes;
+}
+
+// A request has at most 4 GiB.
 bool FitsWithOthers(const SpaceClaim& claim) {
-  return claim.store->claimed_bytes + claim.byte_count <= claim.store->writable_bytes;
+  return claim.store->claimed_bytes + claim.byte_count <= claim.store->writable_bytes ||
+         (claim.store->claimed_bytes == 0 && IsLowerBound(*claim.store));
+}
+
+bool MayFitWithOthers(const SpaceClaim& claim) {
+  return IsLowerBound(*claim.store) || FitsWithOthers(claim);
 }
 
 // Returns whether other gateways could have used up the space since it was reported.
@@ -48,7 +69,8 @@ SpaceChecker::SpaceChecker(ClientContext& context, std::deque<Segment>& segments
     : context_(context),
       segments_(segments),
       geometry_(static_cast<uint32_t>(segments.size())),
-      on_checked_(std::move(on_checked)) {}
+      on_checked_(std::move(on_checked)),
+      release_timer_(context.GetLoop()) {}
 
 template <typename Function>
 void SpaceChecker::ForEachPart(const Request& request, Function function) {
@@ -67,21 +89,70 @@ bool SpaceChecker::TryClaim(Request& request) {
   SpaceClaims claims;
   ForEachPart(request, [&](Part part) { AddClaims(*part.segment, part.new_block_count, claims); });
   const Time now = context_.GetLoop().GetEventTime();
-  for (const auto& [store, byte_count] : claims) {
-    if (kSpaceSafetyFactor * (store->claimed_bytes + byte_count) > store->writable_bytes ||
-        IsOutdated(*store, now)) {
+  for (const SpaceClaim& claim : claims) {
+    const StoreCondition& store = *claim.store;
+    const uint64_t total_bytes = store.claimed_bytes + claim.byte_count;
+    if (kSpaceSafetyFactor * total_bytes > store.writable_bytes || IsOutdated(store, now) ||
+        (context_.HasSpaceReservations() &&
+         total_bytes - store.reserved_bytes > store.allowance_bytes)) {
       return false;
     }
   }
-  ChargeClaims(std::move(claims), request);
+  ChargeClaims(std::move(claims), /*is_reserved=*/false, request);
   return true;
 }
 
-void SpaceChecker::ReleaseClaims(Request& request, double fraction) {
+SpaceClaims SpaceChecker::BuildClaims(BlockRange blocks) {
+  SpaceClaims claims;
+  if (blocks.GetCount() == 0) return claims;
+  geometry_.ForEachSegment(blocks, [&](uint32_t segment, BlockRange part) {
+    AddClaims(segments_[segment], part.GetCount(), claims);
+  });
+  return claims;
+}
+
+void SpaceChecker::LimitClaims(Request& request, BlockRange blocks) {
+  const SpaceClaims limits = BuildClaims(blocks);
   for (SpaceClaim& claim : request.space_claims) {
-    const auto byte_count = static_cast<uint64_t>(fraction * static_cast<double>(claim.byte_count));
-    claim.byte_count -= byte_count;
+    const auto* limit = std::ranges::find(limits, claim.store, &SpaceClaim::store);
+    const uint64_t kept_bytes = limit == limits.end() ? 0 : limit->byte_count;
+    if (claim.byte_count <= kept_bytes) continue;
+    const uint64_t byte_count = std::exchange(claim.byte_count, kept_bytes) - kept_bytes;
     claim.store->claimed_bytes -= byte_count;
+    if (!claim.is_reserved) continue;
+    claim.store->reserved_bytes -= byte_count;
+    release_timer_.StartIfIdle(kPollInterval, [this] { SendReleases(); });
+  }
+}
+
+void SpaceChecker::ReserveBlocks(Request& request, BlockRange blocks) {
+  ReleaseClaims(request);
+  ChargeClaims(BuildClaims(blocks), context_.HasSpaceReservations(), request);
+  geometry_.ForEachSegment(
+      blocks, [&](uint32_t segment, BlockRange) { segments_[segment].SendReservations(); });
+}
+
+void SpaceChecker::SendReleases() {
+  const auto is_outdated = [](const Member& member) {
+    return member.condition->report.own_reserved_bytes > member.condition->reserved_bytes;
+  };
+  for (Segment& segment : segments_) {
+    if (segment.IsStuck() || !segment.IsOwned() ||
+        std::ranges::none_of(segment.GetMembers(), is_outdated))
+      continue;
+    segment.RenewLease(context_.GetTiming().read_lease);
+    release_timer_.StartIfIdle(kPollInterval, [this] { SendReleases(); });
+  }
+}
+
+void SpaceChecker::RepeatReservations() {
+  const auto has_reservation = [](const Member& member) {
+    return member.condition->reserved_bytes != 0;
+  };
+  for (Segment& segment : segments_) {
+    if (std::ranges::any_of(segment.GetMembers(), has_reservation)) {
+      segment.RenewLease(context_.GetTiming().read_lease);
+    }
   }
 }
 
@@ -92,6 +163,7 @@ void SpaceChecker::StartCheck(Request& request) {
 
 std::vector<Request*> SpaceChecker::CancelAll() {
   tasks_.CancelAll();
+  for (Request* request : requests_) ReleaseClaims(*request);
   return std::exchange(requests_, {});
 }
 
@@ -111,40 +183,86 @@ Task<Status> SpaceChecker::ClaimSpace(Request& request) {
     return claim.store->time < start_time && loop.GetTime() - start_time < kReportTimeout &&
            (!FitsWithOthers(claim) || IsOutdated(*claim.store, start_time));
   };
-  for (bool has_listed_extents = false;;) {
+  const bool reserves = context_.HasSpaceReservations();
+  bool has_listed_extents = false;
+  Duration backoff{};
+  while (true) {
     SpaceClaims claims;
     for (const Part& part : parts) AddClaims(*part.segment, part.new_block_count, claims);
-    const bool is_fitting = std::ranges::all_of(claims, FitsWithOthers);
-    if (!is_fitting && !std::exchange(has_listed_extents, true)) {
-      for (Part& part : parts)
-        PETAL_CO_RETURN_IF_ERROR(co_await CountNewBlocks(request.kind, part));
+    // The answer to a reservation has the exact space.
+    const bool is_fitting =
+        std::ranges::all_of(claims, reserves ? MayFitWithOthers : FitsWithOthers);
+    if ((!is_fitting || backoff != Duration::zero()) && !std::exchange(has_listed_extents, true)) {
+      for (Part& part : parts) PETAL_CO_RETURN_IF_ERROR(co_await CountNewBlocks(request, part));
       continue;
     }
-    if (std::ranges::any_of(claims, needs_report)) {
+    const bool is_overdue = loop.GetTime() - start_time > kClaimTimeout;
+    if (std::ranges::any_of(claims, needs_report) && !(reserves && is_fitting)) {
       for (const Part& part : parts) part.segment->RenewLease(context_.GetTiming().read_lease);
-    } else if (is_fitting) {
-      ChargeClaims(std::move(claims), request);
+    } else if (is_fitting && !reserves) {
+      ChargeClaims(std::move(claims), /*is_reserved=*/false, request);
       co_return absl::OkStatus();
-    } else if (!std::ranges::all_of(claims, FitsAlone) ||
-               loop.GetTime() - start_time > kClaimTimeout) {
-      MarkCovered("client.no_space");
-      co_return absl::ResourceExhaustedError(
-          "no space is left for new data; trim or delete data, or add servers");
+    } else if (is_fitting) {
+      const bool is_reserved = co_await TryReserve(request, parts, claims);
+      if (is_reserved) co_return absl::OkStatus();
+      if (is_overdue && has_listed_extents) break;
+      // Racing gateways may all have failed, and must not try again at the same time.
+      backoff = std::clamp(2 * backoff, kPollInterval, kMaxBackoff);
+      co_await Sleep(loop, Duration(loop.GetRandom() % backoff.count()));
+    } else if (!std::ranges::all_of(claims, MayFitAlone) ||
+               (is_overdue && !std::ranges::all_of(claims, MayFitWithOthers))) {
+      break;
     }
     co_await Sleep(loop, kPollInterval);
+  }
+  MarkCovered("client.no_space");
+  co_return absl::ResourceExhaustedError(
+      "no space is left for new data; trim or delete data, or add servers");
+}
+
+Task<bool> SpaceChecker::TryReserve(Request& request, const std::vector<Part>& parts,
+                                    SpaceClaims claims) {
+  ChargeClaims(std::move(claims), /*is_reserved=*/true, request);
+  // The reports may predate the writes that finish from now on, so the present claims count.
+  std::map<const StoreCondition*, StoreCondition> initial;
+  for (const SpaceClaim& claim : request.space_claims) initial[claim.store] = *claim.store;
+  // It needs no timeout: the write would wait for a silent member too.
+  for (Duration delay = kMinReportDelay;; delay = std::min(2 * delay, kMaxReportDelay)) {
+    bool is_answered = true;
+    for (const Part& part : parts) {
+      for (const Member& member : part.segment->GetMembers()) {
+        const auto entry = initial.find(member.condition);
+        if (entry == initial.end()) continue;
+        const SpaceReport& report = member.condition->report;
+        if (member.condition->reported_number < entry->second.reservation_number) {
+          is_answered = false;
+          part.segment->RenewLease(context_.GetTiming().read_lease);
+        } else if (entry->second.claimed_bytes + report.other_reserved_bytes >
+                   report.writable_bytes) {
+          MarkCovered("client.reservation_refused");
+          ReleaseClaims(request);
+          for (const Part& each : parts) each.segment->SendReservations();
+          co_return false;
+        }
+      }
+    }
+    if (is_answered) co_return true;
+    co_await Sleep(context_.GetLoop(), delay);
   }
 }
 
 // A write replaces the blocks that no snapshot shares. Zeroing part of a block stores nothing in a
 // hole either.
-Task<Status> SpaceChecker::CountNewBlocks(Request::Kind kind, Part& part) {
+Task<Status> SpaceChecker::CountNewBlocks(const Request& request, Part& part) {
+  // A server that is cut from the leader does not know the latest snapshots.
+  const Layer write_layer = context_.HasSpaceReservations() ? request.claim_layer : 0;
   part.new_block_count = 0;
   for (uint64_t begin = part.blocks.begin; begin < part.blocks.end;
        begin += kMaxExtentQueryBlocks) {
     const BlockRange blocks{begin, std::min(begin + kMaxExtentQueryBlocks, part.blocks.end)};
     Future<StatusOr<uint64_t>> counted(context_.GetLoop());
-    const auto on_done = [kind, blocks, deliver = counted.GetSetter()](const Status& status,
-                                                                       ByteSpan payload) {
+    const auto on_done = [kind = request.kind, blocks, deliver = counted.GetSetter()](
+                             const Status& status, ByteSpan payload) {
       uint64_t hole_count = blocks.GetCount();
       uint64_t block_count = 0;
       ForEachExtent(payload, blocks, [&](const IoExtent& extent) {
@@ -154,7 +272,7 @@ Task<Status> SpaceChecker::CountNewBlocks(Request::Kind kind, Part& part) {
       if (kind == Request::Kind::kWrite) block_count += hole_count;
       deliver(status.ok() ? StatusOr<uint64_t>(block_count) : status);
     };
-    part.segment->Read({IoOperation::kListExtents, blocks, kTopLayer, on_done});
+    part.segment->Read({IoOperation::kListExtents, blocks, kTopLayer, on_done, write_layer});
     PETAL_CO_ASSIGN_OR_RETURN(const uint64_t new_block_count, co_await counted);
     part.new_block_count += new_block_count;
   }

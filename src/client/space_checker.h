@@ -14,6 +14,9 @@ namespace petal {
 // Claims space for one disk's writes before they are sent, on every store of their write sets. It
 // refuses a write whose new blocks exceed what one of those stores accepts. A write that only
 // replaces blocks claims nothing there, and waits for no other.
+//
+// Claims beyond a store's allowance are reserved there before the write is admitted. Of two
+// gateways that race for the same space, at least one therefore sees the other's claim.
 class SpaceChecker {
  public:
   // `on_checked` gets each checked write with its status set. If that is OK, it has its claims.
@@ -26,8 +29,14 @@ class SpaceChecker {
   // Returns the writes whose checks it cancelled.
   std::vector<Request*> CancelAll();
 
-  // Gives back `fraction` of the remaining claims of `request`.
-  static void ReleaseClaims(Request& request, double fraction = 1);
+  void ReleaseClaims(Request& request) { LimitClaims(request, {}); }
+  // Gives back the claims of `request` that `blocks` cannot need.
+  void LimitClaims(Request& request, BlockRange blocks);
+  // Replaces the claims of `request` with all of `blocks`, which it is about to free and write
+  // again.
+  void ReserveBlocks(Request& request, BlockRange blocks);
+  // Call it about once a second, because a store forgets a reservation that is not repeated.
+  void RepeatReservations();
 
  private:
   // Blocks of one segment in which a request stores data.
@@ -40,10 +49,15 @@ class SpaceChecker {
 
   template <typename Function>
   void ForEachPart(const Request& request, Function function);
+  SpaceClaims BuildClaims(BlockRange blocks);
+  // Keeps the claims, and returns true, if they fit beside the reservations of other gateways.
+  Task<bool> TryReserve(Request& request, const std::vector<Part>& parts, SpaceClaims claims);
+  // Tells the stores of the reservations that have shrunk.
+  void SendReleases();
   Task<> RunCheck(Request& request);
   Task<Status> ClaimSpace(Request& request);
   // Sets new_block_count to its exact value.
-  Task<Status> CountNewBlocks(Request::Kind kind, Part& part);
+  Task<Status> CountNewBlocks(const Request& request, Part& part);
 
   ClientContext& context_;
   std::deque<Segment>& segments_;
@@ -51,6 +65,7 @@ class SpaceChecker {
   std::function<void(Request&)> on_checked_;
   // The writes for which RunCheck runs in tasks_.
   std::vector<Request*> requests_;
+  Timer release_timer_;
   TaskScope tasks_;
 };
 

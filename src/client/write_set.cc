@@ -90,7 +90,11 @@ bool WriteSet::RenewLease(Duration margin) {
   bool has_sent_all = true;
   for (Member& member : members_) {
     if (member.is_renewing || (member.has_accepted && member.lease_expiry > deadline)) continue;
-    member.is_renewing = Send(member, {.tag = {.operation = IoOperation::kRenewLease}});
+    const IoTag tag{.operation = IoOperation::kRenewLease,
+                    .sequence = member.condition->reservation_number};
+    const SpaceReservation reservation{member.condition->reserved_bytes};
+    member.is_renewing = Send(
+        member, {tag}, context_.HasSpaceReservations() ? GetStructBytes(reservation) : ByteSpan());
     has_sent_all = has_sent_all && member.is_renewing;
   }
   return has_sent_all;

@@ -17,8 +17,8 @@ enum class IoOperation : uint32_t {
   kRead = 0,
   kWrite = 1,  // The blocks follow the header.
   kZero = 2,
-  kListExtents = 3,
-  kRenewLease = 4,
+  kListExtents = 3,  // From kFeatureLevelV05, the Layer of the owner's next write may follow.
+  kRenewLease = 4,   // From kFeatureLevelV05, a SpaceReservation may follow.
 };
 
 inline bool UsesDevice(IoOperation operation) {
@@ -66,12 +66,30 @@ struct IoRequest {
   uint32_t flags = 0;
 };
 
-// A successful kRead is followed by the blocks, and kListExtents by IoExtent structs.
+// The space that a gateway's writes may still take on a store. It replaces the last reservation.
+struct SpaceReservation {
+  uint64_t byte_count = 0;
+};
+
+// Answers a SpaceReservation.
+struct SpaceReport {
+  // The new data that the store accepts, without regard to reservations.
+  uint64_t writable_bytes = 0;
+  uint64_t own_reserved_bytes = 0;
+  uint64_t other_reserved_bytes = 0;
+};
+
+// A successful kRead is followed by the blocks, kListExtents by IoExtent structs, and kRenewLease
+// with a SpaceReservation by a SpaceReport.
 struct IoReply {
   // The replica accepted the epoch and is not sealed.
   static constexpr uint16_t kGrantsLeaseFlag = 1;
   // The store accepts no new data.
   static constexpr uint16_t kFullFlag = 2;
+  // From kFeatureLevelV05, these six bits are the bit width of the bytes that one gateway may claim
+  // without a reservation.
+  static constexpr int kAllowanceShift = 2;
+  static constexpr uint16_t kAllowanceMask = 63;
   // The flags from this bit on are a number. In a reply from the device, unless it is 0, the disk
   // is heavy there: its requests should have at most that many blocks, and each segment at most
   // kHeavySegmentBlocks outstanding, so that they do not fill a connection that other disks use.
@@ -80,6 +98,7 @@ struct IoReply {
   static constexpr uint32_t kLoadScale = 65535;
   static constexpr uint64_t kFreeSpaceUnit = 64 * kKiB;
   static constexpr uint64_t kMaxFreeSpace = 65535;
+  static constexpr uint64_t kMaxWritableBytes = kMaxFreeSpace * kFreeSpaceUnit;
 
   IoTag tag;
   IoResult result = IoResult::kOk;
@@ -90,9 +109,10 @@ struct IoReply {
   uint16_t free_space = 0;
 
   uint64_t GetWritableBytes() const {
-    if ((flags & kFullFlag) != 0) return 0;
-    return free_space == kMaxFreeSpace ? std::numeric_limits<uint64_t>::max()
-                                       : free_space * kFreeSpaceUnit;
+    return (flags & kFullFlag) != 0 ? 0 : free_space * kFreeSpaceUnit;
+  }
+  uint64_t GetAllowanceBytes() const {
+    return (uint64_t{1} << (flags >> kAllowanceShift & kAllowanceMask)) / 2;
   }
 };
 

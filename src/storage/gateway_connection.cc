@@ -1,5 +1,7 @@
 #include "storage/gateway_connection.h"
 
+#include <bit>
+
 #include "base/coverage.h"
 #include "protocol/conversions.h"
 #include "protocol/geometry.h"
@@ -31,9 +33,10 @@ bool IsValid(const IoRequest& request, ByteSpan data) {
     case IoOperation::kZero:
       return has_version && data.empty();
     case IoOperation::kListExtents:
-      return count <= kMaxExtentQueryBlocks && has_read_layer && data.empty();
+      return count <= kMaxExtentQueryBlocks && has_read_layer &&
+             (data.empty() || data.size() == sizeof(Layer));
     case IoOperation::kRenewLease:
-      return data.empty();
+      return data.empty() || data.size() == sizeof(SpaceReservation);
   }
   return false;
 }
@@ -69,16 +72,20 @@ void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payl
     reply.load = static_cast<uint16_t>(load * IoReply::kLoadScale);
     const uint64_t writable_bytes = store->GetQuota().GetWritableBytes();
     if (writable_bytes == 0) reply.flags |= IoReply::kFullFlag;
+    reply.flags |= std::bit_width(store->GetQuota().GetAllowance(writable_bytes))
+                   << IoReply::kAllowanceShift;
     reply.free_space = static_cast<uint16_t>(
         std::min(writable_bytes / IoReply::kFreeSpaceUnit, IoReply::kMaxFreeSpace));
   }
   channel.SendFrame(FrameType::kIoReply, GetStructBytes(reply), payload);
 }
 
-std::string ListExtents(const Replica& replica, const IoRequest& request) {
+std::string ListExtents(const Replica& replica, const IoRequest& request, ByteSpan data) {
+  const Layer write_layer = data.empty() ? 0 : LoadStruct<Layer>(data);
   std::string payload;
   const BlockStore& blocks = replica.GetStore().GetBlocks();
-  for (const auto& extent : blocks.GetExtents(replica.GetId(), request.layer, request.blocks)) {
+  for (const auto& extent :
+       blocks.GetExtents(replica.GetId(), request.layer, request.blocks, write_layer)) {
     payload += AsStringView(GetStructBytes(IoExtent{extent.blocks, extent.is_shared ? 1U : 0U}));
   }
   return payload;
@@ -92,15 +99,27 @@ Channel::Handlers GatewayConnection::CreateHandlers(StoreSet& stores, Channel& c
     const Status status = connection->HandleFrame(self, type, body);
     if (!status.ok()) self.Refuse(status);
   };
-  return {
-      .on_frame = on_frame,
-      .on_drained = [connection](Channel& self) { connection->UpdateFlowControl(self); },
-      .on_closed = [connection](Channel&, const Status&) { connection->CancelQueuedRequests(); }};
+  return {.on_frame = on_frame,
+          .on_drained = [connection](Channel& self) { connection->UpdateFlowControl(self); },
+          .on_closed = [connection](Channel&, const Status&) { connection->HandleClose(); }};
 }
 
-// Otherwise each new connection of a gateway would add its limit to the queue of a slow device.
-void GatewayConnection::CancelQueuedRequests() {
-  for (const auto& store : stores_.GetStores()) store->GetScheduler().CancelRequests(this);
+void GatewayConnection::HandleClose() {
+  for (const auto& store : stores_.GetStores()) {
+    // Otherwise each new connection of a gateway would add its limit to the queue of a slow device.
+    store->GetScheduler().CancelRequests(this);
+    store->GetQuota().RemoveConnection(this);
+  }
+}
+
+std::string GatewayConnection::ReserveSpace(LocalStore& store, ByteSpan data) const {
+  if (data.empty()) return "";
+  SpaceQuota& quota = store.GetQuota();
+  const uint64_t byte_count = LoadStruct<SpaceReservation>(data).byte_count;
+  const Time now = store.GetContext().node.loop.GetEventTime();
+  const SpaceReport report{quota.GetWritableBytes(), byte_count,
+                           quota.SetReservation(this, byte_count, now)};
+  return std::string(AsStringView(GetStructBytes(report)));
 }
 
 Status GatewayConnection::HandleFrame(Channel& channel, FrameType type, ByteSpan body) {
@@ -182,9 +201,9 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
       return Read(*replica, request, flags, arrival_time);
     case IoOperation::kListExtents:
       return SendReply(channel, store, {tag, result, flags},
-                       AsBytes(ListExtents(*replica, request)));
+                       AsBytes(ListExtents(*replica, request, data)));
     case IoOperation::kRenewLease:
-      return SendReply(channel, store, {tag, result, flags});
+      return SendReply(channel, store, {tag, result, flags}, AsBytes(ReserveSpace(*store, data)));
     case IoOperation::kWrite:
     case IoOperation::kZero:
       // A retry of a write that is already applied changes nothing.

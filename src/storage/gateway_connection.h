@@ -37,7 +37,9 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
                         Time arrival_time);
   void DispatchRequest(Channel& channel, LocalStore* store, const IoRequest& request, ByteSpan data,
                        Time arrival_time, bool was_queued);
-  void CancelQueuedRequests();
+  void HandleClose();
+  // Returns the payload of the reply to a kRenewLease.
+  std::string ReserveSpace(LocalStore& store, ByteSpan data) const;
   void Read(Replica& replica, const IoRequest& request, uint16_t flags, Time arrival_time);
   Operation BeginOperation(LocalStore& store, const IoRequest& request, uint16_t flags,
                            Time arrival_time);

@@ -11,6 +11,12 @@ namespace {
 // counted again, and the disks' sizes are reported again.
 constexpr uint64_t kRecountDivisor = 1024;
 constexpr uint64_t kReportDivisor = 128;
+// A gateway repeats its reservation three times per lease.
+constexpr Duration kReservationTimeout = 10s;
+// The allowances of all gateways total half of the space above kMaxWriteFill.
+constexpr uint64_t kAllowanceDivisor = 20;
+// More gateways may connect before one learns of its smaller allowance.
+constexpr size_t kMinConnectionCount = 2;
 
 bool HasUsageChanged(const StoreUsage& usage, uint64_t old_used_bytes, uint64_t divisor) {
   const auto [low, high] = std::minmax(usage.used_bytes, old_used_bytes);
@@ -49,6 +55,33 @@ uint64_t SpaceQuota::GetWritableBytes() {
       std::min(kMaxWriteFill * static_cast<double>(usage.capacity_bytes) - used_bytes,
                static_cast<double>(limit_bytes_) - data_bytes);
   return static_cast<uint64_t>(std::max(0.0, writable_bytes));
+}
+
+uint64_t SpaceQuota::SetReservation(const void* connection, uint64_t byte_count, Time now) {
+  connections_.insert(connection);
+  RemoveReservations(connection, now - kReservationTimeout);
+  byte_count = std::min(byte_count, blocks_.GetUsage().capacity_bytes);
+  if (byte_count != 0) reservations_.push_back({connection, byte_count, now});
+  return std::exchange(reserved_bytes_, reserved_bytes_ + byte_count);
+}
+
+void SpaceQuota::RemoveConnection(const void* connection) {
+  connections_.erase(connection);
+  RemoveReservations(connection, Time::min());
+}
+
+void SpaceQuota::RemoveReservations(const void* connection, Time min_time) {
+  std::erase_if(reservations_, [&](const Reservation& reservation) {
+    if (reservation.connection != connection && reservation.time >= min_time) return false;
+    reserved_bytes_ -= reservation.byte_count;
+    return true;
+  });
+}
+
+uint64_t SpaceQuota::GetAllowance(uint64_t writable_bytes) const {
+  const uint64_t unreserved_bytes = writable_bytes - std::min(writable_bytes, reserved_bytes_);
+  return std::min(unreserved_bytes, blocks_.GetUsage().capacity_bytes / kAllowanceDivisor) /
+         std::max(kMinConnectionCount, connections_.size());
 }
 
 bool SpaceQuota::TakeUsageChange() {

@@ -31,10 +31,26 @@ class SpaceQuota {
   uint64_t GetExtraBytes() const { return extra_bytes_; }
   uint64_t GetWritableBytes();
 
+  // Replaces the reservation of a gateway's `connection`, and returns the sum of all others.
+  uint64_t SetReservation(const void* connection, uint64_t byte_count, Time now);
+  void RemoveConnection(const void* connection);
+  // The new data that each gateway may have in flight without a reservation. All of it fits into
+  // the reserve of the device, even if the gateways act on outdated replies.
+  uint64_t GetAllowance(uint64_t writable_bytes) const;
+
   // Call it for each report. Returns whether that must include the sizes of the disks.
   bool TakeUsageChange();
 
  private:
+  struct Reservation {
+    const void* connection = nullptr;
+    uint64_t byte_count = 0;
+    Time time;
+  };
+
+  // Removes that of `connection`, and those from before `min_time`.
+  void RemoveReservations(const void* connection, Time min_time);
+
   const BlockStore& blocks_;
   const MemoryShare& memory_;
   std::function<void()> request_report_;
@@ -46,6 +62,10 @@ class SpaceQuota {
   uint64_t extra_bytes_ = 0;
   uint64_t counted_used_bytes_ = 0;
   uint64_t reported_used_bytes_ = 0;
+  absl::flat_hash_set<const void*> connections_;
+  // None is empty.
+  std::vector<Reservation> reservations_;
+  uint64_t reserved_bytes_ = 0;
 };
 
 }  // namespace petal

@@ -1,5 +1,7 @@
 #include "gateway/nbd/large_write_queue.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "base/coverage.h"
@@ -91,9 +93,12 @@ void LargeWriteQueue::ScheduleAdmission() {
 }
 
 void LargeWriteQueue::AdmitNext() {
-  // A write that waits for its own disk does not block the writes behind it.
-  const auto next = std::ranges::find_if(waiting_tickets_, [](const Ticket* ticket) {
-    return ticket->disk_bytes_ + ticket->length_ <= kCapacityBytes;
+  // A write that waits for its own disk blocks only that disk's later writes.
+  absl::flat_hash_set<const size_t*> full_disks;
+  const auto next = std::ranges::find_if(waiting_tickets_, [&](const Ticket* ticket) {
+    if (ticket->disk_bytes_ + ticket->length_ > kCapacityBytes)
+      full_disks.insert(&ticket->disk_bytes_);
+    return !full_disks.contains(&ticket->disk_bytes_);
   });
   if (next == waiting_tickets_.end()) return;
   Ticket& ticket = **next;

@@ -75,7 +75,6 @@ Error ConvertToError(const Status& disk_status) {
     case StatusCode::kPermissionDenied:
       return Error::kPermission;
     case StatusCode::kResourceExhausted:
-    case StatusCode::kFailedPrecondition:
       return Error::kNoSpace;
     default:
       return Error::kIo;

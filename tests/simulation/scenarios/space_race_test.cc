@@ -8,6 +8,7 @@ namespace {
 using testing::Each;
 
 // Two servers, of which storage-0 has a drive of 8 MiB. Gateway i has the empty disk "filler-i".
+// Their feature level has no reservations, so gateways can admit more than a drive holds.
 class SpaceRaceTest : public MirrorScenario {
  protected:
   static constexpr uint64_t kFillerSize = 8 * kMiB;
@@ -15,8 +16,10 @@ class SpaceRaceTest : public MirrorScenario {
   static constexpr DiskRequest kLargeWrite{RequestKind::kWrite, 0, 3 * kMiB};
 
   explicit SpaceRaceTest(uint64_t second_drive_size = 8 * kMiB)
-      : MirrorScenario(
-            {.storage_count = 2, .drive_size = second_drive_size, .first_drive_size = 8 * kMiB}) {}
+      : MirrorScenario({.storage_count = 2,
+                        .drive_size = second_drive_size,
+                        .first_drive_size = 8 * kMiB,
+                        .cluster = {.max_feature_level = kFeatureLevelV04}}) {}
 
   static std::string GetFillerName(size_t index) { return fmt::format("filler-{}", index); }
 

@@ -32,13 +32,12 @@ StatusOr<std::vector<Filler>> CreateFillers(Run& run) {
   return fillers;
 }
 
-// Every gateway admits a write that fits alone. Together they can exceed a drive's capacity.
+// Every gateway gets a write that fits alone. Together they can exceed a drive's capacity.
 Status RaceForSpace(Run& run, std::span<Filler> fillers) {
   RecordFault("race for the last space");
   const ClusterConfig& config = run.config.cluster;
   const uint64_t length =
       config.storage_count * config.drive_size / (config.first_drive_size == 0 ? 4 : 8);
-  if (fillers.size() > 1) run.cluster.GetHistory().AllowError(StatusCode::kFailedPrecondition);
   const auto reply_count = std::make_shared<size_t>(0);
   for (const Filler& filler : fillers) {
     filler.gateway->SubmitRequest(filler.name, {RequestKind::kWrite, 0, length},
@@ -46,8 +45,6 @@ Status RaceForSpace(Run& run, std::span<Filler> fillers) {
   }
   if (run.simulation.RunUntil([&] { return *reply_count == fillers.size(); },
                               SimulatedCluster::kRequestTimeout)) {
-    // A write that used a report from before the race would still be a part of it.
-    run.simulation.RunFor(50ms);
     return absl::OkStatus();
   }
   return absl::DeadlineExceededError("P4: a write waits for space");

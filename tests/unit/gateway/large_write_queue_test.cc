@@ -53,5 +53,23 @@ TEST(LargeWriteQueueTest, IncompleteWritesBeyondTheirLimitExpireOnceTheyStopAndB
   EXPECT_TRUE(tickets.front().has_value() && tickets.back()->IsAdmitted());
 }
 
+TEST(LargeWriteQueueTest, ShorterWriteOvertakesOnlyTheWritesOfOtherDisks) {
+  Simulation simulation(1);
+  SimulatedProcess process(simulation, "gateway");
+  LargeWriteQueue queue(process, 1h);
+  size_t disk_bytes = 0;
+  size_t other_disk_bytes = 0;
+  std::deque<LargeWriteQueue::Ticket> tickets;
+  for (const size_t length : {4 * kMiB, 32 * kMiB, 4 * kMiB}) {
+    tickets.emplace_back(
+        queue, disk_bytes, length, [] {}, [] {});
+  }
+  const LargeWriteQueue::Ticket other(
+      queue, other_disk_bytes, 4 * kMiB, [] {}, [] {});
+  simulation.RunFor(1s);
+  EXPECT_TRUE(other.IsAdmitted());
+  EXPECT_FALSE(tickets.back().IsAdmitted());
+}
+
 }  // namespace
 }  // namespace petal

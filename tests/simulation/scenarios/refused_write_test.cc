@@ -1,0 +1,227 @@
+#include <gmock/gmock.h>
+
+#include "protocol/channel.h"
+#include "protocol/io_messages.h"
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+// The History checks that a write which fails for lack of space has changed nothing.
+class RefusedWriteTest : public MirrorScenario {
+ protected:
+  using Result = std::shared_ptr<std::optional<StatusCode>>;
+
+  explicit RefusedWriteTest(uint64_t drive_size = 8 * kMiB, size_t gateway_count = 2,
+                            FeatureLevel feature_level = kMaxFeatureLevel)
+      : MirrorScenario({.storage_count = 2,
+                        .gateway_count = gateway_count,
+                        .drive_size = drive_size,
+                        .cluster = {.max_feature_level = feature_level}}) {
+    cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  }
+
+  static std::string GetFillerName(size_t index) { return fmt::format("filler-{}", index); }
+
+  // Attaches an empty disk to the gateway with `index`.
+  void CreateFiller(size_t index) {
+    ASSERT_OK(cluster_.CallAdmin(
+        "create_disk",
+        fmt::format("name: 'filler-{}' slot_count: 2 size_bytes: {}", index, 8 * kGiB)));
+    ASSERT_OK(cluster_.CallAdmin("attach_disk",
+                                 fmt::format("name: 'filler-{0}' gateway: 'gateway-{0}'", index)));
+    ASSERT_OK(RunFillerRequest(index, {RequestKind::kRead, 0, kMiB}));
+  }
+
+  Status RunFillerRequest(size_t index, const DiskRequest& request) {
+    return cluster_.RunRequest(GetGateway(index), GetFillerName(index), request);
+  }
+
+  void FillCluster() {
+    CreateFiller(0);
+    DiskRequest write{RequestKind::kWrite};
+    while (RunFillerRequest(0, write).ok()) write.offset += kBlockSize;
+  }
+
+  void SetDriveLatency(Duration latency) {
+    for (const StorageNode* node : {left_, right_}) {
+      DriveOptions& drive = node->GetDrives().front()->GetOptions();
+      drive.min_latency = drive.max_latency = latency;
+    }
+  }
+
+  void ResizeDisk(uint64_t size) {
+    ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", size)));
+    simulation_.RunFor(1s);
+  }
+
+  Result StartRequest(size_t gateway_index, const std::string& name, const DiskRequest& request) {
+    auto result = std::make_shared<std::optional<StatusCode>>();
+    GetGateway(gateway_index).SubmitRequest(name, request, [result](const Status& status) {
+      *result = status.code();
+    });
+    return result;
+  }
+
+  StatusCode WaitForResult(const Result& result) {
+    simulation_.RunUntil([&] { return result->has_value(); }, SimulatedCluster::kRequestTimeout);
+    return result->value_or(StatusCode::kDeadlineExceeded);
+  }
+};
+
+TEST_F(RefusedWriteTest, ServerThatMissedASnapshotReportsItsBlocksAsShared) {
+  FillCluster();
+  cluster_.PartitionFromMetadata(*left_);
+  ASSERT_OK(CreateSnapshot("first"));
+  for (uint64_t offset = 0; offset < 16 * kBlockSize; offset += kBlockSize) {
+    ASSERT_EQ(RunRequest({RequestKind::kWrite, offset}).code(), StatusCode::kResourceExhausted);
+  }
+  ASSERT_OK(RunFillerRequest(0, {RequestKind::kWrite}));
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(RefusedWriteTest, OverwriteIsCheckedAgainIfASnapshotPrecedesIt) {
+  FillCluster();
+  SetDriveLatency(200ms);
+  const Result result = StartRequest(0, "disk", {RequestKind::kWrite, 0, 512});
+  simulation_.RunFor(20ms);  // It reads the rest of its block.
+  ASSERT_OK(CreateSnapshot("first"));
+  EXPECT_EQ(WaitForResult(result), StatusCode::kResourceExhausted);
+}
+
+TEST_F(RefusedWriteTest, DamagedPartialLastBlockCanBeReplaced) {
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  ResizeDisk(kDiskSize + 512);
+  for (const RequestKind kind :
+       {RequestKind::kWrite, RequestKind::kWriteAllocatedZeroes, RequestKind::kWriteZeroes}) {
+    ASSERT_OK(RunRequest({RequestKind::kWrite, kDiskSize, 512}));
+    DriveBlock content{};
+    FillWritePattern(cluster_.GetHistory().GetRequestCount(), kDiskSize,
+                     MutableByteSpan(content).first(512));
+    for (const StorageNode* node : {left_, right_}) {
+      SimulatedDrive& drive = *node->GetDrives().front();
+      for (const auto& [index, block] : drive.CopyImage()) {
+        if (*block == content) drive.FlipBit(index * kBlockSize);
+      }
+    }
+    EXPECT_EQ(RunRequest({kind, kDiskSize, 511}).code(), StatusCode::kDataLoss);
+    EXPECT_EQ(RunRequest({kind, kDiskSize + 1, 511}).code(), StatusCode::kDataLoss);
+    ASSERT_OK(RunRequest({kind, kDiskSize - 1, 513}));
+    ASSERT_OK(RunRequest({RequestKind::kRead, 0, kDiskSize + 512}));
+  }
+  ResizeDisk(kDiskSize + kBlockSize);
+  ASSERT_OK(RunRequest({RequestKind::kWrite, kDiskSize + 1024, 512}));
+  ASSERT_OK(RunRequest({RequestKind::kWrite, kDiskSize, 512}));
+  ASSERT_OK(RunRequest({RequestKind::kRead, kDiskSize}));
+}
+
+// The parameter is the number of gateways.
+class SpaceReservationTest : public RefusedWriteTest, public testing::WithParamInterface<size_t> {
+ protected:
+  SpaceReservationTest() : RefusedWriteTest(8 * kMiB, GetParam()) {}
+};
+
+TEST_P(SpaceReservationTest, GatewaysThatRaceForTheLastSpaceSucceedOrChangeNothing) {
+  const uint64_t length = 6 * kMiB / GetParam();
+  for (size_t index = 0; index < GetParam(); ++index) CreateFiller(index);
+  for (int round = 0; round < 3; ++round) {
+    std::vector<Result> results(GetParam());
+    for (size_t index = 0; index < GetParam(); ++index) {
+      results[index] = StartRequest(index, GetFillerName(index), {RequestKind::kWrite, 0, length});
+    }
+    std::set<StatusCode> codes;
+    for (const Result& result : results) codes.insert(WaitForResult(result));
+    ASSERT_THAT(codes, testing::ElementsAre(StatusCode::kOk, StatusCode::kResourceExhausted));
+    for (size_t index = 0; index < GetParam(); ++index) {
+      ASSERT_OK(RunFillerRequest(index, {RequestKind::kRead, 0, length}));
+      ASSERT_OK(RunFillerRequest(index, {RequestKind::kWriteZeroes, 0, length}));
+    }
+  }
+  EXPECT_FALSE(HasReached("storage.out_of_space"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Gateways, SpaceReservationTest, testing::Values(2, 12));
+
+class RefusedZerosTest : public RefusedWriteTest {
+ protected:
+  RefusedZerosTest() : RefusedWriteTest(64 * kMiB) {}
+
+  void OverwriteAcrossASnapshot(size_t other_gateway_index) {
+    constexpr uint64_t kSize = 40 * kMiB;
+    CreateFiller(other_gateway_index);
+    ResizeDisk(kSize);
+    ASSERT_OK(RunRequest({RequestKind::kWriteAllocatedZeroes, 0, kSize}));
+    SetDriveLatency(20ms);
+    const Result result = StartRequest(0, "disk", {RequestKind::kWriteAllocatedZeroes, 0, kSize});
+    simulation_.RunFor(30ms);
+    ASSERT_OK(CreateSnapshot("during"));
+    ASSERT_TRUE(HasReached("client.cut_during_repeated_zeros"));
+    EXPECT_EQ(RunFillerRequest(other_gateway_index, {RequestKind::kWrite, 0, 24 * kMiB}).code(),
+              StatusCode::kResourceExhausted);
+    EXPECT_EQ(WaitForResult(result), StatusCode::kOk);
+  }
+};
+
+TEST_F(RefusedZerosTest, OverwriteKeepsItsSpaceFromAnotherDisk) { OverwriteAcrossASnapshot(0); }
+
+TEST_F(RefusedZerosTest, OverwriteKeepsItsSpaceFromAnotherGateway) { OverwriteAcrossASnapshot(1); }
+
+class LargeDriveClaimTest : public RefusedWriteTest {
+ protected:
+  LargeDriveClaimTest() : RefusedWriteTest(6 * kGiB) {}
+};
+
+TEST_F(LargeDriveClaimTest, ClaimsCountOnADriveWithMoreSpaceThanAReplyCanState) {
+  CreateFiller(0);
+  SetDriveLatency(200ms);
+  // The History would keep a record for each block.
+  const std::shared_ptr<Disk> disk = GetGateway(0).ListDisks().back();
+  const auto result = std::make_shared<std::optional<StatusCode>>();
+  for (const uint64_t offset : {uint64_t{0}, 3 * kGiB}) {
+    disk->WriteAllocatedZeroes(offset, 3 * kGiB,
+                               [result](const Status& status) { *result = status.code(); });
+  }
+  simulation_.RunFor(3s);
+  EXPECT_EQ(*result, StatusCode::kResourceExhausted);
+}
+
+class WithdrawnWriteTest : public RefusedWriteTest,
+                           public testing::WithParamInterface<FeatureLevel> {
+ protected:
+  WithdrawnWriteTest() : RefusedWriteTest(8 * kMiB, 2, GetParam()) {}
+
+  // For the gateway, this equals a refusal, and a retry that succeeds without its reply.
+  void ReplaceAcknowledgementsWithNoSpace() {
+    network_.GetOptions().filter_output = [](const std::string&, std::string& bytes) {
+      if (bytes.size() < sizeof(FrameHeader)) return std::string();
+      const auto header = LoadStruct<FrameHeader>(AsBytes(bytes));
+      if (bytes.size() < sizeof(header) + header.body_size) return std::string();
+      if (header.type == FrameType::kIoReply) {
+        auto reply = LoadStruct<IoReply>(AsBytes(bytes).subspan(sizeof(header)));
+        if (reply.tag.operation == IoOperation::kWrite) reply.result = IoResult::kNoSpace;
+        bytes.replace(sizeof(header), sizeof(reply), AsStringView(GetStructBytes(reply)));
+      }
+      return std::exchange(bytes, {});
+    };
+  }
+};
+
+TEST_P(WithdrawnWriteTest, BlockThatAReplicaHasStoredIsNotRefusedAfterASnapshotBegins) {
+  FillCluster();
+  ReplaceAcknowledgementsWithNoSpace();
+  const Result result = StartRequest(0, "disk", kWriteFirstBlock);
+  ASSERT_OK(cluster_.WaitForMark("client.withdraw_write"));
+  network_.GetOptions().filter_output = nullptr;
+  network_.Partition({"gateway-0"}, {left_->GetName(), right_->GetName()});
+  simulation_.RunFor(50ms);
+  cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'first'", 50ms).IgnoreError();
+  network_.Heal();
+  EXPECT_EQ(WaitForResult(result), StatusCode::kOk);
+  ASSERT_OK(ReadDisk());
+}
+
+INSTANTIATE_TEST_SUITE_P(Levels, WithdrawnWriteTest,
+                         testing::Values(kFeatureLevelV04, kMaxFeatureLevel));
+
+}  // namespace
+}  // namespace petal
