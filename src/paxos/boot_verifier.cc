@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace petal::paxos {
+namespace {
+
+// After this much silence, a peer is also probed through the peers that answer.
+constexpr uint64_t kRelayTickCount = 3;
+
+}  // namespace
 
 void BootVerifier::Reset() {
   context_.is_verified = false;
@@ -42,7 +48,13 @@ void BootVerifier::SendProbe(const std::string& address, const Peer& peer) const
   message.mutable_probe()->set_nonce(nonce_);
   message.mutable_probe()->set_records_boot(state_ == State::kRecording);
   message.mutable_probe()->set_first_slot(peer.cursor.next_slot);
-  context_.SendMessage(address, std::move(message));
+  context_.SendMessage(address, message);
+  if (peer.silent_ticks < kRelayTickCount) return;
+  for (const auto& [relay_address, relay] : peers_) {
+    if (relay.silent_ticks >= kRelayTickCount) continue;
+    message.mutable_probe()->set_relay_address(relay_address);
+    context_.SendRelayedMessage(relay_address, address, message);
+  }
 }
 
 void BootVerifier::HandleProbeReply(const Header& header, const ProbeReply& reply) {

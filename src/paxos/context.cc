@@ -36,6 +36,18 @@ uint64_t Context::ToTicks(Duration duration) const {
 }
 
 void Context::SendMessage(const std::string& address, Message message) const {
+  transport.SendMessage(address, EncodeMessage(std::move(message)));
+}
+
+void Context::SendRelayedMessage(const std::string& relay_address, const std::string& address,
+                                 Message message) const {
+  Message envelope;
+  envelope.mutable_relay()->set_address(address);
+  envelope.mutable_relay()->set_message(EncodeMessage(std::move(message)));
+  SendMessage(relay_address, std::move(envelope));
+}
+
+std::string Context::EncodeMessage(Message message) const {
   Header& header = *message.mutable_header();
   header.set_address(options.address);
   header.set_member_id(GetMemberId());
@@ -43,10 +55,13 @@ void Context::SendMessage(const std::string& address, Message message) const {
   header.set_configuration_version(configuration.version());
   *header.mutable_promised() = GetPromised();
   header.set_chosen_slot(GetChosenSlot());
+  if (const Entry* entry = store.FindEntry(GetChosenSlot())) {
+    header.set_chosen_origin(entry->value().origin());
+  }
   header.set_is_leader(is_leading);
   *header.mutable_history() = store.GetDurableHistory();
   *header.mutable_recorded_histories() = store.GetState().recorded_histories();
-  transport.SendMessage(address, message.SerializeAsString());
+  return message.SerializeAsString();
 }
 
 void Context::DeferCallback(Callback callback) {

@@ -43,6 +43,9 @@ struct Context {
 
   // Adds the header.
   void SendMessage(const std::string& address, Message message) const;
+  // As SendMessage, through the member at `relay_address`. Before 0.5.0, that member drops it.
+  void SendRelayedMessage(const std::string& relay_address, const std::string& address,
+                          Message message) const;
   // Runs `callback` from the event loop. Callbacks keep their order.
   void DeferCallback(Callback callback);
   void DeferStatus(StatusCallback callback, Status status);
@@ -60,6 +63,8 @@ struct Context {
   bool is_leading = false;
 
  private:
+  std::string EncodeMessage(Message message) const;
+
   std::vector<Callback> deferred_callbacks_;
   Timer defer_timer_;
 };

@@ -72,7 +72,9 @@ void Election::Advance() {
     candidate_.reset();
     pre_vote_nonce_ = 0;
   }
-  if (can_campaign && remaining_ticks_ == 0) StartPreVote();
+  // A candidate whose storage hangs cannot win, and its requests keep the others from campaigning.
+  const bool is_commit_overdue = context_.store.GetCommitTicks() >= context_.GetTimeoutTicks();
+  if (can_campaign && !is_commit_overdue && remaining_ticks_ == 0) StartPreVote();
   if (pre_vote_nonce_ != 0 && granting_addresses_.size() + 1 >= context_.GetQuorumSize()) {
     StartCandidacy();
   }

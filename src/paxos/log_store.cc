@@ -101,6 +101,7 @@ void LogStore::StartCommit() {
 
 void LogStore::FinishCommit(const VoteHistory& history) {
   is_committing_ = false;
+  commit_ticks_ = 0;
   durable_history_ = history;
   for (Callback& waiter : std::exchange(commit_waiters_, {})) waiter();
   commit_listener_();

@@ -44,6 +44,9 @@ class LogStore {
   void SetCommitListener(Callback listener) { commit_listener_ = std::move(listener); }
   // Whether the storage has fallen so far behind that the member must take no more work.
   bool IsBacklogged() const;
+  void HandleTick() { commit_ticks_ += is_committing_ ? 1 : 0; }
+  // The age of the commit in progress; 0 if there is none.
+  uint64_t GetCommitTicks() const { return commit_ticks_; }
 
  private:
   void ScheduleCommit();
@@ -58,6 +61,7 @@ class LogStore {
   StorageBatch batch_;
   bool is_dirty_ = false;
   bool is_committing_ = false;
+  uint64_t commit_ticks_ = 0;
   std::vector<Callback> next_waiters_;
   std::vector<Callback> commit_waiters_;
   Callback commit_listener_;

@@ -66,6 +66,7 @@ void Member::ReceiveMessage(std::string_view bytes) {
     return HandleOtherGroup(header);
   }
   if (context_.HasGroup() && header.group_id() != 0) {
+    if (HasForkedLog(header)) return ReportForkedLog(header);
     ObserveHeader(header);
     DispatchGroupMessage(message);
   }
@@ -93,6 +94,21 @@ void Member::HandleOtherGroup(const Header& header) {
     spdlog::warn("ignoring {}, which belongs to another Paxos group; check its address and storage",
                  header.address());
   }
+}
+
+bool Member::HasForkedLog(const Header& header) const {
+  if (header.chosen_origin() == 0 || header.chosen_slot() > context_.GetChosenSlot()) return false;
+  const Entry* entry = context_.store.FindEntry(header.chosen_slot());
+  return entry != nullptr && entry->value().origin() != header.chosen_origin();
+}
+
+void Member::ReportForkedLog(const Header& header) {
+  MarkCovered("paxos.forked_log");
+  if (!forked_member_ids_.insert(header.member_id()).second) return;
+  spdlog::critical(
+      "ignoring {}, which has chosen another value in slot {}: a member has run from an old image, "
+      "and acknowledged commands may be missing; see `petal metadata recover`",
+      header.address(), header.chosen_slot());
 }
 
 void Member::ObserveHeader(const Header& header) {
@@ -132,6 +148,9 @@ void Member::DispatchGroupMessage(const Message& message) {
       return HandleAccept(context_, header, message.accept());
     case Message::kAccepted:
       return leader_.HandleAccepted(header, message.accepted());
+    case Message::kRelay:
+      if (context_.FindVoter(message.relay().address()) == nullptr) return;
+      return context_.transport.SendMessage(message.relay().address(), message.relay().message());
     default:
       return;
   }
@@ -164,11 +183,13 @@ void Member::SendProbeReply(const std::string& address, const Probe& probe, bool
   for (const std::string& bootstrap_address : context_.options.addresses) {
     reply.add_bootstrap_addresses(bootstrap_address);
   }
-  context_.SendMessage(address, std::move(message));
+  if (probe.relay_address().empty()) return context_.SendMessage(address, std::move(message));
+  context_.SendRelayedMessage(probe.relay_address(), address, std::move(message));
 }
 
 void Member::HandleTick() {
   tick_timer_.Start(context_.options.heartbeat_interval, [this] { HandleTick(); });
+  context_.store.HandleTick();
   leader_.HandleTick();
   election_.HandleTick();
   catch_up_.HandleTick();

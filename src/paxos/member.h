@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,9 @@ class Member final : public ReplicatedLog {
 
  private:
   void HandleOtherGroup(const Header& header);
+  // Returns whether the sender has chosen a value that differs from this member's.
+  bool HasForkedLog(const Header& header) const;
+  void ReportForkedLog(const Header& header);
   void ObserveHeader(const Header& header);
   void DispatchGroupMessage(const Message& message);
   void HandleProbe(const Header& header, const Probe& probe);
@@ -56,6 +60,8 @@ class Member final : public ReplicatedLog {
   Membership membership_;
   uint64_t tick_count_ = 0;
   uint64_t reported_group_id_ = 0;
+  // Those that have been reported.
+  std::set<uint64_t> forked_member_ids_;
   Timer tick_timer_;
 };
 

@@ -44,11 +44,7 @@ Status SqliteTable::Initialize() {
   PETAL_RETURN_IF_ERROR(
       Execute("PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;"
               "PRAGMA synchronous = FULL; PRAGMA secure_delete = OFF; BEGIN EXCLUSIVE"));
-  Statement query = PrepareStatement(database_.get(), "PRAGMA user_version");
-  PETAL_RETURN_IF_ERROR(
-      ToStatus(query ? sqlite3_step(query.get()) : sqlite3_errcode(database_.get())));
-  const int version = sqlite3_column_int(query.get(), 0);
-  query.reset();
+  PETAL_ASSIGN_OR_RETURN(const int64_t version, QueryInteger("PRAGMA user_version"));
   if (version == 0) {
     PETAL_RETURN_IF_ERROR(Execute(fmt::format(
         "CREATE TABLE records (key INTEGER PRIMARY KEY, checksum INTEGER NOT NULL, value BLOB);"
@@ -60,7 +56,25 @@ Status SqliteTable::Initialize() {
                     "release that wrote it",
                     path_, version, kFormatVersion));
   }
+  PETAL_RETURN_IF_ERROR(LoadCommitCount());
   return Execute("COMMIT");
+}
+
+Status SqliteTable::LoadCommitCount() {
+  PETAL_RETURN_IF_ERROR(Execute("CREATE TABLE IF NOT EXISTS commits AS SELECT 0 AS count"));
+  PETAL_ASSIGN_OR_RETURN(commit_count_, QueryInteger("SELECT count FROM commits"));
+  PETAL_ASSIGN_OR_RETURN(commit_count_file_, CommitCountFile::Open(path_ + "-commits"));
+  PETAL_ASSIGN_OR_RETURN(const int64_t expected_count, commit_count_file_.ReadCount());
+  if (commit_count_ >= expected_count) return absl::OkStatus();
+  return absl::DataLossError(fmt::format("{} is corrupt: it has {} of its {} commits; {}", path_,
+                                         commit_count_, expected_count, kCorruptionRemedy));
+}
+
+StatusOr<int64_t> SqliteTable::QueryInteger(const char* sql) {
+  const Statement query = PrepareStatement(database_.get(), sql);
+  PETAL_RETURN_IF_ERROR(
+      ToStatus(query ? sqlite3_step(query.get()) : sqlite3_errcode(database_.get())));
+  return sqlite3_column_int64(query.get(), 0);
 }
 
 StatusOr<std::map<int64_t, std::string>> SqliteTable::ReadRows() {
@@ -96,8 +110,10 @@ Status SqliteTable::WriteRows(const std::vector<Row>& rows, int64_t last_deleted
         ToStatus(sqlite3_bind_blob64(insert.get(), 3, value.data(), value.size(), SQLITE_STATIC)));
     PETAL_RETURN_IF_ERROR(ToStatus(sqlite3_step(insert.get())));
   }
-  return Execute(
-      fmt::format("DELETE FROM records WHERE key BETWEEN 1 AND {}; COMMIT", last_deleted_key));
+  PETAL_RETURN_IF_ERROR(Execute(fmt::format(
+      "DELETE FROM records WHERE key BETWEEN 1 AND {}; UPDATE commits SET count = {}; COMMIT",
+      last_deleted_key, ++commit_count_)));
+  return commit_count_file_.WriteCount(commit_count_);
 }
 
 Status SqliteTable::Execute(const std::string& sql) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "paxos/commit_count_file.h"
 
 struct sqlite3;
 
@@ -33,12 +34,17 @@ class SqliteTable {
   };
 
   Status Initialize();
+  // Fails if the database lacks a commit that `commit_count_file_` has recorded.
+  Status LoadCommitCount();
+  StatusOr<int64_t> QueryInteger(const char* sql);
   Status Execute(const std::string& sql);
   // Returns OK for a result code that is not an error.
   Status ToStatus(int result_code) const;
 
   std::string path_;
   std::unique_ptr<sqlite3, Closer> database_;
+  int64_t commit_count_ = 0;
+  CommitCountFile commit_count_file_;
 };
 
 }  // namespace petal::paxos

@@ -121,6 +121,20 @@ TEST_F(SqliteStorageTest, DetectsCorruption) {
   EXPECT_EQ(OpenAndLoad().status().code(), StatusCode::kDataLoss);
 }
 
+TEST_F(SqliteStorageTest, DetectsACommitThatADamagedWalFrameRemoves) {
+  const auto commit_and_kill = [this] {
+    const auto storage = *Open();
+    Commit(*storage, {"first", {}});
+    Commit(*storage, {"second", {}});
+    raise(SIGKILL);
+  };
+  EXPECT_EXIT(commit_and_kill(), testing::KilledBySignal(SIGKILL), "");
+  std::fstream(directory_ + "/paxos-log.db-wal").seekp(-2000, std::ios::end) << "damage";
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_EQ(OpenAndLoad().status().code(), StatusCode::kDataLoss);
+  }
+}
+
 TEST_F(SqliteStorageTest, RefusesAFileInPlaceOfTheDirectory) {
   std::ofstream(root_ + "/node") << "data";
   EXPECT_THAT(GetMessage(Open().status()), HasSubstr("cannot create the directory"));

@@ -1,0 +1,25 @@
+#include "unit/paxos/scenario.h"
+
+namespace petal::paxos {
+namespace {
+
+using HungStorageTest = Scenario;
+
+TEST_F(HungStorageTest, CandidateWhoseCommitHangsDoesNotPreventAnElection) {
+  StartGroup(5);
+  TestNode& hung = GetFollower(0);
+  hung.storage.SetLatency(1h, 1h);
+  bool has_campaigned = false;
+  group_->is_message_dropped = [&](const TestNode& from, const TestNode&, const Message& message) {
+    has_campaigned = has_campaigned || (&from == &hung && message.has_prepare());
+    return &from != &hung && message.has_pre_vote();
+  };
+  GetLeader().Crash(CrashKind::kKill);
+  ASSERT_TRUE(WaitUntil([&] { return has_campaigned; }));
+  group_->is_message_dropped = nullptr;
+  ASSERT_TRUE(WaitUntil([&] { return group_->FindLeader() != nullptr; }, 2s));
+  EXPECT_TRUE(Propose(*group_->FindLeader(), "x").ok());
+}
+
+}  // namespace
+}  // namespace petal::paxos
