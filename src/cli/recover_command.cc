@@ -14,11 +14,13 @@ struct RecoverArguments {
   std::string node_path = "/etc/petal/metadata.toml";
   std::string backup_path;
   bool accepts_data_loss = false;
+  StatedLayout layout;
 };
 
 Status RunRecovery(const GlobalOptions& global, const RecoverArguments& arguments) {
   RecoveryOptions options{.timeout = global.timeout,
-                          .accepts_data_loss = arguments.accepts_data_loss};
+                          .accepts_data_loss = arguments.accepts_data_loss,
+                          .layout = arguments.layout};
   if (!arguments.backup_path.empty()) {
     PETAL_ASSIGN_OR_RETURN(options.backup, ReadFile(arguments.backup_path));
   }
@@ -50,6 +52,15 @@ void AddRecoverCommand(CommandLine& command_line, CLI::App& metadata) {
       ->check(CLI::ExistingFile);
   command.add_flag("--accept-data-loss", arguments->accepts_data_loss,
                    "Remove the devices that do not answer within --timeout from the cluster");
+  command
+      .add_option("--device-count", arguments->layout.device_count,
+                  "The number of devices in the cluster, if they ran 0.3.0")
+      ->type_name("COUNT")
+      ->check(CLI::PositiveNumber);
+  command
+      .add_option("--slots", arguments->layout.slot_counts,
+                  "The slot count of a disk of 0.3.0 that has no record; repeatable")
+      ->type_name("DISK_ID COUNT");
   command_line.SetAction(
       command, [=](const GlobalOptions& global) { return RunRecovery(global, *arguments); });
 }

@@ -141,6 +141,7 @@ class ClientNode final : public Client,
     registration.set_shard_index(options_.shard_index);
     registration.set_shard_count(options_.shard_count);
     registration.set_highest_epoch(highest_epoch_);
+    *registration.mutable_last_update() = last_update_;
     registration.set_was_refused(leader_.WasRefused());
     const CallResult result = co_await channel.Call(request, LeaderLink::kRegistrationTimeout);
     if (absl::IsAlreadyExists(result.status())) {
@@ -174,6 +175,8 @@ class ClientNode final : public Client,
 
   void ApplyUpdate(const pb::MapUpdate& update) override {
     highest_epoch_ = std::max(highest_epoch_, update.epoch());
+    last_update_.set_epoch(update.epoch());
+    last_update_.set_term_id(update.term_id());
     for (const pb::DiskView& view : update.disks()) {
       sessions_.try_emplace(view.id(), context_, leader_, options_.instance_id, view.id(),
                             std::clamp(view.slot_count(), 1U, kMaxSlotCount));
@@ -367,6 +370,7 @@ class ClientNode final : public Client,
   SuspectReporter suspect_reporter_{node_, leader_};
   CallRelay call_relay_{context_};
   Epoch highest_epoch_ = 0;
+  pb::EpochStamp last_update_;
   std::map<DiskId, DiskSession> sessions_;
   std::map<std::string, std::shared_ptr<ExportedDisk>> exports_;
   std::vector<Callback> ready_callbacks_;

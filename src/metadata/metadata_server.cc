@@ -10,8 +10,9 @@
 #include "metadata/commands/commands.h"
 #include "metadata/leader/leader.h"
 #include "metadata/paxos_transport.h"
-#include "metadata/recovery/state_rebuilder.h"
+#include "metadata/recovery/surveyed_store.h"
 #include "metadata/state_snapshot.h"
+#include "metadata/store_relation.h"
 #include "protocol/arena_message.h"
 #include "protocol/channel_listener.h"
 
@@ -132,7 +133,7 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
   // Storage servers would otherwise alternate between this group and its successor.
   void StopLeadingIfSuperseded(const Channel& channel, const pb::RegisterServer& registration) {
     if (!leader_ || channel.GetPeer().role() != pb::ROLE_STORAGE ||
-        registration.highest_epoch() < state_.epoch + kRecoveryEpochGap / 2) {
+        !IsBeforeRecovery(state_.epoch, GetWitnessedEpoch(state_, registration))) {
       return;
     }
     MarkCovered("metadata.group_superseded");

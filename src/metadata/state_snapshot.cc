@@ -134,6 +134,7 @@ std::string SaveState(const GlobalState& state) {
   pb::Snapshot& snapshot = *arena;
   snapshot.set_format_version(GetStateFormatVersion(state.feature_level));
   snapshot.set_feature_level(state.feature_level);
+  snapshot.set_installation_id(state.installation_id);
   snapshot.set_epoch(state.epoch);
   snapshot.set_last_server_id(state.last_server_id);
   snapshot.set_last_store_id(state.last_store_id);
@@ -179,6 +180,7 @@ StatusOr<GlobalState> RestoreState(std::string_view bytes) {
   GlobalState state;
   state.epoch = snapshot.epoch();
   state.feature_level = snapshot.feature_level();
+  state.installation_id = snapshot.installation_id();
   state.last_server_id = snapshot.last_server_id();
   state.last_store_id = snapshot.last_store_id();
   state.last_disk_id = snapshot.last_disk_id();

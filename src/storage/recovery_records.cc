@@ -2,37 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/conversions.h"
-#include "storage/replica.h"
+#include "storage/store_inventory.h"
 
 namespace petal {
 namespace {
 
 constexpr uint32_t kDisksPerKey = 32;
-// Earlier deletions are in a backup.
-constexpr int kMaxDeletedDiskCount = 16;
+// Earlier deletions move from the hints to the removal table.
+constexpr int kMaxHintedDeletionCount = 16;
+// As many as a cluster has disks, which could all be deleted between two backups.
+constexpr size_t kMaxStoredDeletionCount = 32768;
 
 uint32_t GetDiskKey(DiskId disk) { return disk / kDisksPerKey % BlobTable::kKeyCount; }
-
-bool HoldsDisk(LocalStore& store, DiskId disk) {
-  const Replica* replica = store.FindReplicaFrom({disk, 0});
-  return replica != nullptr && replica->GetId().disk == disk;
-}
-
-void UpdateHints(LocalStore& store, const pb::MapUpdate& update) {
-  pb::RecoveryHints& hints = store.GetProperties().GetRecoveryHints();
-  if (hints.store_id() == store.GetId() && hints.last_store_id() >= update.last_store_id() &&
-      hints.feature_level() == update.feature_level() && update.deleted_disks().empty()) {
-    return;
-  }
-  hints.set_store_id(store.GetId());
-  hints.set_feature_level(update.feature_level());
-  hints.set_last_store_id(std::max(hints.last_store_id(), update.last_store_id()));
-  auto& disks = *hints.mutable_deleted_disks();
-  disks.MergeFrom(update.deleted_disks());
-  disks.erase(disks.begin(), disks.end() - std::min(disks.size(), kMaxDeletedDiskCount));
-  store.GetProperties().Save();
-}
 
 Status PutBackupChunk(LocalStore& store, BlobTable& table, const pb::BackupChunk& chunk) {
   if (chunk.index() == 0) table.DeleteAllValues();
@@ -48,14 +29,66 @@ RecoveryRecords::RecoveryRecords(Node& node, StoreSet& stores, std::function<voi
   for (const auto& store : stores.GetStores()) {
     store_records_.push_back({.store = *store,
                               .disk_table = {node.loop, store->GetBlocks(), 0},
-                              .backup_table = {node.loop, store->GetBlocks(), 1}});
+                              .backup_table = {node.loop, store->GetBlocks(), 1},
+                              .removal_table = {node.loop, store->GetBlocks(), 2}});
   }
+  for (StoreRecords& records : store_records_) tasks_.Spawn(LoadRemovals(records));
+}
+
+Task<> RecoveryRecords::LoadRemovals(StoreRecords& records) {
+  if (!records.removal_table.ListKeys().empty()) {
+    const auto value = co_await records.removal_table.ReadValue(0);
+    pb::RemovalRecords message;
+    // Other stores have a copy of a damaged value.
+    if (!records.are_removals_loaded && value.ok() && message.ParseFromString(*value)) {
+      records.deleted_disks.insert(records.deleted_disks.begin(), message.deleted_disks().begin(),
+                                   message.deleted_disks().end());
+      records.revoked_serials.insert(message.revoked_serials().begin(),
+                                     message.revoked_serials().end());
+    }
+  }
+  records.are_removals_loaded = true;
+}
+
+void RecoveryRecords::UpdateHints(StoreRecords& records, const pb::MapUpdate& update) {
+  LocalStore& store = records.store;
+  pb::RecoveryHints& hints = store.GetProperties().GetRecoveryHints();
+  if (hints.store_id() == store.GetId() && hints.last_store_id() >= update.last_store_id() &&
+      hints.feature_level() == update.feature_level() && update.deleted_disks().empty()) {
+    return;
+  }
+  hints.set_store_id(store.GetId());
+  hints.set_feature_level(update.feature_level());
+  hints.set_last_store_id(std::max(hints.last_store_id(), update.last_store_id()));
+  auto& disks = *hints.mutable_deleted_disks();
+  disks.MergeFrom(update.deleted_disks());
+  if (const int excess_count = disks.size() - kMaxHintedDeletionCount; excess_count > 0) {
+    records.deleted_disks.insert(records.deleted_disks.end(), disks.begin(),
+                                 disks.begin() + excess_count);
+    records.have_removals_changed = true;
+    disks.erase(disks.begin(), disks.begin() + excess_count);
+  }
+  store.GetProperties().Save();
+}
+
+void RecoveryRecords::WriteRemovals(StoreRecords& records) {
+  if (!records.are_removals_loaded || !records.have_removals_changed) return;
+  while (records.deleted_disks.size() > kMaxStoredDeletionCount) records.deleted_disks.pop_front();
+  pb::RemovalRecords message;
+  message.mutable_deleted_disks()->Add(records.deleted_disks.begin(), records.deleted_disks.end());
+  message.mutable_revoked_serials()->Add(records.revoked_serials.begin(),
+                                         records.revoked_serials.end());
+  records.have_removals_changed =
+      !records.removal_table.PutValue(0, message.SerializeAsString()).ok();
 }
 
 void RecoveryRecords::ApplyUpdate(const pb::MapUpdate& update) {
   for (StoreRecords& records : store_records_) {
     if (records.store.GetId() == 0) continue;
-    UpdateHints(records.store, update);
+    UpdateHints(records, update);
+    for (const uint64_t serial : update.revoked_serials()) {
+      records.have_removals_changed |= records.revoked_serials.insert(serial).second;
+    }
     for (const pb::DiskLayers& disk : update.layers()) {
       if (disk.record().empty() || !HoldsDisk(records.store, disk.disk())) continue;
       std::string& record = records.disks[GetDiskKey(disk.disk())][disk.disk()];
@@ -84,6 +117,7 @@ void RecoveryRecords::DropAbsentDisks(StoreRecords& records) {
 }
 
 void RecoveryRecords::WriteChanges(StoreRecords& records) {
+  WriteRemovals(records);
   std::erase_if(records.changed_keys, [&](uint32_t key) {
     pb::DiskRecords message;
     for (const auto& [id, record] : records.disks[key]) message.add_records(record);
@@ -113,31 +147,34 @@ Task<> RecoveryRecords::AnswerRequest(StoreRecords& records, pb::RecoveryRequest
     if (!chunk.ok() || chunk->empty() || !result.mutable_backup_chunk()->ParseFromString(*chunk)) {
       result.clear_backup_chunk();
     }
-  } else if (request.has_fence_epoch()) {
-    status = co_await FenceStore(records, request.fence_epoch(), *result.mutable_inventory());
+  } else if (request.has_fence_epoch() || request.has_list_inventory()) {
+    if (request.has_fence_epoch()) FenceStore(records.store, request.fence_epoch());
+    status = co_await ListInventory(records, *result.mutable_inventory());
   }
   *result.mutable_hints() = records.store.GetProperties().GetRecoveryHints();
   if (status.ok()) status = co_await records.store.WaitDurable();
   responder.Send(status.ok() ? CallResult(std::move(response)) : status);
 }
 
-Task<Status> RecoveryRecords::FenceStore(StoreRecords& records, Epoch epoch,
-                                         pb::StoreInventory& inventory) {
-  LocalStore& store = records.store;
+void RecoveryRecords::FenceStore(LocalStore& store, Epoch epoch) {
   spdlog::warn("device {} is fenced at epoch {} for a recovery of the metadata servers",
                store.GetDevice().label, epoch);
   store.GetProperties().Fence(epoch);
   stores_.WaitForNextMap();
   on_fenced_();
+}
 
+Task<Status> RecoveryRecords::ListInventory(StoreRecords& records, pb::StoreInventory& inventory) {
+  LocalStore& store = records.store;
+  if (!records.are_removals_loaded) co_await LoadRemovals(records);
+  inventory.mutable_deleted_disks()->Add(records.deleted_disks.begin(),
+                                         records.deleted_disks.end());
   inventory.set_boot_id(store.GetProperties().DescribeBoot().boot_id());
-  const std::set<uint64_t>& serials = node_.revocations.GetSerials();
+  std::set<uint64_t> serials = node_.revocations.GetSerials();
+  serials.insert(records.revoked_serials.begin(), records.revoked_serials.end());
   inventory.mutable_revoked_serials()->Add(serials.begin(), serials.end());
   for (const SegmentId segment : store.GetBlocks().ListReplicas()) {
-    pb::StoreInventory::Replica& replica = *inventory.add_replicas();
-    *replica.mutable_segment() = Encode(segment);
-    *replica.mutable_progress() = Encode(store.GetBlocks().GetProgress(segment));
-    *replica.mutable_layers() = Encode(store.GetBlocks().GetLayers(segment));
+    *inventory.add_replicas() = DescribeStoredReplica(store, segment);
   }
   for (const uint32_t key : records.disk_table.ListKeys()) {
     const auto value = co_await records.disk_table.ReadValue(key);

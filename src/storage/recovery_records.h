@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <string>
@@ -12,7 +13,8 @@
 namespace petal {
 
 // Keeps on each store what a recovery of the global state needs: the records of the disks that have
-// a replica there, and any backup that the leader sends. See docs/metadata-recovery.md.
+// a replica there, deletions, revocations, and any backup that the leader sends. See
+// docs/metadata-recovery.md.
 class RecoveryRecords {
  public:
   // `on_fenced` must end the session with the leader.
@@ -29,15 +31,25 @@ class RecoveryRecords {
     LocalStore& store;
     BlobTable disk_table;
     BlobTable backup_table;
+    BlobTable removal_table;
     // The serialized records, grouped by their key in `disk_table`.
     std::map<uint32_t, std::map<DiskId, std::string>> disks;
     std::set<uint32_t> changed_keys;
+    // The content of `removal_table`, which is not written before it has been loaded.
+    std::deque<DiskId> deleted_disks;
+    std::set<uint64_t> revoked_serials;
+    bool are_removals_loaded = false;
+    bool have_removals_changed = false;
   };
 
+  static Task<> LoadRemovals(StoreRecords& records);
+  static void UpdateHints(StoreRecords& records, const pb::MapUpdate& update);
+  static void WriteRemovals(StoreRecords& records);
   static void DropAbsentDisks(StoreRecords& records);
   static void WriteChanges(StoreRecords& records);
   Task<> AnswerRequest(StoreRecords& records, pb::RecoveryRequest request, Responder responder);
-  Task<Status> FenceStore(StoreRecords& records, Epoch epoch, pb::StoreInventory& inventory);
+  void FenceStore(LocalStore& store, Epoch epoch);
+  Task<Status> ListInventory(StoreRecords& records, pb::StoreInventory& inventory);
 
   Node& node_;
   StoreSet& stores_;

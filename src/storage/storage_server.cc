@@ -89,7 +89,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       if (node_.loop.GetTime() < sweep_time) continue;
       sweep_time = node_.loop.GetTime() + kSweepInterval;
       for (LocalStore* store : booted_stores_) {
-        store->Sweep(leader_.GetChannel() ? leader_.GetEpoch() : 0);
+        store->Sweep(leader_.GetChannel() && store->GetId() != 0 ? leader_.GetEpoch() : 0);
       }
       recovery_records_.Sweep();
       peers_.CloseIdleConnections();
@@ -130,6 +130,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     registration.set_rack(options_.rack);
     registration.set_address(options_.address);
     registration.set_highest_epoch(stores_.GetHighestEpoch());
+    registration.set_process_epoch(stores_.GetProcessEpoch());
     registration.set_was_refused(leader_.WasRefused());
     for (LocalStore* store : booted_stores_) {
       auto& description = *registration.add_stores() = store->GetProperties().DescribeBoot();
@@ -141,9 +142,23 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     if (results.size() != registration.stores_size()) {
       co_return absl::InvalidArgumentError("malformed registration");
     }
+    // Disks in use keep serving beside metadata servers that were started empty.
+    const auto is_accepted = [](const auto& result) { return result.refusal().empty(); };
+    if (std::ranges::none_of(results, is_accepted) && !results.empty() &&
+        std::ranges::any_of(booted_stores_, &LocalStore::GetId)) {
+      co_return absl::FailedPreconditionError("every device is refused: " + results[0].refusal());
+    }
+    store_refusals_.clear();
     for (int i = 0; i < results.size(); ++i) {
       booted_stores_[i]->GetProperties().SetRegistration(results[i].id(), results[i].incarnation());
+      booted_stores_[i]->GetProperties().SetInstallationId(
+          response.server_registration().installation_id());
       if (results[i].id() != 0) continue;
+      if (const std::string& refusal = results[i].refusal(); !refusal.empty()) {
+        store_refusals_[registration.stores(i).label()] = refusal;
+        spdlog::error("device {} is not used: {}", registration.stores(i).label(), refusal);
+        continue;
+      }
       spdlog::error("device {} was removed from the cluster; format it to use it again",
                     registration.stores(i).label());
     }
@@ -152,6 +167,9 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   }
 
   void ReportUnusableDevices(pb::ServerHeartbeat& heartbeat) const {
+    for (const auto& [label, reason] : store_refusals_) {
+      AddProblemReport(heartbeat, ProblemKind::kDeviceUnusable, reason).set_device(label);
+    }
     if (!options_.get_device_failures) return;
     for (const auto& [label, reason] : options_.get_device_failures()) {
       AddProblemReport(heartbeat, ProblemKind::kDeviceUnusable, reason).set_device(label);
@@ -342,6 +360,8 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   StoreSet stores_;
   size_t booting_count_ = 0;
   std::vector<LocalStore*> booted_stores_;
+  // Why the leader has refused each store that was registered elsewhere, by label.
+  std::map<std::string, std::string> store_refusals_;
   ChannelListener listener_;
   LeaderLink leader_;
   PeerProber prober_{node_, leader_};

@@ -46,6 +46,8 @@ pb::RegisterServer::Store StoreProperties::DescribeBoot() const {
   boot.set_label(device_.label);
   boot.set_capacity_bytes(device_.store->GetUsage().capacity_bytes);
   boot.set_was_registered(message_.highest_epoch() != 0);
+  boot.set_installation_id(message_.installation_id());
+  boot.set_highest_epoch(message_.highest_epoch());
   *boot.mutable_last_update() = message_.last_update();
   boot.set_boot_id(message_.boots().rbegin()->id());
   boot.mutable_earlier_boots()->Add(message_.boots().begin(), message_.boots().end() - 1);
@@ -62,10 +64,21 @@ void StoreProperties::SetRegistration(StoreId id, Epoch incarnation) {
   Save();
 }
 
+void StoreProperties::SetInstallationId(uint64_t installation_id) {
+  if (id_ == 0 || installation_id == 0 || installation_id == message_.installation_id()) return;
+  message_.set_installation_id(installation_id);
+  Save();
+}
+
 void StoreProperties::RecordUpdate(const pb::MapUpdate& update, bool affects_store) {
   if (id_ == 0) return;
   message_.mutable_last_update()->set_epoch(update.epoch());
   message_.mutable_last_update()->set_term_id(update.term_id());
+  // A recovery interprets these two relative to last_update, so they change together.
+  pb::RecoveryHints& hints = GetRecoveryHints();
+  if (update.last_store_id() != 0) hints.set_epoch(update.epoch());
+  if (!update.terms().empty()) *hints.mutable_terms() = update.terms();
+  SetInstallationId(update.installation_id());
   if (affects_store) Save();
 }
 

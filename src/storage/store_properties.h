@@ -19,6 +19,8 @@ class StoreProperties {
   // Valid once the boot is durable.
   pb::RegisterServer::Store DescribeBoot() const;
   void SetRegistration(StoreId id, Epoch incarnation);
+  // Does nothing if `installation_id` is 0, or the store is not registered.
+  void SetInstallationId(uint64_t installation_id);
 
   // 0 until the store is registered.
   StoreId GetId() const { return id_; }

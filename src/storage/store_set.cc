@@ -9,6 +9,11 @@
 
 namespace petal {
 
+bool HoldsDisk(LocalStore& store, DiskId disk) {
+  const Replica* replica = store.FindReplicaFrom({disk, 0});
+  return replica != nullptr && replica->GetId().disk == disk;
+}
+
 StoreSet::StoreSet(StorageContext& context, std::vector<StorageDevice> devices) {
   stores_.reserve(devices.size());
   for (StorageDevice& device : devices) {
@@ -51,13 +56,20 @@ void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
     for (const ReplicaEntry& entry : view.config.replicas) listed[entry.store].insert(view.id);
   }
   for (const auto& store : stores_) {
+    if (store->GetId() == 0) continue;
     // An older peer expects a record to have the same layer on every replica, and until then this
     // server may be downgraded.
     if (update.feature_level() >= kFeatureLevelV04) {
       store->GetBlocks().EnableIndexCompaction();
       store->GetBlocks().EnableDefragmentation();
     }
-    store->GetProperties().RecordUpdate(update, listed.contains(store->GetId()));
+    const auto is_stored = [&](const pb::DiskLayers& disk) {
+      return HoldsDisk(*store, disk.disk());
+    };
+    const bool affects_store = update.is_complete() || listed.contains(store->GetId()) ||
+                               !update.deleted_disks().empty() ||
+                               std::ranges::any_of(update.layers(), is_stored);
+    store->GetProperties().RecordUpdate(update, affects_store);
     if (update.is_complete()) store->DeleteUnlisted(listed[store->GetId()], update.epoch());
     for (const DiskId disk : update.deleted_disks()) store->DeleteDisk(disk);
   }
@@ -66,7 +78,12 @@ void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
 
 void StoreSet::ApplyForwardedView(const SegmentView& view) {
   // An older view could recreate a replica that has been dropped.
-  if (update_epoch_ != 0 && view.config.epoch > update_epoch_) ApplyView(view);
+  if (update_epoch_ == 0 || view.config.epoch <= update_epoch_) return;
+  ApplyView(view);
+  for (const ReplicaEntry& entry : view.config.replicas) {
+    LocalStore* store = FindStore(entry.store);
+    if (store != nullptr) store->GetProperties().RaiseHighestEpoch(view.config.epoch);
+  }
 }
 
 void StoreSet::ApplyGatewayView(const pb::SegmentView& view) {

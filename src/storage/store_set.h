@@ -11,6 +11,8 @@
 
 namespace petal {
 
+bool HoldsDisk(LocalStore& store, DiskId disk);
+
 // The stores of one storage server, and the part of the global state that concerns them.
 class StoreSet {
  public:
@@ -42,6 +44,9 @@ class StoreSet {
   // Returns whether a view has named a store at `address`.
   bool IsKnownAddress(const std::string& address) const { return addresses_.contains(address); }
 
+  // The highest epoch that this process has seen.
+  Epoch GetProcessEpoch() const { return highest_epoch_; }
+  // Includes the epochs that the stores have recorded.
   Epoch GetHighestEpoch() const;
 
  private:

@@ -169,6 +169,9 @@ pb::CommandResult ApplyCommand(GlobalState& state, const pb::Command& command) {
   }
   for (const std::string& text : command.events()) state.AddEvent(text);
   if (*mutation) (*mutation)(state);
+  if (state.installation_id == 0 && state.feature_level >= kFeatureLevelV05) {
+    state.installation_id = command.term_id() | 1;
+  }
   if (state.view_key.empty()) state.view_key = command.register_stores().view_key();
   for (const pb::Command::SegmentChange& change : command.segment_changes().changes()) {
     result.add_is_applied(ApplySegmentChange(state, change));

@@ -8,6 +8,7 @@
 #include "base/coverage.h"
 #include "metadata/commands/commands.h"
 #include "metadata/leader/duplicate_guard.h"
+#include "metadata/store_relation.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -15,6 +16,11 @@ namespace {
 
 // A larger update would block the server for too long.
 constexpr size_t kMaxDeferredViewCount = 256;
+// A store keeps them in its properties, which are limited to 2 KiB.
+constexpr ptrdiff_t kSentTermCount = 8;
+constexpr Duration kAddressCheckTimeout = 1s;
+// Longer than the interval at which a refused server registers again.
+constexpr Duration kEmptyStateHaltTime = 10s;
 
 template <typename Id>
 std::vector<Id> TakeDistinct(std::vector<Id>& ids) {
@@ -67,24 +73,83 @@ void ServerSessions::OnStoreChanged(StoreId store) {
   endpoints_[state->record.address()].insert(store);
 }
 
+void ServerSessions::HaltIfBehind(const pb::RegisterServer& request) {
+  const GlobalState& state = context_.state;
+  if (state.last_store_id == 0) {
+    const bool has_refused_store = std::ranges::any_of(request.stores(), [&](const auto& store) {
+      return !GetStoreRefusal(state, store).empty();
+    });
+    if (has_refused_store) return HaltWhileEmpty(request.name());
+  }
+  if (resume_timer_.IsPending()) {
+    resume_timer_.Cancel();
+    context_.log.Halt(absl::OkStatus());
+  }
+  if (!context_.log.GetHaltReason().ok() || !ProvesStateRollback(state, request)) return;
+  MarkCovered("metadata.leader_behind");
+  context_.log.Halt(absl::FailedPreconditionError(
+      fmt::format("the global state lacks changes that {} has seen; stop the metadata servers, "
+                  "and run `petal metadata recover` on one",
+                  request.name())));
+  spdlog::critical("{}", GetMessage(context_.log.GetHaltReason()));
+}
+
+void ServerSessions::HaltWhileEmpty(const std::string& server_name) {
+  context_.log.Halt(absl::FailedPreconditionError(fmt::format(
+      "the global state is empty, but {} has a device that was registered before; if the metadata "
+      "servers have lost their data, stop them and run `petal metadata recover` on one, and "
+      "otherwise format that device",
+      server_name)));
+  if (!resume_timer_.IsPending()) spdlog::critical("{}", GetMessage(context_.log.GetHaltReason()));
+  resume_timer_.Start(kEmptyStateHaltTime, [this] { context_.log.Halt(absl::OkStatus()); });
+}
+
+Task<Status> ServerSessions::CheckAddressIsFree(const pb::RegisterServer& request) {
+  const GlobalState& state = context_.state;
+  const auto is_requested = [&](StoreId id) {
+    const StoreState* store = state.FindStore(id);
+    return store != nullptr && state.GetServerOf(id).name() == request.name() &&
+           std::ranges::any_of(request.stores(), [&](const pb::RegisterServer::Store& other) {
+             return other.uuid() == store->record.uuid() ||
+                    (other.label() == store->record.label() &&
+                     GetStoreRefusal(state, other).empty());
+           });
+  };
+  const ServerSession* session = FindSession(request.address());
+  const bool has_session = session != nullptr && !session->stores.empty();
+  const std::vector<StoreId> incumbents =
+      has_session ? session->stores : ListStores(request.address());
+  // AdmitStores decides between two processes that claim the same store.
+  if (incumbents.empty() || std::ranges::any_of(incumbents, is_requested))
+    co_return absl::OkStatus();
+
+  const std::shared_ptr<Channel> channel =
+      has_session ? session->channel
+                  : Channel::Connect(context_.node, pb::ROLE_STORAGE, request.address());
+  const CallResult answer = co_await channel->Call(
+      MakePing(), context_.node.GetTiming().ScaleLeaderTimeout(kAddressCheckTimeout));
+  if (has_session ? !answer.ok() : answer.ok() && channel->GetPeer().name() == request.name()) {
+    co_return absl::OkStatus();
+  }
+  const std::string reason = fmt::format(
+      "{} is refused, because its address {} belongs to another storage server; correct `address`",
+      request.name(), request.address());
+  context_.log.AddRecurringEvent(reason);
+  co_return absl::FailedPreconditionError(reason);
+}
+
 Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
                                           pb::RegisterServer request) {
   const GlobalState& state = context_.state;
   PETAL_CO_RETURN_IF_ERROR(co_await context_.log.ConfirmLeadership());
-  const bool is_behind =
-      request.highest_epoch() > state.epoch ||
-      std::ranges::any_of(request.stores(), [&](const pb::RegisterServer::Store& store) {
-        return !state.IsOnHistory(store.last_update());
-      });
-  if (is_behind && context_.log.GetHaltReason().ok()) {
-    MarkCovered("metadata.leader_behind");
-    context_.log.Halt(absl::FailedPreconditionError(
-        fmt::format("the global state lacks changes that {} has seen; stop the metadata servers, "
-                    "and run `petal metadata recover` on one",
-                    request.name())));
-    spdlog::critical("{}", GetMessage(context_.log.GetHaltReason()));
-  }
+  HaltIfBehind(request);
   PETAL_CO_RETURN_IF_ERROR(context_.log.GetHaltReason());
+  if (request.process_epoch() > state.epoch) {
+    co_return absl::FailedPreconditionError(
+        "this process has followed other metadata servers; restart it, or run `petal metadata "
+        "recover` if they have lost their data");
+  }
+  PETAL_CO_RETURN_IF_ERROR(co_await CheckAddressIsFree(request));
 
   pb::Command command;
   pb::Command::RegisterStores& registration = *command.mutable_register_stores();
@@ -93,6 +158,13 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   if (state.view_key.empty())
     registration.set_view_key(ViewSigner::GenerateKey(context_.node.loop));
   for (const pb::RegisterServer::Store& store : request.stores()) {
+    if (const std::string refusal = GetStoreRefusal(state, store); !refusal.empty()) {
+      MarkCovered("metadata.stray_store");
+      if (request.has_process_epoch()) continue;
+      // Before 0.5.0, a server would advise formatting an omitted store.
+      co_return absl::FailedPreconditionError(
+          fmt::format("device {} is refused: {}", store.label(), refusal));
+    }
     const auto id = state.store_ids.find(store.uuid());
     // A server keeps a dead device open after an operator has removed it from the cluster.
     if (store.has_failed() && id == state.store_ids.end() &&
@@ -121,6 +193,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   std::vector<StoreId> stores;
   for (const pb::RegisterServer::Store& store : request.stores()) {
     pb::ServerRegistration::Store& result = *response.mutable_server_registration()->add_stores();
+    result.set_refusal(GetStoreRefusal(state, store));
     const auto id = state.store_ids.find(store.uuid());
     if (id == state.store_ids.end()) continue;
     const pb::StoreRecord& record = state.stores.at(id->second).record;
@@ -162,14 +235,16 @@ Status ServerSessions::Subscribe(Channel& channel, Epoch known_epoch) {
                         state.stores.at(id).record.incarnation()) > known_epoch;
       });
   if (is_complete) known_epoch = 0;
+  // A leader of 0.3.0 may have sent the earlier updates, without the disks' records.
+  const Epoch record_epoch = state.feature_level < kFeatureLevelV04 ? 0 : known_epoch;
   for (const StoreId store : session->stores) {
-    if (!state.stores.contains(store) || state.stores.at(store).change_epoch <= known_epoch)
+    if (!state.stores.contains(store) || state.stores.at(store).change_epoch <= record_epoch)
       continue;
     for (const SegmentId id : state.stores.at(store).segments) {
       const DiskState& disk = state.disks.at(id.disk);
       const bool is_new = is_complete || disk.segments[id.index].config.epoch > known_epoch;
       if (is_new) session->changed_segments.push_back(id);
-      if (is_new || disk.record.epoch() > known_epoch) session->changed_disks.push_back(id.disk);
+      if (is_new || disk.record.epoch() > record_epoch) session->changed_disks.push_back(id.disk);
     }
   }
   session->is_subscribed = true;
@@ -258,6 +333,11 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
   update.set_feature_level(state.feature_level);
   session.sent_epoch = state.epoch;
   if (!state.terms.empty()) update.set_term_id(state.terms.back().term_id());
+  if (std::exchange(session.sent_term_id, update.term_id()) != update.term_id()) {
+    update.mutable_terms()->Add(
+        state.terms.end() - std::min(kSentTermCount, std::ssize(state.terms)), state.terms.end());
+  }
+  update.set_installation_id(state.installation_id);
   update.set_is_complete(is_complete);
   update.set_view_key(state.view_key);
   update.set_last_store_id(state.last_store_id);

@@ -24,6 +24,7 @@ struct ServerSession {
   bool is_subscribed = false;
   // Of the last update.
   Epoch sent_epoch = 0;
+  uint64_t sent_term_id = 0;
   Epoch applied_epoch = 0;
   // With duplicates.
   std::vector<SegmentId> changed_segments;
@@ -70,6 +71,13 @@ class ServerSessions {
   }
 
  private:
+  void HaltIfBehind(const pb::RegisterServer& request);
+  // A state without stores was either lost or is that of a new installation. So this halt ends
+  // when the server stops, or one with only blank devices registers.
+  void HaltWhileEmpty(const std::string& server_name);
+  // Fails if `request` would take over the address of another server's stores without listening
+  // there.
+  Task<Status> CheckAddressIsFree(const pb::RegisterServer& request);
   ServerSession* MarkChanged(StoreId store);
   void ScheduleUpdate(ServerSession& session);
   void SendUpdate(ServerSession& session, bool is_complete);
@@ -82,6 +90,8 @@ class ServerSessions {
   absl::flat_hash_map<StoreId, ServerSession*> store_sessions_;
   IndexedMap<std::string, std::set<StoreId>> endpoints_;
   std::map<StoreId, std::string> store_addresses_;
+  // Ends the halt of HaltWhileEmpty.
+  Timer resume_timer_{context_.node.loop};
 };
 
 }  // namespace petal

@@ -7,6 +7,7 @@
 #include "base/coverage.h"
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/ownership_commands.h"
+#include "protocol/geometry.h"
 
 namespace petal {
 namespace {
@@ -15,13 +16,54 @@ namespace {
 constexpr uint32_t kUnseenChangeCount = 1024;
 
 // For a disk whose stores ran a release that kept no records.
-pb::DiskRecord MakeUnknownRecord(DiskId id, const DiskEvidence& evidence) {
+StatusOr<pb::DiskRecord> MakeUnknownRecord(DiskId id, const DiskEvidence& evidence,
+                                           const StoreEvidence& stores) {
+  const uint32_t segment_end = evidence.segments.rbegin()->first + 1;
+  const bool has_every_segment =
+      stores.IsComplete() && evidence.segments.size() == segment_end && segment_end % 2 == 0;
+  uint32_t slot_count = evidence.stated_slot_count;
+  if (slot_count == 0 && has_every_segment) slot_count = segment_end;
+  if (slot_count < segment_end || slot_count > kMaxSlotCount || slot_count % 2 != 0) {
+    return absl::FailedPreconditionError(fmt::format(
+        "disk {0} has no record, and replicas of it may be missing; pass its slot count, an even "
+        "number from {1} to {2}, as --slots {0} COUNT",
+        id, segment_end, kMaxSlotCount));
+  }
   pb::DiskRecord record;
   record.set_id(id);
   record.set_name(fmt::format("recovered-{}", id));
-  record.set_slot_count(std::min((evidence.segments.rbegin()->first | 1) + 1, kMaxSlotCount));
-  record.set_size_bytes(GetMaxDiskSize(record.slot_count()));
+  record.set_slot_count(slot_count);
+  record.set_size_bytes(GetMaxDiskSize(slot_count));
   return record;
+}
+
+// A leader of 0.3.0 resizes a disk without updating its stored records.
+void ExtendToStoredData(GlobalState& state, const DiskEvidence& evidence, uint32_t slot_count,
+                        pb::DiskRecord& record) {
+  uint64_t end_block = 0;
+  for (const auto& [index, replicas] : evidence.segments) {
+    for (const StoredReplica& replica : replicas) {
+      if (replica.end_block == 0) continue;
+      end_block =
+          std::max(end_block, Geometry(slot_count).GetDiskBlock(index, replica.end_block - 1) + 1);
+    }
+  }
+  if (end_block <= DivideRoundingUp(record.size_bytes(), kBlockSize)) return;
+  record.set_size_bytes(std::min(end_block * kBlockSize, GetMaxDiskSize(slot_count)));
+  state.AddEvent(fmt::format(
+      "the last size of disk {} is unknown; it now ends with its data at {} bytes, so resize it",
+      record.name(), record.size_bytes()));
+}
+
+// Its command may have succeeded after the newest copy of the record was made.
+void KeepPendingSnapshot(GlobalState& state, pb::DiskRecord& record) {
+  if (record.snapshots().empty() || !record.snapshots().rbegin()->is_pending()) return;
+  pb::SnapshotRecord& snapshot = *record.mutable_snapshots()->rbegin();
+  const std::string name = fmt::format("recovered-{}", snapshot.layer());
+  state.AddEvent(fmt::format("snapshot {0}@{1} may be unfinished, and is now {0}@{2}",
+                             record.name(), snapshot.name(), name));
+  snapshot.set_name(name);
+  snapshot.set_is_pending(false);
 }
 
 // Lists exactly the snapshots whose layers the replicas hold.
@@ -61,57 +103,6 @@ void StartGeneration(GlobalState& state, const DiskEvidence& evidence, pb::DiskR
       fmt::format("the attachments of disk {} are lost; attach it again", record.name()));
 }
 
-// Returns whether the stale config shows that only missing or rolled-back stores had every write.
-bool HasLostWriteSet(const SegmentConfig& stale_config, const std::vector<StoredReplica>& replicas,
-                     const StoreEvidence& stores) {
-  const bool is_outdated = std::ranges::any_of(replicas, [&](const StoredReplica& replica) {
-    return replica.progress.join_epoch > stale_config.epoch;
-  });
-  if (is_outdated || !stale_config.has_owner) return false;
-  return std::ranges::none_of(stale_config.replicas, [&](const ReplicaEntry& entry) {
-    const auto trusted_since = stores.trusted_since.find(entry.store);
-    return entry.IsInWriteSet() && trusted_since != stores.trusted_since.end() &&
-           entry.incarnation >= trusted_since->second;
-  });
-}
-
-// No acknowledged write is above the highest position on any store. The replicas at that position
-// become a write set that has restarted, so an ordinary seal requires it of the next config.
-SegmentConfig RebuildConfig(const SegmentConfig& stale_config, const pb::DiskRecord& disk,
-                            const std::vector<StoredReplica>& replicas, bool has_stored_replica,
-                            const StoreEvidence& stores) {
-  Version highest = stale_config.GetStartVersion();
-  for (const StoredReplica& replica : replicas) highest = std::max(highest, replica.progress.last);
-  const bool is_generation_known =
-      !stale_config.replicas.empty() && highest.generation == stale_config.generation;
-  SegmentConfig config{.epoch = stores.fence_epoch + 1,
-                       .generation = highest.generation,
-                       .reset_generation = stale_config.reset_generation,
-                       .has_owner = true};
-  // With an unknown base, no replica of an earlier generation may enter this one.
-  config.base = is_generation_known ? stale_config.base : config.GetStartVersion();
-  const bool may_lack_writes =
-      (is_generation_known && HasLostWriteSet(stale_config, replicas, stores)) ||
-      (!has_stored_replica && !stores.is_complete);
-  // No seal trusts an incarnation below the fence, so the segment then needs `disk recover`.
-  const Epoch incarnation = stores.fence_epoch - (may_lack_writes ? 1 : 0);
-  const Version last = std::ranges::max(replicas, {}, [](const StoredReplica& replica) {
-                         return replica.progress.last;
-                       }).progress.last;
-  for (const auto& [store, progress] : replicas) {
-    const bool is_latest =
-        progress.last == last || (last < highest && progress.last >= config.base);
-    config.replicas.push_back(
-        {store, is_latest ? ReplicaState::kCurrent : ReplicaState::kOffline, incarnation});
-    // An older replica may hold a history that an operator gave up.
-    if (!is_generation_known && progress.IsComplete() &&
-        progress.last.generation >= disk.recovery_generation()) {
-      config.reset_generation = std::max(config.reset_generation, disk.recovery_generation());
-    }
-  }
-  return config;
-}
-
 // The disk cannot be refused, so as a last resort it gets slots on stores that are leaving.
 StatusOr<DiskPlacement> PlaceExistingDisk(const PlacementInput& input,
                                           const pb::DiskRecord& record) {
@@ -142,7 +133,11 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
   DiskState disk{evidence.record};
   pb::DiskRecord& record = disk.record;
   if (const DiskState* stale_disk = state.FindDisk(record.id())) {
-    disk.segments = stale_disk->segments;
+    if (!evidence.contradicts_state) {
+      disk.segments = stale_disk->segments;
+    } else if (record.slot_count() != 0 && record.slot_count() != stale_disk->segments.size()) {
+      state.RemoveDisk(record.id());
+    }
   }
   PETAL_ASSIGN_OR_RETURN(const DiskPlacement ring, TakeRing(state, record));
   if (state.FindDisk(record.name()) != nullptr) {
@@ -152,7 +147,10 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
   }
   record.set_epoch(state.epoch);
   record.clear_slot_count();
+  ExtendToStoredData(state, evidence, static_cast<uint32_t>(ring.slots.size()), record);
   ReconcileSnapshots(evidence.layers, record);
+  KeepPendingSnapshot(state, record);
+  const bool may_have_data = !stores.IsComplete() || record.generation() != 0;
   StartGeneration(state, evidence, record);
   disk.segments.resize(ring.slots.size());
   for (uint32_t index = 0; index < ring.slots.size(); ++index) {
@@ -162,8 +160,11 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
       replicas = {{ring.slots[index]}, {ring.slots[(index + 1) % ring.slots.size()]}};
     }
     SegmentRecord& segment = disk.segments[index];
-    segment = {RebuildConfig(segment.config, record, replicas, has_stored_replica, stores)};
+    const bool is_lost = !has_stored_replica && may_have_data;
+    segment = {RebuildConfig(segment.config, record, replicas, is_lost, stores)};
   }
+  // An earlier `disk recover` does not cover the segments that are lost now.
+  record.clear_recovery_generation();
   for (const std::string& name : disk.ListGateways()) {
     pb::GatewayRecord& gateway = state.gateways[name];
     gateway.set_name(name);
@@ -177,7 +178,8 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
 void MergeStaleRecords(GlobalState& state, DiskEvidenceMap& disks) {
   for (const auto& [id, disk] : state.disks) {
     pb::DiskRecord& newest = disks[id].record;
-    if (disk.record.epoch() >= newest.epoch()) newest = disk.record;
+    const bool is_contradicted = disks[id].contradicts_state && newest.id() != 0;
+    if (!is_contradicted && disk.record.epoch() >= newest.epoch()) newest = disk.record;
     pb::DiskRecord unnamed;
     unnamed.set_id(id);
     state.PutDisk(unnamed);
@@ -193,13 +195,16 @@ Status RebuildDisks(GlobalState& state, const StoreEvidence& stores, DiskEvidenc
     if (state.disks.contains(id)) {
       // A store that was away at a deletion drops its replicas without learning the reason.
       const bool had_replicas = state.disks.at(id).segments.front().config.generation != 0;
-      evidence.is_deleted |= stores.is_complete && had_replicas && evidence.segments.empty();
+      evidence.is_deleted |= stores.IsComplete() && had_replicas && evidence.segments.empty();
       if (evidence.is_deleted) state.RemoveDisk(id);
-    } else if (id <= state.last_disk_id || evidence.segments.empty()) {
+    } else if ((id <= state.last_disk_id && !evidence.contradicts_state) ||
+               evidence.segments.empty()) {
       evidence.is_deleted = true;
     }
     if (evidence.is_deleted) continue;
-    if (evidence.record.id() == 0) evidence.record = MakeUnknownRecord(id, evidence);
+    if (evidence.record.id() == 0) {
+      PETAL_ASSIGN_OR_RETURN(evidence.record, MakeUnknownRecord(id, evidence, stores));
+    }
     live_disks.push_back(&evidence);
   }
   if (!disks.empty()) state.last_disk_id = std::max(state.last_disk_id, disks.rbegin()->first);

@@ -6,8 +6,11 @@
 
 #include "metadata/commands/commands.h"
 #include "metadata/recovery/backup.h"
+#include "metadata/recovery/member_selection.h"
+#include "metadata/recovery/missing_stores.h"
 #include "metadata/recovery/store_survey.h"
 #include "metadata/state_snapshot.h"
+#include "metadata/store_relation.h"
 #include "paxos/forced_group.h"
 #include "protocol/leader_finder.h"
 #include "protocol/view_signer.h"
@@ -18,7 +21,6 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 // Longer than the interval at which storage servers look for a leader.
 constexpr Duration kMinSurveyTime = 3s;
-constexpr size_t kMaxListedStoreCount = 8;
 
 // Replays a stopped member's log.
 class StateReader final : public paxos::StateMachine {
@@ -45,48 +47,79 @@ StatusOr<GlobalState> LoadLocalState(EventLoop& loop, paxos::Storage& storage,
   StateReader reader;
   PETAL_RETURN_IF_ERROR(paxos::ReplayStorage(loop, storage, member.address, reader));
   PETAL_ASSIGN_OR_RETURN(GlobalState state, reader.TakeState());
+  // Members that start with empty data directories form a new installation without stores.
+  if (state.last_store_id == 0) state = GlobalState{.revoked_serials = state.revoked_serials};
   if (!backup) return state;
   PETAL_ASSIGN_OR_RETURN(GlobalState saved, DecodeBackup(*backup, member.cluster.cluster_id));
+  if (!IsSameInstallation(state, saved)) {
+    return absl::FailedPreconditionError(
+        "the backup belongs to another installation than this server's data; omit --backup, or "
+        "empty the data directory");
+  }
   return saved.epoch > state.epoch ? std::move(saved) : std::move(state);
 }
 
-Status MakeMissingStoresError(std::vector<std::string> descriptions) {
-  if (const size_t count = descriptions.size(); count > kMaxListedStoreCount) {
-    descriptions.resize(kMaxListedStoreCount);
-    descriptions.push_back(fmt::format("and {} more", count - kMaxListedStoreCount));
-  }
-  return absl::FailedPreconditionError(fmt::format(
-      "{}; the newest writes may be missing, so start every storage server with its latest data, "
-      "or pass --accept-data-loss",
-      fmt::join(descriptions, ", ")));
-}
-
-Task<Status> WaitForStores(EventLoop& loop, StoreSurvey& survey, const RecoveryOptions& options,
-                           GlobalState& state) {
-  const Time deadline = loop.GetTime() + options.timeout;
-  co_await Sleep(loop, kMinSurveyTime);
-  while (true) {
-    co_await survey.LoadNewerBackup(state);
-    std::vector<std::string> missing = ListMissingStores(state, survey.GetStores());
-    const bool has_store = !survey.GetStores().empty();
-    if (has_store && missing.empty() && !survey.HasPendingStores()) co_return absl::OkStatus();
-    if (loop.GetTime() >= deadline) {
-      if (!has_store) co_return absl::FailedPreconditionError("no storage server has connected");
-      if (missing.empty() || options.accepts_data_loss) co_return absl::OkStatus();
-      co_return MakeMissingStoresError(std::move(missing));
-    }
-    co_await Sleep(loop, kPollInterval);
-  }
-}
-
-Task<Status> CheckNoLeader(Node& node) {
-  LeaderFinder finder(node);
+Task<Status> CheckNoLeader(LeaderFinder& finder) {
   const auto leader = co_await finder.Connect();
   if (!leader.ok()) co_return absl::OkStatus();
   co_return absl::FailedPreconditionError(
       fmt::format("{} leads a majority; if its data is lost or stale, stop every metadata server "
                   "first, and otherwise start this one with an empty data directory",
                   finder.GetLeaderAddress()));
+}
+
+std::vector<std::string> DescribeMissingStores(const GlobalState& state, const StoreSurvey& survey,
+                                               const SurveyedStores& members, size_t device_count) {
+  std::vector<std::string> missing = FindMissingStores(state, members, device_count).descriptions;
+  for (const auto& [uuid, store] : survey.GetSilentStores()) {
+    const StoreRelation relation = ClassifyStore(state, store.description);
+    if (relation == StoreRelation::kUnlisted || relation == StoreRelation::kUnknown) {
+      missing.push_back(store.GetName() + " does not answer");
+    }
+  }
+  return missing;
+}
+
+// Returns the stores that take part in the recovery, and replaces `state` by any newer backup.
+Task<StatusOr<SurveyedStores>> WaitForStores(EventLoop& loop, StoreSurvey& survey,
+                                             LeaderFinder& finder, const RecoveryOptions& options,
+                                             GlobalState& state) {
+  const Time start_time = loop.GetTime();
+  const bool is_state_selected = !state.disks.empty();
+  while (true) {
+    co_await Sleep(loop, kPollInterval);
+    // Each round without an answer lengthens the timeout of `finder`.
+    PETAL_CO_RETURN_IF_ERROR(co_await CheckNoLeader(finder));
+    if (loop.GetTime() - start_time < kMinSurveyTime) continue;
+    co_await survey.LoadNewerBackup(state);
+    PETAL_CO_ASSIGN_OR_RETURN(SurveyedStores members,
+                              SelectMembers(state, survey.GetStores(), is_state_selected));
+    const size_t device_count = options.layout.device_count;
+    if (device_count != 0 && members.size() > device_count) {
+      co_return absl::InvalidArgumentError(
+          fmt::format("--device-count is {}, but {} devices answer", device_count, members.size()));
+    }
+    std::vector<std::string> missing = DescribeMissingStores(state, survey, members, device_count);
+    if (!members.empty() && missing.empty()) co_return members;
+    if (loop.GetTime() - start_time < options.timeout) continue;
+    if (members.empty())
+      co_return absl::FailedPreconditionError(
+          "no storage server has connected with a device of this cluster");
+    if (options.accepts_data_loss) co_return members;
+    co_return absl::FailedPreconditionError(fmt::format(
+        "{}; the newest writes may be missing, so start every storage server with its latest data, "
+        "or pass --accept-data-loss",
+        JoinDescriptions(std::move(missing))));
+  }
+}
+
+// Finds the reasons for a refusal while the stores still serve. A server of 0.4.0 prevents that.
+Task<Status> CheckRebuild(StoreSurvey& survey, GlobalState state, SurveyedStores stores,
+                          Epoch fence_epoch, const StatedLayout& layout) {
+  const Status status = co_await survey.ListInventories(stores);
+  if (absl::IsUnimplemented(status)) co_return absl::OkStatus();
+  PETAL_CO_RETURN_IF_ERROR(status);
+  co_return RebuildState(state, std::move(stores), fence_epoch, layout);
 }
 
 }  // namespace
@@ -102,19 +135,27 @@ Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& networ
   PETAL_CO_ASSIGN_OR_RETURN(GlobalState state,
                             LoadLocalState(loop, storage, member, options.backup));
   Node node{loop, network, member.cluster, pb::ROLE_METADATA, member.address};
-  PETAL_CO_RETURN_IF_ERROR(co_await CheckNoLeader(node));
+  LeaderFinder finder(node);
+  PETAL_CO_RETURN_IF_ERROR(co_await CheckNoLeader(finder));
   node.revocations.Add(state.revoked_serials);
   StoreSurvey survey(node);
   PETAL_CO_RETURN_IF_ERROR(survey.Listen(member.GetListenAddress()));
-  PETAL_CO_RETURN_IF_ERROR(co_await WaitForStores(loop, survey, options, state));
-  PETAL_CO_RETURN_IF_ERROR(co_await CheckNoLeader(node));
+  PETAL_CO_ASSIGN_OR_RETURN(SurveyedStores stores,
+                            co_await WaitForStores(loop, survey, finder, options, state));
 
   const Epoch source_epoch = state.epoch;
-  SurveyedStores stores = survey.GetStores();
   const Epoch fence_epoch = ChooseFenceEpoch(state, stores);
-  PETAL_CO_RETURN_IF_ERROR(co_await survey.FenceStores(stores, fence_epoch));
+  PETAL_CO_ASSIGN_OR_RETURN(GlobalState state_copy, RestoreState(SaveState(state)));
+  PETAL_CO_RETURN_IF_ERROR(
+      co_await CheckRebuild(survey, std::move(state_copy), stores, fence_epoch, options.layout));
+  PETAL_CO_RETURN_IF_ERROR(co_await CheckNoLeader(finder));
+  Status status = co_await survey.FenceStores(stores, fence_epoch);
   if (member.get_unix_time_ms) state.command_time_ms = member.get_unix_time_ms();
-  PETAL_CO_RETURN_IF_ERROR(RebuildState(state, stores, fence_epoch));
+  if (status.ok()) status = RebuildState(state, stores, fence_epoch, options.layout);
+  if (!status.ok()) {
+    co_return Status(status.code(),
+                     GetMessage(status) + "; disks wait until this command is run again");
+  }
   state.view_key = ViewSigner::GenerateKey(loop);
   state.AddEvent(fmt::format("an operator recovered the metadata on {} from epoch {}",
                              member.address, source_epoch));

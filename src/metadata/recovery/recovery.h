@@ -4,6 +4,7 @@
 #include <string>
 
 #include "metadata/metadata_server.h"
+#include "metadata/recovery/state_rebuilder.h"
 #include "runtime/task.h"
 
 namespace petal {
@@ -15,6 +16,7 @@ struct RecoveryOptions {
   Duration timeout = 10s;
   // Continue without the stores that have not answered by then.
   bool accepts_data_loss = false;
+  StatedLayout layout;
 };
 
 struct RecoverySummary {

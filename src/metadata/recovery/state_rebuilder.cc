@@ -4,36 +4,18 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "base/coverage.h"
 #include "metadata/commands/membership_commands.h"
 #include "metadata/recovery/disk_rebuilder.h"
+#include "metadata/recovery/fork_resolver.h"
+#include "metadata/recovery/member_selection.h"
+#include "metadata/recovery/missing_stores.h"
 #include "protocol/conversions.h"
 
 namespace petal {
 namespace {
-
-StoreId GetLastStoreId(const GlobalState& state, const SurveyedStores& stores) {
-  StoreId last_id = state.last_store_id;
-  for (const auto& [uuid, store] : stores) {
-    last_id = std::max({last_id, store.hints.store_id(), store.hints.last_store_id()});
-  }
-  return last_id;
-}
-
-// Returns false for a store that never joined, or that an operator removed for good.
-bool IsMember(const GlobalState& state, const pb::RegisterServer::Store& store) {
-  if (state.store_ids.contains(store.uuid())) return true;
-  const auto former = state.former_stores.find(store.uuid());
-  return store.was_registered() && (former == state.former_stores.end() || former->second);
-}
-
-// A store forgets its earlier boots when it registers, so `record` proves nothing after that.
-bool IsRolledBack(const pb::StoreRecord& record, const SurveyedStore& store) {
-  return store.description.boot_id() != record.boot_id() &&
-         store.hints.incarnation() <= record.incarnation() &&
-         !IsStoreIntact(record, store.description, pb::Boot());
-}
 
 ServerId EnsureServer(GlobalState& state, const pb::RegisterServer& server) {
   if (const pb::ServerRecord* known = state.FindServer(server.name())) return known->id();
@@ -93,8 +75,20 @@ void CancelDrains(GlobalState& state) {
   }
 }
 
-void AddDiskEvidence(StoreId store, const SurveyedStore& surveyed, DiskEvidenceMap& disks) {
-  for (const DiskId id : surveyed.hints.deleted_disks()) disks[id].is_deleted = true;
+// An earlier recovery has omitted the replica, and its store has had no update since.
+bool IsDroppedByRecovery(const GlobalState& state, StoreId store, const SurveyedStore& surveyed,
+                         SegmentId id) {
+  const SegmentRecord* segment = state.FindSegment(id);
+  return segment != nullptr && segment->config.FindReplica(store) == nullptr &&
+         IsBeforeRecovery(
+             std::max(surveyed.description.last_update().epoch(), surveyed.hints.incarnation()),
+             segment->config.epoch);
+}
+
+void AddDiskEvidence(const GlobalState& state, const SurveyedStore& surveyed,
+                     DiskEvidenceMap& disks) {
+  const StoreId store = state.store_ids.at(surveyed.description.uuid());
+  for (const DiskId id : surveyed.inventory.deleted_disks()) disks[id].is_deleted = true;
   for (const std::string& bytes : surveyed.inventory.disks().records()) {
     pb::DiskRecord record;
     if (!record.ParseFromString(bytes)) continue;
@@ -102,34 +96,35 @@ void AddDiskEvidence(StoreId store, const SurveyedStore& surveyed, DiskEvidenceM
     if (record.epoch() > newest.epoch()) newest = std::move(record);
   }
   for (const pb::StoreInventory::Replica& replica : surveyed.inventory.replicas()) {
+    if (IsDroppedByRecovery(state, store, surveyed, Decode(replica.segment()))) continue;
     DiskEvidence& disk = disks[replica.segment().disk()];
+    disk.contradicts_state |= surveyed.contradicts_state;
     disk.layers = disk.layers.Intersect(Decode(replica.layers()));
-    disk.segments[replica.segment().index()].push_back({store, Decode(replica.progress())});
+    disk.segments[replica.segment().index()].push_back(
+        {.store = store,
+         .progress = Decode(replica.progress()),
+         .end_block = replica.end_block(),
+         .config = replica.has_config() ? std::optional(Decode(replica.config())) : std::nullopt,
+         .server = state.stores.at(store).record.server(),
+         .incarnation = surveyed.hints.incarnation()});
   }
+}
+
+StoreEvidence CollectStoreEvidence(const GlobalState& state, const SurveyedStores& stores,
+                                   Epoch fence_epoch, size_t device_count) {
+  const MissingStores missing = FindMissingStores(state, stores, device_count);
+  StoreEvidence evidence{.fence_epoch = fence_epoch, .missing_server_count = missing.server_count};
+  std::set<std::string> intact_servers;
+  for (const auto& [uuid, store] : stores) {
+    if (!missing.known_servers.contains(store.server.name())) {
+      intact_servers.insert(store.server.name());
+    }
+  }
+  evidence.intact_server_count = intact_servers.size();
+  return evidence;
 }
 
 }  // namespace
-
-std::vector<std::string> ListMissingStores(const GlobalState& state, const SurveyedStores& stores) {
-  std::vector<std::string> descriptions;
-  for (const auto& [id, store] : state.stores) {
-    const auto surveyed = stores.find(store.record.uuid());
-    const bool has_answered = surveyed != stores.end();
-    if (has_answered && !IsRolledBack(store.record, surveyed->second)) continue;
-    if (store.record.is_replaced() && !state.HoldsData(id)) continue;
-    descriptions.push_back(
-        fmt::format("device {} of {} {}", store.record.label(), state.GetServerOf(id).name(),
-                    has_answered ? "has older data than it acknowledged" : "does not answer"));
-  }
-  std::set<StoreId> later_ids;
-  for (const auto& [uuid, store] : stores) {
-    if (store.hints.store_id() > state.last_store_id) later_ids.insert(store.hints.store_id());
-  }
-  const size_t count = GetLastStoreId(state, stores) - state.last_store_id - later_ids.size();
-  if (count != 0)
-    descriptions.push_back(fmt::format("{} devices newer than the backup do not answer", count));
-  return descriptions;
-}
 
 Epoch ChooseFenceEpoch(const GlobalState& state, const SurveyedStores& stores) {
   Epoch highest_epoch = state.epoch;
@@ -139,32 +134,47 @@ Epoch ChooseFenceEpoch(const GlobalState& state, const SurveyedStores& stores) {
   return highest_epoch + kRecoveryEpochGap;
 }
 
-Status RebuildState(GlobalState& state, const SurveyedStores& stores, Epoch fence_epoch) {
-  StoreEvidence store_evidence{.fence_epoch = fence_epoch,
-                               .is_complete = ListMissingStores(state, stores).empty()};
-  state.epoch = fence_epoch + 1;
+Status RebuildState(GlobalState& state, SurveyedStores stores, Epoch fence_epoch,
+                    const StatedLayout& layout) {
+  PETAL_RETURN_IF_ERROR(CheckLaterMembers(state, stores));
+  PETAL_RETURN_IF_ERROR(ResolveForks(state, stores));
+  StoreEvidence store_evidence =
+      CollectStoreEvidence(state, stores, fence_epoch, layout.device_count);
+  const Epoch stale_epoch = std::exchange(state.epoch, fence_epoch + 1);
   // The stores' last updates may belong to terms that the stale state lacks.
   state.terms.clear();
   state.last_store_id = GetLastStoreId(state, stores);
   for (const auto& [id, store] : state.stores) {
-    const auto surveyed = stores.find(store.record.uuid());
-    if (surveyed == stores.end()) {
-      AbandonStore(state, store.record);
-    } else if (!IsRolledBack(store.record, surveyed->second)) {
-      store_evidence.trusted_since[id] = store.record.trusted_since();
-    }
+    if (!stores.contains(store.record.uuid())) AbandonStore(state, store.record);
   }
   CancelDrains(state);
   DiskEvidenceMap disks;
   std::set<uint64_t> serials(state.revoked_serials.begin(), state.revoked_serials.end());
   for (const auto& [uuid, store] : stores) {
-    if (!IsMember(state, store.description)) continue;
+    const pb::StoreRecord* record = FindStoreRecord(state, uuid);
+    const bool is_trusted = record == nullptr || !IsRolledBack(*record, store);
+    const Epoch trusted_since = record == nullptr ? 0 : record->trusted_since();
     PutSurveyedStore(state, store, fence_epoch);
-    state.feature_level = std::max(state.feature_level, store.hints.feature_level());
-    AddDiskEvidence(state.store_ids.at(uuid), store, disks);
+    const StoreId id = state.store_ids.at(uuid);
+    if (is_trusted) store_evidence.trusted_since[id] = trusted_since;
+    if (store.description.last_update().epoch() > stale_epoch)
+      store_evidence.later_stores.insert(id);
+    if (state.installation_id == 0) state.installation_id = store.description.installation_id();
+    state.feature_level =
+        std::max({state.feature_level, store.hints.feature_level(),
+                  state.installation_id == 0 ? kFeatureLevelV03 : kFeatureLevelV05});
+    AddDiskEvidence(state, store, disks);
     for (const uint64_t serial : store.inventory.revoked_serials()) {
       if (serials.insert(serial).second) state.revoked_serials.push_back(serial);
     }
+  }
+  for (const auto& [id, slot_count] : layout.slot_counts) {
+    const auto disk = disks.find(id);
+    if (disk == disks.end()) {
+      return absl::InvalidArgumentError(
+          fmt::format("--slots names disk {}, which no device has", id));
+    }
+    disk->second.stated_slot_count = slot_count;
   }
   return RebuildDisks(state, store_evidence, std::move(disks));
 }

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "metadata/recovery/backup.h"
+#include "metadata/recovery/member_selection.h"
 
 namespace petal {
 namespace {
@@ -34,7 +35,9 @@ void StoreSurvey::HandleRequest(Channel& channel, const pb::Request& request) {
     pb::RegisterServer server = request.register_server();
     server.clear_stores();
     for (const pb::RegisterServer::Store& store : request.register_server().stores()) {
-      if (store.has_failed() || stores_.contains(store.uuid())) continue;
+      if (stores_.contains(store.uuid())) continue;
+      silent_stores_[store.uuid()] = {server, store};
+      if (store.has_failed()) continue;
       if (pending_uuids_.insert(store.uuid()).second) tasks_.Spawn(AddStore({server, store}));
     }
   }
@@ -66,6 +69,7 @@ Task<> StoreSurvey::AddStore(SurveyedStore store) {
   if (!result.ok()) co_return;
   store.hints = result->recovery().hints();
   backups_.emplace(result->recovery().backup_chunk().epoch(), uuid);
+  silent_stores_.erase(uuid);
   stores_.emplace(uuid, std::move(store));
 }
 
@@ -83,15 +87,13 @@ Task<> StoreSurvey::LoadNewerBackup(GlobalState& state) {
   while (!backups_.empty() && backups_.rbegin()->first > state.epoch) {
     const std::string uuid = backups_.extract(std::prev(backups_.end())).value().second;
     StatusOr<GlobalState> backup = co_await LoadBackup(stores_.at(uuid));
-    if (!backup.ok()) continue;
+    if (!backup.ok() || !IsSameInstallation(state, *backup)) continue;
     MarkCovered("recovery.stored_backup");
     state = *std::move(backup);
   }
 }
 
-Task<Status> StoreSurvey::FenceStores(SurveyedStores& stores, Epoch fence_epoch) {
-  pb::RecoveryRequest action;
-  action.set_fence_epoch(fence_epoch);
+Task<Status> StoreSurvey::FetchInventories(SurveyedStores& stores, pb::RecoveryRequest action) {
   std::vector<Future<CallResult>> replies;
   for (const auto& [uuid, store] : stores) replies.push_back(CallStore(store, action));
   auto next_reply = replies.begin();
@@ -99,13 +101,30 @@ Task<Status> StoreSurvey::FenceStores(SurveyedStores& stores, Epoch fence_epoch)
     Future<CallResult>& reply = *next_reply++;
     CallResult result = co_await reply;
     if (!result.ok()) {
-      co_return absl::UnavailableError(fmt::format(
-          "cannot fence device {} of {}: {}; disks wait until this command is run again",
-          store.description.label(), store.server.name(), GetMessage(result.status())));
+      co_return absl::UnavailableError(fmt::format("cannot {} {}: {}",
+                                                   action.has_fence_epoch() ? "fence" : "list",
+                                                   store.GetName(), GetMessage(result.status())));
     }
-    store.inventory = std::move(*result->mutable_recovery()->mutable_inventory());
+    pb::RecoveryResponse& response = *result->mutable_recovery();
+    if (!response.has_inventory()) {
+      co_return absl::UnimplementedError(store.GetName() + " has returned no inventory");
+    }
+    store.inventory = std::move(*response.mutable_inventory());
+    store.inventory.mutable_deleted_disks()->MergeFrom(response.hints().deleted_disks());
   }
   co_return absl::OkStatus();
+}
+
+Task<Status> StoreSurvey::ListInventories(SurveyedStores& stores) {
+  pb::RecoveryRequest action;
+  action.set_list_inventory(true);
+  return FetchInventories(stores, std::move(action));
+}
+
+Task<Status> StoreSurvey::FenceStores(SurveyedStores& stores, Epoch fence_epoch) {
+  pb::RecoveryRequest action;
+  action.set_fence_epoch(fence_epoch);
+  return FetchInventories(stores, std::move(action));
 }
 
 }  // namespace petal

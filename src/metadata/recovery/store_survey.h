@@ -20,17 +20,21 @@ class StoreSurvey {
 
   // The working stores that have answered so far.
   const SurveyedStores& GetStores() const { return stores_; }
-  // Those that have registered, but not yet answered.
-  bool HasPendingStores() const { return !pending_uuids_.empty(); }
+  // Those that their servers have named, but that have failed or not yet answered.
+  const SurveyedStores& GetSilentStores() const { return silent_stores_; }
 
-  // Replaces `state` by the newest intact backup on those stores, if that is newer.
+  // Replaces `state` by the newest intact backup of its installation on those stores, if that is
+  // newer.
   Task<> LoadNewerBackup(GlobalState& state);
 
+  // Sets the inventory of each of `stores`. Returns Unimplemented if a server runs 0.4.0.
+  Task<Status> ListInventories(SurveyedStores& stores);
   // Fences each of `stores`, and sets its inventory.
   Task<Status> FenceStores(SurveyedStores& stores, Epoch fence_epoch);
 
  private:
   void HandleRequest(Channel& channel, const pb::Request& request);
+  Task<Status> FetchInventories(SurveyedStores& stores, pb::RecoveryRequest action);
   Task<> AddStore(SurveyedStore store);
   Task<StatusOr<GlobalState>> LoadBackup(const SurveyedStore& store);
   Future<CallResult> CallStore(const SurveyedStore& store, pb::RecoveryRequest action);
@@ -40,6 +44,7 @@ class StoreSurvey {
   ChannelListener listener_;
   std::map<std::string, std::shared_ptr<Channel>> channels_;
   SurveyedStores stores_;
+  SurveyedStores silent_stores_;
   std::set<std::string> pending_uuids_;
   // The epoch of each backup that has not been tried, and its store's UUID.
   std::set<std::pair<Epoch, std::string>> backups_;

@@ -3,49 +3,17 @@
 #include <gmock/gmock.h>
 
 #include "protocol/geometry.h"
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/recovery_scenario.h"
 
 namespace petal {
 namespace {
 
 using ::testing::HasSubstr;
 
-class MetadataRecoveryTest : public Scenario {
+class MetadataRecoveryTest : public RecoveryScenario {
  protected:
   explicit MetadataRecoveryTest(size_t storage_count = 4)
-      : Scenario({.storage_count = storage_count}) {}
-
-  MetadataNode& GetMetadata(size_t index) { return cluster_.GetMetadataNodes()[index]; }
-
-  void StopMetadata() {
-    for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
-  }
-
-  // Leaves `image` on metadata-0, and nothing on the others.
-  void DestroyMetadata(const MetadataNode::Image& image = {}) {
-    StopMetadata();
-    for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Wipe();
-    GetMetadata(0).RestoreImage(image);
-  }
-
-  // They lose their maps, and the gateways their watermarks.
-  void RestartServersAndGateways() {
-    for (StorageNode& node : cluster_.GetStorageNodes()) node.PowerOff();
-    for (GatewayNode& node : cluster_.GetGatewayNodes()) node.Kill();
-    for (StorageNode& node : cluster_.GetStorageNodes()) node.Start();
-    for (GatewayNode& node : cluster_.GetGatewayNodes()) node.Start();
-  }
-
-  void StartMetadata() {
-    for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
-    EXPECT_TRUE(simulation_.RunUntil([&] { return !GetGateway(0).ListDisks().empty(); }, 30s));
-  }
-
-  Status RecoverAndStart(const RecoveryOptions& options = {}) {
-    PETAL_RETURN_IF_ERROR(RunMetadataRecovery(cluster_, GetMetadata(0), options));
-    StartMetadata();
-    return absl::OkStatus();
-  }
+      : RecoveryScenario({.storage_count = storage_count}) {}
 };
 
 TEST_F(MetadataRecoveryTest, RunningGatewayContinuesAndEmptyMembersRejoin) {

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "metadata/leader/server_sessions.h"
+
+namespace petal {
+
+// Runs `handler`, which executes `request`. If the request changes the global state, its success is
+// withheld until a store confirms it, preferably one of the affected disk. That store has durably
+// applied the change, so a metadata recovery keeps it, and no recovery has replaced this group.
+Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor& monitor,
+                                     ServerSessions& sessions, pb::AdminRequest request,
+                                     Task<CallResult> handler);
+
+}  // namespace petal

@@ -1,0 +1,120 @@
+#include "metadata/recovery/config_rebuilder.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/coverage.h"
+
+namespace petal {
+namespace {
+
+// Returns whether the stale config shows that only missing or rolled-back stores had every write.
+bool HasLostWriteSet(const SegmentConfig& stale_config, const std::vector<StoredReplica>& replicas,
+                     const StoreEvidence& stores) {
+  const bool is_outdated = std::ranges::any_of(replicas, [&](const StoredReplica& replica) {
+    return replica.progress.join_epoch > stale_config.epoch;
+  });
+  if (is_outdated || !stale_config.has_owner) return false;
+  const auto is_trusted = [&](const ReplicaEntry& entry) {
+    const auto trusted_since = stores.trusted_since.find(entry.store);
+    return trusted_since != stores.trusted_since.end() &&
+           entry.incarnation >= trusted_since->second;
+  };
+  return std::ranges::none_of(stale_config.replicas, [&](const ReplicaEntry& entry) {
+    if (!entry.IsInWriteSet() || !is_trusted(entry)) return false;
+    const auto has_joined = [&](const StoredReplica& replica) {
+      return replica.store == entry.store && replica.progress.join_epoch == entry.join_epoch;
+    };
+    const auto is_joint_witness = [&](const ReplicaEntry& bypassed) {
+      return !bypassed.IsInWriteSet() && bypassed.join_epoch == entry.join_epoch &&
+             is_trusted(bypassed);
+    };
+    return entry.IsCurrent() || std::ranges::any_of(replicas, has_joined) ||
+           std::ranges::any_of(stale_config.replicas, is_joint_witness);
+  });
+}
+
+// Returns whether the server of `newest` may have been bypassed by a write set of missing stores,
+// under a config that is later than any known one.
+bool MayHaveUnseenWriteSet(const SegmentConfig& stale_config,
+                           const std::vector<StoredReplica>& replicas,
+                           const ReplicaProgress& newest, const StoreEvidence& stores) {
+  // The spare of such a write set would be on an intact server.
+  if (stores.IsComplete() || (stores.missing_server_count == 1 && stores.intact_server_count > 1)) {
+    return false;
+  }
+  std::set<ServerId> servers;
+  for (const StoredReplica& replica : replicas) {
+    if (stores.trusted_since.contains(replica.store) &&
+        replica.progress.last >= newest.acknowledged) {
+      servers.insert(replica.server);
+    }
+  }
+  if (servers.size() > 1) return false;
+  // A missing store can have become current only by joining the write set of this config.
+  const auto is_present = [&](const ReplicaEntry& entry) {
+    return !entry.IsInWriteSet() || (stores.trusted_since.contains(entry.store) &&
+                                     !stores.later_stores.contains(entry.store));
+  };
+  return stale_config.replicas.empty() || !std::ranges::all_of(stale_config.replicas, is_present);
+}
+
+// Returns whether `replica` was in the write set of every write that any of `replicas` has
+// received, so that those it lacks were never acknowledged.
+bool IsInLastWriteSet(const StoredReplica& replica, const SegmentConfig& stale_config,
+                      const std::vector<StoredReplica>& replicas) {
+  if (!replica.config || !replica.progress.IsComplete()) return false;
+  const SegmentConfig* last_config = &stale_config;
+  for (const StoredReplica& other : replicas) {
+    if (other.progress.acknowledged > replica.progress.last) return false;
+    if (!other.config && other.progress.last > replica.progress.last) return false;
+    if (other.config && other.config->epoch > last_config->epoch) last_config = &*other.config;
+  }
+  const ReplicaEntry* entry = last_config->FindReplica(replica.store);
+  return entry != nullptr && entry->state == ReplicaState::kCurrent &&
+         entry->incarnation >= replica.incarnation;
+}
+
+}  // namespace
+
+// No acknowledged write is above the highest position on any store. The replicas at that position
+// become a write set that has restarted, so an ordinary seal requires it of the next config.
+SegmentConfig RebuildConfig(const SegmentConfig& stale_config, const pb::DiskRecord& disk,
+                            const std::vector<StoredReplica>& replicas, bool is_lost,
+                            const StoreEvidence& stores) {
+  const ReplicaProgress& newest =
+      std::ranges::max_element(replicas, {}, [](const StoredReplica& replica) {
+        return std::pair(replica.progress.last, replica.progress.acknowledged);
+      })->progress;
+  const Version highest = std::max(stale_config.GetStartVersion(), newest.last);
+  const bool is_generation_known =
+      !stale_config.replicas.empty() && highest.generation == stale_config.generation;
+  SegmentConfig config{.epoch = stores.fence_epoch + 1,
+                       .generation = highest.generation,
+                       .reset_generation = stale_config.reset_generation,
+                       .has_owner = true};
+  // With an unknown base, no replica of an earlier generation may enter this one.
+  config.base = is_generation_known ? stale_config.base : config.GetStartVersion();
+  const bool may_lack_writes =
+      is_lost || (is_generation_known && HasLostWriteSet(stale_config, replicas, stores)) ||
+      MayHaveUnseenWriteSet(stale_config, replicas, newest, stores);
+  if (may_lack_writes) MarkCovered("recovery.doubtful_segment");
+  // No seal trusts an incarnation below the fence, so the segment then needs `disk recover`.
+  const Epoch incarnation = stores.fence_epoch - (may_lack_writes ? 1 : 0);
+  for (const StoredReplica& replica : replicas) {
+    const ReplicaProgress& progress = replica.progress;
+    const bool is_latest =
+        progress.last == newest.last || (newest.last < highest && progress.last >= config.base) ||
+        (stores.IsComplete() && IsInLastWriteSet(replica, stale_config, replicas));
+    config.replicas.push_back(
+        {replica.store, is_latest ? ReplicaState::kCurrent : ReplicaState::kOffline, incarnation});
+    // An older replica may hold a history that an operator gave up.
+    if (!is_generation_known && progress.IsComplete() &&
+        progress.last.generation >= disk.recovery_generation()) {
+      config.reset_generation = std::max(config.reset_generation, disk.recovery_generation());
+    }
+  }
+  return config;
+}
+
+}  // namespace petal

@@ -1,0 +1,96 @@
+#include "metadata/recovery/missing_stores.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "metadata/commands/membership_commands.h"
+#include "metadata/store_relation.h"
+
+namespace petal {
+namespace {
+
+// At feature level 0, a leader of 0.3.0 may have added stores that no other store has recorded.
+bool IsLastStoreIdKnown(const GlobalState& state, const SurveyedStores& members) {
+  if (state.feature_level >= kFeatureLevelV04) return true;
+  pb::EpochStamp newest;
+  std::set<uint64_t> recorded_terms;
+  for (const auto& [uuid, store] : members) {
+    if (store.hints.feature_level() >= kFeatureLevelV04) return true;
+    const pb::EpochStamp& stamp = store.description.last_update();
+    if (stamp.epoch() > newest.epoch()) newest = stamp;
+    if (stamp.epoch() != 0 && stamp.epoch() == store.hints.epoch()) {
+      recorded_terms.insert(stamp.term_id());
+    }
+  }
+  if (state.last_store_id != 0 && state.epoch >= newest.epoch()) return true;
+  return recorded_terms.contains(newest.term_id());
+}
+
+// Counts the stores that joined after `state` and are not in `members`.
+size_t CountMissingLaterStores(const GlobalState& state, const SurveyedStores& members) {
+  std::set<StoreId> later_ids;
+  size_t unnumbered_count = 0;
+  for (const auto& [uuid, store] : members) {
+    const StoreId id = store.hints.store_id();
+    if (id > state.last_store_id) later_ids.insert(id);
+    if (id == 0 && ClassifyStore(state, store.description) != StoreRelation::kMember) {
+      ++unnumbered_count;
+    }
+  }
+  const size_t later_count = GetLastStoreId(state, members) - state.last_store_id;
+  return later_count - std::min(later_count, later_ids.size() + unnumbered_count);
+}
+
+}  // namespace
+
+MissingStores FindMissingStores(const GlobalState& state, const SurveyedStores& members,
+                                size_t device_count) {
+  MissingStores missing;
+  size_t accounted_count = members.size();
+  for (const auto& [id, store] : state.stores) {
+    const auto surveyed = members.find(store.record.uuid());
+    const bool has_answered = surveyed != members.end();
+    if (has_answered && !IsRolledBack(store.record, surveyed->second)) continue;
+    if (store.record.is_replaced() && !state.HoldsData(id)) continue;
+    if (!has_answered) ++accounted_count;
+    missing.known_servers.insert(state.GetServerOf(id).name());
+    missing.descriptions.push_back(
+        fmt::format("device {} of {} {}", store.record.label(), state.GetServerOf(id).name(),
+                    has_answered ? "has older data than it acknowledged" : "does not answer"));
+  }
+  const size_t later_count = CountMissingLaterStores(state, members);
+  missing.server_count = missing.known_servers.size() + later_count;
+  accounted_count += later_count;
+  if (later_count != 0) {
+    missing.descriptions.push_back(
+        fmt::format("{} devices newer than the backup do not answer", later_count));
+  }
+  if (device_count > accounted_count) {
+    missing.server_count += device_count - accounted_count;
+    missing.descriptions.push_back(
+        fmt::format("only {} of {} devices answer", members.size(), device_count));
+  } else if (device_count == 0 && !IsLastStoreIdKnown(state, members)) {
+    missing.server_count = std::numeric_limits<size_t>::max();
+    missing.descriptions.push_back(fmt::format(
+        "{} devices answer, and only --device-count can tell whether a cluster of 0.3.0 has more",
+        members.size()));
+  }
+  return missing;
+}
+
+StoreId GetLastStoreId(const GlobalState& state, const SurveyedStores& members) {
+  StoreId last_id = state.last_store_id;
+  for (const auto& [uuid, store] : members) {
+    last_id = std::max({last_id, store.hints.store_id(), store.hints.last_store_id()});
+  }
+  return last_id;
+}
+
+// A store forgets its earlier boots when it registers, so `record` proves nothing after that.
+bool IsRolledBack(const pb::StoreRecord& record, const SurveyedStore& store) {
+  return store.description.boot_id() != record.boot_id() &&
+         store.hints.incarnation() <= record.incarnation() &&
+         !IsStoreIntact(record, store.description, pb::Boot());
+}
+
+}  // namespace petal

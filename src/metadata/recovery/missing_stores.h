@@ -1,0 +1,27 @@
+#pragma once
+
+#include "metadata/global_state.h"
+#include "metadata/recovery/surveyed_store.h"
+
+namespace petal {
+
+// The stores that may hold data but have not answered, and those that were rolled back.
+struct MissingStores {
+  std::vector<std::string> descriptions;
+  // The names of their servers, as far as the state lists them.
+  std::set<std::string> known_servers;
+  // An upper bound on the number of all their servers.
+  size_t server_count = 0;
+};
+
+// `device_count` is the operator's count of the cluster's devices, or 0.
+MissingStores FindMissingStores(const GlobalState& state, const SurveyedStores& members,
+                                size_t device_count);
+
+// Returns the highest store identifier that the cluster is known to have assigned.
+StoreId GetLastStoreId(const GlobalState& state, const SurveyedStores& members);
+
+// Returns whether `store` has older data than `record` shows.
+bool IsRolledBack(const pb::StoreRecord& record, const SurveyedStore& store);
+
+}  // namespace petal

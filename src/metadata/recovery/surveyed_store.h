@@ -1,0 +1,58 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/identifiers.h"
+#include "protocol/messages.pb.h"
+
+namespace petal {
+
+// A recovery advances the epoch by this much, beyond every epoch that the former group can issue.
+inline constexpr Epoch kRecoveryEpochGap = Epoch{1} << 32;
+
+// Returns whether a recovery lies between the two epochs.
+constexpr bool IsBeforeRecovery(Epoch epoch, Epoch later_epoch) {
+  return epoch + kRecoveryEpochGap / 2 <= later_epoch;
+}
+
+// A store that has answered during a recovery.
+struct SurveyedStore {
+  // Without `stores`.
+  pb::RegisterServer server;
+  pb::RegisterServer::Store description;
+  pb::RecoveryHints hints;
+  // Empty until the store has listed its content.
+  pb::StoreInventory inventory;
+  // It has followed another history than the stale state. Set by ResolveForks.
+  bool contradicts_state = false;
+
+  std::string GetName() const {
+    return fmt::format("device {} of {}", description.label(), server.name());
+  }
+
+  std::set<DiskId> ListStoredDisks() const {
+    std::set<DiskId> ids;
+    for (const auto& replica : inventory.replicas()) ids.insert(replica.segment().disk());
+    return ids;
+  }
+};
+
+// By UUID.
+using SurveyedStores = std::map<std::string, SurveyedStore>;
+
+// Joins the first few of `descriptions` for an error message.
+inline std::string JoinDescriptions(std::vector<std::string> descriptions) {
+  constexpr size_t kMaxListedCount = 8;
+  if (const size_t count = descriptions.size(); count > kMaxListedCount) {
+    descriptions.resize(kMaxListedCount);
+    descriptions.push_back(fmt::format("and {} more", count - kMaxListedCount));
+  }
+  return fmt::format("{}", fmt::join(descriptions, ", "));
+}
+
+}  // namespace petal

@@ -1,0 +1,55 @@
+#include "storage/store_inventory.h"
+
+#include <algorithm>
+
+#include "protocol/conversions.h"
+#include "storage/replica.h"
+
+namespace petal {
+namespace {
+
+// Entering a generation changes the version, but not the content.
+Version FindContentVersion(const BlockStore& blocks, SegmentId segment) {
+  const ReplicaProgress& progress = blocks.GetProgress(segment);
+  if (progress.last.sequence != 0) return progress.last;
+  const auto& changes = blocks.GetChanges(segment);
+  const auto write = std::find_if(changes.rbegin(), changes.rend(), [](const Change& change) {
+    return change.kind != ChangeKind::kRepair && change.version.sequence != 0;
+  });
+  const Version last_write = write == changes.rend() ? Version() : write->version;
+  return std::min(progress.last, std::max({last_write, progress.horizon, progress.run_start}));
+}
+
+uint64_t FindEndBlock(const BlockStore& blocks, SegmentId segment) {
+  uint64_t low = 0;
+  for (uint64_t high = kSegmentBlockLimit; low < high;) {
+    const uint64_t middle = low + (high - low) / 2;
+    const BlockStore::RangeEnd prefix =
+        blocks.FindRangeEnd(segment, {middle, high}, Tombstones::kHidingData, 1);
+    if (prefix.record_count == 0 && prefix.end == high) {
+      high = middle;
+    } else {
+      low = middle + 1;
+    }
+  }
+  return low;
+}
+
+}  // namespace
+
+pb::StoreInventory::Replica DescribeStoredReplica(LocalStore& store, SegmentId segment) {
+  const BlockStore& blocks = store.GetBlocks();
+  pb::StoreInventory::Replica description;
+  *description.mutable_segment() = Encode(segment);
+  *description.mutable_progress() = Encode(blocks.GetProgress(segment));
+  *description.mutable_layers() = Encode(blocks.GetLayers(segment));
+  *description.mutable_content_version() = Encode(FindContentVersion(blocks, segment));
+  description.set_end_block(FindEndBlock(blocks, segment));
+  const Replica* replica = store.FindReplica(segment);
+  if (replica != nullptr && !replica->IsSealed()) {
+    EncodeInto(replica->GetView().config, *description.mutable_config());
+  }
+  return description;
+}
+
+}  // namespace petal

@@ -1,0 +1,186 @@
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/recovery_scenario.h"
+
+namespace petal {
+namespace {
+
+using ::testing::HasSubstr;
+
+// All metadata servers are restored from old images, and so start a second history.
+class MetadataForkTest : public RecoveryScenario {
+ protected:
+  MetadataForkTest() : RecoveryScenario({}, /*slot_count=*/2) {}
+
+  void SaveImages() {
+    simulation_.RunFor(200ms);
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) images_.push_back(node.SaveImage());
+  }
+
+  void StartFromImages() {
+    cluster_.GetAgreementChecker().ForgetChosenValues();
+    for (size_t index = 0; index < images_.size(); ++index) {
+      GetMetadata(index).RestoreImage(images_[index]);
+      GetMetadata(index).Start();
+    }
+  }
+
+  void PowerOffCluster() {
+    for (SimulatedNode* node : cluster_.ListNodes()) node->PowerOff();
+  }
+
+  // The restored state hands the disk over to a replica that lacks the last write.
+  void PromoteStaleReplica() {
+    stale_ = ListReplicas("current").front();
+    SaveImages();
+    stale_->Kill();
+    ASSERT_OK(WriteDisk());
+    PowerOffCluster();
+    StartFromImages();
+    stale_->Start();
+    GetGateway(0).Start();
+    simulation_.RunFor(8s);
+    ASSERT_THAT(ListReplicas("current"), ::testing::ElementsAre(stale_));
+  }
+
+  void StartAllAndExpectHalt() {
+    for (SimulatedNode* node : cluster_.ListNodes()) node->Start();
+    simulation_.RunFor(5s);
+    ASSERT_THAT(GetMessage(cluster_.CallAdmin("get_status").status()),
+                HasSubstr("metadata recover"));
+    DestroyMetadata(GetMetadata(0).SaveImage());
+  }
+
+  void ReadFromEachReplica() {
+    for (StorageNode& node : cluster_.GetStorageNodes()) {
+      ASSERT_OK(cluster_.WaitUntilHealthy());
+      node.Kill();
+      ASSERT_OK(ReadDisk());
+      node.Start();
+    }
+  }
+
+  StorageNode* stale_ = nullptr;
+
+ private:
+  std::vector<MetadataNode::Image> images_;
+};
+
+TEST_F(MetadataForkTest, RollbackPastARecentSnapshotIsDetected) {
+  SaveImages();
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'daily'"));
+  ASSERT_OK(WriteDisk());
+  PowerOffCluster();
+  StartFromImages();
+  ASSERT_NO_FATAL_FAILURE(StartAllAndExpectHalt());
+  ASSERT_OK(RecoverAndStart());
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(MetadataForkTest, RecoveryKeepsTheWritesOfTheOriginalHistory) {
+  ASSERT_NO_FATAL_FAILURE(PromoteStaleReplica());
+  ASSERT_NO_FATAL_FAILURE(StartAllAndExpectHalt());
+  ASSERT_OK(RecoverAndStart());
+  ReadFromEachReplica();
+}
+
+TEST_F(MetadataForkTest, RepeatedRecoveryWithoutAStateKeepsTheWritesOfTheOriginalHistory) {
+  ASSERT_NO_FATAL_FAILURE(PromoteStaleReplica());
+  ASSERT_NO_FATAL_FAILURE(StartAllAndExpectHalt());
+  DestroyMetadata();
+  ASSERT_OK(RunMetadataRecovery(cluster_, GetMetadata(0)));
+  ASSERT_OK(RecoverAndStart());
+  ReadFromEachReplica();
+}
+
+TEST_F(MetadataForkTest, RecoveryRefusesToChooseBetweenTwoChangedCopiesOfADisk) {
+  stale_ = ListReplicas("current").front();
+  SaveImages();
+  stale_->Kill();
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'original'"));
+  ASSERT_OK(WriteDisk());
+  PowerOffCluster();
+  StartFromImages();
+  stale_->Start();
+  GetGateway(0).Start();
+  simulation_.RunFor(8s);
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'restored'"));
+  ASSERT_NO_FATAL_FAILURE(StartAllAndExpectHalt());
+  ASSERT_THAT(GetMessage(RecoverAndStart({.accepts_data_loss = true})), HasSubstr("two histories"));
+  stale_->Kill();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  ASSERT_OK(ReadDisk());
+  EXPECT_THAT(cluster_.CallAdmin("show_disk", "name: 'disk'").value().DebugString(),
+              HasSubstr("original"));
+}
+
+TEST_F(MetadataForkTest, RunningGatewayDoesNotFollowTheRestoredHistory) {
+  stale_ = ListReplicas("current").front();
+  SaveImages();
+  stale_->Kill();
+  ASSERT_OK(WriteDisk());
+  StopMetadata();
+  for (StorageNode& node : cluster_.GetStorageNodes()) node.Kill();
+  StartFromImages();
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_OK(
+        cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kDiskSize)));
+  }
+  stale_->Start();
+  simulation_.RunFor(10s);
+  EXPECT_FALSE(cluster_.CallAdmin("get_status").value().status().gateways(0).connected());
+  EXPECT_EQ(ReadDisk().code(), StatusCode::kDeadlineExceeded);
+}
+
+using CommandDurabilityTest = RecoveryScenario;
+
+TEST_F(CommandDurabilityTest, FormerMajorityAcknowledgesNoCommand) {
+  StopMetadata();
+  ASSERT_OK(RunMetadataRecovery(cluster_, GetMetadata(0)));
+  for (const StorageNode& node : cluster_.GetStorageNodes()) cluster_.PartitionFromMetadata(node);
+  GetMetadata(1).Start();
+  GetMetadata(2).Start();
+  EXPECT_FALSE(cluster_.CallAdmin("resize_disk", "name: 'disk' size_bytes: 4194304").ok());
+}
+
+TEST_F(CommandDurabilityTest, AcknowledgedCommandSurvivesTheLossOfEveryMetadataServer) {
+  for (const StorageNode& node : cluster_.GetStorageNodes()) {
+    network_.SetLinkLatency(cluster_.FindLeader()->GetName(), node.GetName(), 10ms);
+  }
+  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'new' size_bytes: 4096"));
+  DestroyMetadata();
+  RestartServersAndGateways();
+  ASSERT_OK(RecoverAndStart());
+  ASSERT_OK(cluster_.CallAdmin("show_disk", "name: 'new'"));
+}
+
+TEST_F(CommandDurabilityTest, RevocationSurvivesTheLossOfEveryMetadataServer) {
+  ASSERT_OK(cluster_.CallAdmin("revoke_credentials", "serials: 123456"));
+  DestroyMetadata();
+  RestartServersAndGateways();
+  ASSERT_OK(RecoverAndStart());
+  EXPECT_THAT(cluster_.CallAdmin("list_revocations").value().revoked_serials(),
+              ::testing::ElementsAre(123456));
+}
+
+TEST_F(CommandDurabilityTest, ManyDeletionsSurviveAlthoughOneServerMissedThem) {
+  constexpr int kDiskCount = 40;
+  for (int index = 0; index < kDiskCount; ++index) {
+    ASSERT_OK(cluster_.CallAdmin(
+        "create_disk", fmt::format("name: 'disk-{}' size_bytes: 4096 slot_count: 4", index)));
+  }
+  ASSERT_OK(cluster_.WaitForMark("metadata.backup_written"));
+  GetStorage(3).Kill();
+  for (int index = 0; index < kDiskCount; ++index) {
+    ASSERT_OK(cluster_.CallAdmin("delete_disk", fmt::format("name: 'disk-{}'", index)));
+  }
+  simulation_.RunFor(1s);
+  DestroyMetadata();
+  RestartServersAndGateways();
+  ASSERT_OK(RecoverAndStart());
+  EXPECT_EQ(cluster_.CallAdmin("list_disks").value().disks_size(), 1);
+}
+
+}  // namespace
+}  // namespace petal
