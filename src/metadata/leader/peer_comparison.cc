@@ -89,15 +89,16 @@ std::shared_ptr<SpeedTest> PeerComparison::StartTest(const TestTarget& target, C
   return test;
 }
 
-Task<PeerComparison::Verdict> PeerComparison::RunTest(TestTarget target) {
+Task<PeerComparison::Verdict> PeerComparison::RunTest(TestTarget target, Duration max_limit) {
   const ServerSession* session = sessions_.FindSession(target.address);
   if (session == nullptr) co_return Verdict::kInconclusive;
   const std::shared_ptr<SpeedTest> test =
       StartTest(target, *session->channel, MakeTestRequest(target.store), [](const Status&) {});
-  co_return co_await Compare(test);
+  co_return co_await Compare(test, max_limit);
 }
 
-Task<PeerComparison::Verdict> PeerComparison::Compare(std::shared_ptr<SpeedTest> test) {
+Task<PeerComparison::Verdict> PeerComparison::Compare(std::shared_ptr<SpeedTest> test,
+                                                      Duration max_limit) {
   const double tolerance = test->target.is_bypassed && test->target.store != 0 ? 0.5 : 1;
   EventLoop& loop = context_.node.loop;
   // Most suspects answer in the first half of the timeout, and then cost their peers nothing.
@@ -110,7 +111,8 @@ Task<PeerComparison::Verdict> PeerComparison::Compare(std::shared_ptr<SpeedTest>
   if (reference && load_factor) {
     const double factor =
         tolerance * kLateFactor * std::max(1.0, *load_factor / reference->load_factor);
-    const Duration limit = std::max(half_timeout, ScaleDuration(reference->latency, factor));
+    const Duration limit =
+        std::max(half_timeout, std::min(max_limit, ScaleDuration(reference->latency, factor)));
     co_await WaitForResult(loop, *test, start_time + limit - loop.GetTime());
     if (!test->result) co_return Verdict::kLate;
   }

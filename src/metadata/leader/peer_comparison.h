@@ -52,9 +52,10 @@ class PeerComparison {
 
   // The test is late if it lasts longer than the timeout, and kLateFactor times as long as that of
   // most peers.
-  Task<Verdict> Compare(std::shared_ptr<SpeedTest> test);
+  Task<Verdict> Compare(std::shared_ptr<SpeedTest> test, Duration max_limit = Duration::max());
   // Starts a test on the session of `target`, and compares it.
-  Task<Verdict> RunTest(TestTarget target);
+  // A long queue extends the time allowed to the target to at most `max_limit`.
+  Task<Verdict> RunTest(TestTarget target, Duration max_limit = Duration::max());
 
   Duration GetTimeout(const TestTarget& target);
 

@@ -69,8 +69,11 @@ void StragglerPolicy::HandleLateTarget(const TestTarget& target) {
 }
 
 void StragglerPolicy::SuspectDevice(const TestTarget& target) {
-  if (!tested_devices_.contains(target.store) && MayBypass(target))
+  if (tested_devices_.contains(target.store)) {
+    reported_devices_.insert(target.store);
+  } else if (MayBypass(target)) {
     tasks_.Spawn(TestDevice(target));
+  }
 }
 
 Task<bool> StragglerPolicy::PassesTests(TestTarget target, int test_count) {
@@ -86,16 +89,24 @@ Task<> StragglerPolicy::TestDevice(TestTarget target) {
   // The queue of a slow device grows, and with it the limit of each further test.
   const Time deadline = context_.GetTime() + context_.node.GetTiming().probe_timeout;
   bool is_late = true;
+  bool is_inconclusive = false;
+  Duration max_limit = Duration::max();
   for (int count = 0; is_late && count < kConclusiveCount && context_.GetTime() < deadline;
        ++count) {
-    const Verdict verdict = co_await comparison_.RunTest(target);
+    const Time start_time = context_.GetTime();
+    const Verdict verdict = co_await comparison_.RunTest(target, max_limit);
     is_late = verdict == Verdict::kLate;
+    is_inconclusive = verdict == Verdict::kInconclusive;
+    max_limit =
+        std::max(2 * (context_.GetTime() - start_time), context_.node.GetTiming().probe_timeout);
   }
   if (!is_late) MarkCovered("metadata.slowness_unconfirmed");
   if (is_late && MayBypass(target)) HandleLateTarget(target);
   // Gateways report an overloaded device all the time, and each test adds to its load.
   co_await Sleep(context_.node.loop, context_.node.GetTiming().heartbeat_interval);
   tested_devices_.erase(target.store);
+  // A gateway repeats its report only after up to 1 s.
+  if (reported_devices_.erase(target.store) != 0 && is_inconclusive) SuspectDevice(target);
 }
 
 Task<> StragglerPolicy::WaitForRecovery(TestTarget target, std::vector<StoreId> stores,

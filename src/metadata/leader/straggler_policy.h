@@ -49,6 +49,8 @@ class StragglerPolicy {
   ServerId last_late_server_ = 0;
   int late_count_ = 0;
   std::set<StoreId> tested_devices_;
+  // Those of `tested_devices_` that were reported again since their test began.
+  std::set<StoreId> reported_devices_;
   TaskScope tasks_;
 };
 
