@@ -163,8 +163,6 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
     const bool is_lost = !has_stored_replica && may_have_data;
     segment = {RebuildConfig(segment.config, record, replicas, is_lost, stores)};
   }
-  // An earlier `disk recover` does not cover the segments that are lost now.
-  record.clear_recovery_generation();
   for (const std::string& name : disk.ListGateways()) {
     pb::GatewayRecord& gateway = state.gateways[name];
     gateway.set_name(name);

@@ -100,26 +100,37 @@ Task<StatusOr<SurveyedStores>> WaitForStores(EventLoop& loop, StoreSurvey& surve
           fmt::format("--device-count is {}, but {} devices answer", device_count, members.size()));
     }
     std::vector<std::string> missing = DescribeMissingStores(state, survey, members, device_count);
-    if (!members.empty() && missing.empty()) co_return members;
-    if (loop.GetTime() - start_time < options.timeout) continue;
-    if (members.empty())
+    const bool is_complete = !members.empty() && missing.empty();
+    if (!is_complete && loop.GetTime() - start_time < options.timeout) continue;
+    if (members.empty()) {
       co_return absl::FailedPreconditionError(
           "no storage server has connected with a device of this cluster");
-    if (options.accepts_data_loss) co_return members;
-    co_return absl::FailedPreconditionError(fmt::format(
-        "{}; the newest writes may be missing, so start every storage server with its latest data, "
-        "or pass --accept-data-loss",
-        JoinDescriptions(std::move(missing))));
+    }
+    if (!is_complete && !options.accepts_data_loss) {
+      co_return absl::FailedPreconditionError(fmt::format(
+          "{}; the newest writes may be missing, so start every storage server with its latest "
+          "data, or pass --accept-data-loss",
+          JoinDescriptions(std::move(missing))));
+    }
+    PETAL_CO_RETURN_IF_ERROR(co_await survey.ListInventories(members));
+    std::vector<uint64_t> serials;
+    for (const auto& [uuid, store] : members) {
+      const auto& revoked = store.inventory.revoked_serials();
+      serials.insert(serials.end(), revoked.begin(), revoked.end());
+    }
+    if (!survey.RevokeCredentials(serials)) co_return members;
   }
 }
 
-// Finds the reasons for a refusal while the stores still serve. A server of 0.4.0 prevents that.
-Task<Status> CheckRebuild(StoreSurvey& survey, GlobalState state, SurveyedStores stores,
-                          Epoch fence_epoch, const StatedLayout& layout) {
-  const Status status = co_await survey.ListInventories(stores);
-  if (absl::IsUnimplemented(status)) co_return absl::OkStatus();
-  PETAL_CO_RETURN_IF_ERROR(status);
-  co_return RebuildState(state, std::move(stores), fence_epoch, layout);
+// Finds the reasons for a refusal while the stores still serve.
+Status CheckRebuild(const GlobalState& state, const SurveyedStores& stores, Epoch fence_epoch,
+                    const StatedLayout& layout) {
+  const auto has_inventory = [](const auto& entry) {
+    return entry.second.inventory.boot_id() != 0;
+  };
+  if (!std::ranges::all_of(stores, has_inventory)) return absl::OkStatus();
+  PETAL_ASSIGN_OR_RETURN(GlobalState copy, RestoreState(SaveState(state)));
+  return RebuildState(copy, stores, fence_epoch, layout);
 }
 
 }  // namespace
@@ -145,9 +156,7 @@ Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& networ
 
   const Epoch source_epoch = state.epoch;
   const Epoch fence_epoch = ChooseFenceEpoch(state, stores);
-  PETAL_CO_ASSIGN_OR_RETURN(GlobalState state_copy, RestoreState(SaveState(state)));
-  PETAL_CO_RETURN_IF_ERROR(
-      co_await CheckRebuild(survey, std::move(state_copy), stores, fence_epoch, options.layout));
+  PETAL_CO_RETURN_IF_ERROR(CheckRebuild(state, stores, fence_epoch, options.layout));
   PETAL_CO_RETURN_IF_ERROR(co_await CheckNoLeader(finder));
   Status status = co_await survey.FenceStores(stores, fence_epoch);
   if (member.get_unix_time_ms) state.command_time_ms = member.get_unix_time_ms();

@@ -36,9 +36,10 @@ void StoreSurvey::HandleRequest(Channel& channel, const pb::Request& request) {
     server.clear_stores();
     for (const pb::RegisterServer::Store& store : request.register_server().stores()) {
       if (stores_.contains(store.uuid())) continue;
-      silent_stores_[store.uuid()] = {server, store};
+      const SurveyedStore& surveyed =
+          silent_stores_[store.uuid()] = {server, store, channel.GetPeerSerial()};
       if (store.has_failed()) continue;
-      if (pending_uuids_.insert(store.uuid()).second) tasks_.Spawn(AddStore({server, store}));
+      if (pending_uuids_.insert(store.uuid()).second) tasks_.Spawn(AddStore(surveyed));
     }
   }
   channel.Respond(request.id(), absl::UnavailableError("the metadata is being recovered"));
@@ -86,11 +87,22 @@ Task<StatusOr<GlobalState>> StoreSurvey::LoadBackup(const SurveyedStore& store) 
 Task<> StoreSurvey::LoadNewerBackup(GlobalState& state) {
   while (!backups_.empty() && backups_.rbegin()->first > state.epoch) {
     const std::string uuid = backups_.extract(std::prev(backups_.end())).value().second;
+    if (!stores_.contains(uuid)) continue;
     StatusOr<GlobalState> backup = co_await LoadBackup(stores_.at(uuid));
     if (!backup.ok() || !IsSameInstallation(state, *backup)) continue;
     MarkCovered("recovery.stored_backup");
     state = *std::move(backup);
+    RevokeCredentials(state.revoked_serials);
   }
+}
+
+bool StoreSurvey::RevokeCredentials(std::span<const uint64_t> serials) {
+  node_.revocations.Add(serials);
+  const auto is_revoked = [this](const auto& entry) {
+    return node_.revocations.GetSerials().contains(entry.second.serial);
+  };
+  std::erase_if(silent_stores_, is_revoked);
+  return std::erase_if(stores_, is_revoked) != 0;
 }
 
 Task<Status> StoreSurvey::FetchInventories(SurveyedStores& stores, pb::RecoveryRequest action) {
@@ -106,9 +118,6 @@ Task<Status> StoreSurvey::FetchInventories(SurveyedStores& stores, pb::RecoveryR
                                                    store.GetName(), GetMessage(result.status())));
     }
     pb::RecoveryResponse& response = *result->mutable_recovery();
-    if (!response.has_inventory()) {
-      co_return absl::UnimplementedError(store.GetName() + " has returned no inventory");
-    }
     store.inventory = std::move(*response.mutable_inventory());
     store.inventory.mutable_deleted_disks()->MergeFrom(response.hints().deleted_disks());
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <span>
 #include <string>
 
 #include "metadata/recovery/state_rebuilder.h"
@@ -27,7 +28,11 @@ class StoreSurvey {
   // newer.
   Task<> LoadNewerBackup(GlobalState& state);
 
-  // Sets the inventory of each of `stores`. Returns Unimplemented if a server runs 0.4.0.
+  // Refuses the credentials with `serials`, and forgets the stores of servers that used one.
+  // Returns whether there were such stores.
+  bool RevokeCredentials(std::span<const uint64_t> serials);
+
+  // Sets the inventory of each of `stores`, unless its server runs 0.4.0.
   Task<Status> ListInventories(SurveyedStores& stores);
   // Fences each of `stores`, and sets its inventory.
   Task<Status> FenceStores(SurveyedStores& stores, Epoch fence_epoch);

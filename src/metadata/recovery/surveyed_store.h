@@ -25,6 +25,8 @@ struct SurveyedStore {
   // Without `stores`.
   pb::RegisterServer server;
   pb::RegisterServer::Store description;
+  // Of its server's credential.
+  uint64_t serial = 0;
   pb::RecoveryHints hints;
   // Empty until the store has listed its content.
   pb::StoreInventory inventory;

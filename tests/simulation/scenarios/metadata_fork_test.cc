@@ -164,6 +164,13 @@ TEST_F(CommandDurabilityTest, RevocationSurvivesTheLossOfEveryMetadataServer) {
               ::testing::ElementsAre(123456));
 }
 
+TEST_F(CommandDurabilityTest, RevokedStorageServerTakesNoPartInARecovery) {
+  const uint64_t serial = network_.GetIdentity("storage-0").serial;
+  ASSERT_OK(cluster_.CallAdmin("revoke_credentials", fmt::format("serials: {}", serial)));
+  DestroyMetadata();
+  EXPECT_THAT(GetMessage(RecoverAndStart()), HasSubstr("not answer"));
+}
+
 TEST_F(CommandDurabilityTest, ManyDeletionsSurviveAlthoughOneServerMissedThem) {
   constexpr int kDiskCount = 40;
   for (int index = 0; index < kDiskCount; ++index) {
