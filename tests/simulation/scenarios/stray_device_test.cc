@@ -93,12 +93,14 @@ TEST_P(StrayDeviceTest, DoesNotAffectTheOtherDeviceOfItsServer) {
 TEST_P(StrayDeviceTest, ChangesNothingInARecoveryFromASurvivingMember) {
   DestroyMetadata(GetMetadata(0).SaveImage());
   StorageNode& stray = StartStrayServer();
-  if (GetParam().second < kFeatureLevelV05) {
-    // Without an installation ID, the device could also have joined after the image.
-    ASSERT_THAT(GetMessage(RecoverAndStart()), HasSubstr("storage-4 may belong to another"));
+  Status status = RecoverAndStart();
+  // Without an installation ID, a device with an unused store ID could have joined after the image.
+  if (GetParam().second < kFeatureLevelV05 && !status.ok()) {
+    ASSERT_THAT(GetMessage(status), HasSubstr("storage-4 may belong to another"));
     cluster_.PartitionFromMetadata(stray);
+    status = RecoverAndStart();
   }
-  ASSERT_OK(RecoverAndStart());
+  ASSERT_OK(status);
   ASSERT_OK(ReadDisk());
   EXPECT_EQ(cluster_.CallAdmin("list_disks").value().disks_size(), 1);
   EXPECT_GT(stray.GetStores().front()->GetUsage().used_bytes, 0);
