@@ -57,8 +57,7 @@ inline list_missed_blocks(s, source) {
   :: PROGRESS(s).gap_watermark == PROGRESS(s).run_start
   :: PROGRESS(s).gap_watermark != PROGRESS(s).run_start && !WITHOUT_horizon_check &&
      delta_start < MAX(PROGRESS(source).horizon, PROGRESS(s).horizon) ->
-    PROGRESS(s).uncopied_blocks = ALL_BLOCKS;
-    raise_horizon(s, PROGRESS(s).run_start)
+    PROGRESS(s).uncopied_blocks = ALL_BLOCKS
   :: else ->
     FOR_BLOCKS(block) {
       if
@@ -114,7 +113,12 @@ inline install_block(s) {
     replicas[s].sync_blocks = replicas[s].sync_blocks & ~BIT(block);
     if
     :: replicas[s].sync_phase == SYNC_DELTA -> log_repair(s, block); replicas[s].delta_cursor = 1
-    :: else -> PROGRESS(s).uncopied_blocks = replicas[s].sync_blocks
+    :: else ->
+      PROGRESS(s).uncopied_blocks = replicas[s].sync_blocks;
+      if
+      :: PROGRESS(s).uncopied_blocks == 0 -> raise_horizon(s, PROGRESS(s).run_start)
+      :: else
+      fi
     fi;
     replicas[s].batch_position = 0;
     replicas[s].batch_value = 0;

@@ -218,7 +218,7 @@ bool StoreState::ApplyInstall(ByteReader& reader, Replica& replica, FreeQueue& f
   }
   replica.index.EraseHidden(blocks, replica.layers, freed);
   if ((flags & kLogChangeFlag) != 0) {
-    replica.changes.push_back({replica.progress.last, blocks, 0, ChangeKind::kRepair});
+    replica.changes.push_back({replica.progress.last, blocks, layers.begin, ChangeKind::kRepair});
   }
   return true;
 }

@@ -79,6 +79,26 @@ const ReplicaReport* FindDeferredMerge(const SealEvidence& evidence) {
   return report == evidence.reports.end() ? nullptr : &*report;
 }
 
+bool MayHaveData(const ReplicaReport& report) {
+  return report.progress.last != Version() || !HasAllOlderData(report.progress);
+}
+
+// Returns the replica that probably has the least to copy from the others; null if there is none.
+const ReplicaReport* FindRecoveryTarget(const SealEvidence& evidence) {
+  const auto get_rank = [](const ReplicaReport& report) {
+    const ReplicaProgress& progress = report.progress;
+    return std::tuple(report.has_salvaged, MayHaveData(report), progress.GetCompleteVersion(),
+                      !progress.HoldsOnlyRun(), !progress.gap.value_or(Gap()).started_empty);
+  };
+  // A salvage ends its target's knowledge of its run, which a repetition needs from the newest one.
+  const auto best = std::ranges::max_element(
+      evidence.reports, [&](const ReplicaReport& left, const ReplicaReport& right) {
+        return std::pair(get_rank(left), right.progress.last) <
+               std::pair(get_rank(right), left.progress.last);
+      });
+  return best == evidence.reports.end() ? nullptr : &*best;
+}
+
 // Hands `config` to the disk's generation, which starts from the content at `version`.
 void EnterGeneration(const SegmentFacts& facts, Version version, SegmentConfig& config) {
   if (version.sequence != 0) config.base = version;
@@ -276,22 +296,23 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
   return config;
 }
 
+std::optional<CatchUpStep> PlanSalvage(const SealEvidence& evidence) {
+  if (std::ranges::count_if(evidence.reports, MayHaveData) < 2 ||
+      std::ranges::any_of(evidence.reports, &ReplicaReport::has_salvaged)) {
+    return std::nullopt;
+  }
+  return CatchUpStep{.store = FindRecoveryTarget(evidence)->store,
+                     .kind = CatchUpStep::Kind::kSalvage};
+}
+
 std::optional<SegmentConfig> BuildRecoveredConfig(const SegmentFacts& facts,
                                                   const SealEvidence& evidence) {
   MarkCovered("metadata.accept_data_loss");
   SegmentConfig config{.generation = facts.generation,
                        .reset_generation = facts.generation,
                        .has_owner = facts.has_owner};
-  const auto get_rank = [](const ReplicaReport& report) {
-    const ReplicaProgress& progress = report.progress;
-    const Version base = progress.gap ? progress.gap->base : progress.last;
-    return std::tuple(HasAllOlderData(progress), base, progress.last);
-  };
-  const auto best = std::max_element(evidence.reports.begin(), evidence.reports.end(),
-                                     [&](const ReplicaReport& left, const ReplicaReport& right) {
-                                       return get_rank(left) < get_rank(right);
-                                     });
-  if (best != evidence.reports.end()) {
+  if (const ReplicaReport* best = FindRecoveryTarget(evidence)) {
+    if (PlanSalvage(evidence)) return std::nullopt;
     config.base = best->progress.last;
     config.replicas.push_back({best->store, ReplicaState::kCurrent, best->incarnation});
   } else {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/units.h"
@@ -23,6 +24,9 @@ struct ReplicaReport {
   StoreId deferred_merge_source = 0;
   // Its catch-up stopped at a write that is damaged on the source.
   bool is_source_damaged = false;
+  // It has the newest version of each block among the sealed replicas, or why not.
+  bool has_salvaged = false;
+  std::string salvage_failure;
 };
 
 struct SealEvidence {
@@ -47,6 +51,7 @@ struct CatchUpStep {
     kMerge,          // From a source that holds only the writes since the replica left.
     kDeferredMerge,  // Prepares a merge that runs under the next config.
     kSync,           // From a source that lacks only writes of the replica's run.
+    kSalvage,        // Of the newest version of each block, from all sealed replicas.
   };
 
   StoreId store = 0;
@@ -90,7 +95,11 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
                                                const SealEvidence& evidence,
                                                const Requirement& requirement);
 
-// Continues from the best reachable replica, whatever it lacks; from nothing if none is reachable.
+// Returns the step that a recovery still needs. Nothing if at most one replica can have data.
+std::optional<CatchUpStep> PlanSalvage(const SealEvidence& evidence);
+
+// Continues from the replica that has all the reachable data, whatever it lacks; from nothing if
+// none is reachable. Returns nothing unless the step of PlanSalvage has succeeded.
 std::optional<SegmentConfig> BuildRecoveredConfig(const SegmentFacts& facts,
                                                   const SealEvidence& evidence);
 

@@ -29,6 +29,9 @@ struct Gap {
   // A version before 0.5.0 has stored `holds_only_run`, which it also set for some replicas with
   // older records. Messages omit it.
   bool may_hold_only_run = false;
+  // A kRepair change may be that of a salvage, whose data is older than its version. Messages omit
+  // it.
+  bool has_salvaged = false;
 
   friend bool operator==(const Gap&, const Gap&) = default;
 };
@@ -70,7 +73,7 @@ struct ReplicaProgress {
 enum class ChangeKind : uint8_t { kWrite = 0, kZero = 1, kRepair = 2 };
 
 // One entry of a replica's change log. A kRepair entry carries the replica's last version at the
-// time of the repair, and layer 0.
+// time of the repair, and the lowest layer that it replaced.
 struct Change {
   Version version;
   BlockRange blocks;

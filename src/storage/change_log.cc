@@ -89,6 +89,25 @@ std::vector<Replacement> ExcludeNewerWrites(std::span<const Replacement> replace
   return parts;
 }
 
+std::vector<Replacement> ListTrimmedParts(std::span<const Replacement> replacements,
+                                          std::span<const BlockRecord> records) {
+  std::vector<Replacement> parts;
+  auto record = records.begin();
+  for (Replacement rest : replacements) {
+    for (; record != records.end() && record->block < rest.blocks.end; ++record) {
+      const uint64_t block = record->block;
+      if (rest.blocks.begin < block) parts.push_back({{rest.blocks.begin, block}, rest.layers});
+      rest.blocks.begin = block + 1;
+      const bool is_highest = record + 1 == records.end() || (record + 1)->block != block;
+      if (is_highest && record->kind == RecordKind::kZero) {
+        parts.push_back({{block, block + 1}, {.begin = record->layer}});
+      }
+    }
+    if (rest.blocks.begin < rest.blocks.end) parts.push_back(rest);
+  }
+  return parts;
+}
+
 std::vector<Replacement> ListOverlays(std::span<const BlockRecord> records,
                                       std::span<const ZeroRun> zero_runs) {
   std::vector<Replacement> parts;

@@ -38,6 +38,10 @@ struct Replacement {
 std::vector<Replacement> ExcludeNewerWrites(std::span<const Replacement> replacements,
                                             std::span<const Change> newer_writes);
 
+// Returns the parts of `replacements` that lie above all data of the source's `records`.
+std::vector<Replacement> ListTrimmedParts(std::span<const Replacement> replacements,
+                                          std::span<const BlockRecord> records);
+
 // For a source that holds only recent writes: each block is replaced from its lowest record up.
 std::vector<Replacement> ListOverlays(std::span<const BlockRecord> records,
                                       std::span<const ZeroRun> zero_runs);

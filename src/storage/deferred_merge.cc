@@ -48,6 +48,13 @@ Task<> DeferredMerge::MergeRequestedBlocks() {
 }
 
 Task<Status> DeferredMerge::MergeNextBatch() {
+  Repairer repairer(replica_, RepairUrgency::kDelta);
+  if (!has_merged_trims_ && repairer.NeedsTrimsFirst()) {
+    std::vector<BlockRange> ranges =
+        missing_.ListRanges({0, kSegmentBlockLimit}, missing_.GetRangeCount());
+    PETAL_CO_RETURN_IF_ERROR(co_await repairer.MergeTrims(source_, std::move(ranges)));
+    has_merged_trims_ = true;
+  }
   while (!missing_.IsEmpty()) {
     // Blocks that are being copied on demand would be copied twice.
     uint64_t begin = 0;

@@ -31,6 +31,7 @@ class DeferredMerge {
   Replica& replica_;
   const RepairSource source_;
   RangeSet missing_;
+  bool has_merged_trims_ = false;
   // The ranges of the refused reads.
   std::vector<BlockRange> requested_;
   TaskScope on_demand_;

@@ -51,7 +51,8 @@ Task<Status> RestoreBatch(LocalStore& store, SegmentId segment, const RecordSet&
   co_return absl::OkStatus();
 }
 
-// Returns whether the source had a read error.
+}  // namespace
+
 Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, SegmentId segment,
                                        std::vector<BlockRecord>& damaged) {
   std::vector<BlockRange> ranges;
@@ -69,8 +70,6 @@ Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, S
   PETAL_CO_RETURN_IF_ERROR(co_await store.WaitDurable());
   co_return has_read_error;
 }
-
-}  // namespace
 
 Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView view,
                                               std::vector<BlockRecord> records,
@@ -204,23 +203,24 @@ Task<> Healer::Run() {
   }
 }
 
-Task<StatusOr<std::vector<BlockRecord>>> Healer::FindDamagedRecords(
-    std::vector<BlockRange>& ranges) {
-  RepairBudget& budget = store_.GetRepairBudget();
+Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(const Replica& replica,
+                                                            std::vector<BlockRange>& ranges) {
+  LocalStore& store = replica.GetStore();
+  RepairBudget& budget = store.GetRepairBudget();
   const Semaphore::Permit turn = co_await budget.WaitForTurn(kUrgency);
-  BlockStore& blocks = store_.GetBlocks();
-  LimitRanges(blocks, replica_.GetId(), Tombstones::kHidingData,
+  BlockStore& blocks = store.GetBlocks();
+  LimitRanges(blocks, replica.GetId(), Tombstones::kHidingData,
               budget.GetTransferSize(RepairBudget::Direction::kRead, kUrgency, kStepRecordCount),
               ranges);
-  Future<StatusOr<RecordSet>> read(loop_);
-  blocks.ReadRecords(replica_.GetId(), ranges, Tombstones::kHidingData, read.GetSetter());
+  Future<StatusOr<RecordSet>> read(store.GetContext().node.loop);
+  blocks.ReadRecords(replica.GetId(), ranges, Tombstones::kHidingData, read.GetSetter());
   PETAL_CO_ASSIGN_OR_RETURN(const RecordSet result, co_await read);
   co_return ListDamagedRecords(result);
 }
 
 Task<> Healer::VerifySuspectBlocks() {
   std::vector<BlockRange> ranges = suspects_.ListRanges({0, kSegmentBlockLimit}, kStepRecordCount);
-  const StatusOr<std::vector<BlockRecord>> records = co_await FindDamagedRecords(ranges);
+  const StatusOr<std::vector<BlockRecord>> records = co_await FindDamagedRecords(replica_, ranges);
   for (const BlockRange range : ranges) suspects_.Remove(range);
   if (records.ok()) replica_.RecordDamage(*records);
 }
@@ -231,7 +231,7 @@ Task<> Healer::RunPass() {
   uint64_t unrestored_count = 0;
   for (BlockRange rest{0, kSegmentBlockLimit}; damaged_.Overlaps(rest);) {
     std::vector<BlockRange> ranges = damaged_.ListRanges(rest, kStepRecordCount);
-    StatusOr<std::vector<BlockRecord>> records = co_await FindDamagedRecords(ranges);
+    StatusOr<std::vector<BlockRecord>> records = co_await FindDamagedRecords(replica_, ranges);
     if (!records.ok()) co_return;
     const std::vector<BlockRecord> unrestored =
         co_await RestoreRecords(store_, replica_.GetView(), *std::move(records), failed_stores);

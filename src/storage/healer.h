@@ -6,9 +6,19 @@
 #include <vector>
 
 #include "storage/range_set.h"
+#include "storage/record_fetch.h"
 #include "storage/replica.h"
 
 namespace petal {
+
+// Shortens `ranges` to one transfer, and returns its damaged records.
+Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(const Replica& replica,
+                                                            std::vector<BlockRange>& ranges);
+
+// Rewrites the `damaged` records that `source` has intact, and removes them. Returns whether the
+// source had a read error.
+Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, SegmentId segment,
+                                       std::vector<BlockRecord>& damaged);
 
 // Rewrites the kDamaged `records` of a replica on `store` from the other replicas in `view` that
 // have them intact, and returns those that are still damaged. It does not ask `failed_stores`, and
@@ -46,8 +56,6 @@ class Healer {
   Task<> VerifySuspectBlocks();
   // Verifies each damaged block again, and asks the other replicas for it.
   Task<> RunPass();
-  // Shortens `ranges` to one transfer, and returns its damaged records.
-  Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(std::vector<BlockRange>& ranges);
   void SaveDamage() const;
 
   Replica& replica_;

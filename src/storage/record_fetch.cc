@@ -13,6 +13,16 @@ namespace {
 constexpr Duration kCallTimeout = 30s;
 constexpr Duration kBusyRetryDelay = 100us;
 
+uint64_t GetMaxRecordCount(LocalStore& store, RepairUrgency urgency, FetchContent content) {
+  if (content != FetchContent::kData) return BlockStore::kMaxTransferBlocks;
+  // New records take space before the old ones are freed, which a full device has only in reserve.
+  const uint64_t reserve_block_count =
+      store.GetBlocks().GetUsage().capacity_bytes / kBlockSize / 64;
+  return store.GetRepairBudget().GetTransferSize(
+      RepairBudget::Direction::kWrite, urgency,
+      std::min(store.GetContext().options.repair_batch_records, reserve_block_count));
+}
+
 }  // namespace
 
 Task<CallResult> CallSource(LocalStore& store, const RepairSource& source, SegmentId segment,
@@ -25,14 +35,9 @@ Task<CallResult> CallSource(LocalStore& store, const RepairSource& source, Segme
 }
 
 Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source, SegmentId segment,
-                                         std::span<const BlockRange> ranges,
-                                         RepairUrgency urgency) {
-  // New records take space before the old ones are freed, which a full device has only in reserve.
-  const uint64_t reserve_block_count =
-      store.GetBlocks().GetUsage().capacity_bytes / kBlockSize / 64;
-  const uint64_t max_record_count = store.GetRepairBudget().GetTransferSize(
-      RepairBudget::Direction::kWrite, urgency,
-      std::min(store.GetContext().options.repair_batch_records, reserve_block_count));
+                                         std::span<const BlockRange> ranges, RepairUrgency urgency,
+                                         FetchContent content) {
+  const uint64_t max_record_count = GetMaxRecordCount(store, urgency, content);
   ranges = ranges.first(std::min<size_t>(ranges.size(), max_record_count));
   pb::Request request;
   pb::FetchRecords& fetch = *request.mutable_fetch_records();
@@ -42,6 +47,8 @@ Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source,
   fetch.set_max_record_count(static_cast<uint32_t>(max_record_count));
   fetch.set_urgency(static_cast<uint32_t>(urgency));
   fetch.set_accepts_zero_runs(true);
+  fetch.set_omits_data(content != FetchContent::kData);
+  fetch.set_includes_history(content == FetchContent::kIndexAndHistory);
   PETAL_CO_ASSIGN_OR_RETURN(pb::Response response,
                             co_await CallSource(store, source, segment, std::move(request)));
 
@@ -51,7 +58,14 @@ Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source,
   if (batch.ranges.empty()) co_return absl::InvalidArgumentError("the source made no progress");
   batch.progress = Decode(message.progress());
   batch.layers = Decode(message.layers());
-  PETAL_CO_ASSIGN_OR_RETURN(batch.records, DecodeRecords(message));
+  if (content == FetchContent::kData) {
+    PETAL_CO_ASSIGN_OR_RETURN(batch.records, DecodeRecords(message));
+  } else {
+    PETAL_CO_ASSIGN_OR_RETURN(batch.records.records, DecodeRecordFields(message));
+  }
+  if (content == FetchContent::kIndexAndHistory) {
+    PETAL_CO_ASSIGN_OR_RETURN(batch.changes, DecodeHistory(message, batch.progress));
+  }
   PETAL_CO_ASSIGN_OR_RETURN(batch.zero_runs, DecodeZeroRuns(message));
   store.AddRepairBytes(batch.records.data.size());
   co_return batch;

@@ -22,16 +22,23 @@ struct RecordBatch {
   ReplicaProgress progress;
   LayerSet layers;
   RecordSet records;
-  // Only from a source that holds only its run. `records` omit most of their tombstones.
+  // With its history, or from a source that holds only its run. `records` omit most of their
+  // tombstones.
   std::vector<ZeroRun> zero_runs;
+  // Its history: the changes that overlap `ranges`, and the delta cursor in `progress`.
+  std::vector<Change> changes;
 };
+
+// The index is the records without their data.
+enum class FetchContent { kData, kIndex, kIndexAndHistory };
 
 Task<CallResult> CallSource(LocalStore& store, const RepairSource& source, SegmentId segment,
                             pb::Request request);
 
 // Fetches a non-empty prefix of `ranges` for a replica on `store`.
 Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source, SegmentId segment,
-                                         std::span<const BlockRange> ranges, RepairUrgency urgency);
+                                         std::span<const BlockRange> ranges, RepairUrgency urgency,
+                                         FetchContent content = FetchContent::kData);
 
 // Repeats a mutation of the block store while that has too much pending work.
 Task<Status> RetryWhileBusy(LocalStore& store, absl::FunctionRef<Status()> mutate);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "protocol/conversions.h"
+
 namespace petal {
 namespace {
 
@@ -75,6 +77,42 @@ StatusOr<std::vector<ZeroRun>> DecodeZeroRuns(const pb::Records& message) {
     runs.push_back({blocks, static_cast<Layer>(message.zero_runs(i + 2))});
   }
   return runs;
+}
+
+void EncodeHistory(const BlockStore& blocks, SegmentId segment, BlockRange range,
+                   pb::Records& message) {
+  pb::Records::History& history = *message.mutable_history();
+  const Gap gap = blocks.GetProgress(segment).gap.value_or(Gap());
+  history.set_delta_cursor(gap.delta_cursor);
+  *history.mutable_delta_watermark() = Encode(gap.delta_watermark);
+  for (const Change& change : blocks.GetChanges(segment)) {
+    if (change.blocks.end <= range.begin || change.blocks.begin >= range.end) continue;
+    pb::Records::History::Change& encoded = *history.add_changes();
+    *encoded.mutable_version() = Encode(change.version);
+    encoded.set_first_block(change.blocks.begin);
+    encoded.set_end_block(change.blocks.end);
+    encoded.set_layer(change.layer);
+    encoded.set_may_be_salvage(change.kind == ChangeKind::kRepair && gap.has_salvaged);
+  }
+}
+
+StatusOr<std::vector<Change>> DecodeHistory(const pb::Records& message, ReplicaProgress& progress) {
+  if (!message.has_history()) {
+    return absl::FailedPreconditionError("a server runs a version before 0.5.0");
+  }
+  const pb::Records::History& history = message.history();
+  if (progress.gap) {
+    progress.gap->delta_cursor = history.delta_cursor();
+    progress.gap->delta_watermark = Decode(history.delta_watermark());
+  }
+  std::vector<Change> changes;
+  for (const pb::Records::History::Change& change : history.changes()) {
+    changes.push_back({Decode(change.version()),
+                       {change.first_block(), change.end_block()},
+                       change.layer(),
+                       change.may_be_salvage() ? ChangeKind::kRepair : ChangeKind::kWrite});
+  }
+  return changes;
 }
 
 bool HasRecords(const BlockStore& blocks, SegmentId segment, BlockRange range,

@@ -18,6 +18,13 @@ void EncodeZeroRuns(std::span<const ZeroRun> runs, pb::Records& message);
 // Fails unless they are ascending and disjoint.
 StatusOr<std::vector<ZeroRun>> DecodeZeroRuns(const pb::Records& message);
 
+// Encodes the delta cursor of a replica, and its changes that overlap `range`.
+void EncodeHistory(const BlockStore& blocks, SegmentId segment, BlockRange range,
+                   pb::Records& message);
+// Returns those changes, and sets the delta cursor of `progress`. The changes that a salvage may
+// have made are kRepair, and all others kWrite.
+StatusOr<std::vector<Change>> DecodeHistory(const pb::Records& message, ReplicaProgress& progress);
+
 // Returns whether `range` has at least `record_count` records in all layers.
 bool HasRecords(const BlockStore& blocks, SegmentId segment, BlockRange range,
                 Tombstones tombstones, uint64_t record_count);

@@ -88,17 +88,28 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
   const Tombstones tombstones =
       needs_all_zeros && !request.accepts_zero_runs() ? Tombstones::kAll : Tombstones::kHidingData;
   LimitRanges(blocks, segment, tombstones,
-              budget.GetTransferSize(RepairBudget::Direction::kRead, urgency, max_record_count),
+              request.omits_data() ? max_record_count
+                                   : budget.GetTransferSize(RepairBudget::Direction::kRead, urgency,
+                                                            max_record_count),
               ranges);
 
   pb::Response response;
   pb::Records& message = *response.mutable_records();
   *message.mutable_progress() = Encode(blocks.GetProgress(segment));
   *message.mutable_layers() = Encode(blocks.GetLayers(segment));
-  if (needs_all_zeros && request.accepts_zero_runs()) {
+  if ((needs_all_zeros && request.accepts_zero_runs()) || request.includes_history()) {
     EncodeZeroRuns(ListZeroRuns(blocks, segment, max_record_count, ranges), message);
   }
   message.set_end_block(ranges.back().end);
+  if (request.includes_history()) {
+    EncodeHistory(blocks, segment, {ranges.front().begin, ranges.back().end}, message);
+  }
+  if (request.omits_data()) {
+    for (const BlockRange range : ranges) {
+      EncodeRecords({.records = blocks.ListRecords(segment, range)}, message);
+    }
+    co_return responder.Send(std::move(response));
+  }
   EventLoop& loop = store.GetContext().node.loop;
   const Time start_time = loop.GetTime();
   Future<StatusOr<RecordSet>> read(loop);

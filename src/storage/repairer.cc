@@ -21,6 +21,8 @@ constexpr Duration kDamagePollInterval = 10ms;
 // and waits for a commit after this many.
 constexpr uint64_t kMaxOverlaidRecordCount = 1024;
 constexpr uint64_t kMaxOverlaidRecordsPerCommit = 16 * kMaxOverlaidRecordCount;
+// On a fuller device, new data may need the space of stale data at higher offsets.
+constexpr double kTrimsFirstFill = 0.5;
 
 // Removes the blocks below `end` from the front of `ranges`.
 void RemovePrefix(std::span<BlockRange>& ranges, uint64_t end) {
@@ -76,14 +78,27 @@ Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Gap gap, Version run_start
   co_return std::move(*response.mutable_missed_blocks());
 }
 
-Task<StatusOr<RecordBatch>> Repairer::Fetch(std::span<const BlockRange> ranges) {
+Task<StatusOr<RecordBatch>> Repairer::Fetch(std::span<const BlockRange> ranges,
+                                            FetchContent content) {
   MarkCovered("repair.fetch");
   PETAL_CO_ASSIGN_OR_RETURN(
       RecordBatch batch,
-      co_await FetchRecords(store_, source_, replica_.GetId(), ranges, GetUrgency()));
+      co_await FetchRecords(store_, source_, replica_.GetId(), ranges, GetUrgency(), content));
   // The source has freed the records that only its deleted snapshots saw.
   replica_.ApplyLayers(batch.layers);
   co_return batch;
+}
+
+Task<StatusOr<Repairer::InstallBatch>> Repairer::FetchForInstall(std::span<const BlockRange> ranges,
+                                                                 Mode mode, FetchContent content) {
+  PETAL_CO_ASSIGN_OR_RETURN(RecordBatch batch, co_await Fetch(ranges, content));
+  std::vector<Replacement> replacements;
+  if (mode == Mode::kMerge) {
+    replacements = ListOverlays(batch.records.records, batch.zero_runs);
+  } else {
+    for (const BlockRange range : batch.ranges) replacements.push_back({range});
+  }
+  co_return InstallBatch{std::move(batch), std::move(replacements)};
 }
 
 Task<Status> Repairer::Sync() {
@@ -142,8 +157,11 @@ Task<Status> Repairer::CopyMissedBlocks() {
     progress.gap->base = progress.gap->watermark = run_start;
     progress.gap->delta_cursor = 0;
     if (needs_full_copy) progress.gap->copy_cursor = 0;
-    if (progress.gap->copy_cursor == kSegmentBlockLimit) return;
-    progress.horizon = std::max(progress.horizon, run_start);
+    // An earlier version that continues the copy does not raise the horizon at its end.
+    if (progress.gap->copy_cursor != kSegmentBlockLimit &&
+        context_.node.feature_level < kFeatureLevelV05) {
+      progress.horizon = std::max(progress.horizon, run_start);
+    }
   });
   co_return absl::OkStatus();
 }
@@ -194,22 +212,60 @@ Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Mode mode) {
     MarkCovered("repair.delta_resumed");
     RemovePrefix(remaining, replica_.GetProgress().GetSyncedBlockLimit());
   }
+  bool has_copied_trims = false;
   while (!remaining.empty()) {
+    if (NeedsTrimsFirst() && !std::exchange(has_copied_trims, true)) {
+      std::vector<BlockRange> uncopied(remaining.begin(), remaining.end());
+      PETAL_CO_RETURN_IF_ERROR(co_await CopyTrims(std::move(uncopied), mode));
+    }
     const Semaphore::Permit permit =
         co_await store_.GetRepairBudget().AcquireFetchPermit(GetUrgency(), replica_.IsCovered());
-    PETAL_CO_ASSIGN_OR_RETURN(const RecordBatch batch, co_await Fetch(remaining));
+    PETAL_CO_ASSIGN_OR_RETURN(const InstallBatch batch, co_await FetchForInstall(remaining, mode));
     PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, mode));
     const uint64_t end = batch.ranges.back().end;
     RemovePrefix(remaining, end);
     if (mode == Mode::kDelta) SetDeltaCursor(end);
     if (mode == Mode::kFullCopy) {
-      UpdateProgress([&](ReplicaProgress& progress) { progress.gap->copy_cursor = end; });
+      UpdateProgress([&](ReplicaProgress& progress) {
+        progress.gap->copy_cursor = end;
+        // The copy is not logged. Until it ends, the replica is no source, and a salvage needs the
+        // changes of earlier runs.
+        if (end == kSegmentBlockLimit)
+          progress.horizon = std::max(progress.horizon, progress.run_start);
+      });
     }
   }
   co_return absl::OkStatus();
 }
 
-Task<Status> Repairer::InstallWhenReady(const RecordBatch& batch, Mode mode) {
+bool Repairer::NeedsTrimsFirst() const {
+  const StoreUsage usage = store_.GetBlocks().GetUsage();
+  return !replica_.GetProgress().gap->started_empty &&
+         static_cast<double>(usage.used_bytes) >
+             kTrimsFirstFill * static_cast<double>(usage.capacity_bytes);
+}
+
+Task<Status> Repairer::CopyTrims(std::vector<BlockRange> ranges, Mode mode) {
+  for (std::span<BlockRange> remaining = ranges; !remaining.empty();) {
+    PETAL_CO_ASSIGN_OR_RETURN(InstallBatch batch,
+                              co_await FetchForInstall(remaining, mode, FetchContent::kIndex));
+    std::vector<BlockRecord>& records = batch.records.records;
+    batch.replacements = ListTrimmedParts(batch.replacements, records);
+    std::erase_if(batch.replacements, [&](const Replacement& part) {
+      return !HasRecords(store_.GetBlocks(), replica_.GetId(), part.blocks, Tombstones::kHidingData,
+                         1);
+    });
+    std::erase_if(records, [](const BlockRecord& each) { return each.kind != RecordKind::kZero; });
+    if (!batch.replacements.empty()) {
+      MarkCovered("repair.trims_first");
+      PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, mode));
+    }
+    RemovePrefix(remaining, batch.ranges.back().end);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Status> Repairer::InstallWhenReady(const InstallBatch& batch, Mode mode) {
   // Data from a write that this replica has not logged could not be reverted later.
   EventLoop& loop = context_.node.loop;
   const Time deadline = loop.GetTime() + kOwnerTimeout;
@@ -234,7 +290,7 @@ Task<Status> Repairer::InstallWhenReady(const RecordBatch& batch, Mode mode) {
   co_return absl::OkStatus();
 }
 
-Task<StatusOr<uint64_t>> Repairer::InstallTransfer(const RecordBatch& batch, Mode mode,
+Task<StatusOr<uint64_t>> Repairer::InstallTransfer(const InstallBatch& batch, Mode mode,
                                                    uint64_t next_block) {
   constexpr auto kWrite = RepairBudget::Direction::kWrite;
   RepairBudget& budget = store_.GetRepairBudget();
@@ -277,7 +333,7 @@ void Repairer::AddTombstones(const Replacement& part, std::vector<BlockRecord>& 
   records = std::move(combined);
 }
 
-Status Repairer::Install(const RecordBatch& batch, Mode mode, BlockRange& blocks) {
+Status Repairer::Install(const InstallBatch& batch, Mode mode, BlockRange& blocks) {
   const ReplicaProgress& own = replica_.GetProgress();
   const Version position =
       mode == Mode::kMerge ? batch.progress.last : batch.progress.GetCompleteVersion();
@@ -289,7 +345,9 @@ Status Repairer::Install(const RecordBatch& batch, Mode mode, BlockRange& blocks
                             : batch.progress.CanSync(own.run_start, own.last.generation)) &&
       position.generation == own.last.generation && position >= own.run_start &&
       position >= own.horizon;
-  if (!is_usable) return absl::AbortedError("the source is behind this replica");
+  if (!is_usable && mode != Mode::kSalvage) {
+    return absl::AbortedError("the source is behind this replica");
+  }
 
   if (own.HoldsOnlyRun()) {
     UpdateProgress([&](ReplicaProgress& progress) {
@@ -305,17 +363,14 @@ Status Repairer::Install(const RecordBatch& batch, Mode mode, BlockRange& blocks
   std::vector<BlockRecord> kept_records;
   std::string kept_data;
   const LayerSet& live_layers = store_.GetBlocks().GetLayers(replica_.GetId());
-  std::vector<Replacement> replacements;
-  if (mode == Mode::kMerge) {
-    replacements = ListOverlays(batch.records.records, batch.zero_runs);
-    // An install erases hidden records, so a tombstone in a dead layer below may not remain.
-    for (Replacement& overlay : replacements) {
-      overlay.layers.begin = GetLayerGroup(live_layers, overlay.layers.begin).begin;
-    }
-  } else {
-    for (const BlockRange range : batch.ranges) replacements.push_back({range});
+  std::vector<Replacement> replacements = batch.replacements;
+  // An install erases hidden records, so a tombstone in a dead layer below may not remain.
+  for (Replacement& replacement : replacements) {
+    replacement.layers.begin = GetLayerGroup(live_layers, replacement.layers.begin).begin;
   }
-  std::vector<Change> newer_writes = ListWritesAfter(replica_.GetChanges(), position);
+  const bool is_overlay = mode == Mode::kMerge || mode == Mode::kSalvage;
+  std::vector<Change> newer_writes;
+  if (mode != Mode::kSalvage) newer_writes = ListWritesAfter(replica_.GetChanges(), position);
   // Compaction may have moved their records down.
   for (Change& write : newer_writes) write.layer = GetLayerGroup(live_layers, write.layer).begin;
   const std::vector<Replacement> parts = ExcludeNewerWrites(replacements, newer_writes);
@@ -328,7 +383,7 @@ Status Repairer::Install(const RecordBatch& batch, Mode mode, BlockRange& blocks
       ++index;
       continue;
     }
-    if (mode == Mode::kMerge) {
+    if (is_overlay) {
       if (overlaid_count >= kMaxOverlaidRecordsPerCommit) {
         return absl::UnavailableError("the merge continues after a commit");
       }
@@ -349,9 +404,9 @@ Status Repairer::Install(const RecordBatch& batch, Mode mode, BlockRange& blocks
       }
       data = data.subspan(size);
     }
-    if (mode == Mode::kMerge) AddTombstones(part, kept_records);
+    if (is_overlay) AddTombstones(part, kept_records);
     const uint64_t data_count = kept_data.size() / kBlockSize;
-    if (mode != Mode::kMerge && store_.IsPastRepairLimit(GetUrgency()) &&
+    if (!is_overlay && store_.IsPastRepairLimit(GetUrgency()) &&
         !HasRecords(store_.GetBlocks(), replica_.GetId(), part.blocks, Tombstones::kHidingData,
                     data_count)) {
       return absl::ResourceExhaustedError("the device is full");
@@ -425,9 +480,39 @@ Task<StatusOr<uint64_t>> Repairer::MergeBatch(RepairSource source, std::vector<B
     permit =
         co_await store_.GetRepairBudget().AcquireFetchPermit(GetUrgency(), replica_.IsCovered());
   }
-  PETAL_CO_ASSIGN_OR_RETURN(const RecordBatch batch, co_await Fetch(ranges));
+  PETAL_CO_ASSIGN_OR_RETURN(const InstallBatch batch,
+                            co_await FetchForInstall(ranges, Mode::kMerge));
   PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, Mode::kMerge));
   co_return batch.ranges.back().end;
+}
+
+Task<Status> Repairer::MergeTrims(RepairSource source, std::vector<BlockRange> ranges) {
+  source_ = std::move(source);
+  return CopyTrims(std::move(ranges), Mode::kMerge);
+}
+
+Task<Status> Repairer::SalvageParts(RepairSource source, std::vector<Replacement> parts,
+                                    Version last) {
+  source_ = std::move(source);
+  ForgetDeltaCursor();
+  if (replica_.GetProgress().last < last || replica_.GetProgress().IsComplete()) {
+    replica_.SkipTo(last);
+  }
+  UpdateProgress([](ReplicaProgress& progress) {
+    progress.gap->started_empty = progress.gap->holds_only_run = false;
+    progress.gap->has_salvaged = true;
+  });
+  std::vector<BlockRange> ranges(parts.size());
+  std::ranges::transform(parts, ranges.begin(), &Replacement::blocks);
+  for (std::span<BlockRange> remaining = ranges; !remaining.empty();) {
+    PETAL_CO_ASSIGN_OR_RETURN(InstallBatch batch,
+                              co_await FetchForInstall(remaining, Mode::kSalvage));
+    auto part = parts.end() - std::ssize(remaining);
+    for (Replacement& replacement : batch.replacements) replacement.layers = (part++)->layers;
+    PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch, Mode::kSalvage));
+    RemovePrefix(remaining, batch.ranges.back().end);
+  }
+  co_return absl::OkStatus();
 }
 
 Task<Status> Repairer::ReplayTail(RepairSource source, Version target) {

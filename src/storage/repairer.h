@@ -38,8 +38,22 @@ class Repairer {
   // Copies a prefix of `ranges` for a prepared merge, and returns its end. Newer writes stay.
   Task<StatusOr<uint64_t>> MergeBatch(RepairSource source, std::vector<BlockRange> ranges);
 
+  // Returns whether the source's trims should be applied before more of its data is copied.
+  bool NeedsTrimsFirst() const;
+  // For a prepared merge, frees the blocks of `ranges` that the source has trimmed.
+  Task<Status> MergeTrims(RepairSource source, std::vector<BlockRange> ranges);
+
+  // Replaces the ascending `parts` of this sealed replica from a sealed source, whatever either
+  // lacks. The replica then has a gap that ends at `last`, which no write of the source is above.
+  Task<Status> SalvageParts(RepairSource source, std::vector<Replacement> parts, Version last);
+
  private:
-  enum class Mode { kDelta, kBelowDeltaCursor, kFullCopy, kMerge };
+  enum class Mode { kDelta, kBelowDeltaCursor, kFullCopy, kMerge, kSalvage };
+
+  // A batch, and the records of this replica that it replaces.
+  struct InstallBatch : RecordBatch {
+    std::vector<Replacement> replacements;
+  };
 
   Status ChooseSource();
   // Restoring redundancy goes before rebalancing, and a move may become either at any time.
@@ -49,7 +63,11 @@ class Repairer {
   Task<StatusOr<pb::MissedBlocks>> ListMissed(Gap gap, Version run_start,
                                               std::optional<Version> merge_end);
   // Fetches a non-empty prefix of `ranges`.
-  Task<StatusOr<RecordBatch>> Fetch(std::span<const BlockRange> ranges);
+  Task<StatusOr<RecordBatch>> Fetch(std::span<const BlockRange> ranges,
+                                    FetchContent content = FetchContent::kData);
+  // As Fetch, for all that the batch replaces in `mode`.
+  Task<StatusOr<InstallBatch>> FetchForInstall(std::span<const BlockRange> ranges, Mode mode,
+                                               FetchContent content = FetchContent::kData);
   Task<Status> CloseGap();
   Task<Status> CopyMissedBlocks();
   // Copies what the blocks below the delta cursor have missed since an earlier run copied them.
@@ -58,13 +76,15 @@ class Repairer {
   // For a catch-up, which may copy writes that this replica has not logged.
   void ForgetDeltaCursor();
   Task<Status> CopyRanges(std::vector<BlockRange> ranges, Mode mode);
-  Task<Status> InstallWhenReady(const RecordBatch& batch, Mode mode);
+  // Frees the blocks of `ranges` that the source has trimmed, and transfers no data.
+  Task<Status> CopyTrims(std::vector<BlockRange> ranges, Mode mode);
+  Task<Status> InstallWhenReady(const InstallBatch& batch, Mode mode);
   // Installs the next blocks of `batch`, from `next_block` on, as one transfer. Returns their end.
-  Task<StatusOr<uint64_t>> InstallTransfer(const RecordBatch& batch, Mode mode,
+  Task<StatusOr<uint64_t>> InstallTransfer(const InstallBatch& batch, Mode mode,
                                            uint64_t next_block);
   // Installs the part of `batch` in `blocks`, and advances blocks.begin.
-  Status Install(const RecordBatch& batch, Mode mode, BlockRange& blocks);
-  // Adds to `records` of a merge the tombstones that hide this replica's data below `part`.
+  Status Install(const InstallBatch& batch, Mode mode, BlockRange& blocks);
+  // Adds to `records` the tombstones that hide this replica's data below `part`.
   void AddTombstones(const Replacement& part, std::vector<BlockRecord>& records) const;
   Task<Status> ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Version target);
 

@@ -11,6 +11,7 @@
 #include "storage/healer.h"
 #include "storage/record_transfer.h"
 #include "storage/repairer.h"
+#include "storage/salvage.h"
 
 namespace petal {
 namespace {
@@ -376,10 +377,15 @@ Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
   // The owner cannot have advanced its watermark before an attached replica had made it durable.
   const bool is_watermark_durable =
       IsAttached() && Decode(request.owner_watermark()) > attach_watermark_;
-  Task<Status> catch_up = request.has_owner_watermark() ? DeferMerge(request)
-                          : request.is_sync()           ? repairer.SyncFrom(source)
-                          : request.is_merge()          ? repairer.Merge(source, target)
-                                                        : repairer.ReplayTail(source, target);
+  std::vector<RepairSource> salvaged;
+  for (const pb::CatchUp::Replica& replica : request.salvaged_replicas()) {
+    salvaged.push_back({replica.store(), replica.address()});
+  }
+  Task<Status> catch_up = !salvaged.empty()               ? SalvageBlocks(*this, salvaged)
+                          : request.has_owner_watermark() ? DeferMerge(request)
+                          : request.is_sync()             ? repairer.SyncFrom(source)
+                          : request.is_merge()            ? repairer.Merge(source, target)
+                                                          : repairer.ReplayTail(source, target);
   const Status status = co_await catch_up;
   if (!status.ok()) {
     spdlog::info("catch-up of segment {}.{} failed: {}", id_.disk, id_.index, GetMessage(status));
@@ -390,6 +396,10 @@ Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
   report = BuildSealReport();
   report.set_has_deferred_merge(merge_ != nullptr);
   report.set_is_source_damaged(absl::IsDataLoss(status));
+  if (!salvaged.empty()) {
+    report.set_has_salvaged(status.ok());
+    report.set_salvage_failure(GetMessage(status));
+  }
   Status durable;
   if (merge_ == nullptr || !is_watermark_durable) durable = co_await store_.WaitDurable();
   responder.Send(durable.ok() ? CallResult(std::move(response)) : durable);

@@ -89,7 +89,7 @@ Status RecoverDisk(const GlobalOptions& global, pb::AdminRequest request) {
 
 void AddRecoverCommand(CommandLine& command_line, CLI::App& group) {
   AdminCommand command(command_line, group, "recover",
-                       "Continue each unavailable segment from its newest reachable replica");
+                       "Continue each unavailable segment from its newest reachable data");
   auto* action = command.GetRequest().mutable_recover_disk();
   command.AddName("NAME", "The disk", action->mutable_name());
   const auto is_accepted = std::make_shared<bool>();

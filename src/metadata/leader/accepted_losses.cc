@@ -58,6 +58,21 @@ void AcceptedLosses::FailCommand(DiskId disk, const std::string& message) {
   if (command != commands_.end()) command->second.failure = absl::FailedPreconditionError(message);
 }
 
+void AcceptedLosses::RefuseSegment(SegmentId id, const std::string& message) {
+  const auto command = commands_.find(id.disk);
+  if (command == commands_.end() || command->second.segment_indexes.erase(id.index) == 0) return;
+  command->second.refusal.Update(absl::FailedPreconditionError(message));
+}
+
+Status AcceptedLosses::CheckRefusals(DiskId disk) const {
+  const Command& command = commands_.at(disk);
+  const DiskState& state = context_.state.disks.at(disk);
+  const bool has_finished = std::ranges::all_of(command.segment_indexes, [&](uint32_t index) {
+    return state.segments[index].config.generation == state.record.generation();
+  });
+  return has_finished ? command.refusal : absl::OkStatus();
+}
+
 bool AcceptedLosses::IsStalled(DiskId disk) const {
   return context_.GetTime() > commands_.at(disk).stall_time;
 }

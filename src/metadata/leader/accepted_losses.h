@@ -25,6 +25,10 @@ class AcceptedLosses {
   // Ends the command of `disk`, if there is one, with `message` as its error.
   void FailCommand(DiskId disk, const std::string& message);
   const Status& GetFailure(DiskId disk) const { return commands_.at(disk).failure; }
+  // Leaves a segment out of the command. Its other segments continue, while all of their replicas
+  // still run, and CheckRefusals then returns `message`.
+  void RefuseSegment(SegmentId id, const std::string& message);
+  Status CheckRefusals(DiskId disk) const;
   // The command has been in effect for long, and not because replicas of `disk` are catching up.
   bool IsStalled(DiskId disk) const;
   void BeginCatchUp(DiskId disk) { catching_up_disks_.insert(disk); }
@@ -43,6 +47,7 @@ class AcceptedLosses {
     Time expiry_time = Time::min();
     Time stall_time;
     Status failure;
+    Status refusal;
   };
 
   // Returns null unless a command is in effect for the segment.

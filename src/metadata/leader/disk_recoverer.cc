@@ -50,6 +50,7 @@ Status DiskRecoverer::ContinueRecovery(const DiskState& disk, uint64_t idempoten
         "and run this command again");
   }
   PETAL_RETURN_IF_ERROR(losses_.GetFailure(id));
+  PETAL_RETURN_IF_ERROR(losses_.CheckRefusals(id));
   if (losses_.RenewCommand(id)) reconciler_.MarkDisk(id);
   if (!losses_.IsStalled(id)) return absl::UnavailableError(DescribeWait(disk));
   losses_.FailCommand(id, DescribeWait(disk));

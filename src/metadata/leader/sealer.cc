@@ -1,6 +1,7 @@
 #include "metadata/leader/sealer.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -29,6 +30,17 @@ void EncodeSeal(SegmentId id, const SegmentFacts& facts, pb::Seal::Segment& seal
   EncodeViewReference(id, facts.segment.config, *seal.mutable_view());
   seal.set_epoch(facts.segment.proposal);
   seal.set_keeps_generation(!facts.ChangesGeneration());
+}
+
+void EncodeSalvagedReplicas(const GlobalState& state, const SealEvidence& evidence,
+                            pb::CatchUp& request) {
+  auto& replicas = *request.mutable_salvaged_replicas();
+  for (const ReplicaReport& report : evidence.reports) {
+    pb::CatchUp::Replica& replica = *replicas.Add();
+    replica.set_store(report.store);
+    replica.set_address(state.GetAddress(report.store));
+    if (report.store == request.store()) replicas.SwapElements(0, replicas.size() - 1);
+  }
 }
 
 bool AcceptsBatches(const Channel& channel) {
@@ -158,6 +170,10 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
     const bool is_still_needed = co_await WaitForLease(attempt, lease_end);
     if (!is_still_needed) co_return std::nullopt;
     std::optional<SegmentConfig> config = BuildConfig(attempt, requirement);
+    if (!config && !(requirement && HasAuthority(evidence, *requirement))) {
+      const bool has_salvaged = co_await SalvageReplicas(attempt);
+      if (has_salvaged) continue;
+    }
     if (!config || !MayFindSpareLater(facts, *config)) co_return config;
     co_await Sleep(context_.node.loop, kSparePollInterval);
   }
@@ -300,6 +316,31 @@ Task<> Sealer::DeferMerge(Attempt& attempt) {
   if (merge) co_await CatchUp(attempt, std::vector<CatchUpStep>(1, *merge));
 }
 
+Task<bool> Sealer::SalvageReplicas(Attempt& attempt) {
+  const std::vector<ReplicaReport>& reports = attempt.evidence.reports;
+  const std::optional<CatchUpStep> step = PlanSalvage(attempt.evidence);
+  if (!attempt.facts.accepts_data_loss || !step ||
+      !HasAllReports(attempt.facts, attempt.evidence)) {
+    co_return false;
+  }
+  std::vector<std::string> servers;
+  servers.reserve(reports.size());
+  for (const ReplicaReport& report : reports) {
+    servers.push_back(context_.state.GetServerOf(report.store).name());
+  }
+  co_await CatchUp(attempt, std::vector<CatchUpStep>(1, *step));
+  const auto report = std::ranges::find(reports, step->store, &ReplicaReport::store);
+  if (report == reports.end()) co_return false;
+  if (report->has_salvaged) co_return true;
+  losses_.RefuseSegment(
+      attempt.id,
+      fmt::format("the replicas of segment {} on {} were not combined: {}", attempt.id.index,
+                  fmt::join(servers, " and "),
+                  report->salvage_failure.empty() ? "a server runs a version before 0.5.0"
+                                                  : report->salvage_failure));
+  co_return false;
+}
+
 Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
   std::vector<Future<OptionalReport>> replies;
   for (const CatchUpStep& step : steps) {
@@ -315,6 +356,9 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
     const bool is_deferred = step.kind == CatchUpStep::Kind::kDeferredMerge;
     request.set_is_merge(is_deferred || step.kind == CatchUpStep::Kind::kMerge);
     request.set_is_sync(step.kind == CatchUpStep::Kind::kSync);
+    if (step.kind == CatchUpStep::Kind::kSalvage) {
+      EncodeSalvagedReplicas(context_.state, attempt.evidence, request);
+    }
     if (const std::optional<Version> watermark = attempt.evidence.owner_watermark;
         is_deferred && watermark) {
       *request.mutable_owner_watermark() = Encode(*watermark);
@@ -442,6 +486,8 @@ Sealer::OptionalReport Sealer::DecodeReport(const CallResult& result, int index,
   report.lease_end = context_.GetTime() + read_lease - lease_age;
   if (!message.has_deferred_merge()) report.deferred_merge_source = 0;
   report.is_source_damaged = message.is_source_damaged();
+  report.has_salvaged = message.has_salvaged();
+  report.salvage_failure = message.salvage_failure();
   return report;
 }
 

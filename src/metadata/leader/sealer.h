@@ -63,6 +63,9 @@ class Sealer {
   Task<> SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed);
   Task<> SealOwner(Attempt& attempt);
   Task<> DeferMerge(Attempt& attempt);
+  // For a recovery, collects the newest version of each block on one replica. Returns whether it
+  // did.
+  Task<bool> SalvageReplicas(Attempt& attempt);
   // Null unless the owner of the attempt's config has a session.
   GatewaySession* FindOwner(const Attempt& attempt);
   void CallOwner(GatewaySession& session, std::vector<OwnerCall> calls);

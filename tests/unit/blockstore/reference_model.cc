@@ -57,7 +57,7 @@ void ModelReplica::Install(BlockRange blocks, LayerRange range, ModelRecords ins
   });
   records.merge(installed);
   EraseHidden(blocks);
-  if (log_change) changes.push_back({progress.last, blocks, 0, ChangeKind::kRepair});
+  if (log_change) changes.push_back({progress.last, blocks, range.begin, ChangeKind::kRepair});
 }
 
 void ModelReplica::SetProgress(const ReplicaProgress& new_progress) {

@@ -158,6 +158,9 @@ TEST_F(SealRulesTest, RecoveryPrefersCompleteOldDataToASparesRecentWrites) {
   facts_.generation = 2;
   AddReport(2, 5);
   AddSpareReport(6, 9);
+  EXPECT_EQ(BuildRecoveredConfig(facts_, evidence_), std::nullopt);
+  EXPECT_EQ(PlanSalvage(evidence_).value_or(CatchUpStep()).store, 2);
+  evidence_.reports.front().has_salvaged = true;
   const SegmentConfig config = BuildRecoveredConfig(facts_, evidence_).value_or(SegmentConfig());
   EXPECT_EQ(FormatReplicas(config), "2:current 1:syncing");
   EXPECT_EQ(config.reset_generation, 2);

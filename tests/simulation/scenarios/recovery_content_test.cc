@@ -1,0 +1,258 @@
+// `disk recover` keeps the newest version of each block that a reachable replica has.
+
+#include <gmock/gmock.h>
+
+#include "simulation/cluster/stored_writes.h"
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+constexpr SegmentId kSegment{1, 0};
+
+// The parameter is the length of the change logs.
+class RecoveryContentTest : public MirrorScenario, public ::testing::WithParamInterface<size_t> {
+ protected:
+  static constexpr BlockRange kBlocks{0, kDiskSize / kBlockSize / 2};
+  // For each layer and block of kSegment, its write.
+  using Content = std::vector<std::vector<RequestId>>;
+
+  RecoveryContentTest()
+      : MirrorScenario({.storage_count = 4,
+                        .storage = {.max_change_count = GetParam(), .repair_batch_records = 1}}) {}
+
+  // `blocks` are within the first stripe.
+  void WriteBlocks(BlockRange blocks) {
+    for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
+      ASSERT_OK(RunRequest({RequestKind::kWrite, block * kBlockSize}));
+    }
+  }
+
+  void AddSnapshot() {
+    ASSERT_OK(cluster_.CallAdmin("create_snapshot",
+                                 fmt::format("disk: 'disk' snapshot: 'layer{}'", head_++)));
+  }
+
+  void WaitForTrimmedChangeLogs() { simulation_.RunFor(6s); }
+
+  void KillSurvivorDuringCopy(const std::string& mark, StorageNode& target, Duration delay) {
+    network_.SetLinkLatency(left_->GetName(), target.GetName(), 10ms);
+    ASSERT_OK(cluster_.WaitForMark(mark, 15min));
+    simulation_.RunFor(delay);
+    left_->Kill();
+    ASSERT_FALSE(GetProgress(target).IsComplete());
+  }
+
+  // Later writes have higher identifiers.
+  Content ReadNewestWrites() {
+    Content content(head_ + 1, std::vector<RequestId>(kBlocks.GetCount()));
+    for (const StorageNode& node : cluster_.GetStorageNodes()) {
+      for (Layer layer = 0; layer <= head_ && node.IsRunning(); ++layer) {
+        const auto writes =
+            ReadStoredWrites(simulation_, *node.GetStores().front(), kSegment, layer, kBlocks);
+        std::ranges::transform(
+            writes.value(), content[layer], content[layer].begin(),
+            [](RequestId left, RequestId right) { return std::max(left, right); });
+      }
+    }
+    return content;
+  }
+
+  // First gives the cluster time to do without the operator.
+  void DetachDisk() {
+    simulation_.RunFor(6s);
+    EXPECT_TRUE(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'").ok());
+  }
+
+  void RecoverAndExpect(const Content& expected) {
+    ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+    EXPECT_TRUE(HasReached("metadata.accept_data_loss"));
+    simulation_.RunFor(1s);
+    const BlockStore& store = *FindReplica("current")->GetStores().front();
+    for (Layer layer = 0; layer <= head_; ++layer) {
+      const auto writes = ReadStoredWrites(simulation_, store, kSegment, layer, kBlocks);
+      ASSERT_OK(writes);
+      EXPECT_EQ(*writes, expected[layer]) << "layer " << layer;
+    }
+  }
+
+  // right_ and two former spares return, but a third spare and left_ do not.
+  void LoseOneOfThreeSpares() {
+    cluster_.AddStorageNode();
+    ASSERT_OK(cluster_.WaitUntilHealthy());
+    ASSERT_OK(TakeOffline(*right_));
+    std::vector<StorageNode*> spares;
+    for (const uint64_t first_block : {0, 20, 5}) {
+      if (!spares.empty()) {
+        ASSERT_OK(TakeOffline(*spares.back()));
+      }
+      WriteBlocks({first_block, first_block + 10});
+      AddSnapshot();
+      WriteBlocks({first_block + 2, first_block + 7});
+      ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, (40 + spares.size()) * kBlockSize}));
+      WaitForTrimmedChangeLogs();
+      spares.push_back(FindReplica("spare"));
+    }
+    left_->Kill();
+    right_->Start();
+    spares.front()->Start();
+  }
+
+  // The spare does not cover right_, and has copied a part of the older data.
+  void LoseSurvivorWhileSpareCopies() {
+    EXPECT_TRUE(TakeOffline(*right_).ok());
+    WriteBlocks({0, 30});
+    EXPECT_TRUE(TakeOffline(*FindReplica("spare")).ok());
+    AddSnapshot();
+    WriteBlocks({25, 50});
+    StorageNode& spare = *FindReplica("spare");
+    KillSurvivorDuringCopy(GetCopyMark(), spare, 150ms);
+    right_->Start();
+  }
+
+  // The only spare misses writes between two runs, and then starts a full copy.
+  void LoseSurvivorAfterTwoRuns() {
+    for (int count = 0; count < 3; ++count) {
+      WriteBlocks({0, 2});
+      WaitForTrimmedChangeLogs();
+    }
+    ASSERT_OK(TakeOffline(*right_));
+    StorageNode& spare = *FindReplica("spare");
+    StorageNode& unused = FindUnusedServer();
+    unused.Kill();
+    WriteBlocks({20, 30});
+    ASSERT_OK(TakeOffline(spare));
+    WriteBlocks({30, 35});
+    spare.Start();
+    ASSERT_OK(WaitForState(spare, "spare"));
+    WriteBlocks({35, 45});
+    KillSurvivorDuringCopy("repair.full_copy", spare, 100ms);
+    right_->Start();
+    unused.Start();
+    DetachDisk();
+  }
+
+  StorageNode& FindUnusedServer() {
+    return *std::ranges::find_if(cluster_.GetStorageNodes(),
+                                 [&](const StorageNode& node) { return GetState(node).empty(); });
+  }
+
+  static std::string GetCopyMark() { return GetParam() == 4 ? "repair.full_copy" : "repair.delta"; }
+
+  Layer head_ = 1;
+};
+
+TEST_P(RecoveryContentTest, KeepsWhatANewHomeHasCopiedBesideASpare) {
+  ASSERT_OK(TakeOffline(*right_));
+  WriteBlocks({5, 60});
+  AddSnapshot();
+  WriteBlocks({0, 10});
+  network_.SetLinkLatency(left_->GetName(), FindUnusedServer().GetName(), 10ms);
+  right_->Wipe();
+  right_->Start();
+  network_.SetLinkLatency(left_->GetName(), right_->GetName(), 10ms);
+  ASSERT_OK(cluster_.WaitForMark("storage.skip_writes"));
+  simulation_.RunFor(300ms);
+  left_->Kill();
+  DetachDisk();
+  const Content expected = ReadNewestWrites();
+  ASSERT_EQ(expected[1].front(), 1);
+  ASSERT_EQ(expected[1].back(), 0);
+  RecoverAndExpect(expected);
+}
+
+TEST_P(RecoveryContentTest, CombinesAStaleReplicaAndAPartialCopy) {
+  LoseSurvivorWhileSpareCopies();
+  DetachDisk();
+  const Content expected = ReadNewestWrites();
+  ASSERT_GT(expected[1][0], 1);
+  ASSERT_EQ(expected[1][29], 1);
+  RecoverAndExpect(expected);
+}
+
+TEST_P(RecoveryContentTest, CombinesAStaleReplicaAndFormerSpares) {
+  ASSERT_NO_FATAL_FAILURE(LoseOneOfThreeSpares());
+  DetachDisk();
+  Content expected = ReadNewestWrites();
+  for (Layer layer = 2; layer <= head_; ++layer) expected[layer][40] = 0;
+  expected[head_][42] = 0;
+  RecoverAndExpect(expected);
+}
+
+TEST_P(RecoveryContentTest, RestoresADamagedBlockFromTheReplicaThatItDeletes) {
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, 0, 50 * kBlockSize}));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  WriteBlocks({0, 2});
+  StorageNode& spare = *FindReplica("spare");
+  KillSurvivorDuringCopy("repair.fetch", spare, 200ms);
+  CorruptBlock(*right_, /*write=*/1, 50 * kBlockSize);
+  right_->Start();
+  DetachDisk();
+  Content expected(2, std::vector<RequestId>(kBlocks.GetCount()));
+  std::ranges::fill(std::span(expected[1]).subspan(50), 1);
+  expected[1][0] = 3;
+  expected[1][1] = 4;
+  RecoverAndExpect(expected);
+}
+
+TEST_P(RecoveryContentTest, InterruptedSalvageLosesNothingIfTheSurvivorReturns) {
+  ASSERT_NO_FATAL_FAILURE(LoseOneOfThreeSpares());
+  DetachDisk();
+  ASSERT_FALSE(cluster_.CallAdmin("recover_disk", "name: 'disk'", 1us).ok());
+  ASSERT_OK(cluster_.WaitForMark("repair.salvage"));
+  simulation_.RunFor(5ms);
+  ASSERT_FALSE(GetProgress(*right_).IsComplete());
+  right_->Kill();
+  left_->Start();
+  simulation_.RunFor(30s);
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  for (StorageNode& node : cluster_.GetStorageNodes()) node.Start();
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    ASSERT_OK(cluster_.WaitUntilHealthy());
+    node.Kill();
+    ASSERT_OK(ReadDisk());
+    node.Start();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ChangeLogLengths, RecoveryContentTest, ::testing::Values(4, 1 << 20));
+
+class OverflowedRecoveryTest : public RecoveryContentTest {};
+
+TEST_P(OverflowedRecoveryTest, CombinesASpareAndAReplicaThatHadStartedAFullCopy) {
+  ASSERT_OK(TakeOffline(*right_));
+  WriteBlocks({0, 30});
+  WaitForTrimmedChangeLogs();
+  right_->Start();
+  KillSurvivorDuringCopy("repair.full_copy", *right_, 150ms);
+  DetachDisk();
+  RecoverAndExpect(ReadNewestWrites());
+}
+
+TEST_P(OverflowedRecoveryTest, RefusesIfEitherReplicaMayBeNewer) {
+  ASSERT_NO_FATAL_FAILURE(LoseSurvivorAfterTwoRuns());
+  const Content expected = ReadNewestWrites();
+  EXPECT_THAT(GetMessage(cluster_.CallAdmin("recover_disk", "name: 'disk'").status()),
+              ::testing::HasSubstr("do not show which is newer"));
+  EXPECT_FALSE(HasReached("repair.salvage"));
+  EXPECT_EQ(ReadNewestWrites(), expected);
+  FindReplica("syncing")->Kill();
+  simulation_.RunFor(6s);
+  RecoverAndExpect(ReadNewestWrites());
+}
+
+INSTANTIATE_TEST_SUITE_P(ChangeLogLengths, OverflowedRecoveryTest, ::testing::Values(4));
+
+class LoggedRecoveryTest : public RecoveryContentTest {};
+
+TEST_P(LoggedRecoveryTest, KeepsTheEarlierRunOfASpareThatHadStartedAFullCopy) {
+  ASSERT_NO_FATAL_FAILURE(LoseSurvivorAfterTwoRuns());
+  RecoverAndExpect(ReadNewestWrites());
+}
+
+INSTANTIATE_TEST_SUITE_P(ChangeLogLengths, LoggedRecoveryTest, ::testing::Values(1 << 20));
+
+}  // namespace
+}  // namespace petal
