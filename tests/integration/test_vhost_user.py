@@ -249,6 +249,39 @@ def has_unanswered_request(qemu):
                for queue in queues)
 
 
+@mark_known_bug("QEMU 7.2 gives the gateway no channel for a configuration change")
+def test_resize_reaches_a_guest_that_was_paused_during_a_gateway_restart(new_cluster, guest):
+    with guest.run_qemu(*attach_disks(new_cluster)) as qemu:
+        wait_for_reads(guest)
+        restart_gateway_of_paused_vm(new_cluster, qemu)
+        new_cluster.run("disk", "resize", "data", "--size", "17M")
+        expected_count = guest.read_console().count("guest: read") + 10
+        wait_until(lambda: guest.read_console().count("guest: read") >= expected_count,
+                   "the guest has read the disk 10 times")
+        check_promise(f"read {17 * MIB // 512} sectors" in guest.read_console(),
+                      "the guest sees the new size")
+
+
+def test_device_that_qemu_has_not_started_stays_reported_during_a_migration(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.create("--metadata-servers", 1)
+    with run_qemu(tmp_path, *shlex.split(attach_boot_disk(cluster, tmp_path))) as qemu:
+        wait_for_boot(cluster)
+        qemu.execute_command("stop")
+        cluster.stop_node("gateway-0")
+        wait_for_disconnections(qemu, 1)
+        cluster.manage("start-node", "gateway-0")
+        wait_for_disconnections(qemu, 0)
+        qemu.execute_command("cont")
+        cluster.manage("start-node", "gateway-0")
+        wait_until(lambda: "pause and resume the VM" in cluster.run("status"), "status names it")
+        qemu.execute_command("migrate-set-parameters", {"max-bandwidth": 1000})
+        qemu.execute_command("migrate", {"uri": "exec:cat >/dev/null"})
+        # Several heartbeats.
+        time.sleep(3)
+        assert "pause and resume the VM" in cluster.run("status")
+
+
 def test_requests_in_flight_survive_gateway_crashes(cluster):
     with ThreadPoolExecutor() as pool:
         run = pool.submit(cluster.run_json, "bench", "--gateway=gateway-0", "--protocol=vhost-user",

@@ -33,13 +33,27 @@ BlockDevice::BlockDevice(EventLoop& loop, std::shared_ptr<Disk> disk, GuestMemor
 
 void BlockDevice::StartQueue(const Virtqueue::Config& config,
                              std::optional<InflightTable> inflight) {
-  if (queues_.empty()) failure_ = absl::OkStatus();
+  if (queues_.empty()) {
+    failure_ = absl::OkStatus();
+    origin_ = {};
+  }
   const uint32_t index = config.address.index;
   Queue& queue =
       queues_[index] = {index, config.base, std::make_unique<Virtqueue>(memory_, config, inflight)};
-  if (const Status status = queue.ring->Start(); !status.ok()) {
+  StatusOr<Virtqueue::Origin> origin = queue.ring->Start();
+  if (origin.ok()) {
+    origin_.was_migrated |= origin->was_migrated;
+    origin_.lacks_stop |= origin->lacks_stop;
+  }
+  // QEMU 7.2 completes a migration even if the source's back end has died. It then loses the last
+  // dirty pages, and the source executes the unfinished requests when its back end returns.
+  if (origin_.was_migrated && origin_.lacks_stop) {
+    origin = absl::DataLossError(
+        "the VM was migrated or saved without a complete stop, so its state is incomplete");
+  }
+  if (!origin.ok()) {
     queue.ring.reset();
-    return Fail(status);
+    return Fail(origin.status());
   }
   KickQueue(index);
 }

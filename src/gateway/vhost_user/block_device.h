@@ -47,7 +47,7 @@ class BlockDevice {
   // An invalid ring or descriptor chain fails the device: no queue takes further requests until all
   // have been stopped, as at a reset.
   void StartQueue(const Virtqueue::Config& config, std::optional<InflightTable> inflight);
-  // Why the device has failed, or OK.
+  // Why the device has failed, or OK. DataLoss means that the guest's memory may be incomplete.
   const Status& GetFailure() const { return failure_; }
   bool IsStarted(uint32_t queue_index) const { return queues_.contains(queue_index); }
   bool HasStartedQueues() const { return !queues_.empty(); }
@@ -126,6 +126,8 @@ class BlockDevice {
   ObjectPool<Operation> operations_;
   size_t buffer_bytes_ = 0;
   Status failure_;
+  // Of all started queues together.
+  Virtqueue::Origin origin_;
   Timer batch_timer_;
   Timer retry_timer_;
   Timer pause_timer_;

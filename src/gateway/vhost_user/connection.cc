@@ -111,7 +111,9 @@ void Connection::CloseOnError(const Status& status) {
 
 Status Connection::HandleMessage(Message& message) {
   const Header& header = message.header;
-  silence_start_.reset();
+  if (header.request == Request::kSetOwner || header.request == Request::kSetVringKick) {
+    silence_start_.reset();
+  }
   if (is_stopping_queue_) {
     return absl::InvalidArgumentError("a message arrived before the reply to GET_VRING_BASE");
   }
@@ -226,6 +228,8 @@ Status Connection::StopQueue(const Message& message) {
   PETAL_ASSIGN_OR_RETURN(auto state, message.ReadPayload<VringState>());
   PETAL_ASSIGN_OR_RETURN(Queue * queue, GetQueue(state.index));
   queue->kick.reset();
+  // This connection does not know the base. After an empty reply, QEMU takes the used index.
+  if (queue->config.size == 0) return SendReply(Request::kGetVringBase, {});
   if (!device_.IsStarted(state.index)) {
     state.value = queue->config.base;
     return SendReply(Request::kGetVringBase, GetStructBytes(state));

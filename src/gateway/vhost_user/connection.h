@@ -70,7 +70,7 @@ class Connection final : private BlockDevice::Delegate, private Requester {
   UringLoop& loop_;
   // Null once closed.
   std::shared_ptr<Disk> disk_;
-  // Empty after the first message.
+  // Empty once the front end has initialized the connection or started a queue.
   std::optional<Time> silence_start_ = loop_.GetTime();
   uint64_t features_ = 0;
   uint64_t device_status_ = 0;

@@ -17,7 +17,8 @@ constexpr uint16_t kStoppedEventDistance = 0x8000;
 
 }  // namespace
 
-Status Virtqueue::Start() {
+StatusOr<Virtqueue::Origin> Virtqueue::Start() {
+  Origin origin;
   PETAL_RETURN_IF_ERROR(MapRings(config_.address));
   initial_used_index_ = notified_index_ = used_index_ = used_.GetIndex().load();
   initial_driver_fields_ = ReadDriverFields();
@@ -31,17 +32,15 @@ Status Virtqueue::Start() {
       return absl::InvalidArgumentError(
           fmt::format("the base {} differs from the used index {}", config_.base, used_index_));
     }
-    // QEMU 7.2 completes a migration even if the source's back end has died. It then loses the
-    // requests in flight and the last dirty pages.
-    if (used_index_ != 0 && !HasStopMark()) {
-      return absl::DataLossError(
-          "the VM was migrated or saved without a complete stop, so its state is incomplete");
-    }
+    origin.was_migrated = used_index_ != 0;
+    origin.lacks_stop =
+        (used_index_ != 0 && !HasStopMark()) || available_.GetIndex().load() != used_index_;
+    if (origin.was_migrated && origin.lacks_stop) return origin;
     next_available_ = used_index_;
     if (inflight_) inflight_->Initialize(used_index_);
   }
   ClearStopMark();
-  return absl::OkStatus();
+  return origin;
 }
 
 void Virtqueue::Stop() {

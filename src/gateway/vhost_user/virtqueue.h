@@ -32,13 +32,20 @@ class Virtqueue {
     bool uses_event_index = false;
   };
 
+  // What Start finds in rings that no InflightTable describes.
+  struct Origin {
+    // The rings were in use before a migration or a save.
+    bool was_migrated = false;
+    // They have no stop mark, or requests that the stop did not complete.
+    bool lacks_stop = false;
+  };
+
   // `config.size` is a power of two, at most kMaxQueueSize. `memory` must outlive the queue.
   Virtqueue(GuestMemory& memory, const Config& config, std::optional<InflightTable> inflight)
       : memory_(memory), config_(config), inflight_(inflight) {}
 
   // Resumes where the previous back end stopped or crashed. After an error, destroy the queue.
-  // DataLoss means that the VM was migrated or saved without a stop mark.
-  Status Start();
+  StatusOr<Origin> Start();
 
   // If no request is in flight, records that in guest memory. While this stop mark is set, the
   // guest sends no kicks. PopChain clears it.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 
 #include <functional>
@@ -166,6 +167,17 @@ TEST_F(VirtioBlockDeviceTest, WriteThatWaitsForSpaceFailsAtTheEndOfAMigration) {
   EXPECT_EQ(guest.GetStatus(0), VIRTIO_BLK_S_IOERR);
 }
 
+TEST_F(VirtioBlockDeviceTest, KnownBugPauseDuringAMigrationKeepsAWriteThatWaitsForSpace) {
+  CompleteOutOfOrder();
+  disk.failing_offset = 0;
+  StartLogging();
+  StopQueues();
+  disk.failing_offset.reset();
+  guest.StartQueue(0);
+  simulation.RunFor(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(guest.GetStatus(0), VIRTIO_BLK_S_IOERR), "GetStatus");
+}
+
 TEST_F(VirtioBlockDeviceTest, NextBackEndRepeatsExactlyTheRequestsInFlight) {
   CompleteOutOfOrder();
   guest.PrepareRequest(6, VIRTIO_BLK_T_IN, 0, {kMiB, kBlockSize});
@@ -278,6 +290,21 @@ TEST_F(VirtioBlockDeviceTest, RequestWithoutAKickEndsTheWatchForAPausedGuest) {
     guest.ClearInflightTables();
     guest.StartDevice();
     EXPECT_TRUE(absl::IsDataLoss(guest.device->GetFailure()));
+  }
+}
+
+TEST_F(VirtioBlockDeviceTest, DestinationRefusesARequestThatFollowedTheStopMark) {
+  for (const uint32_t queue : {0, 1}) {
+    ResetDevice();
+    ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
+    StopQueues();
+    guest.PrepareRequest(0, VIRTIO_BLK_T_OUT, 0, kData, queue);
+    guest.PublishRequest(0, queue);
+    guest.ClearInflightTables();
+    guest.StartDevice();
+    simulation.RunFor(1s);
+    EXPECT_TRUE(absl::IsDataLoss(guest.device->GetFailure()));
+    EXPECT_EQ(disk.write_count, 0);
   }
 }
 
