@@ -48,6 +48,7 @@ Task<> RecoveryRecords::LoadRemovals(StoreRecords& records) {
     }
   }
   records.are_removals_loaded = true;
+  node_.revocations.Add(records.revoked_serials);
 }
 
 void RecoveryRecords::UpdateHints(StoreRecords& records, const pb::MapUpdate& update) {

@@ -42,7 +42,7 @@ class RecoveryRecords {
     bool have_removals_changed = false;
   };
 
-  static Task<> LoadRemovals(StoreRecords& records);
+  Task<> LoadRemovals(StoreRecords& records);
   static void UpdateHints(StoreRecords& records, const pb::MapUpdate& update);
   static void WriteRemovals(StoreRecords& records);
   static void DropAbsentDisks(StoreRecords& records);

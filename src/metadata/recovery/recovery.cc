@@ -91,6 +91,7 @@ Task<StatusOr<SurveyedStores>> WaitForStores(EventLoop& loop, StoreSurvey& surve
     // Each round without an answer lengthens the timeout of `finder`.
     PETAL_CO_RETURN_IF_ERROR(co_await CheckNoLeader(finder));
     if (loop.GetTime() - start_time < kMinSurveyTime) continue;
+    PETAL_CO_RETURN_IF_ERROR(survey.GetDuplicateError());
     co_await survey.LoadNewerBackup(state);
     PETAL_CO_ASSIGN_OR_RETURN(SurveyedStores members,
                               SelectMembers(state, survey.GetStores(), is_state_selected));

@@ -35,7 +35,13 @@ void StoreSurvey::HandleRequest(Channel& channel, const pb::Request& request) {
     pb::RegisterServer server = request.register_server();
     server.clear_stores();
     for (const pb::RegisterServer::Store& store : request.register_server().stores()) {
-      if (stores_.contains(store.uuid())) continue;
+      if (const auto known = stores_.find(store.uuid()); known != stores_.end()) {
+        if (known->second.server.address() == server.address()) continue;
+        duplicate_error_ = absl::FailedPreconditionError(
+            fmt::format("{} runs at both {} and {}; stop the copy", known->second.GetName(),
+                        known->second.server.address(), server.address()));
+        continue;
+      }
       const SurveyedStore& surveyed =
           silent_stores_[store.uuid()] = {server, store, channel.GetPeerSerial()};
       if (store.has_failed()) continue;

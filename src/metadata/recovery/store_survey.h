@@ -24,6 +24,9 @@ class StoreSurvey {
   // Those that their servers have named, but that have failed or not yet answered.
   const SurveyedStores& GetSilentStores() const { return silent_stores_; }
 
+  // Fails if two addresses have named the same store.
+  const Status& GetDuplicateError() const { return duplicate_error_; }
+
   // Replaces `state` by the newest intact backup of its installation on those stores, if that is
   // newer.
   Task<> LoadNewerBackup(GlobalState& state);
@@ -50,6 +53,7 @@ class StoreSurvey {
   std::map<std::string, std::shared_ptr<Channel>> channels_;
   SurveyedStores stores_;
   SurveyedStores silent_stores_;
+  Status duplicate_error_;
   std::set<std::string> pending_uuids_;
   // The epoch of each backup that has not been tried, and its store's UUID.
   std::set<std::pair<Epoch, std::string>> backups_;

@@ -264,6 +264,16 @@ TEST_F(AuthorizationTest, SealThatNamesAnUnknownConfigDeletesNoReplica) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(AuthorizationTest, RestartedStorageServerKnowsARevocationWithoutALeader) {
+  ASSERT_OK(cluster_.CallAdmin("revoke_credentials", fmt::format("serials: {}", kSerial)));
+  simulation_.RunFor(1s);
+  for (SimulatedNode* node : cluster_.ListNodes()) node->PowerOff();
+  GetStorage(0).Start();
+  simulation_.RunFor(1s);
+  const auto channel = ConnectAsGateway("peer", pb::ROLE_STORAGE, GetStorage(0).GetAddress());
+  EXPECT_THAT(GetMessage(Call(*channel)), HasSubstr("is revoked"));
+}
+
 TEST_F(AuthorizationTest, RevokedStorageServerIsBypassed) {
   const uint64_t serial = simulation_.GetNetwork().GetIdentity("storage-0").serial;
   ASSERT_OK(cluster_.CallAdmin("revoke_credentials", fmt::format("serials: {}", serial)));

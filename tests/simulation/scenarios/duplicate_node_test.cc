@@ -1,5 +1,8 @@
 // Two processes run under the name of one storage server or gateway.
 
+#include <gmock/gmock.h>
+
+#include "simulation/cluster/metadata_recovery.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace petal {
@@ -41,6 +44,14 @@ class DuplicateServerTest : public Scenario {
   StorageNode copy_{simulation_, cluster_.GetConfig(), cluster_.GetDurabilityChecker(),
                     /*index=*/4, /*size_factor=*/1};
 };
+
+TEST_F(DuplicateServerTest, MetadataRecoveryDoesNotChooseBetweenADeviceAndItsCopy) {
+  OutdateCopy();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
+  copy_.Start();
+  EXPECT_THAT(GetMessage(RunMetadataRecovery(cluster_, cluster_.GetMetadataNodes()[0])),
+              ::testing::HasSubstr("stop the copy"));
+}
 
 TEST_F(DuplicateServerTest, RefusedCopyDoesNotTakeOverDuringAReboot) {
   copy_.Start();

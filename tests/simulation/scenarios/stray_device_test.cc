@@ -144,6 +144,19 @@ TEST_F(InstallationTest, StrayDeviceThatStartsFirstDoesNotHaltANewInstallation) 
   ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'new' size_bytes: 4096"));
 }
 
+TEST_F(InstallationTest, SecondRecoveryErasesNoDeviceThatTheFirstDidNotSee) {
+  DestroyMetadata();
+  GetStorage(3).Kill();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  ASSERT_OK(WriteDisk());
+  DestroyMetadata(GetMetadata(0).SaveImage());
+  GetStorage(3).Start();
+  ASSERT_OK(RecoverAndStart());
+  ASSERT_OK(ReadDisk());
+  EXPECT_EQ(cluster_.CallAdmin("get_status").value().status().device_count(), 3);
+  EXPECT_GT(GetStorage(3).GetStores().front()->GetUsage().used_bytes, 0);
+}
+
 TEST_F(InstallationTest, BlankDeviceThatIsPresentDuringARecoveryJoinsAfterIt) {
   DestroyMetadata();
   GetStorage(0).AddDrive(cluster_.GetConfig().drive_size);

@@ -1,0 +1,33 @@
+# W25: a recovery applied a device of an earlier installation
+
+Found by an independent tester (a model) of metadata recovery.
+
+## How it showed
+
+After H12, the advised `metadata recover` deleted one live disk and mixed a trial's blocks into another.
+
+## Cause
+
+Every device that had ever been registered counted as a member, and disks were matched by number.
+
+## Fix
+
+`SelectMembers` compares installation IDs. With a state that the operator supplied, foreign devices are omitted and not
+fenced. Without one, the command cannot tell which installation is meant, and refuses. A backup of another installation
+is never loaded.
+
+Devices of released versions have no ID. They are refused if two have one store number, or if one uses the disk numbers
+of older stores that share no term with it and never heard of its number. Two cases have no evidence left: a foreign
+device of 0.3.0 without any state, and one that has the number of a missing device.
+
+The survey also used whichever of a device and its copy answered first. It now refuses.
+
+## Cost
+
+One more round of requests, which lists the inventories before the fence.
+
+## Tests
+
+`StrayDeviceTest`, at three pairs of feature levels, and
+`DuplicateServerTest.MetadataRecoveryDoesNotChooseBetweenADeviceAndItsCopy`. The tester's script no longer applies: it
+waits for the leader to ask for a recovery. The tests run the recovery without that request.
