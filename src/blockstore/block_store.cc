@@ -1,7 +1,5 @@
 #include "blockstore/block_store.h"
 
-#include <fmt/core.h>
-
 #include "base/coverage.h"
 #include "blockstore/argument_checks.h"
 #include "blockstore/block_reader.h"
@@ -31,14 +29,13 @@ BlockRange ClampRange(BlockRange blocks) {
 // Each mutation builds one record, applies it to the state and appends it to the log.
 class LoggedBlockStore final : public BlockStore {
  public:
-  LoggedBlockStore(EventLoop& loop, Device& device, BlockStoreOptions options,
+  LoggedBlockStore(EventLoop& loop, Device& device, const BlockStoreOptions& options,
                    std::unique_ptr<RecoveredStore> store)
       : loop_(loop),
         options_(options),
         store_(std::move(store)),
         state_(store_->state),
-        uuid_(
-            fmt::format("{:016x}{:016x}", store_->superblock.uuid[0], store_->superblock.uuid[1])),
+        uuid_(store_->superblock.FormatUuid()),
         log_(loop, device, *store_, [this] { return space_.AllocateOverflowBlock(); }),
         checkpointer_(state_, log_,
                       std::min(options.checkpoint_interval_bytes,
@@ -70,6 +67,7 @@ class LoggedBlockStore final : public BlockStore {
   void WaitDurable(StatusCallback on_done) override { log_.WaitDurable(std::move(on_done)); }
   void EnableIndexCompaction() override { collector_.EnableCompaction(); }
   void EnableDefragmentation() override {
+    discarder_.Enable();
     if (!defragmenter_)
       defragmenter_.emplace(state_, store_->free_space, space_, mover_, MakePacer());
   }
@@ -346,6 +344,12 @@ Task<StatusOr<std::unique_ptr<BlockStore>>> BlockStore::Open(EventLoop& loop, De
   const blockstore::DeviceIo io = {loop, device};
   PETAL_CO_ASSIGN_OR_RETURN(
       auto store, co_await blockstore::RecoverStore(io, options.log_bytes_per_recovery_thread));
+  if (options.admit_store) {
+    Task<Status> admission =
+        options.admit_store(store->superblock.FormatUuid(), store->state.GetProperties());
+    PETAL_CO_RETURN_IF_ERROR(co_await admission);
+  }
+  PETAL_CO_RETURN_IF_ERROR(co_await blockstore::CommitRecovery(io, *store));
   co_return std::make_unique<blockstore::LoggedBlockStore>(loop, device, options, std::move(store));
 }
 

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -21,6 +22,8 @@ namespace petal {
 struct BlockStoreOptions {
   // Write and Install return Unavailable while this many bytes are waiting to become durable.
   uint64_t max_pending_bytes = 64 * kMiB;
+  // Open calls it before its first write, and fails with its error. May be null.
+  std::function<Task<Status>(std::string uuid, std::string properties)> admit_store;
 
   // Internal limits, which tests shrink to reach rare branches.
 
@@ -93,7 +96,8 @@ class BlockStore {
   // From now on, the background also merges the layers of each layer group (see layer_groups.h),
   // and erases the tombstones of complete replicas that hide no data. Peers must tolerate that.
   virtual void EnableIndexCompaction() = 0;
-  // From now on, the background rewrites scattered data. That raises the format version.
+  // From now on, the background discards free space, and rewrites scattered data, which raises the
+  // format version.
   virtual void EnableDefragmentation() = 0;
   // The bytes that it has moved since the store was opened.
   virtual uint64_t GetDefragmentedBytes() const = 0;

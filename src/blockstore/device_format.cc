@@ -1,5 +1,6 @@
 #include "blockstore/device_format.h"
 
+#include <fmt/core.h>
 #include <xxhash.h>
 #if defined(__x86_64__)
 #include <xxh_x86dispatch.h>  // Selects SSE2, AVX2 or AVX-512 at run time.
@@ -34,6 +35,10 @@ void FillBlock(ByteSpan header, ByteSpan payload, MutableByteSpan block) {
 }
 
 }  // namespace
+
+std::string Superblock::FormatUuid() const {
+  return fmt::format("{:016x}{:016x}", uuid[0], uuid[1]);
+}
 
 uint32_t ComputeDataChecksum(SegmentId segment, uint64_t block, ByteSpan data) {
   const std::array<uint64_t, 3> input = {ComputeChecksum(0, data),

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <optional>
+#include <string>
 
 #include "base/bytes.h"
 #include "base/units.h"
@@ -43,6 +44,8 @@ struct Superblock {
 
   uint64_t GetFirstDataLocation() const { return kFirstLogLocation + log_block_count; }
   uint64_t GetLogCapacity() const { return log_block_count * kLogPayloadSize; }
+  // 32 hexadecimal digits.
+  std::string FormatUuid() const;
   // Seeds the metadata checksums, so that those of another store never match.
   uint64_t GetChecksumSeed() const { return uuid[0] ^ uuid[1]; }
   Location GetLogLocation(uint64_t log_block_index) const {

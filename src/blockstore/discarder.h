@@ -19,13 +19,16 @@ class Discarder {
         log_(log),
         pacer_(pacer),
         delay_(delay),
-        is_supported_(io.device.SupportsDiscard()) {
-    HandleMutation();
+        is_supported_(io.device.SupportsDiscard()) {}
+
+  // Nothing is discarded before. Another process may be using a store that the cluster refuses.
+  void Enable() {
+    if (!std::exchange(is_enabled_, true)) HandleMutation();
   }
 
   // Any mutation may free blocks.
   void HandleMutation() {
-    if (std::exchange(remaining_round_count_, kRoundCount) == 0 && is_supported_)
+    if (is_enabled_ && std::exchange(remaining_round_count_, kRoundCount) == 0 && is_supported_)
       tasks_.Spawn(RunRounds());
   }
 
@@ -43,6 +46,7 @@ class Discarder {
   BackgroundPacer pacer_;
   const Duration delay_;
   bool is_supported_;
+  bool is_enabled_ = false;
   int remaining_round_count_ = 0;
   TaskScope tasks_;
 };

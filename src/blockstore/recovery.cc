@@ -90,14 +90,9 @@ Task<StatusOr<bool>> IsBatchComplete(DeviceIo io, const Superblock& superblock,
   co_return co_await VerifyData(io, superblock, references, may_be_acknowledged);
 }
 
-struct LastCommit {
-  CommitBlock block;
-  // The next slot holds the commit block of an incomplete batch.
-  bool precedes_dropped_batch = false;
-};
-
 // Returns the commit of the last batch that is complete or may have been confirmed.
-Task<StatusOr<LastCommit>> FindLastCommit(DeviceIo io, const Superblock& superblock) {
+Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superblock,
+                                           bool& has_dropped_batch) {
   const CommitSlots slots = co_await ReadCommitSlots(io, superblock);
   const auto get_slot = [&slots](uint64_t sequence) -> const StatusOr<CommitBlock>& {
     return slots[sequence % kCommitSlotCount];
@@ -116,12 +111,12 @@ Task<StatusOr<LastCommit>> FindLastCommit(DeviceIo io, const Superblock& superbl
   if (!next_status.ok() && newest.commit.NeedsConfirmation()) {
     // The next commit block, whether torn or damaged, was written after this batch was durable.
     MarkCovered("blockstore.invalid_confirmation");
-    co_return LastCommit{newest};
+    co_return newest;
   }
   if (absl::IsDataLoss(next_status)) co_return next_status;
   PETAL_CO_ASSIGN_OR_RETURN(const bool is_complete,
                             co_await IsBatchComplete(io, superblock, newest));
-  if (is_complete) co_return LastCommit{newest};
+  if (is_complete) co_return newest;
 
   MarkCovered("blockstore.torn_batch_dropped");
   const StatusOr<CommitBlock>& previous = get_slot(sequence - 1);
@@ -133,7 +128,8 @@ Task<StatusOr<LastCommit>> FindLastCommit(DeviceIo io, const Superblock& superbl
                newest.commit.batch_number,
                newest.commit.NeedsConfirmation() ? "was not acknowledged"
                                                  : "is the last of an earlier release");
-  co_return LastCommit{*previous, true};
+  has_dropped_batch = true;
+  co_return *previous;
 }
 
 // Advances `store.last` by an empty batch.
@@ -218,11 +214,11 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
   // A killed process leaves writes in the device's cache. Nothing may be built on them until they
   // are durable.
   PETAL_CO_RETURN_IF_ERROR(co_await io.Flush());
-  PETAL_CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await LoadSuperblock(io));
   auto store = std::make_unique<RecoveredStore>();
-  store->superblock = superblock;
-  PETAL_CO_ASSIGN_OR_RETURN(const LastCommit last, co_await FindLastCommit(io, superblock));
-  store->last = last.block;
+  PETAL_CO_ASSIGN_OR_RETURN(store->superblock,
+                            co_await LoadSuperblock(io, store->damaged_superblock_location));
+  PETAL_CO_ASSIGN_OR_RETURN(
+      store->last, co_await FindLastCommit(io, store->superblock, store->has_dropped_batch));
   const Commit& commit = store->last.commit;
   const uint64_t replay_size = commit.end.position - commit.checkpoint.replay_start.position;
   const size_t thread_count =
@@ -233,12 +229,21 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
     co_return absl::DataLossError("the log describes an inconsistent state");
   }
   store->free_space = *std::move(free_space);
-
-  // A dropped batch is replaced in its own slot, because a torn write to the next would confirm it.
-  if (last.precedes_dropped_batch) PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, *store));
-  // Confirms the last batch. That ends its verification, so all free locations can be reused.
-  PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, *store));
   co_return store;
+}
+
+Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store) {
+  if (store.damaged_superblock_location.has_value()) {
+    MarkCovered("blockstore.superblock_repaired");
+    const BlockBuffer buffer(1);
+    EncodeSuperblock(store.superblock, buffer.GetBlocks(0));
+    PETAL_CO_RETURN_IF_ERROR(
+        co_await io.WriteDurably(*store.damaged_superblock_location, buffer.GetBlocks(0)));
+  }
+  // A dropped batch is replaced in its own slot, because a torn write to the next would confirm it.
+  if (store.has_dropped_batch) PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));
+  // Confirms the last batch. That ends its verification, so all free locations can be reused.
+  co_return co_await WriteEmptyCommit(io, store);
 }
 
 }  // namespace petal::blockstore

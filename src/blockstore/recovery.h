@@ -8,14 +8,21 @@ namespace petal::blockstore {
 
 struct RecoveredStore {
   Superblock superblock;
+  std::optional<Location> damaged_superblock_location;
   CommitBlock last;  // Durable.
+  // The slot after `last` holds the commit block of an incomplete batch.
+  bool has_dropped_batch = false;
   LogLayout log_layout;
   StoreState state;
   FreeSpaceMap free_space;
 };
 
-// Rebuilds the state from the device. See BlockStore::Open and BlockStoreOptions.
+// Rebuilds the state from the device, and writes nothing. See BlockStore::Open and
+// BlockStoreOptions.
 Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
                                                              uint64_t log_bytes_per_thread);
+
+// Makes the result of RecoverStore final on the device.
+Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store);
 
 }  // namespace petal::blockstore

@@ -110,7 +110,7 @@ Task<Status> FormatDevice(DeviceIo io, uint64_t log_block_count) {
   co_return co_await WriteSuperblocks(io, superblock);
 }
 
-Task<StatusOr<Superblock>> LoadSuperblock(DeviceIo io) {
+Task<StatusOr<Superblock>> LoadSuperblock(DeviceIo io, std::optional<Location>& damaged_location) {
   PETAL_CO_RETURN_IF_ERROR(CheckDeviceSize(io.device));
   const BlockBuffer header(kFirstLogLocation);
   for (Location i = 0; i < kFirstLogLocation; ++i) {
@@ -119,7 +119,6 @@ Task<StatusOr<Superblock>> LoadSuperblock(DeviceIo io) {
   }
 
   std::optional<Superblock> superblock;
-  std::optional<Location> damaged_location;
   for (Location i = 0; i < kSuperblockCount; ++i) {
     const std::optional<Superblock> copy = DecodeSuperblock(header.GetBlocks(i));
     if (!copy.has_value()) {
@@ -134,12 +133,6 @@ Task<StatusOr<Superblock>> LoadSuperblock(DeviceIo io) {
     superblock = copy;
   }
   if (!superblock.has_value()) co_return co_await ClassifyDevice(io, header);
-
-  if (damaged_location.has_value()) {
-    MarkCovered("blockstore.superblock_repaired");
-    EncodeSuperblock(*superblock, header.GetBlocks(0));
-    PETAL_CO_RETURN_IF_ERROR(co_await io.WriteDurably(*damaged_location, header.GetBlocks(0)));
-  }
   co_return *superblock;
 }
 

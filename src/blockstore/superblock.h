@@ -9,8 +9,8 @@ namespace petal::blockstore {
 // See BlockStoreOptions::log_block_count.
 Task<Status> FormatDevice(DeviceIo io, uint64_t log_block_count);
 
-// Returns the superblock of a completely formatted store, and rewrites a copy that is damaged.
+// Returns the superblock of a completely formatted store, and locates a copy that is damaged.
 // Fails as BlockStore::Open does.
-Task<StatusOr<Superblock>> LoadSuperblock(DeviceIo io);
+Task<StatusOr<Superblock>> LoadSuperblock(DeviceIo io, std::optional<Location>& damaged_location);
 
 }  // namespace petal::blockstore

@@ -14,6 +14,7 @@
 #include "daemon/device_files.h"
 #include "runtime/future.h"
 #include "runtime/uring/uring_device.h"
+#include "storage/store_properties.h"
 
 namespace petal {
 namespace {
@@ -58,8 +59,8 @@ bool IsRegularFile(const std::filesystem::path& path) {
 // As BlockStore::Open, but fails with Unavailable after any I/O error, because the content of the
 // device is then unknown. NotFound means that formatting destroys nothing.
 Task<StoreResult> OpenStore(EventLoop& loop, MeteredDevice& device,
-                            const std::filesystem::path& path, bool is_new_file) {
-  const BlockStoreOptions options;
+                            const std::filesystem::path& path, bool is_new_file,
+                            const BlockStoreOptions& options) {
   StoreResult store = co_await BlockStore::Open(loop, device, options);
   if (!store.ok() && !device.GetFirstError().ok()) {
     co_return absl::UnavailableError(device.GetFirstError().message());
@@ -73,9 +74,10 @@ Task<StoreResult> OpenStore(EventLoop& loop, MeteredDevice& device,
 }
 
 Task<StoreResult> OpenOrFormatStore(EventLoop& loop, PendingStore& pending,
-                                    const std::filesystem::path& path) {
+                                    const std::filesystem::path& path,
+                                    const BlockStoreOptions& options) {
   MeteredDevice& device = *pending.device;
-  StoreResult store = co_await OpenStore(loop, device, path, pending.is_new_file);
+  StoreResult store = co_await OpenStore(loop, device, path, pending.is_new_file, options);
   if (absl::IsFailedPrecondition(store.status()) &&
       device.GetSize() >= blockstore::kMinDeviceSize) {
     co_return absl::FailedPreconditionError(fmt::format(
@@ -89,12 +91,43 @@ Task<StoreResult> OpenOrFormatStore(EventLoop& loop, PendingStore& pending,
         fmt::format("device {0} is not formatted; run 'petal storage format {0}'", path.string()));
   }
   spdlog::info("formatting the blank file {}", path.string());
-  const BlockStoreOptions options;
   co_return co_await BlockStore::Format(loop, device, options);
 }
 
-Task<> OpenPendingStore(EventLoop& loop, PendingStore& pending, std::filesystem::path path) {
-  pending.result = co_await OpenOrFormatStore(loop, pending, path);
+Task<> OpenPendingStore(EventLoop& loop, PendingStore& pending, std::filesystem::path path,
+                        BlockStoreOptions options) {
+  pending.result = co_await OpenOrFormatStore(loop, pending, path, options);
+}
+
+Duration GetOpenTimeout(const ClusterOptions& cluster) { return 5 * cluster.timing.device_timeout; }
+
+// Decides whether this server may write to a store that it has read.
+struct StoreAdmission {
+  Task<Status> operator()(std::string uuid, std::string properties) const {
+    // The server has started without this device.
+    PETAL_CO_RETURN_IF_ERROR(pending.failure);
+    const Status ownership =
+        ParseOwnProperties(properties, label, cluster.cluster_id, server).status();
+    if (absl::IsFailedPrecondition(ownership))
+      co_return absl::InvalidArgumentError(ownership.message());
+    PETAL_CO_RETURN_IF_ERROR(ownership);
+    pending.is_waiting_for_registry = true;
+    const Status status =
+        co_await registry.RegisterUuid(loop, label, uuid, GetOpenTimeout(cluster));
+    pending.is_waiting_for_registry = false;
+    co_return status;
+  }
+
+  EventLoop& loop;
+  const std::string& label;
+  const std::string& server;
+  const ClusterOptions& cluster;
+  DeviceRegistry& registry;
+  PendingStore& pending;
+};
+
+Task<Status> RefuseStore(std::string uuid, std::string /*properties*/) {
+  co_return absl::AlreadyExistsError("the device holds the block store " + uuid);
 }
 
 // Erasing is a remedy only for content that was read without an error, and is damaged.
@@ -116,7 +149,8 @@ Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration 
   uint64_t operation_count = 0;
   // Counts polls, so that time in which this thread was busy is not held against the device.
   for (Duration silence{}; !pending.result.has_value(); silence += kOpenPollInterval) {
-    if (operation_count != pending.device->GetOperationCount()) silence = {};
+    if (operation_count != pending.device->GetOperationCount() || pending.is_waiting_for_registry)
+      silence = {};
     operation_count = pending.device->GetOperationCount();
     if (silence >= timeout) co_return MakeSilenceError(timeout);
     co_await Sleep(loop, kOpenPollInterval);
@@ -159,11 +193,11 @@ Task<StatusOr<std::unique_ptr<Device>>> OpenDevice(UringLoop& loop, const Device
 
 }  // namespace
 
-Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
-                                                               const DeviceConfig& device,
-                                                               const StorageConfig& config,
-                                                               Duration timeout,
-                                                               PendingStore& pending) {
+Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(
+    UringLoop& loop, const DeviceConfig& device, const StorageConfig& config,
+    const ClusterOptions& cluster, DeviceRegistry& registry, PendingStore& pending) {
+  const Duration timeout = GetOpenTimeout(cluster);
+  registry.BeginOpen(device.label);
   StatusOr<std::unique_ptr<Device>> opened =
       co_await OpenDevice(loop, device, config.device_files, timeout, pending);
   Status status = opened.status();
@@ -174,7 +208,10 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
       opened = LimitDeviceRate(loop, *std::move(opened), std::move(limit));
     }
     pending.device = std::make_unique<MeteredDevice>(*std::move(opened));
-    pending.task.Spawn(OpenPendingStore(loop, pending, device.path));
+    BlockStoreOptions options;
+    options.admit_store =
+        StoreAdmission{loop, device.label, config.name, cluster, registry, pending};
+    pending.task.Spawn(OpenPendingStore(loop, pending, device.path, options));
     StoreResult store = co_await WaitForStore(loop, pending, timeout);
     if (store.ok()) {
       pending.device->StopRecordingErrors();
@@ -184,6 +221,7 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
     status = store.status();
     if (pending.result.has_value()) pending.device.reset();
   }
+  registry.AbandonOpen(device.label);
   if (absl::IsDeadlineExceeded(status)) StartDescriptorCloser();
   status = AddDevicePath(device.path, status);
   if (IsConfigurationMistake(status)) co_return status;
@@ -199,9 +237,11 @@ Task<Status> FormatStorageDevice(UringLoop& loop, std::filesystem::path path, bo
   const auto device = std::make_unique<MeteredDevice>(std::move(opened));
   const BlockStoreOptions options;
   if (!erase_data && device->GetSize() >= blockstore::kMinDeviceSize) {
-    store = co_await OpenStore(loop, *device, path, /*is_new_file=*/false);
-    const bool is_store =
-        store.ok() || absl::IsDataLoss(store.status()) || absl::IsUnimplemented(store.status());
+    BlockStoreOptions read_only_options;
+    read_only_options.admit_store = RefuseStore;
+    store = co_await OpenStore(loop, *device, path, /*is_new_file=*/false, read_only_options);
+    const bool is_store = absl::IsAlreadyExists(store.status()) ||
+                          absl::IsDataLoss(store.status()) || absl::IsUnimplemented(store.status());
     if (is_store || absl::IsFailedPrecondition(store.status())) {
       co_return absl::FailedPreconditionError(
           fmt::format("device {} holds {}; to destroy it, add --erase-data", path.string(),

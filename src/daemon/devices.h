@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/status.h"
+#include "daemon/device_registry.h"
 #include "daemon/node_config.h"
 #include "runtime/metered_device.h"
 #include "runtime/task.h"
@@ -18,6 +19,8 @@ struct PendingStore {
   Status failure;
   // This process has created the device's file, which therefore needs no check for data.
   bool is_new_file = false;
+  // The store has been read, and waits for the other devices.
+  bool is_waiting_for_registry = false;
   std::optional<StatusOr<std::unique_ptr<BlockStore>>> result;
   TaskScope task;
   std::unique_ptr<MeteredDevice> device;
@@ -25,13 +28,12 @@ struct PendingStore {
 
 // Opens the block store on `device`. Creates a missing file if so configured, and formats a regular
 // file that holds only zeros. A device that is missing, damaged, unreadable, or in use or silent
-// for `timeout`, is logged and yields nothing, so that the server's other devices serve. An error
-// is a configuration mistake: for example, the device holds other data.
-Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(UringLoop& loop,
-                                                               const DeviceConfig& device,
-                                                               const StorageConfig& config,
-                                                               Duration timeout,
-                                                               PendingStore& pending);
+// for five times the device timeout, is logged and yields nothing, so that the server's other
+// devices serve. An error is a configuration mistake: for example, the device holds other data, or
+// the store of another device in `registry`.
+Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(
+    UringLoop& loop, const DeviceConfig& device, const StorageConfig& config,
+    const ClusterOptions& cluster, DeviceRegistry& registry, PendingStore& pending);
 
 // Creates an empty block store at `path`. Unless `erase_data` is set, the device must be blank.
 Task<Status> FormatStorageDevice(UringLoop& loop, std::filesystem::path path, bool erase_data);

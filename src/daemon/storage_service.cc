@@ -30,6 +30,7 @@ constexpr Duration kHangTime = 1s;
 struct StorageDaemon {
   ClusterOptions cluster;
   StorageConfig config;
+  std::unique_ptr<DeviceRegistry> registry;
   std::mutex mutex;
   DeviceFailures device_failures;
 
@@ -75,8 +76,8 @@ using OpenResult = StatusOr<std::optional<StorageDevice>>;
 
 Task<> OpenDeviceInto(UringLoop& loop, const DeviceConfig& device, const StorageDaemon& daemon,
                       PendingStore& pending, Future<OpenResult>& result) {
-  const Duration timeout = 5 * daemon.cluster.timing.device_timeout;
-  OpenResult opened = co_await OpenStorageDevice(loop, device, daemon.config, timeout, pending);
+  OpenResult opened = co_await OpenStorageDevice(loop, device, daemon.config, daemon.cluster,
+                                                 *daemon.registry, pending);
   result.GetSetter()(std::move(opened));
 }
 
@@ -159,6 +160,7 @@ StatusOr<DaemonServices> ConfigureStorageDaemon(const ClusterOptions& cluster,
                     "HOST:PORT of this machine",
                     path.string(), address));
   }
+  daemon->registry = std::make_unique<DeviceRegistry>(daemon->config.devices.size());
   std::vector<ServiceStarter> starters;
   starters.reserve(daemon->config.thread_count);
   for (uint32_t index = 0; index < daemon->config.thread_count; ++index) {

@@ -11,27 +11,38 @@ constexpr int kMaxBootCount = 64;
 
 }  // namespace
 
-Status StoreProperties::BeginBoot() {
-  const StorageOptions& options = context_.options;
-  if (!message_.ParseFromString(device_.store->GetProperties())) {
+StatusOr<pb::StoreProperties> ParseOwnProperties(const std::string& properties,
+                                                 const std::string& label,
+                                                 const std::string& cluster_id,
+                                                 const std::string& server) {
+  pb::StoreProperties message;
+  if (!message.ParseFromString(properties)) {
     return absl::DataLossError(
-        fmt::format("device {} has malformed properties; format it again", device_.label));
+        fmt::format("device {} has malformed properties; format it again", label));
   }
-  if (message_.boots().empty()) {
-    message_.set_cluster_id(options.cluster.cluster_id);
-    message_.set_server(options.name);
-  } else {
-    message_.mutable_boots()->rbegin()->set_commit_counter(device_.store->GetCommitCounter());
+  if (message.boots().empty()) {
+    message.set_cluster_id(cluster_id);
+    message.set_server(server);
   }
-  if (message_.cluster_id() != options.cluster.cluster_id) {
+  if (message.cluster_id() != cluster_id) {
     return absl::FailedPreconditionError(fmt::format(
         "device {} belongs to another cluster; remove it from the configuration or format it",
-        device_.label));
+        label));
   }
-  if (message_.server() != options.name) {
+  if (message.server() != server) {
     return absl::FailedPreconditionError(
         fmt::format("device {} belongs to server {:?}; start it under that name or format it",
-                    device_.label, message_.server()));
+                    label, message.server()));
+  }
+  return message;
+}
+
+Status StoreProperties::BeginBoot() {
+  const StorageOptions& options = context_.options;
+  PETAL_ASSIGN_OR_RETURN(message_, ParseOwnProperties(device_.store->GetProperties(), device_.label,
+                                                      options.cluster.cluster_id, options.name));
+  if (!message_.boots().empty()) {
+    message_.mutable_boots()->rbegin()->set_commit_counter(device_.store->GetCommitCounter());
   }
   // The first entry is the last that is known to be registered.
   if (message_.boots_size() >= kMaxBootCount) message_.mutable_boots()->DeleteSubrange(1, 1);

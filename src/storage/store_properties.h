@@ -5,6 +5,12 @@
 
 namespace petal {
 
+// Parses the properties of the device `label`. Fails if it belongs to another cluster or server.
+StatusOr<pb::StoreProperties> ParseOwnProperties(const std::string& properties,
+                                                 const std::string& label,
+                                                 const std::string& cluster_id,
+                                                 const std::string& server);
+
 // A store's identity in the cluster, and what it keeps on its device besides replicas: its boots,
 // its position in the history of the global state, and the scrubber's progress.
 class StoreProperties {

@@ -1,0 +1,48 @@
+"""A server writes to a device only if it is its own, and is listed once."""
+
+import shutil
+
+import pytest
+
+from local_cluster import get_petal_error
+from nbd_io import has_pattern, write_pattern
+from test_devices import get_start_error, set_devices
+
+
+@pytest.mark.parametrize("thread_count", [1, 2])
+def test_store_that_is_listed_twice_is_refused_and_unchanged(new_cluster, thread_count):
+    new_cluster.create("--devices", 2, "--threads", thread_count, "--device-size", "64M",
+                       server_count=2)
+    uri = new_cluster.create_attached_disk("disk", "64M")
+    new_cluster.stop_node("storage-1")
+    write_pattern(uri, seed=1)
+    for node in ("storage-0", "gateway-0"):
+        new_cluster.stop_node(node)
+    directory = new_cluster.directory / "storage-0/data"
+    paths = [directory / "device-0", directory / "device-copy"]
+    shutil.copy(*paths)
+    content = paths[0].read_bytes()
+
+    set_devices(new_cluster, "storage-0", ["data/device-0", "data/device-copy", "data/device-1"])
+    assert "hold the same block store" in get_start_error(new_cluster, "storage-0")
+    assert all(path.read_bytes() == content for path in paths)
+
+    set_devices(new_cluster, "storage-0", ["data/device-0", "data/device-1"])
+    for node in ("storage-0", "gateway-0"):
+        new_cluster.manage("start-node", node)
+    assert has_pattern(uri, seed=1)
+
+
+@pytest.mark.parametrize("command", ["start", "format"])
+def test_refused_store_is_unchanged(new_cluster, command):
+    new_cluster.create("--device-size", "64M", server_count=2)
+    new_cluster.stop_node("storage-1")
+    device = new_cluster.directory / "storage-1/data/device-0"
+    content = device.read_bytes()
+    if command == "start":
+        set_devices(new_cluster, "storage-0", ["data/device-0", device])
+        assert 'belongs to server "storage-1"' in get_start_error(new_cluster, "storage-0")
+    else:
+        assert "holds a petal block store" in get_petal_error("storage", "format", device)
+    is_unchanged = device.read_bytes() == content
+    assert is_unchanged
