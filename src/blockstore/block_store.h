@@ -69,8 +69,9 @@ class BlockStore {
                                                             BlockStoreOptions options);
 
   // Recovers the store; all that it returns is durable. Fails with NotFound if the device is blank
-  // or its formatting was interrupted, FailedPrecondition if it holds other data, Unimplemented
-  // for an unknown format version, and DataLoss if metadata before the last batch is damaged.
+  // or its formatting was interrupted, FailedPrecondition if it holds other data, OutOfRange if it
+  // is too small, Unimplemented for an unknown format version, and DataLoss if metadata before the
+  // last batch is damaged.
   static Task<StatusOr<std::unique_ptr<BlockStore>>> Open(EventLoop& loop, Device& device,
                                                           BlockStoreOptions options);
 

@@ -19,7 +19,7 @@ uint64_t ChooseLogBlockCount(uint64_t block_count) {
 
 Status CheckDeviceSize(const Device& device) {
   if (device.GetSize() >= kMinDeviceSize) return absl::OkStatus();
-  return absl::FailedPreconditionError(
+  return absl::OutOfRangeError(
       fmt::format("the device has {} bytes; a block store needs at least {}", device.GetSize(),
                   kMinDeviceSize));
 }
@@ -79,7 +79,7 @@ Status ValidateSuperblock(const Superblock& superblock, const BlockBuffer& heade
     return absl::DataLossError("the superblock describes an invalid layout");
   }
   if (superblock.block_count * kBlockSize > device_size) {
-    return absl::FailedPreconditionError(
+    return absl::OutOfRangeError(
         fmt::format("the device has {} bytes, but its block store has {}; restore its size",
                     device_size, superblock.block_count * kBlockSize));
   }

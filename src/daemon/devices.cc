@@ -78,8 +78,7 @@ Task<StoreResult> OpenOrFormatStore(EventLoop& loop, PendingStore& pending,
                                     const BlockStoreOptions& options) {
   MeteredDevice& device = *pending.device;
   StoreResult store = co_await OpenStore(loop, device, path, pending.is_new_file, options);
-  if (absl::IsFailedPrecondition(store.status()) &&
-      device.GetSize() >= blockstore::kMinDeviceSize) {
+  if (absl::IsFailedPrecondition(store.status())) {
     co_return absl::FailedPreconditionError(fmt::format(
         "device {0}: {1}; check the path, or destroy its data with 'petal storage format "
         "--erase-data {0}'",

@@ -223,21 +223,21 @@ Status MakeDeviceError(const char* action, const std::string& path, int error) {
     case EBUSY:
       return absl::FailedPreconditionError(
           describe("stop the process that uses it, or unmount it"));
-    case EIO:
-    case ENODEV:
-    case ENOMEDIUM:
-    case ENXIO:
-    case EROFS:
-    case ESTALE:
-    case EUCLEAN:
-      return absl::UnavailableError(describe("check the hardware and the kernel log"));
     case ENOSPC:
     case EDQUOT:
     case EFBIG:
       return absl::ResourceExhaustedError(describe("free space or choose a smaller size"));
-    default:
+    case EINVAL:
+    case EISDIR:
+    case ELOOP:
+    case ENAMETOOLONG:
+    case ENOTBLK:
+    case ENOTDIR:
+    case EOPNOTSUPP:
       return absl::InvalidArgumentError(
           describe("use a block device, or a file on a file system with O_DIRECT and fallocate"));
+    default:
+      return absl::UnavailableError(describe("check the hardware and the kernel log"));
   }
 }
 

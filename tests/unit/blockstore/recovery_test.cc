@@ -46,8 +46,8 @@ TEST_F(RecoveryTest, DistinguishesBlankForeignAndDamagedDevices) {
 TEST_F(RecoveryTest, RefusesUnknownVersionAndUnsuitableDeviceSize) {
   StoreHost smaller(1, 8 * kMiB);
   smaller.GetDrive().RestoreImage(host.GetDrive().CopyImage());
-  EXPECT_TRUE(absl::IsFailedPrecondition(smaller.Open()));
-  EXPECT_TRUE(absl::IsFailedPrecondition(StoreHost(1, kMiB).Format()));
+  EXPECT_TRUE(absl::IsOutOfRange(smaller.Open()));
+  EXPECT_TRUE(absl::IsOutOfRange(StoreHost(1, kMiB).Format()));
 
   Superblock superblock = ReadSuperblock();
   ++superblock.version;
