@@ -63,6 +63,7 @@ class LoggedBlockStore final : public BlockStore {
   StoreUsage GetUsage() const override { return space_.GetUsage(); }
   bool IsAtPendingLimit() const override { return space_.IsAtPendingLimit(); }
   Status GetHealth() const override { return log_.GetHealth(); }
+  Status GetRetriedError() const override { return log_.GetRetriedError(); }
   const std::string& GetProperties() const override { return state_.GetProperties(); }
   void WaitDurable(StatusCallback on_done) override { log_.WaitDurable(std::move(on_done)); }
   void EnableIndexCompaction() override { collector_.EnableCompaction(); }

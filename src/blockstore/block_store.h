@@ -88,6 +88,8 @@ class BlockStore {
   virtual bool IsAtPendingLimit() const = 0;
   // Not OK once a device write or flush has failed. From then on every operation fails with it.
   virtual Status GetHealth() const = 0;
+  // Not OK while a batch is being repeated, because the storage under the device has no space.
+  virtual Status GetRetriedError() const = 0;
   // The longest time that a device operation has been outstanding; zero if none is.
   virtual Duration GetOldestOperationAge() const = 0;
   // Up to 2 KiB that the store keeps for its user.

@@ -7,6 +7,7 @@ namespace petal::blockstore {
 // A few durable writes save the flush and its two thread wake-ups. Many would each wait for the
 // medium, where one flush covers them all.
 constexpr size_t kMaxDurableWriteCount = 4;
+constexpr Duration kRetryDelay = 100ms;
 
 LogWriter::LogWriter(EventLoop& loop, Device& device, RecoveredStore& store,
                      AllocateFunction allocate_overflow_block)
@@ -132,8 +133,12 @@ void LogWriter::SubmitBatch() {
   if (batches_.size() == 1) {
     required_batch_number_ < GetOpenBatchNumber() ? SealConfirmation() : SealBatch();
   }
-  const Batch& batch = batches_.front();
   submit_time_ = loop_.GetTime();
+  WriteBatch();
+}
+
+void LogWriter::WriteBatch() {
+  const Batch& batch = batches_.front();
   const auto buffers = {&batch.data, &batch.cold_data, &batch.metadata};
   for (const WriteBuffer* buffer : buffers) pending_write_count_ += buffer->GetTransfers().size();
   needs_flush_ = pending_write_count_ > kMaxDurableWriteCount || !device_.HasNativeDurableWrite();
@@ -146,26 +151,37 @@ void LogWriter::SubmitBatch() {
   }
 }
 
-void LogWriter::FinishWrite(const Status& status) {
-  if (!status.ok()) Fail(absl::InternalError("device write failed: " + GetMessage(status)));
-  if (--pending_write_count_ > 0) return;
-  if (!health_.ok()) {
-    submit_time_.reset();
-    return;
+void LogWriter::RecordError(const std::string& operation, const Status& status) {
+  if (!absl::IsResourceExhausted(status)) {
+    return Fail(absl::InternalError("device " + operation + " failed: " + GetMessage(status)));
   }
-  if (!needs_flush_) return FinishBatch();
-  submit_time_ = loop_.GetTime();
+  retried_error_ = status;
+  needs_retry_ = true;
+}
+
+void LogWriter::FinishWrite(const Status& status) {
+  if (!status.ok()) RecordError("write", status);
+  if (--pending_write_count_ > 0) return;
+  if (!health_.ok() || needs_retry_ || !needs_flush_) return FinishAttempt();
+  // A batch that is repeated ages like one on a device that hangs.
+  if (retried_error_.ok()) submit_time_ = loop_.GetTime();
   device_.Flush([this](const Status& flush_status) { FinishFlush(flush_status); });
 }
 
 void LogWriter::FinishFlush(const Status& status) {
-  if (status.ok()) return FinishBatch();
-  submit_time_.reset();
-  Fail(absl::InternalError("device flush failed: " + GetMessage(status)));
+  if (!status.ok()) RecordError("flush", status);
+  FinishAttempt();
+}
+
+void LogWriter::FinishAttempt() {
+  if (!health_.ok()) return submit_time_.reset();
+  if (!std::exchange(needs_retry_, false)) return FinishBatch();
+  submit_timer_.Start(kRetryDelay, [this] { WriteBatch(); });
 }
 
 void LogWriter::FinishBatch() {
   submit_time_.reset();
+  retried_error_ = absl::OkStatus();
   Batch& batch = batches_.front();
   confirmed_batch_number_ = durable_commit_.batch_number;
   durable_commit_ = batch.commit;

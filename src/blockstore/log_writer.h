@@ -30,6 +30,8 @@ class LogWriter {
             AllocateFunction allocate_overflow_block);
 
   const Status& GetHealth() const { return health_; }
+  // See BlockStore::GetRetriedError.
+  const Status& GetRetriedError() const { return retried_error_; }
   uint64_t GetOpenBatchNumber() const { return open_commit_.batch_number; }
   uint64_t GetDurableBatchNumber() const { return durable_commit_.batch_number; }
   uint64_t GetConfirmedBatchNumber() const { return confirmed_batch_number_; }
@@ -82,8 +84,12 @@ class LogWriter {
   void AppendLogBlock();
   void ScheduleSubmit();
   void SubmitBatch();
+  void WriteBatch();
+  void RecordError(const std::string& operation, const Status& status);
   void FinishWrite(const Status& status);
   void FinishFlush(const Status& status);
+  // Call once no device operation is pending.
+  void FinishAttempt();
   void FinishBatch();
   void Fail(Status status);
   // Runs the callbacks that are due, which may destroy this object.
@@ -96,6 +102,8 @@ class LogWriter {
   FreeSpaceMap& free_space_;
   AllocateFunction allocate_overflow_block_;
   Status health_;
+  Status retried_error_;
+  bool needs_retry_ = false;
   Commit durable_commit_;
   Commit open_commit_;
   uint64_t confirmed_batch_number_ = durable_commit_.batch_number;

@@ -16,6 +16,9 @@ namespace petal {
 //
 // After a power loss, each 512-byte sector of a write that was not yet durable may hold the old or
 // the new data.
+//
+// A write or flush fails with ResourceExhausted if the file system or thin pool under the device is
+// full. The caller may then repeat all writes that are not yet durable.
 class Device {
  public:
   virtual ~Device() = default;

@@ -23,8 +23,9 @@ void DeviceMonitor::CheckHealth() {
   Status health = device_.store->GetHealth();
   const Duration timeout = context_.node.GetTiming().device_timeout;
   if (health.ok() && device_.store->GetOldestOperationAge() > timeout) {
-    health = absl::UnavailableError(
-        fmt::format("a device operation has taken over {:g} s", ToSeconds(timeout)));
+    health = device_.store->GetRetriedError();
+    health.Update(absl::UnavailableError(
+        fmt::format("a device operation has taken over {:g} s", ToSeconds(timeout))));
   }
   if (health.ok() == health_.ok()) return;
   health_ = health;

@@ -32,6 +32,8 @@ constexpr size_t kMaxTransferBytes = 1 * kGiB;
 
 constexpr Duration kDiscardPollInterval = 500us;
 
+bool IsSpaceError(int error) { return error == ENOSPC || error == EDQUOT; }
+
 enum class DiscardMethod { kNone, kPunchHole, kBlockDevice };
 
 // Blocks. Returns an errno, or 0.
@@ -170,8 +172,8 @@ class UringDevice final : public Device {
     if (result == -EINTR || result == -EAGAIN) return Submit(request);
     if (request.type == Type::kFlush) {
       // The kernel reports a lost write to one fdatasync only; later ones would succeed.
-      if (result < 0) flush_error_ = -result;
-      result = -flush_error_;
+      if (result < 0 && !IsSpaceError(-result)) flush_error_ = -result;
+      if (flush_error_ != 0) result = -flush_error_;
     } else if (result > 0) {
       request.offset += result;
       request.buffer = request.buffer.subspan(result);
@@ -186,10 +188,12 @@ class UringDevice final : public Device {
   }
 
   Status MakeError(const Request& request, int error) const {
+    const StatusCode code =
+        IsSpaceError(error) ? StatusCode::kResourceExhausted : StatusCode::kDataLoss;
     if (request.type == Type::kFlush) {
-      return absl::DataLossError(fmt::format("cannot flush {}: {}", path_, DescribeErrno(error)));
+      return {code, fmt::format("cannot flush {}: {}", path_, DescribeErrno(error))};
     }
-    return {error == ERANGE ? StatusCode::kOutOfRange : StatusCode::kDataLoss,
+    return {error == ERANGE ? StatusCode::kOutOfRange : code,
             fmt::format("cannot {} {} bytes at offset {} of {}: {}",
                         request.type == Type::kRead ? "read" : "write", request.buffer.size(),
                         request.offset, path_, DescribeErrno(error))};

@@ -178,7 +178,7 @@ void SimulatedDrive::Execute(uint64_t id) {
   }
   loop_.StartTimer(DrawHalfLatency(), [this, id, is_ok] {
     if (auto node = operations_.extract(id)) {
-      node.mapped().on_done(is_ok ? Status() : absl::InternalError("simulated I/O error"));
+      node.mapped().on_done(is_ok ? Status() : Status(options_.error_code, "simulated I/O error"));
     }
   });
 }
