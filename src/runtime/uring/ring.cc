@@ -114,6 +114,13 @@ StatusOr<std::unique_ptr<Ring>> Ring::Create() {
   return ring;
 }
 
+void Ring::AddKernelWorkers(unsigned count) {
+  kernel_worker_limit_ += count;
+  // 0 leaves the limit on the workers for sockets unchanged.
+  std::array<unsigned, 2> limits = {kernel_worker_limit_, 0};
+  io_uring_register_iowq_max_workers(&ring_, limits.data());
+}
+
 io_uring_sqe* Ring::GetEntry() {
   while (io_uring_sq_space_left(&ring_) == 0) SubmitAndReap(0);
   io_uring_sqe* entry = io_uring_get_sqe(&ring_);

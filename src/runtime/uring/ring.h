@@ -92,6 +92,9 @@ class Ring {
   // callbacks.
   unsigned SubmitAndReap(unsigned min_completion_count);
 
+  // Raises the limit on the kernel's workers for blocking file operations, up to RLIMIT_NPROC.
+  void AddKernelWorkers(unsigned count);
+
   // Returns an entry for a request whose completion is ignored.
   io_uring_sqe* GetEntry();
 
@@ -119,6 +122,7 @@ class Ring {
   std::unique_ptr<ProvidedBuffers> provided_buffers_;
   const uint8_t* selected_buffer_ = nullptr;
   uint64_t callback_count_ = 0;
+  unsigned kernel_worker_limit_ = 0;
   BufferPool buffer_pool_{16 * kMiB};
   WorkerPool* workers_ = nullptr;
   IntrusiveList<SubmissionHook> hooks_;

@@ -13,6 +13,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <deque>
 #include <filesystem>
 #include <fstream>
 #include <future>
@@ -29,6 +30,8 @@ constexpr Duration kLockTimeout = 1s;
 constexpr Duration kLockRetryDelay = 2ms;
 // A result must fit in an int. A longer transfer continues like a short one.
 constexpr size_t kMaxTransferBytes = 1 * kGiB;
+// A request on a hung device may block one of the kernel workers that the ring's devices share.
+constexpr unsigned kMaxSubmittedCount = 128;
 
 constexpr Duration kDiscardPollInterval = 500us;
 
@@ -57,7 +60,9 @@ class UringDevice final : public Device {
         is_in_memory_(is_in_memory),
         has_native_durable_write_(has_native_durable_write),
         discard_method_(discard_method),
-        discard_timer_(loop) {}
+        discard_timer_(loop) {
+    ring_.AddKernelWorkers(kMaxSubmittedCount);
+  }
 
   ~UringDevice() override {
     requests_ = {};  // Waits for the kernel.
@@ -137,9 +142,14 @@ class UringDevice final : public Device {
     request.offset = offset;
     request.buffer = buffer;
     request.on_done = std::move(on_done);
-    if (offset > size_ || buffer.size() > size_ - offset) {
+    if (requests_.GetUsedCount() > kMaxSubmittedCount) return queued_requests_.push_back(&request);
+    ValidateAndSubmit(request);
+  }
+
+  void ValidateAndSubmit(Request& request) {
+    if (request.offset > size_ || request.buffer.size() > size_ - request.offset) {
       request.operation.CompleteWith(-ERANGE);
-    } else if (type == Type::kFlush && flush_error_ != 0) {
+    } else if (request.type == Type::kFlush && flush_error_ != 0) {
       request.operation.CompleteWith(-flush_error_);
     } else {
       Submit(request);
@@ -184,6 +194,10 @@ class UringDevice final : public Device {
     const Status status = result < 0 ? MakeError(request, -result) : absl::OkStatus();
     StatusCallback on_done = std::move(request.on_done);
     requests_.Release(request);
+    if (!queued_requests_.empty()) {
+      ValidateAndSubmit(*queued_requests_.front());
+      queued_requests_.pop_front();
+    }
     on_done(status);  // May destroy the device.
   }
 
@@ -210,6 +224,8 @@ class UringDevice final : public Device {
   Timer discard_timer_;
   int flush_error_ = 0;
   ObjectPool<Request> requests_;
+  // Those of `requests_` that exceed kMaxSubmittedCount.
+  std::deque<Request*> queued_requests_;
 };
 
 Status MakeDeviceError(const char* action, const std::string& path, int error) {
