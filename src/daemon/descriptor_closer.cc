@@ -33,11 +33,10 @@ int CloseDescriptorsAfterParent(void* parent_pid) {
   return close_range(0, ~0U, 0);
 }
 
-void RunChild(Duration delay) {
+void RunChild() {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  std::this_thread::sleep_for(delay);
   std::vector<std::byte> stack(kStackBytes);
   pid_t parent = getpid();
   const pid_t child = clone(CloseDescriptorsAfterParent, stack.data() + stack.size(),
@@ -52,9 +51,9 @@ void RunChild(Duration delay) {
 
 }  // namespace
 
-void StartDescriptorCloser(Duration delay) {
+void StartDescriptorCloser() {
   static std::once_flag is_started;
-  std::call_once(is_started, [delay] { std::thread(RunChild, delay).detach(); });
+  std::call_once(is_started, [] { std::thread(RunChild).detach(); });
 }
 
 }  // namespace petal

@@ -1,7 +1,5 @@
 #pragma once
 
-#include "base/units.h"
-
 namespace petal {
 
 // A thread that waits for a hung device outlives even SIGKILL, and keeps every descriptor of its
@@ -9,7 +7,7 @@ namespace petal {
 // a child process that shares the descriptor table, and closes them all once this process is killed
 // or exits. A device with an operation in flight stays locked, because the operation references it.
 //
-// The child starts after `delay`. Thread-safe. Only the first call has an effect.
-void StartDescriptorCloser(Duration delay = {});
+// Thread-safe. Only the first call has an effect.
+void StartDescriptorCloser();
 
 }  // namespace petal

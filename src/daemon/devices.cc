@@ -10,7 +10,6 @@
 
 #include "base/parse.h"
 #include "blockstore/device_format.h"
-#include "daemon/descriptor_closer.h"
 #include "daemon/device_files.h"
 #include "runtime/future.h"
 #include "runtime/uring/uring_device.h"
@@ -221,7 +220,6 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(
     if (pending.result.has_value()) pending.device.reset();
   }
   registry.AbandonOpen(device.label);
-  if (absl::IsDeadlineExceeded(status)) StartDescriptorCloser();
   status = AddDevicePath(device.path, status);
   if (IsConfigurationMistake(status)) co_return status;
   spdlog::error("continuing without a device: {}; {}", GetMessage(status),

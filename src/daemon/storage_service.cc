@@ -23,9 +23,6 @@ std::shared_ptr<MemoryBudget> GetProcessMemoryBudget() {
   return kBudget;
 }
 
-// Below the default device_timeout, so that a kill in response to an offline device comes later.
-constexpr Duration kHangTime = 1s;
-
 // What the threads of one storage daemon share.
 struct StorageDaemon {
   ClusterOptions cluster;
@@ -49,9 +46,6 @@ struct StorageDaemon {
 
 // `server` is null on a thread without a usable device.
 struct StorageService final : Service {
-  // The destruction of the members waits for a hung device.
-  ~StorageService() override { StartDescriptorCloser(kHangTime); }
-
   void HandOver(Callback on_done) override {
     server ? server->HandOver(std::move(on_done)) : Service::HandOver(std::move(on_done));
   }
@@ -61,16 +55,7 @@ struct StorageService final : Service {
 
   std::deque<PendingStore> pending_stores;
   std::unique_ptr<StorageServer> server;
-  TaskScope tasks;
 };
-
-Task<> WatchForHungDevice(EventLoop& loop, std::vector<const BlockStore*> stores) {
-  const auto is_hung = [](const BlockStore* store) {
-    return store->GetOldestOperationAge() >= kHangTime;
-  };
-  while (std::ranges::none_of(stores, is_hung)) co_await Sleep(loop, kHangTime / 2);
-  StartDescriptorCloser();
-}
 
 using OpenResult = StatusOr<std::optional<StorageDevice>>;
 
@@ -120,6 +105,7 @@ Task<StatusOr<std::vector<StorageDevice>>> OpenDevices(UringLoop& loop, StorageD
 
 Task<ServiceResult> StartStorageService(UringLoop& loop, Network& network, StorageDaemon& daemon,
                                         uint32_t thread_index) {
+  StartDescriptorCloser();
   auto service = std::make_unique<StorageService>();
   PETAL_CO_ASSIGN_OR_RETURN(
       auto devices, co_await OpenDevices(loop, daemon, thread_index, service->pending_stores));
@@ -134,14 +120,11 @@ Task<ServiceResult> StartStorageService(UringLoop& loop, Network& network, Stora
   options.address = config.address.Format(thread_index);
   options.listen_address =
       GetListenAddress(config.address, config.listen_host).Format(thread_index);
-  std::vector<const BlockStore*> stores;
-  stores.reserve(devices.size());
-  for (const StorageDevice& device : devices) stores.push_back(device.store.get());
+  const size_t device_count = devices.size();
   PETAL_CO_ASSIGN_OR_RETURN(service->server,
                             StorageServer::Start(loop, network, std::move(devices), options));
   spdlog::info("storage server {} listening on {}; devices: {}", config.name,
-               options.listen_address, stores.size());
-  service->tasks.Spawn(WatchForHungDevice(loop, std::move(stores)));
+               options.listen_address, device_count);
   co_return std::move(service);
 }
 
