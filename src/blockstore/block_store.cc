@@ -9,6 +9,7 @@
 #include "blockstore/index_collector.h"
 #include "blockstore/index_queries.h"
 #include "blockstore/layer_groups.h"
+#include "blockstore/metadata_scrubber.h"
 #include "blockstore/recovery.h"
 #include "blockstore/space_manager.h"
 #include "blockstore/superblock.h"
@@ -18,7 +19,7 @@ namespace blockstore {
 namespace {
 
 constexpr size_t kMaxPropertiesSize = 2 * kKiB;
-// The pace of the checkpoints that return the log's reservation after a deletion.
+// The pace of the checkpoints that no mutation pays for.
 constexpr uint64_t kReclaimStepBytes = 64 * kKiB;
 constexpr Duration kReclaimInterval = 1ms;
 
@@ -54,7 +55,8 @@ class LoggedBlockStore final : public BlockStore {
                  Relocate(segment, records);
                }),
         discarder_({loop, device}, store_->free_space, space_, log_, MakePacer(),
-                   options.discard_delay) {
+                   options.discard_delay),
+        metadata_scrubber_({loop, device}, *store_, log_, [this] { UpdateLogReservation(); }) {
     UpdateLogReservation();
   }
 
@@ -66,6 +68,9 @@ class LoggedBlockStore final : public BlockStore {
   Status GetRetriedError() const override { return log_.GetRetriedError(); }
   const std::string& GetProperties() const override { return state_.GetProperties(); }
   void WaitDurable(StatusCallback on_done) override { log_.WaitDurable(std::move(on_done)); }
+  void StartMetadataScrub() override { metadata_scrubber_.StartPass(); }
+  bool IsScrubbingMetadata() const override { return metadata_scrubber_.IsRunning(); }
+  uint64_t GetMetadataErrorCount() const override { return metadata_scrubber_.GetErrorCount(); }
   void EnableIndexCompaction() override { collector_.EnableCompaction(); }
   void EnableDefragmentation() override {
     discarder_.Enable();
@@ -293,12 +298,15 @@ class LoggedBlockStore final : public BlockStore {
   }
 
   // Mutations pay for checkpoints, but a full device may get none until its reservation shrinks.
+  // Nor may a damaged log wait for them.
   void UpdateLogReservation() {
     space_.GetLogReservation().Update();
-    if (!space_.GetLogReservation().IsReclaimable() || !log_.GetHealth().ok()) return;
-    reclaim_timer_.StartIfIdle(kReclaimInterval, [this] {
-      MarkCovered("blockstore.log_reservation_reclaimed");
-      if (log_.GetOpenBytes() < options_.max_batch_bytes && !IsAtPendingLimit()) {
+    const bool is_reclaimable = space_.GetLogReservation().IsReclaimable();
+    if (!(is_reclaimable || metadata_scrubber_.NeedsCheckpoint()) || !log_.GetHealth().ok()) return;
+    reclaim_timer_.StartIfIdle(kReclaimInterval, [this, is_reclaimable] {
+      if (is_reclaimable) MarkCovered("blockstore.log_reservation_reclaimed");
+      if (log_.GetOpenBytes() < options_.max_batch_bytes && !IsAtPendingLimit() &&
+          (is_reclaimable || space_.HasSpaceForCheckpoint())) {
         checkpointer_.AppendImages(kReclaimStepBytes);
       }
       UpdateLogReservation();
@@ -328,6 +336,7 @@ class LoggedBlockStore final : public BlockStore {
   BlockMover mover_;
   std::optional<Defragmenter> defragmenter_;
   Discarder discarder_;
+  MetadataScrubber metadata_scrubber_;
 };
 
 }  // namespace

@@ -105,6 +105,13 @@ class BlockStore {
   // The bytes that it has moved since the store was opened.
   virtual uint64_t GetDefragmentedBytes() const = 0;
 
+  // Verifies in the background the metadata that the next Open would read, and replaces what is
+  // damaged. Does nothing while IsScrubbingMetadata, which lasts until the repairs are durable.
+  virtual void StartMetadataScrub() = 0;
+  virtual bool IsScrubbingMetadata() const = 0;
+  // The errors found since the store was opened.
+  virtual uint64_t GetMetadataErrorCount() const = 0;
+
   // Runs `on_done` once every earlier mutation is durable, and no damage can make recovery take it
   // for a torn write. Callbacks run in order.
   virtual void WaitDurable(StatusCallback on_done) = 0;

@@ -81,4 +81,14 @@ std::optional<LogBlockHeader> DecodeLogBlock(uint64_t chain, ByteSpan block) {
   return LoadStruct<LogBlockHeader>(block);
 }
 
+uint64_t FollowLogChain(ByteSpan blocks, uint64_t& chain) {
+  uint64_t count = 0;
+  for (; count < blocks.size() / kBlockSize; ++count) {
+    const auto header = DecodeLogBlock(chain, blocks.subspan(count * kBlockSize, kBlockSize));
+    if (!header.has_value()) break;
+    chain = header->checksum;
+  }
+  return count;
+}
+
 }  // namespace petal::blockstore

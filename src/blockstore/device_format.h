@@ -139,5 +139,7 @@ std::optional<Commit> DecodeCommit(const Superblock& superblock, ByteSpan block)
 uint64_t EncodeLogBlock(uint64_t chain, const LogBlockHeader& header, ByteSpan payload,
                         MutableByteSpan block);
 std::optional<LogBlockHeader> DecodeLogBlock(uint64_t chain, ByteSpan block);
+// Returns the number of leading valid log blocks in `blocks`, and advances `chain` past them.
+uint64_t FollowLogChain(ByteSpan blocks, uint64_t& chain);
 
 }  // namespace petal::blockstore

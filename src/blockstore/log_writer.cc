@@ -69,9 +69,12 @@ void LogWriter::AppendLogBlock() {
 
 void LogWriter::UpgradeFormat() {
   if (std::exchange(superblock_.version, kFormatVersion) == kFormatVersion) return;
-  for (Location i = 0; i < kSuperblockCount; ++i) {
-    EncodeSuperblock(superblock_, batches_.back().metadata.AddBlock(i));
-  }
+  for (Location i = 0; i < kSuperblockCount; ++i) RewriteSuperblock(i);
+}
+
+void LogWriter::RewriteSuperblock(Location location) {
+  needs_superblock_write_[location] = true;
+  RequireBatch(GetOpenBatchNumber());
 }
 
 void LogWriter::AddData(Location location, ByteSpan block, bool is_cold) {
@@ -96,6 +99,10 @@ void LogWriter::SealBatch() {
   layout_.ReleaseBefore(
       std::min(checkpoint.replay_start.position, open_commit_.batch_begin.position), free_space_);
   checkpoint.last_overflow_location = layout_.GetLastOverflowLocation();
+  for (Location i = 0; i < kSuperblockCount; ++i) {
+    if (std::exchange(needs_superblock_write_[i], false))
+      EncodeSuperblock(superblock_, batch.metadata.AddBlock(i));
+  }
   batch.commit = open_commit_;
   EncodeCommit(superblock_, open_commit_, log_tail_,
                batch.metadata.AddBlock(open_commit_.GetLocation()));

@@ -34,6 +34,7 @@ class LogWriter {
   const Status& GetRetriedError() const { return retried_error_; }
   uint64_t GetOpenBatchNumber() const { return open_commit_.batch_number; }
   uint64_t GetDurableBatchNumber() const { return durable_commit_.batch_number; }
+  const Commit& GetDurableCommit() const { return durable_commit_; }
   uint64_t GetConfirmedBatchNumber() const { return confirmed_batch_number_; }
   LogCursor GetEnd() const { return open_commit_.end; }
   uint64_t GetOverflowBlockCount() const { return layout_.GetOverflowBlocks().size(); }
@@ -48,6 +49,8 @@ class LogWriter {
 
   // Raises the superblocks to kFormatVersion with the open batch, unless they have it.
   void UpgradeFormat();
+  // Writes the copy at `location` with the open batch.
+  void RewriteSuperblock(Location location);
   // Call before appending the kReplicaImage record of `segment`.
   void MarkImageStart(SegmentId segment) { last_image_ = {GetEnd(), segment}; }
   void AppendRecord(ByteSpan record);
@@ -98,6 +101,7 @@ class LogWriter {
   EventLoop& loop_;
   Device& device_;
   Superblock superblock_;
+  std::array<bool, kSuperblockCount> needs_superblock_write_ = {};
   LogLayout& layout_;
   FreeSpaceMap& free_space_;
   AllocateFunction allocate_overflow_block_;

@@ -34,6 +34,10 @@ class SpaceManager {
   Status AdmitRecords(SegmentId segment, BlockRange blocks, LayerRange layers, RecordCounts counts);
   Status AdmitZero(SegmentId segment, BlockRange blocks, Layer layer);
   bool HasSpaceForReplica(SegmentId segment) const;
+  // Returns whether the locations that are reserved for the log are free.
+  bool HasSpaceForCheckpoint() {
+    return ReleaseLocations(log_reservation_.GetBlockCount() - log_.GetOverflowBlockCount());
+  }
 
   // Returns the locations for the data of an admitted mutation, valid until the next call.
   const Allocation& Allocate(SegmentId segment, uint64_t first_block, uint32_t block_count) {

@@ -19,6 +19,9 @@ constexpr Duration kMaxStepTime = 500ms;
 constexpr Duration kMaxTickInterval = 1s;
 constexpr Duration kSaveInterval = 10s;
 constexpr Duration kCallTimeout = 2s;
+constexpr Duration kMetadataScrubInterval = 1min;
+// The least ratio of the interval to the duration of a background scrub of the metadata.
+constexpr int kMetadataScrubIdleFactor = 200;
 // The store's properties have a size limit.
 constexpr int kMaxMismatchCount = 16;
 
@@ -29,6 +32,30 @@ Scrubber::Scrubber(LocalStore& store)
       loop_(store.GetContext().node.loop),
       state_(store.GetProperties().GetScrubState()) {
   tasks_.Spawn(RunPasses());
+  tasks_.Spawn(RunMetadataPasses());
+}
+
+Task<> Scrubber::RunMetadataPasses() {
+  const Duration min_interval =
+      std::min(store_.GetContext().node.GetTiming().scrub_period, kMetadataScrubInterval);
+  Duration scrub_duration{};
+  while (true) {
+    co_await Sleep(loop_, std::max(min_interval, scrub_duration * kMetadataScrubIdleFactor));
+    const Time start_time = loop_.GetTime();
+    if (store_.GetId() != 0) co_await ScrubMetadata(start_time + kMetadataScrubInterval);
+    scrub_duration = std::min(loop_.GetTime() - start_time, kMetadataScrubInterval);
+  }
+}
+
+Task<> Scrubber::ScrubMetadata(Time deadline) {
+  BlockStore& blocks = store_.GetBlocks();
+  blocks.StartMetadataScrub();
+  while (blocks.IsScrubbingMetadata() && loop_.GetTime() < deadline) co_await Sleep(loop_, 1ms);
+  const uint64_t error_count = blocks.GetMetadataErrorCount();
+  if (error_count == reported_metadata_error_count_) co_return;
+  spdlog::warn("device {} had damaged metadata, which is written again", store_.GetDevice().label);
+  store_.GetStatistics().checksum_error_count +=
+      error_count - std::exchange(reported_metadata_error_count_, error_count);
 }
 
 double Scrubber::GetProgress() const {
@@ -107,6 +134,12 @@ void Scrubber::HandleRequest(const pb::ScrubCursor& request, Responder responder
 
 Task<> Scrubber::AnswerRequest(pb::ScrubCursor request, Responder responder) {
   const SegmentId segment = Decode(request.segment());
+  if (request.next_block() == 0 && loop_.GetTime() >= next_requested_metadata_scrub_time_) {
+    co_await ScrubMetadata(loop_.GetTime() + kMaxStepTime);
+    // A long log is not read again for each replica.
+    if (store_.GetBlocks().IsScrubbingMetadata())
+      next_requested_metadata_scrub_time_ = loop_.GetTime() + kMetadataScrubInterval;
+  }
   const Time deadline = loop_.GetTime() + kMaxStepTime;
   pb::Response response;
   pb::ScrubResult& result = *response.mutable_scrub_result();

@@ -9,13 +9,17 @@ namespace petal {
 // A difference between two intact copies is only reported, because nothing tells which is right.
 //
 // In the background it makes one pass per Timing::scrub_period. Its position and its findings are
-// in the store's properties, so a restart continues the pass.
+// in the store's properties, so a restart continues the pass. Damage to the store's own metadata
+// endangers all of its replicas, so that is verified far more often.
 class Scrubber {
  public:
   explicit Scrubber(LocalStore& store);
 
   // Scrubs from the position in `request` for a short time, without pacing.
   void HandleRequest(const pb::ScrubCursor& request, Responder responder);
+
+  // Scrubs the store's own metadata. That continues in the background after `deadline`.
+  Task<> ScrubMetadata(Time deadline);
 
   // Of the present pass, from 0 to 1.
   double GetProgress() const;
@@ -31,6 +35,7 @@ class Scrubber {
   };
 
   Task<> RunPasses();
+  Task<> RunMetadataPasses();
   // Scrubs the next blocks of the pass, and returns their cost in blocks.
   Task<uint64_t> AdvancePass();
   Task<> AnswerRequest(pb::ScrubCursor request, Responder responder);
@@ -49,6 +54,9 @@ class Scrubber {
   pb::ScrubState& state_;
   // Every step of this pass through the present segment has found the copies equal.
   bool is_equal_so_far_ = false;
+  uint64_t reported_metadata_error_count_ = 0;
+  // A request starts no scrub of the metadata before this time.
+  Time next_requested_metadata_scrub_time_;
   TaskScope tasks_;
 };
 

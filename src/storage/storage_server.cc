@@ -25,6 +25,7 @@ constexpr Duration kHealthCheckInterval = 100ms;
 constexpr Duration kSweepInterval = 5s;
 constexpr Duration kDiskUsageInterval = 5s;
 constexpr Duration kHandOverPollInterval = 5ms;
+constexpr Duration kFinalScrubTimeout = 250ms;
 
 class StorageNode final : public StorageServer, private LeaderLink::Delegate {
  public:
@@ -107,6 +108,12 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       co_await Sleep(node_.loop, kHandOverPollInterval);
       has_warned = has_warned || WarnOfOnlyCopies();
     } while (std::any_of(booted_stores_.begin(), booted_stores_.end(), is_needed));
+    // The state in memory can still replace damaged metadata.
+    const Time deadline = node_.loop.GetTime() + kFinalScrubTimeout;
+    const std::vector<LocalStore*> stores = booted_stores_;
+    for (LocalStore* store : stores) {
+      if (store->GetId() != 0) co_await store->GetScrubber().ScrubMetadata(deadline);
+    }
     node_.loop.StartTimer(Duration::zero(), std::move(on_done));
   }
 
