@@ -70,7 +70,9 @@ class LoggedBlockStore final : public BlockStore {
   void WaitDurable(StatusCallback on_done) override { log_.WaitDurable(std::move(on_done)); }
   void StartMetadataScrub() override { metadata_scrubber_.StartPass(); }
   bool IsScrubbingMetadata() const override { return metadata_scrubber_.IsRunning(); }
-  uint64_t GetMetadataErrorCount() const override { return metadata_scrubber_.GetErrorCount(); }
+  uint64_t GetMetadataErrorCount() const override {
+    return store_->repairs.size() + metadata_scrubber_.GetErrorCount();
+  }
   void EnableIndexCompaction() override { collector_.EnableCompaction(); }
   void EnableDefragmentation() override {
     discarder_.Enable();

@@ -109,7 +109,7 @@ class BlockStore {
   // damaged. Does nothing while IsScrubbingMetadata, which lasts until the repairs are durable.
   virtual void StartMetadataScrub() = 0;
   virtual bool IsScrubbingMetadata() const = 0;
-  // The errors found since the store was opened.
+  // The errors that Open and the scrubs since have found.
   virtual uint64_t GetMetadataErrorCount() const = 0;
 
   // Runs `on_done` once every earlier mutation is durable, and no damage can make recovery take it

@@ -27,6 +27,7 @@ inline constexpr uint64_t kMaxBlockCount = uint64_t{1} << 32;
 inline constexpr Location kSuperblockCount = 2;
 inline constexpr Location kCommitSlotCount = 4;
 inline constexpr Location kFirstLogLocation = kSuperblockCount + kCommitSlotCount;
+inline constexpr uint64_t kParityGroupSize = 64;
 
 // The log bytes in one log block or commit block, and their offset within it.
 inline constexpr uint64_t kLogPayloadOffset = 128;
@@ -41,6 +42,9 @@ struct Superblock {
   std::array<uint64_t, 2> uuid = {};
   uint64_t block_count = 0;
   uint64_t log_block_count = 0;
+  // The parity blocks of the log follow the `block_count` blocks. Versions up to 0.4.0 format a
+  // store without them, and ignore them.
+  uint64_t parity_block_count = 0;
 
   uint64_t GetFirstDataLocation() const { return kFirstLogLocation + log_block_count; }
   uint64_t GetLogCapacity() const { return log_block_count * kLogPayloadSize; }

@@ -47,6 +47,12 @@ Location LogLayout::GetLocation(uint64_t log_block_index) const {
              : superblock_.GetLogLocation(log_block_index);
 }
 
+std::optional<Location> LogLayout::GetParityLocation(uint64_t log_block_index) const {
+  if (superblock_.parity_block_count == 0) return std::nullopt;
+  return superblock_.block_count +
+         log_block_index / kParityGroupSize % superblock_.parity_block_count;
+}
+
 Extent LogLayout::GetExtent(uint64_t log_block_index, uint64_t max_count) const {
   Extent extent = {GetLocation(log_block_index), 1};
   while (extent.count < max_count &&

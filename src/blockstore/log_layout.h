@@ -25,6 +25,8 @@ class LogLayout {
                                         uint64_t begin);
 
   Location GetLocation(uint64_t log_block_index) const;
+  // Of the block's parity group. Returns nothing if the store has no parity blocks.
+  std::optional<Location> GetParityLocation(uint64_t log_block_index) const;
   // Returns the longest extent, of 1 to `max_count` blocks, that holds consecutive log blocks.
   Extent GetExtent(uint64_t log_block_index, uint64_t max_count) const;
   // Ascending by log_block_index.

@@ -19,6 +19,7 @@ LogWriter::LogWriter(EventLoop& loop, Device& device, RecoveredStore& store,
       allocate_overflow_block_(std::move(allocate_overflow_block)),
       durable_commit_(store.last.commit),
       open_commit_(store.last.commit),
+      log_parity_(store.log_parity),
       log_tail_(store.last.log_tail),
       submit_timer_(loop),
       waiter_timer_(loop) {
@@ -62,9 +63,20 @@ void LogWriter::AppendLogBlock() {
           "the device has no free block for its log; use a larger device"));
     }
   }
-  end.chain = EncodeLogBlock(end.chain, header, log_tail_,
-                             batches_.back().metadata.AddBlock(layout_.GetLocation(index)));
+  const MutableByteSpan block = batches_.back().metadata.AddBlock(layout_.GetLocation(index));
+  end.chain = EncodeLogBlock(end.chain, header, log_tail_, block);
   log_tail_.clear();
+  AddToParity(block, log_parity_);
+  changed_parity_location_ = layout_.GetParityLocation(index);
+  if ((index + 1) % kParityGroupSize != 0) return;
+  AddParityBlock();
+  log_parity_ = {};
+}
+
+void LogWriter::AddParityBlock() {
+  if (const auto location = std::exchange(changed_parity_location_, std::nullopt)) {
+    std::ranges::copy(log_parity_, batches_.back().metadata.AddBlock(*location).begin());
+  }
 }
 
 void LogWriter::UpgradeFormat() {
@@ -103,6 +115,7 @@ void LogWriter::SealBatch() {
     if (std::exchange(needs_superblock_write_[i], false))
       EncodeSuperblock(superblock_, batch.metadata.AddBlock(i));
   }
+  AddParityBlock();
   batch.commit = open_commit_;
   EncodeCommit(superblock_, open_commit_, log_tail_,
                batch.metadata.AddBlock(open_commit_.GetLocation()));

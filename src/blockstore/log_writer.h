@@ -85,6 +85,8 @@ class LogWriter {
   void SealConfirmation();
   // Adds log_tail_, which fills a log block, to the open batch.
   void AppendLogBlock();
+  // Adds log_parity_ to the open batch, if it has changed.
+  void AddParityBlock();
   void ScheduleSubmit();
   void SubmitBatch();
   void WriteBatch();
@@ -112,6 +114,8 @@ class LogWriter {
   Commit open_commit_;
   uint64_t confirmed_batch_number_ = durable_commit_.batch_number;
   ImageStart last_image_;
+  BlockBytes log_parity_;
+  std::optional<Location> changed_parity_location_;
   ByteVector log_tail_;       // The bytes after the last full log block.
   std::list<Batch> batches_;  // The sealed batches, and then the open one.
   std::list<Batch> spare_batches_;

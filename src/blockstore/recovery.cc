@@ -132,14 +132,20 @@ Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superb
   co_return *previous;
 }
 
+Task<Status> WriteBlock(DeviceIo io, Location location, const BlockBytes& block) {
+  const BlockBuffer buffer(1);
+  std::ranges::copy(block, buffer.GetBlocks(0).begin());
+  co_return co_await io.WriteDurably(location, buffer.GetBlocks(0));
+}
+
 // Advances `store.last` by an empty batch.
 Task<Status> WriteEmptyCommit(DeviceIo io, RecoveredStore& store) {
   Commit& commit = store.last.commit;
   commit.BeginNextBatch();
   commit.checkpoint.last_overflow_location = store.log_layout.GetLastOverflowLocation();
-  const BlockBuffer buffer(1);
-  EncodeCommit(store.superblock, commit, store.last.log_tail, buffer.GetBlocks(0));
-  co_return co_await io.WriteDurably(commit.GetLocation(), buffer.GetBlocks(0));
+  BlockBytes block;
+  EncodeCommit(store.superblock, commit, store.last.log_tail, block);
+  co_return co_await WriteBlock(io, commit.GetLocation(), block);
 }
 
 Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) {
@@ -168,7 +174,8 @@ Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) 
                                        store.superblock.GetLogCapacity() / 2);
   const HeapPrefault prefault(index_size * 15 / 16, thread_count / 2);
   store.state.BeginReplay();
-  const Status status = co_await ReadLog(io, store.log_layout, start.cursor, store.last, visitor);
+  const Status status =
+      co_await ReadLog(io, store.log_layout, start.cursor, store.last, visitor, &store.repairs);
   store.state.FinishReplay(thread_count);
   co_return status.ok() ? status : absl::DataLossError(status.message());
 }
@@ -215,8 +222,12 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
   // are durable.
   PETAL_CO_RETURN_IF_ERROR(co_await io.Flush());
   auto store = std::make_unique<RecoveredStore>();
-  PETAL_CO_ASSIGN_OR_RETURN(store->superblock,
-                            co_await LoadSuperblock(io, store->damaged_superblock_location));
+  std::optional<Location> damaged_location;
+  PETAL_CO_ASSIGN_OR_RETURN(store->superblock, co_await LoadSuperblock(io, damaged_location));
+  if (damaged_location.has_value()) {
+    MarkCovered("blockstore.superblock_repaired");
+    EncodeSuperblock(store->superblock, store->repairs[*damaged_location]);
+  }
   PETAL_CO_ASSIGN_OR_RETURN(
       store->last, co_await FindLastCommit(io, store->superblock, store->has_dropped_batch));
   const Commit& commit = store->last.commit;
@@ -233,12 +244,15 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
 }
 
 Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store) {
-  if (store.damaged_superblock_location.has_value()) {
-    MarkCovered("blockstore.superblock_repaired");
-    const BlockBuffer buffer(1);
-    EncodeSuperblock(store.superblock, buffer.GetBlocks(0));
-    PETAL_CO_RETURN_IF_ERROR(
-        co_await io.WriteDurably(*store.damaged_superblock_location, buffer.GetBlocks(0)));
+  for (const auto& repair : store.repairs) {
+    PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, repair.first, repair.second));
+  }
+  // The parity on the device may cover blocks of a dropped batch.
+  const uint64_t end_index = store.last.commit.end.position / kLogPayloadSize;
+  const std::optional<Location> parity_location = store.log_layout.GetParityLocation(end_index);
+  if (parity_location.has_value() && end_index % kParityGroupSize != 0) {
+    store.log_parity = co_await ComputeLogParity(io, store.log_layout, end_index);
+    PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, *parity_location, store.log_parity));
   }
   // A dropped batch is replaced in its own slot, because a torn write to the next would confirm it.
   if (store.has_dropped_batch) PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));

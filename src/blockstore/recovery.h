@@ -8,11 +8,14 @@ namespace petal::blockstore {
 
 struct RecoveredStore {
   Superblock superblock;
-  std::optional<Location> damaged_superblock_location;
+  // Of damaged superblocks and log blocks.
+  BlockRepairs repairs;
   CommitBlock last;  // Durable.
   // The slot after `last` holds the commit block of an incomplete batch.
   bool has_dropped_batch = false;
   LogLayout log_layout;
+  // Of the unfinished parity group.
+  BlockBytes log_parity = {};
   StoreState state;
   FreeSpaceMap free_space;
 };

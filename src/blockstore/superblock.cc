@@ -75,13 +75,15 @@ Status ValidateSuperblock(const Superblock& superblock, const BlockBuffer& heade
   }
   if (superblock.block_count > kMaxBlockCount ||
       superblock.block_count < kMinDeviceSize / kBlockSize || superblock.log_block_count == 0 ||
-      superblock.log_block_count > superblock.block_count / 2) {
+      superblock.log_block_count > superblock.block_count / 2 ||
+      superblock.parity_block_count > kMaxBlockCount - superblock.block_count) {
     return absl::DataLossError("the superblock describes an invalid layout");
   }
-  if (superblock.block_count * kBlockSize > device_size) {
+  const uint64_t store_size = (superblock.block_count + superblock.parity_block_count) * kBlockSize;
+  if (store_size > device_size) {
     return absl::OutOfRangeError(
         fmt::format("the device has {} bytes, but its block store has {}; restore its size",
-                    device_size, superblock.block_count * kBlockSize));
+                    device_size, store_size));
   }
   return absl::OkStatus();
 }
@@ -95,6 +97,12 @@ Task<Status> FormatDevice(DeviceIo io, uint64_t log_block_count) {
   superblock.block_count = std::min(io.device.GetSize() / kBlockSize, kMaxBlockCount);
   superblock.log_block_count =
       log_block_count != 0 ? log_block_count : ChooseLogBlockCount(superblock.block_count);
+  const uint64_t parity_count = DivideRoundingUp(superblock.log_block_count, kParityGroupSize) + 1;
+  if (superblock.block_count - parity_count >= kMinDeviceSize / kBlockSize) {
+    superblock.parity_block_count = parity_count;
+    superblock.block_count -= parity_count;
+    if (log_block_count == 0) superblock.log_block_count -= parity_count;
+  }
   PETAL_CO_RETURN_IF_ERROR(co_await WriteSuperblocks(io, superblock));
 
   const BlockBuffer buffer(kCommitSlotCount);

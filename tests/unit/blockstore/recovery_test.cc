@@ -100,9 +100,10 @@ TEST_F(RecoveryTest, OpensALargeDevice) {
   EXPECT_LT(large.GetDrive().GetCounters().written_bytes, 16 * kBlockSize);
 }
 
-TEST_F(RecoveryTest, DamagedLogBlockFailsOpen) {
-  for (uint64_t i = 0; i < 100; ++i) ASSERT_TRUE(WriteDurably(0, MakeBlocks(i + 1)).ok());
+TEST_F(RecoveryTest, TwoDamagedLogBlocksOfAParityGroupFailOpen) {
+  for (uint64_t i = 0; i < 200; ++i) ASSERT_TRUE(WriteDurably(0, MakeBlocks(i + 1)).ok());
   host.GetDrive().FlipBit(kFirstLogLocation * kBlockSize + 2000);
+  host.GetDrive().FlipBit((kFirstLogLocation + 1) * kBlockSize + 3000);
   EXPECT_TRUE(absl::IsDataLoss(host.Restart()));
 }
 

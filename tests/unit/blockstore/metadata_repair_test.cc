@@ -1,0 +1,69 @@
+#include "blockstore/device_format.h"
+#include "unit/blockstore/random_workload.h"
+#include "unit/blockstore/store_fixture.h"
+
+namespace petal::blockstore {
+namespace {
+
+class MetadataRepairTest : public StoreFixture {
+ protected:
+  // Each call fills half of a log block.
+  void SetNextProperties() { GetStore().SetProperties(MakeProperties(++sequence)); }
+  static std::string MakeProperties(uint64_t value) { return MakeBlocks(value).substr(0, 2000); }
+};
+
+TEST_F(MetadataRepairTest, OpenReconstructsAnyOneLogBlock) {
+  ASSERT_EQ(WriteDurably(0, MakeBlocks(1)), absl::OkStatus());
+  const Superblock superblock = *DecodeSuperblock(*host.GetDrive().CopyImage().at(0));
+  Random& random = host.GetSimulation().GetRandom();
+  // The log wraps around, and power losses tear some of its batches.
+  for (int round = 0; round < 60; ++round) {
+    for (int count = 0; count < 50; ++count) SetNextProperties();
+    host.GetSimulation().RunFor(random.DrawDuration(0us, 600us));
+    ASSERT_EQ(host.Restart(), absl::OkStatus());
+    if (round % 10 != 9) continue;
+    const std::string properties = GetStore().GetProperties();
+    for (uint64_t index = 0; index < superblock.log_block_count; ++index) {
+      host.Close();
+      const DriveImage image = host.GetDrive().CopyImage();
+      const uint64_t offset = superblock.GetLogLocation(index) * kBlockSize;
+      index % 2 == 0 ? host.GetDrive().FlipBit(offset) : host.GetDrive().MakeUnreadable(offset);
+      ASSERT_EQ(host.Open(), absl::OkStatus()) << index;
+      ASSERT_EQ(GetStore().GetProperties(), properties);
+      ASSERT_EQ(ReadValue(0), 1);
+      if (GetStore().GetMetadataErrorCount() != 0) {
+        ASSERT_EQ(host.Restart(), absl::OkStatus());
+        ASSERT_EQ(GetStore().GetMetadataErrorCount(), 0);
+      }
+      host.GetDrive().RestoreImage(image);
+    }
+    ASSERT_EQ(host.Restart(), absl::OkStatus());
+  }
+  EXPECT_GT(GetCoverageCounts()["blockstore.log_block_reconstructed"], 20);
+}
+
+TEST_F(MetadataRepairTest, ScrubReplacesAllMetadata) {
+  for (uint64_t i = 0; i < 500; ++i) ASSERT_TRUE(WriteDurably(i, MakeBlocks(i + 1)).ok());
+  for (Location location = 0; location < 100; ++location)
+    host.GetDrive().MakeUnreadable(location * kBlockSize);
+  GetStore().StartMetadataScrub();
+  ASSERT_TRUE(host.GetSimulation().RunUntil([&] { return !GetStore().IsScrubbingMetadata(); }, 1s));
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  EXPECT_EQ(GetStore().GetMetadataErrorCount(), 0);
+  for (uint64_t i = 0; i < 500; ++i) ASSERT_EQ(ReadValue(i), i + 1);
+}
+
+TEST(MetadataScrubTest, FindsNoErrorOnAnIntactDeviceUnderLoad) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    RandomWorkload workload(seed);
+    BlockStore& store = workload.GetHost().GetStore();
+    for (int round = 0; round < 100; ++round) {
+      store.StartMetadataScrub();
+      workload.RunOperations(5);
+    }
+    ASSERT_EQ(store.GetMetadataErrorCount(), 0) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace petal::blockstore
