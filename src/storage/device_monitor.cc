@@ -7,6 +7,7 @@
 
 #include "base/coverage.h"
 #include "blockstore/block_buffer.h"
+#include "blockstore/device_format.h"
 #include "protocol/peer_probe.h"
 
 namespace petal {
@@ -16,16 +17,40 @@ constexpr uint64_t kTestReadCount = kTestBlockCount - 1;
 constexpr int kMaxPendingTestCount = 16;
 // A repair transfer without a budget may occupy a healthy device for this long.
 constexpr Duration kBulkTransferTime = 1s;
+constexpr Duration kReadTestInterval = 1s;
 
 }  // namespace
 
+Task<> DeviceMonitor::TestReads() {
+  tested_error_count_ = statistics_.checksum_error_count;
+  Status status;
+  for (uint64_t location = 0; location < blockstore::kFirstLogLocation; ++location) {
+    // The device may outlive this task.
+    const auto buffer = std::make_shared<blockstore::BlockBuffer>(1);
+    Future<Status> read(context_.node.loop);
+    device_.device->Read(
+        location * kBlockSize, buffer->GetBlocks(0),
+        [buffer, set_result = read.GetSetter()](const Status& result) { set_result(result); });
+    status = co_await read;
+    if (status.ok()) break;
+  }
+  read_error_ = status;
+  co_await Sleep(context_.node.loop, kReadTestInterval);
+}
+
 void DeviceMonitor::CheckHealth() {
+  const bool has_new_error = statistics_.checksum_error_count != tested_error_count_;
+  if ((has_new_error || !read_error_.ok()) && tasks_.GetTaskCount() == 0) tasks_.Spawn(TestReads());
   Status health = device_.store->GetHealth();
   const Duration timeout = context_.node.GetTiming().device_timeout;
   if (health.ok() && device_.store->GetOldestOperationAge() > timeout) {
     health = device_.store->GetRetriedError();
     health.Update(absl::UnavailableError(
         fmt::format("a device operation has taken over {:g} s", ToSeconds(timeout))));
+  }
+  // Some blocks of an only copy may still be readable.
+  if (health.ok() && !read_error_.ok() && !has_only_copy_()) {
+    health = absl::UnavailableError("its reads fail: " + GetMessage(read_error_));
   }
   if (health.ok() == health_.ok()) return;
   health_ = health;

@@ -2,21 +2,25 @@
 
 #include "storage/load_meter.h"
 #include "storage/store_properties.h"
+#include "storage/store_statistics.h"
 
 namespace petal {
 
-// Decides whether one device has failed or hangs, and requests a heartbeat on each change. It also
-// runs the tests by which the leader finds a slow device.
+// Decides whether one device has failed, hangs or cannot be read, and requests a heartbeat on each
+// change. It also runs the tests by which the leader finds a slow device.
 class DeviceMonitor {
  public:
   // The arguments must outlive this object. Saving `properties` is the write of a test.
   // `on_offline` runs inside CheckHealth, after GetHealth has become an error.
   DeviceMonitor(const StorageContext& context, const StorageDevice& device, LoadMeter& load,
-                StoreProperties& properties, Callback on_offline)
+                StoreProperties& properties, const StoreStatistics& statistics,
+                std::function<bool()> has_only_copy, Callback on_offline)
       : context_(context),
         device_(device),
         load_(load),
         properties_(properties),
+        statistics_(statistics),
+        has_only_copy_(std::move(has_only_copy)),
         on_offline_(std::move(on_offline)) {}
 
   // Detects a failed, hung or recovered device.
@@ -30,13 +34,23 @@ class DeviceMonitor {
   const Status& GetHealth() const { return health_; }
 
  private:
+  // Updates `read_error_` from the blocks before the log, which every store has written.
+  Task<> TestReads();
+
   const StorageContext& context_;
   const StorageDevice& device_;
   LoadMeter& load_;
   StoreProperties& properties_;
+  const StoreStatistics& statistics_;
+  std::function<bool()> has_only_copy_;
   Callback on_offline_;
   Status health_;
   int pending_test_count_ = 0;
+  // Not OK if every read of the last TestReads has failed.
+  Status read_error_;
+  // StoreStatistics::checksum_error_count at the start of that test.
+  uint64_t tested_error_count_ = 0;
+  TaskScope tasks_;
 };
 
 }  // namespace petal

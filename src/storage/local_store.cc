@@ -16,7 +16,9 @@ LocalStore::LocalStore(StorageContext& context, StorageDevice device)
     : context_(context),
       device_(std::move(device)),
       properties_(context, device_),
-      monitor_(context, device_, load_, properties_, [this] { scheduler_.FlushQueues(); }),
+      monitor_(
+          context, device_, load_, properties_, statistics_,
+          [this] { return CountOnlyCopies() != 0; }, [this] { scheduler_.FlushQueues(); }),
       scheduler_(context.node.loop, load_, *this),
       repair_budget_(context.node.loop, load_) {}
 

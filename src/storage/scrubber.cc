@@ -6,6 +6,7 @@
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
+#include "storage/change_log.h"
 #include "storage/healer.h"
 #include "storage/record_transfer.h"
 #include "storage/replica_comparison.h"
@@ -188,18 +189,21 @@ Task<> Scrubber::RestoreDamaged(SegmentId segment, std::vector<BlockRecord> dama
   Replica* replica = FindMember(segment);
   if (replica == nullptr) co_return;
   std::set<StoreId> failed_stores;
-  const std::vector<BlockRecord> unrestored =
-      co_await RestoreRecords(store_, replica->GetView(), std::move(damaged), failed_stores);
+  std::vector<BlockRecord> unrestored =
+      co_await RestoreRecords(store_, replica->GetView(), damaged, failed_stores);
+  // The device may fail to read what it has just stored, and a record may have been overwritten.
+  std::vector<BlockRange> ranges;
+  ranges.reserve(damaged.size());
+  for (const BlockRecord& record : damaged) ranges.push_back({record.block, record.block + 1});
+  MergeRanges(ranges);
+  Future<StatusOr<RecordSet>> read(loop_);
+  store_.GetBlocks().ReadRecords(segment, ranges, Tombstones::kHidingData, read.GetSetter());
+  const StatusOr<RecordSet> result = co_await read;
+  if (result.ok()) unrestored = ListDamagedRecords(*result);
   replica = FindMember(segment);
   if (replica == nullptr) co_return;
   replica->RecordDamage(unrestored);
-  if (!replica->IsCurrent()) co_return;
-  // A record that was overwritten meanwhile is gone from the other replicas too.
-  step.unrestored_block_count = std::ranges::count_if(unrestored, [&](const BlockRecord& record) {
-    const std::vector<BlockRecord> present =
-        store_.GetBlocks().ListRecords(segment, {record.block, record.block + 1});
-    return std::ranges::count(present, record.checksum, &BlockRecord::checksum) != 0;
-  });
+  if (replica->IsCurrent()) step.unrestored_block_count = unrestored.size();
 }
 
 Task<StatusOr<std::vector<BlockRecord>>> Scrubber::VerifyRecords(SegmentId segment, Step& step) {
