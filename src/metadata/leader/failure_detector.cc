@@ -76,6 +76,7 @@ void FailureDetector::HandleReport(const pb::Suspect& report, uint64_t instance,
   if (const auto entry = probes_.find(report.address()); entry != probes_.end()) {
     Probe& probe = entry->second;
     probe.report_time = context_.GetTime();
+    if (!report.slow_stores().empty()) probe.answers_gateway = true;
     for (const StoreId store : report.slow_stores()) {
       const ServerSession* session = sessions_.FindSession(store);
       if (session != nullptr && session->address == report.address())
@@ -174,7 +175,7 @@ Task<> FailureDetector::WatchForSilence(std::shared_ptr<Round> round, TestTarget
     co_await Sleep(context_.node.loop, delay);
     elapsed += delay;
     // A gateway still gets answers, so the peers may show in time that only this link is slow.
-    if (!probes_.at(target.address).slow_stores.empty()) break;
+    if (probes_.at(target.address).answers_gateway) break;
   }
   AskPeers(round, target);
   co_await Sleep(context_.node.loop, context_.node.GetTiming().probe_timeout);

@@ -44,6 +44,8 @@ class FailureDetector {
     Time report_time = Time::min();
     // The leader's ping is late, and that has not yet been acted on.
     bool is_late = false;
+    // A gateway has reported only slow stores, so it gets answers.
+    bool answers_gateway = false;
     // Compared with other devices if the server answers.
     std::set<StoreId> slow_stores;
   };
