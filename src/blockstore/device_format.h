@@ -46,6 +46,10 @@ struct Superblock {
   // store without them, and ignore them.
   uint64_t parity_block_count = 0;
 
+  // The parity blocks, and a copy of the superblock that tells them from foreign data.
+  uint64_t GetTrailerBlockCount() const {
+    return parity_block_count == 0 ? 0 : parity_block_count + 1;
+  }
   uint64_t GetFirstDataLocation() const { return kFirstLogLocation + log_block_count; }
   uint64_t GetLogCapacity() const { return log_block_count * kLogPayloadSize; }
   // 32 hexadecimal digits.

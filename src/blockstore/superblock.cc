@@ -46,6 +46,9 @@ Task<Status> ClassifyDevice(DeviceIo io, const BlockBuffer& header) {
   for (const uint64_t location : locations) {
     const Status status = co_await io.Read(location, bytes);
     if (!status.ok()) co_return absl::DataLossError("device read failed: " + GetMessage(status));
+    if (DecodeSuperblock(bytes.last(kBlockSize)).has_value()) {
+      co_return absl::DataLossError("the beginning of the block store is erased");
+    }
     if (std::ranges::any_of(bytes, [](uint8_t byte) { return byte != 0; })) {
       co_return absl::FailedPreconditionError("the device holds data that is not a block store");
     }
@@ -79,7 +82,8 @@ Status ValidateSuperblock(const Superblock& superblock, const BlockBuffer& heade
       superblock.parity_block_count > kMaxBlockCount - superblock.block_count) {
     return absl::DataLossError("the superblock describes an invalid layout");
   }
-  const uint64_t store_size = (superblock.block_count + superblock.parity_block_count) * kBlockSize;
+  const uint64_t store_size =
+      (superblock.block_count + superblock.GetTrailerBlockCount()) * kBlockSize;
   if (store_size > device_size) {
     return absl::OutOfRangeError(
         fmt::format("the device has {} bytes, but its block store has {}; restore its size",
@@ -98,10 +102,10 @@ Task<Status> FormatDevice(DeviceIo io, uint64_t log_block_count) {
   superblock.log_block_count =
       log_block_count != 0 ? log_block_count : ChooseLogBlockCount(superblock.block_count);
   const uint64_t parity_count = DivideRoundingUp(superblock.log_block_count, kParityGroupSize) + 1;
-  if (superblock.block_count - parity_count >= kMinDeviceSize / kBlockSize) {
+  if (superblock.block_count - parity_count > kMinDeviceSize / kBlockSize) {
     superblock.parity_block_count = parity_count;
-    superblock.block_count -= parity_count;
-    if (log_block_count == 0) superblock.log_block_count -= parity_count;
+    superblock.block_count -= superblock.GetTrailerBlockCount();
+    if (log_block_count == 0) superblock.log_block_count -= superblock.GetTrailerBlockCount();
   }
   PETAL_CO_RETURN_IF_ERROR(co_await WriteSuperblocks(io, superblock));
 
@@ -115,7 +119,11 @@ Task<Status> FormatDevice(DeviceIo io, uint64_t log_block_count) {
       co_await io.WriteDurably(kSuperblockCount, buffer.GetBlocks(0, kCommitSlotCount)));
 
   superblock.is_format_complete = 1;
-  co_return co_await WriteSuperblocks(io, superblock);
+  PETAL_CO_RETURN_IF_ERROR(co_await WriteSuperblocks(io, superblock));
+  if (superblock.parity_block_count == 0) co_return absl::OkStatus();
+  EncodeSuperblock(superblock, buffer.GetBlocks(0));
+  co_return co_await io.WriteDurably(superblock.block_count + superblock.parity_block_count,
+                                     buffer.GetBlocks(0));
 }
 
 Task<StatusOr<Superblock>> LoadSuperblock(DeviceIo io, std::optional<Location>& damaged_location) {
