@@ -31,7 +31,17 @@ Task<> PathFinder::Search(ServerLink& link) {
   const Time start_time = loop.GetTime();
   Time round_time = start_time;
   ProbeConnection direct;
+  const pb::Request test = MakePing(kPathTestBytes);
+  // The channel of `direct`, once it has answered `test`.
+  const auto tested = std::make_shared<std::weak_ptr<Channel>>();
   for (int failed_round_count = 0; link.GetAnswerTime() < start_time;) {
+    if (link.CheckTransferProgress()) {
+      MarkCovered("client.slow_transfer");
+      failed_round_count = 0;
+      delegate_.ReportSuspect({.address = address});
+      co_await Sleep(loop, node_.GetTiming().probe_timeout);
+      continue;
+    }
     const bool is_unreachable = failed_round_count >= kUnreachableRoundCount;
     // The leader bypasses an unreachable server for as long as the reports continue.
     if (delegate_.GetUsage(address) < (is_unreachable ? Usage::kOffline : Usage::kInWriteSet)) {
@@ -51,17 +61,26 @@ Task<> PathFinder::Search(ServerLink& link) {
     // After a long partition, a new connection works at once where TCP would still be backing off.
     const bool is_overdue = link.GetChannel() && !link.GetChannel()->IsHandshaking() &&
                             round_time - start_time > kConnectTimeout;
-    if (!relay_address.empty() || is_overdue || link.IsRelayed()) direct.Renew(node_, address);
+    if (!relay_address.empty() || is_overdue || link.IsRelayed()) {
+      direct.Renew(node_, address);
+      const auto on_done =
+          [tested, channel = std::weak_ptr(direct.GetChannel())](const CallResult& result) {
+            if (result.ok()) *tested = channel;
+          };
+      direct.GetChannel()->Call(test, kConnectTimeout, on_done);
+    }
     std::shared_ptr<Channel> relayed;
     if (relay_address.empty()) {
       co_await Sleep(loop, std::min((loop.GetTime() - start_time) / 4, kConnectTimeout / 2));
     } else {
       relayed = Channel::Connect(node_, pb::ROLE_STORAGE, address, relay_address);
-      const CallResult result = co_await relayed->Call(MakePing(), kConnectTimeout);
-      result.IgnoreError();
+      const CallResult result = co_await relayed->Call(test, kConnectTimeout);
+      if (!result.ok()) relayed.reset();
     }
-    const bool is_direct = IsUsable(direct.GetChannel());
-    if (link.GetAnswerTime() >= start_time || !(is_direct || IsUsable(relayed))) continue;
+    const bool is_direct = IsUsable(tested->lock());
+    if (link.GetAnswerTime() >= start_time || !(is_direct || IsUsable(relayed)) ||
+        link.CheckTransferProgress())
+      continue;
     MarkCovered("client.replace_connection");
     link.ReplaceChannel(is_direct ? direct.GetChannel() : relayed, !is_direct);
     if (is_direct) break;
@@ -109,7 +128,7 @@ Future<std::string> PathFinder::AskRelays(std::vector<ServerLink*> relays,
     Channel& channel = *relays[index]->GetChannel();
     // A server of the previous release relays, but takes no probe from a gateway.
     const bool can_probe = channel.GetPeer().feature_level() >= kFeatureLevelV04;
-    channel.Call(can_probe ? MakeProbe(address) : MakePing(), timeout,
+    channel.Call(can_probe ? MakeProbe(address, /*is_padded=*/true) : MakePing(), timeout,
                  [can_probe, set_address = relay_address.GetSetter(),
                   candidate = relays[index]->GetAddress()](const CallResult& result) {
                    if (result.ok() && (result->is_reachable() || !can_probe))
@@ -126,7 +145,8 @@ Task<> PathFinder::RestoreDirectPath(ServerLink& link) {
     co_await Sleep(node_.loop, kDirectRetryInterval);
     if (link.GetConnectionNumber() != relayed_connection) co_return;
     direct.Renew(node_, link.GetAddress());
-    const CallResult result = co_await direct.GetChannel()->Call(MakePing(), kConnectTimeout);
+    const pb::Request test = MakePing(kPathTestBytes);
+    const CallResult result = co_await direct.GetChannel()->Call(test, kConnectTimeout);
     if (result.ok() && IsUsable(direct.GetChannel()) &&
         link.GetConnectionNumber() == relayed_connection) {
       MarkCovered("client.direct_path_restored");

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kMinReconnectDelay = 10ms;
 // Also longer than the pauses between the retries of a segment.
 constexpr Duration kMaxReconnectDelay = 2s;
+// On a congested link, a connection can lose several retransmissions in a row.
+constexpr Duration kTransferProgressTimeout = 5s;
 constexpr size_t kMaxNeighbourCount = 64;
 
 }  // namespace
@@ -115,6 +117,20 @@ Duration ServerLink::GetSilence() const {
   return node_.loop.GetEventTime() - std::max(busy_time_, channel_->GetLastReceiveTime());
 }
 
+bool ServerLink::CheckTransferProgress() {
+  if (!channel_ || !channel_->IsEstablished()) return false;
+  const Time now = node_.loop.GetTime();
+  const auto sent_bytes = static_cast<int64_t>(channel_->GetSentBytes());
+  const int64_t acknowledged_bytes =
+      sent_bytes - static_cast<int64_t>(channel_->GetUnacknowledgedBytes());
+  if (backlog_ && acknowledged_bytes > backlog_->acknowledged_bytes &&
+      acknowledged_bytes < backlog_->sent_bytes) {
+    progress_time_ = backlog_->time;
+  }
+  backlog_ = {now, acknowledged_bytes, sent_bytes};
+  return progress_time_ > now - kTransferProgressTimeout;
+}
+
 std::string ServerLink::DescribeState() const {
   std::string state = "closed";
   if (channel_) {
@@ -130,6 +146,8 @@ void ServerLink::DropConnection() {
   ++connection_number_;
   outstanding_count_ = 0;
   latencies_.clear();
+  backlog_.reset();
+  progress_time_ = Time::min();
   abandon_time_ = Time::min();
 }
 

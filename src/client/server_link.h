@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -72,6 +73,9 @@ class ServerLink {
   Time GetAnswerTime() const;
   // How long requests have been waiting without any byte from the server.
   Duration GetSilence() const;
+  // Returns whether the server's host has recently acknowledged a part of a backlog, between two
+  // calls of this method. Such a connection is silent only because its requests are still arriving.
+  bool CheckTransferProgress();
   bool HasRequests() const { return outstanding_count_ != 0; }
   // The last connection failed, and the server has not answered since.
   bool IsFailing() const { return failure_count_ != 0; }
@@ -108,6 +112,14 @@ class ServerLink {
   Time failure_time_;
   Time reconnect_time_;
   Time abandon_time_ = Time::min();
+  // What the last CheckTransferProgress saw on this connection.
+  struct Backlog {
+    Time time;
+    int64_t acknowledged_bytes = 0;
+    int64_t sent_bytes = 0;
+  };
+  std::optional<Backlog> backlog_;
+  Time progress_time_ = Time::min();
   std::shared_ptr<Channel> channel_;
 };
 

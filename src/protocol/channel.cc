@@ -64,6 +64,7 @@ Channel::~Channel() { Close(); }
 void Channel::SendFrame(FrameType type, ByteSpan header, ByteSpan payload) {
   if (!IsOpen()) return;
   const FrameHeader frame{static_cast<uint32_t>(header.size() + payload.size()), type};
+  sent_bytes_ += sizeof(frame) + frame.body_size;
   stream_->Write(GetStructBytes(frame));
   stream_->Write(header);
   if (!payload.empty()) stream_->Write(payload);
@@ -219,7 +220,9 @@ Status Channel::HandleFrame(FrameType type, ByteSpan body) {
     pb::Request& request = *arena;
     if (!ParseMessage(body, request)) return MakeMalformedError();
     if (request.has_ping()) {
-      Respond(request.id(), pb::Response());
+      pb::Response response;
+      if (!request.ping().padding().empty()) *response.mutable_ping() = request.ping();
+      Respond(request.id(), std::move(response));
     } else if (handlers->on_request) {
       handlers->on_request(*this, request);
     }

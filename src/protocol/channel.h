@@ -115,6 +115,10 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
   // Fails if the peer's credential or its relay's is revoked.
   Status CheckNotRevoked() const;
   size_t GetQueuedBytes() const { return stream_ ? stream_->GetQueuedBytes() : 0; }
+  // See Stream::GetUnacknowledgedBytes.
+  size_t GetUnacknowledgedBytes() const { return stream_ ? stream_->GetUnacknowledgedBytes() : 0; }
+  // Of all frames so far, queued ones included.
+  uint64_t GetSentBytes() const { return sent_bytes_; }
   // The time of the last received byte, or of the channel's creation.
   Time GetLastReceiveTime() const { return last_receive_time_; }
 
@@ -163,6 +167,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
   std::optional<Identity> credential_;
   Status close_reason_;
   Time last_receive_time_;
+  uint64_t sent_bytes_ = 0;
   uint64_t next_call_id_ = 1;
   std::map<uint64_t, PendingCall> calls_;
   // A relayed connection is two channels; the accepted one owns the other.
@@ -215,9 +220,9 @@ class Responder {
 // for as long again. Run it beside a call whose duration has no useful bound.
 Task<> CloseWhenSilent(EventLoop& loop, std::shared_ptr<Channel> channel, Duration timeout);
 
-inline pb::Request MakePing() {
+inline pb::Request MakePing(size_t padding_bytes = 0) {
   pb::Request request;
-  request.mutable_ping();
+  request.mutable_ping()->set_padding(std::string(padding_bytes, '\0'));
   return request;
 }
 

@@ -18,9 +18,13 @@ inline constexpr Duration kConnectTimeout = 1s;
 // no longer than one on a loaded healthy device.
 inline constexpr uint64_t kTestBlockCount = 9;
 
-inline pb::Request MakeProbe(const std::string& address) {
+// Longer than a jumbo frame. A path with an MTU mismatch still carries handshakes and short pings.
+inline constexpr size_t kPathTestBytes = 10 * kKiB;
+
+inline pb::Request MakeProbe(const std::string& address, bool is_padded = false) {
   pb::Request request;
   request.mutable_probe()->set_address(address);
+  request.mutable_probe()->set_is_padded(is_padded);
   return request;
 }
 

@@ -16,20 +16,22 @@ Task<bool> PeerProber::VerifyAddress(std::string address) {
   co_return result.ok() && result->is_reachable();
 }
 
-Task<> PeerProber::Probe(std::string address, bool is_verified, Responder responder) {
+Task<> PeerProber::Probe(pb::Probe probe, bool is_verified, Responder responder) {
+  const std::string& address = probe.address();
   if (!is_verified) is_verified = co_await VerifyAddress(address);
   if (!is_verified) {
     co_return responder.SendStatus(absl::NotFoundError("no known storage server has this address"));
   }
   pb::Response response;
   response.set_is_reachable(false);
+  const pb::Request ping = MakePing(probe.is_padded() ? kPathTestBytes : 0);
   // A kept connection may have outlived the peer's process, so its reset proves nothing.
   for (int attempt = 0; attempt < 2; ++attempt) {
     Peer& peer = peers_[address];
     peer.probe_time = node_.loop.GetTime();
     peer.connection.Renew(node_, address);
     const std::shared_ptr<Channel> channel = peer.connection.GetChannel();
-    const CallResult result = co_await channel->Call(MakePing(), node_.GetTiming().probe_timeout);
+    const CallResult result = co_await channel->Call(ping, node_.GetTiming().probe_timeout);
     response.set_is_reachable(result.ok());
     if (result.ok() || !absl::IsAborted(channel->GetCloseReason())) break;
   }

@@ -14,10 +14,10 @@ class PeerProber {
  public:
   PeerProber(Node& node, const LeaderLink& leader) : node_(node), leader_(leader) {}
 
-  // Unless `is_verified`, it connects only after the leader has confirmed that `address` is that of
-  // a storage server.
-  void AnswerProbe(std::string address, bool is_verified, Responder responder) {
-    tasks_.Spawn(Probe(std::move(address), is_verified, std::move(responder)));
+  // Unless `is_verified`, it connects only after the leader has confirmed that the address is that
+  // of a storage server.
+  void AnswerProbe(pb::Probe probe, bool is_verified, Responder responder) {
+    tasks_.Spawn(Probe(std::move(probe), is_verified, std::move(responder)));
   }
 
   // Returns whether `address` was verified for a recent probe.
@@ -31,7 +31,7 @@ class PeerProber {
     Time probe_time;
   };
 
-  Task<> Probe(std::string address, bool is_verified, Responder responder);
+  Task<> Probe(pb::Probe probe, bool is_verified, Responder responder);
   Task<bool> VerifyAddress(std::string address);
 
   Node& node_;

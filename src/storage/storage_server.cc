@@ -236,7 +236,8 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   void HandleGatewayRequest(Channel& channel, const pb::Request& request) {
     if (!request.has_probe()) return HandleRelayedRequest(channel, request);
     const std::string& address = request.probe().address();
-    prober_.AnswerProbe(address, stores_.IsKnownAddress(address), Responder(channel, request));
+    prober_.AnswerProbe(request.probe(), stores_.IsKnownAddress(address),
+                        Responder(channel, request));
   }
 
   void HandleRelayedRequest(Channel& channel, const pb::Request& request) {
@@ -262,7 +263,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       Replica* replica = stores_.FindReplica(catch_up.store(), Decode(catch_up.segment()));
       if (replica != nullptr) replica->StartCatchUp(catch_up, std::move(responder));
     } else if (request.has_probe()) {
-      prober_.AnswerProbe(request.probe().address(), /*is_verified=*/true, std::move(responder));
+      prober_.AnswerProbe(request.probe(), /*is_verified=*/true, std::move(responder));
     } else if (request.has_test_store()) {
       LocalStore* store = stores_.FindStore(request.test_store());
       if (store == nullptr || !store->GetHealth().ok()) return;

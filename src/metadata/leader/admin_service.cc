@@ -116,6 +116,9 @@ Status AdminService::AnswerQuery(const pb::AdminRequest& request,
 
 Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminResponse& response) {
   if (request.has_create_disk()) co_return co_await CreateDisk(request, response);
+  if (request.has_resize_disk()) {
+    co_return co_await CommitToGateways(request, request.resize_disk().name());
+  }
   if (request.has_limit_disk()) co_return co_await LimitDisk(request, response);
   if (request.has_attach_disk()) co_return co_await Attach(request, response);
   if (request.has_detach_disk()) co_return co_await Detach(request);
@@ -193,8 +196,26 @@ Task<Status> AdminService::CreateDisk(const pb::AdminRequest& request,
   co_return absl::OkStatus();
 }
 
-Task<Status> AdminService::LimitDisk(const pb::AdminRequest& request, pb::AdminResponse& response) {
+Task<Status> AdminService::CommitToGateways(const pb::AdminRequest& request,
+                                            const std::string& name) {
   PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, name));
+  const auto check = [this, epoch = disk->record.epoch()](const DiskState& present) {
+    const DiskId id = present.record.id();
+    for (const std::string& gateway : present.ListGateways()) {
+      if (gateways_.IsConnected(gateway, id) &&
+          gateways_.FindSession(gateway, id)->applied_epoch < epoch) {
+        return absl::UnavailableError(
+            fmt::format("gateway \"{}\" has not confirmed the change", gateway));
+      }
+    }
+    return absl::OkStatus();
+  };
+  co_return co_await WaitForDisk(name, check);
+}
+
+Task<Status> AdminService::LimitDisk(const pb::AdminRequest& request, pb::AdminResponse& response) {
+  PETAL_CO_RETURN_IF_ERROR(co_await CommitToGateways(request, request.limit_disk().name()));
   PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk,
                             GetDisk(context_.state, request.limit_disk().name()));
   *response.mutable_limits() = disk->record.limits();

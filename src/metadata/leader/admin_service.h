@@ -33,6 +33,8 @@ class AdminService {
   // Commits `request`, unless it is invalid or already applied.
   Task<Status> Commit(const pb::AdminRequest& request);
   Task<Status> CreateDisk(const pb::AdminRequest& request, pb::AdminResponse& response);
+  // As Commit, and waits until the connected gateways of disk `name` have applied the change.
+  Task<Status> CommitToGateways(const pb::AdminRequest& request, const std::string& name);
   Task<Status> LimitDisk(const pb::AdminRequest& request, pb::AdminResponse& response);
   Task<Status> Attach(const pb::AdminRequest& request, pb::AdminResponse& response);
   Task<Status> Detach(const pb::AdminRequest& request);

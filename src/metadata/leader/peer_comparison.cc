@@ -15,9 +15,9 @@ std::shared_ptr<ProbeTimeout> CreateTimeout(const Timing& timing, int divisor) {
                                         kLateFactor * timing.probe_timeout);
 }
 
-pb::Request MakeTestRequest(StoreId store) {
-  pb::Request request = MakePing();
-  if (store != 0) request.set_test_store(store);
+pb::Request MakeTestRequest(const TestTarget& target) {
+  pb::Request request = MakePing(target.padding_bytes);
+  if (target.store != 0) request.set_test_store(target.store);
   return request;
 }
 
@@ -73,7 +73,7 @@ std::shared_ptr<SpeedTest> PeerComparison::StartTest(const TestTarget& target, C
   }
   // On a new connection, the time is mostly that of the handshake.
   std::shared_ptr<ProbeTimeout> timeout;
-  if (channel.IsEstablished() && !target.is_bypassed)
+  if (channel.IsEstablished() && !target.is_bypassed && target.padding_bytes == 0)
     timeout = target.store == 0 ? ping_timeout_ : device_timeout_;
   channel.Call(request, call_timeout,
                [test, timeout, on_done = std::move(on_done), &loop = context_.node.loop,
@@ -93,7 +93,7 @@ Task<PeerComparison::Verdict> PeerComparison::RunTest(TestTarget target, Duratio
   const ServerSession* session = sessions_.FindSession(target.address);
   if (session == nullptr) co_return Verdict::kInconclusive;
   const std::shared_ptr<SpeedTest> test =
-      StartTest(target, *session->channel, MakeTestRequest(target.store), [](const Status&) {});
+      StartTest(target, *session->channel, MakeTestRequest(target), [](const Status&) {});
   co_return co_await Compare(test, max_limit);
 }
 
@@ -132,9 +132,10 @@ Future<std::optional<PeerComparison::Reference>> PeerComparison::TestPeers(Speed
   for (const ServerSession* peer : peers) {
     const StoreId store = FindUsableStore(*peer);
     const TestTarget target{context_.state.store_boots.at(store).server, peer->address,
-                            test.target.store == 0 ? 0 : store};
+                            test.target.store == 0 ? 0 : store, /*is_bypassed=*/false,
+                            test.target.padding_bytes};
     const std::shared_ptr<SpeedTest> started_test =
-        StartTest(target, *peer->channel, MakeTestRequest(target.store), [](const Status&) {});
+        StartTest(target, *peer->channel, MakeTestRequest(target), [](const Status&) {});
     started_test->on_done = [peer_test = started_test.get(), missing_count,
                              set_reference = reference.GetSetter(), &loop = context_.node.loop,
                              start_time = context_.GetTime()] {

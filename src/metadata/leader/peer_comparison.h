@@ -19,6 +19,8 @@ struct TestTarget {
   StoreId store = 0;
   // Its answers then say nothing about the cluster, and a device, without load, has to be faster.
   bool is_bypassed = false;
+  // Of the ping and of its answer.
+  size_t padding_bytes = 0;
 };
 
 // One test in progress.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "protocol/geometry.h"
 
 namespace petal {
 namespace {
@@ -122,7 +123,13 @@ Task<> StragglerPolicy::WaitForRecovery(TestTarget target, std::vector<StoreId> 
   for (int timely_count = 0; timely_count < kConclusiveCount && !stores.empty();) {
     co_await Sleep(context_.node.loop, kRecoveryTestInterval);
     const int test_count = target.store == 0 ? PeerComparison::kPingSeriesLength : 1;
-    const bool is_timely = co_await PassesTests(target, test_count);
+    bool is_timely = co_await PassesTests(target, test_count);
+    if (is_timely && target.store == 0) {
+      // Without load, a link with little bandwidth answers short pings in time.
+      TestTarget transfer = target;
+      transfer.padding_bytes = kStripeSize;
+      is_timely = co_await PassesTests(transfer, 1);
+    }
     timely_count = is_timely ? timely_count + 1 : 0;
     std::erase_if(stores, has_ended);
     // The server may have restarted at another address.

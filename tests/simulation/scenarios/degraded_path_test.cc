@@ -1,0 +1,67 @@
+#include "protocol/channel.h"
+#include "protocol/io_messages.h"
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+// Paths that carry handshakes and pings, but little or no data.
+class DegradedPathTest : public MirrorScenario {
+ protected:
+  DegradedPathTest() : MirrorScenario({.storage_count = 4}) {}
+
+  // A long frame from left_, or a long write to it, stops its connection.
+  void DropLongFrames() {
+    network_.GetOptions().filter_output = [name = left_->GetName(), store = StoreId()](
+                                              const std::string& host, std::string& bytes) mutable {
+      if (bytes.size() < sizeof(FrameHeader)) return std::string();
+      const auto header = LoadStruct<FrameHeader>(AsBytes(bytes));
+      const ByteSpan body = AsBytes(bytes).subspan(sizeof(header));
+      if (body.size() < header.body_size) return std::string();
+      if (host == name && header.type == FrameType::kIoReply) store = LoadStruct<IoTag>(body).store;
+      const bool is_to_store =
+          header.type == FrameType::kIoRequest && LoadStruct<IoTag>(body).store == store;
+      if (header.body_size > 1500 && (host == name || is_to_store)) return std::string();
+      return std::exchange(bytes, {});
+    };
+  }
+};
+
+TEST_F(DegradedPathTest, ServerBehindAnMtuMismatchStaysBypassed) {
+  DropLongFrames();
+  ASSERT_OK(ReadDisk());
+  ASSERT_OK(RunRequest({RequestKind::kWrite, 0, kDiskSize}, 3s));
+  for (int count = 0; count < 30; ++count) {
+    simulation_.RunFor(1s);
+    ASSERT_OK(RunRequest(kWriteFirstBlock, 100ms));
+  }
+}
+
+TEST_F(DegradedPathTest, SlowUplinkSendsAWriteOnce) {
+  network_.GetOptions().window_size = 16 * kKiB;
+  for (const StorageNode& node : cluster_.GetStorageNodes()) {
+    network_.SetLinkLatency("gateway-0", node.GetName(), 200ms);
+  }
+  ASSERT_OK(RunRequest({RequestKind::kWrite, 0, kMiB}));
+  EXPECT_FALSE(HasReached("client.replace_connection"));
+}
+
+TEST_F(DegradedPathTest, SlowServerReturnsOnlyWithItsBandwidth) {
+  network_.GetOptions().window_size = 16 * kKiB;
+  const auto set_latency = [this](Duration latency) {
+    for (const SimulatedNode* node : cluster_.ListNodes()) {
+      network_.SetLinkLatency(node->GetName(), left_->GetName(), latency);
+    }
+  };
+  set_latency(100ms);
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_TRUE(HasReached("metadata.bypass_late_server"));
+  set_latency(5ms);  // 26 Mbit/s
+  simulation_.RunFor(30s);
+  EXPECT_EQ(GetState(*left_), "offline");
+  set_latency(network_.GetOptions().min_latency);
+  ASSERT_OK(cluster_.WaitUntilHealthy(10s));
+}
+
+}  // namespace
+}  // namespace petal
