@@ -139,6 +139,7 @@ void Healer::SaveDamage() const {
 
 void Healer::InsertBlocks(BlockRange blocks) {
   if (damaged_.GetRangeCount() >= kMaxExactRangeCount) {
+    has_groups_ = true;
     blocks = {blocks.begin / kGroupBlockCount * kGroupBlockCount,
               DivideRoundingUp(blocks.end, kGroupBlockCount) * kGroupBlockCount};
   }
@@ -146,7 +147,8 @@ void Healer::InsertBlocks(BlockRange blocks) {
 }
 
 void Healer::AddDamagedBlocks(BlockRange blocks) {
-  if (damaged_.Contains(blocks)) return;
+  if (is_in_pass_) reported_during_step_.Add(blocks);
+  if (damaged_.Contains(blocks) && !has_groups_) return;
   InsertBlocks(blocks);
   has_new_damage_ = true;
   is_reported_ = false;
@@ -195,7 +197,10 @@ Task<> Healer::Run() {
     if (loop_.GetTime() < pass_time_) continue;
     pass_time_ = Time::max();
     if (!replica_.IsActive()) continue;
+    is_in_pass_ = true;
     co_await RunPass();
+    is_in_pass_ = false;
+    has_groups_ = has_groups_ && HasDamage();
     replica_.UpdateReport();
     const Duration max_delay =
         conclusive_pass_count_ >= kLostPassCount ? kMaxLostRetryDelay : kMaxRetryDelay;
@@ -231,11 +236,16 @@ Task<> Healer::RunPass() {
   uint64_t unrestored_count = 0;
   for (BlockRange rest{0, kSegmentBlockLimit}; damaged_.Overlaps(rest);) {
     std::vector<BlockRange> ranges = damaged_.ListRanges(rest, kStepRecordCount);
+    reported_during_step_ = {};
     StatusOr<std::vector<BlockRecord>> records = co_await FindDamagedRecords(replica_, ranges);
     if (!records.ok()) co_return;
     const std::vector<BlockRecord> unrestored =
         co_await RestoreRecords(store_, replica_.GetView(), *std::move(records), failed_stores);
-    for (const BlockRange range : ranges) damaged_.Remove(range);
+    for (const BlockRange range : ranges) {
+      damaged_.Remove(range);
+      for (const BlockRange reported : reported_during_step_.ListRanges(range, SIZE_MAX))
+        InsertBlocks(reported);
+    }
     for (const BlockRecord& record : unrestored) InsertBlocks({record.block, record.block + 1});
     unrestored_count += unrestored.size();
     rest.begin = ranges.back().end;

@@ -62,6 +62,11 @@ class Healer {
   LocalStore& store_;
   EventLoop& loop_;
   RangeSet damaged_;
+  // `damaged_` includes whole groups, and so blocks that no pass has seen damaged.
+  bool has_groups_ = false;
+  // Reported since the present step of a pass began, which may have read them earlier.
+  RangeSet reported_during_step_;
+  bool is_in_pass_ = false;
   RangeSet suspects_;
   // The records that the last pass could not restore.
   uint64_t unrestored_count_ = 0;
