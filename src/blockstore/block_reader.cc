@@ -204,6 +204,7 @@ RecordSet BlockReader::TakeRecords(Request& request) {
       result.data += AsStringView(request.buffer.GetBlocks(slot_index));
     } else {
       record.kind = RecordKind::kDamaged;
+      ++result.checksum_error_count;
       result.has_read_error = result.has_read_error || request.slots[slot_index].has_read_error;
     }
     ++slot_index;

@@ -4,6 +4,7 @@
 
 #include "protocol/conversions.h"
 #include "storage/change_log.h"
+#include "storage/healer.h"
 #include "storage/record_transfer.h"
 
 namespace petal {
@@ -119,6 +120,10 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
   budget.RecordTransfer(RepairBudget::Direction::kRead, urgency, records->records.size(),
                         loop.GetTime() - start_time);
   if (Replica* source = store.FindReplica(segment)) {
+    // Peers ask for known damage again and again.
+    const Healer* healer = source->FindHealer();
+    if (healer == nullptr || !healer->HasDamage())
+      store.GetStatistics().checksum_error_count += records->checksum_error_count;
     source->RecordDamage(ListDamagedRecords(*records));
   }
   EncodeRecords(*std::move(records), message);

@@ -203,7 +203,8 @@ Task<> Scrubber::RestoreDamaged(SegmentId segment, std::vector<BlockRecord> dama
   replica = FindMember(segment);
   if (replica == nullptr) co_return;
   replica->RecordDamage(unrestored);
-  if (replica->IsCurrent()) step.unrestored_block_count = unrestored.size();
+  if (replica->IsCurrent() || !result.ok() || result->has_read_error)
+    step.unrestored_block_count = unrestored.size();
 }
 
 Task<StatusOr<std::vector<BlockRecord>>> Scrubber::VerifyRecords(SegmentId segment, Step& step) {
