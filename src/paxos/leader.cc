@@ -18,6 +18,8 @@ constexpr size_t kMaxQueuedRequests = 65536;
 constexpr size_t kMaxQueuedBytes = 64 * kMiB;
 // A proposal of this age is sent again to the followers that have not voted for it.
 constexpr uint64_t kRetransmissionTicks = 2;
+// A leader steps down once a proposal has waited this many election timeouts for its own storage.
+constexpr uint64_t kStallTimeoutCount = 6;
 // As the first slot of an Accept, makes it a heartbeat.
 constexpr uint64_t kNoEntries = LogStore::kLastSlot;
 
@@ -299,6 +301,14 @@ void Leader::RetransmitProposals(const std::string& address) {
   SendAccept(address, context_.GetChosenSlot() + 1 + (overdue - proposals_.begin()));
 }
 
+bool Leader::IsStalledByOwnStorage() const {
+  // Without the vote of a faster member, no successor is known to do better.
+  return !proposals_.empty() && !proposals_.front().voter_addresses.empty() &&
+         !proposals_.front().voter_addresses.contains(context_.options.address) &&
+         std::min(proposals_.front().age_ticks, context_.store.GetCommitTicks()) >=
+             kStallTimeoutCount * context_.GetTimeoutTicks();
+}
+
 void Leader::HandleTick() {
   if (!context_.is_leading) return;
   followers_.HandleTick();
@@ -307,6 +317,10 @@ void Leader::HandleTick() {
     return Stop();
   }
   for (Proposal& proposal : proposals_) ++proposal.age_ticks;
+  if (IsStalledByOwnStorage()) {
+    MarkCovered("paxos.leader_storage_hangs");
+    return Stop();
+  }
   // A heartbeat carries no entries, so that its reply does not wait for the follower's storage.
   BroadcastAccepts(kNoEntries);
   for (const std::string& address : context_.ListPeers()) RetransmitProposals(address);

@@ -66,6 +66,7 @@ class Leader {
   };
 
   bool CanAppend() const;
+  bool IsStalledByOwnStorage() const;
   uint64_t GetLastSlot() const { return context_.GetChosenSlot() + proposals_.size(); }
   Value MakeValue() const;
   void Append(Value value, std::vector<ProposalCallback> callbacks = {});

@@ -16,9 +16,9 @@ constexpr size_t kMaxStoredDeletionCount = 32768;
 uint32_t GetDiskKey(DiskId disk) { return disk / kDisksPerKey % BlobTable::kKeyCount; }
 
 Status PutBackupChunk(LocalStore& store, BlobTable& table, const pb::BackupChunk& chunk) {
-  if (chunk.index() == 0) table.DeleteAllValues();
   if (store.IsPastRepairLimit(RepairUrgency::kBackground))
     return absl::ResourceExhaustedError("the device is full");
+  if (chunk.index() == 0) table.DeleteAllValues();
   return table.PutValue(chunk.index(), chunk.SerializeAsString());
 }
 

@@ -111,6 +111,19 @@ def test_disk_that_a_leader_of_0_3_0_resized_keeps_its_data(new_cluster):
     assert has_pattern(new_cluster.attach_disk("disk@recovered-1"), seed=2, offset=16 * MIB)
 
 
+def test_upgrade_with_the_metadata_servers_last_stores_the_disk_records(new_cluster):
+    old = OldCluster(new_cluster, "0.3.0")
+    # The gateway keeps the cluster at feature level 0, which has no backups.
+    old.upgrade_nodes(*STORAGE_NODES)
+    new_cluster.wait_until_healthy()
+    old.upgrade_nodes("metadata-0")
+    new_cluster.wait_until_healthy()
+    old.destroy_metadata()
+    new_cluster.run(*old.recover_arguments)
+    new_cluster.manage("up")
+    assert [disk["name"] for disk in new_cluster.run_json("disk", "list")] == ["disk"]
+
+
 @pytest.mark.parametrize("upgraded_count", [2, 4])
 def test_cluster_of_0_4_0_is_recovered_during_an_upgrade(new_cluster, upgraded_count):
     old = OldCluster(new_cluster, "0.4.0")

@@ -217,8 +217,11 @@ StatusOr<Mutation> PrepareCreateSnapshot(const GlobalState& state,
   }
   for (const std::string& gateway : disk->record.attachments()) {
     // A gateway that lost the disk while it was silent will finish its writes when it returns.
+    const uint64_t instance = state.gateways.at(gateway).instance();
+    // After a metadata recovery, the instance may be unknown until the gateway registers.
+    const bool is_unknown = instance == 0 && state.feature_level >= kFeatureLevelV05;
     if (disk->record.owner().empty() &&
-        state.gateways.at(gateway).instance() == disk->record.previous_instance()) {
+        (is_unknown || instance == disk->record.previous_instance())) {
       return absl::UnavailableError(fmt::format(
           "gateway \"{}\" is not connected; start it, or detach the disk from it", gateway));
     }

@@ -22,6 +22,14 @@ auto SummarizeDirectory(const GlobalState& state) {
                     state.disks.size(), state.revoked_serials.size());
 }
 
+size_t CountConnectedServers(const ServerSessions& servers) {
+  std::set<std::string> names;
+  for (const auto& [address, session] : servers.GetSessions()) {
+    if (!session.stores.empty()) names.insert(session.channel->GetPeer().name());
+  }
+  return names.size();
+}
+
 }  // namespace
 
 BackupWriter::BackupWriter(LeaderContext& context, ServerSessions& servers)
@@ -34,14 +42,16 @@ Task<> BackupWriter::RunBackups() {
   decltype(SummarizeDirectory(state)) saved_directory;
   Time due_time = context_.GetTime();
   Duration interval = kMinInterval;
+  size_t copy_count = 0;
   while (true) {
     co_await Sleep(context_.node.loop, interval);
     if (state.feature_level < kFeatureLevelV04) continue;
     const auto directory = SummarizeDirectory(state);
-    if (directory == saved_directory && context_.GetTime() < due_time) continue;
+    const bool lacks_copies = copy_count < std::min(kCopyCount, CountConnectedServers(servers_));
+    if (directory == saved_directory && context_.GetTime() < due_time && !lacks_copies) continue;
     const std::string backup = EncodeBackup(state, context_.node.cluster.cluster_id);
     interval = std::max(kMinInterval, kIntervalPerByte * static_cast<int64_t>(backup.size()));
-    const size_t copy_count = co_await WriteCopies(backup, state.epoch);
+    copy_count = co_await WriteCopies(backup, state.epoch);
     if (copy_count == 0) continue;
     MarkCovered("metadata.backup_written");
     saved_directory = directory;

@@ -7,6 +7,7 @@
 #include "base/coverage.h"
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/ownership_commands.h"
+#include "metadata/recovery/ring_rebuilder.h"
 #include "protocol/geometry.h"
 
 namespace petal {
@@ -115,10 +116,12 @@ StatusOr<DiskPlacement> PlaceExistingDisk(const PlacementInput& input,
 }
 
 // Removes the disk from `state`, or chooses a ring for one that `state` lacks.
-StatusOr<DiskPlacement> TakeRing(GlobalState& state, const pb::DiskRecord& record) {
+StatusOr<DiskPlacement> TakeRing(GlobalState& state, const DiskEvidence& evidence) {
+  const pb::DiskRecord& record = evidence.record;
   if (!state.disks.contains(record.id())) {
     MarkCovered("recovery.unknown_disk");
-    return PlaceExistingDisk(state.placement, record);
+    PETAL_ASSIGN_OR_RETURN(const DiskPlacement planned, PlaceExistingDisk(state.placement, record));
+    return RebuildRing(state.placement, evidence, planned);
   }
   const PlacementDisk& placed = state.placement.disks.at(record.id());
   DiskPlacement ring{placed.ring_template, state.placement.ring_templates.at(placed.ring_template),
@@ -139,7 +142,7 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
       state.RemoveDisk(record.id());
     }
   }
-  PETAL_ASSIGN_OR_RETURN(const DiskPlacement ring, TakeRing(state, record));
+  PETAL_ASSIGN_OR_RETURN(const DiskPlacement ring, TakeRing(state, evidence));
   if (state.FindDisk(record.name()) != nullptr) {
     const std::string name = fmt::format("recovered-{}", record.id());
     state.AddEvent(fmt::format("an older disk named {} is now {}", record.name(), name));
@@ -166,6 +169,10 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
   for (const std::string& name : disk.ListGateways()) {
     pb::GatewayRecord& gateway = state.gateways[name];
     gateway.set_name(name);
+    // The stale state has an earlier process of the owner.
+    if (name == evidence.record.owner() && gateway.instance() != record.previous_instance()) {
+      gateway.clear_instance();
+    }
     gateway.set_shard_count(std::max(gateway.shard_count(), 1U));
   }
   state.AddDisk(std::move(disk), ring);

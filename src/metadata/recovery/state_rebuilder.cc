@@ -47,6 +47,7 @@ void PutSurveyedStore(GlobalState& state, const SurveyedStore& store, Epoch fenc
   record.set_trusted_since(fence_epoch);
   record.set_boot_id(store.inventory.boot_id());
   record.set_commit_counter(0);
+  record.set_is_replaced(false);
   state.PutStore(record);
 }
 

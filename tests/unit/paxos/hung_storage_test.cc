@@ -21,5 +21,16 @@ TEST_F(HungStorageTest, CandidateWhoseCommitHangsDoesNotPreventAnElection) {
   EXPECT_TRUE(Propose(*group_->FindLeader(), "x").ok());
 }
 
+TEST_F(HungStorageTest, LeaderWhoseCommitHangsYieldsToAHealthyMajority) {
+  StartGroup(3);
+  GetLeader().storage.SetLatency(1h, 1h);
+  group_->is_link_down = [this](const TestNode& from, const TestNode& to) {
+    return &from != &GetFollower(0) && &to != &GetFollower(0);
+  };
+  EXPECT_EQ(Propose(GetLeader(), "x").code(), StatusCode::kUnavailable);
+  ASSERT_TRUE(WaitUntil([&] { return group_->FindLeader() != nullptr; }));
+  EXPECT_TRUE(Propose(*group_->FindLeader(), "y").ok());
+}
+
 }  // namespace
 }  // namespace petal::paxos

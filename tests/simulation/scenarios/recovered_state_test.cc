@@ -1,0 +1,58 @@
+#include "simulation/scenarios/recovery_scenario.h"
+
+namespace petal {
+namespace {
+
+class RecoveredStateTest : public RecoveryScenario {
+ protected:
+  RecoveredStateTest() : RecoveryScenario({.storage_count = 8}, /*slot_count=*/8) {}
+};
+
+TEST_F(RecoveredStateTest, DisksWithoutABackupStayOnTheirDevices) {
+  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'other' size_bytes: 2097152 ring_of: 'disk'"));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'other' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "other", {RequestKind::kWrite, 0, kDiskSize}));
+  DestroyMetadata();
+  ASSERT_OK(RecoverAndStart());
+  ASSERT_TRUE(HasReached("recovery.unknown_disk"));
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  simulation_.RunFor(20s);
+  EXPECT_EQ(cluster_.CallAdmin("get_status").value().status().repair_bytes_total(), 0);
+}
+
+TEST_F(RecoveredStateTest, SnapshotWaitsForAFormerOwnerThatMayHaveUnfinishedWrites) {
+  DestroyMetadata();
+  GetGateway(0).Pause();
+  ASSERT_OK(RecoverAndStart());
+  EXPECT_EQ(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'first'").status().code(),
+            StatusCode::kDeadlineExceeded);
+}
+
+TEST_F(RecoveredStateTest, BackupWithTooFewCopiesIsRepeatedWhenAServerReturns) {
+  for (size_t index = 1; index < 8; ++index) GetStorage(index).Kill();
+  ASSERT_OK(cluster_.WaitForMark("metadata.backup_written"));
+  GetStorage(1).Start();
+  ASSERT_OK(cluster_.WaitForMark("metadata.backup_written"));
+}
+
+class RecoveredStateOfTwoServersTest : public RecoveryScenario {
+ protected:
+  RecoveredStateOfTwoServersTest() : RecoveryScenario({.storage_count = 2}) {}
+};
+
+TEST_F(RecoveredStateOfTwoServersTest, DeviceThatReturnedAfterItsRemovalStaysInUse) {
+  GetStorage(0).Kill();
+  simulation_.RunFor(1s);
+  ASSERT_OK(cluster_.CallAdmin("remove_server", "name: 'storage-0' device: 'drive-0'"));
+  simulation_.RunFor(200ms);
+  const MetadataNode::Image image = GetMetadata(0).SaveImage();
+  GetStorage(0).Start();
+  simulation_.RunFor(2s);
+  DestroyMetadata(image);
+  ASSERT_OK(RecoverAndStart());
+  simulation_.RunFor(5s);
+  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'new' size_bytes: 4096"));
+}
+
+}  // namespace
+}  // namespace petal
