@@ -89,6 +89,13 @@ void LogWriter::RewriteSuperblock(Location location) {
   RequireBatch(GetOpenBatchNumber());
 }
 
+void LogWriter::AddSuperblock() {
+  for (Location i = 0; i < kSuperblockCount; ++i) {
+    if (std::exchange(needs_superblock_write_[i], false))
+      return EncodeSuperblock(superblock_, batches_.back().metadata.AddBlock(i));
+  }
+}
+
 void LogWriter::AddData(Location location, ByteSpan block, bool is_cold) {
   Batch& batch = batches_.back();
   batch.size += kBlockSize;
@@ -111,10 +118,7 @@ void LogWriter::SealBatch() {
   layout_.ReleaseBefore(
       std::min(checkpoint.replay_start.position, open_commit_.batch_begin.position), free_space_);
   checkpoint.last_overflow_location = layout_.GetLastOverflowLocation();
-  for (Location i = 0; i < kSuperblockCount; ++i) {
-    if (std::exchange(needs_superblock_write_[i], false))
-      EncodeSuperblock(superblock_, batch.metadata.AddBlock(i));
-  }
+  AddSuperblock();
   AddParityBlock();
   batch.commit = open_commit_;
   EncodeCommit(superblock_, open_commit_, log_tail_,

@@ -49,7 +49,7 @@ class LogWriter {
 
   // Raises the superblocks to kFormatVersion with the open batch, unless they have it.
   void UpgradeFormat();
-  // Writes the copy at `location` with the open batch.
+  // Writes the copy at `location` with the open batch or its confirmation.
   void RewriteSuperblock(Location location);
   // Call before appending the kReplicaImage record of `segment`.
   void MarkImageStart(SegmentId segment) { last_image_ = {GetEnd(), segment}; }
@@ -87,6 +87,8 @@ class LogWriter {
   void AppendLogBlock();
   // Adds log_parity_ to the open batch, if it has changed.
   void AddParityBlock();
+  // Adds at most one to the open batch, because a power loss may leave its blocks unreadable.
+  void AddSuperblock();
   void ScheduleSubmit();
   void SubmitBatch();
   void WriteBatch();

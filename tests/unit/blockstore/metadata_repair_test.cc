@@ -53,6 +53,27 @@ TEST_F(MetadataRepairTest, ScrubReplacesAllMetadata) {
   for (uint64_t i = 0; i < 500; ++i) ASSERT_EQ(ReadValue(i), i + 1);
 }
 
+// A power loss may leave every block that is being written unreadable.
+TEST_F(MetadataRepairTest, FormatUpgradeWritesOneSuperblockAtATime) {
+  DriveImage image = host.GetDrive().CopyImage();
+  Superblock superblock = *DecodeSuperblock(*image.at(0));
+  superblock.version = 1;
+  const auto block = std::make_shared<DriveBlock>();
+  EncodeSuperblock(superblock, *block);
+  image[0] = image[1] = block;
+  host.GetDrive().RestoreImage(image);
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+
+  GetStore().SetProgress(kSegment, {.gap = Gap{.delta_cursor = 1}});
+  std::array<uint64_t, kSuperblockCount> flush_counts = {};
+  for (Location i = 0; i < kSuperblockCount; ++i) {
+    const auto is_written = [&] { return host.GetDrive().CopyImage().at(i) != block; };
+    ASSERT_TRUE(host.GetSimulation().RunUntil(is_written, 1s));
+    flush_counts[i] = host.GetDrive().GetCounters().flush_count;
+  }
+  EXPECT_LT(flush_counts[0], flush_counts[1]);
+}
+
 TEST(MetadataScrubTest, FindsNoErrorOnAnIntactDeviceUnderLoad) {
   for (uint64_t seed = 0; seed < 40; ++seed) {
     RandomWorkload workload(seed);
