@@ -12,3 +12,15 @@ unreadable torn log block or commit block kept the whole store from opening.
 block of it is unreadable.
 
 **Test.** `LastBatchTest.UnreadableBlockDropsAnUnacknowledgedBatch`, which failed before. The tester's case passes.
+
+**The same mistake elsewhere.** A format upgrade wrote both superblocks in one transfer, so one power loss could make both unreadable. They now go with
+different commits; `FormatUpgradeWritesOneSuperblockAtATime` failed before.
+
+## Still open
+
+An unacknowledged write is complete and confirmed on one server, and is damaged there afterwards. All nodes stop, and the peer, which never
+received it, starts late. The write then takes effect, and its block gives `EIO` until it is rewritten, although the peer had the older version.
+
+Alone, the first server cannot know that the write was unacknowledged, so it must keep it. Returning to the older version later is legal only if no
+read or snapshot has seen the write, and no replica records that. The attempt ended there; the result is an error, never wrong data.
+`KnownBugDamagedUnacknowledgedWriteReplacesTheLatePeersBlock` shows it.

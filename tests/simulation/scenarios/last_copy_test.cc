@@ -13,7 +13,6 @@ class LastCopyTest : public MirrorScenario {
       : MirrorScenario({.cluster = {.timing = {.expulsion_timeout = kExpulsionTimeout}},
                         .storage = {.max_change_count = 8, .repair_batch_records = 4}}) {}
 
-  // Damage to a store's last batch would be taken for a torn write at the next start.
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());
     ASSERT_OK(RunRequest(kWriteSecondBlock));

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -8,6 +10,10 @@ class LastWriteDamageTest : public MirrorScenarioWithServers<2> {
  protected:
   void WriteAndRestartWithDamage() {
     ASSERT_OK(RunRequest(kWriteFirstBlock));
+    RestartWithDamage();
+  }
+
+  void RestartWithDamage() {
     CrashOwner();
     for (MetadataNode& node : cluster_.GetMetadataNodes()) node.PowerOff();
     for (StorageNode& node : cluster_.GetStorageNodes()) node.PowerOff();
@@ -34,6 +40,17 @@ TEST_F(LastWriteDamageTest, SoleSurvivorFailsTheReadInsteadOfReturningOlderData)
   right_->Start();
   ASSERT_OK(WaitForState(*right_, "current"));
   EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDataLoss);
+}
+
+// The write takes effect while its peer is away, so the peer's older version is replaced.
+TEST_F(LastWriteDamageTest, KnownBugDamagedUnacknowledgedWriteReplacesTheLatePeersBlock) {
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  ASSERT_OK(WriteToOneReplica(*left_, *right_));
+  RestartWithDamage();
+  right_->Start();
+  ASSERT_OK(WaitForState(*right_, "current"));
+  const StatusCode code = RunRequest(kReadFirstBlock).code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kOk), "DATA_LOSS");
 }
 
 }  // namespace

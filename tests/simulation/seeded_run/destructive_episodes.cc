@@ -160,13 +160,15 @@ Status RunOverlappingRollbacks(Run& run) {
   return absl::OkStatus();
 }
 
-// No process restarts: corruption of a sole survivor's last batch cannot be told from a power loss.
+// Processes restart only if no drive loses writes: one that drops its last writes and then restarts
+// cannot be told from one that lost power.
 Status RunOverlappingDriveDamage(Run& run) {
   PETAL_RETURN_IF_ERROR(run.Stabilize());
   run.cluster.GetHistory().AllowError(StatusCode::kDataLoss);
+  const bool only_corrupts = run.random.DrawChance(0.5);
   for (uint64_t count = run.random.DrawBetween(2, 4); count > 0; --count) {
-    DamageDrive(run.random, run.faults.DrawStorageNode());
-    run.RunRandomFaults(run.random.DrawBetween(1, 6), /*may_crash=*/false);
+    DamageDrive(run.random, run.faults.DrawStorageNode(), only_corrupts);
+    run.RunRandomFaults(run.random.DrawBetween(1, 6), /*may_crash=*/only_corrupts);
   }
   return absl::OkStatus();
 }
