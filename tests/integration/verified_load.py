@@ -63,8 +63,10 @@ class Worker:
             try:
                 result = request()
                 break
-            except nbd.Error:
-                if self.handle.aio_is_ready() or not self.may_reconnect.value:
+            except nbd.Error as error:
+                # After POLLERR alone, libnbd reports ENOTCONN and leaves the handle ready.
+                is_connected = self.handle.aio_is_ready() and error.errno != "ENOTCONN"
+                if is_connected or not self.may_reconnect.value:
                     raise
                 wait_until(self.try_reconnect, "the gateway accepts a connection")
         self.longest_stall.value = max(self.longest_stall.value, time.monotonic() - start_time)
