@@ -67,7 +67,8 @@ Task<Status> DeferredMerge::MergeNextBatch() {
   ReplicaProgress progress = replica_.GetProgress();
   progress.gap.reset();
   replica_.GetStore().GetBlocks().SetProgress(replica_.GetId(), progress);
-  co_return absl::OkStatus();
+  // A failed store keeps the gap.
+  co_return replica_.GetStore().GetBlocks().GetHealth();
 }
 
 Task<Status> DeferredMerge::MergeBatch(std::vector<BlockRange> ranges, RepairUrgency urgency) {

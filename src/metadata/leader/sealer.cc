@@ -43,6 +43,26 @@ void EncodeSalvagedReplicas(const GlobalState& state, const SealEvidence& eviden
   }
 }
 
+// Returns a check of whether a complete replica has returned during a merge or salvage under the
+// seal. Those take time by the amount of data, and the next seal can do without them.
+std::function<bool()> WatchSurvivors(const pb::Request& request, const SegmentFacts& facts) {
+  const pb::CatchUp& catch_up = request.catch_up();
+  if ((!catch_up.is_merge() || catch_up.has_owner_watermark()) &&
+      catch_up.salvaged_replicas().empty()) {
+    return [] { return false; };
+  }
+  const auto is_down = [get_store = facts.get_store](StoreId store) {
+    return get_store(store).liveness == Liveness::kDown;
+  };
+  std::vector<StoreId> survivors;
+  for (const ReplicaEntry& entry : facts.segment.config.replicas) {
+    if (entry.state == ReplicaState::kCurrent && is_down(entry.store)) {
+      survivors.push_back(entry.store);
+    }
+  }
+  return [=] { return !std::ranges::all_of(survivors, is_down); };
+}
+
 bool AcceptsBatches(const Channel& channel) {
   return channel.GetPeer().feature_level() >= kFeatureLevelV04;
 }
@@ -438,6 +458,7 @@ Task<> Sealer::CallServer(const pb::Request& request, Duration timeout,
   };
   const auto result = std::make_shared<std::optional<CallResult>>();
   const StoreId source = request.catch_up().source_store();
+  const std::function<bool()> is_obsolete = WatchSurvivors(request, calls.front().attempt->facts);
   if (const ServerSession* session = servers_.FindSession(calls.front().store)) {
     for (ReplicaCall& call : calls)
       call.incarnation = context_.state.store_boots.at(call.store).incarnation;
@@ -447,7 +468,7 @@ Task<> Sealer::CallServer(const pb::Request& request, Duration timeout,
       *result = std::move(answer);
       (*wake)(true);
     });
-    while (!*result && !std::ranges::all_of(calls, is_unreachable)) {
+    while (!*result && !std::ranges::all_of(calls, is_unreachable) && !is_obsolete()) {
       Future<bool> is_answered(context_.node.loop);
       *wake = is_answered.GetSetter();
       is_answered.SetAfter(2 * timing.suspicion_timeout, false);
