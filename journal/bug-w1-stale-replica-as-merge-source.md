@@ -30,7 +30,7 @@ Dropping every old flag was simpler, but would end the cover of each spare that 
 
 ## Cost
 
-- Format: two bits in the flags of a gap. 0.4.0 ignores them, and they are not stored alone while 0.3.0 may open the device.
+- Format: one bit in the flags of a gap, which both releases tolerate.
 - Availability: an upgraded server merges from no spare that still runs an earlier release, nor from one that overflowed its
   change log under such a release. If the survivor fails in that outage, the segment waits for it, or for the spare's upgrade.
 

@@ -44,7 +44,7 @@ Storing the end of each run in `Gap` would shrink that case, and needs a new dev
 ## Cost
 
 A recovery takes as long as copying the newer blocks and reading the duplicated ones. It is refused while a reachable replica's
-server runs an earlier release. Two more bits in the flags of a gap, which 0.4.0 ignores.
+server runs an earlier release. One more bit in the flags of a gap, which 0.4.0 ignores.
 
 ## Tests
 

@@ -29,9 +29,6 @@ struct Gap {
   // A version before 0.5.0 has stored `holds_only_run`, which it also set for some replicas with
   // older records. Messages omit it.
   bool may_hold_only_run = false;
-  // A kRepair change may be that of a salvage, whose data is older than its version. Messages omit
-  // it.
-  bool has_salvaged = false;
 
   friend bool operator==(const Gap&, const Gap&) = default;
 };

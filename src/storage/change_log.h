@@ -12,6 +12,9 @@ namespace petal {
 // entries lie between them and may carry any version.
 using ChangeLog = std::deque<Change>;
 
+// The layer of a kRepair change of a salvage, whose data may be older than its version.
+inline constexpr Layer kSalvageLayer = LayerRange().end;
+
 // Sorts `ranges`, joins those that touch and drops the empty ones.
 void MergeRanges(std::vector<BlockRange>& ranges);
 

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "protocol/conversions.h"
+#include "storage/change_log.h"
 
 namespace petal {
 namespace {
@@ -92,7 +93,7 @@ void EncodeHistory(const BlockStore& blocks, SegmentId segment, BlockRange range
     encoded.set_first_block(change.blocks.begin);
     encoded.set_end_block(change.blocks.end);
     encoded.set_layer(change.layer);
-    encoded.set_may_be_salvage(change.kind == ChangeKind::kRepair && gap.has_salvaged);
+    encoded.set_may_be_salvage(change.layer == kSalvageLayer);
   }
 }
 

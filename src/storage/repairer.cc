@@ -21,8 +21,6 @@ constexpr Duration kDamagePollInterval = 10ms;
 // and waits for a commit after this many.
 constexpr uint64_t kMaxOverlaidRecordCount = 1024;
 constexpr uint64_t kMaxOverlaidRecordsPerCommit = 16 * kMaxOverlaidRecordCount;
-// On a fuller device, new data may need the space of stale data at higher offsets.
-constexpr double kTrimsFirstFill = 0.5;
 
 // Removes the blocks below `end` from the front of `ranges`.
 void RemovePrefix(std::span<BlockRange>& ranges, uint64_t end) {
@@ -242,7 +240,7 @@ bool Repairer::NeedsTrimsFirst() const {
   const StoreUsage usage = store_.GetBlocks().GetUsage();
   return !replica_.GetProgress().gap->started_empty &&
          static_cast<double>(usage.used_bytes) >
-             kTrimsFirstFill * static_cast<double>(usage.capacity_bytes);
+             context_.options.trims_first_fill * static_cast<double>(usage.capacity_bytes);
 }
 
 Task<Status> Repairer::CopyTrims(std::vector<BlockRange> ranges, Mode mode) {
@@ -357,7 +355,8 @@ Status Repairer::Install(const InstallBatch& batch, Mode mode, BlockRange& block
     });
   }
   // A full copy lies below the horizon, except for writes in flight that only the source has.
-  const bool logs_change = mode != Mode::kFullCopy || batch.progress.last > own.last;
+  const bool logs_change =
+      mode == Mode::kFullCopy ? batch.progress.last > own.last : mode != Mode::kSalvage;
   auto record = batch.records.records.begin();
   ByteSpan data = AsBytes(batch.records.data);
   std::vector<BlockRecord> kept_records;
@@ -412,6 +411,12 @@ Status Repairer::Install(const InstallBatch& batch, Mode mode, BlockRange& block
       return absl::ResourceExhaustedError("the device is full");
     }
     if (layers.end != LayerRange().end) MarkCovered("repair.newer_write");
+    if (mode == Mode::kSalvage) {
+      // This replaces nothing, and only logs the change.
+      PETAL_RETURN_IF_ERROR(store_.GetBlocks().Install(replica_.GetId(), part.blocks,
+                                                       {kSalvageLayer, kSalvageLayer}, {}, {},
+                                                       /*log_change=*/true));
+    }
     PETAL_RETURN_IF_ERROR(store_.GetBlocks().Install(
         replica_.GetId(), part.blocks, layers, kept_records, AsBytes(kept_data), logs_change));
     std::erase_if(kept_records,
@@ -500,7 +505,6 @@ Task<Status> Repairer::SalvageParts(RepairSource source, std::vector<Replacement
   }
   UpdateProgress([](ReplicaProgress& progress) {
     progress.gap->started_empty = progress.gap->holds_only_run = false;
-    progress.gap->has_salvaged = true;
   });
   std::vector<BlockRange> ranges(parts.size());
   std::ranges::transform(parts, ranges.begin(), &Replacement::blocks);

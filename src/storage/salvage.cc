@@ -10,6 +10,9 @@
 namespace petal {
 namespace {
 
+// A source's failure to read a block may be transient.
+constexpr int kReadRetryCount = 2;
+
 struct Plan {
   // By their first layer and the number of their source, so that lower layers are copied first.
   std::map<std::pair<Layer, size_t>, std::vector<Replacement>> parts;
@@ -99,7 +102,17 @@ Task<Status> SalvageBlocks(Replica& replica, std::vector<RepairSource> sources) 
     PETAL_CO_RETURN_IF_ERROR(
         co_await repairer.SalvageParts(source, std::move(entry.second), plan.last));
   }
-  co_return co_await RestoreBlocks(replica, sources, std::move(plan.duplicated_blocks));
+  PETAL_CO_RETURN_IF_ERROR(
+      co_await RestoreBlocks(replica, sources, std::move(plan.duplicated_blocks)));
+  for (int attempt = 0; attempt < kReadRetryCount; ++attempt) {
+    RangeSet damaged;
+    for (const BlockRange blocks :
+         replica.GetStore().GetBlocks().ListDamagedBlocks(replica.GetId())) {
+      damaged.Add(blocks);
+    }
+    PETAL_CO_RETURN_IF_ERROR(co_await RestoreBlocks(replica, sources, std::move(damaged)));
+  }
+  co_return absl::OkStatus();
 }
 
 }  // namespace petal

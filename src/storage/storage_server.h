@@ -41,6 +41,8 @@ struct StorageOptions {
   size_t max_change_count = 1 << 18;
   // The most records in one repair transfer.
   uint64_t repair_batch_records = 256;
+  // On a fuller device, a repair frees the trimmed blocks before it copies more data.
+  double trims_first_fill = 0.5;
   // Shared by all threads. Null means no limit.
   std::shared_ptr<MemoryBudget> memory_budget;
   // Of all threads, because one without a device has no StorageServer. May be null.
