@@ -45,7 +45,7 @@ class LoggedBlockStore final : public BlockStore {
         reader_(loop, device, log_),
         space_(loop, store_->superblock, state_, store_->free_space, log_, reader_,
                options.max_pending_bytes),
-        collector_(loop, state_, options.collection_slice_size,
+        collector_(loop, state_, options.collection_slice_size, options.collection_interval,
                    [this](RecordType type, SegmentId segment, BlockRange blocks) {
                      CollectSlice(type, segment, blocks);
                    }),

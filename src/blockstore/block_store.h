@@ -37,6 +37,7 @@ struct BlockStoreOptions {
   uint64_t image_record_bytes = 2 * kKiB;
   // The index pages, counted once per layer, that one background step examines after SetLayers.
   uint64_t collection_slice_size = 256;
+  Duration collection_interval = 1ms;
   // Defragmentation and discards run at full speed after this time without a request.
   Duration idle_time = 1s;
   // Free space is discarded once it has been unused for one to two times this.

@@ -4,11 +4,13 @@
 
 namespace petal::blockstore {
 
-constexpr Duration kSliceInterval = 1ms;
-
 IndexCollector::IndexCollector(EventLoop& loop, const StoreState& state, uint64_t slice_size,
-                               CollectFunction collect)
-    : state_(state), slice_size_(slice_size), collect_(std::move(collect)), timer_(loop) {
+                               Duration slice_interval, CollectFunction collect)
+    : state_(state),
+      slice_size_(slice_size),
+      slice_interval_(slice_interval),
+      collect_(std::move(collect)),
+      timer_(loop) {
   for (const auto& [segment, replica] : state_.GetReplicas()) {
     if (replica->layers.head > 0) StartCollection(segment);
   }
@@ -27,7 +29,7 @@ void IndexCollector::StartCollection(SegmentId segment) {
 }
 
 void IndexCollector::ScheduleSlice() {
-  timer_.StartIfIdle(kSliceInterval, [this] { CollectSlice(); });
+  timer_.StartIfIdle(slice_interval_, [this] { CollectSlice(); });
 }
 
 void IndexCollector::CollectSlice() {

@@ -17,7 +17,7 @@ class IndexCollector {
   // A slice has about `slice_size` page layers. Examines every replica that ever had a snapshot,
   // because a crash may have interrupted its collection.
   IndexCollector(EventLoop& loop, const StoreState& state, uint64_t slice_size,
-                 CollectFunction collect);
+                 Duration slice_interval, CollectFunction collect);
 
   // See BlockStore::EnableIndexCompaction.
   void EnableCompaction();
@@ -38,6 +38,7 @@ class IndexCollector {
 
   const StoreState& state_;
   const uint64_t slice_size_;
+  const Duration slice_interval_;
   CollectFunction collect_;
   bool is_compaction_enabled_ = false;
   std::map<SegmentId, Pass> passes_;

@@ -31,6 +31,8 @@ class SimulatedCluster {
   ~SimulatedCluster();
 
   const ClusterConfig& GetConfig() const { return config_; }
+  // For the stores that open later.
+  BlockStoreOptions& GetBlockStoreOptions() { return config_.block_store; }
   History& GetHistory() { return history_; }
   AgreementChecker& GetAgreementChecker() { return agreement_checker_; }
   DurabilityChecker& GetDurabilityChecker() { return durability_checker_; }

@@ -34,6 +34,8 @@ Status RunSlowSnapshotCut(Run& run);
 Status RunInterruptedSync(Run& run);
 Status RunInterruptedMerge(Run& run);
 Status RunInterruptedDeferredMerge(Run& run);
+// At most once in a run.
+Status RunLayeredRepairs(Run& run);
 Status RunUnwitnessedRollback(Run& run);
 Status RunDiskRecovery(Run& run);
 

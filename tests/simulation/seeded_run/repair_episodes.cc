@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "simulation/seeded_run/episodes.h"
+#include "simulation/seeded_run/modelled_outages.h"
 
 namespace petal {
 namespace {
@@ -85,6 +86,11 @@ Status RunInterruptedSync(Run& run) {
 Status RunInterruptedMerge(Run& run) { return InterruptMerge(run, /*is_deferred=*/false); }
 
 Status RunInterruptedDeferredMerge(Run& run) { return InterruptMerge(run, /*is_deferred=*/true); }
+
+Status RunLayeredRepairs(Run& run) {
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  return RunModelledOutages(run.simulation, run.cluster, /*outage_count=*/3);
+}
 
 // A server returns from an image that is too recent for the leader to know better, while the owners
 // are the only witnesses and cannot be sealed. They must keep their disks, so none may be shared.
