@@ -245,7 +245,11 @@ void GlobalState::ActivateSegment(SegmentId id, SegmentConfig config) {
     stores.at(entry.store).segments.erase(id);
     stores.at(entry.store).removal_epoch = epoch;
   }
-  if (config.generation != segment.config.generation) segment.is_lease_free = false;
+  if (config.generation != segment.config.generation) {
+    segment.is_lease_free = false;
+    segment.watermark = 0;
+    segment.is_watermark_final = false;
+  }
   ++(segment.proposal != 0 ? sealed_change_count : planned_change_count);
   segment.proposal = 0;
   std::swap(segment.config, config);

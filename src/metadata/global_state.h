@@ -9,9 +9,11 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/indexed_map.h"
+#include "base/units.h"
 #include "metadata/placement.h"
 #include "metadata/state.pb.h"
 #include "protocol/feature_level.h"
@@ -32,6 +34,16 @@ struct SegmentRecord {
   Epoch proposal = 0;
   // The owner of config.generation is known to have stopped reading.
   bool is_lease_free = false;
+  // The writes of config.generation are known to be acknowledged at least up to this sequence.
+  uint64_t watermark = 0;
+  // See pb::SegmentWatermark::is_final.
+  bool is_watermark_final = false;
+
+  Version GetWatermark() const { return {config.generation, watermark}; }
+  bool IsWatermarkRaisedBy(Version version, bool is_final = false) const {
+    return version.generation == config.generation &&
+           std::pair(version.sequence, is_final) > std::pair(watermark, is_watermark_final);
+  }
 };
 
 struct DiskState {
@@ -122,6 +134,8 @@ struct GlobalState {
   std::vector<uint64_t> revoked_serials;
   // The key of view signatures. Gateways must never learn it.
   std::string view_key;
+  // No gateway uses a longer read lease. 0 below feature level 2.
+  Duration max_read_lease = Duration::zero();
 
   // Indexes.
   std::map<std::string, ServerId> server_ids;

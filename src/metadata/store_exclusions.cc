@@ -37,9 +37,9 @@ void StartOutage(StoreExclusions& state, const ExclusionEvent& event, Time now) 
       event.reason == kDown && state.IsUp() && !state.Contains(kStopping) && !state.Contains(kSlow),
       now);
   if (state.FindOutage() == nullptr) state.change_time = now;
-  Exclusion outage{.start_time = state.change_time,
+  Exclusion outage{.start_time = state.change_time - state.earlier_outage_time,
                    .detail = state.Contains(kStopping) ? "it was stopped" : event.detail};
-  outage.is_announced = state.Contains(kStopping);
+  outage.is_announced = state.Contains(kStopping) || state.was_outage_announced;
   // A slow device also exceeds the device timeout, and is no faster when it responds again.
   absl::erase_if(state.rows, [](const auto& row) { return row.first.first != kSlow; });
   state.rows[{event.reason, kWholeStore}] = std::move(outage);
@@ -98,6 +98,8 @@ StoreExclusions ApplyExclusionEvent(StoreExclusions state, const ExclusionEvent&
       break;
     case ExclusionEvent::Kind::kHeartbeat:
       if (!state.IsUp()) state.change_time = now;
+      state.earlier_outage_time = Duration::zero();
+      state.was_outage_announced = false;
       state.is_known = true;
       if (state.rows.erase({kDown, kWholeStore}) + state.rows.erase({kIsolated, kWholeStore}) == 0)
         break;

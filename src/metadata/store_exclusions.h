@@ -50,7 +50,10 @@ struct StoreExclusions {
   bool has_pending_delay = false;
   // Recent failures, as of `usable_time`.
   uint32_t failure_count = 0;
-  // When it last went down or came up.
+  // Of the outage that earlier leaders have seen, until the store's next heartbeat.
+  Duration earlier_outage_time = Duration::zero();
+  bool was_outage_announced = false;
+  // When this leader last saw it go down or come up.
   Time change_time;
   // From this time on it is in the write sets, and its failures are forgotten one by one.
   Time usable_time = Time::max();

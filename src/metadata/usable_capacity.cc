@@ -29,7 +29,8 @@ double ComputeLossTolerantBytes(std::span<const double> capacities) {
 
 }  // namespace
 
-UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded_server) {
+UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded_server,
+                                     const std::set<StoreId>& excluded_stores) {
   std::vector<double> member_capacities;
   std::vector<double> present_capacities;
   double present_device_count = 0;
@@ -39,7 +40,7 @@ UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded
     double present_bytes = 0;
     for (const StoreId store : state.server_stores.at(id)) {
       const pb::StoreRecord& record = state.stores.at(store).record;
-      if (record.is_replaced()) continue;
+      if (record.is_replaced() || excluded_stores.contains(store)) continue;
       member_bytes += static_cast<double>(record.capacity_bytes());
       if (record.is_expelled()) continue;
       ++present_device_count;

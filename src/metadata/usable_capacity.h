@@ -32,8 +32,9 @@ struct UsableCapacity {
   double SubtractSlotSlack(std::vector<DiskSize> disks) const;
 };
 
-// Omits draining servers and `excluded_server`. Takes O(stores).
-UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded_server = 0);
+// Omits draining servers, `excluded_server` and `excluded_stores`. Takes O(stores).
+UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded_server = 0,
+                                     const std::set<StoreId>& excluded_stores = {});
 
 struct DeviceFill {
   double capacity_bytes = 0;

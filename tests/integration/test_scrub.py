@@ -4,7 +4,7 @@ import mmap
 import os
 import random
 
-from local_cluster import KIB, wait_until
+from local_cluster import KIB, PETAL_BINARY, run_process, wait_until
 from metrics import sum_metric
 from nbd_io import PATTERN_LENGTH, has_pattern, write_pattern
 
@@ -46,7 +46,8 @@ def test_requested_scrub_repairs_bit_rot(new_cluster):
                "the blocks are restored")
     new_cluster.stop_node("storage-1")
     assert has_pattern(uri, seed=1)
-    assert "32 replicas were unreachable" in new_cluster.run("disk", "scrub", "vm")
+    scrub = run_process(PETAL_BINARY, "--config", new_cluster.config_path, "disk", "scrub", "vm")
+    assert scrub.returncode == 1 and "32 replicas were unreachable" in scrub.stderr
 
 
 def test_background_scrub_repairs_bit_rot(new_cluster):

@@ -8,14 +8,33 @@
 namespace petal {
 namespace {
 
+// The result changes whenever a cursor advances or ends.
+std::pair<int, uint64_t> SumPositions(
+    const google::protobuf::RepeatedPtrField<pb::ScrubCursor>& cursors) {
+  uint64_t block_sum = 0;
+  for (const pb::ScrubCursor& cursor : cursors) block_sum += cursor.next_block();
+  return {cursors.size(), block_sum};
+}
+
 StatusOr<pb::ScrubResult> ScrubAllReplicas(const GlobalOptions& global, pb::AdminRequest request) {
   const std::string name = request.scrub_disk().name();
   PETAL_ASSIGN_OR_RETURN(const pb::DiskInfo disk, FetchDisk(global, name));
   ProgressPrinter progress("Scrubbing " + name);
   pb::ScrubResult total;
+  Time progress_time = std::chrono::steady_clock::now();
   do {
     PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
     AddScrubResult(response.scrub(), total);
+    const Time now = std::chrono::steady_clock::now();
+    if (SumPositions(total.cursors()) != SumPositions(request.scrub_disk().cursors()))
+      progress_time = now;
+    // A scrub waits for repair, so only an explicit --timeout limits it.
+    if (global.is_timeout_explicit && !total.cursors().empty() &&
+        now - progress_time > global.timeout) {
+      return absl::DeadlineExceededError(
+          fmt::format("the scrub of disk {} has made no progress for {:g} s; see 'petal status'",
+                      name, ToSeconds(global.timeout)));
+    }
     *request.mutable_scrub_disk()->mutable_cursors() = std::exchange(*total.mutable_cursors(), {});
     progress.PrintBytes(total.verified_bytes(), 2 * disk.used_bytes());
   } while (!request.scrub_disk().cursors().empty());
@@ -32,11 +51,6 @@ Status ScrubDisk(const GlobalOptions& global, const pb::AdminRequest& request) {
                         total.damaged_block_count() - total.unrestored_block_count(),
                         total.damaged_block_count());
   }
-  if (total.partly_compared_replica_count() + total.skipped_replica_count() != 0) {
-    text += fmt::format(
-        "{} replicas were unreachable and {} not fully compared. Scrub again when health is ok.\n",
-        total.skipped_replica_count(), total.partly_compared_replica_count());
-  }
   Json document = ConvertToJson(total);
   document.erase("cursors");
   PrintResult(global.json, document, text);
@@ -46,10 +60,17 @@ Status ScrubDisk(const GlobalOptions& global, const pb::AdminRequest& request) {
         "'petal status'",
         name, total.unrestored_block_count()));
   }
-  if (total.mismatched_replica_count() == 0) return absl::OkStatus();
-  return absl::DataLossError(
-      fmt::format("{} replicas of disk {} differ from another intact copy; see 'petal status'",
-                  total.mismatched_replica_count(), name));
+  if (total.mismatched_replica_count() != 0) {
+    return absl::DataLossError(
+        fmt::format("{} replicas of disk {} differ from another intact copy; see 'petal status'",
+                    total.mismatched_replica_count(), name));
+  }
+  if (total.partly_compared_replica_count() + total.skipped_replica_count() != 0) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} replicas were unreachable and {} not fully compared; scrub again when health is ok",
+        total.skipped_replica_count(), total.partly_compared_replica_count()));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace

@@ -64,7 +64,11 @@ StatusOr<pb::ServerInfo> WaitWhileDraining(const GlobalOptions& global, const st
 // Repeats `request` until the server holds no replica. Returns false if `no_wait` ends that early.
 StatusOr<bool> RemoveServer(const GlobalOptions& global, pb::AdminRequest request, bool no_wait) {
   const std::string name = request.remove_server().name();
-  const std::string label = request.remove_server().device();
+  // The removal of a device does not wait for its copying.
+  if (!request.remove_server().device().empty()) {
+    PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
+    return true;
+  }
   request.set_idempotency_key(GenerateIdempotencyKey());
   ProgressPrinter progress("Removing " + name);
   const Time start_time = std::chrono::steady_clock::now();
@@ -74,15 +78,10 @@ StatusOr<bool> RemoveServer(const GlobalOptions& global, pb::AdminRequest reques
     const Status status = SendAdminRequest(attempt, request).status();
     if (status.ok()) return true;
     if (!absl::IsDeadlineExceeded(status)) return status;
-    StatusOr<pb::ServerInfo> server = FetchServer(global, name);
+    const StatusOr<pb::ServerInfo> server = FetchServer(global, name);
     // The next attempt tells whether this request has removed it.
     if (absl::IsNotFound(server.status())) continue;
     PETAL_RETURN_IF_ERROR(server.status());
-    auto& devices = *server->mutable_devices();
-    const auto is_kept = [&](const pb::DeviceInfo& device) {
-      return !label.empty() && device.label() != label;
-    };
-    devices.erase(std::remove_if(devices.begin(), devices.end(), is_kept), devices.end());
     if (no_wait && (server->state() == "draining" || SumDevices(*server).up_device_count == 0))
       return false;
     PETAL_RETURN_IF_ERROR(CheckTimeout(global, start_time, *server));

@@ -101,6 +101,9 @@ Status RevokeCredentials(const GlobalOptions& global, const std::string& selecto
           "--credential");
     }
     request.mutable_revoke_credentials()->add_serials(identity.serial);
+    if (identity.role == GetRoleName(pb::ROLE_STORAGE)) {
+      request.mutable_revoke_credentials()->add_server_names(identity.name);
+    }
     document.push_back(DescribeCredential(identity));
     text += fmt::format("Revoked the {} credential {} with serial {}.\n", identity.role,
                         identity.name, FormatSerial(identity.serial));

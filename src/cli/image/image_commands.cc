@@ -96,7 +96,8 @@ StatusOr<CopyResult> FillAndPublishDisk(const GlobalOptions& global, const Image
 
 StatusOr<CopyResult> ImportImage(const GlobalOptions& global, const ImageOptions& options) {
   PETAL_RETURN_IF_ERROR(global.LoadCluster().status());
-  PETAL_ASSIGN_OR_RETURN(ImageReader image, ImageReader::Open(options.path, options.assume_raw));
+  PETAL_ASSIGN_OR_RETURN(ImageReader image, ImageReader::Open(options.path, options.assume_raw,
+                                                              options.expected_size != 0));
   if (const auto size = image.GetSize()) PETAL_RETURN_IF_ERROR(CheckImageSize(options, *size));
   const Status existing = FetchDisk(global, options.name).status();
   if (existing.ok()) {

@@ -15,7 +15,8 @@
 
 namespace petal {
 
-StatusOr<ImageReader> ImageReader::Open(const std::filesystem::path& path, bool assume_raw) {
+StatusOr<ImageReader> ImageReader::Open(const std::filesystem::path& path, bool assume_raw,
+                                        bool has_expected_size) {
   ImageReader reader;
   reader.assume_raw_ = assume_raw;
   reader.path_ = path;
@@ -30,15 +31,16 @@ StatusOr<ImageReader> ImageReader::Open(const std::filesystem::path& path, bool 
     if (size < 0) return MakeFileError("find the size of", path);
     reader.size_ = size;
   }
+  reader.checks_partition_table_ = !assume_raw || (!reader.size_ && !has_expected_size);
   return reader;
 }
 
 StatusOr<ImageReader::Chunk> ImageReader::EndImage(uint64_t size) const {
   if (size >= min_size_) return Chunk{size};
   return absl::InvalidArgumentError(
-      fmt::format("{} is truncated: it has {} bytes, and its partition table needs {}; add --raw "
+      fmt::format("{} is truncated: it has {} bytes, and its partition table needs {}; add {} "
                   "to import it anyway",
-                  path_.string(), size, min_size_));
+                  path_.string(), size, min_size_, size_ ? "--raw" : "--raw and --expected-size"));
 }
 
 StatusOr<ImageReader::Chunk> ImageReader::ReadChunk(uint64_t max_length) {
@@ -64,8 +66,8 @@ StatusOr<ImageReader::Chunk> ImageReader::ReadChunk(uint64_t max_length) {
   }
   chunk.data.resize(length);
   if (length == 0) return EndImage(offset_);
-  if (offset_ == 0 && !assume_raw_) {
-    PETAL_RETURN_IF_ERROR(CheckIsRawImage(path_, chunk.data));
+  if (offset_ == 0 && !assume_raw_) PETAL_RETURN_IF_ERROR(CheckIsRawImage(path_, chunk.data));
+  if (offset_ == 0 && checks_partition_table_) {
     min_size_ = GetPartitionedSize(chunk.data);
     if (size_ && *size_ < min_size_) return EndImage(*size_);
   }

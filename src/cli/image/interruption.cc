@@ -13,10 +13,11 @@ std::atomic<bool> is_interrupted = false;
 void CatchInterruptions() {
   struct sigaction action {};
   action.sa_handler = [](int) { is_interrupted = true; };
-  action.sa_flags = static_cast<int>(SA_RESETHAND);
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
     // A signal that the caller ignores, as nohup does, stays ignored.
-    if (std::signal(signal_number, SIG_IGN) != SIG_IGN) sigaction(signal_number, &action, nullptr);
+    struct sigaction old_action {};
+    sigaction(signal_number, nullptr, &old_action);
+    if (old_action.sa_handler != SIG_IGN) sigaction(signal_number, &action, nullptr);
   }
   std::signal(SIGPIPE, SIG_IGN);
 }

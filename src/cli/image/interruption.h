@@ -4,7 +4,7 @@
 
 namespace petal {
 
-// From now on the first SIGINT, SIGTERM or SIGHUP only interrupts a blocking system call and makes
+// From now on each SIGINT, SIGTERM or SIGHUP only interrupts a blocking system call and makes
 // CheckInterruption fail, so that the command can clean up. SIGPIPE is ignored.
 void CatchInterruptions();
 

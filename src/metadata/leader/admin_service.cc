@@ -131,31 +131,42 @@ Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminRe
     co_return absl::OkStatus();
   }
   if (request.has_scrub_disk()) {
-    PETAL_CO_ASSIGN_OR_RETURN(*response.mutable_scrub(),
-                              co_await ScrubDisk(context_.state, servers_, request.scrub_disk()));
+    PETAL_CO_ASSIGN_OR_RETURN(
+        *response.mutable_scrub(),
+        co_await ScrubDisk(context_.state, monitor_, servers_, request.scrub_disk()));
     co_return absl::OkStatus();
   }
   if (request.has_replace_metadata_server()) {
-    Future<Status> replaced(context_.node.loop);
-    context_.log.GetLog().ReplaceMember(request.replace_metadata_server().old_address(),
-                                        request.replace_metadata_server().new_address(),
-                                        replaced.GetSetter());
-    PETAL_CO_RETURN_IF_ERROR(co_await replaced);
-    servers_.UpdateAllSessions();
-    gateways_.UpdateAllSessions();
-    context_.log.AddRecurringEvent(fmt::format("an operator replaced metadata server {} by {}",
-                                               request.replace_metadata_server().old_address(),
-                                               request.replace_metadata_server().new_address()));
-    co_return absl::OkStatus();
+    co_return co_await ReplaceMetadataServer(request.replace_metadata_server());
   }
   Semaphore::Permit lock;
   if (request.has_revoke_credentials()) {
     lock = co_await revocation_lock_.Acquire();
+    if (!request.revoke_credentials().force())
+      PETAL_CO_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
     PETAL_CO_RETURN_IF_ERROR(
         co_await CheckRevocation(context_, servers_, request.revoke_credentials()));
   }
   if (request.has_delete_disk()) lock = co_await membership_.GetPlacementLock().Acquire();
   co_return co_await Commit(request);
+}
+
+Task<Status> AdminService::ReplaceMetadataServer(
+    const pb::AdminRequest::ReplaceMetadataServer& request) {
+  // This server may stop leading at the replacement, and be the only one that a node knows.
+  const auto joining = context_.joining_addresses.insert(request.new_address());
+  co_await DeliverGatewayUpdates(gateways_);
+  Future<Status> replaced(context_.node.loop);
+  context_.log.GetLog().ReplaceMember(request.old_address(), request.new_address(),
+                                      replaced.GetSetter());
+  const Status status = co_await replaced;
+  context_.joining_addresses.erase(joining);
+  PETAL_CO_RETURN_IF_ERROR(status);
+  servers_.UpdateAllSessions();
+  gateways_.UpdateAllSessions();
+  context_.log.AddRecurringEvent(fmt::format("an operator replaced metadata server {} by {}",
+                                             request.old_address(), request.new_address()));
+  co_return absl::OkStatus();
 }
 
 Task<Status> AdminService::Commit(const pb::AdminRequest& request) {
@@ -310,17 +321,21 @@ Task<Status> AdminService::Recover(const pb::AdminRequest& request) {
 
 Task<Status> AdminService::Drain(const pb::AdminRequest& request) {
   const pb::AdminRequest::DrainServer& drain = request.drain_server();
+  // The check must see every earlier drain.
+  const Semaphore::Permit lock = co_await membership_.GetPlacementLock().Acquire();
   PETAL_CO_ASSIGN_OR_RETURN(const pb::ServerRecord* server,
                             GetServer(context_.state, drain.name()));
   if (!drain.cancel()) PETAL_CO_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
   double remaining_capacity = 0;
+  std::set<StoreId> down_stores;
   for (const auto& [id, store] : context_.placement.stores) {
-    if (store.is_leaving || store.server == server->id()) continue;
+    if (monitor_.IsDown(id)) down_stores.insert(id);
+    if (store.is_leaving || monitor_.IsDown(id) || store.server == server->id()) continue;
     remaining_capacity += static_cast<double>(store.capacity_bytes);
   }
   const double max_bytes =
       std::min(kMaxFill * remaining_capacity,
-               ComputeUsableCapacity(context_.state, server->id()).usable_bytes);
+               ComputeUsableCapacity(context_.state, server->id(), down_stores).usable_bytes);
   if (!drain.cancel() && !server->is_draining() &&
       context_.space.GetTotals().data_bytes > max_bytes) {
     co_return absl::FailedPreconditionError(fmt::format(

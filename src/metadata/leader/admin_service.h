@@ -40,6 +40,7 @@ class AdminService {
   Task<Status> Detach(const pb::AdminRequest& request);
   Task<Status> CreateSnapshot(const pb::AdminRequest& request);
   Task<Status> Recover(const pb::AdminRequest& request);
+  Task<Status> ReplaceMetadataServer(const pb::AdminRequest::ReplaceMetadataServer& request);
   Task<Status> Drain(const pb::AdminRequest& request);
   Task<Status> RemoveServer(const pb::AdminRequest& request);
   // `store` is down.

@@ -68,6 +68,13 @@ Future<Epoch> CommandLog::CommitSegmentChange(SegmentId id, const SegmentRecord&
   return committed;
 }
 
+void CommandLog::AddWatermark(SegmentId id, Version version) {
+  pb::SegmentWatermark& watermark = *(*batch_)->add_watermarks();
+  EncodeInto(id, *watermark.mutable_segment());
+  EncodeInto(version, *watermark.mutable_version());
+  flush_timer_.StartIfIdle(Duration::zero(), [this] { FlushBatch(); });
+}
+
 bool CommandLog::AdmitEvent(const std::string& text) {
   spdlog::info("{}", text);
   summary_timer_.StartIfIdle(kSummaryCheckInterval, [this] { AddEventSummaries(); });

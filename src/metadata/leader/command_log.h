@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <set>
 #include <vector>
@@ -39,6 +40,9 @@ class CommandLog {
   // of one loop iteration share a command. Yields the epoch, or 0 if the change did not apply.
   Future<Epoch> CommitSegmentChange(SegmentId id, const SegmentRecord& segment,
                                     const SegmentConfig* config);
+
+  // Raises SegmentRecord::watermark, before any later CommitSegmentChange applies.
+  void AddWatermark(SegmentId id, Version version);
 
   // Logs `text`, and adds it to the replicated event log unless it has been repeated too often.
   void AddEvent(std::string text);
@@ -96,8 +100,14 @@ struct LeaderContext {
   UpdatePacer pacer;
   SpaceLedger space{node.loop, state, placement};
   DamageReports damage{state};
+  // The metadata servers that are about to become members.
+  std::multiset<std::string> joining_addresses;
 
   Time GetTime() const { return node.loop.GetTime(); }
+  // A gateway may still use the lease of an earlier leader.
+  Duration GetMaxReadLease() const {
+    return std::max(node.GetTiming().read_lease, state.max_read_lease);
+  }
 
   // Every view for a gateway needs this.
   void EncodeSignedView(const SegmentView& view, pb::SegmentView& message) {
@@ -108,8 +118,10 @@ struct LeaderContext {
 
   void AddMetadataAddresses(pb::MapUpdate& update) const {
     for (paxos::MemberStatus& member : log.GetLog().ListMembers()) {
-      update.add_metadata_addresses(std::move(member.address));
+      if (!joining_addresses.contains(member.address))
+        update.add_metadata_addresses(std::move(member.address));
     }
+    for (const std::string& address : joining_addresses) update.add_metadata_addresses(address);
   }
 
   // Adds to `update` the revocations from index `sent_count` on, and advances `sent_count`.

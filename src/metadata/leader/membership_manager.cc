@@ -77,6 +77,8 @@ Task<Status> MembershipManager::SetExpelled(std::vector<StoreId> stores, bool is
 }
 
 Task<> MembershipManager::UpdateExpulsions() {
+  // An outage may be overdue at the first verdict, before a mass failure shows.
+  if (!monitor_.CheckKnowsAllStores().ok()) co_return;
   const GlobalState& state = context_.state;
   const Duration timeout = context_.node.GetTiming().expulsion_timeout;
   std::map<ServerId, std::vector<StoreId>> overdue;

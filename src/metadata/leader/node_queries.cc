@@ -1,6 +1,7 @@
 #include "metadata/leader/node_queries.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "metadata/commands/commands.h"
 #include "protocol/conversions.h"
@@ -12,6 +13,7 @@ namespace {
 
 constexpr Duration kLoadAnswerTimeout = 1s;
 constexpr Duration kScrubAnswerTimeout = 5s;
+constexpr Duration kDeliveryTimeout = 2s;
 
 using LoadRows = google::protobuf::RepeatedPtrField<pb::LoadInfo>;
 using MeasureRequest = pb::AdminRequest::MeasureLoad;
@@ -104,7 +106,22 @@ Task<pb::LoadReport> MeasureLoad(const ServerSessions& servers, const GatewaySes
   co_return report;
 }
 
-Task<StatusOr<pb::ScrubResult>> ScrubDisk(const GlobalState& state, ServerSessions& servers,
+Task<> DeliverGatewayUpdates(GatewaySessions& gateways) {
+  std::vector<Future<CallResult>> pings;
+  for (const auto& [key, entry] : gateways.GetSessions()) {
+    GatewaySession* session = gateways.FindSession(entry.name, entry.shard_index);
+    if (session == nullptr) continue;
+    gateways.FlushUpdate(*session, std::numeric_limits<Epoch>::max());
+    pings.push_back(session->channel->Call(MakePing(), kDeliveryTimeout));
+  }
+  for (Future<CallResult>& ping : pings) {
+    const CallResult result = co_await ping;
+    result.IgnoreError();
+  }
+}
+
+Task<StatusOr<pb::ScrubResult>> ScrubDisk(const GlobalState& state, const StoreMonitor& monitor,
+                                          ServerSessions& servers,
                                           pb::AdminRequest::ScrubDisk request) {
   PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.name()));
   if (request.cursors().empty()) AddCursors(*disk, request);
@@ -116,7 +133,7 @@ Task<StatusOr<pb::ScrubResult>> ScrubDisk(const GlobalState& state, ServerSessio
     const ServerSession* session = servers.FindSession(cursor.store());
     pb::Request call;
     *call.mutable_scrub() = cursor;
-    if (session == nullptr) {
+    if (session == nullptr || monitor.IsDown(cursor.store())) {
       ++skipped_count;
     } else if (!busy_stores.insert(cursor.store()).second) {
       *total.add_cursors() = cursor;

@@ -11,8 +11,12 @@ namespace petal {
 Task<pb::LoadReport> MeasureLoad(const ServerSessions& servers, const GatewaySessions& gateways,
                                  pb::AdminRequest::MeasureLoad request);
 
+// Sends every connected gateway a map update, and waits until it has arrived or has timed out.
+Task<> DeliverGatewayUpdates(GatewaySessions& gateways);
+
 // Advances each cursor of `request` for a short time. Without cursors, it starts on every replica.
-Task<StatusOr<pb::ScrubResult>> ScrubDisk(const GlobalState& state, ServerSessions& servers,
+Task<StatusOr<pb::ScrubResult>> ScrubDisk(const GlobalState& state, const StoreMonitor& monitor,
+                                          ServerSessions& servers,
                                           pb::AdminRequest::ScrubDisk request);
 
 }  // namespace petal

@@ -33,7 +33,12 @@ Status CheckCopiesRemain(const GlobalState& state, ServerSessions& servers,
   };
   for (const auto& [id, store] : state.stores) {
     const ServerSession* session = servers.FindSession(id);
-    if (session == nullptr || !is_revoked(*session)) continue;
+    // Without a session, a server may be using any credential that has its name.
+    const bool may_be_revoked =
+        session != nullptr
+            ? is_revoked(*session)
+            : absl::c_linear_search(request.server_names(), state.GetServerOf(id).name());
+    if (!may_be_revoked) continue;
     for (const SegmentId segment : store.segments) {
       if (std::ranges::any_of(state.FindSegment(segment)->config.replicas, is_remaining_copy)) {
         continue;

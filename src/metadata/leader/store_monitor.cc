@@ -20,6 +20,8 @@ constexpr size_t kMaxJoiningGatewayCount = 400;
 constexpr Duration kMaxJoinPeriod = 10s;
 // The changes of one group of gateways share their messages.
 constexpr uint32_t kJoinGroupCount = 32;
+// A change of leader delays the timers of an outage by about this much.
+constexpr Duration kOutageRecordInterval = 2s;
 
 }  // namespace
 
@@ -32,6 +34,9 @@ StoreMonitor::StoreMonitor(LeaderContext& context, ChangeCallback on_change)
     table_[id].failure_count = store.record.failure_history().recent_failure_count();
     // A new leader shares no clock with its predecessor, so it starts a pending delay again.
     table_[id].has_pending_delay = store.record.failure_history().has_pending_delay();
+    table_[id].earlier_outage_time =
+        std::chrono::milliseconds(store.record.failure_history().outage_ms());
+    table_[id].was_outage_announced = store.record.failure_history().is_outage_announced();
   }
 }
 
@@ -264,8 +269,16 @@ std::optional<pb::Command> StoreMonitor::BuildHistoryCommand() const {
     const StoreExclusions& exclusions = GetExclusions(id);
     const uint32_t failure_count = exclusions.CountRecentFailures(context_.GetTime());
     const pb::FailureHistory& recorded = store.record.failure_history();
-    if (!exclusions.is_known || (recorded.recent_failure_count() == failure_count &&
-                                 recorded.has_pending_delay() == exclusions.has_pending_delay)) {
+    const Exclusion* outage = exclusions.FindOutage();
+    const Duration outage_time =
+        outage == nullptr ? Duration::zero() : context_.GetTime() - outage->start_time;
+    const Duration unrecorded_time = outage_time - std::chrono::milliseconds(recorded.outage_ms());
+    const bool is_outage_recorded =
+        unrecorded_time >= Duration::zero() &&
+        (unrecorded_time < kOutageRecordInterval || store.record.is_expelled());
+    if (!exclusions.is_known ||
+        (is_outage_recorded && recorded.recent_failure_count() == failure_count &&
+         recorded.has_pending_delay() == exclusions.has_pending_delay)) {
       continue;
     }
     pb::Command::FailureHistories::Store& entry =
@@ -273,6 +286,8 @@ std::optional<pb::Command> StoreMonitor::BuildHistoryCommand() const {
     entry.set_id(id);
     entry.mutable_history()->set_recent_failure_count(failure_count);
     entry.mutable_history()->set_has_pending_delay(exclusions.has_pending_delay);
+    entry.mutable_history()->set_outage_ms(outage_time / 1ms);
+    entry.mutable_history()->set_is_outage_announced(outage != nullptr && outage->is_announced);
   }
   return command.has_failure_histories() ? std::optional(std::move(command)) : std::nullopt;
 }
