@@ -122,15 +122,34 @@ class ClientNode final : public Client,
     while (true) {
       co_await RenewLeases();
       // A session that no longer concerns this gateway has a default view.
-      std::erase_if(sessions_, [](const auto& entry) {
-        return entry.second.GetView().id() == 0 && !entry.second.HasRequests();
+      std::erase_if(sessions_, [this](const auto& entry) {
+        if (entry.second.GetView().id() != 0 || entry.second.HasRequests()) return false;
+        if (options_.watermark_store)
+          options_.watermark_store->RemoveArray(options_.instance_id, entry.first);
+        return true;
       });
       std::erase_if(context_.GetStatistics(),
                     [this](const auto& entry) { return !sessions_.contains(entry.first); });
     }
   }
 
+  WatermarkArray CreateWatermarks(DiskId disk, uint32_t segment_count) {
+    if (options_.watermark_store) {
+      StatusOr<WatermarkArray> stored =
+          options_.watermark_store->CreateArray(options_.instance_id, disk, segment_count);
+      if (stored.ok()) return *std::move(stored);
+      spdlog::error("the watermarks of disk {} will not survive a restart: {}", disk,
+                    GetMessage(stored.status()));
+    }
+    return std::make_unique<StoredWatermark[]>(segment_count);
+  }
+
   Task<Status> Register(Channel& channel) override {
+    // Each thread reports every disk, since the first registration ends all earlier generations.
+    if (options_.watermark_store) {
+      PETAL_CO_RETURN_IF_ERROR(co_await ReportEarlierWatermarks(channel, *options_.watermark_store,
+                                                                unreported_watermarks_));
+    }
     pb::Request request;
     pb::RegisterGateway& registration = *request.mutable_register_gateway();
     registration.set_name(options_.name);
@@ -178,8 +197,10 @@ class ClientNode final : public Client,
     last_update_.set_epoch(update.epoch());
     last_update_.set_term_id(update.term_id());
     for (const pb::DiskView& view : update.disks()) {
+      if (sessions_.contains(view.id())) continue;
+      const uint32_t segment_count = std::clamp(view.slot_count(), 1U, kMaxSlotCount);
       sessions_.try_emplace(view.id(), context_, leader_, options_.instance_id, view.id(),
-                            std::clamp(view.slot_count(), 1U, kMaxSlotCount));
+                            segment_count, CreateWatermarks(view.id(), segment_count));
     }
     // A snapshot may be read only through segment views that are at least as new as it is.
     for (const pb::SegmentView& view : update.segments()) ApplySegmentView(Decode(view));
@@ -364,6 +385,7 @@ class ClientNode final : public Client,
   }
 
   const ClientOptions options_;
+  std::vector<pb::EarlierWatermarks> unreported_watermarks_ = options_.earlier_watermarks;
   Node node_;
   ClientContext context_;
   LeaderLink leader_;

@@ -7,6 +7,7 @@
 
 #include "base/metrics.h"
 #include "client/disk.h"
+#include "client/watermark_store.h"
 #include "protocol/cluster_options.h"
 #include "protocol/map.pb.h"
 #include "runtime/event_loop.h"
@@ -22,6 +23,10 @@ struct ClientOptions {
   uint64_t instance_id = 0;
   // Earlier instances that have provably exited. Their disks are taken over without a lease wait.
   std::vector<uint64_t> exited_instance_ids;
+  // Null if the watermarks are to end with the process.
+  std::shared_ptr<WatermarkStore> watermark_store;
+  // What earlier instances have left in `watermark_store`; no entry is empty.
+  std::vector<pb::EarlierWatermarks> earlier_watermarks;
   // The NBD URI of the gateway's exports, with "{}" in place of the export name. Empty if none.
   std::string uri_template;
   // A gateway with several threads runs one Client on each. Every disk belongs to one of them.

@@ -22,9 +22,10 @@ constexpr Duration kMinErrorReportTime = 1min;
 // Requests this soon after an error may have been sent before the guest was paused for it.
 constexpr Duration kGuestPauseDelay = 1s;
 
-std::deque<Segment> CreateSegments(ClientContext& context, uint32_t segment_count) {
+std::deque<Segment> CreateSegments(ClientContext& context, std::span<StoredWatermark> watermarks) {
   std::deque<Segment> segments;
-  for (uint32_t i = 0; i < segment_count; ++i) segments.emplace_back(context);
+  for (StoredWatermark& stored : watermarks)
+    segments.emplace_back(context).SetStoredWatermark(stored);
   return segments;
 }
 
@@ -46,12 +47,13 @@ std::optional<uint64_t> FindAttachmentId(const pb::DiskView& view, Layer snapsho
 }  // namespace
 
 DiskSession::DiskSession(ClientContext& context, LeaderLink& leader, uint64_t instance_id,
-                         DiskId id, uint32_t segment_count)
+                         DiskId id, uint32_t segment_count, WatermarkArray watermarks)
     : context_(context),
       leader_(leader),
       instance_id_(instance_id),
       id_(id),
-      segments_(CreateSegments(context, segment_count)),
+      watermarks_(std::move(watermarks)),
+      segments_(CreateSegments(context, {watermarks_.get(), segment_count})),
       pipeline_(context, segments_, context.GetStatistics()[id],
                 [this] {
                   if (view_.release_requested() || view_.has_pending_snapshot()) UpdateOwnership();
@@ -207,6 +209,10 @@ pb::Request DiskSession::BuildOwnerRequest(pb::OwnerRequest::Action action,
   message.set_disk(id_);
   message.set_generation(generation);
   message.set_head_layer(view_.head_layer());
+  if (action == pb::OwnerRequest::RELEASE) {
+    EncodeWatermarks(id_, {watermarks_.get(), segments_.size()}, /*is_final=*/generation_ == 0,
+                     *message.mutable_watermarks());
+  }
   return request;
 }
 

@@ -13,7 +13,7 @@ namespace petal {
 class DiskSession {
  public:
   DiskSession(ClientContext& context, LeaderLink& leader, uint64_t instance_id, DiskId id,
-              uint32_t segment_count);
+              uint32_t segment_count, WatermarkArray watermarks);
 
   // A view without exports and without this owner ends all requests.
   void ApplyDiskView(const pb::DiskView& view);
@@ -65,6 +65,7 @@ class DiskSession {
   const uint64_t instance_id_;
   const DiskId id_;
   pb::DiskView view_;
+  const WatermarkArray watermarks_;
   std::deque<Segment> segments_;
   RequestPipeline pipeline_;
   RateLimiter limiter_;

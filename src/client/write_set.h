@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/client_context.h"
+#include "client/watermark_store.h"
 #include "protocol/segment_config.h"
 
 namespace petal {
@@ -59,7 +60,13 @@ class WriteSet {
 
   // Every member has acknowledged the writes of the view's generation up to this sequence.
   uint64_t GetWatermark() const { return watermark_; }
-  void AdvanceWatermark() { ++watermark_; }
+  void AdvanceWatermark() {
+    ++watermark_;
+    if (stored_watermark_ != nullptr)
+      stored_watermark_->Store({view_.config.generation, watermark_});
+  }
+  // From now on, `stored` follows the watermark.
+  void SetStoredWatermark(StoredWatermark& stored) { stored_watermark_ = &stored; }
 
   std::span<Member> GetMembers() { return members_; }
   // Returns null if `tag` is from another epoch or names no member.
@@ -100,6 +107,7 @@ class WriteSet {
   Time handover_time_;
   Epoch seal_epoch_ = 0;
   uint64_t watermark_ = 0;
+  StoredWatermark* stored_watermark_ = nullptr;
   std::vector<Member> members_;
 };
 

@@ -9,6 +9,7 @@
 #include "daemon/gateway_runtime.h"
 #include "daemon/node_config.h"
 #include "daemon/services.h"
+#include "daemon/watermark_files.h"
 #include "gateway/gateway.h"
 #include "runtime/address.h"
 #include "runtime/files.h"
@@ -56,6 +57,10 @@ Status ClaimRuntimeDirectory(EventLoop& loop, GatewayDaemon& daemon) {
   PETAL_ASSIGN_OR_RETURN(daemon.lock,
                          LockGatewayInstance(config.runtime_directory, options.client.instance_id));
   options.client.exited_instance_ids = daemon.lock.exited_instance_ids;
+  const auto watermarks = std::make_shared<WatermarkFiles>(config.runtime_directory / "watermarks");
+  PETAL_ASSIGN_OR_RETURN(options.client.earlier_watermarks,
+                         watermarks->LoadArrays(daemon.lock.exited_instance_ids));
+  options.client.watermark_store = watermarks;
   PETAL_ASSIGN_OR_RETURN(const auto socket_directory,
                          ChooseSocketDirectory(config.runtime_directory, config.nbd_address));
   options.sockets = std::make_shared<SocketDirectory>(socket_directory, config.nbd_group_access);

@@ -116,7 +116,7 @@ std::optional<Requirement> FindRequirement(const SegmentFacts& facts,
   if (!config.has_owner) return Requirement{config.GetStartVersion(), true, Time()};
   if (evidence.owner_watermark) return Requirement{*evidence.owner_watermark, true};
 
-  Version highest_watermark = config.GetStartVersion();
+  Version highest_watermark = facts.segment.GetWatermark();
   for (const ReplicaReport& report : evidence.reports)
     highest_watermark = std::max(highest_watermark, report.highest_watermark);
   std::optional<Requirement> best;
@@ -132,6 +132,8 @@ std::optional<Requirement> FindRequirement(const SegmentFacts& facts,
       best = bound;
     }
   }
+  if (!best && facts.segment.is_watermark_final)
+    return Requirement{highest_watermark, false, Time()};
   if (!best) return FindJointRequirement(facts, evidence, highest_watermark);
   best->lease_end = lease_end;
   return best;

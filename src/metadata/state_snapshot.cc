@@ -13,6 +13,9 @@ namespace {
 constexpr uint64_t kHasOwnerFlag = 1;
 constexpr uint64_t kCoveredFlag = 2;
 constexpr uint64_t kLeaseFreeFlag = 4;
+// The watermark follows the replicas.
+constexpr uint64_t kWatermarkFlag = 64;
+constexpr uint64_t kFinalWatermarkFlag = 128;
 // Beside the state of a replica.
 constexpr uint64_t kNewSpareFlag = 8;
 // Typical sizes in a snapshot.
@@ -22,9 +25,10 @@ constexpr size_t kBytesPerStore = 256;
 // Segments are most of the state, so they are stored as bare numbers: about 20 bytes each.
 void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Snapshot::Disk& disk) {
   const SegmentConfig& config = segment.config;
-  const uint64_t flags = (config.has_owner ? kHasOwnerFlag : 0) |
-                         (config.is_covered ? kCoveredFlag : 0) |
-                         (segment.is_lease_free ? kLeaseFreeFlag : 0);
+  const uint64_t flags =
+      (config.has_owner ? kHasOwnerFlag : 0) | (config.is_covered ? kCoveredFlag : 0) |
+      (segment.is_lease_free ? kLeaseFreeFlag : 0) | (segment.watermark != 0 ? kWatermarkFlag : 0) |
+      (segment.is_watermark_final ? kFinalWatermarkFlag : 0);
   const auto add = [&](std::initializer_list<uint64_t> values) {
     disk.mutable_segment_values()->Add(values.begin(), values.end());
   };
@@ -35,6 +39,7 @@ void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Sna
     const uint64_t state_and_flags = entry.EncodeState() | (entry.is_new_spare ? kNewSpareFlag : 0);
     add({entry.store, state_and_flags, incarnation_age, entry.join_epoch});
   }
+  if (segment.watermark != 0) add({segment.watermark});
 }
 
 // Concatenated messages are parsed as one. A message of all disks would take six times the memory.
@@ -93,6 +98,8 @@ StatusOr<std::vector<SegmentRecord>> RestoreSegments(const GlobalState& state,
       entry.state =
           ReplicaEntry::DecodeState(static_cast<ReplicaState>(replica_state), entry.join_epoch);
     }
+    if ((flags & kWatermarkFlag) != 0) segment.watermark = next();
+    segment.is_watermark_final = (flags & kFinalWatermarkFlag) != 0;
   }
   if (position != value_count) return MakeDamageError();
   return segments;
@@ -165,6 +172,7 @@ std::string SaveState(const GlobalState& state) {
   snapshot.mutable_revoked_serials()->Add(state.revoked_serials.begin(),
                                           state.revoked_serials.end());
   snapshot.set_view_key(state.view_key);
+  snapshot.set_max_read_lease_ns(state.max_read_lease.count());
   std::string bytes;
   bytes.reserve(kBytesPerDisk * state.disks.size() + kBytesPerStore * state.stores.size());
   snapshot.AppendToString(&bytes);
@@ -213,6 +221,7 @@ StatusOr<GlobalState> RestoreState(std::string_view bytes) {
   state.revoked_serials.assign(snapshot.revoked_serials().begin(),
                                snapshot.revoked_serials().end());
   state.view_key = snapshot.view_key();
+  state.max_read_lease = Duration(snapshot.max_read_lease_ns());
   return state;
 }
 

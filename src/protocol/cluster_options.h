@@ -9,8 +9,7 @@
 
 namespace petal {
 
-// Timers that all nodes of a cluster share. None of them affects safety, except that `read_lease`
-// must not be lowered on the metadata servers while a gateway with a longer one cannot reach them.
+// Timers that all nodes of a cluster share. None of them affects safety.
 struct Timing {
   static constexpr Duration kDefaultElectionTimeout = 350ms;
 

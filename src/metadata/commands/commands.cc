@@ -30,6 +30,22 @@ void EndFences(GlobalState& state, const SegmentConfig& old_config, const Segmen
   }
 }
 
+void RaiseWatermark(GlobalState& state, const pb::SegmentWatermark& watermark) {
+  const SegmentId id = Decode(watermark.segment());
+  const Version version = Decode(watermark.version());
+  const SegmentRecord* segment = state.FindSegment(id);
+  if (segment == nullptr || !segment->IsWatermarkRaisedBy(version, watermark.is_final())) return;
+  SegmentRecord& record = state.disks.at(id.disk).segments[id.index];
+  record.watermark = version.sequence;
+  record.is_watermark_final = watermark.is_final();
+}
+
+// A watermark may be recorded after the leader has chosen `config`.
+bool OmitsAcknowledgedWrites(const SegmentRecord& segment, const SegmentConfig& config) {
+  return segment.watermark != 0 && config.generation != segment.config.generation &&
+         config.generation != config.reset_generation && config.base < segment.GetWatermark();
+}
+
 bool ApplySegmentChange(GlobalState& state, const pb::Command::SegmentChange& change) {
   const SegmentId id = Decode(change.segment());
   const SegmentRecord* segment = state.FindSegment(id);
@@ -43,6 +59,7 @@ bool ApplySegmentChange(GlobalState& state, const pb::Command::SegmentChange& ch
     return true;
   }
   SegmentConfig config = Decode(change.config());
+  if (OmitsAcknowledgedWrites(*segment, config)) return false;
   if (config.generation != disk.record.generation() || !config.HasOtherCurrentReplica(0))
     return false;
   for (const ReplicaEntry& entry : config.replicas) {
@@ -95,6 +112,10 @@ StatusOr<Mutation> PrepareCommand(const GlobalState& state, const pb::Command& c
     case pb::Command::kAbortSnapshots:
       return Mutation(
           [&](GlobalState& target) { AbortSnapshots(target, command.abort_snapshots()); });
+    case pb::Command::kMaxReadLeaseNs:
+      return Mutation([&](GlobalState& target) {
+        target.max_read_lease = Duration(command.max_read_lease_ns());
+      });
     case pb::Command::kRaiseFeatureLevel:
       if (command.raise_feature_level() > kMaxFeatureLevel) {
         return absl::InvalidArgumentError("unknown feature level");
@@ -168,6 +189,7 @@ pb::CommandResult ApplyCommand(GlobalState& state, const pb::Command& command) {
     return result;
   }
   for (const std::string& text : command.events()) state.AddEvent(text);
+  for (const auto& watermark : command.watermarks()) RaiseWatermark(state, watermark);
   if (*mutation) (*mutation)(state);
   if (state.installation_id == 0 && state.feature_level >= kFeatureLevelV05) {
     state.installation_id = command.term_id() | 1;

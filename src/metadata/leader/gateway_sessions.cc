@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "metadata/commands/ownership_commands.h"
 #include "metadata/leader/duplicate_guard.h"
+#include "metadata/leader/read_lease_record.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -84,6 +85,7 @@ Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
       (request.last_update().term_id() != 0 && !state.IsOnHistory(request.last_update()))) {
     co_return absl::FailedPreconditionError("the global state is older than this gateway has seen");
   }
+  PETAL_CO_RETURN_IF_ERROR(co_await RaiseMaxReadLease(context_));
   PETAL_CO_RETURN_IF_ERROR(co_await AdmitGateway(context_, *this, channel, request));
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareGatewayRegistration(state, request));
   if (mutation) PETAL_CO_RETURN_IF_ERROR(co_await CommitInstance(channel, request));

@@ -7,6 +7,8 @@
 #include "base/coverage.h"
 #include "metadata/commands/commands.h"
 #include "metadata/leader/command_confirmation.h"
+#include "metadata/leader/owner_watermarks.h"
+#include "metadata/leader/read_lease_record.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -15,8 +17,8 @@ namespace {
 constexpr Duration kTickInterval = 25ms;
 constexpr Duration kCleanupInterval = 1s;
 constexpr int kTicksPerDetection = 10;
-// An owner that is asked to release a disk loses it after this much silence. With the wait for its
-// lease and the commits in between, that must stay below the 5 s of docs/promises.md.
+// An owner that is asked to release a disk loses it after this much silence. With the wait for
+// its lease and the commits in between, that must stay below the 5 s of docs/promises.md.
 constexpr Duration kOwnerSilenceTimeout = 1750ms;
 // A detached owner that cannot finish its requests loses the disk after this time.
 constexpr Duration kDetachTimeout = 5s;
@@ -54,6 +56,7 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
   }
   tasks_.Spawn(RunTicks());
   tasks_.Spawn(RunCleanup());
+  tasks_.Spawn(MaintainMaxReadLease(context_, gateways_));
 }
 
 Leader::~Leader() { observer_ = nullptr; }
@@ -248,6 +251,11 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
         Respond(gateways_.Register(channel.shared_from_this(), request.register_gateway()),
                 std::move(responder)));
   }
+  if (request.has_earlier_watermarks()) {
+    return tasks_.Spawn(Respond(
+        RecordEarlierWatermarks(context_, channel.GetPeer().name(), request.earlier_watermarks()),
+        std::move(responder)));
+  }
   GatewaySession* session = gateways_.FindSession(channel);
   const auto deny_request = [&responder] {
     responder.SendStatus(absl::PermissionDeniedError("this credential does not allow the request"));
@@ -271,6 +279,8 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
     command.mutable_owner()->set_gateway(session->name);
     command.mutable_owner()->set_instance(session->instance);
     *command.mutable_owner()->mutable_request() = request.owner_request();
+    AddOwnerWatermarks(context_.state, session->instance, request.owner_request().watermarks(),
+                       command);
     return tasks_.Spawn(Respond(HandleOwnerRequest(std::move(command)), std::move(responder)));
   } else {
     return deny_request();

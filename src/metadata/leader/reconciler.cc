@@ -25,6 +25,8 @@ constexpr Duration kServerUpdateDelay = 1500ms;
 constexpr Duration kMaxPacingSilence = 250ms;
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
+// Reached after five failed attempts.
+constexpr Duration kBlockedRetryDelay = 16 * kMinRetryDelay;
 constexpr Duration kStartPollInterval = 200ms;
 constexpr Duration kSpacePollInterval = 200ms;
 constexpr Duration kSweepInterval = 2s;
@@ -428,6 +430,13 @@ bool Reconciler::NeedsOwnerProbe(const SegmentFacts& facts, const Notes& notes) 
 bool Reconciler::IsServedThroughOwner(SegmentId id) const {
   const auto notes = notes_.find(id);
   return notes != notes_.end() && notes->second.has_relayed_current;
+}
+
+bool Reconciler::IsHandoverBlocked(SegmentId id) const {
+  const DiskState& disk = context_.state.disks.at(id.disk);
+  if (disk.segments[id.index].config.generation == disk.record.generation()) return false;
+  const auto notes = notes_.find(id);
+  return notes != notes_.end() && notes->second.retry_delay >= kBlockedRetryDelay;
 }
 
 void Reconciler::RecordStuck(SegmentId id) {

@@ -37,6 +37,9 @@ class Reconciler {
   // At the last probe, the owner reached a current replica that the leader does not reach.
   bool IsServedThroughOwner(SegmentId id) const;
 
+  // Repeated seals have found no replica with which it could enter the generation of its disk.
+  bool IsHandoverBlocked(SegmentId id) const;
+
   AcceptedLosses& GetAcceptedLosses() { return losses_; }
 
   // Examines the segments that wait for time to pass.

@@ -130,6 +130,7 @@ Task<bool> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
     const Epoch epoch = co_await Activate(id, segment, *config);
     co_return epoch != 0;
   }
+  RecordWatermark(attempt);
   // A replica that the leader cannot seal may still serve the owner, so the others are unsealed.
   const auto& replicas = segment.config.replicas;
   const bool may_serve =
@@ -143,6 +144,17 @@ Task<bool> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
     co_await Activate(id, segment, segment.config);
   }
   co_return false;
+}
+
+void Sealer::RecordWatermark(const Attempt& attempt) {
+  if (context_.state.feature_level < kFeatureLevelV05) return;
+  Version watermark = attempt.evidence.owner_watermark.value_or(Version());
+  for (const ReplicaReport& report : attempt.evidence.reports) {
+    watermark = std::max(watermark, report.highest_watermark);
+  }
+  if (attempt.facts.segment.IsWatermarkRaisedBy(watermark)) {
+    context_.log.AddWatermark(attempt.id, watermark);
+  }
 }
 
 Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
@@ -184,8 +196,8 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   }
   if (!requirement && !facts.accepts_data_loss) co_return std::nullopt;
 
-  const Time lease_end = requirement ? requirement->lease_end
-                                     : context_.GetTime() + context_.node.GetTiming().read_lease;
+  const Time lease_end =
+      requirement ? requirement->lease_end : context_.GetTime() + context_.GetMaxReadLease();
   while (true) {
     const bool is_still_needed = co_await WaitForLease(attempt, lease_end);
     if (!is_still_needed) co_return std::nullopt;
@@ -500,7 +512,7 @@ Sealer::OptionalReport Sealer::DecodeReport(const CallResult& result, int index,
   if (!result.ok() || index >= result->seal_reports().reports_size()) return std::nullopt;
   const pb::SealReports::Report& message = result->seal_reports().reports(index);
   if (!message.has_progress()) return std::nullopt;
-  const Duration read_lease = context_.node.GetTiming().read_lease;
+  const Duration read_lease = context_.GetMaxReadLease();
   const Duration lease_age(std::min<uint64_t>(message.lease_age_ns(), read_lease.count()));
   report.progress = Decode(message.progress());
   report.highest_watermark = Decode(message.highest_watermark());

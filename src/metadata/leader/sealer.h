@@ -59,6 +59,8 @@ class Sealer {
   // New writes would have one copy, although a store that is not known yet may be able to take
   // them.
   bool MayFindSpareLater(const SegmentFacts& facts, const SegmentConfig& config) const;
+  // Keeps what a failed attempt has revealed, for the attempts that no longer reach its witnesses.
+  void RecordWatermark(const Attempt& attempt);
   // Adds the reports of those that can be reached.
   Task<> SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed);
   Task<> SealOwner(Attempt& attempt);

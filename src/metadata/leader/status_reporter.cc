@@ -45,6 +45,7 @@ void ApplyHealthLimit(ProblemKind kind, std::string& health) {
 Health StatusReporter::GetSegmentHealth(SegmentId id) const {
   const GlobalState& state = context_.state;
   const SegmentRecord& segment = *state.FindSegment(id);
+  if (segment.proposal != 0 && reconciler_.IsHandoverBlocked(id)) return Health::kUnavailable;
   ServerId first_server = 0;
   bool has_two_copies = false;
   bool has_source = false;

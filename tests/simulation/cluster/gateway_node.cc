@@ -26,6 +26,8 @@ void GatewayNode::Launch() {
   ClientOptions options{.cluster = GetClusterOptions(),
                         .name = GetRegisteredName(),
                         .instance_id = process.GetRandom() | 1,
+                        .watermark_store = watermarks_,
+                        .earlier_watermarks = watermarks_->LoadArrays(),
                         .uri_template = "nbd://" + GetName() + "/{}"};
   // A real gateway cannot always prove that its predecessors have exited.
   if (process.GetRandom() % 2 == 0) options.exited_instance_ids = exited_instance_ids_;

@@ -8,6 +8,7 @@
 #include "simulation/checker/durability_checker.h"
 #include "simulation/checker/history.h"
 #include "simulation/cluster/simulated_node.h"
+#include "simulation/cluster/simulated_watermark_store.h"
 
 namespace petal {
 
@@ -56,6 +57,7 @@ class GatewayNode final : public SimulatedNode {
   };
 
   void Launch() override;
+  void ClearHostMemory() override { watermarks_->RemoveAllArrays(); }
   // Returns the later pending writes that replace the 4 KiB write `id`; none for another length.
   std::vector<RequestId> ListOverwrites(RequestId id) const;
   void FinishRequest(RequestId id, const Status& status);
@@ -63,6 +65,8 @@ class GatewayNode final : public SimulatedNode {
   History& history_;
   DurabilityChecker& checker_;
   std::vector<uint64_t> exited_instance_ids_;
+  std::shared_ptr<SimulatedWatermarkStore> watermarks_ =
+      std::make_shared<SimulatedWatermarkStore>();
   Instance* instance_ = nullptr;
 };
 

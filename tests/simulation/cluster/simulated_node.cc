@@ -26,6 +26,7 @@ void SimulatedNode::Kill() {
 }
 
 void SimulatedNode::PowerOff() {
+  ClearHostMemory();
   spdlog::info("powering off {}", GetName());
   process_.Crash(CrashKind::kPowerLoss);
 }

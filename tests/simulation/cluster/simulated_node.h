@@ -38,6 +38,8 @@ class SimulatedNode {
  protected:
   // Creates the role's objects in the new process.
   virtual void Launch() = 0;
+  // Drops what survives the process, but not a power loss.
+  virtual void ClearHostMemory() {}
   void ReportStartError(const Status& status);
 
   const ClusterConfig& GetConfig() const { return config_; }

@@ -81,6 +81,32 @@ TEST_F(NewLeaderTest, DrainThatDoesNotFitIsRefusedBeforeTheServersReport) {
   EXPECT_EQ(GetServerState(fourth_server), "up");
 }
 
+TEST_F(NewLeaderTest, CredentialOfAnOnlyCopyIsNotRevokedWhileItsServerHasNoSession) {
+  ASSERT_OK(TakeOffline(*right_));
+  left_->Pause();
+  ASSERT_NO_FATAL_FAILURE(RestartLeader());
+  const auto fields = fmt::format("serials: {} server_names: '{}'",
+                                  network_.GetIdentity(left_->GetName()).serial, left_->GetName());
+  EXPECT_THAT(GetMessage(cluster_.CallAdmin("revoke_credentials", fields).status()),
+              HasSubstr("no other available copy"));
+  left_->Start();
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(NewLeaderTest, ExpulsionTimeoutSpansTerms) {
+  ASSERT_OK(TakeOffline(*right_));
+  for (int term = 0; term < 8; ++term) {
+    if (term == 5) {
+      EXPECT_EQ(GetServerState(*right_), "down");
+    }
+    simulation_.RunFor(kExpulsionTimeout / 6);
+    ASSERT_NO_FATAL_FAILURE(RestartLeader());
+  }
+  simulation_.RunFor(5s);
+  EXPECT_EQ(GetServerState(*right_), "expelled");
+  EXPECT_EQ(CountReplicas("current"), 2);
+}
+
 TEST_F(NewLeaderTest, DeadGatewayStaysReported) {
   GetGateway(0).Kill();
   simulation_.RunFor(5s);
@@ -90,6 +116,42 @@ TEST_F(NewLeaderTest, DeadGatewayStaysReported) {
     ASSERT_EQ(std::ranges::count(status.problem_details(), "gateway_down", &pb::ProblemInfo::kind),
               1);
   }
+}
+
+class LoweredReadLeaseTest : public NewLeaderTest {
+ protected:
+  static constexpr Duration kShortLease = 300ms;
+
+  // Only the leader keeps the default lease, until its restart.
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(NewLeaderTest::SetUp());
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+      node.SetReadLease(kShortLease);
+      if (&node == cluster_.FindLeader()) continue;
+      node.Kill();
+      node.Start();
+      ASSERT_OK(cluster_.WaitUntilHealthy());
+    }
+    ASSERT_OK(WriteDisk());
+  }
+};
+
+TEST_F(LoweredReadLeaseTest, TakeoverWaitsForTheLeaseThatAnEarlierLeaderGranted) {
+  cluster_.SplitNetwork({&GetGateway(0), left_});
+  ASSERT_NO_FATAL_FAILURE(RestartLeader());
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kWriteFirstBlock));
+  EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDeadlineExceeded);
+}
+
+TEST_F(LoweredReadLeaseTest, ShorterLeaseAppliesOnceEveryOwnerHasLearnedIt) {
+  ASSERT_NO_FATAL_FAILURE(RestartLeader());
+  simulation_.RunFor(10s);
+  ASSERT_OK(WriteDisk());
+  cluster_.SplitNetwork({&GetGateway(0)});
+  const Duration start_time = simulation_.GetElapsedTime();
+  ASSERT_OK(ForceTakeover());
+  EXPECT_LT(simulation_.GetElapsedTime() - start_time, 3 * kShortLease);
 }
 
 }  // namespace

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "protocol/channel.h"
+#include "protocol/identifiers.h"
+#include "runtime/task.h"
+
+namespace petal {
+
+// The last acknowledged version of a segment. It stays a lower bound of that wherever its writer
+// is killed.
+class StoredWatermark {
+ public:
+  Version Load() const { return {static_cast<Generation>(generation_.load()), sequence_.load()}; }
+  void Store(Version version) {
+    if (generation_.load(std::memory_order_relaxed) != version.generation) {
+      sequence_.store(0, std::memory_order_relaxed);
+      generation_.store(version.generation, std::memory_order_release);
+    }
+    sequence_.store(version.sequence, std::memory_order_release);
+  }
+
+ private:
+  std::atomic<uint64_t> generation_;
+  std::atomic<uint64_t> sequence_;
+};
+
+// One entry for each segment of a disk.
+using WatermarkArray = std::shared_ptr<StoredWatermark[]>;
+
+// Memory that outlives a gateway's process, so that its successor can still reveal a replica that
+// was rolled back. The threads of a gateway share it.
+class WatermarkStore {
+ public:
+  virtual ~WatermarkStore() = default;
+
+  // The entries are zero.
+  virtual StatusOr<WatermarkArray> CreateArray(uint64_t instance, DiskId disk,
+                                               uint32_t segment_count) = 0;
+  virtual void RemoveArray(uint64_t instance, DiskId disk) = 0;
+};
+
+// Adds the entries of `stored` that name a write to `messages`.
+void EncodeWatermarks(DiskId disk, std::span<const StoredWatermark> stored, bool is_final,
+                      google::protobuf::RepeatedPtrField<pb::SegmentWatermark>& messages);
+
+// Sends `reports`, none of which is empty, to the leader. Removes those that it has recorded, also
+// from `store`.
+Task<Status> ReportEarlierWatermarks(Channel& leader, WatermarkStore& store,
+                                     std::vector<pb::EarlierWatermarks>& reports);
+
+}  // namespace petal
