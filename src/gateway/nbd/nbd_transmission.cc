@@ -159,7 +159,8 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
   NbdRequest& request = *current_request_;
   const nbd::RequestHeader& header = request.header;
   const bool is_first = request.unassigned_length == header.length;
-  if (is_first && IsOrderedRead(header) && !IsIdle()) return Step::kBlocked;
+  const bool has_earlier_operations = usage_.GetOperationCount() != request.operation_count;
+  if (is_first && IsOrderedRead(header) && has_earlier_operations) return Step::kBlocked;
 
   const bool has_buffer = header.command == Command::kRead;
   const bool allocates_zeros = header.HasFlag(nbd::kCommandFlagNoHole);

@@ -60,6 +60,27 @@ TEST_P(NbdConnectionOrderTest, AllConnectionsWriteOneBlockTogether) {
   EXPECT_EQ(disk.write_count, kWriteCount * clients.size());
 }
 
+TEST_P(NbdConnectionOrderTest, LongReadContinuesAfterTheProbeOfAnotherConnection) {
+  RestartServer(
+      {.max_bytes_per_connection = kGiB, .max_bytes_per_disk = kGiB, .max_total_bytes = kGiB});
+  RecordingStream& writer = Connect("disk");
+  RecordingStream& reader = Connect("disk");
+  // Unread replies keep the probe from being acknowledged.
+  writer.stream->SetReadingPaused(true);
+  disk.SetStalled(true);
+  Send(writer, Repeat(EncodeRequest(Command::kRead, 0, 2 * kMiB), 16));
+  RunUntil([&] { return disk.GetPendingCount() == 16; });
+  disk.SetStalled(false);
+  RunUntil([&] { return disk.GetPendingCount() == 0; });
+  EXPECT_EQ(Execute(reader, EncodeWrite(0, "r")), Error::kNone);
+  Send(writer, EncodeWrite(0, "w"));
+  RunFor(20ms);
+  EXPECT_EQ(Execute(reader, EncodeRequest(Command::kRead, 0, 3 * kMiB)), Error::kNone);
+  Receive(reader, 3 * kMiB);
+  writer.stream->SetReadingPaused(false);
+  RunUntil([&] { return disk.contents[0] == 'w'; });
+}
+
 TEST_P(NbdConnectionOrderTest, StalledPayloadBlocksNoReadBehindAnotherLargeWrite) {
   RecordingStream& stalled_client = Connect("disk");
   Send(stalled_client, EncodeRequest(Command::kWrite, 0, 32 * kMiB) + std::string(31 * kMiB, 's'));
