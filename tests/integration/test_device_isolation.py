@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import time
 
 import pytest
@@ -37,12 +38,17 @@ def test_devices_return_when_their_file_system_has_space(mount_point, new_cluste
     write_pattern(uri, seed=1, length=MIB)
 
     filler = mount_point / "filler"
-    assert run_process("fallocate", "--length", "128M", filler).returncode != 0
-    data = os.urandom(8 * MIB)
+    run_checked("fallocate", "--length", shutil.disk_usage(mount_point).free, filler)
+    # More than the blocks that ext4 reserves or has preallocated.
+    data = os.urandom(32 * MIB)
     with connect_nbd(uri) as handle:
         write = send_write(handle, MIB, data)
-        wait_until(lambda: "No space left" in new_cluster.read_log("storage-0"),
-                   "storage-0 reports the full file system")
+
+        def send_and_check_logs():
+            assert not write.wait_for_reply(timeout_seconds=0.2)
+            return any("No space left" in new_cluster.read_log(node)
+                       for node in new_cluster.list_nodes("storage"))
+        wait_until(send_and_check_logs, "a server reports the full file system")
         filler.unlink()
         assert write.wait_for_reply()
         assert handle.pread(len(data), MIB) == data
