@@ -24,7 +24,8 @@ Before the recovery, one replica *salvages* the others under the seal (`storage/
 | a logged write or repair in this layer or below | its version; `last` if it is in the run |
 | any record of a replica that started its run empty | `last` |
 
-An unlogged record may be as new as the horizon. The replica with the highest lower bound wins. If another differs and may be newer,
+An unlogged record may be as new as the horizon, and a hole that precedes the first write proves nothing.
+The replica with the highest lower bound wins. If another differs and may be newer,
 the segment is refused before anything changes. The command first finishes its other segments, because the remedy is to stop a server.
 The salvaging replica also restores its damaged blocks from the others, before they are deleted.
 
@@ -40,6 +41,9 @@ Three changes keep evidence that was discarded. Without the last, 10 of 960 mode
 
 A replica with stale records, or with two runs, has overflowed its change log, and another replica that stopped earlier differs from it.
 Storing the end of each run in `Gap` would shrink that case, and needs a new device format.
+
+The reproduction with a full copy no longer reaches `disk recover`, because [that disk now serves](bug-h5-full-copy-ended-the-cover.md).
+`LevelZeroRecoveryTest` has the same history at the feature level where it still waits.
 
 ## Cost
 

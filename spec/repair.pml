@@ -58,6 +58,11 @@ inline list_missed_blocks(s, source) {
   :: PROGRESS(s).gap_watermark != PROGRESS(s).run_start && !WITHOUT_horizon_check &&
      delta_start < MAX(PROGRESS(source).horizon, PROGRESS(s).horizon) ->
     PROGRESS(s).uncopied_blocks = ALL_BLOCKS
+  /* Beside a spare, a delta of every block keeps the gap that a merge needs. */
+  :: PROGRESS(s).gap_watermark != PROGRESS(s).run_start && !WITHOUT_horizon_check &&
+     delta_start < MAX(PROGRESS(source).horizon, PROGRESS(s).horizon) &&
+     PROGRESS(s).uncopied_blocks == 0 ->
+    replicas[s].sync_blocks = ALL_BLOCKS & ~(BIT(replicas[s].delta_cursor) - 1)
   :: else ->
     FOR_BLOCKS(block) {
       if

@@ -136,16 +136,23 @@ Task<Status> Repairer::CopyMissedBlocks() {
                             co_await ListMissed(gap, run_start, std::nullopt));
 
   const Version from = Decode(missed.from());
-  const bool needs_full_copy = missed.needs_full_copy() || replica_.GetProgress().horizon > from;
+  const bool is_log_trimmed = missed.needs_full_copy() || replica_.GetProgress().horizon > from;
+  // A full copy forgets the gap, which a merge from a spare needs. A delta of all blocks keeps it.
+  const bool has_spare = std::ranges::count(replica_.GetView().config.replicas,
+                                            ReplicaState::kSpare, &ReplicaEntry::state) != 0;
+  const bool keeps_gap = (has_spare || gap.delta_cursor != 0) && MayStoreDeltaCursor() &&
+                         replica_.GetProgress().GetCompleteVersion() != Version();
+  const bool needs_full_copy = is_log_trimmed && !keeps_gap;
   // To a new replica, the changes since the beginning are everything.
-  if (from.sequence == 0) LowerUrgency(RepairUrgency::kRedundancy);
+  if (from.sequence == 0 || is_log_trimmed) LowerUrgency(RepairUrgency::kRedundancy);
   if (!needs_full_copy) {
-    MarkCovered("repair.delta");
+    MarkCovered(is_log_trimmed ? "repair.full_copy" : "repair.delta");
     // The replica's own changes may be writes that were never acknowledged, and are reverted.
     std::vector<BlockRange> ranges = ListChangedBlocks(replica_.GetChanges(), from, run_start);
     if (!ranges.empty()) MarkCovered("repair.own_changes");
     const std::vector<BlockRange> missed_ranges = Decode(missed.ranges());
     ranges.insert(ranges.end(), missed_ranges.begin(), missed_ranges.end());
+    if (is_log_trimmed) ranges.push_back({0, kSegmentBlockLimit});
     MergeRanges(ranges);
     ranges = ClipRanges(ranges, {0, gap.copy_cursor});
     PETAL_CO_RETURN_IF_ERROR(co_await UpdateCopiedBlocks());
@@ -188,11 +195,14 @@ Task<Status> Repairer::UpdateCopiedBlocks() {
   co_return absl::OkStatus();
 }
 
-void Repairer::SetDeltaCursor(uint64_t block) {
+bool Repairer::MayStoreDeltaCursor() const {
   // Version 0.3.0 could not open the store again. A sync under a seal may copy writes that this
   // replica has not logged.
-  if (context_.node.feature_level < kFeatureLevelV04 || urgency_ == RepairUrgency::kBlocking)
-    return;
+  return context_.node.feature_level >= kFeatureLevelV04 && urgency_ != RepairUrgency::kBlocking;
+}
+
+void Repairer::SetDeltaCursor(uint64_t block) {
+  if (!MayStoreDeltaCursor()) return;
   UpdateProgress([&](ReplicaProgress& progress) {
     progress.gap->delta_cursor = block;
     progress.gap->delta_watermark = progress.run_start;

@@ -72,6 +72,7 @@ class Repairer {
   Task<Status> CopyMissedBlocks();
   // Copies what the blocks below the delta cursor have missed since an earlier run copied them.
   Task<Status> UpdateCopiedBlocks();
+  bool MayStoreDeltaCursor() const;
   void SetDeltaCursor(uint64_t block);
   // For a catch-up, which may copy writes that this replica has not logged.
   void ForgetDeltaCursor();

@@ -93,9 +93,18 @@ Version GetSyncedVersion(const ReplicaProgress& progress, uint64_t block) {
   return block < gap.delta_cursor ? gap.delta_watermark : gap.base;
 }
 
+// Returns whether the block is a hole because its first write came after all that the replica has.
+bool PrecedesFirstWrite(const ReplicaProgress& progress, const BlockState& state, uint64_t block) {
+  const Gap gap = progress.gap.value_or(Gap());
+  return state.records.empty() && state.writes.empty() && state.salvage == Version() &&
+         GetSyncedVersion(progress, block).sequence == 0 &&
+         (progress.horizon == Version() || gap.started_empty);
+}
+
 // Layers only grow, so a write leaves no earlier one missing in its layer or above.
 Content GetContent(const ReplicaProgress& progress, const BlockState& state, uint64_t block,
                    Layer layer) {
+  if (PrecedesFirstWrite(progress, state, block)) return {};
   Content content{.min_version = GetSyncedVersion(progress, block), .max_version = state.salvage};
   for (const auto& [write_layer, version] : state.writes) {
     if (write_layer > layer) break;

@@ -17,8 +17,9 @@ class RecoveryContentTest : public MirrorScenario, public ::testing::WithParamIn
   // For each layer and block of kSegment, its write.
   using Content = std::vector<std::vector<RequestId>>;
 
-  RecoveryContentTest()
+  explicit RecoveryContentTest(FeatureLevel level = kMaxFeatureLevel)
       : MirrorScenario({.storage_count = 4,
+                        .cluster = {.max_feature_level = level},
                         .storage = {.max_change_count = GetParam(), .repair_batch_records = 1}}) {}
 
   // `blocks` are within the first stripe.
@@ -219,9 +220,13 @@ TEST_P(RecoveryContentTest, InterruptedSalvageLosesNothingIfTheSurvivorReturns) 
 
 INSTANTIATE_TEST_SUITE_P(ChangeLogLengths, RecoveryContentTest, ::testing::Values(4, 1 << 20));
 
-class OverflowedRecoveryTest : public RecoveryContentTest {};
+// At a higher feature level, the two replicas merge without the operator.
+class LevelZeroRecoveryTest : public RecoveryContentTest {
+ protected:
+  LevelZeroRecoveryTest() : RecoveryContentTest(kFeatureLevelV03) {}
+};
 
-TEST_P(OverflowedRecoveryTest, CombinesASpareAndAReplicaThatHadStartedAFullCopy) {
+TEST_P(LevelZeroRecoveryTest, CombinesASpareAndAReplicaThatHadStartedAFullCopy) {
   ASSERT_OK(TakeOffline(*right_));
   WriteBlocks({0, 30});
   WaitForTrimmedChangeLogs();
@@ -230,6 +235,10 @@ TEST_P(OverflowedRecoveryTest, CombinesASpareAndAReplicaThatHadStartedAFullCopy)
   DetachDisk();
   RecoverAndExpect(ReadNewestWrites());
 }
+
+INSTANTIATE_TEST_SUITE_P(ChangeLogLengths, LevelZeroRecoveryTest, ::testing::Values(4));
+
+class OverflowedRecoveryTest : public RecoveryContentTest {};
 
 TEST_P(OverflowedRecoveryTest, RefusesIfEitherReplicaMayBeNewer) {
   ASSERT_NO_FATAL_FAILURE(LoseSurvivorAfterTwoRuns());

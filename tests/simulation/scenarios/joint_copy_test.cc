@@ -1,0 +1,141 @@
+// The survivor fails, and two running replicas together hold every acknowledged write.
+
+#include <gtest/gtest-spi.h>
+
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+class JointCopyTest : public MirrorScenario {
+ protected:
+  JointCopyTest()
+      : MirrorScenario(
+            {.storage_count = 3, .storage = {.max_change_count = 16, .repair_batch_records = 1}}) {}
+
+  void WriteBlocks(uint64_t block_count, size_t gateway_index = 0) {
+    for (uint64_t block = 1; block <= block_count; ++block) {
+      ASSERT_OK(cluster_.RunRequest(GetGateway(gateway_index), "disk",
+                                    {RequestKind::kWrite, block * kBlockSize}));
+    }
+  }
+
+  void OverflowChangeLogs() {
+    WriteBlocks(40);
+    simulation_.RunFor(6s);
+  }
+
+  void ReattachDisk() {
+    ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  }
+
+  void StartSlowSync() {
+    network_.SetLinkLatency(left_->GetName(), right_->GetName(), 50ms);
+    right_->Start();
+    ASSERT_OK(cluster_.WaitForMark("repair.fetch"));
+    simulation_.RunFor(200ms);
+  }
+
+  void ExpectKnownWait(size_t gateway_index = 0) {
+    const Status status = ReadDisk(gateway_index);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+    left_->Start();
+    ASSERT_OK(ReadDisk(gateway_index));
+  }
+};
+
+TEST_F(JointCopyTest, ReplicaThatCopiesEverythingStillMerges) {
+  ASSERT_OK(CreateSnapshot("old"));
+  ASSERT_OK(TakeOffline(*right_));
+  OverflowChangeLogs();
+  ASSERT_NO_FATAL_FAILURE(StartSlowSync());
+  OverflowChangeLogs();
+  ASSERT_TRUE(HasReached("repair.full_copy"));
+  ASSERT_FALSE(GetProgress(*right_).IsComplete());
+  left_->Kill();
+  ASSERT_OK(ReadDisk());
+  ASSERT_OK(ReadEachCopy());
+  ASSERT_OK(ReadEachCopy(0, "disk@old"));
+}
+
+TEST_F(JointCopyTest, KnownBugChangeOfOwnerDuringASyncPreventsTheMerge) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteDisk());
+  ASSERT_NO_FATAL_FAILURE(StartSlowSync());
+  WriteBlocks(2);
+  ASSERT_NO_FATAL_FAILURE(ReattachDisk());
+  WriteBlocks(2);
+  left_->Kill();
+  ExpectKnownWait();
+}
+
+TEST_F(JointCopyTest, KnownBugTargetOfAMoveIsNoSourceOfAMerge) {
+  for (const StorageNode& target : cluster_.GetStorageNodes()) {
+    network_.SetLinkLatency(left_->GetName(), target.GetName(), 50ms);
+    network_.SetLinkLatency(right_->GetName(), target.GetName(), 50ms);
+  }
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + left_->GetName() + "'"));
+  ASSERT_OK(cluster_.WaitForMark("repair.fetch"));
+  simulation_.RunFor(1s);
+  ASSERT_OK(TakeOffline(*right_));
+  WriteBlocks(2);
+  left_->Kill();
+  right_->Start();
+  ExpectKnownWait();
+}
+
+TEST_F(JointCopyTest, KnownBugAbandonedWriteOfTheAbsentReplicaPreventsTheMerge) {
+  WriteBlocks(2);
+  ASSERT_OK(WriteToOneReplica(*right_, *left_));
+  CrashOwner();
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(ForceTakeover());
+  WriteBlocks(2, /*gateway_index=*/1);
+  ASSERT_OK(ReadDisk(1));
+  left_->Kill();
+  right_->Start();
+  ExpectKnownWait(/*gateway_index=*/1);
+}
+
+TEST_F(JointCopyTest, KnownBugRestartedSpareForgetsATrimmedGeneration) {
+  ASSERT_OK(WriteToOneReplica(*right_, *left_));
+  right_->Kill();
+  network_.Heal();
+  WriteBlocks(1);
+  ASSERT_NO_FATAL_FAILURE(ReattachDisk());
+  OverflowChangeLogs();
+  StorageNode& spare = *FindReplica("spare");
+  left_->Kill();
+  spare.Kill();
+  spare.Start();
+  right_->Start();
+  ExpectKnownWait();
+}
+
+class OrderlyShutdownTest : public Scenario {
+ protected:
+  OrderlyShutdownTest() : Scenario({}, /*slot_count=*/8) {}
+};
+
+TEST_F(OrderlyShutdownTest, KnownBugDiskWaitsForTheServerThatStoppedLast) {
+  GetGateway(0).Kill();
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    node.GetServer()->HandOver([] {});
+    simulation_.RunFor(500ms);
+    node.Kill();
+  }
+  for (SimulatedNode* node : cluster_.ListNodes()) node->Kill();
+  StorageNode& last_server = cluster_.GetStorageNodes().back();
+  for (SimulatedNode* node : cluster_.ListNodes()) {
+    if (node != &last_server) node->Start();
+  }
+  simulation_.RunFor(5s);
+  const Status status = ReadDisk();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  last_server.Start();
+  ASSERT_OK(ReadDisk());
+}
+
+}  // namespace
+}  // namespace petal
