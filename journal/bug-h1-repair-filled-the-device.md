@@ -19,10 +19,12 @@ whatever lies above the source's highest data record of each block. Those instal
 Starting the pass only when the device is full would refuse the guest's writes until then. Running it always would delay every repair,
 and again after each interruption.
 
+The tester of this fix (a model) found the same mistake in the new salvage of `disk recover`. It now zeroes its trimmed blocks first too.
+
 ## Cost
 
 On such a device, one more round trip for each 1,024 records or ranges. A source of an earlier release sends its data twice.
 
 ## Tests
 
-`tests/simulation/scenarios/trims_first_test.cc`: a delta sync, a full copy and both kinds of merge.
+`tests/simulation/scenarios/trims_first_test.cc`: a delta sync, a full copy, both kinds of merge and a salvage.

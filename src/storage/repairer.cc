@@ -506,9 +506,7 @@ Task<Status> Repairer::MergeTrims(RepairSource source, std::vector<BlockRange> r
   return CopyTrims(std::move(ranges), Mode::kMerge);
 }
 
-Task<Status> Repairer::SalvageParts(RepairSource source, std::vector<Replacement> parts,
-                                    Version last) {
-  source_ = std::move(source);
+Task<Status> Repairer::BeginSalvage(Version last, std::vector<Replacement> trimmed_parts) {
   ForgetDeltaCursor();
   if (replica_.GetProgress().last < last || replica_.GetProgress().IsComplete()) {
     replica_.SkipTo(last);
@@ -516,6 +514,13 @@ Task<Status> Repairer::SalvageParts(RepairSource source, std::vector<Replacement
   UpdateProgress([](ReplicaProgress& progress) {
     progress.gap->started_empty = progress.gap->holds_only_run = false;
   });
+  InstallBatch batch;
+  batch.replacements = std::move(trimmed_parts);
+  co_return co_await InstallWhenReady(batch, Mode::kSalvage);
+}
+
+Task<Status> Repairer::SalvageParts(RepairSource source, std::vector<Replacement> parts) {
+  source_ = std::move(source);
   std::vector<BlockRange> ranges(parts.size());
   std::ranges::transform(parts, ranges.begin(), &Replacement::blocks);
   for (std::span<BlockRange> remaining = ranges; !remaining.empty();) {

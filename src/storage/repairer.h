@@ -43,9 +43,11 @@ class Repairer {
   // For a prepared merge, frees the blocks of `ranges` that the source has trimmed.
   Task<Status> MergeTrims(RepairSource source, std::vector<BlockRange> ranges);
 
-  // Replaces the ascending `parts` of this sealed replica from a sealed source, whatever either
-  // lacks. The replica then has a gap that ends at `last`, which no write of the source is above.
-  Task<Status> SalvageParts(RepairSource source, std::vector<Replacement> parts, Version last);
+  // Gives this sealed replica a gap that ends at `last`, the last write of any replica, and zeroes
+  // the ascending `trimmed_parts`.
+  Task<Status> BeginSalvage(Version last, std::vector<Replacement> trimmed_parts);
+  // Then replaces its ascending `parts` from a sealed source, whatever either lacks.
+  Task<Status> SalvageParts(RepairSource source, std::vector<Replacement> parts);
 
  private:
   enum class Mode { kDelta, kBelowDeltaCursor, kFullCopy, kMerge, kSalvage };

@@ -16,6 +16,7 @@ constexpr int kReadRetryCount = 2;
 struct Plan {
   // By their first layer and the number of their source, so that lower layers are copied first.
   std::map<std::pair<Layer, size_t>, std::vector<Replacement>> parts;
+  std::vector<Replacement> trimmed_parts;
   // The blocks of which several replicas have the same data.
   RangeSet duplicated_blocks;
   // The last write of any replica.
@@ -23,8 +24,10 @@ struct Plan {
 };
 
 void AddStep(const SalvageStep& step, Plan& plan) {
-  std::vector<Replacement>& parts = plan.parts[{step.part.layers.begin, step.source}];
+  std::vector<Replacement>& parts =
+      step.source ? plan.parts[{step.part.layers.begin, *step.source}] : plan.trimmed_parts;
   if (!parts.empty() && parts.back().blocks.end == step.part.blocks.begin &&
+      parts.back().layers.begin == step.part.layers.begin &&
       parts.back().layers.end == step.part.layers.end) {
     parts.back().blocks.end = step.part.blocks.end;
   } else {
@@ -96,11 +99,14 @@ Task<Status> RestoreBlocks(Replica& replica, std::span<const RepairSource> sourc
 Task<Status> SalvageBlocks(Replica& replica, std::vector<RepairSource> sources) {
   PETAL_CO_ASSIGN_OR_RETURN(Plan plan, co_await BuildPlan(replica, sources));
   Repairer repairer(replica, RepairUrgency::kBlocking);
-  for (auto& entry : plan.parts) {
+  if (!plan.parts.empty()) {
     MarkCovered("repair.salvage");
-    const RepairSource& source = sources[entry.first.second];
     PETAL_CO_RETURN_IF_ERROR(
-        co_await repairer.SalvageParts(source, std::move(entry.second), plan.last));
+        co_await repairer.BeginSalvage(plan.last, std::move(plan.trimmed_parts)));
+  }
+  for (auto& entry : plan.parts) {
+    const RepairSource& source = sources[entry.first.second];
+    PETAL_CO_RETURN_IF_ERROR(co_await repairer.SalvageParts(source, std::move(entry.second)));
   }
   PETAL_CO_RETURN_IF_ERROR(
       co_await RestoreBlocks(replica, sources, std::move(plan.duplicated_blocks)));

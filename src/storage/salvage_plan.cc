@@ -146,6 +146,9 @@ std::optional<std::vector<SalvageStep>> PlanBlocks(std::span<const RecordBatch> 
   }
   std::vector<SalvageStep> steps;
   bool is_outdated = false;
+  size_t last_source = 0;
+  // From this layer up, the blocks are zeros, and the first replica has data in it.
+  std::optional<Layer> trimmed_layer;
   std::vector<Content> contents(replicas.size());
   for (const Layer layer : layers) {
     for (size_t index = 0; index < replicas.size(); ++index) {
@@ -155,15 +158,22 @@ std::optional<std::vector<SalvageStep>> PlanBlocks(std::span<const RecordBatch> 
     if (!source) return std::nullopt;
     const Content& newest = contents[*source];
     is_outdated = is_outdated || contents.front().checksum != newest.checksum;
+    if (newest.checksum) {
+      trimmed_layer.reset();
+    } else if (!trimmed_layer && contents.front().checksum) {
+      trimmed_layer = layer;
+    }
     if (!steps.empty()) {
-      if (contents[steps.back().source].checksum == newest.checksum) continue;
+      if (contents[last_source].checksum == newest.checksum) continue;
       if (newest.checksum && newest.record_layer != layer) return std::nullopt;
       steps.back().part.layers.end = layer;
     }
     steps.push_back({*source, {blocks, {.begin = layer}}});
+    last_source = *source;
   }
   if (!is_outdated) steps.clear();
   if (!steps.empty() && steps.front().source == 0) steps.erase(steps.begin());
+  if (trimmed_layer) steps.push_back({std::nullopt, {blocks, {.begin = *trimmed_layer}}});
   return steps;
 }
 

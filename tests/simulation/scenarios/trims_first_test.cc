@@ -69,6 +69,26 @@ TEST_P(TrimsFirstTest, MergeUnderASealEnds) {
   EXPECT_FALSE(HasReached("repair.merge_deferred"));
 }
 
+TEST_P(TrimsFirstTest, SalvageEnds) {
+  // The survivor then takes a write alone.
+  StorageNode& spare = *FindReplica("spare");
+  ASSERT_OK(TakeOffline(spare));
+  ASSERT_OK(RunRequest({RequestKind::kWrite, kHighOffset - 2 * kStripeSize, 2 * kStripeSize}));
+  left_->Kill();
+  right_->Start();
+  spare.Start();
+  simulation_.RunFor(6s);
+  const auto change_attachments = [&](const std::string& action) {
+    for (const char* name : {"disk", "disk@old"}) {
+      ASSERT_OK(cluster_.CallAdmin(action, fmt::format("name: '{}' gateway: 'gateway-0'", name)));
+    }
+  };
+  change_attachments("detach_disk");
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  change_attachments("attach_disk");
+  CheckContent();
+}
+
 INSTANTIATE_TEST_SUITE_P(ChangeLogLengths, TrimsFirstTest, ::testing::Values(4, 1 << 20));
 
 }  // namespace
