@@ -24,8 +24,8 @@ or destroyed copies now ends with three such outages. They come last, so that a 
 
 | planted bug | failing seeds of 1 to 100 | failing model runs of 192 |
 |---|---|---|
-| `stale_replica_holds_only_run` (W1) | 36 | 174 |
-| `merge_relies_on_hidden_tombstone` (W2) | 9 | 16 |
+| `stale_replica_holds_only_run` (W1) | 41 | 174 |
+| `merge_relies_on_hidden_tombstone` (W2) | 8 | 16 |
 
 ## What failed
 
