@@ -115,10 +115,16 @@ TEST_F(JointCopyTest, KnownBugRestartedSpareForgetsATrimmedGeneration) {
 
 class OrderlyShutdownTest : public Scenario {
  protected:
-  OrderlyShutdownTest() : Scenario({}, /*slot_count=*/8) {}
+  // Only some placements of a segment and its spares wait.
+  OrderlyShutdownTest() : Scenario({}, kSlotCount) {}
+
+  static constexpr int kSlotCount = 64;
 };
 
 TEST_F(OrderlyShutdownTest, KnownBugDiskWaitsForTheServerThatStoppedLast) {
+  constexpr DiskRequest kReadEachSegment{RequestKind::kRead, 0, kSlotCount * kStripeSize};
+  ASSERT_OK(cluster_.CallAdmin(
+      "resize_disk", fmt::format("name: 'disk' size_bytes: {}", kReadEachSegment.length)));
   GetGateway(0).Kill();
   for (StorageNode& node : cluster_.GetStorageNodes()) {
     node.GetServer()->HandOver([] {});
@@ -131,10 +137,10 @@ TEST_F(OrderlyShutdownTest, KnownBugDiskWaitsForTheServerThatStoppedLast) {
     if (node != &last_server) node->Start();
   }
   simulation_.RunFor(5s);
-  const Status status = ReadDisk();
+  const Status status = cluster_.RunRequest(GetGateway(0), "disk", kReadEachSegment);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
   last_server.Start();
-  ASSERT_OK(ReadDisk());
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", kReadEachSegment));
 }
 
 }  // namespace
