@@ -19,7 +19,8 @@ constexpr int kUsageExitCode = 2;
 void PrintError(std::string message) {
   std::ranges::replace(message, '\n', ' ');
   std::fflush(stdout);
-  fmt::print(stderr, "petal: {}\n", message);
+  // fmt::print would throw if the stream is broken.
+  std::fputs(fmt::format("petal: {}\n", message).c_str(), stderr);
 }
 
 const CLI::App& FindInnermostCommand(const CLI::App& command) {

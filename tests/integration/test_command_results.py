@@ -53,6 +53,15 @@ def test_import_cleans_up_after_repeated_signals(cluster):
     assert importer.returncode == 1
 
 
+def test_export_with_broken_output_streams_exits_with_1(cluster, tmp_path):
+    cluster.run("disk", "create", "vm", "--size", "1M")
+    with open("/dev/full", "wb") as output:
+        result = subprocess.run(
+            [PETAL_BINARY, "--config", cluster.config_path, "disk", "export", "vm",
+             tmp_path / "vm.raw"], stdout=output, stderr=output, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 1
+
+
 def test_raw_import_checks_a_pipe_against_its_partition_table(cluster):
     entry = struct.pack("<B3xB3xII", 0, 0x83, 1, 2 * MIB // 512 - 1)
     image = (bytes(446) + entry + bytes(48) + b"\x55\xaa").ljust(MIB, b"x")

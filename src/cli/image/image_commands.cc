@@ -44,7 +44,9 @@ void CleanUp(const GlobalOptions& global, const pb::AdminRequest& request,
              const std::string& command) {
   const Status status = SendAdminRequest(global, request).status();
   if (status.ok() || absl::IsNotFound(status)) return;
-  fmt::print(stderr, "petal: cannot clean up: {}; run `petal {}`\n", GetMessage(status), command);
+  const std::string text =
+      fmt::format("petal: cannot clean up: {}; run `petal {}`\n", GetMessage(status), command);
+  std::fputs(text.c_str(), stderr);
 }
 
 // Runs `copy` while `name` is attached to the temporary gateway `gateway`.

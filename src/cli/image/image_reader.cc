@@ -36,6 +36,10 @@ StatusOr<ImageReader> ImageReader::Open(const std::filesystem::path& path, bool 
 }
 
 StatusOr<ImageReader::Chunk> ImageReader::EndImage(uint64_t size) const {
+  if (size_ && (size != *size_ || lseek(file_.Get(), 0, SEEK_END) != static_cast<off_t>(size))) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} changed its size during the import", path_.string()));
+  }
   if (size >= min_size_) return Chunk{size};
   return absl::InvalidArgumentError(
       fmt::format("{} is truncated: it has {} bytes, and its partition table needs {}; add {} "
