@@ -12,7 +12,9 @@ the config without a spare.
 verdict for every store.
 
 **Cost.** Such writes wait for the registration, usually milliseconds. If the only possible spare runs but
-cannot reach the new leader, they wait for its verdict, up to 15 s.
+cannot reach the new leader, they wait for its verdict, up to 15 s. A second tester (a model) showed that stall for a
+server that the previous leader already knew to be down. Such a store is no longer awaited; see
+`NewLeaderTest.WritesDoNotWaitForAServerThatTheLastLeaderKnewToBeDown`.
 
 **Tests.** `NewLeaderTest.NoWriteHasOneCopyWhileAPossibleSpareHasYetToRegister`, which makes the race
 deterministic.

@@ -16,8 +16,11 @@ not down, from its present boot. The leader fails a recovery that makes no progr
 so the command needs no default timeout of its own.
 
 **Cost.** A change of leader fails the command, which must be run again. The leader can go on for under a
-second after the command is killed. A leader of an earlier release still acts on `recovery_generation`, so
-finish an upgrade of the metadata servers first.
+second after the command is killed.
+
+A leader of an earlier release still acts on `recovery_generation`. A second tester (a model) lost data in that
+way, after a refused command in the middle of an upgrade. So the command is refused until every metadata server is
+upgraded or replaced; `RecoveryDuringUpgradeTest` shows it.
 
 **Tests.** `LossAcceptanceTest.ServersThatReturnAfterAFailedCommandKeepTheirData` and
 `FailedCommandErasesNothingWhenServersJoinUnderALaterLeader`.

@@ -21,7 +21,8 @@ class AdminService {
         membership_(membership),
         creator_(context, membership.GetPlacementLock()),
         reporter_(context, monitor, reports, gateways, reconciler, membership, problem_finder),
-        recoverer_(context, monitor, reconciler, membership, reporter_) {}
+        recoverer_(context, monitor, reconciler, membership, reporter_,
+                   problem_finder.GetFeatureGate()) {}
 
   Task<CallResult> HandleRequest(pb::AdminRequest request);
   StatusReporter& GetReporter() { return reporter_; }

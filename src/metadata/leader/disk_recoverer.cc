@@ -33,6 +33,13 @@ Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_k
         "disk \"{}\" has a usable copy of every segment; nothing was changed", disk.record.name()));
   }
   PETAL_RETURN_IF_ERROR(CheckDetached(disk));
+  if (const auto members = feature_gate_.ListOutdatedMembers(); !members.empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("first upgrade or replace metadata server {}: as the leader, an earlier "
+                    "release would give up "
+                    "data even after this command has failed",
+                    fmt::join(members, ", ")));
+  }
   if (!losses_.HasCommand(id, idempotency_key)) {
     losses_.AddCommand(id, idempotency_key, std::move(indexes));
   }

@@ -8,13 +8,15 @@ namespace petal {
 class DiskRecoverer {
  public:
   DiskRecoverer(LeaderContext& context, const StoreMonitor& monitor, Reconciler& reconciler,
-                MembershipManager& membership, const StatusReporter& reporter)
+                MembershipManager& membership, const StatusReporter& reporter,
+                const FeatureGate& feature_gate)
       : context_(context),
         monitor_(monitor),
         reconciler_(reconciler),
         losses_(reconciler.GetAcceptedLosses()),
         membership_(membership),
-        reporter_(reporter) {}
+        reporter_(reporter),
+        feature_gate_(feature_gate) {}
 
   // The first call for `idempotency_key` decides what is given up. Succeeds once that is due.
   Status AdmitCommand(const DiskState& disk, uint64_t idempotency_key);
@@ -32,6 +34,7 @@ class DiskRecoverer {
   AcceptedLosses& losses_;
   MembershipManager& membership_;
   const StatusReporter& reporter_;
+  const FeatureGate& feature_gate_;
 };
 
 }  // namespace petal

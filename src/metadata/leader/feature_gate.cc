@@ -29,19 +29,25 @@ Status FeatureGate::CheckPeer(const pb::Hello& peer) const {
                   required_level_, peer.name(), peer.feature_level()));
 }
 
+std::set<std::string> FeatureGate::ListOutdatedMembers() const {
+  std::set<std::string> addresses;
+  if (context_.state.feature_level >= target_level_) return addresses;
+  for (const paxos::MemberStatus& member : context_.log.GetLog().ListMembers()) {
+    const auto level = member_levels_.find(member.address);
+    if (level == member_levels_.end() || level->second < target_level_) {
+      addresses.insert(member.address);
+    }
+  }
+  return addresses;
+}
+
 std::set<std::string> FeatureGate::ListBlockingNodes() const {
   const GlobalState& state = context_.state;
-  std::set<std::string> names;
+  std::set<std::string> names = ListOutdatedMembers();
   if (state.feature_level >= target_level_) return names;
   const auto is_outdated = [this](const auto& session) {
     return session.channel->GetPeer().feature_level() < target_level_;
   };
-  for (const paxos::MemberStatus& member : context_.log.GetLog().ListMembers()) {
-    const auto level = member_levels_.find(member.address);
-    if (level == member_levels_.end() || level->second < target_level_) {
-      names.insert(member.address);
-    }
-  }
   for (const auto& [address, session] : servers_.GetSessions()) {
     if (is_outdated(session)) names.insert(session.channel->GetPeer().name());
   }

@@ -25,6 +25,8 @@ class FeatureGate {
   // The nodes that hold the level back, because they run an older release or are not connected.
   // Expelled stores, and absent gateways without disks, do not count.
   std::set<std::string> ListBlockingNodes() const;
+  // The metadata servers that are not known to support the level of this leader.
+  std::set<std::string> ListOutdatedMembers() const;
 
  private:
   Task<> RaiseLevel();

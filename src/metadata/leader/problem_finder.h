@@ -26,6 +26,7 @@ class ProblemFinder {
 
   // Runs every few seconds, so it may visit each store and disk, but not each segment.
   void AddProblems(ProblemSet& problems);
+  const FeatureGate& GetFeatureGate() const { return feature_gate_; }
 
  private:
   void AddMetadataProblems(ProblemSet& problems) const;

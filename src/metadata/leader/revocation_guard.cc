@@ -27,9 +27,18 @@ Status CheckCopiesRemain(const GlobalState& state, ServerSessions& servers,
   const auto is_revoked = [&](const ServerSession& session) {
     return absl::c_linear_search(request.serials(), session.channel->GetPeerSerial());
   };
-  const auto is_remaining_copy = [&](const ReplicaEntry& entry) {
+  const auto is_remaining = [&](const ReplicaEntry& entry) {
     const ServerSession* session = servers.FindSession(entry.store);
-    return entry.IsCurrent() && session != nullptr && !is_revoked(*session);
+    return session != nullptr && !is_revoked(*session);
+  };
+  const auto has_remaining_copy = [&](const SegmentConfig& config) {
+    const auto has_replica = [&](ReplicaState replica_state) {
+      return std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
+        return entry.state == replica_state && is_remaining(entry);
+      });
+    };
+    return has_replica(ReplicaState::kCurrent) ||
+           (has_replica(ReplicaState::kMerging) && has_replica(ReplicaState::kSpare));
   };
   for (const auto& [id, store] : state.stores) {
     const ServerSession* session = servers.FindSession(id);
@@ -40,9 +49,7 @@ Status CheckCopiesRemain(const GlobalState& state, ServerSessions& servers,
             : absl::c_linear_search(request.server_names(), state.GetServerOf(id).name());
     if (!may_be_revoked) continue;
     for (const SegmentId segment : store.segments) {
-      if (std::ranges::any_of(state.FindSegment(segment)->config.replicas, is_remaining_copy)) {
-        continue;
-      }
+      if (has_remaining_copy(state.FindSegment(segment)->config)) continue;
       return absl::FailedPreconditionError(fmt::format(
           "{} uses that credential, and disk {} has no other available copy; wait until health is "
           "ok, or restart it with a new credential, or add --force to let the disk's requests wait",

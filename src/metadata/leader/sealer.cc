@@ -233,8 +233,13 @@ std::optional<SegmentConfig> Sealer::BuildConfig(
 }
 
 bool Sealer::MayFindSpareLater(const SegmentFacts& facts, const SegmentConfig& config) const {
+  const auto may_be_up = [&](const auto& entry) {
+    const StoreExclusions& exclusions = monitor_.GetExclusions(entry.first);
+    return !exclusions.is_known && exclusions.earlier_outage_time == Duration::zero();
+  };
+  const auto& stores = context_.state.stores;
   return config.has_owner && !HasTwoCopiesOfNewWrites(facts, config) &&
-         !monitor_.CheckKnowsAllStores().ok();
+         std::any_of(stores.begin(), stores.end(), may_be_up);
 }
 
 Task<bool> Sealer::WaitForLease(Attempt& attempt, Time lease_end) {

@@ -55,6 +55,13 @@ TEST_F(DeferredMergeTest, RequestsDoNotWaitForTheMerge) {
   ASSERT_OK(ReadEachCopy());
 }
 
+TEST_F(DeferredMergeTest, CredentialOfTheSpareIsNotRevoked) {
+  const auto fields = fmt::format("serials: {}", network_.GetIdentity(spare_->GetName()).serial);
+  EXPECT_EQ(cluster_.CallAdmin("revoke_credentials", fields).status().code(),
+            StatusCode::kFailedPrecondition);
+  ASSERT_OK(ReadDisk());
+}
+
 TEST_F(DeferredMergeTest, SnapshotKeepsAnUnmergedBlockThatIsOverwritten) {
   ASSERT_OK(RunRequest(kWriteLastBlock));
   ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk@before", kReadLastBlock, 100ms));

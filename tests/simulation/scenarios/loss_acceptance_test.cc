@@ -154,5 +154,39 @@ TEST_F(LossAcceptanceTest, RemovedDeviceRestoresABlockWhoseDamageIsFoundLater) {
   ASSERT_OK(ReadDisk());
 }
 
+class RecoveryDuringUpgradeTest : public MirrorScenario {
+ protected:
+  RecoveryDuringUpgradeTest()
+      : MirrorScenario({.cluster = {.max_feature_level = kFeatureLevelV04}}) {}
+
+  void RestartNode(MetadataNode& node) {
+    node.Kill();
+    simulation_.RunFor(2s);
+    node.Start();
+    simulation_.RunFor(2s);
+  }
+};
+
+TEST_F(RecoveryDuringUpgradeTest, IsRefusedWhileAnEarlierReleaseCanBecomeTheLeader) {
+  auto& nodes = cluster_.GetMetadataNodes();
+  MetadataNode& old_node = *cluster_.FindLeader();
+  for (MetadataNode& node : nodes) {
+    if (&node == &old_node) continue;
+    node.SetMaxFeatureLevel(kMaxFeatureLevel);
+    RestartNode(node);
+  }
+  RestartNode(old_node);
+  ASSERT_NE(cluster_.FindLeader(), &old_node);
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
+  left_->Kill();
+  right_->Kill();
+  simulation_.RunFor(10s);
+  EXPECT_THAT(GetMessage(cluster_.CallAdmin("recover_disk", "name: 'disk'").status()),
+              HasSubstr("upgrade or replace metadata server " + old_node.GetAddress()));
+  old_node.SetMaxFeatureLevel(kMaxFeatureLevel);
+  RestartNode(old_node);
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+}
+
 }  // namespace
 }  // namespace petal

@@ -50,6 +50,17 @@ TEST_F(NewLeaderTest, NoWriteHasOneCopyWhileAPossibleSpareHasYetToRegister) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(NewLeaderTest, WritesDoNotWaitForAServerThatTheLastLeaderKnewToBeDown) {
+  for (const MetadataNode& node : cluster_.GetMetadataNodes()) {
+    network_.BlockLink(GetThirdServer().GetName(), node.GetName());
+  }
+  simulation_.RunFor(25s);
+  ASSERT_EQ(GetServerState(GetThirdServer()), "down");
+  ASSERT_NO_FATAL_FAILURE(RestartLeader());
+  right_->Kill();
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 2s));
+}
+
 TEST_F(NewLeaderTest, DeviceWithAnOnlyCopyIsNotRemovedBeforeItsPeerIsKnownToBeDown) {
   right_->Kill();
   left_->Pause();
