@@ -23,7 +23,7 @@ the source's VM is still valid and can be resumed.
 
 **Cost.** That QEMU must be killed, where a reset used to suffice.
 
-**Left.** The guest runs if the destination's gateway restarts before that QEMU is killed. The loss is also missed if
+**Left.** The guest runs if the destination's gateway is down, or restarts before that QEMU is killed. The loss is also missed if
 the source's gateway dies between the last mark and its reply, or if every unmarked queue's used index is 0.
 
 **Test.** `test_guest_does_not_run_if_one_of_its_disks_missed_the_end_of_a_migration`.

@@ -11,7 +11,7 @@ QEMU never sends `GET_VRING_BASE`, and saves the index from before the gateway's
 Moving the used index back would corrupt the ring of one that has seen them.
 
 **Fix.** After a reconnection, the gateway assumes that the guest may be paused until it changes an available ring.
-Meanwhile idle queues carry their stop marks. These suppress kicks, so the rings are polled. If completions stay unread
+Meanwhile the queues carry idle marks, which a destination accepts if no request has followed them. These suppress kicks, so the rings are polled. If completions stay unread
 for 0.5 s, the gateway closes the connection, at which QEMU takes the used index as its own. No mark is set during a
 migration, because a further disconnection would lose the dirty log.
 

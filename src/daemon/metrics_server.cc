@@ -80,13 +80,18 @@ class FamilyBuilder final : public MetricSink {
 FamilyMap CollectFamilies(const MetricsSource& source) {
   auto promise = std::make_shared<std::promise<FamilyMap>>();
   std::future<FamilyMap> result = promise->get_future();
-  source([promise](const MetricsReporter& report) {
+  source([promise = std::move(promise)](const MetricsReporter& report) {
     FamilyBuilder builder;
     report(builder);
     promise->set_value(builder.TakeFamilies());
   });
   const bool is_ready = result.wait_for(kCollectionTimeout) == std::future_status::ready;
-  return is_ready ? result.get() : FamilyMap();
+  try {
+    return is_ready ? result.get() : FamilyMap();
+  } catch (const std::future_error&) {
+    // The stopped thread has dropped the function, and with it the promise.
+    return {};
+  }
 }
 
 std::string FormatMetrics(const std::vector<MetricsSource>& sources) {

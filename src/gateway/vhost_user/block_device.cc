@@ -42,12 +42,14 @@ void BlockDevice::StartQueue(const Virtqueue::Config& config,
       queues_[index] = {index, config.base, std::make_unique<Virtqueue>(memory_, config, inflight)};
   StatusOr<Virtqueue::Origin> origin = queue.ring->Start();
   if (origin.ok()) {
-    origin_.was_migrated |= origin->was_migrated;
-    origin_.lacks_stop |= origin->lacks_stop;
+    origin_.lacks_mark |= origin->lacks_mark;
+    origin_.has_idle_mark |= origin->has_idle_mark;
+    origin_.has_requests |= origin->has_requests;
   }
   // QEMU 7.2 completes a migration even if the source's back end has died. It then loses the last
   // dirty pages, and the source executes the unfinished requests when its back end returns.
-  if (origin_.was_migrated && origin_.lacks_stop) {
+  // Requests behind a stop mark come from the destination.
+  if (origin_.lacks_mark || (origin_.has_idle_mark && origin_.has_requests)) {
     origin = absl::DataLossError(
         "the VM was migrated or saved without a complete stop, so its state is incomplete");
   }
@@ -76,7 +78,7 @@ void BlockDevice::CheckForPausedGuest() {
   if (!IsIdle()) return;
   // A disconnection would lose the dirty log, and a mark would then vouch for incomplete memory.
   if (!memory_.HasLog()) {
-    for (const auto& [index, queue] : queues_) queue.ring->Stop();
+    for (const auto& [index, queue] : queues_) queue.ring->MarkIdle();
   }
   if (has_ring(&Virtqueue::HasCompletedSinceStart) && ++idle_poll_count_ == kPausedPollCount) {
     delegate_.OnBaseOutdated();

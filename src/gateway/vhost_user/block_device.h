@@ -54,7 +54,7 @@ class BlockDevice {
 
   // Call it when a front end starts the device after a reconnection. QEMU does that even for a
   // paused VM, which it then saves without stopping the device. So until the guest shows that it
-  // runs, the idle queues carry their stop marks, and are polled.
+  // runs, the queues carry idle marks, and are polled.
   void WatchForPausedGuest();
 
   // Looks for new requests in a started queue.

@@ -61,8 +61,8 @@ Status Connection::CheckServing() const {
   }
   if (device_.GetFailure().ok()) return absl::OkStatus();
   const char* remedy = absl::IsDataLoss(device_.GetFailure())
-                           ? "; kill this QEMU, and then resume the VM on the source, or kill the "
-                             "source's QEMU and boot the VM again"
+                           ? "; kill this QEMU. If the guest has never run in it, resume the "
+                             "source; otherwise kill the source's QEMU too, and boot the VM"
                            : "; reset the VM";
   return absl::UnavailableError(GetMessage(device_.GetFailure()) + remedy);
 }

@@ -14,6 +14,7 @@ namespace {
 // Without VIRTIO_RING_F_EVENT_IDX that field need not exist, and the mark is
 // VRING_USED_F_NO_NOTIFY.
 constexpr uint16_t kStoppedEventDistance = 0x8000;
+constexpr uint16_t kIdleEventDistance = 0x8001;
 
 }  // namespace
 
@@ -32,33 +33,41 @@ StatusOr<Virtqueue::Origin> Virtqueue::Start() {
       return absl::InvalidArgumentError(
           fmt::format("the base {} differs from the used index {}", config_.base, used_index_));
     }
-    origin.was_migrated = used_index_ != 0;
-    origin.lacks_stop =
-        (used_index_ != 0 && !HasStopMark()) || available_.GetIndex().load() != used_index_;
-    if (origin.was_migrated && origin.lacks_stop) return origin;
+    // A VM that was saved under 0.4.0 has the mark in the event index, whatever its features.
+    const auto distance = static_cast<uint16_t>(used_.GetEventIndex().load() - used_index_);
+    const bool has_stop_mark =
+        distance == kStoppedEventDistance || used_.GetFlags().load() == VRING_USED_F_NO_NOTIFY;
+    origin.has_idle_mark =
+        config_.uses_event_index && used_index_ != 0 && distance == kIdleEventDistance;
+    origin.lacks_mark = used_index_ != 0 && !has_stop_mark && !origin.has_idle_mark;
+    origin.has_requests = available_.GetIndex().load() != used_index_;
+    if (origin.lacks_mark) return origin;
     next_available_ = used_index_;
     if (inflight_) inflight_->Initialize(used_index_);
   }
-  ClearStopMark();
+  ClearMark();
   return origin;
 }
 
+// Start needs no mark at the used index 0, at which zeroed memory would look intact.
+bool Virtqueue::CanSetMark() const {
+  return next_available_ == used_index_ && used_index_ != 0 && IsUsedRingIntact();
+}
+
 void Virtqueue::Stop() {
-  // Start needs no mark at the used index 0, at which zeroed memory would look intact.
-  if (next_available_ != used_index_ || used_index_ == 0 || !IsUsedRingIntact()) return;
-  has_set_stop_mark_ = true;
+  if (!CanSetMark()) return;
   SetUsedFlags(VRING_USED_F_NO_NOTIFY);
   SetEventIndex(used_index_ + kStoppedEventDistance);
 }
 
-bool Virtqueue::HasStopMark() const {
-  // A VM that was saved under 0.4.0 has the mark in the event index, whatever its features.
-  const auto distance = static_cast<uint16_t>(used_.GetEventIndex().load() - used_index_);
-  return distance == kStoppedEventDistance || used_.GetFlags().load() == VRING_USED_F_NO_NOTIFY;
+void Virtqueue::MarkIdle() {
+  if (!CanSetMark()) return;
+  has_set_idle_mark_ = true;
+  SetEventIndex(used_index_ + kIdleEventDistance);
 }
 
-void Virtqueue::ClearStopMark() {
-  has_set_stop_mark_ = false;
+void Virtqueue::ClearMark() {
+  has_set_idle_mark_ = false;
   SetUsedFlags(0);
   SetEventIndex(next_available_);
 }
@@ -102,7 +111,7 @@ StatusOr<bool> Virtqueue::PopChain(DescriptorChain& chain) {
 
 StatusOr<std::optional<uint16_t>> Virtqueue::PopHead() {
   if (!IsUsedRingIntact()) return absl::InvalidArgumentError("the guest overwrote the used ring");
-  if (has_set_stop_mark_) ClearStopMark();
+  if (has_set_idle_mark_) ClearMark();
   if (!recovered_heads_.empty()) {
     const uint16_t head = recovered_heads_.front();
     recovered_heads_.pop_front();

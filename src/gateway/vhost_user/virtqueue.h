@@ -34,10 +34,10 @@ class Virtqueue {
 
   // What Start finds in rings that no InflightTable describes.
   struct Origin {
-    // The rings were in use before a migration or a save.
-    bool was_migrated = false;
-    // They have no stop mark, or requests that the stop did not complete.
-    bool lacks_stop = false;
+    // The rings were in use before a migration or a save, and have neither mark.
+    bool lacks_mark = false;
+    bool has_idle_mark = false;
+    bool has_requests = false;
   };
 
   // `config.size` is a power of two, at most kMaxQueueSize. `memory` must outlive the queue.
@@ -47,9 +47,12 @@ class Virtqueue {
   // Resumes where the previous back end stopped or crashed. After an error, destroy the queue.
   StatusOr<Origin> Start();
 
-  // If no request is in flight, records that in guest memory. While this stop mark is set, the
-  // guest sends no kicks. PopChain clears it.
+  // If no request is in flight, records that in guest memory. Destroy the queue next.
   void Stop();
+
+  // As Stop, for a queue that stays started. While this idle mark is set, the guest sends no kicks.
+  // PopChain clears it. It needs the event index.
+  void MarkIdle();
 
   // Whether the guest has changed the available ring since Start, which a paused one cannot.
   bool HasDriverActivity() const;
@@ -83,8 +86,8 @@ class Virtqueue {
   Status ReadChain(DescriptorChain& chain) const;
   // False if the guest has reused the ring's memory without a reset, as kexec does.
   bool IsUsedRingIntact() const { return used_.GetIndex().load() == used_index_; }
-  bool HasStopMark() const;
-  void ClearStopMark();
+  bool CanSetMark() const;
+  void ClearMark();
   std::array<uint16_t, 3> ReadDriverFields() const;
   void SetUsedFlags(uint16_t flags);
   void SetEventIndex(uint16_t index);
@@ -105,7 +108,7 @@ class Virtqueue {
   uint16_t notified_index_ = 0;
   uint16_t initial_used_index_ = 0;
   std::array<uint16_t, 3> initial_driver_fields_{};
-  bool has_set_stop_mark_ = false;
+  bool has_set_idle_mark_ = false;
 };
 
 }  // namespace petal::vhost_user

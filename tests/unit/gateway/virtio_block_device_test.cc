@@ -293,11 +293,13 @@ TEST_F(VirtioBlockDeviceTest, RequestWithoutAKickEndsTheWatchForAPausedGuest) {
   }
 }
 
-TEST_F(VirtioBlockDeviceTest, DestinationRefusesARequestThatFollowedTheStopMark) {
+TEST_F(VirtioBlockDeviceTest, DestinationRefusesARequestThatFollowedTheIdleMark) {
   for (const uint32_t queue : {0, 1}) {
     ResetDevice();
     ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
-    StopQueues();
+    guest.StartDevice();
+    guest.device->WatchForPausedGuest();
+    simulation.RunFor(1s);
     guest.PrepareRequest(0, VIRTIO_BLK_T_OUT, 0, kData, queue);
     guest.PublishRequest(0, queue);
     guest.ClearInflightTables();
@@ -306,6 +308,16 @@ TEST_F(VirtioBlockDeviceTest, DestinationRefusesARequestThatFollowedTheStopMark)
     EXPECT_TRUE(absl::IsDataLoss(guest.device->GetFailure()));
     EXPECT_EQ(disk.write_count, 0);
   }
+}
+
+TEST_F(VirtioBlockDeviceTest, DestinationServesARequestThatPrecedesItsStart) {
+  ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
+  StopQueues();
+  guest.PublishRequest(0);
+  guest.ClearInflightTables();
+  guest.StartDevice();
+  simulation.RunFor(1s);
+  EXPECT_THAT(ListUsedHeads(), ElementsAre(0, 0));
 }
 
 TEST_F(VirtioBlockDeviceTest, ReconnectionDuringAMigrationSetsNoStopMark) {
