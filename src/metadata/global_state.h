@@ -81,6 +81,7 @@ struct StoreBoot {
   uint32_t address_index = 0;
   Epoch incarnation = 0;
   Epoch trusted_since = 0;
+  Epoch move_epoch = 0;
 };
 
 using PlacementEdit = absl::FunctionRef<void(PlacementInput&)>;

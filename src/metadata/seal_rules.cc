@@ -22,8 +22,15 @@ bool IsInEveryWriteSet(const ReplicaEntry& entry, const ReplicaReport& report) {
 }
 
 // Its registration has shown no rollback since it entered its state.
-bool IsTrusted(const SegmentFacts& facts, const ReplicaEntry& entry) {
-  return entry.incarnation >= facts.get_store(entry.store).trusted_since;
+bool IsTrusted(const SegmentFacts& facts, const SealEvidence& evidence, const ReplicaEntry& entry) {
+  const StoreFacts store = facts.get_store(entry.store);
+  // A store at a new address may be a copy without the writes since its original's last heartbeat.
+  const auto is_unreported = [&](const ReplicaEntry& member) {
+    return member.IsInWriteSet() && FindReport(evidence, member.store) == nullptr;
+  };
+  return entry.incarnation >= store.trusted_since &&
+         (entry.incarnation >= store.move_epoch ||
+          std::ranges::none_of(facts.segment.config.replicas, is_unreported));
 }
 
 // The survivor of a planned bypass may have been dead already, and the owner too. Every write set
@@ -33,14 +40,14 @@ std::optional<Requirement> FindJointRequirement(const SegmentFacts& facts,
   const SegmentConfig& config = facts.segment.config;
   for (const ReplicaReport& bypassed : evidence.reports) {
     const ReplicaEntry& old_member = *config.FindReplica(bypassed.store);
-    if (old_member.IsInWriteSet() || old_member.join_epoch == 0 || !IsTrusted(facts, old_member) ||
-        bypassed.progress.last < watermark) {
+    if (old_member.IsInWriteSet() || old_member.join_epoch == 0 ||
+        !IsTrusted(facts, evidence, old_member) || bypassed.progress.last < watermark) {
       continue;
     }
     for (const ReplicaReport& joined : evidence.reports) {
       const ReplicaEntry& new_member = *config.FindReplica(joined.store);
       if (new_member.IsInWriteSet() && new_member.join_epoch == old_member.join_epoch &&
-          IsTrusted(facts, new_member)) {
+          IsTrusted(facts, evidence, new_member)) {
         MarkCovered("metadata.joint_witnesses");
         return Requirement{.version = std::max(bypassed.progress.last, joined.progress.last),
                            .lease_end = std::max(bypassed.lease_end, joined.lease_end)};
@@ -123,7 +130,8 @@ std::optional<Requirement> FindRequirement(const SegmentFacts& facts,
   Time lease_end = Time::max();
   for (const ReplicaReport& report : evidence.reports) {
     const ReplicaEntry& entry = *config.FindReplica(report.store);
-    const bool is_trusted = IsTrusted(facts, entry) && report.progress.last >= highest_watermark;
+    const bool is_trusted =
+        IsTrusted(facts, evidence, entry) && report.progress.last >= highest_watermark;
     if (!is_trusted || !IsInEveryWriteSet(entry, report)) continue;
     lease_end = std::min(lease_end, report.lease_end);
     const Requirement bound{report.progress.last, report.incarnation == entry.incarnation};

@@ -22,6 +22,7 @@ struct StoreFacts {
   ServerId server = 0;
   Epoch incarnation = 0;
   Epoch trusted_since = 0;
+  Epoch move_epoch = 0;
   Liveness liveness = Liveness::kUnknown;
   // It works, but is to stay out of the write set unless the segment cannot do without it.
   bool is_avoided = false;

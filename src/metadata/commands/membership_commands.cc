@@ -39,6 +39,9 @@ void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std
       state.AddEvent(fmt::format("device {} of {} returned with older data than it acknowledged",
                                  store.label(), server.name()));
     }
+    if (record.address() != address && state.feature_level >= kFeatureLevelV05) {
+      record.set_move_epoch(state.epoch);
+    }
     record.add_earlier_boot_ids(record.boot_id());
     state.earlier_repair_bytes += record.repair_bytes();
   } else {

@@ -83,6 +83,7 @@ StoreFacts StoreMonitor::GetFacts(StoreId store) const {
   StoreFacts facts{.server = boot.server,
                    .incarnation = boot.incarnation,
                    .trusted_since = boot.trusted_since,
+                   .move_epoch = boot.move_epoch,
                    .liveness = exclusions.is_known ? Liveness::kUp : Liveness::kUnknown};
   if (exclusions.rows.empty()) return facts;
   if (exclusions.FindOutage() != nullptr) facts.liveness = Liveness::kDown;

@@ -110,6 +110,25 @@ TEST_F(DuplicateServerTest, DevicesMoveToAnotherAddressAtOnce) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(DuplicateServerTest, CopyWithoutTheLastWritesIsNoWitness) {
+  cluster_.PartitionFromMetadata(original_);
+  cluster_.PartitionFromMetadata(GetGateway(0));
+  ASSERT_OK(WriteDisk());
+  original_.Pause();
+  network_.ResetConnections("gateway-0");
+  network_.ResetConnections(original_.GetName());
+  GetGateway(0).Kill();
+  for (size_t index = 1; index < 4; ++index) GetStorage(index).Kill();
+  network_.Heal();
+  simulation_.RunFor(20s);
+  GetGateway(0).Start();
+  copy_.Start();
+  simulation_.RunFor(20s);
+  ASSERT_EQ(DescribeDevices(), copy_.GetAddress() + " up");
+  for (size_t index = 1; index < 4; ++index) GetStorage(index).Start();
+  ASSERT_OK(ReadDisk());
+}
+
 TEST_F(DuplicateServerTest, DisplacedServerReturnsAfterAnExactCopyStops) {
   original_.Pause();
   copy_.Start();

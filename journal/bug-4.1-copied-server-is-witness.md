@@ -1,0 +1,29 @@
+# 4.1: a copy of a storage server counted as a witness
+
+Found by a developer (a model) in unreleased work, and reproduced in the simulator.
+
+## How it showed
+
+A server was paused, and its peer and the gateway died. A copy of it started at another address, without the writes
+since the last heartbeat. It became current, and those writes were lost although the peer returned.
+
+## Cause
+
+A copy that is as new as the last recorded commit counter looks like a move.
+
+## Fix
+
+The state records when a store changed its address. For states from before that, it is a witness only once the whole
+write set has reported. The owner is still one.
+
+A copy of the only member of a write set remains indistinguishable from a move off a dead machine. A copy also still
+takes over the name until it is stopped.
+
+## Cost
+
+A field in the store record, at feature level 2. A segment waits if one replica has moved while the other and the owner
+are lost.
+
+## Tests
+
+`DuplicateServerTest.CopyWithoutTheLastWritesIsNoWitness`.
