@@ -60,8 +60,11 @@ def test_full_cluster_serves_overwrites_and_remirrors_after_the_loss_of_a_server
 
 
 def test_timeout_ends_the_wait_for_copies_that_have_no_target(cluster):
-    write_pattern(cluster.create_attached_disk("disk", "1G"), seed=1)
+    uri = cluster.create_attached_disk("disk", "1G")
     cluster.stop_node("storage-1")
+    # With data, a drain to one server would be refused.
+    cluster.run("server", "drain", "storage-0", "--no-wait")
+    write_pattern(uri, seed=1)
     for command in ("drain", "remove"):
         result = run_process(PETAL_BINARY, "--config", cluster.config_path, "server", command,
                              "storage-0", "--timeout", "1s")
