@@ -38,7 +38,7 @@ Task<> PrewriteDevice(DeviceIo io, ByteSpan data) {
 
 StoreDriver::StoreDriver(const std::string& directory, uint64_t device_size, DataMode mode,
                          BlockStoreOptions options)
-    : mode_(mode), options_(options) {
+    : mode_(mode), options_(std::move(options)) {
   const MutableByteSpan data = data_.GetBlocks(0, data_.GetBlockCount());
   FillWithRandomBytes(data);
   const std::string path = fmt::format("{}/block-store-bench-{}", directory, getpid());
