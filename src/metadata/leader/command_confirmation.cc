@@ -10,6 +10,8 @@ namespace {
 
 // The first answer suffices, so slow or silent servers delay no command.
 constexpr size_t kMaxAskedServerCount = 4;
+// A client abandons a connection only after at least this much silence.
+constexpr Duration kClientTimeout = 1s;
 
 // Returns the name of the disk that `request` changes, "" if it changes another part of the global
 // state, and nothing if it needs no confirmation.
@@ -79,11 +81,15 @@ Future<bool> RequestConfirmation(LeaderContext& context, ServerSessions& session
 }  // namespace
 
 Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor& monitor,
-                                     ServerSessions& sessions, pb::AdminRequest request,
-                                     Task<CallResult> handler) {
+                                     ServerSessions& sessions, std::shared_ptr<Channel> client,
+                                     pb::AdminRequest request, Task<CallResult> handler) {
   const GlobalState& state = context.state;
   const std::optional<std::string> disk_name = GetChangedDiskName(request);
   if (!disk_name) co_return co_await handler;
+  const CallResult answer = co_await client->Call(
+      MakePing(), context.node.GetTiming().ScaleLeaderTimeout(kClientTimeout));
+  if (!answer.ok())
+    co_return absl::UnavailableError("the request was delayed, and is not executed");
   std::vector<StoreId> candidates = ListDiskStores(state, *disk_name);
   CallResult result = co_await handler;
   if (!result.ok()) co_return result;

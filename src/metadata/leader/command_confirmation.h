@@ -7,8 +7,9 @@ namespace petal {
 // Runs `handler`, which executes `request`. If the request changes the global state, its success is
 // withheld until a store confirms it, preferably one of the affected disk. That store has durably
 // applied the change, so a metadata recovery keeps it, and no recovery has replaced this group.
+// Such a request runs only if `client` still answers, and so has not abandoned this attempt.
 Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor& monitor,
-                                     ServerSessions& sessions, pb::AdminRequest request,
-                                     Task<CallResult> handler);
+                                     ServerSessions& sessions, std::shared_ptr<Channel> client,
+                                     pb::AdminRequest request, Task<CallResult> handler);
 
 }  // namespace petal
