@@ -15,13 +15,20 @@ racing gateways at least one sees the other. It then withdraws its claim and tri
 Small claims skip that round trip. Each reply states an allowance, which is 5% of the device divided among the connected
 gateways. All allowances fit above the 90% limit, however outdated the replies are.
 
+The first version reserved a request's whole length if that fitted. An independent tester (a model) showed that a long
+overwrite then made other writes fail in a half empty cluster. Only new blocks are reserved now; see
+`RefusedZerosTest.LongOverwriteLeavesTheFreeSpaceToOthers`.
+
 Rejected: undoing a partial write needs the old data, and space for it. Waiting for space would block the trims that
 overlap the write, and every snapshot.
 
 **What remains.** Repair does not count reservations, and older levels have none. A write that then finds every replica
 physically full may have changed blocks. NBD now reports that as `EIO`, whose outcome is unspecified, and not as `ENOSPC`.
 
-**Cost.** One round trip for a write that exceeds the allowance, or that needs new space on a nearly full device. Two
+**Cost.** An extent query on each of its segments and one more round trip, for a write that exceeds the allowance, or that needs new space on a nearly full device. Two
 optional payloads and six reply flags in the data protocol.
 
-**Test.** `SpaceReservationTest`, with 2 and 12 gateways. `SpaceRaceTest` still covers the withdrawal, at level 1.
+**Test.** `SpaceReservationTest`, with 2 and 12 gateways. `SpaceRaceTest` runs at both levels.
+
+At level 2, seeds no longer reach the marks `storage.out_of_space` and `client.withdraw_write`. The fix first dropped them
+from `simulator_seeds`, which a review found weaker. `simulator_seeds_level_1` now requires them of the same seeds.

@@ -9,6 +9,6 @@
 **Fix.** It is a lower bound. Larger claims use the exact space in the answer to a [reservation](bug-w23-race-for-space.md).
 Below feature level 2, they wait until the gateway's earlier claims have shrunk.
 
-**Cost.** Beside more than 1 GiB of claims on a device, a gateway's writes to it take one more round trip.
+**Cost.** Beside more than 1 GiB of claims on a device, a gateway's writes to it need a reservation.
 
 **Test.** `LargeDriveClaimTest`.

@@ -192,7 +192,8 @@ Task<Status> SpaceChecker::ClaimSpace(Request& request) {
     // The answer to a reservation has the exact space.
     const bool is_fitting =
         std::ranges::all_of(claims, reserves ? MayFitWithOthers : FitsWithOthers);
-    if ((!is_fitting || backoff != Duration::zero()) && !std::exchange(has_listed_extents, true)) {
+    // A reservation for blocks that are only replaced would make other writes fail.
+    if ((!is_fitting || reserves) && !std::exchange(has_listed_extents, true)) {
       for (Part& part : parts) PETAL_CO_RETURN_IF_ERROR(co_await CountNewBlocks(request, part));
       continue;
     }
@@ -205,7 +206,7 @@ Task<Status> SpaceChecker::ClaimSpace(Request& request) {
     } else if (is_fitting) {
       const bool is_reserved = co_await TryReserve(request, parts, claims);
       if (is_reserved) co_return absl::OkStatus();
-      if (is_overdue && has_listed_extents) break;
+      if (is_overdue) break;
       // Racing gateways may all have failed, and must not try again at the same time.
       backoff = std::clamp(2 * backoff, kPollInterval, kMaxBackoff);
       co_await Sleep(loop, Duration(loop.GetRandom() % backoff.count()));

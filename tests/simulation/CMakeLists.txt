@@ -44,4 +44,7 @@ add_test(NAME simulator_seeds COMMAND petal_simulator --seeds 1-100 --require-ma
          client.reservation_refused metadata.early_evacuation
          space.overwritten_during_failure space.remirrored_when_full
          metadata.move_slots metadata.rejoin_delayed repair.delta_resumed)
+# Without reservations, gateways that race for space fill the drives.
+add_test(NAME simulator_seeds_level_1 COMMAND petal_simulator --seeds 1-100 --feature-level 1
+         --require-marks storage.out_of_space client.withdraw_write)
 add_test(NAME simulator_replay COMMAND petal_simulator --seeds 101-108 --check-replay)

@@ -16,14 +16,16 @@ struct Options {
   uint64_t first_seed = 1;
   uint64_t last_seed = 1;
   size_t job_count = std::max(1U, std::thread::hardware_concurrency());
+  FeatureLevel feature_level = kMaxFeatureLevel;
   bool check_replay = false;
   std::vector<std::string> required_marks;
 };
 
 int RunSeeds(const Options& options) {
   const auto run_seed = [&](uint64_t seed) {
-    SeedResult result = RunSeed(seed);
-    if (options.check_replay && RunSeed(seed) != result) result.failure = "the replay differs";
+    SeedResult result = RunSeed(seed, options.feature_level);
+    if (options.check_replay && RunSeed(seed, options.feature_level) != result)
+      result.failure = "the replay differs";
     return result;
   };
   std::map<std::string, uint64_t> counts;
@@ -65,6 +67,8 @@ int main(int argc, char** argv) {
       ->expected(1, 2)
       ->required();
   app.add_option("--jobs", options.job_count, "Seeds to run at a time")->check(CLI::PositiveNumber);
+  app.add_option("--feature-level", options.feature_level, "The highest level of the nodes")
+      ->check(CLI::Range(petal::kFeatureLevelV04, petal::kMaxFeatureLevel));
   app.add_flag("-v,--verbose", verbosity, "Print the nodes' logs; twice, every request too");
   app.add_flag("--check-replay", options.check_replay, "Run each seed twice and compare the runs");
   app.add_option("--require-marks", options.required_marks, "Fail unless these marks are reached");

@@ -56,7 +56,8 @@ bool ReplyStream::UpdateOpenTime() {
 Requester::State ReplyStream::CheckOpenSince(Time time) {
   if (open_time_ < time && !UpdateOpenTime()) return State::kClosed;
   if (open_time_ >= time) return State::kOpen;
-  if (outputs_.empty() || outputs_.back().time < time) {
+  // A reply has few bytes for probes, so only one is outstanding.
+  if (outputs_.empty() || (!HasStartedReply() && outputs_.back().time < time)) {
     if (probe_count_ == common_prefix_.size()) return State::kClosed;
     Send(common_prefix_.subspan(probe_count_++, 1));
   }

@@ -166,6 +166,18 @@ TEST_F(RefusedZerosTest, OverwriteKeepsItsSpaceFromAnotherDisk) { OverwriteAcros
 
 TEST_F(RefusedZerosTest, OverwriteKeepsItsSpaceFromAnotherGateway) { OverwriteAcrossASnapshot(1); }
 
+TEST_F(RefusedZerosTest, LongOverwriteLeavesTheFreeSpaceToOthers) {
+  constexpr DiskRequest kZeros{RequestKind::kWriteAllocatedZeroes, 0, 20 * kMiB};
+  CreateFiller(1);
+  ResizeDisk(kZeros.length);
+  ASSERT_OK(RunRequest(kZeros));
+  SetDriveLatency(1s);
+  const Result result = StartRequest(0, "disk", kZeros);
+  simulation_.RunFor(20ms);
+  ASSERT_OK(RunFillerRequest(1, {RequestKind::kWriteAllocatedZeroes, 0, 20 * kMiB}));
+  EXPECT_EQ(WaitForResult(result), StatusCode::kOk);
+}
+
 class LargeDriveClaimTest : public RefusedWriteTest {
  protected:
   LargeDriveClaimTest() : RefusedWriteTest(6 * kGiB) {}

@@ -8,8 +8,9 @@ namespace {
 using testing::Each;
 
 // Two servers, of which storage-0 has a drive of 8 MiB. Gateway i has the empty disk "filler-i".
-// Their feature level has no reservations, so gateways can admit more than a drive holds.
-class SpaceRaceTest : public MirrorScenario {
+// The parameter is the feature level. Without reservations, gateways can admit more than a drive
+// holds.
+class SpaceRaceTest : public MirrorScenario, public testing::WithParamInterface<FeatureLevel> {
  protected:
   static constexpr uint64_t kFillerSize = 8 * kMiB;
   // One such write fits on the small drive, and two exceed its capacity.
@@ -19,8 +20,9 @@ class SpaceRaceTest : public MirrorScenario {
       : MirrorScenario({.storage_count = 2,
                         .drive_size = second_drive_size,
                         .first_drive_size = 8 * kMiB,
-                        .cluster = {.max_feature_level = kFeatureLevelV04}}) {}
+                        .cluster = {.max_feature_level = GetParam()}}) {}
 
+  static bool HasReservations() { return GetParam() >= kFeatureLevelV05; }
   static std::string GetFillerName(size_t index) { return fmt::format("filler-{}", index); }
 
   void SetUp() override {
@@ -51,12 +53,22 @@ class SpaceRaceTest : public MirrorScenario {
     EXPECT_TRUE(simulation_.RunUntil([&] { return results->size() == 2; }, timeout));
     return *results;
   }
+
+  void ExpectOneRefusal() {
+    EXPECT_THAT(RunRace(3s),
+                testing::UnorderedElementsAre(StatusCode::kOk, StatusCode::kResourceExhausted));
+    EXPECT_FALSE(HasReached("storage.out_of_space"));
+  }
 };
 
-TEST_F(SpaceRaceTest, WriteThatNoReplicaCanStoreFailsAndBlocksNoOther) {
-  cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
-  EXPECT_THAT(RunRace(3s), testing::Contains(StatusCode::kFailedPrecondition));
-  EXPECT_TRUE(HasReached("client.withdraw_write"));
+TEST_P(SpaceRaceTest, WriteThatNoReplicaCanStoreFailsAndBlocksNoOther) {
+  if (HasReservations()) {
+    ExpectOneRefusal();
+  } else {
+    cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
+    EXPECT_THAT(RunRace(3s), testing::Contains(StatusCode::kFailedPrecondition));
+    EXPECT_TRUE(HasReached("client.withdraw_write"));
+  }
   ASSERT_OK(WriteDisk());
   for (const size_t index : {0, 1}) {
     ASSERT_OK(RunFillerRequest(index, {RequestKind::kRead, 0, kFillerSize}));
@@ -65,7 +77,7 @@ TEST_F(SpaceRaceTest, WriteThatNoReplicaCanStoreFailsAndBlocksNoOther) {
   for (const size_t index : {0, 1}) ASSERT_OK(ReadEachCopy(index, GetFillerName(index)));
 }
 
-TEST_F(SpaceRaceTest, ZeroingPartOfASharedBlockNeedsSpace) {
+TEST_P(SpaceRaceTest, ZeroingPartOfASharedBlockNeedsSpace) {
   ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, kBlockSize}));
   ASSERT_OK(CreateSnapshot("full"));
   DiskRequest write{RequestKind::kWrite};
@@ -82,22 +94,31 @@ class OneSmallDriveTest : public SpaceRaceTest {
   OneSmallDriveTest() : SpaceRaceTest(64 * kMiB) {}
 };
 
-TEST_F(OneSmallDriveTest, WriteThatOnlyOneReplicaCouldStoreIsRefused) {
+TEST_P(OneSmallDriveTest, WriteThatOnlyOneReplicaCouldStoreIsRefused) {
   EXPECT_EQ(RunFillerRequest(0, {RequestKind::kWrite, 0, kFillerSize}).code(),
             StatusCode::kResourceExhausted);
   EXPECT_FALSE(HasReached("storage.out_of_space"));
   ASSERT_OK(ReadEachCopy(0, GetFillerName(0)));
 }
 
-TEST_F(OneSmallDriveTest, WriteThatOneReplicaCommittedSucceedsWhenTheOtherIsFull) {
-  EXPECT_THAT(RunRace(SimulatedCluster::kRequestTimeout), Each(StatusCode::kOk));
-  EXPECT_TRUE(HasReached("storage.out_of_space"));
+TEST_P(OneSmallDriveTest, WriteThatOneReplicaCommittedSucceedsWhenTheOtherIsFull) {
+  if (HasReservations()) {
+    ExpectOneRefusal();
+  } else {
+    EXPECT_THAT(RunRace(SimulatedCluster::kRequestTimeout), Each(StatusCode::kOk));
+    EXPECT_TRUE(HasReached("storage.out_of_space"));
+  }
   for (const size_t index : {0, 1}) {
     ASSERT_OK(RunFillerRequest(index, {RequestKind::kRead, 0, kFillerSize}));
     ASSERT_OK(RunFillerRequest(index, {RequestKind::kWriteZeroes, kMiB, kFillerSize - kMiB}));
   }
   for (const size_t index : {0, 1}) ASSERT_OK(ReadEachCopy(index, GetFillerName(index)));
 }
+
+INSTANTIATE_TEST_SUITE_P(Levels, SpaceRaceTest,
+                         testing::Values(kFeatureLevelV04, kMaxFeatureLevel));
+INSTANTIATE_TEST_SUITE_P(Levels, OneSmallDriveTest,
+                         testing::Values(kFeatureLevelV04, kMaxFeatureLevel));
 
 }  // namespace
 }  // namespace petal

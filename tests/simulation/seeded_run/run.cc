@@ -19,10 +19,10 @@ bool HasSlowDrive(const StorageNode& node) {
 
 }  // namespace
 
-Run::Run(uint64_t seed)
+Run::Run(uint64_t seed, FeatureLevel feature_level)
     : simulation(seed),
       random(simulation.GetRandom()),
-      config(RunConfig::Draw(random)),
+      config(RunConfig::Draw(random, feature_level)),
       cluster(simulation, config.cluster),
       io_workload(simulation, cluster),
       admin_workload(simulation, cluster),

@@ -19,7 +19,7 @@ struct Run {
   // The longest wait that any promise allows is 5 s, for the silent owner of a shared disk.
   static constexpr Duration kStallBound = 6s;
 
-  explicit Run(uint64_t seed);
+  Run(uint64_t seed, FeatureLevel feature_level);
 
   // Starts both workloads, and returns when requests are likely to be in flight.
   void StartLoad();

@@ -4,12 +4,13 @@
 
 namespace petal {
 
-RunConfig RunConfig::Draw(Random& random) {
+RunConfig RunConfig::Draw(Random& random, FeatureLevel feature_level) {
   RunConfig config;
   config.has_small_drives = random.DrawChance(0.12);
   config.episode_count = random.DrawBetween(2, 8);
 
   ClusterConfig& cluster = config.cluster;
+  cluster.cluster.max_feature_level = feature_level;
   cluster.metadata_count = random.DrawOneOf({1, 3, 3, 3, 5});
   cluster.storage_count = random.DrawOneOf({2, 3, 3, 3, 4, 4, 5, 6, 7, 8});
   cluster.gateway_count = random.DrawBetween(1, 3);

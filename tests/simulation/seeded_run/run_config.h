@@ -17,7 +17,7 @@ struct RunConfig {
   bool has_large_device_log_share = false;
   size_t episode_count = 0;
 
-  static RunConfig Draw(Random& random);
+  static RunConfig Draw(Random& random, FeatureLevel feature_level);
   std::string Describe() const;
 };
 

@@ -133,9 +133,9 @@ std::string RunEpisodes(Run& run) {
 
 }  // namespace
 
-SeedResult RunSeed(uint64_t seed) {
+SeedResult RunSeed(uint64_t seed, FeatureLevel feature_level) {
   GetCoverageCounts().clear();
-  Run run(seed);
+  Run run(seed, feature_level);
   spdlog::info("seed {}: {}", seed, run.config.Describe());
   SeedResult result{.failure = RunEpisodes(run)};
   if (const Status safety = run.cluster.CheckSafety(); !safety.ok()) {

@@ -4,6 +4,8 @@
 #include <map>
 #include <string>
 
+#include "protocol/feature_level.h"
+
 namespace petal {
 
 struct SeedResult {
@@ -15,6 +17,6 @@ struct SeedResult {
 };
 
 // Runs the cluster, workload and faults that `seed` determines, and checks every promise.
-SeedResult RunSeed(uint64_t seed);
+SeedResult RunSeed(uint64_t seed, FeatureLevel feature_level = kMaxFeatureLevel);
 
 }  // namespace petal
