@@ -37,8 +37,12 @@ Three changes keep evidence that was discarded. Without the last, 10 of 960 mode
 - A full copy raises the horizon at its end, not at its start, so the writes of an earlier run stay logged. The Spin model does the same.
 - A repair in the change log names its lowest layer.
 
+The tester of this fix (a model) was refused in 5 of 16 runs after a crash during a full copy, whose cursor was stored one commit after its records.
+The cursor now follows them at once (`CopyCursorTest`).
+
 ## What is still refused
 
+A commit that reaches its size limit can still separate those two. A salvage that was interrupted within a block can leave it in doubt.
 A replica with stale records, or with two runs, has overflowed its change log, and another replica that stopped earlier differs from it.
 Storing the end of each run in `Gap` would shrink that case, and needs a new device format.
 

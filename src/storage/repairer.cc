@@ -209,6 +209,18 @@ void Repairer::SetDeltaCursor(uint64_t block) {
   });
 }
 
+void Repairer::AdvanceCopyCursor(uint64_t block) {
+  if (replica_.GetProgress().gap->copy_cursor == block) return;
+  UpdateProgress([&](ReplicaProgress& progress) {
+    progress.gap->copy_cursor = block;
+    // The copy is not logged. Until it ends, the replica is no source, and a salvage needs the
+    // changes of earlier runs.
+    if (block == kSegmentBlockLimit) {
+      progress.horizon = std::max(progress.horizon, progress.run_start);
+    }
+  });
+}
+
 void Repairer::ForgetDeltaCursor() {
   if (replica_.GetProgress().IsComplete()) return;
   UpdateProgress([](ReplicaProgress& progress) { progress.gap->delta_cursor = 0; });
@@ -224,7 +236,9 @@ Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Mode mode) {
   while (!remaining.empty()) {
     if (NeedsTrimsFirst() && !std::exchange(has_copied_trims, true)) {
       std::vector<BlockRange> uncopied(remaining.begin(), remaining.end());
-      PETAL_CO_RETURN_IF_ERROR(co_await CopyTrims(std::move(uncopied), mode));
+      // The trims of a full copy lie beyond its cursor, so they are logged.
+      const Mode trim_mode = mode == Mode::kFullCopy ? Mode::kDelta : mode;
+      PETAL_CO_RETURN_IF_ERROR(co_await CopyTrims(std::move(uncopied), trim_mode));
     }
     const Semaphore::Permit permit =
         co_await store_.GetRepairBudget().AcquireFetchPermit(GetUrgency(), replica_.IsCovered());
@@ -233,15 +247,7 @@ Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges, Mode mode) {
     const uint64_t end = batch.ranges.back().end;
     RemovePrefix(remaining, end);
     if (mode == Mode::kDelta) SetDeltaCursor(end);
-    if (mode == Mode::kFullCopy) {
-      UpdateProgress([&](ReplicaProgress& progress) {
-        progress.gap->copy_cursor = end;
-        // The copy is not logged. Until it ends, the replica is no source, and a salvage needs the
-        // changes of earlier runs.
-        if (end == kSegmentBlockLimit)
-          progress.horizon = std::max(progress.horizon, progress.run_start);
-      });
-    }
+    if (mode == Mode::kFullCopy) AdvanceCopyCursor(end);
   }
   co_return absl::OkStatus();
 }
@@ -434,6 +440,8 @@ Status Repairer::Install(const InstallBatch& batch, Mode mode, BlockRange& block
     if (!kept_records.empty()) MarkCovered("repair.damaged_source");
     replica_.RecordDamage(kept_records);
     blocks.begin = part.blocks.end;
+    // Only the cursor tells a salvage that these records are new.
+    if (mode == Mode::kFullCopy) AdvanceCopyCursor(blocks.begin);
   }
   return absl::OkStatus();
 }

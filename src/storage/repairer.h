@@ -76,6 +76,7 @@ class Repairer {
   Task<Status> UpdateCopiedBlocks();
   bool MayStoreDeltaCursor() const;
   void SetDeltaCursor(uint64_t block);
+  void AdvanceCopyCursor(uint64_t block);
   // For a catch-up, which may copy writes that this replica has not logged.
   void ForgetDeltaCursor();
   Task<Status> CopyRanges(std::vector<BlockRange> ranges, Mode mode);
