@@ -61,10 +61,12 @@ void Replica::ApplyView(const SegmentView& view) {
                                 view.config.generation == view_.config.generation;
   if (!keeps_membership || !is_syncing_) CancelRepair();
   const bool was_member = IsMember();
+  // A catch-up in the present membership clears the join_epoch too.
+  const bool may_be_in_catch_up = GetProgress().join_epoch == 0 && !GetProgress().IsComplete();
   const bool has_missed_drop = new_entry != nullptr && new_entry->is_new_spare &&
                                view_.config.epoch < new_entry->join_epoch &&
                                GetProgress().join_epoch < new_entry->join_epoch &&
-                               GetProgress() != ReplicaProgress();
+                               GetProgress() != ReplicaProgress() && !may_be_in_catch_up;
   if (has_missed_drop) MarkCovered("storage.missed_drop");
   view_ = view;
   entry_ = view_.config.FindReplica(store_.GetId());

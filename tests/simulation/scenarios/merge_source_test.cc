@@ -59,6 +59,10 @@ class MergeSourceTest : public MirrorScenarioWithServers<3> {
     ReplicaProgress progress = GetProgress(node);
     const Gap gap = progress.gap.value_or(Gap());
     progress.gap = Gap{.base = gap.base, .watermark = gap.watermark, .may_hold_only_run = true};
+    RestartWithProgress(node, progress);
+  }
+
+  void RestartWithProgress(StorageNode& node, const ReplicaProgress& progress) {
     const_cast<BlockStore*>(node.GetStores().front())->SetProgress({1, 0}, progress);
     simulation_.RunFor(100ms);
     node.Kill();
@@ -125,6 +129,19 @@ TEST_F(MergeSourceTest, SpareThatMissedItsRemovalCoversAgain) {
 
 TEST_F(MergeSourceTest, SpareThatMissedItsRemovalPassesOnNoStaleLayer) {
   ExpectMergeFromReusedSpare(/*has_layers=*/true);
+}
+
+TEST_F(MergeSourceTest, NewSpareKeepsItsDataIfItRestartsDuringACatchUp) {
+  ASSERT_OK(TakeOffline(*right_));
+  WriteTwice();
+  left_->Kill();
+  GetGateway(0).Kill();
+  // A salvage or merge into the spare ends its attachment.
+  ReplicaProgress progress = GetProgress(*spare_);
+  progress.join_epoch = 0;
+  RestartWithProgress(*spare_, progress);
+  simulation_.RunFor(2s);
+  EXPECT_EQ(spare_->GetStores().front()->GetUsedBytes({1, 0}), kBlockSize);
 }
 
 TEST_F(MergeSourceTest, MergingReplicaIsNoSourceForTheReturnedSurvivor) {
