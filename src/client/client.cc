@@ -11,6 +11,7 @@
 #include "client/exported_disk.h"
 #include "client/stuck_segments.h"
 #include "client/suspect_reporter.h"
+#include "client/tunnel_carrier.h"
 #include "protocol/conversions.h"
 #include "protocol/load_report.h"
 #include "protocol/problem_kinds.h"
@@ -178,6 +179,7 @@ class ClientNode final : public Client,
   pb::Request BuildHeartbeat() override {
     pb::Request request;
     request.mutable_gateway_heartbeat()->set_applied_epoch(leader_.GetEpoch());
+    request.mutable_gateway_heartbeat()->set_server_sample_size(carrier_.GetServerSampleSize());
     for (const auto& [id, session] : sessions_) {
       session.AddProblems(*request.mutable_gateway_heartbeat());
     }
@@ -190,6 +192,10 @@ class ClientNode final : public Client,
     LimitProblems(*request.mutable_gateway_heartbeat());
     AddStuckSegments(sessions_, node_.loop, *request.mutable_gateway_heartbeat());
     return request;
+  }
+
+  void HandleHeartbeatResponse(const pb::Response& response) override {
+    if (response.has_server_sample()) carrier_.SetServerSample(response.server_sample());
   }
 
   void ApplyUpdate(const pb::MapUpdate& update) override {
@@ -354,8 +360,22 @@ class ClientNode final : public Client,
     }
   }
 
+  ChannelList ListCarriers() override {
+    ChannelList channels;
+    for (const auto& [address, link] : context_.GetLinks()) {
+      if (link.GetChannel()) channels.push_back(link.GetChannel());
+    }
+    return channels;
+  }
+
+  std::unique_ptr<Stream> ConnectForServer(const std::string& address) override {
+    return carrier_.ConnectForServer(address);
+  }
+
   void HandleServerRequest(Channel& channel, const pb::Request& request) override {
     Responder responder(channel, request);
+    if (request.has_find_path())
+      return carrier_.AnswerPathQuery(request.find_path(), std::move(responder));
     if (request.has_relay_call())
       call_relay_.ForwardCall(request.relay_call(), std::move(responder));
   }
@@ -371,7 +391,8 @@ class ClientNode final : public Client,
         const SegmentView& view = session.FindSegment(index)->GetView();
         for (const ReplicaEntry& entry : view.config.replicas) {
           if (view.GetAddress(entry) != address) continue;
-          if (entry.IsInWriteSet() || call_relay_.HasRecentFailure(address))
+          if (entry.IsInWriteSet() || call_relay_.HasRecentFailure(address) ||
+              carrier_.IsAwaited(address))
             return PathFinder::Usage::kInWriteSet;
           usage = PathFinder::Usage::kOffline;
         }
@@ -394,6 +415,7 @@ class ClientNode final : public Client,
   Epoch highest_epoch_ = 0;
   pb::EpochStamp last_update_;
   std::map<DiskId, DiskSession> sessions_;
+  TunnelCarrier carrier_{context_, node_.network, leader_, sessions_, options_.known_servers.get()};
   std::map<std::string, std::shared_ptr<ExportedDisk>> exports_;
   std::vector<Callback> ready_callbacks_;
   Callback on_exports_changed_;

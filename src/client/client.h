@@ -15,6 +15,8 @@
 
 namespace petal {
 
+class ServerAddressCache;
+
 struct ClientOptions {
   ClusterOptions cluster;
   // The gateway name to which disks are attached.
@@ -37,6 +39,8 @@ struct ClientOptions {
   bool shifts_reads = true;
   // Whether threads poll for a disk with serial requests; see SerialIoDetector.
   bool allows_polling = true;
+  // Without it, the client needs a path to a metadata server until it has a disk.
+  std::shared_ptr<ServerAddressCache> known_servers;
 };
 
 // The client library: registers as a gateway and serves the disks attached to it, on one event

@@ -60,6 +60,7 @@ class ClientContext {
   bool IsPolling(Time now) const { return now < polling_deadline_; }
 
   ServerLink& GetLink(const std::string& address) { return links_.GetLink(address); }
+  const std::map<std::string, ServerLink>& GetLinks() const { return links_.GetLinks(); }
 
   // Runs `callback` from the event loop, unless the client is destroyed first.
   void Post(Callback callback) {

@@ -71,6 +71,7 @@ void DiskSession::ApplySegmentView(const SegmentView& view) {
   Segment* segment = FindSegment(view.id.index);
   if (segment == nullptr) return;
   segment->ApplyView(view);
+  may_lack_members_ = true;
   chain_timer_.StartIfIdle(Duration::zero(), [this] { UpdateChainShares(); });
 }
 
@@ -98,6 +99,7 @@ bool DiskSession::HasExport(Layer snapshot_layer) const {
 
 void DiskSession::SetGeneration(Generation generation) {
   generation_ = generation;
+  may_lack_members_ = true;
   if (generation != 0) {
     last_generation_ = generation;
     for (Segment* segment : std::exchange(full_segments_, {}))
@@ -308,6 +310,27 @@ void DiskSession::AddProblems(pb::GatewayHeartbeat& heartbeat) const {
   const DiskStatistics& statistics = context_.GetStatistics().at(id_);
   add_error(ProblemKind::kDiskOutOfSpace, statistics.space_error);
   add_error(ProblemKind::kDiskErrors, statistics.other_error);
+}
+
+bool DiskSession::HasRequestBefore(Time time) const {
+  const Request* oldest = pipeline_.FindOldestRequest();
+  return oldest != nullptr && oldest->admission_time < time;
+}
+
+void DiskSession::ListNeededServers(bool is_overdue, std::map<std::string, bool>& servers) {
+  if (!std::exchange(may_lack_members_, false) && !is_overdue) return;
+  for (const Segment& segment : segments_) {
+    const SegmentConfig& config = segment.GetView().config;
+    const bool lacks_members =
+        generation_ != 0 &&
+        (config.generation != generation_ ||
+         std::ranges::count_if(config.replicas, &ReplicaEntry::IsInWriteSet) < 2);
+    may_lack_members_ = may_lack_members_ || lacks_members;
+    const bool is_awaited = is_overdue && segment.IsStuck();
+    // A gateway that waits for ownership may itself need a carrier.
+    if (!lacks_members && !is_awaited && !(is_overdue && generation_ == 0)) continue;
+    for (const std::string& address : segment.GetView().addresses) servers[address] |= is_awaited;
+  }
 }
 
 void DiskSession::RenewLeases() {

@@ -37,6 +37,11 @@ class DiskSession {
   // Reports a stalled request and recent errors.
   void AddProblems(pb::GatewayHeartbeat& heartbeat) const;
 
+  // Adds the addresses of all replicas of the segments that may need a server without a leader
+  // session. The value is true if `is_overdue`, and a request may wait for that server.
+  void ListNeededServers(bool is_overdue, std::map<std::string, bool>& servers);
+  bool HasRequestBefore(Time time) const;
+
   // Keeps the read leases of a disk in use. Call it three times per lease period.
   void RenewLeases();
 
@@ -78,6 +83,8 @@ class DiskSession {
   std::vector<Segment*> full_segments_;
   // Requests that wait for ownership.
   std::deque<Request*> deferred_;
+  // False only if every segment has been handed over and has two members.
+  bool may_lack_members_ = true;
   Time last_request_time_;
   // Since when those pings have had no answer; Time::max() while none are sent.
   Time storage_silence_start_ = Time::max();

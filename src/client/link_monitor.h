@@ -25,6 +25,8 @@ class LinkMonitor final : private ServerLink::Observer {
 
   // The reference stays valid.
   ServerLink& GetLink(const std::string& address);
+  // By address.
+  const std::map<std::string, ServerLink>& GetLinks() const { return links_; }
 
  private:
   void HandleBusyLink(ServerLink& link) override;

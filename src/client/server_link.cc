@@ -47,6 +47,7 @@ void ServerLink::UseChannel(std::shared_ptr<Channel> channel, bool is_relayed) {
   channel_->SetHandlers(
       {.on_request = std::bind_front(&Delegate::HandleServerRequest, &delegate_),
        .on_frame = [this](Channel&, FrameType type, ByteSpan body) { HandleFrame(type, body); },
+       .on_tunnel = std::bind_front(&Delegate::ConnectForServer, &delegate_),
        .on_closed = [this](Channel&, const Status& status) { HandleFailure(status); }});
 }
 

@@ -26,6 +26,10 @@ class ServerLink {
     // The requests sent on `link` so far may never be answered.
     virtual void HandleLinkLoss(ServerLink& link) = 0;
     virtual void HandleServerRequest(Channel& /*channel*/, const pb::Request& /*request*/) {}
+    // See Channel::Handlers::on_tunnel.
+    virtual std::unique_ptr<Stream> ConnectForServer(const std::string& /*address*/) {
+      return nullptr;
+    }
   };
 
   class Observer {

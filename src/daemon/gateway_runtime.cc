@@ -1,6 +1,8 @@
 #include "daemon/gateway_runtime.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
@@ -96,6 +98,18 @@ StatusOr<std::filesystem::path> ChooseSocketDirectory(
   std::filesystem::path path = runtime_directory / "sockets";
   if (address.ok() && address->IsUnix()) path = address->unix_path + ".d";
   return ShortenPath(path, SocketDirectory::kSuffixLength);
+}
+
+std::shared_ptr<ServerAddressCache> OpenServerAddressCache(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / "storage-addresses";
+  const std::string text = ReadFile(path).value_or("");
+  const ServerAddressCache::Addresses saved = absl::StrSplit(text, '\n', absl::SkipEmpty());
+  // It runs on an event loop, so it does not wait for the device.
+  const auto save_addresses = [path](const ServerAddressCache::Addresses& addresses) {
+    const StatusOr<FileDescriptor> file = OpenFile(path, O_WRONLY | O_CREAT | O_TRUNC);
+    if (file.ok()) WriteAll(*file, path, absl::StrJoin(addresses, "\n")).IgnoreError();
+  };
+  return std::make_shared<ServerAddressCache>(saved, save_addresses);
 }
 
 }  // namespace petal

@@ -2,10 +2,12 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
+#include "client/server_address_cache.h"
 #include "runtime/files.h"
 
 namespace petal {
@@ -30,5 +32,8 @@ StatusOr<std::filesystem::path> ChooseSocketPath(const std::filesystem::path& ru
 // otherwise "sockets" in `runtime_directory`. Shortens it as ChooseSocketPath does.
 StatusOr<std::filesystem::path> ChooseSocketDirectory(
     const std::filesystem::path& runtime_directory, const std::string& nbd_address);
+
+// Returns a cache that is kept in `directory`. An error of its file only leaves it empty or old.
+std::shared_ptr<ServerAddressCache> OpenServerAddressCache(const std::filesystem::path& directory);
 
 }  // namespace petal

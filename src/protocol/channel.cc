@@ -27,9 +27,12 @@ std::shared_ptr<Channel> Channel::Create(Node& node, std::unique_ptr<Stream> str
 
 std::shared_ptr<Channel> Channel::Connect(Node& node, pb::Role peer_role,
                                           const std::string& address,
-                                          const std::string& relay_address) {
+                                          const std::string& relay_address, Channel* carrier) {
   const bool uses_relay = !relay_address.empty();
-  auto channel = Create(node, node.network.Connect(uses_relay ? relay_address : address),
+  const std::string& first_hop = uses_relay ? relay_address : address;
+  auto channel = Create(node,
+                        carrier != nullptr ? node.network.StartTls(carrier->OpenTunnel(first_hop))
+                                           : node.network.Connect(first_hop),
                         /*is_acceptor=*/false);
   channel->expected_role_ = peer_role;
   channel->uses_relay_ = uses_relay;
@@ -132,10 +135,16 @@ Status Channel::StartRelay() {
   return absl::OkStatus();
 }
 
+std::unique_ptr<Stream> Channel::ConnectForPeer(const std::string& address, size_t open_count) {
+  const size_t max_count = IsPeerServer() ? kMaxServerTunnelCount : kMaxClientTunnelCount;
+  return handlers_->on_tunnel && open_count < max_count ? handlers_->on_tunnel(address) : nullptr;
+}
+
 void Channel::Close(const Status& reason) {
   if (IsOpen()) close_reason_ = reason;
   stream_.reset();
   close_timer_.Cancel();
+  tunnels_.CloseTunnels();
   if (relay_output_) relay_output_->Close();
   relay_partner_ = nullptr;
   while (!calls_.empty()) {
@@ -233,6 +242,8 @@ Status Channel::HandleFrame(FrameType type, ByteSpan body) {
     const uint64_t id = response.id();
     const Status status = Decode(response.error());
     FinishCall(id, status.ok() ? CallResult(std::move(response)) : status);
+  } else if (type == FrameType::kTunnel) {
+    return tunnels_.HandleFrame(body);
   } else if (handlers->on_frame) {
     handlers->on_frame(*this, type, body);
   }

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "protocol/messages.pb.h"
 #include "protocol/node.h"
+#include "protocol/tunnel_set.h"
 #include "runtime/future.h"
 #include "runtime/task.h"
 
@@ -26,6 +27,7 @@ enum class FrameType : uint32_t {
   kIoReply = 6,      // IoReply
   kSegmentView = 7,  // pb::SegmentView
   kPaxos = 8,
+  kTunnel = 9,  // See TunnelSet. Needs kFeatureLevelV05 of the peer.
 };
 
 // Precedes each frame's body.
@@ -38,7 +40,9 @@ using CallResult = StatusOr<pb::Response>;
 
 // A connection between two nodes of one cluster that carries frames, requests and responses. It is
 // held by shared_ptr; handlers may close or release it. Its stream must authenticate the peer.
-class Channel final : public std::enable_shared_from_this<Channel>, private StreamHandler {
+class Channel final : public std::enable_shared_from_this<Channel>,
+                      private StreamHandler,
+                      private TunnelSet::Delegate {
  public:
   // A server's largest frame is a complete map update. Clients are gateways and administrators.
   static constexpr uint32_t kMaxServerFrameSize = 256 * kMiB;
@@ -48,6 +52,9 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
   static constexpr size_t kMaxServerRequestCount = 4096;
   static constexpr size_t kMaxClientRequestCount = 64;
   static constexpr size_t kMaxUnsentResponseBytes = 16 * kMiB;
+  // The tunnels that a peer may have open on one channel.
+  static constexpr size_t kMaxServerTunnelCount = 256;
+  static constexpr size_t kMaxClientTunnelCount = 16;
 
   // Each is optional.
   struct Handlers {
@@ -57,16 +64,20 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
     std::function<void(Channel&, const pb::Request&)> on_request;
     // A frame that is not part of the handshake or of a call.
     std::function<void(Channel&, FrameType, ByteSpan)> on_frame;
+    // Returns the transport connection for a tunnel of the peer, or null to refuse `address`.
+    std::function<std::unique_ptr<Stream>(const std::string& address)> on_tunnel;
     std::function<void(Channel&)> on_drained;
     // The last event. Close() does not cause it.
     std::function<void(Channel&, const Status&)> on_closed;
   };
 
   // Frames may be sent at once. The node at `address` must have `peer_role`. With a
-  // `relay_address`, that node forwards the connection.
+  // `relay_address`, that node forwards the connection. With a `carrier`, the connection is a
+  // tunnel through that channel.
   static std::shared_ptr<Channel> Connect(Node& node, pb::Role peer_role,
                                           const std::string& address,
-                                          const std::string& relay_address = "");
+                                          const std::string& relay_address = "",
+                                          Channel* carrier = nullptr);
   static std::shared_ptr<Channel> Accept(Node& node, std::unique_ptr<Stream> stream);
 
   Channel(Node& node, std::unique_ptr<Stream> stream, bool is_acceptor);
@@ -93,6 +104,11 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
 
   // Forwards all further frames to the hello's relay target and back. Only for an on_hello handler.
   Status StartRelay();
+
+  // Returns a transport connection to `address` that the peer opens.
+  std::unique_ptr<Stream> OpenTunnel(const std::string& address) {
+    return tunnels_.OpenTunnel(address);
+  }
 
   // Drops queued output and fails pending calls.
   void Close(const Status& reason = absl::CancelledError("closed locally"));
@@ -135,6 +151,8 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
   void OnClosed(const Status& status) override;
   void OnDrained() override;
   Status CheckPeer(const Identity& peer) const override;
+  void SendTunnelFrame(std::string_view body) override { SendBytes(FrameType::kTunnel, body); }
+  std::unique_ptr<Stream> ConnectForPeer(const std::string& address, size_t open_count) override;
 
   static std::shared_ptr<Channel> Create(Node& node, std::unique_ptr<Stream> stream,
                                          bool is_acceptor);
@@ -175,6 +193,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Stre
   Channel* relay_partner_ = nullptr;
   // Limits the wait for the peer's hello, and for a goodbye to be sent.
   Timer close_timer_;
+  TunnelSet tunnels_{node_.loop, *this, is_acceptor_};
 };
 
 // Answers one request, at any later time. If it is destroyed first, the caller gets Aborted.

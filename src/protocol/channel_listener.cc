@@ -28,6 +28,16 @@ void ChannelListener::NotifyNodes(const pb::Request& request) {
   }
 }
 
+std::vector<std::shared_ptr<Channel>> ChannelListener::ListChannels(pb::Role role) const {
+  std::vector<std::shared_ptr<Channel>> channels;
+  for (const auto& [key, channel] : channels_) {
+    const pb::Hello& peer = channel->GetPeer();
+    if (channel->IsEstablished() && peer.role() == role && peer.relay_target().empty())
+      channels.push_back(channel);
+  }
+  return channels;
+}
+
 void ChannelListener::AcceptStream(std::unique_ptr<Stream> stream) {
   const std::string host = stream->GetPeerHost();
   auto channel = Channel::Accept(node_, std::move(stream));

@@ -36,6 +36,9 @@ class ChannelListener {
   // Sends `request`, which has no response, to every storage server and gateway that is connected.
   void NotifyNodes(const pb::Request& request);
 
+  // Returns the channels that end at this node, of the peers with `role`.
+  std::vector<std::shared_ptr<Channel>> ListChannels(pb::Role role) const;
+
  private:
   using ChannelCounts = std::map<std::pair<pb::Role, std::string>, size_t>;
 

@@ -60,8 +60,9 @@ std::shared_ptr<Channel> LeaderFinder::GetChannel(const std::string& address,
                                2 * connection.silence_timeout);
   }
   const Duration jitter(node_.loop.GetRandom() % silence_timeout.count());
+  const bool has_stalled = connection.channel && connection.channel->IsHandshaking();
   connection = {Channel::Connect(node_, pb::ROLE_METADATA, address, relay_address), now,
-                silence_timeout + jitter};
+                silence_timeout + jitter, has_stalled};
   const auto on_request = [this, address](Channel& channel, const pb::Request& request) {
     if (request.has_announce_leader()) HandleAnnouncement(channel, address);
   };
@@ -88,18 +89,40 @@ void LeaderFinder::RefreshConnections() {
 
 void LeaderFinder::ReportSilentLeader() {
   pb::Request request;
-  request.mutable_suspect()->set_address(leader_address_);
+  request.mutable_suspect()->set_address(GetLeaderAddress());
   for (const auto& [path, connection] : connections_) {
-    if (path.first != leader_address_) connection.channel->Notify(request);
+    if (path.first != GetLeaderAddress()) connection.channel->Notify(request);
   }
 }
 
 bool LeaderFinder::IsNeedlessRelay(const Channel& channel) const {
-  const auto entry = connections_.find({leader_address_, ""});
-  if (entry == connections_.end()) return false;
-  const Channel& direct = *entry->second.channel;
-  return &direct != &channel && direct.IsOpen() &&
-         direct.GetLastReceiveTime() > entry->second.request_time;
+  const auto entry = connections_.find({GetLeaderAddress(), ""});
+  return entry != connections_.end() && entry->second.channel.get() != &channel &&
+         entry->second.HasAnswered();
+}
+
+void LeaderFinder::OfferTunnel(std::shared_ptr<Channel> channel, Carrier carrier) {
+  offered_tunnel_ = std::move(channel);
+  offered_route_ = {std::move(carrier.path), std::move(carrier.channel)};
+  if (const std::shared_ptr<Search> search = search_.lock()) search->done.GetSetter()(true);
+}
+
+std::unique_ptr<Stream> LeaderFinder::ConnectTransport(const std::string& address) {
+  const pb::Path& path = route_.path;
+  if (address != (path.relay_address().empty() ? path.address() : path.relay_address()))
+    return nullptr;
+  return UsesTunnel() ? route_.carrier->OpenTunnel(address)
+                      : node_.network.ConnectTransport(address);
+}
+
+std::vector<std::string> LeaderFinder::ListReachedAddresses() const {
+  std::vector<std::string> addresses;
+  for (const auto& [path, connection] : connections_) {
+    const bool is_queued = connection.channel->IsHandshaking() && !connection.has_stalled;
+    if (path.second.empty() && (connection.HasAnswered() || is_queued))
+      addresses.push_back(path.first);
+  }
+  return addresses;
 }
 
 void LeaderFinder::AskServer(const std::shared_ptr<Search>& round, const std::string& address,
@@ -137,8 +160,8 @@ Task<StatusOr<std::shared_ptr<Channel>>> LeaderFinder::Connect() {
   const auto search = std::make_shared<Search>(node_.loop);
   search_ = search;
   for (const std::string& address : addresses_) AskServer(search, address, "");
-  co_await search->done;
-  if (!search->leader && !search->hinted_address.empty()) {
+  if (!offered_tunnel_) co_await search->done;
+  if (!search->leader && !offered_tunnel_ && !search->hinted_address.empty()) {
     AddAddress(search->hinted_address);
     const auto relayed = std::make_shared<Search>(node_.loop);
     search_ = relayed;
@@ -152,9 +175,17 @@ Task<StatusOr<std::shared_ptr<Channel>>> LeaderFinder::Connect() {
     search->leader = relayed->leader;
     search->leader_address = relayed->leader_address;
   }
+  if (std::shared_ptr<Channel> tunnel = std::move(offered_tunnel_); tunnel && !search->leader) {
+    route_ = std::exchange(offered_route_, {});
+    co_return tunnel;
+  }
   if (search->leader) {
     timeout_ = std::max(node_.GetTiming().ScaleLeaderTimeout(kMinTimeout), timeout_ / 2);
-    leader_address_ = search->leader_address;
+    route_ = {};
+    route_.path.set_address(search->leader_address);
+    for (const auto& [path, connection] : connections_) {
+      if (connection.channel == search->leader) route_.path.set_relay_address(path.second);
+    }
     std::erase_if(connections_, [](const auto& entry) { return !entry.first.second.empty(); });
     co_return search->leader;
   }

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "protocol/channel.h"
+#include "protocol/carrier_search.h"
 #include "runtime/task.h"
 
 namespace petal {
@@ -30,11 +30,23 @@ class LeaderFinder {
   // The next call returns the same channel if it is still open and its server still leads.
   Task<StatusOr<std::shared_ptr<Channel>>> Connect();
 
+  // Makes the running or the next call of Connect return `channel`, a tunnel through `carrier`.
+  void OfferTunnel(std::shared_ptr<Channel> channel, Carrier carrier);
+  // Whether the last channel that Connect returned is a tunnel.
+  bool UsesTunnel() const { return route_.carrier != nullptr; }
+  // Opens a transport connection on the path of that channel. Returns null unless `address` is the
+  // first metadata server on it.
+  std::unique_ptr<Stream> ConnectTransport(const std::string& address);
+
+  // Returns the metadata servers that have answered their last direct request, or that may
+  // have its handshake in their queue.
+  std::vector<std::string> ListReachedAddresses() const;
+
   // Replaces the kept connections that have closed, or have been silent since the previous call.
   void RefreshConnections();
 
-  // Returns whether `channel` goes through a relay although the leader has answered directly since
-  // the last call of RefreshConnections.
+  // Returns whether `channel` goes through a relay or a tunnel although the leader has answered
+  // directly since the last call of RefreshConnections.
   bool IsNeedlessRelay(const Channel& channel) const;
 
   // Tells the other metadata servers, on the kept connections, that the leader does not answer.
@@ -46,15 +58,28 @@ class LeaderFinder {
   void SetAddresses(const google::protobuf::RepeatedPtrField<std::string>& members);
 
   // The address of the leader that Connect last found.
-  const std::string& GetLeaderAddress() const { return leader_address_; }
+  const std::string& GetLeaderAddress() const { return route_.path.address(); }
+  const pb::Path& GetPath() const { return route_.path; }
 
  private:
   struct Search;
+  struct Route {
+    pb::Path path;
+    // Null unless it is a tunnel.
+    std::shared_ptr<Channel> carrier;
+  };
   struct Connection {
     std::shared_ptr<Channel> channel;
     // Of the oldest request that may be unanswered.
     Time request_time;
     Duration silence_timeout = Duration::zero();
+    // The previous connection timed out in its handshake, as on a path that drops large packets.
+    bool has_stalled = false;
+
+    bool HasAnswered() const {
+      return channel->IsOpen() && channel->IsEstablished() &&
+             channel->GetLastReceiveTime() > request_time;
+    }
   };
 
   // Returns the kept connection, or a new one if that has closed or stayed silent.
@@ -67,7 +92,9 @@ class LeaderFinder {
   AnnouncementCallback on_announcement_;
   std::weak_ptr<Search> search_;
   std::vector<std::string> addresses_;
-  std::string leader_address_;
+  Route route_;
+  std::shared_ptr<Channel> offered_tunnel_;
+  Route offered_route_;
   // By address and relay address.
   std::map<std::pair<std::string, std::string>, Connection> connections_;
   // Grows while no server answers in time, so that a slow network or leader is still found.

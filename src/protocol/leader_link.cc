@@ -16,6 +16,8 @@ constexpr Duration kHeartbeatTimeout = 2s;
 constexpr Duration kMinUrgentTimeout = 500ms;
 // The connections to the other metadata servers are checked after one to two times this long.
 constexpr Duration kRefreshInterval = 10s;
+// The leader's answer may be this late before the node looks for a tunnel.
+constexpr Duration kPathTimeout = 100ms;
 
 }  // namespace
 
@@ -28,6 +30,70 @@ LeaderLink::LeaderLink(Node& node, Delegate& delegate)
 void LeaderLink::Start() {
   tasks_.Spawn(MaintainSession());
   tasks_.Spawn(RefreshConnections());
+  tasks_.Spawn(WatchPath());
+}
+
+Task<> LeaderLink::WatchPath() {
+  const Duration timeout = node_.GetTiming().ScaleLeaderTimeout(kPathTimeout);
+  const pb::Request ping = MakePing();
+  while (true) {
+    co_await Sleep(node_.loop, timeout);
+    const Time contact_time = GetContactTime();
+    const bool has_lost_tunnel = !channel_ && finder_.UsesTunnel();
+    if (!has_lost_tunnel &&
+        node_.loop.GetTime() - contact_time < node_.GetTiming().heartbeat_interval + timeout)
+      continue;
+    // A registration may wait in the leader's queue, but a ping does not.
+    if (channel_ && !is_subscribed_) {
+      const CallResult result = co_await channel_->Call(ping, timeout);
+      result.IgnoreError();
+    }
+    if (GetContactTime() == contact_time) co_await SwitchToTunnel();
+  }
+}
+
+Task<> LeaderLink::SwitchToTunnel() {
+  const Timing& timing = node_.GetTiming();
+  const Time contact_time = GetContactTime();
+  pb::FindPath query;
+  if (!channel_) {
+    for (const std::string& address : finder_.ListReachedAddresses())
+      query.add_reached_addresses(address);
+  }
+  Future<std::optional<Carrier>> search = FindCarrier(node_, delegate_.ListCarriers(), query);
+  const std::optional<Carrier> carrier = co_await search;
+  if (!carrier) co_return;
+  // A leader that was only busy answers this node soon after the carrier.
+  if (!finder_.UsesTunnel()) co_await Sleep(node_.loop, timing.ScaleLeaderTimeout(kPathTimeout));
+  if (GetContactTime() != contact_time) co_return;
+
+  const pb::Path& path = carrier->path;
+  const auto tunnel = Channel::Connect(node_, pb::ROLE_METADATA, path.address(),
+                                       path.relay_address(), carrier->channel.get());
+  pb::Request request;
+  request.mutable_find_leader();
+  const CallResult result =
+      co_await tunnel->Call(request, timing.ScaleLeaderTimeout(kMinUrgentTimeout));
+  if (!result.ok() || !result->leader_hint().is_leader() || GetContactTime() != contact_time)
+    co_return;
+  MarkCovered("leader_link.tunnel");
+  spdlog::warn("the leader at {} answers only through {}", path.address(),
+               carrier->channel->GetPeer().name());
+  finder_.OfferTunnel(tunnel, *carrier);
+  if (channel_) channel_->Close(absl::UnavailableError("the leader is silent"));
+  RequestHeartbeat();
+}
+
+void LeaderLink::AnswerPathQuery(const pb::FindPath& query, Responder responder) {
+  // Queries would accumulate while this node's own path is broken.
+  if (!is_subscribed_ ||
+      node_.loop.GetTime() - GetContactTime() > 2 * node_.GetTiming().heartbeat_interval ||
+      std::ranges::count(query.reached_addresses(), finder_.GetLeaderAddress()) != 0) {
+    return;
+  }
+  path_queries_.push_back(std::move(responder));
+  // A heartbeat that is already outstanding serves as well, so a busy leader gets no further one.
+  if (wake_) wake_(true);
 }
 
 Task<> LeaderLink::RefreshConnections() {
@@ -109,6 +175,8 @@ Task<> LeaderLink::MaintainSession() {
       epoch_ = 0;
     }
     is_subscribed_ = false;
+    path_queries_.clear();
+    contact_time_ = GetContactTime();
     if (channel_) std::exchange(channel_, nullptr)->Close();
     if (status != last_logged) spdlog::warn("not connected to a leader: {}", GetMessage(status));
     last_logged = status;
@@ -146,6 +214,8 @@ Task<Status> LeaderLink::RunSession() {
         delegate_.BuildHeartbeat(), node_.GetTiming().ScaleLeaderTimeout(kHeartbeatTimeout));
     if (!result.ok()) co_return result.status();
     delegate_.HandleHeartbeatResponse(*result);
+    for (Responder& query : std::exchange(path_queries_, {}))
+      query.Send(MakePathResponse(finder_.GetPath()));
     co_await WaitForWork(node_.GetTiming().heartbeat_interval);
   }
 }

@@ -10,7 +10,8 @@
 
 namespace petal {
 
-// Keeps a storage server or gateway registered with the leader, through leader changes.
+// Keeps a storage server or gateway registered with the leader, through leader changes. A node that
+// reaches no metadata server holds its session in a tunnel through one of its peers.
 class LeaderLink {
  public:
   class Delegate {
@@ -23,6 +24,8 @@ class LeaderLink {
     virtual void HandleHeartbeatResponse(const pb::Response& /*response*/) {}
     virtual void ApplyUpdate(const pb::MapUpdate& update) = 0;
     virtual void HandleLeaderRequest(Channel& channel, const pb::Request& request) = 0;
+    // Returns the channels on which the peer serves AnswerPathQuery and ConnectForPeer.
+    virtual ChannelList ListCarriers() { return {}; }
   };
 
   // A heartbeat follows this many views at once; the leader paces bulk changes by that.
@@ -65,10 +68,24 @@ class LeaderLink {
   // Connects to the leader at `address`, unless it already is.
   void FollowLeader(const std::string& address);
 
+  // Whether the present session, or else the last one, is in a tunnel.
+  bool UsesTunnel() const { return finder_.UsesTunnel(); }
+  // Confirms this node's path to the leader when the next heartbeat is answered.
+  void AnswerPathQuery(const pb::FindPath& query, Responder responder);
+  // Returns the connection for a peer's tunnel on that path; null if `address` is not on it.
+  std::unique_ptr<Stream> ConnectForPeer(const std::string& address) {
+    return is_subscribed_ ? finder_.ConnectTransport(address) : nullptr;
+  }
+
  private:
   Task<> MaintainSession();
   Task<Status> RunSession();
   Task<> RefreshConnections();
+  // When the leader was last heard, on this or an earlier channel.
+  Time GetContactTime() const { return channel_ ? channel_->GetLastReceiveTime() : contact_time_; }
+  Task<> WatchPath();
+  // Moves the session into a tunnel, unless the leader is heard on the present path first.
+  Task<> SwitchToTunnel();
   // Returns after `timeout`, or earlier if there is something to do.
   Task<> WaitForWork(Duration timeout);
   void HandleRequest(Channel& channel, const pb::Request& request);
@@ -80,6 +97,8 @@ class LeaderLink {
   bool is_subscribed_ = false;
   bool was_refused_ = false;
   Time subscribe_time_;
+  Time contact_time_ = node_.loop.GetTime() - node_.GetTiming().heartbeat_interval;
+  std::vector<Responder> path_queries_;
   Epoch epoch_ = 0;
   bool has_work_ = false;
   int unconfirmed_view_count_ = 0;

@@ -109,6 +109,13 @@ class Network {
 
   // Returns at once. Failure is reported through StreamHandler::OnClosed.
   virtual std::unique_ptr<Stream> Connect(const std::string& address) = 0;
+
+  // The two halves of Connect, which different hosts may run: one opens the connection, and the
+  // other authenticates over a `transport` that carries its bytes. The listener sees no difference.
+  virtual std::unique_ptr<Stream> ConnectTransport(const std::string& address) {
+    return Connect(address);
+  }
+  virtual std::unique_ptr<Stream> StartTls(std::unique_ptr<Stream> transport) { return transport; }
 };
 
 }  // namespace petal

@@ -33,7 +33,8 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
               StorageOptions options)
       : options_(std::move(options)),
         node_{loop, network, options_.cluster, pb::ROLE_STORAGE, options_.name},
-        peers_(node_),
+        peers_(
+            node_, [this] { return ListCarriers(); }, [this] { return leader_.UsesTunnel(); }),
         context_{node_, options_, peers_, owner_path_, [this] { leader_.RequestHeartbeat(); }},
         stores_(context_, std::move(devices)),
         listener_(
@@ -222,6 +223,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
         owner_path_.AddGateway(channel);
         Channel::Handlers handlers = GatewayConnection::CreateHandlers(stores_, channel);
         handlers.on_request = std::bind_front(&StorageNode::HandleGatewayRequest, this);
+        handlers.on_tunnel = std::bind_front(&StorageNode::ConnectForGateway, this);
         return handlers;
       }
       case pb::ROLE_STORAGE:
@@ -233,7 +235,17 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     }
   }
 
+  ChannelList ListCarriers() override { return listener_.ListChannels(pb::ROLE_GATEWAY); }
+
+  // A gateway that reaches this server only through a relay extends other servers' tunnels to it.
+  std::unique_ptr<Stream> ConnectForGateway(const std::string& address) {
+    return address == options_.address ? node_.network.ConnectTransport(address)
+                                       : leader_.ConnectForPeer(address);
+  }
+
   void HandleGatewayRequest(Channel& channel, const pb::Request& request) {
+    if (request.has_find_path())
+      return leader_.AnswerPathQuery(request.find_path(), Responder(channel, request));
     if (!request.has_probe()) return HandleRelayedRequest(channel, request);
     const std::string& address = request.probe().address();
     prober_.AnswerProbe(request.probe(), stores_.IsKnownAddress(address),

@@ -1,6 +1,7 @@
 """A lost rack, a stuttering server and lossy or broken links to the leader, under verified load."""
 
 import contextlib
+import re
 import signal
 import time
 import tomllib
@@ -130,7 +131,7 @@ def test_lossy_link_to_the_leader_demotes_no_server(new_cluster, record_property
 
 @contextlib.contextmanager
 def start_with_metadata_proxies(cluster, *options):
-    """Yields a function that cuts exactly the given storage servers from the metadata servers."""
+    """Yields a function that cuts exactly the given nodes from the metadata servers."""
     cluster.create(*options, server_count=4)
     cluster.manage("down")
     with contextlib.ExitStack() as stack:
@@ -146,6 +147,12 @@ def start_with_metadata_proxies(cluster, *options):
         yield set_partition
 
 
+def wait_for_tunnel(cluster, node):
+    log_path = cluster.directory / node / "log"
+    wait_until(lambda: re.search("the leader at .* answers only through", log_path.read_text()),
+               f"{node} has a tunnel to the leader")
+
+
 def test_disk_serves_beside_a_killed_server_and_a_partitioned_neighbour(new_cluster):
     cluster = new_cluster
     with start_with_metadata_proxies(cluster) as set_partition:
@@ -157,10 +164,11 @@ def test_disk_serves_beside_a_killed_server_and_a_partitioned_neighbour(new_clus
             set_partition(survivor)
             cluster.stop_node(killed)
             load.wait_for_progress()
-            wait_until(lambda: cluster.run_json("status")["up_server_count"] == 2,
-                       "the leader gives up on the survivor")
+            wait_for_tunnel(cluster, survivor)
+            wait_until(lambda: cluster.run_json("status")["up_server_count"] == 3,
+                       "only the killed server is down")
             load.wait_for_progress()
-            # A new owner needs a seal of the survivor, which that owner relays.
+            # A new owner needs a seal of the survivor, whose tunnel ends with the old owner.
             load.allow_reconnection()
             cluster.stop_node("gateway-0")
             cluster.manage("start-node", "gateway-0")

@@ -20,6 +20,8 @@ namespace {
 constexpr Duration kPollInterval = 1ms;
 constexpr Duration kMaxWait = 500ms;
 constexpr Duration kEndpointTimeout = 2s;
+// Longer than a gateway needs to find a tunnel.
+constexpr Duration kGatewayPingTimeout = 2s;
 
 pb::Command MakeCommand(const pb::AdminRequest& request) {
   pb::Command command;
@@ -46,6 +48,17 @@ Status CheckAttachOptions(const GlobalState& state, const pb::AdminRequest::Atta
         "--uid needs a unix socket, but the nbd_address of {} is not one", request.gateway()));
   }
   return RequireFeatureLevel(state, kFeatureLevelV04, "--uid");
+}
+
+// Fails unless the gateway of `session` answers now. A session outlives its path by seconds.
+Task<Status> PingGateway(const GatewaySession& session) {
+  const std::shared_ptr<Channel> channel = session.channel;
+  const pb::Request ping = MakePing();
+  const CallResult result = co_await channel->Call(ping, kGatewayPingTimeout);
+  if (result.ok()) co_return absl::OkStatus();
+  co_return absl::UnavailableError(
+      fmt::format("gateway \"{}\" does not answer the leader, so the disk keeps its owner",
+                  channel->GetPeer().name()));
 }
 
 // Sets the URI and the endpoint in `response`, for the export `name` of the gateway of `session`.
@@ -247,6 +260,11 @@ Task<Status> AdminService::Attach(const pb::AdminRequest& request, pb::AdminResp
   PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, disk_name));
   PETAL_CO_RETURN_IF_ERROR(CheckGatewayConnected(attach.gateway(), disk->record.id()));
   PETAL_CO_RETURN_IF_ERROR(CheckAttachOptions(state, attach));
+  const std::string& owner = disk->record.owner();
+  if (attach.force() && !owner.empty() && owner != attach.gateway()) {
+    const GatewaySession& successor = *gateways_.FindSession(attach.gateway(), disk->record.id());
+    PETAL_CO_RETURN_IF_ERROR(co_await PingGateway(successor));
+  }
   PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
 
   PETAL_CO_ASSIGN_OR_RETURN(disk, GetDisk(state, disk_name));

@@ -9,6 +9,7 @@
 #include "metadata/leader/command_confirmation.h"
 #include "metadata/leader/owner_watermarks.h"
 #include "metadata/leader/read_lease_record.h"
+#include "metadata/leader/server_sample.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -99,6 +100,7 @@ void Leader::OnDiskChanged(const DiskState& disk, const std::set<std::string>& o
 }
 
 void Leader::OnDiskDeleting(const DiskState& disk) {
+  successors_.ForgetDisk(disk.record.id());
   servers_.OnDiskChanged(disk);
   reconciler_.MarkDisk(disk.record.id());
 }
@@ -273,9 +275,16 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
       if (session->known_disks.contains(segment.disk())) reconciler_.RecordStuck(Decode(segment));
     }
     problem_finder_.GetReportedProblems().RecordHeartbeat(*session, request.gateway_heartbeat());
+    return responder.Send(BuildHeartbeatResponse(servers_, request.gateway_heartbeat()));
   } else if (request.has_suspect()) {
     HandleSuspects(*session, request.suspect());
   } else if (request.has_owner_request()) {
+    const DiskState* disk = context_.state.FindDisk(request.owner_request().disk());
+    if (disk != nullptr && request.owner_request().action() == pb::OwnerRequest::ACQUIRE &&
+        !successors_.AdmitRequest(disk->record, session->name, context_.GetTime())) {
+      return responder.SendStatus(
+          absl::UnavailableError("another gateway has waited longer for the disk"));
+    }
     pb::Command command;
     command.mutable_owner()->set_gateway(session->name);
     command.mutable_owner()->set_instance(session->instance);

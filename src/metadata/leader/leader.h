@@ -7,6 +7,7 @@
 #include "metadata/leader/backup_writer.h"
 #include "metadata/leader/feature_gate.h"
 #include "metadata/leader/snapshot_watchdog.h"
+#include "metadata/leader/successor_queue.h"
 
 namespace petal {
 
@@ -62,6 +63,7 @@ class Leader final : private StateObserver {
   // Since when each disk's owner has been asked to release it.
   std::map<DiskId, Time> release_times_;
   std::set<DiskId> revoking_;
+  SuccessorQueue successors_;
   TaskScope tasks_;
 };
 

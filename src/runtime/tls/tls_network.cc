@@ -67,8 +67,12 @@ StatusOr<std::unique_ptr<Listener>> TlsNetwork::Listen(const std::string& addres
 }
 
 std::unique_ptr<Stream> TlsNetwork::Connect(const std::string& address) {
+  return StartTls(ConnectTransport(address));
+}
+
+std::unique_ptr<Stream> TlsNetwork::StartTls(std::unique_ptr<Stream> transport) {
   return std::make_unique<TlsStream>(loop_, loop_.GetRing().GetBufferPool(), *context_,
-                                     TlsSide::kClient, transport_.Connect(address));
+                                     TlsSide::kClient, std::move(transport));
 }
 
 std::unique_ptr<Stream> TlsNetwork::AcceptTls(std::unique_ptr<Stream> stream) {

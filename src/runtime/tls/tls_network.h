@@ -22,6 +22,10 @@ class TlsNetwork final : public Network {
   StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                              AcceptCallback on_accept) override;
   std::unique_ptr<Stream> Connect(const std::string& address) override;
+  std::unique_ptr<Stream> ConnectTransport(const std::string& address) override {
+    return transport_.Connect(address);
+  }
+  std::unique_ptr<Stream> StartTls(std::unique_ptr<Stream> transport) override;
 
   // The network without TLS, for protocols that negotiate it or do not use it.
   Network& GetTransport() { return transport_; }

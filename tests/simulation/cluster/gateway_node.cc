@@ -32,6 +32,7 @@ void GatewayNode::Launch() {
   // A real gateway cannot always prove that its predecessors have exited.
   if (process.GetRandom() % 2 == 0) options.exited_instance_ids = exited_instance_ids_;
   exited_instance_ids_.push_back(options.instance_id);
+  options.known_servers = known_servers_;
   instance_ = &process.Emplace<Instance>(*this);
   instance_->client = Client::Start(process, process.GetNetwork(), std::move(options));
   instance_->client->WaitUntilReady([this] { instance_->is_ready = true; });

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/client.h"
+#include "client/server_address_cache.h"
 #include "simulation/checker/durability_checker.h"
 #include "simulation/checker/history.h"
 #include "simulation/cluster/simulated_node.h"
@@ -67,6 +68,7 @@ class GatewayNode final : public SimulatedNode {
   std::vector<uint64_t> exited_instance_ids_;
   std::shared_ptr<SimulatedWatermarkStore> watermarks_ =
       std::make_shared<SimulatedWatermarkStore>();
+  const std::shared_ptr<ServerAddressCache> known_servers_ = std::make_shared<ServerAddressCache>();
   Instance* instance_ = nullptr;
 };
 

@@ -103,6 +103,11 @@ void SimulatedCluster::SplitNetwork(const std::vector<const SimulatedNode*>& nod
 }
 
 void SimulatedCluster::PartitionFromMetadata(const SimulatedNode& node) {
+  BlockMetadataLinks(node);
+  simulation_.GetNetwork().BlockTunnels(node.GetName());
+}
+
+void SimulatedCluster::BlockMetadataLinks(const SimulatedNode& node) {
   for (const MetadataNode& peer : metadata_nodes_) {
     simulation_.GetNetwork().Partition({node.GetName()}, {peer.GetName()});
   }

@@ -57,6 +57,8 @@ class SimulatedCluster {
   // Blocks the links between `nodes` and all other nodes.
   void SplitNetwork(const std::vector<const SimulatedNode*>& nodes);
   // Blocks the links between `node` and the metadata servers.
+  void BlockMetadataLinks(const SimulatedNode& node);
+  // As above, and `node` gets no tunnel either until Heal, as among peers of an older release.
   void PartitionFromMetadata(const SimulatedNode& node);
 
   // Sends `request` from the host "admin", which retries until the leader answers.

@@ -2,6 +2,7 @@
 
 #include "simulation/environment/simulated_process.h"
 #include "simulation/environment/simulated_socket.h"
+#include "simulation/environment/simulated_tls_stream.h"
 
 namespace petal {
 namespace {
@@ -35,12 +36,26 @@ class SimulatedNetwork::Interface final : public Network {
   }
 
   std::unique_ptr<Stream> Connect(const std::string& address) override {
-    const std::string name = address.substr(0, address.rfind(':'));
-    SimulatedHost& destination = name == "unix" ? host_ : network_.GetHost(name);
-    return SimulatedSocket::Connect(network_, host_, destination, GetPort(address));
+    return OpenSocket(address, /*is_transport=*/false);
+  }
+
+  std::unique_ptr<Stream> ConnectTransport(const std::string& address) override {
+    return OpenSocket(address, /*is_transport=*/true);
+  }
+
+  std::unique_ptr<Stream> StartTls(std::unique_ptr<Stream> transport) override {
+    if (host_.blocks_tunnels) return Connect("unix:no-listener");
+    return std::make_unique<SimulatedTlsStream>(network_.tls_identities_, host_.identity,
+                                                std::move(transport));
   }
 
  private:
+  std::unique_ptr<Stream> OpenSocket(const std::string& address, bool is_transport) {
+    const std::string name = address.substr(0, address.rfind(':'));
+    SimulatedHost& destination = name == "unix" ? host_ : network_.GetHost(name);
+    return SimulatedSocket::Connect(network_, host_, destination, GetPort(address), is_transport);
+  }
+
   SimulatedNetwork& network_;
   SimulatedHost& host_;
 };
@@ -75,6 +90,7 @@ void SimulatedNetwork::Isolate(const std::string& host) {
 
 void SimulatedNetwork::Heal() {
   blocked_links_.clear();
+  for (auto& [name, host] : hosts_) host.blocks_tunnels = false;
   RetransmitHeldPackets();
 }
 

@@ -43,6 +43,7 @@ struct SimulatedHost {
   SimulatedProcess* process = nullptr;  // Null unless running.
   bool is_powered = true;
   bool refuses_connections = false;
+  bool blocks_tunnels = false;
   double loss_probability = 0;
   std::map<std::string, std::weak_ptr<Network::AcceptCallback>> listeners_by_port;
 };
@@ -84,7 +85,10 @@ class SimulatedNetwork {
   // Blocks both directions between `host` and every other existing host.
   void Isolate(const std::string& host);
 
-  // Unblocks every link.
+  // Makes the later tunnels of `host` fail, as if it had no peer that could carry them.
+  void BlockTunnels(const std::string& host) { GetHost(host).blocks_tunnels = true; }
+
+  // Unblocks every link and all tunnels.
   void Heal();
 
   // Makes `host` refuse new connections although it listens, as a firewall's REJECT rule does.
@@ -114,6 +118,8 @@ class SimulatedNetwork {
   std::map<std::string, SimulatedHost> hosts_;
   std::set<Link> blocked_links_;  // Ordered by address, so never iterated.
   std::map<Link, Duration> link_latencies_;
+  // See SimulatedTlsStream.
+  std::vector<Identity> tls_identities_;
   std::map<Link, uint64_t> connection_counts_;
   std::vector<std::weak_ptr<SimulatedSocket>> sockets_;
   std::vector<std::shared_ptr<SimulatedSocket>> blocked_senders_;

@@ -1,6 +1,7 @@
 #include "simulation/environment/simulated_socket.h"
 
 #include "simulation/environment/simulated_process.h"
+#include "simulation/environment/simulated_tls_stream.h"
 
 namespace petal {
 
@@ -26,7 +27,8 @@ class SimulatedSocket::SocketStream final : public Stream {
 
   void Write(ByteSpan data) override {
     if (!socket_->is_open_) return;
-    if (const auto& filter = socket_->network_->options_.filter_output) {
+    if (const auto& filter = socket_->network_->options_.filter_output;
+        filter && !socket_->is_transport_) {
       socket_->output_ +=
           filter(socket_->host_->name, socket_->unfiltered_output_.append(AsStringView(data)));
     } else {
@@ -47,13 +49,15 @@ class SimulatedSocket::SocketStream final : public Stream {
 };
 
 std::unique_ptr<Stream> SimulatedSocket::Connect(SimulatedNetwork& network, SimulatedHost& source,
-                                                 SimulatedHost& destination, std::string port) {
+                                                 SimulatedHost& destination, std::string port,
+                                                 bool is_transport) {
   const std::shared_ptr<Connection> connection = std::make_unique<Connection>();
   const auto initialize = [&](SimulatedSocket& socket, SimulatedHost& host, SimulatedSocket& peer) {
     socket.network_ = &network;
     socket.host_ = &host;
     socket.peer_ = &peer;
     socket.identity_ = host.identity;
+    socket.is_transport_ = is_transport;
     socket.connection_ = connection;
     network.sockets_.push_back(socket.Share());
   };
@@ -181,10 +185,16 @@ void SimulatedSocket::ReceiveConnect(const std::string& port) {
   is_open_ = true;
   is_established_ = true;
   SendPacket(PacketKind::kAccept);
-  auto stream = std::make_unique<SocketStream>(Share());
-  host_->process->StartTimer(Duration::zero(), [listener, stream = std::move(stream)]() mutable {
-    if (const auto on_accept = listener.lock()) (*on_accept)(std::move(stream));
-  });
+  std::unique_ptr<Stream> stream = std::make_unique<SocketStream>(Share());
+  host_->process->StartTimer(Duration::zero(),
+                             [this, listener, stream = std::move(stream)]() mutable {
+                               if (is_transport_) {
+                                 stream = std::make_unique<SimulatedTlsStream>(
+                                     network_->tls_identities_, identity_, std::move(stream));
+                               }
+                               if (const auto on_accept = listener.lock())
+                                 (*on_accept)(std::move(stream));
+                             });
 }
 
 void SimulatedSocket::NotifyHandler() {

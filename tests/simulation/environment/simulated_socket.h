@@ -13,8 +13,10 @@ namespace petal {
 // allocation, which streams and pending events keep alive.
 class SimulatedSocket {
  public:
+  // With `is_transport`, the listener gets a SimulatedTlsStream and not the identity of `source`.
   static std::unique_ptr<Stream> Connect(SimulatedNetwork& network, SimulatedHost& source,
-                                         SimulatedHost& destination, std::string port);
+                                         SimulatedHost& destination, std::string port,
+                                         bool is_transport);
 
   bool IsOpenOn(const SimulatedHost& host) const { return is_open_ && host_ == &host; }
 
@@ -58,6 +60,7 @@ class SimulatedSocket {
   std::weak_ptr<Connection> connection_;
   StreamHandler* handler_ = nullptr;
   bool is_open_ = false;
+  bool is_transport_ = false;
   bool is_established_ = false;
   bool has_received_data_ = false;  // Until then, a TLS handshake would be incomplete.
   bool is_reading_paused_ = false;

@@ -108,6 +108,7 @@ TEST_F(StormTest, SparesNeedNoNewConnectionOfTheGateway) {
 }
 
 TEST_F(StormTest, NodeLeavesARelayOnceItReachesTheLeader) {
+  network_.BlockTunnels(GetGateway(0).GetName());
   network_.Partition({GetGateway(0).GetName()}, {cluster_.FindLeader()->GetName()});
   ASSERT_OK(cluster_.WaitForMark("leader_finder.second_round"));
   simulation_.RunFor(21s);

@@ -14,6 +14,23 @@ SimulatedNode& DrawRedundantNode(Run& run) {
   }
 }
 
+// Cuts `node` from the metadata servers, and perhaps from the other storage servers. A gateway may
+// be cut from the metadata servers too.
+void StartMetadataPartition(Run& run, const StorageNode& node) {
+  RecordFault("metadata partition", node.GetName());
+  run.cluster.BlockMetadataLinks(node);
+  if (run.random.DrawChance(0.4)) {
+    RecordFault("storage partition", node.GetName());
+    for (const StorageNode& peer : run.cluster.GetStorageNodes())
+      run.simulation.GetNetwork().Partition({node.GetName()}, {peer.GetName()});
+  }
+  if (run.random.DrawChance(0.2)) {
+    const GatewayNode& gateway = run.random.DrawElement(run.cluster.GetGatewayNodes());
+    RecordFault("metadata partition of a gateway", gateway.GetName());
+    run.cluster.BlockMetadataLinks(gateway);
+  }
+}
+
 }  // namespace
 
 Status RunOverlappingFaults(Run& run) {
@@ -59,13 +76,17 @@ Status RunFailureBesideMetadataPartition(Run& run) {
     if (is_failure) {
       run.faults.InjectNodeFault(failed);
     } else {
-      RecordFault("metadata partition", partitioned.GetName());
-      run.cluster.PartitionFromMetadata(partitioned);
+      StartMetadataPartition(run, partitioned);
     }
     run.RunForRandomDuration();
     // Long enough for the leader to give up on the partitioned server.
     if (run.random.DrawChance(0.3)) run.simulation.RunFor(20s);
   }
+  PETAL_RETURN_IF_ERROR(run.CheckProgress());
+  if (run.random.DrawChance(0.5)) return absl::OkStatus();
+  run.io_workload.StartBursts();
+  run.faults.Crash(partitioned);
+  partitioned.Start();
   return run.CheckProgress();
 }
 
