@@ -1,6 +1,7 @@
 """Checks that requests were answered, in time and without an error: P4, P7 and P8."""
 
 import bisect
+import functools
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -50,7 +51,7 @@ def list_client_exemptions(record: Record, topology: Topology, client: Event) ->
     intervals = [(fence.start, client.end)] if fence else []
     # P8 covers neither a snapshot, which may have just been attached, nor a disk that moves.
     for start, end in merge_intervals([(period.start, period.end) for period in topology.periods
-                                       if not topology.has_majority(period, gateway)]):
+                                       if not topology.has_metadata_path(period, gateway)]):
         if client.name:
             intervals.append((start, end))
         intervals += [(max(start, load.start), end) for load in record.clients.values()
@@ -173,13 +174,17 @@ def check_availability(record: Record, stall_limit_seconds: float) -> Iterator[V
                         f"{stall.seconds:.1f} s after {find_stall_cause(record, stall)}")
 
 
+@functools.cache
 def list_silences(record: Record, gateway: str) -> list[Event]:
-    """Returns the faults that stopped `gateway`, or cut it from every metadata server."""
-    metadata_servers = set(record.list_events("cluster")[0].nodes)
+    """Returns the faults that stopped `gateway`, or cut its every path to the metadata servers."""
+    topology = Topology(record)
+    metadata_servers = set(topology.metadata_servers)
     return [event for event in record.list_events("outage") if gateway in event.nodes] + [
         event for event in record.list_events("partition")
         if any(gateway in side and metadata_servers.issubset(other_side)
-               for side, other_side in [(event.nodes, event.peers), (event.peers, event.nodes)])]
+               for side, other_side in [(event.nodes, event.peers), (event.peers, event.nodes)])
+        and not all(topology.has_metadata_path(period, gateway) for period in topology.periods
+                    if event.contains(period.start, period.end))]
 
 
 def find_latest_lease_end(record: Record, client: Event, silence: Event) -> float:

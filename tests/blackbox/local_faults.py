@@ -405,8 +405,12 @@ class FaultInjector:
         self.nodes.remove_server(server)
 
 
-FAULT_NAMES = [name.removeprefix("inject_") for name in vars(FaultInjector)
-               if name.startswith("inject_")]
+def list_fault_names(injector_class: type[FaultInjector]) -> list[str]:
+    return [name.removeprefix("inject_") for name in vars(injector_class)
+            if name.startswith("inject_")]
+
+
+FAULT_NAMES = list_fault_names(FaultInjector)
 GUEST_FAULT_NAMES = [name for name in FAULT_NAMES if name not in (
     # These end a load client's attachment or connection, or need NBD access to its disk.
     "close_connections", "fence_paused_gateway", "flip_bits", "flood_reads", "move_forced",

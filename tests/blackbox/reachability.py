@@ -32,6 +32,7 @@ class Topology:
         self.metadata_servers = record.list_events("cluster")[0].nodes
         self.storage_servers = {server for event in record.list_events("map")
                                 for replicas in event.segments for server, _ in replicas}
+        self.gateways = {client.nodes[0] for client in record.clients.values()}
         outages = record.list_events("outage", "crash")
         partitions = record.list_events("partition")
         times = sorted({time for event in outages + partitions
@@ -48,6 +49,14 @@ class Topology:
         """Returns whether `node` reaches a majority of the metadata servers."""
         link_count = sum(period.has_link(node, server) for server in self.metadata_servers)
         return 2 * link_count > len(self.metadata_servers)
+
+    def has_metadata_path(self, period: Period, gateway: str) -> bool:
+        """Returns whether `gateway` reaches a majority directly or through nested tunnels."""
+        nodes = [gateway]
+        for node in nodes:
+            peers = self.storage_servers if node in self.gateways else self.gateways
+            nodes += [peer for peer in peers if peer not in nodes and period.has_link(node, peer)]
+        return any(self.has_majority(period, node) for node in nodes)
 
     def can_elect_leader(self, period: Period) -> bool:
         return any(self.has_majority(period, server) for server in self.metadata_servers)

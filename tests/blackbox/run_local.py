@@ -16,7 +16,9 @@ from check_record import STALL_LIMIT_SECONDS, check_record, format_report
 from guest_recorder import GuestRecorder
 from local_faults import EXPULSION_SECONDS, FAULT_NAMES, GUEST_FAULT_NAMES, FaultInjector
 from map_sampler import MapSampler
+from namespace_cluster import NamespaceCluster, enter_private_network
 from node_control import NodeControl, local_cluster
+from partition_faults import PARTITION_FAULT_NAMES, PartitionInjector
 from record import Violation, read_record
 from recorder import ClusterError, Recorder
 
@@ -55,10 +57,11 @@ def record_run(cluster: local_cluster.LocalCluster, recorder: Recorder,
                arguments: argparse.Namespace) -> None:
     nodes = NodeControl(cluster, recorder)
     recorder.start_load(arguments.disks, nodes.gateways, nodes.metadata_servers)
+    injector_class = PartitionInjector if arguments.partitions else FaultInjector
     with run_in_background(MapSampler(recorder).sample_until_stopped):
         with run_in_background(
                 lambda stop: recorder.cycle_snapshots(stop, SNAPSHOT_INTERVAL_SECONDS)):
-            inject_faults(FaultInjector(nodes, arguments.seed, arguments.stall_limit), arguments)
+            inject_faults(injector_class(nodes, arguments.seed, arguments.stall_limit), arguments)
         recorder.stop_clients()
         read_back_copies(nodes)
 
@@ -77,7 +80,8 @@ def run_and_check(arguments: argparse.Namespace) -> list[Violation]:
     output = arguments.output_directory.resolve()
     violations = []
     with local_cluster.reserve_ports() as base_port:
-        cluster = local_cluster.LocalCluster(output / "cluster", base_port)
+        cluster_class = NamespaceCluster if arguments.partitions else local_cluster.LocalCluster
+        cluster = cluster_class(output / "cluster", base_port)
         recorder = (GuestRecorder if arguments.vhost_user else Recorder)(
             [str(local_cluster.PETAL_BINARY), "--config", str(cluster.config_path)],
             output / "record", arguments.seed, arguments.rate)
@@ -110,8 +114,12 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=600, help="how long to inject faults")
     parser.add_argument("--disks", type=int, default=6)
     parser.add_argument("--rate", type=float, default=1000, help="requests per second and disk")
-    parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES, metavar="FAULT",
+    parser.add_argument("--faults", nargs="+", metavar="FAULT",
+                        choices=FAULT_NAMES + PARTITION_FAULT_NAMES,
                         help=f"default: all of {', '.join(FAULT_NAMES)}")
+    parser.add_argument("--partitions", action="store_true",
+                        help="run each node in a network namespace, with these faults instead: "
+                        + ", ".join(PARTITION_FAULT_NAMES))
     parser.add_argument("--stall-limit", type=float, default=STALL_LIMIT_SECONDS, metavar="SECONDS")
     parser.add_argument("--expulsion-timeout", default=str(EXPULSION_SECONDS), metavar="DURATION",
                         help="with more than the default, expel_running_server expels nothing")
@@ -122,13 +130,25 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
                         help="send each disk's load through a Linux guest and vhost-user-blk")
     arguments = parser.parse_args(command_line)
     supported_faults = GUEST_FAULT_NAMES if arguments.vhost_user else FAULT_NAMES
+    if arguments.partitions:
+        if arguments.vhost_user:
+            parser.error("--vhost-user does not support --partitions")
+        supported_faults = PARTITION_FAULT_NAMES
     arguments.faults = arguments.faults or supported_faults
     if unsupported_faults := sorted(set(arguments.faults) - set(supported_faults)):
-        parser.error(f"--vhost-user does not support {', '.join(unsupported_faults)}")
+        parser.error("this combination of --partitions and --vhost-user does not support "
+                     + ", ".join(unsupported_faults))
     if arguments.output_directory.exists():
         parser.error(f"{arguments.output_directory} exists; name a new directory")
     return arguments
 
 
+def main() -> int:
+    arguments = parse_arguments(sys.argv[1:])
+    if arguments.partitions:
+        enter_private_network()
+    return 1 if run_and_check(arguments) else 0
+
+
 if __name__ == "__main__":
-    sys.exit(1 if run_and_check(parse_arguments(sys.argv[1:])) else 0)
+    sys.exit(main())

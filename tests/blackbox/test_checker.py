@@ -268,10 +268,20 @@ def test_only_writes_of_a_silent_owner_of_a_shared_disk_may_fail():
     (7, True, set()), (9, True, {"unexpected error"}), (7, False, {"unexpected error"})])
 def test_owner_without_metadata_servers_has_a_lease_until_the_takeover(write_start, has_takeover,
                                                                        expected):
-    partition = Event("partition", 1, 10, nodes=["gateway-0"], peers=METADATA_SERVERS)
+    partition = Event("partition", 1, 10, nodes=["gateway-0", "storage-0"],
+                      peers=[*METADATA_SERVERS, *STORAGE_SERVERS[1:], "gateway-1"])
     takeover = [make_read(ZERO, 4, 8, NEW_OWNER)] if has_takeover else []
     requests = [*takeover, make_write(1, write_start, 11, error="EIO")]
     assert find_failed_checks(requests, [partition]) == expected
+
+
+@pytest.mark.parametrize("nodes, has_tunnel", [
+    (["gateway-0"], True), (["gateway-0", *STORAGE_SERVERS], True),
+    (["gateway-0", "gateway-1", *STORAGE_SERVERS], False)])
+def test_partition_with_a_tunnel_excuses_nothing(nodes, has_tunnel):
+    partition = Event("partition", 1, 20, nodes=nodes, peers=METADATA_SERVERS)
+    expected = {"availability", "unexpected error"} if has_tunnel else set()
+    assert find_failed_checks([make_write(1, 2, 21, error="EIO")], [partition]) == expected
 
 
 def is_valid_order(operations):
