@@ -333,6 +333,12 @@ std::optional<SegmentConfig> BuildRecoveredConfig(const SegmentFacts& facts,
     config.replicas.push_back({*home, ReplicaState::kCurrent, facts.get_store(*home).incarnation});
   }
   AdjustReplicas(facts, config);
+  // Like former spares, the others keep their data until two replicas are current.
+  for (const ReplicaReport& report : evidence.reports) {
+    if (MayHaveData(report) && config.FindReplica(report.store) == nullptr) {
+      config.replicas.push_back({report.store, ReplicaState::kOffline});
+    }
+  }
   return config;
 }
 

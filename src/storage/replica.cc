@@ -118,6 +118,8 @@ void Replica::EnterGeneration() {
   if (progress.last.generation >= config.generation) return;
 
   if (progress.last.generation < config.reset_generation) {
+    // Another recovery can still salvage it.
+    if (!entry_->IsInWriteSet()) return;
     MarkCovered("storage.reset_after_data_loss");
     if (!entry_->IsCurrent() || progress.last != config.base) return blocks.DeleteReplica(id_);
     progress.gap.reset();

@@ -8,7 +8,7 @@
 namespace petal {
 
 // Gives the sealed `replica` the newest version of each block that any of the sealed `sources` has,
-// before a recovery deletes the others. The first source is `replica` itself. If the newest version
+// before a recovery continues from it. The first source is `replica` itself. If the newest version
 // of a block is unknown, it fails and changes nothing. After any other failure, the replica's gap
 // and change log still tell a later sync what to copy.
 Task<Status> SalvageBlocks(Replica& replica, std::vector<RepairSource> sources);

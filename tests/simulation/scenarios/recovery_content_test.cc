@@ -99,6 +99,14 @@ class RecoveryContentTest : public MirrorScenario, public ::testing::WithParamIn
     spares.front()->Start();
   }
 
+  void PrepareSlowRemirroring() {
+    ASSERT_NO_FATAL_FAILURE(LoseOneOfThreeSpares());
+    left_->Wipe();
+    left_->Start();
+    network_.SetLinkLatency(right_->GetName(), left_->GetName(), 50ms);
+    DetachDisk();
+  }
+
   // The spare does not cover right_, and has copied a part of the older data.
   void LoseSurvivorWhileSpareCopies() {
     EXPECT_TRUE(TakeOffline(*right_).ok());
@@ -180,7 +188,30 @@ TEST_P(RecoveryContentTest, CombinesAStaleReplicaAndFormerSpares) {
   RecoverAndExpect(expected);
 }
 
-TEST_P(RecoveryContentTest, RestoresADamagedBlockFromTheReplicaThatItDeletes) {
+TEST_P(RecoveryContentTest, KeepsASalvagedSpareUntilTwoReplicasAreCurrent) {
+  ASSERT_NO_FATAL_FAILURE(PrepareSlowRemirroring());
+  const StorageNode& spare = *FindReplica("spare");
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  simulation_.RunFor(1s);
+  ASSERT_EQ(CountReplicas("current"), 1);
+  EXPECT_NE(spare.GetStores().front()->GetUsedBytes(kSegment), 0);
+  ASSERT_OK(WaitForState(*left_, "current"));
+  simulation_.RunFor(2s);
+  EXPECT_EQ(spare.GetStores().front()->GetUsedBytes(kSegment), 0);
+}
+
+TEST_P(RecoveryContentTest, SalvagesTheSparesAgainIfTheRecoveredReplicaIsLost) {
+  ASSERT_NO_FATAL_FAILURE(PrepareSlowRemirroring());
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  simulation_.RunFor(500ms);
+  right_->Kill();
+  simulation_.RunFor(6s);
+  const Content expected = ReadNewestWrites();
+  ASSERT_GT(expected[head_][14], 1);
+  RecoverAndExpect(expected);
+}
+
+TEST_P(RecoveryContentTest, RestoresADamagedBlockFromASalvagedReplica) {
   ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, 0, 50 * kBlockSize}));
   ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
   ASSERT_OK(TakeOffline(*right_));

@@ -162,7 +162,7 @@ TEST_F(SealRulesTest, RecoveryPrefersCompleteOldDataToASparesRecentWrites) {
   EXPECT_EQ(PlanSalvage(evidence_).value_or(CatchUpStep()).store, 2);
   evidence_.reports.front().has_salvaged = true;
   const SegmentConfig config = BuildRecoveredConfig(facts_, evidence_).value_or(SegmentConfig());
-  EXPECT_EQ(FormatReplicas(config), "2:current 1:syncing");
+  EXPECT_EQ(FormatReplicas(config), "2:current 1:syncing 3:offline");
   EXPECT_EQ(config.reset_generation, 2);
 }
 
