@@ -35,7 +35,12 @@ That work removed the owner's relays. They stay here: peers of 0.4.0 carry no tu
 
 - Protocol: one frame type, the request `FindPath` and a sample of servers in the answer to a heartbeat. The first two go only to peers of feature level 2.
 - A gateway writes the file `storage-addresses` in its runtime directory, and pings the servers of stuck or single-member segments four times a second.
-- A gateway that starts without that file still needs a path to a metadata server. It knows no other address.
+
+## Open
+
+A gateway that starts without that file, as after a reboot that empties `/run`, knows no storage server and still needs a path to a
+metadata server. A fix needs a persistent directory for gateways, in the configuration and the package, and was not attempted.
+`test_gateway_that_reboots_behind_a_partition_reaches_the_leader` is its expected failure.
 
 ## Tests
 

@@ -1,5 +1,10 @@
 """Sessions with the leader in tunnels, with real TLS."""
 
+import signal
+import time
+
+from expected_failure import check_promise, mark_known_bug
+from local_cluster import wait_until
 from test_failure_detection import start_with_metadata_proxies, wait_for_tunnel
 from verified_load import DISK_SIZE, VerifiedLoad
 
@@ -20,3 +25,47 @@ def test_partitioned_gateway_bypasses_a_server_beside_a_partitioned_neighbour(ne
             cluster.manage("start-node", killed)
             # A thread of the gateway that has no disk needs a tunnel too.
             cluster.wait_until_healthy()
+
+
+def restart_gateway_behind_partition(cluster, set_partition):
+    """The metadata servers are paused until the new process is cut from them."""
+    metadata_servers = cluster.list_nodes("metadata")
+    cluster.kill_nodes(*metadata_servers, signal_number=signal.SIGSTOP)
+    try:
+        cluster.manage("start-node", "gateway-0")
+        set_partition("gateway-0")
+    finally:
+        cluster.kill_nodes(*metadata_servers, signal_number=signal.SIGCONT)
+
+
+def stop_gateway_with_saved_addresses(cluster):
+    """Returns the path of the file with the addresses of the storage servers."""
+    def list_saved_files():
+        return [path for path in (cluster.directory / "gateway-0").rglob("storage-addresses")
+                if len(path.read_text().split()) == len(cluster.list_nodes("storage"))]
+
+    wait_until(list_saved_files, "the gateway has saved the addresses of all storage servers")
+    cluster.stop_node("gateway-0")
+    (cluster.directory / "gateway-0" / "log").write_text("")
+    return list_saved_files()[0]
+
+
+def test_gateway_that_restarts_behind_a_partition_serves(new_cluster):
+    cluster = new_cluster
+    with start_with_metadata_proxies(cluster) as set_partition:
+        stop_gateway_with_saved_addresses(cluster)
+        restart_gateway_behind_partition(cluster, set_partition)
+        wait_for_tunnel(cluster, "gateway-0")
+        with VerifiedLoad([cluster.create_attached_disk("disk", DISK_SIZE)]) as load:
+            load.wait_for_progress()
+
+
+@mark_known_bug("a gateway with an empty runtime_directory knows no server to ask for a tunnel")
+def test_gateway_that_reboots_behind_a_partition_reaches_the_leader(new_cluster):
+    cluster = new_cluster
+    with start_with_metadata_proxies(cluster) as set_partition:
+        stop_gateway_with_saved_addresses(cluster).unlink()
+        restart_gateway_behind_partition(cluster, set_partition)
+        time.sleep(5)
+        log = (cluster.directory / "gateway-0" / "log").read_text()
+        check_promise("connected to the leader at" in log, "the gateway has a session after 5 s")
