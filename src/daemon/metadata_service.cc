@@ -2,6 +2,7 @@
 
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
 
 #include <algorithm>
 #include <utility>
@@ -13,15 +14,22 @@
 #include "paxos/sqlite_storage.h"
 #include "runtime/future.h"
 #include "runtime/tls/tls_network.h"
+#include "runtime/uring/file_descriptor.h"
 
 namespace petal {
 namespace {
+
+constexpr Duration kDescriptorCheckInterval = 500ms;
+// The successor may lack descriptors too, and each change of leader interrupts all sessions.
+constexpr Duration kMinTransferInterval = 30s;
 
 class MetadataService final : public Service {
  public:
   MetadataService(EventLoop& loop, std::unique_ptr<paxos::Storage> storage,
                   std::unique_ptr<MetadataServer> server)
-      : loop_(loop), storage_(std::move(storage)), server_(std::move(server)) {}
+      : loop_(loop), storage_(std::move(storage)), server_(std::move(server)) {
+    tasks_.Spawn(WatchDescriptors());
+  }
 
   void HandOver(Callback on_done) override {
     server_->HandOver();
@@ -31,6 +39,17 @@ class MetadataService final : public Service {
   void ReportMetrics(MetricSink& sink) override { server_->ReportMetrics(sink); }
 
  private:
+  // A leader without a free file descriptor cannot register a node that has restarted.
+  Task<> WatchDescriptors() {
+    while (true) {
+      co_await Sleep(loop_, kDescriptorCheckInterval);
+      if (!server_->IsLeader() || FileDescriptor(eventfd(0, EFD_CLOEXEC)).IsOpen()) continue;
+      spdlog::error("no file descriptor is free, so another server should lead; raise ulimit -n");
+      server_->HandOver();
+      co_await Sleep(loop_, kMinTransferInterval);
+    }
+  }
+
   Task<> WaitUntilFollower(Callback on_done) {
     do {
       co_await Sleep(loop_, 10ms);

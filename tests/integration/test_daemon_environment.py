@@ -1,13 +1,14 @@
 """How the daemons treat signals, host names and their metrics address."""
 
 import re
+import resource
 import signal
 import socket
 import subprocess
 
 import pytest
 
-from local_cluster import run_process, wait_until
+from local_cluster import PETAL_BINARY, run_process, wait_until
 from metrics import fetch_url, list_targets
 from nbd_io import has_pattern, write_pattern
 
@@ -17,6 +18,22 @@ def test_reload_and_log_rotation_signals_stop_no_daemon(cluster):
     for signal_number in (signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2, signal.SIGXFSZ):
         cluster.kill_nodes(*cluster.list_nodes(), signal_number=signal_number)
     write_pattern(uri, seed=1)
+    cluster.wait_until_healthy()
+    assert has_pattern(uri, seed=1)
+
+
+@pytest.mark.skipif(b"__asan_init" in PETAL_BINARY.read_bytes(), reason="UBSan needs descriptors")
+def test_leader_without_file_descriptors_hands_over(cluster):
+    uri = cluster.create_attached_disk("disk", "64M")
+    states = [server["state"] for server in cluster.run_json("status")["metadata_servers"]]
+    pid = cluster.get_pid(f"metadata-{states.index('leader')}")
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    cluster.manage("start-node", "gateway-0")
+    wait_until(lambda: cluster.read_log("gateway-0").count("attached disk") == 2,
+               "the restarted gateway has its disk")
+    write_pattern(uri, seed=1)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
     cluster.wait_until_healthy()
     assert has_pattern(uri, seed=1)
 
