@@ -41,7 +41,12 @@ moment of the image. In the second, it acknowledges more writes, and the image i
 node has the same bits in both. P4 requires the first to serve with its one dead server, so the second serves
 too. Only a flush on a third machine for each write could separate them.
 
-The peer that returns is then still reverted, although its own watermark may show the conflict. Keeping it
-needs a replica state that repair leaves alone, a record of where every generation ended, and a command that
-chooses between the two histories. That is not built.
+A peer that returns compares its own watermark with the end of that generation. If it is higher, its store reports
+`writes_missing`, and the leader keeps its replicas of that disk offline until an operator chooses a history
+(`ReturningWitnessTest`). The peer is still reverted if only the last writes in flight are missing, since no
+watermark covers them, or if a later generation has written and ended, since a config keeps only the latest end.
 `MissingWitnessTest.KnownBugRollbackIsAcceptedIfTheMachineOfTheOwnerFailsToo` shows the remainder.
+
+**Later.** A second tester (a model) found that the leader discarded the watermarks of a gateway that restarted after
+two changes of owner. A segment now remembers the owner of its generation. The `final_watermark` searches in `spec/`
+check the final watermark with rollbacks, merges and leases.

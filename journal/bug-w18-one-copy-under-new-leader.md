@@ -13,8 +13,9 @@ verdict for every store.
 
 **Cost.** Such writes wait for the registration, usually milliseconds. If the only possible spare runs but
 cannot reach the new leader, they wait for its verdict, up to 15 s. A second tester (a model) showed that stall for a
-server that the previous leader already knew to be down. Such a store is no longer awaited; see
-`NewLeaderTest.WritesDoNotWaitForAServerThatTheLastLeaderKnewToBeDown`.
+server that the previous leader already knew to be down. Not awaiting such a store at all reopened the bug
+for one that had just returned, as a third tester showed. It is now awaited for the first 3 s of the term; see
+`NewLeaderTest.WritesWaitOnlyBrieflyForAServerThatTheLastLeaderKnewToBeDown`.
 
 **Tests.** `NewLeaderTest.NoWriteHasOneCopyWhileAPossibleSpareHasYetToRegister`, which makes the race
 deterministic.

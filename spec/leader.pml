@@ -124,6 +124,15 @@ inline seal_owner(g) {
   is_owner_sealed = DEFERRED_MERGES
 }
 
+/* The first owner has released the disk or exited. The product prefers any replica that is a witness
+ * and has reached this watermark. */
+inline use_final_watermark() {
+  seal_owner(1);
+  required_version = required_version - (WITHOUT_exact_final_watermark && OWNER(1).watermark != 0);
+  is_continuous = false;
+  is_owner_sealed = true
+}
+
 /* Sealer::ChooseConfig, up to the catch-up. */
 inline propose_change(stores, is_owner_reachable) {
   printf("leader reaches mask %d for generation %d\n", stores, disk_generation);
@@ -137,6 +146,7 @@ inline propose_change(stores, is_owner_reachable) {
   if
   :: is_owner_reachable && !CHANGES_GENERATION &&
      (!is_continuous || (DEFERRED_MERGES && !HAS_AUTHORITY)) -> seal_owner(disk_generation)
+  :: is_owner_reachable && CHANGES_GENERATION -> use_final_watermark()
   :: else
   fi;
   if
@@ -152,7 +162,16 @@ inline propose_change(stores, is_owner_reachable) {
 inline start_change(stores) {
   if
   :: d_step { MAY_REACH(stores) && NEEDS_SEAL(stores) -> propose_change(stores, false) }
-  :: d_step { MAY_REACH(stores) && NEEDS_SEAL(stores) -> propose_change(stores, true) }
+  :: d_step {
+      MAY_REACH(stores) && NEEDS_SEAL(stores) && (!CHANGES_GENERATION || FINAL_WATERMARK) ->
+      propose_change(stores, true)
+    }
+  /* An undetected rollback then needs no peer. */
+  :: d_step {
+      FINAL_WATERMARK && MAY_CHANGE(stores) && MAY_TAKE_OVER ->
+      disk_generation = 2;
+      propose_change(stores, true)
+    }
   :: d_step {
       MAY_REACH(stores) && MAY_TAKE_OVER ->
       disk_generation = 2;
@@ -290,7 +309,7 @@ inline copy_merged_block() {
    NEXT_ENTRY(s).incarnation == replicas[s].incarnation)
 
 /* A takeover waits for the lease of one witness, which may be any of them. */
-#define WAITS_FOR_LEASE (LEASES && CHANGES_GENERATION)
+#define WAITS_FOR_LEASE (LEASES && CHANGES_GENERATION && !is_owner_sealed)
 #define CAN_ACTIVATE(s) \
   (!IS_CATCHING_UP && CAN_ACTIVATE_CONFIG && (WAITS_FOR_LEASE -> reports[s].is_witness : s == 0))
 

@@ -20,6 +20,7 @@
   apply(LEASES)          /* With 0, the first owner stops reading at the takeover. */ \
   apply(DEFERRED_MERGES) /* With 1, a segment may serve while it merges. */ \
   apply(PLANNED_BYPASS)  /* With 1, a bypass may also be a planned change. */ \
+  apply(FINAL_WATERMARK) /* With 1, the first owner may stop and leave its watermark. */ \
   apply(SNAPSHOTS)       /* With 1, any gateway may read a snapshot through any view. */ \
   apply(MIGRATION)       /* With 1, the segment's homes are stores 0 and 2 instead of 0 and 1. */ \
   apply(REACHABLE)       /* Digit k from the left, from 0, is the mask of the stores that the */ \
@@ -27,6 +28,7 @@
                          /* last digit it is any mask. */ \
   apply(WITHOUT_seal) \
   apply(WITHOUT_owner_seal) \
+  apply(WITHOUT_exact_final_watermark) \
   apply(WITHOUT_consecutive_sequences) \
   apply(WITHOUT_incarnation_check) \
   apply(WITHOUT_rollback_witness) \

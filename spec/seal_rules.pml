@@ -119,7 +119,7 @@ inline plan_replays() {
 
 #define IS_DEFERRED_MERGE_PLANNED(s) \
   (DEFERRED_MERGES && s != SPARE_STORE && is_owner_sealed && !CAN_ACTIVATE_CONFIG && \
-   reports[s].is_present && \
+   !CHANGES_GENERATION && reports[s].is_present && \
    (IS_MERGING(epoch, s) || \
     (IS_CURRENT(epoch, 1 - s) && !IS_MERGING(epoch, 1 - s) && !reports[1 - s].is_present)) && \
    ENTRY(epoch, SPARE_STORE).state == SPARE && REPORTED(SPARE_STORE).holds_only_run && \

@@ -200,6 +200,12 @@ void GlobalState::AddDisk(DiskState disk, const DiskPlacement& ring) {
 void GlobalState::PutDisk(pb::DiskRecord record) {
   DiskState& disk = disks.at(record.id());
   const std::set<std::string> old_gateways = disk.ListGateways();
+  if (feature_level >= kFeatureLevelV05 && record.generation() != disk.record.generation()) {
+    for (SegmentRecord& segment : disk.segments) {
+      if (segment.config.generation != disk.record.generation()) continue;
+      segment.former_owner_instance = disk.record.owner_instance();
+    }
+  }
   record.set_epoch(epoch);
   disk_ids.erase(disk.record.name());
   disk_ids[record.name()] = record.id();
@@ -249,6 +255,7 @@ void GlobalState::ActivateSegment(SegmentId id, SegmentConfig config) {
     segment.is_lease_free = false;
     segment.watermark = 0;
     segment.is_watermark_final = false;
+    segment.former_owner_instance = 0;
   }
   ++(segment.proposal != 0 ? sealed_change_count : planned_change_count);
   segment.proposal = 0;

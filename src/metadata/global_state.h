@@ -38,6 +38,8 @@ struct SegmentRecord {
   uint64_t watermark = 0;
   // See pb::SegmentWatermark::is_final.
   bool is_watermark_final = false;
+  // The owner of config.generation, once the disk has left that generation. From feature level 2.
+  uint64_t former_owner_instance = 0;
 
   Version GetWatermark() const { return {config.generation, watermark}; }
   bool IsWatermarkRaisedBy(Version version, bool is_final = false) const {

@@ -16,6 +16,8 @@ constexpr uint64_t kLeaseFreeFlag = 4;
 // The watermark follows the replicas.
 constexpr uint64_t kWatermarkFlag = 64;
 constexpr uint64_t kFinalWatermarkFlag = 128;
+// The former owner follows the watermark.
+constexpr uint64_t kFormerOwnerFlag = 256;
 // Beside the state of a replica.
 constexpr uint64_t kNewSpareFlag = 8;
 // Typical sizes in a snapshot.
@@ -28,7 +30,8 @@ void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Sna
   const uint64_t flags =
       (config.has_owner ? kHasOwnerFlag : 0) | (config.is_covered ? kCoveredFlag : 0) |
       (segment.is_lease_free ? kLeaseFreeFlag : 0) | (segment.watermark != 0 ? kWatermarkFlag : 0) |
-      (segment.is_watermark_final ? kFinalWatermarkFlag : 0);
+      (segment.is_watermark_final ? kFinalWatermarkFlag : 0) |
+      (segment.former_owner_instance != 0 ? kFormerOwnerFlag : 0);
   const auto add = [&](std::initializer_list<uint64_t> values) {
     disk.mutable_segment_values()->Add(values.begin(), values.end());
   };
@@ -40,6 +43,7 @@ void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Sna
     add({entry.store, state_and_flags, incarnation_age, entry.join_epoch});
   }
   if (segment.watermark != 0) add({segment.watermark});
+  if (segment.former_owner_instance != 0) add({segment.former_owner_instance});
 }
 
 // Concatenated messages are parsed as one. A message of all disks would take six times the memory.
@@ -99,6 +103,7 @@ StatusOr<std::vector<SegmentRecord>> RestoreSegments(const GlobalState& state,
           ReplicaEntry::DecodeState(static_cast<ReplicaState>(replica_state), entry.join_epoch);
     }
     if ((flags & kWatermarkFlag) != 0) segment.watermark = next();
+    if ((flags & kFormerOwnerFlag) != 0) segment.former_owner_instance = next();
     segment.is_watermark_final = (flags & kFinalWatermarkFlag) != 0;
   }
   if (position != value_count) return MakeDamageError();

@@ -30,6 +30,7 @@ enum class ProblemKind {
   kBlocksLost,
   kBlocksUnavailable,
   kCopiesDiffer,
+  kWritesMissing,
   kGatewayDown,
   kDiskOutOfSpace,
   kDiskErrors,

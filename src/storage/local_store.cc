@@ -145,8 +145,20 @@ void LocalStore::ScanReplicas() {
   quota_.CountExtraBytes();
   unsent_reports_ = reported_;
   syncing_bytes_ = 0;
+  conflicting_disks_.clear();
   for (const auto& [segment, replica] : replicas_) {
-    if (!replica->IsCurrent()) syncing_bytes_ += GetBlocks().GetUsedBytes(segment);
+    if (replica->IsCurrent()) continue;
+    syncing_bytes_ += GetBlocks().GetUsedBytes(segment);
+    const SegmentConfig& config = replica->GetView().config;
+    const ReplicaEntry* entry = config.FindReplica(GetId());
+    const Version acknowledged = replica->GetProgress().acknowledged;
+    // Only a rollback without a witness ends a generation below one of its acknowledged writes.
+    if (entry != nullptr && !entry->IsInWriteSet() && acknowledged.sequence != 0 &&
+        acknowledged > config.base && acknowledged.generation < config.generation &&
+        acknowledged.generation >= config.reset_generation) {
+      MarkCovered("storage.conflicting_history");
+      conflicting_disks_.insert(segment.disk);
+    }
   }
 }
 
@@ -169,6 +181,8 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
   }
   for (const SegmentId segment : damaged_) FindReplica(segment)->ReportDamage(message);
   integrity_reporter_.AddProblems(!replicas_.empty(), message);
+  for (const DiskId disk : conflicting_disks_)
+    AddProblemReport(message, ProblemKind::kWritesMissing, "", disk);
   memory_.SetUsedBytes(GetBlocks().GetUsage().memory_bytes);
   if (memory_.GetServerFraction() > kMaxFill) {
     AddProblemReport(message, ProblemKind::kMemoryFull,

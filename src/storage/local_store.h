@@ -120,6 +120,8 @@ class LocalStore final : private FairScheduler::Backend {
   std::set<SegmentId> unsent_reports_;
   Time next_scan_time_;
   uint64_t syncing_bytes_ = 0;
+  // The disks that have continued without acknowledged writes which this store holds.
+  std::set<DiskId> conflicting_disks_;
   absl::btree_map<SegmentId, std::unique_ptr<Replica>> replicas_;
   std::unique_ptr<Scrubber> scrubber_;
 };

@@ -4,12 +4,19 @@
 #include <set>
 
 #include "protocol/conversions.h"
+#include "protocol/problem_kinds.h"
 
 namespace petal {
 
 void DamageReports::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat) {
   const StoreId store = heartbeat.id();
   incarnations_[store] = state_.store_boots.at(store).incarnation;
+  ForgetConflicts(store);
+  for (const pb::ProblemReport& problem : heartbeat.problems()) {
+    if (problem.kind() == GetDefinition(ProblemKind::kWritesMissing).name) {
+      conflicting_disks_[store].insert(problem.disk());
+    }
+  }
   reports_.erase(store);
   for (const pb::ServerHeartbeat::Damage& damage : heartbeat.damaged()) {
     const SegmentId id = Decode(damage.segment());
@@ -24,9 +31,18 @@ const DamageReports::Damage* DamageReports::FindReport(SegmentId id, StoreId sto
   return report == segments->second.end() ? nullptr : &report->second;
 }
 
+bool DamageReports::HasConflict(SegmentId id, StoreId store) const {
+  const auto disks = conflicting_disks_.find(store);
+  if (disks == conflicting_disks_.end() || !disks->second.contains(id.disk)) return false;
+  const SegmentRecord* segment = state_.FindSegment(id);
+  const ReplicaEntry* entry = segment == nullptr ? nullptr : segment->config.FindReplica(store);
+  return entry != nullptr && !entry->IsInWriteSet();
+}
+
 bool DamageReports::MayHoldLastCopy(SegmentId id, const SegmentConfig& config,
                                     StoreId store) const {
   if (state_.FindStore(store) == nullptr) return false;
+  if (HasConflict(id, store)) return true;
   return std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
     if (!entry.IsCurrent() || entry.store == store) return false;
     const auto incarnation = incarnations_.find(entry.store);

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "metadata/global_state.h"
@@ -29,6 +30,11 @@ class DamageReports {
   // Returns whether a current replica of `config` may need a block of the replica on `store`.
   bool MayHoldLastCopy(SegmentId id, const SegmentConfig& config, StoreId store) const;
 
+  // The replica is offline, and its store holds acknowledged writes that the disk lacks. A sync
+  // would revert them.
+  bool HasConflict(SegmentId id, StoreId store) const;
+  void ForgetConflicts(StoreId store) { conflicting_disks_.erase(store); }
+
   // Returns nothing if some current replica knows of no block that it could not restore.
   std::optional<Damage> FindDamage(SegmentId id) const;
   // Ascending.
@@ -41,6 +47,7 @@ class DamageReports {
   // Of each store's last heartbeat.
   absl::flat_hash_map<StoreId, Epoch> incarnations_;
   std::map<StoreId, std::map<SegmentId, Damage>> reports_;
+  std::map<StoreId, std::set<DiskId>> conflicting_disks_;
 };
 
 }  // namespace petal

@@ -17,8 +17,7 @@ void AddOwnerWatermarks(const GlobalState& state, uint64_t instance,
       continue;
     }
     const pb::DiskRecord& disk = state.disks.at(id.disk).record;
-    if (instance == disk.owner_instance() || (instance == disk.previous_instance() &&
-                                              version.generation <= disk.previous_generation())) {
+    if (instance == disk.owner_instance() || instance == segment->former_owner_instance) {
       *command.add_watermarks() = watermark;
     }
   }

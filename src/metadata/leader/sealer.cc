@@ -16,6 +16,8 @@ constexpr Duration kSessionTimeout = 1s;
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kLeasePollInterval = 50ms;
 constexpr Duration kSparePollInterval = 20ms;
+// From the start of the term, for a server that the previous leader knew to be down.
+constexpr Duration kReturnTimeout = 3s;
 constexpr Duration kOwnerTimeout = 500ms;
 constexpr Duration kCatchUpTimeout = 30min;
 
@@ -235,7 +237,8 @@ std::optional<SegmentConfig> Sealer::BuildConfig(
 bool Sealer::MayFindSpareLater(const SegmentFacts& facts, const SegmentConfig& config) const {
   const auto may_be_up = [&](const auto& entry) {
     const StoreExclusions& exclusions = monitor_.GetExclusions(entry.first);
-    return !exclusions.is_known && exclusions.earlier_outage_time == Duration::zero();
+    return !exclusions.is_known && (exclusions.earlier_outage_time == Duration::zero() ||
+                                    context_.GetTime() - exclusions.change_time < kReturnTimeout);
   };
   const auto& stores = context_.state.stores;
   return config.has_owner && !HasTwoCopiesOfNewWrites(facts, config) &&

@@ -59,6 +59,7 @@ std::vector<StoreId> StoreMonitor::ListStores(ExclusionReason reason) const {
 }
 
 bool StoreMonitor::HasScopedExclusion(StoreId store, SegmentId segment) const {
+  if (context_.damage.HasConflict(segment, store)) return true;
   const StoreExclusions& exclusions = GetExclusions(store);
   const DiskState* disk = exclusions.rows.empty() ? nullptr : context_.state.FindDisk(segment.disk);
   return disk != nullptr && (exclusions.Contains(kUnreachable, disk->record.owner_instance()) ||
@@ -153,6 +154,8 @@ std::vector<StoreId> StoreMonitor::ApplyEvent(const std::vector<StoreId>& stores
     excluded_stores_.erase(store);
     if (!exclusions.rows.empty()) excluded_stores_.insert(store);
     context_.placement.stores.at(store).is_up = !IsDown(store);
+    // Otherwise the replicas of an erased device would be kept for good.
+    if (IsDown(store)) context_.damage.ForgetConflicts(store);
     if (const Exclusion* delay = exclusions.Find(kFlapping);
         delay != nullptr && delay->start_time == now) {
       MarkCovered("metadata.rejoin_delayed");

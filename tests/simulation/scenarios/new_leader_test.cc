@@ -31,6 +31,19 @@ class NewLeaderTest : public MirrorScenario {
     });
   }
 
+  void ExpectSpareToCoverAFailureDuringTheElection() {
+    cluster_.PartitionFromMetadata(GetThirdServer());
+    right_->Kill();
+    ASSERT_NO_FATAL_FAILURE(RestartLeader());
+    RunRequest(kWriteFirstBlock, 1s).IgnoreError();
+    network_.Heal();
+    ASSERT_OK(WaitForState(GetThirdServer(), "spare"));
+    ASSERT_OK(ReadDisk());
+    left_->Kill();
+    right_->Start();
+    ASSERT_OK(ReadDisk());
+  }
+
   std::string GetServerState(const StorageNode& node) {
     const pb::AdminResponse response = cluster_.CallAdmin("list_servers").value();
     return std::ranges::find(response.servers(), node.GetName(), &pb::ServerInfo::name)->state();
@@ -38,19 +51,17 @@ class NewLeaderTest : public MirrorScenario {
 };
 
 TEST_F(NewLeaderTest, NoWriteHasOneCopyWhileAPossibleSpareHasYetToRegister) {
-  cluster_.PartitionFromMetadata(GetThirdServer());
-  right_->Kill();
-  ASSERT_NO_FATAL_FAILURE(RestartLeader());
-  RunRequest(kWriteFirstBlock, 1s).IgnoreError();
-  network_.Heal();
-  ASSERT_OK(WaitForState(GetThirdServer(), "spare"));
-  ASSERT_OK(ReadDisk());
-  left_->Kill();
-  right_->Start();
-  ASSERT_OK(ReadDisk());
+  ExpectSpareToCoverAFailureDuringTheElection();
 }
 
-TEST_F(NewLeaderTest, WritesDoNotWaitForAServerThatTheLastLeaderKnewToBeDown) {
+TEST_F(NewLeaderTest, NoWriteHasOneCopyWhileAServerThatHasJustReturnedHasYetToRegister) {
+  GetThirdServer().Kill();
+  simulation_.RunFor(10s);
+  GetThirdServer().Start();
+  ExpectSpareToCoverAFailureDuringTheElection();
+}
+
+TEST_F(NewLeaderTest, WritesWaitOnlyBrieflyForAServerThatTheLastLeaderKnewToBeDown) {
   for (const MetadataNode& node : cluster_.GetMetadataNodes()) {
     network_.BlockLink(GetThirdServer().GetName(), node.GetName());
   }
@@ -58,7 +69,7 @@ TEST_F(NewLeaderTest, WritesDoNotWaitForAServerThatTheLastLeaderKnewToBeDown) {
   ASSERT_EQ(GetServerState(GetThirdServer()), "down");
   ASSERT_NO_FATAL_FAILURE(RestartLeader());
   right_->Kill();
-  ASSERT_OK(RunRequest(kWriteFirstBlock, 2s));
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 4s));
 }
 
 TEST_F(NewLeaderTest, DeviceWithAnOnlyCopyIsNotRemovedBeforeItsPeerIsKnownToBeDown) {
