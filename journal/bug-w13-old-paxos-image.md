@@ -25,15 +25,18 @@ The witnesses that do survive are now used:
 - A returning storage server halts the leader, and the recovery keeps its writes (W26).
 - A damaged WAL no longer turns a member into an old image.
 
-A gateway could also store its last term, and so be a witness after its restart. That was not tried. It would stop the
-stale read in the tester's script, but not the loss of the command.
+A gateway also keeps its last term and the installation ID in its runtime directory, and so stays a witness after its
+restart. The read in the tester's script therefore gets no old data, but the command is still missing until a recovery. The
+default directory is on tmpfs, so this witness ends with a reboot of its host.
 
 ## Cost
 
-Nine bytes in each Paxos message. After a rollback that no store noticed, a gateway that did must be restarted.
+Nine bytes in each Paxos message. A gateway writes 32 bytes for each map update. After a rollback that no store noticed,
+a gateway that did waits for `metadata recover`.
 
 ## Tests
 
+`test_gateway_witness.py`,
 `ForkedLogTest.WitnessThatReturnsKeepsItsLogUnmixed` and
 `MetadataForkTest.RunningGatewayDoesNotFollowTheRestoredHistory`. The expected failure is
 `ForkedLogTest.KnownBugOldImageWithoutAWitnessLosesAnAcknowledgedCommand`.

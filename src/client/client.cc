@@ -161,7 +161,9 @@ class ClientNode final : public Client,
     registration.set_shard_index(options_.shard_index);
     registration.set_shard_count(options_.shard_count);
     registration.set_highest_epoch(highest_epoch_);
-    *registration.mutable_last_update() = last_update_;
+    registration.mutable_last_update()->set_epoch(last_update_.epoch);
+    registration.mutable_last_update()->set_term_id(last_update_.term_id);
+    if (highest_epoch_ == 0) registration.set_installation_id(last_update_.installation_id);
     registration.set_was_refused(leader_.WasRefused());
     const CallResult result = co_await channel.Call(request, LeaderLink::kRegistrationTimeout);
     if (absl::IsAlreadyExists(result.status())) {
@@ -200,8 +202,10 @@ class ClientNode final : public Client,
 
   void ApplyUpdate(const pb::MapUpdate& update) override {
     highest_epoch_ = std::max(highest_epoch_, update.epoch());
-    last_update_.set_epoch(update.epoch());
-    last_update_.set_term_id(update.term_id());
+    last_update_ = {update.installation_id(), update.epoch(), update.term_id()};
+    if (options_.save_update_position && update.installation_id() != 0) {
+      options_.save_update_position(last_update_);
+    }
     for (const pb::DiskView& view : update.disks()) {
       if (sessions_.contains(view.id())) continue;
       const uint32_t segment_count = std::clamp(view.slot_count(), 1U, kMaxSlotCount);
@@ -413,7 +417,7 @@ class ClientNode final : public Client,
   SuspectReporter suspect_reporter_{node_, leader_};
   CallRelay call_relay_{context_};
   Epoch highest_epoch_ = 0;
-  pb::EpochStamp last_update_;
+  UpdatePosition last_update_ = options_.earlier_update;
   std::map<DiskId, DiskSession> sessions_;
   TunnelCarrier carrier_{context_, node_.network, leader_, sessions_, options_.known_servers.get()};
   std::map<std::string, std::shared_ptr<ExportedDisk>> exports_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -17,6 +18,13 @@ namespace petal {
 
 class ServerAddressCache;
 
+// A map update's position in the history of one installation's global state.
+struct UpdatePosition {
+  uint64_t installation_id = 0;
+  uint64_t epoch = 0;
+  uint64_t term_id = 0;
+};
+
 struct ClientOptions {
   ClusterOptions cluster;
   // The gateway name to which disks are attached.
@@ -29,6 +37,10 @@ struct ClientOptions {
   std::shared_ptr<WatermarkStore> watermark_store;
   // What earlier instances have left in `watermark_store`; no entry is empty.
   std::vector<pb::EarlierWatermarks> earlier_watermarks;
+  // The last argument that earlier instances have passed to `save_update_position`.
+  UpdatePosition earlier_update;
+  // May be null. It is called before an update is applied.
+  std::function<void(const UpdatePosition&)> save_update_position;
   // The NBD URI of the gateway's exports, with "{}" in place of the export name. Empty if none.
   std::string uri_template;
   // A gateway with several threads runs one Client on each. Every disk belongs to one of them.

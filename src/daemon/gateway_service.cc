@@ -7,6 +7,7 @@
 
 #include "daemon/credential_files.h"
 #include "daemon/gateway_runtime.h"
+#include "daemon/last_update_file.h"
 #include "daemon/node_config.h"
 #include "daemon/services.h"
 #include "daemon/watermark_files.h"
@@ -62,6 +63,10 @@ Status ClaimRuntimeDirectory(EventLoop& loop, GatewayDaemon& daemon) {
   PETAL_ASSIGN_OR_RETURN(options.client.earlier_watermarks,
                          watermarks->LoadArrays(daemon.lock.exited_instance_ids));
   options.client.watermark_store = watermarks;
+  const auto last_update = std::make_shared<LastUpdateFile>();
+  PETAL_ASSIGN_OR_RETURN(options.client.earlier_update,
+                         last_update->Open(config.runtime_directory / "last-update"));
+  options.client.save_update_position = std::bind_front(&LastUpdateFile::SavePosition, last_update);
   PETAL_ASSIGN_OR_RETURN(const auto socket_directory,
                          ChooseSocketDirectory(config.runtime_directory, config.nbd_address));
   options.sockets = std::make_shared<SocketDirectory>(socket_directory, config.nbd_group_access);

@@ -81,9 +81,13 @@ Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
   const GlobalState& state = context_.state;
   PETAL_CO_RETURN_IF_ERROR(co_await context_.log.ConfirmLeadership());
   PETAL_CO_RETURN_IF_ERROR(context_.log.GetHaltReason());
+  const bool has_comparable_update =
+      request.last_update().term_id() != 0 &&
+      (request.installation_id() == 0 || request.installation_id() == state.installation_id);
   if (request.highest_epoch() > state.epoch ||
-      (request.last_update().term_id() != 0 && !state.IsOnHistory(request.last_update()))) {
-    co_return absl::FailedPreconditionError("the global state is older than this gateway has seen");
+      (has_comparable_update && !state.IsOnHistory(request.last_update()))) {
+    co_return absl::FailedPreconditionError(
+        "the global state is older than this gateway has seen; see `petal metadata recover`");
   }
   PETAL_CO_RETURN_IF_ERROR(co_await RaiseMaxReadLease(context_));
   PETAL_CO_RETURN_IF_ERROR(co_await AdmitGateway(context_, *this, channel, request));
@@ -264,6 +268,7 @@ void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
   ArenaMessage<pb::Request> request;
   pb::MapUpdate& update = *request->mutable_map_update();
   update.set_epoch(state.epoch);
+  update.set_installation_id(state.installation_id);
   if (!state.terms.empty()) update.set_term_id(state.terms.back().term_id());
   update.set_feature_level(state.feature_level);
   session.sent_epoch = state.epoch;
