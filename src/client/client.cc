@@ -207,8 +207,11 @@ class ClientNode final : public Client,
       options_.save_update_position(last_update_);
     }
     for (const pb::DiskView& view : update.disks()) {
-      if (sessions_.contains(view.id())) continue;
       const uint32_t segment_count = std::clamp(view.slot_count(), 1U, kMaxSlotCount);
+      if (sessions_.contains(view.id())) {
+        CheckSegmentCount(view.id(), segment_count);
+        continue;
+      }
       sessions_.try_emplace(view.id(), context_, leader_, options_.instance_id, view.id(),
                             segment_count, CreateWatermarks(view.id(), segment_count));
     }
@@ -218,6 +221,16 @@ class ClientNode final : public Client,
     if (on_revoked_ && !update.revoked_serials().empty()) context_.Post([this] { on_revoked_(); });
     for (Callback& on_ready : std::exchange(ready_callbacks_, {}))
       context_.Post(std::move(on_ready));
+  }
+
+  // Two histories of the global state may have given one identifier to different disks.
+  void CheckSegmentCount(DiskId id, uint32_t segment_count) {
+    if (sessions_.at(id).GetSegmentCount() == segment_count) return;
+    if (!mismatched_disks_.insert(id).second) return;
+    spdlog::error(
+        "disk {} has another slot count since a metadata recovery; restart this gateway to serve "
+        "it",
+        id);
   }
 
   void ApplyDiskViews(const pb::MapUpdate& update) {
@@ -230,7 +243,9 @@ class ClientNode final : public Client,
     }
     for (const pb::DiskView& view : update.disks()) {
       // The identifier 0 marks a session as unused, so it must not get an export.
-      if (view.id() != 0) views[view.id()] = &view;
+      if (view.id() == 0) continue;
+      views[view.id()] =
+          mismatched_disks_.contains(view.id()) ? &pb::DiskView::default_instance() : &view;
     }
     if (views.empty()) return;
 
@@ -273,7 +288,8 @@ class ClientNode final : public Client,
   void ApplySegmentView(const SegmentView& view) {
     highest_epoch_ = std::max(highest_epoch_, view.config.epoch);
     const auto session = sessions_.find(view.id.disk);
-    if (session != sessions_.end()) session->second.ApplySegmentView(view);
+    if (session == sessions_.end() || mismatched_disks_.contains(view.id.disk)) return;
+    session->second.ApplySegmentView(view);
   }
 
   Segment* FindSegment(SegmentId id) {
@@ -420,6 +436,8 @@ class ClientNode final : public Client,
   UpdatePosition last_update_ = options_.earlier_update;
   std::map<DiskId, DiskSession> sessions_;
   TunnelCarrier carrier_{context_, node_.network, leader_, sessions_, options_.known_servers.get()};
+  // They are not served, because their sessions have the geometry of another disk.
+  std::set<DiskId> mismatched_disks_;
   std::map<std::string, std::shared_ptr<ExportedDisk>> exports_;
   std::vector<Callback> ready_callbacks_;
   Callback on_exports_changed_;

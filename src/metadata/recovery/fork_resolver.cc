@@ -54,6 +54,27 @@ Generation FindCommonGeneration(const pb::DiskRecord& left, const pb::DiskRecord
   return common;
 }
 
+// Returns whether no single history can contain both `copy` and `other`, a record of the same disk.
+bool ContradictsRecord(const DiskCopy& copy, const pb::DiskRecord& other) {
+  if (copy.record.id() == 0 || other.id() == 0) return false;
+  const bool is_copy_older = copy.record.epoch() <= other.epoch();
+  const pb::DiskRecord& older = is_copy_older ? copy.record : other;
+  const pb::DiskRecord& newer = is_copy_older ? other : copy.record;
+  if (newer.slot_count() != older.slot_count() || newer.head_layer() < older.head_layer() ||
+      newer.generation() < older.generation()) {
+    return true;
+  }
+  if (newer.generation() == older.generation()) {
+    return newer.owner_instance() != older.owner_instance();
+  }
+  // The store's updates have passed the start of a generation of which it has no trace.
+  return is_copy_older && copy.store->hints.feature_level() >= kFeatureLevelV04 &&
+         copy.store->description.last_update().epoch() >= other.epoch() &&
+         std::ranges::all_of(copy.replicas, [&](const auto& entry) {
+           return entry.second->progress().last().generation() == older.generation();
+         });
+}
+
 class ForkResolver {
  public:
   ForkResolver(const GlobalState& state, SurveyedStores& members)
@@ -64,6 +85,7 @@ class ForkResolver {
     for (auto& [uuid, store] : members_) {
       for (auto& [id, copy] : ListCopies(store)) disks[id].push_back(std::move(copy));
     }
+    for (const auto& [id, copies] : disks) CompareRecords(id, copies);
     for (const auto& [id, copies] : disks) PETAL_RETURN_IF_ERROR(ResolveDisk(copies));
     for (auto& [uuid, store] : members_) {
       // Each history may have assigned the identifier to another disk.
@@ -102,14 +124,32 @@ class ForkResolver {
     return copies;
   }
 
-  static bool AreForked(const DiskCopy& left, const DiskCopy& right) {
-    // Only the state can reveal the history of a store that has recorded no terms.
-    const auto is_separated_by_state = [](const SurveyedStore& store, const SurveyedStore& other) {
-      return store.hints.terms().empty() && store.contradicts_state && !other.contradicts_state;
-    };
-    return left.history->ContradictsHistory(*right.history) ||
-           is_separated_by_state(*left.store, *right.store) ||
-           is_separated_by_state(*right.store, *left.store);
+  // Finds the forks that lie before the terms which the stores have recorded.
+  void CompareRecords(DiskId id, const std::vector<DiskCopy>& copies) {
+    pb::DiskRecord state_record;
+    if (const DiskState* disk = state_.FindDisk(id)) {
+      state_record = disk->record;
+      state_record.set_slot_count(static_cast<uint32_t>(disk->segments.size()));
+    }
+    for (const DiskCopy& copy : copies) {
+      if (ContradictsRecord(copy, state_record) &&
+          copy.history->GetCommonEpoch(state_history_) == 0) {
+        copy.store->contradicts_state = true;
+      }
+      for (const DiskCopy& other : copies) {
+        if (ContradictsRecord(copy, other.record)) {
+          contradicting_stores_.emplace(copy.store, other.store);
+          contradicting_stores_.emplace(other.store, copy.store);
+        }
+      }
+    }
+  }
+
+  bool AreForked(const DiskCopy& left, const DiskCopy& right) const {
+    if (left.history->ContradictsHistory(*right.history)) return true;
+    return (left.store->contradicts_state != right.store->contradicts_state ||
+            contradicting_stores_.contains({left.store, right.store})) &&
+           left.history->GetCommonEpoch(*right.history) == 0;
   }
 
   // Returns the last write before the generation of `replica`, if the state has recorded it.
@@ -214,6 +254,7 @@ class ForkResolver {
   SurveyedStores& members_;
   // By UUID.
   std::map<std::string, TermHistory> histories_;
+  std::set<std::pair<const SurveyedStore*, const SurveyedStore*>> contradicting_stores_;
   std::set<const InventoryReplica*> superseded_;
 };
 

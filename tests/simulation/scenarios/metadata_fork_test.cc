@@ -30,11 +30,16 @@ class MetadataForkTest : public RecoveryScenario {
   }
 
   // The restored state hands the disk over to a replica that lacks the last write.
-  void PromoteStaleReplica() {
+  void PromoteStaleReplica(int later_term_count = 0) {
     stale_ = ListReplicas("current").front();
     SaveImages();
     stale_->Kill();
     ASSERT_OK(WriteDisk());
+    for (int term = 0; term < later_term_count; ++term) {
+      cluster_.FindLeader()->GetServer()->HandOver();
+      simulation_.RunFor(1s);
+      ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'disk' iops: 100000"));
+    }
     PowerOffCluster();
     StartFromImages();
     stale_->Start();
@@ -83,6 +88,42 @@ TEST_F(MetadataForkTest, RecoveryKeepsTheWritesOfTheOriginalHistory) {
   ASSERT_NO_FATAL_FAILURE(StartAllAndExpectHalt());
   ASSERT_OK(RecoverAndStart());
   ReadFromEachReplica();
+}
+
+TEST_F(MetadataForkTest, RecoveryFindsAForkWhoseRecordedTermsDoNotOverlap) {
+  ASSERT_NO_FATAL_FAILURE(PromoteStaleReplica(/*later_term_count=*/40));
+  ASSERT_NO_FATAL_FAILURE(StartAllAndExpectHalt());
+  ASSERT_OK(RecoverAndStart());
+  ReadFromEachReplica();
+}
+
+TEST_F(MetadataForkTest, GatewayDoesNotServeADiskWithTheSlotCountOfADiscardedOne) {
+  const auto create_disk = [this](const std::string& name, int slot_count) {
+    ASSERT_OK(cluster_.CallAdmin(
+        "create_disk",
+        fmt::format("name: '{}' slot_count: {} size_bytes: {}", name, slot_count, kDiskSize)));
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "gateway: 'gateway-0' name: '" + name + "'"));
+  };
+  SaveImages();
+  GetStorage(0).Kill();
+  simulation_.RunFor(1s);
+  ASSERT_NO_FATAL_FAILURE(create_disk("kept", 8));
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "kept", {RequestKind::kWrite, 0, kDiskSize}));
+  PowerOffCluster();
+  StartFromImages();
+  GetStorage(0).Start();
+  GetGateway(0).Start();
+  simulation_.RunFor(4s);
+  ASSERT_NO_FATAL_FAILURE(create_disk("discarded", 4));
+  ASSERT_NO_FATAL_FAILURE(StartAllAndExpectHalt());
+  GetStorage(0).Kill();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  simulation_.RunFor(5s);
+  EXPECT_FALSE(ReadDisk(0, "kept").ok());
+  GetGateway(0).Kill();
+  GetGateway(0).Start();
+  simulation_.RunFor(5s);
+  ASSERT_OK(ReadDisk(0, "kept"));
 }
 
 TEST_F(MetadataForkTest, RepeatedRecoveryWithoutAStateKeepsTheWritesOfTheOriginalHistory) {
