@@ -19,6 +19,9 @@ write set has reported. The owner is still one.
 A copy of the only member of a write set remains indistinguishable from a move off a dead machine. A copy also still
 takes over the name until it is stopped.
 
+An independent tester (a model) found that a change of `threads` counted as a move. A port within the range of the server's
+threads no longer does; `CommandsTest.StoreThatChangesOnlyItsThreadHasNotMoved` shows it.
+
 ## Cost
 
 A field in the store record, at feature level 2. A segment waits if one replica has moved while the other and the owner

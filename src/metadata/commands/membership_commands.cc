@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/coverage.h"
+#include "runtime/address.h"
 
 namespace petal {
 namespace {
@@ -27,6 +29,18 @@ void ReplaceStores(GlobalState& state, const pb::StoreRecord& record) {
   }
 }
 
+// Returns false if `address` may be that of another thread of the same server. Threads listen on
+// consecutive ports, and each has a store.
+bool IsServerMove(const GlobalState& state, const pb::StoreRecord& record,
+                  const std::string& address) {
+  if (address == record.address()) return false;
+  const StatusOr<Address> old_address = ParseAddress(record.address());
+  const StatusOr<Address> new_address = ParseAddress(address);
+  return !old_address.ok() || !new_address.ok() || old_address->host != new_address->host ||
+         std::abs(old_address->port - new_address->port) >=
+             std::ssize(state.server_stores.at(record.server()));
+}
+
 void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std::string& address,
                    const pb::RegisterServer::Store& store, const pb::Boot& observed_boot) {
   pb::StoreRecord record;
@@ -39,7 +53,7 @@ void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std
       state.AddEvent(fmt::format("device {} of {} returned with older data than it acknowledged",
                                  store.label(), server.name()));
     }
-    if (record.address() != address && state.feature_level >= kFeatureLevelV05) {
+    if (state.feature_level >= kFeatureLevelV05 && IsServerMove(state, record, address)) {
       record.set_move_epoch(state.epoch);
     }
     record.add_earlier_boot_ids(record.boot_id());

@@ -1,6 +1,7 @@
 // Two processes run under the name of one storage server or gateway.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/cluster/metadata_recovery.h"
 #include "simulation/scenarios/scenario.h"
@@ -127,6 +128,18 @@ TEST_F(DuplicateServerTest, CopyWithoutTheLastWritesIsNoWitness) {
   ASSERT_EQ(DescribeDevices(), copy_.GetAddress() + " up");
   for (size_t index = 1; index < 4; ++index) GetStorage(index).Start();
   ASSERT_OK(ReadDisk());
+}
+
+TEST_F(DuplicateServerTest, KnownBugMovedServerWaitsForADeadPeerAfterAPowerLoss) {
+  for (SimulatedNode* node : cluster_.ListNodes()) node->PowerOff();
+  copy_.RestoreImage(original_.SaveImage());
+  copy_.Start();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  GetGateway(0).Start();
+  simulation_.RunFor(1min);
+  // The moved server has two of the four segments.
+  const pb::ClusterStatus status = cluster_.CallAdmin("get_status").value().status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.unavailable_segment_count(), 2), "Which is: 4");
 }
 
 TEST_F(DuplicateServerTest, DisplacedServerReturnsAfterAnExactCopyStops) {

@@ -187,5 +187,20 @@ TEST_F(CommandsTest, SnapshotOfTheStateRestoresRecordsAndIndexes) {
   EXPECT_EQ(restored.idempotency_keys, state_.idempotency_keys);
 }
 
+TEST_F(CommandsTest, StoreThatChangesOnlyItsThreadHasNotMoved) {
+  ASSERT_EQ(ApplyText("raise_feature_level: 2"), StatusCode::kOk);
+  const auto register_at = [this](int port) {
+    EXPECT_EQ(ApplyText(fmt::format(
+                  "register_stores {{ request {{ name: 'a' address: 'a:{0}' stores {{ "
+                  "uuid: 'second' label: 'second' capacity_bytes: 1 boot_id: {0} }} }} }}",
+                  port)),
+              StatusCode::kOk);
+    return state_.stores.at(state_.store_ids.at("second")).record.move_epoch();
+  };
+  EXPECT_EQ(register_at(2), 0);
+  EXPECT_EQ(register_at(1), 0);
+  EXPECT_NE(register_at(3), 0);
+}
+
 }  // namespace
 }  // namespace petal
