@@ -24,3 +24,6 @@ None.
 ## Tests
 
 `MetadataForkTest.RecoveryFindsAForkWhoseRecordedTermsDoNotOverlap`.
+
+The tester's script passes with storage servers of 0.4.0. Its variant with many leader changes no longer applies, because the
+restarted gateway refuses the restored history. Without the gateway's file `last-update`, the recovery names both histories and refuses.

@@ -15,7 +15,8 @@ class DeclinedReadTest : public MirrorScenario {
     ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());
     DriveOptions& drive = left_->GetDrives().front()->GetOptions();
     drive.min_latency = drive.max_latency = 100ms;
-    for (int i = 0; i < 2; ++i) ASSERT_OK(RunRequest(kReadFirstBlock));
+    // The left server must measure one read, and its share may be slightly below a half.
+    for (int i = 0; i < 3; ++i) ASSERT_OK(RunRequest(kReadFirstBlock));
     simulation_.RunFor(2s);
   }
 
