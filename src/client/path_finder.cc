@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "base/coverage.h"
 #include "protocol/peer_probe.h"
@@ -13,6 +14,9 @@ namespace {
 // A server is unreachable after this many consecutive rounds in which only other servers answered.
 constexpr int kUnreachableRoundCount = 3;
 constexpr Duration kDirectRetryInterval = 5s;
+// A relay replaces a slow direct path after this many consecutive tests. One may lose a packet.
+constexpr int kBandwidthTestCount = 2;
+constexpr size_t kBandwidthTestBytes = Channel::kMaxClientRequestSize - kKiB;
 
 bool IsUsable(const std::shared_ptr<Channel>& channel) {
   return channel && channel->IsOpen() && channel->IsEstablished();
@@ -34,10 +38,12 @@ Task<> PathFinder::Search(ServerLink& link) {
   const pb::Request test = MakePing(kPathTestBytes);
   // The channel of `direct`, once it has answered `test`.
   const auto tested = std::make_shared<std::weak_ptr<Channel>>();
+  std::optional<TaskScope> comparison;
   for (int failed_round_count = 0; link.GetAnswerTime() < start_time;) {
     if (link.CheckTransferProgress()) {
       MarkCovered("client.slow_transfer");
       failed_round_count = 0;
+      if (!comparison) comparison.emplace().Spawn(SwitchToFasterRelay(link, start_time));
       delegate_.ReportSuspect({.address = address});
       co_await Sleep(loop, node_.GetTiming().probe_timeout);
       continue;
@@ -89,6 +95,37 @@ Task<> PathFinder::Search(ServerLink& link) {
     break;
   }
   searched_links_.erase(&link);
+}
+
+Task<> PathFinder::SwitchToFasterRelay(ServerLink& link, Time start_time) {
+  EventLoop& loop = node_.loop;
+  const std::string& address = link.GetAddress();
+  const pb::Request test = MakePing(kBandwidthTestBytes);
+  for (int late_count = 0; !link.IsRelayed();) {
+    if (late_count == 0) co_await Sleep(loop, (loop.GetTime() - start_time) / 2);
+    const int previous_late_count = std::exchange(late_count, 0);
+    const std::vector<ServerLink*> relays = co_await FindRelays(link, start_time);
+    const std::string relay_address = co_await AskRelays(relays, address);
+    if (relay_address.empty()) continue;
+
+    const Time test_time = loop.GetTime();
+    const auto relayed = Channel::Connect(node_, pb::ROLE_STORAGE, address, relay_address);
+    const CallResult relayed_result = co_await relayed->Call(test, kConnectTimeout);
+    if (!relayed_result.ok()) continue;
+    const Duration timeout =
+        std::max(kLateFactor * (loop.GetTime() - test_time), node_.GetTiming().suspicion_timeout);
+    const auto direct = Channel::Connect(node_, pb::ROLE_STORAGE, address);
+    const CallResult direct_result = co_await direct->Call(test, timeout);
+    if (link.GetAnswerTime() >= start_time) co_return;
+    if (direct_result.ok() || !IsUsable(relayed)) continue;
+    late_count = previous_late_count + 1;
+    if (late_count < kBandwidthTestCount) continue;
+
+    MarkCovered("client.replace_connection");
+    link.ReplaceChannel(relayed, /*is_relayed=*/true);
+    spdlog::warn("storage server {} answers much faster through {}", address, relay_address);
+    tasks_.Spawn(RestoreDirectPath(link));
+  }
 }
 
 Task<std::vector<ServerLink*>> PathFinder::FindLiveLinks(std::vector<ServerLink*> candidates,

@@ -36,6 +36,9 @@ class PathFinder {
 
  private:
   Task<> Search(ServerLink& link);
+  // Runs beside a search since `start_time` whose connection still transfers data. A relay is no
+  // faster if the bottleneck is the gateway's or the server's own link, so `link` is then kept.
+  Task<> SwitchToFasterRelay(ServerLink& link, Time start_time);
   // Pings the links in `candidates`, and returns the direct ones that have answered since `time`.
   Task<std::vector<ServerLink*>> FindLiveLinks(std::vector<ServerLink*> candidates, Time time);
   // Prefers the neighbours of `link`, which relay to it without asking the leader.

@@ -46,6 +46,18 @@ TEST_F(DegradedPathTest, SlowUplinkSendsAWriteOnce) {
   EXPECT_FALSE(HasReached("client.replace_connection"));
 }
 
+TEST_F(DegradedPathTest, RelayReplacesASlowPathToOneServer) {
+  network_.GetOptions().window_size = 4 * kKiB;
+  network_.SetLinkLatency("gateway-0", left_->GetName(), 15ms);
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_OK(RunRequest({RequestKind::kWrite, 0, kMiB}, 1s));
+    simulation_.RunFor(1s);
+  }
+  EXPECT_TRUE(HasReached("client.slow_transfer"));
+  EXPECT_TRUE(HasReached("client.replace_connection"));
+  EXPECT_EQ(GetState(*left_), "current");
+}
+
 TEST_F(DegradedPathTest, SlowServerReturnsOnlyWithItsBandwidth) {
   network_.GetOptions().window_size = 16 * kKiB;
   const auto set_latency = [this](Duration latency) {
