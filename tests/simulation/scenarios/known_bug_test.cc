@@ -1,0 +1,186 @@
+// Expected failures. Each test fails once its bug is fixed; journal/ describes the causes.
+
+#include <gtest/gtest-spi.h>
+
+#include "protocol/channel.h"
+#include "protocol/io_messages.h"
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+void ExpectKnownTimeout(const Status& status) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+}
+
+class MirrorBugTest : public MirrorScenario {
+ protected:
+  explicit MirrorBugTest(size_t storage_count = 3)
+      : MirrorScenario({.storage_count = storage_count}) {}
+
+  // Calls `on_frame` with the body of each frame of `type` that any node sends from now on.
+  void ObserveFrames(FrameType type, std::function<void(ByteSpan)> on_frame) {
+    network_.GetOptions().filter_output = [type, on_frame = std::move(on_frame)](
+                                              const std::string&, std::string& bytes) {
+      if (bytes.size() < sizeof(FrameHeader)) return std::string();
+      const auto header = LoadStruct<FrameHeader>(AsBytes(bytes));
+      const ByteSpan body = AsBytes(bytes).subspan(sizeof(header));
+      if (body.size() < header.body_size) return std::string();
+      if (header.type == type) on_frame(body);
+      return std::exchange(bytes, {});
+    };
+  }
+
+  // Writes through each of the first `gateway_count` gateways in turn, for at least 10 s.
+  Status WriteRoundRobin(size_t gateway_count) {
+    for (size_t index = 0; index < 500; ++index) {
+      PETAL_RETURN_IF_ERROR(
+          cluster_.RunRequest(GetGateway(index % gateway_count), "disk", kWriteFirstBlock));
+      simulation_.RunFor(20ms);
+    }
+    return absl::OkStatus();
+  }
+};
+
+TEST_F(MirrorBugTest, KnownBugRepairStopsWhileTwoGatewaysWrite) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteDisk());
+  // A fetch then takes longer than a generation lasts.
+  for (const StorageNode& source : cluster_.GetStorageNodes()) {
+    network_.SetLinkLatency(source.GetName(), right_->GetName(), 200ms);
+  }
+  right_->Start();
+  ASSERT_OK(WriteRoundRobin(/*gateway_count=*/2));
+  const std::string state = GetState(*right_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "current"), "syncing");
+  ASSERT_OK(WriteRoundRobin(/*gateway_count=*/1));
+  EXPECT_EQ(GetState(*right_), "current");
+}
+
+// Without a spare, each bypass is a sealed change.
+class SealBugTest : public MirrorBugTest {
+ protected:
+  SealBugTest() : MirrorBugTest(/*storage_count=*/2) {}
+};
+
+TEST_F(SealBugTest, KnownBugSealedSegmentWaitsForTheMetadataMajority) {
+  ObserveFrames(FrameType::kRequest, [](ByteSpan body) {
+    pb::Request request;
+    if (ParseMessage(body, request) && request.has_seal()) MarkCovered("test.seal_sent");
+  });
+  right_->GetServer()->HandOver([] {});
+  ASSERT_OK(cluster_.WaitForMark("test.seal_sent"));
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+    if (&node != cluster_.FindLeader()) node.Kill();
+  }
+  simulation_.RunFor(1s);
+  ExpectKnownTimeout(WriteDisk());
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(MirrorBugTest, KnownBugSegmentWaitsIfTheOwnerNeverContactedTheSpare) {
+  GetGateway(0).Pause();
+  // The survivor's restart makes the bypass a sealed change.
+  right_->Kill();
+  left_->Kill();
+  left_->Start();
+  ASSERT_OK(WaitForState(*right_, "offline"));
+  simulation_.RunFor(1s);
+  ASSERT_EQ(CountReplicas("spare"), 1);
+  CrashOwner();
+  left_->Kill();
+  right_->Start();
+  GetGateway(0).Start();
+  simulation_.RunFor(10s);
+  ExpectKnownTimeout(ReadDisk());
+  left_->Start();
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(MirrorBugTest, KnownBugServerStoresAWriteBeyondTheEndOfTheDisk) {
+  const auto request = std::make_shared<IoRequest>();
+  ObserveFrames(FrameType::kIoRequest, [request](ByteSpan body) {
+    const auto sent = LoadStruct<IoRequest>(body);
+    if (sent.tag.operation == IoOperation::kWrite) *request = sent;
+  });
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ++request->tag.sequence;
+  request->blocks = {kGiB / kBlockSize, kGiB / kBlockSize + 1};
+
+  SimulatedProcess process(simulation_, "peer");
+  network_.GetIdentity("peer") = network_.GetIdentity("gateway-0");
+  Node peer{process, process.GetNetwork(), cluster_.GetConfig().cluster, pb::ROLE_GATEWAY};
+  peer.name = "gateway-0";
+  int accepted_count = 0;
+  // One of the two servers has the store that `request` names.
+  for (const StorageNode* server : {left_, right_}) {
+    const auto channel = Channel::Connect(peer, pb::ROLE_STORAGE, server->GetAddress());
+    channel->SetHandlers({.on_frame = [&](Channel&, FrameType, ByteSpan body) {
+      if (LoadStruct<IoReply>(body).result == IoResult::kOk) ++accepted_count;
+    }});
+    channel->SendFrame(FrameType::kIoRequest, GetStructBytes(*request),
+                       AsBytes(std::string(kBlockSize, 'x')));
+    simulation_.RunFor(100ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accepted_count, 0), "Which is: 1");
+}
+
+using OverlapBugTest = Scenario;
+
+TEST_F(OverlapBugTest, KnownBugReachableBlockWaitsBehindARequestForAnUnavailableSegment) {
+  constexpr DiskRequest kWriteReachableBlock{RequestKind::kWrite, kStripeSize - kBlockSize};
+  const pb::SegmentInfo segment =
+      cluster_.CallAdmin("show_disk", "name: 'disk'").value().disks(0).segments(1);
+  for (const pb::ReplicaInfo& replica : segment.replicas()) {
+    std::ranges::find(cluster_.GetStorageNodes(), replica.server(), &StorageNode::GetName)->Kill();
+  }
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", kWriteReachableBlock));
+  ASSERT_TRUE(GetGateway(0).SubmitRequest(
+      "disk", {RequestKind::kRead, kWriteReachableBlock.offset, 2 * kBlockSize}));
+  ExpectKnownTimeout(cluster_.RunRequest(GetGateway(0), "disk", kWriteReachableBlock));
+  for (StorageNode& node : cluster_.GetStorageNodes()) node.Start();
+  ASSERT_OK(ReadDisk());
+}
+
+class CapacityBugTest : public Scenario {
+ protected:
+  static constexpr int kSlotCount = 256;
+
+  CapacityBugTest()
+      : Scenario({.storage_count = 9,
+                  .drive_size = 24 * kMiB,
+                  .rack_count = 3,
+                  .cluster = {.timing = {.expulsion_timeout = 3s}}},
+                 kSlotCount) {}
+
+  pb::ClusterStatus GetClusterStatus() { return cluster_.CallAdmin("get_status").value().status(); }
+
+  // Writes `length` bytes at the start of the first stripe that has no data.
+  Status WriteNextStripe(uint64_t length) {
+    const uint64_t offset = std::exchange(end_offset_, end_offset_ + kStripeSize);
+    return cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite, offset, length});
+  }
+
+  uint64_t end_offset_ = kDiskSize;
+};
+
+TEST_F(CapacityBugTest, KnownBugTwoExpulsionsLowerTheUsableCapacity) {
+  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kGiB)));
+  // Above 7/8, the seven remaining devices are more than 90% full on average, in any placement.
+  const uint64_t usable_bytes = GetClusterStatus().usable_bytes();
+  while (end_offset_ < usable_bytes * 90 / 100) ASSERT_OK(WriteNextStripe(kStripeSize));
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  GetStorage(1).Kill();
+  GetStorage(4).Kill();
+  simulation_.RunFor(25s);
+  Status status;
+  for (int count = 0; count < kSlotCount; ++count) status.Update(WriteNextStripe(kBlockSize));
+  ASSERT_LT(GetClusterStatus().data_bytes(), usable_bytes * 95 / 100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "RESOURCE_EXHAUSTED");
+}
+
+}  // namespace
+}  // namespace petal
