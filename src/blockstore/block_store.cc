@@ -61,7 +61,7 @@ class LoggedBlockStore final : public BlockStore {
   }
 
   const std::string& GetUuid() const override { return uuid_; }
-  uint64_t GetCommitCounter() const override { return log_.GetDurableBatchNumber(); }
+  uint64_t GetCommitCounter() const override { return log_.GetConfirmedBatchNumber(); }
   StoreUsage GetUsage() const override { return space_.GetUsage(); }
   bool IsAtPendingLimit() const override { return space_.IsAtPendingLimit(); }
   Status GetHealth() const override { return log_.GetHealth(); }

@@ -82,7 +82,7 @@ class BlockStore {
 
   // 32 hexadecimal digits.
   virtual const std::string& GetUuid() const = 0;
-  // Increases with every durable batch, and never decreases over a restart of an intact device.
+  // Increases with every confirmed batch, and never decreases over a restart of an intact device.
   virtual uint64_t GetCommitCounter() const = 0;
   virtual StoreUsage GetUsage() const = 0;
   // While true, Write and Install fail with Unavailable until earlier mutations become durable.

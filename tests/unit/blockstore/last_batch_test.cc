@@ -120,6 +120,28 @@ TEST_F(LastBatchTest, DroppedBatchDoesNotResurface) {
   }
 }
 
+// The leader takes a lower counter for a rollback.
+TEST_F(LastBatchTest, CommitCounterExcludesABatchThatRecoveryMayDrop) {
+  ASSERT_EQ(Write(0, MakeBlocks(kNewValue)), absl::OkStatus());
+  ASSERT_TRUE(
+      host.GetSimulation().RunUntil([&] { return GetStore().GetCommitCounter() == 2; }, 1s));
+  host.GetDrive().FlipBit(FindOffset(kNewValue));
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  EXPECT_EQ(GetStore().GetCommitCounter(), 2);
+}
+
+// An acknowledged batch with two damaged blocks looks the same.
+TEST_F(LastBatchTest, TornBatchBeforeAnUnreadableSlotFailsOnlyItsTornBlocks) {
+  ASSERT_NO_FATAL_FAILURE(WriteUnconfirmedBatch());
+  Commit next = ReadNewestCommit();
+  ++next.sequence;
+  host.GetDrive().FlipBit(FindOffset(kNewValue));
+  host.GetDrive().MakeUnreadable(next.GetLocation() * kBlockSize);
+  ASSERT_EQ(host.Open(), absl::OkStatus());
+  EXPECT_EQ(ReadValue(0), std::nullopt);
+  EXPECT_EQ(ReadValue(1), kNewValue + 1);
+}
+
 TEST_F(LastBatchTest, PowerLossDuringRecoveryDoesNotConfirmATornBatch) {
   ASSERT_NO_FATAL_FAILURE(WriteUnconfirmedBatch());
   host.GetDrive().FlipBit(FindOffset(kNewValue));

@@ -128,10 +128,14 @@ TEST_F(RecoveryTest, TornBatchNeverOverwritesTheLogOfTheBatchBefore) {
     std::optional<Status> result;
     GetStore().WaitDurable([&result](const Status& status) { result = status; });
     while (!result.has_value()) {
-      const uint64_t commit_counter = GetStore().GetCommitCounter();
+      const uint64_t commit_counter = ReadLastCommit().batch_number;
+      const uint64_t flush_count = host.GetDrive().GetCounters().flush_count;
       const DriveImage before = host.GetDrive().CopyImage();
       host.GetSimulation().RunUntil(
-          [&] { return result.has_value() || GetStore().GetCommitCounter() > commit_counter; }, 1s);
+          [&] {
+            return result.has_value() || host.GetDrive().GetCounters().flush_count > flush_count;
+          },
+          1s);
       DriveImage torn = host.GetDrive().CopyImage();
       for (Location i = kSuperblockCount; i < kFirstLogLocation; ++i) torn[i] = before.at(i);
       StoreHost crashed(1, host.GetDrive().GetSize());
