@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "protocol/fill_limits.h"
 #include "simulation/scenarios/closed_loop.h"
 #include "simulation/scenarios/mirror_scenario.h"
@@ -90,6 +92,32 @@ class DeviceShareScenario : public Scenario {
     return cluster_.CallAdmin("get_status")->status().repair_bytes_total();
   }
 
+  // Hangs a device until its data has moved. Returns the copied bytes beyond those that it held.
+  int64_t FailDevice(const StorageNode& node, size_t drive_index) {
+    const BlockStore& store = *node.GetStores()[drive_index];
+    const uint64_t expected_bytes = GetRepairBytes() + store.GetUsage().used_bytes;
+    node.GetDrives()[drive_index]->SetHung(true);
+    EXPECT_EQ(WriteStripe(store.ListReplicas().front().index), absl::OkStatus());
+    EXPECT_EQ(cluster_.WaitForMark("metadata.expel"), absl::OkStatus());
+    simulation_.RunFor(1min);
+    EXPECT_EQ(cluster_.CallAdmin("get_status")->status().degraded_segment_count(), 0);
+    return static_cast<int64_t>(GetRepairBytes() - expected_bytes);
+  }
+
+  int64_t FailDeviceOfSlot(uint32_t slot) {
+    for (const StorageNode& node : cluster_.GetStorageNodes()) {
+      for (size_t index = 0; index < kDriveCount; ++index) {
+        const BlockStore& store = *node.GetStores()[index];
+        if (store.GetUsedBytes({1, slot}) != 0 &&
+            store.GetUsedBytes({1, (slot + kSlotCount - 1) % kSlotCount}) != 0) {
+          return FailDevice(node, index);
+        }
+      }
+    }
+    ADD_FAILURE() << "no device holds slot " << slot;
+    return 0;
+  }
+
   StoreUsage GetUsage(size_t drive_index) {
     return GetStorage(0).GetStores()[drive_index]->GetUsage();
   }
@@ -100,24 +128,21 @@ class DeviceShareScenario : public Scenario {
 
 using DeviceShareTest = DeviceShareScenario<2>;
 
-// The device of slot 0 fails. With four servers, most slots have only one legal target, so the
-// slots of some other devices cannot be spread evenly without a further move.
-TEST_F(DeviceShareTest, FailedDeviceMovesOnlyItsShare) {
-  uint64_t failed_bytes = 0;
-  const uint64_t start_bytes = GetRepairBytes();
-  for (const StorageNode& node : cluster_.GetStorageNodes()) {
-    for (size_t index = 0; index < node.GetStores().size(); ++index) {
-      const BlockStore& store = *node.GetStores()[index];
-      if (store.GetUsedBytes({1, 0}) == 0 || store.GetUsedBytes({1, kSlotCount - 1}) == 0) continue;
-      ASSERT_EQ(std::exchange(failed_bytes, store.GetUsage().used_bytes), 0);
-      node.GetDrives()[index]->SetHung(true);
-    }
-  }
-  ASSERT_OK(WriteStripe(0));
-  ASSERT_OK(cluster_.WaitForMark("metadata.expel"));
-  simulation_.RunFor(1min);
-  EXPECT_EQ(cluster_.CallAdmin("get_status")->status().degraded_segment_count(), 0);
-  EXPECT_LE(GetRepairBytes() - start_bytes, failed_bytes);
+TEST_F(DeviceShareTest, FailedDeviceMovesOnlyItsShare) { EXPECT_LE(FailDeviceOfSlot(0), 0); }
+
+// With four servers, most slots have only one legal target. Those of this device leave a server
+// just outside the tolerance, so one more slot moves.
+TEST_F(DeviceShareTest, KnownBugFailedDeviceWithUnevenTargetsMovesMoreThanItsShare) {
+  const int64_t excess_bytes = FailDeviceOfSlot(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(excess_bytes, 0), "excess_bytes");
+}
+
+class AnyDeviceShareTest : public DeviceShareTest, public testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Devices, AnyDeviceShareTest, testing::Range<size_t>(0, 8));
+
+TEST_P(AnyDeviceShareTest, FailedDeviceMovesAtMostOneSlotBeyondItsShare) {
+  EXPECT_LE(FailDevice(GetStorage(GetParam() / 2), GetParam() % 2), int64_t{2 * kStripeSize});
 }
 
 using EightDriveShareTest = DeviceShareScenario<8>;
