@@ -42,23 +42,7 @@ bool ToleratesFailure(const SegmentFacts& facts, const SegmentConfig& config) {
          SpansTwoServers(facts, config, &ReplicaEntry::IsCurrent);
 }
 
-// Returns whether `entry` only stands in for an absent replica, on a device that needs the space.
-// While that replica may return, the spare holds the second copy of the writes that it has missed.
-bool IsSpareOnFullDevice(const SegmentFacts& facts, const ReplicaEntry& entry) {
-  return entry.IsInWriteSet() && !entry.IsCurrent() && !facts.IsHome(entry.store) &&
-         facts.is_out_of_space(entry.store) &&
-         std::ranges::any_of(facts.segment.config.replicas, [&](const ReplicaEntry& absent) {
-           return !absent.IsInWriteSet() && !facts.segment.config.IsExtraReplica(absent.store) &&
-                  facts.is_leaving(absent.store);
-         });
-}
-
 bool MayStartCopy(const SegmentFacts& facts, const SegmentConfig& config, StoreId home) {
-  if (std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
-        return IsSpareOnFullDevice(facts, entry);
-      })) {
-    return true;
-  }
   if (HasCoveringSpare(config) && !facts.admit_copy(home)) return false;
   return config.GetExtraReplicas().empty() ||
          !SpansTwoServers(facts, config, &ReplicaEntry::IsInWriteSet) ||
@@ -149,19 +133,25 @@ void AddSpare(const SegmentFacts& facts, SegmentConfig& config) {
   entry->is_new_spare = is_new && facts.feature_level >= kFeatureLevelV05;
 }
 
-// Otherwise the copies to two devices could each wait for the space of a spare that the other copy
-// is to replace.
-void DropSpareOnFullDevice(const SegmentFacts& facts, SegmentConfig& config) {
-  const auto* spare = std::ranges::find_if(config.replicas, [&](const ReplicaEntry& entry) {
-    return IsSpareOnFullDevice(facts, entry);
-  });
-  if (spare == config.replicas.end() || facts.may_hold_last_copy(config, spare->store)) return;
-  const auto is_other_member = [&](const ReplicaEntry& entry) {
-    return entry.IsInWriteSet() && &entry != spare;
+// Only two current replicas free a spare, so the copies to two devices could each wait for the
+// space of a spare that the other is to replace. The spare then copies into its own reservation.
+void StartCopyToSpare(const SegmentFacts& facts, SegmentConfig& config) {
+  auto* spare = std::ranges::find(config.replicas, ReplicaState::kSpare, &ReplicaEntry::state);
+  const auto is_blocked = [&](StoreId home) {
+    const ReplicaEntry* entry = config.FindReplica(home);
+    return entry == nullptr ? !facts.has_space_for_copy(home)
+                            : entry->state == ReplicaState::kSyncing && facts.is_out_of_space(home);
   };
-  if (!SpansTwoServers(facts, config, is_other_member)) return;
-  MarkCovered("metadata.drop_spare_on_full_device");
-  config.replicas.erase(spare);
+  const auto is_expelled = [&](const ReplicaEntry& entry) {
+    return !entry.IsInWriteSet() && !config.IsExtraReplica(entry.store) &&
+           facts.is_leaving(entry.store);
+  };
+  if (spare == config.replicas.end() || std::ranges::none_of(config.replicas, is_expelled) ||
+      std::ranges::none_of(facts.homes, is_blocked)) {
+    return;
+  }
+  MarkCovered("metadata.copy_to_spare");
+  spare->state = ReplicaState::kSyncing;
 }
 
 void AdjustSpare(const SegmentFacts& facts, SegmentConfig& config) {
@@ -222,7 +212,7 @@ void AdjustReplicas(const SegmentFacts& facts, SegmentConfig& config) {
   AddHomes(facts, config);
   AddReturnedSources(facts, config);
   DropSurplusReplicas(facts, config);
-  DropSpareOnFullDevice(facts, config);
+  StartCopyToSpare(facts, config);
   AdjustSpare(facts, config);
 }
 

@@ -62,6 +62,8 @@ struct SegmentFacts {
   std::function<bool(StoreId)> admit_copy = [](StoreId) { return true; };
   // Returns whether a new home has the space for its copy, while another extra replica exists.
   std::function<bool(StoreId)> reserve_replacement = [](StoreId) { return true; };
+  // Returns whether the whole segment fits on the store, beside its reservations.
+  std::function<bool(StoreId)> has_space_for_copy = [](StoreId) { return true; };
   std::function<bool(StoreId)> is_out_of_space = [](StoreId) { return false; };
   // Returns whether the store is expelled or draining.
   std::function<bool(StoreId)> is_leaving = [](StoreId) { return true; };

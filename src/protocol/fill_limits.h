@@ -17,7 +17,7 @@ inline constexpr double kMaxBackgroundRepairFill = 0.98;
 inline constexpr double kMaxUrgentRepairFill = 0.99;
 // The limit for the slots of a failed device, and for a device's data plus its reservations.
 inline constexpr double kMaxEvacuationFill = 0.97;
-// A fuller device gets no spare, and drops those that a segment's new home can replace.
+// A fuller device gets no spare.
 inline constexpr double kOutOfSpaceFill = 0.975;
 
 static_assert(kMaxOptionalFill < kMaxFill && kMaxFill < kMaxWriteFill,
@@ -28,6 +28,6 @@ static_assert(kMaxWriteFill < kMaxBackgroundRepairFill &&
                   kMaxBackgroundRepairFill < kMaxUrgentRepairFill,
               "writes must leave space for repair");
 static_assert(kMaxEvacuationFill < kOutOfSpaceFill && kOutOfSpaceFill < kMaxBackgroundRepairFill,
-              "a device must drop its spares before repair stops");
+              "a device must get no spare once repair stops");
 
 }  // namespace petal

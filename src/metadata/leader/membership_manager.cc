@@ -159,8 +159,8 @@ void MembershipManager::UpdatePlacementInput() {
       PlacementStore& target = context_.placement.stores.at(home);
       const bool is_full = static_cast<double>(target.used_bytes) >
                            kStalledCopyFill * static_cast<double>(target.capacity_bytes);
-      if (!is_full) involved.insert(home);
-      // It has dropped its spares, so it needs all of its bytes.
+      if (!is_full && context_.space.HasSpaceForCopy(id, home)) involved.insert(home);
+      // Its spares may be waiting for space too, so their bytes count.
       if (context_.space.IsOutOfSpace(home)) target.extra_bytes = 0;
     }
     if (involved.empty()) continue;

@@ -207,6 +207,8 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
       .choose_spare = choose_spare,
       .admit_copy = [this, id](StoreId store) { return copy_limiter_.AdmitCopy(id, store); },
       .reserve_replacement = reserve_replacement,
+      .has_space_for_copy =
+          [this, id](StoreId store) { return context_.space.HasSpaceForCopy(id, store); },
       .is_out_of_space = [this](StoreId store) { return context_.space.IsOutOfSpace(store); },
       .is_leaving =
           [this](StoreId store) {

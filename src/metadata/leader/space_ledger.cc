@@ -155,7 +155,14 @@ bool SpaceLedger::IsOutOfSpace(StoreId store) const {
   return GetAccount(store).used_bytes > kOutOfSpaceFill * GetCapacityBytes(store);
 }
 
+bool SpaceLedger::HasSpaceForCopy(SegmentId id, StoreId store) const {
+  return GetAccount(store).reservations.contains(id) ||
+         PredictFill(store, id.disk) <= kMaxBackgroundRepairFill;
+}
+
 bool SpaceLedger::ReserveReplacement(SegmentId id, StoreId store) {
+  // A copy that stopped halfway would hold space that other copies wait for.
+  if (!HasSpaceForCopy(id, store)) return false;
   const Account& account = GetAccount(store);
   const double total_bytes = account.replacement_bytes + EstimateReplicaBytes(id.disk);
   if (!account.reservations.contains(id) && account.replacement_bytes > 0 &&

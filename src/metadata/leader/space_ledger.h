@@ -35,6 +35,8 @@ class SpaceLedger {
   double PredictFill(StoreId store, DiskId disk) const;
   // Copies to it have stopped or are about to.
   bool IsOutOfSpace(StoreId store) const;
+  // Returns whether `store` has a reservation for segment `id`, or the space for all of it.
+  bool HasSpaceForCopy(SegmentId id, StoreId store) const;
 
   // These reserve space for a config that is about to be activated.
   void ReserveSpare(SegmentId id, StoreId store) { Reserve(id, store, /*is_replacement=*/false); }

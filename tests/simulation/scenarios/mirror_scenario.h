@@ -10,6 +10,10 @@ namespace petal {
 // A Scenario whose disk has two slots, so that both segments are on the same two servers. States
 // and progress are those of segment 0, which holds the even stripes.
 class MirrorScenario : public Scenario {
+ public:
+  // Flips a bit in the stored copy of the disk's block at `offset`, as request `write` wrote it.
+  static void CorruptBlock(const StorageNode& node, RequestId write, uint64_t offset);
+
  protected:
   static constexpr DiskRequest kReadFirstBlock{RequestKind::kRead};
   static constexpr DiskRequest kWriteFirstBlock{RequestKind::kWrite};
@@ -27,8 +31,6 @@ class MirrorScenario : public Scenario {
   // `node` must have opened its store.
   static const ReplicaProgress& GetProgress(const StorageNode& node);
 
-  // Flips a bit in the stored copy of the disk's block at `offset`, as request `write` wrote it.
-  static void CorruptBlock(const StorageNode& node, RequestId write, uint64_t offset);
   static void CorruptFirstBlock(const StorageNode& node, RequestId write = 1) {
     CorruptBlock(node, write, /*offset=*/0);
   }

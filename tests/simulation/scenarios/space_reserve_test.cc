@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "simulation/scenarios/mirror_scenario.h"
 #include "simulation/scenarios/problem_scenario.h"
 
 namespace petal {
@@ -106,7 +107,6 @@ TEST_P(FullClusterTest, KeepsTwoCopiesOfOverwritesAndRemirrorsAfterTheLossOfASer
   ASSERT_OK(cluster_.WaitUntilHealthy(10s));
   ASSERT_OK(AccessAllData(RequestKind::kRead));
   EXPECT_FALSE(HasReached("storage.out_of_space"));
-  EXPECT_FALSE(HasReached("metadata.drop_spare_on_full_device"));
 }
 
 TEST_P(FullClusterTest, AdmitsOnlyWhatCanBeRemirroredWhileAServerIsAway) {
@@ -117,6 +117,45 @@ TEST_P(FullClusterTest, AdmitsOnlyWhatCanBeRemirroredWhileAServerIsAway) {
   ASSERT_OK(AccessAllData(RequestKind::kWrite));
   ASSERT_OK(RemoveFirstServer());
   ASSERT_OK(cluster_.WaitUntilHealthy(10s));
+}
+
+// The parameters are the numbers of servers and of slots.
+class LargeSegmentTest : public SpaceReserveScenario,
+                         public testing::WithParamInterface<std::tuple<size_t, int>> {
+ protected:
+  LargeSegmentTest() : SpaceReserveScenario(std::get<0>(GetParam()), std::get<1>(GetParam())) {}
+
+  // Flips a bit in each current replica's copy of the first block of each stripe.
+  void CorruptSurvivors(RequestId first_write) {
+    const pb::DiskInfo disk = cluster_.CallAdmin("show_disk", "name: 'filler'").value().disks(0);
+    for (uint64_t stripe = 0; stripe < written_bytes_ / kStripeSize; ++stripe) {
+      const auto& replicas = disk.segments(static_cast<int>(stripe % slot_count_)).replicas();
+      if (std::ranges::count(replicas, "spare", &pb::ReplicaInfo::state) == 0) continue;
+      const std::string& name =
+          std::ranges::find(replicas, "current", &pb::ReplicaInfo::state)->server();
+      MirrorScenario::CorruptBlock(
+          *std::ranges::find(cluster_.GetStorageNodes(), name, &StorageNode::GetName),
+          first_write + stripe, stripe * kStripeSize);
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Shapes, LargeSegmentTest,
+                         testing::Combine(testing::Values(4, 5), testing::Values(20, 32)));
+
+TEST_P(LargeSegmentTest, SparesOnFullDevicesKeepTheLastIntactCopiesUntilRemirroringEnds) {
+  FillCompletely();
+  GetStorage(0).Kill();
+  const RequestId first_write = cluster_.GetHistory().GetRequestCount() + 1;
+  ASSERT_OK(AccessAllData(RequestKind::kWrite));
+  CorruptSurvivors(first_write);
+  // The other servers finish their copies, and keep their spares for the copies between these two.
+  network_.Partition({"storage-1"}, {"storage-2"});
+  simulation_.RunFor(kExpulsionTimeout + 10s);
+  network_.Heal();
+  ASSERT_OK(cluster_.WaitUntilHealthy(30s));
+  EXPECT_TRUE(HasReached("repair.damaged_source"));
+  ASSERT_OK(AccessAllData(RequestKind::kRead));
 }
 
 template <size_t kStorageCount, int kSlotCount = 32>

@@ -42,21 +42,19 @@ TEST_F(SegmentRulesTest, SpareStaysUntilTheReturningStoreHasSyncedUnderItsJoinEp
   EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:current");
 }
 
-TEST_F(SegmentRulesTest, NewHomeWaitsForSpaceUnlessTheSpareFillsItsOwnDevice) {
+TEST_F(SegmentRulesTest, SpareOfAnExpelledReplicaCopiesWhileTheNewHomeLacksSpace) {
   BypassSecondStore();
   facts_.is_out_of_space = [](StoreId store) { return store == 3; };
   EXPECT_EQ(PlanChange(facts_), std::nullopt) << "new writes need the spare";
   stores_[4] = {.server = 4, .incarnation = 1, .liveness = Liveness::kUp};
   facts_.homes = {1, 4};
-  facts_.reserve_replacement = [](StoreId) { return false; };
-  EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:offline 4:syncing");
-  const auto is_leaving = std::exchange(facts_.is_leaving, [](StoreId) { return false; });
-  EXPECT_EQ(PlanChange(facts_), std::nullopt) << "store 2 may return";
-  facts_.is_leaving = is_leaving;
-  facts_.may_hold_last_copy = [](const SegmentConfig&, StoreId) { return true; };
   EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:offline 3:spare 4:syncing");
-  facts_.is_out_of_space = [](StoreId) { return false; };
-  EXPECT_EQ(PlanChange(facts_), std::nullopt);
+  facts_.reserve_replacement = [](StoreId) { return false; };
+  EXPECT_EQ(PlanChange(facts_), std::nullopt) << "store 4 only waits for its turn";
+  facts_.has_space_for_copy = [](StoreId) { return false; };
+  EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:offline 3:syncing");
+  facts_.is_leaving = [](StoreId) { return false; };
+  EXPECT_EQ(PlanChange(facts_), std::nullopt) << "store 2 may return";
 }
 
 TEST_F(SegmentRulesTest, SpareThatBecomesAHomeCoversUntilTheExpulsionOrTheReturn) {

@@ -1,0 +1,15 @@
+# 2.22: a full device dropped a spare that held a block's last intact copy
+
+**Found by** the model that built the [space reserve](space-reserve.md), which first recorded it as a limit.
+
+**Symptom.** A full cluster loses a server. A write of the outage is damaged on the survivor, unnoticed. A device reaches 97.5% and drops its spares, and that block is lost.
+
+**Cause.** Copies started whether or not they fitted, so two devices could each wait for the space of a spare that the other's copy was to
+replace. `DropSpareOnFullDevice` broke that cycle before anything had read the survivor's data.
+
+**Fix.** No spare is dropped before two replicas are current. A copy that replaces one starts only if the whole segment fits. While the new home lacks
+that space, the spare copies the older data into its own reservation.
+
+**Cost.** Such a segment is copied twice.
+
+**Test.** `LargeSegmentTest` failed in three of its four shapes before.
