@@ -12,7 +12,8 @@ server never registered, and the intact device then counted as rolled back.
 server there, and waits in `DeviceRegistry` for the UUIDs of all threads. Two equal ones prevent the start, because nothing tells a copy from
 its original. A device that answers only after its timeout is not written either. Discards begin with the first map from the leader.
 
-**Cost.** No thread serves before the server's slowest device has been read or has timed out. A cluster with a node of 0.3.0 discards nothing.
+**Cost.** A slow or hung device delays the other threads' start by up to five times `device_timeout`. The first version waited for every log's replay without a limit,
+which an independent tester (a model) found; `test_slow_device_delays_no_other_thread_for_long` shows that. A cluster with a node of 0.3.0 discards nothing.
 
 **Not covered.** Two processes with the same server's credential, on two paths of one drive, both write their boot records to it. The
 refused one no longer discards.

@@ -354,8 +354,7 @@ Task<StatusOr<std::unique_ptr<BlockStore>>> BlockStore::Format(EventLoop& loop, 
 Task<StatusOr<std::unique_ptr<BlockStore>>> BlockStore::Open(EventLoop& loop, Device& device,
                                                              BlockStoreOptions options) {
   const blockstore::DeviceIo io = {loop, device};
-  PETAL_CO_ASSIGN_OR_RETURN(
-      auto store, co_await blockstore::RecoverStore(io, options.log_bytes_per_recovery_thread));
+  PETAL_CO_ASSIGN_OR_RETURN(auto store, co_await blockstore::RecoverStore(io, options));
   if (options.admit_store) {
     Task<Status> admission =
         options.admit_store(store->superblock.FormatUuid(), store->state.GetProperties());

@@ -22,6 +22,8 @@ namespace petal {
 struct BlockStoreOptions {
   // Write and Install return Unavailable while this many bytes are waiting to become durable.
   uint64_t max_pending_bytes = 64 * kMiB;
+  // Open calls it once it has read the superblock. May be null.
+  std::function<void(const std::string& uuid)> on_uuid;
   // Open calls it before its first write, and fails with its error. May be null.
   std::function<Task<Status>(std::string uuid, std::string properties)> admit_store;
 

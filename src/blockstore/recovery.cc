@@ -217,13 +217,14 @@ std::optional<FreeSpaceMap> FindFreeSpace(const RecoveredStore& store, size_t th
 }  // namespace
 
 Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
-                                                             uint64_t log_bytes_per_thread) {
+                                                             const BlockStoreOptions& options) {
   // A killed process leaves writes in the device's cache. Nothing may be built on them until they
   // are durable.
   PETAL_CO_RETURN_IF_ERROR(co_await io.Flush());
   auto store = std::make_unique<RecoveredStore>();
   std::optional<Location> damaged_location;
   PETAL_CO_ASSIGN_OR_RETURN(store->superblock, co_await LoadSuperblock(io, damaged_location));
+  if (options.on_uuid) options.on_uuid(store->superblock.FormatUuid());
   if (damaged_location.has_value()) {
     MarkCovered("blockstore.superblock_repaired");
     EncodeSuperblock(store->superblock, store->repairs[*damaged_location]);
@@ -233,7 +234,7 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
   const Commit& commit = store->last.commit;
   const uint64_t replay_size = commit.end.position - commit.checkpoint.replay_start.position;
   const size_t thread_count =
-      std::clamp<uint64_t>(replay_size / log_bytes_per_thread, 1, kMaxThreadCount);
+      std::clamp<uint64_t>(replay_size / options.log_bytes_per_recovery_thread, 1, kMaxThreadCount);
   PETAL_CO_RETURN_IF_ERROR(co_await ReplayLog(io, *store, thread_count));
   std::optional<FreeSpaceMap> free_space = FindFreeSpace(*store, thread_count);
   if (!IsValidCheckpoint(commit.checkpoint, store->state) || !free_space.has_value()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "blockstore/block_store.h"
 #include "blockstore/free_space_map.h"
 #include "blockstore/log_reader.h"
 #include "blockstore/store_state.h"
@@ -23,7 +24,7 @@ struct RecoveredStore {
 // Rebuilds the state from the device, and writes nothing. See BlockStore::Open and
 // BlockStoreOptions.
 Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
-                                                             uint64_t log_bytes_per_thread);
+                                                             const BlockStoreOptions& options);
 
 // Makes the result of RecoverStore final on the device.
 Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store);

@@ -11,20 +11,14 @@ constexpr Duration kPollInterval = 2ms;
 
 }  // namespace
 
-void DeviceRegistry::BeginOpen(const std::string& label) {
-  const std::lock_guard lock(mutex_);
-  --unstarted_count_;
-  pending_labels_.insert(label);
-}
-
 void DeviceRegistry::AbandonOpen(const std::string& label) {
   const std::lock_guard lock(mutex_);
-  pending_labels_.erase(label);
+  reported_labels_.insert(label);
 }
 
 void DeviceRegistry::AddUuid(const std::string& label, const std::string& uuid) {
   const std::lock_guard lock(mutex_);
-  pending_labels_.erase(label);
+  reported_labels_.insert(label);
   const auto [entry, is_new] = labels_by_uuid_.emplace(uuid, label);
   if (is_new) return;
   conflict_.Update(absl::InvalidArgumentError(fmt::format(
@@ -33,16 +27,13 @@ void DeviceRegistry::AddUuid(const std::string& label, const std::string& uuid) 
       entry->second, label)));
 }
 
-std::optional<Status> DeviceRegistry::GetResult(bool ignores_unstarted_devices) {
+std::optional<Status> DeviceRegistry::GetResult(bool ignores_pending_devices) {
   const std::lock_guard lock(mutex_);
-  if (!pending_labels_.empty() || (unstarted_count_ != 0 && !ignores_unstarted_devices))
-    return std::nullopt;
+  if (reported_labels_.size() < device_count_ && !ignores_pending_devices) return std::nullopt;
   return conflict_;
 }
 
-Task<Status> DeviceRegistry::RegisterUuid(EventLoop& loop, std::string label, std::string uuid,
-                                          Duration timeout) {
-  AddUuid(label, uuid);
+Task<Status> DeviceRegistry::CheckUuids(EventLoop& loop, Duration timeout) {
   const Time deadline = loop.GetTime() + timeout;
   while (true) {
     const std::optional<Status> result = GetResult(loop.GetTime() >= deadline);

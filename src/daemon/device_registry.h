@@ -16,23 +16,21 @@ namespace petal {
 // copy, before either is written. Thread-safe.
 class DeviceRegistry {
  public:
-  explicit DeviceRegistry(size_t device_count) : unstarted_count_(device_count) {}
+  explicit DeviceRegistry(size_t device_count) : device_count_(device_count) {}
 
-  // Each device calls BeginOpen, and then RegisterUuid or AbandonOpen or both.
-  void BeginOpen(const std::string& label);
+  // Each device calls one of these, or both.
+  void AddUuid(const std::string& label, const std::string& uuid);
   void AbandonOpen(const std::string& label);
-  // Waits for the UUIDs of all other devices, and fails if any two are equal. It waits only
-  // `timeout` for a call of BeginOpen, because a thread may have failed to start.
-  Task<Status> RegisterUuid(EventLoop& loop, std::string label, std::string uuid, Duration timeout);
+  // Waits up to `timeout` for the UUIDs of all devices, and fails if any two known ones are equal.
+  Task<Status> CheckUuids(EventLoop& loop, Duration timeout);
 
  private:
-  void AddUuid(const std::string& label, const std::string& uuid);
   // Returns nothing while a device is pending.
-  std::optional<Status> GetResult(bool ignores_unstarted_devices);
+  std::optional<Status> GetResult(bool ignores_pending_devices);
 
+  const size_t device_count_;
   std::mutex mutex_;
-  size_t unstarted_count_;
-  std::set<std::string> pending_labels_;
+  std::set<std::string> reported_labels_;
   std::map<std::string, std::string> labels_by_uuid_;
   Status conflict_;
 };

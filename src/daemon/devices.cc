@@ -101,7 +101,7 @@ Duration GetOpenTimeout(const ClusterOptions& cluster) { return 5 * cluster.timi
 
 // Decides whether this server may write to a store that it has read.
 struct StoreAdmission {
-  Task<Status> operator()(std::string uuid, std::string properties) const {
+  Task<Status> operator()(std::string /*uuid*/, std::string properties) const {
     // The server has started without this device.
     PETAL_CO_RETURN_IF_ERROR(pending.failure);
     const Status ownership =
@@ -110,8 +110,7 @@ struct StoreAdmission {
       co_return absl::InvalidArgumentError(ownership.message());
     PETAL_CO_RETURN_IF_ERROR(ownership);
     pending.is_waiting_for_registry = true;
-    const Status status =
-        co_await registry.RegisterUuid(loop, label, uuid, GetOpenTimeout(cluster));
+    const Status status = co_await registry.CheckUuids(loop, GetOpenTimeout(cluster));
     pending.is_waiting_for_registry = false;
     co_return status;
   }
@@ -195,7 +194,6 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(
     UringLoop& loop, const DeviceConfig& device, const StorageConfig& config,
     const ClusterOptions& cluster, DeviceRegistry& registry, PendingStore& pending) {
   const Duration timeout = GetOpenTimeout(cluster);
-  registry.BeginOpen(device.label);
   StatusOr<std::unique_ptr<Device>> opened =
       co_await OpenDevice(loop, device, config.device_files, timeout, pending);
   Status status = opened.status();
@@ -207,6 +205,7 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(
     }
     pending.device = std::make_unique<MeteredDevice>(*std::move(opened));
     BlockStoreOptions options;
+    options.on_uuid = std::bind_front(&DeviceRegistry::AddUuid, &registry, device.label);
     options.admit_store =
         StoreAdmission{loop, device.label, config.name, cluster, registry, pending};
     pending.task.Spawn(OpenPendingStore(loop, pending, device.path, options));

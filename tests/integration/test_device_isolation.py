@@ -3,6 +3,7 @@
 import os
 import random
 import shutil
+import subprocess
 import time
 
 import pytest
@@ -122,3 +123,15 @@ def test_reads_on_a_hung_device_block_no_other(mount_point, attach_loop_device, 
                 segment = new_cluster.run_json("disk", "show", "disk")["segments"][healthy_index]
                 return [replica["state"] for replica in segment["replicas"]]
             wait_until(lambda: list_states() == ["current", "current"], "device-0 has the write")
+
+
+def test_slow_device_delays_no_other_thread_for_long(new_cluster):
+    new_cluster.create("--devices", 2, "--threads", 2, "--device-iops", 100, server_count=2)
+    new_cluster.stop_node("storage-0")
+    # Each of the over ten operations of a recovery takes 8 s, which is below the timeout.
+    (new_cluster.directory / "storage-0/data/device-1.slowdown").write_text("800")
+    command = ["timeout", "80", *new_cluster.get_daemon_command("storage-0")]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as server:
+        has_registered = any("connected to the leader at" in line for line in server.stderr)
+        server.terminate()
+    assert has_registered
