@@ -18,6 +18,7 @@ Parity inside the ring would also reach existing stores. It needs a new format, 
 
 **Not covered.** `Open` still refuses a store, and erases nothing, if damage since the last scrub hits: a store that an earlier release formatted; two blocks of a
 group; a log that exceeds its ring; or the last group when a power loss has torn it too. The peers then restore its data.
+`KnownBugOneDamagedLogBlockFailsOpenWithoutParity` shows the first case.
 
 **Cost.** The ring of a new store is 1.6% smaller. A batch that fills a log block writes one more block. The scrub takes at most 0.5% of a device's time,
 and 250 ms of a stop.

@@ -160,15 +160,21 @@ Status RunOverlappingRollbacks(Run& run) {
   return absl::OkStatus();
 }
 
-// Processes restart only if no drive loses writes: one that drops its last writes and then restarts
-// cannot be told from one that lost power.
+// Processes restart only while no drive loses writes: one that drops its last writes and then
+// restarts cannot be told from one that lost power.
 Status RunOverlappingDriveDamage(Run& run) {
   PETAL_RETURN_IF_ERROR(run.Stabilize());
   run.cluster.GetHistory().AllowError(StatusCode::kDataLoss);
-  const bool only_corrupts = run.random.DrawChance(0.5);
+  bool may_crash = true;
   for (uint64_t count = run.random.DrawBetween(2, 4); count > 0; --count) {
-    DamageDrive(run.random, run.faults.DrawStorageNode(), only_corrupts);
-    run.RunRandomFaults(run.random.DrawBetween(1, 6), /*may_crash=*/only_corrupts);
+    StorageNode& node = run.faults.DrawStorageNode();
+    DamageDrive(run.random, node);
+    for (SimulatedDrive* drive : node.GetDrives()) {
+      const DriveOptions& options = drive->GetOptions();
+      if (options.lost_write_probability > 0 || options.misdirected_write_probability > 0)
+        may_crash = false;
+    }
+    run.RunRandomFaults(run.random.DrawBetween(1, 6), may_crash);
   }
   return absl::OkStatus();
 }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "blockstore/device_format.h"
 #include "unit/blockstore/random_workload.h"
 #include "unit/blockstore/store_fixture.h"
@@ -40,6 +42,22 @@ TEST_F(MetadataRepairTest, OpenReconstructsAnyOneLogBlock) {
     ASSERT_EQ(host.Restart(), absl::OkStatus());
   }
   EXPECT_GT(GetCoverageCounts()["blockstore.log_block_reconstructed"], 20);
+}
+
+// Versions up to 0.4.0 formatted such stores.
+TEST_F(MetadataRepairTest, KnownBugOneDamagedLogBlockFailsOpenWithoutParity) {
+  DriveImage image = host.GetDrive().CopyImage();
+  Superblock superblock = *DecodeSuperblock(*image.at(0));
+  superblock.parity_block_count = 0;
+  const auto block = std::make_shared<DriveBlock>();
+  EncodeSuperblock(superblock, *block);
+  image[0] = image[1] = block;
+  host.GetDrive().RestoreImage(image);
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  for (uint64_t i = 0; i < 100; ++i) ASSERT_TRUE(WriteDurably(0, MakeBlocks(i + 1)).ok());
+  host.GetDrive().FlipBit(kFirstLogLocation * kBlockSize + 2000);
+  const Status status = host.Restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "DATA_LOSS: the log is damaged");
 }
 
 TEST_F(MetadataRepairTest, ScrubReplacesAllMetadata) {
