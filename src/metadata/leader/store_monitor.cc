@@ -120,10 +120,15 @@ std::optional<Time> StoreMonitor::FindJoinTime(StoreId store, DiskId disk) const
 
 bool StoreMonitor::HasTwoServersWithout(const std::vector<StoreId>& stores,
                                         uint64_t instance) const {
+  // Without an instance, every gateway must keep two servers.
+  const auto is_unreachable = [&](const auto& row) {
+    return row.first.first == kUnreachable &&
+           (instance == kWholeStore || row.first.second == instance);
+  };
   std::optional<ServerId> first_server;
   for (const auto& [store, state] : context_.state.stores) {
     if (std::ranges::count(stores, store) != 0 || !GetFacts(store).MayJoin() ||
-        GetExclusions(store).Contains(kUnreachable, instance)) {
+        std::ranges::any_of(GetExclusions(store).rows, is_unreachable)) {
       continue;
     }
     if (first_server && *first_server != state.record.server()) return true;
