@@ -16,11 +16,41 @@ constexpr Duration kMinDelay = 2min;
 // An evacuation to two servers moves slots between those, which a return could not reverse.
 constexpr size_t kMinUpServerCount = 3;
 
+Duration GetEvacuationDelay(const Timing& timing) {
+  return std::max(kMinDelay, timing.expulsion_timeout / kExpulsionTimeoutDivisor);
+}
+
 }  // namespace
 
+std::optional<SegmentConfig> PlanRemirroringForOwner(const LeaderContext& context,
+                                                     const StoreMonitor& monitor, SegmentId id) {
+  const DiskState& disk = context.state.disks.at(id.disk);
+  SegmentConfig config = disk.segments[id.index].config;
+  auto* spare = std::ranges::find(config.replicas, ReplicaState::kSpare, &ReplicaEntry::state);
+  if (spare == config.replicas.end() || config.HasMergingReplica()) return std::nullopt;
+
+  const Timing& timing = context.node.GetTiming();
+  const Duration delay = std::min(GetEvacuationDelay(timing), timing.expulsion_timeout);
+  const auto find_exclusion = [&](StoreId store) {
+    return monitor.GetExclusions(store).Find(ExclusionReason::kUnreachable,
+                                             disk.record.owner_instance());
+  };
+  const bool has_overdue_home = std::ranges::any_of(context.state.GetHomes(id), [&](StoreId home) {
+    const Exclusion* exclusion = find_exclusion(home);
+    return exclusion != nullptr && context.GetTime() - exclusion->start_time > delay;
+  });
+  const bool reaches_current = std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
+    return entry.IsCurrent() && find_exclusion(entry.store) == nullptr;
+  });
+  if (reaches_current && !has_overdue_home) return std::nullopt;
+  MarkCovered("metadata.remirror_for_owner");
+  spare->state = ReplicaState::kSyncing;
+  config.is_covered = false;
+  return config;
+}
+
 bool EarlyEvacuation::UpdateStores(const std::set<ServerId>& held_servers, size_t up_server_count) {
-  const Duration delay =
-      std::max(kMinDelay, context_.node.GetTiming().expulsion_timeout / kExpulsionTimeoutDivisor);
+  const Duration delay = GetEvacuationDelay(context_.node.GetTiming());
   bool has_changed = false;
   for (auto& [id, store] : context_.placement.stores) {
     const Exclusion* outage = monitor_.GetExclusions(id).FindOutage();

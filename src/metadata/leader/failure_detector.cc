@@ -84,8 +84,17 @@ void FailureDetector::HandleReport(const pb::Suspect& report, uint64_t instance,
     }
     BypassIfReported(probe);
   }
-  if (!report.is_persistent()) return;
+  if (!report.is_persistent() && !report.slow_stores().empty()) return;
   std::vector<StoreId> stores = sessions_.ListStores(report.address());
+  if (stores.empty()) return;
+  const ServerId server = context_.state.store_boots.at(stores.front()).server;
+  silence_reports_.RecordReport(instance, server, report.is_persistent());
+  if (!report.is_persistent()) return;
+  if (silence_reports_.IsGatewayIsolated(instance, server)) {
+    context_.log.AddRecurringEvent(
+        gateway + " reaches at most one storage server; no further server is bypassed for it");
+    may_start_exclusion = false;
+  }
   std::erase_if(stores, [&](StoreId store) {
     return !may_start_exclusion &&
            !monitor_.GetExclusions(store).Contains(ExclusionReason::kUnreachable, instance);
@@ -109,6 +118,7 @@ bool FailureDetector::IsUnreachable(StoreId store) const {
 }
 
 void FailureDetector::Tick() {
+  silence_reports_.RemoveExpiredReports();
   std::vector<std::string> addresses;
   for (const auto& [address, stores] : sessions_.GetEndpoints()) {
     const ServerSession* session = sessions_.FindSession(address);

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "metadata/leader/silence_reports.h"
 #include "metadata/leader/straggler_policy.h"
 
 namespace petal {
@@ -65,6 +66,7 @@ class FailureDetector {
   ServerSessions& sessions_;
   PeerComparison comparison_;
   StragglerPolicy stragglers_;
+  SilenceReports silence_reports_{context_, monitor_};
   // By address.
   absl::flat_hash_map<std::string, Probe> probes_;
   // The next Tick continues after this address.

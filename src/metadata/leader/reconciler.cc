@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "metadata/bypass_rules.h"
+#include "metadata/leader/early_evacuation.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -363,6 +364,7 @@ bool Reconciler::StartChange(SegmentId id, const SegmentFacts& facts, Notes& not
       return store_facts;
     };
     planned_config = PlanChange(join_facts);
+    if (!planned_config) planned_config = PlanRemirroringForOwner(context_, monitor_, id);
     if (!planned_config) return false;
   }
   changing_.Insert(id);
