@@ -282,12 +282,19 @@ void DiskSession::CheckStoragePaths() {
     return;
   }
   storage_silence_start_ = std::min(storage_silence_start_, now);
+  Time oldest_answer_time = now;
+  Time newest_answer_time = Time::min();
   for (Segment& segment : segments_) {
     for (const Member& member : segment.GetMembers()) {
-      storage_silence_start_ = std::max(storage_silence_start_, member.link->GetAnswerTime());
+      oldest_answer_time = std::min(oldest_answer_time, member.link->GetAnswerTime());
+      newest_answer_time = std::max(newest_answer_time, member.link->GetAnswerTime());
       member.link->SendPing();
     }
   }
+  // The carrier of an owner's tunnel answers even if it can relay to no other server.
+  const bool needs_all_members = leader_.UsesTunnel() && (generation_ != 0 || is_cut_from_storage_);
+  storage_silence_start_ =
+      std::max(storage_silence_start_, needs_all_members ? oldest_answer_time : newest_answer_time);
   const bool is_cut = now - storage_silence_start_ > kStallTime;
   if (std::exchange(is_cut_from_storage_, is_cut) != is_cut) UpdateOwnership();
 }

@@ -88,7 +88,7 @@ class DiskSession {
   Time last_request_time_;
   // Since when those pings have had no answer; Time::max() while none are sent.
   Time storage_silence_start_ = Time::max();
-  // No server answers, so it leaves the disk to the other gateways.
+  // The servers that it needs do not answer, so it leaves the disk to the other gateways.
   bool is_cut_from_storage_ = false;
   Timer chain_timer_;
   Timer action_timer_;
