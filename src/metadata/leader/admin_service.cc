@@ -61,6 +61,20 @@ Task<Status> PingGateway(const GatewaySession& session) {
                   channel->GetPeer().name()));
 }
 
+// Fails if a command may have changed the disk since `old_record`. Gateways change the epoch of a
+// shared disk at every handover, so only its attachments are compared.
+Status CheckRecordUnchanged(const pb::DiskRecord& old_record, const pb::DiskRecord& record) {
+  const auto get_id = [](const pb::AttachmentRecord& entry) { return entry.attachment().id(); };
+  const bool has_same_shared_attachments =
+      record.attachments_size() > 1 &&
+      std::ranges::equal(old_record.attachments(), record.attachments()) &&
+      std::ranges::equal(old_record.attachment_records(), record.attachment_records(), {}, get_id,
+                         get_id);
+  if (record.epoch() == old_record.epoch() || has_same_shared_attachments) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("disk \"{}\" changed while the leader waited for the gateway", record.name()));
+}
+
 // Sets the URI and the endpoint in `response`, for the export `name` of the gateway of `session`.
 Task<Status> FetchEndpoint(const GlobalState& state, const GatewaySession* session,
                            std::string name, pb::AdminResponse& response) {
@@ -263,7 +277,11 @@ Task<Status> AdminService::Attach(const pb::AdminRequest& request, pb::AdminResp
   const std::string& owner = disk->record.owner();
   if (attach.force() && !owner.empty() && owner != attach.gateway()) {
     const GatewaySession& successor = *gateways_.FindSession(attach.gateway(), disk->record.id());
+    const pb::DiskRecord old_record = disk->record;
     PETAL_CO_RETURN_IF_ERROR(co_await PingGateway(successor));
+    // The client may have abandoned this request during the ping, and sent a later command.
+    PETAL_CO_ASSIGN_OR_RETURN(disk, GetDisk(state, disk_name));
+    PETAL_CO_RETURN_IF_ERROR(CheckRecordUnchanged(old_record, disk->record));
   }
   PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
 
