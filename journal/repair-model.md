@@ -32,3 +32,9 @@ or destroyed copies now ends with three such outages. They come last, so that a 
 The first version had all the ingredients, drawn uniformly, and caught neither bug in 192 runs. W1 needed the check of the claim itself. W2 stayed
 near 1% with denser writes and a scripted order of changes, until the collection was slowed to outlast the leader's retry delay.
 Having the right operations is not enough; only a planted bug shows whether a workload reaches a state.
+
+## A false alarm that is not fixed
+
+`ModelledDisk` assumes that each `snapshot create` takes one layer number. If the leader aborts the cut and the client's retry
+succeeds, it takes two, and the model then reads the wrong layer. Seed 31020596 at `905982b` fails in this way; its real head layer
+equals the model. One of about 22,000 seeds showed it. The model should take the number from the global state.
