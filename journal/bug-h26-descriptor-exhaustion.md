@@ -12,3 +12,5 @@ every 30 s, because all members may have the same limit.
 **Cost.** If every member lacks descriptors, the leadership rotates once in that time.
 
 **Test.** `test_leader_without_file_descriptors_hands_over`.
+
+**Left.** The tester of the fix found that two members without descriptors hand over only to each other, because of the tie-break in `SelectSuccessor`.

@@ -37,4 +37,4 @@ Having the right operations is not enough; only a planted bug shows whether a wo
 
 `ModelledDisk` assumes that each `snapshot create` takes one layer number. If the leader aborts the cut and the client's retry
 succeeds, it takes two, and the model then reads the wrong layer. Seed 31020596 at `905982b` fails in this way; its real head layer
-equals the model. One of about 22,000 seeds showed it. The model should take the number from the global state.
+equals the model. Seed 31021119 has such a retry too. Seed 31024459 at `4fac9ad` looks the same, but was not traced. The model should take the number from the global state.

@@ -22,7 +22,8 @@ class DeviceRegistry {
   void AddUuid(const std::string& label, const std::string& uuid);
   void AbandonOpen(const std::string& label);
   // Waits up to `timeout` for the UUIDs of all devices, and fails if any two known ones are equal.
-  Task<Status> CheckUuids(EventLoop& loop, Duration timeout);
+  // The store at `label` has been recovered. One that is abandoned before that counts as no copy.
+  Task<Status> CheckUuids(EventLoop& loop, std::string label, Duration timeout);
 
  private:
   // Returns nothing while a device is pending.
@@ -31,8 +32,8 @@ class DeviceRegistry {
   const size_t device_count_;
   std::mutex mutex_;
   std::set<std::string> reported_labels_;
-  std::map<std::string, std::string> labels_by_uuid_;
-  Status conflict_;
+  std::set<std::string> recovered_labels_;
+  std::map<std::string, std::string> uuids_by_label_;
 };
 
 }  // namespace petal

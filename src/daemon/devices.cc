@@ -110,7 +110,7 @@ struct StoreAdmission {
       co_return absl::InvalidArgumentError(ownership.message());
     PETAL_CO_RETURN_IF_ERROR(ownership);
     pending.is_waiting_for_registry = true;
-    const Status status = co_await registry.CheckUuids(loop, GetOpenTimeout(cluster));
+    const Status status = co_await registry.CheckUuids(loop, label, GetOpenTimeout(cluster));
     pending.is_waiting_for_registry = false;
     co_return status;
   }
