@@ -71,8 +71,9 @@ Status StopNodes(const std::vector<LocalNode>& nodes, int signal_number) {
   for (const LocalNode& node : nodes) {
     PETAL_ASSIGN_OR_RETURN(std::optional<NodeProcess> process, NodeProcess::Find(node));
     if (!process) continue;
-    process->SendSignal(signal_number);
+    // A later SIGCONT could discard the SIGSTOP for which a leak check at the exit waits.
     process->SendSignal(SIGCONT);
+    process->SendSignal(signal_number);
     processes.emplace_back(node, *std::move(process));
   }
   const Time deadline = GetDeadline(kStopTimeout);
