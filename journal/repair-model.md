@@ -33,8 +33,8 @@ The first version had all the ingredients, drawn uniformly, and caught neither b
 near 1% with denser writes and a scripted order of changes, until the collection was slowed to outlast the leader's retry delay.
 Having the right operations is not enough; only a planted bug shows whether a workload reaches a state.
 
-## A false alarm that is not fixed
+## A false alarm
 
-`ModelledDisk` assumes that each `snapshot create` takes one layer number. If the leader aborts the cut and the client's retry
-succeeds, it takes two, and the model then reads the wrong layer. Seed 31020596 at `905982b` fails in this way; its real head layer
-equals the model. Seed 31021119 has such a retry too. Seed 31024459 at `4fac9ad` looks the same, but was not traced. The model should take the number from the global state.
+`ModelledDisk` assumed that each `snapshot create` takes one layer number. If the leader aborts the cut and the client's retry
+succeeds, it takes two, and the model then read the wrong layer. Seed 31020596 at `905982b` failed in this way; its real head layer
+equalled the model. The model now takes the head layer's number from the global state after each creation. Its contents remain its own.

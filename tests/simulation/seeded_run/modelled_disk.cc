@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "metadata/recovery/backup.h"
 #include "protocol/geometry.h"
 #include "simulation/cluster/stored_writes.h"
 #include "simulation/seeded_run/admin_workload.h"
@@ -21,8 +22,8 @@ uint64_t GetOffset(uint64_t block) {
   return Geometry(kSlotCount).GetDiskBlock(0, block) * kBlockSize;
 }
 
-std::string FormatSnapshotFields(Layer layer) {
-  return fmt::format("disk: '{}' snapshot: 'layer{}'", kName, layer);
+std::string FormatSnapshotFields(const std::string& snapshot_name) {
+  return fmt::format("disk: '{}' snapshot: '{}'", kName, snapshot_name);
 }
 
 std::vector<const BlockStore*> ListRunningStores(SimulatedCluster& cluster) {
@@ -74,21 +75,19 @@ Status ModelledDisk::Create() {
 
 void ModelledDisk::StartChange(Change change) {
   using enum Change;
-  ForgetAbortedSnapshot();
   const size_t snapshot_count = layers_.size() - 1;
   if (!is_attached_ || change == kDetach) {
     is_attached_ = !is_attached_;
     StartAdminRequest(is_attached_ ? "attach_disk" : "detach_disk",
                       FormatAttachmentFields(kName, gateway_.GetName()));
   } else if (change == kCreateSnapshot && snapshot_count < kMaxSnapshotCount) {
-    const auto [head, content] = *layers_.rbegin();
-    layers_[head + 1] = content;
-    StartAdminRequest("create_snapshot", FormatSnapshotFields(head));
+    ++progress_->pending_count;
+    tasks_.Spawn(CreateSnapshot());
   } else if ((change == kDeleteSnapshot || change == kDeleteNewestSnapshot) && snapshot_count > 0) {
     const size_t index =
         change == kDeleteSnapshot ? random_.DrawBelow(snapshot_count) : snapshot_count - 1;
     const auto snapshot = std::next(layers_.begin(), static_cast<ptrdiff_t>(index));
-    StartAdminRequest("delete_snapshot", FormatSnapshotFields(snapshot->first));
+    StartAdminRequest("delete_snapshot", FormatSnapshotFields(snapshot_names_.at(snapshot->first)));
     layers_.erase(snapshot);
   } else {
     StartWrites();
@@ -149,23 +148,31 @@ void ModelledDisk::StartAdminRequest(const std::string& action, const std::strin
 
 Task<> ModelledDisk::RunAdminRequest(pb::AdminRequest request) {
   const SimulatedCluster::AdminResult result = co_await cluster_.SendAdminRequest(request);
-  if (request.has_create_snapshot() && !result.ok()) {
-    progress_->is_snapshot_aborted = true;
-  } else {
-    progress_->error.Update(result.status());
+  progress_->error.Update(result.status());
+  --progress_->pending_count;
+}
+
+Task<> ModelledDisk::CreateSnapshot() {
+  const Layer old_head = layers_.rbegin()->first;
+  const std::string name = fmt::format("layer{}", old_head);
+  const pb::AdminRequest request = MakeAdminRequest("create_snapshot", FormatSnapshotFields(name));
+  const SimulatedCluster::AdminResult result = co_await cluster_.SendAdminRequest(request);
+  const pb::AdminRequest backup_request = MakeAdminRequest("get_backup");
+  const SimulatedCluster::AdminResult backup = co_await cluster_.SendAdminRequest(backup_request);
+  const GlobalState state =
+      DecodeBackup(backup.value().backup(), cluster_.GetConfig().cluster.cluster_id).value();
+  const pb::DiskRecord& disk = state.FindDisk(segment_.disk)->record;
+  const Content content = std::move(layers_.extract(old_head).mapped());
+  layers_[disk.head_layer()] = content;
+  if (result.ok()) {
+    layers_[disk.head_layer() - 1] = content;
+    snapshot_names_[disk.head_layer() - 1] = name;
   }
   --progress_->pending_count;
 }
 
-void ModelledDisk::ForgetAbortedSnapshot() {
-  if (std::exchange(progress_->is_snapshot_aborted, false)) {
-    layers_.erase(std::prev(layers_.end(), 2));
-  }
-}
-
 StatusOr<size_t> ModelledDisk::CompareReplicas() {
   PETAL_RETURN_IF_ERROR(progress_->error);
-  ForgetAbortedSnapshot();
   size_t replica_count = 0;
   for (const StorageNode& node : cluster_.GetStorageNodes()) {
     for (const BlockStore* store : node.GetStores()) {

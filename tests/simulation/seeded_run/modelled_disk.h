@@ -56,13 +56,13 @@ class ModelledDisk {
     // The version of the segment after each group of concurrent writes.
     std::vector<Version> versions = {Version()};
     Version stopped_version;
-    bool is_snapshot_aborted = false;
   };
 
   void StartWrites();
   void StartAdminRequest(const std::string& action, const std::string& fields);
   Task<> RunAdminRequest(pb::AdminRequest request);
-  void ForgetAbortedSnapshot();
+  // The global state supplies the layer numbers, because each aborted attempt takes one too.
+  Task<> CreateSnapshot();
   // Starts a recovery, and restarts every running storage server during its salvage.
   void InterruptRecovery();
   // Returns false if the replica stops claiming every write.
@@ -79,6 +79,7 @@ class ModelledDisk {
   bool is_attached_ = true;
   // The snapshots, and last the disk.
   std::map<Layer, Content> layers_;
+  std::map<Layer, std::string> snapshot_names_;
   std::shared_ptr<Progress> progress_ = std::make_shared<Progress>();
   TaskScope tasks_;
 };
