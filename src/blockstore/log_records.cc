@@ -9,6 +9,8 @@ constexpr uint8_t kHoldsOnlyRunFlag = 1;
 constexpr uint8_t kDeltaCursorFlag = 2;
 constexpr uint8_t kVerifiedRunFlag = 4;
 constexpr uint8_t kStartedEmptyFlag = 8;
+constexpr uint8_t kLinearHistoryFlag = 16;
+constexpr uint8_t kKeepsRunRecordsFlag = 32;
 
 void AppendVersion(ByteVector& output, Version version) {
   AppendValues(output, version.generation, version.sequence);
@@ -55,6 +57,8 @@ void AppendProgress(ByteVector& output, const ReplicaProgress& progress) {
   const uint8_t flags = (progress.gap->holds_only_run ? kHoldsOnlyRunFlag | kVerifiedRunFlag : 0) |
                         (progress.gap->may_hold_only_run ? kHoldsOnlyRunFlag : 0) |
                         (progress.gap->started_empty ? kStartedEmptyFlag : 0) |
+                        (progress.gap->has_linear_history ? kLinearHistoryFlag : 0) |
+                        (progress.gap->keeps_run_records ? kKeepsRunRecordsFlag : 0) |
                         (has_delta_cursor ? kDeltaCursorFlag : 0);
   AppendValues(output, progress.gap->copy_cursor, flags);
   if (!has_delta_cursor) return;
@@ -71,6 +75,8 @@ ReplicaProgress ReadProgress(ByteReader& reader) {
   gap.holds_only_run = (flags & kVerifiedRunFlag) != 0;
   gap.may_hold_only_run = (flags & kHoldsOnlyRunFlag) != 0 && !gap.holds_only_run;
   gap.started_empty = (flags & kStartedEmptyFlag) != 0;
+  gap.has_linear_history = (flags & kLinearHistoryFlag) != 0;
+  gap.keeps_run_records = (flags & kKeepsRunRecordsFlag) != 0;
   if ((flags & kDeltaCursorFlag) != 0) {
     gap.delta_cursor = reader.Read<uint64_t>();
     gap.delta_watermark = ReadVersion(reader);

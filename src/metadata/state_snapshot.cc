@@ -18,8 +18,11 @@ constexpr uint64_t kWatermarkFlag = 64;
 constexpr uint64_t kFinalWatermarkFlag = 128;
 // The former owner follows the watermark.
 constexpr uint64_t kFormerOwnerFlag = 256;
-// Beside the state of a replica.
+// The count of the generation ends and their versions follow the former owner.
+constexpr uint64_t kGenerationEndsFlag = 32;
+// Beside the state of a replica. The sealed version follows the join epoch.
 constexpr uint64_t kNewSpareFlag = 8;
+constexpr uint64_t kSealedVersionFlag = 16;
 // Typical sizes in a snapshot.
 constexpr size_t kBytesPerDisk = kKiB;
 constexpr size_t kBytesPerStore = 256;
@@ -31,7 +34,8 @@ void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Sna
       (config.has_owner ? kHasOwnerFlag : 0) | (config.is_covered ? kCoveredFlag : 0) |
       (segment.is_lease_free ? kLeaseFreeFlag : 0) | (segment.watermark != 0 ? kWatermarkFlag : 0) |
       (segment.is_watermark_final ? kFinalWatermarkFlag : 0) |
-      (segment.former_owner_instance != 0 ? kFormerOwnerFlag : 0);
+      (segment.former_owner_instance != 0 ? kFormerOwnerFlag : 0) |
+      (config.generation_ends.empty() ? 0 : kGenerationEndsFlag);
   const auto add = [&](std::initializer_list<uint64_t> values) {
     disk.mutable_segment_values()->Add(values.begin(), values.end());
   };
@@ -39,11 +43,17 @@ void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Sna
        config.base.generation, config.base.sequence, config.replicas.size()});
   for (const ReplicaEntry& entry : config.replicas) {
     const Epoch incarnation_age = state.store_boots.at(entry.store).incarnation - entry.incarnation;
-    const uint64_t state_and_flags = entry.EncodeState() | (entry.is_new_spare ? kNewSpareFlag : 0);
+    const bool has_sealed_version = entry.sealed_version != Version();
+    const uint64_t state_and_flags = entry.EncodeState() |
+                                     (entry.is_new_spare ? kNewSpareFlag : 0) |
+                                     (has_sealed_version ? kSealedVersionFlag : 0);
     add({entry.store, state_and_flags, incarnation_age, entry.join_epoch});
+    if (has_sealed_version) add({entry.sealed_version.generation, entry.sealed_version.sequence});
   }
   if (segment.watermark != 0) add({segment.watermark});
   if (segment.former_owner_instance != 0) add({segment.former_owner_instance});
+  if (!config.generation_ends.empty()) add({config.generation_ends.size()});
+  for (const Version end : config.generation_ends) add({end.generation, end.sequence});
 }
 
 // Concatenated messages are parsed as one. A message of all disks would take six times the memory.
@@ -74,6 +84,7 @@ StatusOr<std::vector<SegmentRecord>> RestoreSegments(const GlobalState& state,
   const auto next = [&] {
     return position++ < value_count ? disk.segment_values(position - 1) : 0;
   };
+  const auto read_version = [&] { return Version{static_cast<Generation>(next()), next()}; };
   std::vector<SegmentRecord> segments(disk.slots_size());
   for (SegmentRecord& segment : segments) {
     SegmentConfig& config = segment.config;
@@ -85,13 +96,12 @@ StatusOr<std::vector<SegmentRecord>> RestoreSegments(const GlobalState& state,
     config.epoch = next();
     config.generation = static_cast<Generation>(next());
     config.reset_generation = static_cast<Generation>(next());
-    config.base.generation = static_cast<Generation>(next());
-    config.base.sequence = next();
+    config.base = read_version();
     for (uint64_t count = next(); count > 0; --count) {
       ReplicaEntry& entry = config.replicas.emplace_back();
       entry.store = static_cast<StoreId>(next());
       const uint64_t state_and_flags = next();
-      const uint64_t replica_state = state_and_flags & ~kNewSpareFlag;
+      const uint64_t replica_state = state_and_flags & ~(kNewSpareFlag | kSealedVersionFlag);
       entry.is_new_spare = (state_and_flags & kNewSpareFlag) != 0;
       if (position > value_count || !state.stores.contains(entry.store) ||
           replica_state > static_cast<uint64_t>(ReplicaState::kOffline)) {
@@ -99,11 +109,16 @@ StatusOr<std::vector<SegmentRecord>> RestoreSegments(const GlobalState& state,
       }
       entry.incarnation = state.stores.at(entry.store).record.incarnation() - next();
       entry.join_epoch = next();
+      if ((state_and_flags & kSealedVersionFlag) != 0) entry.sealed_version = read_version();
       entry.state =
           ReplicaEntry::DecodeState(static_cast<ReplicaState>(replica_state), entry.join_epoch);
     }
     if ((flags & kWatermarkFlag) != 0) segment.watermark = next();
     if ((flags & kFormerOwnerFlag) != 0) segment.former_owner_instance = next();
+    for (uint64_t count = (flags & kGenerationEndsFlag) != 0 ? next() : 0; count > 0; --count) {
+      config.generation_ends.push_back(read_version());
+      if (position > value_count) return MakeDamageError();
+    }
     segment.is_watermark_final = (flags & kFinalWatermarkFlag) != 0;
   }
   if (position != value_count) return MakeDamageError();

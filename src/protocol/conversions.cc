@@ -49,7 +49,11 @@ void EncodeInto(const SegmentConfig& config, pb::SegmentConfig& message) {
     replica.set_incarnation(entry.incarnation);
     replica.set_join_epoch(entry.join_epoch);
     replica.set_is_new_spare(entry.is_new_spare);
+    if (entry.sealed_version != Version()) {
+      EncodeInto(entry.sealed_version, *replica.mutable_sealed_version());
+    }
   }
+  for (const Version end : config.generation_ends) EncodeInto(end, *message.add_generation_ends());
 }
 
 SegmentConfig Decode(const pb::SegmentConfig& message) {
@@ -64,7 +68,11 @@ SegmentConfig Decode(const pb::SegmentConfig& message) {
     config.replicas.push_back(
         {replica.store(),
          ReplicaEntry::DecodeState(static_cast<ReplicaState>(state), replica.join_epoch()),
-         replica.incarnation(), replica.join_epoch(), replica.is_new_spare()});
+         replica.incarnation(), replica.join_epoch(), replica.is_new_spare(),
+         Decode(replica.sealed_version())});
+  }
+  for (const pb::Version& end : message.generation_ends()) {
+    config.generation_ends.push_back(Decode(end));
   }
   return config;
 }
@@ -97,6 +105,7 @@ pb::Gap Encode(const Gap& gap) {
   message.set_unverified_holds_only_run(gap.holds_only_run);
   message.set_holds_only_run(gap.holds_only_run);
   message.set_started_empty(gap.started_empty);
+  message.set_keeps_run_records(gap.keeps_run_records);
   return message;
 }
 
@@ -105,7 +114,8 @@ Gap Decode(const pb::Gap& message) {
           .watermark = Decode(message.watermark()),
           .copy_cursor = message.copy_cursor(),
           .holds_only_run = message.holds_only_run(),
-          .started_empty = message.started_empty()};
+          .started_empty = message.started_empty(),
+          .keeps_run_records = message.keeps_run_records()};
 }
 
 pb::ReplicaProgress Encode(const ReplicaProgress& progress) {

@@ -29,6 +29,11 @@ struct Gap {
   // A version before 0.5.0 has stored `holds_only_run`, which it also set for some replicas with
   // older records. Messages omit it.
   bool may_hold_only_run = false;
+  // Every write of its earlier runs is on the history of `run_start`. False if that is unknown.
+  // Messages omit it.
+  bool has_linear_history = false;
+  // Replaces `holds_only_run` once a sync has copied records, which it put only below the run's.
+  bool keeps_run_records = false;
 
   friend bool operator==(const Gap&, const Gap&) = default;
 };
@@ -64,6 +69,8 @@ struct ReplicaProgress {
     return gap && gap->delta_watermark == run_start ? gap->delta_cursor : 0;
   }
   bool HoldsOnlyRun() const { return gap && gap->holds_only_run; }
+  // Each write of the run has a record, and each block is up to date from its lowest record up.
+  bool IsMergeSource() const { return gap && (gap->holds_only_run || gap->keeps_run_records); }
   friend bool operator==(const ReplicaProgress&, const ReplicaProgress&) = default;
 };
 

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -30,6 +31,9 @@ struct ReplicaEntry {
   // For kSpare: the store was outside the config, so what it holds from before it joined belongs to
   // a replica that was dropped. Needs kFeatureLevelV05.
   bool is_new_spare = false;
+  // For a member that joined in a sealed change: no write above this version can be acknowledged
+  // without it. Otherwise Version(). Needs kFeatureLevelV05.
+  Version sealed_version;
 
   // Messages and snapshots represent kMerging as kCurrent with a join_epoch, as version 0.3.0 does.
   static ReplicaState DecodeState(ReplicaState encoded, Epoch join_epoch) {
@@ -66,8 +70,26 @@ struct SegmentConfig {
   // The spare has been in the write set since the absent replica left.
   bool is_covered = false;
   absl::InlinedVector<ReplicaEntry, 2> replicas;
+  // The last write of each generation in which a replica's run may have ended, ascending. The entry
+  // of `generation` itself has sequence 0. Entries may be missing. Needs kFeatureLevelV05.
+  std::vector<Version> generation_ends;
 
   Version GetStartVersion() const { return {generation, 0}; }
+
+  // Returns the last write of `earlier` that the next generation kept; nothing if it is unknown.
+  std::optional<Version> FindGenerationEnd(Generation earlier) const {
+    if (earlier >= generation || earlier < reset_generation) return std::nullopt;
+    if (earlier == base.generation) return base;
+    const auto end = std::ranges::find(generation_ends, earlier, &Version::generation);
+    return end == generation_ends.end() ? std::nullopt : std::optional(*end);
+  }
+
+  // Returns whether provably no change of generation up to this config has abandoned `version`.
+  bool IsOnHistory(Version version) const {
+    if (version.generation == generation || version == Version()) return true;
+    if (version.generation > generation || version.generation < reset_generation) return false;
+    return version.sequence <= FindGenerationEnd(version.generation).value_or(Version()).sequence;
+  }
 
   const ReplicaEntry* FindReplica(StoreId store) const {
     const auto* entry = std::find_if(replicas.begin(), replicas.end(),

@@ -56,6 +56,15 @@ TEST_F(GlobalStateTest, RefusesASnapshotOfAnUnknownFormat) {
       "the release that wrote it");
 }
 
+TEST_F(GlobalStateTest, SnapshotKeepsGenerationEndsAndSealedVersions) {
+  SegmentConfig& config = state.disks.at(1).segments[0].config;
+  config.generation_ends = {{1, 7}, {3, 0}};
+  config.replicas[1].sealed_version = {3, 9};
+  const StatusOr<GlobalState> restored = RestoreState(SaveState(state));
+  ASSERT_EQ(restored.status(), absl::OkStatus());
+  EXPECT_EQ(restored->FindSegment({1, 0})->config, config);
+}
+
 TEST_F(GlobalStateTest, RefusesAnInconsistentSnapshot) {
   EXPECT_EQ(RestoreChangedSnapshot([](auto&) {}), absl::OkStatus());
   EXPECT_TRUE(absl::IsDataLoss(RestoreState("\xff").status()));
