@@ -27,11 +27,12 @@ inline bool UsesDevice(IoOperation operation) {
 
 enum class IoResult : uint16_t {
   kOk = 0,
-  kStaleEpoch = 1,  // A newer pb::SegmentView follows, if the gateway may use the segment.
-  kRetry = 2,       // The replica is sealed, not ready or busy, or it missed an earlier write.
-  kDataLoss = 3,    // This replica has no intact copy of a block.
-  kBusy = 4,        // The store declines a read that has kMayDeclineFlag.
-  kNoSpace = 5,     // As kRetry, for a write that the device has no space for.
+  kStaleEpoch = 1,   // A newer pb::SegmentView follows, if the gateway may use the segment.
+  kRetry = 2,        // The replica is sealed, not ready or busy, or it missed an earlier write.
+  kDataLoss = 3,     // This replica has no intact copy of a block.
+  kBusy = 4,         // The store declines a read that has kMayDeclineFlag.
+  kNoSpace = 5,      // As kRetry, for a write that the device has no space for.
+  kOutOfBounds = 6,  // As kRetry, for a write that needs a newer DiskView.write_grant.
 };
 
 // The fields of a request that its reply repeats, so that a gateway needs no table of requests.
