@@ -38,9 +38,8 @@ That work removed the owner's relays. They stay here: peers of 0.4.0 carry no tu
 
 ## Open
 
-A gateway that starts without that file, as after a reboot that empties `/run`, knows no storage server and still needs a path to a
-metadata server. A fix needs a persistent directory for gateways, in the configuration and the package, and was not attempted.
-`test_gateway_that_reboots_behind_a_partition_reaches_the_leader` is its expected failure.
+The file was first kept in `runtime_directory`, which a reboot empties. It is now in `state_directory`, which the unit creates under
+`/var/lib`. `test_gateway_that_restarts_behind_a_partition_serves[True]` empties the runtime directory.
 
 ## Tests
 

@@ -58,7 +58,8 @@ Status ClaimRuntimeDirectory(EventLoop& loop, GatewayDaemon& daemon) {
   PETAL_ASSIGN_OR_RETURN(daemon.lock,
                          LockGatewayInstance(config.runtime_directory, options.client.instance_id));
   options.client.exited_instance_ids = daemon.lock.exited_instance_ids;
-  options.client.known_servers = OpenServerAddressCache(config.runtime_directory);
+  PETAL_RETURN_IF_ERROR(CreateDirectories(config.state_directory));
+  options.client.known_servers = OpenServerAddressCache(config.state_directory);
   const auto watermarks = std::make_shared<WatermarkFiles>(config.runtime_directory / "watermarks");
   PETAL_ASSIGN_OR_RETURN(options.client.earlier_watermarks,
                          watermarks->LoadArrays(daemon.lock.exited_instance_ids));

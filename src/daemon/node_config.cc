@@ -154,6 +154,12 @@ StatusOr<GatewayConfig> LoadGatewayConfig(const std::filesystem::path& path) {
   GatewayConfig config;
   reader.ReadRequired("name", config.name);
   ReadDirectory(reader, "runtime_directory", config.runtime_directory);
+  // systemd sets it. Gateways with runtime directories of their own must not share it.
+  const char* const unit_directory = std::getenv("STATE_DIRECTORY");
+  const bool uses_unit_directory =
+      unit_directory != nullptr && config.runtime_directory == GatewayConfig().runtime_directory;
+  config.state_directory = uses_unit_directory ? unit_directory : config.runtime_directory;
+  ReadDirectory(reader, "state_directory", config.state_directory);
   ReadMetricsAddress(reader, config.metrics_address);
   reader.Read("nbd_group_access", config.nbd_group_access);
   reader.Read("polling", config.allows_polling);

@@ -55,6 +55,8 @@ struct StorageConfig {
 struct GatewayConfig {
   std::string name;
   std::filesystem::path runtime_directory = "/run/petal";
+  // For the files that must survive a reboot. LoadGatewayConfig chooses the default.
+  std::filesystem::path state_directory;
   // "unix:PATH" or "HOST:PORT". Empty selects a socket in `runtime_directory`.
   std::string nbd_address;
   // Lets the gateway's group open a unix socket too.

@@ -1,9 +1,10 @@
 """Sessions with the leader in tunnels, with real TLS."""
 
+import shutil
 import signal
-import time
 
-from expected_failure import check_promise, mark_known_bug
+import pytest
+
 from local_cluster import wait_until
 from test_failure_detection import start_with_metadata_proxies, wait_for_tunnel
 from verified_load import DISK_SIZE, VerifiedLoad
@@ -50,22 +51,20 @@ def stop_gateway_with_saved_addresses(cluster):
     return list_saved_files()[0]
 
 
-def test_gateway_that_restarts_behind_a_partition_serves(new_cluster):
+@pytest.mark.parametrize("is_reboot", [False, True])
+def test_gateway_that_restarts_behind_a_partition_serves(new_cluster, is_reboot):
     cluster = new_cluster
     with start_with_metadata_proxies(cluster) as set_partition:
-        stop_gateway_with_saved_addresses(cluster)
+        addresses_path = stop_gateway_with_saved_addresses(cluster)
+        if is_reboot:
+            addresses_path.unlink()
+            config_path = cluster.directory / "gateway-0" / "node.toml"
+            config_path.write_text(config_path.read_text().replace(
+                "runtime_directory =", 'runtime_directory = "run"\nstate_directory ='))
+            cluster.manage("start-node", "gateway-0")
+            stop_gateway_with_saved_addresses(cluster)
+            shutil.rmtree(config_path.parent / "run")
         restart_gateway_behind_partition(cluster, set_partition)
         wait_for_tunnel(cluster, "gateway-0")
         with VerifiedLoad([cluster.create_attached_disk("disk", DISK_SIZE)]) as load:
             load.wait_for_progress()
-
-
-@mark_known_bug("a gateway with an empty runtime_directory knows no server to ask for a tunnel")
-def test_gateway_that_reboots_behind_a_partition_reaches_the_leader(new_cluster):
-    cluster = new_cluster
-    with start_with_metadata_proxies(cluster) as set_partition:
-        stop_gateway_with_saved_addresses(cluster).unlink()
-        restart_gateway_behind_partition(cluster, set_partition)
-        time.sleep(5)
-        log = (cluster.directory / "gateway-0" / "log").read_text()
-        check_promise("connected to the leader at" in log, "the gateway has a session after 5 s")
