@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <condition_variable>
 #include <filesystem>
@@ -18,6 +19,7 @@ namespace {
 
 // The member state in the log file, and the snapshot in its own. Slots start at 1.
 constexpr int64_t kSingletonKey = 0;
+constexpr Duration kRetryInterval = 200ms;
 
 // A thread that runs one job at a time. Destruction waits for a submitted job.
 class Worker {
@@ -28,6 +30,8 @@ class Worker {
     job_ = std::move(job);
     condition_.notify_one();
   }
+
+  bool IsStopping() const { return thread_.get_stop_token().stop_requested(); }
 
  private:
   void RunJobs(const std::stop_token& stop_token) {
@@ -70,21 +74,34 @@ class SqliteStorage final : public Storage {
         [this, batch = std::move(batch), on_durable = std::move(on_durable)]() mutable {
           std::vector<SqliteTable::Row> rows(batch.entries.begin(), batch.entries.end());
           rows.emplace_back(kSingletonKey, batch.member_state);
-          FinishWrite(log_table_.WriteRows(rows, static_cast<int64_t>(batch.compacted_slot)),
-                      std::move(on_durable));
+          WriteRows(log_worker_, log_table_, rows, static_cast<int64_t>(batch.compacted_slot),
+                    std::move(on_durable));
         });
   }
 
   void SaveSnapshot(std::shared_ptr<const std::string> snapshot, Callback on_durable) override {
     snapshot_worker_.Submit(
         [this, snapshot = std::move(snapshot), on_durable = std::move(on_durable)]() mutable {
-          FinishWrite(snapshot_table_.WriteRows({{kSingletonKey, *snapshot}}, 0),
-                      std::move(on_durable));
+          WriteRows(snapshot_worker_, snapshot_table_, {{kSingletonKey, *snapshot}}, 0,
+                    std::move(on_durable));
         });
   }
 
  private:
-  void FinishWrite(const Status& status, Callback on_durable) {
+  void WriteRows(const Worker& worker, SqliteTable& table,
+                 const std::vector<SqliteTable::Row>& rows, int64_t last_deleted_key,
+                 Callback on_durable) {
+    Status status = table.WriteRows(rows, last_deleted_key);
+    if (absl::IsResourceExhausted(status)) {
+      spdlog::error(
+          "cannot commit the Paxos state: {}; this server waits until its data directory has space",
+          GetMessage(status));
+    }
+    while (absl::IsResourceExhausted(status)) {
+      std::this_thread::sleep_for(kRetryInterval);
+      if (worker.IsStopping()) return;
+      status = table.WriteRows(rows, last_deleted_key);
+    }
     if (!status.ok()) {
       // After a failed fsync the contents of the file are unknown, so a retry would prove nothing.
       AbortWithMessage(fmt::format("cannot commit the Paxos state: {}", GetMessage(status)));

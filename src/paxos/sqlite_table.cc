@@ -98,6 +98,14 @@ StatusOr<std::map<int64_t, std::string>> SqliteTable::ReadRows() {
 }
 
 Status SqliteTable::WriteRows(const std::vector<Row>& rows, int64_t last_deleted_key) {
+  Status status = RunTransaction(rows, last_deleted_key);
+  if (status.ok()) return commit_count_file_.WriteCount(++commit_count_);
+  // SQLite ends the transaction by itself only after some errors.
+  if (sqlite3_get_autocommit(database_.get()) == 0) PETAL_RETURN_IF_ERROR(Execute("ROLLBACK"));
+  return status;
+}
+
+Status SqliteTable::RunTransaction(const std::vector<Row>& rows, int64_t last_deleted_key) {
   PETAL_RETURN_IF_ERROR(Execute("BEGIN"));
   const Statement insert =
       PrepareStatement(database_.get(), "INSERT OR REPLACE INTO records VALUES (?, ?, ?)");
@@ -110,10 +118,9 @@ Status SqliteTable::WriteRows(const std::vector<Row>& rows, int64_t last_deleted
         ToStatus(sqlite3_bind_blob64(insert.get(), 3, value.data(), value.size(), SQLITE_STATIC)));
     PETAL_RETURN_IF_ERROR(ToStatus(sqlite3_step(insert.get())));
   }
-  PETAL_RETURN_IF_ERROR(Execute(fmt::format(
+  return Execute(fmt::format(
       "DELETE FROM records WHERE key BETWEEN 1 AND {}; UPDATE commits SET count = {}; COMMIT",
-      last_deleted_key, ++commit_count_)));
-  return commit_count_file_.WriteCount(commit_count_);
+      last_deleted_key, commit_count_ + 1));
 }
 
 Status SqliteTable::Execute(const std::string& sql) {
@@ -133,7 +140,11 @@ Status SqliteTable::ToStatus(int result_code) const {
     case SQLITE_NOTADB:
       return absl::DataLossError(fmt::format("{} is corrupt; {}", path_, kCorruptionRemedy));
     default:
-      return absl::InternalError(fmt::format("{}: {}", path_, sqlite3_errmsg(database_.get())));
+      // An exceeded quota is SQLITE_IOERR_WRITE.
+      const bool is_refused_write = result_code == SQLITE_FULL ||
+                                    sqlite3_extended_errcode(database_.get()) == SQLITE_IOERR_WRITE;
+      return {is_refused_write ? StatusCode::kResourceExhausted : StatusCode::kInternal,
+              fmt::format("{}: {}", path_, sqlite3_errmsg(database_.get()))};
   }
 }
 

@@ -26,6 +26,7 @@ class SqliteTable {
 
   StatusOr<std::map<int64_t, std::string>> ReadRows();
   // In one durable transaction, writes `rows` and deletes the keys from 1 to `last_deleted_key`.
+  // After ResourceExhausted, which means that a write was refused, the call can be repeated.
   Status WriteRows(const std::vector<Row>& rows, int64_t last_deleted_key);
 
  private:
@@ -34,6 +35,7 @@ class SqliteTable {
   };
 
   Status Initialize();
+  Status RunTransaction(const std::vector<Row>& rows, int64_t last_deleted_key);
   // Fails if the database lacks a commit that `commit_count_file_` has recorded.
   Status LoadCommitCount();
   StatusOr<int64_t> QueryInteger(const char* sql);

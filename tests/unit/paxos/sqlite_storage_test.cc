@@ -5,12 +5,14 @@
 #include <sqlite3.h>
 #include <sys/resource.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <mutex>
+#include <thread>
 
 namespace petal::paxos {
 namespace {
@@ -140,16 +142,56 @@ TEST_F(SqliteStorageTest, RefusesAFileInPlaceOfTheDirectory) {
   EXPECT_THAT(GetMessage(Open().status()), HasSubstr("cannot create the directory"));
 }
 
-TEST_F(SqliteStorageTest, AbortsOnAFailedCommit) {
-  const auto exceed_file_size_limit = [this] {
-    const auto storage = *Open();
-    const rlimit limit{kMiB, kMiB};
-    signal(SIGXFSZ, SIG_IGN);
+// Writes beyond the first MiB of a file fail, as on a full file system.
+class FullSqliteStorageTest : public SqliteStorageTest {
+ protected:
+  FullSqliteStorageTest() {
+    failed_write_count = 0;
+    signal(SIGXFSZ, [](int) { ++failed_write_count; });
+    getrlimit(RLIMIT_FSIZE, &original_limit_);
+  }
+
+  ~FullSqliteStorageTest() override {
+    RemoveLimit();
+    signal(SIGXFSZ, SIG_DFL);
+  }
+
+  void StartFailingCommit(Storage& storage) {
+    const rlimit limit{kMiB, original_limit_.rlim_max};
     setrlimit(RLIMIT_FSIZE, &limit);
-    Commit(*storage, {std::string(2 * kMiB, 'x'), {}});
-  };
-  EXPECT_EXIT(exceed_file_size_limit(), testing::KilledBySignal(SIGABRT), "");
-  EXPECT_EQ(OpenAndLoad()->member_state, "");
+    storage.Commit({large_state_, {{1, "entry"}}}, [] {});
+    while (failed_write_count < 3) std::this_thread::sleep_for(1ms);
+    const std::scoped_lock lock(mutex_);
+    EXPECT_TRUE(posted_callback_ == nullptr);
+  }
+
+  void RemoveLimit() { setrlimit(RLIMIT_FSIZE, &original_limit_); }
+
+  const std::string large_state_ = std::string(2 * kMiB, 'x');
+
+ private:
+  static inline std::atomic<int> failed_write_count;
+  rlimit original_limit_{};
+};
+
+TEST_F(FullSqliteStorageTest, CommitFinishesOnceThereIsSpace) {
+  {
+    const auto storage = *Open();
+    StartFailingCommit(*storage);
+    RemoveLimit();
+    WaitForCompletion()();
+  }
+  const StorageImage image = OpenAndLoad().value();
+  EXPECT_TRUE(image.member_state == large_state_);
+  EXPECT_THAT(image.entries, ElementsAre(Pair(1, "entry")));
+}
+
+TEST_F(FullSqliteStorageTest, DestructionAbandonsTheWholeCommit) {
+  StartFailingCommit(**Open());
+  EXPECT_TRUE(posted_callback_ == nullptr);
+  const StorageImage image = OpenAndLoad().value();
+  EXPECT_EQ(image.member_state, "");
+  EXPECT_TRUE(image.entries.empty());
 }
 
 }  // namespace
