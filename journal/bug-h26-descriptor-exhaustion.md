@@ -13,4 +13,5 @@ every 30 s, because all members may have the same limit.
 
 **Test.** `test_leader_without_file_descriptors_hands_over`.
 
-**Left.** The tester of the fix found that two members without descriptors hand over only to each other, because of the tie-break in `SelectSuccessor`.
+**Second fix.** The tester of the fix found that two members without descriptors handed over only to each other, because `SelectSuccessor`
+broke ties by the lowest address. It now takes the next address after the leader's own: `ElectionTest.RepeatedTransfersReachEveryMember`.

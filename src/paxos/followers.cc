@@ -56,11 +56,12 @@ bool Followers::IsConfirmed(uint64_t sequence) const {
 
 std::optional<std::string> Followers::SelectSuccessor() const {
   std::optional<std::string> successor;
-  uint64_t highest_sequence = 0;
+  std::pair<uint64_t, bool> highest_rank = {0, true};
   for (const auto& [address, follower] : followers_) {
-    if (follower.voted_sequence > highest_sequence && FindReachable(address) != nullptr &&
+    const std::pair rank(follower.voted_sequence, address > context_.options.address);
+    if (rank > highest_rank && FindReachable(address) != nullptr &&
         follower.chosen_slot + kMaxLagSlots >= context_.GetChosenSlot()) {
-      highest_sequence = follower.voted_sequence;
+      highest_rank = rank;
       successor = address;
     }
   }

@@ -37,7 +37,9 @@ class Followers {
   bool HasQuorum() const;
   // Whether a quorum still held the leader's ballot on receiving Accept `sequence` or a later one.
   bool IsConfirmed(uint64_t sequence) const;
-  // Returns the voting follower that answered the latest Accept, if there is one.
+  // Returns the voting follower that answered the latest Accept, if there is one. Of several, it is
+  // the next after the leader in the cyclic order of addresses, so that handovers reach each
+  // member.
   std::optional<std::string> SelectSuccessor() const;
 
  private:

@@ -130,6 +130,20 @@ TEST_F(ElectionTest, TransferFinishesProposalsInFlight) {
   EXPECT_TRUE(outcome.ok());
 }
 
+TEST_F(ElectionTest, RepeatedTransfersReachEveryMember) {
+  StartGroup(3);
+  std::set<const TestNode*> leaders;
+  const std::array nodes = {&GetLeader(), &GetFollower(0), &GetFollower(1)};
+  for (size_t count = 0; count <= nodes.size(); ++count) {
+    const auto* leader = std::ranges::find_if(nodes, &TestNode::IsLeader);
+    ASSERT_NE(leader, nodes.end());
+    if (count != 0) leaders.insert(*leader);
+    (*leader)->log->TransferLeadership();
+    RunFor(1010ms);
+  }
+  EXPECT_EQ(leaders.size(), nodes.size());
+}
+
 TEST_F(ElectionTest, LeaderResumesIfItsSuccessorDoesNotTakeOver) {
   StartGroup(3);
   group_->is_message_dropped = [](const TestNode&, const TestNode&, const Message& message) {
