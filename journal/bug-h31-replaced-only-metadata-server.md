@@ -14,5 +14,7 @@ update. The new leader contacts the storage servers itself.
 
 **Tests.** `AdminCompletionTest.GatewaysKnowTheReplacementOfTheOnlyMetadataServer`.
 
-**What remains.** A gateway that is cut off from before the command until the old server stops knows no member
-and listens on no cluster port. It needs a restart with the new `petal.toml`.
+**A gateway that is cut off** from before the command until the old server stops knows no member. It was listed as needing a
+restart, but the [tunnels](bug-h17-restart-without-leader.md) have fixed that: a storage server carries it to the new leader.
+`AdminCompletionTest.IsolatedGatewaysFindTheReplacementOfTheOnlyMetadataServer` passed without a further change, also for a
+gateway without disks.

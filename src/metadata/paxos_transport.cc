@@ -1,16 +1,19 @@
 #include "metadata/paxos_transport.h"
 
+#include "protocol/peer_probe.h"
+
 namespace petal {
 namespace {
 
 constexpr Duration kReconnectInterval = 20ms;
 constexpr Duration kSilenceTimeout = 500ms;
+constexpr Duration kPathTestInterval = 5s;
 constexpr size_t kMaxQueuedBytes = 16 * kMiB;
 
 }  // namespace
 
 void PaxosTransport::Connect(const std::string& address, Peer& peer) {
-  peer.connect_time = node_.loop.GetTime();
+  peer.connect_time = peer.next_path_test_time = node_.loop.GetTime();
   peer.watcher.CancelAll();
   peer.channel = Channel::Connect(node_, pb::ROLE_METADATA, address);
   peer.channel->SetHandlers({.on_closed = [this, address](Channel& channel, const Status& status) {
@@ -33,6 +36,11 @@ void PaxosTransport::SendMessage(const std::string& address, std::string message
     CheckMember(address);
   }
   if (peer.channel->GetQueuedBytes() > kMaxQueuedBytes) return;
+  // A path that drops long packets stalls at this ping, so that no member leads through such paths.
+  if (node_.loop.GetTime() >= peer.next_path_test_time) {
+    peer.next_path_test_time = node_.loop.GetTime() + kPathTestInterval;
+    peer.channel->Call(MakePing(kPathTestBytes), kPathTestInterval, [](const CallResult&) {});
+  }
   peer.channel->SendFrame(FrameType::kPaxos, AsBytes(message));
 }
 

@@ -26,6 +26,7 @@ class PaxosTransport final : public paxos::Transport {
   struct Peer {
     std::shared_ptr<Channel> channel;
     Time connect_time;
+    Time next_path_test_time;
     TaskScope watcher;
   };
 

@@ -226,6 +226,8 @@ void LeaderLink::HandleRequest(Channel& channel, const pb::Request& request) {
   epoch_ = request.map_update().epoch();
   node_.feature_level = request.map_update().feature_level();
   finder_.SetAddresses(request.map_update().metadata_addresses());
+  const auto& members = request.map_update().metadata_addresses();
+  if (!members.empty()) node_.cluster.metadata_addresses.assign(members.begin(), members.end());
   node_.revocations.Add(request.map_update().revoked_serials());
   delegate_.ApplyUpdate(request.map_update());
   unconfirmed_view_count_ += request.map_update().segments_size();

@@ -27,5 +27,51 @@ TEST_F(AdminCompletionTest, GatewaysKnowTheReplacementOfTheOnlyMetadataServer) {
   ASSERT_OK(CreateSnapshot("after"));
 }
 
+TEST_F(AdminCompletionTest, IsolatedGatewaysFindTheReplacementOfTheOnlyMetadataServer) {
+  MetadataNode& old_node = cluster_.GetMetadataNodes().front();
+  MetadataNode& new_node = cluster_.AddMetadataNode();
+  cluster_.SplitNetwork({&GetGateway(0), &GetGateway(1)});
+  ASSERT_OK(cluster_.ReplaceMetadataNode(old_node, new_node));
+  network_.ResetConnections(old_node.GetName());
+  old_node.Kill();
+  simulation_.RunFor(2min);
+  network_.Heal();
+  ASSERT_OK(CreateSnapshot("after"));
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(ReadDisk(1));
+}
+
+TEST_F(AdminCompletionTest, RepairIsRelayedByTheReplacementOfAMetadataServer) {
+  MetadataNode& old_node = cluster_.GetMetadataNodes().front();
+  ASSERT_OK(cluster_.ReplaceMetadataNode(old_node, cluster_.AddMetadataNode()));
+  old_node.Kill();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  network_.Isolate(right_->GetName());
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  for (GatewayNode& node : cluster_.GetGatewayNodes()) node.Kill();
+  network_.Heal();
+  network_.Partition({left_->GetName()}, {right_->GetName()});
+  ASSERT_OK(WaitForState(*right_, "current"));
+}
+
+using LeaderPathTest = Scenario;
+
+TEST_F(LeaderPathTest, LeaderBehindAnMtuMismatchIsReplaced) {
+  const MetadataNode* leader = cluster_.FindLeader();
+  // Each of its connections stalls at the first long frame.
+  network_.GetOptions().filter_output = [name = leader->GetName()](const std::string& host,
+                                                                   std::string& bytes) {
+    const bool is_stalled = host == name && bytes.size() > 1500;
+    return is_stalled ? std::string() : std::exchange(bytes, {});
+  };
+  simulation_.RunFor(10s);
+  for (int count = 0; count < 30; ++count) {
+    ASSERT_OK(cluster_.CallAdmin("get_status", "", 1s));
+    ASSERT_NE(cluster_.FindLeader(), leader);
+    simulation_.RunFor(1s);
+  }
+}
+
 }  // namespace
 }  // namespace petal
