@@ -37,6 +37,17 @@ Gap GetGapAfterRun(const ReplicaProgress& progress) {
   return gap;
 }
 
+// Prepares a full copy. The records stay until it replaces them, because the source's may be
+// damaged.
+void ResetProgress(BlockStore& blocks, SegmentId id) {
+  ReplicaProgress progress = blocks.GetProgress(id);
+  // The first step empties the change log.
+  progress.gap = Gap{.copy_cursor = 0};
+  progress.horizon = progress.last;
+  blocks.SetProgress(id, progress);
+  blocks.SetProgress(id, {.gap = progress.gap});
+}
+
 }  // namespace
 
 Replica::Replica(LocalStore& store, SegmentId id) : store_(store), id_(id) {}
@@ -121,6 +132,9 @@ void Replica::EnterGeneration() {
     // Another recovery can still salvage it.
     if (!entry_->IsInWriteSet()) return;
     MarkCovered("storage.reset_after_data_loss");
+    if (entry_->state == ReplicaState::kSyncing && blocks.GetUsedBytes(id_) != 0) {
+      return ResetProgress(blocks, id_);
+    }
     if (!entry_->IsCurrent() || progress.last != config.base) return blocks.DeleteReplica(id_);
     progress.gap.reset();
     progress.horizon = progress.run_start = config.GetStartVersion();
@@ -155,18 +169,12 @@ void Replica::SkipTo(Version version) {
 
 void Replica::ForgetHistory() {
   BlockStore& blocks = store_.GetBlocks();
-  ReplicaProgress progress = GetProgress();
-  if (progress.HoldsOnlyRun()) {
+  if (GetProgress().HoldsOnlyRun()) {
     const LayerSet layers = blocks.GetLayers(id_);
     blocks.DeleteReplica(id_);
     return ApplyLayers(layers);
   }
-  // The records stay until the copy replaces them, because the source's may be damaged. The first
-  // step empties the change log.
-  progress.gap = Gap{.copy_cursor = 0};
-  progress.horizon = progress.last;
-  blocks.SetProgress(id_, progress);
-  blocks.SetProgress(id_, {.gap = progress.gap});
+  ResetProgress(blocks, id_);
 }
 
 void Replica::Attach(Version watermark) {
