@@ -84,6 +84,8 @@ Status RunFailureBesideMetadataPartition(Run& run) {
   }
   PETAL_RETURN_IF_ERROR(run.CheckProgress());
   if (run.random.DrawChance(0.5)) return absl::OkStatus();
+  // A restarted server registers through a tunnel, which peers of an earlier release do not carry.
+  if (run.config.cluster.cluster.max_feature_level < kFeatureLevelV05) return absl::OkStatus();
   run.io_workload.StartBursts();
   run.faults.Crash(partitioned);
   partitioned.Start();
