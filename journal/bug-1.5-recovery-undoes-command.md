@@ -16,13 +16,16 @@ Commands succeeded before any store had them, and stores kept revocations only i
 The confirmation of W22 comes from a store of the changed disk, after its commit. Stores keep the revoked serials in a
 table, and load them at their start, so a restarted storage server also refuses those credentials without a leader.
 
-A change still succeeds while no store of its disk is connected, because `disk detach` and `disk recover` are needed
-exactly then. It is protected by the next backup. Idempotency keys are not stored, so a command that retries across a
+The first fix let a change succeed while no store of its disk was connected, and left it to the next backup. A recovery
+then undid a resize. Such a command now waits for a backup, which the leader writes at once. So do drains, removals, and
+revocations below feature level 2. Without any storage server, a command takes effect but is not acknowledged. A store
+also confirmed a record that it had failed to write; it now refuses, which has no test. Idempotency keys are not stored, so a command that retries across a
 recovery can still report an error after taking effect.
 
 ## Cost
 
 As for W22, and one block on each device after the first revocation. 0.4.0 ignores that table.
+The leader serializes the state once for each of those rare commands.
 
 ## Tests
 

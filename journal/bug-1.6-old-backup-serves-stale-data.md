@@ -16,8 +16,14 @@ Only the backup's config could mark a segment as lost.
 A segment also needs `disk recover` if one server alone holds its newest version, and a write set of missing devices is
 possible: two servers are missing, or no other server is left to have held a spare.
 
-Two cases leave no trace, and are the loss that the flag accepts: writes with one copy on the only missing server, and
-two present replicas that were both bypassed at the same version.
+A second attempt uses one more trace. A running server whose replica was bypassed has the later config in memory,
+which shows a write set of missing devices. A lead that an empty spare confirms a replica that has missed every write
+did not reproduce: the segment waited.
+
+No fix is possible for the rest. Let every other server be down while one server takes writes, and then lose that server,
+the metadata and the gateway's machine. What is left is identical to a cluster that stopped before those writes, whose
+disks must serve after the loss of one server. The same holds for two replicas that were bypassed at one version, if two
+servers are lost. The command refuses without `--accept-data-loss`, and says that the newest writes may be missing.
 
 ## Cost
 
@@ -25,4 +31,5 @@ A cluster of two servers that loses one together with its metadata needs `disk r
 
 ## Tests
 
-`RecoveryEvidenceTest.StateThatIsOlderThanABypassProvesNothing`.
+In `RecoveryEvidenceTest`: `StateThatIsOlderThanABypassProvesNothing` and `ReplicaWhoseViewShowsALostWriteSetServesNoOldData`.
+`KnownBugRecoveryOverlooksWritesOfTheOnlyServerThatRan` shows the rest.

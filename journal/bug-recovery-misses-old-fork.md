@@ -14,16 +14,22 @@ Histories whose known terms did not overlap were taken for one.
 ## Fix
 
 The disk records are compared too. One history never lowers a generation or head layer, changes a slot count, gives a
-generation two owners, or withholds a new generation from a store that it updates. A fork is still missed if the terms
-do not overlap, no state contradicts a store, and the history with the higher epoch also has the higher generation.
+generation two owners, or withholds a new generation from a store that it updates. That still missed a fork
+whose history with the higher epoch also had the higher generation. So each store now keeps all 4,096 terms of the global
+state, with their epoch ranges, in its removal table. Two stores compare the 16 terms before the end of the shorter history.
+
+A fork is still missed if the stores of the longer history last ran under 0.4.0, and no state or backup of that history
+covers the fork. Each store then has one term, and they are identical to those of one history in which a server was down.
+Refusing that would refuse most recoveries of 0.4.0 without a backup.
 
 ## Cost
 
-None.
+25 bytes for each term, on each device and in a server's first map update.
 
 ## Tests
 
-`MetadataForkTest.RecoveryFindsAForkWhoseRecordedTermsDoNotOverlap`.
+`MetadataForkTest.RecoveryFindsAForkWhoseRecordedTermsDoNotOverlap` and `RecoveryFindsAnOldForkThatNoDiskRecordReveals`.
+`ForkResolverTest.KnownBugForkAmongStoresOfAnEarlierReleaseIsMissedWithoutAState` shows the rest.
 
 The tester's script passes with storage servers of 0.4.0. Its variant with many leader changes no longer applies, because the
 restarted gateway refuses the restored history. Without the gateway's file `last-update`, the recovery names both histories and refuses.

@@ -17,8 +17,14 @@ fenced. Without one, the command cannot tell which installation is meant, and re
 is never loaded.
 
 Devices of released versions have no ID. They are refused if two have one store number, or if one uses the disk numbers
-of older stores that share no term with it and never heard of its number. Two cases have no evidence left: a foreign
-device of 0.3.0 without any state, and one that has the number of a missing device.
+of older stores that share no term with it and never heard of its number.
+
+That still accepted a foreign device with the number of a missing one, if there was no state. Stores are now grouped by the
+random values that they share: terms, owner instances, attachment IDs and snapshot keys. The command refuses if two groups
+use one disk number. A local device of 0.4.0 that shares none of these with its peers is refused too.
+
+A device of 0.3.0 has only one such value, its last term. Without a state, a foreign one is identical to a local one that
+missed a change of leader, so no fix is possible. `--device-count` finds it unless a local device is missing as well.
 
 The survey also used whichever of a device and its copy answered first. It now refuses.
 
@@ -29,5 +35,6 @@ One more round of requests, which lists the inventories before the fence.
 ## Tests
 
 `StrayDeviceTest`, at three pairs of feature levels, and
-`DuplicateServerTest.MetadataRecoveryDoesNotChooseBetweenADeviceAndItsCopy`. The tester's script no longer applies: it
+`DuplicateServerTest.MetadataRecoveryDoesNotChooseBetweenADeviceAndItsCopy`. `MemberSelectionTest.KnownBug...` shows the
+remainder. The tester's script no longer applies: it
 waits for the leader to ask for a recovery. The tests run the recovery without that request.

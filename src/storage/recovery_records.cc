@@ -12,6 +12,7 @@ constexpr uint32_t kDisksPerKey = 32;
 constexpr int kMaxHintedDeletionCount = 16;
 // As many as a cluster has disks, which could all be deleted between two backups.
 constexpr size_t kMaxStoredDeletionCount = 32768;
+constexpr size_t kMaxStoredTermCount = 4096;
 
 uint32_t GetDiskKey(DiskId disk) { return disk / kDisksPerKey % BlobTable::kKeyCount; }
 
@@ -45,6 +46,10 @@ Task<> RecoveryRecords::LoadRemovals(StoreRecords& records) {
                                    message.deleted_disks().end());
       records.revoked_serials.insert(message.revoked_serials().begin(),
                                      message.revoked_serials().end());
+      for (const pb::EndedTerm& term : message.earlier_terms()) {
+        records.earlier_terms.emplace(term.first_epoch(), term);
+      }
+      if (records.store_directory.epoch() == 0) records.store_directory = message.store_directory();
     }
   }
   records.are_removals_loaded = true;
@@ -72,10 +77,25 @@ void RecoveryRecords::UpdateHints(StoreRecords& records, const pb::MapUpdate& up
   store.GetProperties().Save();
 }
 
+void RecoveryRecords::UpdateHistory(StoreRecords& records, const pb::MapUpdate& update) {
+  for (const pb::EndedTerm& term : update.earlier_terms()) {
+    records.have_removals_changed |= records.earlier_terms.emplace(term.first_epoch(), term).second;
+  }
+  if (update.has_store_directory() &&
+      !std::ranges::equal(update.store_directory().servers(), records.store_directory.servers())) {
+    records.store_directory = update.store_directory();
+    records.have_removals_changed = true;
+  }
+}
+
 void RecoveryRecords::WriteRemovals(StoreRecords& records) {
   if (!records.are_removals_loaded || !records.have_removals_changed) return;
   while (records.deleted_disks.size() > kMaxStoredDeletionCount) records.deleted_disks.pop_front();
   pb::RemovalRecords message;
+  auto& terms = records.earlier_terms;
+  while (terms.size() > kMaxStoredTermCount) terms.erase(terms.begin());
+  for (const auto& [epoch, term] : terms) *message.add_earlier_terms() = term;
+  *message.mutable_store_directory() = records.store_directory;
   message.mutable_deleted_disks()->Add(records.deleted_disks.begin(), records.deleted_disks.end());
   message.mutable_revoked_serials()->Add(records.revoked_serials.begin(),
                                          records.revoked_serials.end());
@@ -87,6 +107,7 @@ void RecoveryRecords::ApplyUpdate(const pb::MapUpdate& update) {
   for (StoreRecords& records : store_records_) {
     if (records.store.GetId() == 0) continue;
     UpdateHints(records, update);
+    UpdateHistory(records, update);
     for (const uint64_t serial : update.revoked_serials()) {
       records.have_removals_changed |= records.revoked_serials.insert(serial).second;
     }
@@ -151,6 +172,11 @@ Task<> RecoveryRecords::AnswerRequest(StoreRecords& records, pb::RecoveryRequest
   } else if (request.has_fence_epoch() || request.has_list_inventory()) {
     if (request.has_fence_epoch()) FenceStore(records.store, request.fence_epoch());
     status = co_await ListInventory(records, *result.mutable_inventory());
+  } else {
+    WriteChanges(records);
+    if (!records.changed_keys.empty() || records.have_removals_changed) {
+      status = absl::ResourceExhaustedError("the device has not stored its last map update");
+    }
   }
   *result.mutable_hints() = records.store.GetProperties().GetRecoveryHints();
   if (status.ok()) status = co_await records.store.WaitDurable();
@@ -170,6 +196,8 @@ Task<Status> RecoveryRecords::ListInventory(StoreRecords& records, pb::StoreInve
   if (!records.are_removals_loaded) co_await LoadRemovals(records);
   inventory.mutable_deleted_disks()->Add(records.deleted_disks.begin(),
                                          records.deleted_disks.end());
+  for (const auto& [epoch, term] : records.earlier_terms) *inventory.add_earlier_terms() = term;
+  *inventory.mutable_store_directory() = records.store_directory;
   inventory.set_boot_id(store.GetProperties().DescribeBoot().boot_id());
   std::set<uint64_t> serials = node_.revocations.GetSerials();
   serials.insert(records.revoked_serials.begin(), records.revoked_serials.end());

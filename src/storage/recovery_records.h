@@ -13,8 +13,8 @@
 namespace petal {
 
 // Keeps on each store what a recovery of the global state needs: the records of the disks that have
-// a replica there, deletions, revocations, and any backup that the leader sends. See
-// docs/metadata-recovery.md.
+// a replica there, deletions, revocations, past terms, the servers of all stores, and any backup
+// that the leader sends. See docs/metadata-recovery.md.
 class RecoveryRecords {
  public:
   // `on_fenced` must end the session with the leader.
@@ -38,12 +38,16 @@ class RecoveryRecords {
     // The content of `removal_table`, which is not written before it has been loaded.
     std::deque<DiskId> deleted_disks;
     std::set<uint64_t> revoked_serials;
+    // By first epoch.
+    std::map<Epoch, pb::EndedTerm> earlier_terms;
+    pb::StoreDirectory store_directory;
     bool are_removals_loaded = false;
     bool have_removals_changed = false;
   };
 
   Task<> LoadRemovals(StoreRecords& records);
   static void UpdateHints(StoreRecords& records, const pb::MapUpdate& update);
+  static void UpdateHistory(StoreRecords& records, const pb::MapUpdate& update);
   static void WriteRemovals(StoreRecords& records);
   static void DropAbsentDisks(StoreRecords& records);
   static void WriteChanges(StoreRecords& records);

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from local_cluster import get_petal_error
+from local_cluster import get_petal_error, wait_until
 from nbd_io import has_pattern, write_pattern
 from test_devices import get_start_error, set_devices
 
@@ -46,3 +46,26 @@ def test_refused_store_is_unchanged(new_cluster, command):
         assert "holds a petal block store" in get_petal_error("storage", "format", device)
     is_unchanged = device.read_bytes() == content
     assert is_unchanged
+
+
+def test_devices_that_swap_their_paths_replace_nothing(new_cluster):
+    new_cluster.create("--devices", 3, "--threads", 2, "--device-size", "64M", server_count=2)
+    uri = new_cluster.create_attached_disk("disk", "64M")
+    write_pattern(uri, seed=1)
+    directory = new_cluster.directory / "storage-0/data"
+    new_cluster.stop_node("storage-0")
+    for source, target in (("0", "moved"), ("1", "0"), ("moved", "1")):
+        (directory / f"device-{source}").rename(directory / f"device-{target}")
+    new_cluster.manage("start-node", "storage-0")
+    new_cluster.wait_until_healthy()
+    assert "replaced" not in new_cluster.run("events")
+
+    # A device that takes the path of a lost one does not prevent that one's removal.
+    new_cluster.stop_node("storage-0")
+    (directory / "device-1").rename(directory / "device-0")
+    set_devices(new_cluster, "storage-0", ["data/device-0", "data/device-2"])
+    new_cluster.manage("start-node", "storage-0")
+    wait_until(lambda: new_cluster.run_json("status")["up_device_count"] == 5, "the devices are up")
+    new_cluster.run("server", "remove", "storage-0", "--device", "data/device-0")
+    new_cluster.wait_until_healthy()
+    assert has_pattern(uri, seed=1)

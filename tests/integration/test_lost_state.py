@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from local_cluster import MIB, run_checked
+from local_cluster import MIB, run_checked, wait_until
 from nbd_io import PATTERN_LENGTH, has_pattern, open_nbd, send_read, write_pattern
 from verified_load import DISK_SIZE, VerifiedLoad
 
@@ -121,3 +121,18 @@ def test_io_continues_without_metadata_servers(cluster):
     write_pattern(idle_uri, seed=2)
     cluster.manage("up")
     assert has_pattern(idle_uri, seed=2)
+
+
+def test_data_loss_is_accepted_with_a_dead_gateway_and_one_server_left(cluster):
+    write_pattern(cluster.create_attached_disk("vm", "64M"), seed=1)
+    cluster.kill_nodes("gateway-0", "storage-0", "storage-1", signal_number=signal.SIGSTOP)
+    cluster.kill_nodes("gateway-0", "storage-0", "storage-1")
+    wait_until(lambda: cluster.run_json("status")["health"] == "unavailable", "both are down")
+    cluster.manage("add-servers", "--count", 1)
+    error = cluster.get_error("disk", "detach", "vm", "--gateway", "gateway-0")
+    assert "continue with `petal disk recover`" in error
+    cluster.run("disk", "recover", "vm", "--accept-data-loss")
+    cluster.manage("start-node", "gateway-0")
+    uri = cluster.attach_disk("vm")
+    write_pattern(uri, seed=2)
+    assert has_pattern(uri, seed=2)

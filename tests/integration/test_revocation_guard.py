@@ -40,6 +40,7 @@ def test_server_with_the_only_copy_is_revoked_only_by_force(new_cluster):
     assert "no other available copy" in new_cluster.get_error("credential", "revoke", "storage-0")
     write_pattern(uri, seed=1)
     assert has_pattern(uri, seed=1)
-    new_cluster.run("credential", "revoke", "storage-0", "--force")
+    # No device is left to store this revocation for a metadata recovery.
+    assert "is committed" in new_cluster.get_error("credential", "revoke", "storage-0", "--force")
     wait_until(lambda: new_cluster.run_json("status")["health"] == "unavailable",
                "storage-0 is refused")

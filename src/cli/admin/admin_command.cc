@@ -9,10 +9,33 @@
 #include "cli/admin/admin_call.h"
 
 namespace petal {
+namespace {
+
+constexpr Duration kCancelTimeout = 5s;
+
+// The owner would finish the snapshot of a command that has timed out, at an arbitrary later time.
+StatusOr<pb::AdminResponse> CreateOrCancelSnapshot(const ClusterOptions& cluster,
+                                                   pb::AdminRequest request, Duration timeout) {
+  request.set_idempotency_key(GenerateIdempotencyKey());
+  StatusOr<pb::AdminResponse> created = CallAdminBlocking(cluster, request, timeout);
+  if (!absl::IsDeadlineExceeded(created.status())) return created;
+  pb::AdminRequest cancellation;
+  cancellation.set_idempotency_key(request.idempotency_key());
+  *cancellation.mutable_cancel_snapshot() = request.create_snapshot();
+  StatusOr<pb::AdminResponse> outcome = CallAdminBlocking(cluster, cancellation, kCancelTimeout);
+  if (outcome.ok()) return outcome;
+  if (absl::IsCancelled(outcome.status())) return created;
+  return absl::DeadlineExceededError(GetMessage(created.status()) +
+                                     "; the snapshot may still be created");
+}
+
+}  // namespace
 
 StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
                                              const pb::AdminRequest& request) {
   PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
+  if (request.has_create_snapshot())
+    return CreateOrCancelSnapshot(cluster, request, global.timeout);
   return CallAdminBlocking(cluster, request, global.timeout);
 }
 

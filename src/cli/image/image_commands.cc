@@ -56,6 +56,7 @@ StatusOr<CopyResult> CopyWhileAttached(const GlobalOptions& global, const std::s
   spdlog::set_level(spdlog::level::off);
   const auto disk =
       ThreadedDisk::Attach({.cluster = cluster, .name = gateway}, name, global.timeout);
+  if (disk.ok() && global.is_timeout_explicit) (*disk)->SetRequestTimeout(global.timeout);
   StatusOr<CopyResult> result = disk.ok() ? copy(**disk) : disk.status();
   pb::AdminRequest request;
   request.mutable_detach_disk()->set_name(name);

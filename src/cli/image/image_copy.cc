@@ -24,7 +24,7 @@ class ExportQueue {
   Status Drain(size_t max_pending_count) {
     for (; reads_.size() > max_pending_count; reads_.pop_front()) {
       auto& [offset, read] = reads_.front();
-      PETAL_ASSIGN_OR_RETURN(const std::string data, WaitForResult(std::move(read)));
+      PETAL_ASSIGN_OR_RETURN(const std::string data, disk_.WaitForResult(std::move(read)));
       for (const std::string_view run : ListNonzeroRuns(data)) {
         PETAL_RETURN_IF_ERROR(image_.Write(offset + (run.data() - data.data()), run));
         data_bytes_ += run.size();
@@ -49,7 +49,7 @@ StatusOr<CopyResult> CopyImageToDisk(ImageReader& image, ThreadedDisk& disk,
   std::deque<std::future<Status>> writes;
   const auto drain_writes = [&](size_t max_pending_count) {
     for (; writes.size() > max_pending_count; writes.pop_front()) {
-      PETAL_RETURN_IF_ERROR(WaitForResult(std::move(writes.front())));
+      PETAL_RETURN_IF_ERROR(disk.WaitForResult(std::move(writes.front())));
     }
     return absl::OkStatus();
   };
@@ -76,7 +76,7 @@ StatusOr<CopyResult> CopyDiskToImage(ThreadedDisk& disk, ImageWriter& image,
   ExportQueue queue(disk, image);
   for (uint64_t offset = 0; offset < size;) {
     PETAL_ASSIGN_OR_RETURN(const auto extents,
-                           WaitForResult(disk.GetExtents(offset, size - offset)));
+                           disk.WaitForResult(disk.GetExtents(offset, size - offset)));
     for (const DiskExtent& extent : extents) {
       for (const uint64_t end = offset + extent.length; offset < end;) {
         const uint64_t length =

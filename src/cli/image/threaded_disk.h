@@ -30,6 +30,22 @@ class ThreadedDisk {
   std::future<StatusOr<std::string>> Read(uint64_t offset, uint64_t length);
   std::future<StatusOr<Extents>> GetExtents(uint64_t offset, uint64_t length);
 
+  // Without this call, WaitForResult waits through every failure of the cluster.
+  void SetRequestTimeout(Duration timeout) { request_timeout_ = timeout; }
+
+  // Fails if the command is interrupted, or after the request timeout.
+  template <typename Result>
+  Result WaitForResult(std::future<Result> future) const {
+    constexpr Duration kPollInterval = 50ms;
+    // The count of intervals omits the time for which this process is suspended.
+    for (Duration wait_time{}; wait_time < request_timeout_; wait_time += kPollInterval) {
+      PETAL_RETURN_IF_ERROR(CheckInterruption());
+      if (future.wait_for(kPollInterval) == std::future_status::ready) return future.get();
+    }
+    return absl::DeadlineExceededError(
+        "a disk request took longer than --timeout; check `petal status`");
+  }
+
  private:
   ThreadedDisk() = default;
   void Run(const ClientOptions& options, const std::string& name, Duration timeout,
@@ -42,17 +58,9 @@ class ThreadedDisk {
   UringLoop* loop_ = nullptr;
   Disk* disk_ = nullptr;
   uint64_t size_ = 0;
+  Duration request_timeout_ = Duration::max();
   std::promise<void> stop_posted_;
   std::thread thread_;
 };
-
-// Waits through failures of the cluster, until the result arrives or the command is interrupted.
-template <typename Result>
-Result WaitForResult(std::future<Result> future) {
-  do {
-    PETAL_RETURN_IF_ERROR(CheckInterruption());
-  } while (future.wait_for(50ms) != std::future_status::ready);
-  return future.get();
-}
 
 }  // namespace petal

@@ -42,7 +42,8 @@ bool IsServerMove(const GlobalState& state, const pb::StoreRecord& record,
 }
 
 void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std::string& address,
-                   const pb::RegisterServer::Store& store, const pb::Boot& observed_boot) {
+                   const pb::RegisterServer::Store& store, const pb::Boot& observed_boot,
+                   bool allows_label_swap) {
   pb::StoreRecord record;
   if (const pb::StoreRecord* known = FindStoreRecord(state, store.uuid())) {
     if (known->boot_id() == store.boot_id()) return;
@@ -72,6 +73,8 @@ void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std
   }
   boot_ids.erase(boot_ids.begin(),
                  boot_ids.end() - std::min(boot_ids.size(), kMaxEarlierBootCount));
+  // The store that had this label may register under another one, on any thread.
+  const bool is_relabelled = !record.label().empty() && record.label() != store.label();
   record.set_label(store.label());
   record.set_address(address);
   record.set_capacity_bytes(store.capacity_bytes());
@@ -81,7 +84,7 @@ void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std
   record.set_repair_bytes(0);
   record.set_is_replaced(false);
   state.PutStore(record);
-  ReplaceStores(state, record);
+  if (!allows_label_swap || !is_relabelled) ReplaceStores(state, record);
 }
 
 void RegisterStores(GlobalState& state, const pb::Command::RegisterStores& command) {
@@ -99,7 +102,8 @@ void RegisterStores(GlobalState& state, const pb::Command::RegisterStores& comma
   }
   for (int i = 0; i < request.stores_size(); ++i) {
     RegisterStore(state, server, request.address(), request.stores(i),
-                  i < command.observed_boots_size() ? command.observed_boots(i) : pb::Boot());
+                  i < command.observed_boots_size() ? command.observed_boots(i) : pb::Boot(),
+                  command.allows_label_swap());
   }
 }
 
@@ -129,20 +133,21 @@ StatusOr<bool> ValidateStore(const GlobalState& state, const pb::RegisterServer&
 }
 
 // The store is forgotten once it holds no data, like one that was replaced.
-StatusOr<Mutation> PrepareRemoveDevice(const GlobalState& state, const pb::ServerRecord& server,
-                                       const std::string& label) {
-  for (const StoreId id : state.server_stores.at(server.id())) {
-    pb::StoreRecord record = state.stores.at(id).record;
-    if (record.label() != label || record.is_replaced()) continue;
-    record.set_is_expelled(true);
-    record.set_is_replaced(true);
-    return Mutation([record, name = server.name()](GlobalState& target) {
-      target.PutStore(record);
-      target.AddEvent(fmt::format("an operator removed device {} of {}", record.label(), name));
-    });
+StatusOr<Mutation> PrepareRemoveDevice(const GlobalState& state,
+                                       const pb::AdminRequest::RemoveServer& request) {
+  const pb::StoreRecord* device = FindRemovedDevice(state, request);
+  if (device == nullptr) {
+    return absl::NotFoundError(
+        fmt::format("{} has no device {:?}; `petal server list --devices` shows them",
+                    request.name(), request.device()));
   }
-  return absl::NotFoundError(fmt::format(
-      "{} has no device {:?}; `petal server list --devices` shows them", server.name(), label));
+  pb::StoreRecord record = *device;
+  record.set_is_expelled(true);
+  record.set_is_replaced(true);
+  return Mutation([record, name = request.name()](GlobalState& target) {
+    target.PutStore(record);
+    target.AddEvent(fmt::format("an operator removed device {} of {}", record.label(), name));
+  });
 }
 
 }  // namespace
@@ -150,6 +155,19 @@ StatusOr<Mutation> PrepareRemoveDevice(const GlobalState& state, const pb::Serve
 const pb::StoreRecord* FindStoreRecord(const GlobalState& state, const std::string& uuid) {
   const auto id = state.store_ids.find(uuid);
   return id == state.store_ids.end() ? nullptr : &state.stores.at(id->second).record;
+}
+
+const pb::StoreRecord* FindRemovedDevice(const GlobalState& state,
+                                         const pb::AdminRequest::RemoveServer& request) {
+  const pb::ServerRecord* server = state.FindServer(request.name());
+  if (server == nullptr || request.device().empty()) return nullptr;
+  const pb::StoreRecord* earliest = nullptr;
+  for (const StoreId id : state.server_stores.at(server->id())) {
+    const pb::StoreRecord& record = state.stores.at(id).record;
+    if (record.label() != request.device() || record.is_replaced()) continue;
+    if (earliest == nullptr || record.incarnation() < earliest->incarnation()) earliest = &record;
+  }
+  return earliest;
 }
 
 bool IsStoreIntact(const pb::StoreRecord& record, const pb::RegisterServer::Store& store,
@@ -205,7 +223,7 @@ StatusOr<Mutation> PrepareDrain(const GlobalState& state,
 StatusOr<Mutation> PrepareRemoveServer(const GlobalState& state,
                                        const pb::AdminRequest::RemoveServer& request) {
   PETAL_ASSIGN_OR_RETURN(const pb::ServerRecord* server, GetServer(state, request.name()));
-  if (!request.device().empty()) return PrepareRemoveDevice(state, *server, request.device());
+  if (!request.device().empty()) return PrepareRemoveDevice(state, request);
   size_t replica_count = 0;
   bool holds_data = false;
   for (const StoreId store : state.server_stores.at(server->id())) {

@@ -24,4 +24,9 @@ void RecordFailureHistories(GlobalState& state, const pb::Command::FailureHistor
 
 pb::Command::Placement EncodePlacementChange(const PlacementChange& change);
 
+// Returns the store that `server remove --device` gives up; null if there is none. If another
+// device has taken over its path, it is the one that registered earlier.
+const pb::StoreRecord* FindRemovedDevice(const GlobalState& state,
+                                         const pb::AdminRequest::RemoveServer& request);
+
 }  // namespace petal

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "metadata/commands/disk_commands.h"
+#include "metadata/commands/membership_commands.h"
 #include "metadata/commands/ownership_commands.h"
 #include "metadata/leader/node_queries.h"
 #include "metadata/leader/replica_admission.h"
@@ -150,6 +151,7 @@ Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminRe
   if (request.has_attach_disk()) co_return co_await Attach(request, response);
   if (request.has_detach_disk()) co_return co_await Detach(request);
   if (request.has_create_snapshot()) co_return co_await CreateSnapshot(request);
+  if (request.has_cancel_snapshot()) co_return co_await CancelSnapshot(request);
   if (request.has_recover_disk()) co_return co_await Recover(request);
   if (request.has_drain_server()) co_return co_await Drain(request);
   if (request.has_remove_server()) co_return co_await RemoveServer(request);
@@ -311,7 +313,11 @@ Task<Status> AdminService::Detach(const pb::AdminRequest& request) {
   if (GetDiskName(detach.name()) != detach.name()) co_return absl::OkStatus();
   const auto check = [&](const DiskState& disk) {
     if (disk.record.owner() != detach.gateway() || !disk.record.release_requested()) {
-      return CheckFenced(disk);
+      if (disk.IsFenced() || reporter_.IsAvailable(disk)) return CheckFenced(disk);
+      return absl::UnavailableError(
+          "the attachment is removed, but the previous owner is not yet fenced on the unavailable "
+          "segments; start their servers, or if those are lost, continue with `petal disk "
+          "recover`");
     }
     return absl::UnavailableError(
         fmt::format("gateway \"{}\" is still finishing its requests", detach.gateway()));
@@ -338,6 +344,25 @@ Task<Status> AdminService::CreateSnapshot(const pb::AdminRequest& request) {
     return absl::UnavailableError("the snapshot waits for earlier writes; check `petal status`");
   };
   co_return co_await WaitForDisk(create.disk(), check);
+}
+
+Task<Status> AdminService::CancelSnapshot(const pb::AdminRequest& request) {
+  const pb::AdminRequest::CreateSnapshot& cancel = request.cancel_snapshot();
+  while (true) {
+    PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, cancel.disk()));
+    const pb::SnapshotRecord* snapshot = disk->FindSnapshot(cancel.snapshot());
+    if (snapshot == nullptr || snapshot->idempotency_key() != request.idempotency_key()) {
+      co_return absl::CancelledError("the snapshot was not created");
+    }
+    if (!snapshot->is_pending()) co_return absl::OkStatus();
+    PETAL_CO_RETURN_IF_ERROR(
+        RequireFeatureLevel(context_.state, kFeatureLevelV04, "cancelling a snapshot"));
+    pb::Command command;
+    pb::Command::AbortSnapshots::Cut& cut = *command.mutable_abort_snapshots()->add_cuts();
+    cut.set_disk(disk->record.id());
+    cut.set_head_layer(disk->record.head_layer());
+    PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
+  }
 }
 
 Task<Status> AdminService::Recover(const pb::AdminRequest& request) {
@@ -410,26 +435,23 @@ Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
   const GlobalState& state = context_.state;
   const std::string& name = request.remove_server().name();
   const Semaphore::Permit lock = co_await membership_.GetPlacementLock().Acquire();
-  for (const auto& [id, store] : state.stores) {
-    const std::string& label = store.record.label();
-    if (label.empty() || label != request.remove_server().device() || store.record.is_replaced() ||
-        state.GetServerOf(id).name() != name) {
-      continue;
-    }
+  const pb::StoreRecord* device = FindRemovedDevice(state, request.remove_server());
+  if (device != nullptr && !state.HasSeenKey(request.idempotency_key())) {
+    const StoreId id = device->id();
+    const std::string label = device->label();
     if (!monitor_.IsDown(id)) {
       co_return absl::FailedPreconditionError(fmt::format(
           "device {} of {} is in use; restart the server without it first", label, name));
     }
     PETAL_CO_RETURN_IF_ERROR(CheckHoldsNoOnlyCopy(id));
     Status refusal = CheckHoldsNoOnlyIntactBlock(id);
-    if (refusal.ok()) continue;
     // The other blocks need their second copy, without which `disk recover` gives up no replica.
-    if (!store.record.is_expelled()) {
+    if (!refusal.ok() && !device->is_expelled()) {
       std::string event = fmt::format("an operator expelled device {} of {}", label, name);
       PETAL_CO_RETURN_IF_ERROR(
           co_await membership_.SetExpelled(std::vector<StoreId>(1, id), true, std::move(event)));
     }
-    co_return refusal;
+    PETAL_CO_RETURN_IF_ERROR(refusal);
   }
   Status status = co_await Commit(request);
   const pb::ServerRecord* server = state.FindServer(name);

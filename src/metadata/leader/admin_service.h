@@ -40,6 +40,7 @@ class AdminService {
   Task<Status> Attach(const pb::AdminRequest& request, pb::AdminResponse& response);
   Task<Status> Detach(const pb::AdminRequest& request);
   Task<Status> CreateSnapshot(const pb::AdminRequest& request);
+  Task<Status> CancelSnapshot(const pb::AdminRequest& request);
   Task<Status> Recover(const pb::AdminRequest& request);
   Task<Status> ReplaceMetadataServer(const pb::AdminRequest::ReplaceMetadataServer& request);
   Task<Status> Drain(const pb::AdminRequest& request);

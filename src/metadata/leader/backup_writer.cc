@@ -13,6 +13,8 @@ constexpr size_t kCopyCount = 3;
 constexpr size_t kChunkBytes = 256 * kKiB;
 constexpr Duration kMinInterval = 10s;
 constexpr Duration kMaxInterval = 10min;
+// A command that waits for a backup repeats its request at once.
+constexpr Duration kFailureDelay = 1s;
 // Serializing blocks the leader, so the minimum interval grows with the state.
 constexpr Duration kIntervalPerByte = 20us;
 
@@ -37,6 +39,20 @@ BackupWriter::BackupWriter(LeaderContext& context, ServerSessions& servers)
   tasks_.Spawn(RunBackups());
 }
 
+Future<bool> BackupWriter::RequestBackup() {
+  Future<bool> is_saved(context_.node.loop);
+  requests_.emplace(context_.state.epoch, is_saved.GetSetter());
+  AnswerRequests(saved_epoch_, /*is_saved=*/true);
+  if (!requests_.empty() && wake_) wake_(true);
+  return is_saved;
+}
+
+void BackupWriter::AnswerRequests(Epoch epoch, bool is_saved) {
+  while (!requests_.empty() && requests_.begin()->first <= epoch) {
+    requests_.extract(requests_.begin()).mapped()(is_saved);
+  }
+}
+
 Task<> BackupWriter::RunBackups() {
   const GlobalState& state = context_.state;
   decltype(SummarizeDirectory(state)) saved_directory;
@@ -44,15 +60,30 @@ Task<> BackupWriter::RunBackups() {
   Duration interval = kMinInterval;
   size_t copy_count = 0;
   while (true) {
-    co_await Sleep(context_.node.loop, interval);
-    if (state.feature_level < kFeatureLevelV04) continue;
+    if (requests_.empty()) {
+      Future<bool> woken(context_.node.loop);
+      woken.SetAfter(interval, false);
+      wake_ = woken.GetSetter();
+      co_await woken;
+    }
+    if (state.feature_level < kFeatureLevelV04) {
+      AnswerRequests(state.epoch, /*is_saved=*/false);
+      continue;
+    }
     const auto directory = SummarizeDirectory(state);
     const bool lacks_copies = copy_count < std::min(kCopyCount, CountConnectedServers(servers_));
-    if (directory == saved_directory && context_.GetTime() < due_time && !lacks_copies) continue;
+    if (requests_.empty() && directory == saved_directory && context_.GetTime() < due_time &&
+        !lacks_copies)
+      continue;
     const std::string backup = EncodeBackup(state, context_.node.cluster.cluster_id);
     interval = std::max(kMinInterval, kIntervalPerByte * static_cast<int64_t>(backup.size()));
-    copy_count = co_await WriteCopies(backup, state.epoch);
-    if (copy_count == 0) continue;
+    const Epoch epoch = state.epoch;
+    copy_count = co_await WriteCopies(backup, epoch);
+    if (copy_count == 0) {
+      AnswerRequests(epoch, /*is_saved=*/false);
+      co_await Sleep(context_.node.loop, kFailureDelay);
+      continue;
+    }
     MarkCovered("metadata.backup_written");
     saved_directory = directory;
     due_time = context_.GetTime() + kMaxInterval;
@@ -69,7 +100,10 @@ Task<size_t> BackupWriter::WriteCopies(const std::string& backup, Epoch epoch) {
     tried_stores.insert(store);
     const ServerId server = context_.state.GetServerOf(store).id();
     const Status status = co_await WriteCopy(store, backup, epoch);
-    if (status.ok()) used_servers.insert(server);
+    if (!status.ok()) continue;
+    used_servers.insert(server);
+    saved_epoch_ = epoch;
+    AnswerRequests(epoch, /*is_saved=*/true);
   }
   co_return used_servers.size();
 }

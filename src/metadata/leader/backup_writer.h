@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <string>
 
 #include "metadata/leader/server_sessions.h"
@@ -11,7 +13,12 @@ class BackupWriter {
  public:
   BackupWriter(LeaderContext& context, ServerSessions& servers);
 
+  // Yields whether a store has made a backup durable that contains the present state.
+  Future<bool> RequestBackup();
+
  private:
+  // Completes the requests for states up to `epoch`.
+  void AnswerRequests(Epoch epoch, bool is_saved);
   Task<> RunBackups();
   // Returns the number of copies written.
   Task<size_t> WriteCopies(const std::string& backup, Epoch epoch);
@@ -22,6 +29,10 @@ class BackupWriter {
 
   LeaderContext& context_;
   ServerSessions& servers_;
+  Epoch saved_epoch_ = 0;
+  // By the epoch to be saved.
+  std::multimap<Epoch, std::function<void(bool)>> requests_;
+  std::function<void(bool)> wake_;
   TaskScope tasks_;
 };
 

@@ -25,6 +25,7 @@ std::optional<std::string> GetChangedDiskName(const pb::AdminRequest& request) {
   if (request.has_attach_disk()) return GetDiskName(request.attach_disk().name());
   if (request.has_detach_disk()) return GetDiskName(request.detach_disk().name());
   if (request.has_create_snapshot()) return request.create_snapshot().disk();
+  if (request.has_cancel_snapshot()) return request.cancel_snapshot().disk();
   if (request.has_delete_snapshot()) return request.delete_snapshot().disk();
   if (request.has_revoke_credentials() || request.has_drain_server() ||
       request.has_remove_server()) {
@@ -81,8 +82,9 @@ Future<bool> RequestConfirmation(LeaderContext& context, ServerSessions& session
 }  // namespace
 
 Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor& monitor,
-                                     ServerSessions& sessions, std::shared_ptr<Channel> client,
-                                     pb::AdminRequest request, Task<CallResult> handler) {
+                                     ServerSessions& sessions, BackupWriter& backups,
+                                     std::shared_ptr<Channel> client, pb::AdminRequest request,
+                                     Task<CallResult> handler) {
   const GlobalState& state = context.state;
   const std::optional<std::string> disk_name = GetChangedDiskName(request);
   if (!disk_name) co_return co_await handler;
@@ -95,19 +97,19 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
   if (!result.ok()) co_return result;
 
   if (!request.has_delete_disk()) candidates = ListDiskStores(state, *disk_name);
-  std::vector<StoreId> stores = ChooseStores(monitor, sessions, candidates);
-  if (stores.empty()) {
-    for (const auto& [id, store] : state.stores) candidates.push_back(id);
-    stores = ChooseStores(monitor, sessions, candidates);
+  const bool has_backups = state.feature_level >= kFeatureLevelV04;
+  // Only from this level on does every store record revocations.
+  if (!has_backups ||
+      (request.has_revoke_credentials() && state.feature_level >= kFeatureLevelV05)) {
+    if (ChooseStores(monitor, sessions, candidates).empty()) {
+      for (const auto& [id, store] : state.stores) candidates.push_back(id);
+    }
   }
-  bool is_confirmed = false;
-  if (stores.empty()) {
-    // A recovery needs a store, and takes over the address of a member.
-    is_confirmed = state.stores.empty() || std::ranges::all_of(context.log.GetLog().ListMembers(),
-                                                               &paxos::MemberStatus::is_reachable);
-  } else {
-    is_confirmed = co_await RequestConfirmation(context, sessions, stores);
-  }
+  const std::vector<StoreId> stores = ChooseStores(monitor, sessions, candidates);
+  // A cluster without stores cannot be recovered.
+  bool is_confirmed = state.stores.empty();
+  if (!stores.empty()) is_confirmed = co_await RequestConfirmation(context, sessions, stores);
+  if (!is_confirmed) is_confirmed = co_await backups.RequestBackup();
   if (is_confirmed) co_return result;
   co_return absl::UnavailableError(
       "the change is committed, but no storage server has confirmed it; check `petal status`");

@@ -1,15 +1,17 @@
 #pragma once
 
+#include "metadata/leader/backup_writer.h"
 #include "metadata/leader/server_sessions.h"
 
 namespace petal {
 
 // Runs `handler`, which executes `request`. If the request changes the global state, its success is
-// withheld until a store confirms it, preferably one of the affected disk. That store has durably
-// applied the change, so a metadata recovery keeps it, and no recovery has replaced this group.
+// withheld until a store has made the change durable, in its own records or else in a backup. So
+// a metadata recovery keeps it, and no recovery has replaced this group.
 // Such a request runs only if `client` still answers, and so has not abandoned this attempt.
 Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor& monitor,
-                                     ServerSessions& sessions, std::shared_ptr<Channel> client,
-                                     pb::AdminRequest request, Task<CallResult> handler);
+                                     ServerSessions& sessions, BackupWriter& backups,
+                                     std::shared_ptr<Channel> client, pb::AdminRequest request,
+                                     Task<CallResult> handler);
 
 }  // namespace petal

@@ -143,10 +143,10 @@ void Leader::DispatchRequest(Channel& channel, const pb::Request& request, Respo
   const pb::Role role = channel.GetPeer().role();
   if (role == pb::ROLE_GATEWAY) return HandleGatewayRequest(channel, request, std::move(responder));
   if (role == pb::ROLE_ADMIN && request.has_admin()) {
-    tasks_.Spawn(
-        Respond(ConfirmAdminRequest(context_, monitor_, servers_, channel.shared_from_this(),
-                                    request.admin(), admin_.HandleRequest(request.admin())),
-                std::move(responder)));
+    tasks_.Spawn(Respond(ConfirmAdminRequest(context_, monitor_, servers_, backup_writer_,
+                                             channel.shared_from_this(), request.admin(),
+                                             admin_.HandleRequest(request.admin())),
+                         std::move(responder)));
   } else if (role == pb::ROLE_STORAGE && request.has_register_server() &&
              request.register_server().name() == channel.GetPeer().name()) {
     tasks_.Spawn(Respond(servers_.Register(channel.shared_from_this(), request.register_server()),

@@ -49,6 +49,25 @@ void DescribeLayers(const DiskState& state, pb::DiskLayers& message) {
   }
 }
 
+// Adds the terms that have ceased to be among the latest since `known_epoch`.
+void AddEarlierTerms(const GlobalState& state, Epoch known_epoch, pb::MapUpdate& update) {
+  for (size_t index = 0; index + kSentTermCount < state.terms.size(); ++index) {
+    if (state.terms[index + kSentTermCount].epoch() <= known_epoch) continue;
+    pb::EndedTerm& term = *update.add_earlier_terms();
+    term.set_id(state.terms[index].term_id());
+    term.set_first_epoch(state.terms[index].epoch());
+    term.set_last_epoch(state.terms[index + 1].epoch() - 1);
+  }
+}
+
+void DescribeStores(const GlobalState& state, pb::StoreDirectory& directory) {
+  directory.set_epoch(state.epoch);
+  for (StoreId id = 1; id <= state.last_store_id; ++id) {
+    const StoreState* store = state.FindStore(id);
+    directory.add_servers(store == nullptr ? 0 : store->record.server());
+  }
+}
+
 }  // namespace
 
 ServerSessions::ServerSessions(LeaderContext& context, StoreMonitor& monitor,
@@ -155,6 +174,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   pb::Command::RegisterStores& registration = *command.mutable_register_stores();
   *registration.mutable_request() = request;
   registration.mutable_request()->clear_stores();
+  registration.set_allows_label_swap(state.feature_level >= kFeatureLevelV05);
   if (state.view_key.empty())
     registration.set_view_key(ViewSigner::GenerateKey(context_.node.loop));
   for (const pb::RegisterServer::Store& store : request.stores()) {
@@ -190,6 +210,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   }
 
   pb::Response response;
+  response.mutable_server_registration()->set_installation_id(state.installation_id);
   std::vector<StoreId> stores;
   for (const pb::RegisterServer::Store& store : request.stores()) {
     pb::ServerRegistration::Store& result = *response.mutable_server_registration()->add_stores();
@@ -248,6 +269,7 @@ Status ServerSessions::Subscribe(Channel& channel, Epoch known_epoch) {
     }
   }
   session->is_subscribed = true;
+  session->sent_epoch = known_epoch;
   SendUpdate(*session, is_complete);
   return absl::OkStatus();
 }
@@ -331,11 +353,18 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
   pb::MapUpdate& update = *request->mutable_map_update();
   update.set_epoch(state.epoch);
   update.set_feature_level(state.feature_level);
-  session.sent_epoch = state.epoch;
+  const Epoch known_epoch = std::exchange(session.sent_epoch, state.epoch);
   if (!state.terms.empty()) update.set_term_id(state.terms.back().term_id());
   if (std::exchange(session.sent_term_id, update.term_id()) != update.term_id()) {
     update.mutable_terms()->Add(
         state.terms.end() - std::min(kSentTermCount, std::ssize(state.terms)), state.terms.end());
+    AddEarlierTerms(state, known_epoch, update);
+  }
+  const std::pair directory_version(state.last_store_id, state.stores.size());
+  // A recovery needs the directory only for the segments of disks.
+  if (!state.disks.empty() && state.feature_level >= kFeatureLevelV04 &&
+      std::exchange(session.sent_directory_version, directory_version) != directory_version) {
+    DescribeStores(state, *update.mutable_store_directory());
   }
   update.set_installation_id(state.installation_id);
   update.set_is_complete(is_complete);

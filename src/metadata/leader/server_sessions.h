@@ -25,6 +25,8 @@ struct ServerSession {
   // Of the last update.
   Epoch sent_epoch = 0;
   uint64_t sent_term_id = 0;
+  // The last store ID and the number of stores in the last StoreDirectory.
+  std::pair<StoreId, size_t> sent_directory_version;
   Epoch applied_epoch = 0;
   // With duplicates.
   std::vector<SegmentId> changed_segments;

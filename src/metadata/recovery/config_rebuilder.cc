@@ -34,6 +34,28 @@ bool HasLostWriteSet(const SegmentConfig& stale_config, const std::vector<Stored
   });
 }
 
+const SegmentConfig& FindLastConfig(const SegmentConfig& stale_config,
+                                    const std::vector<StoredReplica>& replicas) {
+  const SegmentConfig* last_config = &stale_config;
+  for (const StoredReplica& replica : replicas) {
+    if (replica.config && replica.config->epoch > last_config->epoch)
+      last_config = &*replica.config;
+  }
+  return *last_config;
+}
+
+// Returns whether a running server's view shows a later write set without any of `replicas`.
+bool HasLostLaterWriteSet(const SegmentConfig& stale_config,
+                          const std::vector<StoredReplica>& replicas, const StoreEvidence& stores) {
+  const SegmentConfig& config = FindLastConfig(stale_config, replicas);
+  const auto is_member = [&](const StoredReplica& replica) {
+    const ReplicaEntry* entry = config.FindReplica(replica.store);
+    return entry != nullptr && entry->IsInWriteSet();
+  };
+  return !stores.IsComplete() && config.epoch > stale_config.epoch &&
+         std::ranges::none_of(replicas, is_member) && HasLostWriteSet(config, replicas, stores);
+}
+
 // Returns whether the server of `newest` may have been bypassed by a write set of missing stores,
 // under a config that is later than any known one.
 bool MayHaveUnseenWriteSet(const SegmentConfig& stale_config,
@@ -64,13 +86,11 @@ bool MayHaveUnseenWriteSet(const SegmentConfig& stale_config,
 bool IsInLastWriteSet(const StoredReplica& replica, const SegmentConfig& stale_config,
                       const std::vector<StoredReplica>& replicas) {
   if (!replica.config || !replica.progress.IsComplete()) return false;
-  const SegmentConfig* last_config = &stale_config;
   for (const StoredReplica& other : replicas) {
     if (other.progress.acknowledged > replica.progress.last) return false;
     if (!other.config && other.progress.last > replica.progress.last) return false;
-    if (other.config && other.config->epoch > last_config->epoch) last_config = &*other.config;
   }
-  const ReplicaEntry* entry = last_config->FindReplica(replica.store);
+  const ReplicaEntry* entry = FindLastConfig(stale_config, replicas).FindReplica(replica.store);
   return entry != nullptr && entry->state == ReplicaState::kCurrent &&
          entry->incarnation >= replica.incarnation;
 }
@@ -97,6 +117,7 @@ SegmentConfig RebuildConfig(const SegmentConfig& stale_config, const pb::DiskRec
   config.base = is_generation_known ? stale_config.base : config.GetStartVersion();
   const bool may_lack_writes =
       is_lost || (is_generation_known && HasLostWriteSet(stale_config, replicas, stores)) ||
+      HasLostLaterWriteSet(stale_config, replicas, stores) ||
       MayHaveUnseenWriteSet(stale_config, replicas, newest, stores);
   if (may_lack_writes) MarkCovered("recovery.doubtful_segment");
   // No seal trusts an incarnation below the fence, so the segment then needs `disk recover`.

@@ -78,6 +78,74 @@ Status CheckLaterMember(const GlobalState& state, const SurveyedStores& members,
   return absl::OkStatus();
 }
 
+// Returns the random values that only the installation of `store` can have generated.
+std::set<uint64_t> ListRandomValues(const SurveyedStore& store) {
+  std::set<uint64_t> values = {store.description.installation_id(),
+                               store.description.last_update().term_id()};
+  for (const pb::EpochStamp& term : store.hints.terms()) values.insert(term.term_id());
+  for (const pb::EndedTerm& term : store.inventory.earlier_terms()) values.insert(term.id());
+  for (const std::string& bytes : store.inventory.disks().records()) {
+    pb::DiskRecord record;
+    if (!record.ParseFromString(bytes)) continue;
+    values.insert({record.owner_instance(), record.previous_instance()});
+    for (const auto& entry : record.attachment_records()) values.insert(entry.attachment().id());
+    for (const auto& snapshot : record.snapshots()) values.insert(snapshot.idempotency_key());
+  }
+  values.erase(0);
+  return values;
+}
+
+// Moves the stores that are linked to the last of `stores` by shared random values to the result.
+std::vector<const SurveyedStore*> TakeLinkedStores(std::vector<const SurveyedStore*>& stores) {
+  std::vector<const SurveyedStore*> group = {stores.back()};
+  stores.pop_back();
+  std::set<uint64_t> group_values = ListRandomValues(*group.front());
+  const auto add_if_linked = [&](const SurveyedStore* store) {
+    std::set<uint64_t> values = ListRandomValues(*store);
+    if (std::ranges::none_of(values,
+                             [&](uint64_t value) { return group_values.contains(value); })) {
+      return false;
+    }
+    group_values.merge(values);
+    group.push_back(store);
+    return true;
+  };
+  while (std::erase_if(stores, add_if_linked) != 0) {
+  }
+  return group;
+}
+
+// Without a state, a foreign store can have the identifier of a missing one. Fails if a store could
+// change or delete a disk of stores to which nothing links it.
+Status CheckStoresAreLinked(const SurveyedStores& members) {
+  std::vector<const SurveyedStore*> stores;
+  for (const auto& [uuid, store] : members) {
+    // Version 0.3.0 has kept no disk records, and only the last term.
+    if (store.hints.feature_level() >= kFeatureLevelV04) stores.push_back(&store);
+  }
+  std::map<DiskId, const SurveyedStore*> holders;
+  std::map<DiskId, const SurveyedStore*> deleters;
+  while (!stores.empty()) {
+    const std::vector<const SurveyedStore*> group = TakeLinkedStores(stores);
+    for (const SurveyedStore* store : group) {
+      const auto check_disks = [&](const auto& disks, const auto& users) {
+        const auto disk =
+            std::ranges::find_if(disks, [&](DiskId id) { return users.contains(id); });
+        if (disk == disks.end()) return absl::OkStatus();
+        return MakeInstallationError({store->GetName()}, users.at(*disk)->GetName());
+      };
+      PETAL_RETURN_IF_ERROR(check_disks(store->ListStoredDisks(), holders));
+      PETAL_RETURN_IF_ERROR(check_disks(store->ListStoredDisks(), deleters));
+      PETAL_RETURN_IF_ERROR(check_disks(store->inventory.deleted_disks(), holders));
+    }
+    for (const SurveyedStore* store : group) {
+      for (const DiskId id : store->ListStoredDisks()) holders.emplace(id, store);
+      for (const DiskId id : store->inventory.deleted_disks()) deleters.emplace(id, store);
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 bool IsSameInstallation(const GlobalState& first, const GlobalState& second) {
@@ -125,7 +193,7 @@ Status CheckLaterMembers(const GlobalState& state, const SurveyedStores& members
     if (ClassifyStore(state, store.description) != StoreRelation::kUnknown) continue;
     PETAL_RETURN_IF_ERROR(CheckLaterMember(state, members, store));
   }
-  return absl::OkStatus();
+  return state.last_store_id == 0 ? CheckStoresAreLinked(members) : absl::OkStatus();
 }
 
 }  // namespace petal

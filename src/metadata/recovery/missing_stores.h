@@ -8,7 +8,7 @@ namespace petal {
 // The stores that may hold data but have not answered, and those that were rolled back.
 struct MissingStores {
   std::vector<std::string> descriptions;
-  // The names of their servers, as far as the state lists them.
+  // The names of their servers, as far as they are known.
   std::set<std::string> known_servers;
   // An upper bound on the number of all their servers.
   size_t server_count = 0;

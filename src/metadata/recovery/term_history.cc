@@ -6,7 +6,7 @@ namespace petal {
 namespace {
 
 // Bounds the cost of comparing every pair of a disk's stores.
-constexpr size_t kMaxStoreTermCount = 16;
+constexpr ptrdiff_t kMaxComparedTermCount = 16;
 
 }  // namespace
 
@@ -38,16 +38,33 @@ TermHistory::TermHistory(const SurveyedStore& store, const GlobalState& state) {
   if (!LoadTerms(store.hints.terms(), end) && !LoadTerms(state.terms, end)) {
     terms_.push_back({end.term_id(), end.epoch(), end.epoch()});
   }
-  if (terms_.size() > kMaxStoreTermCount)
-    terms_ = std::vector(terms_.end() - kMaxStoreTermCount, terms_.end());
+  std::vector<Term> earlier_terms;
+  for (const pb::EndedTerm& term : store.inventory.earlier_terms()) {
+    // A recovery has merged the histories before it.
+    if (term.last_epoch() >= terms_.front().first_epoch || term.id() == terms_.front().id ||
+        IsBeforeRecovery(term.last_epoch(), end.epoch())) {
+      continue;
+    }
+    earlier_terms.push_back({term.id(), term.first_epoch(), term.last_epoch(), /*has_ended=*/true});
+  }
+  terms_.insert(terms_.begin(), earlier_terms.begin(), earlier_terms.end());
+}
+
+std::span<const TermHistory::Term> TermHistory::GetComparedTerms(const TermHistory& other) const {
+  if (other.terms_.empty()) return {};
+  const ptrdiff_t count = std::min(kMaxComparedTermCount, std::ssize(terms_));
+  const auto end = std::ranges::upper_bound(terms_.begin() + count, terms_.end(),
+                                            other.terms_.back().last_epoch, {}, &Term::first_epoch);
+  return {end - count, end};
 }
 
 bool TermHistory::ContradictsHistory(const TermHistory& other) const {
   const auto ends_earlier = [](const Term& term, const Term& copy) {
     return term.has_ended && term.last_epoch < copy.last_epoch;
   };
-  for (const Term& left : terms_) {
-    for (const Term& right : other.terms_) {
+  const std::span<const Term> other_terms = other.GetComparedTerms(*this);
+  for (const Term& left : GetComparedTerms(other)) {
+    for (const Term& right : other_terms) {
       const bool overlaps =
           left.first_epoch <= right.last_epoch && right.first_epoch <= left.last_epoch;
       if (left.id == right.id ? ends_earlier(left, right) || ends_earlier(right, left) : overlaps) {
@@ -60,8 +77,9 @@ bool TermHistory::ContradictsHistory(const TermHistory& other) const {
 
 Epoch TermHistory::GetCommonEpoch(const TermHistory& other) const {
   Epoch epoch = 0;
-  for (const Term& left : terms_) {
-    for (const Term& right : other.terms_) {
+  const std::span<const Term> other_terms = other.GetComparedTerms(*this);
+  for (const Term& left : GetComparedTerms(other)) {
+    for (const Term& right : other_terms) {
       if (left.id == right.id) epoch = std::min(left.last_epoch, right.last_epoch);
     }
   }

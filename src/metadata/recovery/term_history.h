@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "metadata/global_state.h"
@@ -33,6 +34,10 @@ class TermHistory {
   template <typename Stamps>
   bool LoadTerms(const Stamps& starts, const pb::EpochStamp& end);
 
+  // Returns the few terms that decide how this history relates to `other`.
+  std::span<const Term> GetComparedTerms(const TermHistory& other) const;
+
+  // Ascending, and not always consecutive.
   std::vector<Term> terms_;
 };
 

@@ -103,8 +103,11 @@ class MetadataRollbackTest : public MirrorScenarioWithServers<2> {
     ASSERT_OK(cluster_.RunRequest(GetGateway(0), "newer", {RequestKind::kWrite, 0, kDiskSize}));
     const std::vector<MetadataNode::Image> newest_images = RestartFrom(old_images);
     for (int count = 0; count < command_count; ++count) {
-      ASSERT_OK(
-          cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kDiskSize)));
+      // It advances the epoch, although no store confirms it.
+      const Epoch epoch = cluster_.CallAdmin("get_status").value().status().epoch();
+      cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kDiskSize), 50ms)
+          .IgnoreError();
+      ASSERT_GT(cluster_.CallAdmin("get_status").value().status().epoch(), epoch);
     }
     for (SimulatedNode* node : cluster_.ListNodes()) node->Start();
     simulation_.RunFor(30s);

@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "metadata/recovery/fork_resolver.h"
+#include "protocol/conversions.h"
 #include "simulation/scenarios/recovery_scenario.h"
 
 namespace petal {
@@ -97,6 +100,53 @@ TEST_F(MetadataForkTest, RecoveryFindsAForkWhoseRecordedTermsDoNotOverlap) {
   ReadFromEachReplica();
 }
 
+TEST_F(MetadataForkTest, RecoveryFindsAnOldForkThatNoDiskRecordReveals) {
+  stale_ = ListReplicas("current").front();
+  SaveImages();
+  stale_->Kill();
+  for (int term = 0; term < 60; ++term) {
+    cluster_.FindLeader()->GetServer()->HandOver();
+    simulation_.RunFor(1s);
+  }
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  }
+  ASSERT_OK(WriteDisk());
+  PowerOffCluster();
+  StartFromImages();
+  stale_->Start();
+  GetGateway(0).Start();
+  simulation_.RunFor(8s);
+  ASSERT_OK(WriteDisk());
+  ASSERT_NO_FATAL_FAILURE(StartAllAndExpectHalt());
+  EXPECT_THAT(GetMessage(RecoverAndStart()), HasSubstr("two histories"));
+}
+
+// Version 0.4.0 records only the last term. The history of the second store lacks term 2.
+TEST(ForkResolverTest, KnownBugForkAmongStoresOfAnEarlierReleaseIsMissedWithoutAState) {
+  SurveyedStores stores;
+  const auto add_store = [&](const std::string& uuid, uint64_t term_id, Epoch epoch,
+                             Generation generation) {
+    SurveyedStore& store = stores[uuid];
+    store.description.set_uuid(uuid);
+    store.description.mutable_last_update()->set_term_id(term_id);
+    store.description.mutable_last_update()->set_epoch(epoch);
+    pb::DiskRecord record;
+    record.set_id(1);
+    record.set_epoch(epoch);
+    record.set_generation(generation);
+    store.inventory.mutable_disks()->add_records(record.SerializeAsString());
+    pb::StoreInventory::Replica& replica = *store.inventory.add_replicas();
+    replica.mutable_segment()->set_disk(1);
+    *replica.mutable_progress()->mutable_last() = Encode(Version{generation, 1});
+  };
+  add_store("restored", /*term_id=*/2, /*epoch=*/20, /*generation=*/2);
+  add_store("original", /*term_id=*/3, /*epoch=*/30, /*generation=*/5);
+  const Status status = ResolveForks(GlobalState(), stores);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+}
+
 TEST_F(MetadataForkTest, GatewayDoesNotServeADiskWithTheSlotCountOfADiscardedOne) {
   const auto create_disk = [this](const std::string& name, int slot_count) {
     ASSERT_OK(cluster_.CallAdmin(
@@ -164,10 +214,13 @@ TEST_F(MetadataForkTest, RunningGatewayDoesNotFollowTheRestoredHistory) {
   StopMetadata();
   for (StorageNode& node : cluster_.GetStorageNodes()) node.Kill();
   StartFromImages();
+  const Epoch restored_epoch = cluster_.CallAdmin("get_status").value().status().epoch();
   for (int count = 0; count < 50; ++count) {
-    ASSERT_OK(
-        cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kDiskSize)));
+    // Each advances the epoch, although no store confirms it.
+    cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kDiskSize), 50ms)
+        .IgnoreError();
   }
+  ASSERT_GE(cluster_.CallAdmin("get_status").value().status().epoch(), restored_epoch + 50);
   stale_->Start();
   simulation_.RunFor(10s);
   EXPECT_FALSE(cluster_.CallAdmin("get_status").value().status().gateways(0).connected());
@@ -194,6 +247,35 @@ TEST_F(CommandDurabilityTest, AcknowledgedCommandSurvivesTheLossOfEveryMetadataS
   RestartServersAndGateways();
   ASSERT_OK(RecoverAndStart());
   ASSERT_OK(cluster_.CallAdmin("show_disk", "name: 'new'"));
+}
+
+TEST_F(CommandDurabilityTest, ChangeSurvivesAlthoughNoServerOfItsDiskRan) {
+  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'new' size_bytes: 4096 slot_count: 2"));
+  simulation_.RunFor(200ms);
+  const pb::DiskInfo disk = cluster_.CallAdmin("show_disk", "name: 'new'").value().disks(0);
+  for (const pb::ReplicaInfo& replica : disk.segments(0).replicas()) {
+    std::ranges::find(cluster_.GetStorageNodes(), replica.server(), &StorageNode::GetName)->Kill();
+  }
+  simulation_.RunFor(200ms);
+  ASSERT_OK(cluster_.CallAdmin("resize_disk", "name: 'new' size_bytes: 8192", 2s));
+  DestroyMetadata();
+  RestartServersAndGateways();
+  ASSERT_OK(RecoverAndStart());
+  EXPECT_EQ(cluster_.CallAdmin("show_disk", "name: 'new'").value().disks(0).size_bytes(), 8192);
+}
+
+TEST_F(CommandDurabilityTest, ChangeIsNotAcknowledgedWithoutAnyStorageServer) {
+  for (StorageNode& node : cluster_.GetStorageNodes()) node.Kill();
+  simulation_.RunFor(200ms);
+  EXPECT_FALSE(cluster_.CallAdmin("resize_disk", "name: 'disk' size_bytes: 4194304").ok());
+}
+
+TEST_F(CommandDurabilityTest, RecoveryReportsADrainThatHadJustStarted) {
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: 'storage-0'"));
+  DestroyMetadata();
+  ASSERT_OK(RecoverAndStart());
+  EXPECT_THAT(cluster_.CallAdmin("list_events").value().DebugString(),
+              HasSubstr("stopped draining storage-0"));
 }
 
 TEST_F(CommandDurabilityTest, RevocationSurvivesTheLossOfEveryMetadataServer) {

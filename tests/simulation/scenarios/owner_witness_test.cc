@@ -51,7 +51,9 @@ TEST_F(OwnerWitnessTest, RevealedRollbackOutlivesTheOwnerAndTheLeader) {
 }
 
 TEST_F(OwnerWitnessTest, OwnerThatDetachesBeforeTheServerReturnsRevealsTheRollback) {
-  ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
+  // It takes effect, although no store confirms it.
+  ASSERT_FALSE(cluster_.CallAdmin("detach_disk", kAttachment, 50ms).ok());
+  ASSERT_TRUE(GetGateway(0).ListDisks().empty());
   right_->Start();
   simulation_.RunFor(10s);
   ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));

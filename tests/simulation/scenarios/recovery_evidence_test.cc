@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "simulation/scenarios/mirror_scenario.h"
 #include "simulation/scenarios/recovery_scenario.h"
 
 namespace petal {
@@ -12,7 +14,8 @@ class RecoveryEvidenceTest : public RecoveryScenario {
  protected:
   static constexpr DiskRequest kReadFirstBlock{RequestKind::kRead};
 
-  RecoveryEvidenceTest() : RecoveryScenario({}, /*slot_count=*/2) {}
+  explicit RecoveryEvidenceTest(const ClusterConfig& config = {})
+      : RecoveryScenario(config, /*slot_count=*/2) {}
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(RecoveryScenario::SetUp());
@@ -21,6 +24,20 @@ class RecoveryEvidenceTest : public RecoveryScenario {
   }
 
   Status ReadFirstBlock() { return cluster_.RunRequest(GetGateway(0), "disk", kReadFirstBlock); }
+
+  // Only left_ receives the write. The other servers stay connected, and their drives work again.
+  void WriteOneCopyBesideHungDrives() {
+    const auto set_hung = [this](bool is_hung) {
+      for (StorageNode& node : cluster_.GetStorageNodes()) {
+        if (&node != left_) node.GetDrives().front()->SetHung(is_hung);
+      }
+    };
+    set_hung(true);
+    ASSERT_OK(WriteDisk());
+    simulation_.RunFor(2s);
+    StopMetadata();
+    set_hung(false);
+  }
 
   StorageNode* left_ = nullptr;
   StorageNode* right_ = nullptr;
@@ -97,6 +114,109 @@ TEST_F(RecoveryEvidenceTest, LeaderBehindASlowLinkPreventsTheRecovery) {
   EXPECT_THAT(
       GetMessage(RunMetadataRecovery(cluster_, GetMetadata(0), {.accepts_data_loss = true})),
       HasSubstr("leads a majority"));
+}
+
+TEST_F(RecoveryEvidenceTest, ReplicaWhoseViewShowsALostWriteSetServesNoOldData) {
+  const MetadataNode::Image image = GetMetadata(0).SaveImage();
+  ASSERT_NO_FATAL_FAILURE(WriteOneCopyBesideHungDrives());
+  DestroyMetadata(image);
+  left_->Kill();
+  GetGateway(0).PowerOff();
+  GetGateway(0).Start();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  EXPECT_EQ(ReadFirstBlock().code(), StatusCode::kDeadlineExceeded);
+}
+
+// The devices that are left are identical to those of a cluster that stopped before the write.
+TEST_F(RecoveryEvidenceTest, KnownBugRecoveryOverlooksWritesOfTheOnlyServerThatRan) {
+  const MetadataNode::Image image = GetMetadata(0).SaveImage();
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_) node.Kill();
+  }
+  ASSERT_OK(WriteDisk());
+  DestroyMetadata(image);
+  GetGateway(0).PowerOff();
+  RestartServersAndGateways();
+  left_->Kill();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  simulation_.RunFor(10s);
+  const std::string health = cluster_.CallAdmin("get_status").value().status().health();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(health, "unavailable"), "health");
+}
+
+class TwoServerEvidenceTest : public RecoveryEvidenceTest {
+ protected:
+  TwoServerEvidenceTest() : RecoveryEvidenceTest({.storage_count = 2}) {}
+};
+
+TEST_F(TwoServerEvidenceTest, ReplicaFromBeforeADiskRecoveryRestoresADamagedBlock) {
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  left_->Kill();
+  right_->Kill();
+  simulation_.RunFor(6s);
+  ASSERT_FALSE(cluster_.CallAdmin("recover_disk", "name: 'disk'", 1s).ok());
+  left_->Start();
+  simulation_.RunFor(5s);
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite, kBlockSize}));
+  MirrorScenario::CorruptBlock(*left_, /*write=*/1, /*offset=*/0);
+  DestroyMetadata();
+  right_->Start();
+  ASSERT_OK(RecoverAndStart());
+  simulation_.RunFor(10s);
+  EXPECT_TRUE(HasReached("storage.reset_after_data_loss"));
+  ASSERT_OK(ReadDisk());
+  left_->Kill();
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(TwoServerEvidenceTest, DeviceThatWasReplacedAfterTheBackupHoldsNoWrites) {
+  const MetadataNode::Image image = GetMetadata(0).SaveImage();
+  left_->Kill();
+  left_->Wipe();
+  left_->Start();
+  // No leader stays for long enough to write a backup.
+  for (int term = 0; term < 3; ++term) {
+    cluster_.FindLeader()->GetServer()->HandOver();
+    simulation_.RunFor(8s);
+  }
+  left_->Kill();
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(WriteDisk());
+  DestroyMetadata(image);
+  RestartServersAndGateways();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  EXPECT_TRUE(HasReached("recovery.abandon_store"));
+  ASSERT_OK(ReadDisk());
+}
+
+class MultipleDeviceRecoveryTest : public RecoveryScenario {
+ protected:
+  MultipleDeviceRecoveryTest()
+      : RecoveryScenario({.min_drive_count = 2, .max_drive_count = 2}, /*slot_count=*/8) {}
+};
+
+TEST_F(MultipleDeviceRecoveryTest, OneLostServerStopsNoSegmentWithoutABackup) {
+  DestroyMetadata();
+  RestartServersAndGateways();
+  GetStorage(1).Kill();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  EXPECT_FALSE(HasReached("recovery.stored_backup"));
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(MultipleDeviceRecoveryTest, TwoLostServersMayHaveContinuedAlone) {
+  StorageNode* stale = ListReplicas("current").front();
+  stale->Kill();
+  ASSERT_OK(WriteDisk());
+  const std::array lost_servers = {ListReplicas("current").at(0), ListReplicas("spare").at(0)};
+  DestroyMetadata();
+  GetGateway(0).PowerOff();
+  RestartServersAndGateways();
+  for (StorageNode* node : lost_servers) node->Kill();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  EXPECT_EQ(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kRead}).code(),
+            StatusCode::kDeadlineExceeded);
 }
 
 }  // namespace

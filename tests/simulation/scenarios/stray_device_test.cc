@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "metadata/recovery/member_selection.h"
 #include "simulation/scenarios/recovery_scenario.h"
 
 namespace petal {
@@ -114,6 +116,40 @@ TEST_P(StrayDeviceTest, PreventsARecoveryThatCannotTellWhichInstallationIsMeant)
   stray.Kill();
   ASSERT_OK(RecoverAndStart());
   ASSERT_OK(ReadDisk());
+}
+
+TEST_P(StrayDeviceTest, IsNotTakenForTheMissingDeviceWithItsNumber) {
+  DestroyMetadata();
+  for (size_t index = 0; index < 4; ++index) {
+    StorageNode& node = GetStorage(index);
+    node.Kill();
+    const StorageNode::Image image = node.SaveImage();
+    node.RestoreImage(earlier_images_.at(index));
+    node.Start();
+    ASSERT_THAT(
+        GetMessage(RunMetadataRecovery(cluster_, GetMetadata(0), {.accepts_data_loss = true})),
+        HasSubstr("installation"));
+    node.Kill();
+    node.RestoreImage(image);
+    node.Start();
+  }
+  ASSERT_OK(RecoverAndStart());
+  ASSERT_OK(ReadDisk());
+}
+
+// Such a store has no identifier and no disk records, and looks like one that missed a term.
+TEST(MemberSelectionTest, KnownBugForeignStoreOfTheFirstFormatIsAcceptedWithoutAState) {
+  SurveyedStores stores;
+  for (const std::string uuid : {"foreign", "local"}) {
+    SurveyedStore& store = stores[uuid];
+    store.description.set_uuid(uuid);
+    store.description.set_was_registered(true);
+    store.description.mutable_last_update()->set_term_id(stores.size());
+    store.description.mutable_last_update()->set_epoch(10 * stores.size());
+    store.inventory.add_replicas()->mutable_segment()->set_disk(1);
+  }
+  const Status status = CheckLaterMembers(GlobalState(), stores);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
 }
 
 using InstallationTest = RecoveryScenario;

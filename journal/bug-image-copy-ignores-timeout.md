@@ -1,0 +1,15 @@
+# `disk import` and `disk export` ignored `--timeout`
+
+**Found by.** An independent tester (a model) of the operators' commands.
+
+**Symptom.** Both waited without end at an unavailable segment.
+
+**Cause.** `WaitForResult` ended only at a signal.
+
+**Fix.** An explicit `--timeout` bounds the wait for each request, as it does for `disk scrub`. Without the option, a
+long copy still outlasts an outage. Every other loop of the command line and the load generator was read, and each
+checks the option.
+
+**Cost.** The script of W20 no longer applies: it needs an export with `--timeout 5` to wait for 10 s.
+
+**Tests.** `test_import_and_export_end_at_an_unavailable_segment`.
