@@ -8,7 +8,11 @@
 
 **Fix.** `--format qemu` and `--format libvirt` print `server.keep-alive=on` for TCP.
 
-**Left.** QEMU 7.2 cannot set the interval, so the host's `net.ipv4.tcp_keepalive_time` applies: two hours unless it is
-lowered. The restarted gateway knows nothing of the old connection, so it cannot end it.
+That was not enough: QEMU 7.2 cannot set the interval, and the host's default is two hours. So the gateway also lists its TCP
+connections in `state_directory`. For each one that its kernel no longer has, `ConnectionResetter` connects between the same two ports.
+The client's kernel answers that SYN with an ACK, and gets a valid RST. This needs no privilege, and also covers a connection that the
+gateway's own keepalive dropped in a long partition.
 
-**Test.** `test_printed_options_enable_tcp_keepalive`.
+**Cost.** One thread in a gateway with TLS, one file write for each change of its connections, and one SYN after each ordinary close.
+
+**Tests.** `test_restarted_gateway_resets_a_client_that_missed_its_end`, `test_printed_options_enable_tcp_keepalive`.

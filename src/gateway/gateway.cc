@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "gateway/connection_resetter.h"
 #include "gateway/endpoint_set.h"
 #include "gateway/nbd/nbd_server.h"
 #include "gateway/nbd/nbd_uri.h"
 #include "protocol/authorization.h"
 #include "runtime/address.h"
+#include "runtime/uring/uring_listener.h"
 #include "runtime/uring/uring_stream.h"
 
 namespace petal {
@@ -46,10 +48,12 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
     // Listening comes first: a second process for this address must fail before it registers.
     if (thread_index_ == 0) {
       PETAL_ASSIGN_OR_RETURN(
-          listener_, network.GetTransport().Listen(options.nbd_address,
-                                                   [this](std::unique_ptr<Stream> stream) {
-                                                     server_.AddConnection(std::move(stream));
-                                                   }));
+          listener_, uses_tls && !address.IsUnix()
+                         ? ListenForRemoteClients(options)
+                         : network.GetTransport().Listen(options.nbd_address,
+                                                         [this](std::unique_ptr<Stream> stream) {
+                                                           server_.AddConnection(std::move(stream));
+                                                         }));
       PETAL_RETURN_IF_ERROR(sockets_->Open());
     }
     endpoints_ =
@@ -113,6 +117,16 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
         &handover);
   }
 
+  StatusOr<std::unique_ptr<Listener>> ListenForRemoteClients(const GatewayOptions& options) {
+    PETAL_ASSIGN_OR_RETURN(FileDescriptor socket, OpenListeningSocket(options.nbd_address));
+    PETAL_RETURN_IF_ERROR(resetter_.Start(socket, options.connections_path));
+    return StartAccepting(
+        loop_, std::move(socket), options.nbd_address, [this](FileDescriptor connection) {
+          resetter_.AddConnection(connection);
+          server_.AddConnection(std::make_unique<UringStream>(loop_, std::move(connection)));
+        });
+  }
+
   Status RequireTls(TlsNetwork& network, const std::string& name, const std::string& host) {
     if (!network.GetCredential().IsValidForHost(host)) {
       return absl::InvalidArgumentError(
@@ -145,6 +159,7 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
   NbdServer server_;
   std::unique_ptr<EndpointSet> endpoints_;
   std::unique_ptr<Client> client_;
+  ConnectionResetter resetter_;
   std::unique_ptr<Listener> listener_;
 };
 

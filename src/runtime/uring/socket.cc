@@ -1,5 +1,6 @@
 #include "runtime/uring/socket.h"
 
+#include <fmt/format.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -52,6 +53,24 @@ std::string GetPeerHost(const FileDescriptor& socket) {
   auto* const storage = reinterpret_cast<sockaddr*>(&address.storage);
   return getpeername(socket.Get(), storage, &address.length) == 0 ? FormatHost(address) : "";
 }
+
+std::string FormatConnectionAddresses(const FileDescriptor& socket) {
+  std::string text;
+  for (const auto get_address : {getsockname, getpeername}) {
+    SocketAddress address{.length = sizeof(sockaddr_storage)};
+    auto* const storage = reinterpret_cast<sockaddr*>(&address.storage);
+    if (get_address(socket.Get(), storage, &address.length) != 0) return "";
+    const std::string host = FormatHost(address);
+    if (host.empty()) return "";
+    // Both families have the port at the same offset.
+    text += fmt::format("{}{}:{}", text.empty() ? "" : " ",
+                        address.storage.ss_family == AF_INET6 ? '[' + host + ']' : host,
+                        ntohs(reinterpret_cast<const sockaddr_in*>(storage)->sin_port));
+  }
+  return text;
+}
+
+void SharePort(const FileDescriptor& socket) { SetOption(socket, SOL_SOCKET, SO_REUSEPORT, 1); }
 
 void EnlargeUnixSendBuffer(const FileDescriptor& socket) {
   int family = 0;

@@ -14,6 +14,12 @@ FileDescriptor CreateSocket(const SocketAddress& address);
 // As Stream::GetPeerHost.
 std::string GetPeerHost(const FileDescriptor& socket);
 
+// Returns "LOCAL REMOTE", each as ParseAddress takes it; empty unless `socket` has a TCP peer.
+std::string FormatConnectionAddresses(const FileDescriptor& socket);
+
+// Sets SO_REUSEPORT.
+void SharePort(const FileDescriptor& socket);
+
 // Lets a unix socket hold a whole long reply, if net.core.wmem_max allows. Unlike a TCP socket's,
 // its buffer does not grow by itself.
 void EnlargeUnixSendBuffer(const FileDescriptor& socket);
