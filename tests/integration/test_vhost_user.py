@@ -237,6 +237,23 @@ def test_vm_that_is_paused_during_a_gateway_restart_migrates(new_cluster, guest)
             wait_for_reads(guest)
 
 
+def test_guest_does_not_run_with_requests_behind_an_outdated_stop_mark(new_cluster, guest):
+    """The source would execute those requests again when its gateway returns."""
+    cluster = new_cluster
+    with guest.run_qemu(*attach_disks(cluster)) as source:
+        wait_for_reads(guest)
+        source.execute_command("stop")
+        cluster.stop_node("gateway-0")
+        wait_for_disconnections(source, 2)
+        source.execute_command("cont")
+        wait_until(lambda: has_unanswered_request(source), "the guest has a request")
+        options = attach_disks(cluster, "--shared", gateway="gateway-1")
+        with guest.run_qemu(*options, "-incoming", "defer") as destination:
+            source.start_migration(destination, "unix:migration")
+            source.finish_migration()
+            wait_until(lambda: has_incomplete_vm(cluster), "status reports the VM")
+
+
 def has_unanswered_request(qemu):
     def read_index(ring_address):
         return qemu.execute_command(
@@ -294,3 +311,42 @@ def test_requests_in_flight_survive_gateway_crashes(cluster):
             cluster.run("top", "--count=1", "--interval=300ms")
         # The command fails on any wrong read, and aborts on a repeated completion.
         run.result()
+
+
+@mark_known_bug("no gateway runs that could keep QEMU 7.2 from starting the guest")
+def test_guest_does_not_run_after_a_migration_without_either_gateway(new_cluster, guest):
+    cluster = new_cluster
+    with guest.run_qemu(*attach_disks(cluster)) as source:
+        wait_for_reads(guest)
+        options = attach_disks(cluster, "--shared", gateway="gateway-1")
+        with guest.run_qemu(*options, "-incoming", "defer") as destination:
+            source.start_migration(destination, "unix:migration")
+            for gateway, qemu in (("gateway-0", source), ("gateway-1", destination)):
+                cluster.stop_node(gateway)
+                wait_for_disconnections(qemu, 2)
+            source.finish_migration()
+            wait_until(lambda: destination.execute_command("query-status")["status"] != "inmigrate",
+                       "the destination has the state")
+            check_promise(not destination.execute_command("query-status")["running"],
+                          "a guest with incomplete memory does not run")
+
+
+@mark_known_bug("QEMU 7.2 ignores a connection that it opened while the VM was paused")
+def test_device_serves_after_a_gateway_restart_that_began_in_a_pause(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.create("--metadata-servers", 1)
+    with run_qemu(tmp_path, *shlex.split(attach_boot_disk(cluster, tmp_path))) as qemu:
+        wait_for_boot(cluster)
+        qemu.execute_command("stop")
+        cluster.stop_node("gateway-0")
+        wait_for_disconnections(qemu, 1)
+        qemu.execute_command("cont")
+        cluster.manage("start-node", "gateway-0")
+
+        def has_served():
+            return (sum_metric(cluster, "gateway", "petal_gateway_exports") == 1
+                    and sum_metric(cluster, "gateway", "petal_disk_requests_total") > 16)
+
+        wait_until(lambda: has_served() or "pause and resume the VM" in cluster.run("status"),
+                   "the disk serves, or status reports the VM")
+        check_promise(has_served(), "the disk serves without an operator")

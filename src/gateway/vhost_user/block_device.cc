@@ -31,11 +31,12 @@ BlockDevice::BlockDevice(EventLoop& loop, std::shared_ptr<Disk> disk, GuestMemor
       retry_timer_(loop),
       pause_timer_(loop) {}
 
-void BlockDevice::StartQueue(const Virtqueue::Config& config,
-                             std::optional<InflightTable> inflight) {
+void BlockDevice::StartQueue(const Virtqueue::Config& config, std::optional<InflightTable> inflight,
+                             bool precedes_guest) {
   if (queues_.empty()) {
     failure_ = absl::OkStatus();
     origin_ = {};
+    precedes_guest_ = precedes_guest;
   }
   const uint32_t index = config.address.index;
   Queue& queue =
@@ -44,12 +45,16 @@ void BlockDevice::StartQueue(const Virtqueue::Config& config,
   if (origin.ok()) {
     origin_.lacks_mark |= origin->lacks_mark;
     origin_.has_idle_mark |= origin->has_idle_mark;
+    origin_.has_stop_mark |= origin->has_stop_mark;
     origin_.has_requests |= origin->has_requests;
   }
   // QEMU 7.2 completes a migration even if the source's back end has died. It then loses the last
   // dirty pages, and the source executes the unfinished requests when its back end returns.
-  // Requests behind a stop mark come from the destination.
-  if (origin_.lacks_mark || (origin_.has_idle_mark && origin_.has_requests)) {
+  // A stop mark is outdated if the source's next start failed, and the guest went on. Requests
+  // behind it can also come from the destination, if the guest has run there.
+  const bool expects_no_request =
+      origin_.has_idle_mark || (origin_.has_stop_mark && precedes_guest_);
+  if (origin_.lacks_mark || (expects_no_request && origin_.has_requests)) {
     origin = absl::DataLossError(
         "the VM was migrated or saved without a complete stop, so its state is incomplete");
   }

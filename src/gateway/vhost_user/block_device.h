@@ -46,7 +46,9 @@ class BlockDevice {
 
   // An invalid ring or descriptor chain fails the device: no queue takes further requests until all
   // have been stopped, as at a reset.
-  void StartQueue(const Virtqueue::Config& config, std::optional<InflightTable> inflight);
+  // `precedes_guest` says that the guest has not yet used this device in the present front end.
+  void StartQueue(const Virtqueue::Config& config, std::optional<InflightTable> inflight,
+                  bool precedes_guest = false);
   // Why the device has failed, or OK. DataLoss means that the guest's memory may be incomplete.
   const Status& GetFailure() const { return failure_; }
   bool IsStarted(uint32_t queue_index) const { return queues_.contains(queue_index); }
@@ -128,6 +130,7 @@ class BlockDevice {
   Status failure_;
   // Of all started queues together.
   Virtqueue::Origin origin_;
+  bool precedes_guest_ = false;
   Timer batch_timer_;
   Timer retry_timer_;
   Timer pause_timer_;

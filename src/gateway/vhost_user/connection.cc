@@ -369,10 +369,13 @@ Status Connection::StartQueueIfReady(Queue& queue) {
   }
   config.uses_event_index = (features_ & GetFeatureMask(VIRTIO_RING_F_EVENT_IDX)) != 0;
   const bool is_first = !device_.HasStartedQueues();
+  // QEMU reads the configuration when it creates the device, and not at a reconnection. It then
+  // starts a loaded device before the processors.
+  const bool precedes_guest = !has_started_device_ && reported_size_.has_value();
   if (!std::exchange(has_started_device_, true) && inflight && inflight->IsInitialized()) {
     device_.WatchForPausedGuest();
   }
-  device_.StartQueue(config, inflight);
+  device_.StartQueue(config, inflight, precedes_guest);
   // The previous back end may have ended between a completion and its interrupt.
   NotifyGuest(index);
   if (is_first) ReportSize();

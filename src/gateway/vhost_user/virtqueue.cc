@@ -29,6 +29,8 @@ StatusOr<Virtqueue::Origin> Virtqueue::Start() {
     recovered_heads_.assign(heads.begin(), heads.end());
     next_available_ = used_index_ + heads.size();
   } else {
+    // Only a saved state sets a base. Its table of requests in flight stayed behind.
+    if (config_.base != used_index_ && config_.base != 0) return Origin{.lacks_mark = true};
     if (config_.base != used_index_) {
       return absl::InvalidArgumentError(
           fmt::format("the base {} differs from the used index {}", config_.base, used_index_));
@@ -40,6 +42,7 @@ StatusOr<Virtqueue::Origin> Virtqueue::Start() {
     origin.has_idle_mark =
         config_.uses_event_index && used_index_ != 0 && distance == kIdleEventDistance;
     origin.lacks_mark = used_index_ != 0 && !has_stop_mark && !origin.has_idle_mark;
+    origin.has_stop_mark = used_index_ != 0 && has_stop_mark;
     origin.has_requests = available_.GetIndex().load() != used_index_;
     if (origin.lacks_mark) return origin;
     next_available_ = used_index_;

@@ -37,6 +37,7 @@ class Virtqueue {
     // The rings were in use before a migration or a save, and have neither mark.
     bool lacks_mark = false;
     bool has_idle_mark = false;
+    bool has_stop_mark = false;
     bool has_requests = false;
   };
 

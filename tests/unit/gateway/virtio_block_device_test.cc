@@ -320,6 +320,14 @@ TEST_F(VirtioBlockDeviceTest, DestinationServesARequestThatPrecedesItsStart) {
   EXPECT_THAT(ListUsedHeads(), ElementsAre(0, 0));
 }
 
+// The VM was paused before its migration, with a write that lacked space.
+TEST_F(VirtioBlockDeviceTest, DestinationTakesABaseBeyondTheUsedIndexForAnIncompleteState) {
+  ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
+  StopQueues();
+  guest.device->StartQueue({VirtioGuest::kQueueSize, /*base=*/2, guest.GetRingAddress(0)}, {});
+  EXPECT_TRUE(absl::IsDataLoss(guest.device->GetFailure()));
+}
+
 TEST_F(VirtioBlockDeviceTest, ReconnectionDuringAMigrationSetsNoStopMark) {
   CompleteOutOfOrder();
   StartLogging();
