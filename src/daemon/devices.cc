@@ -142,14 +142,19 @@ Status MakeSilenceError(Duration timeout) {
 }
 
 // Recovery has no useful time bound, but each completed operation soon leads to another.
-Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration timeout) {
+// Silences that exceed `max_operation_time` add up towards `timeout`.
+Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration timeout,
+                               Duration max_operation_time) {
   uint64_t operation_count = 0;
+  Duration earlier_silence{};
   // Counts polls, so that time in which this thread was busy is not held against the device.
   for (Duration silence{}; !pending.result.has_value(); silence += kOpenPollInterval) {
-    if (operation_count != pending.device->GetOperationCount() || pending.is_waiting_for_registry)
+    if (operation_count != pending.device->GetOperationCount() || pending.is_waiting_for_registry) {
+      if (silence > max_operation_time) earlier_silence += silence;
       silence = {};
+    }
     operation_count = pending.device->GetOperationCount();
-    if (silence >= timeout) co_return MakeSilenceError(timeout);
+    if (earlier_silence + silence >= timeout) co_return MakeSilenceError(timeout);
     co_await Sleep(loop, kOpenPollInterval);
   }
   co_return *std::move(pending.result);
@@ -209,7 +214,10 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(
     options.admit_store =
         StoreAdmission{loop, device.label, config.name, cluster, registry, pending};
     pending.task.Spawn(OpenPendingStore(loop, pending, device.path, options));
-    StoreResult store = co_await WaitForStore(loop, pending, timeout);
+    // An only device delays no other.
+    const Duration max_operation_time =
+        config.devices.size() > 1 ? cluster.timing.device_timeout : timeout;
+    StoreResult store = co_await WaitForStore(loop, pending, timeout, max_operation_time);
     if (store.ok()) {
       pending.device->StopRecordingErrors();
       StorageDevice result{device.label, *std::move(store), std::move(pending.device)};

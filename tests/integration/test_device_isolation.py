@@ -125,8 +125,10 @@ def test_reads_on_a_hung_device_block_no_other(mount_point, attach_loop_device, 
             wait_until(lambda: list_states() == ["current", "current"], "device-0 has the write")
 
 
-def test_slow_device_delays_no_other_thread_for_long(new_cluster):
-    new_cluster.create("--devices", 2, "--threads", 2, "--device-iops", 100, server_count=2)
+@pytest.mark.parametrize("thread_count", [1, 2])
+def test_slow_device_delays_no_other_thread_for_long(new_cluster, thread_count):
+    new_cluster.create("--devices", 2, "--threads", thread_count, "--device-iops", 100,
+                       server_count=2)
     new_cluster.stop_node("storage-0")
     # Each of the over ten operations of a recovery takes 8 s, which is below the timeout.
     (new_cluster.directory / "storage-0/data/device-1.slowdown").write_text("800")
