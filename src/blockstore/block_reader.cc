@@ -60,6 +60,7 @@ BlockReader::Request& BlockReader::CreateRequest(SegmentId segment) {
   spare_block_count_ -= request.buffer.GetBlockCount();
   request.position = std::prev(requests_.end());
   request.start = {loop_.GetTime(), log_.GetOpenBatchNumber()};
+  request.transfer_time = request.start.time;
   request.segment = segment;
   request.status = log_.GetHealth();
   request.slots.clear();
@@ -98,7 +99,7 @@ void BlockReader::StartRequest(Request& request) {
   }
   StartTransfer(request, direct_transfer);
   StartTransfer(request, displaced_transfer);
-  if (request.pending_read_count == 0) {
+  if (!ContinueReading(request)) {
     request.timer.Start(Duration::zero(), [&request] { request.reader.FinishRequest(request); });
   }
 }
@@ -125,6 +126,27 @@ uint32_t BlockReader::AssignBufferIndexes(std::span<Slot> slots) {
 
 void BlockReader::StartTransfer(Request& request, Transfer transfer) {
   if (transfer.count == 0) return;
+  if (slow_errors_.Overlaps(transfer.location, transfer.count)) {
+    SplitTransfer(request, transfer);
+  } else {
+    SubmitTransfer(request, transfer);
+  }
+}
+
+bool BlockReader::ContinueReading(Request& request) {
+  while (request.pending_read_count == 0 && !request.separate_transfers.empty()) {
+    const Transfer transfer = request.separate_transfers.back();
+    request.separate_transfers.pop_back();
+    request.transfer_time = loop_.GetTime();
+    Slot& slot = FindSlot(request, transfer.buffer_index);
+    slot.has_read_error =
+        slow_errors_.SkipRead(transfer.location, slot.entry.checksum, request.transfer_time);
+    if (!slot.has_read_error) SubmitTransfer(request, transfer);
+  }
+  return request.pending_read_count != 0;
+}
+
+void BlockReader::SubmitTransfer(Request& request, Transfer transfer) {
   ++request.pending_read_count;
   // The captures fit in the callback's inline storage.
   device_.Read(
@@ -135,19 +157,39 @@ void BlockReader::StartTransfer(Request& request, Transfer transfer) {
       });
 }
 
-void BlockReader::FinishTransfer(Request& request, uint32_t buffer_index, uint32_t count,
-                                 const Status& status) {
-  for (size_t i = 0; !status.ok() && i < request.slots.size(); ++i) {
-    Slot& slot = request.slots[i];
-    if (slot.buffer_index < buffer_index || slot.buffer_index >= buffer_index + count) continue;
-    if (count == 1) {
-      slot.has_read_error = true;
-    } else {
-      MarkCovered("blockstore.read_retried_by_block");
-      StartTransfer(request, {slot.entry.location, slot.buffer_index, 1});
+BlockReader::Slot& BlockReader::FindSlot(Request& request, uint32_t buffer_index) {
+  return *std::ranges::find(request.slots, buffer_index, &Slot::buffer_index);
+}
+
+void BlockReader::SplitTransfer(Request& request, Transfer transfer) {
+  for (const Slot& slot : request.slots) {
+    if (slot.buffer_index >= transfer.buffer_index &&
+        slot.buffer_index < transfer.buffer_index + transfer.count) {
+      request.separate_transfers.push_back({slot.entry.location, slot.buffer_index, 1});
     }
   }
-  if (--request.pending_read_count == 0) FinishRequest(request);
+}
+
+void BlockReader::FinishTransfer(Request& request, uint32_t buffer_index, uint32_t count,
+                                 const Status& status) {
+  if (!status.ok() || !slow_errors_.IsEmpty()) {
+    Slot& first = FindSlot(request, buffer_index);
+    const Location location = first.entry.location;
+    if (status.ok()) {
+      slow_errors_.RecordSuccess(location, count);
+    } else {
+      slow_errors_.RecordError(location, count, first.entry.checksum, request.transfer_time,
+                               loop_.GetTime());
+      if (count == 1) {
+        first.has_read_error = true;
+      } else {
+        MarkCovered("blockstore.read_retried_by_block");
+        SplitTransfer(request, {location, buffer_index, count});
+      }
+    }
+  }
+  --request.pending_read_count;
+  if (!ContinueReading(request)) FinishRequest(request);
 }
 
 void BlockReader::FinishRequest(Request& request) {

@@ -5,6 +5,7 @@
 #include "blockstore/block_index.h"
 #include "blockstore/block_store.h"
 #include "blockstore/log_writer.h"
+#include "blockstore/slow_read_errors.h"
 
 namespace petal::blockstore {
 
@@ -54,11 +55,15 @@ class BlockReader {
     BlockReader& reader;
     std::list<Request>::iterator position;
     Start start;
+    // Of the latest device read.
+    Time transfer_time;
     SegmentId segment;
     Status status;
     std::vector<Slot> slots;
     BlockBuffer buffer;
     uint64_t pending_read_count = 0;
+    // Read one at a time, because the kernel merges adjacent reads, which then fail together.
+    std::vector<Transfer> separate_transfers;
     Timer timer;  // Completes a request that needs no device read.
     // Either the first is set, or the other two.
     BlockStore::ReadCallback on_data;
@@ -71,8 +76,14 @@ class BlockReader {
   // Returns the number of buffer blocks.
   static uint32_t AssignBufferIndexes(std::span<Slot> slots);
   void StartTransfer(Request& request, Transfer transfer);
+  // Adds each slot of `transfer` to `separate_transfers`.
+  static void SplitTransfer(Request& request, Transfer transfer);
+  // Returns false if `request` has no read in progress, and needs no further one.
+  bool ContinueReading(Request& request);
+  void SubmitTransfer(Request& request, Transfer transfer);
   void FinishTransfer(Request& request, uint32_t buffer_index, uint32_t count,
                       const Status& status);
+  static Slot& FindSlot(Request& request, uint32_t buffer_index);
   void FinishRequest(Request& request);
   static bool IsIntact(const Request& request, size_t slot_index);
   static Status VerifySlots(const Request& request);
@@ -81,6 +92,7 @@ class BlockReader {
   EventLoop& loop_;
   Device& device_;
   const LogWriter& log_;
+  SlowReadErrors slow_errors_;
   std::list<Request> requests_;  // Oldest first.
   std::list<Request> spare_requests_;
   uint64_t spare_block_count_ = 0;

@@ -6,6 +6,7 @@
 #include "blockstore/checkpointer.h"
 #include "blockstore/defragmenter.h"
 #include "blockstore/discarder.h"
+#include "blockstore/hang_detector.h"
 #include "blockstore/index_collector.h"
 #include "blockstore/index_queries.h"
 #include "blockstore/layer_groups.h"
@@ -37,12 +38,13 @@ class LoggedBlockStore final : public BlockStore {
         store_(std::move(store)),
         state_(store_->state),
         uuid_(store_->superblock.FormatUuid()),
-        log_(loop, device, *store_, [this] { return space_.AllocateOverflowBlock(); }),
+        hang_detector_(loop, device),
+        log_(loop, hang_detector_, *store_, [this] { return space_.AllocateOverflowBlock(); }),
         checkpointer_(state_, log_,
                       std::min(options.checkpoint_interval_bytes,
                                store_->superblock.GetLogCapacity() / kMinIntervalsPerRing),
                       options.image_record_bytes),
-        reader_(loop, device, log_),
+        reader_(loop, hang_detector_, log_),
         space_(loop, store_->superblock, state_, store_->free_space, log_, reader_,
                options.max_pending_bytes),
         collector_(loop, state_, options.collection_slice_size, options.collection_interval,
@@ -89,7 +91,9 @@ class LoggedBlockStore final : public BlockStore {
   Duration GetOldestOperationAge() const override {
     const Time now = loop_.GetTime();
     const auto read_start = reader_.GetOldestStart();
-    return now - std::min(log_.GetSubmitTime().value_or(now), read_start ? read_start->time : now);
+    const Duration age =
+        now - std::min(log_.GetSubmitTime().value_or(now), read_start ? read_start->time : now);
+    return GetRetriedError().ok() ? std::min(age, hang_detector_.GetHangTime()) : age;
   }
 
   void SetProperties(std::string properties) override {
@@ -327,6 +331,7 @@ class LoggedBlockStore final : public BlockStore {
   const std::unique_ptr<RecoveredStore> store_;
   StoreState& state_;
   const std::string uuid_;
+  HangDetector hang_detector_;
   LogWriter log_;
   Checkpointer checkpointer_;
   BlockReader reader_;

@@ -176,7 +176,8 @@ void SimulatedDrive::Execute(uint64_t id) {
   if (is_ok && operation.is_durable_write) {
     PersistWrites([id](const CachedWrite& write) { return write.operation_id == id; });
   }
-  loop_.StartTimer(DrawHalfLatency(), [this, id, is_ok] {
+  const Duration delay = DrawHalfLatency() + (is_ok ? 0us : options_.added_error_latency);
+  loop_.StartTimer(delay, [this, id, is_ok] {
     if (auto node = operations_.extract(id)) {
       node.mapped().on_done(is_ok ? Status() : Status(options_.error_code, "simulated I/O error"));
     }

@@ -27,6 +27,7 @@ struct DriveOptions {
   size_t channel_count = 0;
   uint64_t bytes_per_second = 0;
   Duration added_write_latency = 0us;
+  Duration added_error_latency = 0us;  // The drive's own retries.
   double read_error_probability = 0;
   double write_error_probability = 0;  // A failed write may still change the data.
   double flush_error_probability = 0;

@@ -1,3 +1,4 @@
+#include "simulation/checker/write_pattern.h"
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -24,6 +25,59 @@ TEST_F(UnreadableDeviceTest, CountsAsNoCopyUntilItsReadsSucceedAgain) {
 TEST_F(UnreadableDeviceTest, ScrubDoesNotReportItsBlocksAsRestored) {
   SetReadErrorProbability(1);
   EXPECT_GT(cluster_.CallAdmin("scrub_disk", "name: 'disk'")->scrub().unrestored_block_count(), 0);
+}
+
+// A sector of left_ fails only after the drive's own retries, while right_ is away.
+class SlowBadSectorTest : public MirrorScenarioWithServers<3> {
+ protected:
+  static constexpr uint64_t kBadOffset = 2 * kBlockSize;
+  static constexpr DiskRequest kReadAcrossSector{RequestKind::kRead, kBlockSize, 4 * kBlockSize};
+
+  void SetUp() override {
+    MirrorScenario::SetUp();
+    ASSERT_OK(TakeOffline(*right_));
+    DriveBlock data;
+    FillWritePattern(1, kBadOffset, data);
+    SimulatedDrive& drive = *left_->GetDrives().front();
+    drive.GetOptions().added_error_latency = 7s;
+    for (const auto& [index, block] : drive.CopyImage()) {
+      if (*block == data) drive.MakeUnreadable(index * kBlockSize);
+    }
+  }
+};
+
+TEST_F(SlowBadSectorTest, OtherBlocksServeWhileAReadWaitsForThePeer) {
+  ASSERT_EQ(RunRequest(kReadAcrossSector, 20s).code(), StatusCode::kDeadlineExceeded);
+  for (int second = 0; second < 60; ++second) {
+    ASSERT_OK(RunRequest(kWriteFirstBlock, 1s));
+    simulation_.RunFor(1s);
+  }
+  right_->Start();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  ASSERT_OK(ReadEachCopy());
+}
+
+TEST_F(SlowBadSectorTest, OverwrittenSectorDelaysOnlyOneReadOfItsNeighbours) {
+  ASSERT_OK(RunRequest({RequestKind::kWrite, kBadOffset}));
+  ASSERT_OK(RunRequest(kReadAcrossSector));
+  ASSERT_TRUE(HasReached("blockstore.read_retried_by_block"));
+  ASSERT_OK(RunRequest(kReadAcrossSector, 3s));
+}
+
+using DeepQueueTest = MirrorScenarioWithServers<3>;
+
+TEST_F(DeepQueueTest, QueueOfAHardDriveTakesNoDeviceOffline) {
+  for (const StorageNode& node : cluster_.GetStorageNodes()) {
+    node.GetDrives().front()->GetOptions() = {
+        .min_latency = 30ms, .max_latency = 30ms, .channel_count = 1};
+  }
+  const Duration start_time = simulation_.GetElapsedTime();
+  for (uint64_t offset = 0; offset < kDiskSize; offset += 2 * kBlockSize) {
+    GetGateway(0).SubmitRequest("disk", {RequestKind::kRead, offset}, [](const Status&) {});
+  }
+  ASSERT_OK(WriteDisk());
+  EXPECT_GT(simulation_.GetElapsedTime() - start_time, 2s);
+  EXPECT_FALSE(HasReached("storage.device_offline"));
 }
 
 }  // namespace

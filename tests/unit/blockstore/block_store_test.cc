@@ -228,6 +228,16 @@ TEST_F(BlockStoreTest, DamagedBlocksFailAloneAndCanBeRepaired) {
   EXPECT_TRUE(host.Read(kSegment, 0, {0, 3}).value() == MakeBlocks(1, 3));
 }
 
+// The kernel merges concurrent reads of adjacent blocks, and they then fail together.
+TEST_F(BlockStoreTest, NeighboursOfAnUnreadableBlockAreReadOneAtATime) {
+  ASSERT_TRUE(WriteDurably(0, MakeBlocks(1, 8)).ok());
+  host.GetDrive().MakeUnreadable(FindOffset(3));
+  host.GetDrive().GetOptions() = {.min_latency = 10ms, .max_latency = 10ms};
+  const Duration start_time = host.GetSimulation().GetElapsedTime();
+  EXPECT_EQ(host.ReadRecords(kSegment, {0, 8}).value().checksum_error_count, 1);
+  EXPECT_GE(host.GetSimulation().GetElapsedTime() - start_time, 90ms);
+}
+
 TEST_F(BlockStoreTest, FailedWriteOrFlushFailsTheStoreForGood) {
   for (const DriveOptions& options :
        {DriveOptions{.write_error_probability = 1}, DriveOptions{.flush_error_probability = 1}}) {
