@@ -12,3 +12,4 @@ link made the ping late. That is the documented rule, and no longer the case tha
 hide packet loss at the server. It would also miss the case at hand, in which the server does lack CPU time.
 
 **Fix.** The test scales both timers by the same factor. Its fault, workload and assertions are unchanged.
+`LossyLinkToTheLeaderBypassesNoServer` keeps the default timers under test, in the simulator, which has no scheduling noise.

@@ -31,6 +31,19 @@ foreach(index RANGE 7)
   set_tests_properties(scenario_test_${index} PROPERTIES
                        ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${index}")
 endforeach()
+# The suites with a metadata partition run again with tunnels, except for the tests whose subject is
+# a node without any path to the leader.
+set(partition_suites *PartitionTest.* Takeover* PlannedBypass* *SuspectedSurvivorTest.* OwnerOnly*
+    ReadLease* CommandDurability* DroppedSpare* DuplicateServer* HotBlock* IsolatedGateway* MergeSource*
+    NewLeader* RecoveryEvidence* RefusedWrite* RegainedOwnership*)
+set(isolation_tests *.DiscardedMergeKeepsTheLastIntactCopy *MergesThroughTheOwner
+    *.PartitionedSurvivorGetsASecondSpare* *.SealedOwnerLosesTheLease* *EndsItsLeaseAtOnce
+    *.SealedReplicasRefuseWrites*)
+list(JOIN partition_suites : partition_filter)
+list(JOIN isolation_tests : isolation_filter)
+add_test(NAME scenario_test_tunnels
+         COMMAND scenario_test --gtest_filter=${partition_filter}-${isolation_filter})
+set_tests_properties(scenario_test_tunnels PROPERTIES ENVIRONMENT PETAL_TEST_TUNNELS=1)
 add_test(NAME simulator_seeds COMMAND petal_simulator --seeds 1-100 --require-marks
          client.damaged_replica client.hedge client.hold_for_cut client.no_space
          client.reissue_writes metadata.accept_data_loss metadata.expel metadata.lease_wait

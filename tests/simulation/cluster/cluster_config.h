@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdlib>
 
 #include "metadata/metadata_server.h"
 #include "runtime/rate_limited_device.h"
@@ -22,6 +23,8 @@ struct ClusterConfig {
   bool supports_discard = false;
   // Two copies need space, so when status keeps asking for servers, the operator adds one.
   bool grows_when_full = false;
+  // See SimulatedCluster::PartitionFromMetadata.
+  bool blocks_tunnels = std::getenv("PETAL_TEST_TUNNELS") == nullptr;
   size_t rack_count = 0;  // 0 leaves the racks unknown.
   ClusterOptions cluster;
   paxos::LogOptions log;

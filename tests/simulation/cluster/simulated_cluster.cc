@@ -104,7 +104,7 @@ void SimulatedCluster::SplitNetwork(const std::vector<const SimulatedNode*>& nod
 
 void SimulatedCluster::PartitionFromMetadata(const SimulatedNode& node) {
   BlockMetadataLinks(node);
-  simulation_.GetNetwork().BlockTunnels(node.GetName());
+  if (config_.blocks_tunnels) simulation_.GetNetwork().BlockTunnels(node.GetName());
 }
 
 void SimulatedCluster::BlockMetadataLinks(const SimulatedNode& node) {

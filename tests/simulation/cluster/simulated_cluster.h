@@ -58,7 +58,8 @@ class SimulatedCluster {
   void SplitNetwork(const std::vector<const SimulatedNode*>& nodes);
   // Blocks the links between `node` and the metadata servers.
   void BlockMetadataLinks(const SimulatedNode& node);
-  // As above, and `node` gets no tunnel either until Heal, as among peers of an older release.
+  // As above. With `blocks_tunnels`, `node` gets no tunnel either until Heal, as among peers of an
+  // older release.
   void PartitionFromMetadata(const SimulatedNode& node);
 
   // Sends `request` from the host "admin", which retries until the leader answers.

@@ -86,6 +86,22 @@ TEST_F(StragglerTest, ServerWithPacketLoss) {
   EXPECT_TRUE(HasProblem("storage-0"));
 }
 
+// The link of test_lossy_link_to_the_leader_demotes_no_server, with the default timers.
+TEST_F(StragglerTest, LossyLinkToTheLeaderBypassesNoServer) {
+  StartLoad();
+  Random& random = simulation_.GetRandom();
+  for (int long_delay_count = 0; long_delay_count < 3;) {
+    network_.Partition({GetStorage(0).GetName()}, {cluster_.FindLeader()->GetName()});
+    int loss_count = 0;
+    while (loss_count < 4 && random.DrawChance(0.7))
+      simulation_.RunFor(200ms * (1 << loss_count++));
+    if (loss_count == 4) ++long_delay_count;
+    network_.Heal();
+    simulation_.RunFor(random.DrawDuration(0ms, 200ms));
+  }
+  EXPECT_EQ(CountEvents(" is bypassed") + CountEvents(" is down"), 0);
+}
+
 TEST_F(StragglerTest, DeviceThatIsSlowFromItsStart) {
   StartLoad();
   ExpectBypassWithin(0s, [&] {
