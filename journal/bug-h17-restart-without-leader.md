@@ -36,7 +36,7 @@ That work removed the owner's relays. They stay here: peers of 0.4.0 carry no tu
 - Protocol: one frame type, the request `FindPath` and a sample of servers in the answer to a heartbeat. The first two go only to peers of feature level 2.
 - A gateway writes the file `storage-addresses` in its runtime directory, and pings the servers of stuck or single-member segments four times a second.
 
-## Open
+## After a reboot
 
 The file was first kept in `runtime_directory`, which a reboot empties. It is now in `state_directory`, which the unit creates under
 `/var/lib`. `test_gateway_that_restarts_behind_a_partition_serves[True]` empties the runtime directory.
