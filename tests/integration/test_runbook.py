@@ -137,7 +137,7 @@ def form_cluster(deployment):
     deployment.wait_until_healthy(8)
     wait_until(lambda: deployment.get_status()["gateways"], "the gateway registers")
     uri = deployment.run_documented("petal status", "petal disk create vm-1 --size 200G",
-                                    "petal disk attach vm-1 --gateway compute-1 --uid 64055")
+                                    "petal disk attach vm-1 --gateway compute-1 --uid 70001")
     uri = uri.strip()
     assert stat.S_IMODE(Path(uri.split("socket=")[1]).stat().st_mode) == 0o660
     return uri

@@ -178,8 +178,8 @@ def form_cluster(site, boot_sector):
     site.wait_until_healthy(8)
     # The old package may lack --uid, so this attachment relies on nbd_group_access.
     uri = site.run_documented("petal status", "petal disk create vm-1 --size 200G",
-                              "petal disk attach vm-1 --gateway compute-1 --uid 64055",
-                              replacements={" --uid 64055": ""}).strip()
+                              "petal disk attach vm-1 --gateway compute-1 --uid 70001",
+                              replacements={" --uid 70001": ""}).strip()
     site.admin.write_file("image", boot_sector.ljust(MIB, b"\0") + STATIC_DATA)
     site.admin.run(f"sudo -u admin qemu-img convert -n -O raw image '{uri}'")
     site.guest = site.start_guest(site.admin, (
