@@ -24,10 +24,11 @@ def test_import_and_export_end_at_an_unavailable_segment(cluster):
     try:
         assert os.read(exporter.stdout.fileno(), 1)
         # More than a pipe holds, so the temporary disk is attached when this returns.
-        importer.stdin.write(os.urandom(3 * MIB))
+        importer.stdin.write(os.urandom(16 * MIB))
         importer.stdin.flush()
-        cluster.kill_nodes(*cluster.list_nodes("storage"))
-        for process, data in ((exporter, b""), (importer, os.urandom(MIB))):
+        cluster.kill_nodes("storage-0", "storage-1", signal_number=signal.SIGSTOP)
+        cluster.kill_nodes("storage-0", "storage-1")
+        for process, data in ((exporter, b""), (importer, os.urandom(8 * MIB))):
             error = process.communicate(data, TIMEOUT_SECONDS)[1].decode()
             assert process.returncode == 1
             assert "took longer than --timeout" in error
@@ -49,3 +50,8 @@ def test_snapshot_that_timed_out_is_not_created_later(cluster):
     write_pattern(uri, seed=2)
     cluster.run("snapshot", "create", "vm@next")
     assert [entry["name"] for entry in cluster.run_json("snapshot", "list", "vm")] == ["next"]
+
+
+def test_removal_that_no_device_confirms_ends(cluster):
+    cluster.kill_nodes(*cluster.list_nodes("storage"))
+    assert "is committed" in cluster.get_error("server", "remove", "storage-0", "--timeout", 5)

@@ -80,7 +80,10 @@ StatusOr<bool> RemoveServer(const GlobalOptions& global, pb::AdminRequest reques
     if (!absl::IsDeadlineExceeded(status)) return status;
     const StatusOr<pb::ServerInfo> server = FetchServer(global, name);
     // The next attempt tells whether this request has removed it.
-    if (absl::IsNotFound(server.status())) continue;
+    if (absl::IsNotFound(server.status())) {
+      PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
+      return true;
+    }
     PETAL_RETURN_IF_ERROR(server.status());
     if (no_wait && (server->state() == "draining" || SumDevices(*server).up_device_count == 0))
       return false;

@@ -95,6 +95,21 @@ bool IsInLastWriteSet(const StoredReplica& replica, const SegmentConfig& stale_c
          entry->incarnation >= replica.incarnation;
 }
 
+// Returns whether `replica` alone has the newest writes, and another one has all that it lacks, as
+// after a merge that has lost its spare.
+bool NeedsOlderReplica(const StoredReplica& replica, const std::vector<StoredReplica>& replicas) {
+  const ReplicaProgress& progress = replica.progress;
+  const auto is_older = [&](const StoredReplica& other) {
+    return &other == &replica || other.progress.last < progress.last;
+  };
+  const auto can_sync = [&](const StoredReplica& other) {
+    return &other != &replica &&
+           other.progress.CanSync(progress.run_start, progress.last.generation);
+  };
+  return !progress.IsComplete() && progress.GetCompleteVersion() != Version() &&
+         std::ranges::all_of(replicas, is_older) && std::ranges::any_of(replicas, can_sync);
+}
+
 }  // namespace
 
 // No acknowledged write is above the highest position on any store. The replicas at that position
@@ -129,6 +144,10 @@ SegmentConfig RebuildConfig(const SegmentConfig& stale_config, const pb::DiskRec
         (stores.IsComplete() && IsInLastWriteSet(replica, stale_config, replicas));
     config.replicas.push_back(
         {replica.store, is_latest ? ReplicaState::kCurrent : ReplicaState::kOffline, incarnation});
+    if (!stores.IsComplete() && NeedsOlderReplica(replica, replicas)) {
+      config.replicas.back() = {replica.store, ReplicaState::kMerging, incarnation,
+                                stores.fence_epoch};
+    }
     // An older replica may hold a history that an operator gave up.
     if (!is_generation_known && progress.IsComplete() &&
         progress.last.generation >= disk.recovery_generation()) {

@@ -144,6 +144,31 @@ TEST_F(RecoveryEvidenceTest, KnownBugRecoveryOverlooksWritesOfTheOnlyServerThatR
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(health, "unavailable"), "health");
 }
 
+class SlowMergeEvidenceTest : public RecoveryEvidenceTest {
+ protected:
+  SlowMergeEvidenceTest() : RecoveryEvidenceTest({.storage = {.repair_batch_records = 1}}) {}
+};
+
+TEST_F(SlowMergeEvidenceTest, MergingReplicaAndSurvivorContinueWithoutTheSpare) {
+  left_->Kill();
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(WriteDisk());
+  StorageNode* spare = ListReplicas("spare").at(0);
+  right_->Kill();
+  network_.SetLinkLatency(spare->GetName(), left_->GetName(), 50ms);
+  left_->Start();
+  // The survivor could replay a single write.
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}));
+  }
+  ASSERT_EQ(ListReplicas("merging").size(), 1);
+  DestroyMetadata();
+  RestartServersAndGateways();
+  spare->Kill();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  ASSERT_OK(ReadDisk());
+}
+
 class TwoServerEvidenceTest : public RecoveryEvidenceTest {
  protected:
   TwoServerEvidenceTest() : RecoveryEvidenceTest({.storage_count = 2}) {}
