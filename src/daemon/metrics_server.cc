@@ -1,6 +1,7 @@
 #include "daemon/metrics_server.h"
 
 #include <event2/buffer.h>
+#include <event2/bufferevent.h>
 #include <event2/event.h>
 #include <event2/http.h>
 #include <event2/listener.h>
@@ -120,6 +121,13 @@ void AnswerScrape(evhttp_request* request, void* sources) {
   evhttp_send_reply(request, HTTP_OK, "OK", nullptr);
 }
 
+// While a reply is unsent, evhttp would buffer the client's further input without a limit.
+bufferevent* CreateConnectionBuffer(event_base* loop, void* /*argument*/) {
+  bufferevent* buffer = bufferevent_socket_new(loop, /*fd=*/-1, /*options=*/0);
+  if (buffer != nullptr) bufferevent_setwatermark(buffer, EV_READ, 0, 2 * kMaxHeaderBytes);
+  return buffer;
+}
+
 }  // namespace
 
 StatusOr<std::jthread> StartMetricsServer(const std::string& address,
@@ -146,6 +154,7 @@ StatusOr<std::jthread> StartMetricsServer(const std::string& address,
   evconnlistener_set_error_cb(
       listener, [](evconnlistener*, void*) { std::this_thread::sleep_for(kAcceptRetryDelay); });
   evhttp_set_allowed_methods(server.get(), EVHTTP_REQ_GET | EVHTTP_REQ_HEAD);
+  evhttp_set_bevcb(server.get(), CreateConnectionBuffer, nullptr);
   evhttp_set_timeout(server.get(), kIdleTimeoutSeconds);
   evhttp_set_max_headers_size(server.get(), kMaxHeaderBytes);
   evhttp_set_max_body_size(server.get(), 0);

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from local_cluster import KIB, wait_until
+from local_cluster import KIB, MIB, wait_until
 from metrics import list_targets, scrape_node, sum_metric
 from nbd_io import connect_nbd, write_pattern
 
@@ -75,3 +75,18 @@ def test_added_server_is_a_target_and_survives_an_occupied_metrics_port(cluster)
     with socket.create_server(("127.0.0.1", int(targets["storage-3"].split(":")[1]))):
         cluster.manage("up")
     assert "set metrics_address to a free port" in cluster.read_log("storage-3")
+
+
+def test_stalled_clients_delay_no_scrape_and_take_bounded_memory(cluster):
+    host, port = list_targets(cluster)["gateway-0"].split(":")
+    request = b"GET /metrics HTTP/1.1\r\nHost: gateway\r\n\r\n"
+    with (socket.create_connection((host, port)) as slow_client,
+          socket.create_connection((host, port), timeout=2) as flooding_client):
+        slow_client.sendall(request[:-2])
+        with pytest.raises(TimeoutError):
+            for _ in range(256):
+                flooding_client.sendall(request * (MIB // len(request)))
+        assert "petal_gateway_exports" in scrape_node(cluster, "gateway-0")
+        # The scrape has not waited for the timeout of this connection.
+        slow_client.sendall(request[-2:])
+        assert slow_client.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
