@@ -30,6 +30,13 @@ using TwoServerProblemTest = ProblemScenarioWithServers<2>;
 using TwoDriveProblemTest = ProblemScenarioWithServers<3, 2>;
 using TwoRackProblemTest = ProblemScenarioWithServers<3, 1, 2>;
 
+// No scrub reads its devices during a test.
+class IdleProblemTest : public ProblemScenario {
+ protected:
+  IdleProblemTest()
+      : ProblemScenario({.storage_count = 3, .min_drive_count = 2, .max_drive_count = 2}) {}
+};
+
 void SetLatency(StorageNode& node, Duration latency) {
   DriveOptions& drive = node.GetDrives().front()->GetOptions();
   drive.min_latency = drive.max_latency = latency;
@@ -255,6 +262,14 @@ TEST_F(TwoDriveProblemTest, HungDeviceIsReported) {
   ASSERT_OK(WriteDisk());
   ExpectProblem({kDeviceDown, left_->GetName(), fmt::format("drive-{}", index)}, "is down");
   left_->GetDrives()[index]->SetHung(false);
+  ExpectNoProblems();
+}
+
+TEST_F(IdleProblemTest, HungDeviceIsReported) {
+  left_->GetDrives().back()->SetHung(true);
+  simulation_.RunFor(5s);
+  ExpectProblem({kDeviceDown, left_->GetName(), "drive-1"}, "is down");
+  left_->GetDrives().back()->SetHung(false);
   ExpectNoProblems();
 }
 
