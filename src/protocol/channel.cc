@@ -3,6 +3,7 @@
 #include "base/coverage.h"
 #include "protocol/arena_message.h"
 #include "protocol/conversions.h"
+#include "protocol/credential_memory.h"
 
 namespace petal {
 namespace {
@@ -13,6 +14,10 @@ constexpr Duration kGoodbyeTimeout = 1s;
 constexpr size_t kMaxRelayQueueBytes = 4 * kMiB;
 // Throttling does not limit notifications, so a peer that reads nothing is closed at this size.
 constexpr size_t kMaxUnsentBytes = Channel::kMaxServerFrameSize + Channel::kMaxUnsentResponseBytes;
+// A peer with more unanswered requests is closed. Each counts with an estimate of its handler's
+// state.
+constexpr size_t kMaxUnansweredBytes = kMaxUnsentBytes;
+constexpr size_t kRequestOverheadBytes = kKiB;
 
 Status MakeMalformedError() { return absl::InvalidArgumentError("malformed frame"); }
 
@@ -71,6 +76,7 @@ void Channel::SendFrame(FrameType type, ByteSpan header, ByteSpan payload) {
   stream_->Write(GetStructBytes(frame));
   stream_->Write(header);
   if (!payload.empty()) stream_->Write(payload);
+  if (memory_) memory_->RecordGrowth(sizeof(frame) + frame.body_size);
 }
 
 void Channel::SendMessage(FrameType type, const google::protobuf::MessageLite& message) {
@@ -78,9 +84,9 @@ void Channel::SendMessage(FrameType type, const google::protobuf::MessageLite& m
 }
 
 void Channel::SendBytes(FrameType type, std::string_view bytes) {
-  if (IsOpen() && is_acceptor_ && GetQueuedBytes() > kMaxUnsentBytes) {
-    close_reason_ = absl::ResourceExhaustedError("the peer does not read its messages");
-    return close_timer_.Start(Duration::zero(), [this] { OnClosed(close_reason_); });
+  const bool is_caused_by_peer = type == FrameType::kResponse || type == FrameType::kTunnel;
+  if (IsOpen() && (is_acceptor_ || is_caused_by_peer) && GetQueuedBytes() > kMaxUnsentBytes) {
+    return Abort(absl::ResourceExhaustedError("the peer does not read its messages"));
   }
   SendFrame(type, AsBytes(bytes));
 }
@@ -144,6 +150,7 @@ void Channel::Close(const Status& reason) {
   if (IsOpen()) close_reason_ = reason;
   stream_.reset();
   close_timer_.Cancel();
+  if (memory_) std::exchange(memory_, nullptr)->RemoveChannel(*this);
   tunnels_.CloseTunnels();
   if (relay_output_) relay_output_->Close();
   relay_partner_ = nullptr;
@@ -160,6 +167,24 @@ void Channel::Refuse(const Status& reason) {
   SetReadingPaused(false);
   UpdateThrottling();
   close_timer_.Start(kGoodbyeTimeout, [this] { OnClosed(close_reason_); });
+}
+
+void Channel::Abort(const Status& reason) {
+  if (!stream_) return;
+  if (IsOpen()) close_reason_ = reason;
+  stream_.reset();
+  close_timer_.Start(Duration::zero(), [this] { OnClosed(close_reason_); });
+}
+
+void Channel::ChargeTo(std::shared_ptr<CredentialMemory> memory) {
+  memory_ = std::move(memory);
+  memory_->AddChannel(*this);
+}
+
+size_t Channel::GetHeldBytes() const {
+  if (!stream_) return 0;
+  return input_bytes_ + GetQueuedBytes() + responder_bytes_ + handler_bytes_ +
+         tunnels_.GetForwardedBytes() + (relay_output_ ? relay_output_->GetHeldBytes() : 0);
 }
 
 void Channel::SetReadingPaused(bool paused) {
@@ -207,6 +232,8 @@ size_t Channel::OnData(ByteSpan data) {
     if (!status.ok()) Refuse(status);
     consumed += sizeof(frame) + frame.body_size;
   }
+  input_bytes_ = consumed == data.size() ? 0 : std::max(input_bytes_, data.size());
+  if (memory_) memory_->RecordGrowth(data.size());
   return IsOpen() ? consumed : data.size();
 }
 
@@ -228,6 +255,10 @@ Status Channel::HandleFrame(FrameType type, ByteSpan body) {
     ArenaMessage<pb::Request> arena;
     pb::Request& request = *arena;
     if (!ParseMessage(body, request)) return MakeMalformedError();
+    last_request_bytes_ = body.size() + kRequestOverheadBytes;
+    if (responder_bytes_ + last_request_bytes_ > kMaxUnansweredBytes) {
+      return absl::ResourceExhaustedError("too many requests are unanswered");
+    }
     if (request.has_ping()) {
       pb::Response response;
       if (!request.ping().padding().empty()) *response.mutable_ping() = request.ping();

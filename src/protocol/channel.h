@@ -36,6 +36,8 @@ struct FrameHeader {
   FrameType type = FrameType::kHello;
 };
 
+class CredentialMemory;
+
 using CallResult = StatusOr<pb::Response>;
 
 // A connection between two nodes of one cluster that carries frames, requests and responses. It is
@@ -114,6 +116,15 @@ class Channel final : public std::enable_shared_from_this<Channel>,
   void Close(const Status& reason = absl::CancelledError("closed locally"));
   // Tells the peer `reason`, then closes and reports on_closed.
   void Refuse(const Status& reason);
+  // Drops the connection now, and reports on_closed from the event loop.
+  void Abort(const Status& reason);
+
+  // Counts GetHeldBytes against `memory` until the channel closes.
+  void ChargeTo(std::shared_ptr<CredentialMemory> memory);
+  // `byte_count` is what the on_frame handler holds for the peer.
+  void SetHandlerBytes(size_t byte_count) { handler_bytes_ = byte_count; }
+  // Its input, output and unanswered requests, with those of its relay and tunnels.
+  size_t GetHeldBytes() const;
 
   // While paused, no further frame is delivered.
   void SetReadingPaused(bool paused);
@@ -126,6 +137,11 @@ class Channel final : public std::enable_shared_from_this<Channel>,
   bool IsEstablished() const { return is_established_; }
   // The peer's credential permits the role and the name in it.
   const pb::Hello& GetPeer() const { return peer_; }
+  // Requires IsEstablished().
+  const Identity& GetPeerCredential() const {
+    PETAL_CHECK(credential_.has_value());
+    return *credential_;
+  }
   // The serial of the peer's credential; 0 before its hello.
   uint64_t GetPeerSerial() const { return credential_ ? credential_->serial : 0; }
   // Fails if the peer's credential or its relay's is revoked.
@@ -177,6 +193,13 @@ class Channel final : public std::enable_shared_from_this<Channel>,
   bool is_paused_ = false;
   bool is_throttled_ = false;
   size_t responder_count_ = 0;
+  // What all Responders are charged, and what one for the latest request is.
+  size_t responder_bytes_ = 0;
+  size_t last_request_bytes_ = 0;
+  // The most input that the stream has buffered since it last had none.
+  size_t input_bytes_ = 0;
+  size_t handler_bytes_ = 0;
+  std::shared_ptr<CredentialMemory> memory_;
   // For a connecting channel.
   pb::Role expected_role_ = pb::ROLE_UNKNOWN;
   bool uses_relay_ = false;
@@ -200,8 +223,11 @@ class Channel final : public std::enable_shared_from_this<Channel>,
 class Responder {
  public:
   Responder(Channel& channel, const pb::Request& request)
-      : channel_(channel.weak_from_this()), id_(request.id()) {
+      : channel_(channel.weak_from_this()),
+        id_(request.id()),
+        charged_bytes_(channel.last_request_bytes_) {
     ++channel.responder_count_;
+    channel.responder_bytes_ += charged_bytes_;
   }
   Responder(Responder&&) = default;
   Responder& operator=(Responder&&) = delete;
@@ -216,6 +242,7 @@ class Responder {
   void Send(CallResult result) {
     if (const auto channel = std::exchange(channel_, {}).lock()) {
       --channel->responder_count_;
+      channel->responder_bytes_ -= charged_bytes_;
       if (filter_ && result.ok()) result = filter_(*result);
       channel->Respond(id_, std::move(result));
       channel->UpdateThrottling();
@@ -232,6 +259,7 @@ class Responder {
  private:
   std::weak_ptr<Channel> channel_;
   uint64_t id_;
+  size_t charged_bytes_;
   std::function<pb::Response(const pb::Response&)> filter_;
 };
 

@@ -1,5 +1,7 @@
 #include "protocol/channel_listener.h"
 
+#include "protocol/credential_memory.h"
+
 namespace petal {
 
 Status ChannelListener::Listen(const std::string& address) {
@@ -67,6 +69,9 @@ Status ChannelListener::HandleHello(Channel& channel) {
   EndHandshake(channel);
   ++count->second;
   counted_channels_[&channel] = count;
+  std::shared_ptr<CredentialMemory>& memory = credential_memories_[channel.GetPeerSerial()];
+  if (!memory) memory = std::make_shared<CredentialMemory>(channel.GetPeerCredential());
+  channel.ChargeTo(memory);
   const std::string& relay_target = channel.GetPeer().relay_target();
   if (!relay_target.empty()) {
     if (!may_relay_(relay_target)) return absl::UnavailableError("relay: unknown target address");

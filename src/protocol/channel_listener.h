@@ -56,6 +56,8 @@ class ChannelListener {
   std::map<const Channel*, HostQueues<Channel*>::Handle> handshake_handles_;
   ChannelCounts channel_counts_;
   std::map<const Channel*, ChannelCounts::iterator> counted_channels_;
+  // By the serial of the credential.
+  std::map<uint64_t, std::shared_ptr<CredentialMemory>> credential_memories_;
   uint64_t next_key_ = 0;
   std::unique_ptr<Listener> listener_;
 };

@@ -36,6 +36,7 @@ class TunnelSet::Endpoint final : public Stream {
 
   void SetHandler(StreamHandler* handler) override { handler_ = handler; }
   size_t GetQueuedBytes() const override { return output_.size() - output_offset_; }
+  size_t GetBufferedBytes() const { return input_.capacity() + output_.capacity(); }
 
   void Write(ByteSpan data) override {
     if (set_ == nullptr) return;
@@ -134,6 +135,10 @@ class TunnelSet::Forwarder {
   Forwarder(TunnelSet& set, uint32_t id, std::unique_ptr<Stream> target)
       : set_(set), id_(id), endpoint_(set, id), target_(std::move(target)) {}
 
+  size_t GetBufferedBytes() const {
+    return endpoint_.GetBufferedBytes() + target_->GetQueuedBytes();
+  }
+
  private:
   class Direction final : private StreamHandler {
    public:
@@ -177,6 +182,12 @@ std::unique_ptr<Stream> TunnelSet::OpenTunnel(const std::string& address) {
   next_id_ += 2;
   SendFrame(next_id_, Operation::kOpen, AsBytes(address));
   return std::make_unique<Endpoint>(*this, next_id_);
+}
+
+size_t TunnelSet::GetForwardedBytes() const {
+  size_t byte_count = 0;
+  for (const auto& [id, forwarder] : forwarders_) byte_count += forwarder->GetBufferedBytes();
+  return byte_count;
 }
 
 void TunnelSet::CloseTunnels() {

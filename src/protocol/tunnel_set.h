@@ -41,6 +41,9 @@ class TunnelSet {
   // Fails if `body` is malformed or exceeds the window.
   Status HandleFrame(ByteSpan body);
 
+  // The size of the buffers of the tunnels that the peer has opened.
+  size_t GetForwardedBytes() const;
+
   // For a channel that has closed. Later tunnels close at once.
   void CloseTunnels();
 

@@ -44,7 +44,7 @@ bool FairScheduler::FitsWindow(const Flow& flow, uint32_t unit_count) const {
 }
 
 bool FairScheduler::MustQueue(const Cost& cost) const {
-  if (!cost.is_read && AreWritesBlocked()) return true;
+  if (cost.is_read ? AreReadsBlocked() : AreWritesBlocked()) return true;
   if (heavy_flow_count_ == 0 && backlogged_flows_.empty()) return false;
   const auto entry = flows_.find(cost.disk);
   if (entry == flows_.end()) return false;
@@ -103,7 +103,8 @@ FairScheduler::Flow* FairScheduler::SelectFlow() const {
   Flow* selected = nullptr;
   for (Flow* flow : backlogged_flows_) {
     const Cost& cost = flow->queue.front().cost;
-    if ((is_waiting_for_commit_ && !cost.is_read) || !FitsWindow(*flow, cost.unit_count)) continue;
+    const bool is_blocked = cost.is_read ? AreReadsBlocked() : is_waiting_for_commit_;
+    if (is_blocked || !FitsWindow(*flow, cost.unit_count)) continue;
     if (selected == nullptr || flow->dispatched_unit_count < selected->dispatched_unit_count) {
       selected = flow;
     }
@@ -155,6 +156,7 @@ FairScheduler::Ticket FairScheduler::BeginRequest(const Cost& cost) {
   flow.dispatched_unit_count += cost.unit_count;
   dispatched_unit_count_ += cost.unit_count;
   if (!flow.is_heavy) light_unit_count_ += cost.unit_count;
+  if (cost.is_read) read_unit_count_ += cost.unit_count;
   return ticket;
 }
 
@@ -166,6 +168,7 @@ uint32_t FairScheduler::EndRequest(const Ticket& ticket) {
   flow.dispatched_unit_count -= cost.unit_count;
   dispatched_unit_count_ -= cost.unit_count;
   if (!flow.is_heavy) light_unit_count_ -= cost.unit_count;
+  if (cost.is_read) read_unit_count_ -= cost.unit_count;
 
   // The latencies of larger requests depend too much on their size.
   if (cost.unit_count == 1) {

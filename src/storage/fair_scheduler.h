@@ -67,6 +67,9 @@ class FairScheduler {
   uint32_t EndRequest(const Ticket& ticket);
 
  private:
+  // A read at the device keeps its buffer even if its connection closes.
+  static constexpr uint32_t kMaxReadUnitCount = 64 * kMiB / kBlockSize / kUnitBlocks;
+
   struct QueuedRequest {
     Cost cost;
     const void* source;
@@ -96,6 +99,7 @@ class FairScheduler {
   uint32_t GetWindow() const;
   bool FitsWindow(const Flow& flow, uint32_t unit_count) const;
   bool AreWritesBlocked() const { return is_waiting_for_commit_ || backend_.IsAtPendingLimit(); }
+  bool AreReadsBlocked() const { return read_unit_count_ >= kMaxReadUnitCount; }
   // Holds all writes until the next commit, if the backend is at its limit.
   void WaitForCommitIfAtLimit();
   void ClassifyFlows(Time now);
@@ -113,9 +117,10 @@ class FairScheduler {
   std::vector<Flow*> backlogged_flows_;
   bool is_waiting_for_commit_ = false;
   uint32_t heavy_flow_count_ = 0;
-  // At the device: of all flows, and of those that are not heavy.
+  // At the device: of all flows, of those that are not heavy, and of reads.
   uint32_t dispatched_unit_count_ = 0;
   uint32_t light_unit_count_ = 0;
+  uint32_t read_unit_count_ = 0;
   uint64_t request_count_ = 0;
   LatencyWindow window_;
   // A request of a heavy disk was queued since the last latency that `window_` was given.

@@ -108,6 +108,71 @@ TEST_F(ChannelLimitsTest, LimitsTheConnectionsOfOnePeer) {
   EXPECT_TRUE(channel->IsEstablished());
 }
 
+TEST_F(ChannelLimitsTest, BoundsTheUnreadResponsesOfOneCredential) {
+  SimulatedProcess other_process(simulation, "gateway-1");
+  Node other{other_process, other_process.GetNetwork(), {}, pb::ROLE_GATEWAY, "gateway-1"};
+  immediate_response_size = 4 * kMiB;
+  std::deque<std::shared_ptr<Channel>> channels(16);
+  std::ranges::generate(channels, [this] { return Connect(); });
+  channels.push_front(Channel::Connect(other, pb::ROLE_METADATA, kAddress));
+  for (const auto& channel : channels) {
+    channel->SetReadingPaused(true);
+    for (int i = 0; i < 5; ++i) channel->Notify(MakeRequest());
+  }
+  simulation.RunFor(1s);
+  std::map<std::string, size_t> queued_bytes;
+  for (const auto& channel : listener.ListChannels(pb::ROLE_GATEWAY))
+    queued_bytes[channel->GetPeer().name()] += channel->GetQueuedBytes();
+  EXPECT_GT(queued_bytes["gateway-0"], 100 * kMiB);
+  EXPECT_LT(queued_bytes["gateway-0"], 160 * kMiB);
+  EXPECT_GT(queued_bytes["gateway-1"], 8 * kMiB);
+}
+
+TEST_F(ChannelLimitsTest, BoundsTheUnansweredRequestsOfOneCredential) {
+  std::deque<std::shared_ptr<Channel>> channels(50);
+  std::ranges::generate(channels, [this] { return Connect(); });
+  for (const auto& channel : channels) {
+    for (size_t i = 0; i < Channel::kMaxClientRequestCount; ++i)
+      channel->Notify(MakeRequest(63 * kKiB));
+    simulation.RunFor(1s);
+  }
+  EXPECT_THAT(listener.ListChannels(pb::ROLE_GATEWAY).size(), testing::AnyOf(33, 34));
+}
+
+TEST_F(ChannelLimitsTest, BoundsTheIncompleteFramesOfOneCredential) {
+  pb::Hello hello;
+  hello.set_protocol_version(kProtocolVersion);
+  hello.set_cluster_id(client.cluster.cluster_id);
+  hello.set_role(client.role);
+  hello.set_name(client.name);
+  const FrameHeader header{Channel::kMaxClientFrameSize, FrameType::kIoRequest};
+  std::deque<std::shared_ptr<Channel>> channels(100);
+  for (auto& channel : channels) {
+    std::unique_ptr<Stream> owned_stream = client.network.Connect(kAddress);
+    Stream& stream = *owned_stream;
+    channel = std::make_shared<Channel>(client, std::move(owned_stream), /*is_acceptor=*/true);
+    channel->SetReadingPaused(true);
+    channel->SendMessage(FrameType::kHello, hello);
+    stream.Write(GetStructBytes(header));
+    stream.Write(AsBytes(std::string(header.body_size - 1, 'x')));
+    simulation.RunFor(1s);
+  }
+  EXPECT_THAT(listener.ListChannels(pb::ROLE_GATEWAY).size(), testing::AnyOf(64, 65, 66));
+}
+
+TEST_F(ChannelLimitsTest, ClosesAServerThatReadsNoResponses) {
+  const auto channel = Connect();
+  simulation.RunFor(1s);
+  accepted->SetReadingPaused(true);
+  pb::Request ping = MakePing(16 * kMiB);
+  ping.set_id(1);
+  for (int i = 0; i < 20; ++i) {
+    accepted->Notify(ping);
+    simulation.RunFor(1s);
+  }
+  EXPECT_TRUE(absl::IsResourceExhausted(channel->GetCloseReason()));
+}
+
 // Connections that never send a hello.
 class IdlePeer final : private StreamHandler {
  public:

@@ -210,5 +210,13 @@ TEST_F(FairSchedulerTest, CancelsTheRequestsOfOneSource) {
   EXPECT_EQ(disks_[2].dispatched_count, 5);
 }
 
+TEST_F(FairSchedulerTest, BoundsTheReadsAtTheDevice) {
+  for (int i = 0; i < 5000; ++i) Submit(1, false);
+  EXPECT_EQ(disks_[1].dispatched_count, 4096);
+  EXPECT_FALSE(scheduler_.MustQueue({.disk = 2}));
+  simulation_.RunFor(10s);
+  EXPECT_EQ(disks_[1].latencies.size(), 5000);
+}
+
 }  // namespace
 }  // namespace petal
