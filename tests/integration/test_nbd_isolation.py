@@ -6,6 +6,7 @@ import socket
 import struct
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -92,3 +93,46 @@ def test_bad_client_is_isolated(cluster, request_bytes, repeats, reads_replies):
         assert growth < MAX_MEMORY_GROWTH
     wait_until(lambda: run_process("nbdinfo", "--size", bad_uri).returncode == 0,
                "the closed connections are released")
+
+
+@pytest.mark.parametrize("request_bytes, connection_count", [
+    pytest.param(encode_request(READ, 2 * MIB) * 2, 15, id="unread-replies"),
+    pytest.param(encode_request(WRITE, 2 * MIB) + bytes(2 * MIB - 1), 15, id="short-payloads"),
+    pytest.param(encode_request(WRITE, 32 * MIB) + bytes(31 * MIB), 1, id="long-payloads"),
+])
+def test_stalled_clients_of_many_disks_share_one_memory_limit(cluster, request_bytes,
+                                                              connection_count):
+    config = cluster.directory / "gateway-0/node.toml"
+    config.write_text("threads = 1\n" + config.read_text())
+    cluster.manage("start-node", "gateway-0")
+    with ThreadPoolExecutor(4) as pool:
+        uris = list(pool.map(lambda index: cluster.create_attached_disk(f"disk-{index}", "64M"),
+                             range(28)))
+    gateway_pid = cluster.get_pid("gateway-0")
+    initial_memory = get_peak_memory(gateway_pid)
+    clients = [connect_raw(uri) for uri in uris for _ in range(connection_count)]
+    threads = [threading.Thread(target=send_until_closed, args=(client, request_bytes, False))
+               for client in clients]
+    uses_asan = b"__asan_init" in PETAL_BINARY.read_bytes()
+
+    def check_memory():
+        assert uses_asan or get_peak_memory(gateway_pid) - initial_memory < 640 * MIB
+
+    def has_reached_limit():
+        check_memory()
+        return "stalled NBD connections" in cluster.read_log("gateway-0")
+
+    try:
+        for thread in threads:
+            thread.start()
+        wait_until(has_reached_limit, "the gateway closes stalled connections")
+        write_pattern(uris[0], seed=1, length=64 * KIB)
+        check_memory()
+        print(f"memory growth {(get_peak_memory(gateway_pid) - initial_memory) // MIB} MiB")
+    finally:
+        for client in clients:
+            client.shutdown(socket.SHUT_RDWR)
+        for thread in threads:
+            thread.join()
+        for client in clients:
+            client.close()

@@ -78,7 +78,14 @@ Time ConnectionFence::FindConflictTime() {
 }
 
 Requester::State ConnectionFence::ConfirmWrite() {
-  if (!confirmation_) confirmation_ = {.conflict_time = FindConflictTime()};
+  if (!confirmation_) {
+    const Time conflict_time = FindConflictTime();
+    // The requests that have used the probes are unanswered, and their replies will be proofs too.
+    if (!replies_.HasSpareProbe() && replies_.GetOpenTime() < conflict_time) {
+      return replies_.UpdateOpenTime() ? Requester::State::kUnknown : Requester::State::kClosed;
+    }
+    confirmation_ = {.conflict_time = conflict_time};
+  }
   if (confirmation_->start_time < confirmation_->conflict_time) {
     confirmation_->start_time = loop_.GetEventTime();
   }

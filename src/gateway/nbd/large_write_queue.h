@@ -37,6 +37,8 @@ class LargeWriteQueue {
     // Stops counting the write against other disks, as `stall_timeout` does.
     void MarkStalled();
     void RecordPayload(size_t byte_count) { recent_payload_bytes_ += byte_count; }
+    // For a payload that the gateway itself is not reading.
+    void ResetPayloadTimeout() { progress_time_ = queue_.loop_.GetTime(); }
     // The write no longer waits for its client.
     void MarkSubmitted();
 

@@ -38,6 +38,10 @@ struct NbdLimits {
 
   // This long after its arrival, a large write neither waits for nor blocks those of other disks.
   Duration large_write_stall_timeout = 250ms;
+
+  // Of unsent replies and unsubmitted payloads; see ClientMemory.
+  size_t max_client_bytes = 256 * kMiB;
+  Duration client_stall_timeout = 2s;
 };
 
 }  // namespace petal

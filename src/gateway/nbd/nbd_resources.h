@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "gateway/nbd/client_memory.h"
 #include "gateway/nbd/connection_fence.h"
 #include "gateway/nbd/large_write_queue.h"
 #include "gateway/nbd/nbd_limits.h"
@@ -53,6 +54,7 @@ struct NbdDiskUsage {
   size_t bytes = 0;
   size_t large_write_bytes = 0;
   ConnectionFence::Group fences;
+  ClientMemory::Group memory_accounts;
   NbdExecution execution;
 
   // The connections that wait for a share of `execution`, in FIFO order.
@@ -76,6 +78,7 @@ struct NbdResources {
   NbdExecution execution;
   size_t busy_disk_count = 0;
   LargeWriteQueue large_writes;
+  ClientMemory client_memory{loop, limits};
   BufferPool buffers{16 * kMiB};
   ObjectPool<NbdRequest> requests;
   ObjectPool<NbdOperation> operations;

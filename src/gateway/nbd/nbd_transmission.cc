@@ -29,7 +29,10 @@ NbdTransmission::NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd
       usage_(resources, disk_usage),
       on_finished_(std::move(on_finished)),
       replies_(resources.loop, stream, features),
-      fence_(resources.loop, disk_usage.fences, replies_, [this] { Resume(); }) {}
+      fence_(resources.loop, disk_usage.fences, replies_, [this] { Resume(); }),
+      memory_account_(
+          resources.client_memory, disk_usage.memory_accounts, [this] { Resume(); },
+          [this] { on_finished_(); }) {}
 
 size_t NbdTransmission::Consume(ByteSpan data) {
   ByteSpan input = data;
@@ -64,6 +67,7 @@ void NbdTransmission::Abandon() {
   stream_ = nullptr;
   replies_.Close();
   fence_.Close();
+  memory_account_.Close();
   std::erase_if(usage_.GetDiskUsage().waiters,
                 [this](const auto& waiter) { return waiter.transmission == this; });
   if (receiving_operation_ != nullptr) ReleaseOperation(*std::exchange(receiving_operation_, {}));
@@ -136,7 +140,12 @@ NbdTransmission::Step NbdTransmission::ReceivePayload(ByteSpan& input) {
   const ByteSpan part = input.first(std::min<size_t>(input.size(), request.unassigned_length));
   if (operation != nullptr) {
     if (operation->ticket && !operation->ticket->IsAdmitted()) return Step::kBlocked;
+    if (operation->ticket && request.unassigned_length != 0 && !memory_account_.AdmitPayload()) {
+      operation->ticket->ResetPayloadTimeout();
+      return Step::kBlocked;
+    }
     if (operation->ticket) operation->ticket->RecordPayload(part.size());
+    received_payload_bytes_ += part.size();
     if (!operation->buffer) operation->buffer = resources_.buffers.Allocate(length);
     // GCC 12 compiles std::ranges::copy from a const span to a loop over single bytes.
     std::copy(part.begin(), part.end(),
@@ -217,7 +226,11 @@ NbdTransmission::Step NbdTransmission::PassFence(bool is_write) {
 }
 
 NbdOperation* NbdTransmission::CreateOperation(uint32_t length, size_t charged_bytes) {
-  if (!HasCapacity(charged_bytes) || !TakeExecutionTurn(charged_bytes)) return nullptr;
+  if (!HasCapacity(charged_bytes) ||
+      !memory_account_.AdmitOperation(usage_.GetBytes() + charged_bytes,
+                                      usage_.GetDiskUsage().bytes, has_execution_turn_) ||
+      !TakeExecutionTurn(charged_bytes))
+    return nullptr;
   NbdRequest& request = *current_request_;
   NbdOperation& operation = resources_.operations.Acquire();
   operation.request = &request;
@@ -266,6 +279,7 @@ void NbdTransmission::WriteReadData(NbdOperation& operation) {
   } else {
     nbd::WriteFinalReply(replies_, request.header, features_, Error::kNone);
   }
+  largest_reply_bytes_ = std::max(largest_reply_bytes_, operation.length);
   replies_.WriteBuffer(std::move(operation.buffer), operation.length);
 }
 
@@ -343,7 +357,23 @@ void NbdTransmission::ResumeWaiters() {
 }
 
 void NbdTransmission::UpdateUsage() {
-  usage_.SetOutputBytes(stream_ != nullptr ? stream_->GetQueuedBytes() : 0);
+  if (stream_ == nullptr) return usage_.SetOutputBytes(0);
+  const size_t queued_bytes = stream_->GetQueuedBytes();
+  usage_.SetOutputBytes(queued_bytes);
+  // The stream keeps the whole buffer of a partly sent reply.
+  if (queued_bytes == 0) largest_reply_bytes_ = 0;
+  ClientMemory::Usage usage{.output_bytes = queued_bytes + largest_reply_bytes_};
+  // The queue may also hold replies to options, and the overhead of TLS.
+  const uint64_t total_bytes = received_payload_bytes_ + replies_.GetWrittenBytes();
+  usage.transferred_bytes = total_bytes - std::min<uint64_t>(total_bytes, queued_bytes);
+  if (const NbdOperation* operation = receiving_operation_;
+      operation != nullptr && operation->ticket) {
+    usage.missing_payload_bytes = operation->request->unassigned_length;
+    usage.payload_bytes = operation->length - usage.missing_payload_bytes;
+  } else if (operation != nullptr && operation->buffer) {
+    usage.payload_bytes = operation->charged_bytes;
+  }
+  memory_account_.SetUsage(usage);
 }
 
 }  // namespace petal

@@ -74,6 +74,10 @@ class NbdTransmission {
   Callback on_finished_;
   ReplyStream replies_;
   ConnectionFence fence_;
+  ClientMemory::Account memory_account_;
+  uint64_t received_payload_bytes_ = 0;
+  // Since the stream's queue was last empty.
+  uint32_t largest_reply_bytes_ = 0;
 
   // The request that must be fully submitted before the next header is read.
   NbdRequest* current_request_ = nullptr;

@@ -26,6 +26,10 @@ class ReplyStream final : public Requester {
   void WriteBuffer(BufferPool::Buffer buffer, size_t size);
   // Probes have sent the start of the next reply, as a chunk if the client has structured replies.
   bool HasStartedReply() const { return probe_count_ != 0; }
+  // False if further probes would leave none for the changes of owner before the next reply.
+  bool HasSpareProbe() const { return probe_count_ + kReservedProbeCount < common_prefix_.size(); }
+  // Including those that are still queued.
+  uint64_t GetWrittenBytes() const { return output_bytes_; }
 
   // Call it only between replies or chunks, and only while a request awaits its reply.
   State CheckOpenSince(Time time) override;
@@ -35,6 +39,8 @@ class ReplyStream final : public Requester {
   bool UpdateOpenTime();
 
  private:
+  static constexpr size_t kReservedProbeCount = 2;
+
   struct Output {
     Time time;
     // Of its first byte in the stream.

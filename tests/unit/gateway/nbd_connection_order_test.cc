@@ -60,6 +60,25 @@ TEST_P(NbdConnectionOrderTest, AllConnectionsWriteOneBlockTogether) {
   EXPECT_EQ(disk.write_count, kWriteCount * clients.size());
 }
 
+TEST_P(NbdConnectionOrderTest, ManyUnansweredWritesOverlapReadsOfAnotherConnection) {
+  constexpr size_t kWriteCount = 10;
+  RecordingStream& writer = Connect("disk");
+  RecordingStream& reader = Connect("disk");
+  disk.SetStalled(true);
+  for (size_t index = 0; index < kWriteCount; ++index) {
+    Send(reader, EncodeRequest(Command::kRead, index * kBlockSize, 1));
+    RunFor(5ms);
+    Send(writer, EncodeWrite(index * kBlockSize, "x"));
+    // Longer than a delayed acknowledgement.
+    RunFor(50ms);
+  }
+  disk.SetStalled(false);
+  RunUntil([&] {
+    return writer.IsClosed() || writer.received.size() == kWriteCount * sizeof(nbd::SimpleReply);
+  });
+  EXPECT_EQ(disk.write_count, kWriteCount);
+}
+
 TEST_P(NbdConnectionOrderTest, LongReadContinuesAfterTheProbeOfAnotherConnection) {
   RestartServer(
       {.max_bytes_per_connection = kGiB, .max_bytes_per_disk = kGiB, .max_total_bytes = kGiB});

@@ -152,6 +152,36 @@ TEST_F(NbdLimitsTest, AStalledLargeWriteBlocksNoOther) {
   EXPECT_EQ(ReceiveStruct<nbd::SimpleReply>(waiting_client).error, Error::kNone);
 }
 
+TEST_F(NbdLimitsTest, ClientLimitClosesAStalledConnectionOnlyIfItBlocksAnother) {
+  RestartServer({.max_client_bytes = 0, .client_stall_timeout = 20ms});
+  RecordingStream& stalled_client = Connect("disk");
+  Send(stalled_client, EncodeRequest(Command::kWrite, 0, 2 * kMiB) + std::string(kMiB, 's'));
+  RunUntil([&] { return stalled_client.stream->GetQueuedBytes() == 0; });
+  RecordingStream& client = Connect("disk");
+  EXPECT_EQ(Execute(client, EncodeWrite(0, std::string(128 * kKiB, 'x'))), Error::kNone);
+  for (const size_t length : {2 * kMiB, 3 * kMiB})
+    EXPECT_EQ(Execute(Connect("other"), EncodeWrite(0, std::string(length, 'x'))), Error::kNone);
+  RunFor(50ms);
+  EXPECT_FALSE(stalled_client.IsClosed());
+  EXPECT_EQ(Execute(client, EncodeWrite(0, std::string(kMiB, 'x'))), Error::kNone);
+  WaitUntilClosed(stalled_client);
+}
+
+TEST_F(NbdLimitsTest, ClientLimitFailsNoRequestOfActiveClients) {
+  RestartServer({.max_client_bytes = 0, .client_stall_timeout = 1h});
+  for (int index = 0; index < 8; ++index) Connect(index % 2 == 0 ? "disk" : "other");
+  for (RecordingStream& client : clients) {
+    Send(client, EncodeWrite(0, std::string(3 * kMiB, 'x')) +
+                     EncodeWrite(0, std::string(2 * kMiB, 'x')) +
+                     EncodeRequest(Command::kRead, 0, 3 * kMiB));
+  }
+  for (RecordingStream& client : clients) {
+    for (int index = 0; index < 3; ++index)
+      EXPECT_EQ(ReceiveStruct<nbd::SimpleReply>(client).error, Error::kNone);
+    EXPECT_TRUE(Receive(client, 3 * kMiB) == std::string(3 * kMiB, 'x'));
+  }
+}
+
 TEST_F(NbdLimitsTest, ClosesANegotiationThatFloodsOptions) {
   RestartServer({.negotiation_timeout = 1h});
   RecordingStream& client = StartNegotiation();
