@@ -33,22 +33,31 @@ StatusOr<std::string> GetLockIdentity(const FileDescriptor& file,
   return fmt::format("{} {} {}\n", boot_id, attributes.st_dev, attributes.st_ino);
 }
 
+std::string GetPrivateDirectory() { return fmt::format("/tmp/petal-{}", geteuid()); }
+
+// Fails if `directory` exists with another owner, or with permissions beyond `mode`.
+Status CreateSubstituteDirectory(const std::filesystem::path& directory, mode_t mode) {
+  PETAL_RETURN_IF_ERROR(CreateDirectories(directory));
+  struct stat attributes {};
+  if (lstat(directory.c_str(), &attributes) != 0) return MakeFileError("inspect", directory);
+  if (!S_ISDIR(attributes.st_mode) || attributes.st_uid != geteuid() ||
+      (attributes.st_mode & ACCESSPERMS & ~mode) != 0) {
+    return absl::PermissionDeniedError(fmt::format(
+        "the path of a unix socket is too long, and {} is not a private directory; set nbd_address",
+        directory.string()));
+  }
+  if (chmod(directory.c_str(), mode) != 0) return MakeFileError("change the mode of", directory);
+  return absl::OkStatus();
+}
+
 // Returns `long_path`, or a substitute if a socket's path cannot be `suffix_length` bytes longer.
 StatusOr<std::filesystem::path> ShortenPath(const std::filesystem::path& long_path,
                                             size_t suffix_length) {
   const std::string& path = long_path.native();
   if (path.size() + suffix_length < sizeof(sockaddr_un::sun_path)) return long_path;
 
-  const std::filesystem::path directory = fmt::format("/tmp/petal-{}", geteuid());
-  PETAL_RETURN_IF_ERROR(CreateDirectories(directory));
-  struct stat attributes {};
-  if (lstat(directory.c_str(), &attributes) != 0) return MakeFileError("inspect", directory);
-  if (!S_ISDIR(attributes.st_mode) || attributes.st_uid != geteuid() ||
-      (attributes.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
-    return absl::PermissionDeniedError(fmt::format(
-        "{} is too long for a unix socket, and {} is not a private directory; set nbd_address",
-        path, directory.string()));
-  }
+  const std::filesystem::path directory = GetPrivateDirectory();
+  PETAL_RETURN_IF_ERROR(CreateSubstituteDirectory(directory, S_IRWXU));
   return directory / fmt::format("{:016x}{}", XXH3_64bits(path.data(), path.size()),
                                  long_path.extension().string());
 }
@@ -98,6 +107,14 @@ StatusOr<std::filesystem::path> ChooseSocketDirectory(
   std::filesystem::path path = runtime_directory / "sockets";
   if (address.ok() && address->IsUnix()) path = address->unix_path + ".d";
   return ShortenPath(path, SocketDirectory::kSuffixLength);
+}
+
+StatusOr<std::filesystem::path> ChooseLinkDirectory(const std::filesystem::path& socket_directory) {
+  if (socket_directory.parent_path() != GetPrivateDirectory()) return std::filesystem::path();
+  // Earlier releases refuse the private directory if other users can traverse it.
+  std::filesystem::path directory = GetPrivateDirectory() + ".links";
+  PETAL_RETURN_IF_ERROR(CreateSubstituteDirectory(directory, S_IRWXU | S_IXGRP | S_IXOTH));
+  return directory;
 }
 
 std::shared_ptr<ServerAddressCache> OpenServerAddressCache(const std::filesystem::path& directory) {

@@ -33,6 +33,10 @@ StatusOr<std::filesystem::path> ChooseSocketPath(const std::filesystem::path& ru
 StatusOr<std::filesystem::path> ChooseSocketDirectory(
     const std::filesystem::path& runtime_directory, const std::string& nbd_address);
 
+// Returns a directory that other users can traverse, if `socket_directory` has been shortened into
+// the private one. Otherwise returns an empty path.
+StatusOr<std::filesystem::path> ChooseLinkDirectory(const std::filesystem::path& socket_directory);
+
 // Returns a cache that is kept in `directory`. An error of its file only leaves it empty or old.
 std::shared_ptr<ServerAddressCache> OpenServerAddressCache(const std::filesystem::path& directory);
 

@@ -47,6 +47,10 @@ Status WriteAclUid(const std::filesystem::path& path, uint32_t uid) {
   return MakeFileError(fmt::format("set a POSIX ACL for uid {} in", uid), path.parent_path());
 }
 
+std::string FormatAttachmentId(const pb::Attachment& attachment) {
+  return fmt::format("{:016x}", attachment.id());
+}
+
 bool IsAttachmentId(const std::string& name) {
   return name.size() == SocketDirectory::kSuffixLength - 1 &&
          std::ranges::all_of(name, absl::ascii_isxdigit);
@@ -84,7 +88,7 @@ Status SocketDirectory::Open() {
 
 StatusOr<FileDescriptor> SocketDirectory::Listen(const pb::Attachment& attachment) {
   const std::lock_guard lock(mutex_);
-  const std::filesystem::path path = GetSocketPath(attachment);
+  const std::filesystem::path path = path_ / FormatAttachmentId(attachment);
   const bool uses_vhost_user = attachment.protocol() == pb::Attachment::VHOST_USER;
   auto inherited = inherited_sockets_.extract(path);
   if (!inherited || inherited.mapped().Get() < 0) {
@@ -96,17 +100,23 @@ StatusOr<FileDescriptor> SocketDirectory::Listen(const pb::Attachment& attachmen
 }
 
 void SocketDirectory::RemoveSocket(const pb::Attachment& attachment) const {
-  unlink(GetSocketPath(attachment).c_str());
+  RemoveSocketFile(FormatAttachmentId(attachment));
+}
+
+void SocketDirectory::RemoveSocketFile(const std::filesystem::path& name) const {
+  if (!link_directory_.empty()) unlink((link_directory_ / name).c_str());
+  unlink((path_ / name).c_str());
 }
 
 void SocketDirectory::RemoveStaleSockets() {
   const std::lock_guard lock(mutex_);
-  for (const auto& [path, socket] : inherited_sockets_) unlink(path.c_str());
+  for (const auto& [path, socket] : inherited_sockets_) RemoveSocketFile(path.filename());
   inherited_sockets_.clear();
 }
 
 std::filesystem::path SocketDirectory::GetSocketPath(const pb::Attachment& attachment) const {
-  return path_ / fmt::format("{:016x}", attachment.id());
+  const bool has_link = attachment.uid() != 0 && !link_directory_.empty();
+  return (has_link ? link_directory_ : path_) / FormatAttachmentId(attachment);
 }
 
 StatusOr<FileDescriptor> SocketDirectory::CreateSocketFile(const std::filesystem::path& path,
@@ -122,6 +132,11 @@ StatusOr<FileDescriptor> SocketDirectory::CreateSocketFile(const std::filesystem
   }
   if (uses_vhost_user) PETAL_RETURN_IF_ERROR(MarkAsVhostUser(temporary_path));
   if (rename(temporary_path.c_str(), path.c_str()) != 0) return MakeFileError("create", path);
+  if (uid != 0 && !link_directory_.empty()) {
+    const std::filesystem::path link_path = link_directory_ / path.filename();
+    unlink(link_path.c_str());
+    if (link(path.c_str(), link_path.c_str()) != 0) return MakeFileError("create", link_path);
+  }
   return socket;
 }
 

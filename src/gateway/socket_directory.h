@@ -20,8 +20,12 @@ class SocketDirectory {
   static constexpr size_t kSuffixLength = 17;
 
   // With `has_group_access`, the process's group may open the sockets of attachments without a uid.
-  SocketDirectory(std::filesystem::path path, bool has_group_access)
-      : path_(std::move(path)), has_group_access_(has_group_access) {}
+  // Unless `link_directory` is empty, users reach the other sockets through hard links in it.
+  SocketDirectory(std::filesystem::path path, bool has_group_access,
+                  std::filesystem::path link_directory = {})
+      : path_(std::move(path)),
+        link_directory_(std::move(link_directory)),
+        has_group_access_(has_group_access) {}
 
   // Creates the directory, and listens again on the NBD sockets of the previous process. Their
   // clients then wait in the backlog until the gateway knows its attachments. A vhost-user socket
@@ -38,14 +42,17 @@ class SocketDirectory {
   // Removes the sockets of the previous process for which Listen has not been called.
   void RemoveStaleSockets();
 
+  // The path for the attachment's clients.
   std::filesystem::path GetSocketPath(const pb::Attachment& attachment) const;
 
  private:
+  void RemoveSocketFile(const std::filesystem::path& name) const;
   // Atomically replaces the file at `path` by a listening socket that `uid` may open.
   StatusOr<FileDescriptor> CreateSocketFile(const std::filesystem::path& path, uint32_t uid,
                                             bool uses_vhost_user = false) const;
 
   const std::filesystem::path path_;
+  const std::filesystem::path link_directory_;
   const bool has_group_access_;
   std::mutex mutex_;
   // The descriptor of a vhost-user socket is closed.
