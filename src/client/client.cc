@@ -44,6 +44,7 @@ class ClientNode final : public Client,
         node_{loop, network, options_.cluster, pb::ROLE_GATEWAY, options_.name},
         context_(node_, *this, options_.shifts_reads, options_.allows_polling),
         leader_(node_, *this) {
+    node_.revocations.Add(options_.revoked_serials);
     leader_.Start();
     tasks_.Spawn(RunPeriodicWork());
   }
@@ -201,6 +202,9 @@ class ClientNode final : public Client,
   }
 
   void ApplyUpdate(const pb::MapUpdate& update) override {
+    if (options_.save_revocations && !update.revoked_serials().empty()) {
+      options_.save_revocations(node_.revocations.GetSerials());
+    }
     highest_epoch_ = std::max(highest_epoch_, update.epoch());
     last_update_ = {update.installation_id(), update.epoch(), update.term_id()};
     if (options_.save_update_position && update.installation_id() != 0) {
@@ -365,6 +369,10 @@ class ClientNode final : public Client,
     Segment* segment = FindSegment(reply.tag.segment);
     if (segment == nullptr) return;
     if (reply.result == IoResult::kRetry) SendSnapshotGrant(segment->GetView(), reply.tag);
+    if (reply.result == IoResult::kOutOfBounds) {
+      SendGrant(segment->GetView(), reply.tag.store,
+                sessions_.at(reply.tag.segment.disk).GetView().write_grant());
+    }
     segment->HandleReply(reply, payload);
   }
 
@@ -373,8 +381,12 @@ class ClientNode final : public Client,
     const bool is_read =
         refused.operation == IoOperation::kRead || refused.operation == IoOperation::kListExtents;
     const std::string& grant = sessions_.at(refused.segment.disk).GetView().snapshot_grant();
-    const ReplicaEntry* entry = view.config.FindReplica(refused.store);
-    if (!is_read || grant.empty() || entry == nullptr) return;
+    if (is_read) SendGrant(view, refused.store, grant);
+  }
+
+  void SendGrant(const SegmentView& view, StoreId store, const std::string& grant) {
+    const ReplicaEntry* entry = view.config.FindReplica(store);
+    if (grant.empty() || entry == nullptr) return;
     if (const auto& channel = context_.GetLink(view.GetAddress(*entry)).GetChannel()) {
       channel->SendFrame(FrameType::kRequest, AsBytes(grant));
     }

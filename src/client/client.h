@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,10 @@ struct ClientOptions {
   UpdatePosition earlier_update;
   // May be null. It is called before an update is applied.
   std::function<void(const UpdatePosition&)> save_update_position;
+  // The credentials that earlier instances knew to be revoked.
+  std::set<uint64_t> revoked_serials;
+  // May be null. It receives all known revocations before an update that lists one is applied.
+  std::function<void(const std::set<uint64_t>& serials)> save_revocations;
   // The NBD URI of the gateway's exports, with "{}" in place of the export name. Empty if none.
   std::string uri_template;
   // A gateway with several threads runs one Client on each. Every disk belongs to one of them.

@@ -9,6 +9,7 @@
 #include "daemon/gateway_runtime.h"
 #include "daemon/last_update_file.h"
 #include "daemon/node_config.h"
+#include "daemon/revocation_file.h"
 #include "daemon/services.h"
 #include "daemon/watermark_files.h"
 #include "gateway/gateway.h"
@@ -68,9 +69,15 @@ Status ClaimRuntimeDirectory(EventLoop& loop, GatewayDaemon& daemon) {
   PETAL_ASSIGN_OR_RETURN(options.client.earlier_update,
                          last_update->Open(config.runtime_directory / "last-update"));
   options.client.save_update_position = std::bind_front(&LastUpdateFile::SavePosition, last_update);
+  const auto revocations = std::make_shared<RevocationFile>();
+  PETAL_ASSIGN_OR_RETURN(options.client.revoked_serials,
+                         revocations->Open(config.state_directory / "revocations"));
+  options.client.save_revocations = std::bind_front(&RevocationFile::AddSerials, revocations);
   PETAL_ASSIGN_OR_RETURN(const auto socket_directory,
                          ChooseSocketDirectory(config.runtime_directory, config.nbd_address));
-  options.sockets = std::make_shared<SocketDirectory>(socket_directory, config.nbd_group_access);
+  PETAL_ASSIGN_OR_RETURN(const auto link_directory, ChooseLinkDirectory(socket_directory));
+  options.sockets =
+      std::make_shared<SocketDirectory>(socket_directory, config.nbd_group_access, link_directory);
   if (options.nbd_address.empty()) {
     PETAL_ASSIGN_OR_RETURN(const auto socket_path, ChooseSocketPath(config.runtime_directory));
     options.nbd_address = "unix:" + socket_path.string();

@@ -151,6 +151,11 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
       response.mutable_leader_hint()->set_is_leader(IsLeader());
       response.mutable_leader_hint()->set_leader_address(log_->GetLeaderAddress());
       channel.Respond(request.id(), std::move(response));
+    } else if (request.has_list_revocations()) {
+      pb::Response response;
+      response.mutable_admin()->mutable_revoked_serials()->Add(state_.revoked_serials.begin(),
+                                                               state_.revoked_serials.end());
+      channel.Respond(request.id(), std::move(response));
     } else if (leader_) {
       leader_->HandleRequest(channel, request);
     } else if (request.has_suspect() && channel.GetPeer().role() == pb::ROLE_GATEWAY &&

@@ -212,6 +212,9 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
         MarkCovered("storage.write_to_snapshot");
         return SendReply(channel, store, {tag, IoResult::kRetry});
       }
+      if (!stores_.IsWithinBounds(request)) {
+        return SendReply(channel, store, {tag, IoResult::kOutOfBounds, flags});
+      }
       result = replica->ApplyWrite(request, data);
       if (result != IoResult::kOk) return SendReply(channel, store, {tag, result, flags});
       return store->GetBlocks().WaitDurable(
@@ -290,6 +293,7 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
 }
 
 void GatewayConnection::UpdateFlowControl(Channel& channel) const {
+  channel.SetHandlerBytes(pending_bytes_);
   channel.SetReadingPaused(pending_bytes_ + channel.GetQueuedBytes() > kMaxConnectionBytes);
 }
 

@@ -124,6 +124,16 @@ void RecoveryRecords::ApplyUpdate(const pb::MapUpdate& update) {
   }
 }
 
+void RecoveryRecords::SaveRevocations() {
+  for (StoreRecords& records : store_records_) {
+    if (records.store.GetId() == 0) continue;
+    for (const uint64_t serial : node_.revocations.GetSerials()) {
+      records.have_removals_changed |= records.revoked_serials.insert(serial).second;
+    }
+    WriteRemovals(records);
+  }
+}
+
 void RecoveryRecords::Sweep() {
   for (StoreRecords& records : store_records_) {
     DropAbsentDisks(records);

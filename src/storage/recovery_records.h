@@ -22,6 +22,8 @@ class RecoveryRecords {
 
   // Call it right after StoreSet::ApplyUpdate, so that a disk's record is durable before its data.
   void ApplyUpdate(const pb::MapUpdate& update);
+  // Stores the revocations that the node has learned without an update.
+  void SaveRevocations();
   // Drops the records of disks that have left a store, and repeats failed writes.
   void Sweep();
   void HandleRequest(const pb::RecoveryRequest& request, Responder responder);

@@ -14,6 +14,7 @@
 #include "storage/repair_source.h"
 #include "storage/replica.h"
 #include "storage/replica_comparison.h"
+#include "storage/revocation_poller.h"
 #include "storage/scrubber.h"
 #include "storage/store_metrics.h"
 #include "storage/store_set.h"
@@ -76,6 +77,8 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     const Time deadline = node_.loop.GetTime() + node_.GetTiming().device_timeout;
     while (booting_count_ != 0 && node_.loop.GetTime() < deadline) co_await Sleep(node_.loop, 1ms);
     leader_.Start();
+    tasks_.Spawn(PollRevocations(node_, leader_, stores_.GetKnownAddresses(),
+                                 [this] { recovery_records_.SaveRevocations(); }));
 
     Time sweep_time = node_.loop.GetTime() + kSweepInterval;
     while (true) {
@@ -214,6 +217,8 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
 
   StatusOr<Channel::Handlers> AcceptPeer(Channel& channel) {
     const auto on_request = [this](Channel& self, const pb::Request& request) {
+      if (request.has_find_path())
+        return leader_.AnswerPathQuery(request.find_path(), Responder(self, request));
       if (self.GetPeer().role() == pb::ROLE_STORAGE)
         return HandlePeerRequest(request, Responder(self, request));
       HandleLeaderRequest(self, request);
@@ -228,7 +233,9 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       }
       case pb::ROLE_STORAGE:
       case pb::ROLE_METADATA:
-        return Channel::Handlers{.on_request = on_request};
+        return Channel::Handlers{
+            .on_request = on_request,
+            .on_tunnel = std::bind_front(&LeaderLink::ConnectForPeer, &leader_)};
       default:
         return absl::UnauthenticatedError(
             "this is a storage server; check the metadata addresses in the configuration file");

@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "protocol/conversions.h"
 #include "protocol/feature_level.h"
+#include "protocol/geometry.h"
 #include "storage/replica.h"
 
 namespace petal {
@@ -43,6 +44,7 @@ void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
     DiskState& disk = disks_[message.disk()];
     disk.layers = Decode(message.layers());
     disk.min_write_layer = message.min_write_layer();
+    disk.write_bounds = message.write_bounds();
     disk.snapshot_readers.clear();
     for (const pb::SnapshotReader& reader : message.snapshot_readers()) {
       disk.snapshot_readers.emplace(reader.layer(), reader.gateway());
@@ -103,6 +105,7 @@ StatusOr<pb::Request> StoreSet::OpenRelayedRequest(const pb::SignedMessage& mess
   PETAL_ASSIGN_OR_RETURN(const pb::RelayedRequest relayed, view_signer_.VerifyRequest(message));
   if (relayed.request().has_map_update()) {
     ApplySnapshotGrant(relayed.request().map_update());
+    ApplyWriteGrant(relayed.request().map_update());
     return MakePing();
   }
   const LocalStore* store = FindStore(relayed.store());
@@ -137,6 +140,28 @@ void StoreSet::ApplySnapshotGrant(const pb::MapUpdate& grant) {
       disks_[disk.disk()].snapshot_readers.emplace(reader.layer(), reader.gateway());
     }
   }
+}
+
+// Its epoch does not matter: a later update omits a disk of which this server had no replica then.
+void StoreSet::ApplyWriteGrant(const pb::MapUpdate& grant) {
+  for (const pb::DiskLayers& message : grant.layers()) {
+    const auto disk = disks_.find(message.disk());
+    if (disk == disks_.end()) continue;
+    pb::WriteBounds& bounds = disk->second.write_bounds;
+    bounds.set_block_count(std::max(bounds.block_count(), message.write_bounds().block_count()));
+    bounds.set_head_layer(std::max(bounds.head_layer(), message.write_bounds().head_layer()));
+  }
+}
+
+bool StoreSet::IsWithinBounds(const IoRequest& write) const {
+  const auto disk = disks_.find(write.tag.segment.disk);
+  if (disk == disks_.end() || disk->second.write_bounds.slot_count() == 0) return true;
+  const pb::WriteBounds& bounds = disk->second.write_bounds;
+  const uint64_t block_count =
+      Geometry(bounds.slot_count())
+          .CountSegmentBlocks(write.tag.segment.index, bounds.block_count());
+  // The next layer is allowed, so that the writes after each snapshot need no grant.
+  return write.blocks.end <= block_count && write.layer <= bounds.head_layer() + 1;
 }
 
 bool StoreSet::MayReadSnapshot(DiskId disk, Layer layer, const std::string& gateway) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/channel.h"
+#include "protocol/io_messages.h"
 #include "protocol/view_signer.h"
 #include "storage/local_store.h"
 
@@ -34,15 +35,18 @@ class StoreSet {
   pb::SegmentView SignView(const SegmentView& view);
   // Returns the leader's request in `message`, and makes `responder` sign its response. Fails
   // unless the request is authentic and names a working store under its present incarnation. It
-  // applies a DiskView.snapshot_grant itself, and then returns a ping.
+  // applies the grants of a DiskView itself, and then returns a ping.
   StatusOr<pb::Request> OpenRelayedRequest(const pb::SignedMessage& message, Responder& responder);
 
   // Returns whether the snapshot of `layer` is attached to `gateway`.
   bool MayReadSnapshot(DiskId disk, Layer layer, const std::string& gateway) const;
   // Returns whether a write to `layer` could change a finished snapshot.
   bool IsLayerFrozen(DiskId disk, Layer layer) const;
+  // Returns false if `write` exceeds the known size or layers of its disk.
+  bool IsWithinBounds(const IoRequest& write) const;
   // Returns whether a view has named a store at `address`.
   bool IsKnownAddress(const std::string& address) const { return addresses_.contains(address); }
+  const std::set<std::string>& GetKnownAddresses() const { return addresses_; }
 
   // The highest epoch that this process has seen.
   Epoch GetProcessEpoch() const { return highest_epoch_; }
@@ -54,9 +58,12 @@ class StoreSet {
     LayerSet layers;
     std::set<std::pair<Layer, std::string>> snapshot_readers;
     Layer min_write_layer = 0;
+    // All zero if they are unknown.
+    pb::WriteBounds write_bounds;
   };
 
   void ApplySnapshotGrant(const pb::MapUpdate& grant);
+  void ApplyWriteGrant(const pb::MapUpdate& grant);
   void ApplyView(const SegmentView& view);
 
   std::vector<std::unique_ptr<LocalStore>> stores_;

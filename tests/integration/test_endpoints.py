@@ -140,6 +140,24 @@ def test_file_permissions_separate_the_users_of_vms(cluster):
             cluster.manage("start-node", "gateway-0")
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="runs clients as other users")
+def test_user_reaches_a_socket_whose_path_is_shortened(cluster):
+    def can_open(uid):
+        return run_process("qemu-img", "info", uri, user=uid, cwd="/").returncode == 0
+
+    config = cluster.directory / "gateway-0/node.toml"
+    config.write_text(f'name = "gateway-0"\nmetrics_address = "off"\n'
+                      f'runtime_directory = "{"d" * 100}"\n')
+    cluster.manage("start-node", "gateway-0")
+    cluster.run("disk", "create", "disk", "--size", "64M")
+    uri = cluster.attach_disk("disk", f"--uid={VM_UID}")
+    for _ in range(2):
+        assert can_open(VM_UID) and not can_open(OTHER_VM_UID)
+        cluster.manage("start-node", "gateway-0")
+    cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
+    wait_until(lambda: not get_socket_path(uri).exists(), "the socket is removed")
+
+
 def test_attach_reports_a_socket_that_cannot_be_created(cluster):
     directory = get_socket_path(cluster.create_attached_disk("disk", "64M")).parent
     cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")

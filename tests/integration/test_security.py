@@ -1,5 +1,6 @@
 """Credentials and TLS, with real processes and real NBD clients."""
 
+import shutil
 import socket
 import ssl
 import stat
@@ -130,6 +131,25 @@ def test_revocation_closes_connections_and_survives_a_restart(cluster, tmp_path)
     assert "is revoked" in cluster.get_error("--credential", tmp_path / "operator.pem", "status")
     assert [entry["name"] for entry in cluster.run_json("credential", "list")
             if entry["state"] == "revoked"] == ["gateway-0", "operator"]
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+def test_restarted_gateway_refuses_a_revoked_metadata_server(cluster, reboots):
+    directory = cluster.directory / "gateway-0"
+    if reboots:
+        config = directory / "node.toml"
+        config.write_text('name = "gateway-0"\nmetrics_address = "off"\n'
+                          'runtime_directory = "run"\nstate_directory = "state"\n')
+        cluster.manage("start-node", "gateway-0")
+    cluster.run("credential", "revoke", "metadata-0")
+    cluster.create_attached_disk("disk", "64M")  # The gateway has applied the revocation.
+    cluster.manage("down")
+    if reboots:
+        shutil.rmtree(directory / "run")
+    (directory / "log").write_text("")
+    cluster.manage("start-node", "metadata-0")
+    cluster.manage("start-node", "gateway-0")
+    wait_until(lambda: "is revoked" in cluster.read_log("gateway-0"), "the server is refused")
 
 
 def test_new_disk_shows_no_data_of_a_deleted_disk(new_cluster):

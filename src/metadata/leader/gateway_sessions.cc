@@ -6,6 +6,7 @@
 #include "metadata/commands/ownership_commands.h"
 #include "metadata/leader/duplicate_guard.h"
 #include "metadata/leader/read_lease_record.h"
+#include "metadata/leader/write_bounds.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -44,6 +45,13 @@ pb::DiskView DescribeDisk(const DiskState& disk, const std::string& gateway) {
   return view;
 }
 
+std::string SignGrant(LeaderContext& context, const pb::RelayedRequest& grant) {
+  pb::Request request;
+  context.view_signer.SetKey(context.state.view_key);
+  *request.mutable_relayed_request() = context.view_signer.SignRequest(grant);
+  return request.SerializeAsString();
+}
+
 // A server that is cut from the leader learns of new snapshot attachments only from the gateway.
 void AddSnapshotGrant(LeaderContext& context, const std::string& gateway, pb::DiskView& view) {
   if (context.state.feature_level < kFeatureLevelV04 ||
@@ -61,10 +69,16 @@ void AddSnapshotGrant(LeaderContext& context, const std::string& gateway, pb::Di
     reader.set_gateway(gateway);
     reader.set_layer(description.snapshot_layer());
   }
-  pb::Request request;
-  context.view_signer.SetKey(context.state.view_key);
-  *request.mutable_relayed_request() = context.view_signer.SignRequest(relayed);
-  view.set_snapshot_grant(request.SerializeAsString());
+  view.set_snapshot_grant(SignGrant(context, relayed));
+}
+
+// The owner may learn of a resize or a snapshot before a storage server does.
+void AddWriteGrant(LeaderContext& context, const DiskState& disk, pb::DiskView& view) {
+  pb::RelayedRequest relayed;
+  pb::DiskLayers& layers = *relayed.mutable_request()->mutable_map_update()->add_layers();
+  layers.set_disk(view.id());
+  AddWriteBounds(context.state, disk, layers);
+  if (layers.has_write_bounds()) view.set_write_grant(SignGrant(context, relayed));
 }
 
 }  // namespace
@@ -284,6 +298,7 @@ void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
     const DiskState& disk = state.disks.at(id);
     pb::DiskView& view = *update.add_disks() = DescribeDisk(disk, session.name);
     AddSnapshotGrant(context_, session.name, view);
+    AddWriteGrant(context_, disk, view);
     for (uint32_t index = 0; is_new && index < disk.segments.size(); ++index) {
       // A changed record may be a new attachment.
       if (std::max(disk.record.epoch(), disk.segments[index].config.epoch) <= known_epoch) continue;

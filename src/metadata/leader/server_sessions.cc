@@ -8,6 +8,7 @@
 #include "base/coverage.h"
 #include "metadata/commands/commands.h"
 #include "metadata/leader/duplicate_guard.h"
+#include "metadata/leader/write_bounds.h"
 #include "metadata/store_relation.h"
 #include "protocol/conversions.h"
 
@@ -377,7 +378,9 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
   }
   for (const DiskId id : TakeDistinct(session.changed_disks)) {
     if (const DiskState* disk = state.FindDisk(id)) {
-      DescribeLayers(*disk, *update.add_layers());
+      pb::DiskLayers& layers = *update.add_layers();
+      DescribeLayers(*disk, layers);
+      AddWriteBounds(state, *disk, layers);
     } else {
       update.add_deleted_disks(id);
     }

@@ -16,6 +16,7 @@ using testing::HasSubstr;
 class AuthorizationTest : public Scenario {
  protected:
   static constexpr uint64_t kSerial = 1000;
+  static constexpr uint64_t kSegmentBlockCount = kDiskSize / kBlockSize / 4;
 
   struct Reply {
     IoResult result = IoResult::kOk;
@@ -45,7 +46,7 @@ class AuthorizationTest : public Scenario {
     return status;
   }
 
-  // Sends a request for block 0, and returns the reply.
+  // Sends a request for the first block of `request.blocks`, and returns the reply.
   Reply SendIo(const std::string& gateway, const std::string& address, IoRequest request,
                const pb::SegmentView* view = nullptr) {
     const auto channel = ConnectAsGateway(gateway, pb::ROLE_STORAGE, address);
@@ -55,8 +56,9 @@ class AuthorizationTest : public Scenario {
                std::string(AsStringView(body.subspan(sizeof(IoReply))))};
     }});
     if (view != nullptr) channel->SendMessage(FrameType::kSegmentView, *view);
-    request.blocks = {0, 1};
-    channel->SendFrame(FrameType::kIoRequest, GetStructBytes(request));
+    request.blocks.end = request.blocks.begin + 1;
+    const std::string data(request.tag.operation == IoOperation::kWrite ? kBlockSize : 0, 'x');
+    channel->SendFrame(FrameType::kIoRequest, GetStructBytes(request), AsBytes(data));
     simulation_.RunFor(1s);
     return reply;
   }
@@ -79,6 +81,20 @@ class AuthorizationTest : public Scenario {
                                Layer layer = kTopLayer) {
     return {.tag = {{1, 0}, view.config().replicas(0).store(), operation, view.config().epoch()},
             .layer = layer};
+  }
+
+  // Sends the owner's next write to a replica of segment 0, and returns whether it is applied.
+  bool IsWriteApplied(IoOperation operation, uint64_t block, Layer layer) {
+    const pb::SegmentView view = FetchView();
+    const BlockStore& store =
+        *std::ranges::find(cluster_.GetStorageNodes(), view.addresses(0), &StorageNode::GetAddress)
+             ->GetStores()
+             .front();
+    IoRequest request = MakeRequest(view, operation, layer);
+    request.tag.sequence = store.GetProgress(request.tag.segment).last.sequence + 1;
+    request.blocks.begin = block;
+    SendIo("gateway-0", view.addresses(0), request);
+    return store.GetProgress(request.tag.segment).last.sequence == request.tag.sequence;
   }
 
   // Returns the refusal of a hand-made hello, or an empty string.
@@ -281,6 +297,34 @@ TEST_F(AuthorizationTest, RevokedStorageServerIsBypassed) {
   EXPECT_EQ(cluster_.CallAdmin("get_status")->status().up_server_count(), 3);
   ASSERT_OK(WriteDisk());
   ASSERT_OK(ReadDisk());
+}
+
+TEST_F(AuthorizationTest, OwnerCannotWriteBeyondTheEndOfTheDisk) {
+  EXPECT_FALSE(IsWriteApplied(IoOperation::kWrite, kSegmentBlockCount, 1));
+  EXPECT_FALSE(IsWriteApplied(IoOperation::kZero, kSegmentBlockCount, 1));
+  ASSERT_OK(cluster_.CallAdmin("resize_disk",
+                               fmt::format("name: 'disk' size_bytes: {}", kDiskSize + 512)));
+  EXPECT_FALSE(IsWriteApplied(IoOperation::kWrite, kSegmentBlockCount + 1, 1));
+  EXPECT_TRUE(IsWriteApplied(IoOperation::kWrite, kSegmentBlockCount, 1));
+}
+
+TEST_F(AuthorizationTest, OwnerCannotWriteToALayerOfNoSnapshot) {
+  EXPECT_FALSE(IsWriteApplied(IoOperation::kWrite, 0, 3));
+}
+
+TEST_F(AuthorizationTest, ServerThatReachesOnlyStorageServersLearnsOfARevocation) {
+  for (GatewayNode& gateway : cluster_.GetGatewayNodes()) gateway.Kill();
+  cluster_.BlockMetadataLinks(GetStorage(0));
+  const auto channel = ConnectAsGateway("peer", pb::ROLE_STORAGE, GetStorage(0).GetAddress());
+  ASSERT_OK(Call(*channel));
+  ASSERT_OK(cluster_.CallAdmin("revoke_credentials", fmt::format("serials: {}", kSerial)));
+  simulation_.RunFor(1min);
+  EXPECT_THAT(GetMessage(channel->GetCloseReason()), HasSubstr("is revoked"));
+  GetStorage(0).PowerOff();
+  GetStorage(0).Start();
+  simulation_.RunFor(1s);
+  EXPECT_THAT(GetMessage(Call(*Connect(pb::ROLE_STORAGE, GetStorage(0).GetAddress()))),
+              HasSubstr("is revoked"));
 }
 
 }  // namespace

@@ -99,34 +99,6 @@ TEST_F(MirrorBugTest, KnownBugSegmentWaitsIfTheOwnerNeverContactedTheSpare) {
   ASSERT_OK(ReadDisk());
 }
 
-TEST_F(MirrorBugTest, KnownBugServerStoresAWriteBeyondTheEndOfTheDisk) {
-  const auto request = std::make_shared<IoRequest>();
-  ObserveFrames(FrameType::kIoRequest, [request](ByteSpan body) {
-    const auto sent = LoadStruct<IoRequest>(body);
-    if (sent.tag.operation == IoOperation::kWrite) *request = sent;
-  });
-  ASSERT_OK(RunRequest(kWriteFirstBlock));
-  ++request->tag.sequence;
-  request->blocks = {kGiB / kBlockSize, kGiB / kBlockSize + 1};
-
-  SimulatedProcess process(simulation_, "peer");
-  network_.GetIdentity("peer") = network_.GetIdentity("gateway-0");
-  Node peer{process, process.GetNetwork(), cluster_.GetConfig().cluster, pb::ROLE_GATEWAY};
-  peer.name = "gateway-0";
-  int accepted_count = 0;
-  // One of the two servers has the store that `request` names.
-  for (const StorageNode* server : {left_, right_}) {
-    const auto channel = Channel::Connect(peer, pb::ROLE_STORAGE, server->GetAddress());
-    channel->SetHandlers({.on_frame = [&](Channel&, FrameType, ByteSpan body) {
-      if (LoadStruct<IoReply>(body).result == IoResult::kOk) ++accepted_count;
-    }});
-    channel->SendFrame(FrameType::kIoRequest, GetStructBytes(*request),
-                       AsBytes(std::string(kBlockSize, 'x')));
-    simulation_.RunFor(100ms);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accepted_count, 0), "Which is: 1");
-}
-
 using OverlapBugTest = Scenario;
 
 TEST_F(OverlapBugTest, KnownBugReachableBlockWaitsBehindARequestForAnUnavailableSegment) {

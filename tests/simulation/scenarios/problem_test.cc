@@ -194,6 +194,20 @@ TEST_F(TwoServerProblemTest, StalledRequestIsReported) {
   ExpectNoProblems();
 }
 
+using StallReportTest = Scenario;
+
+TEST_F(StallReportTest, NamesTheUnavailableSegmentOfARequest) {
+  const pb::SegmentInfo segment =
+      cluster_.CallAdmin("show_disk", "name: 'disk'").value().disks(0).segments(1);
+  for (const pb::ReplicaInfo& replica : segment.replicas()) {
+    std::ranges::find(cluster_.GetStorageNodes(), replica.server(), &StorageNode::GetName)->Kill();
+  }
+  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {RequestKind::kRead, 0, 2 * kStripeSize}));
+  simulation_.RunFor(10s);
+  EXPECT_THAT(cluster_.CallAdmin("get_status").value().status().problems(),
+              Contains(HasSubstr("waits for segment 1")));
+}
+
 TEST_F(TwoServerProblemTest, WaitForARateLimitIsNotAStall) {
   ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'disk' iops: 1"));
   simulation_.RunFor(1s);
