@@ -24,7 +24,10 @@ void StartMetadataPartition(Run& run, const StorageNode& node) {
     for (const StorageNode& peer : run.cluster.GetStorageNodes())
       run.simulation.GetNetwork().Partition({node.GetName()}, {peer.GetName()});
   }
-  if (run.random.DrawChance(0.2)) {
+  // Such a gateway acquires a disk through a tunnel, which peers of an earlier release do not
+  // carry.
+  if (run.random.DrawChance(0.2) &&
+      run.config.cluster.cluster.max_feature_level >= kFeatureLevelV05) {
     const GatewayNode& gateway = run.random.DrawElement(run.cluster.GetGatewayNodes());
     RecordFault("metadata partition of a gateway", gateway.GetName());
     run.cluster.BlockMetadataLinks(gateway);
