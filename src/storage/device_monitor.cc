@@ -24,7 +24,8 @@ constexpr Duration kReadTestInterval = 1s;
 Task<> DeviceMonitor::TestReads() {
   tested_error_count_ = statistics_.checksum_error_count;
   Status status;
-  for (uint64_t location = 0; location < blockstore::kFirstLogLocation; ++location) {
+  for (uint64_t location = blockstore::kSuperblockCount; location < blockstore::kFirstLogLocation;
+       ++location) {
     // The device may outlive this task.
     const auto buffer = std::make_shared<blockstore::BlockBuffer>(1);
     Future<Status> read(context_.node.loop);
@@ -32,9 +33,14 @@ Task<> DeviceMonitor::TestReads() {
         location * kBlockSize, buffer->GetBlocks(0),
         [buffer, set_result = read.GetSetter()](const Status& result) { set_result(result); });
     status = co_await read;
-    if (status.ok()) break;
+    if (!status.ok()) continue;
+    const auto commit = LoadStruct<blockstore::Commit>(buffer->GetBlocks(0));
+    if (commit.magic == blockstore::kCommitMagic || commit.NeedsConfirmation()) break;
+    status = absl::DataLossError("it returns no commit block");
   }
   read_error_ = status;
+  // A new commit block ends the error if only those blocks were damaged.
+  if (!status.ok() && device_.store->GetHealth().ok()) properties_.Save();
   co_await Sleep(context_.node.loop, kReadTestInterval);
 }
 

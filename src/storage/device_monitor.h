@@ -34,7 +34,7 @@ class DeviceMonitor {
   const Status& GetHealth() const { return health_; }
 
  private:
-  // Updates `read_error_` from the blocks before the log, which every store has written.
+  // Updates `read_error_` from the commit blocks, of which every store has one.
   Task<> TestReads();
 
   const StorageContext& context_;

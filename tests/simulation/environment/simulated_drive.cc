@@ -196,6 +196,7 @@ bool SimulatedDrive::ExecuteRead(const Operation& operation) {
         cached != cache_.end() ? *cached->second.back().data : GetDurableBlock(block_index);
     std::memcpy(&operation.read_buffer[offset], block.data(), kBlockSize);
   }
+  if (options_.reads_zeros) std::ranges::fill(operation.read_buffer, 0);
   return true;
 }
 

@@ -29,6 +29,7 @@ struct DriveOptions {
   Duration added_write_latency = 0us;
   Duration added_error_latency = 0us;  // The drive's own retries.
   double read_error_probability = 0;
+  bool reads_zeros = false;
   double write_error_probability = 0;  // A failed write may still change the data.
   double flush_error_probability = 0;
   StatusCode error_code = StatusCode::kInternal;

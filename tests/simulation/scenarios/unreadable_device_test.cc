@@ -22,6 +22,16 @@ TEST_F(UnreadableDeviceTest, CountsAsNoCopyUntilItsReadsSucceedAgain) {
   ASSERT_OK(ReadEachCopy());
 }
 
+TEST_F(UnreadableDeviceTest, DeviceThatReturnsOnlyZerosCountsAsNoCopy) {
+  SimulatedDrive& drive = *left_->GetDrives().front();
+  drive.GetOptions().reads_zeros = true;
+  simulation_.RunFor(70s);
+  ASSERT_EQ(GetState(*left_), "offline");
+  drive.GetOptions().reads_zeros = false;
+  ASSERT_OK(WaitForState(*left_, "current"));
+  ASSERT_OK(ReadEachCopy());
+}
+
 TEST_F(UnreadableDeviceTest, ScrubDoesNotReportItsBlocksAsRestored) {
   SetReadErrorProbability(1);
   EXPECT_GT(cluster_.CallAdmin("scrub_disk", "name: 'disk'")->scrub().unrestored_block_count(), 0);
