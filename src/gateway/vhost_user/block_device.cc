@@ -32,11 +32,11 @@ BlockDevice::BlockDevice(EventLoop& loop, std::shared_ptr<Disk> disk, GuestMemor
       pause_timer_(loop) {}
 
 void BlockDevice::StartQueue(const Virtqueue::Config& config, std::optional<InflightTable> inflight,
-                             bool precedes_guest) {
+                             GuestMarks* guest_marks) {
   if (queues_.empty()) {
     failure_ = absl::OkStatus();
     origin_ = {};
-    precedes_guest_ = precedes_guest;
+    guest_marks_ = guest_marks;
   }
   const uint32_t index = config.address.index;
   Queue& queue =
@@ -53,8 +53,12 @@ void BlockDevice::StartQueue(const Virtqueue::Config& config, std::optional<Infl
   // A stop mark is outdated if the source's next start failed, and the guest went on. Requests
   // behind it can also come from the destination, if the guest has run there.
   const bool expects_no_request =
-      origin_.has_idle_mark || (origin_.has_stop_mark && precedes_guest_);
-  if (origin_.lacks_mark || (expects_no_request && origin_.has_requests)) {
+      origin_.has_idle_mark || (origin_.has_stop_mark && guest_marks_ != nullptr);
+  // A running VM's idle device keeps its idle mark until it is stopped.
+  const bool has_mixed_marks =
+      guest_marks_ != nullptr &&
+      !guest_marks_->AddMarks(origin_.has_stop_mark, origin_.has_idle_mark);
+  if (origin_.lacks_mark || has_mixed_marks || (expects_no_request && origin_.has_requests)) {
     origin = absl::DataLossError(
         "the VM was migrated or saved without a complete stop, so its state is incomplete");
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "gateway/vhost_user/block_request.h"
+#include "gateway/vhost_user/guest_marks.h"
 #include "runtime/buffer_pool.h"
 #include "runtime/event_loop.h"
 #include "runtime/object_pool.h"
@@ -46,9 +47,9 @@ class BlockDevice {
 
   // An invalid ring or descriptor chain fails the device: no queue takes further requests until all
   // have been stopped, as at a reset.
-  // `precedes_guest` says that the guest has not yet used this device in the present front end.
+  // `guest_marks` is given only if the guest has not yet used this device in the present front end.
   void StartQueue(const Virtqueue::Config& config, std::optional<InflightTable> inflight,
-                  bool precedes_guest = false);
+                  GuestMarks* guest_marks = nullptr);
   // Why the device has failed, or OK. DataLoss means that the guest's memory may be incomplete.
   const Status& GetFailure() const { return failure_; }
   bool IsStarted(uint32_t queue_index) const { return queues_.contains(queue_index); }
@@ -130,7 +131,7 @@ class BlockDevice {
   Status failure_;
   // Of all started queues together.
   Virtqueue::Origin origin_;
-  bool precedes_guest_ = false;
+  GuestMarks* guest_marks_ = nullptr;
   Timer batch_timer_;
   Timer retry_timer_;
   Timer pause_timer_;

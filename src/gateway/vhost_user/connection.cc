@@ -71,6 +71,7 @@ void Connection::Close() {
   device_.Close();
   queues_.clear();
   memory_ = GuestMemory();
+  guest_marks_.reset();
   inflight_memory_.reset();
   back_end_channel_ = FileDescriptor();
   disk_.reset();
@@ -271,6 +272,9 @@ Status Connection::SetMemoryTable(const Message& message) {
     PETAL_ASSIGN_OR_RETURN(regions.emplace_back(), message.ReadPayload<MemoryRegion>(offset));
   }
   PETAL_RETURN_IF_ERROR(memory_.SetRegions(regions, message.files));
+  if (guest_marks_ == nullptr && !regions.empty()) {
+    guest_marks_ = std::make_unique<GuestMarks>(message.files.front());
+  }
   for (const auto& [index, queue] : queues_) {
     if (device_.IsStarted(index)) PETAL_RETURN_IF_ERROR(device_.MapRings(queue.config.address));
   }
@@ -375,7 +379,7 @@ Status Connection::StartQueueIfReady(Queue& queue) {
   if (!std::exchange(has_started_device_, true) && inflight && inflight->IsInitialized()) {
     device_.WatchForPausedGuest();
   }
-  device_.StartQueue(config, inflight, precedes_guest);
+  device_.StartQueue(config, inflight, precedes_guest ? guest_marks_.get() : nullptr);
   // The previous back end may have ended between a completion and its interrupt.
   NotifyGuest(index);
   if (is_first) ReportSize();

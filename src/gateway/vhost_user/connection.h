@@ -76,6 +76,7 @@ class Connection final : private BlockDevice::Delegate, private Requester {
   uint64_t device_status_ = 0;
   bool has_started_device_ = false;
   GuestMemory memory_;
+  std::unique_ptr<GuestMarks> guest_marks_;
   std::unique_ptr<SharedMemory> inflight_memory_;
   InflightDescription inflight_description_;
   BlockDevice device_;

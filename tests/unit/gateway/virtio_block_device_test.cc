@@ -320,6 +320,23 @@ TEST_F(VirtioBlockDeviceTest, DestinationServesARequestThatPrecedesItsStart) {
   EXPECT_THAT(ListUsedHeads(), ElementsAre(0, 0));
 }
 
+TEST_F(VirtioBlockDeviceTest, DestinationRefusesAStoppedDeviceBesideOneWithAnIdleMark) {
+  ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
+  const FileDescriptor memory_file = SharedMemory::CreateFile(kBlockSize).value();
+  for (const bool is_other_device_idle : {false, true}) {
+    GuestMarks other_marks(memory_file);
+    other_marks.AddMarks(!is_other_device_idle, is_other_device_idle);
+    GuestMarks marks(memory_file);
+    guest.device->StopQueue(0);
+    if (guest.device->IsStarted(1)) guest.device->StopQueue(1);
+    simulation.RunFor(1s);
+    guest.device->StartQueue(
+        {VirtioGuest::kQueueSize, /*base=*/1, guest.GetRingAddress(0), /*uses_event_index=*/true},
+        {}, &marks);
+    EXPECT_EQ(absl::IsDataLoss(guest.device->GetFailure()), is_other_device_idle);
+  }
+}
+
 // The VM was paused before its migration, with a write that lacked space.
 TEST_F(VirtioBlockDeviceTest, DestinationTakesABaseBeyondTheUsedIndexForAnIncompleteState) {
   ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
