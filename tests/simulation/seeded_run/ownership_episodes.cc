@@ -75,6 +75,8 @@ Status RunPartitionedOwner(Run& run) {
   PETAL_RETURN_IF_ERROR(run.CheckProgress());
   if (run.random.DrawChance(0.6)) {
     run.cluster.SplitNetwork({disk.owner, &run.faults.DrawStorageNode()});
+  } else if (run.random.DrawChance(0.6)) {
+    run.cluster.BlockMetadataLinks(*disk.owner);
   } else {
     run.cluster.PartitionFromMetadata(*disk.owner);
   }

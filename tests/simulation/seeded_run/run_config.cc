@@ -51,8 +51,6 @@ RunConfig RunConfig::Draw(Random& random, FeatureLevel feature_level) {
   cluster.block_store.idle_time = random.DrawOneOf<Duration>({8ms, 1s});
   cluster.block_store.discard_delay = random.DrawOneOf<Duration>({20ms, 10s});
   cluster.supports_discard = random.DrawChance(0.5);
-  // In a third of the seeds. A further draw would change the schedule of every known seed.
-  cluster.blocks_tunnels = cluster.log.snapshot_interval == 4;
   return config;
 }
 
