@@ -41,6 +41,7 @@
   apply(WITHOUT_keep_newer_writes) \
   apply(WITHOUT_horizon_check) \
   apply(WITHOUT_merge_cover_check) \
+  apply(WITHOUT_linear_history_check) \
   apply(WITHOUT_merge_copy) \
   apply(WITHOUT_merge_run_check) \
   apply(WITHOUT_read_only_merged) \

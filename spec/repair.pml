@@ -24,6 +24,7 @@
 inline close_gap(s) {
   PROGRESS(s).has_gap = false;
   PROGRESS(s).holds_only_run = false;
+  PROGRESS(s).has_linear_history = false;
   PROGRESS(s).gap_base = 0;
   PROGRESS(s).gap_watermark = 0;
   replicas[s].delta_cursor = 0
@@ -194,13 +195,19 @@ inline replay_write(s, source) {
    IS_FOREIGN(devices[s].repair_version[0], from, target) || \
    IS_FOREIGN(devices[s].repair_version[BLOCKS - 1], from, target))
 
-#define COVERS_GAP(source, from) (IS_ON_HISTORY(source, from) || WITHOUT_merge_cover_check)
+#define COVERS_GAP(source, from) \
+  (IS_ON_HISTORY(source, from) || WITHOUT_merge_cover_check || \
+   (from > PROGRESS(source).run_start && from <= PROGRESS(source).last && \
+    IS_KEPT(OWN_CONFIG(source), from) && IS_KEPT(OWN_CONFIG(source), PROGRESS(source).last)))
+#define IS_LINEAR(s) (PROGRESS(s).has_linear_history && IS_KEPT(OWN_CONFIG(s), PROGRESS(s).last))
 
 #define IS_MERGE_SOURCE(source, target) \
   (PROGRESS(source).last == target && PROGRESS(source).holds_only_run)
 
 #define ACCEPTS_MERGE(s, source, target) \
   (IS_MERGE_SOURCE(source, target) && COVERS_GAP(source, GAP_BASE(PROGRESS(s))) && \
-   !HAS_FOREIGN_CHANGE(s, GAP_BASE(PROGRESS(s)), target) && PROGRESS(s).uncopied_blocks == 0 && \
-   (PROGRESS(s).horizon <= GAP_BASE(PROGRESS(s)) || \
-    GENERATION(GAP_BASE(PROGRESS(s))) == GENERATION(target)))
+   PROGRESS(s).uncopied_blocks == 0 && \
+   (IS_LINEAR(s) || \
+    (!HAS_FOREIGN_CHANGE(s, GAP_BASE(PROGRESS(s)), target) && \
+     (PROGRESS(s).horizon <= GAP_BASE(PROGRESS(s)) || \
+      GENERATION(GAP_BASE(PROGRESS(s))) == GENERATION(target)))))

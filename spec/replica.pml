@@ -72,8 +72,15 @@ inline deliver_view(s, sent_view) {
   d_step { replicas[s].view < sent_view -> apply_view(s, sent_view); free_configs() }
 }
 
+/* SegmentConfig::IsOnHistory. With two generations, the base is the only generation end. */
+#define IS_KEPT(config, version) \
+  (GENERATION(version) == config.generation || SEQUENCE(version) == 0 || version <= config.base)
+
 inline skip_to(s, version) {
   printf("store %d skips to version %d\n", s, version);
+  PROGRESS(s).has_linear_history =
+      (!PROGRESS(s).has_gap || PROGRESS(s).has_linear_history) &&
+      (IS_KEPT(OWN_CONFIG(s), PROGRESS(s).last) || WITHOUT_linear_history_check);
   if
   :: !PROGRESS(s).has_gap ->
     PROGRESS(s).has_gap = true;

@@ -40,6 +40,7 @@ typedef Progress {
   unsigned join_epoch : 3;
   unsigned has_gap : 1;
   unsigned holds_only_run : 1;
+  unsigned has_linear_history : 1;
   unsigned gap_base : 4;
   unsigned gap_watermark : 4;
   unsigned uncopied_blocks : 2 /* The blocks from Gap::copy_cursor on, as a mask. */
@@ -168,6 +169,7 @@ inline copy_progress(to, from) {
   to.join_epoch = from.join_epoch;
   to.has_gap = from.has_gap;
   to.holds_only_run = from.holds_only_run;
+  to.has_linear_history = from.has_linear_history;
   to.gap_base = from.gap_base;
   to.gap_watermark = from.gap_watermark;
   to.uncopied_blocks = from.uncopied_blocks

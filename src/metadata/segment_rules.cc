@@ -9,6 +9,7 @@ namespace {
 
 // Bounds the former spares that a config keeps.
 constexpr size_t kMaxKeptReplicaCount = 12;
+constexpr ptrdiff_t kMaxGenerationEndCount = 32;
 
 // Returns whether the replicas that satisfy `predicate` are on at least two servers.
 template <typename Predicate>
@@ -169,6 +170,32 @@ void AdjustSpare(const SegmentFacts& facts, SegmentConfig& config) {
   }
 }
 
+// A replica whose run ends stays in the present generation, or at the base if it never entered it.
+void UpdateGenerationEnds(const SegmentFacts& facts, SegmentConfig& config) {
+  std::vector<Version>& ends = config.generation_ends;
+  if (facts.feature_level < kFeatureLevelV05 ||
+      (std::ranges::all_of(config.replicas, &ReplicaEntry::IsCurrent) &&
+       !config.HasMergingReplica())) {
+    return ends.clear();
+  }
+  const SegmentConfig& old_config = facts.segment.config;
+  const auto may_end_run = [&](const ReplicaEntry& old_entry) {
+    const ReplicaEntry* entry = config.FindReplica(old_entry.store);
+    return old_entry.IsInWriteSet() && entry != nullptr &&
+           (!entry->IsInWriteSet() || entry->join_epoch == kNewJoinEpoch);
+  };
+  if (std::ranges::any_of(old_config.replicas, may_end_run)) {
+    for (const Version end : {old_config.base, old_config.GetStartVersion()}) {
+      if (end.generation > (ends.empty() ? 0 : ends.back().generation)) ends.push_back(end);
+    }
+  }
+  if (!ends.empty() && ends.back().generation == config.base.generation) ends.back() = config.base;
+  // The replica that left first needs the oldest entries.
+  while (std::ssize(ends) > kMaxGenerationEndCount) {
+    ends.erase(ends.begin() + kMaxGenerationEndCount / 2);
+  }
+}
+
 }  // namespace
 
 bool HasTwoCopiesOfNewWrites(const SegmentFacts& facts, const SegmentConfig& config) {
@@ -208,12 +235,14 @@ ReplicaEntry MakeOfflineEntry(const ReplicaEntry& entry) {
 void AdjustReplicas(const SegmentFacts& facts, SegmentConfig& config) {
   // The spare must stay. A bypassed replica that rejoined would skip writes, and could then no
   // longer close the gap if the spare failed.
-  if (config.HasMergingReplica()) return;
-  AddHomes(facts, config);
-  AddReturnedSources(facts, config);
-  DropSurplusReplicas(facts, config);
-  StartCopyToSpare(facts, config);
-  AdjustSpare(facts, config);
+  if (!config.HasMergingReplica()) {
+    AddHomes(facts, config);
+    AddReturnedSources(facts, config);
+    DropSurplusReplicas(facts, config);
+    StartCopyToSpare(facts, config);
+    AdjustSpare(facts, config);
+  }
+  UpdateGenerationEnds(facts, config);
 }
 
 std::optional<SegmentConfig> PlanChange(const SegmentFacts& facts) {

@@ -22,6 +22,15 @@ std::vector<ZeroRun> ListZeroRuns(const BlockStore& blocks, SegmentId segment, s
   return runs;
 }
 
+// The config still shows it once the change log has been trimmed.
+bool IsOnRun(const Replica& replica, Version version) {
+  const ReplicaProgress& progress = replica.GetProgress();
+  const SegmentConfig& config = replica.GetView().config;
+  return (version > progress.run_start && version <= progress.last && config.IsOnHistory(version) &&
+          config.IsOnHistory(progress.last)) ||
+         IsOnHistory(progress, replica.GetChanges(), version);
+}
+
 }  // namespace
 
 CallResult ListMissedBlocks(const Replica& replica, const pb::ListMissed& request) {
@@ -35,8 +44,7 @@ CallResult ListMissedBlocks(const Replica& replica, const pb::ListMissed& reques
 
   pb::Response response;
   pb::MissedBlocks& missed = *response.mutable_missed_blocks();
-  const bool knows_base =
-      IsOnHistory(progress, changes, gap.base) || replica.IsOnTrimmedHistory(gap.base);
+  const bool knows_base = IsOnRun(replica, gap.base);
   const Version from =
       knows_base && (request.is_merge() || gap.base >= progress.horizon) ? gap.base : gap.watermark;
   *missed.mutable_from() = Encode(from);

@@ -108,6 +108,8 @@ Task<Status> Repairer::SyncFrom(RepairSource source) {
   if (replica_.GetProgress().IsComplete()) co_return absl::OkStatus();
   MarkCovered("repair.sync_under_seal");
   ForgetDeltaCursor();
+  // The source may hold parts of writes that this replica never logs.
+  UpdateProgress([](ReplicaProgress& progress) { progress.gap->has_linear_history = false; });
   source_ = std::move(source);
   co_return co_await CloseGap();
 }
@@ -480,7 +482,10 @@ Task<StatusOr<std::vector<BlockRange>>> Repairer::PrepareMerge(RepairSource sour
       });
   const bool has_all_older_data = !progress.gap || progress.gap->copy_cursor == kSegmentBlockLimit;
   const bool has_all_changes = progress.horizon <= from || from.generation == target.generation;
-  if (missed.needs_full_copy() || has_foreign_change || !has_all_older_data || !has_all_changes) {
+  const bool is_on_history =
+      (gap.has_linear_history && replica_.GetView().config.IsOnHistory(progress.last)) ||
+      (has_all_changes && !has_foreign_change);
+  if (missed.needs_full_copy() || !has_all_older_data || !is_on_history) {
     co_return absl::FailedPreconditionError("the source does not cover this replica's gap");
   }
 
@@ -521,6 +526,7 @@ Task<Status> Repairer::BeginSalvage(Version last, std::vector<Replacement> trimm
   }
   UpdateProgress([](ReplicaProgress& progress) {
     progress.gap->started_empty = progress.gap->holds_only_run = false;
+    progress.gap->has_linear_history = false;
   });
   InstallBatch batch;
   batch.replacements = std::move(trimmed_parts);

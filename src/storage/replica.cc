@@ -20,8 +20,6 @@ constexpr Duration kDroppedRetention = 60s;
 constexpr Duration kMinRepairRetryDelay = 10ms;
 constexpr Duration kMaxRepairRetryDelay = 500ms;
 constexpr Duration kStallTimeout = 2s;
-// Only the first generations of a run are kept, because the absent replica left in one of those.
-constexpr size_t kMaxGenerationEndCount = 4096;
 
 // Returns the gap of a replica whose run ends. The blocks that it has copied have also received the
 // writes of that run.
@@ -158,12 +156,18 @@ void Replica::ApplyLayers(const LayerSet& layers) {
 
 void Replica::SkipTo(Version version) {
   ReplicaProgress progress = GetProgress();
+  const bool is_run_on_history = progress.last.generation == version.generation
+                                     ? progress.last <= version
+                                     : view_.config.IsOnHistory(progress.last);
+  const bool has_linear_history =
+      is_run_on_history && (!progress.gap || progress.gap->has_linear_history);
   progress.gap = GetGapAfterRun(progress);
+  progress.gap->has_linear_history =
+      has_linear_history && store_.GetContext().node.feature_level >= kFeatureLevelV05;
   progress.gap->started_empty = progress.gap->holds_only_run =
       !HasRecords(store_.GetBlocks(), id_, {0, kSegmentBlockLimit}, Tombstones::kAll, 1);
   progress.last = progress.run_start = version;
   progress.join_epoch = 0;
-  trimmed_generation_ends_.clear();
   store_.GetBlocks().SetProgress(id_, progress);
 }
 
@@ -462,30 +466,8 @@ void Replica::TrimChanges() {
     horizon = std::max(horizon, std::min(excess, progress.acknowledged));
   }
   if (horizon == progress.horizon) return;
-  if (progress.HoldsOnlyRun()) RecordGenerationEnds(horizon);
   progress.horizon = horizon;
   store_.GetBlocks().SetProgress(id_, progress);
-}
-
-void Replica::RecordGenerationEnds(Version horizon) {
-  const Version run_start = GetProgress().run_start;
-  std::vector<Version>& ends = trimmed_generation_ends_;
-  for (const Change& change : GetChanges()) {
-    if (change.version > horizon) break;
-    if (change.kind == ChangeKind::kRepair || change.version <= run_start) continue;
-    if (!ends.empty() && ends.back().generation == change.version.generation) {
-      ends.back() = change.version;
-    } else if (ends.size() < kMaxGenerationEndCount) {
-      ends.push_back(change.version);
-    }
-  }
-}
-
-bool Replica::IsOnTrimmedHistory(Version version) const {
-  return GetProgress().HoldsOnlyRun() && version > GetProgress().run_start &&
-         std::ranges::any_of(trimmed_generation_ends_, [&](Version end) {
-           return end.generation == version.generation && end >= version;
-         });
 }
 
 bool Replica::IsLongDropped() const {

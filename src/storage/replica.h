@@ -51,9 +51,6 @@ class Replica {
 
   // Drops the changes that no replica can need any more.
   void TrimChanges();
-  // Returns whether this replica holds only its run, and TrimChanges has dropped a write of that
-  // run in the generation of `version`, at or above it.
-  bool IsOnTrimmedHistory(Version version) const;
   // A dropped replica is kept for a while, to pass its last view to an owner that lacks it.
   bool IsLongDropped() const;
 
@@ -89,8 +86,6 @@ class Replica {
   // Makes the replica need a full copy, from the beginning of the history.
   void ForgetHistory();
   void Attach(Version watermark);
-  // Updates trimmed_generation_ends_ with the changes up to `horizon`, before they are dropped.
-  void RecordGenerationEnds(Version horizon);
   void MarkFaulty();
   void CancelRepair();
   void UpdateRepair();
@@ -122,8 +117,6 @@ class Replica {
   // The progress at an earlier TrimChanges.
   Version sampled_last_;
   Version sampled_acknowledged_;
-  // The last trimmed version of each generation of the run, ascending. Lost at a restart.
-  std::vector<Version> trimmed_generation_ends_;
   std::unique_ptr<Healer> healer_;
   // At most one sync or catch-up.
   TaskScope repair_;

@@ -37,6 +37,12 @@ class JointCopyTest : public MirrorScenario {
     simulation_.RunFor(200ms);
   }
 
+  void ExpectServiceWithoutSurvivor(size_t gateway_index = 0) {
+    ASSERT_OK(ReadDisk(gateway_index));
+    ASSERT_OK(WaitForState(*right_, "current"));
+    ASSERT_OK(ReadDisk(gateway_index));
+  }
+
   void ExpectKnownWait(size_t gateway_index = 0) {
     const Status status = ReadDisk(gateway_index);
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
@@ -59,7 +65,7 @@ TEST_F(JointCopyTest, ReplicaThatCopiesEverythingStillMerges) {
   ASSERT_OK(ReadEachCopy(0, "disk@old"));
 }
 
-TEST_F(JointCopyTest, KnownBugChangeOfOwnerDuringASyncPreventsTheMerge) {
+TEST_F(JointCopyTest, ReplicaMergesAfterAChangeOfOwnerDuringItsSync) {
   ASSERT_OK(TakeOffline(*right_));
   ASSERT_OK(WriteDisk());
   ASSERT_NO_FATAL_FAILURE(StartSlowSync());
@@ -67,7 +73,27 @@ TEST_F(JointCopyTest, KnownBugChangeOfOwnerDuringASyncPreventsTheMerge) {
   ASSERT_NO_FATAL_FAILURE(ReattachDisk());
   WriteBlocks(2);
   left_->Kill();
-  ExpectKnownWait();
+  ExpectServiceWithoutSurvivor();
+}
+
+TEST_F(JointCopyTest, SyncingReplicaMergesAfterRestartsChangesOfOwnerAndOverflows) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteDisk());
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_NO_FATAL_FAILURE(StartSlowSync());
+    WriteBlocks(2);
+    ASSERT_NO_FATAL_FAILURE(ReattachDisk());
+    OverflowChangeLogs();
+    ASSERT_FALSE(GetProgress(*right_).IsComplete());
+    ASSERT_OK(TakeOffline(*right_));
+    for (int generation = 0; generation < 3; ++generation) {
+      ASSERT_NO_FATAL_FAILURE(ReattachDisk());
+      WriteBlocks(2);
+    }
+  }
+  left_->Kill();
+  right_->Start();
+  ExpectServiceWithoutSurvivor();
 }
 
 TEST_F(JointCopyTest, KnownBugTargetOfAMoveIsNoSourceOfAMerge) {
@@ -98,7 +124,7 @@ TEST_F(JointCopyTest, KnownBugAbandonedWriteOfTheAbsentReplicaPreventsTheMerge) 
   ExpectKnownWait(/*gateway_index=*/1);
 }
 
-TEST_F(JointCopyTest, KnownBugRestartedSpareForgetsATrimmedGeneration) {
+TEST_F(JointCopyTest, RestartedSpareCoversATrimmedGeneration) {
   ASSERT_OK(WriteToOneReplica(*right_, *left_));
   right_->Kill();
   network_.Heal();
@@ -110,7 +136,7 @@ TEST_F(JointCopyTest, KnownBugRestartedSpareForgetsATrimmedGeneration) {
   spare.Kill();
   spare.Start();
   right_->Start();
-  ExpectKnownWait();
+  ExpectServiceWithoutSurvivor();
 }
 
 class OrderlyShutdownTest : public Scenario {

@@ -117,6 +117,7 @@ class OutageRunner {
     if (is_concurrent) disk_.StartRandomChange();
     WaitForRepair();
     if (!is_concurrent && random_.DrawChance(0.5)) PETAL_RETURN_IF_ERROR(ChangeDisk(4));
+    if (!is_concurrent && random_.DrawChance(0.3)) PETAL_RETURN_IF_ERROR(ChangeOwner());
     simulation_.RunFor(random_.DrawDuration(0s, random_.DrawOneOf({1ms, 10ms, 100ms})));
     if (disk_.IsIdle() && random_.DrawChance(0.5)) {
       disk_.StartRandomChange();
@@ -150,6 +151,11 @@ class OutageRunner {
       PETAL_RETURN_IF_ERROR(FinishChange());
     }
     return absl::OkStatus();
+  }
+
+  Status ChangeOwner() {
+    using enum ModelledDisk::Change;
+    return MakeChanges({kDetach, kWrites, kWrites});
   }
 
   // Starts as many servers as the change needs.
