@@ -40,6 +40,7 @@
   apply(WITHOUT_wait_for_source_position) \
   apply(WITHOUT_keep_newer_writes) \
   apply(WITHOUT_horizon_check) \
+  apply(WITHOUT_batch_history_check) \
   apply(WITHOUT_merge_cover_check) \
   apply(WITHOUT_linear_history_check) \
   apply(WITHOUT_merge_copy) \

@@ -82,7 +82,8 @@ inline list_missed_blocks(s, source) {
 #define IS_USABLE_SOURCE(s, source) \
   (IS_CURRENT(replicas[s].view, source) && !PROGRESS(source).has_gap && \
    PROGRESS(source).last >= PROGRESS(s).run_start && \
-   GENERATION(PROGRESS(source).last) == GENERATION(PROGRESS(s).last))
+   (replicas[s].sync_phase != SYNC_IDLE || \
+    GENERATION(PROGRESS(source).last) >= GENERATION(PROGRESS(s).last)))
 
 inline sync_from(s, source) {
   d_step {
@@ -110,6 +111,8 @@ inline install_block(s) {
   block = FIRST_BLOCK(replicas[s].sync_blocks);
   if
   :: replicas[s].batch_position < PROGRESS(s).horizon -> cancel_sync(s)
+  :: GENERATION(replicas[s].batch_position) != GENERATION(PROGRESS(s).last) &&
+     !IS_ON_HISTORY(s, replicas[s].batch_position) && !WITHOUT_batch_history_check -> cancel_sync(s)
   :: else ->
     PROGRESS(s).holds_only_run = false;
     if

@@ -50,7 +50,8 @@ inline apply_view(s, new_view) {
   if
   :: ENTRY(new_view, s).state != OWN_ENTRY(s).state ||
      ENTRY(new_view, s).join_epoch != OWN_ENTRY(s).join_epoch ||
-     configs[new_view].generation != OWN_CONFIG(s).generation ->
+     (configs[new_view].generation != OWN_CONFIG(s).generation &&
+      (OWN_ENTRY(s).state == CURRENT || PROGRESS(s).last != configs[new_view].base)) ->
     cancel_sync(s);
     replicas[s].delta_cursor = 0
   :: else

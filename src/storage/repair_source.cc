@@ -38,8 +38,12 @@ CallResult ListMissedBlocks(const Replica& replica, const pb::ListMissed& reques
   const ChangeLog& changes = replica.GetChanges();
   const Gap gap = Decode(request.gap());
   const Version run_start = Decode(request.run_start());
-  const bool is_usable = request.is_merge() ? progress.last == run_start && progress.HoldsOnlyRun()
-                                            : progress.CanSync(run_start, request.generation());
+  // The requester may still have to enter this replica's generation.
+  const bool is_ahead = progress.last.generation > request.generation() && progress.IsComplete() &&
+                        (run_start < progress.horizon || IsOnRun(replica, run_start));
+  const bool is_usable = request.is_merge()
+                             ? progress.last == run_start && progress.HoldsOnlyRun()
+                             : is_ahead || progress.CanSync(run_start, request.generation());
   if (!is_usable) return absl::UnavailableError("the source is behind the requesting replica");
 
   pb::Response response;

@@ -356,15 +356,20 @@ Status Repairer::Install(const InstallBatch& batch, Mode mode, BlockRange& block
   // The source of a merge may have been dropped and added again since the last batch.
   const bool covers_gap =
       batch.progress.HoldsOnlyRun() && batch.progress.run_start <= own.gap->base;
+  // A change of owner since the fetch may have abandoned the source's last writes.
+  const bool is_on_run = position.generation == own.last.generation ||
+                         IsOnHistory(own, replica_.GetChanges(), batch.progress.last);
   const bool is_usable =
       (mode == Mode::kMerge ? covers_gap
-                            : batch.progress.CanSync(own.run_start, own.last.generation)) &&
-      position.generation == own.last.generation && position >= own.run_start &&
-      position >= own.horizon;
+                            : batch.progress.CanSync(own.run_start, position.generation)) &&
+      is_on_run && position >= own.run_start && position >= own.horizon;
   if (!is_usable && mode != Mode::kSalvage) {
     return absl::AbortedError("the source is behind this replica");
   }
 
+  if (is_usable && position.generation != own.last.generation) {
+    MarkCovered("repair.batch_of_earlier_generation");
+  }
   if (own.HoldsOnlyRun()) {
     UpdateProgress([&](ReplicaProgress& progress) {
       progress.gap->holds_only_run = false;

@@ -11,7 +11,7 @@
 namespace petal {
 
 // One attempt to make a replica match another by pulling records from it. The replica cancels the
-// attempt if its run or generation changes. An attempt that fails or is cancelled leaves the
+// attempt if its run ends. An attempt that fails or is cancelled leaves the
 // replica's progress truthful, so it can be repeated.
 class Repairer {
  public:

@@ -65,9 +65,8 @@ bool Replica::IsAttached() const {
 void Replica::ApplyView(const SegmentView& view) {
   if (view.config.epoch <= view_.config.epoch) return;
   const ReplicaEntry* new_entry = view.config.FindReplica(store_.GetId());
-  const bool keeps_membership = new_entry != nullptr && entry_ != nullptr &&
-                                *new_entry == *entry_ &&
-                                view.config.generation == view_.config.generation;
+  const bool keeps_membership = new_entry != nullptr && entry_ != nullptr && *new_entry == *entry_;
+  const bool changes_generation = view.config.generation != view_.config.generation;
   if (!keeps_membership || !is_syncing_) CancelRepair();
   const bool was_member = IsMember();
   // A catch-up in the present membership clears the join_epoch too.
@@ -90,6 +89,8 @@ void Replica::ApplyView(const SegmentView& view) {
   if (entry_ != nullptr) {
     VerifyStoredRun();
     EnterGeneration();
+    // A sync continues with its run. A finished one is reported again, for the new generation.
+    if (changes_generation && (!IsAttached() || GetProgress().IsComplete())) CancelRepair();
     const bool needs_no_owner = !view_.config.has_owner && !IsSealed();
     if (needs_no_owner && IsActive() && !entry_->IsCurrent()) {
       Attach(view_.config.GetStartVersion());

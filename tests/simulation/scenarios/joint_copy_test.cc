@@ -139,6 +139,28 @@ TEST_F(JointCopyTest, RestartedSpareCoversATrimmedGeneration) {
   ExpectServiceWithoutSurvivor();
 }
 
+class SharedDiskRepairTest : public MirrorScenario {
+ protected:
+  SharedDiskRepairTest() : MirrorScenario({.storage_count = 3}) {}
+};
+
+TEST_F(SharedDiskRepairTest, RepairEndsWhileTwoGatewaysWrite) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteDisk());
+  // A fetch then takes longer than a generation lasts.
+  for (const StorageNode& source : cluster_.GetStorageNodes()) {
+    network_.SetLinkLatency(source.GetName(), right_->GetName(), 200ms);
+  }
+  right_->Start();
+  for (size_t index = 0; index < 500; ++index) {
+    ASSERT_OK(cluster_.RunRequest(GetGateway(index % 2), "disk", kWriteFirstBlock));
+    simulation_.RunFor(20ms);
+  }
+  EXPECT_EQ(GetState(*right_), "current");
+  ASSERT_OK(ReadEachCopy());
+}
+
 class OrderlyShutdownTest : public Scenario {
  protected:
   // Only some placements of a segment and its spares wait.

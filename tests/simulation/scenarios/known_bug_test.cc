@@ -30,33 +30,7 @@ class MirrorBugTest : public MirrorScenario {
       return std::exchange(bytes, {});
     };
   }
-
-  // Writes through each of the first `gateway_count` gateways in turn, for at least 10 s.
-  Status WriteRoundRobin(size_t gateway_count) {
-    for (size_t index = 0; index < 500; ++index) {
-      PETAL_RETURN_IF_ERROR(
-          cluster_.RunRequest(GetGateway(index % gateway_count), "disk", kWriteFirstBlock));
-      simulation_.RunFor(20ms);
-    }
-    return absl::OkStatus();
-  }
 };
-
-TEST_F(MirrorBugTest, KnownBugRepairStopsWhileTwoGatewaysWrite) {
-  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
-  ASSERT_OK(TakeOffline(*right_));
-  ASSERT_OK(WriteDisk());
-  // A fetch then takes longer than a generation lasts.
-  for (const StorageNode& source : cluster_.GetStorageNodes()) {
-    network_.SetLinkLatency(source.GetName(), right_->GetName(), 200ms);
-  }
-  right_->Start();
-  ASSERT_OK(WriteRoundRobin(/*gateway_count=*/2));
-  const std::string state = GetState(*right_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "current"), "syncing");
-  ASSERT_OK(WriteRoundRobin(/*gateway_count=*/1));
-  EXPECT_EQ(GetState(*right_), "current");
-}
 
 // Without a spare, each bypass is a sealed change.
 class SealBugTest : public MirrorBugTest {
