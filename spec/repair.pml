@@ -114,8 +114,9 @@ inline install_block(s) {
   :: GENERATION(replicas[s].batch_position) != GENERATION(PROGRESS(s).last) &&
      !IS_ON_HISTORY(s, replicas[s].batch_position) && !WITHOUT_batch_history_check -> cancel_sync(s)
   :: else ->
-    PROGRESS(s).holds_only_run = false;
+    /* The flag stands for ReplicaProgress::IsMergeSource. */
     if
+    :: PROGRESS(s).holds_only_run && devices[s].data[block] != 0 && !WITHOUT_keep_newer_writes
     :: HAS_WRITE(s, block, ~UP_TO(replicas[s].batch_position)) && !WITHOUT_keep_newer_writes
     :: else -> devices[s].data[block] = replicas[s].batch_value
     fi;

@@ -122,8 +122,8 @@ inline plan_replays() {
    !CHANGES_GENERATION && reports[s].is_present && \
    (IS_MERGING(epoch, s) || \
     (IS_CURRENT(epoch, 1 - s) && !IS_MERGING(epoch, 1 - s) && !reports[1 - s].is_present)) && \
-   ENTRY(epoch, SPARE_STORE).state == SPARE && REPORTED(SPARE_STORE).holds_only_run && \
-   REPORTED(SPARE_STORE).last >= required_version)
+   IN_WRITE_SET(epoch, SPARE_STORE) && !IS_CURRENT(epoch, SPARE_STORE) && \
+   REPORTED(SPARE_STORE).holds_only_run && REPORTED(SPARE_STORE).last >= required_version)
 
 #define COUNT_NEXT(lowest_state) \
   ((NEXT_ENTRY(0).state >= lowest_state) + (NEXT_ENTRY(1).state >= lowest_state) + \
@@ -180,7 +180,8 @@ inline build_sealed_config() {
       set_entry(NEXT_ENTRY(store), CURRENT, reports[store].incarnation, 0)
     :: reports[store].is_present && IN_WRITE_SET(epoch, store) ->
       set_entry(NEXT_ENTRY(store),
-                (IS_CURRENT(epoch, store) -> SYNCING : ENTRY(epoch, store).state),
+                (IS_CURRENT(epoch, store) -> SYNCING :
+                 (HAS_DEFERRED_MERGE && store == SPARE_STORE -> SPARE : ENTRY(epoch, store).state)),
                 reports[store].incarnation,
                 (KEEPS_RUN(store) -> ENTRY(epoch, store).join_epoch : epoch + 1))
     :: ENTRY(epoch, store).state != ABSENT ->

@@ -65,10 +65,10 @@ bool HasAllOlderData(const ReplicaProgress& progress) {
   return !progress.gap || progress.gap->copy_cursor == kSegmentBlockLimit;
 }
 
-// Returns whether `source` holds every write that `progress` lacks, and no older records.
+// Returns whether `source` holds every write that `progress` lacks, and no outdated record.
 bool CoversGap(const ReplicaProgress& source, const ReplicaProgress& progress) {
   const Version base = progress.gap ? progress.gap->base : progress.last;
-  return HasAllOlderData(progress) && source.HoldsOnlyRun() && base >= source.run_start;
+  return HasAllOlderData(progress) && source.IsMergeSource() && base >= source.run_start;
 }
 
 const ReplicaReport* FindAuthority(const SealEvidence& evidence, Version version) {
@@ -246,8 +246,11 @@ std::optional<CatchUpStep> PlanDeferredMerge(const SegmentFacts& facts,
     if (!has_second_copy || store.MustLeave()) continue;
     for (const ReplicaReport& spare : evidence.reports) {
       const StoreFacts spare_store = facts.get_store(spare.store);
-      if (config.FindReplica(spare.store)->state == ReplicaState::kSpare &&
-          !spare_store.MustLeave() && spare_store.server != store.server &&
+      const ReplicaState state = config.FindReplica(spare.store)->state;
+      const bool may_be_spare =
+          state == ReplicaState::kSpare ||
+          (state == ReplicaState::kSyncing && facts.feature_level >= kFeatureLevelV05);
+      if (may_be_spare && !spare_store.MustLeave() && spare_store.server != store.server &&
           spare.progress.last >= requirement.version &&
           CoversGap(spare.progress, report.progress)) {
         return CatchUpStep{report.store, spare.store, spare.progress.last,
@@ -292,6 +295,8 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
                              (facts.ChangesGeneration() ? last == version : last >= version);
       if (IsInEveryWriteSet(entry, *report)) entry.is_new_spare = false;
       if (entry.IsCurrent()) entry.state = ReplicaState::kSyncing;
+      // A replica that finished its copy would erase the tombstones that the merge needs.
+      if (is_source) entry.state = ReplicaState::kSpare;
       if (!keeps_run) entry.join_epoch = kNewJoinEpoch;
       entry.incarnation = report->incarnation;
     } else if (!IsKeptOffline(facts, entry)) {

@@ -42,7 +42,7 @@ CallResult ListMissedBlocks(const Replica& replica, const pb::ListMissed& reques
   const bool is_ahead = progress.last.generation > request.generation() && progress.IsComplete() &&
                         (run_start < progress.horizon || IsOnRun(replica, run_start));
   const bool is_usable = request.is_merge()
-                             ? progress.last == run_start && progress.HoldsOnlyRun()
+                             ? progress.last == run_start && progress.IsMergeSource()
                              : is_ahead || progress.CanSync(run_start, request.generation());
   if (!is_usable) return absl::UnavailableError("the source is behind the requesting replica");
 
@@ -97,7 +97,7 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
   const uint64_t max_record_count =
       std::clamp<uint64_t>(request.max_record_count(), 1, BlockStore::kMaxTransferBlocks);
   // In a merge, every tombstone of the source may hide data of the target.
-  const bool needs_all_zeros = blocks.GetProgress(segment).HoldsOnlyRun();
+  const bool needs_all_zeros = blocks.GetProgress(segment).IsMergeSource();
   const Tombstones tombstones =
       needs_all_zeros && !request.accepts_zero_runs() ? Tombstones::kAll : Tombstones::kHidingData;
   LimitRanges(blocks, segment, tombstones,

@@ -92,6 +92,7 @@ Task<StatusOr<Repairer::InstallBatch>> Repairer::FetchForInstall(std::span<const
   PETAL_CO_ASSIGN_OR_RETURN(RecordBatch batch, co_await Fetch(ranges, content));
   std::vector<Replacement> replacements;
   if (mode == Mode::kMerge) {
+    if (!batch.progress.HoldsOnlyRun()) MarkCovered("repair.merge_from_copy");
     replacements = ListOverlays(batch.records.records, batch.zero_runs);
   } else {
     for (const BlockRange range : batch.ranges) replacements.push_back({range});
@@ -331,9 +332,29 @@ Task<StatusOr<uint64_t>> Repairer::InstallTransfer(const InstallBatch& batch, Mo
   co_return blocks.end;
 }
 
+std::vector<Replacement> Repairer::ExcludeOwnRecords(
+    std::span<const Replacement> replacements) const {
+  MarkCovered("repair.copy_below_run");
+  const BlockStore& blocks = store_.GetBlocks();
+  const SegmentId id = replica_.GetId();
+  std::vector<Replacement> parts;
+  for (const Replacement& replacement : replacements) {
+    BlockRange rest = replacement.blocks;
+    for (const Replacement& own :
+         ListOverlays(blocks.ListRecords(id, rest), blocks.ListZeroRuns(id, rest, SIZE_MAX))) {
+      if (rest.begin < own.blocks.begin) parts.push_back({{rest.begin, own.blocks.begin}});
+      parts.push_back(
+          {own.blocks, {.end = GetLayerGroup(blocks.GetLayers(id), own.layers.begin).begin}});
+      rest.begin = own.blocks.end;
+    }
+    if (rest.begin < rest.end) parts.push_back({rest});
+  }
+  return parts;
+}
+
 void Repairer::AddTombstones(const Replacement& part, std::vector<BlockRecord>& records) const {
   const Layer layer = part.layers.begin;
-  if (layer == 0) return;
+  if (layer == 0 || layer == part.layers.end) return;
   std::vector<BlockRecord> tombstones;
   for (const AllocatedExtent& extent :
        store_.GetBlocks().GetExtents(replica_.GetId(), layer - 1, part.blocks)) {
@@ -355,7 +376,7 @@ Status Repairer::Install(const InstallBatch& batch, Mode mode, BlockRange& block
       mode == Mode::kMerge ? batch.progress.last : batch.progress.GetCompleteVersion();
   // The source of a merge may have been dropped and added again since the last batch.
   const bool covers_gap =
-      batch.progress.HoldsOnlyRun() && batch.progress.run_start <= own.gap->base;
+      batch.progress.IsMergeSource() && batch.progress.run_start <= own.gap->base;
   // A change of owner since the fetch may have abandoned the source's last writes.
   const bool is_on_run = position.generation == own.last.generation ||
                          IsOnHistory(own, replica_.GetChanges(), batch.progress.last);
@@ -370,9 +391,14 @@ Status Repairer::Install(const InstallBatch& batch, Mode mode, BlockRange& block
   if (is_usable && position.generation != own.last.generation) {
     MarkCovered("repair.batch_of_earlier_generation");
   }
-  if (own.HoldsOnlyRun()) {
+  const bool is_overlay = mode == Mode::kMerge || mode == Mode::kSalvage;
+  const bool keeps_run_records = own.IsMergeSource() && !is_overlay &&
+                                 urgency_ != RepairUrgency::kBlocking &&
+                                 context_.node.feature_level >= kFeatureLevelV05;
+  if (own.HoldsOnlyRun() || own.IsMergeSource() != keeps_run_records) {
     UpdateProgress([&](ReplicaProgress& progress) {
       progress.gap->holds_only_run = false;
+      progress.gap->keeps_run_records = keeps_run_records;
       // Version 0.3.0 would read it as holds_only_run.
       if (context_.node.feature_level < kFeatureLevelV04) progress.gap->started_empty = false;
     });
@@ -385,12 +411,12 @@ Status Repairer::Install(const InstallBatch& batch, Mode mode, BlockRange& block
   std::vector<BlockRecord> kept_records;
   std::string kept_data;
   const LayerSet& live_layers = store_.GetBlocks().GetLayers(replica_.GetId());
-  std::vector<Replacement> replacements = batch.replacements;
+  std::vector<Replacement> replacements =
+      keeps_run_records ? ExcludeOwnRecords(batch.replacements) : batch.replacements;
   // An install erases hidden records, so a tombstone in a dead layer below may not remain.
   for (Replacement& replacement : replacements) {
     replacement.layers.begin = GetLayerGroup(live_layers, replacement.layers.begin).begin;
   }
-  const bool is_overlay = mode == Mode::kMerge || mode == Mode::kSalvage;
   std::vector<Change> newer_writes;
   if (mode != Mode::kSalvage) newer_writes = ListWritesAfter(replica_.GetChanges(), position);
   // Compaction may have moved their records down.
@@ -401,7 +427,9 @@ Status Repairer::Install(const InstallBatch& batch, Mode mode, BlockRange& block
     Replacement part = parts[index];
     part.blocks = {std::max(part.blocks.begin, blocks.begin),
                    std::min(part.blocks.end, blocks.end)};
-    if (part.blocks.begin >= part.blocks.end || part.layers.begin == part.layers.end) {
+    // A part without layers is still logged, for a peer that lacks the write which replaced it.
+    if (part.blocks.begin >= part.blocks.end ||
+        (part.layers.begin == part.layers.end && !logs_change)) {
       ++index;
       continue;
     }
@@ -531,7 +559,7 @@ Task<Status> Repairer::BeginSalvage(Version last, std::vector<Replacement> trimm
   }
   UpdateProgress([](ReplicaProgress& progress) {
     progress.gap->started_empty = progress.gap->holds_only_run = false;
-    progress.gap->has_linear_history = false;
+    progress.gap->has_linear_history = progress.gap->keeps_run_records = false;
   });
   InstallBatch batch;
   batch.replacements = std::move(trimmed_parts);

@@ -88,6 +88,8 @@ class Repairer {
                                            uint64_t next_block);
   // Installs the part of `batch` in `blocks`, and advances blocks.begin.
   Status Install(const InstallBatch& batch, Mode mode, BlockRange& blocks);
+  // Returns the parts of `replacements` that lie below all records of this replica.
+  std::vector<Replacement> ExcludeOwnRecords(std::span<const Replacement> replacements) const;
   // Adds to `records` the tombstones that hide this replica's data below `part`.
   void AddTombstones(const Replacement& part, std::vector<BlockRecord>& records) const;
   Task<Status> ReplayWrite(pb::Tail::Write write, WriteStamp stamp, Version target);

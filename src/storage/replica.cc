@@ -167,6 +167,7 @@ void Replica::SkipTo(Version version) {
       has_linear_history && store_.GetContext().node.feature_level >= kFeatureLevelV05;
   progress.gap->started_empty = progress.gap->holds_only_run =
       !HasRecords(store_.GetBlocks(), id_, {0, kSegmentBlockLimit}, Tombstones::kAll, 1);
+  progress.gap->keeps_run_records = false;
   progress.last = progress.run_start = version;
   progress.join_epoch = 0;
   store_.GetBlocks().SetProgress(id_, progress);

@@ -37,6 +37,16 @@ class JointCopyTest : public MirrorScenario {
     simulation_.RunFor(200ms);
   }
 
+  void StartSlowMove() {
+    for (const StorageNode& target : cluster_.GetStorageNodes()) {
+      network_.SetLinkLatency(left_->GetName(), target.GetName(), 50ms);
+      network_.SetLinkLatency(right_->GetName(), target.GetName(), 50ms);
+    }
+    ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + left_->GetName() + "'"));
+    ASSERT_OK(cluster_.WaitForMark("repair.fetch"));
+    simulation_.RunFor(1s);
+  }
+
   void ExpectServiceWithoutSurvivor(size_t gateway_index = 0) {
     ASSERT_OK(ReadDisk(gateway_index));
     ASSERT_OK(WaitForState(*right_, "current"));
@@ -96,19 +106,27 @@ TEST_F(JointCopyTest, SyncingReplicaMergesAfterRestartsChangesOfOwnerAndOverflow
   ExpectServiceWithoutSurvivor();
 }
 
-TEST_F(JointCopyTest, KnownBugTargetOfAMoveIsNoSourceOfAMerge) {
-  for (const StorageNode& target : cluster_.GetStorageNodes()) {
-    network_.SetLinkLatency(left_->GetName(), target.GetName(), 50ms);
-    network_.SetLinkLatency(right_->GetName(), target.GetName(), 50ms);
-  }
-  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + left_->GetName() + "'"));
-  ASSERT_OK(cluster_.WaitForMark("repair.fetch"));
-  simulation_.RunFor(1s);
+TEST_F(JointCopyTest, TargetOfAMoveIsTheSourceOfAMerge) {
+  ASSERT_NO_FATAL_FAILURE(StartSlowMove());
   ASSERT_OK(TakeOffline(*right_));
   WriteBlocks(2);
   left_->Kill();
   right_->Start();
-  ExpectKnownWait();
+  ExpectServiceWithoutSurvivor();
+  EXPECT_TRUE(HasReached("repair.merge_deferred"));
+}
+
+TEST_F(JointCopyTest, TargetOfAMoveKeepsTheTrimsOfItsRun) {
+  ASSERT_NO_FATAL_FAILURE(StartSlowMove());
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, 30 * kBlockSize, 4 * kBlockSize}));
+  WriteBlocks(20);
+  simulation_.RunFor(8s);
+  ASSERT_NE(FindReplica("syncing"), nullptr);
+  left_->Kill();
+  network_.SetLinkLatency(right_->GetName(), FindReplica("syncing")->GetName(), 1ms);
+  right_->Start();
+  ExpectServiceWithoutSurvivor();
 }
 
 TEST_F(JointCopyTest, KnownBugAbandonedWriteOfTheAbsentReplicaPreventsTheMerge) {

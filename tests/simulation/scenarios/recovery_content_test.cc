@@ -216,6 +216,9 @@ TEST_P(RecoveryContentTest, RestoresADamagedBlockFromASalvagedReplica) {
   ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
   ASSERT_OK(TakeOffline(*right_));
   ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  // The second spare does not cover the absent replica.
+  WriteBlocks({0, 1});
+  ASSERT_OK(TakeOffline(*FindReplica("spare")));
   WriteBlocks({0, 2});
   StorageNode& spare = *FindReplica("spare");
   KillSurvivorDuringCopy("repair.fetch", spare, 200ms);
@@ -224,8 +227,8 @@ TEST_P(RecoveryContentTest, RestoresADamagedBlockFromASalvagedReplica) {
   DetachDisk();
   Content expected(2, std::vector<RequestId>(kBlocks.GetCount()));
   std::ranges::fill(std::span(expected[1]).subspan(50), 1);
-  expected[1][0] = 3;
-  expected[1][1] = 4;
+  expected[1][0] = 4;
+  expected[1][1] = 5;
   RecoverAndExpect(expected);
 }
 

@@ -187,7 +187,7 @@ StatusOr<bool> ModelledDisk::CompareReplica(const StorageNode& node, const Block
   const bool is_complete = store.GetProgress(segment_).IsComplete();
   for (const auto& [layer, content] : layers_) {
     const ReplicaProgress& progress = store.GetProgress(segment_);
-    const bool claims_writes = is_complete ? progress.IsComplete() : progress.HoldsOnlyRun();
+    const bool claims_writes = is_complete ? progress.IsComplete() : progress.IsMergeSource();
     if (!claims_writes || progress.last < progress_->versions.back()) return false;
     std::vector<RequestId> expected(content.size());
     std::ranges::transform(content, expected.begin(), [](const Block& block) {

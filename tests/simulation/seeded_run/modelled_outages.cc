@@ -18,6 +18,7 @@ class OutageRunner {
     PETAL_RETURN_IF_ERROR(disk_.Create());
     for (int outage = 0; outage < outage_count; ++outage) {
       PETAL_RETURN_IF_ERROR(ChangeDisk(30));
+      if (random_.DrawChance(0.15)) PETAL_RETURN_IF_ERROR(MergeDuringMove());
       PETAL_RETURN_IF_ERROR(random_.DrawChance(0.25) ? MergeAfterSnapshotDeletion()
                                                      : StartOutage());
       if (random_.DrawChance(0.25)) PETAL_RETURN_IF_ERROR(ReuseSpare());
@@ -75,6 +76,37 @@ class OutageRunner {
     StartServer();
     simulation_.RunFor(1s);
     return disk_.CompareReplicas().status();
+  }
+
+  // The target of a move takes the place of a spare, and copies between the changes.
+  Status MergeDuringMove() {
+    const std::vector<StorageNode*> servers = disk_.ListServers({"current"});
+    if (servers.empty()) return absl::OkStatus();
+    const std::string fields = fmt::format("name: '{}'", servers.front()->GetName());
+    BlockRepair();
+    const bool is_draining = cluster_.CallAdmin("drain_server", fields).ok();
+    if (is_draining) {
+      simulation_.RunFor(2s);
+      CrashServer({"current"});
+      PETAL_RETURN_IF_ERROR(ChangeDisk(6));
+    }
+    simulation_.GetNetwork().Heal();
+    if (!is_draining) return absl::OkStatus();
+    cluster_.WaitForMark("repair.copy_below_run", 3s).IgnoreError();
+    simulation_.RunFor(random_.DrawDuration(0s, random_.DrawOneOf({0ms, 5ms, 30ms})));
+    CrashServer({"current"});
+    StartServer();
+    PETAL_RETURN_IF_ERROR(ChangeDisk(4));
+    PETAL_RETURN_IF_ERROR(cluster_.CallAdmin("drain_server", fields + " cancel: true").status());
+    return EndOutage();
+  }
+
+  void BlockRepair() {
+    for (const StorageNode& server : cluster_.GetStorageNodes()) {
+      for (const StorageNode& peer : cluster_.GetStorageNodes()) {
+        simulation_.GetNetwork().BlockLink(server.GetName(), peer.GetName());
+      }
+    }
   }
 
   Status StartOutage() {
