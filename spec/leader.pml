@@ -274,7 +274,7 @@ inline start_merge(s, source) {
     cancel_sync(s);
     drop_deferred_merge(s);
     if
-    :: PROGRESS(s).last == merge_target
+    :: PROGRESS(s).last >= merge_target
     :: PROGRESS(s).has_gap && PROGRESS(s).last < merge_target && WITHOUT_merge_run_check ->
       PROGRESS(s).last = merge_target
     :: else -> skip_to(s, merge_target)
@@ -296,7 +296,10 @@ inline copy_merged_block() {
   :: !IS_MERGE_SOURCE(merge_source, merge_target) -> end_merge()
   :: else ->
     block = FIRST_BLOCK(merge_blocks);
-    devices[merge_store].data[block] = devices[merge_source].data[block];
+    if
+    :: HAS_WRITE(merge_store, block, ~UP_TO(merge_target))
+    :: else -> devices[merge_store].data[block] = devices[merge_source].data[block]
+    fi;
     PROGRESS(merge_store).holds_only_run = false;
     log_repair(merge_store, block);
     merge_blocks = merge_blocks & ~BIT(block)

@@ -19,6 +19,7 @@
   apply(TRIMS)           /* Advances of a horizon. */ \
   apply(LEASES)          /* With 0, the first owner stops reading at the takeover. */ \
   apply(DEFERRED_MERGES) /* With 1, a segment may serve while it merges. */ \
+  apply(MERGE_CHAINS)    /* With 1, the source of a merge may lack the last writes. */ \
   apply(PLANNED_BYPASS)  /* With 1, a bypass may also be a planned change. */ \
   apply(FINAL_WATERMARK) /* With 1, the first owner may stop and leave its watermark. */ \
   apply(SNAPSHOTS)       /* With 1, any gateway may read a snapshot through any view. */ \
@@ -45,6 +46,7 @@
   apply(WITHOUT_linear_history_check) \
   apply(WITHOUT_merge_copy) \
   apply(WITHOUT_merge_run_check) \
+  apply(WITHOUT_chain_run_check) \
   apply(WITHOUT_read_only_merged) \
   apply(WITHOUT_run_from_watermark) \
   apply(WITHOUT_fixed_replicas_during_merge) \

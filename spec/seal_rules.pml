@@ -104,11 +104,20 @@ inline plan_replays() {
   skip
 }
 
-/* PlanMerges. Its test of run_start is implied by COVERS_GAP in ACCEPTS_MERGE. */
+/* PlanMerges. Its test of run_start is implied by COVERS_GAP in ACCEPTS_MERGE. The first merge of
+ * a chain is planned whether or not another source continues it. */
+#define STARTS_CHAIN(s, source) \
+  (MERGE_CHAINS && !IS_MERGING(epoch, s) && \
+   IS_KEPT(ACTIVE, REPORTED(source).last) && \
+   (REPORTED(s).last <= REPORTED(source).last || IS_KEPT(ACTIVE, REPORTED(s).last)) && \
+   (REPORTED(s).has_gap \
+    -> REPORTED(source).last >= REPORTED(s).run_start || WITHOUT_chain_run_check \
+    : REPORTED(source).last > REPORTED(s).last))
 #define IS_MERGE_PLANNED(s, source) \
   (required_version != 0 && !HAS_AUTHORITY && reports[s].is_present && \
    REPORTED(source).holds_only_run && REPORTED(s).uncopied_blocks == 0 && \
-   REPORTED(source).last >= MAX(required_version, REPORTED(s).last) && \
+   (REPORTED(source).last >= MAX(required_version, REPORTED(s).last) || \
+    STARTS_CHAIN(s, source)) && \
    !(IS_MERGING(epoch, s) && REPORTED(s).last >= REPORTED(source).acknowledged && \
      REPORTED(s).last < REPORTED(source).last))
 

@@ -71,6 +71,48 @@ bool CoversGap(const ReplicaProgress& source, const ReplicaProgress& progress) {
   return HasAllOlderData(progress) && source.IsMergeSource() && base >= source.run_start;
 }
 
+// A merge that skips writes clears the join_epoch. After a restart, a new spare would then take its
+// data for that of a dropped replica, and delete it.
+bool WouldDetachNewSpare(const SegmentConfig& config, const ReplicaReport& report, Version target) {
+  const ReplicaEntry& entry = *config.FindReplica(report.store);
+  return entry.is_new_spare && IsInEveryWriteSet(entry, report) && report.progress.last < target;
+}
+
+// Returns the source of the merge that advances `progress` of `store` furthest; null if none does.
+const ReplicaReport* FindNextSource(const SegmentConfig& config, const SealEvidence& evidence,
+                                    StoreId store, const ReplicaProgress& progress) {
+  const ReplicaReport* best = nullptr;
+  for (const ReplicaReport& report : evidence.reports) {
+    const Version last = report.progress.last;
+    if (report.store != store && CoversGap(report.progress, progress) && config.IsOnHistory(last) &&
+        (progress.gap ? last >= progress.run_start : last > progress.last) &&
+        (best == nullptr || last > best->progress.last)) {
+      best = &report;
+    }
+  }
+  return best;
+}
+
+// Returns the first merge of each replica that the runs of former members and its own together
+// bring to `version`. Each merge leaves it complete, and the next seal plans the next one.
+std::vector<CatchUpStep> PlanMergeChains(const SegmentConfig& config, const SealEvidence& evidence,
+                                         Version version) {
+  std::vector<CatchUpStep> steps;
+  for (const ReplicaReport& report : evidence.reports) {
+    const ReplicaReport* first = FindNextSource(config, evidence, report.store, report.progress);
+    if (first == nullptr || config.FindReplica(report.store)->IsMerging()) continue;
+    Version last = report.progress.last;
+    for (const ReplicaReport* source = first; source != nullptr;
+         source = FindNextSource(config, evidence, report.store, {.last = last})) {
+      last = std::max(last, source->progress.last);
+    }
+    if (last < version || WouldDetachNewSpare(config, report, last)) continue;
+    MarkCovered("metadata.merge_chain");
+    steps.push_back({report.store, first->store, first->progress.last, CatchUpStep::Kind::kMerge});
+  }
+  return steps;
+}
+
 const ReplicaReport* FindAuthority(const SealEvidence& evidence, Version version) {
   const ReplicaReport* authority = nullptr;
   for (const ReplicaReport& report : evidence.reports) {
@@ -210,6 +252,7 @@ std::vector<CatchUpStep> PlanMerges(const SegmentFacts& facts, const SealEvidenc
       const bool would_end_run =
           is_merging && progress.last >= source.acknowledged && progress.last < source.last;
       if (CoversGap(source, progress) && !would_end_run &&
+          !WouldDetachNewSpare(facts.segment.config, report, source.last) &&
           source.last >= std::max(requirement.version, progress.last)) {
         steps.push_back({report.store, other.store, source.last, CatchUpStep::Kind::kMerge});
       } else if (is_merging && progress.last >= requirement.version &&
@@ -218,6 +261,7 @@ std::vector<CatchUpStep> PlanMerges(const SegmentFacts& facts, const SealEvidenc
       }
     }
   }
+  if (steps.empty()) return PlanMergeChains(facts.segment.config, evidence, requirement.version);
   // A sync may have to copy everything, and an interrupted merge into its source makes it
   // longer. So a merging replica tries its spare first, and the others come last.
   std::ranges::stable_sort(steps, {}, [&](const CatchUpStep& step) {

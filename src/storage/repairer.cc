@@ -484,9 +484,6 @@ Status Repairer::Install(const InstallBatch& batch, Mode mode, BlockRange& block
 Task<Status> Repairer::Merge(RepairSource source, Version target) {
   PETAL_CO_ASSIGN_OR_RETURN(std::vector<BlockRange> ranges,
                             co_await PrepareMerge(std::move(source), target, target));
-  if (replica_.GetProgress().last != target) {
-    co_return absl::FailedPreconditionError("the source is behind this replica");
-  }
   PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(ranges), Mode::kMerge));
   UpdateProgress([](ReplicaProgress& merged) { merged.gap.reset(); });
   co_return absl::OkStatus();
@@ -500,6 +497,9 @@ Task<StatusOr<std::vector<BlockRange>>> Repairer::PrepareMerge(RepairSource sour
   const bool keeps_run = progress.last >= version;
   if (keeps_run && (progress.IsComplete() || progress.run_start > version)) {
     co_return absl::FailedPreconditionError("this replica has no gap that ends at the watermark");
+  }
+  if (progress.last > target && !replica_.GetView().config.IsOnHistory(progress.last)) {
+    co_return absl::FailedPreconditionError("this replica's last write may have been abandoned");
   }
   const Gap gap = progress.gap.value_or(Gap{progress.last, progress.acknowledged});
   PETAL_CO_ASSIGN_OR_RETURN(

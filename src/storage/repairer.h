@@ -26,8 +26,9 @@ class Repairer {
   // Applies the last writes of a sealed source to this sealed replica, up to `target`.
   Task<Status> ReplayTail(RepairSource source, Version target);
 
-  // Makes this sealed replica complete at `target`, from a sealed source that holds only the writes
-  // since this one left. It skips what the replica has received or copied since it returned.
+  // Makes this sealed replica complete at `target` or at its own later position, from a sealed
+  // source whose run has the writes since this one left. It skips what the replica has received or
+  // copied since it returned.
   Task<Status> Merge(RepairSource source, Version target);
 
   // The first part of Merge: checks the source, and returns the blocks to copy from it. The replica

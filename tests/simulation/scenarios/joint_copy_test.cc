@@ -9,9 +9,9 @@ namespace {
 
 class JointCopyTest : public MirrorScenario {
  protected:
-  JointCopyTest()
-      : MirrorScenario(
-            {.storage_count = 3, .storage = {.max_change_count = 16, .repair_batch_records = 1}}) {}
+  explicit JointCopyTest(size_t storage_count = 3)
+      : MirrorScenario({.storage_count = storage_count,
+                        .storage = {.max_change_count = 16, .repair_batch_records = 1}}) {}
 
   void WriteBlocks(uint64_t block_count, size_t gateway_index = 0) {
     for (uint64_t block = 1; block <= block_count; ++block) {
@@ -155,6 +155,60 @@ TEST_F(JointCopyTest, RestartedSpareCoversATrimmedGeneration) {
   spare.Start();
   right_->Start();
   ExpectServiceWithoutSurvivor();
+}
+
+class ReplacedSpareTest : public JointCopyTest {
+ protected:
+  ReplacedSpareTest() : JointCopyTest(/*storage_count=*/4) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(JointCopyTest::SetUp());
+    ASSERT_OK(TakeOffline(*right_));
+    ASSERT_OK(WriteDisk());
+    first_spare_ = FindReplica("spare");
+    ASSERT_NE(first_spare_, nullptr);
+  }
+
+  StorageNode* first_spare_ = nullptr;
+};
+
+TEST_F(ReplacedSpareTest, ReplicaMergesBothSparesInTurn) {
+  ASSERT_OK(CreateSnapshot("old"));
+  ASSERT_OK(TakeOffline(*first_spare_));
+  WriteBlocks(4);
+  ASSERT_NO_FATAL_FAILURE(ReattachDisk());
+  WriteBlocks(2);
+  left_->Kill();
+  first_spare_->Start();
+  right_->Start();
+  ExpectServiceWithoutSurvivor();
+  ASSERT_OK(ReadDisk(0, "disk@old"));
+}
+
+TEST_F(ReplacedSpareTest, SyncingReplicaMergesAFormerSpareBelowItsRun) {
+  ASSERT_NO_FATAL_FAILURE(StartSlowSync());
+  ASSERT_OK(TakeOffline(*first_spare_));
+  WriteBlocks(4);
+  ASSERT_NO_FATAL_FAILURE(ReattachDisk());
+  WriteBlocks(2);
+  left_->Kill();
+  first_spare_->Start();
+  ExpectServiceWithoutSurvivor();
+}
+
+TEST_F(ReplacedSpareTest, AbandonedWriteOfAFormerSpareIsNotMerged) {
+  ASSERT_OK(WriteToOneReplica(*first_spare_, *left_));
+  CrashOwner();
+  ASSERT_OK(TakeOffline(*first_spare_));
+  ASSERT_OK(ForceTakeover());
+  WriteBlocks(2, /*gateway_index=*/1);
+  ASSERT_OK(ReadDisk(1));
+  left_->Kill();
+  first_spare_->Start();
+  right_->Start();
+  simulation_.RunFor(10s);
+  left_->Start();
+  ASSERT_OK(ReadEachCopy(1));
 }
 
 class SharedDiskRepairTest : public MirrorScenario {

@@ -23,6 +23,7 @@ class OutageRunner {
                                                      : StartOutage());
       if (random_.DrawChance(0.25)) PETAL_RETURN_IF_ERROR(ReuseSpare());
       if (random_.DrawChance(0.25)) PETAL_RETURN_IF_ERROR(RejoinWithoutRepair());
+      if (random_.DrawChance(0.2)) PETAL_RETURN_IF_ERROR(ReplaceSpare());
       simulation_.GetNetwork().Heal();
       // Without the survivor, the returning server must merge.
       if (random_.DrawChance(0.5)) CrashServer({"current"});
@@ -130,6 +131,18 @@ class OutageRunner {
     PETAL_RETURN_IF_ERROR(ChangeDisk(3));
     simulation_.GetNetwork().Heal();
     return ChangeDisk(8);
+  }
+
+  // The spare misses some changes, and returns.
+  Status ReplaceSpare() {
+    const size_t stopped_count = stopped_servers_.size();
+    CrashServer({"spare"});
+    PETAL_RETURN_IF_ERROR(random_.DrawChance(0.3) ? ChangeOwner() : ChangeDisk(6));
+    if (stopped_servers_.size() > stopped_count) {
+      stopped_servers_.back()->Start();
+      stopped_servers_.pop_back();
+    }
+    return ChangeDisk(2);
   }
 
   // The server joins the write set, but copies nothing until the network heals.
