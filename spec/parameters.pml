@@ -22,6 +22,7 @@
   apply(MERGE_CHAINS)    /* With 1, the source of a merge may lack the last writes. */ \
   apply(PLANNED_BYPASS)  /* With 1, a bypass may also be a planned change. */ \
   apply(FINAL_WATERMARK) /* With 1, the first owner may stop and leave its watermark. */ \
+  apply(SEALED_VERSIONS) /* With 1, a sealed change records its version for new members. */ \
   apply(SNAPSHOTS)       /* With 1, any gateway may read a snapshot through any view. */ \
   apply(MIGRATION)       /* With 1, the segment's homes are stores 0 and 2 instead of 0 and 1. */ \
   apply(REACHABLE)       /* Digit k from the left, from 0, is the mask of the stores that the */ \
@@ -56,6 +57,8 @@
   apply(WITHOUT_lease_wait) \
   apply(WITHOUT_sync_from_gap_base) \
   apply(WITHOUT_seal_of_replacement) \
+  apply(WITHOUT_sealed_version) \
+  apply(WITHOUT_seal_of_uncontacted_member) \
   apply(WITHOUT_commit_before_bypass) \
   apply(WITHOUT_compare_and_swap) \
   apply(WITHOUT_bypass_before_promotion) \

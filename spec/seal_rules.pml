@@ -43,6 +43,21 @@ inline find_joint_requirement() {
   skip
 }
 
+/* FindSealedRequirement. */
+inline find_sealed_requirement() {
+  FOR_STORES(store) {
+    if
+    :: required_version == 0 && ENTRY(epoch, store).sealed_version != 0 &&
+       (IS_TRUSTED(store) || WITHOUT_seal_of_uncontacted_member) &&
+       MAX(ENTRY(epoch, store).sealed_version, REPORTED(store).last) >= highest_reported ->
+      required_version = MAX(ENTRY(epoch, store).sealed_version, REPORTED(store).last);
+      reports[store].is_witness = true
+    :: else
+    fi
+  };
+  skip
+}
+
 /* It runs in the event that seals the replicas, so `highest_watermark` is the reported one. */
 inline find_requirement() {
   highest_reported = START_VERSION(epoch);
@@ -71,7 +86,8 @@ inline find_requirement() {
     :: else
     fi
   };
-  find_joint_requirement()
+  find_joint_requirement();
+  find_sealed_requirement()
 }
 
 inline cancel_replay(s) {
@@ -203,7 +219,18 @@ inline build_sealed_config() {
   :: else
   fi;
   configs[NEXT].generation = disk_generation;
-  adjust_replicas(reachable_stores)
+  adjust_replicas(reachable_stores);
+  FOR_STORES(store) {
+    if
+    :: SEALED_VERSIONS && NEXT_ENTRY(store).join_epoch == epoch + 1 ->
+      NEXT_ENTRY(store).sealed_version =
+          MAX((WITHOUT_sealed_version -> 0 : agreed_version), START_VERSION(NEXT))
+    :: NEXT_ENTRY(store).join_epoch == ENTRY(epoch, store).join_epoch && !IS_CURRENT(NEXT, store) ->
+      NEXT_ENTRY(store).sealed_version = ENTRY(epoch, store).sealed_version
+    :: else
+    fi
+  };
+  skip
 }
 
 /* The store has reported that it is synced, under the membership of the active config. */

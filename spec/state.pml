@@ -22,7 +22,8 @@
 typedef Entry {
   unsigned state : 3;
   unsigned incarnation : 2;
-  unsigned join_epoch : 3
+  unsigned join_epoch : 3;
+  unsigned sealed_version : 4
 };
 
 typedef Config {
@@ -189,7 +190,8 @@ inline copy_device(target, origin) {
 
 /* A macro, because Spin cannot pass a structure field with a nested index to an inline. */
 #define set_entry(entry, new_state, new_incarnation, new_join_epoch) \
-  entry.state = new_state; entry.incarnation = new_incarnation; entry.join_epoch = new_join_epoch
+  entry.state = new_state; entry.incarnation = new_incarnation; entry.join_epoch = new_join_epoch; \
+  entry.sealed_version = 0
 
 inline copy_config(to_view, from_view) {
   configs[to_view].generation = configs[from_view].generation;
@@ -197,7 +199,8 @@ inline copy_config(to_view, from_view) {
   configs[to_view].snapshot_value = configs[from_view].snapshot_value;
   FOR_STORES(entry_index) {
     set_entry(ENTRY(to_view, entry_index), ENTRY(from_view, entry_index).state,
-              ENTRY(from_view, entry_index).incarnation, ENTRY(from_view, entry_index).join_epoch)
+              ENTRY(from_view, entry_index).incarnation, ENTRY(from_view, entry_index).join_epoch);
+    ENTRY(to_view, entry_index).sealed_version = ENTRY(from_view, entry_index).sealed_version
   };
   skip
 }

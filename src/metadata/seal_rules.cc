@@ -57,6 +57,23 @@ std::optional<Requirement> FindJointRequirement(const SegmentFacts& facts,
   return std::nullopt;
 }
 
+// A member that joined in a sealed change has every write above its sealed_version that can have
+// been acknowledged, so it is a witness before the owner has contacted it.
+std::optional<Requirement> FindSealedRequirement(const SegmentFacts& facts,
+                                                 const SealEvidence& evidence, Version watermark) {
+  for (const ReplicaReport& report : evidence.reports) {
+    const ReplicaEntry& entry = *facts.segment.config.FindReplica(report.store);
+    const Version version = std::max(entry.sealed_version, report.progress.last);
+    const bool has_forgotten_history = report.progress.gap && report.progress.last == Version();
+    if (entry.sealed_version != Version() && version >= watermark && !has_forgotten_history &&
+        IsTrusted(facts, evidence, entry)) {
+      MarkCovered("metadata.sealed_version_witness");
+      return Requirement{.version = version, .lease_end = report.lease_end};
+    }
+  }
+  return std::nullopt;
+}
+
 bool MeetsRequirement(const ReplicaReport& report, Version version) {
   return report.progress.IsComplete() && report.progress.last >= version;
 }
@@ -184,7 +201,10 @@ std::optional<Requirement> FindRequirement(const SegmentFacts& facts,
   }
   if (!best && facts.segment.is_watermark_final)
     return Requirement{highest_watermark, false, Time()};
-  if (!best) return FindJointRequirement(facts, evidence, highest_watermark);
+  if (!best) {
+    best = FindJointRequirement(facts, evidence, highest_watermark);
+    return best ? best : FindSealedRequirement(facts, evidence, highest_watermark);
+  }
   best->lease_end = lease_end;
   return best;
 }
@@ -352,6 +372,11 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
   }
   if (facts.ChangesGeneration()) EnterGeneration(facts, version, config);
   AdjustReplicas(facts, config);
+  for (ReplicaEntry& entry : config.replicas) {
+    if (entry.join_epoch == kNewJoinEpoch && facts.feature_level >= kFeatureLevelV05) {
+      entry.sealed_version = std::max(version, config.GetStartVersion());
+    }
+  }
   return config;
 }
 

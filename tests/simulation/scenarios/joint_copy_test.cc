@@ -233,6 +233,53 @@ TEST_F(SharedDiskRepairTest, RepairEndsWhileTwoGatewaysWrite) {
   ASSERT_OK(ReadEachCopy());
 }
 
+class UncontactedSpareTest : public JointCopyTest {
+ protected:
+  // The survivor's restart makes the bypass a sealed change.
+  void FailSurvivorAndOwnerAfterASealedBypass() {
+    GetGateway(0).Pause();
+    right_->Kill();
+    left_->Kill();
+    left_->Start();
+    ASSERT_OK(WaitForState(*right_, "offline"));
+    simulation_.RunFor(1s);
+    ASSERT_EQ(CountReplicas("spare"), 1);
+    CrashOwner();
+    left_->Kill();
+  }
+
+  void StartBypassedServerAndGateway() {
+    right_->Start();
+    GetGateway(0).Start();
+    simulation_.RunFor(10s);
+  }
+};
+
+TEST_F(UncontactedSpareTest, BypassedReplicaServes) {
+  ASSERT_NO_FATAL_FAILURE(FailSurvivorAndOwnerAfterASealedBypass());
+  StartBypassedServerAndGateway();
+  ExpectServiceWithoutSurvivor();
+}
+
+TEST_F(UncontactedSpareTest, BypassedReplicaWaitsAfterAnUndetectedRollback) {
+  const StorageNode::Image image = right_->SaveImage();
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_NO_FATAL_FAILURE(FailSurvivorAndOwnerAfterASealedBypass());
+  right_->RestoreImage(image);
+  StartBypassedServerAndGateway();
+  EXPECT_TRUE(absl::IsDeadlineExceeded(ReadDisk()));
+  left_->Start();
+  ASSERT_OK(ReadDisk());
+}
+
+// Every reachable node is in the same state as in the previous test.
+TEST_F(UncontactedSpareTest, KnownBugUnacknowledgedWriteOfTheSurvivorIsAwaited) {
+  ASSERT_OK(WriteToOneReplica(*left_, *right_));
+  ASSERT_NO_FATAL_FAILURE(FailSurvivorAndOwnerAfterASealedBypass());
+  StartBypassedServerAndGateway();
+  ExpectKnownWait();
+}
+
 class OrderlyShutdownTest : public Scenario {
  protected:
   // Only some placements of a segment and its spares wait.

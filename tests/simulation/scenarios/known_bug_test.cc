@@ -54,25 +54,6 @@ TEST_F(SealBugTest, KnownBugSealedSegmentWaitsForTheMetadataMajority) {
   ASSERT_OK(ReadDisk());
 }
 
-TEST_F(MirrorBugTest, KnownBugSegmentWaitsIfTheOwnerNeverContactedTheSpare) {
-  GetGateway(0).Pause();
-  // The survivor's restart makes the bypass a sealed change.
-  right_->Kill();
-  left_->Kill();
-  left_->Start();
-  ASSERT_OK(WaitForState(*right_, "offline"));
-  simulation_.RunFor(1s);
-  ASSERT_EQ(CountReplicas("spare"), 1);
-  CrashOwner();
-  left_->Kill();
-  right_->Start();
-  GetGateway(0).Start();
-  simulation_.RunFor(10s);
-  ExpectKnownTimeout(ReadDisk());
-  left_->Start();
-  ASSERT_OK(ReadDisk());
-}
-
 using OverlapBugTest = Scenario;
 
 TEST_F(OverlapBugTest, KnownBugReachableBlockWaitsBehindARequestForAnUnavailableSegment) {

@@ -91,12 +91,10 @@ class ManyUnreachableServersTest : public UnreachableServerTest {
 };
 
 // The gateway reports each spare only once it has joined, so the second joins under a seal.
-TEST_F(ManyUnreachableServersTest, KnownBugSuccessiveUnreachableSparesLeaveNoWitness) {
+TEST_F(ManyUnreachableServersTest, LastOfSuccessiveUnreachableSparesIsAWitness) {
   IsolateGatewayWithServer(cluster_, network_, *left_);
   ASSERT_FALSE(RunRequest(kWriteFirstBlock, 20s).ok());
   cluster_.SplitNetwork({&GetGateway(0), left_});
-  EXPECT_FALSE(ForceTakeover().ok()) << "the bug is fixed; expect the takeover to succeed";
-  network_.Heal();
   ASSERT_OK(ForceTakeover());
   ASSERT_OK(ReadDisk(1));
 }

@@ -34,6 +34,7 @@ Status RunSlowSnapshotCut(Run& run);
 Status RunInterruptedSync(Run& run);
 Status RunInterruptedMerge(Run& run);
 Status RunInterruptedDeferredMerge(Run& run);
+Status RunSuccessiveStops(Run& run);
 // At most once in a run.
 Status RunLayeredRepairs(Run& run);
 Status RunUnwitnessedRollback(Run& run);

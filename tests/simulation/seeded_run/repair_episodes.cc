@@ -87,6 +87,33 @@ Status RunInterruptedMerge(Run& run) { return InterruptMerge(run, /*is_deferred=
 
 Status RunInterruptedDeferredMerge(Run& run) { return InterruptMerge(run, /*is_deferred=*/true); }
 
+// The gateways fail, and then the servers one after the other. All but one of them start again.
+Status RunSuccessiveStops(Run& run) {
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  if (run.random.DrawChance(0.5)) run.StartPartialWrites(run.faults.DrawStorageNode());
+  std::vector<StorageNode*> nodes = run.faults.ListStorageNodes();
+  // Until then, the gateways write to the spares.
+  const size_t count_at_gateway_crash = nodes.size() - run.random.DrawBelow(2);
+  StorageNode* last_node = nullptr;
+  for (; !nodes.empty(); std::erase(nodes, last_node)) {
+    if (nodes.size() > count_at_gateway_crash) run.io_workload.StartBursts();
+    if (nodes.size() == count_at_gateway_crash) {
+      for (GatewayNode& gateway : run.cluster.GetGatewayNodes()) run.faults.Crash(gateway);
+    }
+    last_node = run.random.DrawElement(nodes);
+    run.faults.Crash(*last_node);
+    run.simulation.RunFor(run.random.DrawDuration(0s, 500ms));
+  }
+  run.simulation.GetNetwork().Heal();
+  for (SimulatedNode* node : run.faults.ListNodes()) {
+    if (node != last_node) node->Start();
+  }
+  run.simulation.RunFor(6s);
+  run.io_workload.StartBursts();
+  run.RunForRandomDuration();
+  return run.CompareCopies();
+}
+
 Status RunLayeredRepairs(Run& run) {
   PETAL_RETURN_IF_ERROR(run.Stabilize());
   return RunModelledOutages(run.simulation, run.cluster, /*outage_count=*/3);

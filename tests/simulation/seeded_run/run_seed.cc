@@ -74,6 +74,7 @@ constexpr auto kEpisodes = std::to_array<Episode>({
     {"interrupted sync", RunInterruptedSync},
     {"interrupted merge", RunInterruptedMerge},
     {"interrupted deferred merge", RunInterruptedDeferredMerge},
+    {"successive stops", RunSuccessiveStops},
     {"unwitnessed rollback", RunUnwitnessedRollback},
     {"disk recovery", RunDiskRecovery},
     {"metadata disaster", RunMetadataDisaster},

@@ -38,6 +38,26 @@ TEST_F(SealRulesTest, SurvivorContinuesWithACoveringSpare) {
   EXPECT_TRUE(BuildConfig().value_or(SegmentConfig()).is_covered);
 }
 
+TEST_F(SealRulesTest, NewMemberGetsTheSealedVersion) {
+  stores_[2].liveness = Liveness::kDown;
+  AddReport(1, 5);
+  EXPECT_EQ(BuildConfig().value_or(config_).replicas.back().sealed_version, (Version{1, 5}));
+}
+
+TEST_F(SealRulesTest, UncontactedSpareRequiresItsSealedVersionUnlessItWasRolledBack) {
+  BypassSecondStore();
+  config_.replicas[2].sealed_version = {1, 5};
+  stores_[1].liveness = Liveness::kDown;
+  stores_[2].liveness = Liveness::kUp;
+  AddReport(3, 0).progress = {};
+  ReplicaReport& bypassed = AddReport(2, 4);
+  EXPECT_EQ(BuildConfig(), std::nullopt);
+  bypassed.progress.last = {1, 5};
+  EXPECT_EQ(FormatReplicas(BuildConfig()), "1:offline 2:current 3:spare");
+  stores_[3].trusted_since = 2;
+  EXPECT_EQ(BuildConfig(), std::nullopt);
+}
+
 TEST_F(SealRulesTest, OfflineReplicaServesOnlyAtTheSealedOwnersWatermark) {
   BypassSecondStore();
   stores_[1].liveness = Liveness::kDown;
