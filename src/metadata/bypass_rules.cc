@@ -24,12 +24,21 @@ void MarkReplacedReplicas(const SegmentConfig& old_config, SegmentConfig& config
   }
 }
 
+// Returns whether a witness remains if the survivor fails before the owner contacts a new member.
+bool HasSecondWitness(const SegmentConfig& config) {
+  const auto is_witness = [](const ReplicaEntry& entry) {
+    return entry.IsInWriteSet() != (entry.join_epoch == kNewJoinEpoch);
+  };
+  return std::ranges::count_if(config.replicas, is_witness) >= 2;
+}
+
 // Bypasses the members whose usability is `leaving_usability` or worse, except for the current
 // replicas in `survivor_usability`.
 std::optional<SegmentConfig> BypassMembers(const SegmentFacts& facts, Usability leaving_usability,
                                            Usability survivor_usability) {
   const SegmentConfig& old_config = facts.segment.config;
   SegmentConfig config = old_config;
+  bool needs_witness = facts.is_owner_absent;
   for (ReplicaEntry& entry : config.replicas) {
     if (!entry.IsInWriteSet()) continue;
     const StoreFacts store = facts.get_store(entry.store);
@@ -44,6 +53,7 @@ std::optional<SegmentConfig> BypassMembers(const SegmentFacts& facts, Usability 
       if (usability == Usability::kStraggler && store.incarnation == entry.incarnation) continue;
       return std::nullopt;
     }
+    needs_witness = needs_witness || usability != Usability::kStraggler;
     entry = MakeOfflineEntry(entry);
   }
   if (config == old_config) return std::nullopt;
@@ -52,6 +62,10 @@ std::optional<SegmentConfig> BypassMembers(const SegmentFacts& facts, Usability 
   if (config.has_owner && !HasTwoCopiesOfNewWrites(facts, config)) return std::nullopt;
   // An older gateway grants itself the lease of a new member, which no other replica bounds.
   if (facts.feature_level >= kFeatureLevelV04) MarkReplacedReplicas(old_config, config);
+  if (config.has_owner && needs_witness && facts.feature_level >= kFeatureLevelV05 &&
+      !HasSecondWitness(config)) {
+    return std::nullopt;
+  }
   return config;
 }
 
@@ -69,6 +83,23 @@ std::optional<SegmentConfig> PlanBypass(const SegmentFacts& facts) {
     if (auto bypass = BypassMembers(facts, Usability::kStraggler, survivor)) return bypass;
   }
   return BypassMembers(facts, Usability::kAvoided, survivor);
+}
+
+bool ShouldWaitForOwner(const SegmentFacts& facts) {
+  if (!facts.is_owner_absent || facts.segment.proposal != 0 ||
+      facts.segment.config.HasMergingReplica()) {
+    return false;
+  }
+  SegmentConfig config = facts.segment.config;
+  for (ReplicaEntry& entry : config.replicas) {
+    if (!entry.IsInWriteSet()) continue;
+    const StoreFacts store = facts.get_store(entry.store);
+    entry.incarnation = store.incarnation;
+    if (store.GetUsability() >= Usability::kAvoided) entry.state = ReplicaState::kOffline;
+  }
+  if (std::ranges::none_of(config.replicas, &ReplicaEntry::IsCurrent)) return false;
+  AdjustReplicas(facts, config);
+  return DropsLastWitness(facts, config);
 }
 
 }  // namespace petal

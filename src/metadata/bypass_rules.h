@@ -12,4 +12,7 @@ namespace petal {
 // Returns nothing if no member is to leave, or if only a sealed change may remove it.
 std::optional<SegmentConfig> PlanBypass(const SegmentFacts& facts);
 
+// Returns whether a sealed change would end without a config, because of DropsLastWitness.
+bool ShouldWaitForOwner(const SegmentFacts& facts);
+
 }  // namespace petal

@@ -165,6 +165,18 @@ const ReplicaReport* FindRecoveryTarget(const SealEvidence& evidence) {
   return best == evidence.reports.end() ? nullptr : &*best;
 }
 
+// Returns `old_config` with the current replicas of `config`; nothing if that changes no entry.
+std::optional<SegmentConfig> ApplyPromotions(const SegmentConfig& old_config,
+                                             const SegmentConfig& config) {
+  SegmentConfig promoted = old_config;
+  for (ReplicaEntry& entry : promoted.replicas) {
+    const ReplicaEntry* new_entry = config.FindReplica(entry.store);
+    if (new_entry != nullptr && new_entry->IsCurrent()) entry = *new_entry;
+  }
+  if (promoted == old_config) return std::nullopt;
+  return promoted;
+}
+
 // Hands `config` to the disk's generation, which starts from the content at `version`.
 void EnterGeneration(const SegmentFacts& facts, Version version, SegmentConfig& config) {
   if (version.sequence != 0) config.base = version;
@@ -372,6 +384,7 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
   }
   if (facts.ChangesGeneration()) EnterGeneration(facts, version, config);
   AdjustReplicas(facts, config);
+  if (DropsLastWitness(facts, config)) return ApplyPromotions(facts.segment.config, config);
   for (ReplicaEntry& entry : config.replicas) {
     if (entry.join_epoch == kNewJoinEpoch && facts.feature_level >= kFeatureLevelV05) {
       entry.sealed_version = std::max(version, config.GetStartVersion());

@@ -202,6 +202,20 @@ bool HasTwoCopiesOfNewWrites(const SegmentFacts& facts, const SegmentConfig& con
   return SpansTwoServers(facts, config, &ReplicaEntry::IsInWriteSet);
 }
 
+bool DropsLastWitness(const SegmentFacts& facts, const SegmentConfig& config) {
+  const SegmentConfig& old_config = facts.segment.config;
+  const auto may_stay = [&](const ReplicaEntry& old_entry) {
+    const ReplicaEntry* entry = config.FindReplica(old_entry.store);
+    if (entry != nullptr && entry->IsInWriteSet()) {
+      return old_entry.IsInWriteSet() && entry->incarnation == old_entry.incarnation;
+    }
+    return !old_entry.IsInWriteSet() || !facts.is_leaving(old_entry.store);
+  };
+  return facts.is_owner_absent && !facts.ChangesGeneration() && !old_config.HasMergingReplica() &&
+         HasTwoCopiesOfNewWrites(facts, old_config) && !HasTwoCopiesOfNewWrites(facts, config) &&
+         std::ranges::all_of(old_config.replicas, may_stay);
+}
+
 bool NeedsSeal(const SegmentFacts& facts) {
   const SegmentConfig& config = facts.segment.config;
   if (facts.segment.proposal != 0 || facts.ChangesGeneration()) return true;
@@ -211,7 +225,11 @@ bool NeedsSeal(const SegmentFacts& facts) {
       });
   return std::any_of(
       config.replicas.begin(), config.replicas.end(), [&](const ReplicaEntry& entry) {
-        if (!entry.IsInWriteSet()) return false;
+        // A rejoin ends a joint witness, which the sealed_version replaces.
+        if (!entry.IsInWriteSet()) {
+          return facts.is_owner_absent && entry.join_epoch != 0 &&
+                 facts.get_store(entry.store).MayJoin();
+        }
         const StoreFacts store = facts.get_store(entry.store);
         const bool is_needed = entry.IsCurrent() && !entry.IsMerging() && !has_preferred_current;
         return store.liveness == Liveness::kDown || store.incarnation != entry.incarnation ||

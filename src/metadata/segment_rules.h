@@ -72,6 +72,8 @@ struct SegmentFacts {
   std::function<bool(const SegmentConfig&, StoreId)> may_hold_last_copy =
       [](const SegmentConfig&, StoreId) { return false; };
   FeatureLevel feature_level = kMaxFeatureLevel;
+  // The owner is not connected to the leader, so it may never contact a new member.
+  bool is_owner_absent = false;
 
   bool IsHome(StoreId store) const { return store == homes[0] || store == homes[1]; }
   bool ChangesGeneration() const { return generation != segment.config.generation; }
@@ -90,6 +92,10 @@ bool IsKeptOffline(const SegmentFacts& facts, const ReplicaEntry& entry);
 ReplicaEntry MakeOfflineEntry(const ReplicaEntry& entry);
 
 bool HasTwoCopiesOfNewWrites(const SegmentFacts& facts, const SegmentConfig& config);
+
+// Returns whether `config` only shrinks the write set to one server, for an owner that is absent.
+// If that server failed too, nothing could show that it took no writes.
+bool DropsLastWitness(const SegmentFacts& facts, const SegmentConfig& config);
 
 // Moves `config` towards the segment's homes, with the steps that a planned change allows.
 void AdjustReplicas(const SegmentFacts& facts, SegmentConfig& config);

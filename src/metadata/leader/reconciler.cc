@@ -221,7 +221,12 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
             return !losses_.IsReplicaGivenUp(id, store) &&
                    context_.damage.MayHoldLastCopy(id, config, store);
           },
-      .feature_level = state.feature_level};
+      .feature_level = state.feature_level,
+      // Before that level, an owner without a path to the leader has no tunnel, and may still
+      // write.
+      .is_owner_absent = state.feature_level >= kFeatureLevelV05 && !disk.owner().empty() &&
+                         !gateways_.IsConnected(disk.owner(), id.disk) &&
+                         !gateways_.MayStillRegister(disk.owner(), id.disk)};
 }
 
 void Reconciler::Tick() {
@@ -344,7 +349,7 @@ bool Reconciler::StartChange(SegmentId id, const SegmentFacts& facts, Notes& not
       if (facts.has_owner && !notes.owner_paths) RecordStuck(id);
       return false;
     }
-    if (ShouldWaitForReplicas(facts)) {
+    if (ShouldWaitForReplicas(facts) || ShouldWaitForOwner(facts)) {
       ScheduleSweep(kStartPollInterval);
       return false;
     }

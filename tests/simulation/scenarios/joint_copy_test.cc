@@ -280,22 +280,27 @@ TEST_F(UncontactedSpareTest, KnownBugUnacknowledgedWriteOfTheSurvivorIsAwaited) 
   ExpectKnownWait();
 }
 
-class OrderlyShutdownTest : public Scenario {
+// The parameters are the number of servers and the interval between their stops.
+class OrderlyShutdownTest : public Scenario,
+                            public ::testing::WithParamInterface<std::tuple<size_t, int>> {
  protected:
-  // Only some placements of a segment and its spares wait.
-  OrderlyShutdownTest() : Scenario({}, kSlotCount) {}
+  // Many segments have many placements of their spares.
+  OrderlyShutdownTest() : Scenario({.storage_count = std::get<0>(GetParam())}, kSlotCount) {}
 
   static constexpr int kSlotCount = 64;
 };
 
-TEST_F(OrderlyShutdownTest, KnownBugDiskWaitsForTheServerThatStoppedLast) {
+TEST_P(OrderlyShutdownTest, DiskServesWithoutTheServerThatStoppedLast) {
   constexpr DiskRequest kReadEachSegment{RequestKind::kRead, 0, kSlotCount * kStripeSize};
   ASSERT_OK(cluster_.CallAdmin(
       "resize_disk", fmt::format("name: 'disk' size_bytes: {}", kReadEachSegment.length)));
   GetGateway(0).Kill();
+  simulation_.RunFor(10ms);
+  // Its watermark files do not outlast the shutdown of its machine.
+  GetGateway(0).PowerOff();
   for (StorageNode& node : cluster_.GetStorageNodes()) {
     node.GetServer()->HandOver([] {});
-    simulation_.RunFor(500ms);
+    simulation_.RunFor(std::chrono::milliseconds(std::get<1>(GetParam())));
     node.Kill();
   }
   for (SimulatedNode* node : cluster_.ListNodes()) node->Kill();
@@ -304,11 +309,15 @@ TEST_F(OrderlyShutdownTest, KnownBugDiskWaitsForTheServerThatStoppedLast) {
     if (node != &last_server) node->Start();
   }
   simulation_.RunFor(5s);
-  const Status status = cluster_.RunRequest(GetGateway(0), "disk", kReadEachSegment);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", kReadEachSegment));
+  ASSERT_OK(WriteDisk());
   last_server.Start();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
   ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", kReadEachSegment));
 }
+
+INSTANTIATE_TEST_SUITE_P(ServerCountsAndIntervals, OrderlyShutdownTest,
+                         ::testing::Combine(::testing::Values(2, 3, 6), ::testing::Values(5, 500)));
 
 }  // namespace
 }  // namespace petal

@@ -98,7 +98,8 @@ TEST_F(TakeoverTest, OwnerThatMissedItsGenerationEndsItsLeaseAtOnce) {
   ASSERT_TRUE(GetGateway(1).SubmitRequest("disk", kReadFirstBlock, [](const Status&) {}));
   // A new view just before the revocation restarts the lease period on the replicas.
   simulation_.RunFor(1500ms);
-  ASSERT_OK(TakeOffline(*right_));
+  right_->Kill();
+  right_->Start();
   ASSERT_OK(cluster_.WaitForMark("metadata.lease_wait"));
   network_.Heal();
   ASSERT_OK(RunRequest(kReadFirstBlock, 1500ms));
