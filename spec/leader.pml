@@ -38,7 +38,8 @@
 #define IS_CATCHING_UP (IS_REPLAYING || merge_target != 0)
 #define CAN_MERGE(s, source) \
   (IS_MERGE_PLANNED(s, source) && replicas[s].is_sealed && \
-   ACCEPTS_MERGE(s, source, REPORTED(source).last))
+   ACCEPTS_MERGE(s, source, REPORTED(source).last) && \
+   REPLACES(s, source, 0) && REPLACES(s, source, 1))
 
 inline end_merge() {
   merge_store = 0;
@@ -207,7 +208,7 @@ inline list_merged_blocks(s, source, blocks) {
   FOR_BLOCKS(block) {
     if
     :: block >= replicas[s].delta_cursor && devices[source].data[block] != 0 &&
-       (PROGRESS(source).horizon > PROGRESS(s).gap_base ||
+       (PROGRESS(source).horizon > PROGRESS(s).gap_base || IS_ABANDONED(s, block) ||
         HAS_CHANGE(source, block, PROGRESS(s).gap_base, PROGRESS(s).run_start)) ->
       blocks = blocks | BIT(block)
     :: else

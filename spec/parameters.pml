@@ -49,6 +49,8 @@
   apply(WITHOUT_merge_run_check) \
   apply(WITHOUT_chain_run_check) \
   apply(WITHOUT_read_only_merged) \
+  apply(WITHOUT_abandoned_block_waits) \
+  apply(WITHOUT_replace_abandoned_blocks) \
   apply(WITHOUT_run_from_watermark) \
   apply(WITHOUT_fixed_replicas_during_merge) \
   apply(WITHOUT_reset_before_rewind) \

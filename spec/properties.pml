@@ -14,7 +14,8 @@ inline check_completion(version) {
 
 #define SERVES_READ(s, b, view, watermark) \
   (IS_CURRENT(view, s) && ADMITS(s, view, watermark) && \
-   (!HAS_BIT(replicas[s].missing_blocks, b) || WITHOUT_read_only_merged))
+   (!HAS_BIT(replicas[s].missing_blocks, b) || WITHOUT_read_only_merged) && \
+   (!PROGRESS(s).has_gap || !IS_ABANDONED(s, b) || WITHOUT_abandoned_block_waits))
 #define CAN_READ(g, s, b) \
   ((LEASES && g == 1 -> HAS_LEASE(valid_leases) : g == ACTIVE.generation) && \
    !IS_IN_FLIGHT(g, b) && !IS_OMITTED(g, s) && SERVES_READ(s, b, OWNER(g).view, WATERMARK(g)))
@@ -28,10 +29,14 @@ inline check_completion(version) {
 #define HOLDS(s, b) (devices[s].data[b] >= acknowledged_value[b])
 #define IS_GAP_COVERED(s, b) \
   (IS_MERGING(epoch, s) && PROGRESS(s).has_gap && HOLDS(SPARE_STORE, b) && HOLDS(1 - s, b))
+/* A source that has missed the view of the takeover enters the generation when it is sealed. */
+#define CAN_SYNC_AFTER_VIEW(source, s) \
+  (PROGRESS(source).last == MAX(ACTIVE.base, VERSION(1, 0)) && !PROGRESS(source).has_gap && \
+   PROGRESS(s).run_start <= START_VERSION(epoch))
 /* The bypassed replica can close the gap, and has none itself unless it has begun a merge. */
 #define HAS_FALLBACK(s) \
   (!IS_MERGING(epoch, s) || !PROGRESS(s).has_gap || \
-   (CAN_SYNC_FROM(PROGRESS(1 - s), PROGRESS(s)) && \
+   ((CAN_SYNC_FROM(PROGRESS(1 - s), PROGRESS(s)) || CAN_SYNC_AFTER_VIEW(1 - s, s)) && \
     (!PROGRESS(1 - s).has_gap || has_merged_into_fallback)))
 /* A shortcut fails only once a later config relies on the store that it omitted. */
 #define IS_KNOWN_STALE(s) (IS_OMITTED(ACTIVE.generation, s) && omitted_state == CURRENT)

@@ -136,6 +136,14 @@ inline install_block(s) {
   fi
 }
 
+/* Repairer::FindAbandonedBlocks. Only writes of generation 1 can be abandoned. */
+#define IS_LINEAR(s) (PROGRESS(s).has_linear_history && IS_KEPT(OWN_CONFIG(s), PROGRESS(s).last))
+#define IS_ABANDONED(s, b) \
+  (OWN_CONFIG(s).generation == 2 && !IS_LINEAR(s) && \
+   (HAS_CHANGE(s, b, OWN_CONFIG(s).base, VERSION(1, 3)) || \
+    devices[s].repair_version[b] > GAP_BASE(PROGRESS(s))) && \
+   !HAS_CHANGE(s, b, VERSION(1, 3), VERSION(2, 3)))
+
 /* DeferredMerge. It fetches any missing block, as a read may ask for any. */
 #define IS_MERGING_IN_BACKGROUND(s) \
   (replicas[s].has_deferred_merge && IS_ACTIVE(s) && IS_MERGING(replicas[s].view, s) && \
@@ -166,12 +174,27 @@ inline install_missing_block(s) {
   cancel_sync(s)
 }
 
+/* Repairer::RevertBlocks, as one event. */
+#define CAN_REVERT(s, b) \
+  (IS_MERGING_IN_BACKGROUND(s) && IS_ABANDONED(s, b) && \
+   CAN_SYNC_FROM(PROGRESS(1 - s), PROGRESS(s)) && PROGRESS(1 - s).last <= PROGRESS(s).last)
+
+inline revert_block(s, b) {
+  devices[s].data[b] = devices[1 - s].data[b];
+  log_repair(s, b)
+}
+
 inline continue_deferred_merge(s) {
   if
   :: d_step { CAN_FETCH_MISSING(s, 0) -> fetch_missing_block(s, 0) }
   :: d_step { CAN_FETCH_MISSING(s, 1) -> fetch_missing_block(s, 1) }
   :: d_step { IS_MERGING_IN_BACKGROUND(s) && CAN_INSTALL(s) -> install_missing_block(s) }
-  :: d_step { IS_MERGING_IN_BACKGROUND(s) && replicas[s].missing_blocks == 0 -> close_gap(s) }
+  :: d_step { CAN_REVERT(s, 0) -> revert_block(s, 0) }
+  :: d_step { CAN_REVERT(s, 1) -> revert_block(s, 1) }
+  :: d_step {
+      IS_MERGING_IN_BACKGROUND(s) && replicas[s].missing_blocks == 0 &&
+      !IS_ABANDONED(s, 0) && !IS_ABANDONED(s, 1) -> close_gap(s)
+    }
   fi
 }
 
@@ -191,27 +214,25 @@ inline replay_write(s, source) {
 }
 
 /* The checks of Repairer::Merge. */
-#define IS_FOREIGN(version, from, target) \
-  (version > from && (GENERATION(version) != GENERATION(target) || version > target))
-#define HAS_FOREIGN_CHANGE(s, from, target) \
-  ((devices[s].logged_writes & ~UP_TO(from) & \
-    ~BETWEEN(VERSION(GENERATION(target), 0), target)) != 0 || \
-   IS_FOREIGN(devices[s].repair_version[0], from, target) || \
-   IS_FOREIGN(devices[s].repair_version[BLOCKS - 1], from, target))
-
 #define COVERS_GAP(source, from) \
   (IS_ON_HISTORY(source, from) || WITHOUT_merge_cover_check || \
    (from > PROGRESS(source).run_start && from <= PROGRESS(source).last && \
     IS_KEPT(OWN_CONFIG(source), from) && IS_KEPT(OWN_CONFIG(source), PROGRESS(source).last)))
-#define IS_LINEAR(s) (PROGRESS(s).has_linear_history && IS_KEPT(OWN_CONFIG(s), PROGRESS(s).last))
 
 #define IS_MERGE_SOURCE(source, target) \
   (PROGRESS(source).last == target && PROGRESS(source).holds_only_run)
 
 #define ACCEPTS_MERGE(s, source, target) \
-  (IS_MERGE_SOURCE(source, target) && COVERS_GAP(source, GAP_BASE(PROGRESS(s))) && \
-   PROGRESS(s).uncopied_blocks == 0 && \
-   (IS_LINEAR(s) || \
-    (!HAS_FOREIGN_CHANGE(s, GAP_BASE(PROGRESS(s)), target) && \
-     (PROGRESS(s).horizon <= GAP_BASE(PROGRESS(s)) || \
-      GENERATION(GAP_BASE(PROGRESS(s))) == GENERATION(target)))))
+  (IS_MERGE_SOURCE(source, target) && PROGRESS(s).uncopied_blocks == 0 && \
+   IS_KEPT(OWN_CONFIG(s), PROGRESS(s).gap_watermark) && \
+   IS_KEPT(OWN_CONFIG(s), PROGRESS(s).acknowledged) && \
+   (IS_KEPT(OWN_CONFIG(s), GAP_BASE(PROGRESS(s))) \
+    -> CAN_MERGE_FROM(s, source, GAP_BASE(PROGRESS(s)), target) \
+    : CAN_MERGE_FROM(s, source, MAX(OWN_CONFIG(s).base, VERSION(1, 0)), target)))
+#define CAN_MERGE_FROM(s, source, from, target) \
+  (COVERS_GAP(source, from) && \
+   (IS_LINEAR(s) || PROGRESS(s).horizon <= from || GENERATION(from) == GENERATION(target)))
+
+/* Repairer::CheckReplacement. */
+#define REPLACES(s, source, b) \
+  (!IS_ABANDONED(s, b) || devices[source].data[b] != 0 || WITHOUT_replace_abandoned_blocks)

@@ -270,6 +270,11 @@ std::optional<SegmentConfig> PlanChange(const SegmentFacts& facts) {
         facts.get_store(entry.store).synced_join_epoch == entry.join_epoch) {
       entry = {entry.store, ReplicaState::kCurrent, entry.incarnation};
     }
+    // The new view has the address at which the merging replica can revert abandoned writes.
+    if (!entry.IsInWriteSet() && entry.incarnation != 0 &&
+        facts.segment.config.HasMergingReplica()) {
+      entry.incarnation = std::max(entry.incarnation, facts.get_store(entry.store).move_epoch);
+    }
   }
   AdjustReplicas(facts, config);
   if (config == facts.segment.config) return std::nullopt;

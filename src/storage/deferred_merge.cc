@@ -10,13 +10,16 @@ namespace {
 
 constexpr size_t kMaxRequestedCount = 256;
 constexpr Duration kPollInterval = 5ms;
+constexpr Duration kRevertInterval = 200ms;
 
 }  // namespace
 
-DeferredMerge::DeferredMerge(Replica& replica, RepairSource source,
-                             const std::vector<BlockRange>& ranges)
-    : replica_(replica), source_(std::move(source)) {
-  for (const BlockRange range : ranges) missing_.Add(range);
+DeferredMerge::DeferredMerge(Replica& replica, RepairSource source, MergePlan plan)
+    : replica_(replica),
+      source_(std::move(source)),
+      abandoned_(std::move(plan.abandoned)),
+      next_change_index_(replica.GetChanges().size()) {
+  for (const BlockRange range : plan.ranges) missing_.Add(range);
 }
 
 std::vector<BlockRange> DeferredMerge::ListMissing(BlockRange blocks) const {
@@ -24,7 +27,7 @@ std::vector<BlockRange> DeferredMerge::ListMissing(BlockRange blocks) const {
 }
 
 bool DeferredMerge::AdmitRead(BlockRange blocks) {
-  if (ListMissing(blocks).empty()) return true;
+  if (ListMissing(blocks).empty()) return !UpdateAbandonedBlocks().Overlaps(blocks);
   MarkCovered("repair.merge_on_demand");
   if (requested_.size() < kMaxRequestedCount) requested_.push_back(blocks);
   if (on_demand_.GetTaskCount() == 0) on_demand_.Spawn(MergeRequestedBlocks());
@@ -47,6 +50,22 @@ Task<> DeferredMerge::MergeRequestedBlocks() {
   requested_.clear();
 }
 
+const AbandonedBlocks& DeferredMerge::UpdateAbandonedBlocks() {
+  const ChangeLog& changes = replica_.GetChanges();
+  for (; !abandoned_.IsEmpty() && next_change_index_ < changes.size(); ++next_change_index_) {
+    const Change& change = changes[next_change_index_];
+    abandoned_.RemoveBlocks(change.blocks, change.layer,
+                            replica_.GetStore().GetBlocks().GetLayers(replica_.GetId()));
+  }
+  return abandoned_;
+}
+
+Task<> DeferredMerge::RevertAbandonedBlocks(RepairSource source) {
+  Repairer repairer(replica_, RepairUrgency::kDelta);
+  const Status status = co_await repairer.RevertBlocks(std::move(source), abandoned_.ListRanges());
+  if (status.ok()) MarkCovered("repair.abandoned_block_reverted");
+}
+
 Task<Status> DeferredMerge::MergeNextBatch() {
   Repairer repairer(replica_, RepairUrgency::kDelta);
   if (!has_merged_trims_ && repairer.NeedsTrimsFirst()) {
@@ -64,6 +83,18 @@ Task<Status> DeferredMerge::MergeNextBatch() {
     co_await Sleep(replica_.GetStore().GetContext().node.loop, kPollInterval);
   }
   on_demand_.CancelAll();
+  while (!UpdateAbandonedBlocks().IsEmpty()) {
+    MarkCovered("repair.abandoned_block_waits");
+    const SegmentView& view = replica_.GetView();
+    if (reverts_.GetTaskCount() == 0) {
+      for (const ReplicaEntry& entry : view.config.replicas) {
+        if (!entry.IsMerging())
+          reverts_.Spawn(RevertAbandonedBlocks({entry.store, view.GetAddress(entry)}));
+      }
+    }
+    co_await Sleep(replica_.GetStore().GetContext().node.loop, kRevertInterval);
+  }
+  reverts_.CancelAll();
   ReplicaProgress progress = replica_.GetProgress();
   progress.gap.reset();
   replica_.GetStore().GetBlocks().SetProgress(replica_.GetId(), progress);

@@ -12,11 +12,11 @@ namespace petal {
 // leader that it is incomplete, and the next seal prepares the merge again.
 class DeferredMerge {
  public:
-  // `ranges` are ascending and disjoint.
-  DeferredMerge(Replica& replica, RepairSource source, const std::vector<BlockRange>& ranges);
+  DeferredMerge(Replica& replica, RepairSource source, MergePlan plan);
 
   // Returns whether the replica holds `blocks`. If not, they are copied at once, ahead of the
-  // repair budget, and a retry of the read will be admitted.
+  // repair budget, and a retry of the read will be admitted. An abandoned block that the spare
+  // lacks waits for an overwrite or for another replica.
   bool AdmitRead(BlockRange blocks);
 
   // Copies the next blocks within the repair budget. Closes the replica's gap if none is left.
@@ -27,14 +27,22 @@ class DeferredMerge {
   std::vector<BlockRange> ListMissing(BlockRange blocks) const;
   Task<Status> MergeBatch(std::vector<BlockRange> ranges, RepairUrgency urgency);
   Task<> MergeRequestedBlocks();
+  // Removes the blocks that new changes have replaced from abandoned_, and returns the others.
+  const AbandonedBlocks& UpdateAbandonedBlocks();
+  // Tries to copy them from `source`.
+  Task<> RevertAbandonedBlocks(RepairSource source);
 
   Replica& replica_;
   const RepairSource source_;
   RangeSet missing_;
+  AbandonedBlocks abandoned_;
+  // The first change that abandoned_ does not reflect. A merging replica trims none.
+  size_t next_change_index_;
   bool has_merged_trims_ = false;
   // The ranges of the refused reads.
   std::vector<BlockRange> requested_;
   TaskScope on_demand_;
+  TaskScope reverts_;
 };
 
 }  // namespace petal

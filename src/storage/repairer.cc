@@ -28,6 +28,11 @@ void RemovePrefix(std::span<BlockRange>& ranges, uint64_t end) {
   if (!ranges.empty()) ranges.front().begin = std::max(ranges.front().begin, end);
 }
 
+// Returns the end of the generation of `version` if that is known to lie below it.
+Version OmitAbandonedWrites(const SegmentConfig& config, Version version) {
+  return std::min(version, config.FindGenerationEnd(version.generation).value_or(version));
+}
+
 }  // namespace
 
 Repairer::Repairer(Replica& replica, RepairUrgency urgency)
@@ -482,15 +487,57 @@ Status Repairer::Install(const InstallBatch& batch, Mode mode, BlockRange& block
 }
 
 Task<Status> Repairer::Merge(RepairSource source, Version target) {
-  PETAL_CO_ASSIGN_OR_RETURN(std::vector<BlockRange> ranges,
-                            co_await PrepareMerge(std::move(source), target, target));
-  PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(ranges), Mode::kMerge));
+  PETAL_CO_ASSIGN_OR_RETURN(MergePlan plan, co_await PrepareMerge(std::move(source), target, target,
+                                                                  /*is_deferred=*/false));
+  PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(plan.ranges), Mode::kMerge));
   UpdateProgress([](ReplicaProgress& merged) { merged.gap.reset(); });
   co_return absl::OkStatus();
 }
 
-Task<StatusOr<std::vector<BlockRange>>> Repairer::PrepareMerge(RepairSource source, Version target,
-                                                               Version version) {
+StatusOr<AbandonedBlocks> Repairer::FindAbandonedBlocks(Version from, Version target) const {
+  const ReplicaProgress& progress = replica_.GetProgress();
+  const SegmentConfig& config = replica_.GetView().config;
+  AbandonedBlocks abandoned;
+  if (progress.gap && progress.gap->has_linear_history && from == progress.gap->base &&
+      config.IsOnHistory(progress.last)) {
+    return abandoned;
+  }
+  const Status unknown = absl::FailedPreconditionError(
+      "the change log does not show which blocks have abandoned writes");
+  if (progress.horizon > from && from.generation != target.generation) return unknown;
+  const LayerSet& live_layers = store_.GetBlocks().GetLayers(replica_.GetId());
+  for (const Change& change : replica_.GetChanges()) {
+    if (change.version <= from) continue;
+    if (change.version.generation == target.generation ||
+        (change.kind != ChangeKind::kRepair && config.IsOnHistory(change.version))) {
+      abandoned.RemoveBlocks(change.blocks, change.layer, live_layers);
+    } else if (change.layer == kSalvageLayer) {
+      return unknown;
+    } else {
+      abandoned.AddBlocks(change.blocks, change.layer);
+    }
+  }
+  return abandoned;
+}
+
+Task<Status> Repairer::CheckReplacement(AbandonedBlocks abandoned) {
+  std::vector<BlockRange> ranges = abandoned.ListRanges();
+  for (std::span<BlockRange> remaining = ranges; !remaining.empty();) {
+    PETAL_CO_ASSIGN_OR_RETURN(
+        const InstallBatch batch,
+        co_await FetchForInstall(remaining, Mode::kMerge, FetchContent::kIndex));
+    for (const Replacement& part : batch.replacements) {
+      abandoned.RemoveBlocks(part.blocks, part.layers.begin,
+                             store_.GetBlocks().GetLayers(replica_.GetId()));
+    }
+    RemovePrefix(remaining, batch.ranges.back().end);
+  }
+  if (abandoned.IsEmpty()) co_return absl::OkStatus();
+  co_return absl::FailedPreconditionError("the source cannot revert an abandoned write");
+}
+
+Task<StatusOr<MergePlan>> Repairer::PrepareMerge(RepairSource source, Version target,
+                                                 Version version, bool is_deferred) {
   source_ = std::move(source);
   const ReplicaProgress progress = replica_.GetProgress();
   // The owner may send the writes after `version` again, and they are acknowledged as duplicates.
@@ -501,26 +548,28 @@ Task<StatusOr<std::vector<BlockRange>>> Repairer::PrepareMerge(RepairSource sour
   if (progress.last > target && !replica_.GetView().config.IsOnHistory(progress.last)) {
     co_return absl::FailedPreconditionError("this replica's last write may have been abandoned");
   }
-  const Gap gap = progress.gap.value_or(Gap{progress.last, progress.acknowledged});
+  Gap gap = progress.gap.value_or(Gap{progress.last, progress.acknowledged});
+  for (const Version acknowledged : {gap.watermark, progress.acknowledged}) {
+    if (OmitAbandonedWrites(replica_.GetView().config, acknowledged) != acknowledged) {
+      co_return absl::FailedPreconditionError("this replica has writes of a conflicting history");
+    }
+  }
+  gap.base = OmitAbandonedWrites(replica_.GetView().config, gap.base);
   PETAL_CO_ASSIGN_OR_RETURN(
       const pb::MissedBlocks missed,
       co_await ListMissed(gap, target, keeps_run ? progress.run_start : version));
-  const Version from = Decode(missed.from());
-  // The source cannot revert this replica's changes, so they must all be on its history.
-  const ChangeLog& changes = replica_.GetChanges();
-  const bool has_foreign_change =
-      std::any_of(changes.begin(), changes.end(), [&](const Change& change) {
-        return change.version > from && change.blocks.GetCount() != 0 &&
-               change.version.generation != target.generation;
-      });
-  const bool has_all_older_data = !progress.gap || progress.gap->copy_cursor == kSegmentBlockLimit;
-  const bool has_all_changes = progress.horizon <= from || from.generation == target.generation;
-  const bool is_on_history =
-      (gap.has_linear_history && replica_.GetView().config.IsOnHistory(progress.last)) ||
-      (has_all_changes && !has_foreign_change);
-  if (missed.needs_full_copy() || !has_all_older_data || !is_on_history) {
+  if (missed.needs_full_copy() || gap.copy_cursor != kSegmentBlockLimit) {
     co_return absl::FailedPreconditionError("the source does not cover this replica's gap");
   }
+  MergePlan plan;
+  PETAL_CO_ASSIGN_OR_RETURN(plan.abandoned, FindAbandonedBlocks(Decode(missed.from()), target));
+  if (keeps_run) plan.abandoned.RemoveBlocks({0, progress.GetSyncedBlockLimit()}, 0, {});
+  if (!is_deferred) PETAL_CO_RETURN_IF_ERROR(co_await CheckReplacement(plan.abandoned));
+  plan.ranges = plan.abandoned.ListRanges();
+  if (!plan.ranges.empty()) MarkCovered("repair.merge_with_abandoned_write");
+  std::ranges::copy(Decode(missed.ranges()), std::back_inserter(plan.ranges));
+  if (!missed.has_ranges()) plan.ranges.push_back({0, kSegmentBlockLimit});
+  MergeRanges(plan.ranges);
 
   MarkCovered("repair.merge");
   if (keeps_run) {
@@ -529,8 +578,17 @@ Task<StatusOr<std::vector<BlockRange>>> Repairer::PrepareMerge(RepairSource sour
     ForgetDeltaCursor();
     replica_.SkipTo(version);
   }
-  if (missed.has_ranges()) co_return Decode(missed.ranges());
-  co_return std::vector<BlockRange>(1, BlockRange{0, kSegmentBlockLimit});
+  co_return plan;
+}
+
+Task<Status> Repairer::RevertBlocks(RepairSource source, std::vector<BlockRange> ranges) {
+  source_ = std::move(source);
+  // The source is probably down, and a fetch would hold a permit until its timeout.
+  const Version run_start = replica_.GetProgress().run_start;
+  const Gap gap{run_start, run_start};
+  const StatusOr<pb::MissedBlocks> missed = co_await ListMissed(gap, run_start, std::nullopt);
+  PETAL_CO_RETURN_IF_ERROR(missed.status());
+  co_return co_await CopyRanges(std::move(ranges), Mode::kBelowDeltaCursor);
 }
 
 Task<StatusOr<uint64_t>> Repairer::MergeBatch(RepairSource source, std::vector<BlockRange> ranges) {

@@ -4,11 +4,19 @@
 #include <span>
 #include <vector>
 
+#include "storage/abandoned_blocks.h"
 #include "storage/change_log.h"
 #include "storage/record_fetch.h"
 #include "storage/replica.h"
 
 namespace petal {
+
+struct MergePlan {
+  // The blocks to copy from the source, ascending and disjoint.
+  std::vector<BlockRange> ranges;
+  // The replica is not complete until these have been replaced too.
+  AbandonedBlocks abandoned;
+};
 
 // One attempt to make a replica match another by pulling records from it. The replica cancels the
 // attempt if its run ends. An attempt that fails or is cancelled leaves the
@@ -33,11 +41,15 @@ class Repairer {
 
   // The first part of Merge: checks the source, and returns the blocks to copy from it. The replica
   // then has an unbroken run from `version` or earlier, which is at most the source's `target`.
-  Task<StatusOr<std::vector<BlockRange>>> PrepareMerge(RepairSource source, Version target,
-                                                       Version version);
+  // Unless `is_deferred`, the source must be able to replace every abandoned block.
+  Task<StatusOr<MergePlan>> PrepareMerge(RepairSource source, Version target, Version version,
+                                         bool is_deferred);
 
   // Copies a prefix of `ranges` for a prepared merge, and returns its end. Newer writes stay.
   Task<StatusOr<uint64_t>> MergeBatch(RepairSource source, std::vector<BlockRange> ranges);
+
+  // Replaces `ranges` in all layers from a source that is complete up to the start of the run.
+  Task<Status> RevertBlocks(RepairSource source, std::vector<BlockRange> ranges);
 
   // Returns whether the source's trims should be applied before more of its data is copied.
   bool NeedsTrimsFirst() const;
@@ -71,6 +83,10 @@ class Repairer {
   // As Fetch, for all that the batch replaces in `mode`.
   Task<StatusOr<InstallBatch>> FetchForInstall(std::span<const BlockRange> ranges, Mode mode,
                                                FetchContent content = FetchContent::kData);
+  // Returns the blocks whose changes above `from` may not be on the history of `target`.
+  StatusOr<AbandonedBlocks> FindAbandonedBlocks(Version from, Version target) const;
+  // Fails unless a merge from the source would replace all of `abandoned`.
+  Task<Status> CheckReplacement(AbandonedBlocks abandoned);
   Task<Status> CloseGap();
   Task<Status> CopyMissedBlocks();
   // Copies what the blocks below the delta cursor have missed since an earlier run copied them.

@@ -379,12 +379,13 @@ void Replica::StartCatchUp(const pb::CatchUp& request, Responder responder) {
 Task<Status> Replica::DeferMerge(const pb::CatchUp& request) {
   Repairer repairer(*this, RepairUrgency::kBlocking);
   const RepairSource source{request.source_store(), request.source_address()};
-  PETAL_CO_ASSIGN_OR_RETURN(const std::vector<BlockRange> ranges,
-                            co_await repairer.PrepareMerge(source, Decode(request.target()),
-                                                           Decode(request.owner_watermark())));
+  PETAL_CO_ASSIGN_OR_RETURN(
+      MergePlan plan,
+      co_await repairer.PrepareMerge(source, Decode(request.target()),
+                                     Decode(request.owner_watermark()), /*is_deferred=*/true));
   MarkCovered("repair.merge_deferred");
-  merge_ = std::make_unique<DeferredMerge>(
-      *this, source, ClipRanges(ranges, {GetProgress().GetSyncedBlockLimit(), kSegmentBlockLimit}));
+  plan.ranges = ClipRanges(plan.ranges, {GetProgress().GetSyncedBlockLimit(), kSegmentBlockLimit});
+  merge_ = std::make_unique<DeferredMerge>(*this, source, std::move(plan));
   co_return absl::OkStatus();
 }
 

@@ -129,19 +129,6 @@ TEST_F(JointCopyTest, TargetOfAMoveKeepsTheTrimsOfItsRun) {
   ExpectServiceWithoutSurvivor();
 }
 
-TEST_F(JointCopyTest, KnownBugAbandonedWriteOfTheAbsentReplicaPreventsTheMerge) {
-  WriteBlocks(2);
-  ASSERT_OK(WriteToOneReplica(*right_, *left_));
-  CrashOwner();
-  ASSERT_OK(TakeOffline(*right_));
-  ASSERT_OK(ForceTakeover());
-  WriteBlocks(2, /*gateway_index=*/1);
-  ASSERT_OK(ReadDisk(1));
-  left_->Kill();
-  right_->Start();
-  ExpectKnownWait(/*gateway_index=*/1);
-}
-
 TEST_F(JointCopyTest, RestartedSpareCoversATrimmedGeneration) {
   ASSERT_OK(WriteToOneReplica(*right_, *left_));
   right_->Kill();
@@ -155,6 +142,81 @@ TEST_F(JointCopyTest, RestartedSpareCoversATrimmedGeneration) {
   spare.Start();
   right_->Start();
   ExpectServiceWithoutSurvivor();
+}
+
+// The absent replica holds a write of the first block that a takeover has abandoned.
+class AbandonedWriteOfReplicaTest : public JointCopyTest {
+ protected:
+  void AbandonWrite(bool may_spare_copy) {
+    WriteBlocks(2);
+    ASSERT_OK(WriteToOneReplica(*right_, *left_));
+    CrashOwner();
+    for (const StorageNode& spare : cluster_.GetStorageNodes()) {
+      if (!may_spare_copy) network_.BlockLink(spare.GetName(), left_->GetName());
+    }
+    ASSERT_OK(TakeOffline(*right_));
+    ASSERT_OK(ForceTakeover());
+    WriteBlocks(2, /*gateway_index=*/1);
+    ASSERT_OK(ReadDisk(1));
+  }
+
+  Status RunNewOwnersRequest(const DiskRequest& request) {
+    return cluster_.RunRequest(GetGateway(1), "disk", request, 10s);
+  }
+
+  static constexpr DiskRequest kReadOtherBlocks{RequestKind::kRead, kBlockSize,
+                                                kDiskSize - kBlockSize};
+};
+
+TEST_F(AbandonedWriteOfReplicaTest, OnlyItsBlockWaitsForTheSurvivor) {
+  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*may_spare_copy=*/false));
+  left_->Kill();
+  right_->Start();
+  ASSERT_OK(RunNewOwnersRequest(kReadOtherBlocks));
+  WriteBlocks(4, /*gateway_index=*/1);
+  EXPECT_TRUE(absl::IsDeadlineExceeded(RunNewOwnersRequest(kReadFirstBlock)));
+  network_.Heal();
+  left_->Start();
+  ASSERT_OK(ReadDisk(1));
+  ASSERT_OK(ReadEachCopy(1));
+}
+
+TEST_F(AbandonedWriteOfReplicaTest, OverwriteCompletesTheReplicaThatHasRejoined) {
+  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*may_spare_copy=*/false));
+  right_->Start();
+  ASSERT_OK(WaitForState(*right_, "syncing"));
+  WriteBlocks(2, /*gateway_index=*/1);
+  left_->Kill();
+  ASSERT_OK(RunNewOwnersRequest(kReadOtherBlocks));
+  simulation_.RunFor(2s);
+  EXPECT_EQ(GetState(*right_), "merging");
+  ASSERT_OK(RunNewOwnersRequest(kWriteFirstBlock));
+  ExpectServiceWithoutSurvivor(/*gateway_index=*/1);
+}
+
+TEST_F(AbandonedWriteOfReplicaTest, MergeUnderASealReplacesTheBlockFromTheSpare) {
+  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*may_spare_copy=*/false));
+  ASSERT_OK(RunNewOwnersRequest(kWriteFirstBlock));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-1'"));
+  left_->Kill();
+  right_->Start();
+  ASSERT_OK(WaitForState(*right_, "current"));
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(ReadDisk(1));
+}
+
+TEST_F(AbandonedWriteOfReplicaTest, KnownBugOtherBlocksWaitAfterAnotherChangeOfOwner) {
+  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*may_spare_copy=*/false));
+  left_->Kill();
+  GetGateway(1).Kill();
+  GetGateway(1).Start();
+  right_->Start();
+  simulation_.RunFor(5s);
+  const Status status = RunNewOwnersRequest(kReadOtherBlocks);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  network_.Heal();
+  left_->Start();
+  ASSERT_OK(ReadEachCopy(1));
 }
 
 class ReplacedSpareTest : public JointCopyTest {

@@ -38,6 +38,7 @@ Status RunSuccessiveStops(Run& run);
 // At most once in a run.
 Status RunLayeredRepairs(Run& run);
 Status RunUnwitnessedRollback(Run& run);
+Status RunAbandonedWrites(Run& run);
 Status RunDiskRecovery(Run& run);
 
 // In membership_episodes.cc.

@@ -141,6 +141,40 @@ Status RunUnwitnessedRollback(Run& run) {
   return run.Stabilize();
 }
 
+// One server fails with the gateways, and holds writes that its peer lacks. It returns after the
+// takeovers, shortly before or after that peer fails.
+Status RunAbandonedWrites(Run& run) {
+  std::vector<StorageNode*> nodes = run.faults.ListStorageNodes();
+  if (nodes.size() < 3) return absl::OkStatus();
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  StorageNode& survivor = *run.random.DrawElement(nodes);
+  std::erase(nodes, &survivor);
+  StorageNode& absent_node = *run.random.DrawElement(nodes);
+  SimulatedNetwork& network = run.simulation.GetNetwork();
+  run.StartPartialWrites(survivor);
+  for (GatewayNode& gateway : run.cluster.GetGatewayNodes()) {
+    network.ResetConnections(gateway.GetName());
+    run.faults.Crash(gateway);
+  }
+  run.faults.Crash(absent_node);
+  network.Heal();
+  if (run.random.DrawChance(0.7)) {
+    for (const StorageNode* node : nodes) network.BlockLink(node->GetName(), survivor.GetName());
+  }
+  for (GatewayNode& gateway : run.cluster.GetGatewayNodes()) gateway.Start();
+  run.simulation.RunFor(4s);
+  run.io_workload.StartBursts();
+  if (run.random.DrawChance(0.3)) absent_node.Start();
+  run.RunForRandomDuration();
+  run.faults.Crash(survivor);
+  network.Heal();
+  absent_node.Start();
+  run.StartLoad();
+  run.simulation.RunFor(1s);
+  if (run.random.DrawChance(0.5)) run.InjectFaultAtMark("repair.abandoned_block_waits");
+  return run.CompareCopies();
+}
+
 // Two servers lose their drives. The operator accepts the loss and zeroes every disk.
 Status RunDiskRecovery(Run& run) {
   PETAL_RETURN_IF_ERROR(run.Stabilize());

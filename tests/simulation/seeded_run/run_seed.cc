@@ -95,6 +95,7 @@ std::vector<Episode> DrawEpisodes(Run& run) {
   if (run.random.DrawChance(0.2)) {
     episodes.push_back({"interrupted deferred merge", RunInterruptedDeferredMerge});
   }
+  if (run.random.DrawChance(0.15)) episodes.push_back({"abandoned writes", RunAbandonedWrites});
   if (run.random.DrawChance(0.3)) episodes.push_back({"timed failure", RunTimedFailure});
   if (run.random.DrawChance(0.15)) {
     episodes.push_back(

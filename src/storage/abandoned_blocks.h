@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/replica_progress.h"
+#include "storage/range_set.h"
+
+namespace petal {
+
+// The blocks of a replica that may hold a write which a change of owner has abandoned.
+class AbandonedBlocks {
+ public:
+  // The records of `blocks` from `layer` up may be wrong.
+  void AddBlocks(BlockRange blocks, Layer layer);
+  // The records of `blocks` from the group of `layer` up have been replaced.
+  void RemoveBlocks(BlockRange blocks, Layer layer, const LayerSet& live_layers);
+
+  bool IsEmpty() const { return blocks_.empty(); }
+  bool Overlaps(BlockRange blocks) const;
+  // Ascending and disjoint.
+  std::vector<BlockRange> ListRanges() const;
+
+ private:
+  // No set is empty.
+  std::map<Layer, RangeSet> blocks_;
+};
+
+}  // namespace petal
