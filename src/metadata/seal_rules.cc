@@ -186,6 +186,28 @@ void EnterGeneration(const SegmentFacts& facts, Version version, SegmentConfig& 
   config.has_owner = facts.has_owner;
 }
 
+// An owner that failed before it completed a write with the spare may have left writes only on the
+// absent replica. The survivor then has the only copy of those blocks, so the spare copies at once.
+void StartCopyAfterTakeover(const SegmentFacts& facts, const SealEvidence& evidence,
+                            SegmentConfig& config) {
+  const SegmentConfig& old_config = facts.segment.config;
+  auto* spare = std::ranges::find(config.replicas, ReplicaState::kSpare, &ReplicaEntry::state);
+  if (!facts.ChangesGeneration() || !old_config.has_owner || facts.segment.is_lease_free ||
+      spare == config.replicas.end() ||
+      std::ranges::count(config.generation_ends, old_config.generation, &Version::generation) ==
+          0) {
+    return;
+  }
+  const ReplicaReport* report = FindReport(evidence, spare->store);
+  const bool has_completed_write =
+      report != nullptr && report->progress.acknowledged >
+                               std::max(report->progress.run_start, old_config.GetStartVersion());
+  if (has_completed_write || !facts.has_space_for_copy(spare->store)) return;
+  MarkCovered("metadata.copy_after_takeover");
+  spare->state = ReplicaState::kSyncing;
+  config.is_covered = false;
+}
+
 }  // namespace
 
 std::optional<Requirement> FindRequirement(const SegmentFacts& facts,
@@ -390,6 +412,7 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
       entry.sealed_version = std::max(version, config.GetStartVersion());
     }
   }
+  StartCopyAfterTakeover(facts, evidence, config);
   return config;
 }
 

@@ -144,15 +144,15 @@ TEST_F(JointCopyTest, RestartedSpareCoversATrimmedGeneration) {
   ExpectServiceWithoutSurvivor();
 }
 
-// The absent replica holds a write of the first block that a takeover has abandoned.
+// The absent replica holds a write that a takeover has abandoned.
 class AbandonedWriteOfReplicaTest : public JointCopyTest {
  protected:
-  void AbandonWrite(bool may_spare_copy) {
+  void AbandonWrite(bool is_copy_fast) {
     WriteBlocks(2);
-    ASSERT_OK(WriteToOneReplica(*right_, *left_));
+    ASSERT_OK(WriteToOneReplica(*right_, *left_, {RequestKind::kWrite, kOffset}));
     CrashOwner();
     for (const StorageNode& spare : cluster_.GetStorageNodes()) {
-      if (!may_spare_copy) network_.BlockLink(spare.GetName(), left_->GetName());
+      if (!is_copy_fast) network_.SetLinkLatency(spare.GetName(), left_->GetName(), 50ms);
     }
     ASSERT_OK(TakeOffline(*right_));
     ASSERT_OK(ForceTakeover());
@@ -164,25 +164,25 @@ class AbandonedWriteOfReplicaTest : public JointCopyTest {
     return cluster_.RunRequest(GetGateway(1), "disk", request, 10s);
   }
 
-  static constexpr DiskRequest kReadOtherBlocks{RequestKind::kRead, kBlockSize,
-                                                kDiskSize - kBlockSize};
+  // The last block that a copy of segment 0 reaches.
+  static constexpr uint64_t kOffset = kDiskSize - kStripeSize - kBlockSize;
+  static constexpr DiskRequest kReadOtherBlocks{RequestKind::kRead, 0, kOffset};
 };
 
 TEST_F(AbandonedWriteOfReplicaTest, OnlyItsBlockWaitsForTheSurvivor) {
-  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*may_spare_copy=*/false));
+  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*is_copy_fast=*/false));
   left_->Kill();
   right_->Start();
   ASSERT_OK(RunNewOwnersRequest(kReadOtherBlocks));
   WriteBlocks(4, /*gateway_index=*/1);
-  EXPECT_TRUE(absl::IsDeadlineExceeded(RunNewOwnersRequest(kReadFirstBlock)));
-  network_.Heal();
+  EXPECT_TRUE(absl::IsDeadlineExceeded(RunNewOwnersRequest({RequestKind::kRead, kOffset})));
   left_->Start();
   ASSERT_OK(ReadDisk(1));
   ASSERT_OK(ReadEachCopy(1));
 }
 
 TEST_F(AbandonedWriteOfReplicaTest, OverwriteCompletesTheReplicaThatHasRejoined) {
-  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*may_spare_copy=*/false));
+  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*is_copy_fast=*/false));
   right_->Start();
   ASSERT_OK(WaitForState(*right_, "syncing"));
   WriteBlocks(2, /*gateway_index=*/1);
@@ -190,13 +190,13 @@ TEST_F(AbandonedWriteOfReplicaTest, OverwriteCompletesTheReplicaThatHasRejoined)
   ASSERT_OK(RunNewOwnersRequest(kReadOtherBlocks));
   simulation_.RunFor(2s);
   EXPECT_EQ(GetState(*right_), "merging");
-  ASSERT_OK(RunNewOwnersRequest(kWriteFirstBlock));
+  ASSERT_OK(RunNewOwnersRequest({RequestKind::kWrite, kOffset}));
   ExpectServiceWithoutSurvivor(/*gateway_index=*/1);
 }
 
 TEST_F(AbandonedWriteOfReplicaTest, MergeUnderASealReplacesTheBlockFromTheSpare) {
-  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*may_spare_copy=*/false));
-  ASSERT_OK(RunNewOwnersRequest(kWriteFirstBlock));
+  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*is_copy_fast=*/false));
+  ASSERT_OK(RunNewOwnersRequest({RequestKind::kWrite, kOffset}));
   ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-1'"));
   left_->Kill();
   right_->Start();
@@ -205,8 +205,16 @@ TEST_F(AbandonedWriteOfReplicaTest, MergeUnderASealReplacesTheBlockFromTheSpare)
   ASSERT_OK(ReadDisk(1));
 }
 
+TEST_F(AbandonedWriteOfReplicaTest, SpareCopiesTheBlockAfterTheTakeover) {
+  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*is_copy_fast=*/true));
+  simulation_.RunFor(5s);
+  left_->Kill();
+  right_->Start();
+  ExpectServiceWithoutSurvivor(/*gateway_index=*/1);
+}
+
 TEST_F(AbandonedWriteOfReplicaTest, KnownBugOtherBlocksWaitAfterAnotherChangeOfOwner) {
-  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*may_spare_copy=*/false));
+  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*is_copy_fast=*/false));
   left_->Kill();
   GetGateway(1).Kill();
   GetGateway(1).Start();
@@ -214,7 +222,6 @@ TEST_F(AbandonedWriteOfReplicaTest, KnownBugOtherBlocksWaitAfterAnotherChangeOfO
   simulation_.RunFor(5s);
   const Status status = RunNewOwnersRequest(kReadOtherBlocks);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
-  network_.Heal();
   left_->Start();
   ASSERT_OK(ReadEachCopy(1));
 }

@@ -132,7 +132,9 @@ TEST_F(OnlySpareTest, WriteWaitsForASpareThatTheLeaderIsProbing) {
 
 class ShortChangeLogTest : public MirrorScenario {
  protected:
-  ShortChangeLogTest() : MirrorScenario({.storage_count = 3, .storage = {.max_change_count = 4}}) {}
+  ShortChangeLogTest()
+      : MirrorScenario(
+            {.storage_count = 3, .storage = {.max_change_count = 4, .repair_batch_records = 1}}) {}
 };
 
 TEST_F(ShortChangeLogTest, SpareCoversAfterItsChangeLogOverflowed) {
@@ -183,6 +185,8 @@ TEST_F(ShortChangeLogTest, TrimmedGenerationExcludesAnAbandonedWrite) {
   ASSERT_TRUE(simulation_.RunUntil([&] { return GetProgress(spare).last == first_write; }, 5s));
   CrashOwner();
   ASSERT_OK(ForceTakeover());
+  // The spare's copy then does not reach the blocks of the abandoned write.
+  network_.SetLinkLatency(spare.GetName(), left_->GetName(), 200ms);
   for (uint64_t block = 0; block < 20; ++block) {
     ASSERT_OK(
         cluster_.RunRequest(GetGateway(1), "disk", {RequestKind::kWrite, block * kBlockSize}));

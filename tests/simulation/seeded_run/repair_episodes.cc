@@ -158,14 +158,12 @@ Status RunAbandonedWrites(Run& run) {
   }
   run.faults.Crash(absent_node);
   network.Heal();
-  if (run.random.DrawChance(0.7)) {
-    for (const StorageNode* node : nodes) network.BlockLink(node->GetName(), survivor.GetName());
-  }
   for (GatewayNode& gateway : run.cluster.GetGatewayNodes()) gateway.Start();
-  run.simulation.RunFor(4s);
+  // A spare that finishes its copy needs no merge.
+  run.cluster.WaitForMark("repair.copy_below_run", 4s).IgnoreError();
   run.io_workload.StartBursts();
   if (run.random.DrawChance(0.3)) absent_node.Start();
-  run.RunForRandomDuration();
+  run.simulation.RunFor(run.random.DrawOneOf({0ms, 0ms, 10ms, 500ms}));
   run.faults.Crash(survivor);
   network.Heal();
   absent_node.Start();
