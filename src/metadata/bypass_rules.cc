@@ -69,6 +69,27 @@ std::optional<SegmentConfig> BypassMembers(const SegmentFacts& facts, Usability 
   return config;
 }
 
+// Returns nothing unless the owner continues with a current replica, and no member has restarted.
+std::optional<SegmentConfig> OmitUnusableMembers(const SegmentFacts& facts) {
+  SegmentConfig config = facts.segment.config;
+  if (facts.ChangesGeneration() || config.HasMergingReplica()) return std::nullopt;
+  for (ReplicaEntry& entry : config.replicas) {
+    if (!entry.IsInWriteSet()) continue;
+    const StoreFacts store = facts.get_store(entry.store);
+    const bool is_usable = store.GetUsability() < Usability::kAvoided;
+    if (is_usable ? store.incarnation != entry.incarnation : !IsKeptOffline(facts, entry)) {
+      return std::nullopt;
+    }
+    if (!is_usable) entry = MakeOfflineEntry(entry);
+  }
+  if (config == facts.segment.config ||
+      std::ranges::none_of(config.replicas, &ReplicaEntry::IsCurrent)) {
+    return std::nullopt;
+  }
+  AdjustReplicas(facts, config);
+  return config;
+}
+
 }  // namespace
 
 std::optional<SegmentConfig> PlanBypass(const SegmentFacts& facts) {
@@ -85,21 +106,20 @@ std::optional<SegmentConfig> PlanBypass(const SegmentFacts& facts) {
   return BypassMembers(facts, Usability::kAvoided, survivor);
 }
 
+std::optional<SegmentConfig> PlanBypassToOneCopy(const SegmentFacts& facts) {
+  std::optional<SegmentConfig> config = OmitUnusableMembers(facts);
+  if (!config || !config->has_owner ||
+      std::ranges::count_if(config->replicas, &ReplicaEntry::IsInWriteSet) != 1 ||
+      DropsLastWitness(facts, *config)) {
+    return std::nullopt;
+  }
+  return config;
+}
+
 bool ShouldWaitForOwner(const SegmentFacts& facts) {
-  if (!facts.is_owner_absent || facts.segment.proposal != 0 ||
-      facts.segment.config.HasMergingReplica()) {
-    return false;
-  }
-  SegmentConfig config = facts.segment.config;
-  for (ReplicaEntry& entry : config.replicas) {
-    if (!entry.IsInWriteSet()) continue;
-    const StoreFacts store = facts.get_store(entry.store);
-    entry.incarnation = store.incarnation;
-    if (store.GetUsability() >= Usability::kAvoided) entry.state = ReplicaState::kOffline;
-  }
-  if (std::ranges::none_of(config.replicas, &ReplicaEntry::IsCurrent)) return false;
-  AdjustReplicas(facts, config);
-  return DropsLastWitness(facts, config);
+  if (!facts.is_owner_absent || facts.segment.proposal != 0) return false;
+  const std::optional<SegmentConfig> config = OmitUnusableMembers(facts);
+  return config && DropsLastWitness(facts, *config);
 }
 
 }  // namespace petal

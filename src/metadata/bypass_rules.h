@@ -12,6 +12,10 @@ namespace petal {
 // Returns nothing if no member is to leave, or if only a sealed change may remove it.
 std::optional<SegmentConfig> PlanBypass(const SegmentFacts& facts);
 
+// As PlanBypass, for a config that leaves one healthy replica alone in the write set. It needs no
+// seal, but the leader must first see that this survivor is alive. A proposal may be open.
+std::optional<SegmentConfig> PlanBypassToOneCopy(const SegmentFacts& facts);
+
 // Returns whether a sealed change would end without a config, because of DropsLastWitness.
 bool ShouldWaitForOwner(const SegmentFacts& facts);
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "metadata/bypass_rules.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -87,6 +88,16 @@ bool HasAllReports(const SegmentFacts& facts, const SealEvidence& evidence) {
   });
 }
 
+// `session` may be null, and is used only until the first suspension.
+Task<bool> PingServer(const ServerSession* session, Duration timeout) {
+  if (session == nullptr) co_return false;
+  pb::Request request;
+  request.mutable_ping();
+  Future<CallResult> answered = session->channel->Call(request, timeout);
+  const CallResult result = co_await answered;
+  co_return result.ok();
+}
+
 // Returns the groups in the order of their first elements.
 template <typename Call, typename KeyGetter>
 std::vector<std::vector<Call>> GroupCalls(std::vector<Call> calls, KeyGetter get_key) {
@@ -162,6 +173,18 @@ void Sealer::RecordWatermark(const Attempt& attempt) {
 Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   const SegmentFacts& facts = attempt.facts;
   const SealEvidence& evidence = attempt.evidence;
+  // A seal would stop the writes until the next commit, which the metadata majority may not reach.
+  if (const std::optional<SegmentConfig> bypass = PlanBypassToOneCopy(facts);
+      bypass && !MayFindSpareLater(facts, *bypass)) {
+    const StoreId survivor =
+        std::ranges::find_if(bypass->replicas, &ReplicaEntry::IsCurrent)->store;
+    MarkCovered("metadata.survivor_pinged");
+    const bool is_alive = co_await PingServer(servers_.FindSession(survivor),
+                                              2 * context_.node.GetTiming().suspicion_timeout);
+    const bool is_still_needed = co_await WaitForLease(attempt, Time());
+    if (!is_still_needed) co_return std::nullopt;
+    if (is_alive && PlanBypassToOneCopy(facts) == bypass) co_return bypass;
+  }
   // The others may be slow to answer, and are asked only if the staying replicas do not suffice.
   std::vector<StoreId> staying;
   std::vector<StoreId> others;

@@ -32,26 +32,49 @@ class MirrorBugTest : public MirrorScenario {
   }
 };
 
-// Without a spare, each bypass is a sealed change.
-class SealBugTest : public MirrorBugTest {
+template <size_t kStorageCount>
+class LostMajorityTest : public MirrorBugTest {
  protected:
-  SealBugTest() : MirrorBugTest(/*storage_count=*/2) {}
+  LostMajorityTest() : MirrorBugTest(kStorageCount) {}
+
+  // `node` announces its stop, but keeps running. The followers fail when the leader contacts the
+  // survivor.
+  void LoseMajorityDuringBypass(StorageNode& node) {
+    ObserveFrames(FrameType::kRequest, [](ByteSpan body) {
+      pb::Request request;
+      if (ParseMessage(body, request) && request.has_seal()) MarkCovered("test.seal_sent");
+    });
+    node.GetServer()->HandOver([] {});
+    ASSERT_TRUE(simulation_.RunUntil(
+        [] { return HasReached("test.seal_sent") || HasReached("metadata.survivor_pinged"); },
+        10s));
+    for (MetadataNode& member : cluster_.GetMetadataNodes()) {
+      if (&member != cluster_.FindLeader()) member.Kill();
+    }
+    simulation_.RunFor(1s);
+  }
+
+  void RestoreMajority() {
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+    ASSERT_OK(ReadDisk());
+  }
 };
 
-TEST_F(SealBugTest, KnownBugSealedSegmentWaitsForTheMetadataMajority) {
-  ObserveFrames(FrameType::kRequest, [](ByteSpan body) {
-    pb::Request request;
-    if (ParseMessage(body, request) && request.has_seal()) MarkCovered("test.seal_sent");
-  });
-  right_->GetServer()->HandOver([] {});
-  ASSERT_OK(cluster_.WaitForMark("test.seal_sent"));
-  for (MetadataNode& node : cluster_.GetMetadataNodes()) {
-    if (&node != cluster_.FindLeader()) node.Kill();
-  }
-  simulation_.RunFor(1s);
+using LostMajorityWithTwoServersTest = LostMajorityTest<2>;
+using LostMajorityWithFourServersTest = LostMajorityTest<4>;
+
+TEST_F(LostMajorityWithTwoServersTest, SegmentServesAfterAnUnfinishedBypass) {
+  ASSERT_NO_FATAL_FAILURE(LoseMajorityDuringBypass(*right_));
+  ASSERT_OK(WriteDisk());
+  RestoreMajority();
+}
+
+TEST_F(LostMajorityWithFourServersTest, KnownBugSealedSegmentWaitsForTheMetadataMajority) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteDisk());
+  ASSERT_NO_FATAL_FAILURE(LoseMajorityDuringBypass(*FindReplica("spare")));
   ExpectKnownTimeout(WriteDisk());
-  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
-  ASSERT_OK(ReadDisk());
+  RestoreMajority();
 }
 
 using OverlapBugTest = Scenario;
