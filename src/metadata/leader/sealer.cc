@@ -88,6 +88,16 @@ bool HasAllReports(const SegmentFacts& facts, const SealEvidence& evidence) {
   });
 }
 
+// Returns whether only the survivor stays, and a member that is not current leaves.
+bool ReplacesLastWitness(const SegmentFacts& facts, const SealEvidence& evidence) {
+  const SegmentConfig& config = facts.segment.config;
+  return facts.feature_level >= kFeatureLevelV05 && config.has_owner &&
+         evidence.reports.size() == 1 &&
+         std::ranges::any_of(config.replicas, [](const ReplicaEntry& entry) {
+           return entry.IsInWriteSet() && !entry.IsCurrent();
+         });
+}
+
 // `session` may be null, and is used only until the first suspension.
 Task<bool> PingServer(const ServerSession* session, Duration timeout) {
   if (session == nullptr) co_return false;
@@ -205,6 +215,10 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
       co_await SealOwner(attempt);
       requirement = FindRequirement(facts, evidence);
     }
+  } else if (ReplacesLastWitness(facts, evidence) && !facts.is_owner_absent) {
+    // The new member's sealed_version then omits the writes in flight, which only the survivor has.
+    co_await SealOwner(attempt);
+    requirement = FindRequirement(facts, evidence);
   }
   if (requirement && PlanDeferredMerge(facts, evidence, *requirement)) {
     co_await DeferMerge(attempt);
