@@ -1,14 +1,16 @@
-# E4: repair stops while both gateways of a shared disk are active (open)
+# E4: repair stopped while both gateways of a shared disk were active
 
 **Found by** an independent tester (a model) of replication.
 
-**Symptom.** A returned server stays `syncing` for as long as two gateways take turns. On real processes, ten segments
-were still degraded after 125 s. The repair ends once only one gateway sends requests.
+**Symptom.** A returned server stayed `syncing` for as long as two gateways took turns. On real processes, ten segments
+were still degraded after 125 s.
 
-**Cause.** Each change of owner starts a generation, and `Replica::ApplyView` then cancels the sync. If a fetch takes
-longer than a generation lasts, none is installed.
+**Cause.** Each change of owner starts a generation, and `Replica::ApplyView` then cancelled the sync. If a fetch took
+longer than a generation lasted, none was installed.
 
-**No fix was attempted.** A sync would have to continue across generations, which `ReplicaProgress::CanSync` forbids.
-That needs the proof that no fetched write was abandoned, as in [H6](bug-h4-h6-h7-h8-joint-copies.md).
+**Fix.** A sync lasts as long as the replica's run. A batch is installed if the source's last write is on that run, in whatever generation, so it holds no
+abandoned write. A source also lists the missed blocks for a replica that has yet to enter its generation.
 
-**Expected failure.** `MirrorBugTest.KnownBugRepairStopsWhileTwoGatewaysWrite`.
+**Cost.** One scan of the change log for each batch of another generation.
+
+**Test.** `SharedDiskRepairTest.RepairEndsWhileTwoGatewaysWrite`.

@@ -265,6 +265,15 @@ TEST_F(ReplacedSpareTest, SyncingReplicaMergesAFormerSpareBelowItsRun) {
   ExpectServiceWithoutSurvivor();
 }
 
+TEST_F(ReplacedSpareTest, KnownBugReplicaThatRejoinedAfterBothSparesWaits) {
+  ASSERT_OK(TakeOffline(*first_spare_));
+  WriteBlocks(4);
+  ASSERT_NO_FATAL_FAILURE(StartSlowSync());
+  left_->Kill();
+  first_spare_->Start();
+  ExpectKnownWait();
+}
+
 TEST_F(ReplacedSpareTest, AbandonedWriteOfAFormerSpareIsNotMerged) {
   ASSERT_OK(WriteToOneReplica(*first_spare_, *left_));
   CrashOwner();
