@@ -8,5 +8,4 @@ gateway stayed `offline`, `current`, `spare` beyond the expulsion timeout, and f
   the owner reaches no current replica. The slots stay, so the server gets its replicas back after the partition.
 - **Cost:** a third replica until then, and the spare stops covering while it copies. A new leader, or a new session of the gateway, restarts the delay.
 - **Tests:** `UnreachableServerTest.SegmentIsRemirroredAfterTwoMinutes` and `SegmentIsRemirroredAtOnceIfTheOwnerReachesNoCurrentReplica`.
-- **Not changed:** the start of the partition stalls the other gateway once for 3.3 s. The server returns through its tunnel,
-  and the leader starts no `kUnreachable` exclusion for 3 s after a return, because the report may predate it.
+- The stall of 3.3 s at the start of the partition is [another bug](bug-return-delays-next-bypass.md).

@@ -97,6 +97,10 @@ StoreExclusions ApplyExclusionEvent(StoreExclusions state, const ExclusionEvent&
       state.rows.erase({event.reason, event.scope});
       break;
     case ExclusionEvent::Kind::kHeartbeat:
+      // A gateway's delays between its attempts grow with the length of the outage.
+      if (const Exclusion* outage = state.FindOutage()) {
+        state.grace_end_time = now + std::min(2 * (now - outage->start_time), kUnreachableTime);
+      }
       if (!state.IsUp()) state.change_time = now;
       state.earlier_outage_time = Duration::zero();
       state.was_outage_announced = false;
@@ -104,7 +108,6 @@ StoreExclusions ApplyExclusionEvent(StoreExclusions state, const ExclusionEvent&
       if (state.rows.erase({kDown, kWholeStore}) + state.rows.erase({kIsolated, kWholeStore}) == 0)
         break;
       state.rows[{kReturning, kWholeStore}] = {now, event.join_end_time};
-      state.grace_end_time = now + kUnreachableTime;
       break;
     case ExclusionEvent::Kind::kTick:
       absl::erase_if(state.rows, [&](const auto& row) { return row.second.end_time <= now; });

@@ -89,12 +89,17 @@ TEST_F(StoreExclusionsTest, StoreIsUnreachableForOneGatewayWhileThatRepeatsItsRe
 }
 
 TEST_F(StoreExclusionsTest, ReportThatMayPredateAReturnIsIgnored) {
-  FailAndReturn({kDown});
-  Apply({kStart, kUnreachable, /*scope=*/7});
-  EXPECT_FALSE(state_.Contains(kUnreachable, 7));
-  Advance(3s);
-  Apply({kStart, kUnreachable, /*scope=*/7});
-  EXPECT_TRUE(state_.Contains(kUnreachable, 7));
+  for (const auto& [outage, grace] : {std::pair(1500ms, 3000ms), {60s, 3s}, {200ms, 400ms}}) {
+    Apply({kStart, kDown});
+    Advance(outage);
+    Apply({kHeartbeat});
+    Advance(grace - 1ms);
+    Apply({kStart, kUnreachable, /*scope=*/7});
+    EXPECT_FALSE(state_.Contains(kUnreachable, 7));
+    Advance(1ms);
+    Apply({kStart, kUnreachable, /*scope=*/7});
+    EXPECT_TRUE(state_.Contains(kUnreachable, 7));
+  }
 }
 
 }  // namespace
