@@ -15,6 +15,6 @@ While it uses the tunnel, it does not ask for the disk again until all members a
 a tunnel cannot tell this partition from a segment that is unavailable to every gateway. It releases a requested disk
 then too, and all its requests wait until the segment or its direct path to the leader returns.
 
-**Not changed.** An owner with a direct path to a metadata server still keeps the disk while any server answers.
+**Later.** [One rule for all owners](bug-partly-cut-shared-owner.md) replaced this one.
 
 **Test.** `TunnelledOwnerTest.ReleasesTheDiskUntilItReachesEveryMember`.

@@ -23,7 +23,8 @@ struct DiskExtent {
 // An attached disk or snapshot, used from one event loop.
 //
 // Offsets and lengths are in bytes and need no alignment; a length is never 0. Requests that
-// overlap take effect in the order of the calls, unless both only read. A buffer must stay valid
+// overlap take effect in the order of the calls, unless both only read, or the earlier one has
+// waited 1 s for a segment that the later one does not touch. A buffer must stay valid
 // until its callback runs. Callbacks come from the event loop, never from inside a method.
 //
 // Requests wait through failures of the cluster. They fail only with
@@ -32,9 +33,10 @@ struct DiskExtent {
 //   ResourceExhausted: a write needs more new space than is left, and none of it was written;
 //   FailedPrecondition: that space was taken during the write, which may have changed blocks;
 //   DataLoss:          no intact copy of a block exists;
-//   Aborted:           the disk was detached, or another gateway took it during a write;
-//   Cancelled:         the `requester` of a write may have closed before another gateway used the
-//                      disk, and none of it was written. It must stay valid as a buffer does.
+//   Aborted:           the disk was detached, or another gateway took it during a write that
+//                      can be neither confirmed nor repeated;
+//   Cancelled:         the `requester` of a write may have closed before a later request was
+//                      served, so the rest was not written. It must stay valid as a buffer does.
 class Disk {
  public:
   using ExtentsCallback = absl::AnyInvocable<void(StatusOr<std::vector<DiskExtent>>)>;

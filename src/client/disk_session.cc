@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/coverage.h"
 #include "protocol/problem_kinds.h"
@@ -27,6 +28,10 @@ std::deque<Segment> CreateSegments(ClientContext& context, std::span<StoredWater
   for (StoredWatermark& stored : watermarks)
     segments.emplace_back(context).SetStoredWatermark(stored);
   return segments;
+}
+
+bool HasOneMember(const Segment& segment) {
+  return std::ranges::count_if(segment.GetView().config.replicas, &ReplicaEntry::IsInWriteSet) < 2;
 }
 
 Status MakeDetachedError() { return absl::AbortedError("the disk was detached from this gateway"); }
@@ -71,6 +76,7 @@ void DiskSession::ApplySegmentView(const SegmentView& view) {
   Segment* segment = FindSegment(view.id.index);
   if (segment == nullptr) return;
   segment->ApplyView(view);
+  pipeline_.ResolveWrites(view.id.index);
   may_lack_members_ = true;
   chain_timer_.StartIfIdle(Duration::zero(), [this] { UpdateChainShares(); });
 }
@@ -97,13 +103,17 @@ bool DiskSession::HasExport(Layer snapshot_layer) const {
   return FindAttachmentId(view_, snapshot_layer).has_value();
 }
 
+void DiskSession::ResolveAllWrites() {
+  for (uint32_t index = 0; index < segments_.size(); ++index) pipeline_.ResolveWrites(index);
+}
+
 void DiskSession::SetGeneration(Generation generation) {
+  if (generation == 0) pipeline_.FlushReservations();
   generation_ = generation;
   may_lack_members_ = true;
   if (generation != 0) {
     last_generation_ = generation;
-    for (Segment* segment : std::exchange(full_segments_, {}))
-      RequestPipeline::WithdrawWrites(*segment);
+    for (const uint32_t index : std::exchange(full_segments_, {})) pipeline_.WithdrawWrites(index);
   }
   // Parts of the unfinished writes may be durable below a pending cut, so the rest goes there too.
   const Layer layer = view_.head_layer() - (view_.has_pending_snapshot() ? 1 : 0);
@@ -129,7 +139,8 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
   const bool had_other_owner = is_owner && view.tenure_start() > last_generation_;
   if (last_generation_ != ended_generation_ && (has_other_owner || had_other_owner)) {
     ended_generation_ = last_generation_;
-    pipeline_.EndTenure(absl::AbortedError("another gateway took over the disk during the write"));
+    full_segments_.clear();
+    pipeline_.EndTenure();
   }
   // One view can both end an attachment and begin the next.
   const auto is_still_attached = [&](Layer layer) {
@@ -141,6 +152,7 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
     }
     if (generation_ == 0) pipeline_.AbortAll(MakeDetachedError());
   }
+  ResolveAllWrites();
   limiter_.RemoveIf([&](Request* request) {
     if (is_still_attached(request->layer == kTopLayer ? 0 : request->layer)) return false;
     pipeline_.Fail(*request, MakeDetachedError());
@@ -184,12 +196,16 @@ void DiskSession::UpdateOwnership() {
 std::optional<pb::OwnerRequest::Action> DiskSession::ChooseAction() {
   if (view_.owner_instance() != instance_id_) {
     const bool has_work = !deferred_.empty() || !pipeline_.IsIdle();
-    const bool is_free = !view_.is_shared() || view_.owner_instance() == 0;
+    // An idle gateway must not end the tenure of one that has unfinished writes.
+    const bool is_free = !view_.is_shared() ||
+                         (view_.owner_instance() == 0 && last_generation_ != ended_generation_);
     if (HasExport(0) && ((has_work && !is_cut_from_storage_) || is_free))
       return pb::OwnerRequest::ACQUIRE;
     return std::nullopt;
   }
-  if (!full_segments_.empty()) return pb::OwnerRequest::RELEASE;
+  // It has stopped serving, so it could complete no cut.
+  if (!full_segments_.empty() || (generation_ == 0 && !pipeline_.IsIdle()))
+    return pb::OwnerRequest::RELEASE;
   if (view_.release_requested() && is_cut_from_storage_) {
     SetGeneration(0);
     return pb::OwnerRequest::RELEASE;
@@ -253,7 +269,16 @@ Task<> DiskSession::EndLease(Generation generation) {
 std::string DiskSession::DescribeWait(uint64_t offset) const {
   std::string text = "waits for ownership of the disk";
   if (generation_ != 0) {
-    const uint32_t index = Geometry(GetSegmentCount()).GetSegmentIndex(offset / kBlockSize);
+    const auto get_rank = [this](uint32_t index) {
+      return segments_[index].HasRequests() ? (segments_[index].IsStuck() ? 2 : 1) : 0;
+    };
+    // The request's first parts may be done.
+    const uint32_t first_index = Geometry(GetSegmentCount()).GetSegmentIndex(offset / kBlockSize);
+    uint32_t index = first_index;
+    for (uint32_t step = 1; step < GetSegmentCount(); ++step) {
+      const uint32_t candidate = (first_index + step) % GetSegmentCount();
+      if (get_rank(candidate) > get_rank(index)) index = candidate;
+    }
     text = fmt::format("waits for segment {} {}", index, segments_[index].DescribeState());
   }
   if (IsThrottled()) text += "; the disk is throttled";
@@ -267,7 +292,7 @@ void DiskSession::ReleaseIfOutOfSpace() {
   if (generation_ == 0 || pipeline_.IsIdle() || !leader_.GetChannel()) return;
   for (Segment& segment : segments_) {
     if (segment.GetView().config.generation == generation_ && segment.IsOutOfSpace()) {
-      full_segments_.push_back(&segment);
+      full_segments_.push_back(segment.GetView().id.index);
     }
   }
   if (full_segments_.empty()) return;
@@ -282,19 +307,30 @@ void DiskSession::CheckStoragePaths() {
     return;
   }
   storage_silence_start_ = std::min(storage_silence_start_, now);
-  Time oldest_answer_time = now;
-  Time newest_answer_time = Time::min();
+  std::map<const ServerLink*, Time> answer_times;
+  // Every segment had a current replica that answered at this time or later.
+  Time readable_time = now;
   for (Segment& segment : segments_) {
+    Time segment_time = Time::min();
     for (const Member& member : segment.GetMembers()) {
-      oldest_answer_time = std::min(oldest_answer_time, member.link->GetAnswerTime());
-      newest_answer_time = std::max(newest_answer_time, member.link->GetAnswerTime());
-      member.link->SendPing();
+      const auto [entry, is_new] = answer_times.try_emplace(member.link);
+      if (is_new) {
+        entry->second = member.link->CheckTransferProgress() ? now : member.link->GetAnswerTime();
+        member.link->SendPing();
+      }
+      if (member.entry.IsCurrent()) segment_time = std::max(segment_time, entry->second);
     }
+    readable_time = std::min(readable_time, segment_time);
   }
-  // The carrier of an owner's tunnel answers even if it can relay to no other server.
-  const bool needs_all_members = leader_.UsesTunnel() && (generation_ != 0 || is_cut_from_storage_);
-  storage_silence_start_ =
-      std::max(storage_silence_start_, needs_all_members ? oldest_answer_time : newest_answer_time);
+  std::multiset<Time, std::greater<>> newest_first;
+  for (const auto& [link, time] : answer_times) newest_first.insert(time);
+  if (newest_first.empty()) return;
+  // An owner needs every member. For a new owner that reaches two, the leader bypasses the others.
+  const ptrdiff_t needed_count = generation_ != 0
+                                     ? std::ssize(newest_first)
+                                     : std::min<ptrdiff_t>(2, std::ssize(newest_first));
+  const Time writable_time = *std::next(newest_first.begin(), needed_count - 1);
+  storage_silence_start_ = std::max(storage_silence_start_, std::min(readable_time, writable_time));
   const bool is_cut = now - storage_silence_start_ > kStallTime;
   if (std::exchange(is_cut_from_storage_, is_cut) != is_cut) UpdateOwnership();
 }
@@ -324,14 +360,17 @@ bool DiskSession::HasRequestBefore(Time time) const {
   return oldest != nullptr && oldest->admission_time < time;
 }
 
+bool DiskSession::MayNeedOtherServer() const {
+  return generation_ != 0 && (segments_.size() == 2 ||
+                              (may_lack_members_ && std::ranges::any_of(segments_, HasOneMember)));
+}
+
 void DiskSession::ListNeededServers(bool is_overdue, std::map<std::string, bool>& servers) {
   if (!std::exchange(may_lack_members_, false) && !is_overdue) return;
   for (const Segment& segment : segments_) {
     const SegmentConfig& config = segment.GetView().config;
     const bool lacks_members =
-        generation_ != 0 &&
-        (config.generation != generation_ ||
-         std::ranges::count_if(config.replicas, &ReplicaEntry::IsInWriteSet) < 2);
+        generation_ != 0 && (config.generation != generation_ || HasOneMember(segment));
     may_lack_members_ = may_lack_members_ || lacks_members;
     const bool is_awaited = is_overdue && segment.IsStuck();
     // A gateway that waits for ownership may itself need a carrier.
@@ -342,7 +381,10 @@ void DiskSession::ListNeededServers(bool is_overdue, std::map<std::string, bool>
 
 void DiskSession::RenewLeases() {
   ReleaseIfOutOfSpace();
-  if (!pipeline_.IsIdle()) pipeline_.RepeatReservations();
+  if (!pipeline_.IsIdle()) {
+    pipeline_.RepeatReservations();
+    ResolveAllWrites();
+  }
   CheckStoragePaths();
   const Time now = context_.GetLoop().GetTime();
   const Timing& timing = context_.GetTiming();

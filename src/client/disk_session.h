@@ -40,6 +40,8 @@ class DiskSession {
   // Adds the addresses of all replicas of the segments that may need a server without a leader
   // session. The value is true if `is_overdue`, and a request may wait for that server.
   void ListNeededServers(bool is_overdue, std::map<std::string, bool>& servers);
+  // A segment lacks a member, or the disk's ring has no server that could be a spare.
+  bool MayNeedOtherServer() const;
   bool HasRequestBefore(Time time) const;
 
   // Keeps the read leases of a disk in use. Call it three times per lease period.
@@ -53,6 +55,7 @@ class DiskSession {
   bool HasExport(Layer snapshot_layer) const;
   bool IsAdmitting() const { return generation_ != 0 && !view_.release_requested(); }
   void SetGeneration(Generation generation);
+  void ResolveAllWrites();
   void ReleaseIfOutOfSpace();
   // Pings the disk's servers while it holds up another gateway, or has done so for lack of a path.
   void CheckStoragePaths();
@@ -80,13 +83,13 @@ class DiskSession {
   // The last generation whose unfinished writes it has failed, because another owner followed.
   Generation ended_generation_ = 0;
   // The segments for which it releases the disk, to withdraw their writes when it regains it.
-  std::vector<Segment*> full_segments_;
+  std::vector<uint32_t> full_segments_;
   // Requests that wait for ownership.
   std::deque<Request*> deferred_;
   // False only if every segment has been handed over and has two members.
   bool may_lack_members_ = true;
   Time last_request_time_;
-  // Since when those pings have had no answer; Time::max() while none are sent.
+  // Since when those pings have had too few answers; Time::max() while none are sent.
   Time storage_silence_start_ = Time::max();
   // The servers that it needs do not answer, so it leaves the disk to the other gateways.
   bool is_cut_from_storage_ = false;

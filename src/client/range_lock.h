@@ -26,7 +26,7 @@ class RangeLock {
     return request.blocker_count == 0;
   }
 
-  // Appends the requests that may start now to `ready`, in the order of Acquire.
+  // Appends the requests that may start now to `ready`, in their order.
   void Release(const Request& request, std::deque<Request*>& ready) {
     --request_count_;
     const auto old_count = std::ssize(ready);
@@ -34,13 +34,40 @@ class RangeLock {
       auto position = std::ranges::find(bucket, &request, &Entry::request);
       const Entry released = *position;
       for (position = bucket.erase(position); position != bucket.end(); ++position) {
-        if (position->Conflicts(released) && --position->request->blocker_count == 0) {
+        if (position->Conflicts(released) && --position->request->blocker_count == 0 &&
+            !position->request->is_started) {
           ready.push_back(position->request);
         }
       }
     });
     if (std::ssize(ready) <= old_count + 1) return;
     std::ranges::sort(ready.begin() + old_count, ready.end(), {}, &Request::lock_number);
+  }
+
+  // Orders `request` before all others, and appends the requests that it waited for to `blockers`.
+  // Does nothing and returns false unless `may_overtake(blocker)` holds for each of them.
+  template <typename Predicate>
+  bool MoveToFront(Request& request, Predicate may_overtake, std::vector<Request*>& blockers) {
+    bool is_allowed = true;
+    ForEachBucket(request.GetBlocks(), [&](const Bucket& bucket) {
+      const auto own = std::ranges::find(bucket, &request, &Entry::request);
+      is_allowed = is_allowed && std::all_of(bucket.begin(), own, [&](const Entry& earlier) {
+                     return !own->Conflicts(earlier) || may_overtake(*earlier.request);
+                   });
+    });
+    if (!is_allowed) return false;
+    ForEachBucket(request.GetBlocks(), [&](Bucket& bucket) {
+      const auto own = std::ranges::find(bucket, &request, &Entry::request);
+      for (auto earlier = bucket.begin(); earlier != own; ++earlier) {
+        if (!own->Conflicts(*earlier)) continue;
+        ++earlier->request->blocker_count;
+        blockers.push_back(earlier->request);
+      }
+      std::rotate(bucket.begin(), own, own + 1);
+    });
+    request.blocker_count = 0;
+    request.lock_number = --lowest_number_;
+    return true;
   }
 
   // Calls `function(waiter)` for the requests that wait for `request`, in order, until it returns
@@ -71,11 +98,10 @@ class RangeLock {
     Request* request;
 
     bool Conflicts(const Entry& other) const {
-      return blocks.begin < other.blocks.end && other.blocks.begin < blocks.end &&
-             (is_write || other.is_write);
+      return HaveCommonBlock(blocks, other.blocks) && (is_write || other.is_write);
     }
   };
-  // In the order of Acquire.
+  // Ascending by lock_number.
   using Bucket = std::vector<Entry>;
 
   static constexpr uint64_t kGroupBlocks = 16;
@@ -92,7 +118,8 @@ class RangeLock {
   // A request is in the bucket of every group of blocks that it touches. Two requests that share
   // several buckets count as a blocker in each.
   std::array<Bucket, kBucketCount> buckets_;
-  uint64_t next_number_ = 0;
+  int64_t next_number_ = 0;
+  int64_t lowest_number_ = 0;
   size_t request_count_ = 0;
 };
 

@@ -18,6 +18,12 @@ struct SpaceClaim {
 };
 using SpaceClaims = absl::InlinedVector<SpaceClaim, 2>;
 
+// Blocks of one segment, in that segment's numbering.
+struct SegmentBlocks {
+  uint32_t segment = 0;
+  BlockRange blocks;
+};
+
 // One call of a Disk method, from submission to completion.
 struct Request {
   enum class Kind : uint8_t { kRead, kExtents, kWrite, kZero };
@@ -41,31 +47,49 @@ struct Request {
 
   // Positive while earlier requests that overlap this one must finish first.
   uint32_t blocker_count = 0;
-  // Ascending in the order of RangeLock::Acquire.
-  uint64_t lock_number = 0;
+  // Ascending in the order of the RangeLock.
+  int64_t lock_number = 0;
+  // It is in progress, so the end of its blockers does not start it.
+  bool is_started = false;
+  // When a later request last moved ahead of it.
+  Time overtake_time;
   uint32_t pending_part_count = 0;
   Status status;
   // The first and the last block of a write that covers them partly.
   std::vector<uint8_t> edge_blocks;
   // For kZero: a query has found data in its blocks.
   bool covers_data = false;
-  // The tenure in which the write was prepared: its requester, holes, space and edges.
+  // The tenure in which the write was prepared: its requester, holes, space and edges. It becomes 0
+  // if the write is overtaken before it is issued.
   uint64_t tenure = 0;
   SpaceClaims space_claims;
   // The layer for which the space was checked.
   Layer claim_layer = 0;
   // It was issued, and a part of it was withdrawn from a segment without space.
   bool was_withdrawn = false;
+  // The parts that were issued, except for `missing_parts`, and the head layer at that time.
+  uint32_t issued_part_count = 0;
+  Layer issue_layer = 0;
+  // If it is not empty, only these parts are issued again.
+  std::vector<SegmentBlocks> missing_parts;
+  // Its stored parts may have been overwritten since, and must not be issued again.
+  bool may_be_overwritten = false;
+  // How often a segment had no space for one of its parts.
+  uint32_t refusal_count = 0;
   // The blocks that a write of repeated zeros has yet to issue, and whether they read as zeros.
   BlockRange unissued_blocks;
   bool are_unissued_blocks_zeroed = false;
   // Later requests within the same block, which this write carries out. They finish directly after
   // it, so no snapshot's cut falls between them.
   std::vector<Request*> merged_requests;
+  // `write_data` before that of a merged write replaced it.
+  ByteSpan unmerged_data;
   bool is_merged = false;
 
   bool IsWrite() const { return kind == Kind::kWrite || kind == Kind::kZero; }
   bool HasOwnData() const { return write_data.size() == length; }
+  bool RepeatsZeros() const { return kind == Kind::kWrite && !HasOwnData(); }
+  bool IsIssuedWrite() const { return IsWrite() && layer != kTopLayer; }
   // The blocks that it touches.
   BlockRange GetBlocks() const {
     return {offset / kBlockSize, DivideRoundingUp(offset + length, kBlockSize)};

@@ -1,7 +1,10 @@
 #include "client/request_pipeline.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "base/coverage.h"
 #include "client/partial_blocks.h"
@@ -12,6 +15,27 @@ namespace {
 constexpr Duration kConfirmationInterval = 2ms;
 // A write whose client's host is silent delays overlapping requests, and the release of the disk.
 constexpr Duration kConfirmationTimeout = 3s;
+// A request is overtaken only after this time, which exceeds an ordinary failover.
+constexpr Duration kMinOvertakenAge = 1s;
+constexpr Duration kOvertakeInterval = 20ms;
+// The check of the space predicts neither whether tombstones fit, nor an overwrite on an overfull
+// store. A write fails once replicas have refused it this often.
+constexpr uint32_t kMaxRefusalCount = 3;
+
+Status MakeTakeoverError() {
+  return absl::AbortedError("another gateway took over the disk during the write");
+}
+
+// The write has had no effect, so the requests that it merged run by themselves.
+void UnmergeRequests(Request& request) {
+  if (!request.merged_requests.empty()) request.write_data = request.unmerged_data;
+  for (Request* merged : std::exchange(request.merged_requests, {})) merged->is_merged = false;
+}
+
+void MarkMissing(uint32_t segment, const SegmentWrite& write) {
+  write.request->missing_parts.push_back({segment, write.blocks});
+  --write.request->issued_part_count;
+}
 
 }  // namespace
 
@@ -23,6 +47,7 @@ RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& se
       geometry_(static_cast<uint32_t>(segments.size())),
       on_progress_(std::move(on_progress)),
       confirmation_timer_(context.GetLoop()),
+      overtake_timer_(context.GetLoop()),
       space_checker_(context, segments, [this](Request& request) {
         request.status.ok() ? AdmitWrite(request) : RefuseWrite(request);
       }) {}
@@ -67,7 +92,63 @@ void RequestPipeline::Fail(Request& request, const Status& status) {
 
 void RequestPipeline::Submit(Request& request) {
   // A snapshot never changes, so its reads need no order.
-  if (request.layer != kTopLayer || lock_.Acquire(request)) Start(request);
+  if (request.layer != kTopLayer || lock_.Acquire(request)) return Start(request);
+  ScheduleOvertaking(kOvertakeInterval);
+}
+
+void RequestPipeline::ScheduleOvertaking(Duration delay) {
+  overtake_timer_.StartIfIdle(delay, [this] { OvertakeStalledRequests(); });
+}
+
+// On the common blocks, an overtaken read or issued write has already taken effect. A write that is
+// not issued takes effect afterwards, because it cannot be issued in parts: it may yet be refused.
+void RequestPipeline::OvertakeStalledRequests() {
+  const Time now = context_.GetLoop().GetTime();
+  const auto has_stuck_segment = [this](const Request& request) {
+    bool is_stuck = false;
+    geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange) {
+      is_stuck = is_stuck || segments_[segment].IsStuck();
+    });
+    return is_stuck;
+  };
+  std::vector<Request*> requests;
+  lock_.ForEachRequest([&](Request& request) { requests.push_back(&request); });
+  if (std::ranges::none_of(requests, &Request::blocker_count)) return;
+  ScheduleOvertaking(kOvertakeInterval);
+  std::ranges::sort(requests, {}, &Request::lock_number);
+  requests.erase(std::unique(requests.begin(), requests.end()), requests.end());
+
+  std::set<const Request*> stalled;
+  for (const Request* request : requests) {
+    const bool may_issue_more =
+        request->IsIssuedWrite() &&
+        (request->RepeatsZeros() || request->was_withdrawn || !request->status.ok());
+    if (now - request->admission_time >= kMinOvertakenAge && !may_issue_more &&
+        has_stuck_segment(*request)) {
+      stalled.insert(request);
+    }
+  }
+  if (stalled.empty()) return;
+  const auto is_stalled = [&](const Request& request) { return stalled.contains(&request); };
+  std::vector<Request*> overtaking;
+  std::vector<Request*> overtaken;
+  for (Request* request : requests) {
+    bool can_start = request->blocker_count != 0 && !request->is_started;
+    geometry_.ForEachSegment(request->GetBlocks(), [&](uint32_t index, BlockRange blocks) {
+      const Segment& segment = segments_[index];
+      can_start = can_start && segment.IsOwned() && !segment.IsStuck() &&
+                  !segment.HasConflict(blocks, request->IsWrite());
+    });
+    if (can_start && lock_.MoveToFront(*request, is_stalled, overtaken))
+      overtaking.push_back(request);
+  }
+  for (Request* request : overtaken) {
+    MarkCovered("client.overtake");
+    request->overtake_time = now;
+    request->may_be_overwritten |= request->IsIssuedWrite();
+    if (!request->IsIssuedWrite()) request->tenure = 0;
+  }
+  for (Request* request : overtaking) Start(*request);
 }
 
 void RequestPipeline::Start(Request& request) {
@@ -75,6 +156,8 @@ void RequestPipeline::Start(Request& request) {
     request.status = abort_status_;
     return Finish(request);
   }
+  request.is_started = request.blocker_count == 0;
+  if (!request.is_started) return ScheduleOvertaking(kOvertakeInterval);
   if (request.is_merged) return Finish(request);
   if (request.kind == Request::Kind::kRead) return IssueRead(request);
   if (request.kind == Request::Kind::kExtents) return IssueExtentQuery(request);
@@ -106,11 +189,11 @@ void RequestPipeline::StartWrite(Request& request) {
 
 Requester::State RequestPipeline::CheckRequester(const Request& request) const {
   if (request.requester == nullptr) return Requester::State::kOpen;
-  Time handover_time;
+  Time time = request.overtake_time;
   geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange) {
-    handover_time = std::max(handover_time, segments_[segment].GetHandoverTime());
+    time = std::max(time, segments_[segment].GetHandoverTime());
   });
-  return request.requester->CheckOpenSince(handover_time);
+  return request.requester->CheckOpenSince(time);
 }
 
 // An earlier owner may have served requests that were sent after the client abandoned this write.
@@ -119,7 +202,12 @@ void RequestPipeline::ConfirmRequester(Request& request, Time deadline) {
   geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange) {
     is_owned &= segments_[segment].IsOwned();
   });
-  if (!is_owned) return Start(request);
+  if (!is_owned || request.blocker_count != 0) return Start(request);
+  if (request.issued_part_count != 0) {
+    // A snapshot may hold the parts that an earlier tenure stored, but did not acknowledge.
+    if (request.issue_layer != head_layer_) request.status = MakeTakeoverError();
+    if (!request.status.ok() || request.missing_parts.empty()) return Finish(request);
+  }
   const Requester::State state = CheckRequester(request);
   if (state == Requester::State::kUnknown && context_.GetLoop().GetTime() < deadline) {
     unconfirmed_writes_.emplace_back(&request, deadline);
@@ -185,32 +273,36 @@ void RequestPipeline::AdmitWrite(Request& request) {
   if (!request.was_withdrawn) return ReadEdges(request);
   if (request.tenure == tenure_) return IssueWrite(request);
   space_checker_.ReleaseClaims(request);
-  request.status = absl::AbortedError("another gateway took over the disk during the write");
+  request.status = MakeTakeoverError();
   RefuseWrite(request);
 }
 
 void RequestPipeline::RefuseWrite(Request& request) {
-  if (!request.was_withdrawn) return Finish(request);
+  if (!request.was_withdrawn && request.issued_part_count == 0) return Finish(request);
   if (absl::IsResourceExhausted(request.status)) {
     if (request.GetBlocks().GetCount() == 1) return RefuseUnlessStored(request);
     request.status = absl::FailedPreconditionError(GetMessage(request.status));
   }
-  FinishInLayerOrder(request);
+  request.was_withdrawn ? FinishInLayerOrder(request) : Finish(request);
 }
 
 // A replica may have applied a withdrawn write just before the seal. It must then succeed.
 void RequestPipeline::RefuseUnlessStored(Request& request) {
   ReadBlock(request.GetBlocks().begin, [this, &request](const Status& status, ByteSpan data) {
-    const ByteSpan content =
-        request.length == kBlockSize ? request.write_data : request.edge_blocks;
+    std::vector<uint8_t> content = request.edge_blocks;
+    content.resize(kBlockSize);
+    if (request.length == kBlockSize) ApplyToBlock(request, request.GetBlocks().begin, content);
     if (!status.ok()) {
       request.status = status;
-    } else if (request.tenure != tenure_ || std::ranges::equal(data, content.first(kBlockSize))) {
-      request.status = absl::OkStatus();
-      return AdmitWrite(request);
+    } else if (request.tenure != tenure_) {
+      request.status = MakeTakeoverError();
+    } else if (!std::ranges::equal(data, content)) {
+      UnmergeRequests(request);
+    } else if (request.refusal_count >= kMaxRefusalCount) {
+      request.status = absl::FailedPreconditionError(GetMessage(request.status));
     } else {
-      // It has had no effect, so the requests that it merged run by themselves.
-      for (Request* merged : std::exchange(request.merged_requests, {})) merged->is_merged = false;
+      request.status = absl::OkStatus();
+      return IssueWrite(request);
     }
     FinishInLayerOrder(request);
   });
@@ -236,6 +328,11 @@ void RequestPipeline::Finish(Request& request) {
   }
   for (Request* each : merged) each->status = request.status;
   if (request.IsWrite() || request.layer == kTopLayer) lock_.Release(request, ready_);
+  if (request.lock_number < 0) {
+    // The next request for its blocks may overtake too.
+    overtake_timer_.Cancel();
+    ScheduleOvertaking(Duration::zero());
+  }
   if (request.status.ok()) {
     StatusCallback on_done = std::move(request.on_done);
     Recycle(request);
@@ -333,6 +430,7 @@ void RequestPipeline::MergeWaitingRequests(Request& request) {
   const BlockRange blocks = request.GetBlocks();
   if (request.kind != Request::Kind::kWrite || blocks.GetCount() != 1) return;
   const bool is_whole = request.length == kBlockSize;
+  request.unmerged_data = request.write_data;
   lock_.VisitWaiters(request, [&](Request& waiter) {
     if (waiter.GetBlocks() != blocks) return false;
     if (waiter.kind == Request::Kind::kRead) {
@@ -357,15 +455,18 @@ void RequestPipeline::MergeWaitingRequests(Request& request) {
 
 void RequestPipeline::IssueWrite(Request& request) {
   if (!request.was_withdrawn) {
-    // Another gateway may have changed its blocks, or a new snapshot may share them.
-    if (request.tenure != tenure_ || request.claim_layer != head_layer_) {
+    // Another gateway or request may have changed its blocks, or a new snapshot may share them.
+    if (request.tenure != tenure_ || request.claim_layer != head_layer_ ||
+        (request.issued_part_count != 0 && request.issue_layer != head_layer_)) {
       space_checker_.ReleaseClaims(request);
       return Start(request);
     }
     MergeWaitingRequests(request);
+    request.issue_layer = head_layer_;
     request.layer = head_layer_;
     ++head_write_count_;
   }
+  const absl::Cleanup clear_missing_parts = [&request] { request.missing_parts.clear(); };
   const bool is_zero = request.kind == Request::Kind::kZero;
   ForEachEdge(request, [&](uint64_t disk_block, ByteSpan data) {
     const bool is_hole =
@@ -375,7 +476,7 @@ void RequestPipeline::IssueWrite(Request& request) {
   const BlockRange whole{DivideRoundingUp(request.offset, kBlockSize),
                          (request.offset + request.length) / kBlockSize};
   if (whole.begin >= whole.end) return;
-  if (!is_zero && !request.HasOwnData()) {
+  if (request.RepeatsZeros()) {
     request.unissued_blocks = whole;
     request.are_unissued_blocks_zeroed = false;
     return IssueRepeatedZeros(request);
@@ -386,12 +487,24 @@ void RequestPipeline::IssueWrite(Request& request) {
 }
 
 void RequestPipeline::IssueBlocks(Request& request, BlockRange blocks, ByteSpan data) {
-  const auto issue = [&](uint32_t segment, BlockRange part, ByteSpan part_data) {
+  const auto write = [&](uint32_t segment, BlockRange part, ByteSpan part_data) {
     ++request.pending_part_count;
-    segments_[segment].Write(
-        {part, request.layer, part_data, [this, &request](const Status& status) {
-           FinishPart(request, status, &RequestPipeline::FinishWrite);
-         }});
+    ++request.issued_part_count;
+    const auto on_done = [this, &request](const Status& status) {
+      FinishPart(request, status, &RequestPipeline::FinishWrite);
+    };
+    segments_[segment].Write({part, request.layer, part_data, on_done, &request});
+  };
+  const auto issue = [&](uint32_t segment, BlockRange part, ByteSpan part_data) {
+    if (request.missing_parts.empty()) return write(segment, part, part_data);
+    for (const SegmentBlocks& missing : request.missing_parts) {
+      if (missing.segment != segment || !HaveCommonBlock(part, missing.blocks)) continue;
+      const BlockRange common{std::max(part.begin, missing.blocks.begin),
+                              std::min(part.end, missing.blocks.end)};
+      const uint64_t offset = (common.begin - part.begin) * kBlockSize;
+      write(segment, common,
+            data.empty() ? data : part_data.subspan(offset, common.GetCount() * kBlockSize));
+    }
   };
   if (data.empty()) {
     return geometry_.ForEachSegment(
@@ -430,12 +543,31 @@ void RequestPipeline::ContinueRepeatedZeros(Request& request) {
 // It keeps its layer and still counts as issued, so that no snapshot contains a part of it.
 void RequestPipeline::RestartWrite(Request& request) {
   MarkCovered("client.withdraw_write");
-  request.status = absl::OkStatus();
   request.was_withdrawn = true;
+  if (request.refusal_count >= kMaxRefusalCount) return RefuseWrite(request);
+  request.status = absl::OkStatus();
   WaitForLeases(request);
 }
 
+// The write was issued in an earlier tenure, and each part is stored or in `missing_parts`.
+void RequestPipeline::ResumeWrite(Request& request) {
+  space_checker_.ReleaseClaims(request);
+  // These keep no record of all the parts that they have yet to store.
+  if (request.was_withdrawn || request.RepeatsZeros()) {
+    request.status = MakeTakeoverError();
+    return FinishInLayerOrder(request);
+  }
+  MarkCovered("client.resume_write");
+  request.may_be_overwritten = request.issued_part_count != 0;
+  if (request.issued_part_count == 0) UnmergeRequests(request);
+  const bool is_in_head_layer = std::exchange(request.layer, kTopLayer) == head_layer_;
+  if (is_in_head_layer) --head_write_count_;
+  Start(request);
+  if (!is_in_head_layer && --older_write_count_ == 0) FinishHeldWrites();
+}
+
 void RequestPipeline::FinishWrite(Request& request) {
+  if (request.status.ok() && request.tenure != tenure_) return ResumeWrite(request);
   if (request.status.ok() && request.unissued_blocks.GetCount() != 0) {
     return ContinueRepeatedZeros(request);
   }
@@ -471,18 +603,38 @@ void RequestPipeline::BeginGeneration(Layer layer) {
   head_layer_ = layer;
   head_write_count_ += std::exchange(older_write_count_, 0);
   lock_.ForEachRequest([&](Request& request) {
-    if (request.IsWrite() && request.layer != kTopLayer) request.layer = layer;
+    if (request.IsIssuedWrite()) request.layer = layer;
   });
   FinishHeldWrites();
 }
 
-void RequestPipeline::EndTenure(const Status& status) {
+void RequestPipeline::WithdrawWrites(uint32_t segment) {
+  std::deque<SegmentWrite> writes = segments_[segment].TakeWrites();
+  if (!writes.empty()) ++writes.front().request->refusal_count;
+  for (SegmentWrite& write : writes) {
+    if (write.request->may_be_overwritten) MarkMissing(segment, write);
+    write.on_done(absl::ResourceExhaustedError("the segment has no space"));
+  }
+}
+
+void RequestPipeline::EndTenure() {
   ++tenure_;
-  // Writes that start now were never sent, and wait for the next tenure.
-  const bool was_starting = std::exchange(is_starting_ready_, true);
-  for (Segment& segment : segments_) segment.AbortWrites(status);
-  for (; !ready_.empty(); ready_.pop_front()) Start(*ready_.front());
-  is_starting_ready_ = was_starting;
+  for (Segment& segment : segments_) segment.SuspendWrites();
+}
+
+void RequestPipeline::ResolveWrites(uint32_t segment) {
+  if (!segments_[segment].HasFinalOutcomes()) return;
+  for (SegmentWrite& write : segments_[segment].TakeWrites()) {
+    if (write.request->tenure == tenure_) {
+      // It was issued while the others waited for a repair, and has not been sent.
+      segments_[segment].Write(std::move(write));
+      continue;
+    }
+    using enum SegmentWrite::Outcome;
+    if (write.outcome == kNotStored) MarkMissing(segment, write);
+    const bool can_continue = write.outcome == kNotStored || write.outcome == kStored;
+    write.on_done(can_continue ? absl::OkStatus() : MakeTakeoverError());
+  }
 }
 
 void RequestPipeline::AbortAll(const Status& status) {
@@ -493,7 +645,10 @@ void RequestPipeline::AbortAll(const Status& status) {
     RefuseWrite(*request);
   }
   RetryConfirmations();
-  EndTenure(status);
+  EndTenure();
+  for (Segment& segment : segments_) {
+    for (SegmentWrite& write : segment.TakeWrites()) write.on_done(status);
+  }
   for (Segment& segment : segments_) segment.AbortReads(kTopLayer, status);
   abort_status_ = absl::OkStatus();
 }

@@ -29,6 +29,7 @@ class RequestPipeline {
 
   // 0 if it is unknown.
   void SetDiskSize(uint64_t size) { disk_size_ = size; }
+  void FlushReservations() { space_checker_.FlushReservations(); }
   void RepeatReservations() { space_checker_.RepeatReservations(); }
 
   // Issues later writes in `layer`, and holds their completions until the earlier ones are done.
@@ -43,11 +44,12 @@ class RequestPipeline {
   void BeginGeneration(Layer layer);
   // Takes back the unfinished writes of `segment`, which are checked for space and issued again.
   // Call it only when this gateway regains the disk, before the segments enter the new generation.
-  static void WithdrawWrites(Segment& segment) {
-    segment.AbortWrites(absl::ResourceExhaustedError("the segment has no space"));
-  }
-  // Another gateway may have written: fails the writes that were issued.
-  void EndTenure(const Status& status);
+  void WithdrawWrites(uint32_t segment);
+  // Another gateway may have written, so no issued write is sent again before its outcome is known.
+  void EndTenure();
+  // Continues the writes that EndTenure has suspended, once a view of `segment` shows their
+  // outcome.
+  void ResolveWrites(uint32_t segment);
   // Fails every request for the writable disk.
   void AbortAll(const Status& status);
 
@@ -63,10 +65,14 @@ class RequestPipeline {
   // As Geometry::ForEachStripe, but splits the stripes further where a segment has a block limit.
   template <typename Function>
   void ForEachTransfer(BlockRange blocks, Function function);
+  void ScheduleOvertaking(Duration delay);
+  // Starts the requests that wait only for requests that are stalled in other segments.
+  void OvertakeStalledRequests();
   void Start(Request& request);
   void WaitForLeases(Request& request);
   void StartWrite(Request& request);
-  // Checks that the requester was open after the segments of `request` had been handed over.
+  // Checks that the requester was open after the segments of `request` had been handed over, and
+  // after it was last overtaken.
   Requester::State CheckRequester(const Request& request) const;
   // Fails the write if the state of its requester is still unknown at `deadline`.
   void ConfirmRequester(Request& request, Time deadline);
@@ -89,6 +95,7 @@ class RequestPipeline {
   void IssueRepeatedZeros(Request& request);
   void ContinueRepeatedZeros(Request& request);
   void RestartWrite(Request& request);
+  void ResumeWrite(Request& request);
   void FinishWrite(Request& request);
   void FinishInLayerOrder(Request& request);
   void FinishHeldWrites();
@@ -109,7 +116,7 @@ class RequestPipeline {
   bool is_starting_ready_ = false;
   // Not OK during AbortAll.
   Status abort_status_;
-  uint64_t tenure_ = 0;
+  uint64_t tenure_ = 1;
   uint64_t disk_size_ = 0;
 
   Layer head_layer_ = 0;
@@ -120,6 +127,7 @@ class RequestPipeline {
   // The writes that wait in ConfirmRequester, with their deadlines.
   std::vector<std::pair<Request*, Time>> unconfirmed_writes_;
   Timer confirmation_timer_;
+  Timer overtake_timer_;
   SpaceChecker space_checker_;
 };
 

@@ -29,6 +29,7 @@ void Segment::ApplyView(const SegmentView& view) {
   if (view.config.replicas.size() > kMaxReplicaCount || !view.config.HasOtherCurrentReplica(0)) {
     return;
   }
+  writer_.RecordOutcomes(view.config);
   write_set_.SetView(view);
   reader_.ForgetAllMembers();
   retry_delay_ = kMinRetryDelay;

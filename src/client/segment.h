@@ -28,7 +28,10 @@ class Segment {
   void Read(SegmentRead read) { RetryUnless(reader_.Add(std::move(read))); }
 
   // Only while the gateway does not own the disk.
-  void AbortWrites(const Status& status) { writer_.Abort(status); }
+  void SuspendWrites() { writer_.Suspend(); }
+  bool HasFinalOutcomes() const { return writer_.HasFinalOutcomes(); }
+  // Only while the gateway does not own the disk, or the writes are suspended.
+  std::deque<SegmentWrite> TakeWrites() { return writer_.TakeWrites(); }
   void AbortReads(Layer layer, const Status& status) { reader_.Abort(layer, status); }
 
   void HandleReply(const IoReply& reply, ByteSpan payload);
@@ -48,6 +51,10 @@ class Segment {
   // No current replica has the space for its next write, which blocks the later ones.
   bool IsOutOfSpace();
   bool HasRequests() const { return !writer_.IsIdle() || !reader_.IsIdle(); }
+  // Returns whether a new request for `blocks` must wait for an unfinished one.
+  bool HasConflict(BlockRange blocks, bool is_write) const {
+    return writer_.Overlaps(blocks) || (is_write && reader_.Overlaps(blocks));
+  }
   bool IsStuck() const { return write_set_.IsStuck(); }
   std::string DescribeState() const { return write_set_.DescribeState(); }
 

@@ -7,6 +7,13 @@
 #include "base/coverage.h"
 
 namespace petal {
+namespace {
+
+constexpr Duration kHedgeRetryDelay = 50ms;
+// Each retry reads the device, and the repair that the read waits for needs that time.
+constexpr Duration kMaxDamageRetryDelay = 4s;
+
+}  // namespace
 
 uint32_t SegmentReader::GetMask(const Member& member) const {
   return uint32_t{1} << (&member - write_set_.GetMembers().data());
@@ -85,6 +92,7 @@ bool SegmentReader::SendRead(PendingRead& pending) {
     hedge_timer_.StartIfIdle(context_.GetHedgePolicy().GetDelay(), [this] { HedgeSlowReads(); });
     return true;
   }
+  ScheduleHedgeRetry(pending);
   if (pending.asked_mask != 0) return true;
   has_unsent_reads_ = true;
   return false;
@@ -105,7 +113,10 @@ bool SegmentReader::Send() {
 }
 
 bool SegmentReader::Retry() {
-  for (PendingRead& pending : reads_) pending.refused_mask = 0;
+  const Time now = context_.GetLoop().GetTime();
+  for (PendingRead& pending : reads_) {
+    pending.refused_mask &= now < pending.damage_retry_time ? pending.damaged_mask : 0;
+  }
   return Send();
 }
 
@@ -132,6 +143,22 @@ void SegmentReader::HedgeSlowReads() {
     }
   }
   if (next_check != Duration::max()) hedge_timer_.Start(next_check, [this] { HedgeSlowReads(); });
+}
+
+void SegmentReader::ScheduleHedgeRetry(const PendingRead& pending) {
+  if (pending.asked_mask == 0 || (pending.refused_mask & ~pending.damaged_mask) == 0) return;
+  hedge_retry_timer_.StartIfIdle(kHedgeRetryDelay, [this] {
+    for (PendingRead& each : reads_) {
+      if (each.asked_mask != 0) each.refused_mask &= each.damaged_mask;
+    }
+    HedgeSlowReads();
+  });
+}
+
+bool SegmentReader::Overlaps(BlockRange blocks) const {
+  return std::ranges::any_of(reads_, [&](const PendingRead& pending) {
+    return pending.read.layer == kTopLayer && HaveCommonBlock(pending.read.blocks, blocks);
+  });
 }
 
 // A replica that is not current may hold the data and restore it later, so the read waits for it.
@@ -190,6 +217,8 @@ bool SegmentReader::HandleReply(const Member* member, const IoReply& reply, Byte
   if (reply.result == IoResult::kDataLoss) {
     MarkCovered("client.damaged_replica");
     pending->damaged_mask |= GetMask(*member);
+    pending->damage_retry_delay = std::min(2 * pending->damage_retry_delay, kMaxDamageRetryDelay);
+    pending->damage_retry_time = context_.GetLoop().GetTime() + pending->damage_retry_delay;
     if (IsDamagedEverywhere(*pending)) {
       if (pending->read.operation == IoOperation::kRead && pending->read.blocks.GetCount() > 1) {
         return SplitRead(pending);
@@ -198,6 +227,7 @@ bool SegmentReader::HandleReply(const Member* member, const IoReply& reply, Byte
       return true;
     }
   }
+  ScheduleHedgeRetry(*pending);
   return pending->asked_mask != 0 || SendRead(*pending);
 }
 
@@ -213,6 +243,7 @@ void SegmentReader::ForgetMember(const Member& member) {
   for (PendingRead& pending : reads_) {
     pending.asked_mask &= ~GetMask(member);
     pending.refused_mask |= GetMask(member);
+    ScheduleHedgeRetry(pending);
   }
   has_unsent_reads_ = true;
 }

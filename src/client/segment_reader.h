@@ -26,7 +26,10 @@ struct SegmentRead {
 class SegmentReader {
  public:
   SegmentReader(ClientContext& context, WriteSet& write_set)
-      : context_(context), write_set_(write_set), hedge_timer_(context.GetLoop()) {}
+      : context_(context),
+        write_set_(write_set),
+        hedge_timer_(context.GetLoop()),
+        hedge_retry_timer_(context.GetLoop()) {}
 
   bool Add(SegmentRead read);
   // Sends the reads that no replica is working on.
@@ -44,6 +47,8 @@ class SegmentReader {
   void Abort(Layer layer, const Status& status);
 
   ReadBalancer& GetBalancer() { return balancer_; }
+  // Considers only reads of the writable disk.
+  bool Overlaps(BlockRange blocks) const;
   bool IsIdle() const { return reads_.empty(); }
 
  private:
@@ -57,6 +62,9 @@ class SegmentReader {
     uint32_t damaged_mask = 0;
     // At most one member declines a read, and it remains the second choice.
     uint32_t declined_mask = 0;
+    // The members in `damaged_mask` are not asked again before this time.
+    Time damage_retry_time;
+    Duration damage_retry_delay = 1ms;
   };
 
   struct Choice {
@@ -74,6 +82,8 @@ class SegmentReader {
   bool IsDamagedEverywhere(const PendingRead& pending) const;
   bool SplitRead(std::vector<PendingRead>::iterator pending);
   void HedgeSlowReads();
+  // The replica that a read still waits for may never answer, so one that refused is asked again.
+  void ScheduleHedgeRetry(const PendingRead& pending);
   void Finish(std::vector<PendingRead>::iterator pending, const Status& status, ByteSpan payload);
 
   ClientContext& context_;
@@ -83,6 +93,7 @@ class SegmentReader {
   std::vector<PendingRead> reads_;
   bool has_unsent_reads_ = false;
   Timer hedge_timer_;
+  Timer hedge_retry_timer_;
 };
 
 }  // namespace petal

@@ -3,6 +3,29 @@
 #include <algorithm>
 
 namespace petal {
+namespace {
+
+using enum SegmentWrite::Outcome;
+
+// A regained disk waits this long for the repair of a kUnreplicated write, which then fails.
+constexpr Duration kReplicationTimeout = 3s;
+
+// Returns whether the write set of `config` or that of the preceding `old_config` has config.base.
+bool IsBaseReplicated(const SegmentConfig& old_config, const SegmentConfig& config) {
+  const auto lacks_base = [&](const ReplicaEntry& member) {
+    if (!member.IsInWriteSet()) return false;
+    const ReplicaEntry* entry = config.FindReplica(member.store);
+    const ReplicaEntry* old_entry = old_config.FindReplica(member.store);
+    if (entry != nullptr && entry->state == ReplicaState::kCurrent) return false;
+    // Any other member keeps its join_epoch only if it has reached the base.
+    return entry == nullptr || old_entry == nullptr || entry->state != old_entry->state ||
+           entry->join_epoch != old_entry->join_epoch;
+  };
+  return std::ranges::none_of(old_config.replicas, lacks_base) ||
+         std::ranges::none_of(config.replicas, lacks_base);
+}
+
+}  // namespace
 
 bool SegmentWriter::Add(SegmentWrite write) {
   writes_.push_back(std::move(write));
@@ -20,13 +43,13 @@ size_t SegmentWriter::GetSendableCount() const {
 }
 
 bool SegmentWriter::Send() {
-  if (!write_set_.IsActive()) return true;
+  if (!write_set_.IsActive() || is_suspended_) return true;
   const uint64_t watermark = write_set_.GetWatermark();
   const uint64_t last_sequence = watermark + GetSendableCount();
   bool has_sent_all = true;
   for (Member& member : write_set_.GetMembers()) {
     while (member.sent_sequence < last_sequence) {
-      const SegmentWrite& write = writes_[member.sent_sequence - watermark];
+      SegmentWrite& write = writes_[member.sent_sequence - watermark];
       const IoRequest request{
           .tag = {.operation = write.data.empty() ? IoOperation::kZero : IoOperation::kWrite,
                   .sequence = member.sent_sequence + 1},
@@ -36,6 +59,7 @@ bool SegmentWriter::Send() {
         has_sent_all = false;
         break;
       }
+      write.is_sent = true;
       ++member.sent_sequence;
     }
   }
@@ -79,8 +103,52 @@ void SegmentWriter::SetLayer(Layer layer) {
   for (SegmentWrite& write : writes_) write.layer = layer;
 }
 
-void SegmentWriter::Abort(const Status& status) {
-  for (SegmentWrite& write : std::exchange(writes_, {})) write.on_done(status);
+void SegmentWriter::RecordOutcomes(const SegmentConfig& config) {
+  const SegmentConfig& old_config = write_set_.GetView().config;
+  const auto lacks_writes = [](const ReplicaEntry& entry) {
+    return entry.IsInWriteSet() && entry.state != ReplicaState::kCurrent;
+  };
+  if (std::ranges::none_of(config.replicas, lacks_writes)) {
+    for (SegmentWrite& write : writes_) {
+      if (write.outcome == kUnreplicated) write.outcome = kStored;
+    }
+  }
+  if (config.generation == old_config.generation) return;
+  Version version{old_config.generation, write_set_.GetWatermark()};
+  // A recovery may have changed the history, and a base from a later generation hides this one's.
+  const bool is_history_intact = config.generation > old_config.generation &&
+                                 config.reset_generation == old_config.reset_generation &&
+                                 (version.sequence == 0 || config.base >= version);
+  const bool is_end_known = config.base.generation <= old_config.generation;
+  for (SegmentWrite& write : writes_) {
+    ++version.sequence;
+    const bool was_sent = std::exchange(write.is_sent, false);
+    if (!is_history_intact || (was_sent && !is_end_known)) {
+      write.outcome = kUnknown;
+    } else if (was_sent && version <= config.base) {
+      write.outcome = IsBaseReplicated(old_config, config) ? kStored : kUnreplicated;
+    }
+  }
+}
+
+bool SegmentWriter::HasFinalOutcomes() const {
+  if (!is_suspended_) return false;
+  const bool awaits_repair =
+      !write_set_.IsOwned() ||
+      context_.GetLoop().GetTime() < write_set_.GetHandoverTime() + kReplicationTimeout;
+  return std::ranges::none_of(writes_, [&](const SegmentWrite& write) {
+    return write.is_sent || (write.outcome == kUnreplicated && awaits_repair);
+  });
+}
+
+std::deque<SegmentWrite> SegmentWriter::TakeWrites() {
+  is_suspended_ = false;
+  return std::exchange(writes_, {});
+}
+
+bool SegmentWriter::Overlaps(BlockRange blocks) const {
+  return std::ranges::any_of(
+      writes_, [&](const SegmentWrite& write) { return HaveCommonBlock(write.blocks, blocks); });
 }
 
 }  // namespace petal

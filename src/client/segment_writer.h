@@ -6,6 +6,8 @@
 
 namespace petal {
 
+struct Request;
+
 // Part of a client's write that lies in one segment.
 struct SegmentWrite {
   BlockRange blocks;
@@ -13,6 +15,18 @@ struct SegmentWrite {
   // At most one stripe, valid until `on_done`; empty to zero the blocks.
   ByteSpan data;
   StatusCallback on_done;
+  Request* request = nullptr;
+
+  // A replica may have received it in the generation of the present view.
+  bool is_sent = false;
+  // What became of it in earlier generations.
+  enum class Outcome : uint8_t {
+    kNotStored,
+    kStored,        // On a whole write set.
+    kUnreplicated,  // It has taken effect, but a member lacks it.
+    kUnknown,
+  };
+  Outcome outcome = Outcome::kNotStored;
 };
 
 // Numbers a segment's writes, sends each to the whole write set in order, and completes it once
@@ -32,8 +46,15 @@ class SegmentWriter {
 
   // Moves the unfinished writes to `layer`, before a new generation sends them again.
   void SetLayer(Layer layer);
-  void Abort(const Status& status);
+  // Call it before the write set gets `config`.
+  void RecordOutcomes(const SegmentConfig& config);
+  // Sends no write until TakeWrites, because another gateway may have overwritten their blocks.
+  void Suspend() { is_suspended_ = !writes_.empty(); }
+  // It is suspended, and no write's outcome can change any more.
+  bool HasFinalOutcomes() const;
+  std::deque<SegmentWrite> TakeWrites();
 
+  bool Overlaps(BlockRange blocks) const;
   bool IsIdle() const { return writes_.empty(); }
 
  private:
@@ -44,6 +65,7 @@ class SegmentWriter {
   WriteSet& write_set_;
   // The first has the sequence after the watermark.
   std::deque<SegmentWrite> writes_;
+  bool is_suspended_ = false;
 };
 
 }  // namespace petal

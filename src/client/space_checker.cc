@@ -62,6 +62,10 @@ bool IsOutdated(const StoreCondition& store, Time now) {
   return store.writable_bytes < 16 * kMiB && now - store.time > 20ms;
 }
 
+bool HasEndedReservation(const Member& member) {
+  return member.condition->report.own_reserved_bytes > member.condition->reserved_bytes;
+}
+
 }  // namespace
 
 SpaceChecker::SpaceChecker(ClientContext& context, std::deque<Segment>& segments,
@@ -132,13 +136,16 @@ void SpaceChecker::ReserveBlocks(Request& request, BlockRange blocks) {
       blocks, [&](uint32_t segment, BlockRange) { segments_[segment].SendReservations(); });
 }
 
+void SpaceChecker::FlushReservations() {
+  for (Segment& segment : segments_) {
+    if (std::ranges::any_of(segment.GetMembers(), HasEndedReservation)) segment.SendReservations();
+  }
+}
+
 void SpaceChecker::SendReleases() {
-  const auto is_outdated = [](const Member& member) {
-    return member.condition->report.own_reserved_bytes > member.condition->reserved_bytes;
-  };
   for (Segment& segment : segments_) {
     if (segment.IsStuck() || !segment.IsOwned() ||
-        std::ranges::none_of(segment.GetMembers(), is_outdated))
+        std::ranges::none_of(segment.GetMembers(), HasEndedReservation))
       continue;
     segment.RenewLease(context_.GetTiming().read_lease);
     release_timer_.StartIfIdle(kPollInterval, [this] { SendReleases(); });

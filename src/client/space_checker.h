@@ -37,6 +37,9 @@ class SpaceChecker {
   void ReserveBlocks(Request& request, BlockRange blocks);
   // Call it about once a second, because a store forgets a reservation that is not repeated.
   void RepeatReservations();
+  // Tells the stores of ended reservations at once. Call it before the gateway stops being the
+  // owner.
+  void FlushReservations();
 
  private:
   // Blocks of one segment in which a request stores data.

@@ -1,5 +1,7 @@
 #include "client/tunnel_carrier.h"
 
+#include <set>
+
 namespace petal {
 namespace {
 
@@ -8,6 +10,8 @@ constexpr Duration kContactInterval = 250ms;
 constexpr Duration kHandshakeTimeout = 3s;
 // Servers can be replaced without a change of their number.
 constexpr Duration kServerSampleLifetime = 1min;
+// Two homes and a spare.
+constexpr size_t kNeededServerCount = 3;
 
 Task<> ConfirmPath(std::shared_ptr<Channel> channel, pb::Path path, Responder responder) {
   const pb::Request ping = MakePing();
@@ -71,6 +75,19 @@ void TunnelCarrier::ContactKnownServer() {
   context_.GetLink(addresses[next_server_index_++ % addresses.size()]).SendPing();
 }
 
+void TunnelCarrier::ContactPossibleSpares() {
+  std::set<std::string> connected_servers;
+  for (const auto& [address, link] : context_.GetLinks()) {
+    if (link.GetAnswerTime() == Time::min() || link.IsAbandoned()) continue;
+    connected_servers.insert(link.GetChannel()->GetPeer().name());
+    if (connected_servers.size() == kNeededServerCount) return;
+  }
+  for (const std::string& address : known_servers_->ListAddresses()) {
+    ServerLink& link = context_.GetLink(address);
+    if (!link.GetChannel()) link.SendPing();
+  }
+}
+
 Task<> TunnelCarrier::ContactNeededServers() {
   while (true) {
     const Time ping_time = context_.GetLoop().GetTime();
@@ -78,10 +95,13 @@ Task<> TunnelCarrier::ContactNeededServers() {
     if (known_servers_ != nullptr && !leader_.GetChannel()) ContactKnownServer();
     const Time now = context_.GetLoop().GetTime();
     std::map<std::string, bool> needed_servers;
+    bool may_need_other_server = false;
     for (auto& [id, session] : sessions_) {
       session.ListNeededServers(session.HasRequestBefore(now - kContactInterval / 2),
                                 needed_servers);
+      may_need_other_server |= session.MayNeedOtherServer();
     }
+    if (known_servers_ != nullptr && may_need_other_server) ContactPossibleSpares();
     const std::map<std::string, Time> previous_times = std::exchange(wait_times_, {});
     for (const auto& [address, is_awaited] : needed_servers) {
       const auto previous = previous_times.find(address);

@@ -34,6 +34,8 @@ class TunnelCarrier {
   Task<> ContactNeededServers();
   // The servers to which the gateway is connected may all lack a path to the leader.
   void ContactKnownServer();
+  // A server that is cut from the leader can be a spare only while a gateway carries its tunnel.
+  void ContactPossibleSpares();
 
   ClientContext& context_;
   Network& network_;

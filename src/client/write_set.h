@@ -10,6 +10,10 @@
 
 namespace petal {
 
+inline bool HaveCommonBlock(BlockRange first, BlockRange second) {
+  return first.begin < second.end && second.begin < first.end;
+}
+
 // A gateway's knowledge of one replica in a segment's write set.
 struct Member {
   ReplicaEntry entry;

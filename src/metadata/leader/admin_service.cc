@@ -299,11 +299,19 @@ Task<Status> AdminService::Attach(const pb::AdminRequest& request, pb::AdminResp
       return absl::UnavailableError(
           fmt::format("gateway \"{}\" has not confirmed the attachment", attach.gateway()));
     }
-    return attach.force() ? CheckFenced(present) : absl::OkStatus();
+    if (attach.force()) return CheckFenced(present);
+    // After the handover, the disk serves without the metadata servers.
+    if (attach.name() == disk_name && present.record.owner() == attach.gateway() &&
+        !present.IsHandedOver() && reporter_.IsAvailable(present)) {
+      return absl::UnavailableError(
+          "the disk is attached, but not yet handed over; check `petal status`");
+    }
+    return absl::OkStatus();
   };
   PETAL_CO_RETURN_IF_ERROR(co_await WaitForDisk(disk_name, check));
   PETAL_CO_ASSIGN_OR_RETURN(disk, GetDisk(state, disk_name));
-  const GatewaySession* session = gateways_.FindSession(attach.gateway(), disk->record.id());
+  GatewaySession* session = gateways_.FindSession(attach.gateway(), disk->record.id());
+  if (session != nullptr) gateways_.FlushUpdate(*session, state.epoch);
   co_return co_await FetchEndpoint(state, session, attach.name(), response);
 }
 

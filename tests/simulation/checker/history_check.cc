@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/geometry.h"
 #include "simulation/checker/history.h"
 
 namespace petal {
@@ -31,7 +32,12 @@ History::OperationMap History::ListBlockOperations() const {
   for (RequestId id = 1; id < requests_.size(); ++id) {
     const Request& request = requests_[id];
     const std::string& export_name = sessions_[request.session_id].export_name;
-    const BlockOperation common{id, request.session_id, request.begin.tick, request.end.tick};
+    BlockOperation common{id, request.session_id, request.begin.tick, request.end.tick};
+    common.end_time = request.end.time;
+    // Only a request for several segments can stall in one while another serves; see Disk.
+    if (request.parameters.offset % kStripeSize + request.parameters.length > kStripeSize) {
+      common.overtake_time = request.begin.time + 1s;
+    }
     for (const auto& [block_index, observation] : request.observations) {
       operations[{export_name, block_index}].emplace_back(common).observations = {observation};
     }
@@ -83,6 +89,7 @@ Status History::AddSnapshotReads(const std::string& name, OperationMap& operatio
     read.session_id = sessions_.size() + read.request_id;  // Unordered with every other session.
     read.begin_tick = begin_tick;
     read.end_tick = snapshot.end.tick;
+    read.end_time = snapshot.end.time;
     operations[{snapshot.disk, block_index}].push_back(std::move(read));
   }
   return absl::OkStatus();

@@ -33,8 +33,10 @@ struct Configuration {
 // Just-in-time linearization: an operation takes effect only when a completion requires it to.
 class Search {
  public:
-  Search(uint64_t block_index, std::span<const BlockOperation> operations)
-      : block_offset_(block_index * kBlockSize), operations_(operations) {
+  Search(uint64_t block_index, std::span<const BlockOperation> operations, bool allows_overtaking)
+      : block_offset_(block_index * kBlockSize),
+        operations_(operations),
+        allows_overtaking_(allows_overtaking) {
     const auto zeroes = std::make_shared<const Block>();
     configurations_.insert({zeroes, HashBytes(*zeroes), {}});
   }
@@ -67,9 +69,12 @@ class Search {
       const BlockOperation& operation = operations_[index];
       if (start.linearized.contains(index)) continue;
       const bool is_write = operation.observations.empty();
-      const auto [earlier, is_first] = has_earlier_write.try_emplace(operation.session_id, false);
-      earlier->second = earlier->second || is_write;
-      if (!is_first && earlier->second) continue;
+      const auto earlier = has_earlier_write.find(operation.session_id);
+      const bool is_blocked = earlier != has_earlier_write.end() && (earlier->second || is_write);
+      if (!allows_overtaking_ || operations_[target].end_time < operation.overtake_time) {
+        has_earlier_write[operation.session_id] |= is_write;
+      }
+      if (is_blocked) continue;
       Configuration next = start;
       next.linearized.insert(index);
       if (operation.is_indeterminate) Explore(next, target, visited);
@@ -95,6 +100,7 @@ class Search {
 
   const uint64_t block_offset_;
   const std::span<const BlockOperation> operations_;
+  const bool allows_overtaking_;
   std::vector<size_t> pending_;  // In the order of invocation.
   std::set<Configuration> configurations_;
 };
@@ -115,15 +121,20 @@ std::optional<size_t> FindLinearizabilityViolation(uint64_t block_index,
     events.emplace_back(operations[index].end_tick, true, index);
   }
   std::ranges::sort(events);
-  Search search(block_index, operations);
-  for (const auto& [tick, is_completion, index] : events) {
-    if (!is_completion) {
-      search.Invoke(index);
-    } else if (!search.Complete(index)) {
-      return index;
+  const auto find_violation = [&](bool allows_overtaking) -> std::optional<size_t> {
+    Search search(block_index, operations, allows_overtaking);
+    for (const auto& [tick, is_completion, index] : events) {
+      if (!is_completion) {
+        search.Invoke(index);
+      } else if (!search.Complete(index)) {
+        return index;
+      }
     }
-  }
-  return std::nullopt;
+    return std::nullopt;
+  };
+  // The search without overtaking has far fewer orders to try.
+  return find_violation(/*allows_overtaking=*/false) ? find_violation(/*allows_overtaking=*/true)
+                                                     : std::nullopt;
 }
 
 }  // namespace petal

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/units.h"
 #include "simulation/checker/write_pattern.h"
 
 namespace petal {
@@ -36,6 +37,9 @@ struct BlockOperation {
   uint32_t write_end = 0;
   // The write took effect before `end_tick`, or never does.
   bool is_indeterminate = false;
+  // Later operations of its session may precede it if their `end_time` is at least this.
+  Duration overtake_time = Duration::max();
+  Duration end_time{};
 };
 
 // Checks that `operations` are linearizable on an initially zero block. Otherwise returns the index

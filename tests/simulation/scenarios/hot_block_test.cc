@@ -59,6 +59,8 @@ TEST_F(HotBlockTest, ReadBetweenTwoWritesThatFailDoesNotSeeTheLaterOne) {
   block_replies();
   cluster_.PartitionFromMetadata(GetGateway(0));
   ASSERT_OK(ReadDisk(1));
+  // Without this, gateway-0 could still acknowledge the writes.
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'first'"));
   network_.Heal();
   block_replies();
   ASSERT_OK(cluster_.WaitForMark("client.deposed"));

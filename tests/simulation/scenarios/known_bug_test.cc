@@ -77,23 +77,6 @@ TEST_F(LostMajorityWithFourServersTest, KnownBugSealedSegmentWaitsForTheMetadata
   RestoreMajority();
 }
 
-using OverlapBugTest = Scenario;
-
-TEST_F(OverlapBugTest, KnownBugReachableBlockWaitsBehindARequestForAnUnavailableSegment) {
-  constexpr DiskRequest kWriteReachableBlock{RequestKind::kWrite, kStripeSize - kBlockSize};
-  const pb::SegmentInfo segment =
-      cluster_.CallAdmin("show_disk", "name: 'disk'").value().disks(0).segments(1);
-  for (const pb::ReplicaInfo& replica : segment.replicas()) {
-    std::ranges::find(cluster_.GetStorageNodes(), replica.server(), &StorageNode::GetName)->Kill();
-  }
-  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", kWriteReachableBlock));
-  ASSERT_TRUE(GetGateway(0).SubmitRequest(
-      "disk", {RequestKind::kRead, kWriteReachableBlock.offset, 2 * kBlockSize}));
-  ExpectKnownTimeout(cluster_.RunRequest(GetGateway(0), "disk", kWriteReachableBlock));
-  for (StorageNode& node : cluster_.GetStorageNodes()) node.Start();
-  ASSERT_OK(ReadDisk());
-}
-
 class CapacityBugTest : public Scenario {
  protected:
   static constexpr int kSlotCount = 256;

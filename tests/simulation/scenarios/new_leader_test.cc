@@ -62,6 +62,7 @@ TEST_F(NewLeaderTest, NoWriteHasOneCopyWhileAServerThatHasJustReturnedHasYetToRe
 }
 
 TEST_F(NewLeaderTest, WritesWaitOnlyBrieflyForAServerThatTheLastLeaderKnewToBeDown) {
+  network_.BlockTunnels(GetThirdServer().GetName());
   for (const MetadataNode& node : cluster_.GetMetadataNodes()) {
     network_.BlockLink(GetThirdServer().GetName(), node.GetName());
   }

@@ -89,6 +89,15 @@ TEST_F(RefusedWriteTest, OverwriteIsCheckedAgainIfASnapshotPrecedesIt) {
   EXPECT_EQ(WaitForResult(result), StatusCode::kResourceExhausted);
 }
 
+TEST_F(RefusedWriteTest, ReservationEndsBeforeTheDiskIsReleased) {
+  ResizeDisk(8 * kMiB);
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  SetDriveLatency(20ms);
+  const Result result = StartRequest(0, "disk", {RequestKind::kWrite, kDiskSize, 3 * kMiB});
+  ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", {RequestKind::kWrite, 7 * kMiB}));
+  EXPECT_EQ(*result, StatusCode::kOk);
+}
+
 TEST_F(RefusedWriteTest, DamagedPartialLastBlockCanBeReplaced) {
   cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
   ResizeDisk(kDiskSize + 512);
@@ -203,14 +212,14 @@ class WithdrawnWriteTest : public RefusedWriteTest,
   WithdrawnWriteTest() : RefusedWriteTest(8 * kMiB, 2, GetParam()) {}
 
   // For the gateway, this equals a refusal, and a retry that succeeds without its reply.
-  void ReplaceAcknowledgementsWithNoSpace() {
-    network_.GetOptions().filter_output = [](const std::string&, std::string& bytes) {
+  void ReplaceAcknowledgementsWithNoSpace(IoOperation operation = IoOperation::kWrite) {
+    network_.GetOptions().filter_output = [operation](const std::string&, std::string& bytes) {
       if (bytes.size() < sizeof(FrameHeader)) return std::string();
       const auto header = LoadStruct<FrameHeader>(AsBytes(bytes));
       if (bytes.size() < sizeof(header) + header.body_size) return std::string();
       if (header.type == FrameType::kIoReply) {
         auto reply = LoadStruct<IoReply>(AsBytes(bytes).subspan(sizeof(header)));
-        if (reply.tag.operation == IoOperation::kWrite) reply.result = IoResult::kNoSpace;
+        if (reply.tag.operation == operation) reply.result = IoResult::kNoSpace;
         bytes.replace(sizeof(header), sizeof(reply), AsStringView(GetStructBytes(reply)));
       }
       return std::exchange(bytes, {});
@@ -229,6 +238,23 @@ TEST_P(WithdrawnWriteTest, BlockThatAReplicaHasStoredIsNotRefusedAfterASnapshotB
   cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'first'", 50ms).IgnoreError();
   network_.Heal();
   EXPECT_EQ(WaitForResult(result), StatusCode::kOk);
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_P(WithdrawnWriteTest, TrimThatReplicasKeepRefusingEndsAndUnblocksItsSegment) {
+  cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
+  ReplaceAcknowledgementsWithNoSpace(IoOperation::kZero);
+  const Result trim = StartRequest(0, "disk", {RequestKind::kWriteZeroes, kBlockSize, kMiB});
+  const Result write = StartRequest(0, "disk", kWriteFirstBlock);
+  EXPECT_EQ(WaitForResult(trim), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(WaitForResult(write), StatusCode::kOk);
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_P(WithdrawnWriteTest, OverwriteThatReplicasKeepRefusingEnds) {
+  cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
+  ReplaceAcknowledgementsWithNoSpace();
+  EXPECT_EQ(WriteDisk().code(), StatusCode::kFailedPrecondition);
   ASSERT_OK(ReadDisk());
 }
 

@@ -249,8 +249,9 @@ TEST_F(SmallDriveTakeoverTest, SpaceCheckCountsAWriteThatStillReadsItsEdges) {
         [&, offset](const Status& status) { results[offset] = status.code(); }));
   }
   ASSERT_TRUE(simulation_.RunUntil([&] { return results.size() == 2; }, 30s));
-  EXPECT_EQ(results.begin()->second, StatusCode::kOk);
-  EXPECT_EQ(results.rbegin()->second, StatusCode::kResourceExhausted);
+  // The writes are concurrent, and the first whose extents are counted gets the space.
+  EXPECT_EQ((std::set{results.begin()->second, results.rbegin()->second}),
+            (std::set{StatusCode::kOk, StatusCode::kResourceExhausted}));
 }
 
 TEST_F(SmallDriveTakeoverTest, WriteThatWaitsForSpaceIsAbortedAndNeverSent) {

@@ -43,9 +43,9 @@ TEST_F(TunnelledOwnerTest, ReleasesTheDiskUntilItReachesEveryMember) {
     simulation_.RunFor(1s);
     ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kReadDisk, 1s));
   }
-  EXPECT_EQ(write_result->value_or(Status()).code(), StatusCode::kAborted);
   network_.Heal();
   simulation_.RunFor(5s);
+  EXPECT_EQ(*write_result, absl::OkStatus());
   EXPECT_EQ(*read_result, absl::OkStatus());
 }
 

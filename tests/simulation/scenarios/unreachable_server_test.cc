@@ -35,8 +35,7 @@ class UnreachableServerTest : public MirrorScenario {
   explicit UnreachableServerTest(size_t storage_count = 4)
       : MirrorScenario({.storage_count = storage_count}) {}
 
-  // Afterwards `left_` has its session in a tunnel through gateway-1, and no other link.
-  void PartitionBehindSecondGateway() {
+  void StartPartitionBehindSecondGateway() {
     ASSERT_OK(cluster_.CallAdmin(
         "create_disk", fmt::format("name: 'other' slot_count: 8 size_bytes: {}", kDiskSize)));
     ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'other' gateway: 'gateway-1'"));
@@ -45,12 +44,26 @@ class UnreachableServerTest : public MirrorScenario {
       if (node != left_ && node != &GetGateway(1))
         network_.Partition({left_->GetName()}, {node->GetName()});
     }
+  }
+
+  // Afterwards `left_` has its session in a tunnel through gateway-1, and no other link.
+  void PartitionBehindSecondGateway() {
+    ASSERT_NO_FATAL_FAILURE(StartPartitionBehindSecondGateway());
     simulation_.RunFor(2s);
     ASSERT_TRUE(HasReached("leader_link.tunnel"));
     ASSERT_OK(WriteDisk());
     ASSERT_TRUE(HasReached("metadata.avoid_unreachable"));
   }
 };
+
+TEST_F(UnreachableServerTest, ReturnThroughATunnelDoesNotDelayTheNextBypass) {
+  ASSERT_NO_FATAL_FAILURE(StartPartitionBehindSecondGateway());
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_OK(RunRequest(kWriteFirstBlock, 2s));
+    simulation_.RunFor(50ms);
+  }
+  EXPECT_TRUE(HasReached("metadata.avoid_unreachable"));
+}
 
 TEST_F(UnreachableServerTest, SegmentIsRemirroredAfterTwoMinutes) {
   ASSERT_NO_FATAL_FAILURE(PartitionBehindSecondGateway());
@@ -83,6 +96,39 @@ TEST_F(UnreachableServerTest, IsolatedGatewayCompletesNoWriteWithOneCopy) {
   network_.Heal();
   ASSERT_OK(WriteDisk());
   ASSERT_OK(cluster_.WaitUntilHealthy());
+}
+
+// The parameters are the milliseconds until the survivor fails, and whether it is killed or paused.
+class RelayedServerTest : public UnreachableServerTest,
+                          public testing::WithParamInterface<std::tuple<int, bool>> {};
+
+TEST_P(RelayedServerTest, ServerThatOnlyServersReachReplacesTheSurvivor) {
+  const auto [delay_ms, is_killed] = GetParam();
+  cluster_.BlockMetadataLinks(*left_);
+  network_.Partition({left_->GetName()}, {"gateway-0", "gateway-1"});
+  left_->Pause();
+  ASSERT_OK(WriteDisk());
+  left_->GetProcess().Resume();
+  simulation_.RunFor(delay_ms * 1ms);
+  is_killed ? right_->Kill() : right_->Pause();
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 8s));
+  ASSERT_OK(RunRequest({RequestKind::kRead, 0, kDiskSize}, 1s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Failures, RelayedServerTest,
+                         testing::Combine(testing::Values(0, 500, 4000, 90'000), testing::Bool()));
+
+using ThirdServerTest = MirrorScenarioWithServers<3>;
+
+TEST_F(ThirdServerTest, ServerWithoutAReplicaOrALeaderBecomesTheSpare) {
+  for (const StorageNode& server : cluster_.GetStorageNodes()) {
+    if (&server != left_ && &server != right_) cluster_.BlockMetadataLinks(server);
+  }
+  simulation_.RunFor(20s);
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  left_->Kill();
+  ASSERT_OK(WriteDisk());
+  EXPECT_EQ(CountReplicas("spare"), 1U);
 }
 
 class ManyUnreachableServersTest : public UnreachableServerTest {
