@@ -1,12 +1,11 @@
 """Checks that requests were answered, in time and without an error: P4, P7 and P8."""
 
-import bisect
 import functools
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from reachability import Interval, Topology
+from reachability import Interval, Topology, get_write_set
 from record import (CLOSED_BY_CLIENT, DISCONNECTED, FAULT_KINDS, MODIFYING_KINDS, NO_SPACE,
                     UNANSWERED, Event, Record, Request, Violation)
 
@@ -16,8 +15,8 @@ SHUTDOWN_ERRORS = (DISCONNECTED, "ESHUTDOWN")
 READ_LEASE_SECONDS = 3.0
 # Shorter waits are not examined.
 MINIMUM_STALL_SECONDS = 0.1
-# A gateway may read the requests of one burst from its connections in any order.
-REORDERING_SECONDS = 0.05
+# A server must be usable as a spare once it has been reachable for this long.
+REJOIN_SECONDS = 15.0
 
 
 class Stall(NamedTuple):
@@ -26,34 +25,29 @@ class Stall(NamedTuple):
     seconds: float
     end: float
     request: Request
-    # The same, if a wait behind a conflicting request without a reachable copy counts too.
-    seconds_with_ordering: float = 0
 
 
-def list_gateway_exemptions(topology: Topology, gateway: str) -> list[Interval]:
-    """Returns the intervals in which no promise obliges `gateway` to answer any request."""
-    intervals = []
-    has_failure_without_majority = False
-    for period in topology.periods:
-        # P8 holds "until something else fails", and that failure needs a majority to recover.
-        has_failure_without_majority = not topology.can_elect_leader(period) and (
-            has_failure_without_majority
-            or not all(period.has_link(gateway, server) for server in topology.storage_servers))
-        if gateway in period.down_nodes or has_failure_without_majority:
-            intervals.append((period.start, period.end))
-    return intervals
+def list_metadata_outages(topology: Topology, gateway: str) -> list[Interval]:
+    """Returns the intervals in which `gateway` is down, or has no path to a metadata majority."""
+    return merge_intervals([(period.start, period.end) for period in topology.periods
+                            if not topology.has_metadata_path(period, gateway)])
+
+
+def list_gateway_exemptions(record: Record, topology: Topology, gateway: str) -> list[Interval]:
+    """Returns the intervals in which `gateway` is down, or has restarted and cannot register."""
+    return [(period.start, period.end) for period in topology.periods
+            if gateway in period.down_nodes] + [
+        (crash.start, end) for start, end in list_metadata_outages(topology, gateway)
+        for crash in record.list_events("crash")
+        if gateway in crash.nodes and crash.overlaps(start, end)]
 
 
 def list_client_exemptions(record: Record, topology: Topology, client: Event) -> list[Interval]:
-    """Returns the intervals in which `client` is fenced, or its gateway cannot open its export."""
-    gateway = client.nodes[0]
+    """Returns the intervals in which `client` is fenced, or its gateway cannot acquire its disk."""
     fence = record.fences.get(client.client_id)
     intervals = [(fence.start, client.end)] if fence else []
-    # P8 covers neither a snapshot, which may have just been attached, nor a disk that moves.
-    for start, end in merge_intervals([(period.start, period.end) for period in topology.periods
-                                       if not topology.has_metadata_path(period, gateway)]):
-        if client.name:
-            intervals.append((start, end))
+    # A snapshot has no owner.
+    for start, end in [] if client.name else list_metadata_outages(topology, client.nodes[0]):
         intervals += [(max(start, load.start), end) for load in record.clients.values()
                       if (load.kind, load.disk) == ("load", client.disk)
                       and load.nodes != client.nodes and load.overlaps(start, end)]
@@ -76,78 +70,43 @@ def is_moving(record: Record, disk: str, start: float, end: float) -> bool:
                 if load.disk == disk and load.overlaps(start, end)}) > 1
 
 
-def has_conflict(first: Request, second: Request) -> bool:
-    return ((first.kind in MODIFYING_KINDS or second.kind in MODIFYING_KINDS)
-            and max(first.blocks.start, second.blocks.start)
-            < min(first.blocks.stop, second.blocks.stop))
-
-
-def propagate_exemptions(requests: list[Request],
-                         exemptions: list[list[Interval]]) -> list[list[Interval]]:
-    """Extends `exemptions` along the order in which one gateway applies conflicting requests.
-
-    `requests` are sorted by their start, and `exemptions` has an entry for each.
-    """
-    exemptions = list(exemptions)
-    starts = [request.start for request in requests]
-    changed_indexes = [index for index, intervals in enumerate(exemptions) if intervals]
-    while changed_indexes:
-        index = changed_indexes.pop()
-        earlier = requests[index]
-        for later_index in range(bisect.bisect(starts, earlier.start - REORDERING_SECONDS),
-                                 bisect.bisect(starts, earlier.end)):
-            if has_conflict(earlier, requests[later_index]):
-                merged = merge_intervals(exemptions[later_index] + exemptions[index])
-                if merged != exemptions[later_index]:
-                    exemptions[later_index] = merged
-                    changed_indexes.append(later_index)
-    return exemptions
-
-
 def measure_export_stalls(record: Record, topology: Topology,
                           requests: list[Request]) -> Iterator[Stall]:
-    """Measures `requests`, which have one export and one gateway and are sorted by their start."""
+    """Measures `requests`, which have one gateway and one disk or its snapshots."""
     client = record.clients[requests[0].client_id]
     gateway, maps = client.nodes[0], record.list_maps(client.disk)
-    by_gateway = list_gateway_exemptions(topology, gateway)
+    by_gateway = list_gateway_exemptions(record, topology, gateway)
     by_client = {client_id: list_client_exemptions(record, topology, record.clients[client_id])
                  for client_id in {request.client_id for request in requests}}
-    by_segment = topology.list_unreachable_intervals(gateway, maps)
-    by_request = [
-        merge_intervals([(max(start, request.start), min(end, request.end))
-                         for segment in request.list_segments(len(maps[0].segments))
-                         for start, end in by_segment[segment]
-                         if start < request.end and request.start < end] if maps else [])
-        for request in requests]
-    for request, own, inherited in zip(requests, by_request,
-                                       propagate_exemptions(requests, by_request)):
+    by_segment = topology.list_unavailable_intervals(record, gateway, client.disk)
+    # A guest's kernel sends one trim or write-zeroes at a time.
+    serialized = [request for request in requests if request.kind in ("trim", "zero")
+                  and record.clients[request.client_id].is_guest]
+    for request in requests:
         exempt = by_gateway + by_client[request.client_id]
-        yield measure_stall(request, merge_intervals(exempt + inherited))._replace(
-            seconds_with_ordering=measure_stall(request, merge_intervals(exempt + own)).seconds)
+        awaited = [other for other in serialized if other.start < request.end
+                   and request.start < other.end] if request in serialized else [request]
+        for segment in {segment for each in awaited if maps
+                        for segment in each.list_segments(len(maps[0].segments))}:
+            exempt += by_segment[segment]
+        yield measure_stall(request, merge_intervals(exempt))
 
 
 def measure_stalls(record: Record) -> Iterator[Stall]:
     topology = Topology(record)
-    requests_by_export = defaultdict(list)
+    requests_by_disk = defaultdict(list)
     for request in record.requests:
         if request.end - request.start >= MINIMUM_STALL_SECONDS:
             client = record.clients[request.client_id]
-            requests_by_export[client.nodes[0], client.disk, client.name].append(request)
-    for requests in requests_by_export.values():
-        yield from measure_export_stalls(record, topology,
-                                         sorted(requests, key=lambda request: request.start))
+            requests_by_disk[client.nodes[0], client.disk].append(request)
+    for requests in requests_by_disk.values():
+        yield from measure_export_stalls(record, topology, requests)
 
 
 def list_stalls(record: Record, minimum_seconds: float) -> list[Stall]:
     """Returns the stalls of all clients from `minimum_seconds` up, the longest first."""
     return sorted((stall for stall in measure_stalls(record) if stall.seconds >= minimum_seconds),
                   reverse=True)
-
-
-def count_ordered_stalls(record: Record, stall_limit_seconds: float) -> int:
-    """Counts the requests that only a wait behind a conflicting request keeps under the limit."""
-    return sum(stall.seconds < stall_limit_seconds <= stall.seconds_with_ordering
-               for stall in measure_stalls(record))
 
 
 def merge_intervals(intervals: list[Interval]) -> list[Interval]:
@@ -172,6 +131,46 @@ def check_availability(record: Record, stall_limit_seconds: float) -> Iterator[V
     for stall in list_stalls(record, stall_limit_seconds):
         yield Violation("availability", f"the {record.describe_request(stall.request)} waited "
                         f"{stall.seconds:.1f} s after {find_stall_cause(record, stall)}")
+
+
+def check_attach_times(record: Record, stall_limit_seconds: float) -> Iterator[Violation]:
+    """A takeover serves no client until it ends, so `disk attach` has the limit of a request."""
+    topology = Topology(record)
+    for attach in record.list_events("attach"):
+        if attach.end - attach.start < stall_limit_seconds:
+            continue
+        gateway = attach.nodes[0]
+        exempt = sum(topology.list_unavailable_intervals(record, gateway, attach.disk).values(),
+                     list_metadata_outages(topology, gateway))
+        stall = measure_stall(Request(0, "connect", 0, 0, attach.start, attach.end),
+                              merge_intervals(exempt))
+        if stall.seconds >= stall_limit_seconds:
+            yield Violation("attach time", f"attaching {attach.disk} to {gateway} in "
+                            f"[{attach.start:.6f}, {attach.end:.6f}] waited {stall.seconds:.1f} s "
+                            f"after {find_stall_cause(record, stall)}")
+
+
+def check_second_copies(record: Record) -> Iterator[Violation]:
+    """P7: no write has a write set of one server, unless no other one is reachable or has space."""
+    topology = Topology(record)
+    full_intervals = record.list_events("full")
+    for disk_map in record.list_events("map"):
+        segments = {index for index, replicas in enumerate(disk_map.segments)
+                    if len(get_write_set(replicas)) == 1}
+        servers = {server for replicas in disk_map.segments for server, _ in replicas}
+        for request in record.list_requests(disk_map.disk) if segments else ():
+            if (request.kind != "write" or request.error
+                    or not disk_map.contains(request.start, request.end)
+                    or segments.isdisjoint(request.list_segments(len(disk_map.segments)))
+                    or any(full.overlaps(request.start, request.end) for full in full_intervals)):
+                continue
+            reachable = servers.intersection(*(
+                topology.find_reachable_servers(period, record.clients[request.client_id].nodes[0])
+                for period in topology.periods
+                if period.start < request.end and request.start - REJOIN_SECONDS < period.end))
+            if len(reachable) > 1:
+                yield Violation("second copy", f"the {record.describe_request(request)} got one "
+                                f"copy, although {', '.join(sorted(reachable))} were reachable")
 
 
 @functools.cache
@@ -199,6 +198,18 @@ def find_latest_lease_end(record: Record, client: Event, silence: Event) -> floa
          and request.end > silence.start and not request.error), default=lease_end))
 
 
+def may_lack_outcome(record: Record, disk: str, write: Request) -> bool:
+    """Returns whether a deposed owner may be unable to confirm or repeat `write`."""
+    events = [event for event in record.list_events("snapshot", "map")
+              if event.disk == disk and event.overlaps(write.start, write.end)]
+    gateway = record.clients[write.client_id].nodes[0]
+    return (any(event.kind == "snapshot" for event in events)
+            or any(state != "current" for event in events
+                   for replicas in event.segments for _, state in replicas)
+            or any(crash.overlaps(write.start, write.end) and gateway not in crash.nodes
+                   for crash in record.list_events("crash")))
+
+
 def is_error_expected(record: Record, request: Request, crashes: list[Event],
                       full_intervals: list[Event]) -> bool:
     if request.error == NO_SPACE:
@@ -212,12 +223,13 @@ def is_error_expected(record: Record, request: Request, crashes: list[Event],
     client = record.clients[request.client_id]
     gateway = client.nodes[0]
     if request.error == "EIO" and request.kind in MODIFYING_KINDS:
-        # A silent owner loses a shared disk to the other gateway, and may not send a write again.
-        # A write that starts after the owner's lease has ended is not sent, and must wait.
-        return any(outage.overlaps(request.start, request.end)
-                   and request.start <= find_latest_lease_end(record, client, outage)
-                   and is_moving(record, client.disk, outage.start, outage.end)
-                   for outage in list_silences(record, gateway))
+        # A silent owner loses a shared disk to the other gateway. A write that starts after the
+        # owner's lease has ended is not sent, and must wait.
+        return may_lack_outcome(record, client.disk, request) and any(
+            outage.overlaps(request.start, request.end)
+            and request.start <= find_latest_lease_end(record, client, outage)
+            and is_moving(record, client.disk, outage.start, outage.end)
+            for outage in list_silences(record, gateway))
     start = request.start
     if request.error == DISCONNECTED and request.handshake_end is not None:
         # Linux may close a killed process's io_uring sockets after its successor has started.

@@ -7,13 +7,13 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from availability_checks import (MINIMUM_STALL_SECONDS, check_availability, check_errors,
-                                 count_ordered_stalls, find_stall_cause, list_stalls)
+from availability_checks import (MINIMUM_STALL_SECONDS, check_attach_times, check_availability,
+                                 check_errors, check_second_copies, find_stall_cause, list_stalls)
 from data_checks import check_disk_data, check_expulsions, check_fences, check_read_back
 from record import FAULT_KINDS, MODIFYING_KINDS, NO_SPACE, Record, Violation, read_record
 
-# Covers a read lease, a leader election and a repair in sequence, on a busy machine.
-STALL_LIMIT_SECONDS = 15.0
+# Above the longest documented wait: 7 s for a shared disk whose owner has lost a path.
+STALL_LIMIT_SECONDS = 8.0
 EXAMPLES_PER_CHECK = 3
 
 # A record is millions of long-lived tuples, which frequent collections would scan again and again.
@@ -25,14 +25,15 @@ def check_record(record: Record, stall_limit_seconds: float) -> list[Violation]:
     for disk in record.list_events("disk"):
         violations += check_disk_data(record, disk.disk)
     return [*violations, *check_fences(record), *check_expulsions(record), *check_read_back(record),
-            *check_errors(record), *check_availability(record, stall_limit_seconds)]
+            *check_errors(record), *check_availability(record, stall_limit_seconds),
+            *check_attach_times(record, stall_limit_seconds), *check_second_copies(record)]
 
 
 def format_counts(counts: Counter[str]) -> str:
     return ", ".join(f"{name} {count}" for name, count in sorted(counts.items()))
 
 
-def format_report(record: Record, violations: list[Violation], stall_limit_seconds: float) -> str:
+def format_report(record: Record, violations: list[Violation]) -> str:
     longest_stalls: dict[str, float] = {}
     for stall in list_stalls(record, MINIMUM_STALL_SECONDS):
         longest_stalls.setdefault(find_stall_cause(record, stall), stall.seconds)
@@ -40,6 +41,7 @@ def format_report(record: Record, violations: list[Violation], stall_limit_secon
     snapshot_names = {client.name for client in record.clients.values() if client.name}
     indeterminate_count = sum(bool(request.error) and request.kind in MODIFYING_KINDS
                               for request in record.requests)
+    attach_times = [event.end - event.start for event in record.list_events("attach")]
     lines = [
         f"requests: {len(record.requests)} "
         f"({format_counts(Counter(request.kind for request in record.requests))})",
@@ -47,8 +49,7 @@ def format_report(record: Record, violations: list[Violation], stall_limit_secon
         f"{sum(request.error == NO_SPACE for request in record.requests)} got {NO_SPACE}",
         f"snapshots read: {len(snapshot_names)}; fences: {len(record.fences)}",
         f"outages: {len(outages)} ({format_counts(Counter(event.name for event in outages))})",
-        "over the stall limit behind a conflicting request without a reachable copy: "
-        f"{count_ordered_stalls(record, stall_limit_seconds)}",
+        f"longest attach: {max(attach_times, default=0):.2f} s",
         "longest stalls: " + ", ".join(
             f"{cause} {seconds:.2f} s" for cause, seconds in longest_stalls.items())]
     counts: Counter[str] = Counter()
@@ -67,7 +68,7 @@ def main() -> int:
     arguments = parser.parse_args()
     record = read_record(arguments.record_directory)
     violations = check_record(record, arguments.stall_limit)
-    print(format_report(record, violations, arguments.stall_limit))
+    print(format_report(record, violations))
     return 1 if violations else 0
 
 

@@ -56,6 +56,7 @@ class GuestRecorder(Recorder):
         return uri
 
     def stop_client(self, client: Client) -> None:
+        client.event.is_guest = client.uri in self.guests_by_uri
         with self.guests_by_uri.pop(client.uri, contextlib.ExitStack()):
             super().stop_client(client)
 

@@ -416,7 +416,4 @@ GUEST_FAULT_NAMES = [name for name in FAULT_NAMES if name not in (
     "close_connections", "fence_paused_gateway", "flip_bits", "flood_reads", "move_forced",
     "move_without_server", "recover_metadata", "return_disk", "reuse_disk_name",
     # virtio-blk has no ENOSPC, so a write waits for space.
-    "fill_devices", "lose_server_when_full",
-    # Requests without a copy delay others, probably inside the guest: its kernel serializes trims
-    # and write-zeroes, and qemu-nbd accepts 16 requests on each connection.
-    "stop_neighbours")]
+    "fill_devices", "lose_server_when_full")]

@@ -124,7 +124,8 @@ class RecordingClient:
     def send_read_if_stalled(self) -> None:
         """A deposed gateway's writes fill the queue, but only later reads can prove it stale."""
         usable = self.list_usable_connections()
-        if (not usable or self.settings.profile_name == "scan"
+        # In a guest, qemu-nbd accepts only 16 requests on each connection.
+        if (not usable or self.settings.profile_name in ("scan", "sectors")
                 or not self.profile.queue_depth <= len(self.in_flight) < MAXIMUM_IN_FLIGHT_COUNT):
             return
         if time.monotonic() - next(reversed(self.in_flight.values())).start > STALLED_READ_SECONDS:

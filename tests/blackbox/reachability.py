@@ -1,16 +1,17 @@
-"""Derives, from a record's faults and maps, when a gateway could reach no copy of a segment."""
+"""Derives, from a record, when a gateway could not reach all acknowledged data of a segment."""
 
+import bisect
 import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from record import Event, Record
+from record import MODIFYING_KINDS, Event, Record
 
 Interval = tuple[float, float]
-# Servers that together hold every acknowledged write of a segment.
-Copy = frozenset[str]
+# The servers that hold one group of a segment's acknowledged writes.
+Holders = frozenset[str]
 
 
 class Period(NamedTuple):
@@ -67,47 +68,60 @@ class Topology:
         return {server for server in self.storage_servers
                 if any(period.has_link(relay, server) for relay in relays)}
 
-    def list_unreachable_intervals(self, gateway: str,
-                                   maps: list[Event]) -> dict[int, list[Interval]]:
-        """Returns, by segment index, the intervals in which `gateway` reaches no copy."""
+    def list_unavailable_intervals(self, record: Record, gateway: str,
+                                   disk: str) -> dict[int, list[Interval]]:
+        """Returns, by segment index, the intervals in which neither P4 nor P8 covers a segment."""
         intervals: dict[int, list[Interval]] = defaultdict(list)
-        history = list(generate_copy_history(maps))
+        history = list(generate_holder_history(record, disk))
+        # P8 holds "until something else fails", and that failure needs a majority to recover.
+        failed_segments: set[int] = set()
         for period in self.periods:
             reachable = self.find_reachable_servers(period, gateway)
-            for (start, end), copies_by_segment in history:
-                if start < period.end and period.start < end:
-                    for segment, copies in enumerate(copies_by_segment):
-                        # A map without any copy is the cluster's error, not the fault's effect.
-                        if copies and not any(copy <= reachable for copy in copies):
-                            intervals[segment].append(
-                                (max(start, period.start), min(end, period.end)))
+            if has_leader := self.can_elect_leader(period):
+                failed_segments.clear()
+            for event, end, holders_by_segment in history:
+                if event.start >= period.end or period.start >= end:
+                    continue
+                for segment, groups in enumerate(holders_by_segment):
+                    if not has_leader and not get_write_set(event.segments[segment]) <= reachable:
+                        failed_segments.add(segment)
+                    # Writes without any holder are the cluster's error, not the fault's effect.
+                    if segment in failed_segments or any(
+                            holders and holders.isdisjoint(reachable) for holders in groups):
+                        intervals[segment].append(
+                            (max(event.start, period.start), min(end, period.end)))
         return intervals
 
 
-def find_copies(replicas: list[list[str]], previous_copies: set[Copy]) -> set[Copy]:
-    """Returns a segment's copies as P4 defines them, given those of the same owner's last map.
+def get_write_set(replicas: list[list[str]]) -> Holders:
+    return Holders(server for server, state in replicas if state != "offline")
 
-    A spare covers a replica if it appeared when that replica ceased to be current, and has been
-    a spare since.
+
+def generate_holder_history(record: Record,
+                            disk: str) -> Iterator[tuple[Event, float, list[set[Holders]]]]:
+    """Yields each map of `disk`, the time until which it counts, and each segment's holders.
+
+    A write is held by its write set, and by every replica that becomes current later. A server
+    holds it until it leaves the map, whatever its state is, and whoever owns the disk.
     """
-    def list_servers(*states: str) -> list[str]:
-        return [server for server, state in replicas if state in states]
-
-    copies = {Copy([server]) for server in list_servers("current")}
-    copies.update(map(Copy, itertools.product(list_servers("merging"), list_servers("spare"))))
-    for absent, spare in itertools.product(list_servers("offline", "syncing"),
-                                           list_servers("spare")):
-        if previous_copies & {Copy([absent]), Copy([absent, spare])}:
-            copies.add(Copy([absent, spare]))
-    return copies
-
-
-def generate_copy_history(maps: list[Event]) -> Iterator[tuple[Interval, list[set[Copy]]]]:
-    """Yields each segment's copies for each of one disk's `maps`, which counts until the next."""
-    copies: list[set[Copy]] = []
-    generation = None
-    for event, end in zip(maps, [*(later.start for later in maps[1:]), math.inf]):
-        if event.generation != generation:
-            generation, copies = event.generation, [set() for _ in event.segments]
-        copies = list(map(find_copies, event.segments, copies))
-        yield (event.start, end), copies
+    maps = record.list_maps(disk)
+    if not maps:
+        return
+    writes = sorted((request for request in record.list_requests(disk)
+                     if request.kind in MODIFYING_KINDS and not request.error),
+                    key=lambda request: request.end)
+    times = [request.end for request in writes]
+    groups: list[set[Holders]] = [{Holders()} for _ in maps[0].segments]
+    for event, start, end in zip(maps, [-math.inf, *(earlier.end for earlier in maps)],
+                                 [*(later.start for later in maps[1:]), math.inf]):
+        # A write between two samples counts for both maps.
+        written_segments = {
+            segment for write in writes[bisect.bisect(times, start):bisect.bisect(times, end)]
+            for segment in write.list_segments(len(groups))}
+        for segment, replicas in enumerate(event.segments):
+            servers = {server for server, _ in replicas}
+            current = {server for server, state in replicas if state == "current"}
+            groups[segment] = {holders & servers | current for holders in groups[segment]}
+            if segment in written_segments:
+                groups[segment].add(get_write_set(replicas))
+        yield event, end, list(groups)

@@ -65,8 +65,10 @@ class Event:
     cluster    `nodes` are the metadata servers.
     disk       `disk` was created with `cell_count` cells.
     load       Client `client_id` sent random requests to `disk` through gateway `nodes[0]`.
+               With `is_guest`, they passed through a Linux guest.
     scan       Likewise, but it read all of `disk` once, or its snapshot `name` if that is set.
     snapshot   `snapshot create DISK@NAME` ran. `error` is set if it failed.
+    attach     `disk attach` attached `disk`, or one of its snapshots, to gateway `nodes[0]`.
     fence      `disk attach --force` or `disk detach` took `disk` from client `client_id`.
     outage     Fault `name` stopped or isolated `nodes`, or invalidated their data.
     crash      An outage that also closes the nodes' connections.
@@ -77,8 +79,8 @@ class Event:
     expulsion  `server list` showed `nodes[0]` as expelled.
     """
 
-    kind: Literal["cluster", "disk", "load", "scan", "snapshot", "fence", "outage", "crash",
-                  "partition", "slowdown", "full", "map", "expulsion"]
+    kind: Literal["cluster", "disk", "load", "scan", "snapshot", "attach", "fence", "outage",
+                  "crash", "partition", "slowdown", "full", "map", "expulsion"]
     start: float
     end: float
     disk: str = ""
@@ -90,6 +92,7 @@ class Event:
     peers: list[str] = dataclasses.field(default_factory=list)
     generation: int = 0
     segments: list[list[list[str]]] = dataclasses.field(default_factory=list)
+    is_guest: bool = False
 
     def contains(self, start: float, end: float) -> bool:
         return self.start <= start and end <= self.end

@@ -123,15 +123,14 @@ class Recorder:
             self.disks.append(disk)
             self.load_clients[disk] = self.start_client(
                 "load", disk, gateways[index % len(gateways)])
-        # P8 covers only disks that are in use.
-        self.wait_for_progress(self.disks, TIMEOUT_SECONDS)
 
     def get_profile_name(self, disk: str) -> str:
         index = self.disks.index(disk) if disk in self.disks else 0
         return LOAD_PROFILE_NAMES[index % len(LOAD_PROFILE_NAMES)]
 
     def attach_export(self, export: str, gateway: str, *options: str) -> str:
-        return self.run_petal("disk", "attach", export, "--gateway", gateway, *options)
+        with self.log_interval("attach", disk=export.partition("@")[0], nodes=[gateway]):
+            return self.run_petal("disk", "attach", export, "--gateway", gateway, *options)
 
     def attach_for_load(self, disk: str, gateway: str, *options: str) -> str:
         """Returns the NBD URI for a new load client."""
@@ -183,7 +182,7 @@ class Recorder:
         gateway = self.gateways[(index + 1) % len(self.gateways)]
         if is_forced:
             with self.log_interval("fence", disk=disk, client_id=old_client.event.client_id):
-                self.run_petal("disk", "attach", disk, "--gateway", gateway, "--force")
+                self.attach_export(disk, gateway, "--force")
         self.load_clients[disk] = self.start_client(
             "load", disk, gateway, "--force" if is_forced else "--shared")
         self.wait_for_progress([disk], TIMEOUT_SECONDS)

@@ -9,10 +9,12 @@ import itertools
 import random
 import sys
 import time
+from functools import partial
 from pathlib import Path
 
 from background_task import run_in_background
 from check_record import STALL_LIMIT_SECONDS, check_record, format_report
+from disk_resizer import resize_until_stopped
 from guest_recorder import GuestRecorder
 from local_faults import EXPULSION_SECONDS, FAULT_NAMES, GUEST_FAULT_NAMES, FaultInjector
 from map_sampler import MapSampler
@@ -59,7 +61,7 @@ def record_run(cluster: local_cluster.LocalCluster, recorder: Recorder,
     recorder.start_load(arguments.disks, nodes.gateways, nodes.metadata_servers)
     injector_class = PartitionInjector if arguments.partitions else FaultInjector
     with run_in_background(MapSampler(recorder).sample_until_stopped):
-        with run_in_background(
+        with run_in_background(partial(resize_until_stopped, recorder)), run_in_background(
                 lambda stop: recorder.cycle_snapshots(stop, SNAPSHOT_INTERVAL_SECONDS)):
             inject_faults(injector_class(nodes, arguments.seed, arguments.stall_limit), arguments)
         recorder.stop_clients()
@@ -100,7 +102,7 @@ def run_and_check(arguments: argparse.Namespace) -> list[Violation]:
     record = read_record(recorder.directory)
     violations += find_crash_reports(cluster.directory)
     violations += check_record(record, arguments.stall_limit)
-    print(format_report(record, violations, arguments.stall_limit))
+    print(format_report(record, violations))
     if not arguments.keep_devices:
         for device in cluster.directory.glob("storage-*/*/device-*"):
             device.unlink()

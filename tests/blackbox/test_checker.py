@@ -33,16 +33,17 @@ def make_snapshot_read(first_value, second_value):
     return make_read([first_value] * 4 + [second_value] * 4, 30, 31, SNAPSHOT_READER)
 
 
-def make_map(start, first_segment, generation=1):
+def make_map(start, first_segment, generation=1, end=99):
     """`first_segment` maps server numbers to states. Segments 1 and 2 continue a ring of three."""
     segments = [first_segment, {1: "current", 2: "current"}, {2: "current", 0: "current"}]
-    return Event("map", start, 99, "disk", generation=generation, segments=[
+    return Event("map", start, end, "disk", generation=generation, segments=[
         [[STORAGE_SERVERS[index], state] for index, state in segment.items()]
         for segment in segments])
 
 
 def find_failed_checks(requests, events=(), cell_count=0, move_time=0):
     """Checks a record of one disk. The read-back must cover `cell_count` cells."""
+    first_change = min((event.start for event in events if event.kind == "map"), default=99)
     record = Record([
         Event("cluster", 0, 0, nodes=METADATA_SERVERS),
         Event("disk", 0, 0, "disk", cell_count=cell_count),
@@ -50,7 +51,7 @@ def find_failed_checks(requests, events=(), cell_count=0, move_time=0):
         Event("load", move_time, 99, "disk", nodes=["gateway-1"], client_id=NEW_OWNER),
         Event("scan", 0, 99, "disk", "first", ["gateway-1"], SNAPSHOT_READER),
         Event("scan", 0, 99, "disk", nodes=["gateway-0"], client_id=SCANNER),
-        make_map(0, {0: "current", 1: "current"}), *events], requests)
+        make_map(0, {0: "current", 1: "current"}, end=first_change), *events], requests)
     return {violation.check for violation in check_record(record, STALL_LIMIT_SECONDS)}
 
 
@@ -196,17 +197,43 @@ def test_two_stopped_servers_excuse_only_their_common_segment(cells, is_exempt):
     assert find_failed_checks([make_write(1, 0, 21, cells)], [outage]) == expected
 
 
-@pytest.mark.parametrize("kind, start, first_cell, client_id, is_exempt", [
-    ("zero", 2, CELLS_PER_STRIPE, OWNER, True), ("zero", 0, CELLS_PER_STRIPE, OWNER, False),
-    ("read", 2, CELLS_PER_STRIPE, OWNER, False), ("zero", 2, CELLS_PER_STRIPE + 4, OWNER, False),
-    ("zero", 2, CELLS_PER_STRIPE, NEW_OWNER, False)])
-def test_request_may_wait_only_behind_a_conflicting_one(kind, start, first_cell, client_id,
-                                                        is_exempt):
+def test_request_may_not_wait_behind_a_conflicting_one_without_a_copy():
     requests = [make_read([ZERO] * 8, 1, 21, first_cell=CELLS_PER_STRIPE - 4),
-                make_read(ZERO, start, 21, client_id, first_cell)._replace(kind=kind)]
-    expected = set() if is_exempt else {"availability"}
+                make_write(ZERO, 2, 21, range(CELLS_PER_STRIPE, CELLS_PER_STRIPE + 4))]
     outage = Event("outage", 1, 20, nodes=STORAGE_SERVERS[:2])
-    assert find_failed_checks(requests, [outage]) == expected
+    assert find_failed_checks(requests[:1], [outage]) == set()
+    assert find_failed_checks(requests, [outage]) == {"availability"}
+
+
+def test_failure_without_a_majority_excuses_only_the_segments_of_that_server():
+    outage = Event("outage", 1, 20, nodes=["storage-2", *METADATA_SERVERS])
+    assert find_failed_checks([make_write(1, 0, 21)], [outage], move_time=50) == {"availability"}
+
+
+def test_attached_snapshot_needs_no_metadata_server():
+    events = [SNAPSHOT, Event("outage", 20, 40, nodes=METADATA_SERVERS)]
+    read = make_read(ZERO, 20, 40, SNAPSHOT_READER)
+    assert find_failed_checks([read], events) == {"availability"}
+    restart = Event("crash", 21, 22, nodes=["gateway-1"])
+    assert find_failed_checks([read], [*events, restart]) == set()
+
+
+@pytest.mark.parametrize("stopped_nodes, is_exempt", [
+    ([], False), (["gateway-0", "storage-0"], False), (["gateway-1"], True),
+    (STORAGE_SERVERS[:2], True), (METADATA_SERVERS, True)])
+def test_attach_time(stopped_nodes, is_exempt):
+    events = [Event("attach", 0, 21, "disk", nodes=["gateway-1"]),
+              Event("outage", 1, 20, nodes=stopped_nodes)]
+    assert find_failed_checks([], events) == (set() if is_exempt else {"attach time"})
+
+
+@pytest.mark.parametrize("spares, events, expected", [
+    ({}, [], {"second copy"}), ({2: "spare"}, [], set()), ({}, [Event("full", 1, 40)], set()),
+    ({}, [Event("crash", 1, 25, nodes=["storage-2"])], set())])
+def test_write_gets_a_second_copy(spares, events, expected):
+    events = [make_map(1, {0: "offline", 1: "current", **spares}),
+              Event("crash", 0, 40, nodes=["storage-0"]), *events]
+    assert find_failed_checks([make_write(1, 30, 31)], events) == expected
 
 
 @pytest.mark.parametrize("nodes, peers, is_exempt", [
@@ -220,18 +247,26 @@ def test_partition_excuses_only_a_copy_without_any_path(nodes, peers, is_exempt)
     assert find_failed_checks([make_write(1, 0, 21)], events, move_time=50) == expected
 
 
-@pytest.mark.parametrize("maps, is_exempt", [
-    ([make_map(1, {0: "offline", 1: "current"})], True),
-    ([make_map(1, {0: "offline", 1: "current", 2: "spare"})], False),
-    ([make_map(1, {0: "offline", 1: "current"}),
-      make_map(2, {0: "offline", 1: "current", 2: "spare"})], True),
-    ([make_map(1, {0: "offline", 1: "current", 2: "spare"}, generation=2)], True),
-    ([make_map(1, {0: "merging", 1: "offline", 2: "spare"})], False),
-    ([make_map(1, {0: "offline", 1: "offline"})], False)])
-def test_returned_server_is_a_copy_only_with_its_covering_spare(maps, is_exempt):
-    events = [*maps, Event("crash", 3, 20, nodes=["storage-1"])]
-    expected = set() if is_exempt else {"availability"}
-    assert find_failed_checks([make_write(1, 0, 21)], events) == expected
+BYPASSED = {0: "offline", 1: "current"}
+COVERED = {**BYPASSED, 2: "spare"}
+
+
+@pytest.mark.parametrize("maps, has_write, is_exempt", [
+    ([make_map(1, BYPASSED)], True, True),
+    ([make_map(1, BYPASSED)], False, False),
+    ([make_map(1, COVERED)], True, False),
+    ([make_map(1, BYPASSED, end=2), make_map(2, COVERED)], True, True),
+    ([make_map(1, BYPASSED, end=2), make_map(2, COVERED)], False, False),
+    ([make_map(1, COVERED, generation=2)], True, False),
+    ([make_map(1, COVERED, end=2), make_map(2, {**BYPASSED, 2: "syncing"})], True, False),
+    ([make_map(1, {0: "merging", 1: "offline", 2: "spare"})], True, False),
+    ([make_map(1, {0: "offline", 1: "offline"})], False, False)])
+def test_only_unreachable_acknowledged_writes_excuse_a_wait(maps, has_write, is_exempt):
+    events = [*maps, make_map(20, {0: "current", 1: "current"}),
+              Event("crash", 0, 2, nodes=["storage-0", "storage-2"]),
+              Event("crash", 3, 20, nodes=["storage-1"])]
+    requests = [make_write(1, 1.2, 1.5)] * has_write + [make_write(2, 3, 21)]
+    assert find_failed_checks(requests, events) == (set() if is_exempt else {"availability"})
 
 
 def test_slowdown_excuses_nothing():
@@ -256,12 +291,15 @@ def test_only_writes_of_a_silent_owner_of_a_shared_disk_may_fail():
     write = make_write(1, 2, 4, error="EIO")
     read = Request(OWNER, "read", 0, 4, 2, 4, "EIO")
     pause = Event("outage", 1, 5, nodes=["gateway-0"])
-    assert find_failed_checks([write], [pause]) == set()
-    assert find_failed_checks([write], [pause], move_time=50) == {"unexpected error"}
-    assert find_failed_checks([write]) == {"unexpected error"}
-    assert find_failed_checks([read], [pause]) == {"unexpected error"}
+    events = [pause, Event("snapshot", 3, 4, "disk", "second")]
+    assert find_failed_checks([write], events) == set()
+    assert find_failed_checks([write], events, move_time=50) == {"unexpected error"}
+    assert find_failed_checks([write], events[:1]) == {"unexpected error"}
+    assert find_failed_checks([write], events[1:]) == {"unexpected error"}
+    assert find_failed_checks([read], events) == {"unexpected error"}
     write_after_lease = make_write(1, 4.5, 6, error="EIO")
-    assert find_failed_checks([write_after_lease], [pause]) == {"unexpected error"}
+    events.append(Event("snapshot", 5, 6, "disk", "third"))
+    assert find_failed_checks([write_after_lease], events) == {"unexpected error"}
 
 
 @pytest.mark.parametrize("write_start, has_takeover, expected", [
@@ -272,7 +310,7 @@ def test_owner_without_metadata_servers_has_a_lease_until_the_takeover(write_sta
                       peers=[*METADATA_SERVERS, *STORAGE_SERVERS[1:], "gateway-1"])
     takeover = [make_read(ZERO, 4, 8, NEW_OWNER)] if has_takeover else []
     requests = [*takeover, make_write(1, write_start, 11, error="EIO")]
-    assert find_failed_checks(requests, [partition]) == expected
+    assert find_failed_checks(requests, [partition, SNAPSHOT]) == expected
 
 
 @pytest.mark.parametrize("nodes, has_tunnel", [
@@ -281,7 +319,8 @@ def test_owner_without_metadata_servers_has_a_lease_until_the_takeover(write_sta
 def test_partition_with_a_tunnel_excuses_nothing(nodes, has_tunnel):
     partition = Event("partition", 1, 20, nodes=nodes, peers=METADATA_SERVERS)
     expected = {"availability", "unexpected error"} if has_tunnel else set()
-    assert find_failed_checks([make_write(1, 2, 21, error="EIO")], [partition]) == expected
+    write = make_write(1, 2, 21, error="EIO")
+    assert find_failed_checks([write], [partition, SNAPSHOT]) == expected
 
 
 def is_valid_order(operations):

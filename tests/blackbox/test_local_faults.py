@@ -1,13 +1,17 @@
 from cell_data import ZERO
-from check_record import STALL_LIMIT_SECONDS, check_record
+from check_record import check_record
 from record import Record, read_record
 from run_local import parse_arguments, run_and_check
+
+# Covers a read lease, a leader election and a repair in sequence, on a busy machine.
+STALL_LIMIT_SECONDS = 15.0
 
 
 def test_promises_hold_under_random_faults(tmp_path):
     output_directory = tmp_path / "run"
     arguments = parse_arguments(
-        [str(output_directory), "--seconds", "45", "--disks", "3", "--rate", "400"])
+        [str(output_directory), "--seconds", "45", "--disks", "3", "--rate", "400",
+         "--stall-limit", str(STALL_LIMIT_SECONDS)])
     assert run_and_check(arguments) == []
 
     record = read_record(output_directory / "record")
