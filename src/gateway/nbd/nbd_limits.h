@@ -8,9 +8,11 @@ namespace petal {
 
 // What NBD clients may use of a gateway. docs/nbd.md explains the resulting bounds.
 struct NbdLimits {
-  // Both include closed connections whose requests are still with the disk.
+  // It includes closed connections whose requests are still with the disk.
   size_t max_connections = 1024;
   size_t max_connections_per_disk = 16;
+  // A disk with this many such connections accepts no new one.
+  size_t max_closed_connections_per_disk = 128;
 
   Duration negotiation_timeout = 30s;
   size_t max_option_bytes = 16 * kKiB;

@@ -38,6 +38,7 @@ class NbdServer::Connection final : public StreamHandler {
   }
 
   bool HasEnteredTransmission() const { return transmission_.has_value(); }
+  bool IsOpen() const { return stream_ != nullptr; }
   bool IsFinished() const { return !stream_ && (!transmission_ || transmission_->IsIdle()); }
 
   // After NBD_CMD_DISC, a client may have closed only its sending side, and is owed its replies.
@@ -201,7 +202,8 @@ size_t NbdServer::GetConnectionCount() const { return connections_.size(); }
 bool NbdServer::AdmitToDisk(const std::string& disk_name) {
   const auto entry = exports_.find(disk_name);
   if (entry == exports_.end()) return true;
-  size_t connection_count = 0;
+  size_t open_count = 0;
+  size_t closed_count = 0;
   for (Connection* connection : entry->second.connections) {
     // A client that reconnects replays its unanswered requests, and needs the old connection's
     // slot.
@@ -209,9 +211,10 @@ bool NbdServer::AdmitToDisk(const std::string& disk_name) {
       MarkCovered("nbd.closed_connection_fenced");
       connection->Close();
     }
-    if (!connection->IsFinished()) ++connection_count;
+    if (!connection->IsFinished()) ++(connection->IsOpen() ? open_count : closed_count);
   }
-  return connection_count < resources_.limits.max_connections_per_disk;
+  return open_count < resources_.limits.max_connections_per_disk &&
+         closed_count < resources_.limits.max_closed_connections_per_disk;
 }
 
 }  // namespace petal

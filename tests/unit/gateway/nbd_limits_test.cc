@@ -203,6 +203,21 @@ TEST_F(NbdLimitsTest, LimitsConnectionsAndEvictsNegotiationsFirst) {
   EXPECT_EQ(Execute(first, EncodeWrite(0, "x")), Error::kNone);
 }
 
+TEST_F(NbdLimitsTest, ClosedConnectionsWithPendingWritesHaveTheirOwnLimit) {
+  disk.SetStalled(true);
+  for (size_t count = 1; count <= 128; ++count) {
+    RecordingStream& client = StartNegotiation();
+    Send(client, EncodeGo("disk"));
+    ASSERT_EQ(ReceiveFinalOptionReply(client), nbd::OptionReply::kAck) << count;
+    Send(client, EncodeWrite(count * kBlockSize, "x"));
+    RunUntil([&] { return disk.GetPendingCount() == count; });
+    client.stream.reset();
+  }
+  RecordingStream& client = StartNegotiation();
+  Send(client, EncodeGo("disk"));
+  EXPECT_EQ(ReceiveFinalOptionReply(client), nbd::OptionReply::kErrorPolicy);
+}
+
 TEST_F(NbdLimitsTest, ServesHundredsOfDisks) {
   for (int index = 0; index < 300; ++index) {
     Connect(disks.AddDisk(*loop, std::to_string(index), kBlockSize).GetName());
