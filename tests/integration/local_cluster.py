@@ -178,6 +178,20 @@ class LocalCluster:
                             for server in status["metadata_servers"]))
         wait_until(is_healthy, "the cluster is healthy")
 
+    def scrub_disk(self, name: str) -> Any:
+        """Returns the result of a complete scrub. A bypass on a busy machine can interrupt one."""
+        damaged_block_count = 0
+        for _ in range(3):
+            scrub = run_process(PETAL_BINARY, "--config", self.config_path, "--timeout", 120,
+                                "disk", "scrub", name, "--json")
+            assert scrub.returncode == 0 or "scrub again" in scrub.stderr, scrub.stderr
+            result = json.loads(scrub.stdout)
+            damaged_block_count += result["damaged_block_count"]
+            if scrub.returncode == 0:
+                return result | {"damaged_block_count": damaged_block_count}
+            self.wait_until_healthy()
+        raise AssertionError(scrub.stderr)
+
     def shut_down(self) -> None:
         """Stops every node, deletes the device files, and fails if a log has a crash report."""
         if self.config_path.exists():

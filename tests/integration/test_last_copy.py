@@ -36,7 +36,7 @@ def test_expelled_server_restores_the_blocks_that_its_neighbour_lost(new_cluster
     new_cluster.manage("start-node", neighbour)
     assert has_pattern(uri, seed=1)
     new_cluster.wait_until_healthy()
-    assert new_cluster.run_json("disk", "scrub", "vm")["unrestored_block_count"] == 0
+    assert new_cluster.scrub_disk("vm")["unrestored_block_count"] == 0
 
 
 def test_merge_after_a_trim_of_two_tebibytes(new_cluster):
@@ -56,4 +56,4 @@ def test_merge_after_a_trim_of_two_tebibytes(new_cluster):
     assert has_pattern(uri, seed=2)
     new_cluster.manage("start-node", survivor)
     new_cluster.wait_until_healthy()
-    assert new_cluster.run_json("disk", "scrub", "vm")["verified_bytes"] == 2 * PATTERN_LENGTH
+    assert new_cluster.scrub_disk("vm")["verified_bytes"] == 2 * PATTERN_LENGTH

@@ -32,7 +32,7 @@ def test_problems_are_named_although_every_replica_is_current(new_cluster):
     cluster.manage("start-node", "storage-1")
     cluster.wait_until_healthy()
     flip_bits(cluster, "storage-0")
-    cluster.run("disk", "scrub", "vm")
+    cluster.scrub_disk("vm")
     cluster.stop_node("gateway-0")
 
     problem = wait_for_problem(cluster, "device_unusable")

@@ -114,4 +114,4 @@ def test_rolling_upgrade_under_load(new_cluster, version, order):
     assert has_pattern(new_cluster.attach_disk("idle@mixed"), seed=2)
     assert has_pattern(idle_uri, seed=3) and has_pattern(mixed_uri, seed=4)
     for disk in new_cluster.run_json("disk", "list"):
-        new_cluster.run("disk", "scrub", disk["name"])
+        new_cluster.scrub_disk(disk["name"])

@@ -37,12 +37,12 @@ def flip_bits(cluster, node):
 def test_requested_scrub_repairs_bit_rot(new_cluster):
     uri = create_cluster_with_data(new_cluster)
     flip_bits(new_cluster, "storage-0")
-    result = new_cluster.run_json("disk", "scrub", "vm")
+    result = new_cluster.scrub_disk("vm")
     assert result["damaged_block_count"] == len(DAMAGED_OFFSETS)
     assert result["verified_bytes"] == 2 * (PATTERN_LENGTH + 4 * KIB)
     assert result["mismatched_replica_count"] == 0
     assert sum_metric(new_cluster, "storage-0", "petal_storage_checksum_errors_total") == 3
-    wait_until(lambda: new_cluster.run_json("disk", "scrub", "vm")["damaged_block_count"] == 0,
+    wait_until(lambda: new_cluster.scrub_disk("vm")["damaged_block_count"] == 0,
                "the blocks are restored")
     new_cluster.stop_node("storage-1")
     assert has_pattern(uri, seed=1)
