@@ -73,7 +73,7 @@ Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, S
 
 Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView view,
                                               std::vector<BlockRecord> records,
-                                              std::set<StoreId>& failed_stores) {
+                                              RestoreFailures& failures) {
   if (!records.empty()) {
     spdlog::warn("segment {}.{} has damaged data from block {}; restoring it from a peer",
                  view.id.disk, view.id.index, records.front().block);
@@ -82,7 +82,7 @@ Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView vie
   for (const bool is_in_write_set : {true, false}) {
     for (const ReplicaEntry& entry : view.config.replicas) {
       if (records.empty() || entry.store == store.GetId() ||
-          entry.IsInWriteSet() != is_in_write_set || failed_stores.contains(entry.store)) {
+          entry.IsInWriteSet() != is_in_write_set || failures.silent_stores.contains(entry.store)) {
         continue;
       }
       const RepairSource source{entry.store, view.GetAddress(entry)};
@@ -92,8 +92,10 @@ Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView vie
       const bool may_be_dropped =
           !entry.IsCurrent() ||
           std::ranges::count_if(view.config.replicas, &ReplicaEntry::IsInWriteSet) > 2;
-      if (!has_read_error.ok() || (*has_read_error && may_be_dropped)) {
-        failed_stores.insert(entry.store);
+      if (!has_read_error.ok()) {
+        failures.silent_stores.insert(entry.store);
+      } else if (*has_read_error && may_be_dropped) {
+        failures.has_read_error = true;
       }
     }
   }
@@ -152,7 +154,7 @@ void Healer::AddDamagedBlocks(BlockRange blocks) {
   InsertBlocks(blocks);
   has_new_damage_ = true;
   is_reported_ = false;
-  pass_count_ = conclusive_pass_count_ = 0;
+  pass_count_ = conclusive_pass_count_ = answered_pass_count_ = 0;
   replica_.UpdateReport();
   SchedulePass(Duration::zero());
 }
@@ -232,7 +234,7 @@ Task<> Healer::VerifySuspectBlocks() {
 
 Task<> Healer::RunPass() {
   has_new_damage_ = false;
-  std::set<StoreId> failed_stores;
+  RestoreFailures failures;
   uint64_t unrestored_count = 0;
   for (BlockRange rest{0, kSegmentBlockLimit}; damaged_.Overlaps(rest);) {
     std::vector<BlockRange> ranges = damaged_.ListRanges(rest, kStepRecordCount);
@@ -240,7 +242,7 @@ Task<> Healer::RunPass() {
     StatusOr<std::vector<BlockRecord>> records = co_await FindDamagedRecords(replica_, ranges);
     if (!records.ok()) co_return;
     const std::vector<BlockRecord> unrestored =
-        co_await RestoreRecords(store_, replica_.GetView(), *std::move(records), failed_stores);
+        co_await RestoreRecords(store_, replica_.GetView(), *std::move(records), failures);
     for (const BlockRange range : ranges) {
       damaged_.Remove(range);
       for (const BlockRange reported : reported_during_step_.ListRanges(range, SIZE_MAX))
@@ -252,7 +254,10 @@ Task<> Healer::RunPass() {
   }
   if (!has_new_damage_) {
     ++pass_count_;
-    conclusive_pass_count_ = failed_stores.empty() ? conclusive_pass_count_ + 1 : 0;
+    const bool is_answered = failures.silent_stores.empty();
+    answered_pass_count_ = is_answered ? answered_pass_count_ + 1 : 0;
+    conclusive_pass_count_ =
+        is_answered && !failures.has_read_error ? conclusive_pass_count_ + 1 : 0;
   }
   if (unrestored_count != 0 && unrestored_count_ == 0) {
     MarkCovered("repair.unrestored");
@@ -271,6 +276,7 @@ void Healer::ReportDamage(pb::ServerHeartbeat::Store& heartbeat) {
   *damage.mutable_segment() = Encode(replica_.GetId());
   damage.set_block_count(unrestored_count_);
   damage.set_is_lost(conclusive_pass_count_ >= kLostPassCount);
+  damage.set_is_unreadable(answered_pass_count_ >= kLostPassCount);
 }
 
 }  // namespace petal

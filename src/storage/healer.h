@@ -20,12 +20,19 @@ Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(const Replica& repli
 Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, SegmentId segment,
                                        std::vector<BlockRecord>& damaged);
 
+// Why a later attempt may restore more records.
+struct RestoreFailures {
+  // They have not answered, and are not asked again.
+  std::set<StoreId> silent_stores;
+  // A replica that the leader could drop has failed to read a block.
+  bool has_read_error = false;
+};
+
 // Rewrites the kDamaged `records` of a replica on `store` from the other replicas in `view` that
-// have them intact, and returns those that are still damaged. It does not ask `failed_stores`, and
-// adds each store from which it could not restore.
+// have them intact, and returns those that are still damaged.
 Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView view,
                                               std::vector<BlockRecord> records,
-                                              std::set<StoreId>& failed_stores);
+                                              RestoreFailures& failures);
 
 // The damaged blocks of one replica. It asks the other replicas for them, offline ones too, until
 // they are restored or overwritten. Heartbeats report them, and the leader drops no replica of the
@@ -74,6 +81,8 @@ class Healer {
   // other replica answered.
   int pass_count_ = 0;
   int conclusive_pass_count_ = 0;
+  // As above, but a read error counts as an answer.
+  int answered_pass_count_ = 0;
   bool has_new_damage_ = false;
   bool is_reported_ = false;
   Duration retry_delay_ = Duration::zero();

@@ -188,9 +188,9 @@ Task<StatusOr<Scrubber::Step>> Scrubber::RunStep(SegmentId segment, uint64_t fir
 Task<> Scrubber::RestoreDamaged(SegmentId segment, std::vector<BlockRecord> damaged, Step& step) {
   Replica* replica = FindMember(segment);
   if (replica == nullptr) co_return;
-  std::set<StoreId> failed_stores;
+  RestoreFailures failures;
   std::vector<BlockRecord> unrestored =
-      co_await RestoreRecords(store_, replica->GetView(), damaged, failed_stores);
+      co_await RestoreRecords(store_, replica->GetView(), damaged, failures);
   // The device may fail to read what it has just stored, and a record may have been overwritten.
   std::vector<BlockRange> ranges;
   ranges.reserve(damaged.size());

@@ -46,8 +46,26 @@ bool OmitsAcknowledgedWrites(const SegmentRecord& segment, const SegmentConfig& 
          config.generation != config.reset_generation && config.base < segment.GetWatermark();
 }
 
+// The config may belong to an earlier generation. Its view then names no owner, and admits no
+// write.
+bool AddReturnedReplica(GlobalState& state, SegmentId id, StoreId store) {
+  // Gateways accept configs of up to 32 replicas, and a recovery adds a few.
+  constexpr size_t kMaxListedReplicaCount = 24;
+  const SegmentRecord* segment = state.FindSegment(id);
+  if (segment == nullptr || !state.stores.contains(store) ||
+      segment->config.replicas.size() >= kMaxListedReplicaCount ||
+      segment->config.FindReplica(store) != nullptr) {
+    return false;
+  }
+  SegmentConfig config = segment->config;
+  config.replicas.push_back({store, ReplicaState::kOffline});
+  state.ActivateSegment(id, std::move(config));
+  return true;
+}
+
 bool ApplySegmentChange(GlobalState& state, const pb::Command::SegmentChange& change) {
   const SegmentId id = Decode(change.segment());
+  if (change.returned_store() != 0) return AddReturnedReplica(state, id, change.returned_store());
   const SegmentRecord* segment = state.FindSegment(id);
   if (segment == nullptr || segment->config.epoch != change.expected_epoch() ||
       segment->proposal != change.expected_proposal() || segment->config.epoch == state.epoch) {

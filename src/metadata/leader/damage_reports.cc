@@ -20,7 +20,8 @@ void DamageReports::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat)
   reports_.erase(store);
   for (const pb::ServerHeartbeat::Damage& damage : heartbeat.damaged()) {
     const SegmentId id = Decode(damage.segment());
-    reports_[store][id] = {id, damage.block_count(), damage.is_lost()};
+    reports_[store][id] = {id, damage.block_count(), damage.is_lost(),
+                           damage.is_lost() || damage.is_unreadable()};
   }
 }
 
@@ -39,8 +40,8 @@ bool DamageReports::HasConflict(SegmentId id, StoreId store) const {
   return entry != nullptr && !entry->IsInWriteSet();
 }
 
-bool DamageReports::MayHoldLastCopy(SegmentId id, const SegmentConfig& config,
-                                    StoreId store) const {
+bool DamageReports::MayHoldLastCopy(SegmentId id, const SegmentConfig& config, StoreId store,
+                                    bool gives_up_unreadable) const {
   if (state_.FindStore(store) == nullptr) return false;
   if (HasConflict(id, store)) return true;
   return std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
@@ -48,7 +49,7 @@ bool DamageReports::MayHoldLastCopy(SegmentId id, const SegmentConfig& config,
     const auto incarnation = incarnations_.find(entry.store);
     if (incarnation == incarnations_.end() || incarnation->second != entry.incarnation) return true;
     const Damage* report = FindReport(id, entry.store);
-    return report != nullptr && !report->is_lost;
+    return report != nullptr && !(gives_up_unreadable ? report->is_unreadable : report->is_lost);
   });
 }
 
@@ -63,6 +64,7 @@ std::optional<DamageReports::Damage> DamageReports::FindDamage(SegmentId id) con
     if (!damage) damage = *report;
     damage->block_count = std::min(damage->block_count, report->block_count);
     damage->is_lost = damage->is_lost && report->is_lost;
+    damage->is_unreadable = damage->is_unreadable && report->is_unreadable;
   }
   return damage;
 }

@@ -21,6 +21,8 @@ class DamageReports {
     // Every replica has been asked, and reads of the blocks fail. Otherwise a replica that is away
     // may still hold them, and reads wait for it.
     bool is_lost = false;
+    // No replica is away, but one may keep failing to read the blocks.
+    bool is_unreadable = false;
   };
 
   explicit DamageReports(const GlobalState& state) : state_(state) {}
@@ -28,7 +30,9 @@ class DamageReports {
   void RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat);
 
   // Returns whether a current replica of `config` may need a block of the replica on `store`.
-  bool MayHoldLastCopy(SegmentId id, const SegmentConfig& config, StoreId store) const;
+  // With `gives_up_unreadable`, blocks that keep giving read errors do not count.
+  bool MayHoldLastCopy(SegmentId id, const SegmentConfig& config, StoreId store,
+                       bool gives_up_unreadable) const;
 
   // The replica is offline, and its store holds acknowledged writes that the disk lacks. A sync
   // would revert them.

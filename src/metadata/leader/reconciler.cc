@@ -219,7 +219,7 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
       .may_hold_last_copy =
           [this, id](const SegmentConfig& config, StoreId store) {
             return !losses_.IsReplicaGivenUp(id, store) &&
-                   context_.damage.MayHoldLastCopy(id, config, store);
+                   context_.damage.MayHoldLastCopy(id, config, store, losses_.CoversSegment(id));
           },
       .feature_level = state.feature_level,
       // Before that level, an owner without a path to the leader has no tunnel, and may still

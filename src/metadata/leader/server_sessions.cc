@@ -8,6 +8,7 @@
 #include "base/coverage.h"
 #include "metadata/commands/commands.h"
 #include "metadata/leader/duplicate_guard.h"
+#include "metadata/leader/returned_replicas.h"
 #include "metadata/leader/write_bounds.h"
 #include "metadata/store_relation.h"
 #include "protocol/conversions.h"
@@ -206,6 +207,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
     context_.counters.RecordBoot(context_.GetTime());
     PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
   }
+  PETAL_CO_RETURN_IF_ERROR(co_await KeepReturnedReplicas(context_, monitor_, *channel, request));
   if (!channel->IsOpen() || FindSession(*channel) != nullptr) {
     co_return absl::UnavailableError("the connection is closed or already registered");
   }

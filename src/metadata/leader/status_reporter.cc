@@ -72,6 +72,12 @@ Health StatusReporter::GetSegmentHealth(SegmentId id) const {
     const auto damage = context_.damage.FindDamage(id);
     if (damage && !damage->is_lost) return Health::kUnavailable;
   }
+  // They also wait for a replica that has been moved, and keeps failing to read them.
+  if (segment.config.replicas.size() > 2 &&
+      std::ranges::all_of(segment.config.replicas, &ReplicaEntry::IsCurrent)) {
+    const auto damage = context_.damage.FindDamage(id);
+    if (damage && damage->is_unreadable && !damage->is_lost) return Health::kUnavailable;
+  }
   return state.IsSettled(id) ? Health::kOk : Health::kRebalancing;
 }
 

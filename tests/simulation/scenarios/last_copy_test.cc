@@ -6,6 +6,7 @@ namespace petal {
 namespace {
 
 constexpr Duration kExpulsionTimeout = 30s;
+constexpr const char* kAttachment = "name: 'disk' gateway: 'gateway-0'";
 
 class LastCopyTest : public MirrorScenario {
  protected:
@@ -205,6 +206,72 @@ TEST_F(LastCopyTest, DamageToTheLastWriteOfAnIdleStoreIsNotTakenForATornWrite) {
   ASSERT_OK(ForceTakeover());
   EXPECT_EQ(cluster_.RunRequest(GetGateway(1), "disk", kReadFirstBlock).code(),
             StatusCode::kDeadlineExceeded);
+}
+
+TEST_F(LastCopyTest, DrainedCopyWithAnUnreadableSectorIsDroppedOnceItsLossIsAccepted) {
+  CorruptFirstBlock(*right_);
+  DriveBlock first_block;
+  FillWritePattern(1, 0, first_block);
+  SimulatedDrive& drive = *left_->GetDrives().front();
+  for (const auto& [index, block] : drive.CopyImage()) {
+    if (*block == first_block) drive.MakeUnreadable(index * kBlockSize);
+  }
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + left_->GetName() + "'"));
+  simulation_.RunFor(1min);
+  ASSERT_EQ(GetState(*left_), "current");
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  EXPECT_EQ(GetState(*left_), "");
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
+  ASSERT_OK(RunRequest({RequestKind::kRead, kBlockSize, kDiskSize - kBlockSize}));
+}
+
+// The segments were re-mirrored without right_, and then lost both new copies.
+class ReturnedCopyTest : public LastCopyTest {
+ protected:
+  void RemirrorWithoutRightServer() {
+    ASSERT_OK(TakeOffline(*right_));
+    simulation_.RunFor(kExpulsionTimeout + 20s);
+    ASSERT_EQ(GetState(*right_), "");
+  }
+
+  void KillOtherServers() {
+    for (StorageNode& node : cluster_.GetStorageNodes()) node.Kill();
+    cluster_.AddStorageNode();
+    simulation_.RunFor(3s);
+  }
+};
+
+TEST_F(ReturnedCopyTest, ServesIfTheOwnerProvesItComplete) {
+  ASSERT_NO_FATAL_FAILURE(RemirrorWithoutRightServer());
+  KillOtherServers();
+  right_->Start();
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(ReturnedCopyTest, ServesNoOldData) {
+  ASSERT_NO_FATAL_FAILURE(RemirrorWithoutRightServer());
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  KillOtherServers();
+  right_->Start();
+  EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDeadlineExceeded);
+  for (StorageNode& node : cluster_.GetStorageNodes()) node.Start();
+  ASSERT_OK(ReadDisk());
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+}
+
+TEST_F(ReturnedCopyTest, IsRecoveredAfterADetachAndUnderANewLeader) {
+  ASSERT_NO_FATAL_FAILURE(RemirrorWithoutRightServer());
+  CrashOwner();
+  KillOtherServers();
+  ASSERT_FALSE(cluster_.CallAdmin("detach_disk", kAttachment, 5s).ok());
+  cluster_.FindLeader()->Kill();
+  right_->Start();
+  simulation_.RunFor(10s);
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  GetGateway(0).Start();
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
+  ASSERT_OK(ReadDisk());
 }
 
 }  // namespace
