@@ -28,4 +28,4 @@ The other gateway's wait of up to 5 s remains. It is the time to detect the sile
 A first version lost a write, in simulator seed 7017. A new write had joined a segment's queue during that wait for the repair, and was
 then completed as a part of the old tenure. Such writes now stay queued.
 
-**Tests.** `SharedOwnerTest`. Those named `WriteFailsIf...` show the first three rows.
+**Tests.** `SharedOwnerTest`. Those named `WriteFailsIf...` show the first and the third row, and `UnreplicatedWriteTest` the second.

@@ -145,7 +145,10 @@ TEST_F(OverlapTest, KnownBugReachableBlockWaitsBehindLongAllocatedZeros) {
 // gateway-0 owns a disk that it shares with gateway-1.
 class SharedOwnerTest : public StalledRequestTest {
  protected:
-  SharedOwnerTest() : StalledRequestTest({.storage_count = 4, .gateway_count = 3}) {}
+  explicit SharedOwnerTest(FeatureLevel feature_level = kMaxFeatureLevel)
+      : StalledRequestTest({.storage_count = 4,
+                            .gateway_count = 3,
+                            .cluster = {.max_feature_level = feature_level}}) {}
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(Scenario::SetUp());
@@ -263,8 +266,18 @@ TEST_F(SharedOwnerTest, WriteFailsIfItsOwnerHasMissedTheOutcome) {
   ASSERT_OK(ReadDisk());
 }
 
-TEST_F(SharedOwnerTest, WriteFailsIfItHasOneCopyAndTheNextWriteIsStored) {
+class UnreplicatedWriteTest : public SharedOwnerTest,
+                              public testing::WithParamInterface<FeatureLevel> {
+ protected:
+  UnreplicatedWriteTest() : SharedOwnerTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Levels, UnreplicatedWriteTest,
+                         testing::Values(kFeatureLevelV04, kMaxFeatureLevel));
+
+TEST_P(UnreplicatedWriteTest, SucceedsOnlyAfterARepairAndTheNextWriteIsStored) {
   const std::vector<StorageNode*> servers = ListServersOfSecondSegment();
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
   IsolateOwner({servers[0]});
   const Result result = StartRequest(GetGateway(0), {RequestKind::kWrite, kStripeSize});
   servers[1]->Kill();
@@ -272,7 +285,9 @@ TEST_F(SharedOwnerTest, WriteFailsIfItHasOneCopyAndTheNextWriteIsStored) {
   network_.Heal();
   ASSERT_OK(
       cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite, kStripeSize + kBlockSize}));
-  EXPECT_EQ(WaitForResult(result), StatusCode::kAborted);
+  // Below this level, the spare does not copy directly after a takeover.
+  const bool is_repaired = GetParam() >= kFeatureLevelV05;
+  EXPECT_EQ(WaitForResult(result), is_repaired ? StatusCode::kOk : StatusCode::kAborted);
   ASSERT_OK(ReadDisk());
 }
 
