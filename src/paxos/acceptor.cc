@@ -73,6 +73,7 @@ void HandleAccept(Context& context, const Header& header, const Accept& accept) 
   Accepted& accepted = *reply.mutable_accepted();
   *accepted.mutable_ballot() = accept.ballot();
   accepted.set_sequence(accept.sequence());
+  accepted.set_is_storage_stalled(context.IsStorageStalled());
   if (CanVote(context, accept.ballot())) {
     accepted.set_outcome(Accepted::VOTED);
     const uint64_t chosen_slot = context.GetChosenSlot();

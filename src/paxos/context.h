@@ -40,6 +40,9 @@ struct Context {
   uint64_t GenerateNonce() const { return loop.GetRandom() | 1; }
   uint64_t ToTicks(Duration duration) const;
   uint64_t GetTimeoutTicks() const { return ToTicks(options.election_timeout); }
+  // A commit has lasted for several election timeouts, so this member casts no vote on entries.
+  bool IsStorageStalled() const { return store.GetCommitTicks() >= GetStallTicks(); }
+  uint64_t GetStallTicks() const { return 6 * GetTimeoutTicks(); }
 
   // Adds the header.
   void SendMessage(const std::string& address, Message message) const;

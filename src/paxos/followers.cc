@@ -19,6 +19,7 @@ bool Followers::RecordReply(const Header& header, const Accepted& accepted) {
     follower.member_id = header.member_id();
     follower.chosen_slot = header.chosen_slot();
     follower.outcome = accepted.outcome();
+    follower.is_storage_stalled = accepted.is_storage_stalled();
   }
   if (accepted.outcome() != Accepted::VOTED || !IsFromCurrentBoot(context_, header)) return false;
   follower.voted_sequence = std::max(follower.voted_sequence, accepted.sequence());
@@ -59,7 +60,7 @@ std::optional<std::string> Followers::SelectSuccessor() const {
   std::pair<uint64_t, bool> highest_rank = {0, true};
   for (const auto& [address, follower] : followers_) {
     const std::pair rank(follower.voted_sequence, address > context_.options.address);
-    if (rank > highest_rank && FindReachable(address) != nullptr &&
+    if (rank > highest_rank && !follower.is_storage_stalled && FindReachable(address) != nullptr &&
         follower.chosen_slot + kMaxLagSlots >= context_.GetChosenSlot()) {
       highest_rank = rank;
       successor = address;

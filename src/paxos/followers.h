@@ -17,6 +17,7 @@ class Followers {
     uint64_t member_id = 0;
     uint64_t chosen_slot = 0;
     Accepted::Outcome outcome = Accepted::REJECTED;
+    bool is_storage_stalled = false;
 
     uint64_t voted_sequence = 0;
     uint64_t ticks_since_vote = 0;

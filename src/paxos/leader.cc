@@ -18,8 +18,6 @@ constexpr size_t kMaxQueuedRequests = 65536;
 constexpr size_t kMaxQueuedBytes = 64 * kMiB;
 // A proposal of this age is sent again to the followers that have not voted for it.
 constexpr uint64_t kRetransmissionTicks = 2;
-// A leader steps down once a proposal has waited this many election timeouts for its own storage.
-constexpr uint64_t kStallTimeoutCount = 6;
 // As the first slot of an Accept, makes it a heartbeat.
 constexpr uint64_t kNoEntries = LogStore::kLastSlot;
 
@@ -306,7 +304,7 @@ bool Leader::IsStalledByOwnStorage() const {
   return !proposals_.empty() && !proposals_.front().voter_addresses.empty() &&
          !proposals_.front().voter_addresses.contains(context_.options.address) &&
          std::min(proposals_.front().age_ticks, context_.store.GetCommitTicks()) >=
-             kStallTimeoutCount * context_.GetTimeoutTicks();
+             context_.GetStallTicks();
 }
 
 void Leader::HandleTick() {
@@ -324,6 +322,10 @@ void Leader::HandleTick() {
   // A heartbeat carries no entries, so that its reply does not wait for the follower's storage.
   BroadcastAccepts(kNoEntries);
   for (const std::string& address : context_.ListPeers()) RetransmitProposals(address);
+  if (context_.IsStorageStalled() &&
+      context_.store.GetCommitTicks() % context_.GetStallTicks() == 0) {
+    TransferLeadership();
+  }
   if (transfer_ticks_ == 0) return;
   if (--transfer_ticks_ == 0) return ScheduleFlush();
   SendTakeOver();

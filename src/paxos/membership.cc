@@ -115,12 +115,14 @@ std::vector<MemberStatus> Membership::ListMembers(const std::string& leader_addr
   const auto add_member = [&](const std::string& address, bool is_listed) {
     MemberStatus member{address, is_listed, address == leader_address};
     if (address == context_.options.address) {
-      member.is_voter = context_.IsVoter();
+      member.is_voter = context_.IsVoter() && !context_.IsStorageStalled();
       member.is_reachable = true;
     } else if (context_.is_leading) {
       const Followers::Follower* follower = leader_.GetFollowers().FindReachable(address);
       member.is_reachable = follower != nullptr;
-      if (follower != nullptr) member.is_voter = follower->outcome == Accepted::VOTED;
+      if (follower != nullptr) {
+        member.is_voter = follower->outcome == Accepted::VOTED && !follower->is_storage_stalled;
+      }
     }
     members.push_back(std::move(member));
   };

@@ -101,10 +101,12 @@ void ProblemFinder::AddProblems(ProblemSet& problems) {
 void ProblemFinder::AddMetadataProblems(ProblemSet& problems) const {
   if (!context_.log.GetHaltReason().ok()) problems.insert({.kind = kMetadataRolledBack});
   for (const paxos::MemberStatus& member : context_.log.GetLog().ListMembers()) {
-    if (member.is_leader || (member.is_reachable && member.is_voter)) continue;
+    if (member.is_reachable && member.is_voter) continue;
     problems.insert({.kind = kMetadataServerDown,
                      .node = member.address,
-                     .detail = member.is_reachable ? "not voting yet" : "unreachable"});
+                     .detail = member.is_reachable
+                                   ? "not voting: it is catching up, or cannot write its data"
+                                   : "unreachable"});
   }
 }
 

@@ -5,6 +5,10 @@ namespace {
 
 using HungStorageTest = Scenario;
 
+ptrdiff_t CountVoters(const TestNode& leader) {
+  return std::ranges::count_if(leader.log->ListMembers(), &MemberStatus::is_voter);
+}
+
 TEST_F(HungStorageTest, CandidateWhoseCommitHangsDoesNotPreventAnElection) {
   StartGroup(5);
   TestNode& hung = GetFollower(0);
@@ -30,6 +34,24 @@ TEST_F(HungStorageTest, LeaderWhoseCommitHangsYieldsToAHealthyMajority) {
   EXPECT_EQ(Propose(GetLeader(), "x").code(), StatusCode::kUnavailable);
   ASSERT_TRUE(WaitUntil([&] { return group_->FindLeader() != nullptr; }));
   EXPECT_TRUE(Propose(*group_->FindLeader(), "y").ok());
+}
+
+TEST_F(HungStorageTest, FollowerWhoseCommitHangsIsReportedAsNotVoting) {
+  StartGroup(3);
+  GetFollower(0).storage.SetLatency(30s, 30s);
+  ASSERT_TRUE(Propose(GetLeader(), "x").ok());
+  EXPECT_TRUE(WaitUntil([&] { return CountVoters(GetLeader()) == 2; }));
+  GetFollower(0).storage.SetLatency(1ms, 1ms);
+  EXPECT_TRUE(WaitUntil([&] { return CountVoters(GetLeader()) == 3; }, 1min));
+}
+
+TEST_F(HungStorageTest, LeaderWhoseCommitHangsHandsOverAndIsReported) {
+  StartGroup(3);
+  GetLeader().storage.SetLatency(1h, 1h);
+  ASSERT_TRUE(Propose(GetLeader(), "x").ok());
+  ASSERT_TRUE(WaitUntil([&] { return GetFollower(0).IsLeader() || GetFollower(1).IsLeader(); }));
+  RunFor(1s);
+  EXPECT_EQ(CountVoters(*group_->FindLeader()), 2);
 }
 
 }  // namespace
