@@ -333,7 +333,11 @@ bool Reconciler::StartChange(SegmentId id, const SegmentFacts& facts, Notes& not
   std::optional<SegmentConfig> planned_config;
   if (!notes.needs_check) planned_config = PlanBypass(facts);
   const auto may_survive = [&](const ReplicaEntry& entry) {
-    return entry.IsCurrent() && !HasLostSession(entry.store);
+    // After a power failure, a store that this leader has not seen may never start.
+    const bool has_witness =
+        monitor_.IsUp(entry.store) || !facts.has_owner ||
+        gateways_.IsConnected(context_.state.disks.at(id.disk).record.owner(), id.disk);
+    return entry.IsCurrent() && !HasLostSession(entry.store) && has_witness;
   };
   if (planned_config && std::ranges::none_of(planned_config->replicas, may_survive))
     planned_config.reset();
@@ -371,6 +375,11 @@ bool Reconciler::StartChange(SegmentId id, const SegmentFacts& facts, Notes& not
     planned_config = PlanChange(join_facts);
     if (!planned_config) planned_config = PlanRemirroringForOwner(context_, monitor_, id);
     if (!planned_config) return false;
+    // Such a rejoin ends the joint witness, so a seal must find out how far the writes have got.
+    const auto ends_witness = [&](const ReplicaEntry& entry) {
+      return entry.IsInWriteSet() && IsBypassUnconfirmed(id, entry.store);
+    };
+    if (std::ranges::any_of(planned_config->replicas, ends_witness)) planned_config.reset();
   }
   changing_.Insert(id);
   changes_.Spawn(RunChange(id, std::move(planned_config)));

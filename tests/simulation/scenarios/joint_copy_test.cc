@@ -144,6 +144,27 @@ TEST_F(JointCopyTest, RestartedSpareCoversATrimmedGeneration) {
   ExpectServiceWithoutSurvivor();
 }
 
+TEST_F(JointCopyTest, CurrentReplicaThatStartsLateServesWithoutItsSilentPeer) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteDisk());
+  StorageNode& intact = *FindReplica("spare");
+  // A spare that has missed writes copies everything.
+  ASSERT_OK(TakeOffline(intact));
+  intact.Start();
+  simulation_.RunFor(70s);
+  ASSERT_OK(WaitForState(intact, "current"));
+  for (SimulatedNode* node : cluster_.ListNodes()) node == left_ ? node->PowerOff() : node->Kill();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  right_->Start();
+  simulation_.RunFor(100ms);
+  intact.Start();
+  simulation_.RunFor(5s);
+  GetGateway(0).PowerOff();
+  GetGateway(0).Start();
+  simulation_.RunFor(10s);
+  ASSERT_OK(ReadDisk());
+}
+
 // The absent replica holds a write that a takeover has abandoned.
 class AbandonedWriteOfReplicaTest : public JointCopyTest {
  protected:
