@@ -8,7 +8,7 @@
 
 **Fix.** See [the design](joint-copies.md).
 
-1. The replica merges from the end of the generation, and lists its later changes as `AbandonedBlocks`. A record of the spare, an overwrite or a copy from
+1. The replica merges from the end of the generation, and lists its later changes as `OutdatedBlocks`. A record of the spare, an overwrite or a copy from
    the returned survivor replaces each. Until then reads of that block wait, in every layer, and the replica stays `merging`.
 2. A spare starts its full copy at a takeover if the lost owner completed no write with it. It still covers, as in [H7](bug-h7-target-of-a-move.md).
 

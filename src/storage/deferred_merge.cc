@@ -50,7 +50,7 @@ Task<> DeferredMerge::MergeRequestedBlocks() {
   requested_.clear();
 }
 
-const AbandonedBlocks& DeferredMerge::UpdateAbandonedBlocks() {
+const OutdatedBlocks& DeferredMerge::UpdateAbandonedBlocks() {
   const ChangeLog& changes = replica_.GetChanges();
   for (; !abandoned_.IsEmpty() && next_change_index_ < changes.size(); ++next_change_index_) {
     const Change& change = changes[next_change_index_];

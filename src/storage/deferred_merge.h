@@ -28,14 +28,14 @@ class DeferredMerge {
   Task<Status> MergeBatch(std::vector<BlockRange> ranges, RepairUrgency urgency);
   Task<> MergeRequestedBlocks();
   // Removes the blocks that new changes have replaced from abandoned_, and returns the others.
-  const AbandonedBlocks& UpdateAbandonedBlocks();
+  const OutdatedBlocks& UpdateAbandonedBlocks();
   // Tries to copy them from `source`.
   Task<> RevertAbandonedBlocks(RepairSource source);
 
   Replica& replica_;
   const RepairSource source_;
   RangeSet missing_;
-  AbandonedBlocks abandoned_;
+  OutdatedBlocks abandoned_;
   // The first change that abandoned_ does not reflect. A merging replica trims none.
   size_t next_change_index_;
   bool has_merged_trims_ = false;

@@ -97,6 +97,10 @@ Task<StatusOr<Repairer::InstallBatch>> Repairer::FetchForInstall(std::span<const
   PETAL_CO_ASSIGN_OR_RETURN(RecordBatch batch, co_await Fetch(ranges, content));
   std::vector<Replacement> replacements;
   if (mode == Mode::kMerge) {
+    // The source may have been dropped and added again since the last batch.
+    const bool covers_gap = batch.progress.IsMergeSource() &&
+                            batch.progress.run_start <= replica_.GetProgress().GetCompleteVersion();
+    if (!covers_gap) co_return absl::AbortedError("the source no longer covers this replica's gap");
     if (!batch.progress.HoldsOnlyRun()) MarkCovered("repair.merge_from_copy");
     replacements = ListOverlays(batch.records.records, batch.zero_runs);
   } else {
@@ -379,15 +383,11 @@ Status Repairer::Install(const InstallBatch& batch, Mode mode, BlockRange& block
   const ReplicaProgress& own = replica_.GetProgress();
   const Version position =
       mode == Mode::kMerge ? batch.progress.last : batch.progress.GetCompleteVersion();
-  // The source of a merge may have been dropped and added again since the last batch.
-  const bool covers_gap =
-      batch.progress.IsMergeSource() && batch.progress.run_start <= own.gap->base;
   // A change of owner since the fetch may have abandoned the source's last writes.
   const bool is_on_run = position.generation == own.last.generation ||
                          IsOnHistory(own, replica_.GetChanges(), batch.progress.last);
   const bool is_usable =
-      (mode == Mode::kMerge ? covers_gap
-                            : batch.progress.CanSync(own.run_start, position.generation)) &&
+      (mode == Mode::kMerge || batch.progress.CanSync(own.run_start, position.generation)) &&
       is_on_run && position >= own.run_start && position >= own.horizon;
   if (!is_usable && mode != Mode::kSalvage) {
     return absl::AbortedError("the source is behind this replica");
@@ -489,15 +489,17 @@ Status Repairer::Install(const InstallBatch& batch, Mode mode, BlockRange& block
 Task<Status> Repairer::Merge(RepairSource source, Version target) {
   PETAL_CO_ASSIGN_OR_RETURN(MergePlan plan, co_await PrepareMerge(std::move(source), target, target,
                                                                   /*is_deferred=*/false));
-  PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(plan.ranges), Mode::kMerge));
+  PETAL_CO_ASSIGN_OR_RETURN(std::vector<BlockRange> ranges,
+                            co_await ListUnmergedBlocks(std::move(plan.ranges)));
+  PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(std::move(ranges), Mode::kMerge));
   UpdateProgress([](ReplicaProgress& merged) { merged.gap.reset(); });
   co_return absl::OkStatus();
 }
 
-StatusOr<AbandonedBlocks> Repairer::FindAbandonedBlocks(Version from, Version target) const {
+StatusOr<OutdatedBlocks> Repairer::FindAbandonedBlocks(Version from, Version target) const {
   const ReplicaProgress& progress = replica_.GetProgress();
   const SegmentConfig& config = replica_.GetView().config;
-  AbandonedBlocks abandoned;
+  OutdatedBlocks abandoned;
   if (progress.gap && progress.gap->has_linear_history && from == progress.gap->base &&
       config.IsOnHistory(progress.last)) {
     return abandoned;
@@ -520,7 +522,34 @@ StatusOr<AbandonedBlocks> Repairer::FindAbandonedBlocks(Version from, Version ta
   return abandoned;
 }
 
-Task<Status> Repairer::CheckReplacement(AbandonedBlocks abandoned) {
+Task<StatusOr<std::vector<BlockRange>>> Repairer::ListUnmergedBlocks(
+    std::vector<BlockRange> ranges) {
+  const ReplicaProgress progress = replica_.GetProgress();
+  const auto is_repair_of_run = [&](const Change& change) {
+    return change.kind == ChangeKind::kRepair && change.version >= progress.run_start &&
+           change.version.generation == progress.last.generation;
+  };
+  if (std::ranges::none_of(replica_.GetChanges(), is_repair_of_run)) co_return ranges;
+  MarkCovered("repair.merge_resumed");
+  OutdatedBlocks unmerged;
+  for (std::span<BlockRange> remaining = ranges; !remaining.empty();) {
+    PETAL_CO_ASSIGN_OR_RETURN(
+        const InstallBatch batch,
+        co_await FetchForInstall(remaining, Mode::kMerge, FetchContent::kIndex));
+    if (batch.progress.last < progress.run_start)
+      co_return absl::AbortedError("the source is behind this replica");
+    for (const Replacement& part : batch.replacements)
+      unmerged.AddBlocks(part.blocks, part.layers.begin);
+    RemovePrefix(remaining, batch.ranges.back().end);
+  }
+  const LayerSet& live_layers = store_.GetBlocks().GetLayers(replica_.GetId());
+  for (const Change& change : replica_.GetChanges()) {
+    if (is_repair_of_run(change)) unmerged.RemoveBlocks(change.blocks, change.layer, live_layers);
+  }
+  co_return unmerged.ListRanges();
+}
+
+Task<Status> Repairer::CheckReplacement(OutdatedBlocks abandoned) {
   std::vector<BlockRange> ranges = abandoned.ListRanges();
   for (std::span<BlockRange> remaining = ranges; !remaining.empty();) {
     PETAL_CO_ASSIGN_OR_RETURN(

@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "storage/abandoned_blocks.h"
 #include "storage/change_log.h"
+#include "storage/outdated_blocks.h"
 #include "storage/record_fetch.h"
 #include "storage/replica.h"
 
@@ -15,7 +15,7 @@ struct MergePlan {
   // The blocks to copy from the source, ascending and disjoint.
   std::vector<BlockRange> ranges;
   // The replica is not complete until these have been replaced too.
-  AbandonedBlocks abandoned;
+  OutdatedBlocks abandoned;
 };
 
 // One attempt to make a replica match another by pulling records from it. The replica cancels the
@@ -84,9 +84,11 @@ class Repairer {
   Task<StatusOr<InstallBatch>> FetchForInstall(std::span<const BlockRange> ranges, Mode mode,
                                                FetchContent content = FetchContent::kData);
   // Returns the blocks whose changes above `from` may not be on the history of `target`.
-  StatusOr<AbandonedBlocks> FindAbandonedBlocks(Version from, Version target) const;
+  StatusOr<OutdatedBlocks> FindAbandonedBlocks(Version from, Version target) const;
+  // Returns the blocks of `ranges` that a merge replaces, except those that an interrupted one has.
+  Task<StatusOr<std::vector<BlockRange>>> ListUnmergedBlocks(std::vector<BlockRange> ranges);
   // Fails unless a merge from the source would replace all of `abandoned`.
-  Task<Status> CheckReplacement(AbandonedBlocks abandoned);
+  Task<Status> CheckReplacement(OutdatedBlocks abandoned);
   Task<Status> CloseGap();
   Task<Status> CopyMissedBlocks();
   // Copies what the blocks below the delta cursor have missed since an earlier run copied them.

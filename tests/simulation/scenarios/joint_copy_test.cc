@@ -165,6 +165,25 @@ TEST_F(JointCopyTest, CurrentReplicaThatStartsLateServesWithoutItsSilentPeer) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(JointCopyTest, InterruptedMergeUnderASealResumes) {
+  ASSERT_OK(CreateSnapshot("old"));
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  // The whole merge then takes 13 s.
+  network_.SetLinkLatency(FindReplica("spare")->GetName(), right_->GetName(), 50ms);
+  left_->Kill();
+  for (int count = 0; count < 5; ++count) {
+    right_->Kill();
+    right_->Start();
+    simulation_.RunFor(6s);
+  }
+  EXPECT_EQ(GetState(*right_), "current");
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(ReadDisk());
+  ASSERT_OK(ReadDisk(0, "disk@old"));
+}
+
 // The absent replica holds a write that a takeover has abandoned.
 class AbandonedWriteOfReplicaTest : public JointCopyTest {
  protected:

@@ -1,4 +1,4 @@
-#include "storage/abandoned_blocks.h"
+#include "storage/outdated_blocks.h"
 
 #include <algorithm>
 
@@ -7,11 +7,11 @@
 
 namespace petal {
 
-void AbandonedBlocks::AddBlocks(BlockRange blocks, Layer layer) {
+void OutdatedBlocks::AddBlocks(BlockRange blocks, Layer layer) {
   if (blocks.GetCount() != 0) blocks_[layer].Add(blocks);
 }
 
-void AbandonedBlocks::RemoveBlocks(BlockRange blocks, Layer layer, const LayerSet& live_layers) {
+void OutdatedBlocks::RemoveBlocks(BlockRange blocks, Layer layer, const LayerSet& live_layers) {
   for (auto entry = blocks_.lower_bound(GetLayerGroup(live_layers, layer).begin);
        entry != blocks_.end();) {
     entry->second.Remove(blocks);
@@ -19,12 +19,12 @@ void AbandonedBlocks::RemoveBlocks(BlockRange blocks, Layer layer, const LayerSe
   }
 }
 
-bool AbandonedBlocks::Overlaps(BlockRange blocks) const {
+bool OutdatedBlocks::Overlaps(BlockRange blocks) const {
   return std::ranges::any_of(blocks_,
                              [&](const auto& entry) { return entry.second.Overlaps(blocks); });
 }
 
-std::vector<BlockRange> AbandonedBlocks::ListRanges() const {
+std::vector<BlockRange> OutdatedBlocks::ListRanges() const {
   std::vector<BlockRange> ranges;
   for (const auto& [layer, blocks] : blocks_) {
     std::ranges::copy(blocks.ListRanges({0, kSegmentBlockLimit}, SIZE_MAX),

@@ -8,8 +8,8 @@
 
 namespace petal {
 
-// The blocks of a replica that may hold a write which a change of owner has abandoned.
-class AbandonedBlocks {
+// The blocks of a replica that a merge has yet to replace.
+class OutdatedBlocks {
  public:
   // The records of `blocks` from `layer` up may be wrong.
   void AddBlocks(BlockRange blocks, Layer layer);
