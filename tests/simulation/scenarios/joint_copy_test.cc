@@ -184,11 +184,31 @@ TEST_F(JointCopyTest, InterruptedMergeUnderASealResumes) {
   ASSERT_OK(ReadDisk(0, "disk@old"));
 }
 
+TEST_F(JointCopyTest, SyncInstallsNoBatchWithAnAbandonedWrite) {
+  ASSERT_NO_FATAL_FAILURE(StartSlowMove());
+  StorageNode& target = *FindReplica("syncing");
+  network_.BlockLink(GetGateway(0).GetName(), target.GetName());
+  ASSERT_OK(
+      WriteToOneReplica(*left_, *right_, {RequestKind::kWrite, 8 * kBlockSize, 24 * kBlockSize}));
+  ASSERT_OK(cluster_.WaitForMark("repair.source_ahead", 200ms));
+  left_->Kill();
+  ASSERT_OK(ForceTakeover());
+  CrashOwner();
+  ASSERT_OK(ReadDisk(1));
+  ASSERT_OK(WaitForState(target, "current"));
+  simulation_.RunFor(60s);
+  right_->Kill();
+  ASSERT_OK(ReadDisk(1));
+}
+
 // The absent replica holds a write that a takeover has abandoned.
 class AbandonedWriteOfReplicaTest : public JointCopyTest {
  protected:
   void AbandonWrite(bool is_copy_fast) {
     WriteBlocks(2);
+    if (const StorageNode* spare = FindReplica("spare")) {
+      network_.BlockLink(GetGateway(0).GetName(), spare->GetName());
+    }
     ASSERT_OK(WriteToOneReplica(*right_, *left_, {RequestKind::kWrite, kOffset}));
     CrashOwner();
     for (const StorageNode& spare : cluster_.GetStorageNodes()) {
@@ -232,6 +252,18 @@ TEST_F(AbandonedWriteOfReplicaTest, OverwriteCompletesTheReplicaThatHasRejoined)
   EXPECT_EQ(GetState(*right_), "merging");
   ASSERT_OK(RunNewOwnersRequest({RequestKind::kWrite, kOffset}));
   ExpectServiceWithoutSurvivor(/*gateway_index=*/1);
+}
+
+TEST_F(AbandonedWriteOfReplicaTest, WriteOfAnEarlierRunDuringTheSyncIsNotServed) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(RunRequest({RequestKind::kWrite, 0, kOffset}));
+  ASSERT_NO_FATAL_FAILURE(StartSlowSync());
+  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*is_copy_fast=*/false));
+  ASSERT_NO_FATAL_FAILURE(StartSlowSync());
+  left_->Kill();
+  ASSERT_OK(RunNewOwnersRequest(kReadFirstBlock));
+  EXPECT_TRUE(absl::IsDeadlineExceeded(RunNewOwnersRequest({RequestKind::kRead, kOffset})));
+  ASSERT_OK(ReadEachCopy(1));
 }
 
 TEST_F(AbandonedWriteOfReplicaTest, MergeUnderASealReplacesTheBlockFromTheSpare) {
