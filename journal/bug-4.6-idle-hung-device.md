@@ -6,8 +6,12 @@
 
 **Cause.** A hang is found by the age of an operation, and an idle device had none.
 
-**Fix.** Each store in use saves its properties every 5 s, so a hang shows within 7 s.
+**Fix.** An idle store reads a commit block every 5 s, so a hang shows within 7 s. A device on which only writes hang is
+still found at its next write.
 
-**Cost.** One small commit for each device every 5 s.
+The first fix committed every 5 s instead. An independent tester (a model) showed that this took sparse devices on a full file
+system offline, which stopped a client that only read.
 
-**Test.** `IdleProblemTest.HungDeviceIsReported`.
+**Cost.** One read for each device every 5 s.
+
+**Tests.** `IdleProblemTest.HungDeviceIsReported` and `FullHostFileSystemsStopNoRead`.

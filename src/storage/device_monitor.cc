@@ -44,12 +44,27 @@ Task<> DeviceMonitor::TestReads() {
   co_await Sleep(context_.node.loop, kReadTestInterval);
 }
 
+void DeviceMonitor::StartIdleRead() {
+  if (idle_read_time_->has_value() || load_.GetOutstandingBytes() != 0) return;
+  *idle_read_time_ = context_.node.loop.GetTime();
+  const auto buffer = std::make_shared<blockstore::BlockBuffer>(1);
+  device_.device->Read(blockstore::kSuperblockCount * kBlockSize, buffer->GetBlocks(0),
+                       [buffer, time = idle_read_time_](const Status&) { time->reset(); });
+}
+
 void DeviceMonitor::CheckHealth() {
   const bool has_new_error = statistics_.checksum_error_count != tested_error_count_;
   if ((has_new_error || !read_error_.ok()) && tasks_.GetTaskCount() == 0) tasks_.Spawn(TestReads());
   Status health = device_.store->GetHealth();
   const Duration timeout = context_.node.GetTiming().device_timeout;
-  if (health.ok() && device_.store->GetOldestOperationAge() > timeout) {
+  Duration age = device_.store->GetOldestOperationAge();
+  if (std::optional<Time>& read_time = *idle_read_time_; read_time.has_value()) {
+    const Time now = context_.node.loop.GetTime();
+    // Behind other operations that progress, the read is not overdue.
+    if (health_.ok() && age != Duration::zero()) read_time = now;
+    age = std::max(age, now - *read_time);
+  }
+  if (health.ok() && age > timeout) {
     health = device_.store->GetRetriedError();
     health.Update(absl::UnavailableError(
         fmt::format("a device operation has taken over {:g} s", ToSeconds(timeout))));

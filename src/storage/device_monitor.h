@@ -28,6 +28,9 @@ class DeviceMonitor {
   // Commits once and reads a few random blocks, for a comparison with other devices. `on_done` may
   // run inside this method.
   void StartTest(StatusCallback on_done);
+  // Gives an idle device an operation, so that CheckHealth finds a hang. A commit would stop the
+  // reads of a sparse file whose file system is full.
+  void StartIdleRead();
   // Answers measure_queue. Fails while repair may be occupying the device.
   CallResult MeasureQueue() const;
 
@@ -50,6 +53,10 @@ class DeviceMonitor {
   Status read_error_;
   // StoreStatistics::checksum_error_count at the start of that test.
   uint64_t tested_error_count_ = 0;
+  // Set while the read of StartIdleRead is pending: since when it has been the only operation. The
+  // device may outlive this object.
+  const std::shared_ptr<std::optional<Time>> idle_read_time_ =
+      std::make_shared<std::optional<Time>>();
   TaskScope tasks_;
 };
 

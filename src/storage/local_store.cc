@@ -92,8 +92,7 @@ void LocalStore::Sweep(Epoch epoch) {
   memory_.SetUsedBytes(GetBlocks().GetUsage().memory_bytes);
   if (!GetHealth().ok()) return;
   properties_.RaiseHighestEpoch(epoch);
-  // The commit reveals an idle device that hangs or has failed.
-  if (GetId() != 0) properties_.Save();
+  GetMonitor().StartIdleRead();
   auto& mismatched = *properties_.GetScrubState().mutable_mismatched_segments();
   const auto is_dropped = [&](const pb::SegmentId& segment) {
     return epoch != 0 && FindReplica(Decode(segment)) == nullptr;

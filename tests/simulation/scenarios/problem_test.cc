@@ -287,6 +287,18 @@ TEST_F(IdleProblemTest, HungDeviceIsReported) {
   ExpectNoProblems();
 }
 
+TEST_F(IdleProblemTest, FullHostFileSystemsStopNoRead) {
+  simulation_.RunFor(1min);
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    for (const auto& drive : node.GetDrives()) {
+      drive->GetOptions().error_code = StatusCode::kResourceExhausted;
+      drive->GetOptions().write_error_probability = 1;
+    }
+  }
+  simulation_.RunFor(1min);
+  ASSERT_OK(ReadDisk());
+}
+
 TEST_F(TwoRackProblemTest, CopiesInOneRackAreReported) {
   ASSERT_OK(cluster_.CallAdmin("drain_server", "name: 'storage-1'"));
   ExpectProblem({.kind = kCopiesInOneRack, .disk = "disk", .detail = "2 segments"});
