@@ -14,11 +14,11 @@
   beyond the superblock's `block_count`, where 0.3.0 and 0.4.0 never look, so the format version stays. Parity needs no atomic
   update: a reconstructed block counts only if its chained 64-bit checksum matches.
 
-Parity inside the ring would also reach existing stores. It needs a new format, with the unfinished group's parity in every commit, and was not taken.
+An existing store takes its parity blocks from its free space at `Open`, and lists them in a table (`ParityTableTest`). That costs about 0.1% of its
+capacity, and one more read of the log. One contiguous extent would need no table, but a fragmented device has none. Shrinking the ring would need a new format.
 
-**Not covered.** `Open` still refuses a store, and erases nothing, if damage since the last scrub hits: a store that an earlier release formatted; two blocks of a
+**Not covered.** `Open` still refuses a store, and erases nothing, if damage since the last scrub hits: a store of an earlier release that this one has never opened with a sixteenth free; two blocks of a
 group; a log that exceeds its ring; or the last group when a power loss has torn it too. The peers then restore its data.
-`KnownBugOneDamagedLogBlockFailsOpenWithoutParity` shows the first case.
 
 **Cost.** The ring of a new store is 1.6% smaller. A batch that fills a log block writes one more block. The scrub takes at most 0.5% of a device's time,
 and 250 ms of a stop.

@@ -45,8 +45,8 @@ class LoggedBlockStore final : public BlockStore {
                                store_->superblock.GetLogCapacity() / kMinIntervalsPerRing),
                       options.image_record_bytes),
         reader_(loop, hang_detector_, log_),
-        space_(loop, store_->superblock, state_, store_->free_space, log_, reader_,
-               options.max_pending_bytes),
+        space_(loop, store_->superblock, store_->CountDataBlocks(), state_, store_->free_space,
+               log_, reader_, options.max_pending_bytes),
         collector_(loop, state_, options.collection_slice_size, options.collection_interval,
                    [this](RecordType type, SegmentId segment, BlockRange blocks) {
                      CollectSlice(type, segment, blocks);

@@ -45,10 +45,15 @@ struct Superblock {
   // The parity blocks of the log follow the `block_count` blocks. Versions up to 0.4.0 format a
   // store without them, and ignore them.
   uint64_t parity_block_count = 0;
+  // Of a store without them: the first block of its parity table, or 0. See parity_table.h.
+  uint64_t parity_table_location = 0;
 
   // The parity blocks, and a copy of the superblock that tells them from foreign data.
   uint64_t GetTrailerBlockCount() const {
     return parity_block_count == 0 ? 0 : parity_block_count + 1;
+  }
+  uint64_t CountNeededParityBlocks() const {
+    return DivideRoundingUp(log_block_count, kParityGroupSize) + 1;
   }
   uint64_t GetFirstDataLocation() const { return kFirstLogLocation + log_block_count; }
   uint64_t GetLogCapacity() const { return log_block_count * kLogPayloadSize; }

@@ -48,6 +48,9 @@ Location LogLayout::GetLocation(uint64_t log_block_index) const {
 }
 
 std::optional<Location> LogLayout::GetParityLocation(uint64_t log_block_index) const {
+  if (!parity_locations_.empty()) {
+    return parity_locations_[log_block_index / kParityGroupSize % parity_locations_.size()];
+  }
   if (superblock_.parity_block_count == 0) return std::nullopt;
   return superblock_.block_count +
          log_block_index / kParityGroupSize % superblock_.parity_block_count;

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <deque>
+#include <utility>
+#include <vector>
 
 #include "blockstore/device_format.h"
 #include "blockstore/device_io.h"
@@ -27,6 +29,10 @@ class LogLayout {
   Location GetLocation(uint64_t log_block_index) const;
   // Of the block's parity group. Returns nothing if the store has no parity blocks.
   std::optional<Location> GetParityLocation(uint64_t log_block_index) const;
+  // For a store whose parity blocks lie in the data area.
+  void SetParityLocations(std::vector<Location> locations) {
+    parity_locations_ = std::move(locations);
+  }
   // Returns the longest extent, of 1 to `max_count` blocks, that holds consecutive log blocks.
   Extent GetExtent(uint64_t log_block_index, uint64_t max_count) const;
   // Ascending by log_block_index.
@@ -49,6 +55,7 @@ class LogLayout {
  private:
   Superblock superblock_;
   uint64_t first_needed_index_ = 0;
+  std::vector<Location> parity_locations_;
   std::deque<OverflowBlock> overflow_blocks_;
 };
 

@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "blockstore/free_space_builder.h"
 #include "blockstore/heap_prefault.h"
+#include "blockstore/parity_table.h"
 #include "blockstore/replay_filter.h"
 #include "blockstore/run_in_parallel.h"
 #include "blockstore/superblock.h"
@@ -154,6 +155,8 @@ Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) 
                                                         checkpoint.replay_start.position);
   if (!layout.ok()) co_return absl::DataLossError(layout.status().message());
   store.log_layout = *std::move(layout);
+  co_await LoadParityTable(io, store);
+  store.log_layout.SetParityLocations(store.parity_table.parity_locations);
   const ImageStart start = co_await FindReplayStart(io, store.log_layout, checkpoint);
   const bool skips_images = start.cursor != checkpoint.replay_start;
   if (skips_images) MarkCovered("blockstore.superseded_images_skipped");
@@ -241,12 +244,23 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
     co_return absl::DataLossError("the log describes an inconsistent state");
   }
   store->free_space = *std::move(free_space);
+  ReserveParityTable(*store);
   co_return store;
 }
 
 Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store) {
   for (const auto& repair : store.repairs) {
     PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, repair.first, repair.second));
+  }
+  // A dropped batch is replaced in its own slot, because a torn write to the next would confirm it.
+  if (store.has_dropped_batch) PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));
+  // Confirms the last batch. That ends its verification, so all free locations can be reused.
+  PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));
+  const Status table_status = co_await AddParityTable(io, store);
+  if (!table_status.ok()) {
+    spdlog::warn("the log of a device has no parity until its next start: {}",
+                 GetMessage(table_status));
+    store.log_layout.SetParityLocations({});
   }
   // The parity on the device may cover blocks of a dropped batch.
   const uint64_t end_index = store.last.commit.end.position / kLogPayloadSize;
@@ -255,10 +269,7 @@ Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store) {
     store.log_parity = co_await ComputeLogParity(io, store.log_layout, end_index);
     PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, *parity_location, store.log_parity));
   }
-  // A dropped batch is replaced in its own slot, because a torn write to the next would confirm it.
-  if (store.has_dropped_batch) PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));
-  // Confirms the last batch. That ends its verification, so all free locations can be reused.
-  co_return co_await WriteEmptyCommit(io, store);
+  co_return absl::OkStatus();
 }
 
 }  // namespace petal::blockstore

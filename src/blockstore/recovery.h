@@ -7,6 +7,14 @@
 
 namespace petal::blockstore {
 
+// See parity_table.h.
+struct ParityTable {
+  std::vector<Location> table_locations;
+  std::vector<Location> parity_locations;
+
+  uint64_t GetBlockCount() const { return table_locations.size() + parity_locations.size(); }
+};
+
 struct RecoveredStore {
   Superblock superblock;
   // Of damaged superblocks and log blocks.
@@ -15,10 +23,16 @@ struct RecoveredStore {
   // The slot after `last` holds the commit block of an incomplete batch.
   bool has_dropped_batch = false;
   LogLayout log_layout;
+  ParityTable parity_table;
   // Of the unfinished parity group.
   BlockBytes log_parity = {};
   StoreState state;
   FreeSpaceMap free_space;
+
+  uint64_t CountDataBlocks() const {
+    return superblock.block_count - superblock.GetFirstDataLocation() -
+           parity_table.GetBlockCount();
+  }
 };
 
 // Rebuilds the state from the device, and writes nothing. See BlockStore::Open and

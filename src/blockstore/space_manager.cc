@@ -23,16 +23,16 @@ Status MakeDeviceFullError() {
 
 }  // namespace
 
-SpaceManager::SpaceManager(EventLoop& loop, const Superblock& superblock, const StoreState& state,
-                           FreeSpaceMap& free_space, LogWriter& log, const BlockReader& reader,
-                           uint64_t max_pending_bytes)
+SpaceManager::SpaceManager(EventLoop& loop, const Superblock& superblock, uint64_t data_block_count,
+                           const StoreState& state, FreeSpaceMap& free_space, LogWriter& log,
+                           const BlockReader& reader, uint64_t max_pending_bytes)
     : loop_(loop),
       state_(state),
       free_space_(free_space),
       log_(log),
       reader_(reader),
       max_pending_bytes_(max_pending_bytes),
-      total_block_count_(superblock.block_count - superblock.GetFirstDataLocation()),
+      total_block_count_(data_block_count),
       capacity_block_count_(
           total_block_count_ -
           std::clamp<uint64_t>(total_block_count_ / 64, 64, 4 * BlockStore::kMaxTransferBlocks)),

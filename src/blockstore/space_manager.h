@@ -13,9 +13,9 @@ namespace petal::blockstore {
 // Block data and the LogReservation share the data area.
 class SpaceManager {
  public:
-  SpaceManager(EventLoop& loop, const Superblock& superblock, const StoreState& state,
-               FreeSpaceMap& free_space, LogWriter& log, const BlockReader& reader,
-               uint64_t max_pending_bytes);
+  SpaceManager(EventLoop& loop, const Superblock& superblock, uint64_t data_block_count,
+               const StoreState& state, FreeSpaceMap& free_space, LogWriter& log,
+               const BlockReader& reader, uint64_t max_pending_bytes);
 
   StoreUsage GetUsage() const;
   bool IsAtPendingLimit() const { return log_.GetPendingBytes() >= max_pending_bytes_; }

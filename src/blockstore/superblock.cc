@@ -101,7 +101,7 @@ Task<Status> FormatDevice(DeviceIo io, uint64_t log_block_count) {
   superblock.block_count = std::min(io.device.GetSize() / kBlockSize, kMaxBlockCount);
   superblock.log_block_count =
       log_block_count != 0 ? log_block_count : ChooseLogBlockCount(superblock.block_count);
-  const uint64_t parity_count = DivideRoundingUp(superblock.log_block_count, kParityGroupSize) + 1;
+  const uint64_t parity_count = superblock.CountNeededParityBlocks();
   if (superblock.block_count - parity_count > kMinDeviceSize / kBlockSize) {
     superblock.parity_block_count = parity_count;
     superblock.block_count -= superblock.GetTrailerBlockCount();

@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <absl/functional/function_ref.h>
 
 #include "blockstore/device_format.h"
 #include "unit/blockstore/random_workload.h"
@@ -44,20 +44,93 @@ TEST_F(MetadataRepairTest, OpenReconstructsAnyOneLogBlock) {
   EXPECT_GT(GetCoverageCounts()["blockstore.log_block_reconstructed"], 20);
 }
 
-// Versions up to 0.4.0 formatted such stores.
-TEST_F(MetadataRepairTest, KnownBugOneDamagedLogBlockFailsOpenWithoutParity) {
-  DriveImage image = host.GetDrive().CopyImage();
-  Superblock superblock = *DecodeSuperblock(*image.at(0));
-  superblock.parity_block_count = 0;
-  const auto block = std::make_shared<DriveBlock>();
-  EncodeSuperblock(superblock, *block);
-  image[0] = image[1] = block;
-  host.GetDrive().RestoreImage(image);
+// Versions up to 0.4.0 formatted stores without parity blocks.
+class ParityTableTest : public MetadataRepairTest {
+ protected:
+  void WriteLogWithoutParity() {
+    for (uint64_t i = 0; i < 200; ++i) {
+      SetNextProperties();
+      ASSERT_EQ(WriteDurably(i, MakeBlocks(i + 1)), absl::OkStatus());
+    }
+    EditSuperblock([](Superblock& superblock) { superblock.parity_block_count = 0; });
+  }
+
+  Superblock ReadSuperblock() { return *DecodeSuperblock(*host.GetDrive().CopyImage().at(1)); }
+
+  void EditSuperblock(absl::FunctionRef<void(Superblock&)> edit) {
+    host.Close();
+    DriveImage image = host.GetDrive().CopyImage();
+    Superblock superblock = ReadSuperblock();
+    edit(superblock);
+    const auto block = std::make_shared<DriveBlock>();
+    EncodeSuperblock(superblock, *block);
+    image[0] = image[1] = block;
+    host.GetDrive().RestoreImage(image);
+  }
+
+  void ExpectOpenToReconstructAnyLogBlock() {
+    const std::string properties = GetStore().GetProperties();
+    GetCoverageCounts().clear();
+    host.Close();
+    const DriveImage image = host.GetDrive().CopyImage();
+    const Superblock superblock = ReadSuperblock();
+    for (uint64_t index = 0; index < superblock.log_block_count; ++index) {
+      host.GetDrive().FlipBit(superblock.GetLogLocation(index) * kBlockSize + 2000);
+      ASSERT_EQ(host.Open(), absl::OkStatus()) << index;
+      ASSERT_EQ(GetStore().GetProperties(), properties);
+      host.Close();
+      host.GetDrive().RestoreImage(image);
+    }
+    EXPECT_GT(GetCoverageCounts()["blockstore.log_block_reconstructed"], 0);
+    EXPECT_EQ(GetCoverageCounts()["blockstore.parity_table_added"], 0);
+    ASSERT_EQ(host.Open(), absl::OkStatus());
+    for (uint64_t i = 0; i < 200; ++i) ASSERT_EQ(ReadValue(i), i + 1);
+  }
+};
+
+TEST_F(ParityTableTest, ParityCoversEarlierAndLaterLogBlocks) {
+  WriteLogWithoutParity();
+  ASSERT_EQ(host.Open(), absl::OkStatus());
+  ASSERT_NO_FATAL_FAILURE(ExpectOpenToReconstructAnyLogBlock());
+  for (uint64_t i = 200; WriteDurably(i, MakeBlocks(i + 1)).ok(); ++i) SetNextProperties();
+  ASSERT_EQ(WriteDurably(0, MakeBlocks(1)), absl::OkStatus());
+  ExpectOpenToReconstructAnyLogBlock();
+}
+
+TEST_F(ParityTableTest, DamagedTableIsReplaced) {
+  WriteLogWithoutParity();
+  ASSERT_EQ(host.Open(), absl::OkStatus());
+  const uint64_t capacity_bytes = GetStore().GetUsage().capacity_bytes;
+  host.GetDrive().FlipBit(ReadSuperblock().parity_table_location * kBlockSize + 130);
   ASSERT_EQ(host.Restart(), absl::OkStatus());
-  for (uint64_t i = 0; i < 100; ++i) ASSERT_TRUE(WriteDurably(0, MakeBlocks(i + 1)).ok());
-  host.GetDrive().FlipBit(kFirstLogLocation * kBlockSize + 2000);
-  const Status status = host.Restart();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "DATA_LOSS: the log is damaged");
+  EXPECT_EQ(GetStore().GetUsage().capacity_bytes, capacity_bytes);
+  ExpectOpenToReconstructAnyLogBlock();
+}
+
+TEST_F(ParityTableTest, DataThatAnEarlierReleaseStoredInParityBlocksIsKept) {
+  const Superblock original = ReadSuperblock();
+  EditSuperblock([](Superblock& superblock) { superblock.parity_block_count = 0; });
+  ASSERT_EQ(host.Open(), absl::OkStatus());
+  const uint64_t table_location = ReadSuperblock().parity_table_location;
+  const auto table_block = host.GetDrive().CopyImage().at(table_location);
+  EditSuperblock([&](Superblock& superblock) { superblock = original; });
+  ASSERT_EQ(host.Open(), absl::OkStatus());
+  // The table block stays intact, while data takes the first parity block.
+  const uint64_t parity_location = table_location - original.CountNeededParityBlocks();
+  uint64_t block_count = 0;
+  for (; !host.GetDrive().CopyImage().contains(parity_location); ++block_count) {
+    ASSERT_EQ(WriteDurably(block_count, MakeBlocks(block_count + 1)), absl::OkStatus());
+  }
+  ASSERT_EQ(host.GetDrive().CopyImage().at(table_location), table_block);
+  EditSuperblock([&](Superblock& superblock) {
+    superblock.parity_block_count = 0;
+    superblock.parity_table_location = table_location;
+  });
+  ASSERT_EQ(host.Open(), absl::OkStatus());
+  EXPECT_NE(ReadSuperblock().parity_table_location, table_location);
+  for (int count = 0; count < 10; ++count) SetNextProperties();
+  ASSERT_EQ(WriteDurably(block_count, MakeBlocks(1)), absl::OkStatus());
+  for (uint64_t i = 0; i < block_count; ++i) ASSERT_EQ(ReadValue(i), i + 1);
 }
 
 TEST_F(MetadataRepairTest, ScrubReplacesAllMetadata) {
