@@ -236,19 +236,24 @@ void RequestPipeline::ClaimSpace(Request& request) {
 
 // A replica that lacks older data keeps a tombstone for each zeroed range, so scattered trims would
 // take space in proportion to the disk's virtual size. Zeroing a hole changes nothing, and is not
-// sent then. A range that is too long for one query is sent: its tombstones are one run.
+// sent then. A range that is too long for one query is sent: its tombstones are one run. So is
+// any trim of a segment whose other replicas may all have missed the trim that made the hole.
 bool RequestPipeline::NeedsHoleQuery(const Request& request) const {
   if (request.kind != Request::Kind::kZero) return false;
   const auto has_gap = [](const ReplicaEntry& entry) {
     return entry.IsInWriteSet() && (!entry.IsCurrent() || entry.IsMerging());
   };
   bool keeps_tombstones = false;
-  bool is_too_long = false;
+  bool must_send = false;
   geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange blocks) {
-    keeps_tombstones |= std::ranges::any_of(segments_[segment].GetView().config.replicas, has_gap);
-    is_too_long |= blocks.GetCount() > kMaxExtentQueryBlocks;
+    must_send |= blocks.GetCount() > kMaxExtentQueryBlocks;
+    const SegmentConfig& config = segments_[segment].GetView().config;
+    if (std::ranges::none_of(config.replicas, has_gap)) return;
+    keeps_tombstones = true;
+    must_send |=
+        !config.is_covered && std::ranges::count_if(config.replicas, &ReplicaEntry::IsCurrent) < 2;
   });
-  return keeps_tombstones && !is_too_long;
+  return keeps_tombstones && !must_send;
 }
 
 void RequestPipeline::IssueHoleQuery(Request& request) {

@@ -151,6 +151,24 @@ class RecoveryContentTest : public MirrorScenario, public ::testing::WithParamIn
   Layer head_ = 1;
 };
 
+TEST_P(RecoveryContentTest, RepeatedTrimReachesASpareThatMissedTheFirst) {
+  ASSERT_OK(TakeOffline(*right_));
+  StorageNode& spare = *FindReplica("spare");
+  FindUnusedServer().Kill();
+  WriteBlocks({0, 2});
+  ASSERT_OK(TakeOffline(spare));
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes}));
+  spare.Start();
+  ASSERT_OK(WaitForState(spare, "spare"));
+  WriteBlocks({5, 6});
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes}));
+  left_->Kill();
+  DetachDisk();
+  Content expected = ReadNewestWrites();
+  expected[head_][0] = 0;
+  RecoverAndExpect(expected);
+}
+
 TEST_P(RecoveryContentTest, KeepsWhatANewHomeHasCopiedBesideASpare) {
   ASSERT_OK(TakeOffline(*right_));
   WriteBlocks({5, 60});
