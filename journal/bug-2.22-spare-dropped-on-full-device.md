@@ -13,3 +13,14 @@ that space, the spare copies the older data into its own reservation.
 **Cost.** Such a segment is copied twice.
 
 **Test.** `LargeSegmentTest` failed in three of its four shapes before.
+
+## Writes with one copy
+
+Beyond the reserve, every possible spare can be over 97.5% full. The segment then acknowledged writes with one copy, although other servers were up.
+
+The config now has `lacks_spare_space`, at feature level 2, and the owner refuses new writes with `ENOSPC`, on which QEMU pauses the VM. Waiting would
+also block the overlapping trims and every snapshot. Trims go on, since they free the space, and so do the writes that were in flight at the failure.
+
+**Cost.** Overwrites of such a segment fail until its server returns or space is freed. Without space, P4 and P7 cannot both hold.
+
+**Test.** `FullSpareTest.NoWriteIsAcknowledgedWithOneCopy`.

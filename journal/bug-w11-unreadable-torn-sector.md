@@ -22,5 +22,7 @@ An unacknowledged write is complete and confirmed on one server, and is damaged 
 received it, starts late. The write then takes effect, and its block gives `EIO` until it is rewritten, although the peer had the older version.
 
 Alone, the first server cannot know that the write was unacknowledged, so it must keep it. Returning to the older version later is legal only if no
-read or snapshot has seen the write, and no replica records that. The attempt ended there; the result is an error, never wrong data.
+read or snapshot has seen the write, and no replica records that. Recording it would not suffice: a peer that never received the write has the
+same bits as one that acknowledged it and was restored from a recent image. In that history the older version is older than an acknowledged
+write, which P2 forbids. So the result stays an error, never wrong data.
 `KnownBugDamagedUnacknowledgedWriteReplacesTheLatePeersBlock` shows it.

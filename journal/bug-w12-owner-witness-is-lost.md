@@ -42,9 +42,9 @@ node has the same bits in both. P4 requires the first to serve with its one dead
 too. Only a flush on a third machine for each write could separate them.
 
 A peer that returns compares its own watermark with the end of that generation. If it is higher, its store reports
-`writes_missing`, and the leader keeps its replicas of that disk offline until an operator chooses a history
+`writes_missing`, and the leader keeps its replicas of that segment offline until an operator [ends the conflict](bug-conflicting-histories.md)
 (`ReturningWitnessTest`). The peer is still reverted if only the last writes in flight are missing, since no
-watermark covers them, or if a later generation has written and ended, since a config keeps only the latest end.
+watermark covers them.
 `MissingWitnessTest.KnownBugRollbackIsAcceptedIfTheMachineOfTheOwnerFailsToo` shows the remainder.
 
 **Later.** A second tester (a model) found that the leader discarded the watermarks of a gateway that restarted after

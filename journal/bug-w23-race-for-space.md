@@ -24,6 +24,8 @@ overlap the write, and every snapshot.
 
 **What remains.** Repair does not count reservations, and older levels have none. A write that then finds every replica
 physically full may have changed blocks. NBD now reports that as `EIO`, whose outcome is unspecified, and not as `ENOSPC`.
+Repair must take nearly a tenth of every replica's device while that write is in flight. Counting reservations would not close the case, since no server
+knows of a write within the allowance; only a round trip before every write would. `KnownBugRepairTakesTheSpaceOfAnAdmittedWrite` shows it.
 
 **Cost.** An extent query on each of its segments and one more round trip, for a write that exceeds the allowance, or that needs new space on a nearly full device. Two
 optional payloads and six reply flags in the data protocol.

@@ -89,7 +89,15 @@ void SpaceChecker::ForEachPart(const Request& request, Function function) {
   });
 }
 
+bool SpaceChecker::LacksSpareSpace(const Request& request) {
+  bool lacks_space = false;
+  ForEachPart(request,
+              [&](Part part) { lacks_space |= part.segment->GetView().config.lacks_spare_space; });
+  return lacks_space;
+}
+
 bool SpaceChecker::TryClaim(Request& request) {
+  if (LacksSpareSpace(request)) return false;
   SpaceClaims claims;
   ForEachPart(request, [&](Part part) { AddClaims(*part.segment, part.new_block_count, claims); });
   const Time now = context_.GetLoop().GetEventTime();
@@ -193,7 +201,7 @@ Task<Status> SpaceChecker::ClaimSpace(Request& request) {
   const bool reserves = context_.HasSpaceReservations();
   bool has_listed_extents = false;
   Duration backoff{};
-  while (true) {
+  while (!LacksSpareSpace(request)) {
     SpaceClaims claims;
     for (const Part& part : parts) AddClaims(*part.segment, part.new_block_count, claims);
     // The answer to a reservation has the exact space.

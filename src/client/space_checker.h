@@ -57,6 +57,8 @@ class SpaceChecker {
   Task<bool> TryReserve(Request& request, const std::vector<Part>& parts, SpaceClaims claims);
   // Tells the stores of the reservations that have shrunk.
   void SendReleases();
+  // Returns whether a block that `request` stores would get one copy for lack of space.
+  bool LacksSpareSpace(const Request& request);
   Task<> RunCheck(Request& request);
   Task<Status> ClaimSpace(Request& request);
   // Sets new_block_count to its exact value.

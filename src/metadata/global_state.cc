@@ -105,6 +105,17 @@ bool GlobalState::HoldsData(StoreId store) const {
   return !stores.at(store).segments.empty() || placement.store_slot_counts.contains(store);
 }
 
+bool GlobalState::HasConflict(StoreId store, SegmentId id) const {
+  if (!absent_replicas.GetConflicts().contains({store, id})) return false;
+  const SegmentRecord* segment = FindSegment(id);
+  if (segment == nullptr || stores.at(store).record.is_replaced()) return false;
+  // A recovery of the disk or of the global state may have chosen a history since.
+  const ReplicaEntry* entry = segment->config.FindReplica(store);
+  return (entry == nullptr || !entry->IsCurrent()) &&
+         absent_replicas.FindEntry(store, id)->generation_end().generation() >=
+             segment->config.reset_generation;
+}
+
 bool GlobalState::HasSeenKey(uint64_t idempotency_key) const {
   return std::count(idempotency_keys.begin(), idempotency_keys.end(), idempotency_key) != 0;
 }
@@ -169,6 +180,9 @@ void GlobalState::RemoveStore(StoreId id, bool may_return) {
   const pb::StoreRecord& record = stores.at(id).record;
   earlier_repair_bytes += record.repair_bytes();
   former_stores[record.uuid()] = may_return;
+  for (const SegmentId segment : absent_replicas.ListSegments(id)) {
+    absent_replicas.RemoveEntry(id, segment);
+  }
   store_ids.erase(record.uuid());
   store_boots.erase(id);
   server_stores.at(record.server()).erase(id);
@@ -257,6 +271,8 @@ void GlobalState::ActivateSegment(SegmentId id, SegmentConfig config) {
     segment.is_watermark_final = false;
     segment.former_owner_instance = 0;
   }
+  if (feature_level >= kFeatureLevelV05)
+    absent_replicas.RecordActivation(id, segment.config, config);
   ++(segment.proposal != 0 ? sealed_change_count : planned_change_count);
   segment.proposal = 0;
   std::swap(segment.config, config);

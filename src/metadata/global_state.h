@@ -14,6 +14,7 @@
 
 #include "base/indexed_map.h"
 #include "base/units.h"
+#include "metadata/absent_replicas.h"
 #include "metadata/placement.h"
 #include "metadata/state.pb.h"
 #include "protocol/feature_level.h"
@@ -139,6 +140,7 @@ struct GlobalState {
   std::string view_key;
   // No gateway uses a longer read lease. 0 below feature level 2.
   Duration max_read_lease = Duration::zero();
+  AbsentReplicas absent_replicas;
 
   // Indexes.
   std::map<std::string, ServerId> server_ids;
@@ -173,6 +175,8 @@ struct GlobalState {
   const pb::ServerRecord& GetServerOf(StoreId store) const;
   const std::set<DiskId>& GetGatewayDisks(const std::string& gateway) const;
   bool HoldsData(StoreId store) const;
+  // Returns whether `store` is recorded to hold acknowledged writes that the segment lacks.
+  bool HasConflict(StoreId store, SegmentId id) const;
   bool HasSeenKey(uint64_t idempotency_key) const;
   // Returns false if `stamp` is provably not a point of this state's history.
   bool IsOnHistory(const pb::EpochStamp& stamp) const;

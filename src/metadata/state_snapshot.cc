@@ -20,6 +20,7 @@ constexpr uint64_t kFinalWatermarkFlag = 128;
 constexpr uint64_t kFormerOwnerFlag = 256;
 // The count of the generation ends and their versions follow the former owner.
 constexpr uint64_t kGenerationEndsFlag = 32;
+constexpr uint64_t kLacksSpareSpaceFlag = 8192;
 // Beside the state of a replica. The sealed version follows the join epoch.
 constexpr uint64_t kNewSpareFlag = 8;
 constexpr uint64_t kSealedVersionFlag = 16;
@@ -32,6 +33,7 @@ void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Sna
   const SegmentConfig& config = segment.config;
   const uint64_t flags =
       (config.has_owner ? kHasOwnerFlag : 0) | (config.is_covered ? kCoveredFlag : 0) |
+      (config.lacks_spare_space ? kLacksSpareSpaceFlag : 0) |
       (segment.is_lease_free ? kLeaseFreeFlag : 0) | (segment.watermark != 0 ? kWatermarkFlag : 0) |
       (segment.is_watermark_final ? kFinalWatermarkFlag : 0) |
       (segment.former_owner_instance != 0 ? kFormerOwnerFlag : 0) |
@@ -91,6 +93,7 @@ StatusOr<std::vector<SegmentRecord>> RestoreSegments(const GlobalState& state,
     const uint64_t flags = next();
     config.has_owner = (flags & kHasOwnerFlag) != 0;
     config.is_covered = (flags & kCoveredFlag) != 0;
+    config.lacks_spare_space = (flags & kLacksSpareSpaceFlag) != 0;
     segment.is_lease_free = (flags & kLeaseFreeFlag) != 0;
     segment.proposal = next();
     config.epoch = next();
@@ -192,6 +195,9 @@ std::string SaveState(const GlobalState& state) {
   snapshot.mutable_revoked_serials()->Add(state.revoked_serials.begin(),
                                           state.revoked_serials.end());
   snapshot.set_view_key(state.view_key);
+  for (const auto& [key, entry] : state.absent_replicas.GetEntries()) {
+    *snapshot.add_absent_replicas() = entry;
+  }
   snapshot.set_max_read_lease_ns(state.max_read_lease.count());
   std::string bytes;
   bytes.reserve(kBytesPerDisk * state.disks.size() + kBytesPerStore * state.stores.size());
@@ -241,6 +247,10 @@ StatusOr<GlobalState> RestoreState(std::string_view bytes) {
   state.revoked_serials.assign(snapshot.revoked_serials().begin(),
                                snapshot.revoked_serials().end());
   state.view_key = snapshot.view_key();
+  for (const pb::AbsentReplica& entry : snapshot.absent_replicas()) {
+    if (!state.stores.contains(entry.store())) return MakeDamageError();
+    state.absent_replicas.PutEntry(entry);
+  }
   state.max_read_lease = Duration(snapshot.max_read_lease_ns());
   return state;
 }

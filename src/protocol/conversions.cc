@@ -42,6 +42,7 @@ void EncodeInto(const SegmentConfig& config, pb::SegmentConfig& message) {
   if (config.base != Version()) EncodeInto(config.base, *message.mutable_base());
   message.set_has_owner(config.has_owner);
   message.set_is_covered(config.is_covered);
+  message.set_lacks_spare_space(config.lacks_spare_space);
   for (const ReplicaEntry& entry : config.replicas) {
     pb::ReplicaEntry& replica = *message.add_replicas();
     replica.set_store(entry.store);
@@ -62,7 +63,8 @@ SegmentConfig Decode(const pb::SegmentConfig& message) {
                        .reset_generation = message.reset_generation(),
                        .base = Decode(message.base()),
                        .has_owner = message.has_owner(),
-                       .is_covered = message.is_covered()};
+                       .is_covered = message.is_covered(),
+                       .lacks_spare_space = message.lacks_spare_space()};
   for (const pb::ReplicaEntry& replica : message.replicas()) {
     const auto state = std::min(replica.state(), static_cast<uint32_t>(ReplicaState::kOffline));
     config.replicas.push_back(

@@ -42,7 +42,7 @@ constexpr ProblemDefinition kDefinitions[] = {
      "Check the data on the disk, and report this as a bug.", /*has_own_events=*/true},
     {kWritesMissing, "writes_missing", kCritical, kStorage,
      "Disk {disk} lacks acknowledged writes that device {device} of {node} still holds",
-     "Stop its guest, and choose a history as in the runbook's section on conflicting histories."},
+     "Stop its guest, and follow the runbook's section on conflicting histories."},
     {kGatewayDown, "gateway_down", kCritical, kLeader,
      "Disk {disk} is attached to {node}, which is not connected",
      "Start or reconnect the gateway; if no guest uses it, run `petal disk detach {disk} --gateway "

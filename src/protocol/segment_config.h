@@ -69,6 +69,9 @@ struct SegmentConfig {
   bool has_owner = false;
   // The spare has been in the write set since the absent replica left.
   bool is_covered = false;
+  // The write set has one server, because the others lack the space for a spare. The owner then
+  // refuses writes, but no trims. Needs kFeatureLevelV05.
+  bool lacks_spare_space = false;
   absl::InlinedVector<ReplicaEntry, 2> replicas;
   // The last write of each generation in which a replica's run may have ended, ascending. The entry
   // of `generation` itself has sequence 0. Entries may be missing. Needs kFeatureLevelV05.

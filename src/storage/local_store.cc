@@ -51,6 +51,12 @@ Replica* LocalStore::ApplyView(const SegmentView& view) {
   return replica;
 }
 
+void LocalStore::CheckConflicts(const pb::MapUpdate& update) {
+  if (GetId() == 0) return;
+  for (const SegmentId segment : conflict_guard_.CheckUpdate(GetId(), update))
+    DeleteReplica(segment);
+}
+
 void LocalStore::ApplyLayers(DiskId disk, const LayerSet& layers) {
   for (auto entry = replicas_.lower_bound(SegmentId{disk, 0});
        entry != replicas_.end() && entry->first.disk == disk; ++entry) {
@@ -82,7 +88,7 @@ void LocalStore::DeleteUnlisted(const std::set<SegmentId>& listed, Epoch epoch) 
     const Replica* replica = FindReplica(segment);
     // An owner may have passed on a view that is newer than the map.
     const bool is_newer = replica != nullptr && replica->GetView().config.epoch > epoch;
-    if (listed.contains(segment) || is_newer) continue;
+    if (listed.contains(segment) || is_newer || conflict_guard_.HasConflict(segment)) continue;
     MarkCovered("storage.delete_unlisted");
     DeleteReplica(segment);
   }
@@ -146,20 +152,8 @@ void LocalStore::ScanReplicas() {
   quota_.CountExtraBytes();
   unsent_reports_ = reported_;
   syncing_bytes_ = 0;
-  conflicting_disks_.clear();
   for (const auto& [segment, replica] : replicas_) {
-    if (replica->IsCurrent()) continue;
-    syncing_bytes_ += GetBlocks().GetUsedBytes(segment);
-    const SegmentConfig& config = replica->GetView().config;
-    const ReplicaEntry* entry = config.FindReplica(GetId());
-    const Version acknowledged = replica->GetProgress().acknowledged;
-    // Only a rollback without a witness ends a generation below one of its acknowledged writes.
-    if (entry != nullptr && !entry->IsInWriteSet() && acknowledged.sequence != 0 &&
-        acknowledged > config.base && acknowledged.generation < config.generation &&
-        acknowledged.generation >= config.reset_generation) {
-      MarkCovered("storage.conflicting_history");
-      conflicting_disks_.insert(segment.disk);
-    }
+    if (!replica->IsCurrent()) syncing_bytes_ += GetBlocks().GetUsedBytes(segment);
   }
 }
 
@@ -182,8 +176,7 @@ pb::ServerHeartbeat::Store LocalStore::BuildHeartbeat(bool includes_disk_usage) 
   }
   for (const SegmentId segment : damaged_) FindReplica(segment)->ReportDamage(message);
   integrity_reporter_.AddProblems(!replicas_.empty(), message);
-  for (const DiskId disk : conflicting_disks_)
-    AddProblemReport(message, ProblemKind::kWritesMissing, "", disk);
+  conflict_guard_.ReportConflicts(message);
   memory_.SetUsedBytes(GetBlocks().GetUsage().memory_bytes);
   if (memory_.GetServerFraction() > kMaxFill) {
     AddProblemReport(message, ProblemKind::kMemoryFull,

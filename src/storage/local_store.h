@@ -6,6 +6,7 @@
 #include <set>
 
 #include "protocol/segment_config.h"
+#include "storage/conflict_guard.h"
 #include "storage/device_monitor.h"
 #include "storage/fair_scheduler.h"
 #include "storage/integrity_reporter.h"
@@ -41,6 +42,8 @@ class LocalStore final : private FairScheduler::Backend {
   // Returns the first replica at or after `segment`, or null.
   Replica* FindReplicaFrom(SegmentId segment);
   size_t GetReplicaCount() const { return replicas_.size(); }
+  // Call it before the views of `update` are applied.
+  void CheckConflicts(const pb::MapUpdate& update);
   // Returns the replica if the view names this store or replaces one that did; otherwise null.
   Replica* ApplyView(const SegmentView& view);
   void ApplyLayers(DiskId disk, const LayerSet& layers);
@@ -77,6 +80,7 @@ class LocalStore final : private FairScheduler::Backend {
   StoreProperties& GetProperties() { return properties_; }
   DeviceMonitor& GetMonitor() { return monitor_; }
   SegmentActivity& GetActivity() { return activity_; }
+  const ConflictGuard& GetConflictGuard() const { return conflict_guard_; }
   SpaceQuota& GetQuota() { return quota_; }
   LoadMeter& GetLoadMeter() { return load_; }
   FairScheduler& GetScheduler() { return scheduler_; }
@@ -120,8 +124,7 @@ class LocalStore final : private FairScheduler::Backend {
   std::set<SegmentId> unsent_reports_;
   Time next_scan_time_;
   uint64_t syncing_bytes_ = 0;
-  // The disks that have continued without acknowledged writes which this store holds.
-  std::set<DiskId> conflicting_disks_;
+  ConflictGuard conflict_guard_{*device_.store};
   absl::btree_map<SegmentId, std::unique_ptr<Replica>> replicas_;
   std::unique_ptr<Scrubber> scrubber_;
 };

@@ -53,6 +53,11 @@ CallResult ListMissedBlocks(const Replica& replica, const pb::ListMissed& reques
       knows_base && (request.is_merge() || gap.base >= progress.horizon) ? gap.base : gap.watermark;
   *missed.mutable_from() = Encode(from);
   missed.set_needs_full_copy(request.is_merge() ? !knows_base : from < progress.horizon);
+  // After a rollback without a witness, even the watermark may belong to another history.
+  if (!request.is_merge() && !knows_base && from > progress.run_start && from.sequence != 0 &&
+      !IsOnHistory(progress, changes, from)) {
+    missed.set_needs_full_copy(true);
+  }
   if (!request.is_merge() && !missed.needs_full_copy()) {
     *missed.mutable_ranges() = Encode(ListChangedBlocks(changes, from, run_start));
   } else if (request.has_merge_end() && from >= progress.horizon) {

@@ -54,7 +54,8 @@ Replica::~Replica() = default;
 
 bool Replica::IsActive() const {
   return entry_ != nullptr && entry_->IsInWriteSet() &&
-         entry_->incarnation == store_.GetIncarnation();
+         entry_->incarnation == store_.GetIncarnation() &&
+         !store_.GetConflictGuard().HasConflict(id_);
 }
 
 bool Replica::IsAttached() const {
@@ -84,7 +85,7 @@ void Replica::ApplyView(const SegmentView& view) {
   if (entry_ == nullptr || !entry_->IsMerging()) merge_.reset();
   if (entry_ == nullptr || has_missed_drop) {
     healer_.reset();
-    store_.GetBlocks().DeleteReplica(id_);
+    if (!store_.GetConflictGuard().HasConflict(id_)) store_.GetBlocks().DeleteReplica(id_);
   }
   if (entry_ != nullptr) {
     VerifyStoredRun();

@@ -51,6 +51,7 @@ void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
     }
     for (const auto& store : stores_) store->ApplyLayers(message.disk(), disk.layers);
   }
+  for (const auto& store : stores_) store->CheckConflicts(update);
   std::map<StoreId, std::set<SegmentId>> listed;
   for (const pb::SegmentView& message : update.segments()) {
     const SegmentView view = Decode(message);
@@ -81,6 +82,13 @@ void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
 void StoreSet::ApplyForwardedView(const SegmentView& view) {
   // An older view could recreate a replica that has been dropped.
   if (update_epoch_ == 0 || view.config.epoch <= update_epoch_) return;
+  // Only the leader's update tells whether an operator has given up a conflicting replica.
+  const auto finds_new_conflict = [&](const auto& store) {
+    const ConflictGuard& guard = store->GetConflictGuard();
+    return store->GetId() != 0 && !guard.HasConflict(view.id) &&
+           guard.ContradictsReplica(view.id, view.config);
+  };
+  if (std::ranges::any_of(stores_, finds_new_conflict)) return;
   ApplyView(view);
   for (const ReplicaEntry& entry : view.config.replicas) {
     LocalStore* store = FindStore(entry.store);

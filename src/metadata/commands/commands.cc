@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "metadata/commands/conflict_commands.h"
 #include "metadata/commands/credential_commands.h"
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/membership_commands.h"
@@ -119,6 +120,8 @@ StatusOr<Mutation> PrepareCommand(const GlobalState& state, const pb::Command& c
       });
     case pb::Command::kPlacement:
       return PreparePlacementChange(state, command.placement());
+    case pb::Command::kReplicaCheck:
+      return PrepareReplicaCheck(state, command.replica_check());
     case pb::Command::kSetExpelled:
       return Mutation([&](GlobalState& target) { SetExpelled(target, command.set_expelled()); });
     case pb::Command::kCounters:
@@ -166,6 +169,9 @@ StatusOr<Mutation> PrepareAdminAction(const GlobalState& state, const pb::Comman
     case pb::AdminRequest::kDetachDisk:
       return PrepareDetach(state, request.detach_disk());
     case pb::AdminRequest::kRecoverDisk:
+      if (command.gives_up_conflicts()) {
+        return PrepareGiveUpConflicts(state, request.recover_disk().name());
+      }
       return PrepareRecovery(state, request.recover_disk());
     case pb::AdminRequest::kDrainServer:
       return PrepareDrain(state, request.drain_server());

@@ -376,8 +376,17 @@ Task<Status> AdminService::CancelSnapshot(const pb::AdminRequest& request) {
 Task<Status> AdminService::Recover(const pb::AdminRequest& request) {
   const std::string& name = request.recover_disk().name();
   const uint64_t key = request.idempotency_key();
-  const auto admit = [&](const DiskState& disk) { return recoverer_.AdmitCommand(disk, key); };
+  bool gives_up_conflicts = false;
+  const auto admit = [&](const DiskState& disk) {
+    gives_up_conflicts = recoverer_.GivesUpConflicts(disk, key);
+    return gives_up_conflicts ? absl::OkStatus() : recoverer_.AdmitCommand(disk, key);
+  };
   PETAL_CO_RETURN_IF_ERROR(co_await WaitForDisk(name, admit));
+  if (gives_up_conflicts) {
+    pb::Command command = MakeCommand(request);
+    command.mutable_admin()->set_gives_up_conflicts(true);
+    co_return co_await context_.log.Commit(std::move(command));
+  }
   PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
   const auto advance = [&](const DiskState& disk) {
     return recoverer_.ContinueRecovery(disk, key);
@@ -417,6 +426,12 @@ Status AdminService::CheckHoldsNoOnlyCopy(StoreId store) const {
   const GlobalState& state = context_.state;
   PETAL_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
   for (const SegmentId id : state.stores.at(store).segments) {
+    if (state.HasConflict(store, id)) {
+      return absl::FailedPreconditionError(fmt::format(
+          "{0} holds acknowledged writes that disk \"{1}\" lacks; give them up with `petal disk "
+          "recover {1} --accept-data-loss`",
+          state.GetServerOf(store).name(), state.disks.at(id.disk).record.name()));
+    }
     if (reporter_.GetSegmentHealth(id) != Health::kUnavailable) continue;
     return absl::FailedPreconditionError(
         fmt::format("{0} may hold the only copy of data of disk \"{1}\"; start it, or run `petal "

@@ -21,7 +21,8 @@ constexpr Duration kIntervalPerByte = 20us;
 // A change of this value starts a backup after the minimum interval.
 auto SummarizeDirectory(const GlobalState& state) {
   return std::tuple(state.last_store_id, state.stores.size(), state.last_disk_id,
-                    state.disks.size(), state.revoked_serials.size());
+                    state.disks.size(), state.revoked_serials.size(),
+                    state.absent_replicas.GetConflicts().size());
 }
 
 size_t CountConnectedServers(const ServerSessions& servers) {

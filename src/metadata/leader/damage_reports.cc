@@ -3,19 +3,17 @@
 #include <algorithm>
 #include <set>
 
+#include "metadata/commands/conflict_commands.h"
 #include "protocol/conversions.h"
-#include "protocol/problem_kinds.h"
 
 namespace petal {
 
 void DamageReports::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat) {
   const StoreId store = heartbeat.id();
   incarnations_[store] = state_.store_boots.at(store).incarnation;
-  ForgetConflicts(store);
-  for (const pb::ProblemReport& problem : heartbeat.problems()) {
-    if (problem.kind() == GetDefinition(ProblemKind::kWritesMissing).name) {
-      conflicting_disks_[store].insert(problem.disk());
-    }
+  conflicts_.erase(store);
+  for (const pb::SegmentWatermark& conflict : heartbeat.conflicts()) {
+    conflicts_[store][Decode(conflict.segment())] = conflict;
   }
   reports_.erase(store);
   for (const pb::ServerHeartbeat::Damage& damage : heartbeat.damaged()) {
@@ -33,11 +31,12 @@ const DamageReports::Damage* DamageReports::FindReport(SegmentId id, StoreId sto
 }
 
 bool DamageReports::HasConflict(SegmentId id, StoreId store) const {
-  const auto disks = conflicting_disks_.find(store);
-  if (disks == conflicting_disks_.end() || !disks->second.contains(id.disk)) return false;
-  const SegmentRecord* segment = state_.FindSegment(id);
-  const ReplicaEntry* entry = segment == nullptr ? nullptr : segment->config.FindReplica(store);
-  return entry != nullptr && !entry->IsInWriteSet();
+  if (state_.HasConflict(store, id)) return true;
+  const auto segments = conflicts_.find(store);
+  if (segments == conflicts_.end() || !segments->second.contains(id)) return false;
+  const StoreState* state = state_.FindStore(store);
+  return state != nullptr && !state->record.is_replaced() &&
+         IsNewConflict(state_, store, segments->second.at(id));
 }
 
 bool DamageReports::MayHoldLastCopy(SegmentId id, const SegmentConfig& config, StoreId store,

@@ -34,10 +34,8 @@ class DamageReports {
   bool MayHoldLastCopy(SegmentId id, const SegmentConfig& config, StoreId store,
                        bool gives_up_unreadable) const;
 
-  // The replica is offline, and its store holds acknowledged writes that the disk lacks. A sync
-  // would revert them.
+  // As GlobalState::HasConflict, but also for a reported conflict that is not yet recorded.
   bool HasConflict(SegmentId id, StoreId store) const;
-  void ForgetConflicts(StoreId store) { conflicting_disks_.erase(store); }
 
   // Returns nothing if some current replica knows of no block that it could not restore.
   std::optional<Damage> FindDamage(SegmentId id) const;
@@ -51,7 +49,7 @@ class DamageReports {
   // Of each store's last heartbeat.
   absl::flat_hash_map<StoreId, Epoch> incarnations_;
   std::map<StoreId, std::map<SegmentId, Damage>> reports_;
-  std::map<StoreId, std::set<DiskId>> conflicting_disks_;
+  std::map<StoreId, std::map<SegmentId, pb::SegmentWatermark>> conflicts_;
 };
 
 }  // namespace petal

@@ -20,6 +20,17 @@ Status CheckDetached(const DiskState& disk) {
 
 }  // namespace
 
+bool DiskRecoverer::GivesUpConflicts(const DiskState& disk, uint64_t idempotency_key) const {
+  const GlobalState& state = context_.state;
+  const auto is_of_disk = [&](const AbsentReplicas::Key& key) {
+    return key.second.disk == disk.record.id() && state.HasConflict(key.first, key.second);
+  };
+  return std::ranges::any_of(state.absent_replicas.GetConflicts(), is_of_disk) &&
+         !state.HasSeenKey(idempotency_key) &&
+         !losses_.HasCommand(disk.record.id(), idempotency_key) &&
+         monitor_.CheckKnowsAllStores().ok() && reporter_.IsAvailable(disk);
+}
+
 Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_key) {
   if (context_.state.HasSeenKey(idempotency_key)) return absl::OkStatus();
   PETAL_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());

@@ -18,6 +18,8 @@ class DiskRecoverer {
         reporter_(reporter),
         feature_gate_(feature_gate) {}
 
+  // Returns whether the command is new, and finds a conflict but no unavailable segment.
+  bool GivesUpConflicts(const DiskState& disk, uint64_t idempotency_key) const;
   // The first call for `idempotency_key` decides what is given up. Succeeds once that is due.
   Status AdmitCommand(const DiskState& disk, uint64_t idempotency_key);
   // Data is given up only while this is being polled. Succeeds once the disk is recovered.

@@ -6,6 +6,7 @@
 
 #include "base/coverage.h"
 #include "metadata/commands/commands.h"
+#include "metadata/commands/conflict_commands.h"
 #include "metadata/leader/command_confirmation.h"
 #include "metadata/leader/owner_watermarks.h"
 #include "metadata/leader/read_lease_record.h"
@@ -194,6 +195,7 @@ CallResult Leader::HandleServerHeartbeat(Channel& channel, const pb::ServerHeart
     }
     healthy.push_back(store.id());
     HandleReplicaReports(store);
+    CheckAbsentReplicas(store, heartbeat.applied_epoch());
   }
   monitor_.MarkUp(healthy);
   if (heartbeat.is_stopping()) {
@@ -243,6 +245,31 @@ void Leader::HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat) {
             context_.node.GetTiming().ScaleLeaderTimeout(kOwnerSilenceTimeout)) {
       tasks_.Spawn(RevokeOwner(disk.id(), "it is silent and repair has to proceed"));
     }
+  }
+}
+
+void Leader::CheckAbsentReplicas(const pb::ServerHeartbeat::Store& heartbeat, Epoch applied_epoch) {
+  if (context_.state.feature_level < kFeatureLevelV05) return;
+  pb::Command command;
+  pb::Command::ReplicaCheck& check = *command.mutable_replica_check();
+  check.set_store(heartbeat.id());
+  check.set_applied_epoch(applied_epoch);
+  *check.mutable_conflicts() = heartbeat.conflicts();
+  if (PrepareReplicaCheck(context_.state, check) &&
+      checking_stores_.insert(heartbeat.id()).second) {
+    tasks_.Spawn(CommitReplicaCheck(std::move(command)));
+  }
+}
+
+Task<> Leader::CommitReplicaCheck(pb::Command command) {
+  const pb::Command::ReplicaCheck check = command.replica_check();
+  // The next heartbeat repeats a command that has failed.
+  const Status status = co_await log_.Commit(std::move(command));
+  status.IgnoreError();
+  checking_stores_.erase(check.store());
+  for (const pb::SegmentWatermark& conflict : check.conflicts()) {
+    const SegmentId id = Decode(conflict.segment());
+    if (context_.state.FindSegment(id) != nullptr) reconciler_.MarkSegment(id);
   }
 }
 

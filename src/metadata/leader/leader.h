@@ -36,6 +36,8 @@ class Leader final : private StateObserver {
   void DispatchRequest(Channel& channel, const pb::Request& request, Responder responder);
   CallResult HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat& heartbeat);
   void HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat);
+  void CheckAbsentReplicas(const pb::ServerHeartbeat::Store& heartbeat, Epoch applied_epoch);
+  Task<> CommitReplicaCheck(pb::Command command);
   void HandleGatewayRequest(Channel& channel, const pb::Request& request, Responder responder);
   Task<CallResult> HandleOwnerRequest(pb::Command command);
   void HandleSuspects(const GatewaySession& session, const pb::Suspect& message);
@@ -63,6 +65,7 @@ class Leader final : private StateObserver {
   // Since when each disk's owner has been asked to release it.
   std::map<DiskId, Time> release_times_;
   std::set<DiskId> revoking_;
+  std::set<StoreId> checking_stores_;
   SuccessorQueue successors_;
   TaskScope tasks_;
 };

@@ -74,6 +74,15 @@ void AddDamagedBlocks(const LeaderContext& context, ProblemSet& problems) {
   }
 }
 
+void AddConflictingHistories(const GlobalState& state, ProblemSet& problems) {
+  for (const auto& [store, segment] : state.absent_replicas.GetConflicts()) {
+    if (!state.HasConflict(store, segment)) continue;
+    Problem problem = MakeDeviceProblem(state, kWritesMissing, store);
+    problem.disk = state.disks.at(segment.disk).record.name();
+    problems.insert(std::move(problem));
+  }
+}
+
 }  // namespace
 
 void ProblemFinder::AddProblems(ProblemSet& problems) {
@@ -84,6 +93,7 @@ void ProblemFinder::AddProblems(ProblemSet& problems) {
   AddSpaceProblems(problems);
   AddGatewayProblems(problems);
   AddDamagedBlocks(context_, problems);
+  AddConflictingHistories(state, problems);
   AddRackConflicts(state, problems);
   if (const size_t held_count = membership_.GetHeldServers().size(); held_count != 0) {
     problems.insert({.kind = kRemirroringHeld, .detail = std::to_string(held_count)});

@@ -36,6 +36,21 @@ constexpr size_t kMaxStuckProbesPerTick = 32;
 constexpr Duration kBootQuietTime = 1500ms;
 constexpr Duration kMaxBootWait = 20s;
 
+// A store may reveal a conflict after re-mirroring has dropped its replica. Listing that again
+// keeps its store in the cluster, and its data available to a recovery. No spare can complete such
+// a replica, so a spare must copy everything.
+std::optional<SegmentConfig> PlanConflictListing(const GlobalState& state, SegmentId id) {
+  for (const auto& [store, segment] : state.absent_replicas.GetConflicts()) {
+    if (segment != id || !state.HasConflict(store, id)) continue;
+    SegmentConfig config = state.FindSegment(id)->config;
+    if (config.FindReplica(store) == nullptr)
+      config.replicas.push_back({store, ReplicaState::kOffline});
+    config.is_covered = config.is_covered && config.HasMergingReplica();
+    if (config != state.FindSegment(id)->config) return config;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSessions& servers,
@@ -320,6 +335,7 @@ void Reconciler::Examine(SegmentId id) {
            !monitor_.IsDown(entry.store);
   };
   if (!facts || (!notes.needs_check && context_.state.IsSettled(id) &&
+                 !PlanConflictListing(context_.state, id) &&
                  std::ranges::all_of(facts->segment.config.replicas, is_healthy))) {
     unsettled_.Erase(id);
     notes_.erase(id);
@@ -343,6 +359,7 @@ bool Reconciler::StartChange(SegmentId id, const SegmentFacts& facts, Notes& not
     planned_config.reset();
   if (planned_config) {
     MarkCovered("metadata.planned_bypass");
+    planned_config->lacks_spare_space = LacksSpareSpace(context_, facts, *planned_config);
   } else if (notes.needs_check || NeedsSeal(facts)) {
     if (NeedsOwnerProbe(facts, notes) && !context_.state.disks.at(id.disk).ListGateways().empty()) {
       changes_.Spawn(ProbeThroughOwner(id));
@@ -372,9 +389,12 @@ bool Reconciler::StartChange(SegmentId id, const SegmentFacts& facts, Notes& not
       }
       return store_facts;
     };
-    planned_config = PlanChange(join_facts);
+    planned_config = PlanConflictListing(context_.state, id);
+    if (!planned_config) planned_config = PlanChange(join_facts);
     if (!planned_config) planned_config = PlanRemirroringForOwner(context_, monitor_, id);
-    if (!planned_config) return false;
+    if (!planned_config) planned_config = facts.segment.config;
+    planned_config->lacks_spare_space = LacksSpareSpace(context_, facts, *planned_config);
+    if (planned_config == facts.segment.config) return false;
     // Such a rejoin ends the joint witness, so a seal must find out how far the writes have got.
     const auto ends_witness = [&](const ReplicaEntry& entry) {
       return entry.IsInWriteSet() && IsBypassUnconfirmed(id, entry.store);

@@ -7,6 +7,7 @@
 
 #include "base/coverage.h"
 #include "metadata/bypass_rules.h"
+#include "metadata/leader/spare_chooser.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -147,9 +148,10 @@ Task<bool> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
   if (proposal == 0 || !facts || facts->segment.proposal != proposal) co_return false;
 
   Attempt attempt{id, *std::move(facts)};
-  const std::optional<SegmentConfig> config = co_await ChooseConfig(attempt);
+  std::optional<SegmentConfig> config = co_await ChooseConfig(attempt);
   const SegmentRecord& segment = attempt.facts.segment;
   if (config) {
+    config->lacks_spare_space = LacksSpareSpace(context_, attempt.facts, *config);
     const Epoch epoch = co_await Activate(id, segment, *config);
     co_return epoch != 0;
   }
@@ -515,7 +517,14 @@ Task<> Sealer::CallServer(const pb::Request& request, Duration timeout,
   };
   const auto result = std::make_shared<std::optional<CallResult>>();
   const StoreId source = request.catch_up().source_store();
-  const std::function<bool()> is_obsolete = WatchSurvivors(request, calls.front().attempt->facts);
+  const std::function<bool()> has_survivor_returned =
+      WatchSurvivors(request, calls.front().attempt->facts);
+  // The target of a catch-up would wait for a hung source until its own timeout.
+  const auto is_obsolete = [&] {
+    return has_survivor_returned() ||
+           (source != 0 &&
+            calls.front().attempt->facts.get_store(source).liveness == Liveness::kDown);
+  };
   if (const ServerSession* session = servers_.FindSession(calls.front().store)) {
     for (ReplicaCall& call : calls)
       call.incarnation = context_.state.store_boots.at(call.store).incarnation;

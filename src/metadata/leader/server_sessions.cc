@@ -70,6 +70,18 @@ void DescribeStores(const GlobalState& state, pb::StoreDirectory& directory) {
   }
 }
 
+void AddAbsentReplica(const GlobalState& state, StoreId store, SegmentId id,
+                      pb::MapUpdate& update) {
+  const pb::AbsentReplica* entry = state.absent_replicas.FindEntry(store, id);
+  const SegmentRecord* segment = entry == nullptr ? nullptr : state.FindSegment(id);
+  if (segment == nullptr) return;
+  // A recovery of the global state or of the disk may have chosen a history since.
+  const ReplicaEntry* replica = segment->config.FindReplica(store);
+  const bool is_reset = entry->generation_end().generation() < segment->config.reset_generation;
+  if (!is_reset && (replica == nullptr || !replica->IsCurrent()))
+    *update.add_absent_replicas() = *entry;
+}
+
 }  // namespace
 
 ServerSessions::ServerSessions(LeaderContext& context, StoreMonitor& monitor,
@@ -377,6 +389,15 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
   context_.AddRevocations(update, session.sent_revocation_count);
   for (const SegmentId id : TakeDistinct(session.changed_segments)) {
     if (state.disks.contains(id.disk)) EncodeInto(state.BuildView(id), *update.add_segments());
+  }
+  for (const StoreId store : session.stores) {
+    if (is_complete) {
+      for (const SegmentId id : state.absent_replicas.ListSegments(store))
+        AddAbsentReplica(state, store, id, update);
+    } else {
+      for (const pb::SegmentView& view : update.segments())
+        AddAbsentReplica(state, store, Decode(view.id()), update);
+    }
   }
   for (const DiskId id : TakeDistinct(session.changed_disks)) {
     if (const DiskState* disk = state.FindDisk(id)) {

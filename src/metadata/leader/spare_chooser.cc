@@ -95,4 +95,21 @@ StoreId SpareChooser::ChooseSpare(SegmentId id, const SegmentConfig& config,
   return spare;
 }
 
+bool LacksSpareSpace(const LeaderContext& context, const SegmentFacts& facts,
+                     const SegmentConfig& config) {
+  if (facts.feature_level < kFeatureLevelV05 || !config.has_owner ||
+      HasTwoCopiesOfNewWrites(facts, config)) {
+    return false;
+  }
+  const StoreId member = std::ranges::find_if(config.replicas, &ReplicaEntry::IsInWriteSet)->store;
+  const ServerId server = facts.get_store(member).server;
+  return std::ranges::any_of(context.state.store_boots, [&](const auto& entry) {
+    if (entry.second.server == server) return false;
+    const StoreFacts store = facts.get_store(entry.first);
+    // A new leader keeps the value until it knows every store.
+    if (store.liveness == Liveness::kUnknown) return facts.segment.config.lacks_spare_space;
+    return store.MayJoin() && context.space.IsOutOfSpace(entry.first);
+  });
+}
+
 }  // namespace petal

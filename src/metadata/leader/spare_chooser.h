@@ -35,4 +35,8 @@ class SpareChooser {
   Time added_load_expiry_;
 };
 
+// Returns the value of `lacks_spare_space` for `config`, which is to follow that of `facts`.
+bool LacksSpareSpace(const LeaderContext& context, const SegmentFacts& facts,
+                     const SegmentConfig& config);
+
 }  // namespace petal

@@ -103,6 +103,7 @@ StoreFacts StoreMonitor::GetFacts(StoreId store, SegmentId segment) const {
     facts.is_avoided = true;
     facts.is_straggler = false;
   }
+  facts.is_long_down = facts.is_long_down || context_.damage.HasConflict(segment, store);
   facts.is_delayed = facts.is_delayed || FindJoinTime(store, segment.disk).has_value();
   return facts;
 }
@@ -159,8 +160,6 @@ std::vector<StoreId> StoreMonitor::ApplyEvent(const std::vector<StoreId>& stores
     excluded_stores_.erase(store);
     if (!exclusions.rows.empty()) excluded_stores_.insert(store);
     context_.placement.stores.at(store).is_up = !IsDown(store);
-    // Otherwise the replicas of an erased device would be kept for good.
-    if (IsDown(store)) context_.damage.ForgetConflicts(store);
     if (const Exclusion* delay = exclusions.Find(kFlapping);
         delay != nullptr && delay->start_time == now) {
       MarkCovered("metadata.rejoin_delayed");

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "protocol/geometry.h"
 #include "simulation/cluster/metadata_recovery.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -128,6 +129,37 @@ TEST_F(DuplicateServerTest, CopyWithoutTheLastWritesIsNoWitness) {
   ASSERT_EQ(DescribeDevices(), copy_.GetAddress() + " up");
   for (size_t index = 1; index < 4; ++index) GetStorage(index).Start();
   ASSERT_OK(ReadDisk());
+}
+
+class DuplicateOnlyMemberTest : public DuplicateServerTest {
+ protected:
+  void TearDown() override {}
+};
+
+TEST_F(DuplicateOnlyMemberTest, KnownBugCopyOfTheOnlyMemberLacksItsLastWrites) {
+  for (size_t index = 1; index < 4; ++index) GetStorage(index).Kill();
+  simulation_.RunFor(20s);
+  copy_.RestoreImage(original_.SaveImage());
+  cluster_.PartitionFromMetadata(original_);
+  cluster_.PartitionFromMetadata(GetGateway(0));
+  const uint64_t offset = std::ranges::max(original_.GetStores().front()->ListReplicas(), {},
+                                           [&](SegmentId id) {
+                                             return original_.GetStores().front()->GetUsedBytes(id);
+                                           })
+                              .index *
+                          kStripeSize;
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite, offset}));
+  original_.Pause();
+  network_.ResetConnections("gateway-0");
+  network_.ResetConnections(original_.GetName());
+  GetGateway(0).PowerOff();
+  network_.Heal();
+  simulation_.RunFor(20s);
+  copy_.Start();
+  cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true", 20s)
+      .IgnoreError();
+  ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", {RequestKind::kRead, offset}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster_.CheckSafety(), absl::OkStatus()), "not linearizable");
 }
 
 TEST_F(DuplicateServerTest, KnownBugMovedServerWaitsForADeadPeerAfterAPowerLoss) {

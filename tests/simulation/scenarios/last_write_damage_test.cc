@@ -53,5 +53,77 @@ TEST_F(LastWriteDamageTest, KnownBugDamagedUnacknowledgedWriteReplacesTheLatePee
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kOk), "DATA_LOSS");
 }
 
+using CatchUpSourceTest = MirrorScenarioWithServers<4>;
+
+TEST_F(CatchUpSourceTest, TakeoverDoesNotWaitForASourceThatHangs) {
+  ASSERT_OK(WriteToOneReplica(*left_, *right_));
+  CrashOwner();
+  network_.SetLinkLatency(right_->GetName(), left_->GetName(), 50ms);
+  cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true", 100ms)
+      .IgnoreError();
+  left_->GetDrives().front()->SetHung(true);
+  ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kReadFirstBlock, 6s));
+}
+
+// The third server has no space for a spare.
+class FullSpareTest : public MirrorScenario {
+ protected:
+  static constexpr SegmentId kFiller{.disk = 1000};
+
+  explicit FullSpareTest(size_t storage_count = 3)
+      : MirrorScenario({.storage_count = storage_count, .drive_size = 24 * kMiB}) {}
+
+  static BlockStore& GetStore(const StorageNode& node) {
+    return const_cast<BlockStore&>(*node.GetStores().front());
+  }
+
+  // Takes space as repair does, which no gateway has reserved.
+  void FillStore(const StorageNode& node, uint64_t percentage) {
+    BlockStore& store = GetStore(node);
+    const std::vector<uint8_t> data(kBlockSize, 1);
+    while (store.GetUsage().used_bytes * 100 < store.GetUsage().capacity_bytes * percentage) {
+      const uint64_t sequence = store.GetProgress(kFiller).last.sequence + 1;
+      ASSERT_OK(store.Write(kFiller, {.version = {1, sequence}}, sequence, data));
+      simulation_.RunFor(10us);
+    }
+  }
+};
+
+TEST_F(FullSpareTest, NoWriteIsAcknowledgedWithOneCopy) {
+  StorageNode& third = *std::ranges::find_if(
+      cluster_.GetStorageNodes(), [&](const StorageNode& node) { return GetState(node).empty(); });
+  ASSERT_NO_FATAL_FAILURE(FillStore(third, 98));
+  simulation_.RunFor(1s);
+  ASSERT_OK(TakeOffline(*right_));
+  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  EXPECT_EQ(RunRequest(kWriteFirstBlock).code(), StatusCode::kResourceExhausted);
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, kBlockSize}));
+  ASSERT_OK(ReadDisk());
+
+  GetStore(third).DeleteReplica(kFiller);
+  ASSERT_OK(WaitForState(third, "spare"));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+}
+
+class FullMirrorTest : public FullSpareTest {
+ protected:
+  FullMirrorTest() : FullSpareTest(/*storage_count=*/2) {}
+};
+
+TEST_F(FullMirrorTest, KnownBugRepairTakesTheSpaceOfAnAdmittedWrite) {
+  cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, 0, kDiskSize}));
+  for (const StorageNode* node : {left_, right_}) {
+    network_.SetLinkLatency(GetGateway(0).GetName(), node->GetName(), 200ms);
+  }
+  std::optional<Status> result;
+  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite, 0, 2 * kBlockSize},
+                                          [&](const Status& status) { result = status; }));
+  for (const StorageNode* node : {left_, right_}) FillStore(*node, 100);
+  ASSERT_TRUE(simulation_.RunUntil([&] { return result.has_value(); }, 30s));
+  const StatusCode code = result.value_or(Status()).code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kOk), "FAILED_PRECONDITION");
+}
+
 }  // namespace
 }  // namespace petal

@@ -10,8 +10,11 @@ namespace {
 constexpr char kAttachment[] = "name: 'disk' gateway: 'gateway-0'";
 
 // Both servers are stopped, and the drive of right_ lacks the last write. No heartbeat saw that.
-class OwnerWitnessTest : public MirrorScenarioWithServers<2> {
+class OwnerWitnessTest : public MirrorScenario {
  protected:
+  explicit OwnerWitnessTest(size_t storage_count = 2)
+      : MirrorScenario({.storage_count = storage_count, .storage = {.repair_batch_records = 1}}) {}
+
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());
     const StorageNode::Image image = right_->SaveImage();
@@ -132,6 +135,135 @@ TEST_F(ReturningWitnessTest, OperatorCanDiscardItsWrites) {
   left_->Wipe();
   ASSERT_OK(RunRequest(kWriteFirstBlock));
   ASSERT_OK(ReadEachCopy());
+}
+
+// As ReturningWitnessTest, but with servers for re-mirroring, and left_ has yet to return.
+class ConflictingHistoryTest : public OwnerWitnessTest {
+ protected:
+  static constexpr DiskRequest kWriteSecondBlock{RequestKind::kWrite, kBlockSize};
+
+  ConflictingHistoryTest() : OwnerWitnessTest(/*storage_count=*/4) {}
+
+  Status WriteAfterImage() override {
+    PETAL_RETURN_IF_ERROR(RunRequest(kWriteFirstBlock));
+    PETAL_RETURN_IF_ERROR(RunRequest(kWriteSecondBlock));
+    kept_version_ = GetProgress(*left_).last;
+    return absl::OkStatus();
+  }
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(OwnerWitnessTest::SetUp());
+    CrashOwner();
+    right_->Start();
+    GetGateway(0).Start();
+  }
+
+  void WriteAndEndGeneration() {
+    simulation_.RunFor(10s);
+    ASSERT_OK(RunRequest(kWriteSecondBlock));
+    ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
+    simulation_.RunFor(10s);
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
+  }
+
+  void RevealConflict() {
+    simulation_.RunFor(10s);
+    left_->Start();
+    ExpectConflict();
+  }
+
+  bool IsConflictReported() {
+    const pb::ClusterStatus status = cluster_.CallAdmin("get_status").value().status();
+    return std::ranges::count(status.problem_details(), "writes_missing", &pb::ProblemInfo::kind);
+  }
+
+  void ExpectConflict() {
+    simulation_.RunFor(30s);
+    EXPECT_TRUE(IsConflictReported());
+    EXPECT_EQ(GetState(*left_), "offline");
+    EXPECT_EQ(GetProgress(*left_).last, kept_version_);
+  }
+
+  void ExpectRecoveryToEndConflict() {
+    ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+    left_->Start();
+    simulation_.RunFor(30s);
+    ASSERT_OK(cluster_.WaitUntilHealthy());
+    EXPECT_FALSE(IsConflictReported());
+    EXPECT_NE(GetProgress(*left_).last, kept_version_);
+    const pb::AdminResponse scrub = cluster_.CallAdmin("scrub_disk", "name: 'disk'").value();
+    EXPECT_EQ(scrub.scrub().mismatched_replica_count(), 0);
+    // These blocks have lost their last writes.
+    ASSERT_OK(RunRequest({RequestKind::kWrite, 0, 2 * kBlockSize}));
+    ASSERT_OK(ReadDisk());
+  }
+
+  Version kept_version_;
+};
+
+TEST_F(ConflictingHistoryTest, ConflictOutlivesAWriteAndADetach) {
+  RevealConflict();
+  WriteAndEndGeneration();
+  ExpectConflict();
+  EXPECT_EQ(CountReplicas("current"), 2);
+  ExpectRecoveryToEndConflict();
+}
+
+TEST_F(ConflictingHistoryTest, ConflictOutlivesTheLeaderAndAnExpulsion) {
+  RevealConflict();
+  left_->Kill();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.PowerOff();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  WriteAndEndGeneration();
+  simulation_.RunFor(11min);
+  EXPECT_TRUE(IsConflictReported());
+  EXPECT_EQ(cluster_.CallAdmin("remove_server", "name: '" + left_->GetName() + "'").status().code(),
+            StatusCode::kFailedPrecondition);
+  left_->Start();
+  ExpectConflict();
+  ExpectRecoveryToEndConflict();
+}
+
+TEST_F(ConflictingHistoryTest, ConflictIsFoundAfterLaterGenerations) {
+  WriteAndEndGeneration();
+  WriteAndEndGeneration();
+  RevealConflict();
+  ExpectRecoveryToEndConflict();
+}
+
+TEST_F(ConflictingHistoryTest, ConflictIsFoundAfterRemirroring) {
+  WriteAndEndGeneration();
+  simulation_.RunFor(3min);
+  ASSERT_EQ(GetState(*left_), "");
+  RevealConflict();
+  ExpectRecoveryToEndConflict();
+}
+
+TEST_F(ConflictingHistoryTest, ConflictIsFoundIfThePeerReturnsDuringTheSeal) {
+  GetGateway(0).PowerOff();
+  cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true", 100ms)
+      .IgnoreError();
+  ASSERT_OK(cluster_.WaitForMark("metadata.lease_wait", 30s));
+  GetGateway(0).Start();
+  left_->Start();
+  ExpectConflict();
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0' force: true"));
+  ASSERT_OK(RunRequest(kWriteSecondBlock));
+  ExpectRecoveryToEndConflict();
+}
+
+TEST_F(ConflictingHistoryTest, SpareThatCoveredTheConflictingReplicaCopiesEverything) {
+  RevealConflict();
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  right_->Kill();
+  ASSERT_OK(RunRequest(kReadFirstBlock, 6s));
+  ExpectConflict();
+}
+
+TEST_F(ConflictingHistoryTest, OperatorEndsTheConflictOfAStoppedServer) {
+  RevealConflict();
+  left_->Kill();
+  ExpectRecoveryToEndConflict();
 }
 
 class MissingWitnessTest : public OwnerWitnessTest {

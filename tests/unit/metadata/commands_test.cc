@@ -165,13 +165,9 @@ TEST_F(CommandsTest, SnapshotOfTheStateRestoresRecordsAndIndexes) {
   SegmentRecord& segment = state_.disks.at(1).segments[0];
   segment.proposal = 7;
   segment.is_lease_free = true;
-  segment.config = {6,
-                    3,
-                    2,
-                    {1, 9},
-                    true,
-                    true,
-                    {{1, ReplicaState::kOffline, 1}, {2, ReplicaState::kSyncing, 3, 5}}};
+  segment.config = {
+      6,    3,    2,    {1, 9},
+      true, true, true, {{1, ReplicaState::kOffline, 1}, {2, ReplicaState::kSyncing, 3, 5}}};
 
   const GlobalState restored = RestoreState(SaveState(state_)).value();
   EXPECT_EQ(SaveState(restored), SaveState(state_));

@@ -1,0 +1,14 @@
+# A catch-up waited for a hung source
+
+**Found by** an independent tester (a model), from reading.
+
+**Symptom.** The device of the source of a replay or merge hangs after its seal. The segment waits for up to 30 s, although the leader knows that the source is down.
+
+**Cause.** `Sealer::CallServer` watched only the target.
+
+**Fix.** It abandons the catch-up once the source is down, and the next seal does without it. **Cost.** None.
+
+The same tester suspected that 3,840 slow changes block new failovers (`HasRoomForBatch`). With 4,096 catch-ups over a link of 2 s latency, that did
+not reproduce, because they fail after about 1 s. As many merges that make progress would still do it.
+
+**Test.** `CatchUpSourceTest.TakeoverDoesNotWaitForASourceThatHangs`.

@@ -1,0 +1,73 @@
+#include "metadata/absent_replicas.h"
+
+#include "protocol/conversions.h"
+
+namespace petal {
+
+const pb::AbsentReplica* AbsentReplicas::FindEntry(StoreId store, SegmentId segment) const {
+  const auto entry = entries_.find({store, segment});
+  return entry == entries_.end() ? nullptr : &entry->second;
+}
+
+std::vector<SegmentId> AbsentReplicas::ListSegments(StoreId store) const {
+  std::vector<SegmentId> segments;
+  for (auto entry = entries_.lower_bound({store, SegmentId()});
+       entry != entries_.end() && entry->first.first == store; ++entry) {
+    segments.push_back(entry->first.second);
+  }
+  return segments;
+}
+
+void AbsentReplicas::PutEntry(const pb::AbsentReplica& entry) {
+  const Key key(entry.store(), Decode(entry.segment()));
+  entries_[key] = entry;
+  conflicts_.erase(key);
+  if (entry.state() == pb::AbsentReplica::CONFLICTING) conflicts_.insert(key);
+}
+
+void AbsentReplicas::RemoveEntry(StoreId store, SegmentId segment) {
+  entries_.erase({store, segment});
+  conflicts_.erase({store, segment});
+}
+
+void AbsentReplicas::RecordActivation(SegmentId segment, const SegmentConfig& old_config,
+                                      const SegmentConfig& config) {
+  if (config.reset_generation != old_config.reset_generation) {
+    for (const ReplicaEntry& entry : old_config.replicas) RemoveEntry(entry.store, segment);
+    return;
+  }
+  const bool ends_generation = old_config.has_owner && config.generation != old_config.generation;
+  for (const ReplicaEntry& replica : config.replicas) {
+    const pb::AbsentReplica* entry = FindEntry(replica.store, segment);
+    if (entry != nullptr) {
+      const bool is_unchecked = entry->state() == pb::AbsentReplica::UNCHECKED;
+      if (is_unchecked ? replica.IsInWriteSet() : replica.IsCurrent()) {
+        RemoveEntry(replica.store, segment);
+      }
+    } else if (ends_generation && !replica.IsInWriteSet()) {
+      PutEntry(MakeAbsentReplica(replica.store, segment,
+                                 std::max(config.base, old_config.GetStartVersion()),
+                                 pb::AbsentReplica::UNCHECKED));
+    }
+  }
+}
+
+void AbsentReplicas::GiveUpConflicts(DiskId disk) {
+  const auto is_of_disk = [&](const Key& key) { return key.second.disk == disk; };
+  for (const Key& key : conflicts_) {
+    if (is_of_disk(key)) entries_.at(key).set_state(pb::AbsentReplica::GIVEN_UP);
+  }
+  std::erase_if(conflicts_, is_of_disk);
+}
+
+pb::AbsentReplica MakeAbsentReplica(StoreId store, SegmentId segment, Version generation_end,
+                                    pb::AbsentReplica::State state) {
+  pb::AbsentReplica entry;
+  entry.set_store(store);
+  *entry.mutable_segment() = Encode(segment);
+  *entry.mutable_generation_end() = Encode(generation_end);
+  entry.set_state(state);
+  return entry;
+}
+
+}  // namespace petal
