@@ -9,6 +9,8 @@
 **Fix.** A replica that started empty copies only below its own records (`Gap::keeps_run_records`). While another replica merges from it, it is
 a spare and copies nothing. See [the design](joint-copies.md).
 
+An independent tester (a model) of this fix found [H5](bug-h5-full-copy-ended-the-cover.md) again beside such a source. A full copy now keeps its gap beside any other member that is not current.
+
 A part of a batch that a newer write replaces is now logged too. Otherwise a peer that never received that write would miss the block in its delta.
 
 **Cost.** One flag on the device, from feature level 2. A merge from such a source may also transfer the blocks that it had copied.

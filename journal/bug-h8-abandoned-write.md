@@ -9,11 +9,15 @@
 **Fix.** See [the design](joint-copies.md).
 
 1. The replica merges from the end of the generation, and lists its later changes as `OutdatedBlocks`. A record of the spare, an overwrite or a copy from
-   the returned survivor replaces each. Until then reads of that block wait, in every layer, and the replica stays `merging`.
+   the returned survivor replaces each. Until then reads of the layers that see it wait, and the replica stays `merging`.
 2. A spare starts its full copy at a takeover if the lost owner completed no write with it. It still covers, as in [H7](bug-h7-target-of-a-move.md).
+
+An independent tester (a model) of this fix found that the leader took such a merge for a whole copy, so `server remove` and `credential revoke` accepted the survivor.
+The replica now reports the blocks as damage, which makes the segment `unavailable`. The same tester found that a snapshot kept an overwritten block unreadable.
 
 **Cost.** That copy starts at once, instead of 60 s into the outage. A segment with a waiting block is not re-mirrored.
 
 **Open.** A segment serves during a merge only under the same owner, and while the change logs fit their budget. Otherwise a waiting block still stops the whole segment.
+A trim of the block waits too, because the owner first asks whether it has data.
 
 **Tests.** `AbandonedWriteOfReplicaTest`; its `KnownBugOtherBlocksWaitAfterAnotherChangeOfOwner` is the expected failure.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "protocol/conversions.h"
 #include "storage/change_log.h"
 
 namespace petal {
@@ -26,8 +27,10 @@ std::vector<BlockRange> DeferredMerge::ListMissing(BlockRange blocks) const {
   return missing_.ListRanges(blocks, BlockStore::kMaxTransferBlocks);
 }
 
-bool DeferredMerge::AdmitRead(BlockRange blocks) {
-  if (ListMissing(blocks).empty()) return !UpdateAbandonedBlocks().Overlaps(blocks);
+bool DeferredMerge::AdmitRead(BlockRange blocks, Layer layer) {
+  if (ListMissing(blocks).empty()) {
+    return !UpdateAbandonedBlocks().IsVisible(blocks, layer, live_layers_);
+  }
   MarkCovered("repair.merge_on_demand");
   if (requested_.size() < kMaxRequestedCount) requested_.push_back(blocks);
   if (on_demand_.GetTaskCount() == 0) on_demand_.Spawn(MergeRequestedBlocks());
@@ -51,13 +54,28 @@ Task<> DeferredMerge::MergeRequestedBlocks() {
 }
 
 const OutdatedBlocks& DeferredMerge::UpdateAbandonedBlocks() {
+  const LayerSet& layers = replica_.GetStore().GetBlocks().GetLayers(replica_.GetId());
+  if (layers != live_layers_) {
+    live_layers_ = layers;
+    abandoned_.ApplyLayers(layers);
+  }
   const ChangeLog& changes = replica_.GetChanges();
   for (; !abandoned_.IsEmpty() && next_change_index_ < changes.size(); ++next_change_index_) {
     const Change& change = changes[next_change_index_];
-    abandoned_.RemoveBlocks(change.blocks, change.layer,
-                            replica_.GetStore().GetBlocks().GetLayers(replica_.GetId()));
+    abandoned_.RemoveBlocks(change.blocks, change.layer, live_layers_);
   }
   return abandoned_;
+}
+
+void DeferredMerge::ReportAbandonedBlocks(pb::ServerHeartbeat::Store& heartbeat) const {
+  if (!HasAbandonedBlocks()) return;
+  pb::ServerHeartbeat::Damage& damage = *heartbeat.add_damaged();
+  *damage.mutable_segment() = Encode(replica_.GetId());
+  // Until then, the spare may still replace them.
+  if (!missing_.IsEmpty()) return;
+  for (const BlockRange range : abandoned_.ListRanges()) {
+    damage.set_block_count(damage.block_count() + range.GetCount());
+  }
 }
 
 Task<> DeferredMerge::RevertAbandonedBlocks(RepairSource source) {
@@ -95,6 +113,7 @@ Task<Status> DeferredMerge::MergeNextBatch() {
     co_await Sleep(replica_.GetStore().GetContext().node.loop, kRevertInterval);
   }
   reverts_.CancelAll();
+  replica_.UpdateReport();
   ReplicaProgress progress = replica_.GetProgress();
   progress.gap.reset();
   replica_.GetStore().GetBlocks().SetProgress(replica_.GetId(), progress);

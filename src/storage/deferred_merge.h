@@ -17,7 +17,12 @@ class DeferredMerge {
   // Returns whether the replica holds `blocks`. If not, they are copied at once, ahead of the
   // repair budget, and a retry of the read will be admitted. An abandoned block that the spare
   // lacks waits for an overwrite or for another replica.
-  bool AdmitRead(BlockRange blocks);
+  bool AdmitRead(BlockRange blocks, Layer layer);
+
+  // The leader treats abandoned blocks as damage, because an offline replica may have their only
+  // copy.
+  bool HasAbandonedBlocks() const { return !abandoned_.IsEmpty(); }
+  void ReportAbandonedBlocks(pb::ServerHeartbeat::Store& heartbeat) const;
 
   // Copies the next blocks within the repair budget. Closes the replica's gap if none is left.
   Task<Status> MergeNextBatch();
@@ -38,6 +43,7 @@ class DeferredMerge {
   OutdatedBlocks abandoned_;
   // The first change that abandoned_ does not reflect. A merging replica trims none.
   size_t next_change_index_;
+  LayerSet live_layers_;
   bool has_merged_trims_ = false;
   // The ranges of the refused reads.
   std::vector<BlockRange> requested_;

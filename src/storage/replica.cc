@@ -239,7 +239,9 @@ IoResult Replica::AdmitRequest(const IoRequest& request, const std::string& gate
       MarkFaulty();
       return IoResult::kRetry;
     }
-    if (is_read && merge_ != nullptr && !merge_->AdmitRead(request.blocks)) return IoResult::kRetry;
+    if (is_read && merge_ != nullptr && !merge_->AdmitRead(request.blocks, request.layer)) {
+      return IoResult::kRetry;
+    }
   } else if (is_read) {
     return IoResult::kRetry;
   } else {
@@ -387,6 +389,7 @@ Task<Status> Replica::DeferMerge(const pb::CatchUp& request) {
   MarkCovered("repair.merge_deferred");
   plan.ranges = ClipRanges(plan.ranges, {GetProgress().GetSyncedBlockLimit(), kSegmentBlockLimit});
   merge_ = std::make_unique<DeferredMerge>(*this, source, std::move(plan));
+  UpdateReport();
   co_return absl::OkStatus();
 }
 
@@ -484,12 +487,14 @@ void Replica::SetStalled(bool is_stalled) {
 
 void Replica::UpdateReport() {
   // A seal may make an inactive replica current, so the leader must know of its damage too.
-  store_.SetDamaged(id_, healer_ != nullptr && healer_->HasDamage());
+  store_.SetDamaged(id_, (healer_ != nullptr && healer_->HasDamage()) ||
+                             (merge_ != nullptr && merge_->HasAbandonedBlocks()));
   store_.SetReported(id_, IsActive() && (is_synced_ || is_faulty_ || is_stalled_));
 }
 
 void Replica::ReportDamage(pb::ServerHeartbeat::Store& heartbeat) const {
   if (healer_ != nullptr) healer_->ReportDamage(heartbeat);
+  if (merge_ != nullptr) merge_->ReportAbandonedBlocks(heartbeat);
 }
 
 void Replica::ReportCondition(pb::ServerHeartbeat::Store& heartbeat) const {

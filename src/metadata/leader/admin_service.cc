@@ -432,7 +432,11 @@ Status AdminService::CheckHoldsNoOnlyCopy(StoreId store) const {
           "recover {1} --accept-data-loss`",
           state.GetServerOf(store).name(), state.disks.at(id.disk).record.name()));
     }
-    if (reporter_.GetSegmentHealth(id) != Health::kUnavailable) continue;
+    const SegmentConfig& config = state.FindSegment(id)->config;
+    const bool may_complete_merge =
+        config.HasMergingReplica() &&
+        context_.damage.MayHoldLastCopy(id, config, store, /*gives_up_unreadable=*/false);
+    if (reporter_.GetSegmentHealth(id) != Health::kUnavailable && !may_complete_merge) continue;
     return absl::FailedPreconditionError(
         fmt::format("{0} may hold the only copy of data of disk \"{1}\"; start it, or run `petal "
                     "disk recover {1} --accept-data-loss`",

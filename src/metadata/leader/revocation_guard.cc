@@ -22,8 +22,9 @@ Task<std::optional<uint64_t>> FindMemberSerial(Node& node, const paxos::MemberSt
   co_return channel->GetPeerSerial();
 }
 
-Status CheckCopiesRemain(const GlobalState& state, ServerSessions& servers,
+Status CheckCopiesRemain(const LeaderContext& context, ServerSessions& servers,
                          const pb::AdminRequest::RevokeCredentials& request) {
+  const GlobalState& state = context.state;
   const auto is_revoked = [&](const ServerSession& session) {
     return absl::c_linear_search(request.serials(), session.channel->GetPeerSerial());
   };
@@ -31,14 +32,17 @@ Status CheckCopiesRemain(const GlobalState& state, ServerSessions& servers,
     const ServerSession* session = servers.FindSession(entry.store);
     return session != nullptr && !is_revoked(*session);
   };
-  const auto has_remaining_copy = [&](const SegmentConfig& config) {
+  const auto has_remaining_copy = [&](SegmentId segment, StoreId revoked_store) {
+    const SegmentConfig& config = state.FindSegment(segment)->config;
     const auto has_replica = [&](ReplicaState replica_state) {
       return std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
         return entry.state == replica_state && is_remaining(entry);
       });
     };
     return has_replica(ReplicaState::kCurrent) ||
-           (has_replica(ReplicaState::kMerging) && has_replica(ReplicaState::kSpare));
+           (has_replica(ReplicaState::kMerging) && has_replica(ReplicaState::kSpare) &&
+            !context.damage.MayHoldLastCopy(segment, config, revoked_store,
+                                            /*gives_up_unreadable=*/false));
   };
   for (const auto& [id, store] : state.stores) {
     const ServerSession* session = servers.FindSession(id);
@@ -49,7 +53,7 @@ Status CheckCopiesRemain(const GlobalState& state, ServerSessions& servers,
             : absl::c_linear_search(request.server_names(), state.GetServerOf(id).name());
     if (!may_be_revoked) continue;
     for (const SegmentId segment : store.segments) {
-      if (has_remaining_copy(state.FindSegment(segment)->config)) continue;
+      if (has_remaining_copy(segment, id)) continue;
       return absl::FailedPreconditionError(fmt::format(
           "{} uses that credential, and disk {} has no other available copy; wait until health is "
           "ok, or restart it with a new credential, or add --force to let the disk's requests wait",
@@ -88,7 +92,7 @@ Task<Status> CheckRevocation(LeaderContext& context, ServerSessions& servers,
         fmt::join(revoked_addresses, ", "), remaining_count, members.size()));
   }
   if (request.force()) co_return absl::OkStatus();
-  co_return CheckCopiesRemain(context.state, servers, request);
+  co_return CheckCopiesRemain(context, servers, request);
 }
 
 }  // namespace petal

@@ -66,6 +66,10 @@ Health StatusReporter::GetSegmentHealth(SegmentId id) const {
   }
   if (!has_source)
     return reconciler_.IsServedThroughOwner(id) ? Health::kDegraded : Health::kUnavailable;
+  // A merge does not end while a block waits for the bypassed replica.
+  if (segment.config.HasMergingReplica() && context_.damage.FindDamage(id)) {
+    return Health::kUnavailable;
+  }
   if (!has_two_copies) return Health::kDegraded;
   // Reads of damaged blocks wait for an offline replica, which only `disk recover` gives up.
   if (!std::ranges::all_of(segment.config.replicas, &ReplicaEntry::IsInWriteSet)) {

@@ -201,6 +201,17 @@ TEST_F(JointCopyTest, SyncInstallsNoBatchWithAnAbandonedWrite) {
   ASSERT_OK(ReadDisk(1));
 }
 
+TEST_F(JointCopyTest, ReplicaThatCopiesEverythingMergesFromTheTargetOfAMove) {
+  ASSERT_NO_FATAL_FAILURE(StartSlowMove());
+  ASSERT_OK(TakeOffline(*right_));
+  OverflowChangeLogs();
+  ASSERT_NO_FATAL_FAILURE(StartSlowSync());
+  simulation_.RunFor(2s);
+  ASSERT_EQ(CountReplicas("syncing"), 2);
+  left_->Kill();
+  ExpectServiceWithoutSurvivor();
+}
+
 // The absent replica holds a write that a takeover has abandoned.
 class AbandonedWriteOfReplicaTest : public JointCopyTest {
  protected:
@@ -264,6 +275,38 @@ TEST_F(AbandonedWriteOfReplicaTest, WriteOfAnEarlierRunDuringTheSyncIsNotServed)
   ASSERT_OK(RunNewOwnersRequest(kReadFirstBlock));
   EXPECT_TRUE(absl::IsDeadlineExceeded(RunNewOwnersRequest({RequestKind::kRead, kOffset})));
   ASSERT_OK(ReadEachCopy(1));
+}
+
+TEST_F(AbandonedWriteOfReplicaTest, SurvivorCannotBeRemovedWhileABlockWaits) {
+  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*is_copy_fast=*/false));
+  left_->Kill();
+  right_->Start();
+  ASSERT_OK(WaitForState(*right_, "merging"));
+  for (const char* device : {"drive-0", ""}) {
+    const std::string fields = fmt::format("name: '{}' device: '{}'", left_->GetName(), device);
+    const Status status = cluster_.CallAdmin("remove_server", fields).status();
+    EXPECT_NE(GetMessage(status).find("only copy"), std::string::npos) << status;
+  }
+  simulation_.RunFor(5s);
+  EXPECT_EQ(cluster_.CallAdmin("show_disk", "name: 'disk'").value().disks(0).health(),
+            "unavailable");
+  ASSERT_OK(ReadEachCopy(1));
+}
+
+TEST_F(AbandonedWriteOfReplicaTest, OverwriteIsReadableWhileASnapshotLacksTheBlock) {
+  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*is_copy_fast=*/false));
+  GetGateway(0).Start();
+  ASSERT_OK(CreateSnapshot("old"));
+  left_->Kill();
+  right_->Start();
+  ASSERT_OK(RunNewOwnersRequest({RequestKind::kWrite, kOffset}));
+  ASSERT_OK(ReadDisk(1));
+  EXPECT_TRUE(absl::IsDeadlineExceeded(ReadDisk(0, "disk@old")));
+  GetGateway(0).Kill();
+  GetGateway(0).Start();
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk@old' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.CallAdmin("delete_snapshot", "disk: 'disk' snapshot: 'old'"));
+  ExpectServiceWithoutSurvivor(/*gateway_index=*/1);
 }
 
 TEST_F(AbandonedWriteOfReplicaTest, MergeUnderASealReplacesTheBlockFromTheSpare) {
