@@ -6,3 +6,5 @@
 
 **Why it stays open.** With two running servers, a write has two durable copies only once the slow drive has stored it. Any earlier acknowledgement
 breaks P7, so the wait is the drive's own. A drive that takes 2 s for one operation is down, and is bypassed.
+
+**Expected failure.** `KnownBugWritesWaitForTheSlowDrive`.

@@ -8,7 +8,4 @@
 
 **Fix.** It abandons the catch-up once the source is down, and the next seal does without it. **Cost.** None.
 
-The same tester suspected that 3,840 slow changes block new failovers (`HasRoomForBatch`). With 4,096 catch-ups over a link of 2 s latency, that did
-not reproduce, because they fail after about 1 s. As many merges that make progress would still do it.
-
 **Test.** `CatchUpSourceTest.TakeoverDoesNotWaitForASourceThatHangs`.

@@ -11,6 +11,8 @@ namespace petal {
 namespace {
 
 constexpr size_t kMaxChangeCount = 4096;
+// Further changes, of segments that their owners report as stuck.
+constexpr size_t kMaxStuckChangeCount = 1024;
 // Examined per loop iteration. A change costs the leader tens of microseconds in all.
 constexpr size_t kBatchSize = 256;
 // While nodes wait to register, most changes would only wait for them.
@@ -269,7 +271,9 @@ bool Reconciler::HasRoomForBatch() const {
 void Reconciler::ExamineBatch() {
   const size_t batch_size = context_.session_requests.IsEmpty() ? kBatchSize : kSmallBatchSize;
   ExpandMarkedStores(kMarksPerChange * batch_size);
-  size_t count = HasRoomForBatch() ? ExamineMarked(stuck_, batch_size / 2) : 0;
+  // Changes that wait for a lease or a merge must not block a segment that has requests.
+  const bool has_room_for_stuck = changes_.GetTaskCount() < kMaxChangeCount + kMaxStuckChangeCount;
+  size_t count = has_room_for_stuck ? ExamineMarked(stuck_, batch_size / 2) : 0;
   if (HasRoomForBatch() && !context_.pacer.HasLaggingNode(context_.GetTime() - kMaxPacingSilence)) {
     count += ExamineMarked(urgent_, batch_size - kMinDeferrableCount - count);
     count += ExamineMarked(deferrable_, batch_size - count);
@@ -282,7 +286,8 @@ void Reconciler::ExamineBatch() {
   // The marks of this batch have asked for another one at once.
   examine_timer_.Cancel();
   // At the limit, the next change that ends starts the next batch.
-  if (!store_queue_.empty() || (HasRoomForBatch() && (is_backlogged_ || sweep_cursor_))) {
+  if (!store_queue_.empty() || (has_room_for_stuck && !stuck_.IsEmpty()) ||
+      (HasRoomForBatch() && (is_backlogged_ || sweep_cursor_))) {
     ScheduleBatch(kBatchInterval);
   }
 }
@@ -479,7 +484,10 @@ bool Reconciler::IsHandoverBlocked(SegmentId id) const {
 
 void Reconciler::RecordStuck(SegmentId id) {
   if (!context_.session_requests.IsEmpty()) return;
-  if (urgent_.Contains(id)) return stuck_.Add(/*group=*/0, id);
+  if (urgent_.Contains(id)) {
+    ScheduleBatch(kBatchInterval);
+    return stuck_.Add(/*group=*/0, id);
+  }
   if (stuck_probe_count_ == kMaxStuckProbesPerTick) return;
   const SegmentRecord* segment = context_.state.FindSegment(id);
   if (segment == nullptr || context_.state.feature_level < kFeatureLevelV04 ||

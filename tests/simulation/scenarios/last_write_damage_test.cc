@@ -65,6 +65,39 @@ TEST_F(CatchUpSourceTest, TakeoverDoesNotWaitForASourceThatHangs) {
   ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kReadFirstBlock, 6s));
 }
 
+class ManyChangesTest : public MirrorScenario {
+ protected:
+  ManyChangesTest() : MirrorScenario({.storage_count = 2, .drive_size = 256 * kMiB}) {}
+};
+
+TEST_F(ManyChangesTest, ChangesThatWaitForALeaseBlockNoFailover) {
+  const auto attach = [&](int disk_index, int gateway_index, Duration timeout) {
+    return cluster_.CallAdmin(
+        "attach_disk",
+        fmt::format("name: 'wide{}' gateway: 'gateway-{}' force: true", disk_index, gateway_index),
+        timeout);
+  };
+  for (int index = 0; index < 4; ++index) {
+    ASSERT_OK(cluster_.CallAdmin(
+        "create_disk", fmt::format("name: 'wide{}' slot_count: 1024 size_bytes: {}", index, kGiB)));
+  }
+  for (int index = 0; index < 4; ++index) ASSERT_OK(attach(index, 1, 10s));
+  simulation_.RunFor(100ms);
+  GetGateway(1).Pause();
+  for (int index = 0; index < 4; ++index) ASSERT_FALSE(attach(index, 0, 50ms).ok());
+  left_->Kill();
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 1500ms));
+}
+
+using SlowDriveWithoutSpareTest = MirrorScenarioWithServers<2>;
+
+TEST_F(SlowDriveWithoutSpareTest, KnownBugWritesWaitForTheSlowDrive) {
+  left_->GetDrives().front()->GetOptions().added_write_latency = 400ms;
+  for (int count = 0; count < 20; ++count) ASSERT_OK(RunRequest(kWriteFirstBlock));
+  const StatusCode code = RunRequest(kWriteFirstBlock, 300ms).code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kOk), "DEADLINE_EXCEEDED");
+}
+
 // The third server has no space for a spare.
 class FullSpareTest : public MirrorScenario {
  protected:
