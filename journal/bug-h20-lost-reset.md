@@ -13,6 +13,8 @@ connections in `state_directory`. For each one that its kernel no longer has, `C
 The client's kernel answers that SYN with an ACK, and gets a valid RST. This needs no privilege, and also covers a connection that the
 gateway's own keepalive dropped in a long partition.
 
+Its tester (a model) found that a probe behind a firewall stayed open, and took a new connection from the same port. Probes now last 100 ms, and drop SYNs.
+
 **Cost.** One thread in a gateway with TLS, one file write for each change of its connections, and one SYN after each ordinary close.
 
 **Tests.** `test_restarted_gateway_resets_a_client_that_missed_its_end`, `test_printed_options_enable_tcp_keepalive`.

@@ -1,8 +1,10 @@
 #include "gateway/connection_resetter.h"
 
 #include <absl/strings/str_split.h>
+#include <linux/filter.h>
 #include <spdlog/spdlog.h>
 
+#include <array>
 #include <cerrno>
 #include <utility>
 
@@ -15,8 +17,22 @@ namespace {
 constexpr Duration kProbeInterval = 2s;
 // After two hours, the client's own keepalive probe ends the connection.
 constexpr int kMaxProbeCount = 2h / kProbeInterval;
+// A probe takes the packets of its ports from the listener, so it is open only for this long.
+constexpr Duration kProbeDuration = 100ms;
 // Further ended connections are forgotten, because each probe takes a file descriptor.
 constexpr size_t kMaxOpenProbeCount = 4096;
+
+// A new connection from the same port then reaches the listener with its repeated SYN.
+void DropIncomingSyns(const FileDescriptor& probe) {
+  constexpr uint32_t kFlagsOffset = 13;
+  constexpr uint32_t kSynFlag = 2;
+  std::array<sock_filter, 4> code = {{BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kFlagsOffset),
+                                      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, kSynFlag, 0, 1),
+                                      BPF_STMT(BPF_RET | BPF_K, 0),
+                                      BPF_STMT(BPF_RET | BPF_K, UINT32_MAX)}};
+  const sock_fprog program{code.size(), code.data()};
+  setsockopt(probe.Get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program));
+}
 
 // Connects `probe` between the two `addresses`. Returns an errno.
 int StartProbe(const std::string& addresses, FileDescriptor& probe) {
@@ -30,6 +46,7 @@ int StartProbe(const std::string& addresses, FileDescriptor& probe) {
   probe = CreateSocket(ends[0]);
   if (!probe.IsOpen()) return errno;
   SharePort(probe);
+  DropIncomingSyns(probe);
   if (bind(probe.Get(), ends[0].Get(), ends[0].length) != 0) return ENETDOWN;
   return connect(probe.Get(), ends[1].Get(), ends[1].length) == 0 ? 0 : errno;
 }
@@ -48,7 +65,7 @@ Status ConnectionResetter::Start(const FileDescriptor& listener,
   const StatusOr<std::string> file = ReadFile(path);
   if (!absl::IsNotFound(file.status())) PETAL_RETURN_IF_ERROR(file.status());
   for (const absl::string_view line : absl::StrSplit(file.value_or(""), '\n', absl::SkipEmpty())) {
-    connections_.try_emplace(std::string(line));
+    probe_counts_.try_emplace(std::string(line));
   }
   // A second gateway binds without this option, and so still finds the address in use.
   SharePort(listener);
@@ -72,13 +89,13 @@ void ConnectionResetter::Run(const std::stop_token& stop_token, const std::files
     condition_.wait_until(lock, stop_token, probe_time, [&] { return !new_connections_.empty(); });
     const std::vector<std::string> new_connections = std::exchange(new_connections_, {});
     lock.unlock();
-    for (const std::string& addresses : new_connections) connections_[addresses] = Connection();
+    for (const std::string& addresses : new_connections) probe_counts_[addresses] = 0;
     if (std::chrono::steady_clock::now() >= probe_time) {
       ProbeConnections();
       probe_time = std::chrono::steady_clock::now() + kProbeInterval;
     }
     std::string text;
-    for (const auto& [addresses, connection] : connections_) text += addresses + '\n';
+    for (const auto& [addresses, probe_count] : probe_counts_) text += addresses + '\n';
     if (text == saved_text) continue;
     if (const Status status = WriteFile(path, text); status.ok()) {
       saved_text = std::move(text);
@@ -89,17 +106,21 @@ void ConnectionResetter::Run(const std::stop_token& stop_token, const std::files
 }
 
 void ConnectionResetter::ProbeConnections() {
-  size_t open_count = 0;
-  for (auto entry = connections_.begin(); entry != connections_.end();) {
-    auto& [addresses, connection] = *entry;
-    bool is_finished = IsRefused(std::exchange(connection.probe, FileDescriptor()));
+  std::map<std::string, FileDescriptor> probes;
+  for (auto entry = probe_counts_.begin(); entry != probe_counts_.end();) {
+    auto& [addresses, probe_count] = *entry;
     FileDescriptor probe;
+    bool is_finished = false;
     // EADDRNOTAVAIL means that the kernel still has the connection.
-    if (!is_finished && StartProbe(addresses, probe) != EADDRNOTAVAIL) {
-      connection.probe = std::move(probe);
-      is_finished = ++connection.probe_count > kMaxProbeCount || ++open_count > kMaxOpenProbeCount;
+    if (StartProbe(addresses, probe) != EADDRNOTAVAIL) {
+      is_finished = ++probe_count > kMaxProbeCount || probes.size() == kMaxOpenProbeCount;
+      if (!is_finished) probes.emplace(addresses, std::move(probe));
     }
-    entry = is_finished ? connections_.erase(entry) : std::next(entry);
+    entry = is_finished ? probe_counts_.erase(entry) : std::next(entry);
+  }
+  if (!probes.empty()) std::this_thread::sleep_for(kProbeDuration);
+  for (const auto& [addresses, probe] : probes) {
+    if (IsRefused(probe)) probe_counts_.erase(addresses);
   }
 }
 

@@ -27,16 +27,11 @@ class ConnectionResetter {
   void AddConnection(const FileDescriptor& socket);
 
  private:
-  struct Connection {
-    FileDescriptor probe;
-    int probe_count = 0;
-  };
-
   void Run(const std::stop_token& stop_token, const std::filesystem::path& path);
   void ProbeConnections();
 
   // By "LOCAL_ADDRESS REMOTE_ADDRESS". Only the thread uses it after Start.
-  std::map<std::string, Connection> connections_;
+  std::map<std::string, int> probe_counts_;
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::vector<std::string> new_connections_;  // Guarded by `mutex_`.
