@@ -6,7 +6,8 @@
 
 **Cause.** `WaitForStore` gave up only after one silence of five times `device_timeout`.
 
-**Fix.** On a server with several devices, silences above `device_timeout` add up towards that limit. Such a device would be offline once open, too.
+**Fix.** On a server with several devices, silences above `device_timeout` may total four times that limit. Such a device would be offline once open, too.
+A first version allowed 10 s and counted failed reads; its tester (a model) showed that one slow bad log sector then kept a recoverable store from opening.
 
 **Cost.** If the device recovers, the server needs a restart to use it.
 

@@ -9,7 +9,7 @@ again and again, and re-mirroring hardly advanced.
 An overwrite did not end it, because one device read also covers the freed blocks within an extent.
 
 **Fix.** `SlowReadErrors` remembers the locations of a read that failed after 250 ms or more, and the reader takes them one by one.
-One that fails alone counts as unreadable for twice that duration, after a second error for 20 times, and then for doubling intervals of up to an hour.
+One that fails alone counts as unreadable for 3 s, after a second error for 20 times that duration, and then for doubling intervals of up to an hour.
 It is reported as a read error, so no replica is dropped on that evidence.
 
 **Cost.** Finding the sector still takes two slow reads, and each retry stalls the device once more. A sector that becomes readable

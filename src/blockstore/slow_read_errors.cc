@@ -6,8 +6,9 @@ namespace petal::blockstore {
 namespace {
 
 constexpr Duration kSlowErrorTime = 250ms;
-// The least retry delays, as multiples of the failed read's duration.
-constexpr int kFirstDelayFactor = 2;
+// A first error may be transient, as after a controller's reset.
+constexpr Duration kFirstRetryDelay = 3s;
+// The least delay after a further one, as a multiple of the failed read's duration.
 constexpr int kRepeatedDelayFactor = 20;
 constexpr Duration kMaxRetryDelay = 1h;
 constexpr size_t kMaxErrorCount = 65536;
@@ -40,9 +41,8 @@ void SlowReadErrors::RecordError(Location location, uint32_t count, uint32_t che
   if (errors_.size() > kMaxErrorCount) errors_.clear();
   if (count == 1) {
     const auto [entry, is_new] = errors_.try_emplace(location);
-    const Duration delay =
-        std::clamp((is_new ? kFirstDelayFactor : kRepeatedDelayFactor) * duration,
-                   entry->second.retry_delay, kMaxRetryDelay);
+    const Duration delay = std::clamp(is_new ? kFirstRetryDelay : kRepeatedDelayFactor * duration,
+                                      entry->second.retry_delay, kMaxRetryDelay);
     entry->second = {checksum, delay, now + delay};
   }
   for (uint32_t index = 0; index < count; ++index) errors_.try_emplace(location + index);

@@ -24,6 +24,7 @@ constexpr Duration kOpenPollInterval = 5ms;
 constexpr Duration kProbeWaitTime = 500us;
 // Lets a probe report its own timeout, which names the cause.
 constexpr Duration kProbeGraceTime = 2s;
+constexpr int kSlowTimeoutCount = 4;
 constexpr int64_t kMaxSlowdown = 10000;
 
 using StoreResult = StatusOr<std::unique_ptr<BlockStore>>;
@@ -142,7 +143,8 @@ Status MakeSilenceError(Duration timeout) {
 }
 
 // Recovery has no useful time bound, but each completed operation soon leads to another.
-// Silences that exceed `max_operation_time` add up towards `timeout`.
+// Silences above `max_operation_time` may total kSlowTimeoutCount times `timeout`. After an error
+// they do not count, because recovery may be repairing bad sectors.
 Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration timeout,
                                Duration max_operation_time) {
   uint64_t operation_count = 0;
@@ -150,11 +152,14 @@ Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration 
   // Counts polls, so that time in which this thread was busy is not held against the device.
   for (Duration silence{}; !pending.result.has_value(); silence += kOpenPollInterval) {
     if (operation_count != pending.device->GetOperationCount() || pending.is_waiting_for_registry) {
-      if (silence > max_operation_time) earlier_silence += silence;
+      if (silence > max_operation_time && pending.device->GetFirstError().ok())
+        earlier_silence += silence;
       silence = {};
     }
     operation_count = pending.device->GetOperationCount();
-    if (earlier_silence + silence >= timeout) co_return MakeSilenceError(timeout);
+    if (silence >= timeout) co_return MakeSilenceError(timeout);
+    if (earlier_silence >= kSlowTimeoutCount * timeout)
+      co_return MakeSilenceError(kSlowTimeoutCount * timeout);
     co_await Sleep(loop, kOpenPollInterval);
   }
   co_return *std::move(pending.result);

@@ -74,6 +74,15 @@ TEST_F(SlowBadSectorTest, OverwrittenSectorDelaysOnlyOneReadOfItsNeighbours) {
   ASSERT_OK(RunRequest(kReadAcrossSector, 3s));
 }
 
+TEST_F(SlowBadSectorTest, ReadSucceedsSoonAfterOneTransientError) {
+  DriveOptions& options = left_->GetDrives().front()->GetOptions();
+  options.read_error_probability = 1;
+  ASSERT_FALSE(RunRequest(kReadFirstBlock, 100ms).ok());
+  options.read_error_probability = 0;
+  simulation_.RunFor(options.added_error_latency);
+  ASSERT_OK(RunRequest(kReadFirstBlock, 5s));
+}
+
 using DeepQueueTest = MirrorScenarioWithServers<3>;
 
 TEST_F(DeepQueueTest, QueueOfAHardDriveTakesNoDeviceOffline) {
