@@ -8,7 +8,7 @@
 
 **Fix.** `ClientMemory` counts what only a client can free. Beyond 256 MiB for a thread, which one disk cannot reach, the
 reservation of 2 MiB belongs to a disk instead of a connection, and one long payload at a time is received. If that blocks
-a connection, those that have stalled for 2 s are closed.
+a connection, those that have stalled for 5 s are closed.
 
 A write is buffered whole, so with bounded memory and enough stalled payloads, either another write waits or a stalled
 connection closes. Closing alone would not bound the peak, which is reached before a stall shows. Admitting long writes by their

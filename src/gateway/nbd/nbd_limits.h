@@ -43,7 +43,7 @@ struct NbdLimits {
 
   // Of unsent replies and unsubmitted payloads; see ClientMemory.
   size_t max_client_bytes = 256 * kMiB;
-  Duration client_stall_timeout = 2s;
+  Duration client_stall_timeout = 5s;
 };
 
 }  // namespace petal
