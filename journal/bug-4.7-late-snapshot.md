@@ -13,3 +13,6 @@ the snapshot may still be created.
 **Cost.** Such a command can end up to 5 s after its timeout.
 
 **Tests.** `test_snapshot_that_timed_out_is_not_created_later`.
+
+**Second fix.** The tester of the fix found that the cancellation overtook a creation whose commit was stalled. It now commits an
+empty command first: `SnapshotCancellationTest`.

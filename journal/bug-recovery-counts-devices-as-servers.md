@@ -16,3 +16,6 @@ store contradicts the state.
 Stores of 0.4.0 keep no directory, but one upgraded store suffices.
 
 **Tests.** `MultipleDeviceRecoveryTest` and `TwoServerEvidenceTest.DeviceThatWasReplacedAfterTheBackupHoldsNoWrites`.
+
+**Second fix.** In seed 42007972 at `fde54f7`, replaced devices were empty but not yet forgotten. The directory now omits a
+replaced device as soon as it is empty: `DeviceThatWasJustEmptiedHoldsNoWrites`.

@@ -356,6 +356,12 @@ Task<Status> AdminService::CreateSnapshot(const pb::AdminRequest& request) {
 
 Task<Status> AdminService::CancelSnapshot(const pb::AdminRequest& request) {
   const pb::AdminRequest::CreateSnapshot& cancel = request.cancel_snapshot();
+  PETAL_CO_RETURN_IF_ERROR(
+      RequireFeatureLevel(context_.state, kFeatureLevelV04, "cancelling a snapshot"));
+  // The creation may still wait for its commit, which this empty command follows.
+  pb::Command barrier;
+  barrier.mutable_abort_snapshots();
+  PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(barrier)));
   while (true) {
     PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, cancel.disk()));
     const pb::SnapshotRecord* snapshot = disk->FindSnapshot(cancel.snapshot());
@@ -363,8 +369,6 @@ Task<Status> AdminService::CancelSnapshot(const pb::AdminRequest& request) {
       co_return absl::CancelledError("the snapshot was not created");
     }
     if (!snapshot->is_pending()) co_return absl::OkStatus();
-    PETAL_CO_RETURN_IF_ERROR(
-        RequireFeatureLevel(context_.state, kFeatureLevelV04, "cancelling a snapshot"));
     pb::Command command;
     pb::Command::AbortSnapshots::Cut& cut = *command.mutable_abort_snapshots()->add_cuts();
     cut.set_disk(disk->record.id());

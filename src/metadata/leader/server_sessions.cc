@@ -62,14 +62,6 @@ void AddEarlierTerms(const GlobalState& state, Epoch known_epoch, pb::MapUpdate&
   }
 }
 
-void DescribeStores(const GlobalState& state, pb::StoreDirectory& directory) {
-  directory.set_epoch(state.epoch);
-  for (StoreId id = 1; id <= state.last_store_id; ++id) {
-    const StoreState* store = state.FindStore(id);
-    directory.add_servers(store == nullptr ? 0 : store->record.server());
-  }
-}
-
 void AddAbsentReplica(const GlobalState& state, StoreId store, SegmentId id,
                       pb::MapUpdate& update) {
   const pb::AbsentReplica* entry = state.absent_replicas.FindEntry(store, id);
@@ -191,6 +183,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   registration.set_allows_label_swap(state.feature_level >= kFeatureLevelV05);
   if (state.view_key.empty())
     registration.set_view_key(ViewSigner::GenerateKey(context_.node.loop));
+  bool has_replaced_store = false;
   for (const pb::RegisterServer::Store& store : request.stores()) {
     if (const std::string refusal = GetStoreRefusal(state, store); !refusal.empty()) {
       MarkCovered("metadata.stray_store");
@@ -209,6 +202,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
     pb::Boot& observed_boot = *registration.add_observed_boots();
     if (id == state.store_ids.end()) continue;
     const pb::StoreRecord& record = state.stores.at(id->second).record;
+    has_replaced_store |= record.is_replaced();
     if (context_.counters.Get(id->second).incarnation != record.incarnation()) continue;
     observed_boot.set_id(record.boot_id());
     observed_boot.set_commit_counter(context_.counters.Get(id->second).commit_counter);
@@ -218,6 +212,8 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   if (mutation) {
     context_.counters.RecordBoot(context_.GetTime());
     PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
+    // The stores' directories may say that it holds no data.
+    if (has_replaced_store) UpdateAllSessions();
   }
   PETAL_CO_RETURN_IF_ERROR(co_await KeepReturnedReplicas(context_, monitor_, *channel, request));
   if (!channel->IsOpen() || FindSession(*channel) != nullptr) {
@@ -354,6 +350,20 @@ void ServerSessions::UpdateAllSessions() {
   for (auto& [address, session] : sessions_) ScheduleUpdate(session);
 }
 
+const pb::StoreDirectory& ServerSessions::GetStoreDirectory() {
+  const GlobalState& state = context_.state;
+  if (std::exchange(directory_check_epoch_, state.epoch) == state.epoch) return directory_;
+  std::vector<ServerId> servers(state.last_store_id);
+  for (const auto& [id, store] : state.stores) {
+    if (!store.record.is_replaced() || state.HoldsData(id)) servers[id - 1] = store.record.server();
+  }
+  if (!std::ranges::equal(servers, directory_.servers())) {
+    directory_.set_epoch(state.epoch);
+    directory_.mutable_servers()->Assign(servers.begin(), servers.end());
+  }
+  return directory_;
+}
+
 void ServerSessions::ScheduleUpdate(ServerSession& session) {
   if (!session.is_subscribed) return;
   const bool may_wait = session.changed_segments.size() < kMaxDeferredViewCount;
@@ -375,11 +385,11 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
         state.terms.end() - std::min(kSentTermCount, std::ssize(state.terms)), state.terms.end());
     AddEarlierTerms(state, known_epoch, update);
   }
-  const std::pair directory_version(state.last_store_id, state.stores.size());
   // A recovery needs the directory only for the segments of disks.
   if (!state.disks.empty() && state.feature_level >= kFeatureLevelV04 &&
-      std::exchange(session.sent_directory_version, directory_version) != directory_version) {
-    DescribeStores(state, *update.mutable_store_directory());
+      session.sent_directory_epoch != GetStoreDirectory().epoch()) {
+    *update.mutable_store_directory() = directory_;
+    session.sent_directory_epoch = directory_.epoch();
   }
   update.set_installation_id(state.installation_id);
   update.set_is_complete(is_complete);

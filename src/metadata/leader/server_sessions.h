@@ -25,8 +25,7 @@ struct ServerSession {
   // Of the last update.
   Epoch sent_epoch = 0;
   uint64_t sent_term_id = 0;
-  // The last store ID and the number of stores in the last StoreDirectory.
-  std::pair<StoreId, size_t> sent_directory_version;
+  Epoch sent_directory_epoch = 0;
   Epoch applied_epoch = 0;
   // With duplicates.
   std::vector<SegmentId> changed_segments;
@@ -81,6 +80,8 @@ class ServerSessions {
   // there.
   Task<Status> CheckAddressIsFree(const pb::RegisterServer& request);
   ServerSession* MarkChanged(StoreId store);
+  // Its epoch advances only if its content changes.
+  const pb::StoreDirectory& GetStoreDirectory();
   void ScheduleUpdate(ServerSession& session);
   void SendUpdate(ServerSession& session, bool is_complete);
 
@@ -92,6 +93,8 @@ class ServerSessions {
   absl::flat_hash_map<StoreId, ServerSession*> store_sessions_;
   IndexedMap<std::string, std::set<StoreId>> endpoints_;
   std::map<StoreId, std::string> store_addresses_;
+  pb::StoreDirectory directory_;
+  Epoch directory_check_epoch_ = 0;
   // Ends the halt of HaltWhileEmpty.
   Timer resume_timer_{context_.node.loop};
 };

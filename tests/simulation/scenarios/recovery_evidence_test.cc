@@ -104,6 +104,34 @@ TEST_F(RecoveryEvidenceTest, SnapshotThatTheStoresSawAsUnfinishedIsKept) {
   EXPECT_TRUE(left_->GetStores().front()->GetLayers({.disk = 1}).IsLive(1));
 }
 
+Task<> StoreStatus(Task<SimulatedCluster::AdminResult> call, std::optional<Status>& status) {
+  const SimulatedCluster::AdminResult result = co_await call;
+  status = result.status();
+}
+
+using SnapshotCancellationTest = RecoveryEvidenceTest;
+
+TEST_F(SnapshotCancellationTest, DoesNotOvertakeTheCommitOfItsSnapshot) {
+  for (const MetadataNode& node : cluster_.GetMetadataNodes()) {
+    network_.SetLinkLatency(cluster_.FindLeader()->GetName(), node.GetName(), 100ms);
+  }
+  const auto send_request = [this](const std::string& action) {
+    pb::AdminRequest request = MakeAdminRequest(action, "disk: 'disk' snapshot: 'late'");
+    request.set_idempotency_key(1);
+    return cluster_.SendAdminRequest(request);
+  };
+  std::optional<Status> status;
+  TaskScope tasks;
+  tasks.Spawn(StoreStatus(send_request("create_snapshot"), status));
+  simulation_.RunFor(20ms);
+  tasks.CancelAll();
+  tasks.Spawn(StoreStatus(send_request("cancel_snapshot"), status));
+  simulation_.RunFor(5s);
+  ASSERT_TRUE(status && (status->ok() || absl::IsCancelled(*status)));
+  EXPECT_EQ(cluster_.CallAdmin("show_disk", "name: 'disk'").value().disks(0).snapshots_size(),
+            status == absl::OkStatus() ? 1 : 0);
+}
+
 TEST_F(RecoveryEvidenceTest, LeaderBehindASlowLinkPreventsTheRecovery) {
   GetMetadata(0).Kill();
   simulation_.RunFor(2s);
@@ -212,6 +240,21 @@ TEST_F(TwoServerEvidenceTest, DeviceThatWasReplacedAfterTheBackupHoldsNoWrites) 
   RestartServersAndGateways();
   ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
   EXPECT_TRUE(HasReached("recovery.abandon_store"));
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(TwoServerEvidenceTest, DeviceThatWasJustEmptiedHoldsNoWrites) {
+  const MetadataNode::Image image = GetMetadata(0).SaveImage();
+  left_->Kill();
+  left_->Wipe();
+  left_->Start();
+  simulation_.RunFor(2s);
+  left_->Kill();
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(WriteDisk());
+  DestroyMetadata(image);
+  RestartServersAndGateways();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
   ASSERT_OK(ReadDisk());
 }
 
