@@ -26,8 +26,7 @@ def test_import_and_export_end_at_an_unavailable_segment(cluster):
         # More than a pipe holds, so the temporary disk is attached when this returns.
         importer.stdin.write(os.urandom(16 * MIB))
         importer.stdin.flush()
-        cluster.kill_nodes("storage-0", "storage-1", signal_number=signal.SIGSTOP)
-        cluster.kill_nodes("storage-0", "storage-1")
+        cluster.kill_nodes(*cluster.list_nodes("storage"))
         for process, data in ((exporter, b""), (importer, os.urandom(8 * MIB))):
             error = process.communicate(data, TIMEOUT_SECONDS)[1].decode()
             assert process.returncode == 1
@@ -55,3 +54,11 @@ def test_snapshot_that_timed_out_is_not_created_later(cluster):
 def test_removal_that_no_device_confirms_ends(cluster):
     cluster.kill_nodes(*cluster.list_nodes("storage"))
     assert "is committed" in cluster.get_error("server", "remove", "storage-0", "--timeout", 5)
+
+
+def test_commands_succeed_in_a_cluster_without_storage_servers(cluster):
+    for node in cluster.list_nodes("storage"):
+        cluster.stop_node(node)
+        cluster.run("server", "remove", node)
+    assert cluster.run_json("status")["device_count"] == 0
+    cluster.run("credential", "revoke", "storage-0")

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from expected_failure import check_promise, mark_known_bug
 from local_cluster import get_petal_error, wait_until
 from nbd_io import has_pattern, write_pattern
 from test_devices import get_start_error, set_devices
@@ -69,3 +70,17 @@ def test_devices_that_swap_their_paths_replace_nothing(new_cluster):
     new_cluster.run("server", "remove", "storage-0", "--device", "data/device-0")
     new_cluster.wait_until_healthy()
     assert has_pattern(uri, seed=1)
+
+
+@mark_known_bug("a blank device replaces the store that had its path, even if that has moved")
+def test_blank_device_at_the_path_of_a_moved_one_replaces_nothing(new_cluster):
+    new_cluster.create("--threads", 1, "--device-size", "64M", server_count=2)
+    new_cluster.stop_node("storage-0")
+    device = new_cluster.directory / "storage-0/data/device-0"
+    size = device.rename(device.with_name("device-1")).stat().st_size
+    with device.open("wb") as blank:
+        blank.truncate(size)
+    set_devices(new_cluster, "storage-0", ["data/device-0", "data/device-1"])
+    new_cluster.manage("start-node", "storage-0")
+    wait_until(lambda: new_cluster.run_json("status")["up_device_count"] == 3, "the devices are up")
+    check_promise("replaced" not in new_cluster.run("events"), "a device is reported as replaced")

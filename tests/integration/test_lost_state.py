@@ -124,7 +124,7 @@ def test_io_continues_without_metadata_servers(cluster):
 
 
 def test_data_loss_is_accepted_with_a_dead_gateway_and_one_server_left(cluster):
-    write_pattern(cluster.create_attached_disk("vm", "64M"), seed=1)
+    write_pattern(cluster.create_attached_disk("vm", "64M"), seed=1, length=16 * MIB)
     cluster.kill_nodes("gateway-0", "storage-0", "storage-1", signal_number=signal.SIGSTOP)
     cluster.kill_nodes("gateway-0", "storage-0", "storage-1")
     wait_until(lambda: cluster.run_json("status")["health"] == "unavailable", "both are down")

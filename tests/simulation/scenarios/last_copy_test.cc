@@ -1,5 +1,7 @@
 // No replica is discarded or overwritten while it may hold the last intact copy of a block.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -272,6 +274,18 @@ TEST_F(ReturnedCopyTest, IsRecoveredAfterADetachAndUnderANewLeader) {
   GetGateway(0).Start();
   ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
   ASSERT_OK(ReadDisk());
+}
+
+TEST_F(ReturnedCopyTest, KnownBugCopyIsDeletedIfItReturnsJustBeforeTheLastCurrentOneFails) {
+  ASSERT_NO_FATAL_FAILURE(RemirrorWithoutRightServer());
+  ASSERT_OK(TakeOffline(*left_));
+  right_->Start();
+  ASSERT_OK(cluster_.WaitForMark("storage.delete_unlisted"));
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != right_) node.Kill();
+  }
+  const Status status = ReadDisk();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
 }
 
 }  // namespace

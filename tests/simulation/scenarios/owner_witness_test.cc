@@ -1,7 +1,9 @@
 // What an owner knows to be acknowledged reveals a rollback, also after that owner has gone.
 
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "protocol/admin_client.h"
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -54,8 +56,20 @@ TEST_F(OwnerWitnessTest, RevealedRollbackOutlivesTheOwnerAndTheLeader) {
 }
 
 TEST_F(OwnerWitnessTest, OwnerThatDetachesBeforeTheServerReturnsRevealsTheRollback) {
-  // It takes effect, although no store confirms it.
-  ASSERT_FALSE(cluster_.CallAdmin("detach_disk", kAttachment, 50ms).ok());
+  SimulatedProcess& admin = cluster_.GetAdminProcess();
+  Status status;
+  const auto detach_disk = [&]() -> Task<> {
+    Task<SimulatedCluster::AdminResult> call =
+        CallAdmin(admin, admin.GetNetwork(), cluster_.GetConfig().cluster,
+                  MakeAdminRequest("detach_disk", kAttachment), 5s);
+    const SimulatedCluster::AdminResult result = co_await call;
+    status = result.status();
+  };
+  TaskScope tasks;
+  tasks.Spawn(detach_disk());
+  ASSERT_TRUE(simulation_.RunUntil([&] { return !status.ok(); }, 10s));
+  ASSERT_THAT(GetMessage(status),
+              ::testing::HasSubstr("the change is committed, but no storage server"));
   ASSERT_TRUE(GetGateway(0).ListDisks().empty());
   right_->Start();
   simulation_.RunFor(10s);
