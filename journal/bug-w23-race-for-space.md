@@ -22,10 +22,12 @@ overwrite then made other writes fail in a half empty cluster. Only new blocks a
 Rejected: undoing a partial write needs the old data, and space for it. Waiting for space would block the trims that
 overlap the write, and every snapshot.
 
-**What remains.** Repair does not count reservations, and older levels have none. A write that then finds every replica
-physically full may have changed blocks. NBD now reports that as `EIO`, whose outcome is unspecified, and not as `ENOSPC`.
-Repair must take nearly a tenth of every replica's device while that write is in flight. Counting reservations would not close the case, since no server
-knows of a write within the allowance; only a round trip before every write would. `KnownBugRepairTakesTheSpaceOfAnAdmittedWrite` shows it.
+**Repair** first ignored those grants, and could take the space of an admitted write. It now leaves free the reservations, and the highest allowance
+of the last 5 to 10 s (`AdmittedWriteTest`). A copy that fills a device can pause for that long.
+
+**What remains.** A merge, a catch-up under a seal and a spare's overwrites ignore grants, because requests wait for them, and older levels have no
+reservations. A write that then finds every replica physically full may have changed blocks. NBD reports that as `EIO`, whose outcome is unspecified,
+and not as `ENOSPC`. `KnownBugRepairTakesTheSpaceOfAnAdmittedWrite` shows it.
 
 **Cost.** An extent query on each of its segments and one more round trip, for a write that exceeds the allowance, or that needs new space on a nearly full device. Two
 optional payloads and six reply flags in the data protocol.

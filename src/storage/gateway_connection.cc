@@ -67,12 +67,12 @@ bool ShouldDecline(LocalStore& store, const IoRequest& request) {
 
 void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payload = {}) {
   if (store != nullptr) {
-    const double load =
-        store->GetLoadMeter().GetWeightedLoad(store->GetContext().node.loop.GetEventTime());
+    const Time now = store->GetContext().node.loop.GetEventTime();
+    const double load = store->GetLoadMeter().GetWeightedLoad(now);
     reply.load = static_cast<uint16_t>(load * IoReply::kLoadScale);
     const uint64_t writable_bytes = store->GetQuota().GetWritableBytes();
     if (writable_bytes == 0) reply.flags |= IoReply::kFullFlag;
-    reply.flags |= std::bit_width(store->GetQuota().GetAllowance(writable_bytes))
+    reply.flags |= std::bit_width(store->GetQuota().GetAllowance(writable_bytes, now))
                    << IoReply::kAllowanceShift;
     reply.free_space = static_cast<uint16_t>(
         std::min(writable_bytes / IoReply::kFreeSpaceUnit, IoReply::kMaxFreeSpace));

@@ -224,7 +224,12 @@ double LocalStore::GetUsedFraction() const {
 }
 
 bool LocalStore::IsPastRepairLimit(RepairUrgency urgency) const {
-  return GetUsedFraction() >
+  // The writes that hold a grant may be waiting for a blocking repair.
+  const uint64_t granted_bytes = urgency == RepairUrgency::kBlocking
+                                     ? 0
+                                     : quota_.GetGrantedBytes(context_.node.loop.GetEventTime());
+  const auto capacity_bytes = static_cast<double>(GetBlocks().GetUsage().capacity_bytes);
+  return GetUsedFraction() + static_cast<double>(granted_bytes) / capacity_bytes >
          (urgency == RepairUrgency::kBackground ? kMaxBackgroundRepairFill : kMaxUrgentRepairFill);
 }
 

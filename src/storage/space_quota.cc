@@ -1,6 +1,7 @@
 #include "storage/space_quota.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/fill_limits.h"
 
@@ -15,6 +16,8 @@ constexpr uint64_t kReportDivisor = 128;
 constexpr Duration kReservationTimeout = 10s;
 // The allowances of all gateways total half of the space above kMaxWriteFill.
 constexpr uint64_t kAllowanceDivisor = 20;
+// A store that a write takes longer than this to reach is bypassed.
+constexpr Duration kAllowancePeriod = 5s;
 // More gateways may connect before one learns of its smaller allowance.
 constexpr size_t kMinConnectionCount = 2;
 
@@ -78,10 +81,26 @@ void SpaceQuota::RemoveReservations(const void* connection, Time min_time) {
   });
 }
 
-uint64_t SpaceQuota::GetAllowance(uint64_t writable_bytes) const {
+uint64_t SpaceQuota::GetAllowance(uint64_t writable_bytes, Time now) {
   const uint64_t unreserved_bytes = writable_bytes - std::min(writable_bytes, reserved_bytes_);
-  return std::min(unreserved_bytes, blocks_.GetUsage().capacity_bytes / kAllowanceDivisor) /
-         std::max(kMinConnectionCount, connections_.size());
+  const uint64_t total_bytes =
+      std::min(unreserved_bytes, blocks_.GetUsage().capacity_bytes / kAllowanceDivisor);
+  if (now >= allowance_peak_.time + kAllowancePeriod) {
+    previous_allowance_peak_ = std::exchange(allowance_peak_, {.time = now});
+  }
+  allowance_peak_.byte_count = std::max(allowance_peak_.byte_count, total_bytes);
+  return total_bytes / std::max(kMinConnectionCount, connections_.size());
+}
+
+uint64_t SpaceQuota::GetGrantedBytes(Time now) const {
+  uint64_t byte_count = 0;
+  for (const Reservation& peak : {allowance_peak_, previous_allowance_peak_}) {
+    if (now < peak.time + 2 * kAllowancePeriod) byte_count = std::max(byte_count, peak.byte_count);
+  }
+  for (const Reservation& reservation : reservations_) {
+    if (now <= reservation.time + kReservationTimeout) byte_count += reservation.byte_count;
+  }
+  return byte_count;
 }
 
 bool SpaceQuota::TakeUsageChange() {

@@ -36,7 +36,9 @@ class SpaceQuota {
   void RemoveConnection(const void* connection);
   // The new data that each gateway may have in flight without a reservation. All of it fits into
   // the reserve of the device, even if the gateways act on outdated replies.
-  uint64_t GetAllowance(uint64_t writable_bytes) const;
+  uint64_t GetAllowance(uint64_t writable_bytes, Time now);
+  // The space that writes in flight may still take: the reservations and recent allowances.
+  uint64_t GetGrantedBytes(Time now) const;
 
   // Call it for each report. Returns whether that must include the sizes of the disks.
   bool TakeUsageChange();
@@ -66,6 +68,9 @@ class SpaceQuota {
   // None is empty.
   std::vector<Reservation> reservations_;
   uint64_t reserved_bytes_ = 0;
+  // The highest sum of allowances in each of the last two periods, with the start of that period.
+  Reservation allowance_peak_;
+  Reservation previous_allowance_peak_;
 };
 
 }  // namespace petal

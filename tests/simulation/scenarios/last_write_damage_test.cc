@@ -110,7 +110,7 @@ class FullSpareTest : public MirrorScenario {
     return const_cast<BlockStore&>(*node.GetStores().front());
   }
 
-  // Takes space as repair does, which no gateway has reserved.
+  // Takes space as a merge does, which no gateway has reserved.
   void FillStore(const StorageNode& node, uint64_t percentage) {
     BlockStore& store = GetStore(node);
     const std::vector<uint8_t> data(kBlockSize, 1);
@@ -142,6 +142,58 @@ class FullMirrorTest : public FullSpareTest {
  protected:
   FullMirrorTest() : FullSpareTest(/*storage_count=*/2) {}
 };
+
+// The parameter is the length of a write, within or beyond the gateway's allowance.
+class AdmittedWriteTest : public FullMirrorTest, public ::testing::WithParamInterface<uint64_t> {};
+
+TEST_P(AdmittedWriteTest, RepairLeavesItsSpace) {
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, 0, kDiskSize}));
+  ASSERT_OK(cluster_.CallAdmin("create_disk",
+                               fmt::format("name: 'large' slot_count: 2 size_bytes: {}", kGiB)));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'large' gateway: 'gateway-0'"));
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "large", {RequestKind::kWrite, 0, 12 * kMiB}));
+  // The sync is slow until the write is in flight.
+  network_.SetLinkLatency(right_->GetName(), left_->GetName(), 40ms);
+  right_->Start();
+  ASSERT_OK(WaitForState(*right_, "current"));
+  ASSERT_NO_FATAL_FAILURE(FillStore(*right_, 60));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+
+  network_.SetLinkLatency(right_->GetName(), left_->GetName(), 150ms);
+  network_.SetLinkLatency(GetGateway(0).GetName(), right_->GetName(), 250ms);
+  const Version start_version = GetProgress(*left_).last;
+  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite, 0, GetParam()}));
+  ASSERT_TRUE(simulation_.RunUntil([&] { return GetProgress(*left_).last > start_version; }, 5s));
+  const auto get_percentage = [&] {
+    const StoreUsage usage = GetStore(*right_).GetUsage();
+    return 100 * usage.used_bytes / usage.capacity_bytes;
+  };
+  ASSERT_LT(get_percentage(), 80);
+  network_.SetLinkLatency(right_->GetName(), left_->GetName(), 10us);
+  ASSERT_TRUE(simulation_.RunUntil([&] { return GetProgress(*right_).last > start_version; }, 5s));
+  ASSERT_GT(get_percentage(), 80);
+  ASSERT_OK(ReadDisk());
+  EXPECT_FALSE(HasReached("storage.out_of_space"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Lengths, AdmittedWriteTest, ::testing::Values(512 * kKiB, kMiB));
+
+class TwoSlotCapacityTest : public FullSpareTest {
+ protected:
+  TwoSlotCapacityTest() : FullSpareTest(/*storage_count=*/8) {}
+};
+
+TEST_F(TwoSlotCapacityTest, KnownBugDiskCannotOutgrowTheDevicesOfItsSlots) {
+  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kGiB)));
+  const uint64_t usable_bytes = cluster_.CallAdmin("get_status").value().status().usable_bytes();
+  Status status;
+  for (uint64_t offset = 0; offset < usable_bytes / 2 && status.ok(); offset += kMiB) {
+    status = RunRequest({RequestKind::kWrite, offset, kMiB});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "RESOURCE_EXHAUSTED");
+}
 
 TEST_F(FullMirrorTest, KnownBugRepairTakesTheSpaceOfAnAdmittedWrite) {
   cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
