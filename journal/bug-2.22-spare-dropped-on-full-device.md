@@ -21,6 +21,9 @@ Beyond the reserve, every possible spare can be over 97.5% full. The segment the
 The config now has `lacks_spare_space`, at feature level 2, and the owner refuses new writes with `ENOSPC`, on which QEMU pauses the VM. Waiting would
 also block the overlapping trims and every snapshot. Trims go on, since they free the space, and so do the writes that were in flight at the failure.
 
+An independent tester (a model) found that one failed device then stopped the overwrites of a two-server cluster, which has no reserve. Such a cluster
+continues with one copy, as it does after the loss of a whole server (`FullSiblingTest`).
+
 **Cost.** Overwrites of such a segment fail until its server returns or space is freed. Without space, P4 and P7 cannot both hold.
 
 **Test.** `FullSpareTest.NoWriteIsAcknowledgedWithOneCopy`.

@@ -4,6 +4,7 @@
 #include <compare>
 #include <optional>
 
+#include "metadata/usable_capacity.h"
 #include "protocol/fill_limits.h"
 
 namespace petal {
@@ -103,13 +104,16 @@ bool LacksSpareSpace(const LeaderContext& context, const SegmentFacts& facts,
   }
   const StoreId member = std::ranges::find_if(config.replicas, &ReplicaEntry::IsInWriteSet)->store;
   const ServerId server = facts.get_store(member).server;
-  return std::ranges::any_of(context.state.store_boots, [&](const auto& entry) {
-    if (entry.second.server == server) return false;
-    const StoreFacts store = facts.get_store(entry.first);
-    // A new leader keeps the value until it knows every store.
-    if (store.liveness == Liveness::kUnknown) return facts.segment.config.lacks_spare_space;
-    return store.MayJoin() && context.space.IsOutOfSpace(entry.first);
-  });
+  const bool has_full_store =
+      std::ranges::any_of(context.state.store_boots, [&](const auto& entry) {
+        if (entry.second.server == server) return false;
+        const StoreFacts store = facts.get_store(entry.first);
+        // A new leader keeps the value until it knows every store.
+        if (store.liveness == Liveness::kUnknown) return facts.segment.config.lacks_spare_space;
+        return store.MayJoin() && context.space.IsOutOfSpace(entry.first);
+      });
+  // Two servers have no reserve, so one failure would stop their writes.
+  return has_full_store && ComputeUsableCapacity(context.state).has_server_reserve;
 }
 
 }  // namespace petal

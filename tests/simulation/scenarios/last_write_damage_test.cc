@@ -103,16 +103,19 @@ class FullSpareTest : public MirrorScenario {
  protected:
   static constexpr SegmentId kFiller{.disk = 1000};
 
-  explicit FullSpareTest(size_t storage_count = 3)
-      : MirrorScenario({.storage_count = storage_count, .drive_size = 24 * kMiB}) {}
+  explicit FullSpareTest(size_t storage_count = 3, size_t drive_count = 1)
+      : MirrorScenario({.storage_count = storage_count,
+                        .min_drive_count = drive_count,
+                        .max_drive_count = drive_count,
+                        .drive_size = 24 * kMiB}) {}
 
-  static BlockStore& GetStore(const StorageNode& node) {
-    return const_cast<BlockStore&>(*node.GetStores().front());
+  static BlockStore& GetStore(const StorageNode& node, size_t drive_index = 0) {
+    return const_cast<BlockStore&>(*node.GetStores()[drive_index]);
   }
 
   // Takes space as a merge does, which no gateway has reserved.
-  void FillStore(const StorageNode& node, uint64_t percentage) {
-    BlockStore& store = GetStore(node);
+  void FillStore(const StorageNode& node, uint64_t percentage, size_t drive_index = 0) {
+    BlockStore& store = GetStore(node, drive_index);
     const std::vector<uint8_t> data(kBlockSize, 1);
     while (store.GetUsage().used_bytes * 100 < store.GetUsage().capacity_bytes * percentage) {
       const uint64_t sequence = store.GetProgress(kFiller).last.sequence + 1;
@@ -136,6 +139,22 @@ TEST_F(FullSpareTest, NoWriteIsAcknowledgedWithOneCopy) {
   GetStore(third).DeleteReplica(kFiller);
   ASSERT_OK(WaitForState(third, "spare"));
   ASSERT_OK(RunRequest(kWriteFirstBlock));
+}
+
+class FullSiblingTest : public FullSpareTest {
+ protected:
+  FullSiblingTest() : FullSpareTest(/*storage_count=*/2, /*drive_count=*/2) {}
+};
+
+TEST_F(FullSiblingTest, ClusterWithoutAReserveOverwritesAfterADeviceFailure) {
+  const size_t drive_index = left_->GetStores().front()->ListReplicas().empty() ? 1 : 0;
+  left_->GetDrives()[drive_index]->SetHung(true);
+  ASSERT_NO_FATAL_FAILURE(FillStore(*left_, 98, 1 - drive_index));
+  simulation_.RunFor(1s);
+  ASSERT_OK(WriteDisk());
+  simulation_.RunFor(5s);
+  ASSERT_EQ(CountReplicas("current") + CountReplicas("spare"), 1);
+  ASSERT_OK(WriteDisk());
 }
 
 class FullMirrorTest : public FullSpareTest {
