@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/coverage.h"
+#include "protocol/peer_probe.h"
 #include "protocol/problem_kinds.h"
 
 namespace petal {
@@ -146,6 +147,8 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
   const auto is_still_attached = [&](Layer layer) {
     return HasExport(layer) && FindAttachmentId(view, layer) == FindAttachmentId(old_view, layer);
   };
+  awaits_first_owner_ =
+      view.owner_instance() == 0 && (awaits_first_owner_ || !is_still_attached(0));
   if (!is_still_attached(0)) {
     for (Request* request : std::exchange(deferred_, {})) {
       pipeline_.Fail(*request, MakeDetachedError());
@@ -197,7 +200,7 @@ std::optional<pb::OwnerRequest::Action> DiskSession::ChooseAction() {
   if (view_.owner_instance() != instance_id_) {
     const bool has_work = !deferred_.empty() || !pipeline_.IsIdle();
     // An idle gateway must not end the tenure of one that has unfinished writes.
-    const bool is_free = !view_.is_shared() ||
+    const bool is_free = !view_.is_shared() || awaits_first_owner_ ||
                          (view_.owner_instance() == 0 && last_generation_ != ended_generation_);
     if (HasExport(0) && ((has_work && !is_cut_from_storage_) || is_free))
       return pb::OwnerRequest::ACQUIRE;
@@ -300,6 +303,14 @@ void DiskSession::ReleaseIfOutOfSpace() {
   UpdateOwnership();
 }
 
+Task<> DiskSession::AskLeaderAboutServer(const ServerLink& link) {
+  const auto channel = leader_.GetChannel();
+  if (!channel) co_return;
+  const pb::Request request = MakeProbe(link.GetAddress());
+  const CallResult result = co_await channel->Call(request, leader_.GetCallTimeout());
+  if (result.ok() && !result->is_reachable()) down_times_[&link] = context_.GetLoop().GetTime();
+}
+
 void DiskSession::CheckStoragePaths() {
   const Time now = context_.GetLoop().GetTime();
   if (!view_.release_requested() && !is_cut_from_storage_) {
@@ -317,6 +328,11 @@ void DiskSession::CheckStoragePaths() {
       if (is_new) {
         entry->second = member.link->CheckTransferProgress() ? now : member.link->GetAnswerTime();
         member.link->SendPing();
+        // A release would not help the other gateway, and can fail this one's writes.
+        if (generation_ != 0 && entry->second < now - kStallTime / 2) {
+          entry->second = std::max(entry->second, down_times_[member.link]);
+          probe_tasks_.Spawn(AskLeaderAboutServer(*member.link));
+        }
       }
       if (member.entry.IsCurrent()) segment_time = std::max(segment_time, entry->second);
     }
@@ -331,6 +347,10 @@ void DiskSession::CheckStoragePaths() {
                                      : std::min<ptrdiff_t>(2, std::ssize(newest_first));
   const Time writable_time = *std::next(newest_first.begin(), needed_count - 1);
   storage_silence_start_ = std::max(storage_silence_start_, std::min(readable_time, writable_time));
+  // One server has every segment. Only an attempt shows whether the leader finds a spare.
+  if (now - storage_silence_start_ > 2 * kStallTime && readable_time > now - kStallTime) {
+    storage_silence_start_ = readable_time;
+  }
   const bool is_cut = now - storage_silence_start_ > kStallTime;
   if (std::exchange(is_cut_from_storage_, is_cut) != is_cut) UpdateOwnership();
 }

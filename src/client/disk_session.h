@@ -59,6 +59,7 @@ class DiskSession {
   void ReleaseIfOutOfSpace();
   // Pings the disk's servers while it holds up another gateway, or has done so for lack of a path.
   void CheckStoragePaths();
+  Task<> AskLeaderAboutServer(const ServerLink& link);
   void UpdateOwnership();
   std::optional<pb::OwnerRequest::Action> ChooseAction();
   Task<> SendOwnerRequests();
@@ -93,10 +94,15 @@ class DiskSession {
   Time storage_silence_start_ = Time::max();
   // The servers that it needs do not answer, so it leaves the disk to the other gateways.
   bool is_cut_from_storage_ = false;
+  // When the leader last said that a server which does not answer those pings is down.
+  std::map<const ServerLink*, Time> down_times_;
+  // The disk has had no owner since this attachment began.
+  bool awaits_first_owner_ = false;
   Timer chain_timer_;
   Timer action_timer_;
   TaskScope tasks_;
   TaskScope lease_task_;
+  TaskScope probe_tasks_;
 };
 
 }  // namespace petal

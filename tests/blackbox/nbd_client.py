@@ -31,8 +31,6 @@ PROGRESS_REQUEST_COUNT = 200
 CONNECTION_COUNT = 3
 RECONNECT_SECONDS = 0.05
 STALLED_READ_SECONDS = 0.05
-# Below a gateway's limit for one disk.
-MAXIMUM_IN_FLIGHT_COUNT = 200
 STANDARD_INPUT = 0
 
 
@@ -124,9 +122,8 @@ class RecordingClient:
     def send_read_if_stalled(self) -> None:
         """A deposed gateway's writes fill the queue, but only later reads can prove it stale."""
         usable = self.list_usable_connections()
-        # In a guest, qemu-nbd accepts only 16 requests on each connection.
-        if (not usable or self.settings.profile_name in ("scan", "sectors")
-                or not self.profile.queue_depth <= len(self.in_flight) < MAXIMUM_IN_FLIGHT_COUNT):
+        if (not usable or self.settings.profile_name == "scan"
+                or not self.profile.queue_depth <= len(self.in_flight) < self.profile.stall_depth):
             return
         if time.monotonic() - next(reversed(self.in_flight.values())).start > STALLED_READ_SECONDS:
             blocks = list_hot_blocks(self.settings.cell_count // CELLS_PER_BLOCK)

@@ -99,13 +99,16 @@ class Profile(NamedTuple):
     queue_depth: int
     # Requests are sent in bursts, so that they overlap, or follow one another, at any rate.
     burst_length: int
+    # The requests in flight with the reads during a stall. The default is below a gateway's limit.
+    stall_depth: int = 200
 
 
 PROFILES = {
     "mixed": Profile(generate_load, 16, 16),
     "contended": Profile(generate_contended_load, 16, 16),
     "serial": Profile(generate_load, 1, 128),
-    "sectors": Profile(generate_sector_load, 16, 16),
+    # In a guest, qemu-nbd accepts only 16 requests on each of the three connections.
+    "sectors": Profile(generate_sector_load, 16, 16, stall_depth=20),
     "scan": Profile(lambda _, cell_count: generate_scan(cell_count), 16, 16),
 }
 # The disks of a run take these in turn.

@@ -303,6 +303,12 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
     }
     problem_finder_.GetReportedProblems().RecordHeartbeat(*session, request.gateway_heartbeat());
     return responder.Send(BuildHeartbeatResponse(servers_, request.gateway_heartbeat()));
+  } else if (request.has_probe()) {
+    pb::Response response;
+    response.set_is_reachable(
+        !std::ranges::all_of(servers_.ListStores(request.probe().address()),
+                             [this](StoreId store) { return monitor_.IsDown(store); }));
+    return responder.Send(std::move(response));
   } else if (request.has_suspect()) {
     HandleSuspects(*session, request.suspect());
   } else if (request.has_owner_request()) {

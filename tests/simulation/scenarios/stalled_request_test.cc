@@ -213,6 +213,26 @@ TEST_F(SharedOwnerTest, OwnerThatReachesOneServerYieldsTheDiskUntilItReachesMore
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(SharedOwnerTest, OwnerKeepsTheDiskIfNoGatewayCanUseASegment) {
+  const std::vector<StorageNode*> servers = ListServersOfSecondSegment();
+  for (StorageNode* server : servers) server->Pause();
+  const Result write = StartRequest(GetGateway(0), kWriteBothSegments);
+  cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'first'", 2s).IgnoreError();
+  const Result read = StartRequest(GetGateway(1), kReadBlock);
+  simulation_.RunFor(15s);
+  for (StorageNode* server : servers) server->GetProcess().Resume();
+  EXPECT_EQ(WaitForResult(write), StatusCode::kOk);
+  EXPECT_EQ(WaitForResult(read), StatusCode::kOk);
+}
+
+TEST_F(SharedOwnerTest, ReattachedOwnerAllowsASnapshotWithoutARequest) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-2' shared: true"));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  simulation_.RunFor(3s);
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0' shared: true"));
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'first'", 5s));
+}
+
 TEST_F(SharedOwnerTest, StoredWritesOfASilentOwnerSucceedWithoutBeingRepeated) {
   IsolateOwner(ListServers());
   std::vector<Result> results;
@@ -311,6 +331,20 @@ TEST_F(SharedOwnerTest, AbandonedWriteIsNotRepeated) {
   TakeOverAndHeal();
   EXPECT_EQ(WaitForResult(result), StatusCode::kCancelled);
   ASSERT_OK(ReadDisk());
+}
+
+using SharedMirrorTest = MirrorScenarioWithServers<4>;
+
+TEST_F(SharedMirrorTest, GatewayThatHasYieldedReturnsWithOneHomeAndASpare) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  std::vector<std::string> nodes{"storage-0", "storage-1", "storage-2", "storage-3"};
+  network_.Partition({"gateway-0"}, nodes);
+  StartRequest(GetGateway(0), kReadFirstBlock);
+  ASSERT_OK(ReadDisk(1));
+  network_.Heal();
+  std::ranges::replace(nodes, left_->GetName(), "gateway-0");
+  network_.Partition({left_->GetName()}, nodes);
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 8s));
 }
 
 using UnusedDiskTest = Scenario;

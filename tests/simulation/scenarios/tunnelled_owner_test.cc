@@ -43,6 +43,7 @@ TEST_F(TunnelledOwnerTest, ReleasesTheDiskUntilItReachesEveryMember) {
     simulation_.RunFor(1s);
     ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kReadDisk, 1s));
   }
+  EXPECT_FALSE(write_result->has_value());
   network_.Heal();
   simulation_.RunFor(5s);
   EXPECT_EQ(*write_result, absl::OkStatus());
