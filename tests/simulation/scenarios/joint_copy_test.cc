@@ -309,6 +309,15 @@ TEST_F(AbandonedWriteOfReplicaTest, OverwriteIsReadableWhileASnapshotLacksTheBlo
   ExpectServiceWithoutSurvivor(/*gateway_index=*/1);
 }
 
+TEST_F(AbandonedWriteOfReplicaTest, TrimCompletesTheReplica) {
+  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*is_copy_fast=*/false));
+  left_->Kill();
+  right_->Start();
+  ASSERT_OK(WaitForState(*right_, "merging"));
+  ASSERT_OK(RunNewOwnersRequest({RequestKind::kWriteZeroes, kOffset}));
+  ExpectServiceWithoutSurvivor(/*gateway_index=*/1);
+}
+
 TEST_F(AbandonedWriteOfReplicaTest, MergeUnderASealReplacesTheBlockFromTheSpare) {
   ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*is_copy_fast=*/false));
   ASSERT_OK(RunNewOwnersRequest({RequestKind::kWrite, kOffset}));
