@@ -176,7 +176,9 @@ void RequestPipeline::WaitForLeases(Request& request) {
     if (segments_[segment].HasLease()) return;
     MarkCovered("client.write_waits_for_lease");
     ++request.pending_part_count;
-    segments_[segment].Read({IoOperation::kListExtents, {0, 1}, kTopLayer, on_done});
+    // The read of a block in use may wait for an offline replica.
+    constexpr BlockRange kLastBlock{kSegmentBlockLimit - 1, kSegmentBlockLimit};
+    segments_[segment].Read({IoOperation::kListExtents, kLastBlock, kTopLayer, on_done});
   });
   on_done(absl::OkStatus());
 }

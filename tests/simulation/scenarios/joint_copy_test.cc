@@ -318,6 +318,23 @@ TEST_F(AbandonedWriteOfReplicaTest, TrimCompletesTheReplica) {
   ExpectServiceWithoutSurvivor(/*gateway_index=*/1);
 }
 
+TEST_F(AbandonedWriteOfReplicaTest, WriteWithoutALeaseDoesNotWaitForTheFirstBlock) {
+  ASSERT_OK(TakeOffline(*right_));
+  WriteBlocks(40);
+  ASSERT_NO_FATAL_FAILURE(StartSlowSync());
+  network_.BlockLink(GetGateway(0).GetName(), FindReplica("spare")->GetName());
+  ASSERT_OK(WriteToOneReplica(*right_, *left_));
+  CrashOwner();
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(ForceTakeover());
+  WriteBlocks(2, /*gateway_index=*/1);
+  left_->Kill();
+  right_->Start();
+  simulation_.RunFor(90s);
+  ASSERT_EQ(GetState(*right_), "merging");
+  WriteBlocks(2, /*gateway_index=*/1);
+}
+
 TEST_F(AbandonedWriteOfReplicaTest, MergeUnderASealReplacesTheBlockFromTheSpare) {
   ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*is_copy_fast=*/false));
   ASSERT_OK(RunNewOwnersRequest({RequestKind::kWrite, kOffset}));
