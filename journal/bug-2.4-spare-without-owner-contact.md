@@ -11,6 +11,10 @@ bypassed server returns with every write, and the segment still waits for the su
 is a requirement. A bypassed replica that was rolled back does not meet it, even if the rollback is undetected. The member itself is trusted like any witness.
 While the owner is absent, a rejoin is a sealed change. When a spare is replaced, the bound is the owner's watermark. See [the design](joint-copies.md).
 
+An independent tester (a model) of this fix restored the member to an undetected image from before its join, and got old data. A registration now clears the bound unless
+the device has recorded the update of the join (`ReplacedSpareTest.ImageFromBeforeTheJoinIsNoWitness`). An undetected image from between that update and the owner's
+first request is what a power loss leaves, so it falls under the limit of P6, like an image from just after that request.
+
 **Cost.** One version in the member's entry, from feature level 2, and one round trip to the owner when a spare is replaced.
 
 **Open.** If the owner was lost with a write that only the survivor has, the bound includes it, and the segment waits. The reachable nodes are then in the same state

@@ -41,6 +41,16 @@ bool IsServerMove(const GlobalState& state, const pb::StoreRecord& record,
              std::ssize(state.server_stores.at(record.server()));
 }
 
+// An image from before a member joined would look as if the owner had never contacted it. Only the
+// leader reads a sealed_version, so the config keeps its epoch.
+void ClearUnseenSealedVersions(GlobalState& state, StoreId store, Epoch update_epoch) {
+  for (const SegmentId id : state.stores.at(store).segments) {
+    for (ReplicaEntry& entry : state.disks.at(id.disk).segments[id.index].config.replicas) {
+      if (entry.store == store && entry.join_epoch > update_epoch) entry.sealed_version = {};
+    }
+  }
+}
+
 void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std::string& address,
                    const pb::RegisterServer::Store& store, const pb::Boot& observed_boot,
                    bool allows_label_swap) {
@@ -57,6 +67,7 @@ void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std
     if (state.feature_level >= kFeatureLevelV05 && IsServerMove(state, record, address)) {
       record.set_move_epoch(state.epoch);
     }
+    ClearUnseenSealedVersions(state, record.id(), store.last_update().epoch());
     record.add_earlier_boot_ids(record.boot_id());
     state.earlier_repair_bytes += record.repair_bytes();
   } else {

@@ -212,6 +212,11 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
       std::erase_if(others, [&](StoreId store) { return facts.get_store(store).is_straggler; });
     }
     co_await SealReplicas(attempt, std::move(others));
+    // A registration since the proposal may have cleared a sealed_version.
+    if (const SegmentRecord* present = context_.state.FindSegment(attempt.id);
+        present != nullptr && present->config.epoch == facts.segment.config.epoch) {
+      attempt.facts.segment.config = present->config;
+    }
     requirement = FindRequirement(facts, evidence);
     if (!facts.ChangesGeneration() && !(requirement && requirement->is_continuous)) {
       co_await SealOwner(attempt);

@@ -415,6 +415,25 @@ TEST_F(ReplacedSpareTest, KnownBugReplicaThatRejoinedAfterBothSparesWaits) {
   ExpectKnownWait();
 }
 
+TEST_F(ReplacedSpareTest, ImageFromBeforeTheJoinIsNoWitness) {
+  StorageNode& second_spare = *std::ranges::find_if(
+      cluster_.GetStorageNodes(), [&](const StorageNode& node) { return GetState(node).empty(); });
+  const StorageNode::Image image = second_spare.SaveImage();
+  ASSERT_OK(TakeOffline(*first_spare_));
+  WriteBlocks(3);
+  CrashOwner();
+  left_->Kill();
+  second_spare.Kill();
+  second_spare.RestoreImage(image);
+  for (StorageNode* node : {&second_spare, first_spare_, right_}) node->Start();
+  GetGateway(0).Start();
+  simulation_.RunFor(10s);
+  EXPECT_TRUE(absl::IsDeadlineExceeded(ReadDisk()));
+  EXPECT_FALSE(HasReached("metadata.store_rolled_back"));
+  left_->Start();
+  ASSERT_OK(ReadDisk());
+}
+
 TEST_F(ReplacedSpareTest, AbandonedWriteOfAFormerSpareIsNotMerged) {
   ASSERT_OK(WriteToOneReplica(*first_spare_, *left_));
   CrashOwner();

@@ -196,6 +196,7 @@ TEST_F(ShortChangeLogTest, TrimmedGenerationExcludesAnAbandonedWrite) {
   ASSERT_GT(GetProgress(spare).horizon.generation, first_write.generation);
   left_->Kill();
   right_->Start();
+  ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", {RequestKind::kRead, 0, kStripeSize}));
   EXPECT_EQ(ReadDisk(1).code(), StatusCode::kDeadlineExceeded);
   ASSERT_OK(ReadEachCopy(1));
 }

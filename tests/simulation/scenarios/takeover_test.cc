@@ -98,8 +98,14 @@ TEST_F(TakeoverTest, OwnerThatMissedItsGenerationEndsItsLeaseAtOnce) {
   ASSERT_TRUE(GetGateway(1).SubmitRequest("disk", kReadFirstBlock, [](const Status&) {}));
   // A new view just before the revocation restarts the lease period on the replicas.
   simulation_.RunFor(1500ms);
+  const auto get_epoch = [&] {
+    return cluster_.CallAdmin("show_disk", "name: 'disk'").value().disks(0).segments(0).epoch();
+  };
+  const Epoch old_epoch = get_epoch();
   right_->Kill();
   right_->Start();
+  simulation_.RunFor(100ms);
+  ASSERT_GT(get_epoch(), old_epoch);
   ASSERT_OK(cluster_.WaitForMark("metadata.lease_wait"));
   network_.Heal();
   ASSERT_OK(RunRequest(kReadFirstBlock, 1500ms));
