@@ -15,6 +15,8 @@ SHUTDOWN_ERRORS = (DISCONNECTED, "ESHUTDOWN")
 READ_LEASE_SECONDS = 3.0
 # Shorter waits are not examined.
 MINIMUM_STALL_SECONDS = 0.1
+# A guest may take the requests of one burst from its connections in any order.
+REORDERING_SECONDS = 0.25
 # A server must be usable as a spare once it has been reachable for this long.
 REJOIN_SECONDS = 15.0
 
@@ -84,11 +86,11 @@ def measure_export_stalls(record: Record, topology: Topology,
                   and record.clients[request.client_id].is_guest]
     for request in requests:
         exempt = by_gateway + by_client[request.client_id]
-        awaited = [other for other in serialized if other.start < request.end
+        awaited = [other for other in serialized if other.start < request.start + REORDERING_SECONDS
                    and request.start < other.end] if request in serialized else [request]
-        for segment in {segment for each in awaited if maps
-                        for segment in each.list_segments(len(maps[0].segments))}:
-            exempt += by_segment[segment]
+        exempt += [(max(start, each.start), min(end, each.end)) for each in awaited if maps
+                   for segment in each.list_segments(len(maps[0].segments))
+                   for start, end in by_segment[segment] if start < each.end and each.start < end]
         yield measure_stall(request, merge_intervals(exempt))
 
 
@@ -202,11 +204,14 @@ def may_lack_outcome(record: Record, disk: str, write: Request) -> bool:
     """Returns whether a deposed owner may be unable to confirm or repeat `write`."""
     events = [event for event in record.list_events("snapshot", "map")
               if event.disk == disk and event.overlaps(write.start, write.end)]
-    gateway = record.clients[write.client_id].nodes[0]
+    other_gateways = {load.nodes[0] for load in record.list_events("load") if load.disk == disk
+                      and load.nodes != record.clients[write.client_id].nodes}
     return (any(event.kind == "snapshot" for event in events)
             or any(state != "current" for event in events
-                   for replicas in event.segments for _, state in replicas)
-            or any(crash.overlaps(write.start, write.end) and gateway not in crash.nodes
+                   for segment in write.list_segments(len(event.segments))
+                   for _, state in event.segments[segment])
+            # The owner changes a second time.
+            or any(crash.overlaps(write.start, write.end) and other_gateways & set(crash.nodes)
                    for crash in record.list_events("crash")))
 
 

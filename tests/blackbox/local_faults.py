@@ -316,6 +316,12 @@ class FaultInjector:
             self.wait_for_progress(old_client.event.nodes)
             self.sleep_randomly(1)
         self.sleep_randomly(0.5)
+        # Without a snapshot, no write of the paused gateway may fail.
+        with self.recorder.snapshot_lock:
+            with self.nodes.pause_nodes(self.name, old_client.event.nodes):
+                self.wait_for_progress(old_client.event.nodes)
+            old_client.request_progress()
+            old_client.wait_for_progress(time.monotonic() + self.stall_limit_seconds + 1)
         self.recorder.finish_move(old_client)
 
     def inject_move_shared(self) -> None:

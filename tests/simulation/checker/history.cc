@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "base/coverage.h"
+
 namespace petal {
 namespace {
 
@@ -17,6 +19,10 @@ std::string GetSnapshotName(const pb::AdminRequest::CreateSnapshot& request) {
 }
 
 }  // namespace
+
+History::Timestamp History::TakeTimestamp() {
+  return {++tick_, simulation_.GetElapsedTime(), GetCoverageCounts()["client.overtake"]};
+}
 
 History::SessionId History::OpenSession(const std::string& gateway,
                                         const std::string& export_name) {

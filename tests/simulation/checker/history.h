@@ -61,6 +61,8 @@ class History {
   struct Timestamp {
     uint64_t tick = std::numeric_limits<uint64_t>::max();  // The default is the future.
     Duration time{};
+    // How often any gateway has let a request pass one with a stuck segment.
+    uint64_t overtake_count = std::numeric_limits<uint64_t>::max();
   };
 
   struct Session {
@@ -89,7 +91,7 @@ class History {
   using BlockKey = std::pair<std::string, uint64_t>;  // Export name and block index.
   using OperationMap = std::map<BlockKey, std::vector<BlockOperation>>;
 
-  Timestamp TakeTimestamp() { return {++tick_, simulation_.GetElapsedTime()}; }
+  Timestamp TakeTimestamp();
   void Observe(RequestId id, uint64_t offset, ByteSpan data);
   bool IsErrorAllowed(const Request& request, StatusCode code);
   void ReportViolation(const std::string& problem, RequestId id);

@@ -34,9 +34,11 @@ History::OperationMap History::ListBlockOperations() const {
     const std::string& export_name = sessions_[request.session_id].export_name;
     BlockOperation common{id, request.session_id, request.begin.tick, request.end.tick};
     common.end_time = request.end.time;
-    // Only a request for several segments can stall in one while another serves; see Disk.
-    if (request.parameters.offset % kStripeSize + request.parameters.length > kStripeSize) {
-      common.overtake_time = request.begin.time + 1s;
+    common.begin_time = request.begin.time;
+    if (request.begin.overtake_count != request.end.overtake_count) {
+      common.stripes = {
+          request.parameters.offset / kStripeSize,
+          DivideRoundingUp(request.parameters.offset + request.parameters.length, kStripeSize)};
     }
     for (const auto& [block_index, observation] : request.observations) {
       operations[{export_name, block_index}].emplace_back(common).observations = {observation};
@@ -89,7 +91,6 @@ Status History::AddSnapshotReads(const std::string& name, OperationMap& operatio
     read.session_id = sessions_.size() + read.request_id;  // Unordered with every other session.
     read.begin_tick = begin_tick;
     read.end_tick = snapshot.end.tick;
-    read.end_time = snapshot.end.time;
     operations[{snapshot.disk, block_index}].push_back(std::move(read));
   }
   return absl::OkStatus();

@@ -19,6 +19,13 @@ using Block = std::array<uint8_t, kBlockSize>;
 
 uint64_t HashBytes(ByteSpan bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
+// The exception to a session's order that Disk describes.
+bool MayOvertake(const BlockOperation& later, const BlockOperation& earlier) {
+  return later.stripes.GetCount() != 0 && earlier.stripes.GetCount() != 0 &&
+         (earlier.stripes.begin < later.stripes.begin || earlier.stripes.end > later.stripes.end) &&
+         later.end_time >= earlier.begin_time + 1s;
+}
+
 // A possible state of the block: its content, and the pending operations that have taken effect.
 struct Configuration {
   std::shared_ptr<const Block> content;
@@ -63,17 +70,18 @@ class Search {
       return;
     }
     if (operations_[target].is_indeterminate) configurations_.insert(start);
-    // Whether a session's earlier operations that have yet to take effect include a write.
-    std::map<uint32_t, bool> has_earlier_write;
+    // Each session's earlier operations that have yet to take effect.
+    std::map<uint32_t, std::vector<const BlockOperation*>> earlier_operations;
     for (const size_t index : pending_) {
       const BlockOperation& operation = operations_[index];
       if (start.linearized.contains(index)) continue;
-      const bool is_write = operation.observations.empty();
-      const auto earlier = has_earlier_write.find(operation.session_id);
-      const bool is_blocked = earlier != has_earlier_write.end() && (earlier->second || is_write);
-      if (!allows_overtaking_ || operations_[target].end_time < operation.overtake_time) {
-        has_earlier_write[operation.session_id] |= is_write;
-      }
+      auto& session_operations = earlier_operations[operation.session_id];
+      const bool is_blocked =
+          std::ranges::any_of(session_operations, [&](const BlockOperation* earlier) {
+            return (operation.observations.empty() || earlier->observations.empty()) &&
+                   !(allows_overtaking_ && MayOvertake(operation, *earlier));
+          });
+      session_operations.push_back(&operation);
       if (is_blocked) continue;
       Configuration next = start;
       next.linearized.insert(index);

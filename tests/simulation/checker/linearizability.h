@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "protocol/identifiers.h"
 #include "simulation/checker/write_pattern.h"
 
 namespace petal {
@@ -37,8 +38,9 @@ struct BlockOperation {
   uint32_t write_end = 0;
   // The write took effect before `end_tick`, or never does.
   bool is_indeterminate = false;
-  // Later operations of its session may precede it if their `end_time` is at least this.
-  Duration overtake_time = Duration::max();
+  // The stripes of its request. Empty unless a gateway reordered requests while it was pending.
+  BlockRange stripes;
+  Duration begin_time{};
   Duration end_time{};
 };
 

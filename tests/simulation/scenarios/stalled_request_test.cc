@@ -255,6 +255,37 @@ TEST_F(SharedOwnerTest, LostWritesOfASilentOwnerAreRepeated) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(SharedOwnerTest, ReadBetweenTwoStoredWritesSeesTheEarlierOne) {
+  std::vector<Result> results;
+  GetGateway(0).SubmitRequest("disk", kReadBlock,
+                              [this](const Status&) { IsolateOwner(ListServers()); });
+  for (const DiskRequest& request : {kWriteBlock, kReadBlock, kWriteBlock, kReadBlock})
+    results.push_back(StartRequest(GetGateway(0), request));
+  TakeOverAndHeal();
+  ASSERT_TRUE(HasReached("client.coalesce_writes"));
+  for (const Result& result : results) EXPECT_EQ(WaitForResult(result), StatusCode::kOk);
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(SharedOwnerTest, WriteFailsIfItsPeerCannotCopyIt) {
+  const std::vector<StorageNode*> servers = ListServersOfSecondSegment();
+  IsolateOwner({servers[0]});
+  const Result result = StartRequest(GetGateway(0), {RequestKind::kWrite, kStripeSize});
+  simulation_.RunFor(10ms);
+  for (const StorageNode* peer : ListServers()) {
+    network_.Partition({servers[0]->GetName()}, {peer->GetName()});
+  }
+  StartRequest(GetGateway(1), kReadBlock);
+  // Relays and tunnels need new connections.
+  network_.RefuseConnections(servers[0]->GetName());
+  simulation_.RunFor(10s);
+  for (const SimulatedNode* node : cluster_.ListNodes()) {
+    network_.UnblockLink("gateway-0", node->GetName());
+    network_.UnblockLink(node->GetName(), "gateway-0");
+  }
+  EXPECT_EQ(WaitForResult(result), StatusCode::kAborted);
+}
+
 TEST_F(SharedOwnerTest, OnlyTheLostPartsOfAWriteAreRepeated) {
   IsolateOwner({&GetStorage(0)});
   const Result result = StartRequest(GetGateway(0), {RequestKind::kWrite, 0, kDiskSize});

@@ -247,17 +247,23 @@ TEST_F(SmallDriveTakeoverTest, SpaceCheckCountsAWriteThatStillReadsItsEdges) {
     ASSERT_OK(cluster_.RunRequest(GetGateway(0), "large", write));
   }
 
+  // The first write still reads this block when the second one arrives.
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "large", {RequestKind::kWrite, 20 * kMiB}));
+  for (const StorageNode* node : {left_, right_}) {
+    DriveOptions& drive = node->GetDrives().front()->GetOptions();
+    drive.min_latency = drive.max_latency = 200ms;
+  }
   // Below its soft limit, the device has space for only one of these misaligned writes.
   std::map<uint64_t, StatusCode> results;
   for (const uint64_t offset : {20 * kMiB + 512, 24 * kMiB + 512}) {
     ASSERT_TRUE(GetGateway(0).SubmitRequest(
         "large", {RequestKind::kWrite, offset, kMiB},
         [&, offset](const Status& status) { results[offset] = status.code(); }));
+    simulation_.RunFor(20ms);
   }
   ASSERT_TRUE(simulation_.RunUntil([&] { return results.size() == 2; }, 30s));
-  // The writes are concurrent, and the first whose extents are counted gets the space.
-  EXPECT_EQ((std::set{results.begin()->second, results.rbegin()->second}),
-            (std::set{StatusCode::kOk, StatusCode::kResourceExhausted}));
+  EXPECT_EQ(results.begin()->second, StatusCode::kOk);
+  EXPECT_EQ(results.rbegin()->second, StatusCode::kResourceExhausted);
 }
 
 TEST_F(SmallDriveTakeoverTest, WriteThatWaitsForSpaceIsAbortedAndNeverSent) {
