@@ -115,7 +115,8 @@ void ReserveParityTable(RecoveredStore& store) {
   const auto is_free = [&](Location location) {
     return store.free_space.CountFreeBlocksAt(location, 1) == 1;
   };
-  if (std::ranges::all_of(locations, is_free) &&
+  // An earlier release extends the log without updating its parity.
+  if (store.last.commit.NeedsConfirmation() && std::ranges::all_of(locations, is_free) &&
       std::ranges::adjacent_find(locations) == locations.end()) {
     for (const Location location : locations) store.free_space.Take({location, 1});
   } else {

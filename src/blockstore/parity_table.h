@@ -11,7 +11,7 @@ namespace petal::blockstore {
 // Sets `store.parity_table`, unless the store has no intact one.
 Task<> LoadParityTable(DeviceIo io, RecoveredStore& store);
 
-// Takes the blocks of `store.parity_table` from the free space, or clears it if one is in use.
+// Takes the blocks of `store.parity_table` from the free space, or clears it if it is outdated.
 void ReserveParityTable(RecoveredStore& store);
 
 // Gives a store without parity blocks a table, and the parity of its log. Every free location must

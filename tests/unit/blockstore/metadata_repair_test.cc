@@ -52,6 +52,12 @@ class ParityTableTest : public MetadataRepairTest {
       SetNextProperties();
       ASSERT_EQ(WriteDurably(i, MakeBlocks(i + 1)), absl::OkStatus());
     }
+    // Every Open computes the parity of the unfinished group, so replay must need an earlier one.
+    const Location next_group_location = kFirstLogLocation + 3 * kParityGroupSize;
+    while (!host.GetDrive().CopyImage().contains(next_group_location)) {
+      SetNextProperties();
+      ASSERT_EQ(WriteDurably(0, MakeBlocks(1)), absl::OkStatus());
+    }
     EditSuperblock([](Superblock& superblock) { superblock.parity_block_count = 0; });
   }
 
@@ -104,6 +110,28 @@ TEST_F(ParityTableTest, DamagedTableIsReplaced) {
   host.GetDrive().FlipBit(ReadSuperblock().parity_table_location * kBlockSize + 130);
   ASSERT_EQ(host.Restart(), absl::OkStatus());
   EXPECT_EQ(GetStore().GetUsage().capacity_bytes, capacity_bytes);
+  ExpectOpenToReconstructAnyLogBlock();
+}
+
+TEST_F(ParityTableTest, ParityIsRebuiltAfterAnEarlierReleaseHasCommitted) {
+  WriteLogWithoutParity();
+  ASSERT_EQ(host.Open(), absl::OkStatus());
+  host.Close();
+  const Superblock superblock = ReadSuperblock();
+  DriveImage image = host.GetDrive().CopyImage();
+  for (uint64_t offset = 1; offset <= superblock.CountNeededParityBlocks(); ++offset) {
+    image.erase(superblock.parity_table_location - offset);
+  }
+  for (Location location = kSuperblockCount; location < kFirstLogLocation; ++location) {
+    auto commit = LoadStruct<Commit>(*image.at(location));
+    commit.magic = kCommitMagic;
+    const auto block = std::make_shared<DriveBlock>();
+    EncodeCommit(superblock, commit, ByteSpan(*image.at(location)).subspan(kLogPayloadOffset),
+                 *block);
+    image[location] = block;
+  }
+  host.GetDrive().RestoreImage(image);
+  ASSERT_EQ(host.Open(), absl::OkStatus());
   ExpectOpenToReconstructAnyLogBlock();
 }
 
