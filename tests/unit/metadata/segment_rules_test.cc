@@ -85,5 +85,17 @@ TEST_F(SegmentRulesTest, SpareCopiesEverythingAfterALongAbsenceUnlessItCovers) {
   EXPECT_EQ(FormatReplicas(PlanChange(facts_)), "1:current 2:offline 3:syncing");
 }
 
+TEST(MoveAdmissionTest, MoveStartsOnlyIfTheWholeSegmentFits) {
+  SegmentFacts facts{.homes = {1, 3}};
+  facts.segment.config.replicas = {{.store = 1}, {.store = 2}};
+  facts.get_store = [](StoreId store) {
+    return StoreFacts{.server = store, .liveness = Liveness::kUp};
+  };
+  facts.has_space_for_copy = [](StoreId) { return false; };
+  EXPECT_FALSE(PlanChange(facts).has_value());
+  facts.has_space_for_copy = [](StoreId) { return true; };
+  EXPECT_EQ(PlanChange(facts).value_or(SegmentConfig()).replicas.size(), 3);
+}
+
 }  // namespace
 }  // namespace petal
