@@ -59,6 +59,14 @@ def advance_state(state: State, index: int, value: BlockValue) -> State:
     return State(next_index, linearized, value)
 
 
+def can_match_read(read: Operation, value: BlockValue, writes: list[Operation]) -> bool:
+    """Returns whether each cell that `read` returned is in `value` or in one of `writes`."""
+    available_cells = set(enumerate(value))
+    for write in writes:
+        available_cells.update(enumerate(write.values, write.first_cell))
+    return available_cells.issuperset(enumerate(read.values, read.first_cell))
+
+
 def generate_successors(operations: list[Operation], concurrent: list[int],
                         state: State) -> Iterator[State]:
     candidates = [state.next_index]
@@ -71,7 +79,11 @@ def generate_successors(operations: list[Operation], concurrent: list[int],
             # A matching read changes nothing, so linearizing it now excludes no solution.
             yield advance_state(state, index, value)
             return
-    if operations[state.next_index].is_optional:
+    writes = [operations[index] for index in candidates if operations[index].is_write]
+    next_operation = operations[state.next_index]
+    if not next_operation.is_write and not can_match_read(next_operation, value, writes):
+        return
+    if next_operation.is_optional:
         yield advance_state(state, state.next_index, value)
     for index in candidates:
         operation = operations[index]

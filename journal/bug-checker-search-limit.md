@@ -1,0 +1,10 @@
+# The black-box checker reported a linearizable history
+
+**Found by** a run of the tests.
+
+**Cause.** The search had chosen the wrong order for two earlier writes. Before it went back, it tried the orders of 15 writes that were
+concurrent with the next read, and reached its limit, which counts as a violation.
+
+**Fix.** It goes back at once if no remaining concurrent write has a cell that the read needs. That excludes no solution. The record then passes.
+
+**Test.** `test_read_beside_many_writes_decides_the_order_of_earlier_ones`.
