@@ -20,6 +20,8 @@ namespace {
 
 constexpr Duration kSlowdownPollInterval = 50ms;
 constexpr Duration kOpenPollInterval = 5ms;
+// The rest of a longer poll is time in which the thread was busy, and is not held against a device.
+constexpr Duration kMaxPollDuration = 50ms;
 // A healthy device is probed within this time, and so does not wait for a poll.
 constexpr Duration kProbeWaitTime = 500us;
 // Lets a probe report its own timeout, which names the cause.
@@ -149,8 +151,7 @@ Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration 
                                Duration max_operation_time) {
   uint64_t operation_count = 0;
   Duration earlier_silence{};
-  // Counts polls, so that time in which this thread was busy is not held against the device.
-  for (Duration silence{}; !pending.result.has_value(); silence += kOpenPollInterval) {
+  for (Duration silence{}; !pending.result.has_value();) {
     if (operation_count != pending.device->GetOperationCount() || pending.is_waiting_for_registry) {
       if (silence > max_operation_time && pending.device->GetFirstError().ok())
         earlier_silence += silence;
@@ -160,7 +161,9 @@ Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration 
     if (silence >= timeout) co_return MakeSilenceError(timeout);
     if (earlier_silence >= kSlowTimeoutCount * timeout)
       co_return MakeSilenceError(kSlowTimeoutCount * timeout);
+    const Time poll_time = loop.GetTime();
     co_await Sleep(loop, kOpenPollInterval);
+    silence += std::min(loop.GetTime() - poll_time, kMaxPollDuration);
   }
   co_return *std::move(pending.result);
 }
