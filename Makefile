@@ -13,7 +13,7 @@
 JOBS ?= $(shell awk -v cores="$$(nproc)" '/^MemAvailable:/ { jobs = int($$2 / 1572864); \
 	print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 # Each integration test runs about ten processes.
-TEST_JOBS ?= $(shell echo $$(( $(JOBS) > 32 ? 8 : ($(JOBS) + 3) / 4 )))
+TEST_JOBS ?= $(shell echo $$(( $(JOBS) >= 32 ? 12 : ($(JOBS) + 3) / 4 )))
 PREFIX ?= /usr/local
 CLUSTER_DIRECTORY ?= .cluster
 CLUSTER_OPTIONS ?= --servers 4 --device-size 16G

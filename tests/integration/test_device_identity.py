@@ -1,6 +1,7 @@
 """A server writes to a device only if it is its own, and is listed once."""
 
 import shutil
+import subprocess
 
 import pytest
 
@@ -74,13 +75,24 @@ def test_devices_that_swap_their_paths_replace_nothing(new_cluster):
 
 @mark_known_bug("a blank device replaces the store that had its path, even if that has moved")
 def test_blank_device_at_the_path_of_a_moved_one_replaces_nothing(new_cluster):
-    new_cluster.create("--threads", 1, "--device-size", "64M", server_count=2)
+    new_cluster.create("--threads", 1, "--device-iops", 1000, "--device-size", "64M",
+                       server_count=2)
     new_cluster.stop_node("storage-0")
     device = new_cluster.directory / "storage-0/data/device-0"
     size = device.rename(device.with_name("device-1")).stat().st_size
     with device.open("wb") as blank:
         blank.truncate(size)
     set_devices(new_cluster, "storage-0", ["data/device-0", "data/device-1"])
-    new_cluster.manage("start-node", "storage-0")
-    wait_until(lambda: new_cluster.run_json("status")["up_device_count"] == 3, "the devices are up")
+    # The blank device must register first.
+    config_path = new_cluster.directory / "storage-0/node.toml"
+    config_path.write_text(config_path.read_text().replace("threads = 1", "threads = 2"))
+    slowdown_path = device.with_name("device-1.slowdown")
+    slowdown_path.write_text("1500")
+    command = ["timeout", "240", *new_cluster.get_daemon_command("storage-0")]
+    with subprocess.Popen(command) as server:
+        for count in (2, 3):
+            wait_until(lambda: new_cluster.run_json("status")["up_device_count"] >= count,
+                       f"{count} devices are up")
+            slowdown_path.write_text("1")
+        server.terminate()
     check_promise("replaced" not in new_cluster.run("events"), "a device is reported as replaced")

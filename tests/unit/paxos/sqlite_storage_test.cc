@@ -144,16 +144,17 @@ TEST_F(SqliteStorageTest, RefusesAFileInPlaceOfTheDirectory) {
 
 // Writes beyond the first MiB of a file fail, as on a full file system.
 class FullSqliteStorageTest : public SqliteStorageTest {
+ public:
+  ~FullSqliteStorageTest() override {
+    RemoveLimit();
+    signal(SIGXFSZ, SIG_DFL);
+  }
+
  protected:
   FullSqliteStorageTest() {
     failed_write_count = 0;
     signal(SIGXFSZ, [](int) { ++failed_write_count; });
     getrlimit(RLIMIT_FSIZE, &original_limit_);
-  }
-
-  ~FullSqliteStorageTest() override {
-    RemoveLimit();
-    signal(SIGXFSZ, SIG_DFL);
   }
 
   void StartFailingCommit(Storage& storage) {
