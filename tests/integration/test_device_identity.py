@@ -75,8 +75,8 @@ def test_devices_that_swap_their_paths_replace_nothing(new_cluster):
 
 @mark_known_bug("a blank device replaces the store that had its path, even if that has moved")
 def test_blank_device_at_the_path_of_a_moved_one_replaces_nothing(new_cluster):
-    new_cluster.create("--threads", 1, "--device-iops", 1000, "--device-size", "64M",
-                       server_count=2)
+    new_cluster.create("--devices", 2, "--threads", 2, "--device-iops", 1000,
+                       "--device-size", "64M", server_count=2)
     new_cluster.stop_node("storage-0")
     device = new_cluster.directory / "storage-0/data/device-0"
     size = device.rename(device.with_name("device-1")).stat().st_size
@@ -84,13 +84,11 @@ def test_blank_device_at_the_path_of_a_moved_one_replaces_nothing(new_cluster):
         blank.truncate(size)
     set_devices(new_cluster, "storage-0", ["data/device-0", "data/device-1"])
     # The blank device must register first.
-    config_path = new_cluster.directory / "storage-0/node.toml"
-    config_path.write_text(config_path.read_text().replace("threads = 1", "threads = 2"))
     slowdown_path = device.with_name("device-1.slowdown")
     slowdown_path.write_text("1500")
     command = ["timeout", "240", *new_cluster.get_daemon_command("storage-0")]
     with subprocess.Popen(command) as server:
-        for count in (2, 3):
+        for count in (3, 4):
             wait_until(lambda: new_cluster.run_json("status")["up_device_count"] >= count,
                        f"{count} devices are up")
             slowdown_path.write_text("1")
