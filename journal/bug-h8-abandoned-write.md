@@ -14,11 +14,12 @@
 
 An independent tester (a model) of this fix found that the leader took such a merge for a whole copy, so `server remove` and `credential revoke` accepted the survivor.
 The replica now reports the blocks as damage, which makes the segment `unavailable`. The same tester found that a snapshot kept an overwritten block unreadable.
-A restart of the gateway also left the spare marked as covering, so it never copied, and a trim of the block waited for its query of holes. Such a restart now ends the cover.
 
 **Cost.** That copy starts at once, instead of 60 s into the outage. A segment with a waiting block is not re-mirrored.
 
 **Open.** A segment serves during a merge only under the same owner, and while the change logs fit their budget. Otherwise a waiting block still stops the whole segment.
-Writes that overlap a waiting read are ordered behind it.
+A trim of the block waits too, because the owner first asks whether it has data, and so do writes that overlap a waiting read.
+After a restart of the gateway, the spare still counts as covering, and does not copy. Ending the cover there fixed that and the trim, but was undone: its tester
+(a model) showed that one orderly restart in a rack's outage then made every spare copy, despite the hold, and filled the devices. `AdjustSpare` checks neither the hold nor the space.
 
 **Tests.** `AbandonedWriteOfReplicaTest`; its `KnownBugOtherBlocksWaitAfterAnotherChangeOfOwner` is the expected failure.

@@ -192,8 +192,7 @@ void StartCopyAfterTakeover(const SegmentFacts& facts, const SealEvidence& evide
                             SegmentConfig& config) {
   const SegmentConfig& old_config = facts.segment.config;
   auto* spare = std::ranges::find(config.replicas, ReplicaState::kSpare, &ReplicaEntry::state);
-  if (!facts.ChangesGeneration() || !old_config.has_owner ||
-      (facts.segment.is_lease_free && !facts.has_owner_restarted) ||
+  if (!facts.ChangesGeneration() || !old_config.has_owner || facts.segment.is_lease_free ||
       spare == config.replicas.end() ||
       std::ranges::count(config.generation_ends, old_config.generation, &Version::generation) ==
           0) {
@@ -203,12 +202,10 @@ void StartCopyAfterTakeover(const SegmentFacts& facts, const SealEvidence& evide
   const bool has_completed_write =
       report != nullptr && report->progress.acknowledged >
                                std::max(report->progress.run_start, old_config.GetStartVersion());
-  if (has_completed_write) return;
-  config.is_covered = false;
-  // A restart may be orderly, so its copy starts only in a long outage.
-  if (facts.segment.is_lease_free || !facts.has_space_for_copy(spare->store)) return;
+  if (has_completed_write || !facts.has_space_for_copy(spare->store)) return;
   MarkCovered("metadata.copy_after_takeover");
   spare->state = ReplicaState::kSyncing;
+  config.is_covered = false;
 }
 
 }  // namespace

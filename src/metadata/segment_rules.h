@@ -74,8 +74,6 @@ struct SegmentFacts {
   FeatureLevel feature_level = kMaxFeatureLevel;
   // The owner is not connected to the leader, so it may never contact a new member.
   bool is_owner_absent = false;
-  // A new process of its gateway succeeds the config's owner, which may have left writes in flight.
-  bool has_owner_restarted = false;
 
   bool IsHome(StoreId store) const { return store == homes[0] || store == homes[1]; }
   bool ChangesGeneration() const { return generation != segment.config.generation; }

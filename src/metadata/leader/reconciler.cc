@@ -215,8 +215,6 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
     ScheduleSweep(kSpacePollInterval);
     return false;
   };
-  const auto gateway =
-      segment->is_lease_free ? state.gateways.find(disk.owner()) : state.gateways.end();
   return SegmentFacts{
       .segment = *segment,
       .generation = disk.generation(),
@@ -245,10 +243,7 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
       // write.
       .is_owner_absent = state.feature_level >= kFeatureLevelV05 && !disk.owner().empty() &&
                          !gateways_.IsConnected(disk.owner(), id.disk) &&
-                         !gateways_.MayStillRegister(disk.owner(), id.disk),
-      .has_owner_restarted = gateway != state.gateways.end() &&
-                             std::ranges::count(gateway->second.earlier_instances(),
-                                                segment->former_owner_instance) != 0};
+                         !gateways_.MayStillRegister(disk.owner(), id.disk)};
 }
 
 void Reconciler::Tick() {

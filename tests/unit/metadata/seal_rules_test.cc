@@ -38,21 +38,6 @@ TEST_F(SealRulesTest, SurvivorContinuesWithACoveringSpare) {
   EXPECT_TRUE(BuildConfig().value_or(SegmentConfig()).is_covered);
 }
 
-TEST_F(SealRulesTest, RestartOfTheOwnerEndsTheCoverOfASpareWithoutACompletedWrite) {
-  BypassSecondStore();
-  config_.generation_ends = {{1, 0}};
-  facts_.generation = 2;
-  facts_.segment.is_lease_free = true;
-  AddReport(1, 5);
-  AddSpareReport(4, 5);
-  EXPECT_TRUE(BuildConfig().value_or(SegmentConfig()).is_covered);
-  facts_.has_owner_restarted = true;
-  EXPECT_FALSE(BuildConfig().value_or(config_).is_covered);
-  EXPECT_EQ(FormatReplicas(BuildConfig()), "1:current 2:offline 3:spare");
-  evidence_.reports.back().progress.acknowledged = {1, 5};
-  EXPECT_TRUE(BuildConfig().value_or(SegmentConfig()).is_covered);
-}
-
 TEST_F(SealRulesTest, NewMemberGetsTheSealedVersion) {
   stores_[2].liveness = Liveness::kDown;
   AddReport(1, 5);
