@@ -18,8 +18,8 @@ The replica now reports the blocks as damage, which makes the segment `unavailab
 **Cost.** That copy starts at once, instead of 60 s into the outage. A segment with a waiting block is not re-mirrored.
 
 **Open.** A segment serves during a merge only under the same owner, and while the change logs fit their budget. Otherwise a waiting block still stops the whole segment.
-A trim of the block waits too, because the owner first asks whether it has data, and so do writes that overlap a waiting read.
-After a restart of the gateway, the spare still counts as covering, and does not copy. Ending the cover there fixed that and the trim, but was undone: its tester
+Writes that overlap a waiting read are ordered behind it.
+After a restart of the gateway, the spare still counts as covering, and does not copy. Ending the cover there fixed that, but was undone: its tester
 (a model) showed that one orderly restart in a rack's outage then made every spare copy, despite the hold, and filled the devices. `AdjustSpare` checks neither the hold nor the space.
 
 **Tests.** `AbandonedWriteOfReplicaTest`; its `KnownBugOtherBlocksWaitAfterAnotherChangeOfOwner` is the expected failure.

@@ -309,13 +309,13 @@ TEST_F(AbandonedWriteOfReplicaTest, OverwriteIsReadableWhileASnapshotLacksTheBlo
   ExpectServiceWithoutSurvivor(/*gateway_index=*/1);
 }
 
-TEST_F(AbandonedWriteOfReplicaTest, KnownBugTrimOfTheBlockWaits) {
+TEST_F(AbandonedWriteOfReplicaTest, TrimCompletesTheReplica) {
   ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*is_copy_fast=*/false));
   left_->Kill();
   right_->Start();
   ASSERT_OK(WaitForState(*right_, "merging"));
-  const Status status = RunNewOwnersRequest({RequestKind::kWriteZeroes, kOffset});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "DEADLINE_EXCEEDED");
+  ASSERT_OK(RunNewOwnersRequest({RequestKind::kWriteZeroes, kOffset}));
+  ExpectServiceWithoutSurvivor(/*gateway_index=*/1);
 }
 
 TEST_F(AbandonedWriteOfReplicaTest, WriteWithoutALeaseDoesNotWaitForTheFirstBlock) {
