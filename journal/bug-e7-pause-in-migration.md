@@ -1,11 +1,15 @@
-# E7: a pause during a migration fails writes that wait for space (open)
+# E7: a pause during a migration failed writes that waited for space
 
 **Found by** an independent tester (a model) of vhost-user.
 
 **Cause.** The gateway sees the same messages for a pause and for the end of the migration. The table of requests in flight does not
-migrate, so `KeepsRequestsAtStop` fails such writes in both cases.
+migrate, so it failed such writes in both cases.
 
-**Why it is open.** The waiting heads could travel in the unused part of the used ring. The source and the destination would then both hold
-the write, and the source must never repeat it after the VM has left. That is not built. The guest gets an error, and no wrong data.
+**Fix.** A stop lists the waiting heads in the used ring's next entries, which the guest does not read. They migrate with its memory, and
+the destination repeats them. The source holds them too, and must not repeat them after the VM has left. QEMU starts a stopped
+device either to run the guest or because it has reconnected. In the second case, the gateway waits for the guest to use the disk.
 
-**Test.** `KnownBugPauseDuringAMigrationKeepsAWriteThatWaitsForSpace`, an expected failure.
+**Cost.** It needs feature level 2, since an older destination cannot read the list. If the gateway dies while QEMU resumes the VM, such
+a write can wait for the guest's next request.
+
+**Tests.** `PauseDuringAMigrationKeepsAWriteThatWaitsForSpace` and the three tests after it, and `test_write_that_waits_for_space_migrates`.

@@ -4,7 +4,7 @@
 
 **Cause.** QEMU does not migrate the table of requests in flight. The destination took the resulting base for an invalid ring, and let the guest run.
 
-**Fix.** It counts as an incomplete state. The guest does not run on the destination, so the source can be resumed. Carrying such writes over is
-[still open](bug-e7-pause-in-migration.md).
+**Fix.** It counts as an incomplete state. The guest does not run on the destination, so the source can be resumed. From feature level 2 on, such writes
+[migrate](bug-e7-pause-in-migration.md).
 
 **Test.** `DestinationTakesABaseBeyondTheUsedIndexForAnIncompleteState`.

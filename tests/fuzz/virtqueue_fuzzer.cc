@@ -75,6 +75,7 @@ void RunStep(FuzzedDataProvider& input, VirtioGuest& guest, Simulation& simulati
       return;
     case Step::kCrash:
       guest.uses_event_index = input.ConsumeBool();
+      guest.follows_reconnection = input.ConsumeBool();
       if (input.ConsumeBool()) guest.ClearInflightTables();
       return guest.StartDevice({.max_request_count = 3, .max_buffer_bytes = 8 * kKiB});
     case Step::kSetLog:

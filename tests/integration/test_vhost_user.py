@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import nbd
 import pytest
 
 from expected_failure import check_promise, mark_known_bug
@@ -155,6 +156,37 @@ def test_vm_continues_after_two_gateway_restarts_without_a_leader(new_cluster, t
         wait_until(lambda: sum_metric(cluster, "gateway", "petal_gateway_exports") == 1
                    and sum_metric(cluster, "gateway", "petal_disk_requests_total") > 16,
                    "the disk has served 16 requests")
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_write_that_waits_for_space_migrates(new_cluster, tmp_path, is_paused):
+    cluster = new_cluster
+    cluster.create("--gateways", 2, "--metadata-servers", 1, "--device-size", "64M", server_count=2)
+    options = attach_boot_disk(cluster, tmp_path)
+    with connect_nbd(cluster.create_attached_disk("filler", "1G")) as handle:
+        offset = 0
+        for length in (MIB, 4096):
+            with pytest.raises(nbd.Error, match="ENOSPC"):
+                while True:
+                    handle.pwrite(b"x" * length, offset)
+                    offset += length
+    with run_qemu(tmp_path, *shlex.split(options)) as source:
+        wait_until(lambda: sum_metric(cluster, "gateway", "petal_disk_errors_total", disk="boot"),
+                   "the guest's write lacks space")
+        if is_paused:
+            source.execute_command("stop")
+        source.execute_command("migrate", {"uri": "exec:cat > state"})
+        source.finish_migration()
+        options = cluster.attach_disk("boot", "--protocol=vhost-user", "--format=qemu", "--shared",
+                                      gateway="gateway-1")
+        with run_qemu(tmp_path, *shlex.split(options), "-incoming", "exec:cat state",
+                      "-S") as destination:
+            wait_until(lambda: destination.execute_command("query-status")["status"] == "paused",
+                       "the destination has the state")
+            destination.execute_command("cont")
+            cluster.run("disk", "detach", "filler", "--gateway", "gateway-0")
+            cluster.run("disk", "delete", "filler")
+            wait_for_boot(cluster)
 
 
 def wait_for_disconnections(qemu, expected_count):

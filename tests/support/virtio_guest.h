@@ -94,9 +94,10 @@ class VirtioGuest final : public BlockDevice::Delegate {
   }
 
   void StartQueue(uint32_t queue) {
-    stopped_indexes.erase(queue);
+    const auto stop = stopped_indexes.extract(queue);
+    const uint16_t base = stop ? stop.mapped() : GetUsedRing(queue).GetIndex().load();
     device->StartQueue(
-        {kQueueSize, GetUsedRing(queue).GetIndex(), GetRingAddress(queue), uses_event_index},
+        {kQueueSize, base, GetRingAddress(queue), uses_event_index, follows_reconnection},
         InflightTable(&inflight_bytes[queue * InflightTable::GetByteCount(kQueueSize)],
                       kQueueSize));
   }
@@ -112,6 +113,7 @@ class VirtioGuest final : public BlockDevice::Delegate {
   GuestMemory memory;
   std::vector<uint8_t> inflight_bytes;
   bool uses_event_index = true;
+  bool follows_reconnection = false;
   BlockDevice* device = nullptr;
   int interrupt_count = 0;
   int outdated_base_count = 0;

@@ -66,6 +66,7 @@ void BlockDevice::StartQueue(const Virtqueue::Config& config, std::optional<Infl
     queue.ring.reset();
     return Fail(origin.status());
   }
+  if (queue.ring->HasSuspendedChains()) WatchForPausedGuest();
   KickQueue(index);
 }
 
@@ -80,7 +81,10 @@ void BlockDevice::CheckForPausedGuest() {
         queues_, [&](const auto& entry) { return (*entry.second.ring.*predicate)(); });
   };
   if (has_ring(&Virtqueue::HasDriverActivity)) {
-    for (const auto& [index, queue] : queues_) KickQueue(index);
+    for (const auto& [index, queue] : queues_) {
+      queue.ring->ResumeSuspendedChains();
+      KickQueue(index);
+    }
     return;
   }
   WatchForPausedGuest();
@@ -109,6 +113,7 @@ void BlockDevice::StopQueue(uint32_t queue_index) {
   if (queue.ring != nullptr) {
     queue.ring->LimitToAvailable();
     if (!queue.ring->KeepsRequestsAtStop()) queue.ring->RetryDeferredChains();
+    if (disk_->CanMigrateRequests()) queue.ring->EnableRequestMigration();
   }
   KickQueue(queue_index);
 }

@@ -166,6 +166,8 @@ Status Connection::AnswerQuery(Message& message) {
 Status Connection::ApplySetting(Message& message) {
   switch (message.header.request) {
     case Request::kSetOwner:
+      follows_reconnection_ = true;
+      return absl::OkStatus();
     case Request::kResetOwner:
     case Request::kSetProtocolFeatures:
     case Request::kSetLogFd:
@@ -214,6 +216,7 @@ Status Connection::SendConfig(const Message& message) {
   std::string reply(AsStringView(GetStructBytes(header)));
   reply.append(space, header.offset, header.size);
   reported_size_ = disk_->GetSize();
+  follows_reconnection_ = false;
   return SendReply(Request::kGetConfig, AsBytes(reply));
 }
 
@@ -229,6 +232,7 @@ Status Connection::StopQueue(const Message& message) {
   PETAL_ASSIGN_OR_RETURN(auto state, message.ReadPayload<VringState>());
   PETAL_ASSIGN_OR_RETURN(Queue * queue, GetQueue(state.index));
   queue->kick.reset();
+  follows_reconnection_ = false;
   // This connection does not know the base. After an empty reply, QEMU takes the used index.
   if (queue->config.size == 0) return SendReply(Request::kGetVringBase, {});
   if (!device_.IsStarted(state.index)) {
@@ -372,6 +376,7 @@ Status Connection::StartQueueIfReady(Queue& queue) {
     inflight.emplace(&inflight_memory_->GetBytes()[offset], config.size);
   }
   config.uses_event_index = (features_ & GetFeatureMask(VIRTIO_RING_F_EVENT_IDX)) != 0;
+  config.follows_reconnection = follows_reconnection_;
   const bool is_first = !device_.HasStartedQueues();
   // QEMU reads the configuration when it creates the device, and not at a reconnection. It then
   // starts a loaded device before the processors.

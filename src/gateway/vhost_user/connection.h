@@ -75,6 +75,9 @@ class Connection final : private BlockDevice::Delegate, private Requester {
   uint64_t features_ = 0;
   uint64_t device_status_ = 0;
   bool has_started_device_ = false;
+  // The front end has initialized this connection, but has neither read the configuration, as for a
+  // new device, nor stopped a queue.
+  bool follows_reconnection_ = false;
   GuestMemory memory_;
   std::unique_ptr<GuestMarks> guest_marks_;
   std::unique_ptr<SharedMemory> inflight_memory_;

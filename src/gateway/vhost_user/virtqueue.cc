@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <atomic>
 #include <utility>
 
@@ -15,6 +16,7 @@ namespace {
 // VRING_USED_F_NO_NOTIFY.
 constexpr uint16_t kStoppedEventDistance = 0x8000;
 constexpr uint16_t kIdleEventDistance = 0x8001;
+constexpr uint32_t kStopRecordTagBits = 0xf8000000;
 
 }  // namespace
 
@@ -26,12 +28,14 @@ StatusOr<Virtqueue::Origin> Virtqueue::Start() {
   if (inflight_ && inflight_->IsInitialized()) {
     PETAL_ASSIGN_OR_RETURN(const std::vector<uint16_t> heads, inflight_->Recover(used_index_));
     if (!heads.empty()) MarkCovered("vhost_user.recovered_requests");
-    recovered_heads_.assign(heads.begin(), heads.end());
     next_available_ = used_index_ + heads.size();
+    suspended_heads_ = heads;
   } else {
+    next_available_ = config_.base;
+    suspended_heads_ = ReadStopRecord();
     // Only a saved state sets a base. Its table of requests in flight stayed behind.
-    if (config_.base != used_index_ && config_.base != 0) return Origin{.lacks_mark = true};
-    if (config_.base != used_index_) {
+    if (suspended_heads_.size() != GetUnfinishedCount()) {
+      if (config_.base != 0) return Origin{.lacks_mark = true};
       return absl::InvalidArgumentError(
           fmt::format("the base {} differs from the used index {}", config_.base, used_index_));
     }
@@ -41,15 +45,60 @@ StatusOr<Virtqueue::Origin> Virtqueue::Start() {
         distance == kStoppedEventDistance || used_.GetFlags().load() == VRING_USED_F_NO_NOTIFY;
     origin.has_idle_mark =
         config_.uses_event_index && used_index_ != 0 && distance == kIdleEventDistance;
-    origin.lacks_mark = used_index_ != 0 && !has_stop_mark && !origin.has_idle_mark;
-    origin.has_stop_mark = used_index_ != 0 && has_stop_mark;
-    origin.has_requests = available_.GetIndex().load() != used_index_;
+    const bool needs_mark = used_index_ != 0 || HasSuspendedChains();
+    origin.lacks_mark = needs_mark && !has_stop_mark && !origin.has_idle_mark;
+    origin.has_stop_mark = needs_mark && has_stop_mark;
+    origin.has_requests = available_.GetIndex().load() != next_available_;
     if (origin.lacks_mark) return origin;
-    next_available_ = used_index_;
-    if (inflight_) inflight_->Initialize(used_index_);
+    if (inflight_) {
+      for (const uint16_t head : suspended_heads_) inflight_->AddRequest(head);
+      inflight_->Initialize(used_index_);
+    }
   }
   ClearMark();
+  // A destination refuses a stop record that a request has followed.
+  if (!config_.follows_reconnection || ReadStopRecord().empty() ||
+      available_.GetIndex().load() != next_available_) {
+    ResumeSuspendedChains();
+  }
   return origin;
+}
+
+void Virtqueue::ResumeSuspendedChains() {
+  if (!ReadStopRecord().empty()) SetUsedEntry(used_index_, /*head=*/0, /*length=*/0);
+  recovered_heads_.insert(recovered_heads_.end(), suspended_heads_.begin(), suspended_heads_.end());
+  suspended_heads_.clear();
+}
+
+// Equal indexes imply equal heads, so pages from two stops cannot form a wrong record.
+uint32_t Virtqueue::GetStopRecordTag() const {
+  return kStopRecordTagBits | uint32_t{GetUnfinishedCount()} << 16 | used_index_;
+}
+
+bool Virtqueue::WriteStopRecord() {
+  std::vector<uint16_t> heads = deferred_heads_;
+  heads.insert(heads.end(), suspended_heads_.begin(), suspended_heads_.end());
+  if (!migrates_requests_ || heads.empty() || heads.size() != GetUnfinishedCount() ||
+      available_.GetIndex().load() != next_available_ || !IsUsedRingIntact()) {
+    return false;
+  }
+  std::ranges::sort(heads);
+  uint16_t index = used_index_;
+  for (const uint16_t head : heads) SetUsedEntry(index++, head, GetStopRecordTag());
+  return true;
+}
+
+std::vector<uint16_t> Virtqueue::ReadStopRecord() const {
+  std::vector<uint16_t> heads;
+  for (uint16_t index = used_index_; index != next_available_; ++index) {
+    const uint32_t head = used_.GetEntry(index).id;
+    if (used_.GetEntry(index).len != GetStopRecordTag() || head >= config_.size ||
+        (!heads.empty() && head <= heads.back())) {
+      return {};
+    }
+    heads.push_back(head);
+  }
+  return heads;
 }
 
 // Start needs no mark at the used index 0, at which zeroed memory would look intact.
@@ -58,7 +107,7 @@ bool Virtqueue::CanSetMark() const {
 }
 
 void Virtqueue::Stop() {
-  if (!CanSetMark()) return;
+  if (!CanSetMark() && !WriteStopRecord()) return;
   SetUsedFlags(VRING_USED_F_NO_NOTIFY);
   SetEventIndex(used_index_ + kStoppedEventDistance);
 }
@@ -177,11 +226,15 @@ Status Virtqueue::ReadChain(DescriptorChain& chain) const {
   return absl::InvalidArgumentError("a descriptor chain is cyclic or too long");
 }
 
-void Virtqueue::CompleteChain(uint16_t head, uint32_t written_length) {
-  volatile vring_used_elem& entry = used_.GetEntry(used_index_);
+void Virtqueue::SetUsedEntry(uint16_t index, uint16_t head, uint32_t length) {
+  volatile vring_used_elem& entry = used_.GetEntry(index);
   entry.id = head;
-  entry.len = written_length;
-  LogUsedRingWrite(used_.GetEntryOffset(used_index_), sizeof(entry));
+  entry.len = length;
+  LogUsedRingWrite(used_.GetEntryOffset(index), sizeof(entry));
+}
+
+void Virtqueue::CompleteChain(uint16_t head, uint32_t written_length) {
+  SetUsedEntry(used_index_, head, written_length);
   if (inflight_) inflight_->BeginCompletion(head);
   used_.GetIndex().store(++used_index_, std::memory_order_release);
   std::atomic_signal_fence(std::memory_order_seq_cst);

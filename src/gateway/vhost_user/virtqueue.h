@@ -30,6 +30,8 @@ class Virtqueue {
     uint16_t base = 0;
     VringAddress address;
     bool uses_event_index = false;
+    // The front end starts the queue only because it has reconnected. Its VM may have left.
+    bool follows_reconnection = false;
   };
 
   // What Start finds in rings that no InflightTable describes.
@@ -48,7 +50,10 @@ class Virtqueue {
   // Resumes where the previous back end stopped or crashed. After an error, destroy the queue.
   StatusOr<Origin> Start();
 
-  // If no request is in flight, records that in guest memory. Destroy the queue next.
+  // Lets Stop record the deferred requests in guest memory, from which a destination repeats them.
+  void EnableRequestMigration() { migrates_requests_ = true; }
+
+  // Marks the rings if they describe every unfinished request. Destroy the queue next.
   void Stop();
 
   // As Stop, for a queue that stays started. While this idle mark is set, the guest sends no kicks.
@@ -75,7 +80,14 @@ class Virtqueue {
   // Returns false if there are none.
   bool RetryDeferredChains();
   // Whether the next Start would find the requests that are in flight at a Stop.
-  bool KeepsRequestsAtStop() const { return inflight_.has_value() && !memory_.HasLog(); }
+  bool KeepsRequestsAtStop() const {
+    return inflight_.has_value() && (migrates_requests_ || !memory_.HasLog());
+  }
+
+  // After a reconnection, Start suspends the requests that a destination may have repeated.
+  bool HasSuspendedChains() const { return !suspended_heads_.empty(); }
+  // Call it only if the guest runs in this front end. PopChain then returns them.
+  void ResumeSuspendedChains();
 
   // Returns whether the guest expects an interrupt for the completions since the last call.
   bool TakeNotification();
@@ -89,6 +101,15 @@ class Virtqueue {
   bool IsUsedRingIntact() const { return used_.GetIndex().load() == used_index_; }
   bool CanSetMark() const;
   void ClearMark();
+  // The stop record lists the unfinished heads in the used ring's next entries, which the guest
+  // does not read. Their lengths are this tag.
+  uint32_t GetStopRecordTag() const;
+  uint16_t GetUnfinishedCount() const { return next_available_ - used_index_; }
+  // Returns false if it cannot write a complete one.
+  bool WriteStopRecord();
+  // Empty unless the record is complete.
+  std::vector<uint16_t> ReadStopRecord() const;
+  void SetUsedEntry(uint16_t index, uint16_t head, uint32_t length);
   std::array<uint16_t, 3> ReadDriverFields() const;
   void SetUsedFlags(uint16_t flags);
   void SetEventIndex(uint16_t index);
@@ -103,6 +124,7 @@ class Virtqueue {
   // The requests that the previous back end had in flight, and those to retry.
   std::deque<uint16_t> recovered_heads_;
   std::vector<uint16_t> deferred_heads_;
+  std::vector<uint16_t> suspended_heads_;
   uint16_t next_available_ = 0;
   std::optional<uint16_t> end_index_;
   uint16_t used_index_ = 0;
@@ -110,6 +132,7 @@ class Virtqueue {
   uint16_t initial_used_index_ = 0;
   std::array<uint16_t, 3> initial_driver_fields_{};
   bool has_set_idle_mark_ = false;
+  bool migrates_requests_ = false;
 };
 
 }  // namespace petal::vhost_user

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 
 #include <functional>
@@ -54,6 +53,7 @@ class VirtioBlockDeviceTest : public testing::Test {
   void ResetDevice() {
     StopQueues();
     std::ranges::fill(guest.GetBytes().first(kData.address), 0);
+    guest.stopped_indexes.clear();
     guest.ClearInflightTables();
     for (const uint32_t queue : {0, 1}) guest.StartQueue(queue);
   }
@@ -158,7 +158,8 @@ TEST_F(VirtioBlockDeviceTest, WriteThatWaitsForSpaceDelaysNeitherReadsNorAPause)
   EXPECT_EQ(guest.GetStatus(0), VIRTIO_BLK_S_OK);
 }
 
-TEST_F(VirtioBlockDeviceTest, WriteThatWaitsForSpaceFailsAtTheEndOfAMigration) {
+TEST_F(VirtioBlockDeviceTest, WriteThatWaitsForSpaceFailsAtAMigrationDuringAnUpgrade) {
+  disk.can_migrate_requests = false;
   CompleteOutOfOrder();
   disk.failing_offset = 0;
   StartLogging();
@@ -167,7 +168,7 @@ TEST_F(VirtioBlockDeviceTest, WriteThatWaitsForSpaceFailsAtTheEndOfAMigration) {
   EXPECT_EQ(guest.GetStatus(0), VIRTIO_BLK_S_IOERR);
 }
 
-TEST_F(VirtioBlockDeviceTest, KnownBugPauseDuringAMigrationKeepsAWriteThatWaitsForSpace) {
+TEST_F(VirtioBlockDeviceTest, PauseDuringAMigrationKeepsAWriteThatWaitsForSpace) {
   CompleteOutOfOrder();
   disk.failing_offset = 0;
   StartLogging();
@@ -175,7 +176,54 @@ TEST_F(VirtioBlockDeviceTest, KnownBugPauseDuringAMigrationKeepsAWriteThatWaitsF
   disk.failing_offset.reset();
   guest.StartQueue(0);
   simulation.RunFor(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(guest.GetStatus(0), VIRTIO_BLK_S_IOERR), "GetStatus");
+  EXPECT_EQ(guest.GetStatus(0), VIRTIO_BLK_S_OK);
+}
+
+TEST_F(VirtioBlockDeviceTest, DestinationRepeatsAWriteThatWaitedForSpaceAlsoAfterACrash) {
+  CompleteOutOfOrder();
+  disk.failing_offset = 0;
+  StopQueues();
+  guest.ClearInflightTables();
+  guest.StartDevice();
+  simulation.RunFor(1s);
+  ASSERT_TRUE(guest.device->GetFailure().ok());
+  guest.follows_reconnection = true;
+  guest.StartDevice();
+  disk.failing_offset.reset();
+  simulation.RunFor(1s);
+  EXPECT_THAT(ListUsedHeads(), ElementsAre(3, 0));
+  EXPECT_EQ(disk.contents[0], 'w');
+}
+
+TEST_F(VirtioBlockDeviceTest, DestinationRepeatsTheFirstWritesOfAQueue) {
+  disk.failure = absl::ResourceExhaustedError("full");
+  disk.failing_offset = 0;
+  for (const uint16_t head : {6, 3}) Execute(VIRTIO_BLK_T_OUT, 0, kData, head);
+  StartLogging();
+  StopQueues();
+  disk.failing_offset.reset();
+  guest.ClearInflightTables();
+  guest.StartDevice();
+  simulation.RunFor(1s);
+  EXPECT_THAT(ListUsedHeads(), ElementsAre(3, 6));
+  for (const uint16_t head : {3, 6}) EXPECT_EQ(guest.GetStatus(head), VIRTIO_BLK_S_OK);
+}
+
+TEST_F(VirtioBlockDeviceTest, ReconnectionRepeatsARecordedWriteOnlyOnceTheGuestRuns) {
+  CompleteOutOfOrder();
+  disk.failing_offset = 0;
+  StopQueues();
+  disk.failing_offset.reset();
+  guest.follows_reconnection = true;
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    guest.StartDevice();
+    simulation.RunFor(5s);
+    ASSERT_EQ(disk.contents[0], 0);
+  }
+  ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 8, {kMiB, kBlockSize}, 3), VIRTIO_BLK_S_OK);
+  simulation.RunFor(1s);
+  EXPECT_THAT(ListUsedHeads(), ElementsAre(3, 3, 0));
+  EXPECT_EQ(disk.contents[0], 'w');
 }
 
 TEST_F(VirtioBlockDeviceTest, NextBackEndRepeatsExactlyTheRequestsInFlight) {
@@ -337,7 +385,7 @@ TEST_F(VirtioBlockDeviceTest, DestinationRefusesAStoppedDeviceBesideOneWithAnIdl
   }
 }
 
-// The VM was paused before its migration, with a write that lacked space.
+// An earlier release paused the VM before its migration, with a write that lacked space.
 TEST_F(VirtioBlockDeviceTest, DestinationTakesABaseBeyondTheUsedIndexForAnIncompleteState) {
   ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
   StopQueues();
