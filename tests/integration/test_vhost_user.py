@@ -13,7 +13,7 @@ import nbd
 import pytest
 
 from expected_failure import check_promise, mark_known_bug
-from linux_guest import ROOT_DISK_SIZE, Guest, build_write_loop, run_qemu
+from linux_guest import ROOT_DISK_SIZE, Guest, build_boot_sector, run_qemu
 from local_cluster import MIB, wait_until
 from metrics import sum_metric
 from nbd_io import connect_nbd, write_pattern
@@ -123,10 +123,10 @@ def test_migration_copies_every_page_that_the_gateway_wrote(new_cluster, guest, 
         wait_for_reads(guest, 17 * MIB)
 
 
-def attach_boot_disk(cluster, directory):
-    """Returns the QEMU options, as text, of a disk whose boot sector keeps writing."""
+def attach_boot_disk(cluster, directory, source_name="write-loop.s"):
+    """Returns the QEMU options, as text, of a disk with that boot sector."""
     with connect_nbd(cluster.create_attached_disk("boot", "64M")) as handle:
-        handle.pwrite(build_write_loop(directory), 0)
+        handle.pwrite(build_boot_sector(directory, source_name), 0)
     cluster.run("disk", "detach", "boot", "--gateway", "gateway-0")
     return cluster.attach_disk("boot", "--protocol=vhost-user", "--format=qemu")
 
@@ -239,6 +239,30 @@ def test_migration_that_ends_just_after_a_gateway_restart(new_cluster, guest):
                        or guest.read_console().count("guest: read") >= expected_count,
                        "the guest reads, or status reports the VM")
             check_promise(not has_incomplete_vm(cluster), "the VM continues on the destination")
+
+
+@mark_known_bug("QEMU 7.2's emulator assumes that a dirty page holds no translated code")
+def test_emulated_guest_changes_its_code_after_a_gateway_restart(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.create("--metadata-servers", 1)
+    options = shlex.split(attach_boot_disk(cluster, tmp_path, "patch-code.s"))
+    output = tmp_path / "output"
+    with run_qemu(tmp_path, *options, "-debugcon", "file:output") as qemu:
+        wait_until(lambda: output.read_text() == "1", "the guest has called its function")
+        qemu.execute_command("migrate-set-parameters", {"max-bandwidth": 100, "downtime-limit": 1})
+        qemu.execute_command("migrate", {"uri": "exec:cat > /dev/null"})
+        wait_until(lambda: qemu.execute_command("query-migrate")["status"] == "active",
+                   "QEMU logs dirty pages")
+        cluster.stop_node("gateway-0")
+        wait_for_disconnections(qemu, 1)
+        cluster.manage("start-node", "gateway-0")
+        wait_for_disconnections(qemu, 0)
+        # QEMU collects the dirty log at the pause.
+        for command in ("stop", "migrate_cancel", "cont"):
+            qemu.execute_command(command)
+        qemu.execute_command("send-key", {"keys": [{"type": "qcode", "data": "a"}]})
+        wait_until(lambda: len(output.read_text()) == 2, "the guest has called it again")
+        check_promise(output.read_text() == "12", "the guest runs the changed function")
 
 
 def test_vm_that_is_paused_during_a_gateway_restart_migrates(new_cluster, guest):
