@@ -9,10 +9,14 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 SEED_BATCH_SIZE = 20
+# A timeout counts as a failure, so each shard must normally take a small part of it.
+SHARD_COUNT = 48
 TEST_TIMEOUT_SECONDS = 300
 
 # The keys are path, search, replace and optionally unit_test.
@@ -52,10 +56,20 @@ class ScratchTree:
                        check=True, stdout=subprocess.DEVNULL)
 
     def find_failing_test(self, executable: str) -> str | None:
-        """Returns the first test of a GoogleTest executable that fails, crashes or hangs."""
+        """Returns a test of a GoogleTest executable that fails, crashes or hangs."""
+        with ThreadPoolExecutor(self.job_count) as pool:
+            failures = pool.map(partial(self.run_shard, executable), range(SHARD_COUNT))
+            name = next(filter(None, failures), None)
+            pool.shutdown(cancel_futures=True)
+        return name
+
+    def run_shard(self, executable: str, shard_index: int) -> str | None:
+        environment = os.environ | {"GTEST_TOTAL_SHARDS": str(SHARD_COUNT),
+                                    "GTEST_SHARD_INDEX": str(shard_index)}
         try:
             result = subprocess.run([self.build_directory / executable, "--gtest_fail_fast"],
-                                    capture_output=True, timeout=TEST_TIMEOUT_SECONDS)
+                                    capture_output=True, timeout=TEST_TIMEOUT_SECONDS,
+                                    env=environment)
             if result.returncode == 0:
                 return None
             output = result.stdout
