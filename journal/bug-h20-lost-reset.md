@@ -17,4 +17,5 @@ Its tester (a model) found that a probe behind a firewall stayed open, and took 
 
 **Cost.** One thread in a gateway with TLS, one file write for each change of its connections, and one SYN after each ordinary close.
 
-**Tests.** `test_restarted_gateway_resets_a_client_that_missed_its_end`, `test_printed_options_enable_tcp_keepalive`.
+**Tests.** `test_restarted_gateway_resets_a_client_that_missed_its_end`, `test_unanswered_probe_takes_no_new_connection_from_its_port`,
+`test_printed_options_enable_tcp_keepalive`.
