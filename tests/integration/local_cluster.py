@@ -148,6 +148,10 @@ class LocalCluster:
         path = self.directory / node / "log"
         return path.read_text(errors="replace") if path.exists() else ""
 
+    def wait_for_log(self, node: str, text: str) -> None:
+        """A daemon writes its log from a background thread, so a line can follow its effects."""
+        wait_until(lambda: text in self.read_log(node), f"the log of {node} contains {text!r}")
+
     def kill_nodes(self, *nodes: str, signal_number: int = signal.SIGKILL) -> None:
         """Sends the signal to running nodes, and does not wait for its effect."""
         for pid in [self.get_pid(node) for node in nodes]:
@@ -179,18 +183,8 @@ class LocalCluster:
         wait_until(is_healthy, "the cluster is healthy")
 
     def scrub_disk(self, name: str) -> Any:
-        """Returns the result of a complete scrub. A bypass on a busy machine can interrupt one."""
-        damaged_block_count = 0
-        for _ in range(3):
-            scrub = run_process(PETAL_BINARY, "--config", self.config_path, "--timeout", 120,
-                                "disk", "scrub", name, "--json")
-            assert scrub.returncode == 0 or "scrub again" in scrub.stderr, scrub.stderr
-            result = json.loads(scrub.stdout)
-            damaged_block_count += result["damaged_block_count"]
-            if scrub.returncode == 0:
-                return result | {"damaged_block_count": damaged_block_count}
-            self.wait_until_healthy()
-        raise AssertionError(scrub.stderr)
+        """Returns the result of a scrub, which must succeed."""
+        return self.run_json("disk", "scrub", name)
 
     def shut_down(self) -> None:
         """Stops every node, deletes the device files, and fails if a log has a crash report."""

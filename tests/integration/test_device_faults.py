@@ -48,7 +48,7 @@ def test_bit_rot_is_served_from_the_other_copy_and_repaired(new_cluster, uri):
         assert has_pattern(uri, seed=1)
         return all(find_block(new_cluster, "storage-0", block) >= 0 for block in blocks)
     wait_until(read_and_check_repair, "storage-0 has intact copies of the blocks")
-    assert "damaged data" in new_cluster.read_log("storage-0")
+    new_cluster.wait_for_log("storage-0", "damaged data")
     new_cluster.stop_node("storage-1")
     assert has_pattern(uri, seed=1)
 

@@ -22,7 +22,7 @@ def test_server_starts_without_a_shrunken_device(new_cluster, size):
     content = device.read_bytes()
     new_cluster.manage("start-node", "storage-0")
     wait_until_only_first_device_is_up(new_cluster)
-    assert f"the device has {size} bytes" in new_cluster.read_log("storage-0")
+    new_cluster.wait_for_log("storage-0", f"the device has {size} bytes")
     is_unchanged = device.read_bytes() == content
     assert is_unchanged
 

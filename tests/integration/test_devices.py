@@ -117,7 +117,7 @@ def test_server_runs_without_a_missing_device(new_cluster):
     device.symlink_to("unplugged")
     new_cluster.manage("start-node", "storage-0")
 
-    assert "continuing without a device" in new_cluster.read_log("storage-0")
+    new_cluster.wait_for_log("storage-0", "continuing without a device")
     wait_until(lambda: {device["label"]: device["state"]
                         for device in get_devices(new_cluster, "storage-0")}
                == {"data/device-0": "up", "data/device-1": "down"}, "only device-0 is up")
@@ -141,7 +141,7 @@ def test_damaged_file_is_unchanged_until_an_operator_erases_it(new_cluster, dama
     config.write_text(config.read_text().replace("[device_files]",
                                                  "[device_files]\nreformat_if_damaged = true"))
     new_cluster.manage("start-node", "storage-0")
-    assert f"petal storage format --erase-data {device}" in new_cluster.read_log("storage-0")
+    new_cluster.wait_for_log("storage-0", f"petal storage format --erase-data {device}")
     assert has_pattern(uri, seed=1)
     assert "--erase-data" in get_petal_error("storage", "format", device)
     is_unchanged = device.read_bytes() == content
@@ -200,6 +200,6 @@ def test_server_starts_without_a_device_that_hangs(new_cluster):
     new_cluster.stop_node("storage-0")
     device.with_suffix(".slowdown").write_text("10000")
     new_cluster.manage("start-node", "storage-0")
-    assert f"device {device}: no response for 10s" in new_cluster.read_log("storage-0")
+    new_cluster.wait_for_log("storage-0", f"device {device}: no response for 10s")
     wait_until(lambda: [device["label"] for device in get_devices(new_cluster, "storage-0")
                         if device["state"] == "up"] == ["data/device-0"], "only device-0 is up")

@@ -69,7 +69,7 @@ def test_server_restarts_while_its_old_process_waits_for_a_device(mount_point, n
         new_cluster.manage("start-node", "storage-0")
         wait_until_only_first_device_is_up(new_cluster)
         # The old process still has a write in flight, so it must keep that device's lock.
-        assert "resource busy" in new_cluster.read_log("storage-0")
+        new_cluster.wait_for_log("storage-0", "resource busy")
         write_pattern(uri, seed=2)
     wait_until(lambda: not is_process_running(old_pid), "the old process exits")
     new_cluster.manage("start-node", "storage-0")

@@ -74,7 +74,7 @@ def test_added_server_is_a_target_and_survives_an_occupied_metrics_port(cluster)
     cluster.manage("down")
     with socket.create_server(("127.0.0.1", int(targets["storage-3"].split(":")[1]))):
         cluster.manage("up")
-    assert "set metrics_address to a free port" in cluster.read_log("storage-3")
+    cluster.wait_for_log("storage-3", "set metrics_address to a free port")
 
 
 def test_stalled_clients_delay_no_scrape_and_take_bounded_memory(cluster):

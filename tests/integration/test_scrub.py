@@ -3,6 +3,7 @@
 import mmap
 import os
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 from local_cluster import KIB, PETAL_BINARY, run_process, wait_until
 from metrics import sum_metric
@@ -48,6 +49,18 @@ def test_requested_scrub_repairs_bit_rot(new_cluster):
     assert has_pattern(uri, seed=1)
     scrub = run_process(PETAL_BINARY, "--config", new_cluster.config_path, "disk", "scrub", "vm")
     assert scrub.returncode == 1 and "32 replicas were unreachable" in scrub.stderr
+
+
+def test_scrub_repeats_a_pass_that_missed_a_replica(new_cluster):
+    create_cluster_with_data(new_cluster)
+    new_cluster.stop_node("storage-1")
+    with ThreadPoolExecutor() as executor:
+        scrub = executor.submit(new_cluster.scrub_disk, "vm")
+        metric = "petal_scrub_bytes_total"
+        wait_until(lambda: sum_metric(new_cluster, "storage-0", metric) > PATTERN_LENGTH,
+                   "the first pass has ended")
+        new_cluster.manage("start-node", "storage-1")
+        assert scrub.result()["verified_bytes"] == 2 * (PATTERN_LENGTH + 4 * KIB)
 
 
 def test_background_scrub_repairs_bit_rot(new_cluster):

@@ -1,5 +1,8 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <thread>
+
 #include "base/parse.h"
 #include "cli/admin/admin_command.h"
 #include "cli/progress.h"
@@ -7,6 +10,8 @@
 
 namespace petal {
 namespace {
+
+constexpr Duration kHealthPollInterval = 200ms;
 
 // The result changes whenever a cursor advances or ends.
 std::pair<int, uint64_t> SumPositions(
@@ -41,9 +46,48 @@ StatusOr<pb::ScrubResult> ScrubAllReplicas(const GlobalOptions& global, pb::Admi
   return total;
 }
 
+bool IsIncomplete(const pb::ScrubResult& result) {
+  return result.partly_compared_replica_count() + result.skipped_replica_count() != 0;
+}
+
+bool HasOnlyCurrentReplicas(const pb::SegmentInfo& segment) {
+  return std::ranges::all_of(segment.replicas(), [](const pb::ReplicaInfo& replica) {
+    return replica.state() == "current";
+  });
+}
+
+// Returns whether all replicas of disk `name` can be compared before `deadline`.
+bool WaitForReplicas(const GlobalOptions& global, const std::string& name, Time deadline) {
+  while (std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kHealthPollInterval);
+    const StatusOr<pb::DiskInfo> disk = FetchDisk(global, name);
+    if (!disk.ok()) return false;
+    if ((disk->health() == "ok" || disk->health() == "rebalancing") &&
+        std::ranges::all_of(disk->segments(), HasOnlyCurrentReplicas)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// A short bypass or a move leaves a pass incomplete. Further passes start for up to --timeout.
+StatusOr<pb::ScrubResult> ScrubUntilComplete(const GlobalOptions& global,
+                                             const pb::AdminRequest& request) {
+  PETAL_ASSIGN_OR_RETURN(pb::ScrubResult result, ScrubAllReplicas(global, request));
+  const Time deadline = std::chrono::steady_clock::now() + global.timeout;
+  while (IsIncomplete(result) && result.unrestored_block_count() == 0 &&
+         result.mismatched_replica_count() == 0 &&
+         WaitForReplicas(global, request.scrub_disk().name(), deadline)) {
+    const uint64_t restored_count = result.damaged_block_count();
+    PETAL_ASSIGN_OR_RETURN(result, ScrubAllReplicas(global, request));
+    result.set_damaged_block_count(result.damaged_block_count() + restored_count);
+  }
+  return result;
+}
+
 Status ScrubDisk(const GlobalOptions& global, const pb::AdminRequest& request) {
   const std::string& name = request.scrub_disk().name();
-  PETAL_ASSIGN_OR_RETURN(const pb::ScrubResult total, ScrubAllReplicas(global, request));
+  PETAL_ASSIGN_OR_RETURN(const pb::ScrubResult total, ScrubUntilComplete(global, request));
   std::string text = fmt::format("Verified {} in the replicas of disk {}.\n",
                                  FormatSize(total.verified_bytes()), name);
   if (total.damaged_block_count() != 0) {
@@ -65,7 +109,7 @@ Status ScrubDisk(const GlobalOptions& global, const pb::AdminRequest& request) {
         fmt::format("{} replicas of disk {} differ from another intact copy; see 'petal status'",
                     total.mismatched_replica_count(), name));
   }
-  if (total.partly_compared_replica_count() + total.skipped_replica_count() != 0) {
+  if (IsIncomplete(total)) {
     return absl::FailedPreconditionError(fmt::format(
         "{} replicas were unreachable and {} not fully compared; scrub again when health is ok",
         total.skipped_replica_count(), total.partly_compared_replica_count()));
