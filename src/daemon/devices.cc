@@ -26,7 +26,10 @@ constexpr Duration kMaxPollDuration = 50ms;
 constexpr Duration kProbeWaitTime = 500us;
 // Lets a probe report its own timeout, which names the cause.
 constexpr Duration kProbeGraceTime = 2s;
+// The slow operations of a recovery may total this many timeouts. After an error it may be
+// repairing adjacent bad sectors, each of which fails slowly.
 constexpr int kSlowTimeoutCount = 4;
+constexpr int kSlowTimeoutCountAfterError = 16;
 constexpr int64_t kMaxSlowdown = 10000;
 
 using StoreResult = StatusOr<std::unique_ptr<BlockStore>>;
@@ -144,30 +147,6 @@ Status MakeSilenceError(Duration timeout) {
   return absl::DeadlineExceededError("no response for " + FormatDuration(timeout));
 }
 
-// Recovery has no useful time bound, but each completed operation soon leads to another.
-// Silences above `max_operation_time` may total kSlowTimeoutCount times `timeout`. After an error
-// they do not count, because recovery may be repairing bad sectors.
-Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration timeout,
-                               Duration max_operation_time) {
-  uint64_t operation_count = 0;
-  Duration earlier_silence{};
-  for (Duration silence{}; !pending.result.has_value();) {
-    if (operation_count != pending.device->GetOperationCount() || pending.is_waiting_for_registry) {
-      if (silence > max_operation_time && pending.device->GetFirstError().ok())
-        earlier_silence += silence;
-      silence = {};
-    }
-    operation_count = pending.device->GetOperationCount();
-    if (silence >= timeout) co_return MakeSilenceError(timeout);
-    if (earlier_silence >= kSlowTimeoutCount * timeout)
-      co_return MakeSilenceError(kSlowTimeoutCount * timeout);
-    const Time poll_time = loop.GetTime();
-    co_await Sleep(loop, kOpenPollInterval);
-    silence += std::min(loop.GetTime() - poll_time, kMaxPollDuration);
-  }
-  co_return *std::move(pending.result);
-}
-
 // Even open(2) can block on a hung device, so another thread tries it first. An earlier process
 // holds the device's lock for as long as one of its operations is in flight.
 Task<Status> ProbeDevice(EventLoop& loop, std::filesystem::path path, Duration timeout) {
@@ -202,6 +181,29 @@ Task<StatusOr<std::unique_ptr<Device>>> OpenDevice(UringLoop& loop, const Device
 }
 
 }  // namespace
+
+// Recovery has no useful time bound, but each completed operation soon leads to another.
+Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration timeout,
+                               Duration max_operation_time) {
+  uint64_t operation_count = 0;
+  Duration earlier_silence{};
+  for (Duration silence{}; !pending.result.has_value();) {
+    if (operation_count != pending.device->GetOperationCount() || pending.is_waiting_for_registry) {
+      if (silence > max_operation_time) earlier_silence += silence;
+      silence = {};
+    }
+    operation_count = pending.device->GetOperationCount();
+    if (silence >= timeout) co_return MakeSilenceError(timeout);
+    const Duration total_timeout =
+        timeout *
+        (pending.device->GetFirstError().ok() ? kSlowTimeoutCount : kSlowTimeoutCountAfterError);
+    if (earlier_silence >= total_timeout) co_return MakeSilenceError(total_timeout);
+    const Time poll_time = loop.GetTime();
+    co_await Sleep(loop, kOpenPollInterval);
+    silence += std::min(loop.GetTime() - poll_time, kMaxPollDuration);
+  }
+  co_return *std::move(pending.result);
+}
 
 Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(
     UringLoop& loop, const DeviceConfig& device, const StorageConfig& config,

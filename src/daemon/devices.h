@@ -26,6 +26,12 @@ struct PendingStore {
   std::unique_ptr<MeteredDevice> device;
 };
 
+// Returns `pending.result`. Fails once the device has been silent for `timeout`, or its silences
+// above `max_operation_time` total a multiple of `timeout`.
+Task<StatusOr<std::unique_ptr<BlockStore>>> WaitForStore(EventLoop& loop, PendingStore& pending,
+                                                         Duration timeout,
+                                                         Duration max_operation_time);
+
 // Opens the block store on `device`. Creates a missing file if so configured, and formats a regular
 // file that holds only zeros. A device that is missing, damaged, unreadable, or in use or silent
 // for five times the device timeout, is logged and yields nothing, so that the server's other
