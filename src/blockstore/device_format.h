@@ -2,6 +2,7 @@
 
 // The fixed structures on a device. See docs/block-store-format.md.
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -28,6 +29,7 @@ inline constexpr Location kSuperblockCount = 2;
 inline constexpr Location kCommitSlotCount = 4;
 inline constexpr Location kFirstLogLocation = kSuperblockCount + kCommitSlotCount;
 inline constexpr uint64_t kParityGroupSize = 64;
+inline constexpr uint64_t kMaxParityStride = 16;
 
 // The log bytes in one log block or commit block, and their offset within it.
 inline constexpr uint64_t kLogPayloadOffset = 128;
@@ -47,6 +49,8 @@ struct Superblock {
   uint64_t parity_block_count = 0;
   // Of a store without them: the first block of its parity table, or 0. See parity_table.h.
   uint64_t parity_table_location = 0;
+  // The distance between the log blocks of a parity group. 0 means 1. See log_parity.h.
+  uint64_t parity_stride = 0;
 
   // The parity blocks, and a copy of the superblock that tells them from foreign data.
   uint64_t GetTrailerBlockCount() const {
@@ -54,6 +58,10 @@ struct Superblock {
   }
   uint64_t CountNeededParityBlocks() const {
     return DivideRoundingUp(log_block_count, kParityGroupSize) + 1;
+  }
+  // Parity needs the first blocks of a stripe too, so a stripe takes at most 1/8 of a large ring.
+  uint64_t ChooseParityStride() const {
+    return std::clamp<uint64_t>(log_block_count / (8 * kParityGroupSize), 1, kMaxParityStride);
   }
   uint64_t GetFirstDataLocation() const { return kFirstLogLocation + log_block_count; }
   uint64_t GetLogCapacity() const { return log_block_count * kLogPayloadSize; }

@@ -29,6 +29,14 @@ class LogLayout {
   Location GetLocation(uint64_t log_block_index) const;
   // Of the block's parity group. Returns nothing if the store has no parity blocks.
   std::optional<Location> GetParityLocation(uint64_t log_block_index) const;
+  uint64_t GetParityStride() const {
+    return std::clamp<uint64_t>(superblock_.parity_stride, 1, kMaxParityStride);
+  }
+  void SetParityStride(uint64_t stride) { superblock_.parity_stride = stride; }
+  // Returns the index of the first log block in the parity stripe of `log_block_index`.
+  uint64_t GetStripeStart(uint64_t log_block_index) const {
+    return log_block_index - log_block_index % (kParityGroupSize * GetParityStride());
+  }
   // For a store whose parity blocks lie in the data area.
   void SetParityLocations(std::vector<Location> locations) {
     parity_locations_ = std::move(locations);

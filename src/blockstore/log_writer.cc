@@ -66,16 +66,19 @@ void LogWriter::AppendLogBlock() {
   const MutableByteSpan block = batches_.back().metadata.AddBlock(layout_.GetLocation(index));
   end.chain = EncodeLogBlock(end.chain, header, log_tail_, block);
   log_tail_.clear();
-  AddToParity(block, log_parity_);
-  changed_parity_location_ = layout_.GetParityLocation(index);
-  if ((index + 1) % kParityGroupSize != 0) return;
-  AddParityBlock();
-  log_parity_ = {};
+  const size_t group_index = index % log_parity_.size();
+  AddToParity(block, log_parity_[group_index]);
+  changed_parity_locations_[group_index] = layout_.GetParityLocation(index);
+  if (layout_.GetStripeStart(index + 1) != index + 1) return;
+  AddParityBlocks();
+  std::ranges::fill(log_parity_, BlockBytes());
 }
 
-void LogWriter::AddParityBlock() {
-  if (const auto location = std::exchange(changed_parity_location_, std::nullopt)) {
-    std::ranges::copy(log_parity_, batches_.back().metadata.AddBlock(*location).begin());
+void LogWriter::AddParityBlocks() {
+  for (size_t index = 0; index < log_parity_.size(); ++index) {
+    if (const auto location = std::exchange(changed_parity_locations_[index], std::nullopt)) {
+      std::ranges::copy(log_parity_[index], batches_.back().metadata.AddBlock(*location).begin());
+    }
   }
 }
 
@@ -119,7 +122,7 @@ void LogWriter::SealBatch() {
       std::min(checkpoint.replay_start.position, open_commit_.batch_begin.position), free_space_);
   checkpoint.last_overflow_location = layout_.GetLastOverflowLocation();
   AddSuperblock();
-  AddParityBlock();
+  AddParityBlocks();
   batch.commit = open_commit_;
   EncodeCommit(superblock_, open_commit_, log_tail_,
                batch.metadata.AddBlock(open_commit_.GetLocation()));

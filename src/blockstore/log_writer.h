@@ -85,8 +85,8 @@ class LogWriter {
   void SealConfirmation();
   // Adds log_tail_, which fills a log block, to the open batch.
   void AppendLogBlock();
-  // Adds log_parity_ to the open batch, if it has changed.
-  void AddParityBlock();
+  // Adds the blocks of log_parity_ that have changed to the open batch.
+  void AddParityBlocks();
   // Adds at most one to the open batch, because a power loss may leave its blocks unreadable.
   void AddSuperblock();
   void ScheduleSubmit();
@@ -116,8 +116,8 @@ class LogWriter {
   Commit open_commit_;
   uint64_t confirmed_batch_number_ = durable_commit_.batch_number;
   ImageStart last_image_;
-  BlockBytes log_parity_;
-  std::optional<Location> changed_parity_location_;
+  StripeParity log_parity_;
+  std::array<std::optional<Location>, kMaxParityStride> changed_parity_locations_;
   ByteVector log_tail_;       // The bytes after the last full log block.
   std::list<Batch> batches_;  // The sealed batches, and then the open one.
   std::list<Batch> spare_batches_;

@@ -36,56 +36,6 @@ std::vector<Location> TakeLocations(FreeSpaceMap& free_space, uint64_t count) {
   return locations;
 }
 
-// Writes the parity of each group that replay needs.
-Task<Status> WriteLogParity(DeviceIo io, const RecoveredStore& store) {
-  const Commit& commit = store.last.commit;
-  const uint64_t end_index = commit.end.position / kLogPayloadSize;
-  const uint64_t first_index = commit.checkpoint.replay_start.position / kLogPayloadSize;
-  const BlockBuffer buffer(kParityGroupSize);
-  for (uint64_t index = first_index - first_index % kParityGroupSize; index < end_index;) {
-    const uint64_t group_end = std::min(end_index, index + kParityGroupSize);
-    const std::vector<Location>& locations = store.parity_table.parity_locations;
-    const Location location = locations[index / kParityGroupSize % locations.size()];
-    BlockBytes parity = {};
-    while (index < group_end) {
-      const Extent extent = store.log_layout.GetExtent(index, group_end - index);
-      PETAL_CO_RETURN_IF_ERROR(
-          co_await io.Read(extent.location, buffer.GetBlocks(0, extent.count)));
-      for (uint32_t offset = 0; offset < extent.count; ++offset) {
-        AddToParity(buffer.GetBlocks(offset), parity);
-      }
-      index += extent.count;
-    }
-    std::ranges::copy(parity, buffer.GetBlocks(0).begin());
-    Future<Status> written(io.loop);
-    io.device.Write(uint64_t{location} * kBlockSize, buffer.GetBlocks(0), written.GetSetter());
-    PETAL_CO_RETURN_IF_ERROR(co_await written);
-  }
-  co_return co_await io.Flush();
-}
-
-Task<Status> WriteTable(DeviceIo io, const Superblock& superblock, const ParityTable& table) {
-  const BlockBuffer buffer(1);
-  uint64_t chain = GetTableSeed(superblock, table.table_locations.front());
-  std::span<const Location> remaining = table.parity_locations;
-  for (size_t index = 0; !remaining.empty(); ++index) {
-    TablePayload payload;
-    const size_t count = std::min(remaining.size(), kLocationsPerBlock);
-    std::ranges::copy(remaining.first(count), payload.parity_locations.begin());
-    remaining = remaining.subspan(count);
-    if (!remaining.empty()) payload.next_location = table.table_locations[index + 1];
-    chain = EncodeLogBlock(chain, {}, GetStructBytes(payload), buffer.GetBlocks(0));
-    PETAL_CO_RETURN_IF_ERROR(
-        co_await io.WriteDurably(table.table_locations[index], buffer.GetBlocks(0)));
-  }
-  // One at a time, because a power loss may leave the block that is being written unreadable.
-  EncodeSuperblock(superblock, buffer.GetBlocks(0));
-  for (Location location = 0; location < kSuperblockCount; ++location) {
-    PETAL_CO_RETURN_IF_ERROR(co_await io.WriteDurably(location, buffer.GetBlocks(0)));
-  }
-  co_return absl::OkStatus();
-}
-
 }  // namespace
 
 Task<> LoadParityTable(DeviceIo io, RecoveredStore& store) {
@@ -125,12 +75,12 @@ void ReserveParityTable(RecoveredStore& store) {
   }
 }
 
-Task<Status> AddParityTable(DeviceIo io, RecoveredStore& store) {
+bool AddParityTable(RecoveredStore& store) {
   Superblock& superblock = store.superblock;
   if (store.log_layout.GetParityLocation(0).has_value() ||
       store.free_space.GetFreeCount() <
           superblock.block_count / kMinFreeSpaceDivisor + FreeSpaceMap::kMaxRunLength) {
-    co_return absl::OkStatus();
+    return false;
   }
   MarkCovered("blockstore.parity_table_added");
   const uint64_t parity_count = superblock.CountNeededParityBlocks();
@@ -143,8 +93,24 @@ Task<Status> AddParityTable(DeviceIo io, RecoveredStore& store) {
   table.parity_locations.resize(parity_count);
   store.log_layout.SetParityLocations(table.parity_locations);
   superblock.parity_table_location = table.table_locations.front();
-  PETAL_CO_RETURN_IF_ERROR(co_await WriteLogParity(io, store));
-  co_return co_await WriteTable(io, superblock, table);
+  return true;
+}
+
+Task<Status> WriteParityTable(DeviceIo io, const Superblock& superblock, const ParityTable& table) {
+  const BlockBuffer buffer(1);
+  uint64_t chain = GetTableSeed(superblock, table.table_locations.front());
+  std::span<const Location> remaining = table.parity_locations;
+  for (size_t index = 0; !remaining.empty(); ++index) {
+    TablePayload payload;
+    const size_t count = std::min(remaining.size(), kLocationsPerBlock);
+    std::ranges::copy(remaining.first(count), payload.parity_locations.begin());
+    remaining = remaining.subspan(count);
+    if (!remaining.empty()) payload.next_location = table.table_locations[index + 1];
+    chain = EncodeLogBlock(chain, {}, GetStructBytes(payload), buffer.GetBlocks(0));
+    PETAL_CO_RETURN_IF_ERROR(
+        co_await io.WriteDurably(table.table_locations[index], buffer.GetBlocks(0)));
+  }
+  co_return absl::OkStatus();
 }
 
 }  // namespace petal::blockstore

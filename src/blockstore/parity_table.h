@@ -14,8 +14,10 @@ Task<> LoadParityTable(DeviceIo io, RecoveredStore& store);
 // Takes the blocks of `store.parity_table` from the free space, or clears it if it is outdated.
 void ReserveParityTable(RecoveredStore& store);
 
-// Gives a store without parity blocks a table, and the parity of its log. Every free location must
-// be reusable. A store that is nearly full stays as it is.
-Task<Status> AddParityTable(DeviceIo io, RecoveredStore& store);
+// Allocates a table for a store without parity blocks. Every free location must be reusable.
+// Returns false if the store needs none, or is nearly full.
+bool AddParityTable(RecoveredStore& store);
+
+Task<Status> WriteParityTable(DeviceIo io, const Superblock& superblock, const ParityTable& table);
 
 }  // namespace petal::blockstore

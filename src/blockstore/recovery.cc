@@ -149,6 +149,36 @@ Task<Status> WriteEmptyCommit(DeviceIo io, RecoveredStore& store) {
   co_return co_await WriteBlock(io, commit.GetLocation(), block);
 }
 
+// Writes the parity of the unfinished stripe, which may cover blocks of a dropped batch. Writes
+// that of the whole log if it `is_outdated`, is missing or has another stride.
+Task<Status> UpdateLogParity(DeviceIo io, RecoveredStore& store, bool is_outdated) {
+  const bool has_new_table = AddParityTable(store);
+  const uint64_t stride = store.superblock.ChooseParityStride();
+  store.log_layout.SetParityStride(stride);
+  store.log_parity.resize(stride);
+  if (!store.log_layout.GetParityLocation(0).has_value()) co_return absl::OkStatus();
+  const bool has_new_layout = has_new_table || store.superblock.parity_stride != stride;
+  const Commit& commit = store.last.commit;
+  const LogCursor begin =
+      is_outdated || has_new_layout ? commit.checkpoint.replay_start : commit.end;
+  PETAL_CO_ASSIGN_OR_RETURN(
+      store.log_parity,
+      co_await WriteLogParity(io, store.log_layout, begin.position / kLogPayloadSize,
+                              commit.end.position / kLogPayloadSize));
+  if (!has_new_layout) co_return absl::OkStatus();
+  if (has_new_table) {
+    PETAL_CO_RETURN_IF_ERROR(co_await WriteParityTable(io, store.superblock, store.parity_table));
+  }
+  store.superblock.parity_stride = stride;
+  BlockBytes block;
+  EncodeSuperblock(store.superblock, block);
+  // One at a time, because a power loss may leave the block that is being written unreadable.
+  for (Location location = 0; location < kSuperblockCount; ++location) {
+    PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, location, block));
+  }
+  co_return absl::OkStatus();
+}
+
 Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) {
   const CheckpointState& checkpoint = store.last.commit.checkpoint;
   StatusOr<LogLayout> layout = co_await LogLayout::Load(io, store.superblock, store.last.commit,
@@ -249,6 +279,8 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
 }
 
 Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store) {
+  // An earlier release extends the log without updating its parity.
+  const bool is_parity_outdated = !store.last.commit.NeedsConfirmation();
   for (const auto& repair : store.repairs) {
     PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, repair.first, repair.second));
   }
@@ -256,18 +288,11 @@ Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store) {
   if (store.has_dropped_batch) PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));
   // Confirms the last batch. That ends its verification, so all free locations can be reused.
   PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));
-  const Status table_status = co_await AddParityTable(io, store);
-  if (!table_status.ok()) {
+  const Status parity_status = co_await UpdateLogParity(io, store, is_parity_outdated);
+  if (!parity_status.ok()) {
     spdlog::warn("the log of a device has no parity until its next start: {}",
-                 GetMessage(table_status));
+                 GetMessage(parity_status));
     store.log_layout.SetParityLocations({});
-  }
-  // The parity on the device may cover blocks of a dropped batch.
-  const uint64_t end_index = store.last.commit.end.position / kLogPayloadSize;
-  const std::optional<Location> parity_location = store.log_layout.GetParityLocation(end_index);
-  if (parity_location.has_value() && end_index % kParityGroupSize != 0) {
-    store.log_parity = co_await ComputeLogParity(io, store.log_layout, end_index);
-    PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, *parity_location, store.log_parity));
   }
   co_return absl::OkStatus();
 }

@@ -24,8 +24,8 @@ struct RecoveredStore {
   bool has_dropped_batch = false;
   LogLayout log_layout;
   ParityTable parity_table;
-  // Of the unfinished parity group.
-  BlockBytes log_parity = {};
+  // Of the unfinished parity stripe.
+  StripeParity log_parity;
   StoreState state;
   FreeSpaceMap free_space;
 

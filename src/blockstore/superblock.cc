@@ -107,6 +107,7 @@ Task<Status> FormatDevice(DeviceIo io, uint64_t log_block_count) {
     superblock.block_count -= superblock.GetTrailerBlockCount();
     if (log_block_count == 0) superblock.log_block_count -= superblock.GetTrailerBlockCount();
   }
+  superblock.parity_stride = superblock.ChooseParityStride();
   PETAL_CO_RETURN_IF_ERROR(co_await WriteSuperblocks(io, superblock));
 
   const BlockBuffer buffer(kCommitSlotCount);

@@ -1,4 +1,5 @@
 #include <absl/functional/function_ref.h>
+#include <gtest/gtest-spi.h>
 
 #include "blockstore/device_format.h"
 #include "unit/blockstore/random_workload.h"
@@ -44,6 +45,58 @@ TEST_F(MetadataRepairTest, OpenReconstructsAnyOneLogBlock) {
   EXPECT_GT(GetCoverageCounts()["blockstore.log_block_reconstructed"], 20);
 }
 
+// Closes the store, and changes both of its superblocks.
+void EditSuperblocks(StoreHost& host, absl::FunctionRef<void(Superblock&)> edit) {
+  host.Close();
+  DriveImage image = host.GetDrive().CopyImage();
+  auto superblock = LoadStruct<Superblock>(*image.at(1));
+  edit(superblock);
+  const auto block = std::make_shared<DriveBlock>();
+  EncodeSuperblock(superblock, *block);
+  image[0] = image[1] = block;
+  host.GetDrive().RestoreImage(image);
+}
+
+// The parameter is whether the store has a parity table.
+using AdjacentBadSectorTest = testing::TestWithParam<bool>;
+
+TEST_P(AdjacentBadSectorTest, OpenReconstructsSixteenLogBlocks) {
+  constexpr uint64_t kDamagedBlockCount = 16;
+  StoreHost host(1, kGiB);
+  ASSERT_EQ(host.Format(), absl::OkStatus());
+  Random& random = host.GetSimulation().GetRandom();
+  uint64_t max_error_count = 0;
+  for (uint64_t sequence = 1; sequence <= 6000; ++sequence) {
+    host.GetStore().SetProperties(MakeBlocks(sequence).substr(0, 2000));
+    if (sequence % 7 == 0) host.GetSimulation().RunFor(random.DrawDuration(0us, 600us));
+    if (sequence % 500 != 0) continue;
+    host.Crash(CrashKind::kPowerLoss);
+    if (GetParam() && sequence == 2500) {
+      EditSuperblocks(host, [](Superblock& superblock) { superblock.parity_block_count = 0; });
+    }
+    ASSERT_EQ(host.Open(), absl::OkStatus());
+    for (int count = 0; count < 100; ++count) host.GetStore().SetProperties(std::string(2000, 'a'));
+    host.GetStore().SetProperties("last");
+    ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+    host.Close();
+    const DriveImage image = host.GetDrive().CopyImage();
+    for (uint64_t first = kFirstLogLocation; image.contains(first); first += 145) {
+      for (uint64_t location = first; location < first + kDamagedBlockCount; ++location) {
+        host.GetDrive().MakeUnreadable(location * kBlockSize);
+      }
+      ASSERT_EQ(host.Open(), absl::OkStatus()) << sequence << " " << first;
+      ASSERT_EQ(host.GetStore().GetProperties(), "last");
+      max_error_count = std::max(max_error_count, host.GetStore().GetMetadataErrorCount());
+      host.Close();
+      host.GetDrive().RestoreImage(image);
+    }
+    ASSERT_EQ(host.Open(), absl::OkStatus());
+  }
+  EXPECT_EQ(max_error_count, kDamagedBlockCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(ParityTable, AdjacentBadSectorTest, testing::Bool());
+
 // Versions up to 0.4.0 formatted stores without parity blocks.
 class ParityTableTest : public MetadataRepairTest {
  protected:
@@ -63,16 +116,7 @@ class ParityTableTest : public MetadataRepairTest {
 
   Superblock ReadSuperblock() { return *DecodeSuperblock(*host.GetDrive().CopyImage().at(1)); }
 
-  void EditSuperblock(absl::FunctionRef<void(Superblock&)> edit) {
-    host.Close();
-    DriveImage image = host.GetDrive().CopyImage();
-    Superblock superblock = ReadSuperblock();
-    edit(superblock);
-    const auto block = std::make_shared<DriveBlock>();
-    EncodeSuperblock(superblock, *block);
-    image[0] = image[1] = block;
-    host.GetDrive().RestoreImage(image);
-  }
+  void EditSuperblock(absl::FunctionRef<void(Superblock&)> edit) { EditSuperblocks(host, edit); }
 
   void ExpectOpenToReconstructAnyLogBlock() {
     const std::string properties = GetStore().GetProperties();
@@ -101,6 +145,33 @@ TEST_F(ParityTableTest, ParityCoversEarlierAndLaterLogBlocks) {
   for (uint64_t i = 200; WriteDurably(i, MakeBlocks(i + 1)).ok(); ++i) SetNextProperties();
   ASSERT_EQ(WriteDurably(0, MakeBlocks(1)), absl::OkStatus());
   ExpectOpenToReconstructAnyLogBlock();
+}
+
+TEST_F(ParityTableTest, BadSectorThatReplayDoesNotNeedPreventsNoTable) {
+  WriteLogWithoutParity();
+  const DriveImage image = host.GetDrive().CopyImage();
+  uint64_t first_index = 0;
+  for (Location location = kSuperblockCount; location < kFirstLogLocation; ++location) {
+    const LogCursor start = LoadStruct<Commit>(*image.at(location)).checkpoint.replay_start;
+    first_index = std::max(first_index, start.position / kLogPayloadSize);
+  }
+  ASSERT_NE(first_index % kParityGroupSize, 0);
+  host.GetDrive().MakeUnreadable(ReadSuperblock().GetLogLocation(first_index - 1) * kBlockSize);
+  ASSERT_EQ(host.Open(), absl::OkStatus());
+  host.GetDrive().FlipBit(ReadSuperblock().GetLogLocation(first_index) * kBlockSize);
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  EXPECT_EQ(GetStore().GetMetadataErrorCount(), 1);
+}
+
+TEST_F(ParityTableTest, KnownBugFullStoreOfAnEarlierReleaseGetsNoParity) {
+  for (uint64_t block = 0; WriteDurably(block, MakeBlocks(block + 1, 64)).ok();) block += 64;
+  EditSuperblock([](Superblock& superblock) { superblock.parity_block_count = 0; });
+  ASSERT_EQ(host.Open(), absl::OkStatus());
+  const auto commit = LoadStruct<Commit>(*host.GetDrive().CopyImage().at(kSuperblockCount));
+  const uint64_t last_index = commit.end.position / kLogPayloadSize - 1;
+  host.GetDrive().FlipBit(ReadSuperblock().GetLogLocation(last_index) * kBlockSize);
+  const Status status = host.Restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "DATA_LOSS");
 }
 
 TEST_F(ParityTableTest, DamagedTableIsReplaced) {

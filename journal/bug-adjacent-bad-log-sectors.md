@@ -1,0 +1,20 @@
+# Two adjacent bad sectors in the log kept a device from opening
+
+**Found by** the model that added the log's parity, as a limit. An independent tester (a model) of that fix read the second cause in the code.
+
+**Symptom.** Two adjacent log blocks become unreadable on a stopped server. `Open` fails.
+
+**Cause.** A parity group was 64 consecutive blocks, although drives usually lose adjacent sectors together. Also, one unreadable block
+before the start of the replay kept an old store from getting its parity table.
+
+**Fix.** Up to 16 groups are interleaved, with as many parity blocks as before. The superblock records that stride. `Open` reconstructs with the recorded
+one, and then rewrites the parity if it needs another. An unreadable block counts as zeros there, as it does in a reconstruction.
+
+Small devices have a lower stride. A group needs its blocks before the replay's start too, and the ring must not overwrite them.
+
+**Cost.** A batch that fills n log blocks writes up to min(n, 16) parity blocks instead of one. `Open` reads up to 4 MiB more. Released versions ignore the new field.
+
+**Left.** Two blocks of one group, the last two commit blocks, both superblocks, and an old store that is over 15/16 full. A distant copy of each commit block would add
+a write to every commit. `Open` erases nothing, and the peers restore the data. The README names the expected failures.
+
+**Tests.** `AdjacentBadSectorTest` and `BadSectorThatReplayDoesNotNeedPreventsNoTable` failed before.
