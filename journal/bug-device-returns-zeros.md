@@ -8,6 +8,6 @@
 
 **Fix.** One of the four commit slots must return a commit block. After a failure the store commits again, so damage to only those slots heals.
 
-**Left.** A drive that returns its commit blocks and no data is reported only as `checksum_errors`, and by `disk scrub`.
+A drive that returns its commit blocks and no data [needed a further test](bug-device-returns-no-data.md).
 
 **Test.** `DeviceThatReturnsOnlyZerosCountsAsNoCopy`.

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <array>
+#include <limits>
 #include <utility>
 
 #include "base/coverage.h"
@@ -18,11 +21,21 @@ constexpr int kMaxPendingTestCount = 16;
 // A repair transfer without a budget may occupy a healthy device for this long.
 constexpr Duration kBulkTransferTime = 1s;
 constexpr Duration kReadTestInterval = 1s;
+// The lower indexes belong to BlobTable.
+constexpr SegmentId kDataTestSegment{kReservedDiskId, std::numeric_limits<uint16_t>::max()};
+// The second write extends past a local defect.
+constexpr std::array<BlockRange, 2> kDataTestRanges = {{{0, 16}, {16, 256}}};
+
+Status CheckCommitBlock(ByteSpan block) {
+  const auto commit = LoadStruct<blockstore::Commit>(block);
+  if (commit.magic == blockstore::kCommitMagic || commit.NeedsConfirmation())
+    return absl::OkStatus();
+  return absl::DataLossError("it returns no commit block");
+}
 
 }  // namespace
 
-Task<> DeviceMonitor::TestReads() {
-  tested_error_count_ = statistics_.checksum_error_count;
+Task<Status> DeviceMonitor::TestCommitBlocks() {
   Status status;
   for (uint64_t location = blockstore::kSuperblockCount; location < blockstore::kFirstLogLocation;
        ++location) {
@@ -33,32 +46,74 @@ Task<> DeviceMonitor::TestReads() {
         location * kBlockSize, buffer->GetBlocks(0),
         [buffer, set_result = read.GetSetter()](const Status& result) { set_result(result); });
     status = co_await read;
-    if (!status.ok()) continue;
-    const auto commit = LoadStruct<blockstore::Commit>(buffer->GetBlocks(0));
-    if (commit.magic == blockstore::kCommitMagic || commit.NeedsConfirmation()) break;
-    status = absl::DataLossError("it returns no commit block");
+    if (status.ok()) status = CheckCommitBlock(buffer->GetBlocks(0));
+    if (status.ok()) co_return status;
+  }
+  // A new commit block ends the error if only those blocks were damaged.
+  if (device_.store->GetHealth().ok()) properties_.Save();
+  co_return status;
+}
+
+Task<Status> DeviceMonitor::TestDataArea() {
+  BlockStore& store = *device_.store;
+  EventLoop& loop = context_.node.loop;
+  for (const BlockRange& blocks : kDataTestRanges) {
+    // The data of an earlier test must not match.
+    std::vector<uint8_t> data(blocks.GetCount() * kBlockSize);
+    const uint64_t nonce = loop.GetRandom();
+    for (size_t offset = 0; offset < data.size(); offset += kBlockSize)
+      std::ranges::copy(GetStructBytes(nonce), &data[offset]);
+    // A full or failed store cannot be tested.
+    if (!store.Write(kDataTestSegment, {}, blocks.begin, data).ok()) co_return absl::OkStatus();
+    Future<Status> durable(loop);
+    store.WaitDurable(durable.GetSetter());
+    PETAL_CO_RETURN_IF_ERROR(co_await durable);
+    Future<StatusOr<RecordSet>> read(loop);
+    store.ReadRecords(kDataTestSegment, {&blocks, 1}, Tombstones::kHidingData, read.GetSetter());
+    PETAL_CO_ASSIGN_OR_RETURN(const RecordSet result, co_await read);
+    if (!result.data.empty()) co_return absl::OkStatus();
+  }
+  co_return absl::DataLossError("it returns none of the data that it has just stored");
+}
+
+Task<> DeviceMonitor::TestReads() {
+  tested_error_count_ = statistics_.checksum_error_count;
+  idle_read_->has_failed = false;
+  Status status = co_await TestCommitBlocks();
+  // An only copy stays in use whatever the result, and needs all of its device's time.
+  if (status.ok() && !has_only_copy_()) {
+    status = co_await TestDataArea();
+    DeleteTestData();
   }
   read_error_ = status;
-  // A new commit block ends the error if only those blocks were damaged.
-  if (!status.ok() && device_.store->GetHealth().ok()) properties_.Save();
   co_await Sleep(context_.node.loop, kReadTestInterval);
 }
 
+void DeviceMonitor::DeleteTestData() {
+  if (device_.store->GetUsedBytes(kDataTestSegment) != 0)
+    device_.store->DeleteReplica(kDataTestSegment);
+}
+
 void DeviceMonitor::StartIdleRead() {
-  if (idle_read_time_->has_value() || load_.GetOutstandingBytes() != 0) return;
-  *idle_read_time_ = context_.node.loop.GetTime();
+  if (idle_read_->time.has_value() || load_.GetOutstandingBytes() != 0) return;
+  idle_read_->time = context_.node.loop.GetTime();
   const auto buffer = std::make_shared<blockstore::BlockBuffer>(1);
   device_.device->Read(blockstore::kSuperblockCount * kBlockSize, buffer->GetBlocks(0),
-                       [buffer, time = idle_read_time_](const Status&) { time->reset(); });
+                       [buffer, read = idle_read_](const Status& status) {
+                         read->time.reset();
+                         read->has_failed =
+                             !status.ok() || !CheckCommitBlock(buffer->GetBlocks(0)).ok();
+                       });
 }
 
 void DeviceMonitor::CheckHealth() {
-  const bool has_new_error = statistics_.checksum_error_count != tested_error_count_;
+  const bool has_new_error =
+      statistics_.checksum_error_count != tested_error_count_ || idle_read_->has_failed;
   if ((has_new_error || !read_error_.ok()) && tasks_.GetTaskCount() == 0) tasks_.Spawn(TestReads());
   Status health = device_.store->GetHealth();
   const Duration timeout = context_.node.GetTiming().device_timeout;
   Duration age = device_.store->GetOldestOperationAge();
-  if (std::optional<Time>& read_time = *idle_read_time_; read_time.has_value()) {
+  if (std::optional<Time>& read_time = idle_read_->time; read_time.has_value()) {
     const Time now = context_.node.loop.GetTime();
     // Behind other operations that progress, the read is not overdue.
     if (health_.ok() && age != Duration::zero()) read_time = now;

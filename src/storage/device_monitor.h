@@ -28,17 +28,31 @@ class DeviceMonitor {
   // Commits once and reads a few random blocks, for a comparison with other devices. `on_done` may
   // run inside this method.
   void StartTest(StatusCallback on_done);
-  // Gives an idle device an operation, so that CheckHealth finds a hang. A commit would stop the
-  // reads of a sparse file whose file system is full.
+  // Gives an idle device an operation, so that CheckHealth finds a hang or a read error. A commit
+  // would stop the reads of a sparse file whose file system is full.
   void StartIdleRead();
+  // Frees the blocks that a test of the reads has stored, also in an earlier process.
+  void DeleteTestData();
   // Answers measure_queue. Fails while repair may be occupying the device.
   CallResult MeasureQueue() const;
 
   const Status& GetHealth() const { return health_; }
 
  private:
-  // Updates `read_error_` from the commit blocks, of which every store has one.
+  // The device may outlive this object.
+  struct IdleRead {
+    // Set while it is pending: since when it has been the only operation.
+    std::optional<Time> time;
+    bool has_failed = false;
+  };
+
+  // Updates `read_error_`.
   Task<> TestReads();
+  // Fails unless the device returns a commit block, of which every store has one.
+  Task<Status> TestCommitBlocks();
+  // Stores new data, and fails if the device returns none of it. Damage to older data says nothing
+  // about whether it can be restored.
+  Task<Status> TestDataArea();
 
   const StorageContext& context_;
   const StorageDevice& device_;
@@ -49,14 +63,11 @@ class DeviceMonitor {
   Callback on_offline_;
   Status health_;
   int pending_test_count_ = 0;
-  // Not OK if every read of the last TestReads has failed.
+  // The result of the last TestReads.
   Status read_error_;
   // StoreStatistics::checksum_error_count at the start of that test.
   uint64_t tested_error_count_ = 0;
-  // Set while the read of StartIdleRead is pending: since when it has been the only operation. The
-  // device may outlive this object.
-  const std::shared_ptr<std::optional<Time>> idle_read_time_ =
-      std::make_shared<std::optional<Time>>();
+  const std::shared_ptr<IdleRead> idle_read_ = std::make_shared<IdleRead>();
   TaskScope tasks_;
 };
 

@@ -20,6 +20,7 @@ constexpr Duration kMaxStepTime = 500ms;
 constexpr Duration kMaxTickInterval = 1s;
 constexpr Duration kSaveInterval = 10s;
 constexpr Duration kCallTimeout = 2s;
+constexpr Duration kSampleInterval = 1min;
 constexpr Duration kMetadataScrubInterval = 1min;
 // The least ratio of the interval to the duration of a background scrub of the metadata.
 constexpr int kMetadataScrubIdleFactor = 200;
@@ -34,6 +35,35 @@ Scrubber::Scrubber(LocalStore& store)
       state_(store.GetProperties().GetScrubState()) {
   tasks_.Spawn(RunPasses());
   tasks_.Spawn(RunMetadataPasses());
+  tasks_.Spawn(RunSampleReads());
+}
+
+Task<> Scrubber::RunSampleReads() {
+  const StoreStatistics& statistics = store_.GetStatistics();
+  while (true) {
+    const uint64_t scrubbed_bytes = statistics.scrubbed_bytes;
+    co_await Sleep(loop_, kSampleInterval);
+    if (statistics.scrubbed_bytes == scrubbed_bytes && store_.GetHealth().ok())
+      co_await VerifySampleBlock();
+  }
+}
+
+Task<> Scrubber::VerifySampleBlock() {
+  BlockStore& blocks = store_.GetBlocks();
+  const std::vector<SegmentId> segments = blocks.ListReplicas();
+  const auto segment = std::ranges::find_if(segments, [&](SegmentId id) {
+    return blocks.GetUsedBytes(id) != 0 && FindMember(id) != nullptr;
+  });
+  if (segment == segments.end()) co_return;
+  BlockRange range{0, kSegmentBlockLimit};
+  range.end = blocks.FindRangeEnd(*segment, range, Tombstones::kHidingData, 1).end;
+  Future<StatusOr<RecordSet>> read(loop_);
+  blocks.ReadRecords(*segment, {&range, 1}, Tombstones::kHidingData, read.GetSetter());
+  const StatusOr<RecordSet> result = co_await read;
+  Replica* replica = FindMember(*segment);
+  if (!result.ok() || replica == nullptr) co_return;
+  store_.GetStatistics().checksum_error_count += result->checksum_error_count;
+  replica->RecordDamage(ListDamagedRecords(*result));
 }
 
 Task<> Scrubber::RunMetadataPasses() {

@@ -36,6 +36,9 @@ class Scrubber {
 
   Task<> RunPasses();
   Task<> RunMetadataPasses();
+  // Verifies one block in each minute without a step, to find a device that returns no data.
+  Task<> RunSampleReads();
+  Task<> VerifySampleBlock();
   // Scrubs the next blocks of the pass, and returns their cost in blocks.
   Task<uint64_t> AdvancePass();
   Task<> AnswerRequest(pb::ScrubCursor request, Responder responder);
