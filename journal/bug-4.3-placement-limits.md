@@ -7,7 +7,14 @@ segment and block index of every record, which data checksums cover too. Splitti
 feature; export and import with more `--slots` does that offline. `KnownBugDiskCannotOutgrowTheDevicesOfItsSlots` shows it.
 
 **Indexes fill a server's memory.** Status reports `memory_full`, but the planner knows only device space. No fix was attempted, since heartbeats would
-need another field, and every limit of the planner a second resource.
+need another field, and every limit of the planner a second resource. `KnownBugUsableCapacityIgnoresTheMemoryOfIndexes` shows it.
+
+**Segments of one disk differ in size.** An independent tester (a model) noticed that `HasSpaceForCopy` uses a disk's mean replica size. So do the planner and the
+usable capacity. In a simulation, five servers lost one, and each disk had all its data in one of 16 segments. With 26% of a device in such a segment, all 16 runs ended
+healthy. With 39%, the 13 runs below 76% of the usable capacity did, and two of the three at 90% kept one copy of a segment. A move that had stalled at 98% of its
+target ended once the planner had relieved that device. Many runs refused writes early, at 90% of a device.
+An exact size in `HasSpaceForCopy` alone was rejected: the planner would keep a target that never fills, so the copy would wait without end. A fix needs a size for
+each slot in the heartbeats, the planner and the capacity. `KnownBugUnevenSegmentsExceedTheReserve` shows it.
 
 **A slot without a legal target stays, and two copies can share a rack.** Neither is a defect. A target is illegal if it lacks the space, or would hold both
 copies. The planner gives up rack separation only where the alternative is one copy, and status reports `copies_in_one_rack`.

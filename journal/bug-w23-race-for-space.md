@@ -25,7 +25,7 @@ overlap the write, and every snapshot.
 **Repair** first ignored those grants, and could take the space of an admitted write. It now leaves free the reservations, and the highest allowance
 of the last 5 to 10 s (`AdmittedWriteTest`). A copy that fills a device can pause for that long.
 
-**What remains.** A merge, a catch-up under a seal and a spare's overwrites ignore grants, because requests wait for them, and older levels have no
+**What remains.** A merge, a catch-up under a seal and a spare's overwrites [respect grants for only 3 s](bug-merge-takes-granted-space.md), because requests wait for them, and older levels have no
 reservations. A write that then finds every replica physically full may have changed blocks. NBD reports that as `EIO`, whose outcome is unspecified,
 and not as `ENOSPC`. `KnownBugRepairTakesTheSpaceOfAnAdmittedWrite` shows it.
 

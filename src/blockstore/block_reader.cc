@@ -45,6 +45,7 @@ void BlockReader::ReadRecords(SegmentId segment, const BlockIndex& index,
                               BlockStore::RecordsCallback on_done) {
   Request& request = CreateRequest(segment);
   request.on_records = std::move(on_done);
+  request.status = log_.GetHealth();
   const auto add_record = [&](uint64_t block, Layer layer, IndexEntry entry) {
     request.records.push_back({block, layer, entry.GetKind(), entry.checksum});
     if (entry.HasData()) request.slots.push_back({block, entry});
@@ -62,7 +63,7 @@ BlockReader::Request& BlockReader::CreateRequest(SegmentId segment) {
   request.start = {loop_.GetTime(), log_.GetOpenBatchNumber()};
   request.transfer_time = request.start.time;
   request.segment = segment;
-  request.status = log_.GetHealth();
+  request.status = absl::OkStatus();
   request.slots.clear();
   return request;
 }
@@ -203,12 +204,13 @@ void BlockReader::FinishRequest(Request& request) {
     std::memcpy(request.buffer.GetBlocks(i).data(), request.buffer.GetBlocks(buffer_index).data(),
                 kBlockSize);
   }
-  Status status = request.status.ok() ? log_.GetHealth() : request.status;
+  Status status = request.status;
   if (request.on_data) {
     if (status.ok()) status = VerifySlots(request);
     const ByteSpan data = request.buffer.GetBlocks(0, status.ok() ? request.slots.size() : 0);
     std::exchange(request.on_data, nullptr)(status, data);
   } else {
+    status.Update(log_.GetHealth());
     request.on_records(status.ok() ? StatusOr<RecordSet>(TakeRecords(request)) : status);
     return;
   }

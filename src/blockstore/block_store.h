@@ -89,7 +89,7 @@ class BlockStore {
   virtual StoreUsage GetUsage() const = 0;
   // While true, Write and Install fail with Unavailable until earlier mutations become durable.
   virtual bool IsAtPendingLimit() const = 0;
-  // Not OK once a device write or flush has failed. From then on every operation fails with it.
+  // Not OK once a device write or flush has failed. From then on all but Read fails with it.
   virtual Status GetHealth() const = 0;
   // Not OK while a batch is being repeated, because the storage under the device has no space.
   virtual Status GetRetriedError() const = 0;

@@ -65,6 +65,25 @@ bool ShouldDecline(LocalStore& store, const IoRequest& request) {
   return store.GetLoadMeter().IsBusierThanPeer(peer_load);
 }
 
+// An only copy stays readable after its device has stopped taking writes. Its unfinished writes are
+// never acknowledged, as if their commit were still in progress.
+bool IsDeviceUsable(const Replica& replica, IoOperation operation) {
+  const LocalStore& store = replica.GetStore();
+  if (store.GetHealth().ok()) return true;
+  if (operation == IoOperation::kWrite || operation == IoOperation::kZero) return false;
+  const BlockStore& blocks = store.GetBlocks();
+  const bool has_write_error = !blocks.GetHealth().ok() || !blocks.GetRetriedError().ok();
+  return has_write_error && replica.IsCurrent() && replica.GetProgress().IsComplete() &&
+         !replica.GetView().config.HasOtherCurrentReplica(store.GetId());
+}
+
+// An overwrite needs no grant, but takes new space on a replica that lacks the older data.
+bool TakesGrantedSpace(const Replica& replica, ByteSpan data) {
+  LocalStore& store = replica.GetStore();
+  return !data.empty() && !replica.GetProgress().IsComplete() &&
+         store.GetQuota().IsSpaceGranted(data.size(), store.GetContext().node.loop.GetEventTime());
+}
+
 void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payload = {}) {
   if (store != nullptr) {
     const Time now = store->GetContext().node.loop.GetEventTime();
@@ -181,7 +200,7 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
     return SendReply(channel, store, {tag, result},
                      AsBytes(stores_.SignView(replica->GetView()).SerializeAsString()));
   }
-  if (result != IoResult::kOk || !store->GetHealth().ok()) {
+  if (result != IoResult::kOk || !IsDeviceUsable(*replica, tag.operation)) {
     return SendReply(channel, store, {tag, IoResult::kRetry});
   }
 
@@ -214,6 +233,10 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
       }
       if (!stores_.IsWithinBounds(request)) {
         return SendReply(channel, store, {tag, IoResult::kOutOfBounds, flags});
+      }
+      if (TakesGrantedSpace(*replica, data)) {
+        MarkCovered("storage.write_waits_for_grants");
+        return SendReply(channel, store, {tag, IoResult::kRetry});
       }
       result = replica->ApplyWrite(request, data);
       if (result != IoResult::kOk) return SendReply(channel, store, {tag, result, flags});

@@ -26,6 +26,7 @@ LocalStore::~LocalStore() = default;
 
 Status LocalStore::BeginBoot() {
   PETAL_RETURN_IF_ERROR(properties_.BeginBoot());
+  monitor_.DeleteTestData();
   scrubber_ = std::make_unique<Scrubber>(*this);
   return absl::OkStatus();
 }
@@ -231,6 +232,12 @@ bool LocalStore::IsPastRepairLimit(RepairUrgency urgency) const {
   const auto capacity_bytes = static_cast<double>(GetBlocks().GetUsage().capacity_bytes);
   return GetUsedFraction() + static_cast<double>(granted_bytes) / capacity_bytes >
          (urgency == RepairUrgency::kBackground ? kMaxBackgroundRepairFill : kMaxUrgentRepairFill);
+}
+
+Task<> LocalStore::WaitForGrantedWrites(uint64_t byte_count) {
+  constexpr Duration kPollInterval = 10ms;
+  EventLoop& loop = context_.node.loop;
+  while (quota_.IsSpaceGranted(byte_count, loop.GetTime())) co_await Sleep(loop, kPollInterval);
 }
 
 // A failed store commits nothing more, and refuses each write for that reason.

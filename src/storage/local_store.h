@@ -72,6 +72,8 @@ class LocalStore final : private FairScheduler::Backend {
 
   // Repair allocates nothing more. Restoring redundancy may use most of the reserve.
   bool IsPastRepairLimit(RepairUrgency urgency) const;
+  // Returns once a blocking repair may store `byte_count` bytes; see SpaceQuota::IsSpaceGranted.
+  Task<> WaitForGrantedWrites(uint64_t byte_count);
 
   StorageContext& GetContext() { return context_; }
   const StorageDevice& GetDevice() const { return device_; }

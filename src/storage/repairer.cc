@@ -334,6 +334,8 @@ Task<StatusOr<uint64_t>> Repairer::InstallTransfer(const InstallBatch& batch, Mo
     record_count = size;
     blocks.end = first[static_cast<ptrdiff_t>(size) - 1].block + 1;
   }
+  if (mode == Mode::kMerge || urgency == RepairUrgency::kBlocking)
+    co_await store_.WaitForGrantedWrites(record_count * kBlockSize);
   const auto install = [&] { return Install(batch, mode, blocks); };
   PETAL_CO_RETURN_IF_ERROR(co_await RetryWhileBusy(store_, install));
   // A catch-up becomes durable as a whole before it is reported, which saves a commit per batch.

@@ -18,6 +18,8 @@ constexpr Duration kReservationTimeout = 10s;
 constexpr uint64_t kAllowanceDivisor = 20;
 // A store that a write takes longer than this to reach is bypassed.
 constexpr Duration kAllowancePeriod = 5s;
+// The longest time for which a merge or a spare waits for the writes that hold a grant.
+constexpr Duration kGrantTimeout = 3s;
 // More gateways may connect before one learns of its smaller allowance.
 constexpr size_t kMinConnectionCount = 2;
 
@@ -85,6 +87,7 @@ uint64_t SpaceQuota::GetAllowance(uint64_t writable_bytes, Time now) {
   const uint64_t unreserved_bytes = writable_bytes - std::min(writable_bytes, reserved_bytes_);
   const uint64_t total_bytes =
       std::min(unreserved_bytes, blocks_.GetUsage().capacity_bytes / kAllowanceDivisor);
+  if (writable_bytes != 0 && writable_bytes >= reserved_bytes_) last_grant_time_ = now;
   if (now >= allowance_peak_.time + kAllowancePeriod) {
     previous_allowance_peak_ = std::exchange(allowance_peak_, {.time = now});
   }
@@ -101,6 +104,14 @@ uint64_t SpaceQuota::GetGrantedBytes(Time now) const {
     if (now <= reservation.time + kReservationTimeout) byte_count += reservation.byte_count;
   }
   return byte_count;
+}
+
+bool SpaceQuota::IsSpaceGranted(uint64_t byte_count, Time now) const {
+  if (now >= last_grant_time_ + kGrantTimeout) return false;
+  const StoreUsage usage = blocks_.GetUsage();
+  // This much always fits while the device still makes grants.
+  byte_count = std::min(byte_count, usage.capacity_bytes / kAllowanceDivisor);
+  return usage.used_bytes + byte_count + GetGrantedBytes(now) > usage.capacity_bytes;
 }
 
 bool SpaceQuota::TakeUsageChange() {

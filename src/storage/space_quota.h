@@ -39,6 +39,9 @@ class SpaceQuota {
   uint64_t GetAllowance(uint64_t writable_bytes, Time now);
   // The space that writes in flight may still take: the reservations and recent allowances.
   uint64_t GetGrantedBytes(Time now) const;
+  // Returns whether `byte_count` bytes without a grant would take that space. A write with a grant
+  // may itself be waiting for those bytes, so this ends a few seconds after the last grant.
+  bool IsSpaceGranted(uint64_t byte_count, Time now) const;
 
   // Call it for each report. Returns whether that must include the sizes of the disks.
   bool TakeUsageChange();
@@ -71,6 +74,7 @@ class SpaceQuota {
   // The highest sum of allowances in each of the last two periods, with the start of that period.
   Reservation allowance_peak_;
   Reservation previous_allowance_peak_;
+  Time last_grant_time_ = Time::min();
 };
 
 }  // namespace petal

@@ -22,6 +22,24 @@ constexpr Duration kReportLifetime = 10s;
 // The replacements that may be under way together on a device beyond kMaxFill.
 constexpr double kMaxReplacementFill = 0.03;
 
+// Returns the fraction of the capacity that is down which exceeds the reserve of one server. No
+// space is kept for overwrites of that part, as in a cluster that was full before the failures.
+double ComputeExcessOutageFraction(const GlobalState& state, const PlacementInput& placement) {
+  double down_bytes = 0;
+  double largest_server_bytes = 0;
+  for (const auto& [server, stores] : state.server_stores) {
+    double server_bytes = 0;
+    for (const StoreId id : stores) {
+      const auto store = placement.stores.find(id);
+      if (store == placement.stores.end() || state.stores.at(id).segments.empty()) continue;
+      server_bytes += static_cast<double>(store->second.capacity_bytes);
+      if (!store->second.is_up) down_bytes += static_cast<double>(store->second.capacity_bytes);
+    }
+    largest_server_bytes = std::max(largest_server_bytes, server_bytes);
+  }
+  return down_bytes > largest_server_bytes ? 1 - largest_server_bytes / down_bytes : 0;
+}
+
 }  // namespace
 
 void SpaceLedger::Account::AddReservation(const Reservation& reservation, double sign) {
@@ -102,13 +120,15 @@ void SpaceLedger::UpdateReservations(StoreId store, Account& account) {
   const Time now = loop_.GetEventTime();
   if (now < account.next_update_time) return;
   account.next_update_time = now + kIntervalPerReservation * std::ssize(account.reservations);
-  account.reserved_bytes = account.replacement_bytes = 0;
+  account.reserved_bytes = account.replacement_bytes = account.spare_bytes = 0;
   for (auto entry = account.reservations.begin(); entry != account.reservations.end();) {
     auto& [id, reservation] = *entry;
     const SegmentRecord* segment = state_.FindSegment(id);
     if (segment != nullptr && segment->config.IsExtraReplica(store)) {
-      reservation.is_replacement =
-          IsReplacement(segment->config, *segment->config.FindReplica(store));
+      const ReplicaEntry& replica = *segment->config.FindReplica(store);
+      reservation.is_replacement = IsReplacement(segment->config, replica);
+      if (replica.state == ReplicaState::kSpare)
+        account.spare_bytes += EstimateReplicaBytes(id.disk);
     } else if (loop_.GetTime() - reservation.time > kActivationTimeout) {
       entry = account.reservations.erase(entry);
       continue;
@@ -230,6 +250,7 @@ void SpaceLedger::UpdateQuota() {
     is_complete = is_complete && state_.stores.at(id).segments.empty();
   }
   UpdateTotals(up_bytes + down_bytes, is_complete);
+  excess_outage_fraction_ = ComputeExcessOutageFraction(state_, placement_);
   const double usable_bytes = totals_.capacity.usable_bytes;
   quota_ = totals_.capacity.has_server_reserve
                ? DivideBudget(devices, usable_bytes, totals_.data_bytes - up_bytes,
@@ -246,7 +267,10 @@ uint64_t SpaceLedger::GetWriteLimit(StoreId store) {
   UpdateQuota();
   const Account& account = GetAccount(store);
   const double capacity_bytes = GetCapacityBytes(store);
-  const double unreserved_bytes = kMaxEvacuationFill * capacity_bytes - account.reserved_bytes;
+  const double reserved_bytes =
+      account.reserved_bytes -
+      excess_outage_fraction_ * std::min(account.spare_bytes, account.reserved_bytes);
+  const double unreserved_bytes = kMaxEvacuationFill * capacity_bytes - reserved_bytes;
   const double quota_bytes = quota_.GetLimitBytes({capacity_bytes, account.data_bytes});
   return static_cast<uint64_t>(std::max(0.0, std::min(unreserved_bytes, quota_bytes)));
 }

@@ -79,6 +79,8 @@ class SpaceLedger {
     // The sums over all of `reservations`, and over the replacements.
     double reserved_bytes = 0;
     double replacement_bytes = 0;
+    // The sum over the spares at the last UpdateReservations.
+    double spare_bytes = 0;
     Time next_update_time;
   };
 
@@ -101,6 +103,8 @@ class SpaceLedger {
   UsableCapacity capacity_;
   Totals totals_;
   FillQuota quota_;
+  // The part of the spares' reservations that new data may take.
+  double excess_outage_fraction_ = 0;
   Time quota_expiry_;
   // The sum of the changes of data_bytes that were reported since quota_ was computed.
   double changed_bytes_ = 0;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/problem_scenario.h"
 
 namespace petal {
@@ -12,28 +14,44 @@ class IndexMemoryTest : public ProblemScenario {
       : ProblemScenario(
             {.storage_count = 2,
              .storage = {.memory_budget = std::make_shared<MemoryBudget>(kMemoryLimit)}}) {}
-};
 
-TEST_F(IndexMemoryTest, SparseWritesAreRefusedBeforeTheIndexesExceedTheMemory) {
-  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
-  ASSERT_OK(cluster_.CallAdmin("create_disk",
-                               fmt::format("name: 'thin' size_bytes: {} slot_count: 2", kTiB)));
-  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'thin' gateway: 'gateway-0'"));
-  const auto run_request = [&](RequestKind kind, uint64_t index) {
+  void SetUp() override {
+    ProblemScenario::SetUp();
+    cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+    ASSERT_OK(cluster_.CallAdmin("create_disk",
+                                 fmt::format("name: 'thin' size_bytes: {} slot_count: 2", kTiB)));
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'thin' gateway: 'gateway-0'"));
+  }
+
+  Status RunSparseRequest(RequestKind kind, uint64_t index) {
     simulation_.RunFor(20ms);
     return cluster_.RunRequest(GetGateway(0), "thin", {kind, index * 64 * kMiB});
-  };
+  }
+};
+
+TEST_F(IndexMemoryTest, KnownBugUsableCapacityIgnoresTheMemoryOfIndexes) {
+  constexpr uint64_t kBlockCount = 1000;
+  ASSERT_LT(kDiskSize + kBlockCount * kBlockSize,
+            cluster_.CallAdmin("get_status").value().status().usable_bytes() / 2);
+  Status status;
+  for (uint64_t index = 0; index < kBlockCount && status.ok(); ++index) {
+    status = RunSparseRequest(RequestKind::kWrite, index);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "RESOURCE_EXHAUSTED");
+}
+
+TEST_F(IndexMemoryTest, SparseWritesAreRefusedBeforeTheIndexesExceedTheMemory) {
   uint64_t count = 0;
   Status status;
-  while ((status = run_request(RequestKind::kWrite, count)).ok()) ASSERT_LT(++count, 1000);
+  while ((status = RunSparseRequest(RequestKind::kWrite, count)).ok()) ASSERT_LT(++count, 1000);
   EXPECT_TRUE(absl::IsResourceExhausted(status)) << status;
   EXPECT_LT(cluster_.GetConfig().storage.memory_budget->used_bytes, kMemoryLimit);
   ExpectProblem({.kind = ProblemKind::kMemoryFull, .node = "storage-0", .device = "drive-0"});
   ASSERT_OK(WriteDisk());
   for (uint64_t index = 0; index < count; ++index) {
-    ASSERT_OK(run_request(RequestKind::kWriteZeroes, index));
+    ASSERT_OK(RunSparseRequest(RequestKind::kWriteZeroes, index));
   }
-  ASSERT_OK(run_request(RequestKind::kWrite, count));
+  ASSERT_OK(RunSparseRequest(RequestKind::kWrite, count));
 }
 
 }  // namespace

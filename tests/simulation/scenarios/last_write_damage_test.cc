@@ -198,6 +198,128 @@ TEST_P(AdmittedWriteTest, RepairLeavesItsSpace) {
 
 INSTANTIATE_TEST_SUITE_P(Lengths, AdmittedWriteTest, ::testing::Values(512 * kKiB, kMiB));
 
+// Gateway-1 owns a disk on all three servers, whose spares or merges fill a device while an
+// admitted write of gateway-0 is in flight.
+class GrantedSpaceTest : public FullSpareTest {
+ protected:
+  static constexpr DiskRequest kLargeWrite{RequestKind::kWrite, 0, 12 * kMiB};
+
+  void SetUp() override {
+    MirrorScenario::SetUp();
+    third_ = &*std::ranges::find_if(cluster_.GetStorageNodes(), [&](const StorageNode& node) {
+      return GetState(node).empty();
+    });
+    ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, 0, kDiskSize}));
+    ASSERT_OK(cluster_.CallAdmin("create_disk",
+                                 fmt::format("name: 'large' slot_count: 6 size_bytes: {}", kGiB)));
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'large' gateway: 'gateway-1'"));
+  }
+
+  void StartAdmittedWrite() {
+    for (const StorageNode* node : {left_, right_}) {
+      network_.SetLinkLatency(GetGateway(0).GetName(), node->GetName(), 900ms);
+    }
+    ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite, 0, kStripeSize},
+                                            [this](const Status& status) { result_ = status; }));
+    for (const StorageNode* node : {left_, right_}) ASSERT_NO_FATAL_FAILURE(FillStore(*node, 87));
+  }
+
+  void ExpectWriteOnBothReplicas() {
+    ASSERT_TRUE(simulation_.RunUntil([&] { return result_.has_value(); }, 30s));
+    EXPECT_EQ(result_, absl::OkStatus());
+    for (const StorageNode* node : {left_, right_}) {
+      EXPECT_EQ(GetStore(*node).GetUsedBytes({1, 0}), kStripeSize);
+    }
+    const StoreUsage usage = GetStore(*left_).GetUsage();
+    EXPECT_GT(usage.used_bytes, usage.capacity_bytes * 92 / 100);
+  }
+
+  StorageNode* third_ = nullptr;
+  std::optional<Status> result_;
+};
+
+TEST_F(GrantedSpaceTest, SpareLeavesTheSpaceOfAnAdmittedWrite) {
+  ASSERT_OK(cluster_.RunRequest(GetGateway(1), "large", kLargeWrite));
+  ASSERT_NO_FATAL_FAILURE(StartAdmittedWrite());
+  third_->Kill();
+  ASSERT_TRUE(GetGateway(1).SubmitRequest("large", kLargeWrite));
+  ExpectWriteOnBothReplicas();
+}
+
+TEST_F(GrantedSpaceTest, MergeLeavesTheSpaceOfAnAdmittedWrite) {
+  ASSERT_OK(cluster_.RunRequest(GetGateway(1), "large", {RequestKind::kWrite, 0, 6 * kStripeSize}));
+  ASSERT_OK(TakeOffline(*left_));
+  ASSERT_OK(cluster_.RunRequest(GetGateway(1), "large", kLargeWrite));
+  simulation_.RunFor(1s);
+  // The sync of "large" does not start before its source fails.
+  GetGateway(1).Pause();
+  left_->Start();
+  ASSERT_OK(WaitForState(*left_, "current"));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_NO_FATAL_FAILURE(StartAdmittedWrite());
+  third_->Kill();
+  GetGateway(1).Start();
+  ExpectWriteOnBothReplicas();
+}
+
+class RackOutageTest : public Scenario {
+ protected:
+  RackOutageTest()
+      : Scenario({.storage_count = 9, .drive_size = 24 * kMiB, .rack_count = 3},
+                 /*slot_count=*/144) {}
+};
+
+TEST_F(RackOutageTest, ReservationsOfSparesRefuseNoWriteBelowTheUsableCapacity) {
+  ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kGiB)));
+  const uint64_t usable_bytes = cluster_.CallAdmin("get_status").value().status().usable_bytes();
+  uint64_t offset = kDiskSize;
+  const auto fill_disk = [&](uint64_t percentage) {
+    for (; offset < usable_bytes * percentage / 100; offset += kStripeSize) {
+      ASSERT_OK(
+          cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite, offset, kStripeSize}));
+    }
+  };
+  ASSERT_NO_FATAL_FAILURE(fill_disk(80));
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  for (const size_t index : {1, 4, 7}) GetStorage(index).Kill();
+  simulation_.RunFor(12s);
+  fill_disk(90);
+}
+
+class UnevenSegmentTest : public FullSpareTest {
+ protected:
+  UnevenSegmentTest() : FullSpareTest(/*storage_count=*/6) {}
+};
+
+TEST_F(UnevenSegmentTest, KnownBugUnevenSegmentsExceedTheReserve) {
+  constexpr uint64_t kSlotCount = 96;
+  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, 0, kDiskSize}));
+  ASSERT_OK(cluster_.CallAdmin(
+      "create_disk", fmt::format("name: 'wide' slot_count: {} size_bytes: {}", kSlotCount, kTiB)));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'wide' gateway: 'gateway-0'"));
+  // Each server gets one replica of over half of its device, so five servers cannot hold them.
+  const pb::DiskInfo disk = cluster_.CallAdmin("show_disk", "name: 'wide'").value().disks(0);
+  std::set<std::string> servers;
+  for (const pb::SegmentInfo& segment : disk.segments()) {
+    const std::string& first = segment.replicas(0).server();
+    const std::string& second = segment.replicas(1).server();
+    if (servers.contains(first) || servers.contains(second)) continue;
+    servers.insert({first, second});
+    for (uint64_t row = 0; row < 48; ++row) {
+      const uint64_t offset = (row * kSlotCount + segment.index()) * kStripeSize;
+      cluster_.RunRequest(GetGateway(0), "wide", {RequestKind::kWrite, offset, kStripeSize})
+          .IgnoreError();
+    }
+  }
+  ASSERT_EQ(servers.size(), 6);
+  GetStorage(0).Kill();
+  simulation_.RunFor(3min);
+  const uint64_t degraded_count =
+      cluster_.CallAdmin("get_status").value().status().degraded_segment_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(degraded_count, 0), "degraded_count");
+}
+
 class TwoSlotCapacityTest : public FullSpareTest {
  protected:
   TwoSlotCapacityTest() : FullSpareTest(/*storage_count=*/8) {}

@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include "blockstore/device_format.h"
 #include "simulation/checker/write_pattern.h"
 #include "simulation/scenarios/mirror_scenario.h"
 
@@ -9,6 +12,23 @@ class UnreadableDeviceTest : public MirrorScenarioWithServers<3> {
  protected:
   void SetReadErrorProbability(double probability) {
     left_->GetDrives().front()->GetOptions().read_error_probability = probability;
+  }
+
+  // Runs for `duration`, during which every read of the data area fails.
+  void RunWithUnreadableData(Duration duration) {
+    SimulatedDrive& drive = *left_->GetDrives().front();
+    const auto superblock = LoadStruct<blockstore::Superblock>(*drive.CopyImage().at(0));
+    uint64_t write_count = 0;
+    const auto damage_data_area = [&] {
+      if (std::exchange(write_count, drive.GetCounters().write_count) !=
+          drive.GetCounters().write_count) {
+        for (const auto& [index, block] : drive.CopyImage()) {
+          if (index >= superblock.GetFirstDataLocation()) drive.MakeUnreadable(index * kBlockSize);
+        }
+      }
+      return false;
+    };
+    EXPECT_FALSE(simulation_.RunUntil(damage_data_area, duration));
   }
 };
 
@@ -32,10 +52,77 @@ TEST_F(UnreadableDeviceTest, DeviceThatReturnsOnlyZerosCountsAsNoCopy) {
   ASSERT_OK(ReadEachCopy());
 }
 
+TEST_F(UnreadableDeviceTest, IdleDeviceIsOfflineWithinSeconds) {
+  simulation_.RunFor(20s);
+  SetReadErrorProbability(1);
+  simulation_.RunFor(7s);
+  EXPECT_EQ(GetState(*left_), "offline");
+}
+
+TEST_F(UnreadableDeviceTest, DeviceThatReturnsOnlyMetadataCountsAsNoCopy) {
+  RunWithUnreadableData(65s);
+  ASSERT_EQ(GetState(*left_), "offline");
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(WaitForState(*left_, "current"));
+  ASSERT_OK(ReadEachCopy());
+}
+
+TEST_F(UnreadableDeviceTest, DeviceThatReturnsNewDataStaysInUseAndIsRestored) {
+  RunWithUnreadableData(1ms);
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(ReadDisk());
+    simulation_.RunFor(65s);
+  }
+  EXPECT_TRUE(HasReached("repair.restore"));
+  EXPECT_FALSE(HasReached("storage.device_offline"));
+}
+
 TEST_F(UnreadableDeviceTest, ScrubDoesNotReportItsBlocksAsRestored) {
   SetReadErrorProbability(1);
   EXPECT_GT(cluster_.CallAdmin("scrub_disk", "name: 'disk'")->scrub().unrestored_block_count(), 0);
 }
+
+// The drive of left_ holds the only copy, and fails every write with the parameter.
+class ReadOnlyDriveTest : public MirrorScenarioWithServers<2>,
+                          public ::testing::WithParamInterface<StatusCode> {
+ protected:
+  void SetUp() override {
+    MirrorScenario::SetUp();
+    ASSERT_OK(TakeOffline(*right_));
+    ASSERT_OK(WriteDisk());
+    left_->GetDrives().front()->GetOptions() = {.write_error_probability = 1,
+                                                .error_code = GetParam()};
+    ASSERT_EQ(RunRequest(kWriteFirstBlock, 20s).code(), StatusCode::kDeadlineExceeded);
+    ASSERT_TRUE(HasReached("storage.device_offline"));
+  }
+
+  Status ReadOtherBlocks() {
+    return RunRequest({RequestKind::kRead, kBlockSize, kDiskSize - kBlockSize}, 5s);
+  }
+};
+
+TEST_P(ReadOnlyDriveTest, OnlyCopyStaysReadable) {
+  ASSERT_OK(ReadOtherBlocks());
+  simulation_.RunFor(90s);
+  ASSERT_OK(ReadOtherBlocks());
+  EXPECT_EQ(RunRequest(kReadFirstBlock, 5s).code(), StatusCode::kDeadlineExceeded);
+
+  left_->Kill();
+  left_->GetDrives().front()->GetOptions() = {};
+  left_->Start();
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_P(ReadOnlyDriveTest, KnownBugReadOnlyDriveServesNoNewOwner) {
+  GetGateway(0).Kill();
+  GetGateway(0).Start();
+  simulation_.RunFor(10s);
+  const Status status = ReadOtherBlocks();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "DEADLINE_EXCEEDED");
+}
+
+INSTANTIATE_TEST_SUITE_P(Errors, ReadOnlyDriveTest,
+                         ::testing::Values(StatusCode::kInternal, StatusCode::kResourceExhausted));
 
 // A sector of left_ fails only after the drive's own retries, while right_ is away.
 class SlowBadSectorTest : public MirrorScenarioWithServers<3> {

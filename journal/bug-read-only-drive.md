@@ -1,0 +1,18 @@
+# An only copy could not be read once its drive refused writes
+
+**Found by** an independent tester (a model) of devices, from the code.
+
+**Symptom.** One server is down, and the drive of its peer turns read-only. Every read waits.
+
+**Cause.** After one failed write, the block store failed reads too, and the server refused every request for a device that is down.
+
+**Fix.** `BlockStore::Read` continues. A complete replica without another current one then serves reads and renews the owner's lease, also while its host's file system is full.
+Its unfinished writes are never acknowledged, and the owner orders overlapping reads behind them, so this equals a commit that is still in progress.
+
+**Left.** A seal, a repair and `Open` still need a durable state, so a restart of the server or a new owner ends the reads
+(`KnownBugReadOnlyDriveServesNoNewOwner`). The store's memory holds writes that may not be on the drive, and a new owner would take them for stored. The runbook
+describes how to copy the drive.
+
+**Cost.** None.
+
+**Test.** `ReadOnlyDriveTest.OnlyCopyStaysReadable` failed before.
