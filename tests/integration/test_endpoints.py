@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shlex
 import signal
 import subprocess
@@ -23,6 +24,8 @@ from verified_load import VerifiedLoad
 SHORT_RECONNECT_DELAY = "reconnect-delay=4"
 VM_UID = 61000
 OTHER_VM_UID = 61001
+# Under TMPDIR, a configured socket path could exceed the limit of 107 bytes.
+SOCKET_PARENT_DIRECTORY = "/tmp"
 
 
 def configure_gateway(cluster, text):
@@ -94,7 +97,8 @@ def test_fenced_vm_cannot_replay_its_write_when_the_disk_returns(new_cluster):
 def test_socket_serves_one_disk_until_the_detach(cluster):
     uri = cluster.create_attached_disk("disk", "64M")
     other_uri = cluster.create_attached_disk("other", "64M")
-    shared_uri = f"nbd+unix:///other?socket={next(cluster.directory.rglob('nbd.sock'))}"
+    (shared_path,) = re.findall(r"listening on unix:(.*);", cluster.read_log("gateway-0"))
+    shared_uri = f"nbd+unix:///other?socket={shared_path}"
     assert (list_exports(uri), list_exports(shared_uri)) == (["disk"], [])
     for refused_uri in (uri.replace("///disk?", "///other?"), shared_uri):
         with pytest.raises(nbd.Error):
@@ -121,7 +125,7 @@ def test_file_permissions_separate_the_users_of_vms(cluster):
     def can_run(uid, *command):
         return run_process(*command, user=uid, group=os.getegid(), cwd="/").returncode == 0
 
-    with tempfile.TemporaryDirectory(prefix="petal-") as directory:
+    with tempfile.TemporaryDirectory(prefix="petal-", dir=SOCKET_PARENT_DIRECTORY) as directory:
         os.chmod(directory, 0o755)
         configure_gateway(cluster, f'nbd_address = "unix:{directory}/nbd"\n'
                           "nbd_group_access = true\n")
@@ -215,7 +219,8 @@ def test_printed_options_enable_tcp_keepalive(cluster, tmp_path):
 
 
 def test_printed_options_keep_a_vm_running_through_a_gateway_restart(cluster, tmp_path):
-    with tempfile.TemporaryDirectory(prefix="petal a,b'<&$") as directory:
+    with tempfile.TemporaryDirectory(prefix="petal a,b'<&$",
+                                     dir=SOCKET_PARENT_DIRECTORY) as directory:
         configure_gateway(cluster, f'nbd_address = "unix:{directory}/nbd"\n')
         name = "0" * 63
         uri = cluster.create_attached_disk(name, "64M")
