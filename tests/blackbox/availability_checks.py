@@ -44,15 +44,22 @@ def list_gateway_exemptions(record: Record, topology: Topology, gateway: str) ->
         if gateway in crash.nodes and crash.overlaps(start, end)]
 
 
+def list_attached_loads(record: Record, disk: str, start: float, end: float) -> list[Event]:
+    """Returns the load clients of `disk` that ran between `start` and `end`, before their fence."""
+    return [load for load in record.list_events("load")
+            if load.disk == disk and load.overlaps(start, end)
+            and start <= record.fences.get(load.client_id, load).end]
+
+
 def list_client_exemptions(record: Record, topology: Topology, client: Event) -> list[Interval]:
     """Returns the intervals in which `client` is fenced, or its gateway cannot acquire its disk."""
     fence = record.fences.get(client.client_id)
     intervals = [(fence.start, client.end)] if fence else []
     # A snapshot has no owner.
     for start, end in [] if client.name else list_metadata_outages(topology, client.nodes[0]):
-        intervals += [(max(start, load.start), end) for load in record.clients.values()
-                      if (load.kind, load.disk) == ("load", client.disk)
-                      and load.nodes != client.nodes and load.overlaps(start, end)]
+        intervals += [(max(start, load.start), end)
+                      for load in list_attached_loads(record, client.disk, start, end)
+                      if load.nodes != client.nodes]
     return intervals
 
 
@@ -68,8 +75,7 @@ def measure_stall(request: Request, exempt_intervals: list[Interval]) -> Stall:
 
 def is_moving(record: Record, disk: str, start: float, end: float) -> bool:
     """Returns whether `disk` had clients on two gateways between `start` and `end`."""
-    return len({load.nodes[0] for load in record.list_events("load")
-                if load.disk == disk and load.overlaps(start, end)}) > 1
+    return len({load.nodes[0] for load in list_attached_loads(record, disk, start, end)}) > 1
 
 
 def measure_export_stalls(record: Record, topology: Topology,
@@ -81,7 +87,7 @@ def measure_export_stalls(record: Record, topology: Topology,
     by_client = {client_id: list_client_exemptions(record, topology, record.clients[client_id])
                  for client_id in {request.client_id for request in requests}}
     by_segment = topology.list_unavailable_intervals(record, gateway, client.disk)
-    # A guest's kernel sends one trim or write-zeroes at a time.
+    # Linux holds the block device's invalidate_lock until a trim or write-zeroes completes.
     serialized = [request for request in requests if request.kind in ("trim", "zero")
                   and record.clients[request.client_id].is_guest]
     for request in requests:
@@ -256,6 +262,7 @@ def check_errors(record: Record) -> Iterator[Violation]:
                      if event.kind == "fence" or gateways.intersection(event.nodes)]
     for snapshot in record.list_events("snapshot"):
         if snapshot.error and not any(
-                event.overlaps(snapshot.start, snapshot.end) for event in owner_changes):
+                event.overlaps(snapshot.start, snapshot.end) for event in owner_changes
+                if event.kind != "fence" or event.disk == snapshot.disk):
             yield Violation("unexpected error",
                             f"in [{snapshot.start:.6f}, {snapshot.end:.6f}]: {snapshot.error}")

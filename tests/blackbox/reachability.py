@@ -97,6 +97,17 @@ def get_write_set(replicas: list[list[str]]) -> Holders:
     return Holders(server for server, state in replicas if state != "offline")
 
 
+def update_holders(holders: Holders, replicas: list[list[str]]) -> set[Holders]:
+    """Returns the possible holders of the writes of `holders`, once the map has `replicas`."""
+    servers = {server for server, _ in replicas}
+    remaining = holders & servers | {server for server, state in replicas if state == "current"}
+    if holders <= servers or len(remaining) != 1:
+        return {remaining}
+    # A holder may leave only while two others are current. The samples may have missed that state,
+    # and do not show which server was the second.
+    return {remaining | {server} for server in servers - remaining or holders - servers}
+
+
 def generate_holder_history(record: Record,
                             disk: str) -> Iterator[tuple[Event, float, list[set[Holders]]]]:
     """Yields each map of `disk`, the time until which it counts, and each segment's holders.
@@ -119,9 +130,8 @@ def generate_holder_history(record: Record,
             segment for write in writes[bisect.bisect(times, start):bisect.bisect(times, end)]
             for segment in write.list_segments(len(groups))}
         for segment, replicas in enumerate(event.segments):
-            servers = {server for server, _ in replicas}
-            current = {server for server, state in replicas if state == "current"}
-            groups[segment] = {holders & servers | current for holders in groups[segment]}
+            groups[segment] = {updated for holders in groups[segment]
+                               for updated in update_holders(holders, replicas)}
             if segment in written_segments:
                 groups[segment].add(get_write_set(replicas))
         yield event, end, list(groups)

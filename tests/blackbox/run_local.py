@@ -16,6 +16,7 @@ from background_task import run_in_background
 from check_record import STALL_LIMIT_SECONDS, check_record, format_report
 from disk_resizer import resize_until_stopped
 from guest_recorder import GuestRecorder
+from joint_copy_faults import JOINT_COPY_FAULT_NAMES, JointCopyInjector
 from local_faults import EXPULSION_SECONDS, FAULT_NAMES, GUEST_FAULT_NAMES, FaultInjector
 from map_sampler import MapSampler
 from namespace_cluster import NamespaceCluster, enter_private_network
@@ -59,7 +60,7 @@ def record_run(cluster: local_cluster.LocalCluster, recorder: Recorder,
                arguments: argparse.Namespace) -> None:
     nodes = NodeControl(cluster, recorder)
     recorder.start_load(arguments.disks, nodes.gateways, nodes.metadata_servers)
-    injector_class = PartitionInjector if arguments.partitions else FaultInjector
+    injector_class = PartitionInjector if arguments.partitions else JointCopyInjector
     with run_in_background(MapSampler(recorder).sample_until_stopped):
         with run_in_background(partial(resize_until_stopped, recorder)), run_in_background(
                 lambda stop: recorder.cycle_snapshots(stop, SNAPSHOT_INTERVAL_SECONDS)):
@@ -117,8 +118,9 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
     parser.add_argument("--disks", type=int, default=6)
     parser.add_argument("--rate", type=float, default=1000, help="requests per second and disk")
     parser.add_argument("--faults", nargs="+", metavar="FAULT",
-                        choices=FAULT_NAMES + PARTITION_FAULT_NAMES,
-                        help=f"default: all of {', '.join(FAULT_NAMES)}")
+                        choices=FAULT_NAMES + JOINT_COPY_FAULT_NAMES + PARTITION_FAULT_NAMES,
+                        help=f"default: all of {', '.join(FAULT_NAMES)}; only if named: "
+                        + ", ".join(JOINT_COPY_FAULT_NAMES))
     parser.add_argument("--partitions", action="store_true",
                         help="run each node in a network namespace, with these faults instead: "
                         + ", ".join(PARTITION_FAULT_NAMES))
@@ -137,6 +139,8 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
             parser.error("--vhost-user does not support --partitions")
         supported_faults = PARTITION_FAULT_NAMES
     arguments.faults = arguments.faults or supported_faults
+    if not arguments.partitions and not arguments.vhost_user:
+        supported_faults = FAULT_NAMES + JOINT_COPY_FAULT_NAMES
     if unsupported_faults := sorted(set(arguments.faults) - set(supported_faults)):
         parser.error("this combination of --partitions and --vhost-user does not support "
                      + ", ".join(unsupported_faults))

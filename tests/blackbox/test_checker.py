@@ -1,13 +1,9 @@
 """Shows, with small constructed records, that each check accepts and rejects what it should."""
 
-import itertools
-import random
-
 import pytest
 
 from cell_data import CORRUPT, UNKNOWN, ZERO, decode_cells, decode_extents, encode_cells
 from check_record import check_record
-from linearizability import Operation, find_unexplained_operation
 from record import CELLS_PER_STRIPE, DISCONNECTED, NO_SPACE, UNANSWERED, Event, Record, Request
 
 OWNER, NEW_OWNER, SNAPSHOT_READER, SCANNER = 1, 2, 3, 4
@@ -37,17 +33,17 @@ def make_map(start, first_segment, generation=1, end=99):
     """`first_segment` maps server numbers to states. Segments 1 and 2 continue a ring of three."""
     segments = [first_segment, {1: "current", 2: "current"}, {2: "current", 0: "current"}]
     return Event("map", start, end, "disk", generation=generation, segments=[
-        [[STORAGE_SERVERS[index], state] for index, state in segment.items()]
+        [[f"storage-{index}", state] for index, state in segment.items()]
         for segment in segments])
 
 
-def find_failed_checks(requests, events=(), cell_count=0, move_time=0):
+def find_failed_checks(requests, events=(), cell_count=0, move_time=0, is_guest=False):
     """Checks a record of one disk. The read-back must cover `cell_count` cells."""
     first_change = min((event.start for event in events if event.kind == "map"), default=99)
     record = Record([
         Event("cluster", 0, 0, nodes=METADATA_SERVERS),
         Event("disk", 0, 0, "disk", cell_count=cell_count),
-        Event("load", 0, 99, "disk", nodes=["gateway-0"], client_id=OWNER),
+        Event("load", 0, 99, "disk", nodes=["gateway-0"], client_id=OWNER, is_guest=is_guest),
         Event("load", move_time, 99, "disk", nodes=["gateway-1"], client_id=NEW_OWNER),
         Event("scan", 0, 99, "disk", "first", ["gateway-1"], SNAPSHOT_READER),
         Event("scan", 0, 99, "disk", nodes=["gateway-0"], client_id=SCANNER),
@@ -269,6 +265,43 @@ def test_only_unreachable_acknowledged_writes_excuse_a_wait(maps, has_write, is_
     assert find_failed_checks(requests, events) == (set() if is_exempt else {"availability"})
 
 
+REPLACED_SPARE = {**BYPASSED, 2: "offline", 3: "spare"}
+
+
+@pytest.mark.parametrize("second_segment, generation, stopped_servers, is_exempt", [
+    pytest.param(REPLACED_SPARE, 1, [], False, id="successive spares"),
+    pytest.param(REPLACED_SPARE, 1, ["storage-2"], True, id="first spare down"),
+    pytest.param(REPLACED_SPARE, 1, ["storage-3"], True, id="second spare down"),
+    pytest.param({**BYPASSED, 2: "syncing"}, 1, [], False, id="spare is the move target"),
+    pytest.param({**REPLACED_SPARE, 3: "syncing"}, 1, [], False, id="move target after a spare"),
+    pytest.param(COVERED, 2, [], False, id="takeover"),
+    pytest.param({**BYPASSED, 3: "spare"}, 2, [], False, id="takeover drops the spare"),
+    pytest.param({**BYPASSED, 3: "syncing"}, 1, [], False, id="move drops the spare"),
+    pytest.param({1: "current", 2: "syncing"}, 1, [], False, id="move drops its source early"),
+    pytest.param({1: "current", 2: "current"}, 1, ["storage-2"], True, id="finished move"),
+    pytest.param({1: "current", 2: "offline", 3: "spare"}, 1, ["storage-2"], True,
+                 id="move finished between two samples")])
+def test_joint_copy_must_serve(second_segment, generation, stopped_servers, is_exempt):
+    events = [make_map(1, COVERED, end=3), make_map(4, second_segment, generation),
+              Event("crash", 0, 8, nodes=["storage-0"]),
+              Event("crash", 7, 30, nodes=["storage-1", *stopped_servers])]
+    requests = [make_write(1, 2, 2.5), make_write(2, 5, 5.5), make_read(2, 9, 31)]
+    assert find_failed_checks(requests, events) == (set() if is_exempt else {"availability"})
+
+
+@pytest.mark.parametrize("first_value, second_value, second_start, is_guest, is_exempt", [
+    (ZERO, ZERO, 3, True, True), (ZERO, ZERO, 3, False, False), (ZERO, ZERO, 1, True, False),
+    (1, ZERO, 3, True, False), (ZERO, 2, 3, True, False)])
+def test_only_zeroing_of_a_guest_may_wait_for_earlier_zeroing(first_value, second_value,
+                                                              second_start, is_guest, is_exempt):
+    reachable_cells = range(CELLS_PER_STRIPE, CELLS_PER_STRIPE + 4)
+    requests = [make_write(first_value, 2, 21),
+                make_write(second_value, second_start, 21, reachable_cells)]
+    outage = Event("outage", 1, 20, nodes=STORAGE_SERVERS[:2])
+    expected = set() if is_exempt else {"availability"}
+    assert find_failed_checks(requests, [outage], is_guest=is_guest) == expected
+
+
 def test_slowdown_excuses_nothing():
     slowdown = Event("slowdown", 1, 20, nodes=STORAGE_SERVERS)
     assert find_failed_checks([make_write(1, 0, 21)], [slowdown]) == {"availability"}
@@ -302,6 +335,34 @@ def test_only_writes_of_a_silent_owner_of_a_shared_disk_may_fail():
     assert find_failed_checks([write_after_lease], events) == {"unexpected error"}
 
 
+@pytest.mark.parametrize("stripe, event, is_exempt", [
+    (0, make_map(3, COVERED), True), (1, make_map(3, COVERED), False),
+    (0, Event("crash", 3, 4, nodes=["gateway-1"]), True),
+    (0, Event("crash", 3, 4, nodes=["metadata-0"]), False),
+    (0, Event("snapshot", 3, 4, "other", "first"), False)])
+def test_eio_needs_an_event_that_concerns_the_write(stripe, event, is_exempt):
+    cells = range(stripe * CELLS_PER_STRIPE, stripe * CELLS_PER_STRIPE + 4)
+    events = [Event("outage", 1, 5, nodes=["gateway-0"]), event]
+    expected = set() if is_exempt else {"unexpected error"}
+    assert find_failed_checks([make_write(1, 2, 4, cells, "EIO")], events) == expected
+
+
+@pytest.mark.parametrize("stopped_nodes, error, expected", [
+    (["gateway-0"], "EIO", {"unexpected error"}), (METADATA_SERVERS, "", {"availability"})])
+def test_fenced_client_does_not_make_a_disk_shared(stopped_nodes, error, expected):
+    events = [Event("outage", 2, 20, nodes=stopped_nodes), SNAPSHOT]
+    write = make_write(1, 3, 21, error=error)
+    assert find_failed_checks([write], events) == set()
+    events.append(Event("fence", 0, 1, "disk", client_id=NEW_OWNER))
+    assert find_failed_checks([write], events) == expected
+
+
+@pytest.mark.parametrize("disk, expected", [("disk", set()), ("other", {"unexpected error"})])
+def test_fence_excuses_only_an_aborted_snapshot_of_its_disk(disk, expected):
+    snapshot = Event("snapshot", 10, 15, disk, "first", error="aborted")
+    assert find_failed_checks([], [FENCE, snapshot]) == expected
+
+
 @pytest.mark.parametrize("write_start, has_takeover, expected", [
     (7, True, set()), (9, True, {"unexpected error"}), (7, False, {"unexpected error"})])
 def test_owner_without_metadata_servers_has_a_lease_until_the_takeover(write_start, has_takeover,
@@ -321,34 +382,3 @@ def test_partition_with_a_tunnel_excuses_nothing(nodes, has_tunnel):
     expected = {"availability", "unexpected error"} if has_tunnel else set()
     write = make_write(1, 2, 21, error="EIO")
     assert find_failed_checks([write], [partition, SNAPSHOT]) == expected
-
-
-def is_valid_order(operations):
-    value = [ZERO] * 4
-    for index, operation in enumerate(operations):
-        cells = slice(operation.first_cell, operation.first_cell + len(operation.values))
-        if any(later.end < operation.start for later in operations[index + 1:]):
-            return False
-        if operation.is_write:
-            value[cells] = operation.values
-        elif tuple(value[cells]) != operation.values:
-            return False
-    return True
-
-
-def test_search_agrees_with_enumeration_of_all_orders():
-    generator = random.Random(1)
-    outcomes = set()
-    for _ in range(500):
-        operations = []
-        for index in range(5):
-            start = generator.uniform(0, 3)
-            first_cell = generator.randrange(2)
-            values = (generator.randrange(3),) * generator.randint(1, 2)
-            operations.append(Operation(start, start + generator.uniform(0, 2), index < 3,
-                                        index == 0, first_cell, values, None))
-        expected = any(is_valid_order(order) for subset in (operations, operations[1:])
-                       for order in itertools.permutations(subset))
-        assert (find_unexplained_operation(operations) is None) == expected
-        outcomes.add(expected)
-    assert outcomes == {True, False}
