@@ -19,21 +19,20 @@ class AttachmentModel {
   // True if `gateway` was detached or forced out, and no request has attached it since.
   bool IsFenced(const std::string& gateway) const { return !gateways_.contains(gateway); }
 
-  // True if no other gateway can take the disk from `gateway`.
-  bool IsExclusive(const std::string& gateway) const {
-    return !is_detaching_ && !is_reattaching_ && gateways_.size() == 1 && !IsFenced(gateway);
+  // True from the start of a detach or takeover until `gateway` has been attached again. Until then
+  // it may still export the disk of its revoked attachment.
+  bool MayBeRevoked(const std::string& gateway) const {
+    return IsFenced(gateway) || revoked_gateways_.contains(gateway);
   }
 
-  // Counts the changes begun.
-  uint64_t GetChangeCount() const { return change_count_; }
+  // True if no other gateway can take the disk from `gateway`.
+  bool IsExclusive(const std::string& gateway) const {
+    return gateways_.size() == 1 && !MayBeRevoked(gateway);
+  }
 
  private:
-  std::set<std::string> gateways_;        // Those that may be attached.
-  std::set<std::string> known_gateways_;  // Those that have ever been attached.
-  bool is_detaching_ = false;
-  // Until this attach ends, the gateway may still export the disk of its revoked attachment.
-  bool is_reattaching_ = false;
-  uint64_t change_count_ = 0;
+  std::set<std::string> gateways_;  // Those that may be attached.
+  std::set<std::string> revoked_gateways_;
 };
 
 }  // namespace petal

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/coverage.h"
@@ -27,16 +28,18 @@ History::Timestamp History::TakeTimestamp() {
 History::SessionId History::OpenSession(const std::string& gateway,
                                         const std::string& export_name) {
   const AttachmentModel& model = attachments_[export_name];
-  sessions_.push_back({gateway, export_name, model.IsExclusive(gateway), model.GetChangeCount()});
+  sessions_.push_back({gateway, export_name, model.MayBeRevoked(gateway)});
   return sessions_.size() - 1;
 }
 
 RequestId History::BeginRequest(SessionId session_id, const DiskRequest& request) {
   const Session& session = sessions_[session_id];
+  const AttachmentModel& model = attachments_[session.export_name];
   requests_.push_back({.session_id = session_id,
                        .parameters = request,
                        .begin = TakeTimestamp(),
-                       .is_fenced = attachments_[session.export_name].IsFenced(session.gateway)});
+                       .is_fenced = model.IsFenced(session.gateway),
+                       .is_exclusive = model.IsExclusive(session.gateway)});
   return requests_.size() - 1;
 }
 
@@ -83,11 +86,17 @@ void History::BeginAdminRequest(const pb::AdminRequest& request) {
   }
   const std::string& export_name = GetChangedExport(request);
   if (export_name.empty()) return;
-  attachments_[export_name].BeginChange(request);
-  for (Request& pending : requests_) {
-    if (!pending.is_fenced) continue;
+  AttachmentModel& model = attachments_[export_name];
+  model.BeginChange(request);
+  for (Session& session : sessions_) {
+    if (session.export_name == export_name)
+      session.may_be_revoked |= model.MayBeRevoked(session.gateway);
+  }
+  for (Request& pending : std::span(requests_).subspan(1)) {
     const Session& session = sessions_[pending.session_id];
-    pending.is_fenced = attachments_[session.export_name].IsFenced(session.gateway);
+    if (pending.result || session.export_name != export_name) continue;
+    pending.is_fenced &= model.IsFenced(session.gateway);
+    pending.is_exclusive &= model.IsExclusive(session.gateway);
   }
 }
 
@@ -126,13 +135,25 @@ void History::Observe(RequestId id, uint64_t offset, ByteSpan data) {
   }
 }
 
+bool History::FollowsAbortedWrite(const Request& read) const {
+  const auto starts_after = [](const DiskRequest& left, const DiskRequest& right) {
+    return left.offset / kBlockSize >= DivideRoundingUp(right.offset + right.length, kBlockSize);
+  };
+  return std::ranges::any_of(requests_, [&](const Request& write) {
+    return write.session_id == read.session_id && write.parameters.IsMutation() &&
+           write.result == StatusCode::kAborted && write.begin.tick < read.begin.tick &&
+           read.begin.tick < write.end.tick && !starts_after(write.parameters, read.parameters) &&
+           !starts_after(read.parameters, write.parameters);
+  });
+}
+
 bool History::IsErrorAllowed(const Request& request, StatusCode code) {
   const Session& session = sessions_[request.session_id];
   const bool is_mutation = request.parameters.IsMutation();
   switch (code) {
     case StatusCode::kAborted:
-      return !session.was_exclusive ||
-             session.attachment_change_count != attachments_[session.export_name].GetChangeCount();
+      return session.may_be_revoked ||
+             (!request.is_exclusive && (is_mutation || FollowsAbortedWrite(request)));
     case StatusCode::kPermissionDenied:
       return is_mutation && snapshots_.contains(session.export_name);
     case StatusCode::kFailedPrecondition:

@@ -68,8 +68,7 @@ class History {
   struct Session {
     std::string gateway;
     std::string export_name;
-    bool was_exclusive = false;
-    uint64_t attachment_change_count = 0;  // When it was opened.
+    bool may_be_revoked = false;
   };
 
   struct Request {
@@ -79,6 +78,7 @@ class History {
     Timestamp end;
     std::optional<StatusCode> result;  // Empty if pending or abandoned.
     bool is_fenced = false;
+    bool is_exclusive = false;                                   // For as long as it was pending.
     std::vector<std::pair<uint64_t, Observation>> observations;  // With their block indexes.
   };
 
@@ -93,6 +93,7 @@ class History {
 
   Timestamp TakeTimestamp();
   void Observe(RequestId id, uint64_t offset, ByteSpan data);
+  bool FollowsAbortedWrite(const Request& read) const;
   bool IsErrorAllowed(const Request& request, StatusCode code);
   void ReportViolation(const std::string& problem, RequestId id);
 

@@ -19,11 +19,11 @@ using Block = std::array<uint8_t, kBlockSize>;
 
 uint64_t HashBytes(ByteSpan bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
-// The exception to a session's order that Disk describes.
-bool MayOvertake(const BlockOperation& later, const BlockOperation& earlier) {
+// The exception to a session's order that Disk describes. `later` takes effect by `effect_time`.
+bool MayOvertake(const BlockOperation& later, const BlockOperation& earlier, Duration effect_time) {
   return later.stripes.GetCount() != 0 && earlier.stripes.GetCount() != 0 &&
          (earlier.stripes.begin < later.stripes.begin || earlier.stripes.end > later.stripes.end) &&
-         later.end_time >= earlier.begin_time + 1s;
+         effect_time >= earlier.begin_time + 1s;
 }
 
 // A possible state of the block: its content, and the pending operations that have taken effect.
@@ -79,7 +79,8 @@ class Search {
       const bool is_blocked =
           std::ranges::any_of(session_operations, [&](const BlockOperation* earlier) {
             return (operation.observations.empty() || earlier->observations.empty()) &&
-                   !(allows_overtaking_ && MayOvertake(operation, *earlier));
+                   !(allows_overtaking_ &&
+                     MayOvertake(operation, *earlier, operations_[target].end_time));
           });
       session_operations.push_back(&operation);
       if (is_blocked) continue;

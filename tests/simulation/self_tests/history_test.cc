@@ -2,6 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <array>
+#include <numeric>
+
+#include "base/coverage.h"
+#include "protocol/geometry.h"
+
 namespace petal {
 namespace {
 
@@ -158,6 +164,128 @@ TEST_F(HistoryTest, RejectsReorderedWritesOfOneSession) {
   EXPECT_THAT(GetViolation(), HasSubstr("not linearizable"));
 }
 
+struct OvertakingCase {
+  uint64_t earlier_size = 2 * kStripeSize;
+  uint64_t later_size = kBlockSize;
+  Duration delay = 1s;  // Until the later write is visible.
+  bool is_reported = true;
+  bool is_allowed = false;
+};
+
+class OvertakingTest : public HistoryTest, public ::testing::WithParamInterface<OvertakingCase> {};
+
+TEST_P(OvertakingTest, NeedsAReportAFurtherStripeAndOneSecond) {
+  const RequestId earlier = BeginWrite(first_, 0, GetParam().earlier_size);
+  const RequestId later = BeginWrite(first_, 0, GetParam().later_size);
+  simulation_.RunFor(GetParam().delay);
+  if (GetParam().is_reported) MarkCovered("client.overtake");
+  Read(history_.OpenSession("first", "disk"), later);
+  simulation_.RunFor(1s);
+  history_.EndRequest(later, Status());
+  history_.EndRequest(earlier, Status());
+  Read(first_, earlier);
+  EXPECT_EQ(history_.Check().ok(), GetParam().is_allowed);
+}
+
+INSTANTIATE_TEST_SUITE_P(Conditions, OvertakingTest,
+                         ::testing::Values(OvertakingCase{.is_allowed = true},
+                                           OvertakingCase{.earlier_size = kStripeSize},
+                                           OvertakingCase{.later_size = 2 * kStripeSize},
+                                           OvertakingCase{.delay = 900ms},
+                                           OvertakingCase{.is_reported = false}));
+
+constexpr uint32_t kHalfBlockSize = kBlockSize / 2;
+// The pattern in each half of a block.
+using BlockPatterns = std::array<RequestId, 2>;
+
+// Returns whether `order` explains the reads, whose results `read_results` holds by index. Bit N of
+// `omitted_mask` makes operation N a write without effect. The time of an effect is unknown, so
+// an operation takes effect as late as the first completion among it and its successors.
+bool IsValidOrder(std::span<const BlockOperation> operations,
+                  std::span<const BlockPatterns> read_results, std::span<const size_t> order,
+                  uint32_t omitted_mask) {
+  BlockPatterns patterns{};
+  for (size_t position = 0; position < order.size(); ++position) {
+    const size_t index = order[position];
+    const BlockOperation& operation = operations[index];
+    const bool is_read = !operation.observations.empty();
+    Duration effect_time = Duration::max();
+    for (const size_t next : order.subspan(position))
+      effect_time = std::min(effect_time, operations[next].end_time);
+    if (effect_time < operation.begin_time) return false;
+    const bool is_omitted = (omitted_mask >> index & 1) != 0;
+    if (is_omitted && !operation.is_indeterminate) return false;
+    // A write can fail without effect while earlier operations of its session are pending.
+    const bool has_failed = is_omitted && effect_time == operation.end_time;
+    for (const size_t next : order.subspan(position + 1)) {
+      const BlockOperation& other = operations[next];
+      const bool is_reordered = other.session_id == operation.session_id &&
+                                other.begin_tick < operation.begin_tick &&
+                                (!is_read || other.observations.empty());
+      const bool may_overtake = operation.stripes.end == 1 && other.stripes.end == 2 &&
+                                effect_time >= other.begin_time + 1s;
+      if (is_reordered && !may_overtake && !has_failed) return false;
+    }
+    if (is_read && patterns != read_results[index]) return false;
+    if (is_read || is_omitted) continue;
+    if (operation.write_begin == 0) patterns[0] = operation.pattern_id;
+    if (operation.write_end == kBlockSize) patterns[1] = operation.pattern_id;
+  }
+  return true;
+}
+
+bool HasValidOrder(std::span<const BlockOperation> operations,
+                   std::span<const BlockPatterns> read_results) {
+  std::vector<size_t> order(operations.size());
+  std::iota(order.begin(), order.end(), 0);
+  do {
+    for (uint32_t mask = 0; mask < 1U << operations.size(); ++mask) {
+      if (IsValidOrder(operations, read_results, order, mask)) return true;
+    }
+  } while (std::ranges::next_permutation(order).found);
+  return false;
+}
+
+TEST(LinearizabilityTest, SearchAgreesWithEnumerationOfAllOrders) {
+  constexpr size_t kOperationCount = 4;
+  constexpr int kHistoryCount = 10'000;
+  Random random(1);
+  int valid_count = 0;
+  for (int history_index = 0; history_index < kHistoryCount; ++history_index) {
+    std::array<BlockOperation, kOperationCount> operations;
+    std::array<BlockPatterns, kOperationCount> read_results{};
+    for (size_t index = 0; index < kOperationCount; ++index) {
+      BlockOperation& operation = operations[index];
+      operation.session_id = random.DrawChance(0.3) ? 1 : 0;
+      // The remainder makes each tick unique.
+      operation.begin_tick = random.DrawBelow(4) * kOperationCount + index;
+      operation.end_tick = operation.begin_tick + random.DrawBetween(1, 4) * kOperationCount;
+      operation.begin_time = operation.begin_tick * 100ms;
+      operation.end_time = operation.end_tick * 100ms;
+      operation.stripes = {0, random.DrawOneOf<uint64_t>({0, 1, 1, 2, 2})};
+      const RequestId pattern = random.DrawBelow(3);
+      if (random.DrawChance(0.6)) {
+        operation.pattern_id = pattern;
+        operation.write_begin = random.DrawChance(0.2) ? kHalfBlockSize : 0;
+        operation.write_end =
+            random.DrawChance(0.2) ? operation.write_begin + kHalfBlockSize : kBlockSize;
+        operation.is_indeterminate = random.DrawChance(0.2);
+        continue;
+      }
+      read_results[index] = {pattern, pattern};
+      if (random.DrawChance(0.2)) read_results[index][0] = random.DrawBelow(3);
+      std::vector<uint8_t> data(kBlockSize);
+      FillWritePattern(pattern, 0, data);
+      FillWritePattern(read_results[index][0], 0, std::span(data).first(kHalfBlockSize));
+      operation.observations = {Observation::Make(0, data)};
+    }
+    const bool is_valid = HasValidOrder(operations, read_results);
+    ASSERT_EQ(!FindLinearizabilityViolation(0, operations), is_valid) << history_index;
+    valid_count += is_valid ? 1 : 0;
+  }
+  EXPECT_GT(std::min(valid_count, kHistoryCount - valid_count), kHistoryCount / 4);
+}
+
 class IndeterminateWriteTest : public HistoryTest, public ::testing::WithParamInterface<bool> {};
 
 TEST_P(IndeterminateWriteTest, MayOrMayNotTakeEffectButMustNotFlip) {
@@ -211,6 +339,28 @@ TEST_F(HistoryTest, RejectsStaleReadOfForcedOutGateway) {
 
 TEST_F(HistoryTest, RejectsAbortOnExclusiveAttachment) {
   history_.EndRequest(BeginWrite(first_), absl::AbortedError("deposed"));
+  EXPECT_THAT(GetViolation(), HasSubstr("unexpected error ABORTED"));
+}
+
+TEST_F(HistoryTest, RejectsAbortOnceADiskIsExclusiveAgain) {
+  CompleteAdmin(MakeAttach("second"));
+  const RequestId id = BeginWrite(first_);
+  CompleteAdmin(MakeAttach("first", /*force=*/true));
+  history_.EndRequest(id, absl::AbortedError("deposed"));
+  EXPECT_EQ(GetViolation(), "");
+  history_.EndRequest(BeginWrite(first_), absl::AbortedError("deposed"));
+  EXPECT_THAT(GetViolation(), HasSubstr("unexpected error ABORTED"));
+}
+
+TEST_F(HistoryTest, AcceptsAbortedReadOfASharedDiskOnlyBehindAWrite) {
+  CompleteAdmin(MakeAttach("second"));
+  const RequestId write = BeginWrite(first_);
+  const RequestId read = history_.BeginRequest(first_, {});
+  history_.EndRequest(write, absl::AbortedError("deposed"));
+  history_.EndRequest(read, absl::AbortedError("deposed"));
+  EXPECT_EQ(GetViolation(), "");
+  BeginWrite(first_, kBlockSize);
+  history_.EndRequest(history_.BeginRequest(first_, {}), absl::AbortedError("deposed"));
   EXPECT_THAT(GetViolation(), HasSubstr("unexpected error ABORTED"));
 }
 
