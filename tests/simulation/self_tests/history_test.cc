@@ -222,8 +222,10 @@ bool IsValidOrder(std::span<const BlockOperation> operations,
       const bool is_reordered = other.session_id == operation.session_id &&
                                 other.begin_tick < operation.begin_tick &&
                                 (!is_read || other.observations.empty());
-      const bool may_overtake = operation.stripes.end == 1 && other.stripes.end == 2 &&
-                                effect_time >= other.begin_time + 1s;
+      const bool may_overtake =
+          operation.stripes.end != 0 && other.stripes.end != 0 &&
+          (operation.stripes.end < other.stripes.end || !other.observations.empty()) &&
+          effect_time >= other.begin_time + 1s;
       if (is_reordered && !may_overtake && !has_failed) return false;
     }
     if (is_read && patterns != read_results[index]) return false;
