@@ -15,7 +15,16 @@ generation, which an unavailable segment cannot enter.
 
 **Cost.** One request and one commit in such a registration. It needs feature level 2.
 
-**What remains.** The replica is still deleted if a current one runs at that moment, if its device does not answer within
-`device_timeout`, or if the metadata has been recovered since it left.
+**Second fix.** The replica was still deleted in three cases, which the first fix listed:
 
-**Tests.** `ReturnedCopyTest`.
+| case | now |
+|---|---|
+| One current replica ran. | It is listed unless two run. |
+| Its device hung. | The store lists its segments from memory. Without an answer, the registration is repeated. |
+| The metadata had been recovered since its last update. | It is listed, unless that recovery found a replica of a superseded history on the store. A replaced store that the state had forgotten is refused after a recovery, like a missing one, and keeps its data. |
+
+A kept replica takes space that a spare or a copy may need. The leader then drops one each second, of a segment with a running current
+replica, until that need ends. If its store is the only possible spare, it copies at once, because a replica with old records covers
+no other. That costs a full copy where an empty spare took only new writes.
+
+**Tests.** `ReturnedCopyTest` and `FullReturnedServerTest`.

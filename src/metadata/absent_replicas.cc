@@ -18,15 +18,35 @@ std::vector<SegmentId> AbsentReplicas::ListSegments(StoreId store) const {
   return segments;
 }
 
+std::vector<StoreId> AbsentReplicas::ListStores(SegmentId segment) const {
+  std::vector<StoreId> stores;
+  for (auto entry = segment_index_.lower_bound({segment, 0});
+       entry != segment_index_.end() && entry->first == segment; ++entry) {
+    stores.push_back(entry->second);
+  }
+  return stores;
+}
+
+std::vector<AbsentReplicas::Key> AbsentReplicas::ListKeys(DiskId disk) const {
+  std::vector<Key> keys;
+  for (auto entry = segment_index_.lower_bound({{disk, 0}, 0});
+       entry != segment_index_.end() && entry->first.disk == disk; ++entry) {
+    keys.emplace_back(entry->second, entry->first);
+  }
+  return keys;
+}
+
 void AbsentReplicas::PutEntry(const pb::AbsentReplica& entry) {
   const Key key(entry.store(), Decode(entry.segment()));
   entries_[key] = entry;
+  segment_index_.emplace(key.second, key.first);
   conflicts_.erase(key);
   if (entry.state() == pb::AbsentReplica::CONFLICTING) conflicts_.insert(key);
 }
 
 void AbsentReplicas::RemoveEntry(StoreId store, SegmentId segment) {
   entries_.erase({store, segment});
+  segment_index_.erase({segment, store});
   conflicts_.erase({store, segment});
 }
 
@@ -41,10 +61,16 @@ void AbsentReplicas::RecordActivation(SegmentId segment, const SegmentConfig& ol
     const pb::AbsentReplica* entry = FindEntry(replica.store, segment);
     if (entry != nullptr) {
       const bool is_unchecked = entry->state() == pb::AbsentReplica::UNCHECKED;
-      if (is_unchecked ? replica.IsInWriteSet() : replica.IsCurrent()) {
-        RemoveEntry(replica.store, segment);
-      }
-    } else if (ends_generation && !replica.IsInWriteSet()) {
+      // It may have received new writes, which need a new entry.
+      const ReplicaEntry* old_replica = old_config.FindReplica(replica.store);
+      const bool leaves_again = entry->state() == pb::AbsentReplica::GIVEN_UP &&
+                                old_replica != nullptr && old_replica->IsInWriteSet() &&
+                                !replica.IsInWriteSet();
+      const bool has_rejoined = is_unchecked ? replica.IsInWriteSet() : replica.IsCurrent();
+      if (!has_rejoined && !leaves_again) continue;
+      RemoveEntry(replica.store, segment);
+    }
+    if (ends_generation && !replica.IsInWriteSet()) {
       PutEntry(MakeAbsentReplica(replica.store, segment,
                                  std::max(config.base, old_config.GetStartVersion()),
                                  pb::AbsentReplica::UNCHECKED));

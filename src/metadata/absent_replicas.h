@@ -21,6 +21,8 @@ class AbsentReplicas {
   const pb::AbsentReplica* FindEntry(StoreId store, SegmentId segment) const;
   const std::map<Key, pb::AbsentReplica>& GetEntries() const { return entries_; }
   std::vector<SegmentId> ListSegments(StoreId store) const;
+  std::vector<StoreId> ListStores(SegmentId segment) const;
+  std::vector<Key> ListKeys(DiskId disk) const;
   // The entries in the state CONFLICTING.
   const std::set<Key>& GetConflicts() const { return conflicts_; }
 
@@ -33,6 +35,8 @@ class AbsentReplicas {
  private:
   std::map<Key, pb::AbsentReplica> entries_;
   std::set<Key> conflicts_;
+  // The keys of `entries_`, ordered by segment.
+  std::set<std::pair<SegmentId, StoreId>> segment_index_;
 };
 
 pb::AbsentReplica MakeAbsentReplica(StoreId store, SegmentId segment, Version generation_end,

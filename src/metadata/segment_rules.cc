@@ -132,7 +132,9 @@ void AddSpare(const SegmentFacts& facts, SegmentConfig& config) {
   const bool is_new = entry == config.replicas.end();
   config.is_covered = is_new && HasReplicaJustLeft(facts, config);
   if (is_new) entry = &config.replicas.emplace_back();
-  *entry = {spare, ReplicaState::kSpare, facts.get_store(spare).incarnation, kNewJoinEpoch};
+  // A returned replica can cover no other one, and already has the space for a copy.
+  const ReplicaState state = entry->IsReturned() ? ReplicaState::kSyncing : ReplicaState::kSpare;
+  *entry = {spare, state, facts.get_store(spare).incarnation, kNewJoinEpoch};
   // The store may have missed the view that dropped an earlier replica.
   entry->is_new_spare = is_new && facts.feature_level >= kFeatureLevelV05;
 }
@@ -249,6 +251,7 @@ bool IsKeptOffline(const SegmentFacts& facts, const ReplicaEntry& entry) {
 }
 
 ReplicaEntry MakeOfflineEntry(const ReplicaEntry& entry) {
+  if (entry.IsReturned()) return entry;
   const bool is_spare = entry.state == ReplicaState::kSpare;
   return {entry.store, ReplicaState::kOffline, is_spare ? 0 : entry.incarnation};
 }

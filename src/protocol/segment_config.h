@@ -29,7 +29,7 @@ struct ReplicaEntry {
   // merge; for kOffline, when a planned bypass replaced it while it was current. Otherwise 0.
   Epoch join_epoch = 0;
   // For kSpare: the store was outside the config, so what it holds from before it joined belongs to
-  // a replica that was dropped. Needs kFeatureLevelV05.
+  // a replica that was dropped. For kOffline, see IsReturned. Needs kFeatureLevelV05.
   bool is_new_spare = false;
   // For a member that joined in a sealed change: no write above this version can be acknowledged
   // without it. Otherwise Version(). Needs kFeatureLevelV05.
@@ -48,6 +48,8 @@ struct ReplicaEntry {
   bool IsMerging() const { return state == ReplicaState::kMerging; }
   // Every write needs the acknowledgement of the whole write set.
   bool IsInWriteSet() const { return state != ReplicaState::kOffline; }
+  // It was dropped during its store's absence, and has been listed again.
+  bool IsReturned() const { return !IsInWriteSet() && is_new_spare; }
   friend bool operator==(const ReplicaEntry&, const ReplicaEntry&) = default;
 };
 

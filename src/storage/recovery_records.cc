@@ -23,6 +23,15 @@ Status PutBackupChunk(LocalStore& store, BlobTable& table, const pb::BackupChunk
   return table.PutValue(chunk.index(), chunk.SerializeAsString());
 }
 
+pb::Response ListSegments(const LocalStore& store) {
+  pb::Response response;
+  pb::StoreInventory& inventory = *response.mutable_recovery()->mutable_inventory();
+  for (const SegmentId segment : store.GetBlocks().ListReplicas()) {
+    EncodeInto(segment, *inventory.add_replicas()->mutable_segment());
+  }
+  return response;
+}
+
 }  // namespace
 
 RecoveryRecords::RecoveryRecords(Node& node, StoreSet& stores, std::function<void()> on_fenced)
@@ -161,6 +170,7 @@ void RecoveryRecords::WriteChanges(StoreRecords& records) {
 void RecoveryRecords::HandleRequest(const pb::RecoveryRequest& request, Responder responder) {
   for (StoreRecords& records : store_records_) {
     if (records.store.GetBlocks().GetUuid() != request.store_uuid()) continue;
+    if (request.lists_only_segments()) return responder.Send(ListSegments(records.store));
     return tasks_.Spawn(AnswerRequest(records, request, std::move(responder)));
   }
   responder.SendStatus(absl::NotFoundError("this server has no store with that UUID"));

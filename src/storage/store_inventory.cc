@@ -20,6 +20,24 @@ Version FindContentVersion(const BlockStore& blocks, SegmentId segment) {
   return std::min(progress.last, std::max({last_write, progress.horizon, progress.run_start}));
 }
 
+// Above its horizon and the start of its run, the change log has every write of the segment.
+void AddGenerationEnds(const BlockStore& blocks, SegmentId segment,
+                       pb::StoreInventory::Replica& description) {
+  // A shared disk can have a generation for each write. A replica that is absent left in the first
+  // ones, because the log is trimmed until then.
+  constexpr int kMaxEndCount = 64;
+  const ReplicaProgress& progress = blocks.GetProgress(segment);
+  Version last = std::max(progress.horizon, progress.run_start);
+  for (const Change& change : blocks.GetChanges(segment)) {
+    if (change.kind == ChangeKind::kRepair || change.version <= last) continue;
+    if (change.version.generation != last.generation) {
+      EncodeInto(last, *description.add_generation_ends());
+      if (description.generation_ends_size() == kMaxEndCount) return;
+    }
+    last = change.version;
+  }
+}
+
 uint64_t FindEndBlock(const BlockStore& blocks, SegmentId segment) {
   uint64_t low = 0;
   for (uint64_t high = kSegmentBlockLimit; low < high;) {
@@ -45,6 +63,7 @@ pb::StoreInventory::Replica DescribeStoredReplica(LocalStore& store, SegmentId s
   *description.mutable_layers() = Encode(blocks.GetLayers(segment));
   *description.mutable_content_version() = Encode(FindContentVersion(blocks, segment));
   description.set_end_block(FindEndBlock(blocks, segment));
+  AddGenerationEnds(blocks, segment, description);
   const Replica* replica = store.FindReplica(segment);
   if (replica != nullptr && !replica->IsSealed()) {
     EncodeInto(replica->GetView().config, *description.mutable_config());

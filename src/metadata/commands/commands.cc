@@ -59,7 +59,8 @@ bool AddReturnedReplica(GlobalState& state, SegmentId id, StoreId store) {
     return false;
   }
   SegmentConfig config = segment->config;
-  config.replicas.push_back({store, ReplicaState::kOffline});
+  config.replicas.push_back(
+      {.store = store, .state = ReplicaState::kOffline, .is_new_spare = true});
   state.ActivateSegment(id, std::move(config));
   return true;
 }

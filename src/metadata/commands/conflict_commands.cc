@@ -46,6 +46,8 @@ StatusOr<Mutation> PrepareGiveUpConflicts(const GlobalState& state, const std::s
   PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, disk_name));
   return Mutation([id = disk->record.id(), disk_name](GlobalState& target) {
     target.absent_replicas.GiveUpConflicts(id);
+    // The stores keep the entries with their copies of the record.
+    target.PutDisk(target.disks.at(id).record);
     target.AddEvent(fmt::format("an operator gave up the writes that disk {} lacks", disk_name));
   });
 }

@@ -8,7 +8,6 @@
 #include "base/coverage.h"
 #include "metadata/commands/commands.h"
 #include "metadata/leader/duplicate_guard.h"
-#include "metadata/leader/returned_replicas.h"
 #include "metadata/leader/write_bounds.h"
 #include "metadata/store_relation.h"
 #include "protocol/conversions.h"
@@ -62,8 +61,9 @@ void AddEarlierTerms(const GlobalState& state, Epoch known_epoch, pb::MapUpdate&
   }
 }
 
-void AddAbsentReplica(const GlobalState& state, StoreId store, SegmentId id,
-                      pb::MapUpdate& update) {
+// `message` is a pb::MapUpdate or a pb::DiskRecord.
+template <typename Message>
+void AddAbsentReplica(const GlobalState& state, StoreId store, SegmentId id, Message& message) {
   const pb::AbsentReplica* entry = state.absent_replicas.FindEntry(store, id);
   const SegmentRecord* segment = entry == nullptr ? nullptr : state.FindSegment(id);
   if (segment == nullptr) return;
@@ -71,7 +71,23 @@ void AddAbsentReplica(const GlobalState& state, StoreId store, SegmentId id,
   const ReplicaEntry* replica = segment->config.FindReplica(store);
   const bool is_reset = entry->generation_end().generation() < segment->config.reset_generation;
   if (!is_reset && (replica == nullptr || !replica->IsCurrent()))
-    *update.add_absent_replicas() = *entry;
+    *message.add_absent_replicas() = *entry;
+}
+
+// With these entries, a recovery of the global state finds a conflict that its backup lacks.
+void AppendAbsentPeers(const GlobalState& state, const ServerSession& session,
+                       pb::DiskLayers& layers) {
+  pb::DiskRecord peers;
+  for (const AbsentReplicas::Key& key : state.absent_replicas.ListKeys(layers.disk())) {
+    const SegmentRecord* segment = state.FindSegment(key.second);
+    const auto is_listed = [&](StoreId store) {
+      return segment->config.FindReplica(store) != nullptr;
+    };
+    if (segment != nullptr && std::ranges::any_of(session.stores, is_listed)) {
+      AddAbsentReplica(state, key.first, key.second, peers);
+    }
+  }
+  peers.AppendToString(layers.mutable_record());
 }
 
 }  // namespace
@@ -215,7 +231,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
     // The stores' directories may say that it holds no data.
     if (has_replaced_store) UpdateAllSessions();
   }
-  PETAL_CO_RETURN_IF_ERROR(co_await KeepReturnedReplicas(context_, monitor_, *channel, request));
+  PETAL_CO_RETURN_IF_ERROR(co_await returned_replicas_.KeepReplicas(*channel, request));
   if (!channel->IsOpen() || FindSession(*channel) != nullptr) {
     co_return absl::UnavailableError("the connection is closed or already registered");
   }
@@ -326,8 +342,11 @@ void ServerSessions::OnSegmentActivated(SegmentId id, const SegmentConfig& old_c
     session->changed_segments.push_back(id);
     if (includes_disk) session->changed_disks.push_back(id.disk);
   };
+  const bool may_change_absent_peers = !context_.state.absent_replicas.ListStores(id).empty() ||
+                                       config.reset_generation != old_config.reset_generation;
   for (const ReplicaEntry& entry : config.replicas) {
-    mark_segment(entry.store, /*includes_disk=*/old_config.FindReplica(entry.store) == nullptr);
+    mark_segment(entry.store,
+                 may_change_absent_peers || old_config.FindReplica(entry.store) == nullptr);
   }
   // If the disk is deleted before the update, a dropped store gets no view and must learn of that.
   for (const ReplicaEntry& entry : old_config.replicas) {
@@ -413,6 +432,7 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
     if (const DiskState* disk = state.FindDisk(id)) {
       pb::DiskLayers& layers = *update.add_layers();
       DescribeLayers(*disk, layers);
+      AppendAbsentPeers(state, session, layers);
       AddWriteBounds(state, *disk, layers);
     } else {
       update.add_deleted_disks(id);

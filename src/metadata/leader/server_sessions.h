@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "metadata/leader/returned_replicas.h"
 #include "metadata/leader/store_monitor.h"
 #include "protocol/channel.h"
 
@@ -87,6 +88,7 @@ class ServerSessions {
 
   LeaderContext& context_;
   StoreMonitor& monitor_;
+  ReturnedReplicas returned_replicas_{context_, monitor_};
   std::function<void(Channel&)> disconnect_;
   IndexedMap<std::string, ServerSession> sessions_;
   absl::flat_hash_map<const Channel*, ServerSession*> channel_sessions_;

@@ -19,6 +19,10 @@ struct StoredReplica {
   ServerId server = 0;
   // Of the store's last registered boot.
   Epoch incarnation = 0;
+  // As in pb::StoreInventory::Replica.
+  std::vector<Version> generation_ends;
+  // The entries for its segment in the store's copy of the disk record.
+  std::vector<pb::AbsentReplica> absent_peers;
 };
 
 struct StoreEvidence {

@@ -7,6 +7,7 @@
 #include "base/coverage.h"
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/ownership_commands.h"
+#include "metadata/recovery/conflict_rebuilder.h"
 #include "metadata/recovery/ring_rebuilder.h"
 #include "protocol/geometry.h"
 
@@ -164,7 +165,10 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
     }
     SegmentRecord& segment = disk.segments[index];
     const bool is_lost = !has_stored_replica && may_have_data;
-    segment = {RebuildConfig(segment.config, record, replicas, is_lost, stores)};
+    SegmentConfig config = RebuildConfig(segment.config, record, replicas, is_lost, stores);
+    PETAL_RETURN_IF_ERROR(
+        RebuildConflicts(state, record, {record.id(), index}, replicas, segment.config, config));
+    segment = {std::move(config)};
   }
   for (const std::string& name : disk.ListGateways()) {
     pb::GatewayRecord& gateway = state.gateways[name];

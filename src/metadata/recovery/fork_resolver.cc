@@ -244,7 +244,9 @@ class ForkResolver {
     for (auto& [uuid, store] : members_) {
       auto& replicas = *store.inventory.mutable_replicas();
       for (int index = replicas.size() - 1; index >= 0; --index) {
-        if (superseded_.erase(&replicas[index]) != 0) replicas.DeleteSubrange(index, 1);
+        if (superseded_.erase(&replicas[index]) == 0) continue;
+        replicas.DeleteSubrange(index, 1);
+        store.has_superseded_replica = true;
       }
     }
   }

@@ -86,29 +86,45 @@ bool IsDroppedByRecovery(const GlobalState& state, StoreId store, const Surveyed
              segment->config.epoch);
 }
 
-void AddDiskEvidence(const GlobalState& state, const SurveyedStore& surveyed,
+// Returns false if it omits a replica.
+bool AddDiskEvidence(const GlobalState& state, const SurveyedStore& surveyed,
                      DiskEvidenceMap& disks) {
   const StoreId store = state.store_ids.at(surveyed.description.uuid());
   for (const DiskId id : surveyed.inventory.deleted_disks()) disks[id].is_deleted = true;
+  std::map<SegmentId, std::vector<pb::AbsentReplica>> absent_peers;
   for (const std::string& bytes : surveyed.inventory.disks().records()) {
     pb::DiskRecord record;
     if (!record.ParseFromString(bytes)) continue;
+    for (const pb::AbsentReplica& entry : record.absent_replicas()) {
+      absent_peers[Decode(entry.segment())].push_back(entry);
+    }
+    record.clear_absent_replicas();
     pb::DiskRecord& newest = disks[record.id()].record;
     if (record.epoch() > newest.epoch()) newest = std::move(record);
   }
+  bool has_added_all = true;
   for (const pb::StoreInventory::Replica& replica : surveyed.inventory.replicas()) {
-    if (IsDroppedByRecovery(state, store, surveyed, Decode(replica.segment()))) continue;
+    if (!state.stores.at(store).record.was_recovered_whole() &&
+        IsDroppedByRecovery(state, store, surveyed, Decode(replica.segment()))) {
+      has_added_all = false;
+      continue;
+    }
     DiskEvidence& disk = disks[replica.segment().disk()];
     disk.contradicts_state |= surveyed.contradicts_state;
     disk.layers = disk.layers.Intersect(Decode(replica.layers()));
+    std::vector<Version> generation_ends;
+    for (const pb::Version& end : replica.generation_ends()) generation_ends.push_back(Decode(end));
     disk.segments[replica.segment().index()].push_back(
         {.store = store,
          .progress = Decode(replica.progress()),
          .end_block = replica.end_block(),
          .config = replica.has_config() ? std::optional(Decode(replica.config())) : std::nullopt,
          .server = state.stores.at(store).record.server(),
-         .incarnation = surveyed.hints.incarnation()});
+         .incarnation = surveyed.hints.incarnation(),
+         .generation_ends = std::move(generation_ends),
+         .absent_peers = std::move(absent_peers[Decode(replica.segment())])});
   }
+  return has_added_all;
 }
 
 StoreEvidence CollectStoreEvidence(const GlobalState& state, const SurveyedStores& stores,
@@ -148,6 +164,9 @@ Status RebuildState(GlobalState& state, SurveyedStores stores, Epoch fence_epoch
   for (const auto& [id, store] : state.stores) {
     if (!stores.contains(store.record.uuid())) AbandonStore(state, store.record);
   }
+  // No leader could tell the history of such a store's replicas, so it would delete them.
+  for (auto& [uuid, may_return] : state.former_stores)
+    may_return = may_return && stores.contains(uuid);
   CancelDrains(state);
   DiskEvidenceMap disks;
   std::set<uint64_t> serials(state.revoked_serials.begin(), state.revoked_serials.end());
@@ -164,7 +183,8 @@ Status RebuildState(GlobalState& state, SurveyedStores stores, Epoch fence_epoch
     state.feature_level =
         std::max({state.feature_level, store.hints.feature_level(),
                   state.installation_id == 0 ? kFeatureLevelV03 : kFeatureLevelV05});
-    AddDiskEvidence(state, store, disks);
+    const bool is_whole = AddDiskEvidence(state, store, disks) && !store.has_superseded_replica;
+    state.stores.at(id).record.set_was_recovered_whole(is_whole);
     for (const uint64_t serial : store.inventory.revoked_serials()) {
       if (serials.insert(serial).second) state.revoked_serials.push_back(serial);
     }

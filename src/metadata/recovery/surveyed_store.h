@@ -32,6 +32,8 @@ struct SurveyedStore {
   pb::StoreInventory inventory;
   // It has followed another history than the stale state. Set by ResolveForks.
   bool contradicts_state = false;
+  // ResolveForks has removed a replica from `inventory`.
+  bool has_superseded_replica = false;
 
   std::string GetName() const {
     return fmt::format("device {} of {}", description.label(), server.name());

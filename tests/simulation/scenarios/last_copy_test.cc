@@ -1,7 +1,6 @@
 // No replica is discarded or overwritten while it may hold the last intact copy of a block.
 
-#include <gtest/gtest-spi.h>
-
+#include "simulation/cluster/metadata_recovery.h"
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -276,16 +275,115 @@ TEST_F(ReturnedCopyTest, IsRecoveredAfterADetachAndUnderANewLeader) {
   ASSERT_OK(ReadDisk());
 }
 
-TEST_F(ReturnedCopyTest, KnownBugCopyIsDeletedIfItReturnsJustBeforeTheLastCurrentOneFails) {
+TEST_F(ReturnedCopyTest, ServesIfItReturnsJustBeforeTheLastCurrentOneFails) {
   ASSERT_NO_FATAL_FAILURE(RemirrorWithoutRightServer());
   ASSERT_OK(TakeOffline(*left_));
   right_->Start();
-  ASSERT_OK(cluster_.WaitForMark("storage.delete_unlisted"));
+  simulation_.RunFor(1s);
   for (StorageNode& node : cluster_.GetStorageNodes()) {
     if (&node != right_) node.Kill();
   }
-  const Status status = ReadDisk();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(ReturnedCopyTest, IsDeletedOnceTwoCopiesAreCurrent) {
+  ASSERT_NO_FATAL_FAILURE(RemirrorWithoutRightServer());
+  ASSERT_OK(TakeOffline(*left_));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  right_->Start();
+  simulation_.RunFor(1s);
+  ASSERT_EQ(GetState(*right_), "offline");
+  left_->Start();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  EXPECT_TRUE(right_->GetStores().front()->ListReplicas().empty());
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(ReturnedCopyTest, IsKeptIfItsDeviceHangsAtItsReturn) {
+  right_->GetProcess().Pause();
+  simulation_.RunFor(kExpulsionTimeout + 20s);
+  ASSERT_EQ(GetState(*right_), "");
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != right_) node.Kill();
+  }
+  right_->GetDrives().front()->SetHung(true);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
+  right_->GetProcess().Resume();
+  simulation_.RunFor(20s);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  simulation_.RunFor(20s);
+  right_->GetDrives().front()->SetHung(false);
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(ReturnedCopyTest, IsKeptIfItsServerFailedRightAfterAMetadataRecovery) {
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+    node.Kill();
+    node.Wipe();
+  }
+  ASSERT_OK(RunMetadataRecovery(cluster_, cluster_.GetMetadataNodes()[0]));
+  right_->Kill();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  simulation_.RunFor(kExpulsionTimeout + 40s);
+  ASSERT_EQ(GetState(*right_), "");
+  KillOtherServers();
+  right_->Start();
+  ASSERT_OK(ReadDisk());
+}
+
+class FullReturnedServerTest : public MirrorScenario {
+ protected:
+  static constexpr uint64_t kDataBytes = 32 * kMiB;
+
+  FullReturnedServerTest() : MirrorScenario({.storage_count = 3}) {}
+
+  Status FillDisk(const std::string& name, RequestKind kind = RequestKind::kWrite) {
+    for (uint64_t offset = 0; offset < kDataBytes; offset += kMiB) {
+      PETAL_RETURN_IF_ERROR(cluster_.RunRequest(GetGateway(0), name, {kind, offset, kMiB}));
+      simulation_.RunFor(500ms);
+    }
+    return absl::OkStatus();
+  }
+};
+
+TEST_F(FullReturnedServerTest, OnlyTheCopyWhoseSpaceASpareNeedsIsDeleted) {
+  ASSERT_OK(
+      cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kDataBytes)));
+  ASSERT_OK(FillDisk("disk"));
+  ASSERT_OK(TakeOffline(*right_));
+  simulation_.RunFor(11min);
+  ASSERT_EQ(GetState(*right_), "");
+  ASSERT_OK(FillDisk("disk", RequestKind::kWriteZeroes));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
+  ASSERT_OK(cluster_.CallAdmin(
+      "create_disk", fmt::format("name: 'other' slot_count: 2 size_bytes: {}", kDataBytes)));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'other' gateway: 'gateway-0'"));
+  ASSERT_OK(FillDisk("other"));
+  ASSERT_OK(TakeOffline(*left_));
+  right_->Start();
+  simulation_.RunFor(5s);
+  const auto count_kept_replicas = [&] {
+    return std::ranges::count(right_->GetStores().front()->ListReplicas(), DiskId{1},
+                              &SegmentId::disk);
+  };
+  ASSERT_EQ(count_kept_replicas(), 2);
+  ASSERT_OK(FillDisk("other"));
+  EXPECT_EQ(count_kept_replicas(), 1);
+  EXPECT_FALSE(HasReached("storage.out_of_space"));
+}
+
+TEST_F(FullReturnedServerTest, ReturnedCopyThatIsTheOnlyPossibleSpareIsSyncedAtOnce) {
+  ASSERT_OK(TakeOffline(*right_));
+  simulation_.RunFor(11min);
+  ASSERT_OK(TakeOffline(*left_));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  right_->Start();
+  simulation_.RunFor(5s);
+  ASSERT_EQ(GetState(*right_), "current");
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != right_) node.Kill();
+  }
+  ASSERT_OK(ReadDisk());
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "protocol/admin_client.h"
+#include "simulation/cluster/metadata_recovery.h"
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -14,11 +15,14 @@ constexpr char kAttachment[] = "name: 'disk' gateway: 'gateway-0'";
 // Both servers are stopped, and the drive of right_ lacks the last write. No heartbeat saw that.
 class OwnerWitnessTest : public MirrorScenario {
  protected:
-  explicit OwnerWitnessTest(size_t storage_count = 2)
-      : MirrorScenario({.storage_count = storage_count, .storage = {.repair_batch_records = 1}}) {}
+  explicit OwnerWitnessTest(size_t storage_count = 2, FeatureLevel level = kMaxFeatureLevel)
+      : MirrorScenario({.storage_count = storage_count,
+                        .cluster = {.max_feature_level = level},
+                        .storage = {.repair_batch_records = 1}}) {}
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());
+    PrepareImage();
     const StorageNode::Image image = right_->SaveImage();
     ASSERT_OK(WriteAfterImage());
     left_->PowerOff();
@@ -26,6 +30,7 @@ class OwnerWitnessTest : public MirrorScenario {
     right_->RestoreImage(image);
   }
 
+  virtual void PrepareImage() {}
   virtual Status WriteAfterImage() { return RunRequest(kWriteFirstBlock); }
 
   void ExpectReadsToWaitForTheIntactServer(size_t gateway_index) {
@@ -156,7 +161,8 @@ class ConflictingHistoryTest : public OwnerWitnessTest {
  protected:
   static constexpr DiskRequest kWriteSecondBlock{RequestKind::kWrite, kBlockSize};
 
-  ConflictingHistoryTest() : OwnerWitnessTest(/*storage_count=*/4) {}
+  explicit ConflictingHistoryTest(FeatureLevel level = kMaxFeatureLevel)
+      : OwnerWitnessTest(/*storage_count=*/4, level) {}
 
   Status WriteAfterImage() override {
     PETAL_RETURN_IF_ERROR(RunRequest(kWriteFirstBlock));
@@ -278,6 +284,122 @@ TEST_F(ConflictingHistoryTest, OperatorEndsTheConflictOfAStoppedServer) {
   RevealConflict();
   left_->Kill();
   ExpectRecoveryToEndConflict();
+}
+
+TEST_F(ConflictingHistoryTest, KeptWritesOutliveASnapshotAndItsDeletion) {
+  RevealConflict();
+  const auto list_checksums = [&] {
+    std::vector<uint32_t> checksums;
+    for (const BlockRecord& record :
+         left_->GetStores().front()->ListRecords({1, 0}, {0, kSegmentBlockLimit})) {
+      checksums.push_back(record.checksum);
+    }
+    return checksums;
+  };
+  const std::vector<uint32_t> checksums = list_checksums();
+  ASSERT_FALSE(checksums.empty());
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'first'"));
+  ASSERT_OK(RunRequest(kWriteSecondBlock));
+  ASSERT_OK(cluster_.CallAdmin("delete_snapshot", "disk: 'disk' snapshot: 'first'"));
+  ExpectConflict();
+  EXPECT_EQ(list_checksums(), checksums);
+}
+
+// The last backup of the global state is from before the rollback.
+class ConflictRecoveryTest : public ConflictingHistoryTest {
+ protected:
+  explicit ConflictRecoveryTest(FeatureLevel level = kMaxFeatureLevel)
+      : ConflictingHistoryTest(level) {}
+
+  void PrepareImage() override { simulation_.RunFor(21s); }
+
+  Status RecoverMetadata(const RecoveryOptions& options = {}) {
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+      node.Kill();
+      node.Wipe();
+    }
+    for (StorageNode& node : cluster_.GetStorageNodes()) {
+      node.Kill();
+      if (&node != left_ || !options.accepts_data_loss) node.Start();
+    }
+    PETAL_RETURN_IF_ERROR(RunMetadataRecovery(cluster_, cluster_.GetMetadataNodes()[0], options));
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+    return absl::OkStatus();
+  }
+};
+
+TEST_F(ConflictRecoveryTest, RecoveryFindsAConflictThatNoLeaderHasSeen) {
+  WriteAndEndGeneration();
+  ASSERT_OK(RecoverMetadata());
+  ExpectConflict();
+  ExpectRecoveryToEndConflict();
+}
+
+TEST_F(ConflictRecoveryTest, RecoveryFindsAConflictAfterTheChangeLogsAreTrimmed) {
+  WriteAndEndGeneration();
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_OK(RunRequest(kWriteSecondBlock));
+    simulation_.RunFor(7s);
+  }
+  ASSERT_EQ(GetState(*left_), "");
+  ASSERT_GT(GetProgress(*right_).horizon, kept_version_);
+  ASSERT_OK(RecoverMetadata());
+  ExpectConflict();
+  ExpectRecoveryToEndConflict();
+}
+
+TEST_F(ConflictRecoveryTest, RecordedConflictOutlivesRecoveriesWithAndWithoutItsBackup) {
+  WriteAndEndGeneration();
+  GetCoverageCounts().clear();
+  left_->Start();
+  simulation_.RunFor(2s);
+  ASSERT_TRUE(IsConflictReported());
+  ASSERT_FALSE(HasReached("metadata.backup_written"));
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_OK(RecoverMetadata());
+    ExpectConflict();
+  }
+  ExpectRecoveryToEndConflict();
+}
+
+TEST_F(ConflictRecoveryTest, ConflictThatWasGivenUpDoesNotReturn) {
+  RevealConflict();
+  left_->Kill();
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  ASSERT_OK(RecoverMetadata());
+  simulation_.RunFor(30s);
+  EXPECT_FALSE(IsConflictReported());
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+}
+
+class ConflictRecoveryDuringUpgradeTest : public ConflictRecoveryTest {
+ protected:
+  ConflictRecoveryDuringUpgradeTest() : ConflictRecoveryTest(kFeatureLevelV04) {}
+};
+
+TEST_F(ConflictRecoveryDuringUpgradeTest, RecoveryRefusesUntilOneHistoryIsStopped) {
+  WriteAndEndGeneration();
+  ASSERT_THAT(GetMessage(RecoverMetadata()), ::testing::HasSubstr(left_->GetName()));
+  ASSERT_OK(RecoverMetadata({.accepts_data_loss = true}));
+  left_->Start();
+  simulation_.RunFor(30s);
+  ASSERT_OK(RunRequest(kWriteSecondBlock));
+  EXPECT_EQ(GetProgress(*left_).last, kept_version_);
+}
+
+TEST(AbsentReplicasTest, ReplicaThatFailsWhileItReplacesGivenUpWritesIsCheckedAgain) {
+  constexpr SegmentId kSegment{1, 0};
+  AbsentReplicas absent;
+  absent.PutEntry(MakeAbsentReplica(2, kSegment, {1, 5}, pb::AbsentReplica::GIVEN_UP));
+  const SegmentConfig syncing{
+      .generation = 2, .has_owner = true, .replicas = {{1}, {2, ReplicaState::kSyncing}}};
+  const SegmentConfig offline{
+      .generation = 3, .base = {2, 7}, .replicas = {{1}, {2, ReplicaState::kOffline}}};
+  absent.RecordActivation(kSegment, syncing, offline);
+  const pb::AbsentReplica* entry = absent.FindEntry(2, kSegment);
+  ASSERT_NE(entry, nullptr);
+  EXPECT_EQ(entry->state(), pb::AbsentReplica::UNCHECKED);
+  EXPECT_EQ(entry->generation_end().sequence(), 7);
 }
 
 class MissingWitnessTest : public OwnerWitnessTest {
