@@ -59,8 +59,9 @@ Status RunTakeover(Run& run) {
     run.InjectFaultAtMark(run.random.DrawOneOf({"repair.replay_tail", "metadata.lease_wait"}));
   } else {
     PETAL_RETURN_IF_ERROR(ForceTakeover(run, disk));
-    // The blocked links may lead to the only copy, with no neighbour to relay: P4 does not apply.
-    if (crashed != nullptr && crashed != &unreachable) run.simulation.GetNetwork().Heal();
+    // The blocked links may lead to the only copy, with no server to relay: P4 does not apply.
+    if (crashed != nullptr && crashed != &unreachable && run.faults.ListStorageNodes().size() < 3)
+      run.simulation.GetNetwork().Heal();
     PETAL_RETURN_IF_ERROR(run.ReadEverything());
   }
   return run.CompareCopies();

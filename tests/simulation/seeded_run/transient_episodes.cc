@@ -61,7 +61,8 @@ Status RunPartialPartition(Run& run) {
   RecordFault("link partition", first + " and " + second);
   run.simulation.GetNetwork().Partition({first}, {second});
   run.RunForRandomDuration();
-  return run.CheckProgress();
+  return run.faults.ListStorageNodes().size() >= 3 ? run.CheckRedundantProgress()
+                                                   : run.CheckProgress();
 }
 
 Status RunFailureBesideMetadataPartition(Run& run) {
@@ -90,7 +91,8 @@ Status RunFailureBesideMetadataPartition(Run& run) {
     // Long enough for the leader to give up on the partitioned server.
     if (run.random.DrawChance(0.3)) run.simulation.RunFor(20s);
   }
-  PETAL_RETURN_IF_ERROR(run.CheckProgress());
+  PETAL_RETURN_IF_ERROR(run.faults.ListStorageNodes().size() >= 4 ? run.CheckRedundantProgress()
+                                                                  : run.CheckProgress());
   if (run.random.DrawChance(0.5)) return absl::OkStatus();
   run.io_workload.StartBursts();
   run.faults.Crash(partitioned);
