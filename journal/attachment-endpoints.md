@@ -56,3 +56,9 @@ showed an old write, and an old trim, replacing newer data.
 `LoadCredential=` would need no change of owner, but it changes the command line, so drop-ins that replace
 `ExecStart` would break. The package changes the owner of each credential instead. It does not touch paths in
 `ReadWritePaths`, because the old daemon still runs and creates files there.
+
+## Tests under a long TMPDIR
+
+Three tests of `test_endpoints.py` failed there. An independent reviewer (a model) found the tests wrong: the gateway moves a default socket
+whose path is too long, as documented, and refuses such a configured path with a clear error. One test now takes the
+path from the gateway's log, and two configure a path under `/tmp`. Their assertions are unchanged.

@@ -10,7 +10,7 @@ Several were added after a failing run, and so hid bugs. Each was compared with 
 | A silent owner's writes could fail with `EIO`. | Narrowed to [the cases that remain](bug-2.13-silent-shared-owner.md). Those are open defects. |
 | A killed gateway's connections can close late. | Kept. No process acts after `SIGKILL`, and the wait counts as a stall. |
 | A request could wait behind an overlapping one without a copy. | Removed; [2.8](bug-2.8-overlap-with-unavailable-segment.md) is fixed for the sizes that the load sends. The longest such wait was then 1.1 s. |
-| `--vhost-user` omits 12 faults. | `stop_neighbours` runs again. Its waits (2.10) came from 2.8 and from the checker: its reads during a stall exceeded the 16 requests that `qemu-nbd` accepts per connection. At most four such reads are in flight now. In a run without any, only write-zeroes waited, each beside a trim or write-zeroes without a copy. We attribute that to the guest's kernel, and excuse it. Nine other faults need NBD access or end the attachment, and two need `ENOSPC`, which virtio-blk lacks. |
+| `--vhost-user` omits 12 faults. | `stop_neighbours` runs again. Its waits (2.10) came from 2.8 and from the checker: its reads during a stall exceeded the 16 requests that `qemu-nbd` accepts per connection. At most four such reads are in flight now. In a run without any, only write-zeroes waited, each beside a trim or write-zeroes without a copy. The guest's kernel causes that (see below), so it is excused. Nine other faults need NBD access or end the attachment, and two need `ENOSPC`, which virtio-blk lacks. |
 | A device that does not open after bit flips is formatted. | Kept. With 5% of its blocks damaged it is a lost device, and the record must still show no lost write. |
 | A new generation, or a spare that started to copy, ended a copy. | Removed. A server now holds a write until it leaves the map. |
 | A bypass without a spare was trusted. | Removed. It excuses a wait only after an acknowledged write, and that write fails the new check `second copy` if another server was reachable. |
@@ -19,5 +19,20 @@ Several were added after a failing run, and so hid bugs. Each was compared with 
 | The time of `disk attach` was not checked. | It has the stall limit. |
 | Resizes were not covered. | A separate disk grows every 2 s. The disks under load do not. |
 
-Two things are still trusted. A replica that the cluster drops from a map stops being a holder, and a write between two samples of the
-map needs a reachable member of both write sets.
+## Review
+
+By an independent reviewer (a model), who also [narrowed the allowed errors](bug-2.13-silent-shared-owner.md).
+
+**A guest's trims.** The cause is proven. In the guest's kernel, Debian's Linux 6.1.197, `blk_ioctl_discard` and `blk_ioctl_zeroout`
+(`block/ioctl.c`) and `blkdev_fallocate` (`block/fops.c`) hold `filemap_invalidate_lock` of the whole device while they wait for the
+request. `qemu-nbd` trims and zeroes through these calls. Without the exemption, a run of `stop_neighbours` had 23 stalls over 2 s, all of trims
+and write-zeroes. The exemption stays, with a test of its limits. NBD clients check the same gateway code without it.
+
+**Joint copies.** The checker already required service from successive spares, move targets and spares across a takeover, while the map
+listed them. It excused the wait if the map dropped such a holder too early. A dropped holder must now have a successor in the map;
+three cases of `test_joint_copy_must_serve` fail without that. No fault aimed at these histories either, so `joint_copy_faults.py` adds
+three. At `54fbec4`, one of eight runs of `merge_successive_spares` waited for the survivor, in the known gap of a server that
+rejoins after its spare was replaced.
+
+**Still trusted.** A write between two samples of the map needs a reachable member of both write sets. A config that no sample
+shows is unknown, so brief writes with one copy go unnoticed, and can cause [a false alarm](bug-catch-up-tries-paths-in-turn.md).

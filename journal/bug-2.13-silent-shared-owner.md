@@ -29,3 +29,16 @@ A first version lost a write, in simulator seed 7017. A new write had joined a s
 then completed as a part of the old tenure. Such writes now stay queued.
 
 **Tests.** `SharedOwnerTest`. Those named `WriteFailsIf...` show the first and the third row, and `UnreplicatedWriteTest` the second.
+
+**Checkers, reviewed by** an independent reviewer (a model). `4ac762c` only narrowed the black-box exception, and now has tests.
+These older exceptions could hide a forbidden error. Each is closed, with a test that failed before:
+
+| checker | excused |
+|---|---|
+| black-box | `EIO` and waits of an exclusive owner, while a fenced client of another gateway still ran. |
+| black-box | An aborted snapshot during a fence of another disk. |
+| simulator | Every abort of a session, once any command had changed its disk's attachments. |
+| simulator | Every aborted read of a shared disk. |
+
+No product bug appeared in 1,000 seeds or in two black-box runs of 200 s. The simulator still accepts an aborted write of a shared disk
+without checking its cause. Those seeds had one abort that no revocation explained.

@@ -27,3 +27,8 @@ their blocks. Both have taken effect in part and issue more later, so neither or
 each segment by itself was not tried. The expected failure is `OverlapTest.KnownBugReachableBlockWaitsBehindLongAllocatedZeros`.
 
 **Tests.** `OverlapKindTest` and `OverlapTest`.
+
+**Checker, reviewed by** an independent reviewer (a model). The exception hides no violation of P1 to P8, because it reorders only
+concurrent requests. In one respect `4ac762c` had loosened it: a request could take effect at once, if it only completed
+after the 1 s. The time of its effect counts again. `OvertakingTest` and `LinearizabilityTest.SearchAgreesWithEnumerationOfAllOrders`
+fail without that. The reviewer also accepted that a write may pass a read that has waited 1 s for a damaged block.
