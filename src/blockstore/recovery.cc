@@ -149,23 +149,37 @@ Task<Status> WriteEmptyCommit(DeviceIo io, RecoveredStore& store) {
   co_return co_await WriteBlock(io, commit.GetLocation(), block);
 }
 
-// Writes the parity of the unfinished stripe, which may cover blocks of a dropped batch. Writes
-// that of the whole log if it `is_outdated`, is missing or has another stride.
-Task<Status> UpdateLogParity(DeviceIo io, RecoveredStore& store, bool is_outdated) {
-  const bool has_new_table = AddParityTable(store);
-  const uint64_t stride = store.superblock.ChooseParityStride();
-  store.log_layout.SetParityStride(stride);
-  store.log_parity.resize(stride);
-  if (!store.log_layout.GetParityLocation(0).has_value()) co_return absl::OkStatus();
-  const bool has_new_layout = has_new_table || store.superblock.parity_stride != stride;
-  const Commit& commit = store.last.commit;
-  const LogCursor begin =
-      is_outdated || has_new_layout ? commit.checkpoint.replay_start : commit.end;
+Task<Status> RewriteLogParity(DeviceIo io, RecoveredStore& store, uint64_t begin_position) {
   PETAL_CO_ASSIGN_OR_RETURN(
       store.log_parity,
-      co_await WriteLogParity(io, store.log_layout, begin.position / kLogPayloadSize,
-                              commit.end.position / kLogPayloadSize));
-  if (!has_new_layout) co_return absl::OkStatus();
+      co_await WriteLogParity(io, store.log_layout, begin_position / kLogPayloadSize,
+                              store.last.commit.end.position / kLogPayloadSize));
+  co_return absl::OkStatus();
+}
+
+// The parity that the last batch or a dropped one has changed may be torn or outdated. An earlier
+// release updates none.
+Task<Status> RefreshLogParity(DeviceIo io, RecoveredStore& store) {
+  store.log_parity.resize(store.log_layout.GetParityStride());
+  if (!store.log_layout.GetParityLocation(0).has_value()) co_return absl::OkStatus();
+  const Commit& commit = store.last.commit;
+  uint64_t position = commit.checkpoint.replay_start.position;
+  if (commit.NeedsConfirmation()) position = std::max(position, commit.batch_begin.position);
+  co_return co_await RewriteLogParity(io, store, position);
+}
+
+// Writes the parity of the whole log if it is missing or has another stride.
+Task<Status> UpgradeLogParity(DeviceIo io, RecoveredStore& store) {
+  const bool has_new_table = AddParityTable(store);
+  const uint64_t stride = store.superblock.ChooseParityStride();
+  if (!store.log_layout.GetParityLocation(0).has_value() ||
+      (!has_new_table && store.superblock.parity_stride == stride)) {
+    co_return absl::OkStatus();
+  }
+  store.log_layout.SetParityStride(stride);
+  store.log_parity.resize(stride);
+  PETAL_CO_RETURN_IF_ERROR(
+      co_await RewriteLogParity(io, store, store.last.commit.checkpoint.replay_start.position));
   if (has_new_table) {
     PETAL_CO_RETURN_IF_ERROR(co_await WriteParityTable(io, store.superblock, store.parity_table));
   }
@@ -279,16 +293,16 @@ Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
 }
 
 Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store) {
-  // An earlier release extends the log without updating its parity.
-  const bool is_parity_outdated = !store.last.commit.NeedsConfirmation();
   for (const auto& repair : store.repairs) {
     PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, repair.first, repair.second));
   }
+  // This precedes the commits, after which a further recovery would not know the last batch.
+  Status parity_status = co_await RefreshLogParity(io, store);
   // A dropped batch is replaced in its own slot, because a torn write to the next would confirm it.
   if (store.has_dropped_batch) PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));
   // Confirms the last batch. That ends its verification, so all free locations can be reused.
   PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));
-  const Status parity_status = co_await UpdateLogParity(io, store, is_parity_outdated);
+  if (parity_status.ok()) parity_status = co_await UpgradeLogParity(io, store);
   if (!parity_status.ok()) {
     spdlog::warn("the log of a device has no parity until its next start: {}",
                  GetMessage(parity_status));

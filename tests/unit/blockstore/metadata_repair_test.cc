@@ -45,6 +45,26 @@ TEST_F(MetadataRepairTest, OpenReconstructsAnyOneLogBlock) {
   EXPECT_GT(GetCoverageCounts()["blockstore.log_block_reconstructed"], 20);
 }
 
+TEST_F(MetadataRepairTest, OpenRewritesTheParityOfTheLastBatch) {
+  SimulatedDrive& drive = host.GetDrive();
+  const auto superblock = LoadStruct<Superblock>(*drive.CopyImage().at(0));
+  // One batch finishes the first group. It is not confirmed, and its parity is torn.
+  while (sequence < 2 * kParityGroupSize - 8) SetNextProperties();
+  ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+  while (sequence < 2 * kParityGroupSize) SetNextProperties();
+  const uint64_t flush_count = drive.GetCounters().flush_count;
+  ASSERT_TRUE(host.GetSimulation().RunUntil(
+      [&] { return drive.GetCounters().flush_count > flush_count; }, 1s));
+  host.Crash(CrashKind::kPowerLoss);
+  drive.FlipBit(superblock.block_count * kBlockSize);
+  ASSERT_EQ(host.Open(), absl::OkStatus());
+
+  drive.FlipBit(superblock.GetLogLocation(kParityGroupSize - 1) * kBlockSize);
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  EXPECT_EQ(GetStore().GetMetadataErrorCount(), 1);
+  EXPECT_EQ(GetStore().GetProperties(), MakeProperties(sequence));
+}
+
 // Closes the store, and changes both of its superblocks.
 void EditSuperblocks(StoreHost& host, absl::FunctionRef<void(Superblock&)> edit) {
   host.Close();

@@ -1,0 +1,15 @@
+# A power loss left a finished parity group with stale parity
+
+**Found by** an independent tester (a model) of the core.
+
+**Symptom.** A power loss drops only the parity write of the batch that finishes a group. Later, one flipped bit in that group keeps the device from opening.
+
+**Cause.** `Open` kept that batch, and rewrote only the parity of the log's unfinished end.
+
+**Fix.** It rewrites the parity from the start of the last batch, before it confirms that batch.
+
+**Left.** The scrub does not read parity blocks, so a damaged one leaves its group unprotected until the next checkpoint.
+
+**Cost.** `Open` reads the last batch's log once more.
+
+**Test.** `OpenRewritesTheParityOfTheLastBatch` failed before.
