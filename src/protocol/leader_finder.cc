@@ -107,12 +107,20 @@ void LeaderFinder::OfferTunnel(std::shared_ptr<Channel> channel, Carrier carrier
   if (const std::shared_ptr<Search> search = search_.lock()) search->done.GetSetter()(true);
 }
 
-std::unique_ptr<Stream> LeaderFinder::ConnectTransport(const std::string& address) {
+void LeaderFinder::SetRoute(Route route) {
+  route_ = std::move(route);
+  std::erase_if(carriers_, [this](const auto& entry) {
+    return std::ranges::count(addresses_, entry.first) == 0;
+  });
   const pb::Path& path = route_.path;
-  if (address != (path.relay_address().empty() ? path.address() : path.relay_address()))
-    return nullptr;
-  return UsesTunnel() ? route_.carrier->OpenTunnel(address)
-                      : node_.network.ConnectTransport(address);
+  carriers_[path.relay_address().empty() ? path.address() : path.relay_address()] = route_.carrier;
+}
+
+std::unique_ptr<Stream> LeaderFinder::ConnectTransport(const std::string& address) {
+  const auto entry = carriers_.find(address);
+  if (entry == carriers_.end()) return nullptr;
+  return entry->second ? entry->second->OpenTunnel(address)
+                       : node_.network.ConnectTransport(address);
 }
 
 std::vector<std::string> LeaderFinder::ListReachedAddresses() const {
@@ -176,16 +184,17 @@ Task<StatusOr<std::shared_ptr<Channel>>> LeaderFinder::Connect() {
     search->leader_address = relayed->leader_address;
   }
   if (std::shared_ptr<Channel> tunnel = std::move(offered_tunnel_); tunnel && !search->leader) {
-    route_ = std::exchange(offered_route_, {});
+    SetRoute(std::exchange(offered_route_, {}));
     co_return tunnel;
   }
   if (search->leader) {
     timeout_ = std::max(node_.GetTiming().ScaleLeaderTimeout(kMinTimeout), timeout_ / 2);
-    route_ = {};
-    route_.path.set_address(search->leader_address);
+    Route route;
+    route.path.set_address(search->leader_address);
     for (const auto& [path, connection] : connections_) {
-      if (connection.channel == search->leader) route_.path.set_relay_address(path.second);
+      if (connection.channel == search->leader) route.path.set_relay_address(path.second);
     }
+    SetRoute(std::move(route));
     std::erase_if(connections_, [](const auto& entry) { return !entry.first.second.empty(); });
     co_return search->leader;
   }

@@ -34,8 +34,9 @@ class LeaderFinder {
   void OfferTunnel(std::shared_ptr<Channel> channel, Carrier carrier);
   // Whether the last channel that Connect returned is a tunnel.
   bool UsesTunnel() const { return route_.carrier != nullptr; }
-  // Opens a transport connection on the path of that channel. Returns null unless `address` is the
-  // first metadata server on it.
+  // Opens a transport connection on the latest path of Connect whose first metadata server was at
+  // `address`, or returns null. A peer's tunnel can outlast this node's use of a path, and the
+  // tunnels inside it name the same address.
   std::unique_ptr<Stream> ConnectTransport(const std::string& address);
 
   // Returns the metadata servers that have answered their last direct request, or that may
@@ -86,6 +87,7 @@ class LeaderFinder {
   std::shared_ptr<Channel> GetChannel(const std::string& address, const std::string& relay_address);
   void AskServer(const std::shared_ptr<Search>& round, const std::string& address,
                  const std::string& relay_address);
+  void SetRoute(Route route);
   void HandleAnnouncement(Channel& channel, const std::string& address);
 
   Node& node_;
@@ -93,6 +95,8 @@ class LeaderFinder {
   std::weak_ptr<Search> search_;
   std::vector<std::string> addresses_;
   Route route_;
+  // Route::carrier of the present and earlier routes, by their first metadata server.
+  std::map<std::string, std::shared_ptr<Channel>> carriers_;
   std::shared_ptr<Channel> offered_tunnel_;
   Route offered_route_;
   // By address and relay address.

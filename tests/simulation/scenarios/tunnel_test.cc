@@ -131,6 +131,33 @@ TEST_F(TunnelTest, TunnelsChainThroughAPartitionedGatewayAndFollowANewLeader) {
   ASSERT_OK(RunRequest(kWriteFirstBlock, 3s));
 }
 
+TEST_F(TunnelTest, TunnelsChainAfterTheFirstCarrierHasLeftItsRelay) {
+  const std::string leader = cluster_.FindLeader()->GetName();
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    network_.BlockLink(node.GetName(), leader);
+    network_.BlockTunnels(node.GetName());
+    simulation_.RunFor(10s);
+  }
+  // The carrier is one of the other servers.
+  for (const StorageNode* home : {left_, right_})
+    network_.SetLinkLatency(home->GetName(), "gateway-0", 2ms);
+  cluster_.BlockMetadataLinks(GetGateway(0));
+  ASSERT_OK(cluster_.WaitForMark("leader_link.tunnel"));
+  // The servers return to the direct path, while the gateway's tunnel still leads to the relay.
+  network_.Heal();
+  cluster_.BlockMetadataLinks(GetGateway(0));
+  simulation_.RunFor(1min);
+  ASSERT_EQ(GetCoverageCounts()["leader_link.leave_relay"], cluster_.GetStorageNodes().size());
+  ASSERT_EQ(GetCoverageCounts()["leader_link.tunnel"], 1U);
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteDisk());
+  PartitionFromAllServers(*left_);
+  left_->PowerOff();
+  left_->Start();
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 1500ms));
+  EXPECT_EQ(GetCoverageCounts()["leader_link.tunnel"], 2U);
+}
+
 TEST_F(TunnelTest, GatewayThatRestartsBehindThePartitionServes) {
   cluster_.BlockMetadataLinks(GetGateway(0));
   GetGateway(0).Kill();
