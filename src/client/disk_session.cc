@@ -20,6 +20,8 @@ constexpr Duration kIdleTimeout = 60s;
 constexpr int kMissedHeartbeatCount = 2;
 // Above the longest wait that a failover or a change of owner may cause.
 constexpr Duration kStallTime = 5s;
+// A release that no other gateway awaits does not hold new requests behind one of this age.
+constexpr Duration kNeedlessReleaseTimeout = 500ms;
 constexpr Duration kMinErrorReportTime = 1min;
 // Requests this soon after an error may have been sent before the guest was paused for it.
 constexpr Duration kGuestPauseDelay = 1s;
@@ -33,6 +35,12 @@ std::deque<Segment> CreateSegments(ClientContext& context, std::span<StoredWater
 
 bool HasOneMember(const Segment& segment) {
   return std::ranges::count_if(segment.GetView().config.replicas, &ReplicaEntry::IsInWriteSet) < 2;
+}
+
+// The threads of one server have different addresses.
+const std::string& GetServerName(const ServerLink& link) {
+  return link.GetAnswerTime() == Time::min() ? link.GetAddress()
+                                             : link.GetChannel()->GetPeer().name();
 }
 
 Status MakeDetachedError() { return absl::AbortedError("the disk was detached from this gateway"); }
@@ -60,10 +68,12 @@ DiskSession::DiskSession(ClientContext& context, LeaderLink& leader, uint64_t in
       id_(id),
       watermarks_(std::move(watermarks)),
       segments_(CreateSegments(context, {watermarks_.get(), segment_count})),
-      pipeline_(context, segments_, context.GetStatistics()[id],
-                [this] {
-                  if (view_.release_requested() || view_.has_pending_snapshot()) UpdateOwnership();
-                }),
+      pipeline_(
+          context, segments_, context.GetStatistics()[id],
+          [this] {
+            if (view_.release_requested() || view_.has_pending_snapshot()) UpdateOwnership();
+          },
+          [this](Request& request) { SubmitAdmitted(request); }),
       limiter_(context.GetLoop(), [this](Request& request) { SubmitAdmitted(request); }),
       last_request_time_(context.GetLoop().GetTime()),
       chain_timer_(context.GetLoop()),
@@ -150,6 +160,7 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
   awaits_first_owner_ =
       view.owner_instance() == 0 && (awaits_first_owner_ || !is_still_attached(0));
   if (!is_still_attached(0)) {
+    detached_generation_ = generation_;
     for (Request* request : std::exchange(deferred_, {})) {
       pipeline_.Fail(*request, MakeDetachedError());
     }
@@ -176,9 +187,18 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
   }
   if (generation_ != 0) pipeline_.BeginCut(view.head_layer());
   if (generation_ != 0 && !view.has_pending_snapshot()) pipeline_.CancelCut();
+  UpdateReleasePostponement();
   // A pending call was for the previous view.
   tasks_.CancelAll();
   UpdateOwnership();
+}
+
+void DiskSession::UpdateReleasePostponement() {
+  is_release_postponed_ = view_.release_requested() && !view_.is_shared() && generation_ != 0 &&
+                          generation_ != detached_generation_ &&
+                          HasRequestBefore(context_.GetLoop().GetTime() - kNeedlessReleaseTimeout);
+  if (!is_release_postponed_) return;
+  for (Request* request : std::exchange(deferred_, {})) pipeline_.Submit(*request);
 }
 
 void DiskSession::SubmitAdmitted(Request& request) {
@@ -308,7 +328,18 @@ Task<> DiskSession::AskLeaderAboutServer(const ServerLink& link) {
   if (!channel) co_return;
   const pb::Request request = MakeProbe(link.GetAddress());
   const CallResult result = co_await channel->Call(request, leader_.GetCallTimeout());
-  if (result.ok() && !result->is_reachable()) down_times_[&link] = context_.GetLoop().GetTime();
+  if (!result.ok()) co_return;
+  if (!result->is_reachable()) down_times_[&link] = context_.GetLoop().GetTime();
+  usable_server_count_ = result->usable_server_count();
+}
+
+bool DiskSession::CanBypassSilentMembers() const {
+  std::set<std::string> answering_servers;
+  for (const auto& [address, link] : context_.GetLinks()) {
+    if (link.GetAnswerTime() > context_.GetLoop().GetTime() - kStallTime)
+      answering_servers.insert(GetServerName(link));
+  }
+  return answering_servers.size() >= 2 || usable_server_count_ <= 2;
 }
 
 void DiskSession::CheckStoragePaths() {
@@ -328,9 +359,11 @@ void DiskSession::CheckStoragePaths() {
       if (is_new) {
         entry->second = member.link->CheckTransferProgress() ? now : member.link->GetAnswerTime();
         member.link->SendPing();
-        // A release would not help the other gateway, and can fail this one's writes.
-        if (generation_ != 0 && entry->second < now - kStallTime / 2) {
-          entry->second = std::max(entry->second, down_times_[member.link]);
+        if ((generation_ != 0 || is_cut_from_storage_) && entry->second < now - kStallTime / 2) {
+          // A release would not help the other gateway, and can fail this one's writes.
+          if (generation_ != 0) entry->second = std::max(entry->second, down_times_[member.link]);
+          // Without requests, nothing else finds a relay or replaces a connection in TCP backoff.
+          if (generation_ == 0) member.link->StartPathSearch();
           probe_tasks_.Spawn(AskLeaderAboutServer(*member.link));
         }
       }
@@ -338,8 +371,14 @@ void DiskSession::CheckStoragePaths() {
     }
     readable_time = std::min(readable_time, segment_time);
   }
+  std::map<std::string, Time> server_times;
+  for (const auto& [link, time] : answer_times) {
+    const std::string& key = generation_ != 0 ? link->GetAddress() : GetServerName(*link);
+    Time& server_time = server_times.try_emplace(key, time).first->second;
+    server_time = std::max(server_time, time);
+  }
   std::multiset<Time, std::greater<>> newest_first;
-  for (const auto& [link, time] : answer_times) newest_first.insert(time);
+  for (const auto& [key, time] : server_times) newest_first.insert(time);
   if (newest_first.empty()) return;
   // An owner needs every member. For a new owner that reaches two, the leader bypasses the others.
   const ptrdiff_t needed_count = generation_ != 0
@@ -348,7 +387,8 @@ void DiskSession::CheckStoragePaths() {
   const Time writable_time = *std::next(newest_first.begin(), needed_count - 1);
   storage_silence_start_ = std::max(storage_silence_start_, std::min(readable_time, writable_time));
   // One server has every segment. Only an attempt shows whether the leader finds a spare.
-  if (now - storage_silence_start_ > 2 * kStallTime && readable_time > now - kStallTime) {
+  if (now - storage_silence_start_ > 2 * kStallTime && readable_time > now - kStallTime &&
+      CanBypassSilentMembers()) {
     storage_silence_start_ = readable_time;
   }
   const bool is_cut = now - storage_silence_start_ > kStallTime;

@@ -43,6 +43,7 @@ class DiskSession {
   // A segment lacks a member, or the disk's ring has no server that could be a spare.
   bool MayNeedOtherServer() const;
   bool HasRequestBefore(Time time) const;
+  bool IsCutFromStorage() const { return is_cut_from_storage_; }
 
   // Keeps the read leases of a disk in use. Call it three times per lease period.
   void RenewLeases();
@@ -53,12 +54,18 @@ class DiskSession {
  private:
   void SubmitAdmitted(Request& request);
   bool HasExport(Layer snapshot_layer) const;
-  bool IsAdmitting() const { return generation_ != 0 && !view_.release_requested(); }
+  bool IsAdmitting() const {
+    return generation_ != 0 && (!view_.release_requested() || is_release_postponed_);
+  }
+  // Admits requests while one is stuck and the gateway that asked for the disk has been detached.
+  void UpdateReleasePostponement();
   void SetGeneration(Generation generation);
   void ResolveAllWrites();
   void ReleaseIfOutOfSpace();
   // Pings the disk's servers while it holds up another gateway, or has done so for lack of a path.
   void CheckStoragePaths();
+  // Returns whether the leader would bypass the members that do not answer this gateway.
+  bool CanBypassSilentMembers() const;
   Task<> AskLeaderAboutServer(const ServerLink& link);
   void UpdateOwnership();
   std::optional<pb::OwnerRequest::Action> ChooseAction();
@@ -96,6 +103,11 @@ class DiskSession {
   bool is_cut_from_storage_ = false;
   // When the leader last said that a server which does not answer those pings is down.
   std::map<const ServerLink*, Time> down_times_;
+  // See pb::Response::usable_server_count; 0 if it is unknown.
+  uint32_t usable_server_count_ = 0;
+  // The last generation in which an attachment to this gateway ended.
+  Generation detached_generation_ = 0;
+  bool is_release_postponed_ = false;
   // The disk has had no owner since this attachment began.
   bool awaits_first_owner_ = false;
   Timer chain_timer_;

@@ -53,6 +53,11 @@ struct Request {
   bool is_started = false;
   // When a later request last moved ahead of it.
   Time overtake_time;
+  // It was overtaken during its preparation, and must repeat that.
+  bool needs_restart = false;
+  // How often that has happened, and until when it is therefore not overtaken again.
+  uint32_t restart_count = 0;
+  Time next_overtake_time;
   uint32_t pending_part_count = 0;
   Status status;
   // The first and the last block of a write that covers them partly.

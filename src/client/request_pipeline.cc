@@ -15,8 +15,13 @@ namespace {
 constexpr Duration kConfirmationInterval = 2ms;
 // A write whose client's host is silent delays overlapping requests, and the release of the disk.
 constexpr Duration kConfirmationTimeout = 3s;
+// After an outage, TCP may pause for 120 s before it retransmits the probe of a suspended write.
+constexpr Duration kSuspensionTimeout = 150s;
+constexpr Duration kSuspensionPollInterval = 50ms;
 // A request is overtaken only after this time, which exceeds an ordinary failover.
 constexpr Duration kMinOvertakenAge = 1s;
+// That time doubles with each restart of a write, up to this many times.
+constexpr uint32_t kMaxOvertakeDoublings = 4;
 constexpr Duration kOvertakeInterval = 20ms;
 // The check of the space predicts neither whether tombstones fit, nor an overwrite on an overfull
 // store. A write fails once replicas have refused it this often.
@@ -26,10 +31,22 @@ Status MakeTakeoverError() {
   return absl::AbortedError("another gateway took over the disk during the write");
 }
 
+Status MakeAbandonedError() { return absl::CancelledError("the client has abandoned the write"); }
+
 // The write has had no effect, so the requests that it merged run by themselves.
 void UnmergeRequests(Request& request) {
   if (!request.merged_requests.empty()) request.write_data = request.unmerged_data;
   for (Request* merged : std::exchange(request.merged_requests, {})) merged->is_merged = false;
+}
+
+SegmentRead MakeClientRead(const Request& request, BlockRange blocks,
+                           SegmentRead::DoneCallback on_done) {
+  const bool is_read = request.kind == Request::Kind::kRead;
+  return {.operation = is_read ? IoOperation::kRead : IoOperation::kListExtents,
+          .blocks = blocks,
+          .layer = request.layer,
+          .on_done = std::move(on_done),
+          .may_be_withdrawn = request.layer == kTopLayer};
 }
 
 void MarkMissing(uint32_t segment, const SegmentWrite& write) {
@@ -40,13 +57,16 @@ void MarkMissing(uint32_t segment, const SegmentWrite& write) {
 }  // namespace
 
 RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& segments,
-                                 DiskStatistics& statistics, std::function<void()> on_progress)
+                                 DiskStatistics& statistics, std::function<void()> on_progress,
+                                 std::function<void(Request&)> resubmit)
     : context_(context),
       segments_(segments),
       statistics_(statistics),
       geometry_(static_cast<uint32_t>(segments.size())),
       on_progress_(std::move(on_progress)),
+      resubmit_(std::move(resubmit)),
       confirmation_timer_(context.GetLoop()),
+      suspension_timer_(context.GetLoop()),
       overtake_timer_(context.GetLoop()),
       space_checker_(context, segments, [this](Request& request) {
         request.status.ok() ? AdmitWrite(request) : RefuseWrite(request);
@@ -100,17 +120,24 @@ void RequestPipeline::ScheduleOvertaking(Duration delay) {
   overtake_timer_.StartIfIdle(delay, [this] { OvertakeStalledRequests(); });
 }
 
+bool RequestPipeline::IsStalled(const Request& request) const {
+  const Time now = context_.GetLoop().GetTime();
+  if (now - request.admission_time < kMinOvertakenAge || now < request.next_overtake_time)
+    return false;
+  const bool is_reading = request.is_started && !request.IsWrite();
+  bool is_stalled = false;
+  geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t index, BlockRange blocks) {
+    const Segment& segment = segments_[index];
+    is_stalled = is_stalled || segment.IsStuck() || (is_reading && segment.HasRefusedRead(blocks));
+  });
+  return is_stalled;
+}
+
 // On the common blocks, an overtaken read or issued write has already taken effect. A write that is
 // not issued takes effect afterwards, because it cannot be issued in parts: it may yet be refused.
+// So does a read that no replica serves, which is withdrawn and repeated.
 void RequestPipeline::OvertakeStalledRequests() {
   const Time now = context_.GetLoop().GetTime();
-  const auto has_stuck_segment = [this](const Request& request) {
-    bool is_stuck = false;
-    geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange) {
-      is_stuck = is_stuck || segments_[segment].IsStuck();
-    });
-    return is_stuck;
-  };
   std::vector<Request*> requests;
   lock_.ForEachRequest([&](Request& request) { requests.push_back(&request); });
   if (std::ranges::none_of(requests, &Request::blocker_count)) return;
@@ -123,10 +150,7 @@ void RequestPipeline::OvertakeStalledRequests() {
     const bool may_issue_more =
         request->IsIssuedWrite() &&
         (request->RepeatsZeros() || request->was_withdrawn || !request->status.ok());
-    if (now - request->admission_time >= kMinOvertakenAge && !may_issue_more &&
-        has_stuck_segment(*request)) {
-      stalled.insert(request);
-    }
+    if (!may_issue_more && IsStalled(*request)) stalled.insert(request);
   }
   if (stalled.empty()) return;
   const auto is_stalled = [&](const Request& request) { return stalled.contains(&request); };
@@ -146,9 +170,16 @@ void RequestPipeline::OvertakeStalledRequests() {
     MarkCovered("client.overtake");
     request->overtake_time = now;
     request->may_be_overwritten |= request->IsIssuedWrite();
-    if (!request->IsIssuedWrite()) request->tenure = 0;
+    if (request->IsIssuedWrite()) continue;
+    request->tenure = 0;
+    request->needs_restart |= request->IsWrite() && request->is_started;
   }
-  for (Request* request : overtaking) Start(*request);
+  for (Request* request : overtaking) {
+    geometry_.ForEachSegment(request->GetBlocks(), [&](uint32_t segment, BlockRange blocks) {
+      if (request->IsWrite()) segments_[segment].WithdrawRefusedReads(blocks);
+    });
+    Start(*request);
+  }
 }
 
 void RequestPipeline::Start(Request& request) {
@@ -161,6 +192,12 @@ void RequestPipeline::Start(Request& request) {
   if (request.is_merged) return Finish(request);
   if (request.kind == Request::Kind::kRead) return IssueRead(request);
   if (request.kind == Request::Kind::kExtents) return IssueExtentQuery(request);
+  if (std::exchange(request.needs_restart, false)) {
+    // Its segments answer, but perhaps so slowly that every attempt would be overtaken.
+    request.restart_count = std::min(request.restart_count + 1, kMaxOvertakeDoublings);
+    request.next_overtake_time =
+        context_.GetLoop().GetTime() + kMinOvertakenAge * (1 << request.restart_count);
+  }
   WaitForLeases(request);
 }
 
@@ -189,13 +226,17 @@ void RequestPipeline::StartWrite(Request& request) {
   ConfirmRequester(request, context_.GetLoop().GetEventTime() + kConfirmationTimeout);
 }
 
-Requester::State RequestPipeline::CheckRequester(const Request& request) const {
-  if (request.requester == nullptr) return Requester::State::kOpen;
+Time RequestPipeline::GetRequiredOpenTime(const Request& request) const {
   Time time = request.overtake_time;
   geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange) {
     time = std::max(time, segments_[segment].GetHandoverTime());
   });
-  return request.requester->CheckOpenSince(time);
+  return time;
+}
+
+Requester::State RequestPipeline::CheckRequester(const Request& request) const {
+  if (request.requester == nullptr) return Requester::State::kOpen;
+  return request.requester->CheckOpenSince(GetRequiredOpenTime(request));
 }
 
 // An earlier owner may have served requests that were sent after the client abandoned this write.
@@ -211,12 +252,18 @@ void RequestPipeline::ConfirmRequester(Request& request, Time deadline) {
     if (!request.status.ok() || request.missing_parts.empty()) return Finish(request);
   }
   const Requester::State state = CheckRequester(request);
-  if (state == Requester::State::kUnknown && context_.GetLoop().GetTime() < deadline) {
+  if (state == Requester::State::kUnknown) {
+    const auto has_same_requester = [&](const auto& entry) {
+      return entry.first->requester == request.requester;
+    };
+    if (context_.GetLoop().GetTime() >= deadline ||
+        std::ranges::any_of(suspended_writes_, has_same_requester))
+      return SuspendWrite(request);
     unconfirmed_writes_.emplace_back(&request, deadline);
     return confirmation_timer_.StartIfIdle(kConfirmationInterval, [this] { RetryConfirmations(); });
   }
   if (state != Requester::State::kOpen) {
-    request.status = absl::CancelledError("the client has abandoned the write");
+    request.status = MakeAbandonedError();
     return Finish(request);
   }
   request.tenure = tenure_;
@@ -227,6 +274,38 @@ void RequestPipeline::ConfirmRequester(Request& request, Time deadline) {
 void RequestPipeline::RetryConfirmations() {
   for (const auto& [request, deadline] : std::exchange(unconfirmed_writes_, {})) {
     ConfirmRequester(*request, deadline);
+  }
+}
+
+void RequestPipeline::SuspendWrite(Request& request) {
+  lock_.Release(request, ready_);
+  request.is_started = false;
+  request.admission_time = Time::max();
+  // A requester has few probes, so the polls do not follow later changes of owner.
+  request.overtake_time = GetRequiredOpenTime(request);
+  suspended_writes_.emplace_back(&request, context_.GetLoop().GetTime() + kSuspensionTimeout);
+  suspension_timer_.StartIfIdle(kSuspensionPollInterval, [this] { PollSuspendedWrites(); });
+  StartReadyRequests();
+}
+
+void RequestPipeline::PollSuspendedWrites() {
+  const Time now = context_.GetLoop().GetEventTime();
+  std::vector<Request*> confirmed_writes;
+  for (const auto& [request, deadline] : std::exchange(suspended_writes_, {})) {
+    const Requester::State state = request->requester->CheckOpenSince(request->overtake_time);
+    if (state == Requester::State::kOpen) {
+      confirmed_writes.push_back(request);
+    } else if (state == Requester::State::kUnknown && now < deadline) {
+      suspended_writes_.emplace_back(request, deadline);
+      suspension_timer_.StartIfIdle(kSuspensionPollInterval, [this] { PollSuspendedWrites(); });
+    } else {
+      Fail(*request, MakeAbandonedError());
+    }
+  }
+  for (Request* request : confirmed_writes) {
+    // Every request so far has moved ahead of it.
+    request->overtake_time = now;
+    resubmit_(*request);
   }
 }
 
@@ -347,6 +426,10 @@ void RequestPipeline::Finish(Request& request) {
   } else {
     Fail(request, Status(request.status));
   }
+  StartReadyRequests();
+}
+
+void RequestPipeline::StartReadyRequests() {
   if (is_starting_ready_) return;
   is_starting_ready_ = true;
   for (; !ready_.empty(); ready_.pop_front()) Start(*ready_.front());
@@ -378,9 +461,9 @@ void RequestPipeline::IssueRead(Request& request) {
             std::memcpy(&request.read_buffer[part.request_offset], &data[part.blocks_offset],
                         part.length);
           }
-          FinishPart(request, status, &RequestPipeline::Finish);
+          FinishPart(request, status, &RequestPipeline::FinishRead);
         };
-        segments_[segment].Read({IoOperation::kRead, blocks, request.layer, on_done});
+        segments_[segment].Read(MakeClientRead(request, blocks, on_done));
       });
 }
 
@@ -395,10 +478,17 @@ void RequestPipeline::IssueExtentQuery(Request& request) {
           request.allocated->push_back({disk_block, disk_block + part.GetCount()});
         });
       });
-      FinishPart(request, status, &RequestPipeline::Finish);
+      FinishPart(request, status, &RequestPipeline::FinishRead);
     };
-    segments_[segment].Read({IoOperation::kListExtents, blocks, request.layer, on_done});
+    segments_[segment].Read(MakeClientRead(request, blocks, on_done));
   });
+}
+
+void RequestPipeline::FinishRead(Request& request) {
+  if (!absl::IsCancelled(request.status)) return Finish(request);
+  request.status = absl::OkStatus();
+  if (request.allocated != nullptr) request.allocated->clear();
+  Start(request);
 }
 
 void RequestPipeline::ReadEdges(Request& request) {
@@ -652,6 +742,8 @@ void RequestPipeline::AbortAll(const Status& status) {
     RefuseWrite(*request);
   }
   RetryConfirmations();
+  for (const auto& [request, deadline] : std::exchange(suspended_writes_, {}))
+    Fail(*request, status);
   EndTenure();
   for (Segment& segment : segments_) {
     for (SegmentWrite& write : segment.TakeWrites()) write.on_done(status);

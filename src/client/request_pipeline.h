@@ -18,9 +18,10 @@ namespace petal {
 // partial blocks and makes snapshot cuts.
 class RequestPipeline {
  public:
-  // `on_progress` runs when the pipeline becomes idle, and when a cut is complete.
+  // `on_progress` runs when the pipeline becomes idle, and when a cut is complete. `resubmit` gets
+  // a write that had left the pipeline to wait for its requester.
   RequestPipeline(ClientContext& context, std::deque<Segment>& segments, DiskStatistics& statistics,
-                  std::function<void()> on_progress);
+                  std::function<void()> on_progress, std::function<void(Request&)> resubmit);
 
   // The request is returned to the pipeline through Submit or Fail.
   Request& CreateRequest();
@@ -66,17 +67,24 @@ class RequestPipeline {
   template <typename Function>
   void ForEachTransfer(BlockRange blocks, Function function);
   void ScheduleOvertaking(Duration delay);
-  // Starts the requests that wait only for requests that are stalled in other segments.
+  // Returns whether `request` has waited long for a stuck segment, or is a read that has waited
+  // long for an intact copy.
+  bool IsStalled(const Request& request) const;
+  // Starts the requests that wait only for stalled ones.
   void OvertakeStalledRequests();
   void Start(Request& request);
   void WaitForLeases(Request& request);
   void StartWrite(Request& request);
-  // Checks that the requester was open after the segments of `request` had been handed over, and
-  // after it was last overtaken.
+  // The requester must have been open after the segments of `request` were handed over, and after
+  // it was last overtaken.
+  Time GetRequiredOpenTime(const Request& request) const;
   Requester::State CheckRequester(const Request& request) const;
-  // Fails the write if the state of its requester is still unknown at `deadline`.
+  // Suspends the write if the state of its requester is still unknown at `deadline`.
   void ConfirmRequester(Request& request, Time deadline);
   void RetryConfirmations();
+  // Takes the write out of the order of requests, until its requester answers.
+  void SuspendWrite(Request& request);
+  void PollSuspendedWrites();
   bool NeedsHoleQuery(const Request& request) const;
   void IssueHoleQuery(Request& request);
   void FinishHoleQuery(Request& request);
@@ -87,6 +95,7 @@ class RequestPipeline {
   void ReadBlock(uint64_t disk_block, SegmentRead::DoneCallback on_done);
   void IssueRead(Request& request);
   void IssueExtentQuery(Request& request);
+  void FinishRead(Request& request);
   void ReadEdges(Request& request);
   void MergeEdges(Request& request);
   void MergeWaitingRequests(Request& request);
@@ -102,6 +111,7 @@ class RequestPipeline {
   // Runs `next` once the last part of `request` is done.
   void FinishPart(Request& request, const Status& status, Step next);
   void Finish(Request& request);
+  void StartReadyRequests();
   void Recycle(Request& request);
 
   ClientContext& context_;
@@ -109,6 +119,7 @@ class RequestPipeline {
   DiskStatistics& statistics_;
   const Geometry geometry_;
   std::function<void()> on_progress_;
+  std::function<void(Request&)> resubmit_;
   ObjectPool<Request> requests_;
   RangeLock lock_;
   SerialIoDetector serial_io_;
@@ -127,6 +138,9 @@ class RequestPipeline {
   // The writes that wait in ConfirmRequester, with their deadlines.
   std::vector<std::pair<Request*, Time>> unconfirmed_writes_;
   Timer confirmation_timer_;
+  // The writes of SuspendWrite in their order, with their deadlines.
+  std::vector<std::pair<Request*, Time>> suspended_writes_;
+  Timer suspension_timer_;
   Timer overtake_timer_;
   SpaceChecker space_checker_;
 };

@@ -51,10 +51,13 @@ class Segment {
   // No current replica has the space for its next write, which blocks the later ones.
   bool IsOutOfSpace();
   bool HasRequests() const { return !writer_.IsIdle() || !reader_.IsIdle(); }
-  // Returns whether a new request for `blocks` must wait for an unfinished one.
+  // Returns whether a new request for `blocks` must wait for an unfinished one. If not, call
+  // WithdrawRefusedReads before a write.
   bool HasConflict(BlockRange blocks, bool is_write) const {
     return writer_.Overlaps(blocks) || (is_write && reader_.Overlaps(blocks));
   }
+  bool HasRefusedRead(BlockRange blocks) const { return reader_.HasRefusedRead(blocks); }
+  void WithdrawRefusedReads(BlockRange blocks) { reader_.WithdrawRefusedReads(blocks); }
   bool IsStuck() const { return write_set_.IsStuck(); }
   std::string DescribeState() const { return write_set_.DescribeState(); }
 

@@ -157,8 +157,14 @@ void SegmentReader::ScheduleHedgeRetry(const PendingRead& pending) {
 
 bool SegmentReader::Overlaps(BlockRange blocks) const {
   return std::ranges::any_of(reads_, [&](const PendingRead& pending) {
-    return pending.read.layer == kTopLayer && HaveCommonBlock(pending.read.blocks, blocks);
+    return pending.read.layer == kTopLayer && HaveCommonBlock(pending.read.blocks, blocks) &&
+           !pending.IsWithdrawable(blocks);
   });
+}
+
+bool SegmentReader::HasRefusedRead(BlockRange blocks) const {
+  return std::ranges::any_of(
+      reads_, [&](const PendingRead& pending) { return pending.IsWithdrawable(blocks); });
 }
 
 // A replica that is not current may hold the data and restore it later, so the read waits for it.
@@ -228,7 +234,9 @@ bool SegmentReader::HandleReply(const Member* member, const IoReply& reply, Byte
     }
   }
   ScheduleHedgeRetry(*pending);
-  return pending->asked_mask != 0 || SendRead(*pending);
+  if (pending->asked_mask != 0 || SendRead(*pending)) return true;
+  pending->was_refused = true;
+  return false;
 }
 
 void SegmentReader::Finish(std::vector<PendingRead>::iterator pending, const Status& status,
@@ -251,17 +259,29 @@ void SegmentReader::ForgetMember(const Member& member) {
 void SegmentReader::ForgetAllMembers() {
   for (PendingRead& pending : reads_) {
     pending.asked_mask = pending.refused_mask = pending.damaged_mask = pending.declined_mask = 0;
+    pending.was_refused = false;
   }
   has_unsent_reads_ = true;
 }
 
-void SegmentReader::Abort(Layer layer, const Status& status) {
+template <typename Predicate>
+void SegmentReader::FailReads(Predicate is_selected, const Status& status) {
   std::vector<SegmentRead::DoneCallback> callbacks;
   std::erase_if(reads_, [&](PendingRead& pending) {
-    if (pending.read.layer == layer) callbacks.push_back(std::move(pending.read.on_done));
-    return pending.read.layer == layer;
+    if (!is_selected(pending)) return false;
+    callbacks.push_back(std::move(pending.read.on_done));
+    return true;
   });
   for (SegmentRead::DoneCallback& on_done : callbacks) on_done(status, {});
+}
+
+void SegmentReader::Abort(Layer layer, const Status& status) {
+  FailReads([&](const PendingRead& pending) { return pending.read.layer == layer; }, status);
+}
+
+void SegmentReader::WithdrawRefusedReads(BlockRange blocks) {
+  FailReads([&](const PendingRead& pending) { return pending.IsWithdrawable(blocks); },
+            absl::CancelledError("the read was withdrawn"));
 }
 
 }  // namespace petal

@@ -19,6 +19,8 @@ struct SegmentRead {
   DoneCallback on_done;
   // If it is not 0, extents are shared as for a write in this layer.
   Layer write_layer = 0;
+  // See SegmentReader::WithdrawRefusedReads.
+  bool may_be_withdrawn = false;
 };
 
 // Sends each of a segment's reads to one current replica, and to another if that one is slow,
@@ -47,8 +49,12 @@ class SegmentReader {
   void Abort(Layer layer, const Status& status);
 
   ReadBalancer& GetBalancer() { return balancer_; }
-  // Considers only reads of the writable disk.
+  // Considers only reads of the writable disk that WithdrawRefusedReads would leave.
   bool Overlaps(BlockRange blocks) const;
+  // These concern the reads of `blocks` with `may_be_withdrawn` that every replica has refused.
+  // A withdrawn read ends with Cancelled.
+  bool HasRefusedRead(BlockRange blocks) const;
+  void WithdrawRefusedReads(BlockRange blocks);
   bool IsIdle() const { return reads_.empty(); }
 
  private:
@@ -65,6 +71,12 @@ class SegmentReader {
     // The members in `damaged_mask` are not asked again before this time.
     Time damage_retry_time;
     Duration damage_retry_delay = 1ms;
+    // A member of the present view has refused it, and no other was left to ask.
+    bool was_refused = false;
+
+    bool IsWithdrawable(BlockRange blocks) const {
+      return was_refused && read.may_be_withdrawn && HaveCommonBlock(read.blocks, blocks);
+    }
   };
 
   struct Choice {
@@ -84,6 +96,8 @@ class SegmentReader {
   void HedgeSlowReads();
   // The replica that a read still waits for may never answer, so one that refused is asked again.
   void ScheduleHedgeRetry(const PendingRead& pending);
+  template <typename Predicate>
+  void FailReads(Predicate is_selected, const Status& status);
   void Finish(std::vector<PendingRead>::iterator pending, const Status& status, ByteSpan payload);
 
   ClientContext& context_;

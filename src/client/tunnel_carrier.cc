@@ -10,6 +10,8 @@ constexpr Duration kContactInterval = 250ms;
 constexpr Duration kHandshakeTimeout = 3s;
 // Servers can be replaced without a change of their number.
 constexpr Duration kServerSampleLifetime = 1min;
+// A new connection works at once where TCP would still be backing off.
+constexpr Duration kReconnectInterval = 5s;
 // Two homes and a spare.
 constexpr size_t kNeededServerCount = 3;
 
@@ -88,6 +90,21 @@ void TunnelCarrier::ContactPossibleSpares() {
   }
 }
 
+void TunnelCarrier::PingKnownServers() {
+  const Time now = context_.GetLoop().GetTime();
+  const bool may_reconnect = now - reconnect_time_ > kReconnectInterval;
+  for (const std::string& address : known_servers_->ListAddresses()) {
+    ServerLink& link = context_.GetLink(address);
+    if (may_reconnect && link.GetAnswerTime() < reconnect_time_ &&
+        (link.IsAbandoned() || !link.HasRequests())) {
+      link.MarkAbandoned();
+      link.EndReconnectDelay();
+    }
+    link.SendPing();
+  }
+  if (may_reconnect) reconnect_time_ = now;
+}
+
 Task<> TunnelCarrier::ContactNeededServers() {
   while (true) {
     const Time ping_time = context_.GetLoop().GetTime();
@@ -96,11 +113,15 @@ Task<> TunnelCarrier::ContactNeededServers() {
     const Time now = context_.GetLoop().GetTime();
     std::map<std::string, bool> needed_servers;
     bool may_need_other_server = false;
+    bool is_cut_from_storage = false;
     for (auto& [id, session] : sessions_) {
       session.ListNeededServers(session.HasRequestBefore(now - kContactInterval / 2),
                                 needed_servers);
       may_need_other_server |= session.MayNeedOtherServer();
+      is_cut_from_storage |= session.IsCutFromStorage();
     }
+    if (!is_cut_from_storage) reconnect_time_ = now;
+    if (known_servers_ != nullptr && is_cut_from_storage) PingKnownServers();
     if (known_servers_ != nullptr && may_need_other_server) ContactPossibleSpares();
     const std::map<std::string, Time> previous_times = std::exchange(wait_times_, {});
     for (const auto& [address, is_awaited] : needed_servers) {

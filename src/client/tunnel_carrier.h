@@ -36,6 +36,8 @@ class TunnelCarrier {
   void ContactKnownServer();
   // A server that is cut from the leader can be a spare only while a gateway carries its tunnel.
   void ContactPossibleSpares();
+  // A gateway that has yielded a disk for lack of a path may need any of them as a spare.
+  void PingKnownServers();
 
   ClientContext& context_;
   Network& network_;
@@ -45,6 +47,8 @@ class TunnelCarrier {
   size_t next_server_index_ = 0;
   uint32_t sample_size_ = 0;
   Time sample_expiry_time_;
+  // When PingKnownServers last replaced the silent connections, or began to run.
+  Time reconnect_time_;
   // Since when each server has been awaited.
   std::map<std::string, Time> wait_times_;
   TaskScope tasks_;

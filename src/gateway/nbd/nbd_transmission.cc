@@ -248,6 +248,8 @@ StatusCallback NbdTransmission::BindCompletion(NbdOperation& operation) {
 }
 
 void NbdTransmission::OnOperationDone(NbdOperation& operation, const Status& status) {
+  // The client may still be there. It repeats its writes after a disconnection, but not after EIO.
+  if (absl::IsCancelled(status) && stream_ != nullptr) on_finished_();
   usage_.EndExecution(operation.charged_bytes);
   ResumeWaiters();
   NbdRequest& request = *operation.request;

@@ -308,6 +308,7 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
     response.set_is_reachable(
         !std::ranges::all_of(servers_.ListStores(request.probe().address()),
                              [this](StoreId store) { return monitor_.IsDown(store); }));
+    response.set_usable_server_count(CountUsableServers(context_.state, monitor_));
     return responder.Send(std::move(response));
   } else if (request.has_suspect()) {
     HandleSuspects(*session, request.suspect());

@@ -11,7 +11,21 @@ constexpr Duration kReportLifetime = 3s;
 // are not persistent do not count, because overload causes them too.
 constexpr Duration kMaxPersistenceSkew = 2s;
 
+bool IsUsable(const StoreFacts& facts) {
+  return facts.liveness != Liveness::kDown && !facts.MustLeave();
+}
+
 }  // namespace
+
+uint32_t CountUsableServers(const GlobalState& state, const StoreMonitor& monitor) {
+  std::set<ServerId> servers;
+  for (const auto& [id, store] : state.stores) {
+    if (const StoreFacts facts = monitor.GetFacts(id); IsUsable(facts))
+      servers.insert(facts.server);
+    if (servers.size() == 3) break;
+  }
+  return static_cast<uint32_t>(servers.size());
+}
 
 void SilenceReports::RecordReport(uint64_t instance, ServerId server, bool is_persistent) {
   const Time now = context_.GetTime();
@@ -35,7 +49,7 @@ bool SilenceReports::IsGatewayIsolated(uint64_t instance, ServerId suspect) cons
   std::set<ServerId> other_servers;
   for (const auto& [id, store] : context_.state.stores) {
     const StoreFacts facts = monitor_.GetFacts(id);
-    if (facts.liveness == Liveness::kDown || facts.MustLeave()) continue;
+    if (!IsUsable(facts)) continue;
     const auto report = reports_.find({instance, facts.server});
     const bool is_silent =
         report != reports_.end() &&

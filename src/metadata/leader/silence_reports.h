@@ -6,6 +6,9 @@
 
 namespace petal {
 
+// See pb::Response::usable_server_count.
+uint32_t CountUsableServers(const GlobalState& state, const StoreMonitor& monitor);
+
 // Remembers which servers each gateway process has recently reported as silent. If those are
 // several, and all usable servers but one, the gateway is the isolated node. Bypassing them would
 // leave its segments with one copy, on its side of the partition.

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/mirror_scenario.h"
+#include "simulation/scenarios/recovery_scenario.h"
 
 namespace petal {
 namespace {
@@ -19,10 +20,11 @@ Result StartRequest(GatewayNode& gateway, const DiskRequest& request,
 class ClosableRequester final : public Requester {
  public:
   State CheckOpenSince(Time time) override {
-    return time < close_time ? State::kOpen : State::kClosed;
+    return time < close_time ? State::kOpen : later_state;
   }
 
   Time close_time = Time::max();
+  State later_state = State::kClosed;
 };
 
 class StalledRequestTest : public Scenario {
@@ -59,6 +61,12 @@ class StalledRequestTest : public Scenario {
   }
 
   void CloseRequester() { requester_.close_time = GetGateway(0).GetProcess().GetTime(); }
+
+  void SilenceRequester() {
+    CloseRequester();
+    requester_.later_state = Requester::State::kUnknown;
+  }
+  void EndRequesterSilence(Requester::State state) { requester_.later_state = state; }
 
  private:
   ClosableRequester requester_;
@@ -117,6 +125,43 @@ TEST_F(OverlapTest, OvertakenPartialWriteReadsItsBlockAgain) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(OverlapTest, PartialWriteToASlowSegmentIsNotOvertakenWithoutEnd) {
+  // No server is bypassed for its latency.
+  const std::vector<StorageNode*> servers = ListServersOfSecondSegment();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
+  for (const StorageNode* server : servers) {
+    for (const SimulatedNode* node : cluster_.ListNodes())
+      network_.SetLinkLatency(server->GetName(), node->GetName(), 2s);
+  }
+  const Result result =
+      StartRequest(GetGateway(0), {RequestKind::kWrite, kStripeSize + 512, 2 * kStripeSize});
+  for (int count = 0; count < 1000 && !result->has_value(); ++count) {
+    ASSERT_OK(RunRequest({RequestKind::kRead, 3 * kStripeSize}, 10s));
+    simulation_.RunFor(50ms);
+  }
+  EXPECT_TRUE(HasReached("client.overtake"));
+  EXPECT_EQ(*result, StatusCode::kOk);
+}
+
+TEST_F(OverlapTest, DetachOfTheWaitingGatewayLetsTheOwnerServeReachableBlocks) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  KillSecondSegment();
+  const Result write = StartRequest(GetGateway(0), {RequestKind::kWrite, kStripeSize});
+  StartRequest(GetGateway(1), kReadBlock);
+  simulation_.RunFor(1s);
+  const Result deferred_read = StartRequest(GetGateway(0), kReadBlock);
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-1'"));
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_OK(RunRequest(kWriteBlock));
+    simulation_.RunFor(1s);
+  }
+  EXPECT_EQ(*deferred_read, StatusCode::kOk);
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  StartServers();
+  EXPECT_EQ(WaitForResult(write), StatusCode::kOk);
+  ASSERT_OK(ReadDisk(1));
+}
+
 TEST_F(OverlapTest, AbandonedWriteDoesNotFollowTheWriteThatOvertookIt) {
   KillSecondSegment();
   simulation_.RunFor(5s);
@@ -126,6 +171,41 @@ TEST_F(OverlapTest, AbandonedWriteDoesNotFollowTheWriteThatOvertookIt) {
   StartServers();
   EXPECT_EQ(WaitForResult(result), StatusCode::kCancelled);
   ASSERT_OK(ReadDisk());
+}
+
+// A trim of a hole, whose client is silent, has been overtaken by a read.
+class SilentClientTest : public OverlapTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(OverlapTest::SetUp());
+    ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, kOffset, 2 * kBlockSize}));
+    KillSecondSegment();
+    simulation_.RunFor(5s);
+    trim_ = StartUnrecordedTrim(2 * kBlockSize);
+    SilenceRequester();
+    ASSERT_OK(RunRequest(kReadBlock));
+    StartServers();
+    simulation_.RunFor(2min);
+    ASSERT_OK(RunRequest({RequestKind::kRead, 0, kDiskSize}, 100ms));
+    ASSERT_FALSE(trim_->has_value());
+  }
+
+  Result trim_;
+};
+
+TEST_F(SilentClientTest, WriteSucceedsOnceItsClientAnswers) {
+  EndRequesterSilence(Requester::State::kOpen);
+  EXPECT_EQ(WaitForResult(trim_), StatusCode::kOk);
+}
+
+TEST_F(SilentClientTest, WriteIsCancelledAfterTheLongestTcpBackoff) {
+  simulation_.RunFor(40s);
+  EXPECT_EQ(*trim_, StatusCode::kCancelled);
+}
+
+TEST_F(SilentClientTest, DetachAbortsTheWrite) {
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'", 1s));
+  EXPECT_EQ(WaitForResult(trim_), StatusCode::kAborted);
 }
 
 TEST_F(OverlapTest, KnownBugReachableBlockWaitsBehindLongAllocatedZeros) {
@@ -267,7 +347,7 @@ TEST_F(SharedOwnerTest, ReadBetweenTwoStoredWritesSeesTheEarlierOne) {
   ASSERT_OK(ReadDisk());
 }
 
-TEST_F(SharedOwnerTest, WriteFailsIfItsPeerCannotCopyIt) {
+TEST_F(SharedOwnerTest, KnownBugWriteFailsIfItsPeerCannotCopyIt) {
   const std::vector<StorageNode*> servers = ListServersOfSecondSegment();
   IsolateOwner({servers[0]});
   const Result result = StartRequest(GetGateway(0), {RequestKind::kWrite, kStripeSize});
@@ -283,7 +363,8 @@ TEST_F(SharedOwnerTest, WriteFailsIfItsPeerCannotCopyIt) {
     network_.UnblockLink("gateway-0", node->GetName());
     network_.UnblockLink(node->GetName(), "gateway-0");
   }
-  EXPECT_EQ(WaitForResult(result), StatusCode::kAborted);
+  const StatusCode code = WaitForResult(result);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kDeadlineExceeded), "ABORTED");
 }
 
 TEST_F(SharedOwnerTest, OnlyTheLostPartsOfAWriteAreRepeated) {
@@ -304,7 +385,7 @@ TEST_F(SharedOwnerTest, WriteFailsIfASnapshotHoldsAPartOfIt) {
   ASSERT_OK(ReadDisk());
 }
 
-TEST_F(SharedOwnerTest, WriteFailsIfItsOwnerHasMissedTheOutcome) {
+TEST_F(SharedOwnerTest, KnownBugWriteFailsIfItsOwnerHasMissedTheOutcome) {
   ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-2' shared: true"));
   IsolateOwner(ListServers());
   const Result result = StartRequest(GetGateway(0), kWriteBlock);
@@ -313,7 +394,8 @@ TEST_F(SharedOwnerTest, WriteFailsIfItsOwnerHasMissedTheOutcome) {
   ASSERT_OK(ReadDisk(2));
   network_.ResetConnections("gateway-0");
   network_.Heal();
-  EXPECT_EQ(WaitForResult(result), StatusCode::kAborted);
+  const StatusCode code = WaitForResult(result);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kOk), "ABORTED");
   ASSERT_OK(ReadDisk());
 }
 
@@ -364,6 +446,131 @@ TEST_F(SharedOwnerTest, AbandonedWriteIsNotRepeated) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(SharedOwnerTest, OverlappingWritesOfASilentClientShareOneTimeout) {
+  SilenceRequester();
+  ASSERT_OK(ReadDisk(1));
+  std::vector<Result> results(10);
+  for (Result& result : results) result = StartUnrecordedTrim(kBlockSize);
+  simulation_.RunFor(100ms);
+  ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kReadBlock, 4s));
+  ASSERT_OK(WriteDisk(1));
+  EndRequesterSilence(Requester::State::kClosed);
+  for (const Result& result : results) EXPECT_EQ(WaitForResult(result), StatusCode::kCancelled);
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(SharedOwnerTest, GatewayThatWasIsolatedDuringAHandoverSearchesForNewPaths) {
+  ASSERT_OK(ReadDisk(1));
+  ASSERT_OK(WriteDisk());
+  GetGateway(0).Pause();
+  StartRequest(GetGateway(1), kReadBlock);
+  simulation_.RunFor(1500ms);
+  network_.Isolate("gateway-1");
+  GetGateway(0).Start();
+  simulation_.RunFor(1s);
+  ASSERT_OK(WriteDisk());
+  simulation_.RunFor(1min);
+  network_.Heal();
+  // These connections stay silent, as they do during TCP's backoff.
+  cluster_.BlockMetadataLinks(GetGateway(1));
+  for (const StorageNode* server : ListServersOfSecondSegment())
+    network_.BlockLink("gateway-1", server->GetName());
+  ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kReadBlock, 10s));
+}
+
+// The parameters tell whether the silent owner's write is stored, whether the other gateway takes
+// the disk before the recovery, and whether a metadata server has the state before that takeover.
+class RecoveredOutcomeTest : public RecoveryScenario,
+                             public testing::WithParamInterface<std::tuple<bool, bool, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(Histories, RecoveredOutcomeTest,
+                         testing::Combine(testing::Bool(), testing::Bool(), testing::Bool()));
+
+TEST_P(RecoveredOutcomeTest, WriteOfASilentOwnerTakesEffectAtMostOnce) {
+  const auto [is_stored, is_takeover_first, has_image] = GetParam();
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'starts-backup' size_bytes: 4096"));
+  simulation_.RunFor(15s);
+  ASSERT_OK(WriteDisk());
+  const MetadataNode::Image image = GetMetadata(0).SaveImage();
+  network_.Isolate("gateway-0");
+  for (const StorageNode& node : cluster_.GetStorageNodes()) {
+    if (is_stored) network_.UnblockLink("gateway-0", node.GetName());
+  }
+  const Result result = StartRequest(GetGateway(0), {RequestKind::kWrite, 0, 2 * kStripeSize});
+  simulation_.RunFor(10ms);
+  for (const bool is_takeover : {is_takeover_first, !is_takeover_first}) {
+    network_.Isolate("gateway-0");
+    if (is_takeover) {
+      ASSERT_OK(ReadDisk(1));
+      ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", {RequestKind::kWrite}));
+    } else {
+      DestroyMetadata(has_image ? image : MetadataNode::Image());
+      ASSERT_OK(RecoverAndStart());
+    }
+  }
+  network_.ResetConnections("gateway-0");
+  network_.Heal();
+  ASSERT_OK(ReadDisk());
+  EXPECT_TRUE(*result == StatusCode::kOk || *result == StatusCode::kAborted);
+  ASSERT_OK(ReadDisk(1));
+}
+
+// gateway-0 reaches only `left_`, which reaches no other storage server.
+template <size_t kStorageCount>
+class OneReachableServerScenario : public MirrorScenario {
+ protected:
+  OneReachableServerScenario() : MirrorScenario({.storage_count = kStorageCount}) {}
+
+  void PartitionOtherServers() {
+    for (const StorageNode& node : cluster_.GetStorageNodes()) {
+      if (&node != left_) network_.Partition({"gateway-0", left_->GetName()}, {node.GetName()});
+    }
+  }
+
+  // Starts `write_` on gateway-0, which then yields the disk to gateway-1.
+  void YieldDisk() {
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+    PartitionOtherServers();
+    network_.BlockLink("gateway-0", left_->GetName());
+    write_ = StartRequest(GetGateway(0), kWriteFirstBlock);
+    ASSERT_OK(ReadDisk(1));
+    network_.UnblockLink("gateway-0", left_->GetName());
+  }
+
+  Result write_;
+};
+
+using OneOfTwoServersTest = OneReachableServerScenario<2>;
+using OneOfThreeServersTest = OneReachableServerScenario<3>;
+
+TEST_F(OneOfTwoServersTest, GatewayThatHasYieldedReturns) {
+  ASSERT_NO_FATAL_FAILURE(YieldDisk());
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 8s));
+}
+
+TEST_F(OneOfThreeServersTest, GatewayThatHasYieldedReturnsOnlyOnceItCanServe) {
+  ASSERT_NO_FATAL_FAILURE(YieldDisk());
+  for (int count = 0; count < 40; ++count) {
+    simulation_.RunFor(1s);
+    ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kWriteFirstBlock, 100ms));
+  }
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_ && &node != right_) node.Kill();
+  }
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 8s));
+  EXPECT_EQ(*write_, StatusCode::kOk);
+}
+
+TEST_F(OneOfThreeServersTest, KnownBugReadWaitsForASecondServer) {
+  PartitionOtherServers();
+  simulation_.RunFor(5s);
+  const Status status = RunRequest(kReadFirstBlock, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  network_.Heal();
+  ASSERT_OK(ReadDisk());
+}
+
 using SharedMirrorTest = MirrorScenarioWithServers<4>;
 
 TEST_F(SharedMirrorTest, GatewayThatHasYieldedReturnsWithOneHomeAndASpare) {
@@ -403,6 +610,20 @@ TEST_F(DamagedReadTest, ReadThatWaitsForAnIntactCopyLeavesTheDeviceIdle) {
   left_->Start();
   simulation_.RunFor(2s);
   EXPECT_EQ(*result, StatusCode::kOk);
+}
+
+TEST_F(DamagedReadTest, WritesDoNotWaitBehindAReadThatWaitsForAnIntactCopy) {
+  ASSERT_OK(TakeOffline(*left_));
+  CorruptFirstBlock(*right_);
+  const Result first = StartRequest(GetGateway(0), {RequestKind::kRead, 0, kDiskSize});
+  const Result second = StartRequest(GetGateway(0), {RequestKind::kRead, 0, 2 * kBlockSize});
+  for (const uint64_t offset : {kStripeSize, kBlockSize, kBlockSize + 512})
+    ASSERT_OK(RunRequest({RequestKind::kWrite, offset}, 1100ms));
+  ASSERT_FALSE(first->has_value());
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 100ms));
+  simulation_.RunFor(100ms);
+  EXPECT_EQ(*first, StatusCode::kOk);
+  EXPECT_EQ(*second, StatusCode::kOk);
 }
 
 using HedgedReadTest = MirrorScenarioWithServers<2>;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/coverage.h"
 #include "raw_client_fixture.h"
 
@@ -165,6 +167,28 @@ TEST_F(NbdLimitsTest, ClientLimitClosesAStalledConnectionOnlyIfItBlocksAnother) 
   EXPECT_FALSE(stalled_client.IsClosed());
   EXPECT_EQ(Execute(client, EncodeWrite(0, std::string(kMiB, 'x'))), Error::kNone);
   WaitUntilClosed(stalled_client);
+}
+
+TEST_F(NbdLimitsTest, KnownBugClientLimitFailsAStalledWrite) {
+  RestartServer({.max_client_bytes = 0, .client_stall_timeout = 20ms});
+  RecordingStream& stalled_client = Connect("disk");
+  Send(stalled_client, EncodeRequest(Command::kWrite, 0, 3 * kMiB) + std::string(2 * kMiB, 's'));
+  RunUntil([&] { return stalled_client.stream->GetQueuedBytes() == 0; });
+  RecordingStream& client = Connect("other");
+  EXPECT_EQ(Execute(client, EncodeWrite(0, std::string(3 * kMiB, 'x'))), Error::kNone);
+  Send(stalled_client, std::string(kMiB, 's'));
+  RunUntil([&] { return !stalled_client.received.empty() || stalled_client.IsClosed(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stalled_client.IsClosed()), "IsClosed");
+}
+
+TEST_F(NbdLimitsTest, UnconfirmedWriteClosesItsConnection) {
+  disk.failing_offset = 0;
+  disk.failure = absl::CancelledError("the client has abandoned the write");
+  RecordingStream& client = Connect("disk");
+  Send(client, EncodeWrite(0, "x"));
+  RunUntil([&] { return !client.received.empty() || client.IsClosed(); });
+  EXPECT_EQ(client.received, "");
+  EXPECT_EQ(Execute(Connect("disk"), EncodeWrite(kBlockSize, "x")), Error::kNone);
 }
 
 TEST_F(NbdLimitsTest, ClientLimitFailsNoRequestOfActiveClients) {
