@@ -12,6 +12,9 @@ one, and then rewrites the parity if it needs another. An unreadable block count
 
 Small devices have a lower stride. A group needs its blocks before the replay's start too, and the ring must not overwrite them.
 
+The first version read a whole stripe at `Open`. Its tester (a model) showed that one slow bad sector, which a scrub had long superseded, then kept the device from opening.
+`Open` now omits the blocks before the replay's start from the parity, and a reconstruction tries each possible start (`OpenReadsNoBadSectorThatAScrubHasSuperseded`).
+
 **Cost.** A batch that fills n log blocks writes up to min(n, 16) parity blocks instead of one. `Open` reads up to 4 MiB more. Released versions ignore the new field.
 
 **Left.** Two blocks of one group, the last two commit blocks, both superblocks, and an old store that is over 15/16 full. A distant copy of each commit block would add

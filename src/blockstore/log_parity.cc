@@ -48,7 +48,8 @@ Task<StatusOr<StripeParity>> WriteLogParity(DeviceIo io, const LogLayout& layout
   if (index == end_index) co_return unfinished_parity;
   while (index < end_index) {
     const uint64_t stripe_end = std::min(end_index, index + kParityGroupSize * stride);
-    StripeParity parity = co_await ComputeStripeParity(io, layout, index, stripe_end);
+    StripeParity parity =
+        co_await ComputeStripeParity(io, layout, std::max(index, begin_index), stripe_end);
     for (uint64_t offset = 0; offset < std::min(stride, stripe_end - index); ++offset) {
       const std::optional<Location> location = layout.GetParityLocation(index + offset);
       if (!location.has_value()) continue;
@@ -70,15 +71,25 @@ Task<std::optional<BlockBytes>> ReconstructLogBlock(DeviceIo io, const LogLayout
   if (!parity_location.has_value()) co_return std::nullopt;
   const uint64_t stride = layout.GetParityStride();
   const uint64_t stripe_start = layout.GetStripeStart(log_block_index);
-  BlockBytes block = {};
-  co_await ReadIntoParity(io, *parity_location, block);
-  // The parity may cover any number of the later blocks, also those of a dropped batch.
-  for (uint64_t index = stripe_start + log_block_index % stride;
-       !DecodeLogBlock(chain, block).has_value(); index += stride) {
-    if (layout.GetStripeStart(index) != stripe_start) co_return std::nullopt;
-    if (index != log_block_index) co_await ReadIntoParity(io, layout.GetLocation(index), block);
+  // The parity may cover any number of the later blocks, also those of a dropped batch. There is a
+  // candidate for each number.
+  std::vector<BlockBytes> candidates(1);
+  co_await ReadIntoParity(io, *parity_location, candidates.back());
+  for (uint64_t index = log_block_index + stride; layout.GetStripeStart(index) == stripe_start;
+       index += stride) {
+    candidates.push_back(candidates.back());
+    co_await ReadIntoParity(io, layout.GetLocation(index), candidates.back());
   }
-  co_return block;
+  // It omits the earlier blocks that the last recovery did not need.
+  for (uint64_t index = log_block_index;; index -= stride) {
+    for (const BlockBytes& candidate : candidates) {
+      if (DecodeLogBlock(chain, candidate).has_value()) co_return candidate;
+    }
+    if (index < stripe_start + stride) co_return std::nullopt;
+    BlockBytes earlier_block = {};
+    co_await ReadIntoParity(io, layout.GetLocation(index - stride), earlier_block);
+    for (BlockBytes& candidate : candidates) AddToParity(earlier_block, candidate);
+  }
 }
 
 }  // namespace petal::blockstore

@@ -15,8 +15,8 @@ using StripeParity = std::vector<BlockBytes>;
 
 void AddToParity(ByteSpan block, BlockBytes& parity);
 
-// Durably writes the parity of the log blocks before `end_index`, from the stripe of `begin_index`
-// on. Returns that of the unfinished stripe.
+// Durably writes the parity of the log blocks [`begin_index`, `end_index`). It then omits the
+// earlier blocks of the first stripe. Returns that of the unfinished stripe.
 Task<StatusOr<StripeParity>> WriteLogParity(DeviceIo io, const LogLayout& layout,
                                             uint64_t begin_index, uint64_t end_index);
 

@@ -150,10 +150,13 @@ Task<Status> WriteEmptyCommit(DeviceIo io, RecoveredStore& store) {
 }
 
 Task<Status> RewriteLogParity(DeviceIo io, RecoveredStore& store, uint64_t begin_position) {
+  // A scrub may have left bad sectors before the start of the replay.
+  const uint64_t begin_index =
+      std::max(store.log_layout.GetStripeStart(begin_position / kLogPayloadSize),
+               store.last.commit.checkpoint.replay_start.position / kLogPayloadSize);
   PETAL_CO_ASSIGN_OR_RETURN(
-      store.log_parity,
-      co_await WriteLogParity(io, store.log_layout, begin_position / kLogPayloadSize,
-                              store.last.commit.end.position / kLogPayloadSize));
+      store.log_parity, co_await WriteLogParity(io, store.log_layout, begin_index,
+                                                store.last.commit.end.position / kLogPayloadSize));
   co_return absl::OkStatus();
 }
 

@@ -263,6 +263,18 @@ TEST_F(MetadataRepairTest, ScrubReplacesAllMetadata) {
   for (uint64_t i = 0; i < 500; ++i) ASSERT_EQ(ReadValue(i), i + 1);
 }
 
+// Such a read may take longer than a server waits for its device.
+TEST_F(MetadataRepairTest, OpenReadsNoBadSectorThatAScrubHasSuperseded) {
+  for (int count = 0; count < 10; ++count) SetNextProperties();
+  ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+  host.GetDrive().MakeUnreadable((kFirstLogLocation + 2) * kBlockSize);
+  GetStore().StartMetadataScrub();
+  ASSERT_TRUE(host.GetSimulation().RunUntil([&] { return !GetStore().IsScrubbingMetadata(); }, 1s));
+  ASSERT_EQ(host.GetDrive().GetCounters().error_count, 1);
+  ASSERT_EQ(host.Restart(), absl::OkStatus());
+  EXPECT_EQ(host.GetDrive().GetCounters().error_count, 1);
+}
+
 // A power loss may leave every block that is being written unreadable.
 TEST_F(MetadataRepairTest, FormatUpgradeWritesOneSuperblockAtATime) {
   DriveImage image = host.GetDrive().CopyImage();
