@@ -160,9 +160,13 @@ Task<bool> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
   const auto& replicas = segment.config.replicas;
   const bool may_serve =
       std::any_of(replicas.begin(), replicas.end(), [&](const ReplicaEntry& entry) {
-        return entry.IsCurrent() &&
-               (is_owner_silent ||
-                attempt.facts.get_store(entry.store).liveness != Liveness::kDown);
+        if (!entry.IsCurrent()) return false;
+        const StoreFacts store = attempt.facts.get_store(entry.store);
+        // A device that is down on a running server may have failed only its writes.
+        const bool may_be_readable = segment.config.has_owner &&
+                                     store.incarnation == entry.incarnation &&
+                                     servers_.FindSession(entry.store) != nullptr;
+        return is_owner_silent || store.liveness != Liveness::kDown || may_be_readable;
       });
   if (may_serve && !attempt.facts.ChangesGeneration()) {
     MarkCovered("metadata.proposal_superseded");

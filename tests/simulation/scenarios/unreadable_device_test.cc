@@ -82,16 +82,19 @@ TEST_F(UnreadableDeviceTest, ScrubDoesNotReportItsBlocksAsRestored) {
   EXPECT_GT(cluster_.CallAdmin("scrub_disk", "name: 'disk'")->scrub().unrestored_block_count(), 0);
 }
 
-// The drive of left_ holds the only copy, and fails every write with the parameter.
-class ReadOnlyDriveTest : public MirrorScenarioWithServers<2>,
-                          public ::testing::WithParamInterface<StatusCode> {
+// The drive of left_ holds the only copy, and fails every write. The parameters are the number of
+// servers and the error.
+class ReadOnlyDriveTest : public MirrorScenario,
+                          public ::testing::WithParamInterface<std::tuple<size_t, StatusCode>> {
  protected:
+  ReadOnlyDriveTest() : MirrorScenario({.storage_count = std::get<size_t>(GetParam())}) {}
+
   void SetUp() override {
     MirrorScenario::SetUp();
     ASSERT_OK(TakeOffline(*right_));
     ASSERT_OK(WriteDisk());
     left_->GetDrives().front()->GetOptions() = {.write_error_probability = 1,
-                                                .error_code = GetParam()};
+                                                .error_code = std::get<StatusCode>(GetParam())};
     ASSERT_EQ(RunRequest(kWriteFirstBlock, 20s).code(), StatusCode::kDeadlineExceeded);
     ASSERT_TRUE(HasReached("storage.device_offline"));
   }
@@ -113,6 +116,14 @@ TEST_P(ReadOnlyDriveTest, OnlyCopyStaysReadable) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_P(ReadOnlyDriveTest, ReturningPeerServesNoOlderData) {
+  right_->Start();
+  simulation_.RunFor(10s);
+  ASSERT_OK(ReadOtherBlocks());
+  const bool has_spare = std::get<size_t>(GetParam()) > 2;
+  EXPECT_EQ(RunRequest(kWriteFirstBlock, 5s).ok(), has_spare);
+}
+
 TEST_P(ReadOnlyDriveTest, KnownBugReadOnlyDriveServesNoNewOwner) {
   GetGateway(0).Kill();
   GetGateway(0).Start();
@@ -122,7 +133,9 @@ TEST_P(ReadOnlyDriveTest, KnownBugReadOnlyDriveServesNoNewOwner) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Errors, ReadOnlyDriveTest,
-                         ::testing::Values(StatusCode::kInternal, StatusCode::kResourceExhausted));
+                         ::testing::Combine(::testing::Values<size_t>(2, 3),
+                                            ::testing::Values(StatusCode::kInternal,
+                                                              StatusCode::kResourceExhausted)));
 
 // A sector of left_ fails only after the drive's own retries, while right_ is away.
 class SlowBadSectorTest : public MirrorScenarioWithServers<3> {
