@@ -6,9 +6,13 @@
 
 **Cause.** Each spare reserves its whole segment. The spares of three servers reserved 32% of each remaining device, which `GetWriteLimit` withheld from new data.
 
-**Fix.** The reserve covers one server, so spares withhold only that share of their reservations. Copies still withhold all of theirs. The usable capacity and each
-device's 90% still apply, so no state is fuller than if the same writes had preceded the outage.
+**Fix.** While more than one server's capacity is down, each device accepts 2% of new data whatever its spares reserve. A change of leader grants that again.
 
-**Cost.** New data can take space that the re-mirroring of several servers would have used. Their segments then keep one copy until a server returns or is added.
+The first version released all reservations beyond one server's share. Its tester (a model) filled that space, after which a fifth of the overwrites on other disks failed.
 
-**Test.** `RackOutageTest` failed before.
+**Left.** Further new data gets `ENOSPC` (`KnownBugRackOutageLowersTheUsableCapacity`). Six servers cannot hold two copies of the usable capacity of nine, so
+either new data or overwrites must fail.
+
+**Cost.** Where the spares' reservations do not fit anyway, overwrites run out of space up to 3% of a device sooner.
+
+**Tests.** `RackOutageTest`, of which one case failed before each version.

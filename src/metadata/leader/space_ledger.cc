@@ -22,9 +22,12 @@ constexpr Duration kReportLifetime = 10s;
 // The replacements that may be under way together on a device beyond kMaxFill.
 constexpr double kMaxReplacementFill = 0.03;
 
-// Returns the fraction of the capacity that is down which exceeds the reserve of one server. No
-// space is kept for overwrites of that part, as in a cluster that was full before the failures.
-double ComputeExcessOutageFraction(const GlobalState& state, const PlacementInput& placement) {
+// The spares of several servers can reserve all free space, which they use only as the guests
+// overwrite their data. New data may then still take this fraction of a device.
+constexpr double kOutageGrowthFill = 0.02;
+
+// Returns whether more capacity is down than that of the largest server.
+bool IsOutageBeyondReserve(const GlobalState& state, const PlacementInput& placement) {
   double down_bytes = 0;
   double largest_server_bytes = 0;
   for (const auto& [server, stores] : state.server_stores) {
@@ -37,7 +40,7 @@ double ComputeExcessOutageFraction(const GlobalState& state, const PlacementInpu
     }
     largest_server_bytes = std::max(largest_server_bytes, server_bytes);
   }
-  return down_bytes > largest_server_bytes ? 1 - largest_server_bytes / down_bytes : 0;
+  return down_bytes > largest_server_bytes;
 }
 
 }  // namespace
@@ -73,9 +76,11 @@ void SpaceLedger::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat) {
   planned.used_bytes = heartbeat.used_bytes();
   planned.extra_bytes = std::min(heartbeat.extra_bytes(), heartbeat.used_bytes());
   Account& account = accounts_[heartbeat.id()];
-  account.report_time = loop_.GetEventTime();
   account.used_bytes = static_cast<double>(heartbeat.used_bytes());
   const auto data_bytes = static_cast<double>(planned.used_bytes - planned.extra_bytes);
+  if (!is_outage_beyond_reserve_ || !account.report_time)
+    account.data_bytes_before_outage = data_bytes;
+  account.report_time = loop_.GetEventTime();
   changed_bytes_ += std::abs(data_bytes - std::exchange(account.data_bytes, data_bytes));
   if (heartbeat.includes_disk_usages()) ForgetDiskUsages(account);
   for (const pb::ServerHeartbeat::DiskUsage& usage : heartbeat.disk_usages()) {
@@ -250,7 +255,7 @@ void SpaceLedger::UpdateQuota() {
     is_complete = is_complete && state_.stores.at(id).segments.empty();
   }
   UpdateTotals(up_bytes + down_bytes, is_complete);
-  excess_outage_fraction_ = ComputeExcessOutageFraction(state_, placement_);
+  is_outage_beyond_reserve_ = IsOutageBeyondReserve(state_, placement_);
   const double usable_bytes = totals_.capacity.usable_bytes;
   quota_ = totals_.capacity.has_server_reserve
                ? DivideBudget(devices, usable_bytes, totals_.data_bytes - up_bytes,
@@ -267,10 +272,12 @@ uint64_t SpaceLedger::GetWriteLimit(StoreId store) {
   UpdateQuota();
   const Account& account = GetAccount(store);
   const double capacity_bytes = GetCapacityBytes(store);
-  const double reserved_bytes =
-      account.reserved_bytes -
-      excess_outage_fraction_ * std::min(account.spare_bytes, account.reserved_bytes);
-  const double unreserved_bytes = kMaxEvacuationFill * capacity_bytes - reserved_bytes;
+  double unreserved_bytes = kMaxEvacuationFill * capacity_bytes - account.reserved_bytes;
+  if (is_outage_beyond_reserve_) {
+    unreserved_bytes =
+        std::clamp(account.data_bytes_before_outage + kOutageGrowthFill * capacity_bytes,
+                   unreserved_bytes, unreserved_bytes + account.spare_bytes);
+  }
   const double quota_bytes = quota_.GetLimitBytes({capacity_bytes, account.data_bytes});
   return static_cast<uint64_t>(std::max(0.0, std::min(unreserved_bytes, quota_bytes)));
 }

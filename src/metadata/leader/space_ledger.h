@@ -74,6 +74,8 @@ class SpaceLedger {
     double used_bytes = 0;
     // Without the extra replicas.
     double data_bytes = 0;
+    // The value of `data_bytes` before the present outage exceeded the reserve.
+    double data_bytes_before_outage = 0;
     std::vector<DiskUsage> disk_usages;
     absl::btree_map<SegmentId, Reservation> reservations;
     // The sums over all of `reservations`, and over the replacements.
@@ -103,8 +105,7 @@ class SpaceLedger {
   UsableCapacity capacity_;
   Totals totals_;
   FillQuota quota_;
-  // The part of the spares' reservations that new data may take.
-  double excess_outage_fraction_ = 0;
+  bool is_outage_beyond_reserve_ = false;
   Time quota_expiry_;
   // The sum of the changes of data_bytes that were reported since quota_ was computed.
   double changed_bytes_ = 0;

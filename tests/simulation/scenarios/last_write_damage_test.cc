@@ -267,23 +267,53 @@ class RackOutageTest : public Scenario {
   RackOutageTest()
       : Scenario({.storage_count = 9, .drive_size = 24 * kMiB, .rack_count = 3},
                  /*slot_count=*/144) {}
+
+  // Writes new data up to `percentage` of the usable capacity, evenly over the segments.
+  Status FillDisk(uint64_t percentage) {
+    for (; write_count_ * kWriteLength < usable_bytes_ * percentage / 100; ++write_count_) {
+      PETAL_RETURN_IF_ERROR(WriteStripe(write_count_));
+    }
+    return absl::OkStatus();
+  }
+
+  Status WriteStripe(uint64_t index) {
+    return cluster_.RunRequest(GetGateway(0), "disk",
+                               {RequestKind::kWrite, index * kStripeSize, kWriteLength});
+  }
+
+  void StopRackAtFill(uint64_t percentage) {
+    ASSERT_OK(
+        cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWriteZeroes, 0, kDiskSize}));
+    ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kGiB)));
+    usable_bytes_ = cluster_.CallAdmin("get_status").value().status().usable_bytes();
+    ASSERT_OK(FillDisk(percentage));
+    ASSERT_OK(cluster_.WaitUntilHealthy());
+    for (const size_t index : {1, 4, 7}) GetStorage(index).Kill();
+    simulation_.RunFor(12s);
+    cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  }
+
+  static constexpr uint64_t kWriteLength = 64 * kKiB;
+  uint64_t usable_bytes_ = 0;
+  uint64_t write_count_ = 0;
 };
 
-TEST_F(RackOutageTest, ReservationsOfSparesRefuseNoWriteBelowTheUsableCapacity) {
-  ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kGiB)));
-  const uint64_t usable_bytes = cluster_.CallAdmin("get_status").value().status().usable_bytes();
-  uint64_t offset = kDiskSize;
-  const auto fill_disk = [&](uint64_t percentage) {
-    for (; offset < usable_bytes * percentage / 100; offset += kStripeSize) {
-      ASSERT_OK(
-          cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite, offset, kStripeSize}));
-    }
-  };
-  ASSERT_NO_FATAL_FAILURE(fill_disk(80));
-  ASSERT_OK(cluster_.WaitUntilHealthy());
-  for (const size_t index : {1, 4, 7}) GetStorage(index).Kill();
-  simulation_.RunFor(12s);
-  fill_disk(90);
+TEST_F(RackOutageTest, ReservationsOfSparesLeaveSpaceForNewData) {
+  ASSERT_NO_FATAL_FAILURE(StopRackAtFill(85));
+  ASSERT_OK(FillDisk(86));
+}
+
+TEST_F(RackOutageTest, NewDataLeavesSpaceForOverwrites) {
+  ASSERT_NO_FATAL_FAILURE(StopRackAtFill(75));
+  FillDisk(95).IgnoreError();
+  for (uint64_t index = 0; index < write_count_; ++index) ASSERT_OK(WriteStripe(index));
+  EXPECT_FALSE(HasReached("storage.out_of_space"));
+}
+
+TEST_F(RackOutageTest, KnownBugRackOutageLowersTheUsableCapacity) {
+  ASSERT_NO_FATAL_FAILURE(StopRackAtFill(80));
+  const Status status = FillDisk(90);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "RESOURCE_EXHAUSTED");
 }
 
 class UnevenSegmentTest : public FullSpareTest {
