@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <set>
 #include <vector>
 
 #include "client/disk.h"
@@ -84,6 +85,8 @@ struct Request {
   // The blocks that a write of repeated zeros has yet to issue, and whether they read as zeros.
   BlockRange unissued_blocks;
   bool are_unissued_blocks_zeroed = false;
+  // The stripes of `unissued_blocks` that were issued ahead of their turn, for later requests.
+  std::set<uint64_t> early_stripes;
   // Later requests within the same block, which this write carries out. They finish directly after
   // it, so no snapshot's cut falls between them.
   std::vector<Request*> merged_requests;

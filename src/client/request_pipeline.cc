@@ -49,6 +49,12 @@ SegmentRead MakeClientRead(const Request& request, BlockRange blocks,
           .may_be_withdrawn = request.layer == kTopLayer};
 }
 
+// Returns the part of `blocks` in `stripe`, which may be empty.
+BlockRange GetStripeBlocks(uint64_t stripe, BlockRange blocks) {
+  return {std::clamp(stripe * kStripeBlocks, blocks.begin, blocks.end),
+          std::clamp((stripe + 1) * kStripeBlocks, blocks.begin, blocks.end)};
+}
+
 void MarkMissing(uint32_t segment, const SegmentWrite& write) {
   write.request->missing_parts.push_back({segment, write.blocks});
   --write.request->issued_part_count;
@@ -146,11 +152,16 @@ void RequestPipeline::OvertakeStalledRequests() {
   requests.erase(std::unique(requests.begin(), requests.end()), requests.end());
 
   std::set<const Request*> stalled;
-  for (const Request* request : requests) {
-    const bool may_issue_more =
-        request->IsIssuedWrite() &&
-        (request->RepeatsZeros() || request->was_withdrawn || !request->status.ok());
-    if (!may_issue_more && IsStalled(*request)) stalled.insert(request);
+  std::vector<Request*> stalled_zeroings;
+  for (Request* request : requests) {
+    const bool may_be_repeated =
+        request->IsIssuedWrite() && (request->was_withdrawn || !request->status.ok());
+    if (may_be_repeated || !IsStalled(*request)) continue;
+    if (request->IsIssuedWrite() && request->RepeatsZeros()) {
+      if (request->tenure != tenure_) continue;
+      stalled_zeroings.push_back(request);
+    }
+    stalled.insert(request);
   }
   if (stalled.empty()) return;
   const auto is_stalled = [&](const Request& request) { return stalled.contains(&request); };
@@ -158,10 +169,13 @@ void RequestPipeline::OvertakeStalledRequests() {
   std::vector<Request*> overtaken;
   for (Request* request : requests) {
     bool can_start = request->blocker_count != 0 && !request->is_started;
-    geometry_.ForEachSegment(request->GetBlocks(), [&](uint32_t index, BlockRange blocks) {
-      const Segment& segment = segments_[index];
-      can_start = can_start && segment.IsOwned() && !segment.IsStuck() &&
-                  !segment.HasConflict(blocks, request->IsWrite());
+    geometry_.ForEachSegment(request->GetBlocks(), [&](uint32_t segment, BlockRange) {
+      can_start = can_start && segments_[segment].IsOwned() && !segments_[segment].IsStuck();
+    });
+    for (Request* zeroing : stalled_zeroings)
+      can_start = can_start && IssueEarlyStripes(*zeroing, request->GetBlocks());
+    geometry_.ForEachSegment(request->GetBlocks(), [&](uint32_t segment, BlockRange blocks) {
+      can_start = can_start && !segments_[segment].HasConflict(blocks, request->IsWrite());
     });
     if (can_start && lock_.MoveToFront(*request, is_stalled, overtaken))
       overtaking.push_back(request);
@@ -613,12 +627,35 @@ void RequestPipeline::IssueBlocks(Request& request, BlockRange blocks, ByteSpan 
   });
 }
 
+void RequestPipeline::IssueRemainingBlocks(Request& request, BlockRange blocks, ByteSpan zeros) {
+  for (const uint64_t stripe : request.early_stripes) {
+    const BlockRange early = GetStripeBlocks(stripe, blocks);
+    if (early.GetCount() == 0) continue;
+    IssueBlocks(request, {blocks.begin, early.begin}, zeros);
+    blocks.begin = early.end;
+  }
+  IssueBlocks(request, blocks, zeros);
+}
+
+bool RequestPipeline::IssueEarlyStripes(Request& request, BlockRange blocks) {
+  uint64_t issued_bytes = 0;
+  for (uint64_t stripe = blocks.begin / kStripeBlocks; stripe * kStripeBlocks < blocks.end;
+       ++stripe) {
+    const BlockRange early = GetStripeBlocks(stripe, request.unissued_blocks);
+    if (early.GetCount() == 0 || request.early_stripes.contains(stripe)) continue;
+    if (issued_bytes >= request.write_data.size()) return false;
+    issued_bytes += early.GetCount() * kBlockSize;
+    request.early_stripes.insert(stripe);
+    IssueBlocks(request, early, request.write_data);
+  }
+  return true;
+}
+
 void RequestPipeline::IssueRepeatedZeros(Request& request) {
   BlockRange& unissued = request.unissued_blocks;
   const uint64_t count = std::min(unissued.GetCount(), request.write_data.size() / kBlockSize);
   unissued.begin += count;
-  IssueBlocks(request, {unissued.begin - count, unissued.begin},
-              request.write_data.first(count * kBlockSize));
+  IssueRemainingBlocks(request, {unissued.begin - count, unissued.begin}, request.write_data);
 }
 
 // A snapshot must contain all or none of the request, and its cut must not wait for gigabytes. The
@@ -629,7 +666,7 @@ void RequestPipeline::ContinueRepeatedZeros(Request& request) {
   if (!std::exchange(request.are_unissued_blocks_zeroed, true)) {
     MarkCovered("client.cut_during_repeated_zeros");
     space_checker_.ReserveBlocks(request, request.unissued_blocks);
-    return IssueBlocks(request, request.unissued_blocks, {});
+    return IssueRemainingBlocks(request, request.unissued_blocks, {});
   }
   request.layer = head_layer_;
   ++head_write_count_;
@@ -641,7 +678,11 @@ void RequestPipeline::ContinueRepeatedZeros(Request& request) {
 void RequestPipeline::RestartWrite(Request& request) {
   MarkCovered("client.withdraw_write");
   request.was_withdrawn = true;
-  if (request.refusal_count >= kMaxRefusalCount) return RefuseWrite(request);
+  // Repeated zeros cannot be limited to their missing parts.
+  if (request.refusal_count >= kMaxRefusalCount ||
+      (request.RepeatsZeros() && request.may_be_overwritten))
+    return RefuseWrite(request);
+  request.early_stripes.clear();
   request.status = absl::OkStatus();
   WaitForLeases(request);
 }
@@ -665,9 +706,11 @@ void RequestPipeline::ResumeWrite(Request& request) {
 
 void RequestPipeline::FinishWrite(Request& request) {
   if (request.status.ok() && request.tenure != tenure_) return ResumeWrite(request);
-  if (request.status.ok() && request.unissued_blocks.GetCount() != 0) {
-    return ContinueRepeatedZeros(request);
-  }
+  BlockRange& unissued = request.unissued_blocks;
+  // The next step must issue at least one part.
+  while (request.early_stripes.erase(unissued.begin / kStripeBlocks) != 0)
+    unissued.begin = GetStripeBlocks(unissued.begin / kStripeBlocks, unissued).end;
+  if (request.status.ok() && unissued.GetCount() != 0) return ContinueRepeatedZeros(request);
   space_checker_.ReleaseClaims(request);
   if (request.status.code() == StatusCode::kResourceExhausted) return RestartWrite(request);
   FinishInLayerOrder(request);

@@ -101,6 +101,11 @@ class RequestPipeline {
   void MergeWaitingRequests(Request& request);
   void IssueWrite(Request& request);
   void IssueBlocks(Request& request, BlockRange blocks, ByteSpan data);
+  // As IssueBlocks for zeros or a trim, but omits Request::early_stripes.
+  void IssueRemainingBlocks(Request& request, BlockRange blocks, ByteSpan zeros);
+  // Issues the repeated zeros of `request` in the stripes of `blocks`, so that a later request can
+  // follow them there. Returns false if it needs another call.
+  bool IssueEarlyStripes(Request& request, BlockRange blocks);
   void IssueRepeatedZeros(Request& request);
   void ContinueRepeatedZeros(Request& request);
   void RestartWrite(Request& request);

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/channel.h"
 #include "protocol/io_messages.h"
@@ -213,13 +214,27 @@ class WithdrawnWriteTest : public RefusedWriteTest,
 
   // For the gateway, this equals a refusal, and a retry that succeeds without its reply.
   void ReplaceAcknowledgementsWithNoSpace(IoOperation operation = IoOperation::kWrite) {
-    network_.GetOptions().filter_output = [operation](const std::string&, std::string& bytes) {
+    EditReplies([operation](IoReply& reply) {
+      if (reply.tag.operation == operation) reply.result = IoResult::kNoSpace;
+    });
+  }
+
+  // Segment 1 completes no write, and segment 0 answers them with `first_result`.
+  void StallSecondSegment(IoResult first_result) {
+    EditReplies([first_result](IoReply& reply) {
+      if (reply.tag.operation == IoOperation::kWrite && reply.result == IoResult::kOk)
+        reply.result = reply.tag.segment.index == 0 ? first_result : IoResult::kRetry;
+    });
+  }
+
+  void EditReplies(const std::function<void(IoReply&)>& edit_reply) {
+    network_.GetOptions().filter_output = [edit_reply](const std::string&, std::string& bytes) {
       if (bytes.size() < sizeof(FrameHeader)) return std::string();
       const auto header = LoadStruct<FrameHeader>(AsBytes(bytes));
       if (bytes.size() < sizeof(header) + header.body_size) return std::string();
       if (header.type == FrameType::kIoReply) {
         auto reply = LoadStruct<IoReply>(AsBytes(bytes).subspan(sizeof(header)));
-        if (reply.tag.operation == operation) reply.result = IoResult::kNoSpace;
+        edit_reply(reply);
         bytes.replace(sizeof(header), sizeof(reply), AsStringView(GetStructBytes(reply)));
       }
       return std::exchange(bytes, {});
@@ -256,6 +271,34 @@ TEST_P(WithdrawnWriteTest, OverwriteThatReplicasKeepRefusingEnds) {
   ReplaceAcknowledgementsWithNoSpace();
   EXPECT_EQ(WriteDisk().code(), StatusCode::kFailedPrecondition);
   ASSERT_OK(ReadDisk());
+}
+
+TEST_P(WithdrawnWriteTest, LongZeroingIsNotRepeatedOverAWriteThatOvertookIt) {
+  cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
+  constexpr uint64_t kSize = 4 * kMiB + kStripeSize;
+  ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kSize)));
+  simulation_.RunFor(1s);
+  StallSecondSegment(IoResult::kOk);
+  const Result zeroing = StartRequest(0, "disk", {RequestKind::kWriteAllocatedZeroes, 0, kSize});
+  for (const uint64_t offset : {kMiB, 4 * kMiB})
+    ASSERT_OK(RunRequest({RequestKind::kWrite, offset}));
+  ReplaceAcknowledgementsWithNoSpace();
+  ASSERT_OK(cluster_.WaitForMark("client.withdraw_write"));
+  network_.GetOptions().filter_output = nullptr;
+  EXPECT_EQ(WaitForResult(zeroing), StatusCode::kFailedPrecondition);
+  ASSERT_OK(RunRequest({RequestKind::kRead, 0, kSize}));
+}
+
+TEST_P(WithdrawnWriteTest, KnownBugReachableBlockWaitsBehindAWithdrawnWrite) {
+  StallSecondSegment(IoResult::kNoSpace);
+  const Result write = StartRequest(0, "disk", {RequestKind::kWrite, 0, kStripeSize + kBlockSize});
+  ASSERT_OK(cluster_.WaitForMark("client.reissue_writes"));
+  StallSecondSegment(IoResult::kOk);
+  ASSERT_OK(RunRequest({RequestKind::kRead, 2 * kStripeSize}));
+  const Status status = RunRequest(kReadFirstBlock, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  network_.GetOptions().filter_output = nullptr;
+  EXPECT_EQ(WaitForResult(write), StatusCode::kOk);
 }
 
 INSTANTIATE_TEST_SUITE_P(Levels, WithdrawnWriteTest,

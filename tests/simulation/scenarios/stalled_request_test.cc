@@ -208,18 +208,41 @@ TEST_F(SilentClientTest, DetachAbortsTheWrite) {
   EXPECT_EQ(WaitForResult(trim_), StatusCode::kAborted);
 }
 
-TEST_F(OverlapTest, KnownBugReachableBlockWaitsBehindLongAllocatedZeros) {
-  ASSERT_OK(
-      cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", 5 * kMiB)));
-  StartRequest(GetGateway(0), {RequestKind::kWriteAllocatedZeroes, 0, 5 * kMiB});
+// The parameter tells whether a snapshot begins before the zeroing has ended.
+class LongZeroingOverlapTest : public OverlapTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Snapshots, LongZeroingOverlapTest, testing::Bool());
+
+TEST_P(LongZeroingOverlapTest, ReachableBlocksDoNotWaitAndKeepTheirLaterWrites) {
+  constexpr uint64_t kSize = 16 * kMiB + kStripeSize;
+  ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kSize)));
+  simulation_.RunFor(1s);
+  ASSERT_OK(RunRequest({RequestKind::kWrite, 0, kSize}));
+  const Result zeroing =
+      StartRequest(GetGateway(0), {RequestKind::kWriteAllocatedZeroes, 1, kSize - 2});
   const uint64_t sent_bytes = network_.GetCounters().sent_bytes;
   simulation_.RunUntil([&] { return network_.GetCounters().sent_bytes > sent_bytes + kStripeSize; },
                        1s);
   KillSecondSegment();
-  const Status status = RunRequest(kReadBlock);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  ASSERT_OK(RunRequest(kReadBlock));
+  // The zeroing proceeds in steps of 4 MiB. Segment 0 has the first stripe of each MiB.
+  for (const uint64_t offset : {kMiB, 4 * kMiB, 6 * kMiB + 512, 8 * kMiB, 16 * kMiB}) {
+    ASSERT_OK(RunRequest({RequestKind::kWrite, offset, 2 * kBlockSize}, 100ms));
+    ASSERT_OK(RunRequest({RequestKind::kRead, offset, 4 * kBlockSize}, 100ms));
+  }
+  ASSERT_OK(RunRequest({RequestKind::kRead, 10 * kMiB}, 100ms));
+  for (const StorageNode& node : cluster_.GetStorageNodes()) {
+    DriveOptions& drive = node.GetDrives().front()->GetOptions();
+    drive.min_latency = drive.max_latency = 10ms;
+  }
   StartServers();
-  ASSERT_OK(ReadDisk());
+  if (GetParam()) {
+    while (!zeroing->has_value() && !CreateSnapshot("during").ok()) simulation_.RunFor(1ms);
+    ASSERT_TRUE(HasReached("client.cut_during_repeated_zeros"));
+    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk@during", {RequestKind::kRead, 0, kSize}));
+  }
+  EXPECT_EQ(WaitForResult(zeroing), StatusCode::kOk);
+  ASSERT_OK(RunRequest({RequestKind::kRead, 0, kSize}));
 }
 
 // gateway-0 owns a disk that it shares with gateway-1.
