@@ -28,7 +28,9 @@ The other gateway's wait of up to 5 s remains. It is the time to detect the sile
 A first version lost a write, in simulator seed 7017. A new write had joined a segment's queue during that wait for the repair, and was
 then completed as a part of the old tenure. Such writes now stay queued.
 
-**Tests.** `SharedOwnerTest`. Those named `WriteFailsIf...` show the first and the third row, and `UnreplicatedWriteTest` the second.
+**Tests.** `SharedOwnerTest`. `WriteFailsIfASnapshotHoldsAPartOfIt` shows the first row, where P5 requires the error. The expected failures
+`KnownBugWriteFailsIf...` show the second and the third. A tester (a model) doubted the outcomes across `metadata recover`;
+`RecoveredOutcomeTest` found no fault in eight such histories.
 
 **Checkers, reviewed by** an independent reviewer (a model). `4ac762c` only narrowed the black-box exception, and now has tests.
 These older exceptions could hide a forbidden error. Each is closed, with a test that failed before:

@@ -22,13 +22,11 @@ its last part is durable, so S1 holds.
 **Cost.** The later request waits for up to 1 s. Concurrent overlapping requests can now take effect out of their order of
 arrival. NBD and virtio-blk do not order them, and the simulator's checker allows it only for this case.
 
-**Open.** An issued `WRITE_ZEROES` with `NO_HOLE` of over 4 MiB, and a write that was withdrawn for lack of space, still hold
-their blocks. Both have taken effect in part and issue more later, so neither order is right for all their blocks. Continuing
-each segment by itself was not tried. The expected failure is `OverlapTest.KnownBugReachableBlockWaitsBehindLongAllocatedZeros`.
+**Long zeroing.** `WRITE_ZEROES` with `NO_HOLE` proceeds in steps of 4 MiB, and at first kept all its blocks. It now zeroes the stripes of a waiting
+request early, and its later steps and its trim below a snapshot's cut omit them. If it then meets a full device, it fails with `EIO` instead of starting again.
 
-**Tests.** `OverlapKindTest` and `OverlapTest`.
+**Open.** A write that was withdrawn for lack of space still holds its blocks. A replica may have stored the withdrawn parts, which are issued again, so a
+request that passed it could see it take effect twice. A fix must first learn each part's outcome from the next generation's config; that was not
+built. The expected failure is `WithdrawnWriteTest.KnownBugReachableBlockWaitsBehindAWithdrawnWrite`.
 
-**Checker, reviewed by** an independent reviewer (a model). The exception hides no violation of P1 to P8, because it reorders only
-concurrent requests. In one respect `4ac762c` had loosened it: a request could take effect at once, if it only completed
-after the 1 s. The time of its effect counts again. `OvertakingTest` and `LinearizabilityTest.SearchAgreesWithEnumerationOfAllOrders`
-fail without that. The reviewer also accepted that a write may pass a read that has waited 1 s for a damaged block.
+**Tests.** `OverlapKindTest`, `OverlapTest`, `LongZeroingOverlapTest` and `WithdrawnWriteTest.LongZeroingIsNotRepeatedOverAWriteThatOvertookIt`.

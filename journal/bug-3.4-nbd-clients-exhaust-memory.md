@@ -18,4 +18,14 @@ because a partly sent reply keeps its whole buffer.
 **Cost.** Only beyond that total: requests of over 128 KiB wait for stalled connections of their own disk to be closed, and a paused
 client may have to reconnect.
 
+**Open.** A tester (a model) showed that closing breaks the promise that memory limits fail no request. Three alternatives were considered, and none built:
+
+| alternative | why not |
+|---|---|
+| Never close. | Nine clients that stall for good would block the long writes of every disk of the thread. |
+| Submit the part of a payload that has arrived. | A snapshot would hold a part of a write, or wait for the client. |
+| Move stalled payloads to a file. | It moves the same limit to the gateway's file system, and leaves guest data there. |
+
+The expected failure is `NbdLimitsTest.KnownBugClientLimitFailsAStalledWrite`.
+
 **Tests.** `test_stalled_clients_of_many_disks_share_one_memory_limit` and `NbdLimitsTest.ClientLimit...`.

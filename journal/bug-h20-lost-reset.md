@@ -15,6 +15,9 @@ gateway's own keepalive dropped in a long partition.
 
 Its tester (a model) found that a probe behind a firewall stayed open, and took a new connection from the same port. Probes now last 100 ms, and drop SYNs.
 
+**Open.** A firewall that drops the SYN leaves QEMU waiting for its keepalive. A valid RST needs the sequence number, which only the client's kernel still has, and
+any packet but a SYN needs a raw socket. The expected failure is `test_client_behind_a_firewall_is_reset_too`.
+
 **Cost.** One thread in a gateway with TLS, one file write for each change of its connections, and one SYN after each ordinary close.
 
 **Tests.** `test_restarted_gateway_resets_a_client_that_missed_its_end`, `test_unanswered_probe_takes_no_new_connection_from_its_port`,

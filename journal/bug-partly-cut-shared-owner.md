@@ -17,7 +17,7 @@ pending snapshot, whose cut it could never complete.
 - The owner also yielded if both servers of a segment were paused, and some of its writes then failed. It now asks the leader about each silent
   member, and does not count one that is down (`SharedOwnerTest.OwnerKeepsTheDiskIfNoGatewayCanUseASegment`). An older leader refuses that question, and the owner then yields.
 - On a disk with two servers, a gateway that reached one home and a possible spare never asked again. It now tries 5 s after it has yielded
-  (`SharedMirrorTest`). If it reaches no second server at all, each attempt stalls the other gateway for about 5 s.
+  (`SharedMirrorTest`). A [later fix](bug-yielded-gateway-retakes-disk.md) limits those attempts.
 
 **Cost.** The other gateway waits for 6 to 7 s. All requests of the gateway that has yielded wait until it reaches every segment.
 

@@ -68,13 +68,13 @@ DiskSession::DiskSession(ClientContext& context, LeaderLink& leader, uint64_t in
       id_(id),
       watermarks_(std::move(watermarks)),
       segments_(CreateSegments(context, {watermarks_.get(), segment_count})),
+      limiter_(context.GetLoop(), [this](Request& request) { SubmitAdmitted(request); }),
       pipeline_(
-          context, segments_, context.GetStatistics()[id],
+          context, segments_, context.GetStatistics()[id], limiter_,
           [this] {
             if (view_.release_requested() || view_.has_pending_snapshot()) UpdateOwnership();
           },
           [this](Request& request) { SubmitAdmitted(request); }),
-      limiter_(context.GetLoop(), [this](Request& request) { SubmitAdmitted(request); }),
       last_request_time_(context.GetLoop().GetTime()),
       chain_timer_(context.GetLoop()),
       action_timer_(context.GetLoop()) {}

@@ -83,8 +83,8 @@ class DiskSession {
   pb::DiskView view_;
   const WatermarkArray watermarks_;
   std::deque<Segment> segments_;
-  RequestPipeline pipeline_;
   RateLimiter limiter_;
+  RequestPipeline pipeline_;
   // The generation under which it acts as the owner, or 0; and the last one under which it did.
   Generation generation_ = 0;
   Generation last_generation_ = 0;

@@ -29,6 +29,12 @@ void RateLimiter::SetLimits(const pb::DiskLimits& limits) {
   if (!IsEmpty()) timer_.Start(Duration::zero(), [this] { AdmitQueuedRequests(); });
 }
 
+void RateLimiter::RefundBytes(uint64_t byte_count) {
+  // The next refill limits the balance to the capacity.
+  bytes_.Charge(-static_cast<double>(byte_count));
+  if (!IsEmpty()) timer_.Start(Duration::zero(), [this] { AdmitQueuedRequests(); });
+}
+
 void RateLimiter::RemoveIf(const std::function<bool(Request*)>& predicate) {
   std::erase_if(queue_, predicate);
 }

@@ -63,11 +63,13 @@ void MarkMissing(uint32_t segment, const SegmentWrite& write) {
 }  // namespace
 
 RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& segments,
-                                 DiskStatistics& statistics, std::function<void()> on_progress,
+                                 DiskStatistics& statistics, RateLimiter& limiter,
+                                 std::function<void()> on_progress,
                                  std::function<void(Request&)> resubmit)
     : context_(context),
       segments_(segments),
       statistics_(statistics),
+      limiter_(limiter),
       geometry_(static_cast<uint32_t>(segments.size())),
       on_progress_(std::move(on_progress)),
       resubmit_(std::move(resubmit)),
@@ -112,6 +114,8 @@ void RequestPipeline::Fail(Request& request, const Status& status) {
         absl::IsResourceExhausted(status) ? statistics_.space_error : statistics_.other_error;
     error = RequestError{status, context_.GetLoop().GetEventTime()};
   }
+  if (absl::IsResourceExhausted(status) && request.kind == Request::Kind::kWrite)
+    limiter_.RefundBytes(request.length);
   context_.Post([on_done = std::move(request.on_done), status]() mutable { on_done(status); });
   Recycle(request);
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/range_lock.h"
+#include "client/rate_limiter.h"
 #include "client/segment.h"
 #include "client/serial_io_detector.h"
 #include "client/space_checker.h"
@@ -21,7 +22,8 @@ class RequestPipeline {
   // `on_progress` runs when the pipeline becomes idle, and when a cut is complete. `resubmit` gets
   // a write that had left the pipeline to wait for its requester.
   RequestPipeline(ClientContext& context, std::deque<Segment>& segments, DiskStatistics& statistics,
-                  std::function<void()> on_progress, std::function<void(Request&)> resubmit);
+                  RateLimiter& limiter, std::function<void()> on_progress,
+                  std::function<void(Request&)> resubmit);
 
   // The request is returned to the pipeline through Submit or Fail.
   Request& CreateRequest();
@@ -122,6 +124,7 @@ class RequestPipeline {
   ClientContext& context_;
   std::deque<Segment>& segments_;
   DiskStatistics& statistics_;
+  RateLimiter& limiter_;
   const Geometry geometry_;
   std::function<void()> on_progress_;
   std::function<void(Request&)> resubmit_;

@@ -81,6 +81,15 @@ TEST_F(RefusedWriteTest, ServerThatMissedASnapshotReportsItsBlocksAsShared) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(RefusedWriteTest, RefusedWriteDoesNotUseTheBandwidthLimit) {
+  CreateFiller(0);
+  ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'filler-0' bytes_per_second: 1000000"));
+  simulation_.RunFor(1s);
+  const Result zeroing = StartRequest(0, "filler-0", {RequestKind::kWriteAllocatedZeroes, 0, kGiB});
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "filler-0", kReadFirstBlock, 100ms));
+  EXPECT_EQ(*zeroing, StatusCode::kResourceExhausted);
+}
+
 TEST_F(RefusedWriteTest, OverwriteIsCheckedAgainIfASnapshotPrecedesIt) {
   FillCluster();
   SetDriveLatency(200ms);
