@@ -86,12 +86,21 @@ def test_unanswered_probe_takes_no_new_connection_from_its_port(cluster, port):
             assert not has_ended(client)
 
 
+def is_stopped(pid):
+    try:
+        return all("State:\tT" in path.read_text()
+                   for path in Path(f"/proc/{pid}/task").glob("*/status"))
+    except OSError:  # A thread has exited.
+        return False
+
+
 def kill_gateway_without_reset(cluster, client):
     """Leaves a filter on `client` that drops every packet."""
     wait_until(lambda: is_listed(cluster, client), "the gateway has saved the connection")
     # With unread input, the kernel sends one RST and forgets the connection.
     cluster.kill_nodes("gateway-0", signal_number=signal.SIGSTOP)
     try:
+        wait_until(lambda: is_stopped(cluster.get_pid("gateway-0")), "the gateway has stopped")
         client.sendall(bytes(1))
         wait_until(lambda: fcntl.ioctl(client, termios.TIOCOUTQ, bytes(4)) == bytes(4),
                    "the client has nothing to retransmit")

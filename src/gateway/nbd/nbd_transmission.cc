@@ -182,8 +182,10 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
   // Allocated zeros take memory in the connections to the storage servers.
   size_t memory_bytes = has_buffer || allocates_zeros ? std::min<size_t>(length, max_length) : 0;
   if (header.command == Command::kBlockStatus) {
-    memory_bytes =
-        std::min(nbd::kMaxBlockDescriptorCount * sizeof(nbd::BlockDescriptor), max_length);
+    // The disk may list an extent for each block, although the reply holds few of them.
+    memory_bytes = std::min(std::max(nbd::kMaxBlockDescriptorCount * sizeof(nbd::BlockDescriptor),
+                                     length / kBlockSize * sizeof(DiskExtent)),
+                            max_length);
   }
   if (receiving_operation_ == nullptr) {
     receiving_operation_ = CreateOperation(length, BufferPool::RoundUpCapacity(memory_bytes));

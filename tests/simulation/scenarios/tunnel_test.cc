@@ -1,5 +1,7 @@
 // A node that reaches no metadata server keeps its session through a tunnel.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -212,6 +214,20 @@ TEST_F(TunnelTest, ReturnedServerMergesFromASpareThatOnlyTheGatewayReaches) {
   left_->Start();
   ASSERT_OK(RunRequest(kReadDisk, 5s));
   EXPECT_TRUE(HasReached("repair.merge"));
+}
+
+TEST_F(TunnelTest, KnownBugMergeTriesSilentPathsInTurn) {
+  ASSERT_OK(TakeOffline(*left_));
+  ASSERT_OK(WriteDisk());
+  const StorageNode* spare = FindReplica("spare");
+  ASSERT_NE(spare, nullptr);
+  PartitionFromAllServers(*spare);
+  simulation_.RunFor(5s);
+  right_->Kill();
+  left_->Start();
+  const Status status = RunRequest(kReadDisk, 1500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  ASSERT_OK(RunRequest(kReadDisk, 3s));
 }
 
 TEST_F(TunnelTest, PartitionedServerFreesTheSpaceOfADeletedDisk) {

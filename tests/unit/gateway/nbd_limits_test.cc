@@ -71,6 +71,21 @@ TEST_F(NbdLimitsTest, BoundsTheBytesOfAConnectionADiskAndTheServer) {
   ExpectOtherDiskIsServed();
 }
 
+TEST_F(NbdLimitsTest, CountsTheExtentsThatABlockStatusMayFetch) {
+  constexpr uint32_t kSize = 64 * kMiB;
+  MemoryDisk& large_disk = disks.AddDisk(*loop, "large", kSize);
+  large_disk.SetStalled(true);
+  Send(StartNegotiation(),
+       EncodeOption(nbd::Option::kStructuredReply) +
+           EncodeOption(nbd::Option::kSetMetaContext,
+                        EncodeString("large") + EncodeUint32(1) + EncodeString("base:allocation")) +
+           EncodeGo("large") + Repeat(EncodeRequest(Command::kBlockStatus, 0, kSize), 100));
+  RunUntil([&] { return large_disk.GetPendingCount() != 0; });
+  RunFor(10ms);
+  EXPECT_LE(large_disk.GetPendingCount() * (kSize / kBlockSize) * sizeof(DiskExtent),
+            limits.max_bytes_per_connection);
+}
+
 TEST_F(NbdLimitsTest, AClientThatReadsNoReplyDelaysNoOtherDisk) {
   RestartServer({.max_total_bytes = 0});
   ExpectBackpressure(Repeat(EncodeRequest(Command::kRead, 0, 32 * kMiB), 100'000));
