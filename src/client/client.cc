@@ -199,6 +199,9 @@ class ClientNode final : public Client,
 
   void HandleHeartbeatResponse(const pb::Response& response) override {
     if (response.has_server_sample()) carrier_.SetServerSample(response.server_sample());
+    for (const std::string& address : response.possible_spares().addresses()) {
+      context_.GetLink(address).SendPing();
+    }
   }
 
   void ApplyUpdate(const pb::MapUpdate& update) override {

@@ -21,7 +21,8 @@
 namespace petal {
 namespace {
 
-constexpr Duration kHandOverTimeout = 2s;
+// Leaves the time to close the devices and exit within 2 s of the signal.
+constexpr Duration kHandOverTimeout = 1700ms;
 // A hung device blocks the destruction of its service, so SIGALRM ends the process after this time.
 constexpr unsigned kShutdownTimeoutSeconds = 10;
 

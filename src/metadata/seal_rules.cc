@@ -202,7 +202,7 @@ void StartCopyAfterTakeover(const SegmentFacts& facts, const SealEvidence& evide
   const bool has_completed_write =
       report != nullptr && report->progress.acknowledged >
                                std::max(report->progress.run_start, old_config.GetStartVersion());
-  if (has_completed_write || !facts.has_space_for_copy(spare->store)) return;
+  if (has_completed_write || !facts.may_copy_to_spare(config, spare->store)) return;
   MarkCovered("metadata.copy_after_takeover");
   spare->state = ReplicaState::kSyncing;
   config.is_covered = false;

@@ -63,8 +63,7 @@ bool MustKeepCovering(const SegmentFacts& facts, const SegmentConfig& config) {
          });
 }
 
-void AddHomes(const SegmentFacts& facts, SegmentConfig& config) {
-  const bool may_delay = ToleratesFailure(facts, config);
+void AddHomes(const SegmentFacts& facts, SegmentConfig& config, bool may_delay) {
   for (const StoreId home : facts.homes) {
     auto* entry = std::find_if(config.replicas.begin(), config.replicas.end(),
                                [&](const ReplicaEntry& each) { return each.store == home; });
@@ -163,14 +162,17 @@ void StartCopyToSpare(const SegmentFacts& facts, SegmentConfig& config) {
 void AdjustSpare(const SegmentFacts& facts, SegmentConfig& config) {
   if (config.has_owner && !HasTwoCopiesOfNewWrites(facts, config)) {
     AddSpare(facts, config);
+    if (!HasTwoCopiesOfNewWrites(facts, config)) AddHomes(facts, config, /*may_delay=*/false);
   }
   auto* spare =
       std::find_if(config.replicas.begin(), config.replicas.end(),
                    [](const ReplicaEntry& entry) { return entry.state == ReplicaState::kSpare; });
   if (spare == config.replicas.end()) {
     config.is_covered = false;
-  } else if (!config.is_covered && (facts.get_store(facts.homes[0]).is_long_down ||
-                                    facts.get_store(facts.homes[1]).is_long_down)) {
+  } else if (!config.is_covered &&
+             (facts.get_store(facts.homes[0]).is_long_down ||
+              facts.get_store(facts.homes[1]).is_long_down) &&
+             facts.may_copy_to_spare(config, spare->store)) {
     spare->state = ReplicaState::kSyncing;
   }
 }
@@ -260,7 +262,7 @@ void AdjustReplicas(const SegmentFacts& facts, SegmentConfig& config) {
   // The spare must stay. A bypassed replica that rejoined would skip writes, and could then no
   // longer close the gap if the spare failed.
   if (!config.HasMergingReplica()) {
-    AddHomes(facts, config);
+    AddHomes(facts, config, /*may_delay=*/ToleratesFailure(facts, config));
     AddReturnedSources(facts, config);
     DropSurplusReplicas(facts, config);
     StartCopyToSpare(facts, config);

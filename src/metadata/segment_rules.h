@@ -65,6 +65,9 @@ struct SegmentFacts {
   // Returns whether the whole segment fits on the store, beside its reservations.
   std::function<bool(StoreId)> has_space_for_copy = [](StoreId) { return true; };
   std::function<bool(StoreId)> is_out_of_space = [](StoreId) { return false; };
+  // Returns whether the config's spare on the store may copy everything before an expulsion.
+  std::function<bool(const SegmentConfig&, StoreId)> may_copy_to_spare =
+      [](const SegmentConfig&, StoreId) { return true; };
   // Returns whether the store is expelled or draining.
   std::function<bool(StoreId)> is_leaving = [](StoreId) { return true; };
   // Returns whether a current replica of the config may have a damaged block that is intact on the

@@ -1,5 +1,6 @@
 """Processes end under verified load, with no error, wrong read or lost write."""
 
+import re
 import signal
 
 import pytest
@@ -82,6 +83,18 @@ def test_sigterm_reports_the_only_current_copy(new_cluster):
     assert "only current copy" in new_cluster.read_log("storage-1")
     wait_until(lambda: "storage-1 is stopping with the only" in new_cluster.run("events"),
                "the event is listed")
+
+
+def test_handover_timeout_leaves_time_to_exit_within_two_seconds(new_cluster):
+    new_cluster.create(server_count=2)
+    new_cluster.create_attached_disk("disk", DISK_SIZE)
+    new_cluster.wait_until_healthy()
+    new_cluster.kill_nodes(*new_cluster.list_nodes("metadata"))
+    new_cluster.stop_node("storage-0", signal.SIGTERM)
+    # The time until the exit depends on the load of the machine, unlike the logged timeout.
+    count, unit = re.findall(r"no handover within ([\d.]+) ?(m?s)",
+                             new_cluster.read_log("storage-0"))[0]
+    assert float(count) * {"ms": 1, "s": 1000}[unit] <= 1800
 
 
 def test_paused_server_is_bypassed_and_rejoins(new_cluster, uris, record_property):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -102,6 +103,8 @@ struct LeaderContext {
   DamageReports damage{state};
   // The metadata servers that are about to become members.
   std::multiset<std::string> joining_addresses;
+  // See MembershipManager::GetHeldServers. Unset until this leader knows the state of every store.
+  std::optional<std::set<ServerId>> held_servers;
 
   Time GetTime() const { return node.loop.GetTime(); }
   // A gateway may still use the lease of an earlier leader.

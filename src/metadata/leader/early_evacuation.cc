@@ -42,7 +42,10 @@ std::optional<SegmentConfig> PlanRemirroringForOwner(const LeaderContext& contex
   const bool reaches_current = std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
     return entry.IsCurrent() && find_exclusion(entry.store) == nullptr;
   });
-  if (reaches_current && !has_overdue_home) return std::nullopt;
+  if (reaches_current &&
+      !(has_overdue_home && context.space.HasSpaceForReservations(spare->store))) {
+    return std::nullopt;
+  }
   MarkCovered("metadata.remirror_for_owner");
   spare->state = ReplicaState::kSyncing;
   config.is_covered = false;

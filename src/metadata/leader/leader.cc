@@ -302,7 +302,7 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
       if (session->known_disks.contains(segment.disk())) reconciler_.RecordStuck(Decode(segment));
     }
     problem_finder_.GetReportedProblems().RecordHeartbeat(*session, request.gateway_heartbeat());
-    return responder.Send(BuildHeartbeatResponse(servers_, request.gateway_heartbeat()));
+    return responder.Send(BuildHeartbeatResponse(servers_, *session, request.gateway_heartbeat()));
   } else if (request.has_probe()) {
     pb::Response response;
     response.set_is_reachable(

@@ -107,6 +107,7 @@ Task<> MembershipManager::UpdateExpulsions() {
   if (context_.space.GetTotals().data_bytes < kMaxFill * up_capacity_bytes) {
     for (const ServerId server : long_held_servers) held_servers_.erase(server);
   }
+  context_.held_servers = held_servers_;
 
   if (early_evacuation_.UpdateStores(held_servers_, up_servers.size())) RequestPlanning();
   for (const bool is_expelled : {true, false}) {

@@ -36,7 +36,7 @@ constexpr Duration kSweepInterval = 2s;
 // While most servers are down, every gateway reports its segments as stuck.
 constexpr size_t kMaxStuckProbesPerTick = 32;
 constexpr Duration kBootQuietTime = 1500ms;
-constexpr Duration kMaxBootWait = 20s;
+constexpr Duration kMaxBootWait = 10s;
 
 // A store may reveal a conflict after re-mirroring has dropped its replica. Listing that again
 // keeps its store in the cluster, and its data available to a recovery. No spare can complete such
@@ -51,6 +51,13 @@ std::optional<SegmentConfig> PlanConflictListing(const GlobalState& state, Segme
     if (config != state.FindSegment(id)->config) return config;
   }
   return std::nullopt;
+}
+
+bool IsRemirroringHeld(const LeaderContext& context, const SegmentConfig& config) {
+  return std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
+    return !context.held_servers ||
+           context.held_servers->contains(context.state.store_boots.at(entry.store).server);
+  });
 }
 
 }  // namespace
@@ -228,6 +235,11 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
       .has_space_for_copy =
           [this, id](StoreId store) { return context_.space.HasSpaceForCopy(id, store); },
       .is_out_of_space = [this](StoreId store) { return context_.space.IsOutOfSpace(store); },
+      .may_copy_to_spare =
+          [this](const SegmentConfig& config, StoreId store) {
+            return !IsRemirroringHeld(context_, config) &&
+                   context_.space.HasSpaceForReservations(store);
+          },
       .is_leaving =
           [this](StoreId store) {
             const auto planned = context_.placement.stores.find(store);

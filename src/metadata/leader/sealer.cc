@@ -20,6 +20,9 @@ constexpr Duration kLeasePollInterval = 50ms;
 constexpr Duration kSparePollInterval = 20ms;
 // From the start of the term, for a server that the previous leader knew to be down.
 constexpr Duration kReturnTimeout = 3s;
+// From the start of an attempt, for a possible spare that has no path to the leader.
+constexpr Duration kTunnelTimeout = 3s;
+constexpr size_t kMaxPossibleSpareCount = 16;
 constexpr Duration kOwnerTimeout = 500ms;
 constexpr Duration kCatchUpTimeout = 30min;
 
@@ -147,7 +150,7 @@ Task<bool> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
   std::optional<SegmentFacts> facts = get_facts_(id);
   if (proposal == 0 || !facts || facts->segment.proposal != proposal) co_return false;
 
-  Attempt attempt{id, *std::move(facts)};
+  Attempt attempt{.id = id, .facts = *std::move(facts), .start_time = context_.GetTime()};
   std::optional<SegmentConfig> config = co_await ChooseConfig(attempt);
   const SegmentRecord& segment = attempt.facts.segment;
   if (config) {
@@ -191,7 +194,7 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   const SealEvidence& evidence = attempt.evidence;
   // A seal would stop the writes until the next commit, which the metadata majority may not reach.
   if (const std::optional<SegmentConfig> bypass = PlanBypassToOneCopy(facts);
-      bypass && !MayFindSpareLater(facts, *bypass)) {
+      bypass && !MayFindSpareLater(facts, *bypass) && !RequestSpareTunnels(attempt, *bypass)) {
     const StoreId survivor =
         std::ranges::find_if(bypass->replicas, &ReplicaEntry::IsCurrent)->store;
     MarkCovered("metadata.survivor_pinged");
@@ -256,7 +259,9 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
       const bool has_salvaged = co_await SalvageReplicas(attempt);
       if (has_salvaged) continue;
     }
-    if (!config || !MayFindSpareLater(facts, *config)) co_return config;
+    if (!config || !(RequestSpareTunnels(attempt, *config) || MayFindSpareLater(facts, *config))) {
+      co_return config;
+    }
     co_await Sleep(context_.node.loop, kSparePollInterval);
   }
 }
@@ -291,6 +296,35 @@ bool Sealer::MayFindSpareLater(const SegmentFacts& facts, const SegmentConfig& c
   const auto& stores = context_.state.stores;
   return config.has_owner && !HasTwoCopiesOfNewWrites(facts, config) &&
          std::any_of(stores.begin(), stores.end(), may_be_up);
+}
+
+bool Sealer::RequestSpareTunnels(const Attempt& attempt, const SegmentConfig& config) {
+  const SegmentFacts& facts = attempt.facts;
+  if (facts.feature_level < kFeatureLevelV05 || HasTwoCopiesOfNewWrites(facts, config) ||
+      context_.GetTime() - attempt.start_time > kTunnelTimeout) {
+    return false;
+  }
+  const SegmentConfig& old_config = facts.segment.config;
+  const pb::DiskRecord& disk = context_.state.disks.at(attempt.id.disk).record;
+  GatewaySession* owner = gateways_.FindSession(disk.owner(), attempt.id.disk);
+  // A shared disk would wait again at each of its frequent changes of owner.
+  const bool has_new_owner = facts.ChangesGeneration() && disk.attachments_size() == 1;
+  if (owner == nullptr || !(has_new_owner || HasTwoCopiesOfNewWrites(facts, old_config))) {
+    return false;
+  }
+  bool has_candidate = false;
+  for (const StoreId store : monitor_.ListStores(ExclusionReason::kIsolated)) {
+    // The owner has already contacted the members.
+    const auto is_on_server = [&](const ReplicaEntry& entry) {
+      return entry.IsInWriteSet() &&
+             facts.get_store(entry.store).server == facts.get_store(store).server;
+    };
+    if (std::ranges::any_of(old_config.replicas, is_on_server)) continue;
+    has_candidate = true;
+    if (owner->possible_spare_addresses.size() == kMaxPossibleSpareCount) break;
+    owner->possible_spare_addresses.insert(context_.state.GetAddress(store));
+  }
+  return has_candidate;
 }
 
 Task<bool> Sealer::WaitForLease(Attempt& attempt, Time lease_end) {

@@ -35,6 +35,7 @@ class Sealer {
     SegmentId id;
     SegmentFacts facts;
     SealEvidence evidence;
+    Time start_time;
   };
 
   using ReportCallback = std::function<void(OptionalReport)>;
@@ -59,6 +60,9 @@ class Sealer {
   // New writes would have one copy, although a store that is not known yet may be able to take
   // them.
   bool MayFindSpareLater(const SegmentFacts& facts, const SegmentConfig& config) const;
+  // If new writes would have one copy, asks the owner to contact the isolated servers. Returns
+  // whether `config` is to wait for their tunnels.
+  bool RequestSpareTunnels(const Attempt& attempt, const SegmentConfig& config);
   // Keeps what a failed attempt has revealed, for the attempts that no longer reach its witnesses.
   void RecordWatermark(const Attempt& attempt);
   // Adds the reports of those that can be reached.

@@ -1,6 +1,7 @@
 #include "metadata/leader/server_sample.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace petal {
 namespace {
@@ -9,9 +10,13 @@ constexpr size_t kMaxSampleSize = 16;
 
 }  // namespace
 
-pb::Response BuildHeartbeatResponse(const ServerSessions& servers,
+pb::Response BuildHeartbeatResponse(const ServerSessions& servers, GatewaySession& session,
                                     const pb::GatewayHeartbeat& heartbeat) {
   pb::Response response;
+  for (const std::string& address : std::exchange(session.possible_spare_addresses, {})) {
+    response.mutable_possible_spares()->add_addresses(address);
+  }
+  if (response.has_possible_spares()) return response;
   const size_t server_count = servers.GetEndpoints().size();
   const size_t sample_size = std::min(server_count, kMaxSampleSize);
   if (heartbeat.server_sample_size() == sample_size) return response;

@@ -226,7 +226,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   PETAL_CO_RETURN_IF_ERROR(co_await AdmitStores(context_, monitor_, *this, channel, registration));
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareStoreRegistration(state, registration));
   if (mutation) {
-    context_.counters.RecordBoot(context_.GetTime());
+    context_.counters.RecordRegistration(request.address(), context_.GetTime());
     PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
     // The stores' directories may say that it holds no data.
     if (has_replaced_store) UpdateAllSessions();

@@ -185,6 +185,12 @@ bool SpaceLedger::HasSpaceForCopy(SegmentId id, StoreId store) const {
          PredictFill(store, id.disk) <= kMaxBackgroundRepairFill;
 }
 
+bool SpaceLedger::HasSpaceForReservations(StoreId store) const {
+  const Account& account = GetAccount(store);
+  return std::max(account.used_bytes, account.data_bytes + account.reserved_bytes) <=
+         kMaxBackgroundRepairFill * GetCapacityBytes(store);
+}
+
 bool SpaceLedger::ReserveReplacement(SegmentId id, StoreId store) {
   // A copy that stopped halfway would hold space that other copies wait for.
   if (!HasSpaceForCopy(id, store)) return false;

@@ -37,6 +37,8 @@ class SpaceLedger {
   bool IsOutOfSpace(StoreId store) const;
   // Returns whether `store` has a reservation for segment `id`, or the space for all of it.
   bool HasSpaceForCopy(SegmentId id, StoreId store) const;
+  // A spare gets its reservation even if that does not fit.
+  bool HasSpaceForReservations(StoreId store) const;
 
   // These reserve space for a config that is about to be activated.
   void ReserveSpare(SegmentId id, StoreId store) { Reserve(id, store, /*is_replacement=*/false); }

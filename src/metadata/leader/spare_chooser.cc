@@ -4,7 +4,6 @@
 #include <compare>
 #include <optional>
 
-#include "metadata/usable_capacity.h"
 #include "protocol/fill_limits.h"
 
 namespace petal {
@@ -113,7 +112,7 @@ bool LacksSpareSpace(const LeaderContext& context, const SegmentFacts& facts,
         return store.MayJoin() && context.space.IsOutOfSpace(entry.first);
       });
   // Two servers have no reserve, so one failure would stop their writes.
-  return has_full_store && ComputeUsableCapacity(context.state).has_server_reserve;
+  return has_full_store && context.state.servers.size() > 2;
 }
 
 }  // namespace petal

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <string>
+
 #include "base/units.h"
 #include "metadata/global_state.h"
 #include "protocol/messages.pb.h"
@@ -29,12 +31,24 @@ class StoreCounters {
   void RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat, const GlobalState& state,
                        PlacementInput& placement, Time now);
 
-  // When a store last registered a new boot.
-  void RecordBoot(Time now) { boot_time_ = now; }
+  // The stores at `address` have registered a new boot.
+  void RecordRegistration(const std::string& address, Time now) {
+    RecordBoot(registrations_[address], now);
+  }
+  // When a store last started, other than in a restart loop.
   Time GetBootTime() const { return boot_time_; }
 
  private:
+  struct BootSeries {
+    Time last_time;
+    int count = 0;
+  };
+
+  void RecordBoot(BootSeries& series, Time now);
+
   absl::flat_hash_map<StoreId, Counters> counters_;
+  absl::flat_hash_map<std::string, BootSeries> registrations_;
+  absl::flat_hash_map<StoreId, BootSeries> first_heartbeats_;
   Time boot_time_;
 };
 

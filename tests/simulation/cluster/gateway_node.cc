@@ -30,7 +30,9 @@ void GatewayNode::Launch() {
                         .earlier_watermarks = watermarks_->LoadArrays(),
                         .uri_template = "nbd://" + GetName() + "/{}"};
   // A real gateway cannot always prove that its predecessors have exited.
-  if (process.GetRandom() % 2 == 0) options.exited_instance_ids = exited_instance_ids_;
+  if (process.GetRandom() % 2 == 0 || always_proves_exits_) {
+    options.exited_instance_ids = exited_instance_ids_;
+  }
   exited_instance_ids_.push_back(options.instance_id);
   options.known_servers = known_servers_;
   instance_ = &process.Emplace<Instance>(*this);

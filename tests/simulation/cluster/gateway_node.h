@@ -22,6 +22,9 @@ class GatewayNode final : public SimulatedNode {
   // True if the client has registered and knows its attachments.
   bool IsReady() const { return instance_ != nullptr && instance_->is_ready; }
 
+  // Every later process proves that its predecessors have exited; by default, half of them do.
+  void ProveAllExits() { always_proves_exits_ = true; }
+
   // Sorted by name. Empty while the process is stopped.
   std::vector<std::shared_ptr<Disk>> ListDisks() const;
 
@@ -66,6 +69,7 @@ class GatewayNode final : public SimulatedNode {
   History& history_;
   DurabilityChecker& checker_;
   std::vector<uint64_t> exited_instance_ids_;
+  bool always_proves_exits_ = false;
   std::shared_ptr<SimulatedWatermarkStore> watermarks_ =
       std::make_shared<SimulatedWatermarkStore>();
   const std::shared_ptr<ServerAddressCache> known_servers_ = std::make_shared<ServerAddressCache>();

@@ -116,6 +116,22 @@ TEST_F(JointCopyTest, TargetOfAMoveIsTheSourceOfAMerge) {
   EXPECT_TRUE(HasReached("repair.merge_deferred"));
 }
 
+TEST_F(JointCopyTest, RestartLoopOfAnotherServerDelaysNoSegment) {
+  StorageNode& other = *std::ranges::find_if(
+      cluster_.GetStorageNodes(), [&](const StorageNode& node) { return GetState(node).empty(); });
+  for (int count = 0; count < 8; ++count) {
+    if (count == 4) {
+      left_->Kill();
+      right_->Kill();
+      left_->Start();
+    }
+    other.Kill();
+    other.Start();
+    simulation_.RunFor(1s);
+  }
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 300ms));
+}
+
 TEST_F(JointCopyTest, TargetOfAMoveKeepsTheTrimsOfItsRun) {
   ASSERT_NO_FATAL_FAILURE(StartSlowMove());
   ASSERT_OK(TakeOffline(*right_));
@@ -143,6 +159,57 @@ TEST_F(JointCopyTest, RestartedSpareCoversATrimmedGeneration) {
   right_->Start();
   ExpectServiceWithoutSurvivor();
 }
+
+// The parameters are whether the spare restarts, and whether it has begun its full copy.
+class LateSpareTest : public JointCopyTest,
+                      public ::testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(JointCopyTest::SetUp());
+    const auto [is_restarted, is_copying] = GetParam();
+    ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+    ASSERT_OK(TakeOffline(*right_));
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+    WriteBlocks(4);
+    StorageNode& spare = *FindReplica("spare");
+    if (is_restarted) {
+      ASSERT_OK(TakeOffline(spare));
+      spare.Start();
+      ASSERT_OK(WaitForState(spare, "spare"));
+    }
+    if (is_copying) {
+      network_.SetLinkLatency(spare.GetName(), left_->GetName(), 50ms);
+      ASSERT_OK(WaitForState(spare, "syncing"));
+    }
+    WriteBlocks(2);
+    simulation_.RunFor(1s);
+    ASSERT_EQ(HasReached("repair.copy_below_run"), is_copying);
+    ASSERT_FALSE(GetProgress(spare).IsComplete());
+    left_->Kill();
+  }
+};
+
+TEST_P(LateSpareTest, SpareOfAnAttachCompletesTheReturnedReplica) {
+  right_->Start();
+  ExpectServiceWithoutSurvivor();
+}
+
+TEST_P(LateSpareTest, MergeReplacesOnlyTheDamagedBlockThatTheSpareHas) {
+  constexpr uint64_t kUncopiedOffset = kDiskSize - kStripeSize - kBlockSize;
+  for (const uint64_t offset : {uint64_t{3 * kBlockSize}, kUncopiedOffset}) {
+    CorruptBlock(*right_, /*write=*/1, offset);
+  }
+  right_->Start();
+  ASSERT_OK(WaitForState(*right_, "current"));
+  ASSERT_OK(RunRequest({RequestKind::kRead, 0, kUncopiedOffset}));
+  EXPECT_TRUE(absl::IsDeadlineExceeded(RunRequest({RequestKind::kRead, kUncopiedOffset})));
+  left_->Start();
+  ASSERT_OK(ReadDisk());
+  ASSERT_OK(ReadEachCopy());
+}
+
+INSTANTIATE_TEST_SUITE_P(Histories, LateSpareTest,
+                         ::testing::Combine(::testing::Bool(), ::testing::Bool()));
 
 TEST_F(JointCopyTest, CurrentReplicaThatStartsLateServesWithoutItsSilentPeer) {
   ASSERT_OK(TakeOffline(*right_));
@@ -354,6 +421,25 @@ TEST_F(AbandonedWriteOfReplicaTest, SpareCopiesTheBlockAfterTheTakeover) {
   ExpectServiceWithoutSurvivor(/*gateway_index=*/1);
 }
 
+TEST_F(AbandonedWriteOfReplicaTest, RecoveryEndsTheMergeAfterTheSurvivorIsWiped) {
+  ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*is_copy_fast=*/false));
+  left_->Kill();
+  right_->Start();
+  ASSERT_OK(WaitForState(*right_, "merging"));
+  WriteBlocks(4, /*gateway_index=*/1);
+  left_->Wipe();
+  left_->Start();
+  simulation_.RunFor(20s);
+  EXPECT_EQ(cluster_.CallAdmin("show_disk", "name: 'disk'").value().disks(0).health(),
+            "unavailable");
+  ASSERT_OK(RunNewOwnersRequest(kReadOtherBlocks));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-1'"));
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(RunNewOwnersRequest(kReadOtherBlocks));
+}
+
 TEST_F(AbandonedWriteOfReplicaTest, KnownBugOtherBlocksWaitAfterAnotherChangeOfOwner) {
   ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*is_copy_fast=*/false));
   left_->Kill();
@@ -412,6 +498,20 @@ TEST_F(ReplacedSpareTest, KnownBugReplicaThatRejoinedAfterBothSparesWaits) {
   ASSERT_NO_FATAL_FAILURE(StartSlowSync());
   left_->Kill();
   first_spare_->Start();
+  ExpectKnownWait();
+}
+
+TEST_F(ReplacedSpareTest, KnownBugFirstRunOfAReusedSpareIsNotMerged) {
+  ASSERT_OK(TakeOffline(*first_spare_));
+  WriteBlocks(4);
+  first_spare_->Start();
+  simulation_.RunFor(1s);
+  StorageNode& second_spare = *FindReplica("spare");
+  ASSERT_OK(TakeOffline(second_spare));
+  WriteBlocks(2);
+  left_->Kill();
+  second_spare.Start();
+  right_->Start();
   ExpectKnownWait();
 }
 

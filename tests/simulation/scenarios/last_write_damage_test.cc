@@ -141,6 +141,58 @@ TEST_F(FullSpareTest, NoWriteIsAcknowledgedWithOneCopy) {
   ASSERT_OK(RunRequest(kWriteFirstBlock));
 }
 
+class FullThirdServerTest : public FullSpareTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(FullSpareTest::SetUp());
+    third_ = &*std::ranges::find_if(cluster_.GetStorageNodes(), [&](const StorageNode& node) {
+      return GetState(node).empty();
+    });
+    cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  }
+
+  void FillThirdServer() {
+    ASSERT_NO_FATAL_FAILURE(FillStore(*third_, 98));
+    simulation_.RunFor(1s);
+  }
+
+  StorageNode* third_ = nullptr;
+};
+
+TEST_F(FullThirdServerTest, NoWriteIsAcknowledgedWithOneCopyDuringADrain) {
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + third_->GetName() + "'"));
+  ASSERT_NO_FATAL_FAILURE(FillThirdServer());
+  ASSERT_OK(TakeOffline(*right_));
+  EXPECT_EQ(RunRequest(kWriteFirstBlock).code(), StatusCode::kResourceExhausted);
+}
+
+TEST_F(FullThirdServerTest, SpareCopiesOnlyIfItsReservationsFit) {
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_NO_FATAL_FAILURE(FillStore(*third_, 95));
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  simulation_.RunFor(70s);
+  EXPECT_EQ(GetState(*third_), "spare");
+  GetStore(*third_).DeleteReplica(kFiller);
+  simulation_.RunFor(10s);
+  EXPECT_EQ(GetState(*third_), "current");
+}
+
+TEST_F(FullThirdServerTest, KnownBugTrimHasOneCopy) {
+  ASSERT_NO_FATAL_FAILURE(FillThirdServer());
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetProgress(*third_).last, GetProgress(*left_).last), "third_");
+}
+
+TEST_F(FullThirdServerTest, KnownBugWriteInFlightHasOneCopy) {
+  ASSERT_NO_FATAL_FAILURE(FillThirdServer());
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  right_->PowerOff();
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetProgress(*third_).last, GetProgress(*left_).last), "third_");
+}
+
 class FullSiblingTest : public FullSpareTest {
  protected:
   FullSiblingTest() : FullSpareTest(/*storage_count=*/2, /*drive_count=*/2) {}
@@ -155,6 +207,16 @@ TEST_F(FullSiblingTest, ClusterWithoutAReserveOverwritesAfterADeviceFailure) {
   simulation_.RunFor(5s);
   ASSERT_EQ(CountReplicas("current") + CountReplicas("spare"), 1);
   ASSERT_OK(WriteDisk());
+}
+
+TEST_F(FullSiblingTest, KnownBugOverwriteHasOneCopy) {
+  const size_t drive_index = left_->GetStores().front()->ListReplicas().empty() ? 1 : 0;
+  left_->GetDrives()[drive_index]->SetHung(true);
+  ASSERT_NO_FATAL_FAILURE(FillStore(*left_, 98, 1 - drive_index));
+  simulation_.RunFor(1s);
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  const uint64_t spare_bytes = GetStore(*left_, 1 - drive_index).GetUsedBytes({.disk = 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spare_bytes, kBlockSize), "Which is: 0");
 }
 
 class FullMirrorTest : public FullSpareTest {

@@ -130,6 +130,132 @@ TEST_F(OnlySpareTest, WriteWaitsForASpareThatTheLeaderIsProbing) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(OnlySpareTest, RestartOfAnIdleGatewayStartsNoCopy) {
+  GetGateway(0).ProveAllExits();
+  ASSERT_OK(WriteDisk());
+  simulation_.RunFor(70s);
+  ASSERT_OK(TakeOffline(*right_));
+  simulation_.RunFor(5s);
+  GetGateway(0).Kill();
+  GetGateway(0).Start();
+  simulation_.RunFor(70s);
+  EXPECT_EQ(CountReplicas("spare"), 1);
+}
+
+// Three of the ring's four servers fail together, and the fifth server needs a tunnel. The
+// parameter is whether they are killed or lose power.
+class TunnelledSpareTest : public Scenario, public ::testing::WithParamInterface<bool> {
+ protected:
+  TunnelledSpareTest() : Scenario({.storage_count = 5}) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(Scenario::SetUp());
+    for (StorageNode& node : cluster_.GetStorageNodes()) {
+      const BlockStore& store = *node.GetStores().front();
+      if (store.ListReplicas().empty()) spare_ = &node;
+      if (store.GetUsedBytes({.disk = 1, .index = 0}) != 0) survivor_ = &node;
+    }
+    ASSERT_NE(spare_, nullptr);
+    cluster_.BlockMetadataLinks(*spare_);
+    simulation_.RunFor(20s);
+  }
+
+  void FailOtherServers() {
+    for (StorageNode& node : cluster_.GetStorageNodes()) {
+      if (&node != spare_ && &node != survivor_) GetParam() ? node.Kill() : node.PowerOff();
+    }
+  }
+
+  Status WriteFirstBlock(Duration timeout) {
+    return cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}, timeout);
+  }
+
+  StorageNode* spare_ = nullptr;
+  StorageNode* survivor_ = nullptr;
+};
+
+TEST_P(TunnelledSpareTest, WriteWaitsForTheTunnel) {
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  FailOtherServers();
+  ASSERT_OK(WriteFirstBlock(6s));
+}
+
+TEST_P(TunnelledSpareTest, FirstWriteOfAnIdleDiskHasTwoCopies) {
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  simulation_.RunFor(70s);
+  FailOtherServers();
+  simulation_.RunFor(8s);
+  ASSERT_OK(WriteFirstBlock(6s));
+}
+
+TEST_P(TunnelledSpareTest, FirstWriteAfterAnAttachHasTwoCopies) {
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  FailOtherServers();
+  simulation_.RunFor(20s);
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(WriteFirstBlock(6s));
+}
+
+TEST_P(TunnelledSpareTest, WriteContinuesIfNoTunnelOpens) {
+  network_.Partition({spare_->GetName()}, {"gateway-0", "gateway-1"});
+  FailOtherServers();
+  ASSERT_OK(WriteFirstBlock(6s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Failures, TunnelledSpareTest, ::testing::Bool());
+
+// One rack of three is down, so re-mirroring is held.
+class HeldSpareTest : public Scenario {
+ protected:
+  HeldSpareTest() : Scenario({.storage_count = 9, .rack_count = 3}, /*slot_count=*/8) {}
+
+  void FailRack() {
+    for (const size_t index : {0, 3, 6}) GetStorage(index).Kill();
+    simulation_.RunFor(5s);
+  }
+
+  size_t CountSpares() {
+    const pb::AdminResponse response = cluster_.CallAdmin("show_disk", "name: 'disk'").value();
+    size_t count = 0;
+    for (const pb::SegmentInfo& segment : response.disks(0).segments()) {
+      count += std::ranges::count(segment.replicas(), "spare", &pb::ReplicaInfo::state);
+    }
+    return count;
+  }
+
+  void ExpectCopiesOnlyAfterTheHold() {
+    const size_t spare_count = CountSpares();
+    ASSERT_GT(spare_count, 0);
+    simulation_.RunFor(70s);
+    cluster_.FindLeader()->Kill();
+    simulation_.RunFor(10s);
+    EXPECT_EQ(CountSpares(), spare_count);
+    EXPECT_FALSE(HasReached("repair.fetch"));
+    GetStorage(0).Start();
+    simulation_.RunFor(10s);
+    EXPECT_EQ(CountSpares(), 0);
+  }
+};
+
+TEST_F(HeldSpareTest, SpareOfAnAttachCopiesOnlyAfterTheHold) {
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  FailRack();
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(WriteDisk());
+  ExpectCopiesOnlyAfterTheHold();
+}
+
+TEST_F(HeldSpareTest, SpareOfALostOwnerCopiesOnlyAfterTheHold) {
+  // Otherwise a replay of the first write would complete the spares.
+  ASSERT_OK(WriteDisk());
+  GetGateway(0).PowerOff();
+  FailRack();
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(WriteDisk(1));
+  ExpectCopiesOnlyAfterTheHold();
+}
+
 class ShortChangeLogTest : public MirrorScenario {
  protected:
   ShortChangeLogTest()

@@ -38,6 +38,15 @@ TEST_F(SealRulesTest, SurvivorContinuesWithACoveringSpare) {
   EXPECT_TRUE(BuildConfig().value_or(SegmentConfig()).is_covered);
 }
 
+TEST_F(SealRulesTest, FlappingHomeRejoinsIfNoOtherStoreCanTakeTheSecondCopies) {
+  config_.replicas[1].state = ReplicaState::kOffline;
+  config_.replicas.push_back({3, ReplicaState::kCurrent, 1});
+  stores_[2].is_delayed = true;
+  stores_[1].liveness = Liveness::kDown;
+  AddReport(3, 5);
+  EXPECT_EQ(FormatReplicas(BuildConfig()), "1:offline 2:syncing 3:current");
+}
+
 TEST_F(SealRulesTest, NewMemberGetsTheSealedVersion) {
   stores_[2].liveness = Liveness::kDown;
   AddReport(1, 5);
