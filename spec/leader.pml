@@ -6,12 +6,13 @@
 #define NEEDS_SEAL_FOR(s, stores) \
   (HAS_RESTARTED(s) || (IN_WRITE_SET(epoch, s) && !HAS_BIT(stores, s)))
 #define NEEDS_SEAL(stores) \
-  (has_proposal || \
+  (has_proposal || HAS_RESTARTED(SECOND_SPARE) || \
    NEEDS_SEAL_FOR(0, stores) || NEEDS_SEAL_FOR(1, stores) || NEEDS_SEAL_FOR(2, stores))
 
 #define REQUIRED_MASK reachable_digits[epoch - 1 + failure_count]
 #define MAY_CHANGE(stores) \
-  (reachable_stores == 0 && epoch <= CHANGES && (REQUIRED_MASK == 0 || REQUIRED_MASK == stores))
+  (reachable_stores == 0 && epoch <= CHANGES && \
+   (REQUIRED_MASK == 0 || REQUIRED_MASK == (stores & ~BIT(SECOND_SPARE))))
 #define IS_RESTARTED_WITNESS(s) \
   ((IN_WRITE_SET(epoch, s) || ENTRY(epoch, s).join_epoch != 0) && \
    ENTRY(epoch, s).incarnation != replicas[s].incarnation)
@@ -34,7 +35,8 @@
 #define MAY_FAIL (failure_count < FAILURES && (FAILING_CHANGE == 0 || FAILING_CHANGE == epoch))
 
 #define IS_REPLAYING \
-  (reports[0].replay_target != 0 || reports[1].replay_target != 0 || reports[2].replay_target != 0)
+  (reports[0].replay_target != 0 || reports[1].replay_target != 0 || \
+   reports[2].replay_target != 0 || reports[3].replay_target != 0)
 #define IS_CATCHING_UP (IS_REPLAYING || merge_target != 0)
 #define CAN_MERGE(s, source) \
   (IS_MERGE_PLANNED(s, source) && replicas[s].is_sealed && \
@@ -45,6 +47,8 @@ inline end_merge() {
   merge_store = 0;
   merge_source = 0;
   merge_target = 0;
+  is_merge_by_log = false;
+  has_earlier_source = false;
   merge_blocks = 0
 }
 
@@ -72,7 +76,7 @@ inline end_attempt() {
 /* If the bounds allow no way to end the attempt, the sealed replicas only refuse requests, so the
  * state has no behaviour that the state before the seal lacks. */
 inline prune_if_stuck() {
-  is_pruned = !MAY_FAIL && !CAN_ACTIVATE_CONFIG && !IS_CATCHING_UP;
+  is_pruned = !LOG_MERGES && !MAY_FAIL && !CAN_ACTIVATE_CONFIG && !IS_CATCHING_UP;
   FOR_STORES(store) {
     is_pruned = is_pruned && !IS_DEFERRED_MERGE_PLANNED(store);
     FOR_STORES(peer) {
@@ -84,8 +88,8 @@ inline prune_if_stuck() {
 }
 
 inline activate_config() {
-  printf("leader activates view %d with states %d %d %d\n", epoch + 1,
-         NEXT_ENTRY(0).state, NEXT_ENTRY(1).state, NEXT_ENTRY(2).state);
+  printf("leader activates view %d with states %d %d %d %d\n", epoch + 1,
+         NEXT_ENTRY(0).state, NEXT_ENTRY(1).state, NEXT_ENTRY(2).state, NEXT_ENTRY(3).state);
   ACTIVE.snapshot_value = (SNAPSHOTS -> acknowledged_value[0] : 0);
   epoch++;
   copy_config(epoch, NEXT);
@@ -182,7 +186,8 @@ inline start_change(stores) {
       (MAY_REACH(stores) && !NEEDS_SEAL(stores)) || MAY_BYPASS(stores) ->
       plan_change(stores);
       if
-      :: IS_ENTRY_UNCHANGED(0) && IS_ENTRY_UNCHANGED(1) && IS_ENTRY_UNCHANGED(2) -> free_configs()
+      :: IS_ENTRY_UNCHANGED(0) && IS_ENTRY_UNCHANGED(1) && IS_ENTRY_UNCHANGED(2) &&
+         IS_ENTRY_UNCHANGED(3) -> free_configs()
       :: else -> activate_config()
       fi
     }
@@ -253,7 +258,7 @@ inline sync_under_seal(s, source) {
   FOR_BLOCKS(block) {
     if
     :: !HAS_WRITE(s, block, ~UP_TO(SYNC_POSITION(source))) ->
-      devices[s].data[block] = devices[source].data[block];
+      install_record(s, block, devices[source].data[block], IS_DAMAGED(source, block));
       adopted_writes = adopted_writes | BIT(devices[s].data[block]) & ~UP_TO(PROGRESS(s).last);
       log_repair(s, block)
     :: else
@@ -285,6 +290,78 @@ inline start_merge(s, source) {
   }
 }
 
+/* A merge from the runs of both spares at once, for a gap that neither covers. */
+#define HAS_ADJACENT_RUNS \
+  (PROGRESS(SPARE_STORE).holds_only_run && IS_KEPT(ACTIVE, PROGRESS(SPARE_STORE).last) && \
+   IS_KEPT(ACTIVE, PROGRESS(SECOND_SPARE).last) && \
+   PROGRESS(SPARE_STORE).last <= PROGRESS(SECOND_SPARE).last && \
+   (PROGRESS(SPARE_STORE).last >= PROGRESS(SECOND_SPARE).run_start || WITHOUT_adjacent_runs_check))
+#define ANY_SPARE_REPLACES(s, b) (REPLACES(s, SPARE_STORE, b) || devices[SECOND_SPARE].data[b] != 0)
+
+inline start_merge_from_both_spares(s) {
+  d_step {
+    MERGE_CHAINS && !IS_CATCHING_UP && !HAS_DEFERRED_MERGE && IS_MERGE_PLANNED(s, SECOND_SPARE) &&
+    replicas[s].is_sealed && reports[SPARE_STORE].is_present && PROGRESS(s).has_gap &&
+    HAS_ADJACENT_RUNS && ACCEPTS_MERGE(s, SPARE_STORE, REPORTED(SPARE_STORE).last) &&
+    ANY_SPARE_REPLACES(s, 0) && ANY_SPARE_REPLACES(s, 1) ->
+    printf("store %d merges from both spares\n", s);
+    merge_store = s;
+    merge_source = SECOND_SPARE;
+    merge_target = REPORTED(SECOND_SPARE).last;
+    has_earlier_source = true;
+    cancel_sync(s);
+    if
+    :: PROGRESS(s).last >= merge_target
+    :: else -> skip_to(s, merge_target)
+    fi;
+    merge_blocks = ALL_BLOCKS & ~(BIT(replicas[s].delta_cursor) - 1);
+    copy_progress(REPORTED(s), PROGRESS(s))
+  }
+}
+
+/* A merge of the blocks that the change log of `source` lists for its present run. */
+#define LOG_START(source) MAX(PROGRESS(source).run_start, PROGRESS(source).horizon)
+#define IS_LOGGED(source, b) HAS_WRITE(source, b, ~UP_TO(LOG_START(source)))
+#define MERGE_START(s) \
+  (IS_KEPT(ACTIVE, GAP_BASE(PROGRESS(s))) -> GAP_BASE(PROGRESS(s)) : MAX(ACTIVE.base, VERSION(1, 0)))
+
+hidden byte merge_start;
+
+inline start_merge_by_log(s, source) {
+  d_step {
+    LOG_MERGES && required_version != 0 && !IS_CATCHING_UP && !CAN_ACTIVATE_CONFIG &&
+    reports[s].is_present && replicas[s].is_sealed && reports[source].is_present &&
+    !IS_CURRENT(epoch, source) && STARTS_CHAIN(s, source) ->
+    merge_start = MERGE_START(s);
+    if
+    :: merge_start >= LOG_START(source) && CAN_MERGE_FROM(s, source, merge_start, REPORTED(source).last) &&
+       (!IS_ABANDONED(s, 0) || IS_LOGGED(source, 0)) &&
+       (!IS_ABANDONED(s, 1) || IS_LOGGED(source, 1)) ->
+      printf("store %d merges the logged writes of store %d\n", s, source);
+      merge_store = s;
+      merge_source = source;
+      merge_target = REPORTED(source).last;
+      is_merge_by_log = true;
+      cancel_sync(s);
+      if
+      :: PROGRESS(s).last >= merge_target
+      :: else -> skip_to(s, merge_target)
+      fi;
+      FOR_BLOCKS(block) {
+        if
+        :: block >= replicas[s].delta_cursor &&
+           (IS_LOGGED(source, block) ||
+            (WITHOUT_only_logged_blocks && devices[source].data[block] != 0)) ->
+          merge_blocks = merge_blocks | BIT(block)
+        :: else
+        fi
+      };
+      copy_progress(REPORTED(s), PROGRESS(s))
+    :: else
+    fi
+  }
+}
+
 #define CAN_COPY_MERGED_BLOCK (merge_target != 0)
 
 inline copy_merged_block() {
@@ -294,12 +371,17 @@ inline copy_merged_block() {
     close_gap(merge_store);
     copy_progress(REPORTED(merge_store), PROGRESS(merge_store));
     end_merge()
-  :: !IS_MERGE_SOURCE(merge_source, merge_target) -> end_merge()
+  :: !(is_merge_by_log || IS_MERGE_SOURCE(merge_source, merge_target)) ||
+     (has_earlier_source && !HAS_ADJACENT_RUNS) ->
+    end_merge()
   :: else ->
     block = FIRST_BLOCK(merge_blocks);
+    peer = (has_earlier_source && devices[merge_source].data[block] == 0 && !WITHOUT_earlier_source
+            -> SPARE_STORE : merge_source);
     if
     :: HAS_WRITE(merge_store, block, ~UP_TO(merge_target))
-    :: else -> devices[merge_store].data[block] = devices[merge_source].data[block]
+    :: has_earlier_source && devices[peer].data[block] == 0
+    :: else -> install_record(merge_store, block, devices[peer].data[block], IS_DAMAGED(peer, block))
     fi;
     PROGRESS(merge_store).holds_only_run = false;
     log_repair(merge_store, block);
@@ -336,6 +418,7 @@ inline continue_change(s) {
   :: d_step { reports[s].replay_target != 0 -> replay_tail(s); prune_if_stuck() }
   :: start_merge(s, (s + 1) % STORE_COUNT)
   :: start_merge(s, (s + 2) % STORE_COUNT)
+  :: start_merge(s, SECOND_SPARE)
   :: d_step { CAN_DEFER_MERGE(s) -> defer_merge(s) }
   :: d_step { s != SPARE_STORE && CAN_SYNC(s, 1 - s) -> sync_under_seal(s, 1 - s) }
   :: d_step { CAN_ACTIVATE(s) -> finish_change(s) }
@@ -345,7 +428,7 @@ inline continue_change(s) {
       MAY_FAIL && reports[s].is_present && merge_target == 0 && !HAS_DEFERRED_MERGE ->
       failure_count++;
       /* The extra bit keeps the mask from 0, which would end the attempt. */
-      reachable_stores = reachable_stores & ~BIT(s) | BIT(STORE_COUNT);
+      reachable_stores = reachable_stores & ~BIT(s) | BIT(MAX_STORES);
       discard_report(s);
       prune_if_stuck()
     }

@@ -20,11 +20,14 @@
   apply(LEASES)          /* With 0, the first owner stops reading at the takeover. */ \
   apply(DEFERRED_MERGES) /* With 1, a segment may serve while it merges. */ \
   apply(MERGE_CHAINS)    /* With 1, the source of a merge may lack the last writes. */ \
+  apply(LOG_MERGES)      /* With 1, the source of a merge may have older records too. */ \
   apply(PLANNED_BYPASS)  /* With 1, a bypass may also be a planned change. */ \
   apply(FINAL_WATERMARK) /* With 1, the first owner may stop and leave its watermark. */ \
   apply(SEALED_VERSIONS) /* With 1, a sealed change records its version for new members. */ \
   apply(SNAPSHOTS)       /* With 1, any gateway may read a snapshot through any view. */ \
   apply(MIGRATION)       /* With 1, the segment's homes are stores 0 and 2 instead of 0 and 1. */ \
+  apply(DAMAGE)          /* With 1, one copy of a block is damaged while another is intact. */ \
+  apply(SECOND_SPARE_FROM) /* The leader reaches store 3 from this change on; 0 for never. */ \
   apply(REACHABLE)       /* Digit k from the left, from 0, is the mask of the stores that the */ \
                          /* leader reaches after k changes and failures in all; after the */ \
                          /* last digit it is any mask. */ \
@@ -48,6 +51,9 @@
   apply(WITHOUT_merge_copy) \
   apply(WITHOUT_merge_run_check) \
   apply(WITHOUT_chain_run_check) \
+  apply(WITHOUT_adjacent_runs_check) \
+  apply(WITHOUT_earlier_source) \
+  apply(WITHOUT_only_logged_blocks) \
   apply(WITHOUT_read_only_merged) \
   apply(WITHOUT_abandoned_block_waits) \
   apply(WITHOUT_replace_abandoned_blocks) \
@@ -56,6 +62,9 @@
   apply(WITHOUT_reset_before_rewind) \
   apply(WITHOUT_promote_only_complete) \
   apply(WITHOUT_promote_only_attached) \
+  apply(WITHOUT_keep_last_intact_copy) \
+  apply(WITHOUT_keep_intact_block) \
+  apply(WITHOUT_report_damage_first) \
   apply(WITHOUT_lease_wait) \
   apply(WITHOUT_sync_from_gap_base) \
   apply(WITHOUT_seal_of_replacement) \

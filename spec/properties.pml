@@ -1,7 +1,7 @@
 /* The properties. Spin prints the name of the variable in a failed assertion. */
 
 hidden byte holds_acknowledged_writes, completes_in_active_history, read_is_fresh, read_is_stable;
-hidden byte merge_has_fallback, snapshot_read_is_fresh, reader;
+hidden byte merge_has_fallback, snapshot_read_is_fresh, has_intact_copy, reader;
 
 /* P3. A write that completes late, under a superseded write set, must have been applied before the
  * seal: it is then part of the history that the active config continues. */
@@ -47,10 +47,14 @@ inline check_completion(version) {
   (UP_TO(configs[OWNER(g).view].base) | (g == 2 -> adopted_writes : 0) | \
    BETWEEN(VERSION(g, 0), WATERMARK(g)))
 
+#define HOLDS_INTACT(s) (HOLDS(s, 0) && !IS_DAMAGED(s, 0))
+
 /* Runs in every state, and checks every read that is possible in it. */
 inline check_properties() {
   merge_has_fallback = HAS_FALLBACK(0) && HAS_FALLBACK(1);
   assert(merge_has_fallback);
+  has_intact_copy = !DAMAGE || HOLDS_INTACT(0) || HOLDS_INTACT(1) || HOLDS_INTACT(2);
+  assert(has_intact_copy);
   FOR_STORES(store) {
     /* P5. */
     snapshot_read_is_fresh = !SNAPSHOTS || !SERVES_READ(store, 0, replicas[store].view, 0) ||

@@ -21,6 +21,18 @@
 #define HAS_CHANGE(s, b, from, until) \
   (HAS_WRITE(s, b, BETWEEN(from, until)) || devices[s].repair_version[b] > from)
 
+/* BlockStore::Install. A damaged record does not replace an intact one with its checksum. */
+inline install_record(s, b, value, is_damaged) {
+  if
+  :: !is_damaged -> devices[s].damaged_blocks = devices[s].damaged_blocks & ~BIT(b)
+  :: is_damaged && devices[s].data[b] == value && !WITHOUT_keep_intact_block
+  :: else ->
+    devices[s].damaged_blocks = devices[s].damaged_blocks | BIT(b);
+    replicas[s].has_unreported_damage = !WITHOUT_report_damage_first
+  fi;
+  devices[s].data[b] = value
+}
+
 inline close_gap(s) {
   PROGRESS(s).has_gap = false;
   PROGRESS(s).holds_only_run = false;
@@ -39,7 +51,9 @@ inline advance_sync(s) {
     replicas[s].sync_phase = SYNC_FULL;
     replicas[s].sync_blocks = PROGRESS(s).uncopied_blocks;
     if
-    :: replicas[s].sync_blocks == 0 -> close_gap(s); cancel_sync(s)
+    :: replicas[s].sync_blocks == 0 && !replicas[s].has_unreported_damage ->
+      close_gap(s);
+      cancel_sync(s)
     :: else
     fi
   :: else
@@ -88,11 +102,13 @@ inline list_missed_blocks(s, source) {
 inline sync_from(s, source) {
   d_step {
     IS_ATTACHED(s) && OWN_ENTRY(s).state == SYNCING && PROGRESS(s).has_gap &&
-    replicas[s].batch_position == 0 && IS_USABLE_SOURCE(s, source) ->
+    replicas[s].batch_position == 0 && IS_USABLE_SOURCE(s, source) &&
+    (replicas[s].sync_phase == SYNC_IDLE || replicas[s].sync_blocks != 0) ->
     if
     :: replicas[s].sync_phase == SYNC_IDLE -> list_missed_blocks(s, source)
     :: else ->
       replicas[s].batch_position = PROGRESS(source).last;
+      replicas[s].is_batch_damaged = IS_DAMAGED(source, FIRST_BLOCK(replicas[s].sync_blocks));
       replicas[s].batch_value = devices[source].data[FIRST_BLOCK(replicas[s].sync_blocks)]
     fi
   }
@@ -118,7 +134,7 @@ inline install_block(s) {
     if
     :: PROGRESS(s).holds_only_run && devices[s].data[block] != 0 && !WITHOUT_keep_newer_writes
     :: HAS_WRITE(s, block, ~UP_TO(replicas[s].batch_position)) && !WITHOUT_keep_newer_writes
-    :: else -> devices[s].data[block] = replicas[s].batch_value
+    :: else -> install_record(s, block, replicas[s].batch_value, replicas[s].is_batch_damaged)
     fi;
     replicas[s].sync_blocks = replicas[s].sync_blocks & ~BIT(block);
     if
@@ -132,6 +148,7 @@ inline install_block(s) {
     fi;
     replicas[s].batch_position = 0;
     replicas[s].batch_value = 0;
+    replicas[s].is_batch_damaged = false;
     advance_sync(s)
   fi
 }
@@ -158,6 +175,7 @@ inline install_block(s) {
 inline fetch_missing_block(s, b) {
   replicas[s].batch_position = PROGRESS(SPARE_STORE).last;
   replicas[s].batch_value = devices[SPARE_STORE].data[b];
+  replicas[s].is_batch_damaged = IS_DAMAGED(SPARE_STORE, b);
   replicas[s].batch_block = b
 }
 
@@ -168,7 +186,9 @@ inline install_missing_block(s) {
   if
   :: replicas[s].batch_value == 0 ||
      (HAS_WRITE(s, block, ~UP_TO(replicas[s].batch_position)) && !WITHOUT_keep_newer_writes)
-  :: else -> devices[s].data[block] = replicas[s].batch_value; log_repair(s, block)
+  :: else ->
+    install_record(s, block, replicas[s].batch_value, replicas[s].is_batch_damaged);
+    log_repair(s, block)
   fi;
   replicas[s].missing_blocks = replicas[s].missing_blocks & ~BIT(block);
   cancel_sync(s)
@@ -180,7 +200,7 @@ inline install_missing_block(s) {
    CAN_SYNC_FROM(PROGRESS(1 - s), PROGRESS(s)) && PROGRESS(1 - s).last <= PROGRESS(s).last)
 
 inline revert_block(s, b) {
-  devices[s].data[b] = devices[1 - s].data[b];
+  install_record(s, b, devices[1 - s].data[b], IS_DAMAGED(1 - s, b));
   log_repair(s, b)
 }
 
@@ -200,7 +220,7 @@ inline continue_deferred_merge(s) {
 
 /* ListTailWrites, and one iteration of ReplayTail. */
 #define HAS_TAIL(source, after, target) \
-  (PROGRESS(source).last == target && \
+  (PROGRESS(source).last == target && !IS_DAMAGED(source, BLOCK_OF(after + 1)) && \
    after >= MAX(PROGRESS(source).acknowledged, PROGRESS(source).run_start))
 
 hidden byte replayed_version, replayed_value;

@@ -24,6 +24,7 @@ inline cancel_sync(s) {
   replicas[s].sync_blocks = 0;
   replicas[s].batch_position = 0;
   replicas[s].batch_value = 0;
+  replicas[s].is_batch_damaged = false;
   replicas[s].batch_block = 0
 }
 
@@ -138,6 +139,7 @@ inline admit_request(s, request_watermark) {
 inline store_write(s, version, value, request_watermark) {
   printf("store %d stores version %d\n", s, version);
   devices[s].data[BLOCK_OF(version)] = value;
+  devices[s].damaged_blocks = devices[s].damaged_blocks & ~BIT(BLOCK_OF(version));
   devices[s].logged_writes = devices[s].logged_writes | BIT(version);
   PROGRESS(s).acknowledged = MAX(PROGRESS(s).acknowledged, request_watermark);
   PROGRESS(s).last = version

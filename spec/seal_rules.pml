@@ -13,7 +13,8 @@
   (reports[s].is_present && !REPORTED(s).has_gap && REPORTED(s).last >= version)
 #define HAS_AUTHORITY \
   (required_version != 0 && \
-   (MEETS(0, required_version) || MEETS(1, required_version) || MEETS(2, required_version)))
+   (MEETS(0, required_version) || MEETS(1, required_version) || MEETS(2, required_version) || \
+    MEETS(3, required_version)))
 #define HAS_DEFERRED_MERGE (reports[0].has_deferred_merge || reports[1].has_deferred_merge)
 #define CAN_ACTIVATE_CONFIG (HAS_AUTHORITY || HAS_DEFERRED_MERGE)
 #define CAN_CONTINUE (!CHANGES_GENERATION && is_continuous && CAN_ACTIVATE_CONFIG)
@@ -152,25 +153,35 @@ inline plan_replays() {
 
 #define COUNT_NEXT(lowest_state) \
   ((NEXT_ENTRY(0).state >= lowest_state) + (NEXT_ENTRY(1).state >= lowest_state) + \
-   (NEXT_ENTRY(2).state >= lowest_state))
+   (NEXT_ENTRY(2).state >= lowest_state) + (NEXT_ENTRY(3).state >= lowest_state))
 
-/* The one store that is not a home. */
+/* The store that is neither a home nor the second spare. */
 #define OTHER_STORE (MIGRATION -> 1 : 2)
+
+/* DamageReports::MayHoldLastCopy, once both homes are current. */
+#define MAY_HOLD_LAST_COPY \
+  ((damage_reports & ~BIT(OTHER_STORE)) != 0 && !WITHOUT_keep_last_intact_copy)
 
 inline add_and_drop_replicas(joinable_stores) {
   FOR_STORES(store) {
     if
-    :: store != OTHER_STORE && !IN_WRITE_SET(NEXT, store) && HAS_BIT(joinable_stores, store) ->
+    :: store != OTHER_STORE && store != SECOND_SPARE && !IN_WRITE_SET(NEXT, store) &&
+       HAS_BIT(joinable_stores, store) ->
       set_entry(NEXT_ENTRY(store), SYNCING, replicas[store].incarnation, epoch + 1)
     :: else
     fi
   };
   if
-  :: COUNT_NEXT(CURRENT) - IS_CURRENT(NEXT, OTHER_STORE) == 2 ->
+  :: COUNT_NEXT(CURRENT) - IS_CURRENT(NEXT, OTHER_STORE) - IS_CURRENT(NEXT, SECOND_SPARE) == 2 &&
+     !MAY_HOLD_LAST_COPY ->
+    set_entry(NEXT_ENTRY(SECOND_SPARE), ABSENT, 0, 0);
     set_entry(NEXT_ENTRY(OTHER_STORE), ABSENT, 0, 0)
   :: COUNT_NEXT(SPARE) < 2 && !IN_WRITE_SET(NEXT, OTHER_STORE) &&
      HAS_BIT(joinable_stores, OTHER_STORE) ->
     set_entry(NEXT_ENTRY(OTHER_STORE), SPARE, replicas[OTHER_STORE].incarnation, epoch + 1)
+  :: COUNT_NEXT(SPARE) < 2 && !IN_WRITE_SET(NEXT, SECOND_SPARE) &&
+     HAS_BIT(joinable_stores, SECOND_SPARE) ->
+    set_entry(NEXT_ENTRY(SECOND_SPARE), SPARE, replicas[SECOND_SPARE].incarnation, epoch + 1)
   :: else
   fi
 }
@@ -260,7 +271,7 @@ inline plan_change(joinable_stores) {
   FOR_STORES(store) {
     if
     :: IS_CURRENT(epoch, store) && NEXT_ENTRY(store).state == OFFLINE &&
-       (IS_NEW_MEMBER(0) || IS_NEW_MEMBER(1) || IS_NEW_MEMBER(2)) ->
+       (IS_NEW_MEMBER(0) || IS_NEW_MEMBER(1) || IS_NEW_MEMBER(2) || IS_NEW_MEMBER(3)) ->
       NEXT_ENTRY(store).join_epoch = epoch + 1
     :: else
     fi

@@ -1,4 +1,4 @@
-/* One segment on three stores, with two successive owners. See README.md.
+/* One segment on three or four stores, with two successive owners. See README.md.
  *
  * Each d_step is one event. The hidden variables are temporaries within one event.
  */
@@ -7,6 +7,7 @@
 #include "state.pml"
 #include "replica.pml"
 #include "repair.pml"
+#include "damage.pml"
 #include "owner.pml"
 #include "seal_rules.pml"
 #include "leader.pml"
@@ -24,6 +25,9 @@ proctype run_store(byte self) provided (!is_pruned) {
   :: sync_from(self, (self + 2) % STORE_COUNT)
   :: d_step { replicas[self].sync_phase != SYNC_IDLE && CAN_INSTALL(self) -> install_block(self) }
   :: continue_deferred_merge(self)
+  :: damage_block(self, 0)
+  :: heal_block(self, 0)
+  :: report_damage(self)
   :: d_step { CAN_TRIM(self) -> trim_changes(self) }
   :: d_step { CAN_RESTART(self) -> restart_store(self) }
   :: d_step { CAN_SAVE_IMAGE(self) -> save_image(self) }
@@ -37,6 +41,7 @@ proctype run_owner(byte self) provided (!is_pruned) {
   :: d_step { IS_NEW_VIEW(self, replicas[0].view) -> set_view(self, replicas[0].view) }
   :: d_step { IS_NEW_VIEW(self, replicas[1].view) -> set_view(self, replicas[1].view) }
   :: d_step { IS_NEW_VIEW(self, replicas[2].view) -> set_view(self, replicas[2].view) }
+  :: d_step { IS_NEW_VIEW(self, replicas[3].view) -> set_view(self, replicas[3].view) }
   :: d_step { CAN_ISSUE(self, 0) -> issue_write(self, 0) }
   /* The blocks are symmetric until the first write. */
   :: d_step { BLOCKS > 1 && writes_of_block[0] != 0 && CAN_ISSUE(self, 1) -> issue_write(self, 1) }
@@ -44,11 +49,18 @@ proctype run_owner(byte self) provided (!is_pruned) {
   od
 }
 
+#define MASK(stores) \
+  (stores | (SECOND_SPARE_FROM != 0 && epoch >= SECOND_SPARE_FROM) << SECOND_SPARE)
+
 proctype run_leader() provided (!is_pruned) {
   do
-  :: start_change(1) :: start_change(2) :: start_change(3) :: start_change(4)
-  :: start_change(5) :: start_change(6) :: start_change(7)
+  :: start_change(MASK(1)) :: start_change(MASK(2)) :: start_change(MASK(3))
+  :: start_change(MASK(4)) :: start_change(MASK(5)) :: start_change(MASK(6))
+  :: start_change(MASK(7))
   :: continue_change(0) :: continue_change(1) :: continue_change(2)
+  :: d_step { reports[3].replay_target != 0 -> replay_tail(3); prune_if_stuck() }
+  :: start_merge_from_both_spares(1)
+  :: start_merge_by_log(1, 2)
   :: d_step { CAN_COPY_MERGED_BLOCK -> copy_merged_block(); prune_if_stuck() }
   :: d_step { CAN_ABANDON -> abandon_change() }
   :: d_step { CAN_SUPERSEDE -> supersede_proposal() }
@@ -61,6 +73,10 @@ init {
     read_parameters();
     d_step { initialize_segment() };
     run run_store(0); run run_store(1); run run_store(2);
+    if
+    :: SECOND_SPARE_FROM != 0 -> run run_store(SECOND_SPARE)
+    :: else
+    fi;
     run run_owner(1); run run_owner(2);
     run run_leader()
   };

@@ -1,6 +1,8 @@
 /* The state of all nodes, named after src/protocol/segment_config.h and replica_progress.h. */
 
-#define STORE_COUNT 3
+#define STORE_COUNT 3 /* Without the second spare. */
+#define SECOND_SPARE 3
+#define MAX_STORES 4
 #define BIT(index) (1 << (index))
 #define HAS_BIT(mask, index) (((mask) >> (index)) & 1)
 #define MAX(left, right) ((left) > (right) -> (left) : (right))
@@ -30,7 +32,7 @@ typedef Config {
   byte generation;
   byte base;
   byte snapshot_value; /* Block 0 of a snapshot taken at the end of this config's epoch. */
-  Entry entries[STORE_COUNT]
+  Entry entries[MAX_STORES]
 };
 
 typedef Progress {
@@ -52,6 +54,7 @@ typedef Device {
   Progress progress;
   short logged_writes;
   byte repair_version[MAX_BLOCKS]; /* Of the block's highest kRepair entry in the change log. */
+  byte damaged_blocks; /* A mask. `data` then stands for the checksum of the record. */
   byte data[MAX_BLOCKS]
 };
 
@@ -69,6 +72,8 @@ typedef Replica {
   unsigned delta_cursor : 1;   /* 1 once a delta has copied block 0 of two. */
   unsigned batch_position : 4; /* The source's last version at the fetch; 0 without a batch. */
   unsigned batch_value : 4;
+  unsigned is_batch_damaged : 1;
+  unsigned has_unreported_damage : 1;
   unsigned older_leases : 4;   /* The leases that began no later than Replica::lease_time_. */
   unsigned has_deferred_merge : 1;
   unsigned missing_blocks : 2; /* DeferredMerge::missing_. */
@@ -81,7 +86,7 @@ typedef Owner {
   unsigned issued : 2;
   unsigned watermark : 2;
   byte sent_watermark[4];    /* By sequence: the watermark that the write's request carries. */
-  byte durable[STORE_COUNT]  /* The highest sequence in a reply, which may still be in transit. */
+  byte durable[MAX_STORES]  /* The highest sequence in a reply, which may still be in transit. */
 };
 
 typedef Report {
@@ -101,14 +106,15 @@ Config configs[NEXT + 1];
 byte epoch = 1;
 byte disk_generation = 1;
 bool has_proposal;
-byte trusted_since[STORE_COUNT];
+byte trusted_since[MAX_STORES];
+byte damage_reports; /* A mask of stores. */
 
-Device devices[STORE_COUNT];
-Replica replicas[STORE_COUNT];
+Device devices[MAX_STORES];
+Replica replicas[MAX_STORES];
 Owner owners[2];
 
 /* The leader's attempt at a sealed change. */
-Report reports[STORE_COUNT];
+Report reports[MAX_STORES];
 byte reachable_stores;  /* 0 between attempts. */
 byte required_version;  /* 0 without a requirement. */
 bool is_continuous;
@@ -117,9 +123,11 @@ byte merge_store;
 byte merge_source;
 byte merge_target;      /* 0 unless a merge is under way. */
 byte merge_blocks;
+bool is_merge_by_log;
+bool has_earlier_source; /* The records of SPARE_STORE lie below those of merge_source. */
 
 /* The first owner's valid leases: one bit for each member, and one for its previous view. */
-#define CARRIED_LEASE STORE_COUNT
+#define CARRIED_LEASE 3 /* LEASES therefore excludes a second spare. */
 byte valid_leases;
 
 /* Only in shortcuts.pml: the state of store 1 when the first owner stopped using it. */
@@ -134,6 +142,7 @@ byte failure_count;
 byte trim_count;
 bool has_merged_into_fallback;
 short adopted_writes; /* In flight, and copied by a sync from an interrupted merge. */
+bool has_damaged_block;
 bool is_pruned;
 
 #define NO_IMAGE 0
@@ -156,8 +165,9 @@ Device image;
 /* Merges are deferred only from store 2, which is the spare unless a home migrates. */
 #define SPARE_STORE 2
 #define PROGRESS(store) devices[store].progress
+#define IS_DAMAGED(store, b) HAS_BIT(devices[store].damaged_blocks, b)
 #define OWNER(generation) owners[(generation) - 1]
-#define FOR_STORES(index) for (index : 0 .. STORE_COUNT - 1)
+#define FOR_STORES(index) for (index : 0 .. STORE_COUNT - (SECOND_SPARE_FROM == 0))
 #define FOR_BLOCKS(index) for (index : 0 .. BLOCKS - 1)
 
 hidden byte store, peer, block, config_index, entry_index;
@@ -181,6 +191,7 @@ hidden Device empty_device;
 inline copy_device(target, origin) {
   copy_progress(target.progress, origin.progress);
   target.logged_writes = origin.logged_writes;
+  target.damaged_blocks = origin.damaged_blocks;
   FOR_BLOCKS(block) {
     target.repair_version[block] = origin.repair_version[block];
     target.data[block] = origin.data[block]
@@ -212,7 +223,8 @@ inline free_configs() {
     :: configs[config_index].generation != 0 && config_index != epoch &&
        config_index != OWNER(1).view && config_index != OWNER(2).view &&
        config_index != replicas[0].view && config_index != replicas[1].view &&
-       config_index != replicas[2].view -> copy_config(config_index, 0)
+       config_index != replicas[2].view && config_index != replicas[3].view ->
+      copy_config(config_index, 0)
     :: else
     fi
   };

@@ -96,14 +96,21 @@ bool WouldDetachNewSpare(const SegmentConfig& config, const ReplicaReport& repor
 }
 
 // Returns the source of the merge that advances `progress` of `store` furthest; null if none does.
-const ReplicaReport* FindNextSource(const SegmentConfig& config, const SealEvidence& evidence,
+const ReplicaReport* FindNextSource(const SegmentFacts& facts, const SealEvidence& evidence,
                                     StoreId store, const ReplicaProgress& progress) {
+  const SegmentConfig& config = facts.segment.config;
   const ReplicaReport* best = nullptr;
   for (const ReplicaReport& report : evidence.reports) {
-    const Version last = report.progress.last;
-    if (report.store != store && CoversGap(report.progress, progress) && config.IsOnHistory(last) &&
-        (progress.gap ? last >= progress.run_start : last > progress.last) &&
-        (best == nullptr || last > best->progress.last)) {
+    const ReplicaProgress& source = report.progress;
+    // A source with older records needs its change log to tell them from those of its run.
+    const bool has_logged_gap =
+        facts.feature_level >= kFeatureLevelV05 && source.gap &&
+        !config.FindReplica(report.store)->IsCurrent() && HasAllOlderData(progress) &&
+        progress.GetCompleteVersion() >= std::max(source.run_start, source.horizon);
+    if (report.store != store && (CoversGap(source, progress) || has_logged_gap) &&
+        config.IsOnHistory(source.last) &&
+        (progress.gap ? source.last >= progress.run_start : source.last > progress.last) &&
+        (best == nullptr || source.last > best->progress.last)) {
       best = &report;
     }
   }
@@ -112,20 +119,33 @@ const ReplicaReport* FindNextSource(const SegmentConfig& config, const SealEvide
 
 // Returns the first merge of each replica that the runs of former members and its own together
 // bring to `version`. Each merge leaves it complete, and the next seal plans the next one.
-std::vector<CatchUpStep> PlanMergeChains(const SegmentConfig& config, const SealEvidence& evidence,
+std::vector<CatchUpStep> PlanMergeChains(const SegmentFacts& facts, const SealEvidence& evidence,
                                          Version version) {
+  const SegmentConfig& config = facts.segment.config;
   std::vector<CatchUpStep> steps;
   for (const ReplicaReport& report : evidence.reports) {
-    const ReplicaReport* first = FindNextSource(config, evidence, report.store, report.progress);
+    CatchUpStep step{.store = report.store, .kind = CatchUpStep::Kind::kMerge};
+    const ReplicaReport* first = FindNextSource(facts, evidence, report.store, report.progress);
+    // A merge cannot close a part of a gap, so it takes all the runs that the gap needs.
+    for (ReplicaProgress progress = report.progress; first == nullptr && progress.gap;) {
+      const ReplicaReport* earlier =
+          FindNextSource(facts, evidence, report.store, {.last = progress.gap->base});
+      if (earlier == nullptr) break;
+      step.earlier_sources.emplace_back(earlier->store, earlier->progress.last);
+      progress.gap->base = earlier->progress.last;
+      first = FindNextSource(facts, evidence, report.store, progress);
+    }
     if (first == nullptr || config.FindReplica(report.store)->IsMerging()) continue;
     Version last = report.progress.last;
     for (const ReplicaReport* source = first; source != nullptr;
-         source = FindNextSource(config, evidence, report.store, {.last = last})) {
+         source = FindNextSource(facts, evidence, report.store, {.last = last})) {
       last = std::max(last, source->progress.last);
     }
     if (last < version || WouldDetachNewSpare(config, report, last)) continue;
     MarkCovered("metadata.merge_chain");
-    steps.push_back({report.store, first->store, first->progress.last, CatchUpStep::Kind::kMerge});
+    step.source = first->store;
+    step.target = first->progress.last;
+    steps.push_back(std::move(step));
   }
   return steps;
 }
@@ -192,8 +212,11 @@ void StartCopyAfterTakeover(const SegmentFacts& facts, const SealEvidence& evide
                             SegmentConfig& config) {
   const SegmentConfig& old_config = facts.segment.config;
   auto* spare = std::ranges::find(config.replicas, ReplicaState::kSpare, &ReplicaEntry::state);
-  if (!facts.ChangesGeneration() || !old_config.has_owner || facts.segment.is_lease_free ||
-      spare == config.replicas.end() ||
+  const bool has_unacknowledged_write = config.base > facts.segment.GetWatermark();
+  const bool was_interrupted =
+      facts.has_owner_restarted && (has_unacknowledged_write || !facts.is_config_confirmed);
+  if (!facts.ChangesGeneration() || !old_config.has_owner ||
+      (facts.segment.is_lease_free && !was_interrupted) || spare == config.replicas.end() ||
       std::ranges::count(config.generation_ends, old_config.generation, &Version::generation) ==
           0) {
     return;
@@ -202,10 +225,13 @@ void StartCopyAfterTakeover(const SegmentFacts& facts, const SealEvidence& evide
   const bool has_completed_write =
       report != nullptr && report->progress.acknowledged >
                                std::max(report->progress.run_start, old_config.GetStartVersion());
-  if (has_completed_write || !facts.may_copy_to_spare(config, spare->store)) return;
+  if (has_completed_write) return;
+  config.is_covered = false;
+  // Such a restart may be orderly, so its copy starts only in a long outage.
+  if (facts.segment.is_lease_free && !has_unacknowledged_write) return;
+  if (!facts.may_copy_to_spare(config, spare->store)) return;
   MarkCovered("metadata.copy_after_takeover");
   spare->state = ReplicaState::kSyncing;
-  config.is_covered = false;
 }
 
 }  // namespace
@@ -315,12 +341,19 @@ std::vector<CatchUpStep> PlanMerges(const SegmentFacts& facts, const SealEvidenc
       }
     }
   }
-  if (steps.empty()) return PlanMergeChains(facts.segment.config, evidence, requirement.version);
   // A sync may have to copy everything, and an interrupted merge into its source makes it
   // longer. So a merging replica tries its spare first, and the others come last.
   std::ranges::stable_sort(steps, {}, [&](const CatchUpStep& step) {
     return std::pair(!facts.segment.config.FindReplica(step.store)->IsMerging(), step.kind);
   });
+  // Those steps may all fail. A chain moves none of their replicas, which a later attempt needs.
+  std::vector<CatchUpStep> chains = PlanMergeChains(facts, evidence, requirement.version);
+  std::erase_if(chains, [&](const CatchUpStep& chain) {
+    return std::ranges::any_of(steps, [&](const CatchUpStep& step) {
+      return step.store == chain.store || step.source == chain.store;
+    });
+  });
+  steps.insert(steps.end(), chains.begin(), chains.end());
   return steps;
 }
 

@@ -58,6 +58,8 @@ struct CatchUpStep {
   StoreId source = 0;
   Version target;
   Kind kind = Kind::kReplay;
+  // See pb::CatchUp::earlier_sources. Each store has its last version.
+  std::vector<std::pair<StoreId, Version>> earlier_sources;
 };
 
 // Returns nothing if the evidence does not show that writes have stopped, and where.

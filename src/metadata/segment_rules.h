@@ -77,6 +77,10 @@ struct SegmentFacts {
   FeatureLevel feature_level = kMaxFeatureLevel;
   // The owner is not connected to the leader, so it may never contact a new member.
   bool is_owner_absent = false;
+  // The gateway of the config's owner has a new process. Set only if the config is covered.
+  bool has_owner_restarted = false;
+  // That owner has applied the config, and so has sent its unfinished writes to the write set.
+  bool is_config_confirmed = false;
 
   bool IsHome(StoreId store) const { return store == homes[0] || store == homes[1]; }
   bool ChangesGeneration() const { return generation != segment.config.generation; }

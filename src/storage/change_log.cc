@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/range_set.h"
+
 namespace petal {
 
 void MergeRanges(std::vector<BlockRange>& ranges) {
@@ -60,6 +62,27 @@ std::vector<Change> ListWritesAfter(const ChangeLog& log, Version version) {
   }
   std::reverse(writes.begin(), writes.end());
   return writes;
+}
+
+std::vector<ZeroRun> ListWrittenBlocks(const ChangeLog& log, Version version,
+                                       std::span<const BlockRange> ranges) {
+  RangeSet unwritten;
+  for (const BlockRange range : ranges) unwritten.Add(range);
+  std::vector<Change> writes;
+  std::ranges::copy_if(log, std::back_inserter(writes), [&](const Change& change) {
+    return change.kind != ChangeKind::kRepair && change.version > version &&
+           change.blocks.GetCount() != 0 && unwritten.Overlaps(change.blocks);
+  });
+  std::ranges::stable_sort(writes, {}, &Change::layer);
+  std::vector<ZeroRun> parts;
+  for (const Change& write : writes) {
+    for (const BlockRange blocks : unwritten.ListRanges(write.blocks, SIZE_MAX)) {
+      parts.push_back({blocks, write.layer});
+    }
+    unwritten.Remove(write.blocks);
+  }
+  std::ranges::sort(parts, {}, &ZeroRun::blocks);
+  return parts;
 }
 
 std::vector<Replacement> ExcludeNewerWrites(std::span<const Replacement> replacements,

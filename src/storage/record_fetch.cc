@@ -36,7 +36,7 @@ Task<CallResult> CallSource(LocalStore& store, const RepairSource& source, Segme
 
 Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source, SegmentId segment,
                                          std::span<const BlockRange> ranges, RepairUrgency urgency,
-                                         FetchContent content) {
+                                         FetchContent content, bool accepts_logged_writes) {
   const uint64_t max_record_count = GetMaxRecordCount(store, urgency, content);
   ranges = ranges.first(std::min<size_t>(ranges.size(), max_record_count));
   pb::Request request;
@@ -47,6 +47,7 @@ Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source,
   fetch.set_max_record_count(static_cast<uint32_t>(max_record_count));
   fetch.set_urgency(static_cast<uint32_t>(urgency));
   fetch.set_accepts_zero_runs(true);
+  fetch.set_accepts_logged_writes(accepts_logged_writes);
   fetch.set_omits_data(content != FetchContent::kData);
   fetch.set_includes_history(content == FetchContent::kIndexAndHistory);
   PETAL_CO_ASSIGN_OR_RETURN(pb::Response response,
@@ -58,6 +59,7 @@ Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source,
   if (batch.ranges.empty()) co_return absl::InvalidArgumentError("the source made no progress");
   batch.progress = Decode(message.progress());
   batch.layers = Decode(message.layers());
+  batch.has_logged_writes = message.has_logged_writes();
   if (content == FetchContent::kData) {
     PETAL_CO_ASSIGN_OR_RETURN(batch.records, DecodeRecords(message));
   } else {

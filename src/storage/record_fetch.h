@@ -25,6 +25,8 @@ struct RecordBatch {
   // With its history, or from a source that holds only its run. `records` omit most of their
   // tombstones.
   std::vector<ZeroRun> zero_runs;
+  // See pb::Records::has_logged_writes.
+  bool has_logged_writes = false;
   // Its history: the changes that overlap `ranges`, and the delta cursor in `progress`.
   std::vector<Change> changes;
 };
@@ -38,7 +40,8 @@ Task<CallResult> CallSource(LocalStore& store, const RepairSource& source, Segme
 // Fetches a non-empty prefix of `ranges` for a replica on `store`.
 Task<StatusOr<RecordBatch>> FetchRecords(LocalStore& store, RepairSource source, SegmentId segment,
                                          std::span<const BlockRange> ranges, RepairUrgency urgency,
-                                         FetchContent content = FetchContent::kData);
+                                         FetchContent content = FetchContent::kData,
+                                         bool accepts_logged_writes = false);
 
 // Repeats a mutation of the block store while that has too much pending work.
 Task<Status> RetryWhileBusy(LocalStore& store, absl::FunctionRef<Status()> mutate);

@@ -22,6 +22,18 @@ std::vector<ZeroRun> ListZeroRuns(const BlockStore& blocks, SegmentId segment, s
   return runs;
 }
 
+// As ListZeroRuns, for pb::Records::has_logged_writes.
+std::vector<ZeroRun> ListLoggedWrites(const BlockStore& blocks, SegmentId segment,
+                                      size_t max_run_count, std::vector<BlockRange>& ranges) {
+  const ReplicaProgress& progress = blocks.GetProgress(segment);
+  std::vector<ZeroRun> runs = ListWrittenBlocks(
+      blocks.GetChanges(segment), std::max(progress.run_start, progress.horizon), ranges);
+  if (runs.size() <= max_run_count) return runs;
+  runs.resize(max_run_count);
+  ranges = ClipRanges(ranges, {0, runs.back().blocks.end});
+  return runs;
+}
+
 // The config still shows it once the change log has been trimmed.
 bool IsOnRun(const Replica& replica, Version version) {
   const ReplicaProgress& progress = replica.GetProgress();
@@ -41,9 +53,13 @@ CallResult ListMissedBlocks(const Replica& replica, const pb::ListMissed& reques
   // The requester may still have to enter this replica's generation.
   const bool is_ahead = progress.last.generation > request.generation() && progress.IsComplete() &&
                         (run_start < progress.horizon || IsOnRun(replica, run_start));
-  const bool is_usable = request.is_merge()
-                             ? progress.last == run_start && progress.IsMergeSource()
-                             : is_ahead || progress.CanSync(run_start, request.generation());
+  const bool has_logged_gap =
+      gap.base >= std::max(progress.run_start, progress.horizon) &&
+      replica.GetStore().GetContext().node.feature_level >= kFeatureLevelV05;
+  const bool is_usable =
+      request.is_merge()
+          ? progress.last == run_start && (progress.IsMergeSource() || has_logged_gap)
+          : is_ahead || progress.CanSync(run_start, request.generation());
   if (!is_usable) return absl::UnavailableError("the source is behind the requesting replica");
 
   pb::Response response;
@@ -115,7 +131,10 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
   pb::Records& message = *response.mutable_records();
   *message.mutable_progress() = Encode(blocks.GetProgress(segment));
   *message.mutable_layers() = Encode(blocks.GetLayers(segment));
-  if ((needs_all_zeros && request.accepts_zero_runs()) || request.includes_history()) {
+  if (request.accepts_logged_writes() && !needs_all_zeros) {
+    message.set_has_logged_writes(true);
+    EncodeZeroRuns(ListLoggedWrites(blocks, segment, max_record_count, ranges), message);
+  } else if ((needs_all_zeros && request.accepts_zero_runs()) || request.includes_history()) {
     EncodeZeroRuns(ListZeroRuns(blocks, segment, max_record_count, ranges), message);
   }
   message.set_end_block(ranges.back().end);

@@ -6,6 +6,7 @@
 #include "blockstore/layer_groups.h"
 #include "protocol/conversions.h"
 #include "storage/change_log.h"
+#include "storage/merged_runs.h"
 #include "storage/record_transfer.h"
 
 // The callers of these methods have checked that the replica has a gap.
@@ -94,19 +95,72 @@ Task<StatusOr<RecordBatch>> Repairer::Fetch(std::span<const BlockRange> ranges,
 
 Task<StatusOr<Repairer::InstallBatch>> Repairer::FetchForInstall(std::span<const BlockRange> ranges,
                                                                  Mode mode, FetchContent content) {
-  PETAL_CO_ASSIGN_OR_RETURN(RecordBatch batch, co_await Fetch(ranges, content));
-  std::vector<Replacement> replacements;
-  if (mode == Mode::kMerge) {
-    // The source may have been dropped and added again since the last batch.
-    const bool covers_gap = batch.progress.IsMergeSource() &&
-                            batch.progress.run_start <= replica_.GetProgress().GetCompleteVersion();
-    if (!covers_gap) co_return absl::AbortedError("the source no longer covers this replica's gap");
-    if (!batch.progress.HoldsOnlyRun()) MarkCovered("repair.merge_from_copy");
-    replacements = ListOverlays(batch.records.records, batch.zero_runs);
-  } else {
+  if (mode != Mode::kMerge) {
+    PETAL_CO_ASSIGN_OR_RETURN(RecordBatch batch, co_await Fetch(ranges, content));
+    std::vector<Replacement> replacements;
     for (const BlockRange range : batch.ranges) replacements.push_back({range});
+    co_return InstallBatch{std::move(batch), std::move(replacements)};
   }
-  co_return InstallBatch{std::move(batch), std::move(replacements)};
+  PETAL_CO_ASSIGN_OR_RETURN(InstallBatch batch, co_await FetchRun(source_, ranges, content));
+  PETAL_CO_RETURN_IF_ERROR(co_await AddEarlierRuns(batch, content));
+  // The source may have been dropped and added again since the last batch.
+  if (batch.progress.run_start >
+      merge_start_.value_or(replica_.GetProgress().GetCompleteVersion())) {
+    co_return absl::AbortedError("the source no longer covers this replica's gap");
+  }
+  co_return batch;
+}
+
+Task<StatusOr<Repairer::InstallBatch>> Repairer::FetchRun(RepairSource source,
+                                                          std::span<const BlockRange> ranges,
+                                                          FetchContent content) {
+  MarkCovered("repair.fetch");
+  PETAL_CO_ASSIGN_OR_RETURN(
+      RecordBatch batch,
+      co_await FetchRecords(store_, source, replica_.GetId(), ranges, GetUrgency(), content,
+                            /*accepts_logged_writes=*/merge_start_.has_value()));
+  replica_.ApplyLayers(batch.layers);
+  if (batch.progress.IsMergeSource()) {
+    if (!batch.progress.HoldsOnlyRun()) MarkCovered("repair.merge_from_copy");
+    std::vector<Replacement> overlays = ListOverlays(batch.records.records, batch.zero_runs);
+    co_return InstallBatch{std::move(batch), std::move(overlays)};
+  }
+  if (!batch.has_logged_writes)
+    co_return absl::AbortedError("the source may have outdated records");
+  MarkCovered("repair.merge_of_logged_writes");
+  batch.progress.run_start = std::max(batch.progress.run_start, batch.progress.horizon);
+  RunContent run{std::move(batch.records), ListOverlays({}, batch.zero_runs),
+                 batch.ranges.back().end};
+  // Compaction may have moved the records of those writes down.
+  for (Replacement& overlay : run.overlays) {
+    overlay.layers.begin = GetLayerGroup(batch.layers, overlay.layers.begin).begin;
+  }
+  batch.records = ListOverlaidRecords(run);
+  co_return InstallBatch{std::move(batch), std::move(run.overlays)};
+}
+
+Task<Status> Repairer::AddEarlierRuns(InstallBatch& batch, FetchContent content) {
+  for (size_t count = earlier_sources_.size(); count > 0; --count) {
+    MarkCovered("repair.merge_of_several_runs");
+    PETAL_CO_ASSIGN_OR_RETURN(
+        InstallBatch earlier,
+        co_await FetchRun(earlier_sources_[count - 1].source, batch.ranges, content));
+    const SegmentConfig& config = replica_.GetView().config;
+    const Version last = earlier.progress.last;
+    const bool is_adjacent = last >= batch.progress.run_start && last <= batch.progress.last &&
+                             config.IsOnHistory(last) && config.IsOnHistory(batch.progress.last);
+    if (!is_adjacent) {
+      co_return absl::AbortedError("the runs of the sources are no longer adjacent");
+    }
+    RunContent combined = CombineRuns(
+        {std::move(earlier.records), std::move(earlier.replacements), earlier.ranges.back().end},
+        {std::move(batch.records), std::move(batch.replacements), batch.ranges.back().end});
+    batch.records = std::move(combined.records);
+    batch.replacements = std::move(combined.overlays);
+    batch.ranges = ClipRanges(batch.ranges, {0, combined.end_block});
+    batch.progress.run_start = earlier.progress.run_start;
+  }
+  co_return absl::OkStatus();
 }
 
 Task<Status> Repairer::Sync() {
@@ -491,7 +545,9 @@ Status Repairer::Install(const InstallBatch& batch, Mode mode, BlockRange& block
   return absl::OkStatus();
 }
 
-Task<Status> Repairer::Merge(RepairSource source, Version target) {
+Task<Status> Repairer::Merge(RepairSource source, Version target,
+                             std::vector<EarlierSource> earlier_sources) {
+  earlier_sources_ = std::move(earlier_sources);
   PETAL_CO_ASSIGN_OR_RETURN(MergePlan plan, co_await PrepareMerge(std::move(source), target, target,
                                                                   /*is_deferred=*/false));
   PETAL_CO_ASSIGN_OR_RETURN(std::vector<BlockRange> ranges,
@@ -572,7 +628,6 @@ Task<Status> Repairer::CheckReplacement(OutdatedBlocks abandoned) {
 
 Task<StatusOr<MergePlan>> Repairer::PrepareMerge(RepairSource source, Version target,
                                                  Version version, bool is_deferred) {
-  source_ = std::move(source);
   const ReplicaProgress progress = replica_.GetProgress();
   // The owner may send the writes after `version` again, and they are acknowledged as duplicates.
   const bool keeps_run = progress.last >= version;
@@ -589,12 +644,18 @@ Task<StatusOr<MergePlan>> Repairer::PrepareMerge(RepairSource source, Version ta
     }
   }
   gap.base = OmitAbandonedWrites(replica_.GetView().config, gap.base);
+  // Only the oldest run can show that it contains the start of the gap.
+  const EarlierSource oldest =
+      earlier_sources_.empty() ? EarlierSource{source, target} : earlier_sources_.front();
+  source_ = oldest.source;
   PETAL_CO_ASSIGN_OR_RETURN(
       const pb::MissedBlocks missed,
-      co_await ListMissed(gap, target, keeps_run ? progress.run_start : version));
+      co_await ListMissed(gap, oldest.last, keeps_run ? progress.run_start : version));
+  source_ = std::move(source);
   if (missed.needs_full_copy() || gap.copy_cursor != kSegmentBlockLimit) {
     co_return absl::FailedPreconditionError("the source does not cover this replica's gap");
   }
+  merge_start_ = gap.base;
   MergePlan plan;
   PETAL_CO_ASSIGN_OR_RETURN(plan.abandoned, FindAbandonedBlocks(Decode(missed.from()), target));
   if (keeps_run) plan.abandoned.RemoveBlocks({0, progress.GetSyncedBlockLimit()}, 0, {});
@@ -602,7 +663,8 @@ Task<StatusOr<MergePlan>> Repairer::PrepareMerge(RepairSource source, Version ta
   plan.ranges = plan.abandoned.ListRanges();
   if (!plan.ranges.empty()) MarkCovered("repair.merge_with_abandoned_write");
   std::ranges::copy(Decode(missed.ranges()), std::back_inserter(plan.ranges));
-  if (!missed.has_ranges()) plan.ranges.push_back({0, kSegmentBlockLimit});
+  if (!missed.has_ranges() || !earlier_sources_.empty())
+    plan.ranges.push_back({0, kSegmentBlockLimit});
   MergeRanges(plan.ranges);
 
   MarkCovered("repair.merge");

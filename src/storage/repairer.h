@@ -18,6 +18,12 @@ struct MergePlan {
   OutdatedBlocks abandoned;
 };
 
+// A sealed replica whose run, up to `last`, precedes that of a merge's source.
+struct EarlierSource {
+  RepairSource source;
+  Version last;
+};
+
 // One attempt to make a replica match another by pulling records from it. The replica cancels the
 // attempt if its run ends. An attempt that fails or is cancelled leaves the
 // replica's progress truthful, so it can be repeated.
@@ -36,8 +42,10 @@ class Repairer {
 
   // Makes this sealed replica complete at `target` or at its own later position, from a sealed
   // source whose run has the writes since this one left. It skips what the replica has received or
-  // copied since it returned.
-  Task<Status> Merge(RepairSource source, Version target);
+  // copied since it returned. The runs of `earlier_sources`, oldest first, count as part of that
+  // run.
+  Task<Status> Merge(RepairSource source, Version target,
+                     std::vector<EarlierSource> earlier_sources);
 
   // The first part of Merge: checks the source, and returns the blocks to copy from it. The replica
   // then has an unbroken run from `version` or earlier, which is at most the source's `target`.
@@ -83,6 +91,11 @@ class Repairer {
   // As Fetch, for all that the batch replaces in `mode`.
   Task<StatusOr<InstallBatch>> FetchForInstall(std::span<const BlockRange> ranges, Mode mode,
                                                FetchContent content = FetchContent::kData);
+  // As Fetch, for a merge. The result has every write since its progress.run_start.
+  Task<StatusOr<InstallBatch>> FetchRun(RepairSource source, std::span<const BlockRange> ranges,
+                                        FetchContent content);
+  // Adds the runs of earlier_sources_ to a prefix of `batch`, and drops the rest.
+  Task<Status> AddEarlierRuns(InstallBatch& batch, FetchContent content);
   // Returns the blocks whose changes above `from` may not be on the history of `target`.
   StatusOr<OutdatedBlocks> FindAbandonedBlocks(Version from, Version target) const;
   // Returns the blocks of `ranges` that a merge replaces, except those that an interrupted one has.
@@ -124,6 +137,9 @@ class Repairer {
   LocalStore& store_;
   StorageContext& context_;
   RepairSource source_;
+  std::vector<EarlierSource> earlier_sources_;
+  // Of a merge that this object has prepared: the start of the gap, without abandoned writes.
+  std::optional<Version> merge_start_;
   RepairUrgency urgency_;
 };
 

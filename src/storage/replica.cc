@@ -404,10 +404,14 @@ Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
   for (const pb::CatchUp::Replica& replica : request.salvaged_replicas()) {
     salvaged.push_back({replica.store(), replica.address()});
   }
+  std::vector<EarlierSource> earlier;
+  for (const pb::CatchUp::Replica& replica : request.earlier_sources()) {
+    earlier.push_back({{replica.store(), replica.address()}, Decode(replica.last())});
+  }
   Task<Status> catch_up = !salvaged.empty()               ? SalvageBlocks(*this, salvaged)
                           : request.has_owner_watermark() ? DeferMerge(request)
                           : request.is_sync()             ? repairer.SyncFrom(source)
-                          : request.is_merge()            ? repairer.Merge(source, target)
+                          : request.is_merge()            ? repairer.Merge(source, target, earlier)
                                                           : repairer.ReplayTail(source, target);
   const Status status = co_await catch_up;
   if (!status.ok()) {

@@ -60,6 +60,14 @@ bool IsRemirroringHeld(const LeaderContext& context, const SegmentConfig& config
   });
 }
 
+bool HasOwnerRestarted(const GlobalState& state, const SegmentRecord& segment) {
+  return segment.config.is_covered && segment.former_owner_instance != 0 &&
+         std::ranges::any_of(state.gateways, [&](const auto& entry) {
+           return std::ranges::count(entry.second.earlier_instances(),
+                                     segment.former_owner_instance) != 0;
+         });
+}
+
 }  // namespace
 
 Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSessions& servers,
@@ -222,6 +230,7 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
     ScheduleSweep(kSpacePollInterval);
     return false;
   };
+  const auto notes = notes_.find(id);
   return SegmentFacts{
       .segment = *segment,
       .generation = disk.generation(),
@@ -255,7 +264,10 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
       // write.
       .is_owner_absent = state.feature_level >= kFeatureLevelV05 && !disk.owner().empty() &&
                          !gateways_.IsConnected(disk.owner(), id.disk) &&
-                         !gateways_.MayStillRegister(disk.owner(), id.disk)};
+                         !gateways_.MayStillRegister(disk.owner(), id.disk),
+      .has_owner_restarted = HasOwnerRestarted(state, *segment),
+      .is_config_confirmed =
+          notes != notes_.end() && notes->second.owner_epoch == segment->config.epoch};
 }
 
 void Reconciler::Tick() {
@@ -411,7 +423,10 @@ bool Reconciler::StartChange(SegmentId id, const SegmentFacts& facts, Notes& not
     if (!planned_config) planned_config = PlanRemirroringForOwner(context_, monitor_, id);
     if (!planned_config) planned_config = facts.segment.config;
     planned_config->lacks_spare_space = LacksSpareSpace(context_, facts, *planned_config);
-    if (planned_config == facts.segment.config) return false;
+    if (planned_config == facts.segment.config) {
+      RecordOwnerEpoch(id, facts.segment.config);
+      return false;
+    }
     // Such a rejoin ends the joint witness, so a seal must find out how far the writes have got.
     const auto ends_witness = [&](const ReplicaEntry& entry) {
       return entry.IsInWriteSet() && IsBypassUnconfirmed(id, entry.store);
@@ -421,6 +436,14 @@ bool Reconciler::StartChange(SegmentId id, const SegmentFacts& facts, Notes& not
   changing_.Insert(id);
   changes_.Spawn(RunChange(id, std::move(planned_config)));
   return true;
+}
+
+void Reconciler::RecordOwnerEpoch(SegmentId id, const SegmentConfig& config) {
+  if (!config.is_covered) return;
+  const GatewaySession* owner =
+      gateways_.FindSession(context_.state.disks.at(id.disk).record.owner(), id.disk);
+  if (owner != nullptr && owner->applied_epoch >= config.epoch)
+    notes_[id].owner_epoch = config.epoch;
 }
 
 bool Reconciler::HasDirectPath(StoreId store) const {

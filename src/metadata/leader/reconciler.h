@@ -69,6 +69,8 @@ class Reconciler {
 
     std::map<StoreId, Synced> synced;
     bool needs_check = false;
+    // Of the last config with a covering spare that its owner has confirmed.
+    Epoch owner_epoch = 0;
     // Set from the end of a probe through the owner until the end of the change that it causes.
     std::optional<OwnerRelay::Paths> owner_paths;
     // The last such probe reached a store, and a current replica.
@@ -96,6 +98,8 @@ class Reconciler {
   void Examine(SegmentId id);
   // Returns false if the segment is to stay as it is for now.
   bool StartChange(SegmentId id, const SegmentFacts& facts, Notes& notes);
+  // `config` must be in the generation of its disk.
+  void RecordOwnerEpoch(SegmentId id, const SegmentConfig& config);
   bool HasDirectPath(StoreId store) const;
   // Its connection has just closed, so it has probably failed.
   bool HasLostSession(StoreId store) const;

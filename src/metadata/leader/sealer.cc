@@ -475,6 +475,13 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
     if (context_.state.FindStore(step.source) != nullptr)
       request.set_source_address(context_.state.GetAddress(step.source));
     *request.mutable_target() = Encode(step.target);
+    for (const auto& [store, last] : step.earlier_sources) {
+      pb::CatchUp::Replica& source = *request.add_earlier_sources();
+      source.set_store(store);
+      if (context_.state.FindStore(store) != nullptr)
+        source.set_address(context_.state.GetAddress(store));
+      *source.mutable_last() = Encode(last);
+    }
     const bool is_deferred = step.kind == CatchUpStep::Kind::kDeferredMerge;
     request.set_is_merge(is_deferred || step.kind == CatchUpStep::Kind::kMerge);
     request.set_is_sync(step.kind == CatchUpStep::Kind::kSync);
@@ -560,13 +567,17 @@ Task<> Sealer::CallServer(const pb::Request& request, Duration timeout,
   };
   const auto result = std::make_shared<std::optional<CallResult>>();
   const StoreId source = request.catch_up().source_store();
+  std::vector<StoreId> sources;
+  if (source != 0) sources.push_back(source);
+  for (const auto& earlier : request.catch_up().earlier_sources())
+    sources.push_back(earlier.store());
   const std::function<bool()> has_survivor_returned =
       WatchSurvivors(request, calls.front().attempt->facts);
   // The target of a catch-up would wait for a hung source until its own timeout.
   const auto is_obsolete = [&] {
-    return has_survivor_returned() ||
-           (source != 0 &&
-            calls.front().attempt->facts.get_store(source).liveness == Liveness::kDown);
+    return has_survivor_returned() || std::ranges::any_of(sources, [&](StoreId store) {
+             return calls.front().attempt->facts.get_store(store).liveness == Liveness::kDown;
+           });
   };
   if (const ServerSession* session = servers_.FindSession(calls.front().store)) {
     for (ReplicaCall& call : calls)

@@ -116,6 +116,41 @@ TEST_F(JointCopyTest, TargetOfAMoveIsTheSourceOfAMerge) {
   EXPECT_TRUE(HasReached("repair.merge_deferred"));
 }
 
+TEST_F(JointCopyTest, TargetOfAMoveThatMissedWritesIsTheSourceOfAMerge) {
+  ASSERT_NO_FATAL_FAILURE(StartSlowMove());
+  WriteBlocks(8);
+  StorageNode& target = *FindReplica("syncing");
+  ASSERT_OK(TakeOffline(target));
+  WriteBlocks(8);
+  target.Start();
+  ASSERT_OK(WaitForState(target, "syncing"));
+  ASSERT_OK(TakeOffline(*right_));
+  WriteBlocks(3);
+  left_->Kill();
+  right_->Start();
+  ExpectServiceWithoutSurvivor();
+}
+
+TEST_F(JointCopyTest, TrimThatIsRepeatedAfterARestartOfTheGatewayHasTwoCopies) {
+  constexpr DiskRequest kTrim{RequestKind::kWriteZeroes};
+  GetGateway(0).ProveAllExits();
+  WriteBlocks(2);
+  ASSERT_OK(WriteToOneReplica(*left_, *right_, kTrim));
+  GetGateway(0).Kill();
+  ASSERT_OK(TakeOffline(*right_));
+  const StorageNode& spare = *FindReplica("spare");
+  network_.Heal();
+  network_.SetLinkLatency(spare.GetName(), left_->GetName(), 50ms);
+  GetGateway(0).Start();
+  simulation_.RunFor(1s);
+  ASSERT_OK(RunRequest(kTrim));
+  EXPECT_EQ(GetProgress(spare).last.sequence, 1);
+  simulation_.RunFor(45s);
+  left_->Kill();
+  right_->Start();
+  ExpectServiceWithoutSurvivor();
+}
+
 TEST_F(JointCopyTest, RestartLoopOfAnotherServerDelaysNoSegment) {
   StorageNode& other = *std::ranges::find_if(
       cluster_.GetStorageNodes(), [&](const StorageNode& node) { return GetState(node).empty(); });
@@ -421,6 +456,22 @@ TEST_F(AbandonedWriteOfReplicaTest, SpareCopiesTheBlockAfterTheTakeover) {
   ExpectServiceWithoutSurvivor(/*gateway_index=*/1);
 }
 
+TEST_F(AbandonedWriteOfReplicaTest, SpareCopiesTheBlockAfterARestartOfTheGateway) {
+  GetGateway(0).ProveAllExits();
+  WriteBlocks(2);
+  ASSERT_OK(WriteToOneReplica(*right_, *left_, {RequestKind::kWrite, kOffset}));
+  network_.ResetConnections(GetGateway(0).GetName());
+  GetGateway(0).Kill();
+  network_.Heal();
+  ASSERT_OK(TakeOffline(*right_));
+  GetGateway(0).Start();
+  simulation_.RunFor(70s);
+  ASSERT_OK(ReadDisk());
+  left_->Kill();
+  right_->Start();
+  ExpectServiceWithoutSurvivor();
+}
+
 TEST_F(AbandonedWriteOfReplicaTest, RecoveryEndsTheMergeAfterTheSurvivorIsWiped) {
   ASSERT_NO_FATAL_FAILURE(AbandonWrite(/*is_copy_fast=*/false));
   left_->Kill();
@@ -492,13 +543,13 @@ TEST_F(ReplacedSpareTest, SyncingReplicaMergesAFormerSpareBelowItsRun) {
   ExpectServiceWithoutSurvivor();
 }
 
-TEST_F(ReplacedSpareTest, KnownBugReplicaThatRejoinedAfterBothSparesWaits) {
+TEST_F(ReplacedSpareTest, ReplicaThatRejoinedAfterBothSparesMergesBoth) {
   ASSERT_OK(TakeOffline(*first_spare_));
   WriteBlocks(4);
   ASSERT_NO_FATAL_FAILURE(StartSlowSync());
   left_->Kill();
   first_spare_->Start();
-  ExpectKnownWait();
+  ExpectServiceWithoutSurvivor();
 }
 
 TEST_F(ReplacedSpareTest, KnownBugFirstRunOfAReusedSpareIsNotMerged) {

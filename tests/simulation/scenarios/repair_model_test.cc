@@ -21,6 +21,9 @@ ClusterConfig DrawConfig(Random& random) {
 // The parameter is the seed. Each repetition of --gtest_repeat takes the next seeds.
 class RepairModelTest : public ::testing::TestWithParam<uint64_t> {
  protected:
+  explicit RepairModelTest(ClusterConfig (*draw_config)(Random&) = DrawConfig)
+      : cluster_(simulation_, draw_config(random_)) {}
+
   void SetUp() override {
     ASSERT_OK(cluster_.WaitUntilHealthy());
     for (const StorageNode& source : cluster_.GetStorageNodes()) {
@@ -43,7 +46,7 @@ class RepairModelTest : public ::testing::TestWithParam<uint64_t> {
   const ::testing::ScopedTrace trace_{__FILE__, __LINE__, fmt::format("seed {}", seed_)};
   Simulation simulation_{seed_};
   Random& random_ = simulation_.GetRandom();
-  SimulatedCluster cluster_{simulation_, DrawConfig(random_)};
+  SimulatedCluster cluster_;
 };
 
 TEST_P(RepairModelTest, EveryCompleteReplicaEqualsTheModel) {
@@ -55,6 +58,44 @@ TEST_P(RepairModelTest, RecoveryKeepsTheNewestReachableVersions) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RepairModelTest, ::testing::Range<uint64_t>(0, kSeedCount));
+
+ClusterConfig DrawConfigWithSpares(Random& random) {
+  ClusterConfig config = DrawConfig(random);
+  config.storage_count = random.DrawBetween(4, 6);
+  config.cluster = ClusterConfig().cluster;
+  return config;
+}
+
+class SpareReplacementModelTest : public RepairModelTest {
+ protected:
+  SpareReplacementModelTest() : RepairModelTest(DrawConfigWithSpares) {}
+};
+
+TEST_P(SpareReplacementModelTest, SyncingReplicaMergesTheRunsOfAllSpares) {
+  ASSERT_OK(RunModelledSpareReplacement(simulation_, cluster_));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SpareReplacementModelTest,
+                         ::testing::Range<uint64_t>(0, kSeedCount));
+
+ClusterConfig DrawConfigForSlowMove(Random& random) {
+  ClusterConfig config = DrawConfigWithSpares(random);
+  config.storage.max_change_count = 1 << 20;
+  config.storage.repair_batch_records = random.DrawOneOf({1, 3});
+  return config;
+}
+
+class InterruptedMoveModelTest : public RepairModelTest {
+ protected:
+  InterruptedMoveModelTest() : RepairModelTest(DrawConfigForSlowMove) {}
+};
+
+TEST_P(InterruptedMoveModelTest, ReplicaMergesTheLoggedWritesOfTheTarget) {
+  ASSERT_OK(RunModelledInterruptedMove(simulation_, cluster_));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedMoveModelTest,
+                         ::testing::Range<uint64_t>(0, kSeedCount));
 
 }  // namespace
 }  // namespace petal

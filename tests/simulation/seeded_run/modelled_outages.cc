@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "base/coverage.h"
 #include "simulation/environment/simulated_network.h"
 #include "simulation/seeded_run/modelled_disk.h"
@@ -65,7 +67,84 @@ class OutageRunner {
     return EndOutage();
   }
 
+  Status RunSpareReplacement() {
+    PETAL_RETURN_IF_ERROR(disk_.Create());
+    PETAL_RETURN_IF_ERROR(ChangeAndWriteDisk());
+    CrashServer({"current"});
+    PETAL_RETURN_IF_ERROR(ChangeAndWriteDisk());
+    for (uint64_t count = random_.DrawBetween(1, cluster_.GetConfig().storage_count - 3); count > 0;
+         --count) {
+      CrashServer({"spare"});
+      PETAL_RETURN_IF_ERROR(ChangeAndWriteDisk());
+    }
+    stopped_servers_.front()->Start();
+    stopped_servers_.erase(stopped_servers_.begin());
+    WaitForRepair();
+    if (random_.DrawChance(0.5)) PETAL_RETURN_IF_ERROR(ChangeDisk(4));
+    simulation_.RunFor(random_.DrawDuration(0s, random_.DrawOneOf({0ms, 10ms})));
+    const std::vector<StorageNode*> spares = std::exchange(stopped_servers_, {});
+    CrashServer({"current"});
+    for (StorageNode* spare : spares) spare->Start();
+    return MergeWithoutSurvivor("repair.merge_of_several_runs");
+  }
+
+  Status RunInterruptedMove() {
+    PETAL_RETURN_IF_ERROR(disk_.Create());
+    PETAL_RETURN_IF_ERROR(ChangeDisk(30));
+    const std::vector<StorageNode*> sources = disk_.ListServers({"current"});
+    const auto set_latency = [&](Duration latency) {
+      for (const StorageNode* source : sources) {
+        for (const StorageNode& target : cluster_.GetStorageNodes()) {
+          simulation_.GetNetwork().SetLinkLatency(source->GetName(), target.GetName(), latency);
+        }
+      }
+    };
+    set_latency(500ms);
+    PETAL_RETURN_IF_ERROR(
+        cluster_.CallAdmin("drain_server", fmt::format("name: '{}'", sources.front()->GetName()))
+            .status());
+    simulation_.RunFor(random_.DrawDuration(500ms, 3s));
+    PETAL_RETURN_IF_ERROR(ChangeAndWriteDisk());
+    CrashServer({"syncing"});
+    PETAL_RETURN_IF_ERROR(ChangeAndWriteDisk());
+    StartServer();
+    simulation_.RunFor(random_.DrawDuration(100ms, 3s));
+    PETAL_RETURN_IF_ERROR(ChangeDisk(4));
+    CrashServer({"current"});
+    PETAL_RETURN_IF_ERROR(ChangeAndWriteDisk());
+    simulation_.RunFor(random_.DrawOneOf<Duration>({0s, 2s}));
+    CrashServer({"current"});
+    set_latency(1ms);
+    stopped_servers_.front()->Start();
+    return MergeWithoutSurvivor("repair.merge_of_logged_writes");
+  }
+
  private:
+  // After two writes, no replay of the last one can replace a merge.
+  Status ChangeAndWriteDisk() {
+    PETAL_RETURN_IF_ERROR(ChangeDisk(12));
+    return MakeChanges({ModelledDisk::Change::kWrites, ModelledDisk::Change::kWrites});
+  }
+
+  // Interrupts the merge up to twice, after the coverage mark `mark`.
+  Status MergeWithoutSurvivor(const std::string& mark) {
+    for (uint64_t count = random_.DrawBelow(3); count > 0; --count) {
+      if (!cluster_.WaitForMark(mark, 20s).ok()) break;
+      simulation_.RunFor(random_.DrawDuration(0s, random_.DrawOneOf({1ms, 30ms})));
+      const std::vector<StorageNode*> servers = disk_.ListServers({"syncing", "spare", "offline"});
+      if (servers.empty()) break;
+      StorageNode& server = *random_.DrawElement(servers);
+      server.PowerOff();
+      server.Start();
+    }
+    disk_.StartChange(ModelledDisk::Change::kWrites);
+    if (!simulation_.RunUntil([&] { return disk_.IsIdle(); }, SimulatedCluster::kRequestTimeout)) {
+      return absl::DeadlineExceededError("P4: the modelled disk waits for its survivor");
+    }
+    PETAL_RETURN_IF_ERROR(disk_.CompareReplicas().status());
+    return EndOutage();
+  }
+
   // The merge starts before its server has freed the records that only the deleted snapshot saw.
   Status MergeAfterSnapshotDeletion() {
     using enum ModelledDisk::Change;
@@ -249,6 +328,14 @@ Status RunModelledOutages(Simulation& simulation, SimulatedCluster& cluster, int
 
 Status RunModelledLoss(Simulation& simulation, SimulatedCluster& cluster) {
   return OutageRunner(simulation, cluster).RunLoss();
+}
+
+Status RunModelledSpareReplacement(Simulation& simulation, SimulatedCluster& cluster) {
+  return OutageRunner(simulation, cluster).RunSpareReplacement();
+}
+
+Status RunModelledInterruptedMove(Simulation& simulation, SimulatedCluster& cluster) {
+  return OutageRunner(simulation, cluster).RunInterruptedMove();
 }
 
 }  // namespace petal

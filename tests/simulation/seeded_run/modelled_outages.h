@@ -13,4 +13,12 @@ Status RunModelledOutages(Simulation& simulation, SimulatedCluster& cluster, int
 // must have one drive.
 Status RunModelledLoss(Simulation& simulation, SimulatedCluster& cluster);
 
+// A server rejoins after its spare was replaced, and the survivor fails during its sync. It must
+// then merge the runs of all spares. Needs four servers.
+Status RunModelledSpareReplacement(Simulation& simulation, SimulatedCluster& cluster);
+
+// The target of a move misses writes and rejoins. Both sources then fail in turn, and the first
+// must merge from that target. Needs three servers, and change logs that do not overflow.
+Status RunModelledInterruptedMove(Simulation& simulation, SimulatedCluster& cluster);
+
 }  // namespace petal

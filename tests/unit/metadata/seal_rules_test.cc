@@ -47,6 +47,22 @@ TEST_F(SealRulesTest, FlappingHomeRejoinsIfNoOtherStoreCanTakeTheSecondCopies) {
   EXPECT_EQ(FormatReplicas(BuildConfig()), "1:offline 2:syncing 3:current");
 }
 
+TEST_F(SealRulesTest, ChainOfAnotherReplicaFollowsADirectMerge) {
+  BypassSecondStore();
+  config_.replicas.push_back({4, ReplicaState::kOffline, 1});
+  config_.replicas.push_back({5, ReplicaState::kOffline});
+  AddReport(2, 6);
+  AddSpareReport(6, 9);
+  AddReport(4, 3);
+  AddReport(5, 6).progress = {
+      .last = {1, 6}, .run_start = {1, 3}, .gap = Gap{.holds_only_run = true}};
+  std::vector<std::pair<StoreId, StoreId>> merges;
+  for (const CatchUpStep& step : PlanMerges(facts_, evidence_, {.version = {1, 9}})) {
+    merges.emplace_back(step.store, step.source);
+  }
+  EXPECT_EQ(merges, (std::vector<std::pair<StoreId, StoreId>>{{2, 3}, {4, 5}}));
+}
+
 TEST_F(SealRulesTest, NewMemberGetsTheSealedVersion) {
   stores_[2].liveness = Liveness::kDown;
   AddReport(1, 5);
