@@ -8,6 +8,9 @@
 
 **Fix.** It rewrites the parity from the start of the last batch, before it confirms that batch.
 
+A second tester (a model) interrupted the first `Open` after a downgrade, which made an outdated parity table look valid. `Open` now removes that table
+from the superblocks before it commits (`ParityIsRebuiltAfterAnEarlierReleaseHasCommitted`).
+
 **Left.** The scrub does not read parity blocks, so a damaged one leaves its group unprotected until the next checkpoint.
 
 **Cost.** `Open` reads the last batch's log once more.

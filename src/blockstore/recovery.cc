@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
 #include "base/coverage.h"
 #include "blockstore/free_space_builder.h"
 #include "blockstore/heap_prefault.h"
@@ -139,6 +141,16 @@ Task<Status> WriteBlock(DeviceIo io, Location location, const BlockBytes& block)
   co_return co_await io.WriteDurably(location, buffer.GetBlocks(0));
 }
 
+Task<Status> RewriteSuperblocks(DeviceIo io, Superblock superblock) {
+  BlockBytes block;
+  EncodeSuperblock(superblock, block);
+  // One at a time, because a power loss may leave the block that is being written unreadable.
+  for (Location location = 0; location < kSuperblockCount; ++location) {
+    PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, location, block));
+  }
+  co_return absl::OkStatus();
+}
+
 // Advances `store.last` by an empty batch.
 Task<Status> WriteEmptyCommit(DeviceIo io, RecoveredStore& store) {
   Commit& commit = store.last.commit;
@@ -187,13 +199,7 @@ Task<Status> UpgradeLogParity(DeviceIo io, RecoveredStore& store) {
     PETAL_CO_RETURN_IF_ERROR(co_await WriteParityTable(io, store.superblock, store.parity_table));
   }
   store.superblock.parity_stride = stride;
-  BlockBytes block;
-  EncodeSuperblock(store.superblock, block);
-  // One at a time, because a power loss may leave the block that is being written unreadable.
-  for (Location location = 0; location < kSuperblockCount; ++location) {
-    PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, location, block));
-  }
-  co_return absl::OkStatus();
+  co_return co_await RewriteSuperblocks(io, store.superblock);
 }
 
 Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) {
@@ -299,13 +305,17 @@ Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store) {
   for (const auto& repair : store.repairs) {
     PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, repair.first, repair.second));
   }
-  // This precedes the commits, after which a further recovery would not know the last batch.
-  Status parity_status = co_await RefreshLogParity(io, store);
+  // Both steps precede the commits, after which a further recovery would take the parity as valid.
+  PETAL_CO_RETURN_IF_ERROR(co_await RefreshLogParity(io, store));
+  if (store.parity_table.table_locations.empty() &&
+      std::exchange(store.superblock.parity_table_location, 0) != 0) {
+    PETAL_CO_RETURN_IF_ERROR(co_await RewriteSuperblocks(io, store.superblock));
+  }
   // A dropped batch is replaced in its own slot, because a torn write to the next would confirm it.
   if (store.has_dropped_batch) PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));
   // Confirms the last batch. That ends its verification, so all free locations can be reused.
   PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));
-  if (parity_status.ok()) parity_status = co_await UpgradeLogParity(io, store);
+  const Status parity_status = co_await UpgradeLogParity(io, store);
   if (!parity_status.ok()) {
     spdlog::warn("the log of a device has no parity until its next start: {}",
                  GetMessage(parity_status));

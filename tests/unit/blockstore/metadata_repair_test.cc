@@ -222,6 +222,16 @@ TEST_F(ParityTableTest, ParityIsRebuiltAfterAnEarlierReleaseHasCommitted) {
     image[location] = block;
   }
   host.GetDrive().RestoreImage(image);
+  // The first recovery ends directly after its commit.
+  ASSERT_FALSE(host.Open(1us).ok());
+  const auto has_committed = [&] {
+    const DriveImage present = host.GetDrive().CopyImage();
+    for (Location location = kSuperblockCount; location < kFirstLogLocation; ++location) {
+      if (present.at(location) != image.at(location)) return true;
+    }
+    return false;
+  };
+  ASSERT_TRUE(host.GetSimulation().RunUntil(has_committed, 1s));
   ASSERT_EQ(host.Open(), absl::OkStatus());
   ExpectOpenToReconstructAnyLogBlock();
 }
