@@ -21,6 +21,7 @@ constexpr int kMaxPendingTestCount = 16;
 // A repair transfer without a budget may occupy a healthy device for this long.
 constexpr Duration kBulkTransferTime = 1s;
 constexpr Duration kReadTestInterval = 1s;
+constexpr uint64_t kSampleBlockCount = 32;
 // The lower indexes belong to BlobTable.
 constexpr SegmentId kDataTestSegment{kReservedDiskId, std::numeric_limits<uint16_t>::max()};
 // The second write extends past a local defect.
@@ -54,7 +55,34 @@ Task<Status> DeviceMonitor::TestCommitBlocks() {
   co_return status;
 }
 
+Task<bool> DeviceMonitor::HasIntactData() {
+  BlockStore& store = *device_.store;
+  const uint64_t interval = store.GetUsage().used_bytes / kBlockSize / kSampleBlockCount + 1;
+  uint64_t record_index = interval / 2;
+  const std::vector<SegmentId> segments = store.ListReplicas();
+  for (const SegmentId segment : segments) {
+    const uint64_t block_count = store.GetUsedBytes(segment) / kBlockSize;
+    for (; record_index < block_count; record_index += interval) {
+      BlockRange blocks{0, kSegmentBlockLimit};
+      if (record_index != 0)
+        blocks.begin =
+            store.FindRangeEnd(segment, blocks, Tombstones::kHidingData, record_index).end;
+      if (blocks.GetCount() == 0) continue;
+      blocks.end = store.FindRangeEnd(segment, blocks, Tombstones::kHidingData, 1).end;
+      Future<StatusOr<RecordSet>> read(context_.node.loop);
+      store.ReadRecords(segment, {&blocks, 1}, Tombstones::kHidingData, read.GetSetter());
+      const StatusOr<RecordSet> result = co_await read;
+      if (result.ok() && !result->data.empty()) co_return true;
+    }
+    record_index -= block_count;
+  }
+  co_return false;
+}
+
 Task<Status> DeviceMonitor::TestDataArea() {
+  // The new data alone could fall into a defect, whose blocks their repair has freed.
+  const bool has_intact_data = co_await HasIntactData();
+  if (has_intact_data) co_return absl::OkStatus();
   BlockStore& store = *device_.store;
   EventLoop& loop = context_.node.loop;
   for (const BlockRange& blocks : kDataTestRanges) {

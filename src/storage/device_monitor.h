@@ -50,6 +50,8 @@ class DeviceMonitor {
   Task<> TestReads();
   // Fails unless the device returns a commit block, of which every store has one.
   Task<Status> TestCommitBlocks();
+  // Returns whether any block of an evenly spread sample of the replicas is intact.
+  Task<bool> HasIntactData();
   // Stores new data, and fails if the device returns none of it. Damage to older data says nothing
   // about whether it can be restored.
   Task<Status> TestDataArea();

@@ -209,7 +209,9 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
     return SendReply(channel, store, {tag, IoResult::kBusy});
   }
   FairScheduler& scheduler = store->GetScheduler();
-  if (!was_queued && UsesDevice(tag.operation) && scheduler.MustQueue(GetCost(request))) {
+  // On a device that is down, reads would queue behind writes that do not finish.
+  if (!was_queued && UsesDevice(tag.operation) && store->GetHealth().ok() &&
+      scheduler.MustQueue(GetCost(request))) {
     return scheduler.Enqueue(GetCost(request), this,
                              DeferRequest(*store, request, data, arrival_time));
   }

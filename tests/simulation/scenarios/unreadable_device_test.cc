@@ -14,8 +14,9 @@ class UnreadableDeviceTest : public MirrorScenarioWithServers<3> {
     left_->GetDrives().front()->GetOptions().read_error_probability = probability;
   }
 
-  // Runs for `duration`, during which every read of the data area fails.
-  void RunWithUnreadableData(Duration duration) {
+  // Runs for `duration`, during which every read of the data area fails, except for its first
+  // `intact_block_count` blocks.
+  void RunWithUnreadableData(Duration duration, uint64_t intact_block_count = 0) {
     SimulatedDrive& drive = *left_->GetDrives().front();
     const auto superblock = LoadStruct<blockstore::Superblock>(*drive.CopyImage().at(0));
     uint64_t write_count = 0;
@@ -23,7 +24,8 @@ class UnreadableDeviceTest : public MirrorScenarioWithServers<3> {
       if (std::exchange(write_count, drive.GetCounters().write_count) !=
           drive.GetCounters().write_count) {
         for (const auto& [index, block] : drive.CopyImage()) {
-          if (index >= superblock.GetFirstDataLocation()) drive.MakeUnreadable(index * kBlockSize);
+          if (index >= superblock.GetFirstDataLocation() + intact_block_count)
+            drive.MakeUnreadable(index * kBlockSize);
         }
       }
       return false;
@@ -77,6 +79,14 @@ TEST_F(UnreadableDeviceTest, DeviceThatReturnsNewDataStaysInUseAndIsRestored) {
   EXPECT_FALSE(HasReached("storage.device_offline"));
 }
 
+TEST_F(UnreadableDeviceTest, DeviceWithIntactDataStaysInUseIfNewDataHitsItsDefect) {
+  RunWithUnreadableData(1ms, /*intact_block_count=*/kDiskSize / kBlockSize / 2);
+  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {RequestKind::kRead, 0, kDiskSize}));
+  RunWithUnreadableData(5s, /*intact_block_count=*/kDiskSize / kBlockSize / 2);
+  EXPECT_TRUE(HasReached("repair.restore"));
+  EXPECT_FALSE(HasReached("storage.device_offline"));
+}
+
 TEST_F(UnreadableDeviceTest, ScrubDoesNotReportItsBlocksAsRestored) {
   SetReadErrorProbability(1);
   EXPECT_GT(cluster_.CallAdmin("scrub_disk", "name: 'disk'")->scrub().unrestored_block_count(), 0);
@@ -91,16 +101,19 @@ class ReadOnlyDriveTest : public MirrorScenario,
 
   void SetUp() override {
     MirrorScenario::SetUp();
+    ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'light' ring_of: 'disk' size_bytes: 4096"));
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'light' gateway: 'gateway-0'"));
     ASSERT_OK(TakeOffline(*right_));
     ASSERT_OK(WriteDisk());
     left_->GetDrives().front()->GetOptions() = {.write_error_probability = 1,
                                                 .error_code = std::get<StatusCode>(GetParam())};
-    ASSERT_EQ(RunRequest(kWriteFirstBlock, 20s).code(), StatusCode::kDeadlineExceeded);
+    ASSERT_EQ(RunRequest({RequestKind::kWrite, 0, kStripeSize}, 20s).code(),
+              StatusCode::kDeadlineExceeded);
     ASSERT_TRUE(HasReached("storage.device_offline"));
   }
 
   Status ReadOtherBlocks() {
-    return RunRequest({RequestKind::kRead, kBlockSize, kDiskSize - kBlockSize}, 5s);
+    return RunRequest({RequestKind::kRead, kStripeSize, kDiskSize - kStripeSize}, 5s);
   }
 };
 
@@ -114,6 +127,14 @@ TEST_P(ReadOnlyDriveTest, OnlyCopyStaysReadable) {
   left_->GetDrives().front()->GetOptions() = {};
   left_->Start();
   ASSERT_OK(ReadDisk());
+}
+
+TEST_P(ReadOnlyDriveTest, ReadsBesideALightDiskWaitForNoWrite) {
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "light", kReadFirstBlock, 5s));
+    ASSERT_OK(ReadOtherBlocks());
+    simulation_.RunFor(200ms);
+  }
 }
 
 TEST_P(ReadOnlyDriveTest, ReturningPeerServesNoOlderData) {
