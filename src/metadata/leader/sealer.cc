@@ -319,7 +319,9 @@ bool Sealer::RequestSpareTunnels(const Attempt& attempt, const SegmentConfig& co
       return entry.IsInWriteSet() &&
              facts.get_store(entry.store).server == facts.get_store(store).server;
     };
-    if (std::ranges::any_of(old_config.replicas, is_on_server)) continue;
+    if (std::ranges::any_of(old_config.replicas, is_on_server) || !detector_.MayBeRunning(store)) {
+      continue;
+    }
     has_candidate = true;
     if (owner->possible_spare_addresses.size() == kMaxPossibleSpareCount) break;
     owner->possible_spare_addresses.insert(context_.state.GetAddress(store));

@@ -130,6 +130,15 @@ TEST_F(OnlySpareTest, WriteWaitsForASpareThatTheLeaderIsProbing) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(OnlySpareTest, ServerThatWasSilentUntilItsExpulsionDelaysNoFailover) {
+  StorageNode& third = *std::ranges::find_if(
+      cluster_.GetStorageNodes(), [&](const StorageNode& node) { return GetState(node).empty(); });
+  third.PowerOff();
+  simulation_.RunFor(11min);
+  right_->Kill();
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 75ms));
+}
+
 TEST_F(OnlySpareTest, RestartOfAnIdleGatewayStartsNoCopy) {
   GetGateway(0).ProveAllExits();
   ASSERT_OK(WriteDisk());
