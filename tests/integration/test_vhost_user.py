@@ -2,6 +2,7 @@
 
 import contextlib
 import filecmp
+import os
 import random
 import shlex
 import signal
@@ -14,7 +15,7 @@ import pytest
 
 from expected_failure import check_promise, mark_known_bug
 from linux_guest import ROOT_DISK_SIZE, Guest, build_boot_sector, run_qemu
-from local_cluster import MIB, wait_until
+from local_cluster import MIB, run_checked, wait_until
 from metrics import sum_metric
 from nbd_io import connect_nbd, write_pattern
 
@@ -140,6 +141,55 @@ def test_bios_boots_from_a_queue_of_256_entries(cluster, tmp_path):
     """SeaBIOS then keeps a variable directly behind the used ring."""
     with run_qemu(tmp_path, *shlex.split(attach_boot_disk(cluster, tmp_path) + ",queue-size=256")):
         wait_for_boot(cluster)
+
+
+def test_killed_vms_with_waiting_requests_do_not_lock_out_the_next(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.create("--metadata-servers", 1, server_count=2)
+    options = shlex.split(attach_boot_disk(cluster, tmp_path))
+    for name in ("storage-0", "storage-1"):
+        cluster.stop_node(name)
+    for _ in range(5):
+        with run_qemu(tmp_path, *options, "-debugcon", "file:bios-log",
+                      "-global", "isa-debugcon.iobase=0x402"):
+            wait_until(lambda: "Booting from Hard Disk" in (tmp_path / "bios-log").read_text(),
+                       "the BIOS is about to read")
+            time.sleep(0.2)
+    with run_qemu(tmp_path, *options):
+        for name in ("storage-0", "storage-1"):
+            cluster.manage("start-node", name)
+        wait_for_boot(cluster)
+
+
+@mark_known_bug("QEMU 7.2 never repeats an initialization that has failed")
+def test_vm_continues_after_a_gateway_crash_during_its_reconnection(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.create("--metadata-servers", 1)
+    with run_qemu(tmp_path, *shlex.split(attach_boot_disk(cluster, tmp_path))) as qemu:
+        wait_for_boot(cluster)
+        cluster.stop_node("gateway-0")
+        wait_for_disconnections(qemu, 1)
+        qemu.process.send_signal(signal.SIGSTOP)
+        os.waitpid(qemu.process.pid, os.WUNTRACED)
+        cluster.manage("start-node", "gateway-0")
+        cluster.attach_disk("boot")
+        cluster.kill_nodes("gateway-0", signal_number=signal.SIGSTOP)
+        try:
+            threads = list(Path(f"/proc/{cluster.get_pid('gateway-0')}/task").glob("*/status"))
+            wait_until(lambda: all("T (stopped)" in path.read_text() for path in threads
+                                   if path.exists()), "the gateway has stopped")
+            qemu.process.send_signal(signal.SIGCONT)
+            wait_until(lambda: has_unaccepted_connection(cluster), "QEMU has connected")
+        finally:
+            cluster.stop_node("gateway-0")
+        cluster.manage("start-node", "gateway-0")
+        check_device_serves(cluster)
+
+
+def has_unaccepted_connection(cluster):
+    listeners = run_checked("ss", "--unix", "--listening", "--processes").splitlines()
+    return any(line.split()[2] != "0" for line in listeners
+               if f"pid={cluster.get_pid('gateway-0')}," in line)
 
 
 def test_vm_continues_after_two_gateway_restarts_without_a_leader(new_cluster, tmp_path):
@@ -398,11 +448,14 @@ def test_device_serves_after_a_gateway_restart_that_began_in_a_pause(new_cluster
         wait_for_disconnections(qemu, 1)
         qemu.execute_command("cont")
         cluster.manage("start-node", "gateway-0")
+        check_device_serves(cluster)
 
-        def has_served():
-            return (sum_metric(cluster, "gateway", "petal_gateway_exports") == 1
-                    and sum_metric(cluster, "gateway", "petal_disk_requests_total") > 16)
 
-        wait_until(lambda: has_served() or "pause and resume the VM" in cluster.run("status"),
-                   "the disk serves, or status reports the VM")
-        check_promise(has_served(), "the disk serves without an operator")
+def check_device_serves(cluster):
+    def has_served():
+        return (sum_metric(cluster, "gateway", "petal_gateway_exports") == 1
+                and sum_metric(cluster, "gateway", "petal_disk_requests_total") > 16)
+
+    wait_until(lambda: has_served() or "pause and resume the VM" in cluster.run("status"),
+               "the disk serves, or status reports the VM")
+    check_promise(has_served(), "the disk serves without an operator")

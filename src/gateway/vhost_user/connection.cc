@@ -54,10 +54,11 @@ void Connection::ReportSize() {
 Status Connection::CheckServing() const {
   if (disk_ == nullptr) return absl::OkStatus();
   // If the connection ends while the device is stopped, QEMU 7.2 ignores all later connections
-  // until it next starts the device.
+  // until it next starts the device. That start crashes if an initialization was interrupted.
   if (silence_start_ && loop_.GetTime() - *silence_start_ > kFirstMessageTimeout) {
     return absl::UnavailableError(
-        "QEMU has not started it after connecting; pause and resume the VM");
+        "QEMU has not started it after connecting; restart QEMU if its log says that the "
+        "device's initialization failed, and otherwise pause and resume the VM");
   }
   if (device_.GetFailure().ok()) return absl::OkStatus();
   const char* remedy = absl::IsDataLoss(device_.GetFailure())

@@ -29,6 +29,7 @@ class Connection final : private BlockDevice::Delegate, private Requester {
   // Releases the socket, the guest's memory and the disk.
   void Close();
 
+  bool IsOpen() const { return disk_ != nullptr; }
   bool IsFinished() const { return disk_ == nullptr && device_.IsIdle(); }
 
  private:

@@ -10,7 +10,16 @@ Server::~Server() = default;
 
 void Server::AddConnection(FileDescriptor socket, const std::shared_ptr<Disk>& disk) {
   RemoveFinishedConnections();
-  if (connections_.count(disk->GetName()) >= kMaxConnectionsPerDisk) {
+  size_t open_count = 0;
+  size_t closed_count = 0;
+  for (auto [entry, end] = connections_.equal_range(disk->GetName()); entry != end; ++entry) {
+    ++(entry->second->IsOpen() ? open_count : closed_count);
+  }
+  if (closed_count >= kMaxClosedConnectionsPerDisk) {
+    return spdlog::warn("disk {} refuses vhost-user connections while {} closed ones have requests",
+                        disk->GetName(), closed_count);
+  }
+  if (open_count >= kMaxConnectionsPerDisk) {
     return spdlog::warn("disk {} has its limit of {} vhost-user connections: close one of them",
                         disk->GetName(), kMaxConnectionsPerDisk);
   }

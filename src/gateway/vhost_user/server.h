@@ -18,8 +18,10 @@ namespace petal::vhost_user {
 // destroy the disks, destroy the server.
 class Server {
  public:
-  // A migration within one host needs two. Closed ones count until their requests have ended.
+  // A migration within one host needs two.
   static constexpr size_t kMaxConnectionsPerDisk = 4;
+  // Those whose requests are still with the disk. They hold buffers, but no guest memory.
+  static constexpr size_t kMaxClosedConnectionsPerDisk = 32;
 
   explicit Server(UringLoop& loop);
   ~Server();
