@@ -201,7 +201,8 @@ def upgrade_cluster(site, package):
         assert "deleted" not in machine.run("for pid in $(pidof petal); do "
                                             "sudo readlink /proc/$pid/exe; done")
     users = site.servers[1].run("for pid in $(pidof petal); do stat -c %U /proc/$pid; done")
-    assert sorted(users.split()) == ["petal-metadata", "petal-storage"]
+    # The storage server has its child petal-closer.
+    assert sorted(users.split()) == ["petal-metadata", "petal-storage", "petal-storage"]
     site.servers[1].run("! sudo -u petal-storage test -r /etc/petal/metadata.pem")
 
 
