@@ -14,7 +14,12 @@ rejected, because a storage credential could then revoke any other. Letting serv
 which servers count as isolated.
 
 **What remains.** A node that gets no message from the leader's side cannot tell a revocation from an outage of the metadata
-servers, in which P8 requires it to serve. A node that missed the revocation of a metadata server can still follow it.
+servers, in which P8 requires it to serve. A node that missed the revocation of a metadata server follows it if no other member
+answers within 100 ms, until one does: `MissedRevocationTest.KnownBug...`. Requiring a majority's answers would stop a node that reaches only
+the real leader, and a revoked server can name other members.
+
+**Second fix.** Every metadata server now adds the revocations that a node lacks to its answer about the leader. The node asks all members
+again periodically, and waits up to 100 ms for a majority's answers before it registers. `MissedRevocationTest` shows both.
 
 **Cost.** A gateway thread waits for one flush at each new revocation. Without a leader, each storage thread makes one TLS
 handshake every 5 s. The protocol has a new request.

@@ -150,6 +150,12 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
       pb::Response response;
       response.mutable_leader_hint()->set_is_leader(IsLeader());
       response.mutable_leader_hint()->set_leader_address(log_->GetLeaderAddress());
+      const auto& serials = state_.revoked_serials;
+      if (request.find_leader().has_revocation_count() &&
+          request.find_leader().revocation_count() < serials.size()) {
+        response.mutable_leader_hint()->mutable_revoked_serials()->Add(serials.begin(),
+                                                                       serials.end());
+      }
       channel.Respond(request.id(), std::move(response));
     } else if (request.has_list_revocations()) {
       pb::Response response;

@@ -21,9 +21,12 @@ constexpr size_t kMaxAddressCount = 16;
 
 // One round of questions. It ends with the first claim of leadership or the last answer.
 struct LeaderFinder::Search {
-  explicit Search(EventLoop& loop) : done(loop) {}
+  explicit Search(EventLoop& loop) : done(loop), has_majority_answered(loop) {}
 
   Future<bool> done;
+  // Set once no question is pending, or a majority has answered.
+  Future<bool> has_majority_answered;
+  size_t majority_count = 0;
   size_t pending_count = 0;
   size_t answer_count = 0;
   size_t timeout_count = 0;
@@ -81,9 +84,21 @@ void LeaderFinder::HandleAnnouncement(Channel& channel, const std::string& addre
   on_announcement_(address);
 }
 
+pb::Request LeaderFinder::BuildQuestion() const {
+  pb::Request request;
+  pb::FindLeader& question = *request.mutable_find_leader();
+  if (AsksForRevocations()) {
+    question.set_revocation_count(static_cast<uint32_t>(node_.revocations.GetSerials().size()));
+  }
+  return request;
+}
+
 void LeaderFinder::RefreshConnections() {
   for (const std::string& address : addresses_) {
-    GetChannel(address, "")->Call(MakePing(), timeout_, [](const CallResult&) {});
+    GetChannel(address, "")
+        ->Call(BuildQuestion(), timeout_, [&node = node_](const CallResult& result) {
+          if (result.ok()) node.revocations.Add(result->leader_hint().revoked_serials());
+        });
   }
 }
 
@@ -135,13 +150,13 @@ std::vector<std::string> LeaderFinder::ListReachedAddresses() const {
 
 void LeaderFinder::AskServer(const std::shared_ptr<Search>& round, const std::string& address,
                              const std::string& relay_address) {
-  pb::Request request;
-  request.mutable_find_leader();
   Channel* channel = GetChannel(address, relay_address).get();
   ++round->pending_count;
   channel->Call(
-      request, timeout_,
-      [weak_search = std::weak_ptr(round), channel, address](const CallResult& result) {
+      BuildQuestion(), timeout_,
+      [weak_search = std::weak_ptr(round), channel, address,
+       &node = node_](const CallResult& result) {
+        if (result.ok()) node.revocations.Add(result->leader_hint().revoked_serials());
         const std::shared_ptr<Search> search = weak_search.lock();
         if (!search) return;
         if (result.ok()) {
@@ -161,14 +176,25 @@ void LeaderFinder::AskServer(const std::shared_ptr<Search>& round, const std::st
               "cannot use metadata server {}: {}", address, GetMessage(channel->GetCloseReason())));
         }
         if (--search->pending_count == 0 || search->leader) search->done.GetSetter()(true);
+        if (search->pending_count == 0 || search->answer_count >= search->majority_count) {
+          search->has_majority_answered.GetSetter()(true);
+        }
       });
 }
 
 Task<StatusOr<std::shared_ptr<Channel>>> LeaderFinder::Connect() {
   const auto search = std::make_shared<Search>(node_.loop);
   search_ = search;
+  search->majority_count = addresses_.size() / 2 + 1;
   for (const std::string& address : addresses_) AskServer(search, address, "");
   if (!offered_tunnel_) co_await search->done;
+  // Another member may know that the credential of the one that claims to lead is revoked.
+  if (search->leader && AsksForRevocations()) {
+    Future<bool>& has_majority_answered = search->has_majority_answered;
+    has_majority_answered.SetAfter(kMinTimeout, false);
+    co_await has_majority_answered;
+    if (!search->leader->IsOpen()) search->leader.reset();
+  }
   if (!search->leader && !offered_tunnel_ && !search->hinted_address.empty()) {
     AddAddress(search->hinted_address);
     const auto relayed = std::make_shared<Search>(node_.loop);

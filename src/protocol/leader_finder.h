@@ -85,6 +85,11 @@ class LeaderFinder {
 
   // Returns the kept connection, or a new one if that has closed or stayed silent.
   std::shared_ptr<Channel> GetChannel(const std::string& address, const std::string& relay_address);
+  // Only these roles rely on the leader for the list.
+  bool AsksForRevocations() const {
+    return node_.role == pb::ROLE_STORAGE || node_.role == pb::ROLE_GATEWAY;
+  }
+  pb::Request BuildQuestion() const;
   void AskServer(const std::shared_ptr<Search>& round, const std::string& address,
                  const std::string& relay_address);
   void SetRoute(Route route);

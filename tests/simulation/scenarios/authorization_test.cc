@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
-#include "protocol/channel.h"
+#include "protocol/channel_listener.h"
 #include "protocol/io_messages.h"
 #include "simulation/environment/simulated_network.h"
 #include "simulation/scenarios/scenario.h"
@@ -325,6 +326,71 @@ TEST_F(AuthorizationTest, ServerThatReachesOnlyStorageServersLearnsOfARevocation
   simulation_.RunFor(1s);
   EXPECT_THAT(GetMessage(Call(*Connect(pb::ROLE_STORAGE, GetStorage(0).GetAddress()))),
               HasSubstr("is revoked"));
+}
+
+// The credential of a metadata server is revoked while storage-0 and gateway-0 are down. A process
+// with that credential then claims to lead, and answers sooner than the other members.
+class MissedRevocationTest : public Scenario {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(Scenario::SetUp());
+    MetadataNode& member = cluster_.GetMetadataNodes()[0];
+    member.Kill();
+    for (SimulatedNode* node : absent_nodes_) {
+      node->Kill();
+      for (const char* host : {"metadata-1", "metadata-2"})
+        network_.SetLinkLatency(host, node->GetName(), 5ms);
+    }
+    simulation_.RunFor(5s);
+    const uint64_t serial = network_.GetIdentity(member.GetName()).serial;
+    ASSERT_OK(cluster_.CallAdmin("revoke_credentials", fmt::format("serials: {}", serial)));
+    SimulatedProcess& process = member.GetProcess();
+    process.Restart();
+    Node& node = process.Emplace<Node>(process, process.GetNetwork(), cluster_.GetConfig().cluster,
+                                       pb::ROLE_METADATA, member.GetAddress());
+    const auto on_request = [this](Channel& channel, const pb::Request& request) {
+      if (request.has_register_server() || request.has_register_gateway()) ++registration_count_;
+      if (!request.has_find_leader()) return;
+      pb::Response response;
+      response.mutable_leader_hint()->set_is_leader(true);
+      channel.Respond(request.id(), std::move(response));
+    };
+    auto& listener = process.Emplace<ChannelListener>(
+        node, [on_request](Channel&) { return Channel::Handlers{.on_request = on_request}; },
+        [](const std::string&) { return false; });
+    ASSERT_OK(listener.Listen(member.GetAddress()));
+  }
+
+  void StartAbsentNodes() {
+    for (SimulatedNode* node : absent_nodes_) node->Start();
+    simulation_.RunFor(5s);
+  }
+
+  void StartAbsentNodesWithoutOtherMembers() {
+    for (size_t index = 1; index < 3; ++index) cluster_.GetMetadataNodes()[index].Kill();
+    StartAbsentNodes();
+  }
+
+  const std::array<SimulatedNode*, 2> absent_nodes_ = {&GetStorage(0), &GetGateway(0)};
+  size_t registration_count_ = 0;
+};
+
+TEST_F(MissedRevocationTest, NodesLearnOfItFromAnotherMemberBeforeTheyRegister) {
+  StartAbsentNodes();
+  EXPECT_EQ(registration_count_, 0);
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(MissedRevocationTest, NodesLeaveTheRevokedServerOnceAnotherMemberAnswers) {
+  StartAbsentNodesWithoutOtherMembers();
+  for (size_t index = 1; index < 3; ++index) cluster_.GetMetadataNodes()[index].Start();
+  simulation_.RunFor(1min);
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(MissedRevocationTest, KnownBugNodeThatReachesOnlyTheRevokedServerFollowsIt) {
+  StartAbsentNodesWithoutOtherMembers();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(registration_count_, 0), "registration_count_");
 }
 
 }  // namespace
