@@ -24,6 +24,7 @@ No fix is possible for the rest. Let every other server be down while one server
 the metadata and the gateway's machine. What is left is identical to a cluster that stopped before those writes, whose
 disks must serve after the loss of one server. The same holds for two replicas that were bypassed at one version, if two
 servers are lost. The command refuses without `--accept-data-loss`, and says that the newest writes may be missing.
+With it, the command and an event now name the disks that may lack such writes.
 
 ## Cost
 

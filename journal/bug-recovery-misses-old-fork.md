@@ -18,9 +18,10 @@ generation two owners, or withholds a new generation from a store that it update
 whose history with the higher epoch also had the higher generation. So each store now keeps all 4,096 terms of the global
 state, with their epoch ranges, in its removal table. Two stores compare the 16 terms before the end of the shorter history.
 
-A fork is still missed if the stores of the longer history last ran under 0.4.0, and no state or backup of that history
+A fork cannot be recognized if the stores of the longer history last ran under 0.4.0, and no state or backup of that history
 covers the fork. Each store then has one term, and they are identical to those of one history in which a server was down.
-Refusing that would refuse most recoveries of 0.4.0 without a backup.
+The command now refuses without `--accept-data-loss` if such a store would overwrite a replica that lacks its acknowledged writes, and no term
+links the two. With the option, it names them. That also refuses the innocent case of a server that missed writes and a change of leader.
 
 ## Cost
 
@@ -29,7 +30,7 @@ Refusing that would refuse most recoveries of 0.4.0 without a backup.
 ## Tests
 
 `MetadataForkTest.RecoveryFindsAForkWhoseRecordedTermsDoNotOverlap` and `RecoveryFindsAnOldForkThatNoDiskRecordReveals`.
-`ForkResolverTest.KnownBugForkAmongStoresOfAnEarlierReleaseIsMissedWithoutAState` shows the rest.
+`ForkResolverTest.PossibleForkAmongStoresOfAnEarlierReleaseIsNamedWithoutAState` shows the rest.
 
 The tester's script passes with storage servers of 0.4.0. Its variant with many leader changes no longer applies, because the
 restarted gateway refuses the restored history. Without the gateway's file `last-update`, the recovery names both histories and refuses.

@@ -25,6 +25,7 @@ use one disk number. A local device of 0.4.0 that shares none of these with its 
 
 A device of 0.3.0 has only one such value, its last term. Without a state, a foreign one is identical to a local one that
 missed a change of leader, so no fix is possible. `--device-count` finds it unless a local device is missing as well.
+The refusal of [unlinked stores](bug-recovery-misses-old-fork.md) stops it too, unless its replicas are at the versions of the local ones.
 
 The survey also used whichever of a device and its copy answered first. It now refuses.
 

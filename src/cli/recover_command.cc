@@ -28,13 +28,18 @@ Status RunRecovery(const GlobalOptions& global, const RecoverArguments& argument
                          global.LoadCluster(GetNodeCredentialPath(arguments.node_path)));
   PETAL_ASSIGN_OR_RETURN(const RecoverySummary summary,
                          RecoverMetadataServer(cluster, arguments.node_path, options));
-  PrintResult(global.json,
-              {{"source_epoch", summary.source_epoch},
-               {"device_count", summary.store_count},
-               {"disk_count", summary.disk_count}},
-              fmt::format("Recovered {} disks on {} devices from epoch {}.\nStart this metadata "
-                          "server, and start the others with empty data directories.\n",
-                          summary.disk_count, summary.store_count, summary.source_epoch));
+  std::string warnings;
+  for (const std::string& warning : summary.warnings)
+    warnings += fmt::format("Warning: {}.\n", warning);
+  PrintResult(
+      global.json,
+      {{"source_epoch", summary.source_epoch},
+       {"device_count", summary.store_count},
+       {"disk_count", summary.disk_count},
+       {"warnings", summary.warnings}},
+      warnings + fmt::format("Recovered {} disks on {} devices from epoch {}.\nStart this metadata "
+                             "server, and start the others with empty data directories.\n",
+                             summary.disk_count, summary.store_count, summary.source_epoch));
   return absl::OkStatus();
 }
 

@@ -9,6 +9,7 @@
 #include "metadata/commands/ownership_commands.h"
 #include "metadata/recovery/conflict_rebuilder.h"
 #include "metadata/recovery/ring_rebuilder.h"
+#include "metadata/recovery/surveyed_store.h"
 #include "protocol/geometry.h"
 
 namespace petal {
@@ -195,6 +196,22 @@ void MergeStaleRecords(GlobalState& state, DiskEvidenceMap& disks) {
   }
 }
 
+// The remaining stores have no trace of the writes that missing ones took while they were all down.
+void ReportUnconfirmedDisks(GlobalState& state, const StoreEvidence& stores) {
+  const auto has_one_copy = [](const SegmentRecord& segment) {
+    return std::ranges::count_if(segment.config.replicas, &ReplicaEntry::IsCurrent) < 2;
+  };
+  std::vector<std::string> names;
+  for (const auto& [id, disk] : state.disks) {
+    if (stores.missing_server_count > 1 || std::ranges::any_of(disk.segments, has_one_copy)) {
+      names.push_back(disk.record.name());
+    }
+  }
+  if (names.empty()) return;
+  state.AddEvent("these disks may lack writes that only missing devices stored: " +
+                 JoinDescriptions(std::move(names)));
+}
+
 }  // namespace
 
 Status RebuildDisks(GlobalState& state, const StoreEvidence& stores, DiskEvidenceMap disks) {
@@ -222,6 +239,7 @@ Status RebuildDisks(GlobalState& state, const StoreEvidence& stores, DiskEvidenc
   std::ranges::stable_sort(live_disks, std::greater(),
                            [](const DiskEvidence* disk) { return disk->record.epoch(); });
   for (DiskEvidence* disk : live_disks) PETAL_RETURN_IF_ERROR(RebuildDisk(state, stores, *disk));
+  if (!stores.IsComplete()) ReportUnconfirmedDisks(state, stores);
   return absl::OkStatus();
 }
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "metadata/metadata_server.h"
 #include "metadata/recovery/state_rebuilder.h"
@@ -24,6 +25,8 @@ struct RecoverySummary {
   uint64_t source_epoch = 0;
   size_t store_count = 0;
   size_t disk_count = 0;
+  // The events that tell what the recovery has changed or could not prove.
+  std::vector<std::string> warnings;
 };
 
 // Rebuilds the global state from the stores and from the newest of `storage`, options.backup and

@@ -42,6 +42,7 @@ void PutSurveyedStore(GlobalState& state, const SurveyedStore& store, Epoch fenc
   }
   record.set_label(description.label());
   record.set_address(store.server.address());
+  record.clear_first_thread_address();
   record.set_capacity_bytes(description.capacity_bytes());
   record.set_incarnation(state.epoch);
   record.set_trusted_since(fence_epoch);
@@ -63,6 +64,27 @@ void AbandonStore(GlobalState& state, pb::StoreRecord record) {
   state.PutStore(record);
   state.AddEvent(fmt::format("an operator recovered the metadata without device {} of {}",
                              record.label(), state.GetServerOf(record.id()).name()));
+}
+
+// A ring needs two servers. Like an abandoned store, this one keeps its slots until a server joins.
+void AddPlaceholderIfNeeded(GlobalState& state) {
+  const auto has_store = [](const auto& entry) { return !entry.second.empty(); };
+  if (std::ranges::count_if(state.server_stores, has_store) != 1) return;
+  pb::RegisterServer server;
+  server.set_name(fmt::format("lost-{}", ++state.last_store_id));
+  pb::StoreRecord record;
+  record.set_id(state.last_store_id);
+  record.set_server(EnsureServer(state, server));
+  record.set_uuid(server.name());
+  record.set_label("unknown");
+  record.set_capacity_bytes(state.stores.begin()->second.record.capacity_bytes());
+  record.set_incarnation(state.epoch);
+  record.set_is_expelled(true);
+  record.set_is_replaced(true);
+  state.PutStore(record);
+  state.AddEvent(fmt::format(
+      "{0} represents the missing servers; add a server, and then run `petal server remove {0}`",
+      server.name()));
 }
 
 // They may have been cancelled since.
@@ -197,6 +219,7 @@ Status RebuildState(GlobalState& state, SurveyedStores stores, Epoch fence_epoch
     }
     disk->second.stated_slot_count = slot_count;
   }
+  if (!disks.empty()) AddPlaceholderIfNeeded(state);
   return RebuildDisks(state, store_evidence, std::move(disks));
 }
 

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "metadata/recovery/fork_resolver.h"
 #include "protocol/conversions.h"
@@ -124,7 +123,7 @@ TEST_F(MetadataForkTest, RecoveryFindsAnOldForkThatNoDiskRecordReveals) {
 }
 
 // Version 0.4.0 records only the last term. The history of the second store lacks term 2.
-TEST(ForkResolverTest, KnownBugForkAmongStoresOfAnEarlierReleaseIsMissedWithoutAState) {
+TEST(ForkResolverTest, PossibleForkAmongStoresOfAnEarlierReleaseIsNamedWithoutAState) {
   SurveyedStores stores;
   const auto add_store = [&](const std::string& uuid, uint64_t term_id, Epoch epoch,
                              Generation generation) {
@@ -140,11 +139,18 @@ TEST(ForkResolverTest, KnownBugForkAmongStoresOfAnEarlierReleaseIsMissedWithoutA
     pb::StoreInventory::Replica& replica = *store.inventory.add_replicas();
     replica.mutable_segment()->set_disk(1);
     *replica.mutable_progress()->mutable_last() = Encode(Version{generation, 1});
+    *replica.mutable_progress()->mutable_acknowledged() = Encode(Version{generation, 0});
+    store.description.set_label("drive");
+    store.server.set_name(uuid);
   };
   add_store("restored", /*term_id=*/2, /*epoch=*/20, /*generation=*/2);
   add_store("original", /*term_id=*/3, /*epoch=*/30, /*generation=*/5);
-  const Status status = ResolveForks(GlobalState(), stores);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+  EXPECT_THAT(
+      DescribeUnlinkedStores(GlobalState(), stores),
+      ::testing::ElementsAre("device drive of original overwrites device drive of restored"));
+  GlobalState state;
+  while (state.epoch < 30) state.BeginEpoch(/*term_id=*/state.epoch < 25 ? 2 : 3);
+  EXPECT_THAT(DescribeUnlinkedStores(state, stores), ::testing::IsEmpty());
 }
 
 TEST_F(MetadataForkTest, GatewayDoesNotServeADiskWithTheSlotCountOfADiscardedOne) {
