@@ -14,5 +14,11 @@ down like any missing device, and `server remove --device` selects it by its ear
 
 **Tests.** `test_devices_that_swap_their_paths_replace_nothing`.
 
-**What remains.** A blank device that takes the path of one that has moved still counts as its replacement, until that
-one registers.
+**Second fix.** A blank device at the path of a moved one still replaced it. An independent tester (a model) also found that a dead drive stayed
+`device_down` if a healthy one took its path, with a remedy that named the healthy one. A registration now lists the stores of all
+threads. A store replaces each one with its label that the list lacks. A thread with only blank devices therefore waits until the others are identified.
+
+The registration also names the address of the first thread. The number of a server's stores had served to tell a change of
+thread from a move, which failed after a device's removal. That part has no test.
+
+**Test.** `test_blank_device_at_the_path_of_a_moved_one_replaces_nothing`.

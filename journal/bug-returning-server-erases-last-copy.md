@@ -20,7 +20,7 @@ generation, which an unavailable segment cannot enter.
 | case | now |
 |---|---|
 | One current replica ran. | It is listed unless two run. |
-| Its device hung. | The store lists its segments from memory. Without an answer, the registration is repeated. |
+| Its device hung, or its process paused for 2 s, as another tester (a model) showed. | The store lists its segments from memory. Without an answer, the registration is repeated. |
 | The metadata had been recovered since its last update. | It is listed, unless that recovery found a replica of a superseded history on the store. A replaced store that the state had forgotten is refused after a recovery, like a missing one, and keeps its data. |
 
 A kept replica takes space that a spare or a copy may need. The leader then drops one each second, of a segment with a running current

@@ -53,4 +53,18 @@ Task<Status> DeviceRegistry::CheckUuids(EventLoop& loop, std::string label, Dura
   }
 }
 
+bool DeviceRegistry::HasPendingDevice() {
+  const std::lock_guard lock(mutex_);
+  return reported_labels_.size() < device_count_;
+}
+
+Task<std::vector<std::string>> DeviceRegistry::ListUuids(EventLoop& loop, Time deadline) {
+  while (HasPendingDevice() && loop.GetTime() < deadline) co_await Sleep(loop, kPollInterval);
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> uuids;
+  uuids.reserve(uuids_by_label_.size());
+  for (const auto& [label, uuid] : uuids_by_label_) uuids.push_back(uuid);
+  co_return uuids;
+}
+
 }  // namespace petal

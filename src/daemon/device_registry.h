@@ -24,8 +24,11 @@ class DeviceRegistry {
   // Waits up to `timeout` for the UUIDs of all devices, and fails if any two known ones are equal.
   // The store at `label` has been recovered. One that is abandoned before that counts as no copy.
   Task<Status> CheckUuids(EventLoop& loop, std::string label, Duration timeout);
+  // Waits until `deadline` for the UUIDs of all devices, and returns the known ones.
+  Task<std::vector<std::string>> ListUuids(EventLoop& loop, Time deadline);
 
  private:
+  bool HasPendingDevice();
   // Returns nothing while a device is pending.
   std::optional<Status> GetResult(bool ignores_pending_devices);
 

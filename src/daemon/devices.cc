@@ -103,8 +103,6 @@ Task<> OpenPendingStore(EventLoop& loop, PendingStore& pending, std::filesystem:
   pending.result = co_await OpenOrFormatStore(loop, pending, path, options);
 }
 
-Duration GetOpenTimeout(const ClusterOptions& cluster) { return 5 * cluster.timing.device_timeout; }
-
 // Decides whether this server may write to a store that it has read.
 struct StoreAdmission {
   Task<Status> operator()(std::string /*uuid*/, std::string properties) const {
@@ -175,6 +173,11 @@ Task<StatusOr<std::unique_ptr<Device>>> OpenDevice(UringLoop& loop, const Device
   }
   StatusOr<std::unique_ptr<Device>> opened =
       OpenUringDevice(loop, device.path, files.allocation == FileAllocation::kSparse);
+  // The probe has read it, so it is read-only, as a worn-out drive is.
+  if (absl::IsPermissionDenied(opened.status())) {
+    co_return absl::UnavailableError(GetMessage(opened.status()) +
+                                     ", unless the device is write-protected");
+  }
   // The kernel sets the size of a disk whose controller has failed to 0.
   if (opened.ok() && (*opened)->GetSize() == 0) co_return absl::UnavailableError("its size is 0");
   co_return std::move(opened);

@@ -13,6 +13,10 @@
 
 namespace petal {
 
+inline Duration GetOpenTimeout(const ClusterOptions& cluster) {
+  return 5 * cluster.timing.device_timeout;
+}
+
 // Owns the buffers of a store that is being opened. Destruction waits for a hung device.
 struct PendingStore {
   // Why the device was left out.

@@ -106,6 +106,7 @@ Task<StatusOr<std::vector<StorageDevice>>> OpenDevices(UringLoop& loop, StorageD
 Task<ServiceResult> StartStorageService(UringLoop& loop, Network& network, StorageDaemon& daemon,
                                         uint32_t thread_index) {
   StartDescriptorCloser();
+  const Time open_deadline = loop.GetTime() + GetOpenTimeout(daemon.cluster);
   auto service = std::make_unique<StorageService>();
   PETAL_CO_ASSIGN_OR_RETURN(
       auto devices, co_await OpenDevices(loop, daemon, thread_index, service->pending_stores));
@@ -118,6 +119,9 @@ Task<ServiceResult> StartStorageService(UringLoop& loop, Network& network, Stora
   options.memory_budget = GetProcessMemoryBudget();
   options.get_device_failures = [&daemon] { return daemon.GetDeviceFailures(); };
   options.address = config.address.Format(thread_index);
+  options.first_thread_address = config.address.Format();
+  // A blank device may have the path of one that another thread is still opening.
+  options.process_store_uuids = co_await daemon.registry->ListUuids(loop, open_deadline);
   options.listen_address =
       GetListenAddress(config.address, config.listen_host).Format(thread_index);
   const size_t device_count = devices.size();

@@ -25,7 +25,8 @@ constexpr ProblemDefinition kDefinitions[] = {
      "Stop the metadata servers, and run `petal metadata recover` on one."},
     {kDiskUnavailable, "disk_unavailable", kCritical, kLeader,
      "Disk {disk} has no usable copy of {detail}, and its requests wait",
-     "Bring those back; if they are lost, run `petal disk recover {disk} --accept-data-loss`."},
+     "Start or upgrade any server that is named, or that once held the disk. If none is left, run "
+     "`petal disk recover {disk} --accept-data-loss`."},
     {kBlocksLost, "blocks_lost", kCritical, kLeader,
      "Disk {disk} has lost {detail}: every copy is damaged, and reads fail",
      "Write the blocks again, or restore the disk from a backup, and delete the snapshots that "

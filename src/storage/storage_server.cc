@@ -140,6 +140,12 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     registration.set_name(options_.name);
     registration.set_rack(options_.rack);
     registration.set_address(options_.address);
+    registration.set_first_thread_address(
+        options_.first_thread_address.empty() ? options_.address : options_.first_thread_address);
+    std::set<std::string> uuids(options_.process_store_uuids.begin(),
+                                options_.process_store_uuids.end());
+    for (const auto& store : stores_.GetStores()) uuids.insert(store->GetBlocks().GetUuid());
+    registration.mutable_process_store_uuids()->Add(uuids.begin(), uuids.end());
     registration.set_highest_epoch(stores_.GetHighestEpoch());
     registration.set_process_epoch(stores_.GetProcessEpoch());
     registration.set_was_refused(leader_.WasRefused());

@@ -37,6 +37,10 @@ struct StorageOptions {
   std::string address;
   // Where it listens, if that differs from `address`.
   std::string listen_address;
+  // The `address` of the first thread of the process; empty if this is the only one.
+  std::string first_thread_address;
+  // The UUIDs of the stores that the process has found on its devices, on any thread.
+  std::vector<std::string> process_store_uuids;
   // The most change log entries kept per replica; a peer that misses more copies everything.
   size_t max_change_count = 1 << 18;
   // The most records in one repair transfer.

@@ -1,11 +1,12 @@
 """A server writes to a device only if it is its own, and is listed once."""
 
+import os
+import re
 import shutil
 import subprocess
 
 import pytest
 
-from expected_failure import check_promise, mark_known_bug
 from local_cluster import get_petal_error, wait_until
 from nbd_io import has_pattern, write_pattern
 from test_devices import get_start_error, set_devices
@@ -62,18 +63,17 @@ def test_devices_that_swap_their_paths_replace_nothing(new_cluster):
     new_cluster.wait_until_healthy()
     assert "replaced" not in new_cluster.run("events")
 
-    # A device that takes the path of a lost one does not prevent that one's removal.
+    # A device that takes the path of a lost one replaces it.
     new_cluster.stop_node("storage-0")
     (directory / "device-1").rename(directory / "device-0")
     set_devices(new_cluster, "storage-0", ["data/device-0", "data/device-2"])
     new_cluster.manage("start-node", "storage-0")
-    wait_until(lambda: new_cluster.run_json("status")["up_device_count"] == 5, "the devices are up")
-    new_cluster.run("server", "remove", "storage-0", "--device", "data/device-0")
+    new_cluster.run("status", "--wait")
+    assert new_cluster.run_json("status")["device_count"] == 5
     new_cluster.wait_until_healthy()
     assert has_pattern(uri, seed=1)
 
 
-@mark_known_bug("a blank device replaces the store that had its path, even if that has moved")
 def test_blank_device_at_the_path_of_a_moved_one_replaces_nothing(new_cluster):
     new_cluster.create("--devices", 2, "--threads", 2, "--device-iops", 1000,
                        "--device-size", "64M", server_count=2)
@@ -83,7 +83,7 @@ def test_blank_device_at_the_path_of_a_moved_one_replaces_nothing(new_cluster):
     with device.open("wb") as blank:
         blank.truncate(size)
     set_devices(new_cluster, "storage-0", ["data/device-0", "data/device-1"])
-    # The blank device must register first.
+    # The blank device must open first.
     slowdown_path = device.with_name("device-1.slowdown")
     slowdown_path.write_text("1500")
     command = ["timeout", "240", *new_cluster.get_daemon_command("storage-0")]
@@ -93,4 +93,21 @@ def test_blank_device_at_the_path_of_a_moved_one_replaces_nothing(new_cluster):
                        f"{count} devices are up")
             slowdown_path.write_text("1")
         server.terminate()
-    check_promise("replaced" not in new_cluster.run("events"), "a device is reported as replaced")
+    # The rename has destroyed the store that was on device-1.
+    assert re.findall(r"(\S+) of storage-0 was replaced", new_cluster.run("events")) == [
+        "data/device-1"]
+
+
+def test_server_starts_without_a_device_that_it_can_only_read(new_cluster):
+    new_cluster.create("--devices", 2, "--device-size", "64M", server_count=2)
+    new_cluster.stop_node("storage-0")
+    (new_cluster.directory / "storage-0/data/device-0").chmod(0o400)
+    command = ["timeout", "240", *new_cluster.get_daemon_command("storage-0")]
+    if os.geteuid() == 0:
+        command = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-all", *command]
+    with subprocess.Popen(command) as server:
+        wait_until(lambda: server.poll() is not None
+                   or "device_unusable" in new_cluster.run("status", "--json"),
+                   "the server reports the device")
+        assert server.poll() is None
+        server.terminate()

@@ -15,12 +15,17 @@ constexpr int kMaxEarlierBootCount = 16;
 constexpr int kMaxStoreCount = 256;
 constexpr size_t kMaxTextLength = 256;
 
-// Expels the other stores that have the label of `record`.
-void ReplaceStores(GlobalState& state, const pb::StoreRecord& record) {
+// Expels the other stores that have the label of `record`, unless the process of `request` has them
+// under another label.
+void ReplaceStores(GlobalState& state, const pb::StoreRecord& record,
+                   const pb::RegisterServer& request = {}) {
   const std::set<StoreId> siblings = state.server_stores.at(record.server());
   for (const StoreId id : siblings) {
     pb::StoreRecord sibling = state.stores.at(id).record;
-    if (id == record.id() || sibling.label() != record.label() || sibling.is_replaced()) continue;
+    if (id == record.id() || sibling.label() != record.label() || sibling.is_replaced() ||
+        std::ranges::count(request.process_store_uuids(), sibling.uuid()) != 0) {
+      continue;
+    }
     sibling.set_is_expelled(true);
     sibling.set_is_replaced(true);
     state.PutStore(sibling);
@@ -29,11 +34,15 @@ void ReplaceStores(GlobalState& state, const pb::StoreRecord& record) {
   }
 }
 
-// Returns false if `address` may be that of another thread of the same server. Threads listen on
+// Returns false if `request` may come from another thread of the same server. Threads listen on
 // consecutive ports, and each has a store.
 bool IsServerMove(const GlobalState& state, const pb::StoreRecord& record,
-                  const std::string& address) {
+                  const pb::RegisterServer& request) {
+  const std::string& address = request.address();
   if (address == record.address()) return false;
+  if (!record.first_thread_address().empty() && !request.first_thread_address().empty()) {
+    return record.first_thread_address() != request.first_thread_address();
+  }
   const StatusOr<Address> old_address = ParseAddress(record.address());
   const StatusOr<Address> new_address = ParseAddress(address);
   return !old_address.ok() || !new_address.ok() || old_address->host != new_address->host ||
@@ -51,9 +60,9 @@ void ClearUnseenSealedVersions(GlobalState& state, StoreId store, Epoch update_e
   }
 }
 
-void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std::string& address,
-                   const pb::RegisterServer::Store& store, const pb::Boot& observed_boot,
-                   bool allows_label_swap) {
+void RegisterStore(GlobalState& state, const pb::ServerRecord& server,
+                   const pb::RegisterServer& request, const pb::RegisterServer::Store& store,
+                   const pb::Boot& observed_boot, bool allows_label_swap) {
   pb::StoreRecord record;
   if (const pb::StoreRecord* known = FindStoreRecord(state, store.uuid())) {
     if (known->boot_id() == store.boot_id()) return;
@@ -64,7 +73,7 @@ void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std
       state.AddEvent(fmt::format("device {} of {} returned with older data than it acknowledged",
                                  store.label(), server.name()));
     }
-    if (state.feature_level >= kFeatureLevelV05 && IsServerMove(state, record, address)) {
+    if (state.feature_level >= kFeatureLevelV05 && IsServerMove(state, record, request)) {
       record.set_move_epoch(state.epoch);
     }
     ClearUnseenSealedVersions(state, record.id(), store.last_update().epoch());
@@ -87,7 +96,8 @@ void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std
   // The store that had this label may register under another one, on any thread.
   const bool is_relabelled = !record.label().empty() && record.label() != store.label();
   record.set_label(store.label());
-  record.set_address(address);
+  record.set_address(request.address());
+  record.set_first_thread_address(request.first_thread_address());
   record.set_capacity_bytes(store.capacity_bytes());
   record.set_incarnation(state.epoch);
   record.set_boot_id(store.boot_id());
@@ -95,7 +105,9 @@ void RegisterStore(GlobalState& state, const pb::ServerRecord& server, const std
   record.set_repair_bytes(0);
   record.set_is_replaced(false);
   state.PutStore(record);
-  if (!allows_label_swap || !is_relabelled) ReplaceStores(state, record);
+  if (!allows_label_swap || !is_relabelled || !request.process_store_uuids().empty()) {
+    ReplaceStores(state, record, request);
+  }
 }
 
 void RegisterStores(GlobalState& state, const pb::Command::RegisterStores& command) {
@@ -112,7 +124,7 @@ void RegisterStores(GlobalState& state, const pb::Command::RegisterStores& comma
     state.PutServer(server);
   }
   for (int i = 0; i < request.stores_size(); ++i) {
-    RegisterStore(state, server, request.address(), request.stores(i),
+    RegisterStore(state, server, request, request.stores(i),
                   i < command.observed_boots_size() ? command.observed_boots(i) : pb::Boot(),
                   command.allows_label_swap());
   }
@@ -305,11 +317,13 @@ StatusOr<Mutation> PreparePlacementChange(const GlobalState& state,
 void SetExpelled(GlobalState& state, const pb::Command::SetExpelled& command) {
   for (const StoreId id : command.stores()) {
     const StoreState* store = state.FindStore(id);
-    if (store == nullptr || store->record.is_replaced()) continue;
+    if (store == nullptr || store->record.is_replaced() != command.restores_labels()) continue;
     pb::StoreRecord record = store->record;
+    record.set_is_replaced(false);
     record.set_is_expelled(command.is_expelled());
     record.set_is_fenced(command.is_expelled() && (record.is_fenced() || command.is_fenced()));
     state.PutStore(record);
+    if (command.restores_labels()) ReplaceStores(state, record);
   }
 }
 

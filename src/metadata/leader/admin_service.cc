@@ -102,6 +102,15 @@ Task<Status> FetchEndpoint(const GlobalState& state, const GatewaySession* sessi
   co_return absl::OkStatus();
 }
 
+// A removal starts with the expulsion, and its copies may then reveal a reason to refuse it.
+Status AddExpulsionNote(const GlobalState& state, StoreId id, const Status& refusal) {
+  const StoreState* store = state.FindStore(id);
+  if (!absl::IsFailedPrecondition(refusal) || store == nullptr || !store->record.is_expelled())
+    return refusal;
+  return absl::FailedPreconditionError(
+      GetMessage(refusal) + "; it is expelled until it returns, so its other data is being copied");
+}
+
 }  // namespace
 
 Task<CallResult> AdminService::HandleRequest(pb::AdminRequest request) {
@@ -482,7 +491,7 @@ Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
       PETAL_CO_RETURN_IF_ERROR(
           co_await membership_.SetExpelled(std::vector<StoreId>(1, id), true, std::move(event)));
     }
-    PETAL_CO_RETURN_IF_ERROR(refusal);
+    PETAL_CO_RETURN_IF_ERROR(AddExpulsionNote(state, id, refusal));
   }
   Status status = co_await Commit(request);
   const pb::ServerRecord* server = state.FindServer(name);
@@ -496,7 +505,7 @@ Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
               ? fmt::format("{0} is up and holds data; run `petal server drain {0}` first", name)
               : fmt::format("a new leader is still waiting for {}; try again shortly", name));
     }
-    PETAL_CO_RETURN_IF_ERROR(CheckHoldsNoOnlyCopy(store));
+    PETAL_CO_RETURN_IF_ERROR(AddExpulsionNote(state, store, CheckHoldsNoOnlyCopy(store)));
     if (!state.stores.at(store).record.is_expelled()) stores.push_back(store);
   }
   if (stores.empty()) co_return status;

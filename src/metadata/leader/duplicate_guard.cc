@@ -42,7 +42,11 @@ void AddIncumbents(const GlobalState& state, const pb::Command::RegisterStores& 
     const pb::StoreRecord& record = state.stores.at(id).record;
     if (&record == known || record.label() != store.label() || record.is_replaced()) continue;
     // A store takes its label back from an empty one that replaced it during its absence.
-    if (!holds_needed_data || known->id() > id) incumbents.push_back({record});
+    if (!holds_needed_data || known->id() > id) {
+      const bool is_displaced = known == nullptr && command.request().was_refused() &&
+                                state.former_stores.contains(store.uuid());
+      incumbents.push_back({.record = record, .has_displaced_newcomer = is_displaced});
+    }
   }
 }
 
@@ -83,13 +87,16 @@ std::string DescribeEarlierRefusal(const LeaderContext& context, const std::stri
       name, FormatDuration(context.node.GetTiming().expulsion_timeout));
 }
 
+Duration GetAbsence(const LeaderContext& context, const StoreMonitor& monitor, StoreId store) {
+  return monitor.IsDown(store) ? context.GetTime() - monitor.GetExclusions(store).change_time
+                               : Duration::zero();
+}
+
 // Returns why `request` cannot yet succeed an incumbent that does not answer; empty if it can.
 std::string ExplainStoreDelay(const LeaderContext& context, const StoreMonitor& monitor,
                               const pb::RegisterServer& request, const Incumbent& incumbent) {
   const pb::StoreRecord& record = incumbent.record;
-  const Duration absence = monitor.IsDown(record.id())
-                               ? context.GetTime() - monitor.GetExclusions(record.id()).change_time
-                               : Duration::zero();
+  const Duration absence = GetAbsence(context, monitor, record.id());
   if (incumbent.has_displaced_newcomer) {
     if (absence >= kReadmissionDelay) return "";
     return fmt::format("a copy of device {} has registered at {}, and may only be restarting",
@@ -176,6 +183,20 @@ Task<Status> AdmitStores(LeaderContext& context, const StoreMonitor& monitor,
   }
   request.set_is_readmitted(is_displaced);
   co_return absl::OkStatus();
+}
+
+bool MayRegainLabel(const LeaderContext& context, const StoreMonitor& monitor,
+                    const pb::StoreRecord& record) {
+  const GlobalState& state = context.state;
+  if (!record.is_replaced() || state.feature_level < kFeatureLevelV05 ||
+      !monitor.GetFacts(record.id()).MayJoin()) {
+    return false;
+  }
+  return std::ranges::any_of(state.server_stores.at(record.server()), [&](StoreId id) {
+    const pb::StoreRecord& successor = state.stores.at(id).record;
+    return successor.label() == record.label() && !successor.is_replaced() &&
+           GetAbsence(context, monitor, id) >= kReadmissionDelay;
+  });
 }
 
 Task<Status> AdmitGateway(LeaderContext& context, GatewaySessions& sessions,

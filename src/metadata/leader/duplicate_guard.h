@@ -26,4 +26,8 @@ Task<Status> AdmitStores(LeaderContext& context, const StoreMonitor& monitor,
 Task<Status> AdmitGateway(LeaderContext& context, GatewaySessions& sessions,
                           std::shared_ptr<Channel> channel, pb::RegisterGateway& request);
 
+// Returns whether the store runs, while the one that has replaced it has been down for 10 s.
+bool MayRegainLabel(const LeaderContext& context, const StoreMonitor& monitor,
+                    const pb::StoreRecord& record);
+
 }  // namespace petal

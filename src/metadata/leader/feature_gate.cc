@@ -45,6 +45,10 @@ std::set<std::string> FeatureGate::ListBlockingNodes() const {
   const GlobalState& state = context_.state;
   std::set<std::string> names = ListOutdatedMembers();
   if (state.feature_level >= target_level_) return names;
+  // A stopped member may be downgraded. A new cluster has run no earlier release.
+  for (const paxos::MemberStatus& member : context_.log.GetLog().ListMembers()) {
+    if (!member.is_leader && !member.is_reachable && !is_new_cluster_) names.insert(member.address);
+  }
   const auto is_outdated = [this](const auto& session) {
     return session.channel->GetPeer().feature_level() < target_level_;
   };
@@ -65,6 +69,19 @@ std::set<std::string> FeatureGate::ListBlockingNodes() const {
     }
   }
   return names;
+}
+
+std::set<std::string> FeatureGate::ListOutdatedServers(const SegmentConfig& config) const {
+  std::set<std::string> names;
+  size_t running_count = 0;
+  for (const ReplicaEntry& entry : config.replicas) {
+    const ServerSession* session = servers_.FindSession(entry.store);
+    if (session == nullptr) continue;
+    ++running_count;
+    const pb::Hello& peer = session->channel->GetPeer();
+    if (peer.feature_level() < target_level_) names.insert(peer.name());
+  }
+  return running_count < 2 ? std::set<std::string>() : names;
 }
 
 Task<> FeatureGate::RaiseLevel() {

@@ -27,6 +27,8 @@ class FeatureGate {
   std::set<std::string> ListBlockingNodes() const;
   // The metadata servers that are not known to support the level of this leader.
   std::set<std::string> ListOutdatedMembers() const;
+  // The servers whose release may keep the connected replicas of `config` from being combined.
+  std::set<std::string> ListOutdatedServers(const SegmentConfig& config) const;
 
  private:
   Task<> RaiseLevel();
@@ -37,6 +39,7 @@ class FeatureGate {
   GatewaySessions& gateways_;
   const FeatureLevel target_level_;
   FeatureLevel required_level_;
+  const bool is_new_cluster_ = context_.state.last_disk_id == 0;
   TaskScope tasks_;
 };
 

@@ -8,6 +8,7 @@
 
 #include "base/coverage.h"
 #include "metadata/commands/membership_commands.h"
+#include "metadata/leader/duplicate_guard.h"
 #include "protocol/fill_limits.h"
 
 namespace petal {
@@ -55,6 +56,7 @@ Task<> MembershipManager::Run() {
     const Time now = context_.GetTime();
     if (now >= expulsion_time) {
       expulsion_time = now + kExpulsionInterval;
+      co_await RestoreLabels();
       co_await UpdateExpulsions();
       co_await fence_.RecordFencedStores();
       co_await RecordFailureHistories();
@@ -74,6 +76,21 @@ Task<Status> MembershipManager::SetExpelled(std::vector<StoreId> stores, bool is
   command.mutable_set_expelled()->set_is_expelled(is_expelled);
   command.add_events(std::move(event));
   co_return co_await context_.log.Commit(std::move(command));
+}
+
+Task<> MembershipManager::RestoreLabels() {
+  const GlobalState& state = context_.state;
+  pb::Command command;
+  for (const auto& [id, store] : state.stores) {
+    if (!MayRegainLabel(context_, monitor_, store.record)) continue;
+    command.mutable_set_expelled()->set_restores_labels(true);
+    command.mutable_set_expelled()->add_stores(id);
+    command.add_events(fmt::format("device {} of {} at {} is used again", store.record.label(),
+                                   state.GetServerOf(id).name(), store.record.address()));
+  }
+  if (!command.has_set_expelled()) co_return;
+  const Status status = co_await context_.log.Commit(std::move(command));
+  status.IgnoreError();
 }
 
 Task<> MembershipManager::UpdateExpulsions() {

@@ -31,6 +31,7 @@ class MembershipManager {
  private:
   Task<> Run();
   Task<> UpdateExpulsions();
+  Task<> RestoreLabels();
   Task<> RunPlanner();
   Task<> RecordFailureHistories();
   Task<> RecordCounters();

@@ -15,7 +15,6 @@ constexpr Duration kReleaseInterval = 1s;
 
 struct Listing {
   StoreId store;
-  bool has_failed;
   Future<CallResult> result;
 };
 
@@ -83,8 +82,7 @@ Task<Status> ReturnedReplicas::KeepReplicas(Channel& channel,
     request.mutable_recovery()->set_store_uuid(description.uuid());
     request.mutable_recovery()->set_list_inventory(true);
     request.mutable_recovery()->set_lists_only_segments(true);
-    listings.push_back({store, description.has_failed(),
-                        channel.Call(request, context_.node.GetTiming().device_timeout)});
+    listings.push_back({store, channel.Call(request, context_.node.GetTiming().device_timeout)});
   }
   pb::Command command;
   std::set<StoreId> listed_stores;
@@ -92,8 +90,6 @@ Task<Status> ReturnedReplicas::KeepReplicas(Channel& channel,
     Future<CallResult>& reply = listing.result;
     const CallResult result = co_await reply;
     if (!channel.IsOpen()) co_return absl::UnavailableError("the connection is closed");
-    // A server that ignores lists_only_segments must still register its other devices.
-    if (!result.ok() && listing.has_failed) continue;
     if (!result.ok()) co_return absl::UnavailableError("the server has not listed its replicas");
     for (const pb::StoreInventory::Replica& replica : result->recovery().inventory().replicas()) {
       const SegmentRecord* segment = state.FindSegment(Decode(replica.segment()));

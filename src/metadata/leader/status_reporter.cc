@@ -238,6 +238,7 @@ void StatusReporter::AddDiskProblems(const DiskState& disk, ProblemSet& problems
   const std::string& name = disk.record.name();
   std::map<ProblemKind, size_t> segment_counts;
   std::set<StoreId> needed_stores;
+  std::set<std::string> outdated_servers;
   for (uint32_t index = 0; index < disk.segments.size(); ++index) {
     const SegmentId id{disk.record.id(), index};
     const Health health = GetSegmentHealth(id);
@@ -258,6 +259,7 @@ void StatusReporter::AddDiskProblems(const DiskState& disk, ProblemSet& problems
     }
     if (health == Health::kUnavailable) {
       ++segment_counts[kDiskUnavailable];
+      outdated_servers.merge(problem_finder_.GetFeatureGate().ListOutdatedServers(config));
     } else {
       const bool is_unmirrored = config.has_owner && writing_servers.size() < 2;
       ++segment_counts[is_unmirrored ? kDiskUnmirrored : kDiskDegraded];
@@ -267,6 +269,10 @@ void StatusReporter::AddDiskProblems(const DiskState& disk, ProblemSet& problems
     std::string detail = FormatCount(count, "segment");
     if (kind == kDiskUnavailable && !needed_stores.empty()) {
       detail += " without " + DescribeDownStores(state, monitor_, needed_stores);
+    }
+    if (kind == kDiskUnavailable && !outdated_servers.empty()) {
+      detail += fmt::format(" {} an upgrade of {}", needed_stores.empty() ? "without" : "or",
+                            fmt::join(outdated_servers, ", "));
     }
     problems.insert({.kind = kind, .disk = name, .detail = std::move(detail)});
   }
@@ -364,6 +370,9 @@ void StatusReporter::AddServers(pb::ClusterStatus& status) const {
     const std::set<StoreId>& stores = state.server_stores.at(server_id);
     const bool is_up =
         std::any_of(stores.begin(), stores.end(), [&](StoreId id) { return monitor_.IsUp(id); });
+    const auto is_replaced = [&](StoreId id) { return state.stores.at(id).record.is_replaced(); };
+    if (is_up || !std::ranges::all_of(stores, is_replaced))
+      status.set_server_count(status.server_count() + 1);
     status.set_up_server_count(status.up_server_count() + (is_up ? 1 : 0));
     for (const StoreId id : stores) {
       const pb::StoreRecord& store = state.stores.at(id).record;
@@ -380,7 +389,6 @@ void StatusReporter::AddServers(pb::ClusterStatus& status) const {
       status.set_used_bytes(status.used_bytes() + used_bytes);
     }
   }
-  status.set_server_count(static_cast<uint32_t>(state.servers.size()));
   const SpaceLedger::Totals& space = context_.space.GetTotals();
   status.set_data_bytes(static_cast<uint64_t>(space.data_bytes / 2));
   status.set_usable_bytes(static_cast<uint64_t>(space.capacity.usable_bytes / 2));

@@ -131,6 +131,30 @@ TEST_F(DuplicateServerTest, CopyWithoutTheLastWritesIsNoWitness) {
   ASSERT_OK(ReadDisk());
 }
 
+class DisplacedServerTest : public DuplicateServerTest,
+                            public ::testing::WithParamInterface<int> {};
+
+TEST_P(DisplacedServerTest, ReturnsAfterAServerWithEmptyDevicesHasStopped) {
+  copy_.Wipe();
+  // Without running peers, the device of original_ stays in the global state.
+  if (GetParam() == 0) {
+    for (size_t index = 1; index < 4; ++index) GetStorage(index).Kill();
+  }
+  original_.Pause();
+  copy_.Start();
+  simulation_.RunFor(1min);
+  original_.Start();
+  simulation_.RunFor(20s);
+  ASSERT_THAT(DescribeDevices(), ::testing::HasSubstr(copy_.GetAddress() + " up"));
+  copy_.Kill();
+  for (size_t index = 1; index < 4; ++index) GetStorage(index).Start();
+  simulation_.RunFor(40s);
+  EXPECT_EQ(DescribeDevices(), original_.GetAddress() + " up");
+  ASSERT_OK(ReadDisk());
+}
+
+INSTANTIATE_TEST_SUITE_P(RunningPeerCounts, DisplacedServerTest, ::testing::Values(0, 3));
+
 class DuplicateOnlyMemberTest : public DuplicateServerTest {
  protected:
   void TearDown() override {}

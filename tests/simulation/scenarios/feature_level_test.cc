@@ -54,5 +54,18 @@ TEST_F(FeatureLevelTest, RefusesAnOlderServerAfterTheUpgrade) {
   EXPECT_EQ(GetSettledStatus().up_server_count(), 3);
 }
 
+TEST_F(FeatureLevelTest, WaitsForAnUpgradedMetadataServerThatHasStopped) {
+  UpgradeAllExcept(&GetStorage(0));
+  MetadataNode& follower =
+      cluster_.GetMetadataNodes()[cluster_.FindLeader() == &cluster_.GetMetadataNodes()[0] ? 1 : 0];
+  follower.Kill();
+  simulation_.RunFor(5s);
+  Restart(GetStorage(0), kMaxFeatureLevel);
+  ASSERT_EQ(GetSettledStatus().feature_level(), kFeatureLevelV03);
+  Restart(follower, kFeatureLevelV03);
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  EXPECT_EQ(GetSettledStatus().feature_level(), kFeatureLevelV03);
+}
+
 }  // namespace
 }  // namespace petal

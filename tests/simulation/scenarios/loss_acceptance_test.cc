@@ -139,8 +139,11 @@ TEST_F(LossAcceptanceTest, RemovalOfADeviceWithTheOnlyIntactCopyOfABlockIsRefuse
   ASSERT_OK(TakeOffline(*right_));
   ASSERT_OK(cluster_.CallAdmin("scrub_disk", "name: 'disk'"));
   simulation_.RunFor(5s);
-  EXPECT_THAT(GetAdminError("remove_server", FormatDeviceFields()), HasSubstr("the only copy"));
+  EXPECT_THAT(GetAdminError("remove_server", FormatDeviceFields()),
+              ::testing::AllOf(HasSubstr("the only copy"), HasSubstr("is expelled")));
   simulation_.RunFor(30s);
+  EXPECT_THAT(GetAdminError("remove_server", "name: '" + right_->GetName() + "'"),
+              HasSubstr("is expelled"));
   right_->Start();
   ASSERT_OK(ReadDisk());
 }
@@ -186,6 +189,36 @@ TEST_F(RecoveryDuringUpgradeTest, IsRefusedWhileAnEarlierReleaseCanBecomeTheLead
   old_node.SetMaxFeatureLevel(kMaxFeatureLevel);
   RestartNode(old_node);
   ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+}
+
+TEST_F(RecoveryDuringUpgradeTest, IsRefusedWhileTheUpgradeOfASpareMayRestoreTheSegment) {
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+    node.SetMaxFeatureLevel(kMaxFeatureLevel);
+    RestartNode(node);
+  }
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  // The simulated release is merged like the present one, so the first spare is lost too.
+  ASSERT_OK(TakeOffline(*FindReplica("spare")));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  StorageNode& spare = *FindReplica("spare");
+  left_->Kill();
+  right_->SetMaxFeatureLevel(kMaxFeatureLevel);
+  right_->Start();
+  simulation_.RunFor(10s);
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
+  const pb::ProblemInfo problem =
+      cluster_.CallAdmin("get_status").value().status().problem_details(0);
+  EXPECT_THAT(problem.description(), HasSubstr("an upgrade of " + spare.GetName()));
+  ASSERT_THAT(GetMessage(cluster_.CallAdmin("recover_disk", "name: 'disk'").status()),
+              HasSubstr("first upgrade " + spare.GetName()));
+  spare.Kill();
+  spare.SetMaxFeatureLevel(kMaxFeatureLevel);
+  spare.Start();
+  simulation_.RunFor(10s);
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
+  ASSERT_OK(ReadDisk());
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "simulation/scenarios/recovery_scenario.h"
 
 namespace petal {
@@ -52,6 +54,44 @@ TEST_F(RecoveredStateOfTwoServersTest, DeviceThatReturnedAfterItsRemovalStaysInU
   ASSERT_OK(RecoverAndStart());
   simulation_.RunFor(5s);
   ASSERT_OK(cluster_.CallAdmin("create_disk", "name: 'new' size_bytes: 4096"));
+}
+
+TEST_F(RecoveredStateOfTwoServersTest, OneServerSufficesWithoutABackup) {
+  DestroyMetadata();
+  GetStorage(0).Kill();
+  GetStorage(0).Wipe();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  ASSERT_FALSE(HasReached("recovery.stored_backup"));
+  GetStorage(0).Start();
+  simulation_.RunFor(10s);
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  simulation_.RunFor(10s);
+  // The owner's watermark may have proved the replicas complete.
+  if (cluster_.CallAdmin("get_status").value().status().health() == "unavailable") {
+    ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  }
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  GetStorage(1).Kill();
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(RecoveredStateTest, RecoveryWithoutAServerNamesTheDisksThatMayLackWrites) {
+  StorageNode& lost = *ListReplicas("current").at(0);
+  DestroyMetadata();
+  lost.Kill();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  EXPECT_THAT(cluster_.CallAdmin("list_events").value().DebugString(),
+              ::testing::HasSubstr("may lack writes that only missing devices stored: disk"));
+}
+
+TEST_F(RecoveredStateTest, ServerWhoseLastDeviceWasRemovedIsNotCounted) {
+  GetStorage(0).Kill();
+  simulation_.RunFor(2s);
+  ASSERT_OK(cluster_.CallAdmin("remove_server", "name: 'storage-0' device: 'drive-0'"));
+  const pb::ClusterStatus status = cluster_.CallAdmin("get_status").value().status();
+  EXPECT_EQ(status.server_count(), 7);
+  EXPECT_EQ(status.up_server_count(), 7);
 }
 
 }  // namespace
