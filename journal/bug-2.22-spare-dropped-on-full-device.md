@@ -26,4 +26,16 @@ continues with one copy, as it does after the loss of a whole server (`FullSibli
 
 **Cost.** Overwrites of such a segment fail until its server returns or space is freed. Without space, P4 and P7 cannot both hold.
 
-**Test.** `FullSpareTest.NoWriteIsAcknowledgedWithOneCopy`.
+Another tester (a model) saw that this exception also applied to three servers of which one drains. It now counts draining servers, which can be spares.
+
+**Open.** Trims, writes in flight and, with two servers, all writes have one copy. These options were examined, and none was built:
+
+| option | why not |
+|---|---|
+| Refuse the trims. | A large trim spans every segment, so the user could free no space. |
+| Let the writes in flight wait. | They block the overlapping trims and every snapshot. |
+| Fail them. | The survivor has applied them, so `ENOSPC` would have changed data. |
+| Use the last 2.5% of a full device for the spare. | A write that does not fit fails with `EIO`, and so can the overwrites of that device's other segments. |
+
+**Tests.** `FullSpareTest.NoWriteIsAcknowledgedWithOneCopy` and `FullThirdServerTest`. The expected failures are its `KnownBugTrimHasOneCopy` and
+`KnownBugWriteInFlightHasOneCopy`, and `FullSiblingTest.KnownBugOverwriteHasOneCopy`.

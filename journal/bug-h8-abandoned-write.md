@@ -15,6 +15,9 @@
 An independent tester (a model) of this fix found that the leader took such a merge for a whole copy, so `server remove` and `credential revoke` accepted the survivor.
 The replica now reports the blocks as damage, which makes the segment `unavailable`. The same tester found that a snapshot kept an overwritten block unreadable.
 
+If the survivor returns wiped, the block is lost, and the segment rightly stays `merging`: `status` advises `disk recover`, which ends it
+(`RecoveryEndsTheMergeAfterTheSurvivorIsWiped`).
+
 **Cost.** That copy starts at once, instead of 60 s into the outage. A segment with a waiting block is not re-mirrored.
 
 **Open.** A segment serves during a merge only under the same owner, and while the change logs fit their budget. Otherwise a waiting block still stops the whole segment.

@@ -12,7 +12,16 @@ disk of two slots or a segment with one member. With two slots, the tunnel there
 
 **Cost.** Up to 16 more connections for each such gateway thread.
 
-**Open.** With a larger ring, all of whose other servers have failed, writes have one copy until the tunnel is open. A server outside
-the 16 is not found.
+## Writes before the tunnel is open
 
-**Test.** `ThirdServerTest.ServerWithoutAReplicaOrALeaderBecomesTheSpare`.
+With a larger ring, all of whose other servers had failed, writes had one copy until the tunnel was open.
+
+**Fix.** Before it commits a write set of one server, the leader names up to 16 isolated servers to the owner, which contacts them. The change waits up to 3 s for a spare.
+
+**Cost.** If such a server is dead or out of the owner's reach too, the failover or attach takes 3 s longer. A new field in the response to a heartbeat, from feature level 2.
+
+A server that was silent until its expulsion is not awaited; simulator seeds 44012187 and 44012281 showed that delay.
+
+**Limit.** After those 3 s the server counts as unreachable, as P4 requires. A shared disk that already has one member does not wait again at each change of owner.
+
+**Tests.** `TunnelledSpareTest`, `ThirdServerTest.ServerWithoutAReplicaOrALeaderBecomesTheSpare`.
