@@ -22,7 +22,5 @@ If the survivor returns wiped, the block is lost, and the segment rightly stays 
 
 **Open.** A segment serves during a merge only under the same owner, and while the change logs fit their budget. Otherwise a waiting block still stops the whole segment.
 Writes that overlap a waiting read are ordered behind it.
-After a restart of the gateway, the spare still counts as covering, and does not copy. Ending the cover there fixed that, but was undone: its tester
-(a model) showed that one orderly restart in a rack's outage then made every spare copy, despite the hold, and filled the devices. `AdjustSpare` checks neither the hold nor the space.
 
 **Tests.** `AbandonedWriteOfReplicaTest`; its `KnownBugOtherBlocksWaitAfterAnotherChangeOfOwner` is the expected failure.
