@@ -110,11 +110,11 @@ void EvacuatePosition(ClusterModel& model, Position position, const Pass& pass,
 }
 
 // Makes `ring` alternate between the two servers of `pair`, with the fewest moves, if the slots
-// fit. One position of an odd ring stays on its leaving server.
+// fit. One position of an odd ring stays on the third server.
 void RecolorRing(ClusterModel& model, RingIndex ring, std::array<ServerIndex, 2> pair) {
   const std::vector<ServerIndex> members = model.rings[ring].servers;
   const auto leaving = std::ranges::find_if(
-      members, [&](ServerIndex server) { return model.servers[server].capacity == 0; });
+      members, [&](ServerIndex server) { return std::ranges::count(pair, server) == 0; });
   if (leaving == members.end()) return;
   const size_t first_slot = leaving - members.begin() + 1;
   const size_t path_length = members.size() - members.size() % 2;
@@ -161,6 +161,19 @@ void RecolorRing(ClusterModel& model, RingIndex ring, std::array<ServerIndex, 2>
   model.MoveSlots(slots[1], *targets[1]);
 }
 
+// Among three `servers`, a lost slot that fits no sibling can have both others as its neighbors.
+// Its server then leaves that ring, as it would after the loss of all its devices.
+void RecolorRingsWithLostSlots(ClusterModel& model, const std::vector<ServerIndex>& servers) {
+  for (size_t index = 0; index < 3; ++index) {
+    // A copy, because a move changes the list.
+    const std::vector<Position> positions = model.servers[servers[index]].positions;
+    for (const Position position : positions) {
+      if (model.GetMoveCount() == 0 && HasLostSlot(model, position))
+        RecolorRing(model, position.ring, {servers[(index + 1) % 3], servers[(index + 2) % 3]});
+    }
+  }
+}
+
 void Evacuate(ClusterModel& model) {
   std::vector<ServerIndex> remaining;
   for (ServerIndex server = 0; server < model.servers.size(); ++server) {
@@ -189,6 +202,7 @@ void Evacuate(ClusterModel& model) {
       }
     }
     if (pass.skips_up_devices && model.GetMoveCount() == 0) EvacuateByExchange(model);
+    if (pass.skips_up_devices && remaining.size() == 3) RecolorRingsWithLostSlots(model, remaining);
   }
 }
 

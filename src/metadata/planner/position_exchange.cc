@@ -75,7 +75,8 @@ bool ExchangePosition(ClusterModel& model, Position failed, int& attempt_budget)
     for (const Position passed : server.positions) {
       if (free_bytes < 0 || free_bytes + SumBytes(model, passed) < SumBytes(model, failed))
         continue;
-      if (MoveChain(model, std::array{failed, passed}, attempt_budget)) return true;
+      if (passed != failed && MoveChain(model, std::array{failed, passed}, attempt_budget))
+        return true;
     }
   }
   // Where two servers alternate around the position, they all shift by one.
@@ -99,18 +100,26 @@ void ShedByExchange(ClusterModel& model, std::span<const Position> positions) {
   }
 }
 
+bool HasLostSlot(const ClusterModel& model, Position position) {
+  const Server& server = model.servers[model.rings[position.ring].servers[position.slot]];
+  const auto is_expected_back = [&](StoreIndex index) {
+    return !model.stores[index].is_up && !model.stores[index].is_leaving;
+  };
+  const auto is_lost = [&](DiskSlot slot) { return !model.stores[model.GetStore(slot)].is_up; };
+  return server.has_leaving_store && std::ranges::none_of(server.stores, is_expected_back) &&
+         std::ranges::any_of(ListSlots(model, position), is_lost);
+}
+
 void EvacuateByExchange(ClusterModel& model) {
   if (model.server_count > kMaxServerCount) return;
-  std::vector<Position> failed_positions;
+  std::vector<Position> positions;
   for (const Server& server : model.servers) {
-    const auto is_up = [&](StoreIndex store) { return model.stores[store].is_up; };
-    if (server.capacity > 0 || std::ranges::any_of(server.stores, is_up)) continue;
-    failed_positions.insert(failed_positions.end(), server.positions.begin(),
-                            server.positions.end());
+    positions.insert(positions.end(), server.positions.begin(), server.positions.end());
   }
   int attempt_budget = GetAttemptBudget(model);
-  for (const Position position : failed_positions)
-    ExchangePosition(model, position, attempt_budget);
+  for (const Position position : positions) {
+    if (HasLostSlot(model, position)) ExchangePosition(model, position, attempt_budget);
+  }
 }
 
 }  // namespace petal::planner

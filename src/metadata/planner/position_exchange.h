@@ -6,7 +6,11 @@
 
 namespace petal::planner {
 
-// Evacuates the positions of failed servers for which every server with space is a neighbor, as
+// Returns whether `position` has a slot on a failed device, and its server has no device that is
+// expected back.
+bool HasLostSlot(const ClusterModel& model, Position position);
+
+// Evacuates the positions of failed devices for which every server with space is a neighbor, as
 // happens among few, nearly full servers. Another server takes such a position, and passes one of
 // its own on to a server with space.
 void EvacuateByExchange(ClusterModel& model);

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -277,6 +278,49 @@ TEST(PlanEvacuationTest, MovesEverySlotAtTheUsableCapacityOfRandomClustersWithLa
     const PlacementMetrics metrics = MeasurePlacement(cluster.input);
     EXPECT_EQ(metrics.invalid_slot_count + metrics.leaving_slot_count, 0) << "seed " << seed;
   }
+}
+
+// Returns the slots that stay on the `failed` devices.
+uint64_t CountUnevacuatedSlots(PlannerCluster cluster, const std::vector<StoreId>& failed) {
+  for (const StoreId id : failed) {
+    cluster.input.stores.at(id).is_up = false;
+    cluster.input.stores.at(id).is_leaving = true;
+  }
+  for (int count = 0; count < 100 && !cluster.Evacuate().IsEmpty(); ++count) cluster.FinishCopies();
+  EXPECT_TRUE(cluster.Evacuate().IsEmpty());
+  const PlacementMetrics metrics = MeasurePlacement(cluster.input);
+  EXPECT_EQ(metrics.invalid_slot_count, 0);
+  return metrics.leaving_slot_count;
+}
+
+TEST(PlanEvacuationTest, EvacuatesADeviceIfItsWholeServerWouldFit) {
+  int checked_count = 0;
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto draw = [&](uint32_t limit) { return static_cast<uint32_t>(random() % limit); };
+    PlannerCluster cluster;
+    std::vector<uint64_t> capacities(3 + draw(3));
+    for (uint64_t& capacity : capacities) {
+      const uint64_t first_bytes = kTiB << draw(3);
+      const uint64_t second_bytes = kTiB << draw(3);
+      cluster.AddDevice(cluster.AddServer(PlannerCluster::kNoRacks, 1, first_bytes), second_bytes);
+      capacity = first_bytes + second_bytes;
+    }
+    std::ranges::sort(capacities);
+    const uint64_t smaller_bytes =
+        std::accumulate(capacities.begin(), capacities.end() - 2, uint64_t{0});
+    const uint64_t data_bytes =
+        std::min(smaller_bytes, (smaller_bytes + capacities.end()[-2]) / 2) / 100 * 88;
+    for (int count = 0; count < 8; ++count) cluster.CreateDisk(0, 4 << draw(4));
+    for (DiskId id = 1; id <= 8; ++id) cluster.SetDiskBytes(id, data_bytes / 8);
+    ASSERT_TRUE(cluster.Rebalance());
+    const std::vector<StoreId> devices = cluster.ListDevices(1 + draw(3));
+    if (CountUnevacuatedSlots(cluster, devices) != 0) continue;
+    ++checked_count;
+    EXPECT_EQ(CountUnevacuatedSlots(cluster, {devices.front()}), 0)
+        << "seed " << seed << " with " << capacities.size() << " servers";
+  }
+  EXPECT_GT(checked_count, 900);
 }
 
 TEST(PlanEvacuationTest, DoesNotCountTheBytesOfSpares) {
