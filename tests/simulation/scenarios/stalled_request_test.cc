@@ -162,6 +162,16 @@ TEST_F(OverlapTest, DetachOfTheWaitingGatewayLetsTheOwnerServeReachableBlocks) {
   ASSERT_OK(ReadDisk(1));
 }
 
+TEST_F(OverlapTest, KnownBugReachableBlockWaitsForTheReleaseOfASharedDisk) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  KillSecondSegment();
+  StartRequest(GetGateway(0), {RequestKind::kWrite, kStripeSize});
+  const Status status = cluster_.RunRequest(GetGateway(1), "disk", kReadBlock, 15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  StartServers();
+  ASSERT_OK(ReadDisk(1));
+}
+
 TEST_F(OverlapTest, AbandonedWriteDoesNotFollowTheWriteThatOvertookIt) {
   KillSecondSegment();
   simulation_.RunFor(5s);
@@ -647,6 +657,16 @@ TEST_F(DamagedReadTest, WritesDoNotWaitBehindAReadThatWaitsForAnIntactCopy) {
   simulation_.RunFor(100ms);
   EXPECT_EQ(*first, StatusCode::kOk);
   EXPECT_EQ(*second, StatusCode::kOk);
+}
+
+TEST_F(DamagedReadTest, KnownBugReachableBlockWaitsBehindAPartialWriteOfADamagedOne) {
+  ASSERT_OK(TakeOffline(*left_));
+  CorruptFirstBlock(*right_);
+  StartRequest(GetGateway(0), {RequestKind::kWrite, 512});
+  const Status status = RunRequest({RequestKind::kRead, kBlockSize}, 15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  left_->Start();
+  ASSERT_OK(ReadDisk());
 }
 
 using HedgedReadTest = MirrorScenarioWithServers<2>;
