@@ -7,7 +7,7 @@
 **Cause.** The events showed that reads had got that device bypassed as slow, between the check of the health and the scrub. Its earlier failures delayed its return. The
 result was true, but the command gave up on a state that ends by itself.
 
-**Fix.** After an incomplete pass, the command waits up to `--timeout` until all replicas are `current`, and scrubs again. The tests' `scrub_disk` no longer repeats it.
+**Fix.** After an incomplete pass, the command waits up to `--timeout` until all replicas are `current`, and scrubs again, also for blocks that an absent replica could not restore. The tests' `scrub_disk` no longer repeats it.
 
 **Cost.** On a disk that stays degraded, the command fails 10 s later. A further pass reads the whole disk.
 

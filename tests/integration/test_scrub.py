@@ -53,13 +53,16 @@ def test_requested_scrub_repairs_bit_rot(new_cluster):
 
 def test_scrub_repeats_a_pass_that_missed_a_replica(new_cluster):
     create_cluster_with_data(new_cluster)
+    new_cluster.wait_until_healthy()
     new_cluster.stop_node("storage-1")
+    flip_bits(new_cluster, "storage-0")
     with ThreadPoolExecutor() as executor:
         scrub = executor.submit(new_cluster.scrub_disk, "vm")
         metric = "petal_scrub_bytes_total"
         wait_until(lambda: sum_metric(new_cluster, "storage-0", metric) > PATTERN_LENGTH,
                    "the first pass has ended")
         new_cluster.manage("start-node", "storage-1")
+        assert scrub.result()["damaged_block_count"] == len(DAMAGED_OFFSETS)
         assert scrub.result()["verified_bytes"] == 2 * (PATTERN_LENGTH + 4 * KIB)
 
 

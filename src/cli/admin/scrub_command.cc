@@ -75,12 +75,13 @@ StatusOr<pb::ScrubResult> ScrubUntilComplete(const GlobalOptions& global,
                                              const pb::AdminRequest& request) {
   PETAL_ASSIGN_OR_RETURN(pb::ScrubResult result, ScrubAllReplicas(global, request));
   const Time deadline = std::chrono::steady_clock::now() + global.timeout;
-  while (IsIncomplete(result) && result.unrestored_block_count() == 0 &&
-         result.mismatched_replica_count() == 0 &&
+  while (IsIncomplete(result) && result.mismatched_replica_count() == 0 &&
          WaitForReplicas(global, request.scrub_disk().name(), deadline)) {
-    const uint64_t restored_count = result.damaged_block_count();
+    const uint64_t damaged_count = result.damaged_block_count();
+    const uint64_t restored_count = damaged_count - result.unrestored_block_count();
     PETAL_ASSIGN_OR_RETURN(result, ScrubAllReplicas(global, request));
-    result.set_damaged_block_count(result.damaged_block_count() + restored_count);
+    result.set_damaged_block_count(
+        std::max(damaged_count, result.damaged_block_count() + restored_count));
   }
   return result;
 }
