@@ -1,7 +1,10 @@
 // The space that the index and the change logs take, and their compaction.
 
+#include <gtest/gtest-spi.h>
+
 #include <map>
 
+#include "blockstore/device_format.h"
 #include "unit/blockstore/store_fixture.h"
 
 namespace petal::blockstore {
@@ -60,6 +63,26 @@ TEST_F(MetadataSpaceTest, DeviceFullOfSparseDataAcceptsOverwritesAndTrims) {
   TrimChanges();
   host.GetSimulation().RunFor(1s);
   EXPECT_EQ(GetUsage().used_bytes, 0);
+}
+
+TEST_F(MetadataSpaceTest, KnownBugParityMissesTheStartOfAnOverflowingLog) {
+  constexpr uint64_t kStride = 512;
+  FillDevice(kStride);
+  Status status;
+  for (int round = 0; round < 50 && status.ok(); ++round) {
+    for (uint64_t i = 0; i < 100; ++i) {
+      ASSERT_EQ(WriteDurably(i * kStride, MakeBlocks(1)), absl::OkStatus());
+      TrimChanges();
+    }
+    ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+    const DriveImage image = host.GetDrive().CopyImage();
+    const auto commit = LoadStruct<Commit>(*image.at(kSuperblockCount));
+    const uint64_t index = commit.checkpoint.replay_start.position / kLogPayloadSize;
+    host.GetDrive().FlipBit(LoadStruct<Superblock>(*image.at(0)).GetLogLocation(index) *
+                            kBlockSize);
+    status = host.Restart();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "DATA_LOSS");
 }
 
 TEST_F(MetadataSpaceTest, FullDeviceAcceptsOverwritesOfADeletedSnapshotsBlocks) {
