@@ -28,6 +28,8 @@ continues with one copy, as it does after the loss of a whole server (`FullSibli
 
 Another tester (a model) saw that this exception also applied to three servers of which one drains. It now counts draining servers, which can be spares.
 
+A spare that had just refused a write was excluded for 1 s, and did not count as a full store meanwhile, so new writes had one copy. It counts now.
+
 **Open.** Trims, writes in flight and, with two servers, all writes have one copy. These options were examined, and none was built:
 
 | option | why not |

@@ -109,7 +109,8 @@ bool LacksSpareSpace(const LeaderContext& context, const SegmentFacts& facts,
         const StoreFacts store = facts.get_store(entry.first);
         // A new leader keeps the value until it knows every store.
         if (store.liveness == Liveness::kUnknown) return facts.segment.config.lacks_spare_space;
-        return store.MayJoin() && context.space.IsOutOfSpace(entry.first);
+        // That includes a spare that is avoided because it has just refused a write.
+        return store.liveness == Liveness::kUp && context.space.IsOutOfSpace(entry.first);
       });
   // Two servers have no reserve, so one failure would stop their writes.
   return has_full_store && context.state.servers.size() > 2;

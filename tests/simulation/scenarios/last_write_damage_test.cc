@@ -166,6 +166,16 @@ TEST_F(FullThirdServerTest, NoWriteIsAcknowledgedWithOneCopyDuringADrain) {
   EXPECT_EQ(RunRequest(kWriteFirstBlock).code(), StatusCode::kResourceExhausted);
 }
 
+TEST_F(FullThirdServerTest, WritesAreRefusedAsSoonAsAFullSpareIsBypassed) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_NO_FATAL_FAILURE(FillStore(*third_, 100));
+  simulation_.RunFor(1s);
+  ASSERT_OK(WriteDisk());
+  ASSERT_TRUE(HasReached("storage.out_of_space"));
+  EXPECT_EQ(WriteDisk().code(), StatusCode::kResourceExhausted);
+}
+
 TEST_F(FullThirdServerTest, SpareCopiesOnlyIfItsReservationsFit) {
   ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
   ASSERT_NO_FATAL_FAILURE(FillStore(*third_, 95));
