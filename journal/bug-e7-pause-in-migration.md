@@ -9,7 +9,13 @@ migrate, so it failed such writes in both cases.
 the destination repeats them. The source holds them too, and must not repeat them after the VM has left. QEMU starts a stopped
 device either to run the guest or because it has reconnected. In the second case, the gateway waits for the guest to use the disk.
 
+The first version took the list's length from QEMU's base. Its tester (a model) killed the destination's gateway during the start, which resets
+that base. The next gateway then repeated completed writes from reused memory. The length now comes from the list itself
+(`DestinationThatHasLostItsBaseRepeatsNoCompletedRequest`).
+
+**Left.** A VM that was paused during a gateway restart is saved without a stop. With a waiting write, the destination refuses it.
+
 **Cost.** It needs feature level 2, since an older destination cannot read the list. If the gateway dies while QEMU resumes the VM, such
 a write can wait for the guest's next request.
 
-**Tests.** `PauseDuringAMigrationKeepsAWriteThatWaitsForSpace` and the three tests after it, and `test_write_that_waits_for_space_migrates`.
+**Tests.** `PauseDuringAMigrationKeepsAWriteThatWaitsForSpace` and the tests after it, and `test_write_that_waits_for_space_migrates`.

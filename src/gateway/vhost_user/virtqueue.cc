@@ -31,10 +31,12 @@ StatusOr<Virtqueue::Origin> Virtqueue::Start() {
     next_available_ = used_index_ + heads.size();
     suspended_heads_ = heads;
   } else {
-    next_available_ = config_.base;
+    // The base cannot locate a stop record, because QEMU takes the used index at a disconnection.
+    next_available_ = used_index_ + ReadStopRecordCount();
     suspended_heads_ = ReadStopRecord();
+    if (suspended_heads_.size() != GetUnfinishedCount()) return Origin{.lacks_mark = true};
     // Only a saved state sets a base. Its table of requests in flight stayed behind.
-    if (suspended_heads_.size() != GetUnfinishedCount()) {
+    if (config_.base != used_index_ && config_.base != next_available_) {
       if (config_.base != 0) return Origin{.lacks_mark = true};
       return absl::InvalidArgumentError(
           fmt::format("the base {} differs from the used index {}", config_.base, used_index_));
@@ -48,7 +50,7 @@ StatusOr<Virtqueue::Origin> Virtqueue::Start() {
     const bool needs_mark = used_index_ != 0 || HasSuspendedChains();
     origin.lacks_mark = needs_mark && !has_stop_mark && !origin.has_idle_mark;
     origin.has_stop_mark = needs_mark && has_stop_mark;
-    origin.has_requests = available_.GetIndex().load() != next_available_;
+    origin.has_requests = available_.GetIndex().load() != config_.base;
     if (origin.lacks_mark) return origin;
     if (inflight_) {
       for (const uint16_t head : suspended_heads_) inflight_->AddRequest(head);
@@ -56,8 +58,8 @@ StatusOr<Virtqueue::Origin> Virtqueue::Start() {
     }
   }
   ClearMark();
-  // A destination refuses a stop record that a request has followed.
-  if (!config_.follows_reconnection || ReadStopRecord().empty() ||
+  // A destination refuses a stop record that a request has followed, or whose base was lost.
+  if (!config_.follows_reconnection || origin.has_requests || ReadStopRecord().empty() ||
       available_.GetIndex().load() != next_available_) {
     ResumeSuspendedChains();
   }
@@ -73,6 +75,14 @@ void Virtqueue::ResumeSuspendedChains() {
 // Equal indexes imply equal heads, so pages from two stops cannot form a wrong record.
 uint32_t Virtqueue::GetStopRecordTag() const {
   return kStopRecordTagBits | uint32_t{GetUnfinishedCount()} << 16 | used_index_;
+}
+
+uint16_t Virtqueue::ReadStopRecordCount() const {
+  const uint32_t fields = used_.GetEntry(used_index_).len ^ kStopRecordTagBits;
+  const uint16_t count = fields >> 16;
+  const uint16_t max_count = available_.GetIndex().load() - used_index_;
+  const bool is_tag = static_cast<uint16_t>(fields) == used_index_ && count <= config_.size;
+  return is_tag && count <= max_count ? count : 0;
 }
 
 bool Virtqueue::WriteStopRecord() {

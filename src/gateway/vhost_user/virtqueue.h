@@ -105,7 +105,9 @@ class Virtqueue {
   // does not read. Their lengths are this tag.
   uint32_t GetStopRecordTag() const;
   uint16_t GetUnfinishedCount() const { return next_available_ - used_index_; }
-  // Returns false if it cannot write a complete one.
+  // Returns the count in the next entry's tag, or 0 if it has none.
+  uint16_t ReadStopRecordCount() const;
+  // Returns false if it cannot write a complete record.
   bool WriteStopRecord();
   // Empty unless the record is complete.
   std::vector<uint16_t> ReadStopRecord() const;

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 
 #include <functional>
@@ -195,6 +196,20 @@ TEST_F(VirtioBlockDeviceTest, DestinationRepeatsAWriteThatWaitedForSpaceAlsoAfte
   EXPECT_EQ(disk.contents[0], 'w');
 }
 
+// QEMU replaces the base by the used index if the back end dies during a start.
+TEST_F(VirtioBlockDeviceTest, DestinationThatHasLostItsBaseRepeatsNoCompletedRequest) {
+  CompleteOutOfOrder();
+  disk.failing_offset = 0;
+  StopQueues();
+  disk.failing_offset.reset();
+  guest.ClearInflightTables();
+  guest.stopped_indexes.clear();
+  guest.follows_reconnection = true;
+  guest.StartDevice();
+  simulation.RunFor(1s);
+  EXPECT_THAT(ListUsedHeads(), ElementsAre(3, 0));
+}
+
 TEST_F(VirtioBlockDeviceTest, DestinationRepeatsTheFirstWritesOfAQueue) {
   disk.failure = absl::ResourceExhaustedError("full");
   disk.failing_offset = 0;
@@ -319,6 +334,17 @@ TEST_F(VirtioBlockDeviceTest, GuestThatIsPausedAtAReconnectionCanBeSavedWithoutA
   guest.StartDevice();
   EXPECT_EQ(Execute(VIRTIO_BLK_T_IN, 0, kData, 6), VIRTIO_BLK_S_OK);
   EXPECT_THAT(ListUsedHeads(), ElementsAre(3, 0, 6));
+}
+
+TEST_F(VirtioBlockDeviceTest, KnownBugWaitingWriteIsSavedWithoutAStop) {
+  CompleteOutOfOrder();
+  disk.failing_offset = 0;
+  guest.StartDevice();
+  guest.device->WatchForPausedGuest();
+  simulation.RunFor(5s);
+  guest.ClearInflightTables();
+  guest.StartDevice();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(absl::IsDataLoss(guest.device->GetFailure())), "IsDataLoss");
 }
 
 TEST_F(VirtioBlockDeviceTest, RequestWithoutAKickEndsTheWatchForAPausedGuest) {
