@@ -10,6 +10,8 @@ the expulsion. If only the survivor has a trim, its repetition is acknowledged w
 **Fix.** A restart ends the cover of a spare without a completed write, if the survivor has a write above the gateway's watermark, or if the old process had not confirmed
 the bypass. The spare copies at once in the first case, and after a tenth of the expulsion timeout in the second.
 
+The cover also ends if the spare could not replay the last writes (`SealRulesTest.SpareThatLacksTheLastWriteOfAGenerationStopsCovering`).
+
 A first fix ended the cover at every restart, and was undone because [all spares of a failed rack then copied](bug-spare-copies-despite-hold.md).
 
 **Cost.** An orderly restart within about 2 s of the bypass or of a change of leader can cause needless copies.

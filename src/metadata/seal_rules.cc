@@ -424,6 +424,11 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
       const Version last = report->progress.last;
       const bool keeps_run = !entry.IsCurrent() && IsInEveryWriteSet(entry, *report) &&
                              (facts.ChangesGeneration() ? last == version : last >= version);
+      // Its replay has failed, so its next run starts above the writes that it lacks.
+      if (entry.state == ReplicaState::kSpare && IsInEveryWriteSet(entry, *report) && !keeps_run &&
+          facts.ChangesGeneration()) {
+        config.is_covered = false;
+      }
       if (IsInEveryWriteSet(entry, *report)) entry.is_new_spare = false;
       if (entry.IsCurrent()) entry.state = ReplicaState::kSyncing;
       // A replica that finished its copy would erase the tombstones that the merge needs.

@@ -63,6 +63,17 @@ TEST_F(SealRulesTest, ChainOfAnotherReplicaFollowsADirectMerge) {
   EXPECT_EQ(merges, (std::vector<std::pair<StoreId, StoreId>>{{2, 3}, {4, 5}}));
 }
 
+TEST_F(SealRulesTest, SpareThatLacksTheLastWriteOfAGenerationStopsCovering) {
+  BypassSecondStore();
+  facts_.generation = 2;
+  facts_.segment.is_lease_free = true;
+  AddReport(1, 6);
+  AddSpareReport(2, 6);
+  EXPECT_TRUE(BuildConfig().value_or(SegmentConfig()).is_covered);
+  evidence_.reports.back().progress.last.sequence = 5;
+  EXPECT_FALSE(BuildConfig().value_or(config_).is_covered);
+}
+
 TEST_F(SealRulesTest, NewMemberGetsTheSealedVersion) {
   stores_[2].liveness = Liveness::kDown;
   AddReport(1, 5);
