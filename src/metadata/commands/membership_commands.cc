@@ -111,7 +111,11 @@ void RegisterStore(GlobalState& state, const pb::ServerRecord& server,
 }
 
 void RegisterStores(GlobalState& state, const pb::Command::RegisterStores& command) {
-  const pb::RegisterServer& request = command.request();
+  pb::RegisterServer request = command.request();
+  if (!command.applies_process_fields()) {
+    request.clear_process_store_uuids();
+    request.clear_first_thread_address();
+  }
   const pb::ServerRecord* known = state.FindServer(request.name());
   pb::ServerRecord server = known != nullptr ? *known : pb::ServerRecord();
   if (known == nullptr || server.rack() != request.rack()) {

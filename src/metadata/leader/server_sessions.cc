@@ -197,10 +197,7 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   *registration.mutable_request() = request;
   registration.mutable_request()->clear_stores();
   registration.set_allows_label_swap(state.feature_level >= kFeatureLevelV05);
-  if (state.feature_level < kFeatureLevelV05) {
-    registration.mutable_request()->clear_process_store_uuids();
-    registration.mutable_request()->clear_first_thread_address();
-  }
+  registration.set_applies_process_fields(state.feature_level >= kFeatureLevelV05);
   if (state.view_key.empty())
     registration.set_view_key(ViewSigner::GenerateKey(context_.node.loop));
   bool has_replaced_store = false;

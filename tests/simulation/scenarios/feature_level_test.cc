@@ -1,3 +1,5 @@
+#include "metadata/commands/commands.h"
+#include "metadata/commands/membership_commands.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace petal {
@@ -65,6 +67,27 @@ TEST_F(FeatureLevelTest, WaitsForAnUpgradedMetadataServerThatHasStopped) {
   Restart(follower, kFeatureLevelV03);
   ASSERT_OK(cluster_.WaitUntilHealthy());
   EXPECT_EQ(GetSettledStatus().feature_level(), kFeatureLevelV03);
+}
+
+// A leader of an earlier release copies the fields that it does not know into its command.
+TEST(RegistrationReplayTest, FieldsThatTheLeaderDidNotKnowHaveNoEffect) {
+  GlobalState state;
+  for (const std::string uuid : {"moved", "blank"}) {
+    pb::Command command;
+    pb::RegisterServer& request = *command.mutable_register_stores()->mutable_request();
+    request.set_name("storage-0");
+    request.set_address("storage-0:7000");
+    request.set_first_thread_address(request.address());
+    request.add_process_store_uuids("moved");
+    pb::RegisterServer::Store& store = *request.add_stores();
+    store.set_uuid(uuid);
+    store.set_label("drive-0");
+    store.set_capacity_bytes(kGiB);
+    ApplyCommand(state, command);
+  }
+  ASSERT_EQ(state.stores.size(), 2);
+  EXPECT_TRUE(FindStoreRecord(state, "moved")->is_replaced());
+  EXPECT_EQ(FindStoreRecord(state, "moved")->first_thread_address(), "");
 }
 
 }  // namespace
