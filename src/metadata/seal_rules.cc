@@ -74,6 +74,15 @@ std::optional<Requirement> FindSealedRequirement(const SegmentFacts& facts,
   return std::nullopt;
 }
 
+// Returns whether a recovery of the global state has found that missing stores may have continued
+// the segment. An owner's watermark proves where its generation ended, but not that none followed.
+// After a rollback the difference is larger, because a config lies between the two registrations.
+bool MayLackGeneration(const SegmentFacts& facts) {
+  return std::ranges::any_of(facts.segment.config.replicas, [&](const ReplicaEntry& entry) {
+    return entry.IsCurrent() && entry.incarnation + 1 == facts.get_store(entry.store).trusted_since;
+  });
+}
+
 bool MeetsRequirement(const ReplicaReport& report, Version version) {
   return report.progress.IsComplete() && report.progress.last >= version;
 }
@@ -259,7 +268,7 @@ std::optional<Requirement> FindRequirement(const SegmentFacts& facts,
       best = bound;
     }
   }
-  if (!best && facts.segment.is_watermark_final)
+  if (!best && facts.segment.is_watermark_final && !MayLackGeneration(facts))
     return Requirement{highest_watermark, false, Time()};
   if (!best) {
     best = FindJointRequirement(facts, evidence, highest_watermark);

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "blockstore/layer_groups.h"
+#include "protocol/salvage_failure.h"
 
 namespace petal {
 namespace {
@@ -192,10 +193,8 @@ StatusOr<std::vector<SalvageStep>> PlanSalvageSteps(std::span<const RecordBatch>
     const BlockRange range{entry->first, next == states.end() ? blocks.end : next->first};
     const auto block_steps = PlanBlocks(replicas, entry->second, range);
     if (!block_steps) {
-      return absl::FailedPreconditionError(fmt::format(
-          "they differ in its block {}, and their change logs do not show which is newer; stop the "
-          "server of the replica to give up, and run this command again",
-          range.begin));
+      return absl::FailedPreconditionError(
+          fmt::format("they differ in its block {}, and {}", range.begin, kAmbiguousSalvageText));
     }
     steps.insert(steps.end(), block_steps->begin(), block_steps->end());
   }

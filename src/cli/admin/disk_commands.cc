@@ -95,6 +95,11 @@ void AddRecoverCommand(CommandLine& command_line, CLI::App& group) {
   const auto is_accepted = std::make_shared<bool>();
   command.GetApp().add_flag("--accept-data-loss", *is_accepted,
                             "Required: writes that only unreachable replicas hold are lost");
+  command.GetApp()
+      .add_option(
+          "--give-up", *action->mutable_given_up_server(),
+          "Omit this running server's replica wherever it is unknown which replica is newer")
+      ->type_name("NODE");
   command.GetApp().callback([is_accepted] {
     if (*is_accepted) return;
     throw CLI::ValidationError(
@@ -105,7 +110,7 @@ void AddRecoverCommand(CommandLine& command_line, CLI::App& group) {
       [&request = command.GetRequest(), action](const GlobalOptions& global) -> Status {
         PETAL_RETURN_IF_ERROR(RecoverDisk(global, request));
         PrintResult(
-            global.json, ConvertToJson(*action),
+            global.json, {{"name", action->name()}},
             fmt::format("Recovered disk {}. Check its file system before use.\n", action->name()));
         return absl::OkStatus();
       });

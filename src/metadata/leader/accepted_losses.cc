@@ -16,11 +16,11 @@ constexpr Duration kStallTimeout = 15s;
 }  // namespace
 
 void AcceptedLosses::AddCommand(DiskId disk, uint64_t idempotency_key,
-                                std::set<uint32_t> segment_indexes) {
+                                std::set<uint32_t> segment_indexes, std::string given_up_server) {
   std::erase_if(commands_,
                 [&](const auto& entry) { return !context_.state.disks.contains(entry.first); });
-  commands_[disk] = {idempotency_key, std::move(segment_indexes), context_.GetTime(),
-                     context_.state.epoch};
+  commands_[disk] = {idempotency_key, std::move(segment_indexes), std::move(given_up_server),
+                     context_.GetTime(), context_.state.epoch};
 }
 
 bool AcceptedLosses::HasCommand(DiskId disk, uint64_t idempotency_key) const {
@@ -98,6 +98,12 @@ bool AcceptedLosses::IsDownSinceStart(const Command& command, StoreId store) con
 bool AcceptedLosses::IsReplicaGivenUp(SegmentId id, StoreId store) const {
   const Command* command = FindCommand(id);
   return command != nullptr && IsDownSinceStart(*command, store);
+}
+
+bool AcceptedLosses::MayOmitRunningReplica(SegmentId id, StoreId store) const {
+  const Command* command = FindCommand(id);
+  return command != nullptr && context_.state.stores.contains(store) &&
+         context_.state.GetServerOf(store).name() == command->given_up_server;
 }
 
 bool AcceptedLosses::CoversSegment(SegmentId id) const {

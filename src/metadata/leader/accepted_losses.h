@@ -16,7 +16,8 @@ class AcceptedLosses {
       : context_(context), monitor_(monitor) {}
 
   // Replaces any earlier command of `disk`. It has no effect before RenewCommand.
-  void AddCommand(DiskId disk, uint64_t idempotency_key, std::set<uint32_t> segment_indexes);
+  void AddCommand(DiskId disk, uint64_t idempotency_key, std::set<uint32_t> segment_indexes,
+                  std::string given_up_server);
   bool HasCommand(DiskId disk, uint64_t idempotency_key) const;
   // Returns Unavailable while an outage is so recent that it may be a pause or a restart.
   Status CheckOutageTimes(DiskId disk) const;
@@ -35,6 +36,9 @@ class AcceptedLosses {
   void EndCatchUp(DiskId disk) { catching_up_disks_.erase(catching_up_disks_.find(disk)); }
 
   bool IsReplicaGivenUp(SegmentId id, StoreId store) const;
+  // Returns whether the operator has named the server of `store`, for replicas that cannot be
+  // combined.
+  bool MayOmitRunningReplica(SegmentId id, StoreId store) const;
   // Returns whether the segment may continue without all of its replicas that are down.
   bool CoversSegment(SegmentId id) const;
 
@@ -42,6 +46,8 @@ class AcceptedLosses {
   struct Command {
     uint64_t idempotency_key = 0;
     std::set<uint32_t> segment_indexes;
+    // As in pb::AdminRequest::RecoverDisk.
+    std::string given_up_server;
     Time start_time;
     Epoch start_epoch = 0;
     Time expiry_time = Time::min();

@@ -19,6 +19,8 @@ namespace petal {
 namespace {
 
 constexpr Duration kPollInterval = 1ms;
+// A gateway that has been silent for less than this may only be reconnecting.
+constexpr Duration kGatewayReturnTimeout = 5s;
 constexpr Duration kMaxWait = 500ms;
 constexpr Duration kEndpointTimeout = 2s;
 // Longer than a gateway needs to find a tunnel.
@@ -252,8 +254,9 @@ Task<Status> AdminService::CommitToGateways(const pb::AdminRequest& request,
   const auto check = [this, epoch = disk->record.epoch()](const DiskState& present) {
     const DiskId id = present.record.id();
     for (const std::string& gateway : present.ListGateways()) {
-      if (gateways_.IsConnected(gateway, id) &&
-          gateways_.FindSession(gateway, id)->applied_epoch < epoch) {
+      if (gateways_.IsConnected(gateway, id)
+              ? gateways_.FindSession(gateway, id)->applied_epoch < epoch
+              : gateways_.GetSilence(gateway, id) < kGatewayReturnTimeout) {
         return absl::UnavailableError(
             fmt::format("gateway \"{}\" has not confirmed the change", gateway));
       }
@@ -389,10 +392,12 @@ Task<Status> AdminService::CancelSnapshot(const pb::AdminRequest& request) {
 Task<Status> AdminService::Recover(const pb::AdminRequest& request) {
   const std::string& name = request.recover_disk().name();
   const uint64_t key = request.idempotency_key();
+  const std::string& given_up_server = request.recover_disk().given_up_server();
   bool gives_up_conflicts = false;
   const auto admit = [&](const DiskState& disk) {
-    gives_up_conflicts = recoverer_.GivesUpConflicts(disk, key);
-    return gives_up_conflicts ? absl::OkStatus() : recoverer_.AdmitCommand(disk, key);
+    gives_up_conflicts = given_up_server.empty() && recoverer_.GivesUpConflicts(disk, key);
+    return gives_up_conflicts ? absl::OkStatus()
+                              : recoverer_.AdmitCommand(disk, key, given_up_server);
   };
   PETAL_CO_RETURN_IF_ERROR(co_await WaitForDisk(name, admit));
   if (gives_up_conflicts) {
@@ -495,11 +500,12 @@ Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
   }
   Status status = co_await Commit(request);
   const pb::ServerRecord* server = state.FindServer(name);
-  if (!absl::IsUnavailable(status) || server == nullptr || server->is_draining()) co_return status;
+  if (!absl::IsUnavailable(status) || server == nullptr) co_return status;
 
   std::vector<StoreId> stores;
   for (const StoreId store : state.server_stores.at(server->id())) {
     if (!monitor_.IsDown(store)) {
+      if (server->is_draining()) continue;
       co_return absl::FailedPreconditionError(
           monitor_.IsUp(store)
               ? fmt::format("{0} is up and holds data; run `petal server drain {0}` first", name)
@@ -508,7 +514,7 @@ Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
     PETAL_CO_RETURN_IF_ERROR(AddExpulsionNote(state, store, CheckHoldsNoOnlyCopy(store)));
     if (!state.stores.at(store).record.is_expelled()) stores.push_back(store);
   }
-  if (stores.empty()) co_return status;
+  if (stores.empty() || server->is_draining()) co_return status;
   std::string event = fmt::format("an operator expelled {}", name);
   PETAL_CO_RETURN_IF_ERROR(co_await membership_.SetExpelled(stores, true, std::move(event)));
   co_return status;

@@ -31,9 +31,12 @@ bool DiskRecoverer::GivesUpConflicts(const DiskState& disk, uint64_t idempotency
          monitor_.CheckKnowsAllStores().ok() && reporter_.IsAvailable(disk);
 }
 
-Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_key) {
+Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_key,
+                                   const std::string& given_up_server) {
   if (context_.state.HasSeenKey(idempotency_key)) return absl::OkStatus();
   PETAL_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
+  if (!given_up_server.empty())
+    PETAL_RETURN_IF_ERROR(GetServer(context_.state, given_up_server).status());
   const DiskId id = disk.record.id();
   std::set<uint32_t> indexes;
   for (uint32_t index = 0; index < disk.segments.size(); ++index) {
@@ -61,7 +64,7 @@ Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_k
                     fmt::join(members, ", ")));
   }
   if (!losses_.HasCommand(id, idempotency_key)) {
-    losses_.AddCommand(id, idempotency_key, std::move(indexes));
+    losses_.AddCommand(id, idempotency_key, std::move(indexes), given_up_server);
   }
   return losses_.CheckOutageTimes(id);
 }
@@ -96,7 +99,8 @@ std::string DiskRecoverer::DescribeWait(const DiskState& disk) const {
     }
     const auto is_down = [&](StoreId home) { return monitor_.IsDown(home); };
     if (std::ranges::all_of(context_.state.GetHomes(id), is_down)) {
-      return "a segment has no server to continue on; add a server, and run this command again";
+      return "a segment has no server to continue on; add a server or cancel a drain, and run this "
+             "command again";
     }
   }
   return "the recovery has not finished; check `petal status`, and run this command again";

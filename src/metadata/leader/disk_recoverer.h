@@ -21,7 +21,8 @@ class DiskRecoverer {
   // Returns whether the command is new, and finds a conflict but no unavailable segment.
   bool GivesUpConflicts(const DiskState& disk, uint64_t idempotency_key) const;
   // The first call for `idempotency_key` decides what is given up. Succeeds once that is due.
-  Status AdmitCommand(const DiskState& disk, uint64_t idempotency_key);
+  Status AdmitCommand(const DiskState& disk, uint64_t idempotency_key,
+                      const std::string& given_up_server);
   // Data is given up only while this is being polled. Succeeds once the disk is recovered.
   Status ContinueRecovery(const DiskState& disk, uint64_t idempotency_key);
   // Moves the slots without which a segment cannot continue.

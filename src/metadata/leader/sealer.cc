@@ -1,6 +1,7 @@
 #include "metadata/leader/sealer.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include "metadata/bypass_rules.h"
 #include "metadata/leader/spare_chooser.h"
 #include "protocol/conversions.h"
+#include "protocol/salvage_failure.h"
 
 namespace petal {
 namespace {
@@ -25,6 +27,8 @@ constexpr Duration kTunnelTimeout = 3s;
 constexpr size_t kMaxPossibleSpareCount = 16;
 constexpr Duration kOwnerTimeout = 500ms;
 constexpr Duration kCatchUpTimeout = 30min;
+// Replaces that of a sealed replica which an operator has given up: incomplete, and without data.
+constexpr ReplicaProgress kOmittedProgress{.gap = Gap()};
 
 // Names a config that the receiver has been sent in a map update.
 void EncodeViewReference(SegmentId id, const SegmentConfig& config, pb::SegmentView& view) {
@@ -43,6 +47,7 @@ void EncodeSalvagedReplicas(const GlobalState& state, const SealEvidence& eviden
                             pb::CatchUp& request) {
   auto& replicas = *request.mutable_salvaged_replicas();
   for (const ReplicaReport& report : evidence.reports) {
+    if (report.progress == kOmittedProgress) continue;
     pb::CatchUp::Replica& replica = *replicas.Add();
     replica.set_store(report.store);
     replica.set_address(state.GetAddress(report.store));
@@ -456,12 +461,21 @@ Task<bool> Sealer::SalvageReplicas(Attempt& attempt) {
   const auto report = std::ranges::find(reports, step->store, &ReplicaReport::store);
   if (report == reports.end()) co_return false;
   if (report->has_salvaged) co_return true;
-  losses_.RefuseSegment(
-      attempt.id,
-      fmt::format("the replicas of segment {} on {} were not combined: {}", attempt.id.index,
-                  fmt::join(servers, " and "),
-                  report->salvage_failure.empty() ? "a server runs a version before 0.5.0"
-                                                  : report->salvage_failure));
+  const bool is_ambiguous = absl::StrContains(report->salvage_failure, kAmbiguousSalvageText);
+  // One at a time, because all replicas may be on that server.
+  for (ReplicaReport& other : attempt.evidence.reports) {
+    if (is_ambiguous && other.progress != kOmittedProgress &&
+        losses_.MayOmitRunningReplica(attempt.id, other.store)) {
+      other.progress = kOmittedProgress;
+      co_return true;
+    }
+  }
+  std::string reason = report->salvage_failure.empty() ? "a server runs a version before 0.5.0"
+                                                       : report->salvage_failure;
+  if (is_ambiguous) reason += "; stop no server, and run this command again with --give-up NODE";
+  losses_.RefuseSegment(attempt.id,
+                        fmt::format("the replicas of segment {} on {} were not combined: {}",
+                                    attempt.id.index, fmt::join(servers, " and "), reason));
   co_return false;
 }
 

@@ -67,7 +67,8 @@ bool MayHaveUnseenWriteSet(const SegmentConfig& stale_config,
   }
   std::set<ServerId> servers;
   for (const StoredReplica& replica : replicas) {
-    if (stores.trusted_since.contains(replica.store) &&
+    // A spare that left before the next write has the version of the replica that it covered.
+    if (stores.trusted_since.contains(replica.store) && replica.progress.IsComplete() &&
         replica.progress.last >= newest.acknowledged) {
       servers.insert(replica.server);
     }
@@ -136,6 +137,7 @@ SegmentConfig RebuildConfig(const SegmentConfig& stale_config, const pb::DiskRec
       MayHaveUnseenWriteSet(stale_config, replicas, newest, stores);
   if (may_lack_writes) MarkCovered("recovery.doubtful_segment");
   // No seal trusts an incarnation below the fence, so the segment then needs `disk recover`.
+  // MayLackGeneration in seal_rules.cc relies on the difference of 1.
   const Epoch incarnation = stores.fence_epoch - (may_lack_writes ? 1 : 0);
   for (const StoredReplica& replica : replicas) {
     const ReplicaProgress& progress = replica.progress;

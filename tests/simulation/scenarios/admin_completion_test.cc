@@ -73,5 +73,18 @@ TEST_F(LeaderPathTest, LeaderBehindAnMtuMismatchIsReplaced) {
   }
 }
 
+using ResizeCompletionTest = Scenario;
+
+TEST_F(ResizeCompletionTest, ResizeWaitsForAGatewayThatHasJustLostItsConnection) {
+  GetGateway(0).Pause();
+  network_.ResetConnections("gateway-0");
+  simulation_.RunFor(100ms);
+  const std::string fields = fmt::format("name: 'disk' size_bytes: {}", 2 * kDiskSize);
+  EXPECT_EQ(cluster_.CallAdmin("resize_disk", fields, 2s).status().code(),
+            StatusCode::kDeadlineExceeded);
+  // A gateway that stays away gets the size when it registers.
+  ASSERT_OK(cluster_.CallAdmin("resize_disk", fields));
+}
+
 }  // namespace
 }  // namespace petal

@@ -157,6 +157,17 @@ TEST_F(LossAcceptanceTest, RemovedDeviceRestoresABlockWhoseDamageIsFoundLater) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(LossAcceptanceTest, RemovalOfADeadDrainingServerWithTheOnlyCopyIsRefused) {
+  cluster_.AddStorageNode();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  left_->Kill();
+  right_->Kill();
+  simulation_.RunFor(5s);
+  const std::string fields = "name: '" + right_->GetName() + "'";
+  ASSERT_OK(cluster_.CallAdmin("drain_server", fields));
+  EXPECT_THAT(GetAdminError("remove_server", fields), HasSubstr("the only copy"));
+}
+
 class RecoveryDuringUpgradeTest : public MirrorScenario {
  protected:
   RecoveryDuringUpgradeTest()

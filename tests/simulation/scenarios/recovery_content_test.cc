@@ -304,6 +304,27 @@ TEST_P(OverflowedRecoveryTest, RefusesIfEitherReplicaMayBeNewer) {
   RecoverAndExpect(ReadNewestWrites());
 }
 
+TEST_P(OverflowedRecoveryTest, GivesUpANamedReplicaWhileItsServerRuns) {
+  ASSERT_NO_FATAL_FAILURE(LoseSurvivorAfterTwoRuns());
+  const std::string spare = FindReplica("syncing")->GetName();
+  const auto read_writes = [&](const StorageNode& node) {
+    return ReadStoredWrites(simulation_, *node.GetStores().front(), kSegment, head_, kBlocks)
+        .value();
+  };
+  const std::vector<RequestId> expected = read_writes(*right_);
+  const auto recover_disk = [&](const std::string& server) {
+    return cluster_.CallAdmin("recover_disk", "name: 'disk' given_up_server: '" + server + "'")
+        .status();
+  };
+  ASSERT_THAT(GetMessage(recover_disk("")), ::testing::HasSubstr("--give-up"));
+  ASSERT_THAT(GetMessage(recover_disk(left_->GetName())), ::testing::HasSubstr("--give-up"));
+  ASSERT_EQ(recover_disk("unknown").code(), StatusCode::kNotFound);
+  ASSERT_OK(recover_disk(spare));
+  simulation_.RunFor(5s);
+  ASSERT_EQ(GetState(*right_), "current");
+  EXPECT_EQ(read_writes(*right_), expected);
+}
+
 INSTANTIATE_TEST_SUITE_P(ChangeLogLengths, OverflowedRecoveryTest, ::testing::Values(4));
 
 class LoggedRecoveryTest : public RecoveryContentTest {};

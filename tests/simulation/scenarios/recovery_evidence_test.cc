@@ -172,6 +172,49 @@ TEST_F(RecoveryEvidenceTest, KnownBugRecoveryOverlooksWritesOfTheOnlyServerThatR
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(health, "unavailable"), "health");
 }
 
+TEST_F(RecoveryEvidenceTest, WatermarkOfADeposedOwnerDoesNotConfirmADoubtfulReplica) {
+  simulation_.RunFor(1s);
+  const MetadataNode::Image image = GetMetadata(0).SaveImage();
+  left_->Kill();
+  GetGateway(0).Pause();
+  network_.ResetConnections("gateway-0");
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(WriteDisk(1));
+  DestroyMetadata(image);
+  GetGateway(1).PowerOff();
+  for (StorageNode& node : cluster_.GetStorageNodes()) node.Kill();
+  left_->Start();
+  GetGateway(0).Start();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  simulation_.RunFor(10s);
+  GetGateway(0).Kill();
+  GetGateway(0).Start();
+  simulation_.RunFor(5s);
+  EXPECT_EQ(ReadFirstBlock().code(), StatusCode::kDeadlineExceeded);
+}
+
+class FiveServerEvidenceTest : public RecoveryEvidenceTest {
+ protected:
+  FiveServerEvidenceTest() : RecoveryEvidenceTest({.storage_count = 5}) {}
+};
+
+TEST_F(FiveServerEvidenceTest, SpareThatLeftBeforeItsFirstWriteConfirmsNoReplica) {
+  const MetadataNode::Image image = GetMetadata(0).SaveImage();
+  left_->Kill();
+  simulation_.RunFor(3s);
+  ListReplicas("spare").at(0)->Kill();
+  simulation_.RunFor(3s);
+  ASSERT_OK(WriteDisk());
+  StorageNode* second_spare = ListReplicas("spare").at(0);
+  DestroyMetadata(image);
+  GetGateway(0).PowerOff();
+  RestartServersAndGateways();
+  right_->Kill();
+  second_spare->Kill();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  EXPECT_EQ(ReadFirstBlock().code(), StatusCode::kDeadlineExceeded);
+}
+
 class SlowMergeEvidenceTest : public RecoveryEvidenceTest {
  protected:
   SlowMergeEvidenceTest() : RecoveryEvidenceTest({.storage = {.repair_batch_records = 1}}) {}
