@@ -777,6 +777,7 @@ void RequestPipeline::ResolveWrites(uint32_t segment) {
     using enum SegmentWrite::Outcome;
     if (write.outcome == kNotStored) MarkMissing(segment, write);
     const bool can_continue = write.outcome == kNotStored || write.outcome == kStored;
+    if (!can_continue) MarkCovered("client.unresolved_write");
     write.on_done(can_continue ? absl::OkStatus() : MakeTakeoverError());
   }
 }

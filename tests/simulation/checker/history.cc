@@ -22,7 +22,8 @@ std::string GetSnapshotName(const pb::AdminRequest::CreateSnapshot& request) {
 }  // namespace
 
 History::Timestamp History::TakeTimestamp() {
-  return {++tick_, simulation_.GetElapsedTime(), GetCoverageCounts()["client.overtake"]};
+  return {++tick_, simulation_.GetElapsedTime(), GetCoverageCounts()["client.overtake"],
+          GetCoverageCounts()["client.unresolved_write"]};
 }
 
 History::SessionId History::OpenSession(const std::string& gateway,
@@ -147,13 +148,26 @@ bool History::FollowsAbortedWrite(const Request& read) const {
   });
 }
 
+bool History::HasAbortCause(const Request& write) const {
+  const bool overlaps_snapshot = std::ranges::any_of(snapshots_, [&](const auto& entry) {
+    return entry.second.disk == sessions_[write.session_id].export_name &&
+           entry.second.end.tick > write.begin.tick;
+  });
+  const bool is_long_zeroing = write.parameters.kind == RequestKind::kWriteAllocatedZeroes &&
+                               write.parameters.length > 4 * kMiB;
+  return overlaps_snapshot || is_long_zeroing ||
+         allowed_errors_.contains(StatusCode::kResourceExhausted) ||
+         write.begin.unresolved_write_count != write.end.unresolved_write_count;
+}
+
 bool History::IsErrorAllowed(const Request& request, StatusCode code) {
   const Session& session = sessions_[request.session_id];
   const bool is_mutation = request.parameters.IsMutation();
   switch (code) {
     case StatusCode::kAborted:
       return session.may_be_revoked ||
-             (!request.is_exclusive && (is_mutation || FollowsAbortedWrite(request)));
+             (!request.is_exclusive &&
+              (is_mutation ? HasAbortCause(request) : FollowsAbortedWrite(request)));
     case StatusCode::kPermissionDenied:
       return is_mutation && snapshots_.contains(session.export_name);
     case StatusCode::kFailedPrecondition:

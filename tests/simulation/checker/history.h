@@ -63,6 +63,8 @@ class History {
     Duration time{};
     // How often any gateway has let a request pass one with a stuck segment.
     uint64_t overtake_count = std::numeric_limits<uint64_t>::max();
+    // How often a former owner has found that a replica lacks its write, or has missed its outcome.
+    uint64_t unresolved_write_count = 0;
   };
 
   struct Session {
@@ -94,6 +96,8 @@ class History {
   Timestamp TakeTimestamp();
   void Observe(RequestId id, uint64_t offset, ByteSpan data);
   bool FollowsAbortedWrite(const Request& read) const;
+  // Returns whether one of the documented causes applies to a write of a shared disk.
+  bool HasAbortCause(const Request& write) const;
   bool IsErrorAllowed(const Request& request, StatusCode code);
   void ReportViolation(const std::string& problem, RequestId id);
 

@@ -186,8 +186,10 @@ Status Run::SubmitAndWait(ExportFilter filter, Duration timeout,
     }
     return requests.empty();
   };
-  // Without a spare, and in a change of owner, requests wait for many operations of a slow drive.
-  if (std::ranges::any_of(cluster.GetStorageNodes(), HasSlowDrive))
+  // Without a spare, and in a sealed change, requests wait for many operations of a slow drive.
+  const bool can_bypass =
+      has_single_fault && faults.ListStorageNodes().size() >= 3 && !config.has_small_drives;
+  if (!can_bypass && std::ranges::any_of(cluster.GetStorageNodes(), HasSlowDrive))
     timeout = SimulatedCluster::kRequestTimeout;
   if (simulation.RunUntil(is_done, timeout)) return absl::OkStatus();
   return absl::DeadlineExceededError(

@@ -77,6 +77,8 @@ struct Run {
   IoWorkload io_workload;
   AdminWorkload admin_workload;
   FaultInjector faults;
+  // The present episode affects only one node of a healthy cluster.
+  bool has_single_fault = false;
 
  private:
   // Calls `submit` for each selected export, and waits for all its requests up to those submitted.

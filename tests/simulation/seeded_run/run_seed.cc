@@ -122,6 +122,7 @@ std::string RunEpisodes(Run& run) {
   for (const Episode& episode : DrawEpisodes(run)) {
     spdlog::info("episode: {}", episode.name);
     MarkCovered((std::string("episode: ") + episode.name).c_str());
+    run.has_single_fault = false;
     const Status status = episode.function(run);
     if (status.ok()) continue;
     std::string failure =

@@ -40,6 +40,7 @@ Status RunOverlappingFaults(Run& run) {
 
 Status RunSingleFault(Run& run) {
   PETAL_RETURN_IF_ERROR(run.Stabilize());
+  run.has_single_fault = true;
   run.StartLoad();
   SimulatedNode& node = DrawRedundantNode(run);
   run.faults.InjectNodeFault(node);
@@ -106,6 +107,7 @@ Status RunFailureBesideMetadataPartition(Run& run) {
 
 Status RunFlapping(Run& run) {
   PETAL_RETURN_IF_ERROR(run.Stabilize());
+  run.has_single_fault = true;
   StorageNode& node = run.faults.DrawStorageNode();
   RecordFault("flapping", node.GetName());
   for (uint64_t count = run.random.DrawBetween(3, 8); count > 0; --count) {

@@ -344,10 +344,18 @@ TEST_F(HistoryTest, RejectsAbortOnExclusiveAttachment) {
   EXPECT_THAT(GetViolation(), HasSubstr("unexpected error ABORTED"));
 }
 
+TEST_F(HistoryTest, RejectsAbortedWriteOfASharedDiskWithoutACause) {
+  CompleteAdmin(MakeAttach("second"));
+  MarkCovered("client.unresolved_write");
+  history_.EndRequest(BeginWrite(first_), absl::AbortedError("deposed"));
+  EXPECT_THAT(GetViolation(), HasSubstr("unexpected error ABORTED"));
+}
+
 TEST_F(HistoryTest, RejectsAbortOnceADiskIsExclusiveAgain) {
   CompleteAdmin(MakeAttach("second"));
   const RequestId id = BeginWrite(first_);
   CompleteAdmin(MakeAttach("first", /*force=*/true));
+  MarkCovered("client.unresolved_write");
   history_.EndRequest(id, absl::AbortedError("deposed"));
   EXPECT_EQ(GetViolation(), "");
   history_.EndRequest(BeginWrite(first_), absl::AbortedError("deposed"));
@@ -358,6 +366,7 @@ TEST_F(HistoryTest, AcceptsAbortedReadOfASharedDiskOnlyBehindAWrite) {
   CompleteAdmin(MakeAttach("second"));
   const RequestId write = BeginWrite(first_);
   const RequestId read = history_.BeginRequest(first_, {});
+  MarkCovered("client.unresolved_write");
   history_.EndRequest(write, absl::AbortedError("deposed"));
   history_.EndRequest(read, absl::AbortedError("deposed"));
   EXPECT_EQ(GetViolation(), "");
