@@ -74,7 +74,11 @@ DiskSession::DiskSession(ClientContext& context, LeaderLink& leader, uint64_t in
           [this] {
             if (view_.release_requested() || view_.has_pending_snapshot()) UpdateOwnership();
           },
-          [this](Request& request) { SubmitAdmitted(request); }),
+          [this](Request& request) {
+            // The deferred requests will precede it.
+            if (!deferred_.empty()) request.overtake_time = context_.GetLoop().GetEventTime();
+            SubmitAdmitted(request);
+          }),
       last_request_time_(context.GetLoop().GetTime()),
       chain_timer_(context.GetLoop()),
       action_timer_(context.GetLoop()) {}

@@ -54,6 +54,10 @@ struct Request {
   bool is_started = false;
   // When a later request last moved ahead of it.
   Time overtake_time;
+  // Set by RequestPipeline::SuspendWrite: how long its requester's last confirmation took, and when
+  // it stops waiting for another.
+  Duration confirmation_duration{};
+  Time suspension_deadline = Time::max();
   // It was overtaken during its preparation, and must repeat that.
   bool needs_restart = false;
   // How often that has happened, and until when it is therefore not overtaken again.

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kConfirmationInterval = 2ms;
 // A write whose client's host is silent delays overlapping requests, and the release of the disk.
 constexpr Duration kConfirmationTimeout = 3s;
+// For a client that has answered before, but late.
+constexpr Duration kMaxConfirmationTimeout = 10s;
 // After an outage, TCP may pause for 120 s before it retransmits the probe of a suspended write.
 constexpr Duration kSuspensionTimeout = 150s;
 constexpr Duration kSuspensionPollInterval = 50ms;
@@ -121,6 +123,8 @@ void RequestPipeline::Fail(Request& request, const Status& status) {
 }
 
 void RequestPipeline::Submit(Request& request) {
+  for (const auto& [suspended, time] : suspended_writes_)
+    RecordPrecedingRequest(*suspended, request);
   // A snapshot never changes, so its reads need no order.
   if (request.layer != kTopLayer || lock_.Acquire(request)) return Start(request);
   ScheduleOvertaking(kOvertakeInterval);
@@ -241,7 +245,9 @@ void RequestPipeline::WaitForLeases(Request& request) {
 void RequestPipeline::StartWrite(Request& request) {
   if (!request.status.ok()) return RefuseWrite(request);
   if (request.was_withdrawn) return ClaimSpace(request);
-  ConfirmRequester(request, context_.GetLoop().GetEventTime() + kConfirmationTimeout);
+  const Duration timeout =
+      std::clamp(2 * request.confirmation_duration, kConfirmationTimeout, kMaxConfirmationTimeout);
+  ConfirmRequester(request, context_.GetLoop().GetEventTime() + timeout);
 }
 
 Time RequestPipeline::GetRequiredOpenTime(const Request& request) const {
@@ -299,32 +305,37 @@ void RequestPipeline::SuspendWrite(Request& request) {
   lock_.Release(request, ready_);
   request.is_started = false;
   request.admission_time = Time::max();
-  // A requester has few probes, so the polls do not follow later changes of owner.
-  request.overtake_time = GetRequiredOpenTime(request);
-  suspended_writes_.emplace_back(&request, context_.GetLoop().GetTime() + kSuspensionTimeout);
+  request.suspension_deadline =
+      std::min(request.suspension_deadline, context_.GetLoop().GetTime() + kSuspensionTimeout);
+  suspended_writes_.emplace_back(&request, GetRequiredOpenTime(request));
+  lock_.ForEachRequest([&](const Request& other) { RecordPrecedingRequest(request, other); });
   suspension_timer_.StartIfIdle(kSuspensionPollInterval, [this] { PollSuspendedWrites(); });
+  request.requester->HandleSuspendedWrite();
   StartReadyRequests();
+}
+
+void RequestPipeline::RecordPrecedingRequest(Request& suspended, const Request& preceding) const {
+  if (preceding.requester != suspended.requester &&
+      HaveCommonBlock(suspended.GetBlocks(), preceding.GetBlocks()))
+    suspended.overtake_time = context_.GetLoop().GetEventTime();
 }
 
 void RequestPipeline::PollSuspendedWrites() {
   const Time now = context_.GetLoop().GetEventTime();
   std::vector<Request*> confirmed_writes;
-  for (const auto& [request, deadline] : std::exchange(suspended_writes_, {})) {
-    const Requester::State state = request->requester->CheckOpenSince(request->overtake_time);
-    if (state == Requester::State::kOpen) {
-      confirmed_writes.push_back(request);
-    } else if (state == Requester::State::kUnknown && now < deadline) {
-      suspended_writes_.emplace_back(request, deadline);
-      suspension_timer_.StartIfIdle(kSuspensionPollInterval, [this] { PollSuspendedWrites(); });
-    } else {
+  for (const auto& [request, time] : std::exchange(suspended_writes_, {})) {
+    const Requester::State state = request->requester->CheckOpenSince(time);
+    if (state == Requester::State::kClosed || now >= request->suspension_deadline) {
       Fail(*request, MakeAbandonedError());
+    } else if (state == Requester::State::kOpen) {
+      request->confirmation_duration = now - time;
+      confirmed_writes.push_back(request);
+    } else {
+      suspended_writes_.emplace_back(request, time);
+      suspension_timer_.StartIfIdle(kSuspensionPollInterval, [this] { PollSuspendedWrites(); });
     }
   }
-  for (Request* request : confirmed_writes) {
-    // Every request so far has moved ahead of it.
-    request->overtake_time = now;
-    resubmit_(*request);
-  }
+  for (Request* request : confirmed_writes) resubmit_(*request);
 }
 
 void RequestPipeline::ClaimSpace(Request& request) {

@@ -86,6 +86,8 @@ class RequestPipeline {
   void RetryConfirmations();
   // Takes the write out of the order of requests, until its requester answers.
   void SuspendWrite(Request& request);
+  // Call it for each request that is ordered before the `suspended` write.
+  void RecordPrecedingRequest(Request& suspended, const Request& preceding) const;
   void PollSuspendedWrites();
   bool NeedsHoleQuery(const Request& request) const;
   void IssueHoleQuery(Request& request);
@@ -146,7 +148,8 @@ class RequestPipeline {
   // The writes that wait in ConfirmRequester, with their deadlines.
   std::vector<std::pair<Request*, Time>> unconfirmed_writes_;
   Timer confirmation_timer_;
-  // The writes of SuspendWrite in their order, with their deadlines.
+  // The writes of SuspendWrite in their order, each with its GetRequiredOpenTime at that moment.
+  // A requester has few probes, so the polls do not follow later events.
   std::vector<std::pair<Request*, Time>> suspended_writes_;
   Timer suspension_timer_;
   Timer overtake_timer_;

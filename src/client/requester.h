@@ -16,6 +16,10 @@ class Requester {
   // again shortly. It must not call the disk.
   virtual State CheckOpenSince(Time time) = 0;
 
+  // One of its writes may wait for minutes, because the state stays kUnknown. It must not call the
+  // disk.
+  virtual void HandleSuspendedWrite() {}
+
  protected:
   ~Requester() = default;
 };

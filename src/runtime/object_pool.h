@@ -25,6 +25,7 @@ class ObjectPool {
   size_t GetUsedCount() const { return objects_.size() - free_objects_.size(); }
   // Includes the released ones.
   const std::deque<T>& GetObjects() const { return objects_; }
+  std::deque<T>& GetObjects() { return objects_; }
 
  private:
   std::deque<T> objects_;

@@ -34,7 +34,9 @@ class MemoryDisk final : public Disk {
     }
   }
 
-  void Write(uint64_t offset, ByteSpan data, StatusCallback on_done, Requester*) override {
+  void Write(uint64_t offset, ByteSpan data, StatusCallback on_done,
+             Requester* requester) override {
+    last_requester = requester;
     PETAL_CHECK(!is_read_only && data.size() <= kMaxTransferBytes);
     ++write_count;
     if (!Enqueue(offset, data.size(), data, std::move(on_done))) return;
@@ -88,6 +90,8 @@ class MemoryDisk final : public Disk {
   std::optional<uint64_t> failing_offset;
   Status failure = absl::DataLossError("injected");
   size_t write_count = 0;
+  // Of the latest call of Write.
+  Requester* last_requester = nullptr;
   size_t pending_buffer_bytes = 0;
 
  private:

@@ -50,11 +50,15 @@ void LargeWriteQueue::Ticket::MarkSubmitted() {
   SetCounter(&disk_bytes_);
 }
 
+bool LargeWriteQueue::Ticket::MarkWaitingForClient() {
+  if (queue_.incomplete_bytes_ + length_ > kMaxIncompleteBytes) return false;
+  SetCounter(&queue_.incomplete_bytes_);
+  queue_.ScheduleAdmission();
+  return true;
+}
+
 void LargeWriteQueue::Ticket::CheckPayload() {
-  if (queue_.incomplete_bytes_ + length_ <= kMaxIncompleteBytes) {
-    SetCounter(&queue_.incomplete_bytes_);
-    return queue_.ScheduleAdmission();
-  }
+  if (MarkWaitingForClient()) return;
   const Time now = queue_.loop_.GetTime();
   if (recent_payload_bytes_ >= kMinPayloadProgress) {
     recent_payload_bytes_ = 0;

@@ -41,6 +41,8 @@ class LargeWriteQueue {
     void ResetPayloadTimeout() { progress_time_ = queue_.loop_.GetTime(); }
     // The write no longer waits for its client.
     void MarkSubmitted();
+    // Stops counting the write against its own disk. Returns false beyond kMaxIncompleteBytes.
+    bool MarkWaitingForClient();
 
    private:
     friend class LargeWriteQueue;

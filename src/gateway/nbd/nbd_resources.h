@@ -27,6 +27,8 @@ struct NbdRequest {
   bool is_replied = false;
 };
 
+class NbdTransmission;
+
 // One call to the Disk, for all or part of a request.
 struct NbdOperation {
   MutableByteSpan GetData() const { return {buffer.get(), length}; }
@@ -36,11 +38,11 @@ struct NbdOperation {
   uint32_t length = 0;
   nbd::Error error = nbd::Error::kNone;
   size_t charged_bytes = 0;
+  // Set while it counts toward NbdExecution.
+  const NbdTransmission* executor = nullptr;
   BufferPool::Buffer buffer;
   std::unique_ptr<LargeWriteQueue::Ticket> ticket;
 };
-
-class NbdTransmission;
 
 // Operations that have been submitted to a Disk, and are not complete.
 struct NbdExecution {

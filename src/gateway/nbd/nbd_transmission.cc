@@ -28,7 +28,11 @@ NbdTransmission::NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd
       resources_(resources),
       usage_(resources, disk_usage),
       on_finished_(std::move(on_finished)),
-      replies_(resources.loop, stream, features),
+      replies_(resources.loop, stream, features,
+               [this] {
+                 suspension_timer_.StartIfIdle(Duration::zero(),
+                                               [this] { ReleaseExecutionShare(); });
+               }),
       fence_(resources.loop, disk_usage.fences, replies_, [this] { Resume(); }),
       memory_account_(
           resources.client_memory, disk_usage.memory_accounts, [this] { Resume(); },
@@ -65,6 +69,7 @@ void NbdTransmission::Resume() {
 
 void NbdTransmission::Abandon() {
   stream_ = nullptr;
+  suspension_timer_.Cancel();
   replies_.Close();
   fence_.Close();
   memory_account_.Close();
@@ -203,7 +208,7 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
   if (header.command == Command::kRead) {
     disk_->Read(operation->offset, operation->GetData(), BindCompletion(*operation));
   } else if (header.command == Command::kBlockStatus) {
-    usage_.BeginExecution(operation->charged_bytes);
+    BeginExecution(*operation);
     disk_->GetExtents(operation->offset, length,
                       [this, operation](const StatusOr<std::vector<DiskExtent>>& extents) {
                         if (extents.ok() && stream_ != nullptr) {
@@ -244,15 +249,34 @@ NbdOperation* NbdTransmission::CreateOperation(uint32_t length, size_t charged_b
   return &operation;
 }
 
-StatusCallback NbdTransmission::BindCompletion(NbdOperation& operation) {
+void NbdTransmission::BeginExecution(NbdOperation& operation) {
+  operation.executor = this;
   usage_.BeginExecution(operation.charged_bytes);
+}
+
+void NbdTransmission::EndExecution(NbdOperation& operation) {
+  if (std::exchange(operation.executor, nullptr) != nullptr)
+    usage_.EndExecution(operation.charged_bytes);
+}
+
+void NbdTransmission::ReleaseExecutionShare() {
+  for (NbdOperation& operation : resources_.operations.GetObjects()) {
+    if (operation.executor != this) continue;
+    EndExecution(operation);
+    if (operation.ticket) operation.ticket->MarkWaitingForClient();
+  }
+  ResumeWaiters();
+}
+
+StatusCallback NbdTransmission::BindCompletion(NbdOperation& operation) {
+  BeginExecution(operation);
   return [this, &operation](const Status& status) { OnOperationDone(operation, status); };
 }
 
 void NbdTransmission::OnOperationDone(NbdOperation& operation, const Status& status) {
   // The client may still be there. It repeats its writes after a disconnection, but not after EIO.
   if (absl::IsCancelled(status) && stream_ != nullptr) on_finished_();
-  usage_.EndExecution(operation.charged_bytes);
+  EndExecution(operation);
   ResumeWaiters();
   NbdRequest& request = *operation.request;
   operation.error = nbd::ConvertToError(status);

@@ -50,6 +50,10 @@ class NbdTransmission {
 
   // Returns null if a limit is reached.
   NbdOperation* CreateOperation(uint32_t length, size_t charged_bytes);
+  void BeginExecution(NbdOperation& operation);
+  void EndExecution(NbdOperation& operation);
+  // Stops counting the submitted operations against other connections; they wait for the client.
+  void ReleaseExecutionShare();
   StatusCallback BindCompletion(NbdOperation& operation);
   void OnOperationDone(NbdOperation& operation, const Status& status);
   void WriteReadData(NbdOperation& operation);
@@ -72,6 +76,7 @@ class NbdTransmission {
   NbdResources& resources_;
   NbdConnectionUsage usage_;
   Callback on_finished_;
+  Timer suspension_timer_{resources_.loop};
   ReplyStream replies_;
   ConnectionFence fence_;
   ClientMemory::Account memory_account_;

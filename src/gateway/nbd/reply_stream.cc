@@ -17,9 +17,11 @@ ByteSpan GetCommonPrefix(nbd::Features features) {
 
 }  // namespace
 
-ReplyStream::ReplyStream(EventLoop& loop, Stream& stream, nbd::Features features)
+ReplyStream::ReplyStream(EventLoop& loop, Stream& stream, nbd::Features features,
+                         Callback on_suspended)
     : loop_(loop),
       stream_(&stream),
+      on_suspended_(std::move(on_suspended)),
       uses_tcp_(!stream.GetPeerHost().empty()),
       common_prefix_(GetCommonPrefix(features)),
       open_time_(loop.GetTime()) {}

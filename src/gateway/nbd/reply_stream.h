@@ -16,7 +16,8 @@ namespace petal {
 // reply gives that proof, a probe sends the next byte of the next reply early.
 class ReplyStream final : public Requester {
  public:
-  ReplyStream(EventLoop& loop, Stream& stream, nbd::Features features);
+  ReplyStream(
+      EventLoop& loop, Stream& stream, nbd::Features features, Callback on_suspended = [] {});
 
   // Ends the use of the stream.
   void Close() { stream_ = nullptr; }
@@ -33,6 +34,7 @@ class ReplyStream final : public Requester {
 
   // Call it only between replies or chunks, and only while a request awaits its reply.
   State CheckOpenSince(Time time) override;
+  void HandleSuspendedWrite() override { on_suspended_(); }
   // The latest time at which the connection is known to have been open.
   Time GetOpenTime() const { return open_time_; }
   // Advances that time without a probe. Returns false if the connection is closed.
@@ -51,6 +53,7 @@ class ReplyStream final : public Requester {
 
   EventLoop& loop_;
   Stream* stream_;
+  Callback on_suspended_;
   const bool uses_tcp_;
   // The bytes with which every reply or chunk starts.
   const ByteSpan common_prefix_;

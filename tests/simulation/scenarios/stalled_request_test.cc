@@ -66,6 +66,10 @@ class StalledRequestTest : public Scenario {
     CloseRequester();
     requester_.later_state = Requester::State::kUnknown;
   }
+  // The requester proves that it was open `delay` ago.
+  void ConfirmRequester(Duration delay) {
+    requester_.close_time = GetGateway(0).GetProcess().GetTime() - delay;
+  }
   void EndRequesterSilence(Requester::State state) { requester_.later_state = state; }
 
  private:
@@ -489,6 +493,44 @@ TEST_F(SharedOwnerTest, OverlappingWritesOfASilentClientShareOneTimeout) {
   ASSERT_OK(WriteDisk(1));
   EndRequesterSilence(Requester::State::kClosed);
   for (const Result& result : results) EXPECT_EQ(WaitForResult(result), StatusCode::kCancelled);
+  ASSERT_OK(ReadDisk());
+}
+
+// The client's proofs are late, as behind a long queue of replies.
+class SlowClientTest : public SharedOwnerTest {
+ protected:
+  // Trims a hole after a change of owner, while `read` is repeated.
+  std::optional<StatusCode> RunTrim(Duration proof_delay, const DiskRequest& read) {
+    EXPECT_TRUE(
+        cluster_.RunRequest(GetGateway(1), "disk", {RequestKind::kWriteZeroes, kOffset}).ok());
+    SilenceRequester();
+    const Result trim = StartUnrecordedTrim(kBlockSize);
+    for (int count = 0; count < 250 && !trim->has_value(); ++count) {
+      simulation_.RunFor(100ms);
+      ConfirmRequester(proof_delay);
+      if (count % 20 == 0) StartRequest(GetGateway(0), read);
+    }
+    return *trim;
+  }
+};
+
+TEST_F(SlowClientTest, WriteThatNoRequestHasPassedNeedsOneProof) {
+  EXPECT_EQ(RunTrim(20s, {RequestKind::kRead}), StatusCode::kOk);
+}
+
+TEST_F(SlowClientTest, WriteThatRequestsKeepPassingGetsALongerTimeout) {
+  EXPECT_EQ(RunTrim(5s, kReadBlock), StatusCode::kOk);
+}
+
+TEST_F(SlowClientTest, LateProofDoesNotLetAnAbandonedWriteFollowANewerOne) {
+  ASSERT_OK(ReadDisk(1));
+  SilenceRequester();
+  const Result trim = StartUnrecordedTrim(kBlockSize);
+  simulation_.RunFor(5s);
+  ASSERT_OK(WriteDisk());
+  ConfirmRequester(1s);
+  EndRequesterSilence(Requester::State::kClosed);
+  EXPECT_EQ(WaitForResult(trim), StatusCode::kCancelled);
   ASSERT_OK(ReadDisk());
 }
 

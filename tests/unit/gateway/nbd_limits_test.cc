@@ -196,6 +196,23 @@ TEST_F(NbdLimitsTest, KnownBugClientLimitFailsAStalledWrite) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stalled_client.IsClosed()), "IsClosed");
 }
 
+TEST_F(NbdLimitsTest, SuspendedWritesBlockNoOtherConnection) {
+  RestartServer({.saturation_operations = 0});
+  MemoryDisk& large_disk = disks.AddDisk(*loop, "large", Disk::kMaxTransferBytes);
+  large_disk.SetStalled(true);
+  Send(Connect("large"),
+       EncodeWrite(0, std::string(Disk::kMaxTransferBytes, 's')) + Repeat(EncodeWrite(0, "s"), 31));
+  RunUntil([&] { return large_disk.GetPendingCount() == 32; });
+  Send(Connect("large"),
+       EncodeRequest(Command::kRead, 0, kBlockSize) + EncodeWrite(0, std::string(3 * kMiB, 'x')));
+  RunFor(10ms);
+  ASSERT_EQ(large_disk.GetPendingCount(), 32U);
+  large_disk.last_requester->HandleSuspendedWrite();
+  RunUntil([&] { return large_disk.GetPendingCount() == 34; });
+  large_disk.SetStalled(false);
+  EXPECT_EQ(Execute(Connect("large"), EncodeWrite(0, std::string(3 * kMiB, 'y'))), Error::kNone);
+}
+
 TEST_F(NbdLimitsTest, UnconfirmedWriteClosesItsConnection) {
   disk.failing_offset = 0;
   disk.failure = absl::CancelledError("the client has abandoned the write");
