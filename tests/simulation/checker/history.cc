@@ -22,8 +22,10 @@ std::string GetSnapshotName(const pb::AdminRequest::CreateSnapshot& request) {
 }  // namespace
 
 History::Timestamp History::TakeTimestamp() {
+  // A metadata recovery leaves writes unresolved too, because it may have hidden a snapshot.
   return {++tick_, simulation_.GetElapsedTime(), GetCoverageCounts()["client.overtake"],
-          GetCoverageCounts()["client.unresolved_write"]};
+          GetCoverageCounts()["client.unresolved_write"] +
+              GetCoverageCounts()["simulator.metadata_recovery"]};
 }
 
 History::SessionId History::OpenSession(const std::string& gateway,

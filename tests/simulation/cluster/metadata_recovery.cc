@@ -1,5 +1,7 @@
 #include "simulation/cluster/metadata_recovery.h"
 
+#include "base/coverage.h"
+
 namespace petal {
 namespace {
 
@@ -12,6 +14,7 @@ Task<> StoreResult(Task<StatusOr<RecoverySummary>> recovery, std::optional<Statu
 
 Status RunMetadataRecovery(SimulatedCluster& cluster, MetadataNode& node,
                            const RecoveryOptions& options) {
+  MarkCovered("simulator.metadata_recovery");
   SimulatedPaxosStorage storage;
   storage.RestoreImage(node.SaveImage());
   SimulatedProcess& process = node.GetProcess();
