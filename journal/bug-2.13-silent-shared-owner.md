@@ -42,5 +42,6 @@ These older exceptions could hide a forbidden error. Each is closed, with a test
 | simulator | Every abort of a session, once any command had changed its disk's attachments. |
 | simulator | Every aborted read of a shared disk. |
 
-No product bug appeared in 1,000 seeds or in two black-box runs of 200 s. The simulator still accepts an aborted write of a shared disk
-without checking its cause. Those seeds had one abort that no revocation explained.
+No product bug appeared in 1,000 seeds or in two black-box runs of 200 s. The simulator now also requires a cause for an aborted write of a shared disk. It sees snapshots
+and long zeroing itself, trusts a mark of the gateway for the second and third row, and accepts any such abort on small drives. This showed one more cause:
+`metadata recover` skips layers, which the former owner must treat as a snapshot.

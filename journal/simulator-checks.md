@@ -132,7 +132,7 @@ that no seed reaches or checks, and for which no defect is known.
 | exemption | verdict |
 |---|---|
 | At feature level 1, the metadata partition heals after the server's restart, and cuts no gateway if a disk is shared (`55cee46`). | It checks all that the episode of 0.4.0 checked, and more. It does excuse waits that P4 forbids, which are a known issue. It can also fail from that issue: 8 of 300 level-1 runs of the episode did, all with a cut gateway. At level 2, none of 800 did. |
-| The stall bound is 30 s while any drive is slow. | A known issue without a spare. It also covers changes of owner and clusters with spares. None of 1,000 seeds needed it, too few to narrow it. |
+| The stall bound is 30 s while any drive is slow. | A known issue without a spare. It no longer covers a single fault with room for a spare. Of 600 runs with only slow drives and a bound of 6 s, 13 failed on two servers, and 3 beside another server's restart, which is now a known issue too. |
 | No command runs in the last phase of a metadata disaster, which always accepts data loss. | A coverage gap. [The bug](bug-1.5-recovery-undoes-command.md) is fixed and has scenarios, and the seeds still reject lost data. |
 | The workload stops while the drives are filled and freed. | Justified: its writes and trims would change which requests need space. |
 | 50 ms pass after the race for space. | Now only below feature level 2, a known issue. |
