@@ -70,6 +70,12 @@ void BlockDevice::StartQueue(const Virtqueue::Config& config, std::optional<Infl
   KickQueue(index);
 }
 
+bool BlockDevice::HasSuspendedChains() const {
+  return std::ranges::any_of(queues_, [](const auto& entry) {
+    return entry.second.ring != nullptr && entry.second.ring->HasSuspendedChains();
+  });
+}
+
 void BlockDevice::WatchForPausedGuest() {
   pause_timer_.Start(kPausePollInterval, [this] { CheckForPausedGuest(); });
 }

@@ -54,6 +54,8 @@ class BlockDevice {
   const Status& GetFailure() const { return failure_; }
   bool IsStarted(uint32_t queue_index) const { return queues_.contains(queue_index); }
   bool HasStartedQueues() const { return !queues_.empty(); }
+  // As Virtqueue::HasSuspendedChains, for any queue.
+  bool HasSuspendedChains() const;
 
   // Call it when a front end starts the device after a reconnection. QEMU does that even for a
   // paused VM, which it then saves without stopping the device. So until the guest shows that it

@@ -60,7 +60,12 @@ Status Connection::CheckServing() const {
         "QEMU has not started it after connecting; restart QEMU if its log says that the "
         "device's initialization failed, and otherwise pause and resume the VM");
   }
-  if (device_.GetFailure().ok()) return absl::OkStatus();
+  if (device_.GetFailure().ok()) {
+    if (!device_.HasSuspendedChains()) return absl::OkStatus();
+    return absl::UnavailableError(
+        "a write waits, because the VM may have migrated; if it still runs in this QEMU, pause and "
+        "resume it");
+  }
   const char* remedy = absl::IsDataLoss(device_.GetFailure())
                            ? "; kill this QEMU. If the guest has never run in it, resume the "
                              "source; otherwise kill the source's QEMU too, and boot the VM"

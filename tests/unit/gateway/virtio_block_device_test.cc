@@ -210,6 +210,19 @@ TEST_F(VirtioBlockDeviceTest, DestinationThatHasLostItsBaseRepeatsNoCompletedReq
   EXPECT_THAT(ListUsedHeads(), ElementsAre(3, 0));
 }
 
+TEST_F(VirtioBlockDeviceTest, KnownBugIdleGuestGetsItsMigratedWriteAfterAReconnection) {
+  CompleteOutOfOrder();
+  disk.failing_offset = 0;
+  StopQueues();
+  disk.failing_offset.reset();
+  guest.ClearInflightTables();
+  guest.follows_reconnection = true;
+  guest.StartDevice();
+  simulation.RunFor(5s);
+  ASSERT_TRUE(guest.device->GetFailure().ok());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(guest.GetStatus(0), VirtioGuest::kNoStatus), "GetStatus");
+}
+
 TEST_F(VirtioBlockDeviceTest, DestinationRepeatsTheFirstWritesOfAQueue) {
   disk.failure = absl::ResourceExhaustedError("full");
   disk.failing_offset = 0;
@@ -234,6 +247,7 @@ TEST_F(VirtioBlockDeviceTest, ReconnectionRepeatsARecordedWriteOnlyOnceTheGuestR
     guest.StartDevice();
     simulation.RunFor(5s);
     ASSERT_EQ(disk.contents[0], 0);
+    EXPECT_TRUE(guest.device->HasSuspendedChains());
   }
   ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 8, {kMiB, kBlockSize}, 3), VIRTIO_BLK_S_OK);
   simulation.RunFor(1s);
