@@ -6,8 +6,9 @@
 
 **Cause.** The device retries such a write, and `RateLimiter` charged each attempt its whole length.
 
-**Fix.** A write that fails for lack of space gets its bytes back. It still counts as one request.
+**Fix.** A write that fails for lack of space gets its bytes back. A second tester (a model) showed that 200 such writes still used up a limit of 100 IOPS, so
+each now counts as 1/64 of a request.
 
-**Cost.** None.
+**Cost.** Refused writes can reach 64 times the IOPS limit.
 
-**Test.** `RefusedWriteTest.RefusedWriteDoesNotUseTheBandwidthLimit`.
+**Tests.** `RefusedWriteTest.RefusedWriteDoesNotUseTheBandwidthLimit` and `RefusedWritesUseLittleOfTheIopsLimit`.

@@ -29,9 +29,12 @@ void RateLimiter::SetLimits(const pb::DiskLimits& limits) {
   if (!IsEmpty()) timer_.Start(Duration::zero(), [this] { AdmitQueuedRequests(); });
 }
 
-void RateLimiter::RefundBytes(uint64_t byte_count) {
+void RateLimiter::RefundWrite(const Request& request) {
+  // A refusal needs no device, but it must not be unlimited.
+  constexpr double kRefusalCost = 1.0 / 64;
   // The next refill limits the balance to the capacity.
-  bytes_.Charge(-static_cast<double>(byte_count));
+  operations_.Charge(kRefusalCost - 1);
+  if (request.kind == Request::Kind::kWrite) bytes_.Charge(-static_cast<double>(request.length));
   if (!IsEmpty()) timer_.Start(Duration::zero(), [this] { AdmitQueuedRequests(); });
 }
 

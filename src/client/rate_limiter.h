@@ -23,8 +23,8 @@ class RateLimiter {
   // Returns true if `request` may be issued now. Otherwise queues it.
   bool TryAdmit(Request& request) { return (!has_limit_ && IsEmpty()) || ChargeOrQueue(request); }
 
-  // Returns the bytes of a write that was refused for lack of space, and may be retried.
-  void RefundBytes(uint64_t byte_count);
+  // Returns most of the cost of a write that was refused for lack of space, and may be retried.
+  void RefundWrite(const Request& request);
 
   // Removes the queued requests for which `predicate` returns true.
   void RemoveIf(const std::function<bool(Request*)>& predicate);

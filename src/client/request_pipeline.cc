@@ -116,8 +116,7 @@ void RequestPipeline::Fail(Request& request, const Status& status) {
         absl::IsResourceExhausted(status) ? statistics_.space_error : statistics_.other_error;
     error = RequestError{status, context_.GetLoop().GetEventTime()};
   }
-  if (absl::IsResourceExhausted(status) && request.kind == Request::Kind::kWrite)
-    limiter_.RefundBytes(request.length);
+  if (absl::IsResourceExhausted(status)) limiter_.RefundWrite(request);
   context_.Post([on_done = std::move(request.on_done), status]() mutable { on_done(status); });
   Recycle(request);
 }

@@ -81,6 +81,17 @@ TEST_F(RefusedWriteTest, ServerThatMissedASnapshotReportsItsBlocksAsShared) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(RefusedWriteTest, RefusedWritesUseLittleOfTheIopsLimit) {
+  CreateFiller(0);
+  ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'filler-0' iops: 10"));
+  simulation_.RunFor(1s);
+  for (uint64_t index = 0; index < 100; ++index)
+    StartRequest(0, "filler-0", {RequestKind::kWriteAllocatedZeroes, index * 16 * kMiB, 16 * kMiB});
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "filler-0", kReadFirstBlock, 500ms));
+  simulation_.RunFor(1s);
+  EXPECT_EQ(GetCoverageCounts()["client.no_space"], 100U);
+}
+
 TEST_F(RefusedWriteTest, RefusedWriteDoesNotUseTheBandwidthLimit) {
   CreateFiller(0);
   ASSERT_OK(cluster_.CallAdmin("limit_disk", "name: 'filler-0' bytes_per_second: 1000000"));
