@@ -8,7 +8,9 @@
 
 **Fix.** Such a source names the blocks and layers that its change log lists for its present run, and the merge takes only those. Spin's `log_merge` configurations check the rule.
 
-**Cost.** That merge runs under the seal, so requests wait for it, and it scans the change log for each batch. Two fields in the repair messages, from feature level 2.
+The first version scanned the log for each batch. A tester (a model) measured waits of 30 to 45 s after 200,000 trims, so the source now lists the writes once.
+
+**Cost.** That merge runs under the seal, so requests wait for it. Two fields in the repair messages, from feature level 2.
 
 **Open.** It needs a change log that has not overflowed since the returned server left. Only the last run counts, so a spare that is replaced and then used again still
 leaves a gap. A replica stores no bounds of its earlier runs, and the leader could not tell that the first one reaches the second spare's.

@@ -64,14 +64,13 @@ std::vector<Change> ListWritesAfter(const ChangeLog& log, Version version) {
   return writes;
 }
 
-std::vector<ZeroRun> ListWrittenBlocks(const ChangeLog& log, Version version,
-                                       std::span<const BlockRange> ranges) {
+std::vector<ZeroRun> ListWrittenBlocks(const ChangeLog& log, Version version) {
   RangeSet unwritten;
-  for (const BlockRange range : ranges) unwritten.Add(range);
+  unwritten.Add({0, kSegmentBlockLimit});
   std::vector<Change> writes;
   std::ranges::copy_if(log, std::back_inserter(writes), [&](const Change& change) {
     return change.kind != ChangeKind::kRepair && change.version > version &&
-           change.blocks.GetCount() != 0 && unwritten.Overlaps(change.blocks);
+           change.blocks.GetCount() != 0;
   });
   std::ranges::stable_sort(writes, {}, &Change::layer);
   std::vector<ZeroRun> parts;

@@ -30,10 +30,9 @@ std::vector<BlockRange> ListChangedBlocks(const ChangeLog& log, Version from, Ve
 // Returns the writes above `version`, ascending.
 std::vector<Change> ListWritesAfter(const ChangeLog& log, Version version);
 
-// Returns the parts of `ranges` that the writes above `version` changed, ascending, each with the
+// Returns the blocks that the writes above `version` changed, ascending, each with the
 // lowest layer of those writes.
-std::vector<ZeroRun> ListWrittenBlocks(const ChangeLog& log, Version version,
-                                       std::span<const BlockRange> ranges);
+std::vector<ZeroRun> ListWrittenBlocks(const ChangeLog& log, Version version);
 
 // Records of a replica that a source's records replace.
 struct Replacement {

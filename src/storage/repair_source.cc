@@ -23,14 +23,21 @@ std::vector<ZeroRun> ListZeroRuns(const BlockStore& blocks, SegmentId segment, s
 }
 
 // As ListZeroRuns, for pb::Records::has_logged_writes.
-std::vector<ZeroRun> ListLoggedWrites(const BlockStore& blocks, SegmentId segment,
-                                      size_t max_run_count, std::vector<BlockRange>& ranges) {
-  const ReplicaProgress& progress = blocks.GetProgress(segment);
-  std::vector<ZeroRun> runs = ListWrittenBlocks(
-      blocks.GetChanges(segment), std::max(progress.run_start, progress.horizon), ranges);
-  if (runs.size() <= max_run_count) return runs;
-  runs.resize(max_run_count);
-  ranges = ClipRanges(ranges, {0, runs.back().blocks.end});
+std::vector<ZeroRun> ListLoggedWrites(Replica& replica, size_t max_run_count,
+                                      std::vector<BlockRange>& ranges) {
+  const std::vector<ZeroRun>& writes = replica.GetLoggedWrites();
+  std::vector<ZeroRun> runs;
+  for (const BlockRange range : ranges) {
+    auto write = std::ranges::partition_point(
+        writes, [&](const ZeroRun& each) { return each.blocks.end <= range.begin; });
+    for (; write != writes.end() && write->blocks.begin < range.end && runs.size() < max_run_count;
+         ++write) {
+      runs.push_back(
+          {{std::max(range.begin, write->blocks.begin), std::min(range.end, write->blocks.end)},
+           write->layer});
+    }
+  }
+  if (runs.size() == max_run_count) ranges = ClipRanges(ranges, {0, runs.back().blocks.end});
   return runs;
 }
 
@@ -131,9 +138,10 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
   pb::Records& message = *response.mutable_records();
   *message.mutable_progress() = Encode(blocks.GetProgress(segment));
   *message.mutable_layers() = Encode(blocks.GetLayers(segment));
-  if (request.accepts_logged_writes() && !needs_all_zeros) {
+  if (Replica* source = store.FindReplica(segment);
+      source != nullptr && request.accepts_logged_writes() && !needs_all_zeros) {
     message.set_has_logged_writes(true);
-    EncodeZeroRuns(ListLoggedWrites(blocks, segment, max_record_count, ranges), message);
+    EncodeZeroRuns(ListLoggedWrites(*source, max_record_count, ranges), message);
   } else if ((needs_all_zeros && request.accepts_zero_runs()) || request.includes_history()) {
     EncodeZeroRuns(ListZeroRuns(blocks, segment, max_record_count, ranges), message);
   }

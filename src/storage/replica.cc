@@ -78,6 +78,8 @@ void Replica::ApplyView(const SegmentView& view) {
                                GetProgress() != ReplicaProgress() && !may_be_in_catch_up;
   if (has_missed_drop) MarkCovered("storage.missed_drop");
   view_ = view;
+  logged_writes_ = std::vector<ZeroRun>();
+  logged_versions_ = {};
   entry_ = view_.config.FindReplica(store_.GetId());
   // A lease that an earlier write set granted ends within one period from now.
   view_time_ = lease_time_ = store_.GetContext().node.loop.GetTime();
@@ -430,6 +432,16 @@ Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
   Status durable;
   if (merge_ == nullptr || !is_watermark_durable) durable = co_await store_.WaitDurable();
   responder.Send(durable.ok() ? CallResult(std::move(response)) : durable);
+}
+
+const std::vector<ZeroRun>& Replica::GetLoggedWrites() {
+  const ReplicaProgress& progress = GetProgress();
+  const std::pair versions(std::max(progress.run_start, progress.horizon), progress.last);
+  if (std::exchange(logged_versions_, versions) != versions) {
+    logged_writes_ = ListWrittenBlocks(GetChanges(), versions.first);
+    MarkCovered("repair.logged_writes_listed");
+  }
+  return logged_writes_;
 }
 
 Healer& Replica::GetHealer() {

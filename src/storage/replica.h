@@ -66,6 +66,8 @@ class Replica {
   const SegmentView& GetView() const { return view_; }
   const ReplicaProgress& GetProgress() const { return store_.GetBlocks().GetProgress(id_); }
   const std::deque<Change>& GetChanges() const { return store_.GetBlocks().GetChanges(id_); }
+  // Returns ListWrittenBlocks for the logged part of its run. The result is cached between writes.
+  const std::vector<ZeroRun>& GetLoggedWrites();
   bool IsMember() const { return entry_ != nullptr; }
   // In the write set, under this incarnation of the store.
   bool IsActive() const;
@@ -117,6 +119,9 @@ class Replica {
   // The progress at an earlier TrimChanges.
   Version sampled_last_;
   Version sampled_acknowledged_;
+  std::vector<ZeroRun> logged_writes_;
+  // The versions between which logged_writes_ lie.
+  std::pair<Version, Version> logged_versions_;
   std::unique_ptr<Healer> healer_;
   // At most one sync or catch-up.
   TaskScope repair_;
