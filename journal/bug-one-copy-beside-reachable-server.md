@@ -22,6 +22,9 @@ With a larger ring, all of whose other servers had failed, writes had one copy u
 
 A server that was silent until its expulsion is not awaited; simulator seeds 44012187 and 44012281 showed that delay.
 
+Nor does the bypass of a faulty member wait: a tester (a model) showed that its exclusion ended meanwhile, so it rejoined and refused the write in a loop
+(`RefusedTombstoneTest.WaitForATunnelDoesNotReadmitTheSpare`).
+
 **Limit.** After those 3 s the server counts as unreachable, as P4 requires. A shared disk that already has one member does not wait again at each change of owner.
 
 **Tests.** `TunnelledSpareTest`, `ThirdServerTest.ServerWithoutAReplicaOrALeaderBecomesTheSpare`.

@@ -11,6 +11,8 @@ namespace {
 
 // The image of a record that is alone in its page.
 constexpr uint64_t kMaxRecordImageSize = 36;
+// The fraction of a device beyond kMaxFill up to which tombstones may grow the log's overflow.
+constexpr double kMaxOverflowFill = 0.15;
 
 uint64_t GetBlockLimit(uint64_t capacity_block_count, double fill) {
   return static_cast<uint64_t>(static_cast<double>(capacity_block_count) * fill);
@@ -100,8 +102,13 @@ Status SpaceManager::AdmitZero(SegmentId segment, BlockRange blocks, Layer layer
   if (added_count == 0) return absl::OkStatus();
   const uint64_t freed_count = CountDataBlocks(
       replica.index, blocks, {GetLayerGroup(replica.layers, layer).begin, layer + 1});
+  // A spare that refuses a trim is bypassed, and the outage of one server fills devices beyond
+  // kMaxFill.
+  const double max_fill = reserved_count <= GetBlockLimit(capacity_block_count_, kMaxOverflowFill)
+                              ? kMaxBackgroundRepairFill
+                              : kMaxFill;
   const uint64_t max_used_count =
-      GetBlockLimit(capacity_block_count_, keeps_all_tombstones ? kMaxFill : 1);
+      GetBlockLimit(capacity_block_count_, keeps_all_tombstones ? max_fill : 1);
   if (freed_count == 0 && state_.GetDataBlockCount() + reserved_count > max_used_count) {
     MarkCovered("blockstore.tombstones_refused");
     return MakeDeviceFullError();

@@ -331,7 +331,12 @@ bool Sealer::RequestSpareTunnels(const Attempt& attempt, const SegmentConfig& co
     if (owner->possible_spare_addresses.size() == kMaxPossibleSpareCount) break;
     owner->possible_spare_addresses.insert(context_.state.GetAddress(store));
   }
-  return has_candidate;
+  // The exclusion of a faulty member would end during the wait, and it would refuse the write
+  // again.
+  return has_candidate && std::ranges::none_of(old_config.replicas, [&](const ReplicaEntry& entry) {
+           return monitor_.GetExclusions(entry.store)
+               .Contains(ExclusionReason::kFaulty, GetSegmentScope(attempt.id));
+         });
 }
 
 Task<bool> Sealer::WaitForLease(Attempt& attempt, Time lease_end) {

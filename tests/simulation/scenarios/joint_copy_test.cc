@@ -75,6 +75,18 @@ TEST_F(JointCopyTest, ReplicaThatCopiesEverythingStillMerges) {
   ASSERT_OK(ReadEachCopy(0, "disk@old"));
 }
 
+TEST_F(JointCopyTest, KnownBugOwnOverflowPreventsTheMergeOfAFormerSpare) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteDisk());
+  ASSERT_NO_FATAL_FAILURE(StartSlowSync());
+  StorageNode& spare = *FindReplica("spare");
+  ASSERT_OK(TakeOffline(spare));
+  OverflowChangeLogs();
+  left_->Kill();
+  spare.Start();
+  ExpectKnownWait();
+}
+
 TEST_F(JointCopyTest, ReplicaMergesAfterAChangeOfOwnerDuringItsSync) {
   ASSERT_OK(TakeOffline(*right_));
   ASSERT_OK(WriteDisk());
@@ -129,6 +141,8 @@ TEST_F(JointCopyTest, TargetOfAMoveThatMissedWritesIsTheSourceOfAMerge) {
   left_->Kill();
   right_->Start();
   ExpectServiceWithoutSurvivor();
+  // A scan of the change log for each batch would take quadratic time.
+  EXPECT_EQ(GetCoverageCounts()["repair.logged_writes_listed"], 1);
 }
 
 TEST_F(JointCopyTest, TrimThatIsRepeatedAfterARestartOfTheGatewayHasTwoCopies) {

@@ -1,5 +1,7 @@
 // Replicas, snapshots and trims take metadata space, which must not stop other disks.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/geometry.h"
 #include "protocol/io_messages.h"
 #include "simulation/scenarios/scenario.h"
@@ -118,6 +120,49 @@ class SmallLogTest : public MetadataSpaceTest {
       : MetadataSpaceTest(
             {.storage_count = 3, .drive_size = 6 * kMiB, .block_store = {.log_block_count = 24}}) {}
 };
+
+class RefusedTombstoneTest : public SmallLogTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(SmallLogTest::SetUp());
+    ASSERT_OK(CreateDisk("thin", 16 * kTiB, 2));
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'thin' gateway: 'gateway-0'"));
+    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "thin", {RequestKind::kWrite, 0, kMiB}));
+  }
+
+  void TrimUntilRefusal() {
+    constexpr uint64_t kTrimSize = 2 * (kMaxExtentQueryBlocks + kStripeBlocks) * kBlockSize;
+    const std::shared_ptr<Disk> disk = GetGateway(0).ListDisks().back();
+    for (uint64_t index = 1; !HasReached("blockstore.tombstones_refused"); ++index) {
+      const auto status = std::make_shared<std::optional<Status>>();
+      disk->WriteZeroes(2 * index * kTrimSize + kBlockSize, kTrimSize,
+                        [status](const Status& result) { *status = result; });
+      ASSERT_TRUE(simulation_.RunUntil([&] { return *status == absl::OkStatus(); }, 5s));
+    }
+  }
+};
+
+TEST_F(RefusedTombstoneTest, WaitForATunnelDoesNotReadmitTheSpare) {
+  StorageNode& isolated = cluster_.AddStorageNode();
+  simulation_.RunFor(100ms);
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + isolated.GetName() + "'"));
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  cluster_.PartitionFromMetadata(isolated);
+  simulation_.RunFor(20s);
+  KillServerOfThinDisk();
+  TrimUntilRefusal();
+}
+
+TEST_F(RefusedTombstoneTest, KnownBugTombstonesThatFillASpareLeaveOneCopy) {
+  KillServerOfThinDisk();
+  ASSERT_NO_FATAL_FAILURE(TrimUntilRefusal());
+  const pb::AdminResponse response = cluster_.CallAdmin("show_disk", "name: 'thin'").value();
+  size_t spare_count = 0;
+  for (const pb::SegmentInfo& segment : response.disks(0).segments()) {
+    spare_count += std::ranges::count(segment.replicas(), "spare", &pb::ReplicaInfo::state);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spare_count, 2), "spare_count");
+}
 
 // The gateway does not ask for the extents of a trim of this size.
 TEST_F(SmallLogTest, SparesRefuseLargeScatteredTrimsBeforeTheDeviceIsFull) {

@@ -134,6 +134,22 @@ TEST_F(MetadataSpaceTest, TombstonesOfAGapLeaveSpaceForDataAndEndWithTheGap) {
   EXPECT_LT(GetUsage().metadata_used_bytes, kKiB);
 }
 
+TEST_F(MetadataSpaceTest, SpareOfAFullClusterHasSpaceForTombstones) {
+  const uint64_t capacity_bytes = GetUsage().capacity_bytes;
+  for (uint64_t block = 0; GetUsage().used_bytes < capacity_bytes * 90 / 100; ++block) {
+    ASSERT_EQ(Write(block, MakeBlocks(1)), absl::OkStatus());
+  }
+  GetStore().SetProgress(kSegment, {.gap = Gap{}});
+  Status status;
+  for (uint64_t block = 1 << 20; status.ok(); block += 512) {
+    status = GetStore().Zero(kSegment, MakeStamp(), {block, block + 1});
+    if (sequence % 64 == 0) TrimChanges();
+  }
+  EXPECT_TRUE(absl::IsResourceExhausted(status)) << status;
+  // The leader then knows that the device is out of space.
+  EXPECT_GT(GetUsage().used_bytes, capacity_bytes * 975 / 1000);
+}
+
 TEST_F(MetadataSpaceTest, CompactionKeepsTheTombstonesOfAGap) {
   GetStore().SetProgress(kSegment, {.gap = Gap{}});
   ASSERT_TRUE(GetStore().Zero(kSegment, MakeStamp(1), {0, 1}).ok());

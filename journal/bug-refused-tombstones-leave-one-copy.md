@@ -1,0 +1,15 @@
+# A spare at 86% refused a trim, and writes then had one copy
+
+**Found by** an independent tester (a model) of the fixes for spares.
+
+**Symptom.** One of three nearly full servers fails, and the guest rewrites its data and trims free space. A quarter of the later overwrites have one copy (P7).
+
+**Cause.** A replica with a gap refused tombstones above 85% of its device, which one outage can reach. It was then bypassed for 1 s.
+
+**Fix.** It takes them up to 98%, where the leader knows that the device is out of space, unless the log's overflow exceeds 15% of the device.
+
+**Cost.** Tombstones can take space that re-mirroring needs.
+
+**Open.** Beyond those 15% the old limit applies, so that trims alone cannot fill a device. The leader is not told why a replica is faulty, and `ENOSPC` would be wrong for the other causes.
+
+**Tests.** `MetadataSpaceTest.SpareOfAFullClusterHasSpaceForTombstones`. The expected failure is `RefusedTombstoneTest.KnownBugTombstonesThatFillASpareLeaveOneCopy`.
