@@ -22,3 +22,6 @@ The registration also names the address of the first thread. The number of a ser
 thread from a move, which failed after a device's removal. That part has no test.
 
 **Test.** `test_blank_device_at_the_path_of_a_moved_one_replaces_nothing`.
+
+**Regression.** A tester (a model) of the second fix found that a drive which was absent at one boot lost its reported conflict, because its
+renumbered sibling replaced it. Only a new store replaces one with a conflict: `RenumberedStoreDoesNotReplaceOneWithAConflict`.

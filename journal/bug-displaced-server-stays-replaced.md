@@ -13,3 +13,6 @@ as a refused copy, and waited for `expulsion_timeout`.
 **Cost.** A field in a command, at feature level 2.
 
 **Test.** `DisplacedServerTest`.
+
+**Regression.** A tester (a model) of this fix let the successor reboot for 15 s, beside another failure. It was refused although it had an only
+copy. A replaced store is now admitted if a segment needs it: `SuccessorWithAnOnlyCopyIsAdmittedAfterTheOriginalHasItsLabelBack`.

@@ -12,3 +12,6 @@
 **Cost.** After the loss of two servers, a segment with a survivor and its spare needs `disk recover`, which loses nothing.
 
 **Test.** `FiveServerEvidenceTest.SpareThatLeftBeforeItsFirstWriteConfirmsNoReplica`.
+
+Another tester (a model) found the same mistake in the command's warning, which also ended after eight disks. It now counts only complete replicas,
+and names every disk: `DiskIsNamedIfOnlyAnEmptySpareConfirmsItsReplica`.

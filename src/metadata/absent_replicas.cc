@@ -57,6 +57,10 @@ void AbsentReplicas::RecordActivation(SegmentId segment, const SegmentConfig& ol
     return;
   }
   const bool ends_generation = old_config.has_owner && config.generation != old_config.generation;
+  const auto add_entry = [&](StoreId store) {
+    PutEntry(MakeAbsentReplica(store, segment, std::max(config.base, old_config.GetStartVersion()),
+                               pb::AbsentReplica::UNCHECKED));
+  };
   for (const ReplicaEntry& replica : config.replicas) {
     const pb::AbsentReplica* entry = FindEntry(replica.store, segment);
     if (entry != nullptr) {
@@ -70,10 +74,13 @@ void AbsentReplicas::RecordActivation(SegmentId segment, const SegmentConfig& ol
       if (!has_rejoined && !leaves_again) continue;
       RemoveEntry(replica.store, segment);
     }
-    if (ends_generation && !replica.IsInWriteSet()) {
-      PutEntry(MakeAbsentReplica(replica.store, segment,
-                                 std::max(config.base, old_config.GetStartVersion()),
-                                 pb::AbsentReplica::UNCHECKED));
+    if (ends_generation && !replica.IsInWriteSet()) add_entry(replica.store);
+  }
+  // The change that ends a generation may also finish a re-mirroring.
+  for (const ReplicaEntry& replica : old_config.replicas) {
+    if (ends_generation && config.FindReplica(replica.store) == nullptr &&
+        FindEntry(replica.store, segment) == nullptr) {
+      add_entry(replica.store);
     }
   }
 }

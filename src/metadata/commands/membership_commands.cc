@@ -17,7 +17,7 @@ constexpr size_t kMaxTextLength = 256;
 
 // Expels the other stores that have the label of `record`, unless the process of `request` has them
 // under another label.
-void ReplaceStores(GlobalState& state, const pb::StoreRecord& record,
+void ReplaceStores(GlobalState& state, const pb::StoreRecord& record, bool is_new,
                    const pb::RegisterServer& request = {}) {
   const std::set<StoreId> siblings = state.server_stores.at(record.server());
   for (const StoreId id : siblings) {
@@ -26,6 +26,10 @@ void ReplaceStores(GlobalState& state, const pb::StoreRecord& record,
         std::ranges::count(request.process_store_uuids(), sibling.uuid()) != 0) {
       continue;
     }
+    // Only a blank device ends a conflict.
+    const auto is_of_sibling = [&](const AbsentReplicas::Key& key) { return key.first == id; };
+    if (!is_new && std::ranges::any_of(state.absent_replicas.GetConflicts(), is_of_sibling))
+      continue;
     sibling.set_is_expelled(true);
     sibling.set_is_replaced(true);
     state.PutStore(sibling);
@@ -63,6 +67,7 @@ void ClearUnseenSealedVersions(GlobalState& state, StoreId store, Epoch update_e
 void RegisterStore(GlobalState& state, const pb::ServerRecord& server,
                    const pb::RegisterServer& request, const pb::RegisterServer::Store& store,
                    const pb::Boot& observed_boot, bool allows_label_swap) {
+  const bool is_new = !state.store_ids.contains(store.uuid());
   pb::StoreRecord record;
   if (const pb::StoreRecord* known = FindStoreRecord(state, store.uuid())) {
     if (known->boot_id() == store.boot_id()) return;
@@ -106,7 +111,7 @@ void RegisterStore(GlobalState& state, const pb::ServerRecord& server,
   record.set_is_replaced(false);
   state.PutStore(record);
   if (!allows_label_swap || !is_relabelled || !request.process_store_uuids().empty()) {
-    ReplaceStores(state, record, request);
+    ReplaceStores(state, record, is_new, request);
   }
 }
 
@@ -327,7 +332,7 @@ void SetExpelled(GlobalState& state, const pb::Command::SetExpelled& command) {
     record.set_is_expelled(command.is_expelled());
     record.set_is_fenced(command.is_expelled() && (record.is_fenced() || command.is_fenced()));
     state.PutStore(record);
-    if (command.restores_labels()) ReplaceStores(state, record);
+    if (command.restores_labels()) ReplaceStores(state, record, /*is_new=*/false);
   }
 }
 

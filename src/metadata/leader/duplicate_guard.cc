@@ -24,7 +24,20 @@ struct Incumbent {
   bool has_displaced_newcomer = false;
 };
 
-void AddIncumbents(const GlobalState& state, const pb::Command::RegisterStores& command, int index,
+// Returns whether `store` has a replica, even an offline one that a spare could complete, of a
+// segment without another running current replica.
+bool IsNeededBySegment(const GlobalState& state, const StoreMonitor& monitor, StoreId store) {
+  const auto is_other_copy = [&](const ReplicaEntry& entry) {
+    return entry.store != store && entry.state == ReplicaState::kCurrent &&
+           !monitor.IsDown(entry.store);
+  };
+  return std::ranges::any_of(state.stores.at(store).segments, [&](SegmentId id) {
+    return std::ranges::none_of(state.FindSegment(id)->config.replicas, is_other_copy);
+  });
+}
+
+void AddIncumbents(const GlobalState& state, const StoreMonitor& monitor,
+                   const pb::Command::RegisterStores& command, int index,
                    std::vector<Incumbent>& incumbents) {
   const pb::ServerRecord* server = state.FindServer(command.request().name());
   const pb::RegisterServer::Store& store = command.request().stores(index);
@@ -37,6 +50,8 @@ void AddIncumbents(const GlobalState& state, const pb::Command::RegisterStores& 
     holds_needed_data = is_intact && state.HoldsData(known->id());
     incumbents.push_back({*known, !is_intact && known->address() != command.request().address(),
                           absl::c_linear_search(known->earlier_boot_ids(), store.boot_id())});
+    // The store that has its label keeps serving its own replicas.
+    if (is_intact && known->is_replaced() && IsNeededBySegment(state, monitor, known->id())) return;
   }
   for (const StoreId id : state.server_stores.at(server->id())) {
     const pb::StoreRecord& record = state.stores.at(id).record;
@@ -148,7 +163,7 @@ Task<Status> AdmitStores(LeaderContext& context, const StoreMonitor& monitor,
   request.clear_is_readmitted();
   std::vector<Incumbent> incumbents;
   for (int index = 0; index < request.stores_size(); ++index) {
-    AddIncumbents(context.state, command, index, incumbents);
+    AddIncumbents(context.state, monitor, command, index, incumbents);
   }
   const bool is_displaced = std::ranges::any_of(incumbents, &Incumbent::has_displaced_newcomer);
   if (is_displaced) {

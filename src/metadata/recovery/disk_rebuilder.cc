@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 
 #include "base/coverage.h"
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/ownership_commands.h"
 #include "metadata/recovery/conflict_rebuilder.h"
 #include "metadata/recovery/ring_rebuilder.h"
-#include "metadata/recovery/surveyed_store.h"
 #include "protocol/geometry.h"
 
 namespace petal {
@@ -197,19 +197,32 @@ void MergeStaleRecords(GlobalState& state, DiskEvidenceMap& disks) {
 }
 
 // The remaining stores have no trace of the writes that missing ones took while they were all down.
-void ReportUnconfirmedDisks(GlobalState& state, const StoreEvidence& stores) {
-  const auto has_one_copy = [](const SegmentRecord& segment) {
-    return std::ranges::count_if(segment.config.replicas, &ReplicaEntry::IsCurrent) < 2;
-  };
+void ReportUnconfirmedDisks(GlobalState& state, const StoreEvidence& stores,
+                            const std::vector<DiskEvidence*>& disks) {
+  constexpr size_t kNamesPerEvent = 64;
   std::vector<std::string> names;
-  for (const auto& [id, disk] : state.disks) {
-    if (stores.missing_server_count > 1 || std::ranges::any_of(disk.segments, has_one_copy)) {
+  for (const DiskEvidence* evidence : disks) {
+    const DiskState& disk = state.disks.at(evidence->record.id());
+    const auto has_one_copy = [&](const auto& segment) {
+      const SegmentConfig& config = disk.segments.at(segment.first).config;
+      const auto is_copy = [&](const StoredReplica& replica) {
+        return replica.progress.IsComplete() && config.FindReplica(replica.store)->IsCurrent();
+      };
+      return std::ranges::count_if(segment.second, is_copy) < 2;
+    };
+    const auto segment_end =
+        evidence->segments.lower_bound(static_cast<uint32_t>(disk.segments.size()));
+    if (stores.missing_server_count > 1 ||
+        std::any_of(evidence->segments.begin(), segment_end, has_one_copy)) {
       names.push_back(disk.record.name());
     }
   }
-  if (names.empty()) return;
-  state.AddEvent("these disks may lack writes that only missing devices stored: " +
-                 JoinDescriptions(std::move(names)));
+  for (std::span rest(names); !rest.empty();) {
+    const std::span part = rest.first(std::min(rest.size(), kNamesPerEvent));
+    state.AddEvent(fmt::format("these disks may lack writes that only missing devices stored: {}",
+                               fmt::join(part, ", ")));
+    rest = rest.subspan(part.size());
+  }
 }
 
 }  // namespace
@@ -239,7 +252,7 @@ Status RebuildDisks(GlobalState& state, const StoreEvidence& stores, DiskEvidenc
   std::ranges::stable_sort(live_disks, std::greater(),
                            [](const DiskEvidence* disk) { return disk->record.epoch(); });
   for (DiskEvidence* disk : live_disks) PETAL_RETURN_IF_ERROR(RebuildDisk(state, stores, *disk));
-  if (!stores.IsComplete()) ReportUnconfirmedDisks(state, stores);
+  if (!stores.IsComplete()) ReportUnconfirmedDisks(state, stores, live_disks);
   return absl::OkStatus();
 }
 

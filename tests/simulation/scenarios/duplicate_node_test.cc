@@ -155,6 +155,30 @@ TEST_P(DisplacedServerTest, ReturnsAfterAServerWithEmptyDevicesHasStopped) {
 
 INSTANTIATE_TEST_SUITE_P(RunningPeerCounts, DisplacedServerTest, ::testing::Values(0, 3));
 
+TEST_F(DuplicateServerTest, SuccessorWithAnOnlyCopyIsAdmittedAfterTheOriginalHasItsLabelBack) {
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: 'storage-2'"));
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: 'storage-3'"));
+  simulation_.RunFor(30s);
+  GetStorage(2).Kill();
+  GetStorage(3).Kill();
+  copy_.Wipe();
+  original_.Pause();
+  simulation_.RunFor(3s);
+  // The unfinished copy keeps the original in the global state.
+  network_.SetLinkLatency(GetStorage(1).GetName(), copy_.GetName(), 1s);
+  copy_.Start();
+  simulation_.RunFor(3s);
+  ASSERT_OK(WriteDisk());
+  copy_.Kill();
+  GetStorage(1).Kill();
+  original_.Start();
+  simulation_.RunFor(20s);
+  ASSERT_THAT(cluster_.CallAdmin("list_events").value().DebugString(),
+              ::testing::HasSubstr("is used again"));
+  copy_.Start();
+  ASSERT_OK(ReadDisk());
+}
+
 class DuplicateOnlyMemberTest : public DuplicateServerTest {
  protected:
   void TearDown() override {}

@@ -90,5 +90,32 @@ TEST(RegistrationReplayTest, FieldsThatTheLeaderDidNotKnowHaveNoEffect) {
   EXPECT_EQ(FindStoreRecord(state, "moved")->first_thread_address(), "");
 }
 
+TEST(RegistrationReplayTest, RenumberedStoreDoesNotReplaceOneWithAConflict) {
+  GlobalState state;
+  const auto register_store = [&](const std::string& uuid, const std::string& label) {
+    pb::Command command;
+    command.mutable_register_stores()->set_applies_process_fields(true);
+    pb::RegisterServer& request = *command.mutable_register_stores()->mutable_request();
+    request.set_name("storage-0");
+    request.add_process_store_uuids(uuid);
+    pb::RegisterServer::Store& store = *request.add_stores();
+    store.set_uuid(uuid);
+    store.set_label(label);
+    store.set_capacity_bytes(kGiB);
+    store.set_boot_id(state.epoch + 1);
+    ApplyCommand(state, command);
+  };
+  register_store("absent", "drive-0");
+  register_store("sibling", "drive-1");
+  state.absent_replicas.PutEntry(
+      MakeAbsentReplica(1, {1, 0}, {1, 5}, pb::AbsentReplica::CONFLICTING));
+  for (int boot = 0; boot < 2; ++boot) {
+    register_store("sibling", "drive-0");
+    EXPECT_FALSE(FindStoreRecord(state, "absent")->is_replaced());
+  }
+  register_store("blank", "drive-0");
+  EXPECT_TRUE(FindStoreRecord(state, "absent")->is_replaced());
+}
+
 }  // namespace
 }  // namespace petal

@@ -402,6 +402,20 @@ TEST(AbsentReplicasTest, ReplicaThatFailsWhileItReplacesGivenUpWritesIsCheckedAg
   EXPECT_EQ(entry->generation_end().sequence(), 7);
 }
 
+TEST(AbsentReplicasTest, ReplicaThatIsDroppedAtTheEndOfAGenerationIsChecked) {
+  constexpr SegmentId kSegment{1, 0};
+  const SegmentConfig copying{
+      .generation = 2,
+      .has_owner = true,
+      .replicas = {{1}, {2, ReplicaState::kOffline}, {3, ReplicaState::kSyncing}}};
+  AbsentReplicas absent;
+  absent.RecordActivation(kSegment, copying,
+                          {.generation = 3, .base = {2, 7}, .replicas = {{1}, {3}}});
+  const pb::AbsentReplica* entry = absent.FindEntry(2, kSegment);
+  ASSERT_NE(entry, nullptr);
+  EXPECT_EQ(entry->generation_end().sequence(), 7);
+}
+
 class MissingWitnessTest : public OwnerWitnessTest {
  protected:
   void TearDown() override {}

@@ -193,6 +193,17 @@ TEST_F(RecoveryEvidenceTest, WatermarkOfADeposedOwnerDoesNotConfirmADoubtfulRepl
   EXPECT_EQ(ReadFirstBlock().code(), StatusCode::kDeadlineExceeded);
 }
 
+TEST_F(RecoveryEvidenceTest, DiskIsNamedIfOnlyAnEmptySpareConfirmsItsReplica) {
+  right_->Kill();
+  simulation_.RunFor(3s);
+  DestroyMetadata();
+  RestartServersAndGateways();
+  left_->Kill();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  EXPECT_THAT(cluster_.CallAdmin("list_events").value().DebugString(),
+              HasSubstr("only missing devices stored: disk"));
+}
+
 class FiveServerEvidenceTest : public RecoveryEvidenceTest {
  protected:
   FiveServerEvidenceTest() : RecoveryEvidenceTest({.storage_count = 5}) {}
