@@ -74,6 +74,25 @@ def test_slot_count_of_0_3_0_is_not_guessed_while_a_device_is_missing(new_cluste
     assert has_pattern(new_cluster.attach_disk("recovered-1"), seed=1)
 
 
+def test_devices_of_0_3_0_without_a_common_term_need_accepted_data_loss(new_cluster):
+    old = OldCluster(new_cluster, "0.3.0")
+    new_cluster.wait_until_healthy()
+    for node in (STORAGE_NODES[0], "metadata-0"):
+        new_cluster.stop_node(node)
+    old.manage("start-node", "metadata-0")
+    # The new generation makes the running devices record the new term.
+    old.run_command("disk", "detach", "disk", "--gateway", "gateway-0")
+    write_pattern(old.run_command("disk", "attach", "disk", "--gateway", "gateway-0"), seed=2)
+    old.destroy_metadata()
+    old.upgrade_nodes(*STORAGE_NODES[1:])
+    new_cluster.manage("start-node", STORAGE_NODES[0])
+    arguments = (*old.recover_arguments, "--device-count", 4)
+    assert "nothing proves that they have one history" in new_cluster.get_error(*arguments)
+    assert "of storage-0, without proof" in new_cluster.run(*arguments, "--accept-data-loss")
+    new_cluster.manage("up")
+    assert has_pattern(new_cluster.attach_disk("recovered-1"), seed=2)
+
+
 def test_devices_that_were_upgraded_after_the_loss_are_not_missing(new_cluster):
     old = OldCluster(new_cluster, "0.3.0")
     old.upgrade_nodes("metadata-0", STORAGE_NODES[0])

@@ -113,6 +113,10 @@ TEST(RegistrationReplayTest, RenumberedStoreDoesNotReplaceOneWithAConflict) {
     register_store("sibling", "drive-0");
     EXPECT_FALSE(FindStoreRecord(state, "absent")->is_replaced());
   }
+  pb::AdminRequest::RemoveServer removal;
+  removal.set_name("storage-0");
+  removal.set_device("drive-0");
+  EXPECT_EQ(FindRemovedDevice(state, removal), FindStoreRecord(state, "absent"));
   register_store("blank", "drive-0");
   EXPECT_TRUE(FindStoreRecord(state, "absent")->is_replaced());
 }

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/recovery_scenario.h"
 
@@ -92,6 +93,28 @@ TEST_F(RecoveredStateTest, ServerWhoseLastDeviceWasRemovedIsNotCounted) {
   const pb::ClusterStatus status = cluster_.CallAdmin("get_status").value().status();
   EXPECT_EQ(status.server_count(), 7);
   EXPECT_EQ(status.up_server_count(), 7);
+}
+
+TEST_F(RecoveredStateTest, KnownBugReplacedDeviceThatReturnsAfterARecoveryIsNotReported) {
+  StorageNode& server = GetStorage(0);
+  server.Kill();
+  const StorageNode::Image old_drive = server.SaveImage();
+  server.Wipe();
+  server.Start();
+  simulation_.RunFor(1min);
+  DestroyMetadata();
+  ASSERT_OK(RecoverAndStart());
+  server.Kill();
+  StorageNode::Image drives = server.SaveImage();
+  drives.push_back(old_drive.front());
+  server.AddDrive(cluster_.GetConfig().drive_size);
+  server.RestoreImage(drives);
+  server.Start();
+  simulation_.RunFor(1min);
+  ASSERT_EQ(server.GetStores().size(), 2);
+  ASSERT_FALSE(server.GetStores().back()->ListReplicas().empty());
+  const std::string severity = cluster_.CallAdmin("get_status").value().status().severity();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(severity, "none"), "severity");
 }
 
 }  // namespace
