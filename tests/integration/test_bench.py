@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import subprocess
 import sys
 import time
@@ -9,7 +10,7 @@ import time
 import pytest
 
 from local_cluster import (MIB, PETAL_BINARY, REPOSITORY, get_petal_error, run_checked,
-                           wait_until)
+                           run_process, wait_until)
 
 sys.path.append(str(REPOSITORY / "bench"))
 from harness.errors import BenchmarkError  # noqa: E402
@@ -95,7 +96,11 @@ def test_verifies_and_deletes_its_own_disks(cluster, target):
 
 def test_leaves_an_existing_disk_alone(cluster):
     cluster.run("disk", "create", "vm-1", "--size", "1G")
-    assert "vm-1" in cluster.get_error("bench", "--name=vm", "--disks=3", *SHORT_RUN)
+    result = run_process(PETAL_BINARY, "--config", cluster.config_path, "bench", "--name=vm",
+                         "--disks=3", *SHORT_RUN)
+    assert result.returncode == 1
+    # On a busy host, its gateway can log a slow connection before the error.
+    assert re.fullmatch(r"(\[.*\] \[warning\] .*\n)*petal: .*vm-1.*\n", result.stderr)
     listing = cluster.run("disk", "list")
     assert "vm-1" in listing and "vm-0" not in listing and "vm-2" not in listing
 
