@@ -98,6 +98,7 @@ Task<StatusOr<Repairer::InstallBatch>> Repairer::FetchForInstall(std::span<const
   if (mode != Mode::kMerge) {
     PETAL_CO_ASSIGN_OR_RETURN(RecordBatch batch, co_await Fetch(ranges, content));
     std::vector<Replacement> replacements;
+    replacements.reserve(batch.ranges.size());
     for (const BlockRange range : batch.ranges) replacements.push_back({range});
     co_return InstallBatch{std::move(batch), std::move(replacements)};
   }
