@@ -8,7 +8,8 @@
 
 **Fix.** It takes them up to 98%, where the leader knows that the device is out of space, unless the log's overflow exceeds 15% of the device.
 
-**Cost.** Tombstones can take space that re-mirroring needs.
+**Cost.** Tombstones can take space that re-mirroring needs. Another tester (a model) showed that overwrites then get `ENOSPC`, where they used to get one copy
+(`KnownBugTrimsDuringAnOutageMakeOverwritesFail`). A limit of 95% would avoid that, but would acknowledge writes with one copy again, which is worse.
 
 **Open.** Beyond those 15% the old limit applies, so that trims alone cannot fill a device. The leader is not told why a replica is faulty, and `ENOSPC` would be wrong for the other causes.
 

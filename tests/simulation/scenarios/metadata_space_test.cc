@@ -153,6 +153,31 @@ TEST_F(RefusedTombstoneTest, WaitForATunnelDoesNotReadmitTheSpare) {
   TrimUntilRefusal();
 }
 
+TEST_F(RefusedTombstoneTest, KnownBugTrimsDuringAnOutageMakeOverwritesFail) {
+  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  constexpr DiskRequest kOverwrite{RequestKind::kWrite, 0, kMiB};
+  constexpr SegmentId kFiller{.disk = 1000};
+  KillServerOfThinDisk();
+  // The filler stands for the other spares of a full cluster.
+  const std::vector<uint8_t> data(kBlockSize, 1);
+  for (const StorageNode& node : cluster_.GetStorageNodes()) {
+    for (const BlockStore* store : node.GetStores()) {
+      for (uint64_t block = 1;
+           store->GetUsage().used_bytes < store->GetUsage().capacity_bytes * 88 / 100; ++block) {
+        ASSERT_OK(
+            const_cast<BlockStore*>(store)->Write(kFiller, {.version = {1, block}}, block, data));
+        simulation_.RunFor(10us);
+      }
+    }
+  }
+  simulation_.RunFor(3s);
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "thin", kOverwrite));
+  ASSERT_NO_FATAL_FAILURE(TrimUntilRefusal());
+  simulation_.RunFor(3s);
+  const Status status = cluster_.RunRequest(GetGateway(0), "thin", kOverwrite);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "RESOURCE_EXHAUSTED");
+}
+
 TEST_F(RefusedTombstoneTest, KnownBugTombstonesThatFillASpareLeaveOneCopy) {
   KillServerOfThinDisk();
   ASSERT_NO_FATAL_FAILURE(TrimUntilRefusal());
