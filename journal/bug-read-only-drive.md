@@ -12,7 +12,7 @@ Its unfinished writes are never acknowledged, and the owner orders overlapping r
 Its tester (a model) found that the reads ended after one lease if there was a spare, which the leader left sealed. After a failed change, the leader now
 unseals the others while the server of a current replica is connected. The reads also skip fair queueing, where they waited behind a retried write (`ReadsBesideALightDiskWaitForNoWrite`).
 
-**Left.** A seal, a repair and `Open` still need a durable state, so a restart of the server or a new owner ends the reads
+**Left.** A seal, a repair and `Open` still need a durable state, so a new owner, or a restart of the server or the spare, ends the reads
 (`KnownBugReadOnlyDriveServesNoNewOwner`). The store's memory holds writes that may not be on the drive, and a new owner would take them for stored. The runbook
 describes how to copy the drive.
 
