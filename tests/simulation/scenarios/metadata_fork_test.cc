@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "metadata/recovery/fork_resolver.h"
 #include "protocol/conversions.h"
@@ -151,6 +152,24 @@ TEST(ForkResolverTest, PossibleForkAmongStoresOfAnEarlierReleaseIsNamedWithoutAS
   GlobalState state;
   while (state.epoch < 30) state.BeginEpoch(/*term_id=*/state.epoch < 25 ? 2 : 3);
   EXPECT_THAT(DescribeUnlinkedStores(state, stores), ::testing::IsEmpty());
+}
+
+// Each history has given generation 2 another first write.
+TEST(ForkResolverTest, KnownBugForkAmongStoresOfAnEarlierReleaseIsMissedAtEqualVersions) {
+  SurveyedStores stores;
+  for (const std::string uuid : {"restored", "original"}) {
+    SurveyedStore& store = stores[uuid];
+    store.description.set_uuid(uuid);
+    store.description.mutable_last_update()->set_term_id(stores.size());
+    store.description.mutable_last_update()->set_epoch(10 * stores.size());
+    pb::StoreInventory::Replica& replica = *store.inventory.add_replicas();
+    replica.mutable_segment()->set_disk(1);
+    *replica.mutable_progress()->mutable_last() = Encode(Version{2, 1});
+    *replica.mutable_progress()->mutable_acknowledged() = Encode(Version{2, 0});
+  }
+  const bool is_refused = !ResolveForks(GlobalState(), stores).ok() ||
+                          !DescribeUnlinkedStores(GlobalState(), stores).empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
 TEST_F(MetadataForkTest, GatewayDoesNotServeADiskWithTheSlotCountOfADiscardedOne) {
