@@ -377,13 +377,15 @@ TEST_F(RackOutageTest, ReservationsOfSparesLeaveSpaceForNewData) {
 
 TEST_F(RackOutageTest, NewDataLeavesSpaceForOverwrites) {
   ASSERT_NO_FATAL_FAILURE(StopRackAtFill(75));
-  FillDisk(95).IgnoreError();
+  ASSERT_OK(FillDisk(76));
+  ASSERT_EQ(FillDisk(95).code(), StatusCode::kResourceExhausted);
   for (uint64_t index = 0; index < write_count_; ++index) ASSERT_OK(WriteStripe(index));
   EXPECT_FALSE(HasReached("storage.out_of_space"));
 }
 
 TEST_F(RackOutageTest, KnownBugRackOutageLowersTheUsableCapacity) {
   ASSERT_NO_FATAL_FAILURE(StopRackAtFill(80));
+  ASSERT_OK(FillDisk(81));
   const Status status = FillDisk(90);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "RESOURCE_EXHAUSTED");
 }

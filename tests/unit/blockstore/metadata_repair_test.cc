@@ -65,6 +65,20 @@ TEST_F(MetadataRepairTest, OpenRewritesTheParityOfTheLastBatch) {
   EXPECT_EQ(GetStore().GetProperties(), MakeProperties(sequence));
 }
 
+TEST_F(MetadataRepairTest, KnownBugTornParityProtectsEarlierBlocksOfItsGroup) {
+  SimulatedDrive& drive = host.GetDrive();
+  const auto superblock = LoadStruct<Superblock>(*drive.CopyImage().at(0));
+  while (sequence < 12) {
+    SetNextProperties();
+    ASSERT_EQ(host.WaitDurable(), absl::OkStatus());
+  }
+  host.Crash(CrashKind::kPowerLoss);
+  // The next batch was overwriting the parity block.
+  drive.FlipBit(superblock.block_count * kBlockSize);
+  drive.FlipBit(superblock.GetLogLocation(2) * kBlockSize);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(host.Open(), absl::OkStatus()), "DATA_LOSS");
+}
+
 // Closes the store, and changes both of its superblocks.
 void EditSuperblocks(StoreHost& host, absl::FunctionRef<void(Superblock&)> edit) {
   host.Close();
