@@ -8,7 +8,6 @@ import time
 
 import pytest
 
-from expected_failure import check_promise, mark_known_bug
 from local_cluster import MIB, PETAL_BINARY, TIMEOUT_SECONDS, run_process
 from nbd_io import write_pattern
 
@@ -41,7 +40,7 @@ def test_argument_that_is_not_utf8_is_refused(cluster, command):
 
 
 def test_import_cleans_up_after_repeated_signals(cluster):
-    with start_import(cluster) as importer:
+    with start_import(cluster, "--expected-size", "3M") as importer:
         # More than a pipe holds, so the temporary disk exists when this returns.
         importer.stdin.write(os.urandom(3 * MIB))
         importer.stdin.flush()
@@ -62,17 +61,31 @@ def test_export_with_broken_output_streams_exits_with_1(cluster, tmp_path):
     assert result.returncode == 1
 
 
+def make_partitioned_image(partitioned_size, image_size):
+    entry = struct.pack("<B3xB3xII", 0, 0x83, 1, partitioned_size // 512 - 1)
+    return (bytes(446) + entry + bytes(48) + b"\x55\xaa").ljust(image_size, b"x")
+
+
 def test_raw_import_checks_a_pipe_against_its_partition_table(cluster):
-    entry = struct.pack("<B3xB3xII", 0, 0x83, 1, 2 * MIB // 512 - 1)
-    image = (bytes(446) + entry + bytes(48) + b"\x55\xaa").ljust(MIB, b"x")
+    image = make_partitioned_image(2 * MIB, MIB)
     exit_code, error = import_from_pipe(cluster, image, "--raw")
     assert exit_code == 1 and "is truncated" in error
     assert cluster.run_json("disk", "list") == []
     assert import_from_pipe(cluster, image, "--raw", "--expected-size", "1M")[0] == 0
 
 
-@mark_known_bug("a raw image without a partition table does not record its size")
-def test_import_refuses_a_truncated_pipe_without_a_partition_table(cluster):
+@pytest.mark.parametrize("options", [[], ["--raw"]])
+def test_import_refuses_a_truncated_pipe_without_a_partition_table(cluster, options):
     image = b"x" * (2 * MIB)
-    exit_code, _ = import_from_pipe(cluster, image[:MIB])
-    check_promise(exit_code == 1, "the import of half an image succeeded")
+    exit_code, error = import_from_pipe(cluster, image[:MIB], *options)
+    assert exit_code == 1 and "add --expected-size" in error
+    assert cluster.run_json("disk", "list") == []
+    assert import_from_pipe(cluster, image, "--expected-size", "2M", *options)[0] == 0
+
+
+def test_import_refuses_a_pipe_that_is_truncated_after_its_partitions(cluster):
+    image = make_partitioned_image(2 * MIB, 4 * MIB)
+    exit_code, error = import_from_pipe(cluster, image[:3 * MIB])
+    assert exit_code == 1 and "add --expected-size" in error
+    assert cluster.run_json("disk", "list") == []
+    assert import_from_pipe(cluster, make_partitioned_image(4 * MIB, 4 * MIB))[0] == 0

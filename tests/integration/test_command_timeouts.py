@@ -20,7 +20,8 @@ def test_import_and_export_end_at_an_unavailable_segment(cluster):
         for index in range(128):
             handle.pwrite(os.urandom(65536), index * MIB // 2)
     exporter = start_command(cluster, "disk", "export", "vm", "-")
-    importer = start_command(cluster, "disk", "import", "-", "copy", "--raw")
+    importer = start_command(cluster, "disk", "import", "-", "copy", "--raw",
+                             "--expected-size", "24M")
     try:
         assert os.read(exporter.stdout.fileno(), 1)
         # More than a pipe holds, so the temporary disk is attached when this returns.

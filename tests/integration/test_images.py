@@ -55,7 +55,8 @@ def test_sparse_file_round_trip(cluster, tmp_path):
 
 
 def test_pipe_round_trip(cluster):
-    importer = start_petal(cluster, "disk", "import", "-", "vm")
+    importer = start_petal(cluster, "disk", "import", "-", "vm",
+                           "--expected-size", str(len(IMAGE + b"tail")))
     importer.communicate(IMAGE + b"tail", timeout=TIMEOUT_SECONDS)
     exporter = start_petal(cluster, "disk", "export", "vm", "-")
     assert exporter.communicate(timeout=TIMEOUT_SECONDS)[0] == IMAGE + b"tail".ljust(512, b"\0")
@@ -134,7 +135,7 @@ def test_block_device_round_trip(cluster, tmp_path):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_interrupted_import_leaves_no_disk_under_the_name(cluster, signal_number):
-    with start_petal(cluster, "disk", "import", "-", "vm") as importer:
+    with start_petal(cluster, "disk", "import", "-", "vm", "--expected-size", "3M") as importer:
         importer.stdin.write(DATA)
         importer.stdin.flush()
         importer.send_signal(signal_number)

@@ -170,7 +170,7 @@ void AddImportCommand(CommandLine& command_line, CLI::App& group) {
   command.AddName("NAME", "The new disk, which appears only if the import succeeds",
                   &options->name);
   AddSizeOption(command.GetApp(), "--expected-size", options->expected_size,
-                "Fail unless the image has this size; it detects a pipe that ends early");
+                "The image's size; a pipe needs it unless a partition table gives that size");
   command.GetApp().add_flag(
       "--raw", options->assume_raw,
       "Accept an image that looks truncated, or like another format such as qcow2");

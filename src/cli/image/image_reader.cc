@@ -31,7 +31,7 @@ StatusOr<ImageReader> ImageReader::Open(const std::filesystem::path& path, bool 
     if (size < 0) return MakeFileError("find the size of", path);
     reader.size_ = size;
   }
-  reader.checks_partition_table_ = !assume_raw || (!reader.size_ && !has_expected_size);
+  reader.has_size_of_partition_table_ = !reader.size_ && !has_expected_size;
   return reader;
 }
 
@@ -71,11 +71,17 @@ StatusOr<ImageReader::Chunk> ImageReader::ReadChunk(uint64_t max_length) {
   chunk.data.resize(length);
   if (length == 0) return EndImage(offset_);
   if (offset_ == 0 && !assume_raw_) PETAL_RETURN_IF_ERROR(CheckIsRawImage(path_, chunk.data));
-  if (offset_ == 0 && checks_partition_table_) {
+  if (offset_ == 0 && (!assume_raw_ || has_size_of_partition_table_)) {
     min_size_ = GetPartitionedSize(chunk.data);
     if (size_ && *size_ < min_size_) return EndImage(*size_);
   }
   offset_ += length;
+  if (has_size_of_partition_table_ && offset_ > min_size_) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} is a pipe whose size no partition table gives, so an early end would go "
+                    "unnoticed; add --expected-size",
+                    path_.string()));
+  }
   return chunk;
 }
 

@@ -18,8 +18,8 @@ class ImageReader {
   };
 
   // Without `assume_raw`, ReadChunk fails for a known format that is not raw, such as qcow2, and
-  // for an image that is shorter than its partition table says. A pipe gets the second check
-  // anyway, unless the caller checks its size itself.
+  // for an image that is shorter than its partition table says. Unless the caller checks the size
+  // itself, a pipe must have a partition table, and exactly the size that the table gives.
   static StatusOr<ImageReader> Open(const std::filesystem::path& path, bool assume_raw,
                                     bool has_expected_size);
 
@@ -35,7 +35,7 @@ class ImageReader {
   std::filesystem::path path_;
   FileDescriptor file_;
   bool assume_raw_ = false;
-  bool checks_partition_table_ = true;
+  bool has_size_of_partition_table_ = false;
   std::optional<uint64_t> size_;
   uint64_t min_size_ = 0;
   uint64_t offset_ = 0;
