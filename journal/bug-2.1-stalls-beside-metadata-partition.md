@@ -1,7 +1,7 @@
 # 2.1 (T7): stalls of a shared disk and of a snapshot beside a metadata partition
 
 Found by the simulator, in three of 123,100 seeds at dd52197. Later changes shift every schedule, so the cases are now scenarios.
-The third seed, 22451132, concerns the rules for merges and is not part of this entry.
+The third seed, 22451132, has the cause of [H6](bug-h6-owner-change-during-sync.md), as [unreleased work](defects-from-unreleased-work.md) found.
 
 | seed | symptom and cause | fix | test |
 |---|---|---|---|

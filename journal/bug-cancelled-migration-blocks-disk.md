@@ -11,6 +11,7 @@ The owner answered no request for the other segments.
 It releases and regains the disk afterwards. Clearing the flag was rejected: it would change the meaning of logged commands, and could
 cross a release in flight. Releasing at once was rejected because a new generation during an outage can make a segment wait for its survivor.
 
-**Cost.** Requests wait for up to 1.5 s after the detach. While both gateways stay attached, the stuck request still blocks both.
+**Cost.** Requests wait for up to 1.5 s after the detach. While both gateways stay attached, the stuck request still blocks both
+(`KnownBugReachableBlockWaitsForTheReleaseOfASharedDisk`).
 
 **Test.** `OverlapTest.DetachOfTheWaitingGatewayLetsTheOwnerServeReachableBlocks`.

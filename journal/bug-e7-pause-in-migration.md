@@ -13,9 +13,10 @@ The first version took the list's length from QEMU's base. Its tester (a model) 
 that base. The next gateway then repeated completed writes from reused memory. The length now comes from the list itself
 (`DestinationThatHasLostItsBaseRepeatsNoCompletedRequest`).
 
-**Left.** A VM that was paused during a gateway restart is saved without a stop. With a waiting write, the destination refuses it.
+**Left.** A VM that was paused during a gateway restart is saved without a stop. With a waiting write, the destination refuses it
+(`KnownBugWaitingWriteIsSavedWithoutAStop`).
 
 **Cost.** It needs feature level 2, since an older destination cannot read the list. If the gateway dies while QEMU resumes the VM, such
-a write can wait for the guest's next request.
+a write can wait for the guest's next request, which `status` reports (`KnownBugIdleGuestGetsItsMigratedWriteAfterAReconnection`).
 
 **Tests.** `PauseDuringAMigrationKeepsAWriteThatWaitsForSpace` and the tests after it, and `test_write_that_waits_for_space_migrates`.

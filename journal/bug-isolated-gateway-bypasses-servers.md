@@ -12,7 +12,6 @@ unavailable, although three healthy servers held every write.
   Reports caused by overload can delay an exclusion by about 2 s.
 - **Tests:** `GatewayWithOneServerTest.OtherServersTakeOverAfterItsLastServerFails` and
   `UnreachableServerTest.IsolatedGatewayCompletesNoWriteWithOneCopy`.
-- **Open:** a gateway reports only the servers that it uses. With a small ring in a larger cluster, it has one spare after the other
-  bypassed before the rule applies. No write gets one copy, but those bypasses are sealed, so no witness is left if the gateway and its
-  server then fail: `ManyUnreachableServersTest.KnownBugSuccessiveUnreachableSparesLeaveNoWitness`. A fix needs the gateway
-  to say which servers it reaches, or a new witness rule.
+- **Small rings:** a gateway reports only the servers that it uses. With a small ring in a larger cluster, it has one spare after the other
+  bypassed before the rule applies. No write gets one copy, but those bypasses are sealed, which left no witness if the gateway and its
+  server then failed. The fix of [2.4](bug-2.4-spare-without-owner-contact.md) ended that: `ManyUnreachableServersTest.LastOfSuccessiveUnreachableSparesIsAWitness`.

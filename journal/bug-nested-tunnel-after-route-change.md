@@ -1,6 +1,6 @@
 # A tunnel inside a tunnel was refused after the carrier had changed its path
 
-**Found by** the simulator, in seed 43004993 of commit 54fbec4.
+**Found by** the simulator, in seed 43004993 of commits 83ef8f5 and 54fbec4.
 
 **Symptom.** Of three servers, one was dead. A second and the gateway were cut from the metadata servers. That server restarted
 and never registered, so requests waited.

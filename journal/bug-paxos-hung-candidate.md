@@ -13,8 +13,8 @@ next candidate.
 
 ## Fix
 
-A member starts no pre-vote while a commit has lasted an election timeout. `status` still lists such a member as a
-follower.
+A member starts no pre-vote while a commit has lasted an election timeout. `status` reports such a member as
+[not voting](bug-full-metadata-server-looks-healthy.md).
 
 ## Cost
 

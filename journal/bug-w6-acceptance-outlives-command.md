@@ -3,8 +3,8 @@
 **Found by.** An independent tester (a model) of the operators' commands.
 
 **Symptom.** `disk recover` exited with 1, the lost servers returned intact, and their segments were zeroed.
-The lead "an old `recovery_generation` may zero missing segments" is real too: under a later leader, adding
-servers zeroed them.
+An old `recovery_generation` had the same effect: under a later leader, adding
+servers zeroed the missing segments.
 
 **Cause.** The acceptance was a field of the global state that nothing cleared. `Sealer::ChooseConfig` also
 refreshed its facts after the lease wait, but not its evidence, so a server that returned during the wait

@@ -26,7 +26,7 @@ Before the recovery, one replica *salvages* the others under the seal (`storage/
 
 An unlogged record may be as new as the horizon, and a hole that precedes the first write proves nothing.
 The replica with the highest lower bound wins. If another differs and may be newer,
-the segment is refused before anything changes. The command first finishes its other segments, because the remedy is to stop a server.
+the segment is refused before anything changes. The command first finishes its other segments. The remedy is [`--give-up`](bug-refusal-remedy-zeroes-segments.md).
 The salvaging replica also restores its damaged blocks from the others. Those stay `offline` with their data until two
 replicas are current, unless they are needed as the second copy. A newest version that is damaged everywhere reads as an error, as after any
 copy; an older intact one would hide the loss.

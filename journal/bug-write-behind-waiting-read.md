@@ -12,6 +12,7 @@ them pending was rejected: they could return a write that only one replica has y
 
 **Cost.** The read can return the data of a write that was sent after it, while it was pending. NBD and virtio-blk allow that, and now the simulator's checker does too.
 
-**Open.** A write of a part of such a block waits for the same replica, and overlapping requests still wait behind it.
+**Open.** A write of a part of such a block waits for the same replica, and overlapping requests still wait behind it
+(`KnownBugReachableBlockWaitsBehindAPartialWriteOfADamagedOne`).
 
 **Test.** `DamagedReadTest.WritesDoNotWaitBehindAReadThatWaitsForAnIntactCopy`.

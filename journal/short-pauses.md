@@ -77,7 +77,7 @@ merge in one piece and the absent server's reads. That also delays segments that
 
 Only a committed config ends a seal. A server paused for 200 ms, the metadata servers failed, and the
 server resumed: every storage server was running, and the disk took no write again
-(`DiskServesIfTheMetadataServersFailDuringAFalseAlarm`). Two repairs failed on paper. A seal that
+(`FalseAlarmTest.DiskServesIfTheMetadataServersFail`). Two repairs failed on paper. A seal that
 expires, or that the silent server lifts by answering, is unsafe: the replica cannot know that the
 leader has not activated the bypass, and the bypassed server would complete writes (P3).
 
