@@ -23,8 +23,8 @@ the source's VM is still valid and can be resumed.
 
 **Cost.** That QEMU must be killed, where a reset used to suffice.
 
-**Left.** The guest runs if the destination's gateway is down, or restarts before that QEMU is killed. The loss is also missed if
-the source's gateway dies between the last mark and its reply, or if every unmarked queue's used index is 0.
+**Left.** The guest runs if the destination's gateway is down, or restarts before that QEMU is killed. The loss is also missed in
+[two narrow cases](bug-unused-queue-hides-lost-pages.md).
 
 **Test.** `test_guest_does_not_run_if_one_of_its_disks_missed_the_end_of_a_migration`. The expected failure is
 `test_guest_does_not_run_after_a_migration_without_either_gateway`.

@@ -98,8 +98,8 @@ class VirtioGuest final : public BlockDevice::Delegate {
     const uint16_t base = stop ? stop.mapped() : GetUsedRing(queue).GetIndex().load();
     device->StartQueue(
         {kQueueSize, base, GetRingAddress(queue), uses_event_index, follows_reconnection},
-        InflightTable(&inflight_bytes[queue * InflightTable::GetByteCount(kQueueSize)],
-                      kQueueSize));
+        InflightTable(&inflight_bytes[queue * InflightTable::GetByteCount(kQueueSize)], kQueueSize),
+        marks);
   }
 
   void NotifyGuest(uint32_t /*queue_index*/) override { ++interrupt_count; }
@@ -114,6 +114,7 @@ class VirtioGuest final : public BlockDevice::Delegate {
   std::vector<uint8_t> inflight_bytes;
   bool uses_event_index = true;
   bool follows_reconnection = false;
+  GuestMarks* marks = nullptr;
   BlockDevice* device = nullptr;
   int interrupt_count = 0;
   int outdated_base_count = 0;

@@ -33,6 +33,7 @@ BlockDevice::BlockDevice(EventLoop& loop, std::shared_ptr<Disk> disk, GuestMemor
 
 void BlockDevice::StartQueue(const Virtqueue::Config& config, std::optional<InflightTable> inflight,
                              GuestMarks* guest_marks) {
+  stopped_rings_.clear();
   if (queues_.empty()) {
     failure_ = absl::OkStatus();
     origin_ = {};
@@ -125,6 +126,7 @@ void BlockDevice::StopQueue(uint32_t queue_index) {
 }
 
 Status BlockDevice::MapRings(const VringAddress& address) {
+  stopped_rings_.clear();
   const Queue& queue = queues_.at(address.index);
   return queue.ring == nullptr ? absl::OkStatus() : queue.ring->MapRings(address);
 }
@@ -135,6 +137,7 @@ void BlockDevice::Close() {
   ready_queues_.clear();
   changed_queues_.clear();
   queues_.clear();
+  stopped_rings_.clear();
 }
 
 void BlockDevice::TakeRequests() {
@@ -285,9 +288,14 @@ void BlockDevice::FinishBatch() {
     const uint32_t index = queue.index;
     if (queue.ring != nullptr && queue.ring->TakeNotification()) delegate_.NotifyGuest(index);
     if (!queue.is_stopping || queue.is_ready || queue.operation_count != 0) continue;
-    if (failure_.ok()) queue.ring->Stop();
     const uint16_t base = queue.ring != nullptr ? queue.ring->GetNextAvailableIndex() : queue.base;
+    stopped_rings_.push_back(std::move(queue.ring));
     queues_.erase(index);
+    // QEMU 7.2 discards the dirty log unless it gets the last queue's base. A queue that was never
+    // used cannot show that, so the stop marks of the others must.
+    if (queues_.empty() && failure_.ok()) {
+      for (const auto& ring : stopped_rings_) ring->Stop();
+    }
     delegate_.OnQueueStopped(index, base);
   }
 }

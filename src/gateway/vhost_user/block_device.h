@@ -124,6 +124,9 @@ class BlockDevice {
   const Limits limits_;
   Requester* const requester_;
   std::map<uint32_t, Queue> queues_;
+  // They get their stop marks when the last queue stops. A start or a new mapping clears the list,
+  // because their memory may then be invalid.
+  std::vector<std::unique_ptr<Virtqueue>> stopped_rings_;
   // The queues that may hold requests.
   std::deque<Queue*> ready_queues_;
   // The queues that may need an interrupt, or may have become idle.

@@ -3,6 +3,8 @@
 #include <sys/mman.h>
 
 #include <functional>
+#include <optional>
+#include <utility>
 
 #include "simulation/environment/simulated_process.h"
 #include "support/uring_fixture.h"
@@ -44,6 +46,14 @@ class VirtioBlockDeviceTest : public testing::Test {
     simulation.RunFor(1ms);
   }
 
+  // Starts the device as a new QEMU does, before the guest runs in it.
+  void StartDestination() {
+    guest.ClearInflightTables();
+    guest.marks = &destination_marks.emplace(guest.file);
+    guest.StartDevice();
+    guest.marks = nullptr;
+  }
+
   ByteSpan StartLogging() {
     auto log = SharedMemory::Map(SharedMemory::CreateFile(8).value(), 0, 8).value();
     const ByteSpan bitmap = log->GetBytes();
@@ -80,6 +90,7 @@ class VirtioBlockDeviceTest : public testing::Test {
   SimulatedProcess process{simulation, "gateway"};
   VirtioGuest guest{process, kSize, kSize};
   MemoryDisk& disk = *guest.disk;
+  std::optional<GuestMarks> destination_marks;
 };
 
 TEST_F(VirtioBlockDeviceTest, TransfersAcrossRegionsAndAboveTheDisksTransferLimit) {
@@ -297,6 +308,42 @@ TEST_F(VirtioBlockDeviceTest, DestinationRefusesAQueueThatWasNotStopped) {
   guest.StartDevice();
   simulation.RunFor(1s);
   EXPECT_THAT(ListUsedHeads(), ElementsAre(3));
+}
+
+TEST_F(VirtioBlockDeviceTest, DestinationRefusesADeviceWhoseUnusedQueueWasNotStopped) {
+  ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
+  guest.device->StopQueue(0);
+  simulation.RunFor(1s);
+  ASSERT_TRUE(guest.stopped_indexes.contains(0));
+  guest.ClearInflightTables();
+  guest.StartDevice();
+  EXPECT_TRUE(absl::IsDataLoss(guest.device->GetFailure()));
+}
+
+TEST_F(VirtioBlockDeviceTest, KnownBugLostPagesAreMissedAfterACrashBeforeTheLastReply) {
+  ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
+  StopQueues();
+  // Without a reply, QEMU takes the used index as the base and discards the dirty log.
+  ASSERT_EQ(std::exchange(guest.stopped_indexes, {}).size(), VirtioGuest::kQueueCount);
+  StartDestination();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(absl::IsDataLoss(guest.device->GetFailure())), "IsDataLoss");
+}
+
+TEST_F(VirtioBlockDeviceTest, KnownBugLostPagesAreMissedIfOnlyAnUnusedDeviceWasNotStopped) {
+  GuestMarks other_device_marks(guest.file);
+  ASSERT_TRUE(other_device_marks.AddMarks(/*has_stop_mark=*/true, /*has_idle_mark=*/false));
+  StartDestination();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(absl::IsDataLoss(guest.device->GetFailure())), "IsDataLoss");
+}
+
+TEST_F(VirtioBlockDeviceTest, SourceRepeatsADeferredWriteAfterACrashBetweenTwoQueueStops) {
+  CompleteOutOfOrder();
+  guest.device->StopQueue(0);
+  simulation.RunFor(1s);
+  ASSERT_THAT(ListUsedHeads(), ElementsAre(3));
+  guest.StartDevice();
+  simulation.RunFor(1s);
+  EXPECT_THAT(ListUsedHeads(), ElementsAre(3, 0));
 }
 
 TEST_F(VirtioBlockDeviceTest, WithoutEventIndexNothingIsWrittenBehindTheUsedRing) {
