@@ -10,7 +10,8 @@ intact blocks, waited too, even after the reader had disconnected.
 **Fix.** After 1 s, a write also overtakes a read that every replica has refused. The refused parts on its blocks are withdrawn, and the whole read is repeated after the write. Leaving
 them pending was rejected: they could return a write that only one replica has yet.
 
-**Cost.** The read can return the data of a write that was sent after it, while it was pending. NBD and virtio-blk allow that, and now the simulator's checker does too.
+**Cost.** The read can return the data of a write that was sent after it, while it was pending. NBD and virtio-blk allow that, and the simulator's checker does too,
+if every current replica has refused a read meanwhile (`ReadOvertakingTest`).
 
 **Open.** A write of a part of such a block waits for the same replica, and overlapping requests still wait behind it
 (`KnownBugReachableBlockWaitsBehindAPartialWriteOfADamagedOne`).

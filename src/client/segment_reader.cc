@@ -235,7 +235,7 @@ bool SegmentReader::HandleReply(const Member* member, const IoReply& reply, Byte
   }
   ScheduleHedgeRetry(*pending);
   if (pending->asked_mask != 0 || SendRead(*pending)) return true;
-  pending->was_refused = true;
+  if (!std::exchange(pending->was_refused, true)) MarkCovered("client.read_refused");
   return false;
 }
 

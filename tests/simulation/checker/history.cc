@@ -25,7 +25,8 @@ History::Timestamp History::TakeTimestamp() {
   // A metadata recovery leaves writes unresolved too, because it may have hidden a snapshot.
   return {++tick_, simulation_.GetElapsedTime(), GetCoverageCounts()["client.overtake"],
           GetCoverageCounts()["client.unresolved_write"] +
-              GetCoverageCounts()["simulator.metadata_recovery"]};
+              GetCoverageCounts()["simulator.metadata_recovery"],
+          GetCoverageCounts()["client.read_refused"]};
 }
 
 History::SessionId History::OpenSession(const std::string& gateway,

@@ -65,6 +65,8 @@ class History {
     uint64_t overtake_count = std::numeric_limits<uint64_t>::max();
     // How often a former owner has found that a replica lacks its write, or has missed its outcome.
     uint64_t unresolved_write_count = 0;
+    // How often every current replica has refused a read of any gateway.
+    uint64_t refused_read_count = 0;
   };
 
   struct Session {

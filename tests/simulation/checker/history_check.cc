@@ -41,7 +41,9 @@ History::OperationMap History::ListBlockOperations() const {
           DivideRoundingUp(request.parameters.offset + request.parameters.length, kStripeSize)};
     }
     for (const auto& [block_index, observation] : request.observations) {
-      operations[{export_name, block_index}].emplace_back(common).observations = {observation};
+      BlockOperation& read = operations[{export_name, block_index}].emplace_back(common);
+      read.observations = {observation};
+      read.may_be_refused_read = request.begin.refused_read_count != request.end.refused_read_count;
     }
     if (!request.parameters.IsMutation() || request.result == StatusCode::kResourceExhausted ||
         snapshots_.contains(export_name)) {

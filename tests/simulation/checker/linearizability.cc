@@ -22,7 +22,7 @@ uint64_t HashBytes(ByteSpan bytes) { return XXH3_64bits(bytes.data(), bytes.size
 // The exception to a session's order that Disk describes. `later` takes effect by `effect_time`.
 bool MayOvertake(const BlockOperation& later, const BlockOperation& earlier, Duration effect_time) {
   return later.stripes.GetCount() != 0 && earlier.stripes.GetCount() != 0 &&
-         (!earlier.observations.empty() || earlier.stripes.begin < later.stripes.begin ||
+         (earlier.may_be_refused_read || earlier.stripes.begin < later.stripes.begin ||
           earlier.stripes.end > later.stripes.end) &&
          effect_time >= earlier.begin_time + 1s;
 }

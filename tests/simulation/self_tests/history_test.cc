@@ -194,6 +194,30 @@ INSTANTIATE_TEST_SUITE_P(Conditions, OvertakingTest,
                                            OvertakingCase{.delay = 900ms},
                                            OvertakingCase{.is_reported = false}));
 
+// The parameters tell whether the replicas refuse a read while the earlier one is pending, whether
+// a gateway reports overtaking, and when the later write completes.
+class ReadOvertakingTest : public HistoryTest,
+                           public ::testing::WithParamInterface<std::tuple<bool, bool, Duration>> {
+};
+
+TEST_P(ReadOvertakingTest, NeedsARefusalAReportAndOneSecond) {
+  const auto [is_refused, is_reported, delay] = GetParam();
+  // A refusal before the read was sent justifies nothing.
+  MarkCovered("client.read_refused");
+  const RequestId read = history_.BeginRequest(first_, {});
+  if (is_refused) MarkCovered("client.read_refused");
+  simulation_.RunFor(delay);
+  const RequestId write = BeginWrite(first_);
+  if (is_reported) MarkCovered("client.overtake");
+  history_.EndRequest(write, Status());
+  EndRead(read, write);
+  EXPECT_EQ(history_.Check().ok(), is_refused && is_reported && delay >= 1s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Conditions, ReadOvertakingTest,
+                         ::testing::Combine(::testing::Bool(), ::testing::Bool(),
+                                            ::testing::Values<Duration>(900ms, 1s)));
+
 constexpr uint32_t kHalfBlockSize = kBlockSize / 2;
 // The pattern in each half of a block.
 using BlockPatterns = std::array<RequestId, 2>;
@@ -224,7 +248,7 @@ bool IsValidOrder(std::span<const BlockOperation> operations,
                                 (!is_read || other.observations.empty());
       const bool may_overtake =
           operation.stripes.end != 0 && other.stripes.end != 0 &&
-          (operation.stripes.end < other.stripes.end || !other.observations.empty()) &&
+          (operation.stripes.end < other.stripes.end || other.may_be_refused_read) &&
           effect_time >= other.begin_time + 1s;
       if (is_reordered && !may_overtake && !has_failed) return false;
     }
@@ -280,6 +304,7 @@ TEST(LinearizabilityTest, SearchAgreesWithEnumerationOfAllOrders) {
       FillWritePattern(pattern, 0, data);
       FillWritePattern(read_results[index][0], 0, std::span(data).first(kHalfBlockSize));
       operation.observations = {Observation::Make(0, data)};
+      operation.may_be_refused_read = random.DrawChance(0.5);
     }
     const bool is_valid = HasValidOrder(operations, read_results);
     ASSERT_EQ(!FindLinearizabilityViolation(0, operations), is_valid) << history_index;
