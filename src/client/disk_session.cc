@@ -407,6 +407,9 @@ void DiskSession::AddProblems(pb::GatewayHeartbeat& heartbeat) const {
                      fmt::format("after {:.0f} s, it {}", ToSeconds(now - oldest->admission_time),
                                  DescribeWait(oldest->offset)),
                      id_);
+  } else if (pipeline_.HasSuspendedWriteBefore(now - kStallTime)) {
+    AddProblemReport(heartbeat, ProblemKind::kDiskStalled,
+                     "a write waits for a TCP acknowledgement from its client's host", id_);
   }
   const auto add_error = [&](ProblemKind kind, const std::optional<RequestError>& error) {
     if (!error || error->status == MakeDetachedError()) return;

@@ -109,6 +109,11 @@ const Request* RequestPipeline::FindOldestRequest() const {
   return oldest.admission_time == Time::max() ? nullptr : &oldest;
 }
 
+bool RequestPipeline::HasSuspendedWriteBefore(Time time) const {
+  return std::ranges::any_of(suspended_writes_,
+                             [&](const auto& entry) { return entry.first->start_time < time; });
+}
+
 void RequestPipeline::Fail(Request& request, const Status& status) {
   if (!absl::IsCancelled(status)) {
     ++statistics_.error_count;

@@ -61,6 +61,8 @@ class RequestPipeline {
   bool HasRequests() const { return requests_.GetUsedCount() != 0; }
   // Returns the unfinished request with the earliest admission_time; null if none is admitted.
   const Request* FindOldestRequest() const;
+  // Returns whether a write with a start_time before `time` waits for its silent requester.
+  bool HasSuspendedWriteBefore(Time time) const;
 
  private:
   using Step = void (RequestPipeline::*)(Request&);

@@ -1,5 +1,6 @@
 // A request that cannot finish delays no request whose copies are reachable, on any gateway.
 
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/mirror_scenario.h"
@@ -7,6 +8,11 @@
 
 namespace petal {
 namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Property;
 
 using Result = std::shared_ptr<std::optional<StatusCode>>;
 
@@ -208,6 +214,27 @@ class SilentClientTest : public OverlapTest {
 };
 
 TEST_F(SilentClientTest, WriteSucceedsOnceItsClientAnswers) {
+  EndRequesterSilence(Requester::State::kOpen);
+  EXPECT_EQ(WaitForResult(trim_), StatusCode::kOk);
+}
+
+TEST_F(SilentClientTest, StatusReportsTheWriteUntilItsClientAnswers) {
+  const auto list_problems = [this] {
+    return cluster_.CallAdmin("get_status").value().status().problem_details();
+  };
+  EXPECT_THAT(
+      list_problems(),
+      ElementsAre(AllOf(Property(&pb::ProblemInfo::kind, "disk_stalled"),
+                        Property(&pb::ProblemInfo::description, HasSubstr("client's host")))));
+  EndRequesterSilence(Requester::State::kOpen);
+  simulation_.RunFor(2s);
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
+}
+
+TEST_F(SilentClientTest, KnownBugWriteWaitsForItsSilentClient) {
+  simulation_.RunFor(15s);
+  const StatusCode code = trim_->value_or(StatusCode::kDeadlineExceeded);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kOk), "DEADLINE_EXCEEDED");
   EndRequesterSilence(Requester::State::kOpen);
   EXPECT_EQ(WaitForResult(trim_), StatusCode::kOk);
 }
