@@ -114,6 +114,11 @@ class MetadataNode final : public MetadataServer, private paxos::StateMachine {
     const auto on_frame = [this](Channel& channel, FrameType type, ByteSpan body) {
       if (type == FrameType::kPaxos && channel.GetPeer().role() == pb::ROLE_METADATA) {
         member_levels_[channel.GetPeer().name()] = channel.GetPeer().feature_level();
+        // Its answers would make it a voter before it finds that it cannot apply the log.
+        if (leader_ && channel.GetPeer().feature_level() < state_.feature_level) {
+          return spdlog::warn("metadata server {} does not support feature level {}; upgrade it",
+                              channel.GetPeer().name(), state_.feature_level);
+        }
         log_->ReceiveMessage(AsStringView(body));
       }
     };

@@ -201,6 +201,9 @@ Task<Status> AdminService::ReplaceMetadataServer(
                                       replaced.GetSetter());
   const Status status = co_await replaced;
   context_.joining_addresses.erase(joining);
+  if (absl::IsDeadlineExceeded(status)) {
+    PETAL_CO_RETURN_IF_ERROR(feature_gate_.CheckMember(request.new_address()));
+  }
   PETAL_CO_RETURN_IF_ERROR(status);
   servers_.UpdateAllSessions();
   gateways_.UpdateAllSessions();

@@ -19,6 +19,7 @@ class AdminService {
         servers_(servers),
         gateways_(gateways),
         membership_(membership),
+        feature_gate_(problem_finder.GetFeatureGate()),
         creator_(context, membership.GetPlacementLock()),
         reporter_(context, monitor, reports, gateways, reconciler, membership, problem_finder),
         recoverer_(context, monitor, reconciler, membership, reporter_,
@@ -58,6 +59,7 @@ class AdminService {
   ServerSessions& servers_;
   GatewaySessions& gateways_;
   MembershipManager& membership_;
+  const FeatureGate& feature_gate_;
   Semaphore revocation_lock_{context_.node.loop, 1};
   DiskCreator creator_;
   StatusReporter reporter_;

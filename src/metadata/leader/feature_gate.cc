@@ -21,12 +21,20 @@ FeatureGate::FeatureGate(LeaderContext& context, const MemberFeatureLevels& memb
 }
 
 Status FeatureGate::CheckPeer(const pb::Hello& peer) const {
-  if (peer.role() == pb::ROLE_ADMIN || peer.feature_level() >= required_level_) {
-    return absl::OkStatus();
-  }
+  if (peer.role() == pb::ROLE_ADMIN) return absl::OkStatus();
+  return CheckLevel(peer.name(), peer.feature_level());
+}
+
+Status FeatureGate::CheckMember(const std::string& address) const {
+  const auto level = member_levels_.find(address);
+  return level == member_levels_.end() ? absl::OkStatus() : CheckLevel(address, level->second);
+}
+
+Status FeatureGate::CheckLevel(const std::string& name, FeatureLevel level) const {
+  if (level >= required_level_) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("the cluster uses feature level {}, but {} supports only level {}; upgrade it",
-                  required_level_, peer.name(), peer.feature_level()));
+                  required_level_, name, level));
 }
 
 std::set<std::string> FeatureGate::ListOutdatedMembers() const {

@@ -19,8 +19,10 @@ class FeatureGate {
   FeatureGate(LeaderContext& context, const MemberFeatureLevels& member_levels,
               ServerSessions& servers, GatewaySessions& gateways);
 
-  // Fails if `peer` is a storage server or a gateway below the level that is or may be committed.
+  // Fails if `peer` is a node below the level that is or may be committed.
   Status CheckPeer(const pb::Hello& peer) const;
+  // The same for the latest hello of the metadata server at `address`, if it has sent one.
+  Status CheckMember(const std::string& address) const;
 
   // The nodes that hold the level back, because they run an older release or are not connected.
   // Expelled stores, and absent gateways without disks, do not count.
@@ -31,6 +33,7 @@ class FeatureGate {
   std::set<std::string> ListOutdatedServers(const SegmentConfig& config) const;
 
  private:
+  Status CheckLevel(const std::string& name, FeatureLevel level) const;
   Task<> RaiseLevel();
 
   LeaderContext& context_;

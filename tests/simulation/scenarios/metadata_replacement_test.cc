@@ -22,5 +22,21 @@ TEST_F(MetadataReplacementTest, RunningNodesFindAMajorityThatTheirConfigurationD
   ASSERT_OK(ReadDisk(1));
 }
 
+TEST_F(MetadataReplacementTest, ServerBelowTheFeatureLevelBecomesNoMember) {
+  MetadataNode& old_node = *cluster_.FindLeader();
+  old_node.Kill();
+  MetadataNode& new_node = cluster_.AddMetadataNode();
+  const auto replace_at_level = [&](FeatureLevel level) {
+    new_node.Kill();
+    new_node.SetMaxFeatureLevel(level);
+    new_node.Start();
+    return cluster_.ReplaceMetadataNode(old_node, new_node);
+  };
+  const Status status = replace_at_level(kFeatureLevelV04);
+  EXPECT_TRUE(GetMessage(status).ends_with("supports only level 1; upgrade it")) << status;
+  ASSERT_OK(replace_at_level(kFeatureLevelV05));
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+}
+
 }  // namespace
 }  // namespace petal
