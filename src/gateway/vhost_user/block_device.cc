@@ -42,7 +42,7 @@ void BlockDevice::StartQueue(const Virtqueue::Config& config, std::optional<Infl
   const uint32_t index = config.address.index;
   Queue& queue =
       queues_[index] = {index, config.base, std::make_unique<Virtqueue>(memory_, config, inflight)};
-  StatusOr<Virtqueue::Origin> origin = queue.ring->Start();
+  StatusOr<Virtqueue::Origin> origin = queue.ring->Start(guest_marks_ != nullptr);
   if (origin.ok()) {
     origin_.lacks_mark |= origin->lacks_mark;
     origin_.has_idle_mark |= origin->has_idle_mark;

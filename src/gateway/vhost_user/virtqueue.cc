@@ -20,10 +20,11 @@ constexpr uint32_t kStopRecordTagBits = 0xf8000000;
 
 }  // namespace
 
-StatusOr<Virtqueue::Origin> Virtqueue::Start() {
+StatusOr<Virtqueue::Origin> Virtqueue::Start(bool precedes_guest) {
   Origin origin;
   PETAL_RETURN_IF_ERROR(MapRings(config_.address));
   initial_used_index_ = notified_index_ = used_index_ = used_.GetIndex().load();
+  last_used_length_ = ReadLastUsedLength();
   initial_driver_fields_ = ReadDriverFields();
   if (inflight_ && inflight_->IsInitialized()) {
     PETAL_ASSIGN_OR_RETURN(const std::vector<uint16_t> heads, inflight_->Recover(used_index_));
@@ -45,9 +46,10 @@ StatusOr<Virtqueue::Origin> Virtqueue::Start() {
     const auto distance = static_cast<uint16_t>(used_.GetEventIndex().load() - used_index_);
     const bool has_stop_mark =
         distance == kStoppedEventDistance || used_.GetFlags().load() == VRING_USED_F_NO_NOTIFY;
-    origin.has_idle_mark =
-        config_.uses_event_index && used_index_ != 0 && distance == kIdleEventDistance;
-    const bool needs_mark = used_index_ != 0 || HasSuspendedChains();
+    // The used index wraps to 0. After a reset, though, a driver may have kept the old entries.
+    const bool was_used = used_index_ != 0 || (precedes_guest && last_used_length_ != 0);
+    origin.has_idle_mark = config_.uses_event_index && was_used && distance == kIdleEventDistance;
+    const bool needs_mark = was_used || HasSuspendedChains();
     origin.lacks_mark = needs_mark && !has_stop_mark && !origin.has_idle_mark;
     origin.has_stop_mark = needs_mark && has_stop_mark;
     origin.has_requests = available_.GetIndex().load() != config_.base;
@@ -111,9 +113,10 @@ std::vector<uint16_t> Virtqueue::ReadStopRecord() const {
   return heads;
 }
 
-// Start needs no mark at the used index 0, at which zeroed memory would look intact.
 bool Virtqueue::CanSetMark() const {
-  return next_available_ == used_index_ && used_index_ != 0 && IsUsedRingIntact();
+  if (next_available_ != used_index_ || !IsUsedRingIntact()) return false;
+  // At the used index 0, zeroed memory would look intact. An unused queue needs no mark.
+  return used_index_ != 0 || (last_used_length_ != 0 && last_used_length_ == ReadLastUsedLength());
 }
 
 void Virtqueue::Stop() {
@@ -245,6 +248,7 @@ void Virtqueue::SetUsedEntry(uint16_t index, uint16_t head, uint32_t length) {
 
 void Virtqueue::CompleteChain(uint16_t head, uint32_t written_length) {
   SetUsedEntry(used_index_, head, written_length);
+  last_used_length_ = written_length;
   if (inflight_) inflight_->BeginCompletion(head);
   used_.GetIndex().store(++used_index_, std::memory_order_release);
   std::atomic_signal_fence(std::memory_order_seq_cst);

@@ -48,7 +48,8 @@ class Virtqueue {
       : memory_(memory), config_(config), inflight_(inflight) {}
 
   // Resumes where the previous back end stopped or crashed. After an error, destroy the queue.
-  StatusOr<Origin> Start();
+  // `precedes_guest` says that the guest has not yet used the device in the present front end.
+  StatusOr<Origin> Start(bool precedes_guest);
 
   // Lets Stop record the deferred requests in guest memory, from which a destination repeats them.
   void EnableRequestMigration() { migrates_requests_ = true; }
@@ -99,6 +100,7 @@ class Virtqueue {
   Status ReadChain(DescriptorChain& chain) const;
   // False if the guest has reused the ring's memory without a reset, as kexec does.
   bool IsUsedRingIntact() const { return used_.GetIndex().load() == used_index_; }
+  uint32_t ReadLastUsedLength() const { return used_.GetEntry(used_index_ - 1).len; }
   bool CanSetMark() const;
   void ClearMark();
   // The stop record lists the unfinished heads in the used ring's next entries, which the guest
@@ -130,6 +132,8 @@ class Virtqueue {
   uint16_t next_available_ = 0;
   std::optional<uint16_t> end_index_;
   uint16_t used_index_ = 0;
+  // Of the entry before `used_index_`. It is at least 1 after a completion.
+  uint32_t last_used_length_ = 0;
   uint16_t notified_index_ = 0;
   uint16_t initial_used_index_ = 0;
   std::array<uint16_t, 3> initial_driver_fields_{};

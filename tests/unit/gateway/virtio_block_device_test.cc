@@ -54,6 +54,12 @@ class VirtioBlockDeviceTest : public testing::Test {
     guest.marks = nullptr;
   }
 
+  void WrapUsedIndexToZero() {
+    do {
+      ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0, {kData.address, 512}), VIRTIO_BLK_S_OK);
+    } while (guest.GetUsedRing().GetIndex().load() != 0);
+  }
+
   ByteSpan StartLogging() {
     auto log = SharedMemory::Map(SharedMemory::CreateFile(8).value(), 0, 8).value();
     const ByteSpan bitmap = log->GetBytes();
@@ -344,6 +350,32 @@ TEST_F(VirtioBlockDeviceTest, SourceRepeatsADeferredWriteAfterACrashBetweenTwoQu
   guest.StartDevice();
   simulation.RunFor(1s);
   EXPECT_THAT(ListUsedHeads(), ElementsAre(3, 0));
+}
+
+TEST_F(VirtioBlockDeviceTest, QueueWhoseUsedIndexWrappedToZeroNeedsAndGetsAStopMark) {
+  WrapUsedIndexToZero();
+  for (int migration_count = 0; migration_count < 2; ++migration_count) {
+    StopQueues();
+    StartDestination();
+    EXPECT_TRUE(guest.device->GetFailure().ok());
+  }
+  StartDestination();
+  EXPECT_TRUE(absl::IsDataLoss(guest.device->GetFailure()));
+}
+
+TEST_F(VirtioBlockDeviceTest, ResetThatKeepsOldUsedEntriesNeedsNoStopMark) {
+  guest.GetUsedRing().GetEntry(VirtioGuest::kQueueSize - 1).len = 1;
+  guest.ClearInflightTables();
+  guest.StartDevice();
+  EXPECT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
+}
+
+TEST_F(VirtioBlockDeviceTest, StopWritesNothingToZeroedRingsAfterTheUsedIndexWrappedToZero) {
+  WrapUsedIndexToZero();
+  const MutableByteSpan rings = guest.GetBytes().first(kData.address);
+  std::ranges::fill(rings, 0);
+  StopQueues();
+  EXPECT_EQ(std::ranges::max(rings), 0);
 }
 
 TEST_F(VirtioBlockDeviceTest, WithoutEventIndexNothingIsWrittenBehindTheUsedRing) {
