@@ -7,4 +7,4 @@ a block's last intact copy.
 
 **Fix.** Only the stores that the command gives up lose that protection.
 
-**Test.** The commit adds none.
+**Test.** `SegmentRulesTest.AcceptedDataLossKeepsASurplusReplicaThatMayHoldALastCopy`.

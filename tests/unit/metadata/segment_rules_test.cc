@@ -97,5 +97,16 @@ TEST(MoveAdmissionTest, MoveStartsOnlyIfTheWholeSegmentFits) {
   EXPECT_EQ(PlanChange(facts).value_or(SegmentConfig()).replicas.size(), 3);
 }
 
+TEST_F(SegmentRulesTest, AcceptedDataLossKeepsASurplusReplicaThatMayHoldALastCopy) {
+  config_.replicas.push_back({3, ReplicaState::kCurrent, 1});
+  facts_.accepts_data_loss = true;
+  facts_.may_hold_last_copy = [](const SegmentConfig&, StoreId) { return true; };
+  AdjustReplicas(facts_, config_);
+  EXPECT_EQ(FormatReplicas(config_), "1:current 2:current 3:current");
+  facts_.may_hold_last_copy = [](const SegmentConfig&, StoreId) { return false; };
+  AdjustReplicas(facts_, config_);
+  EXPECT_EQ(FormatReplicas(config_), "1:current 2:current");
+}
+
 }  // namespace
 }  // namespace petal
