@@ -23,7 +23,7 @@ the source's VM is still valid and can be resumed.
 
 **Cost.** That QEMU must be killed, where a reset used to suffice.
 
-**Left.** The guest runs if the destination's gateway is down, or restarts before that QEMU is killed. The loss is also missed in
+**Left.** The guest runs if the destination's gateway is down as the VM arrives. The loss is also missed in
 [two narrow cases](bug-unused-queue-hides-lost-pages.md).
 
 **Test.** `test_guest_does_not_run_if_one_of_its_disks_missed_the_end_of_a_migration`. The expected failure is

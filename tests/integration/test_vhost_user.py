@@ -272,6 +272,35 @@ def test_guest_does_not_run_if_one_of_its_disks_missed_the_end_of_a_migration(ne
         wait_for_reads(guest)
 
 
+@pytest.mark.parametrize("restarts_gateway", [False, True])
+def test_refused_guest_does_not_run_after_a_detach_or_a_gateway_restart(
+        new_cluster, guest, restarts_gateway):
+    cluster = new_cluster
+    with guest.run_qemu(*attach_disks(cluster)) as source:
+        wait_for_reads(guest)
+        options = attach_disks(cluster, "--shared", gateway="gateway-1")
+        with guest.run_qemu(*options, "-incoming", "defer") as destination:
+            source.start_migration(destination, "unix:migration")
+            cluster.stop_node("gateway-0")
+            wait_for_disconnections(source, 2)
+            source.finish_migration()
+            wait_until(lambda: has_incomplete_vm(cluster), "status reports the VM")
+            if restarts_gateway:
+                cluster.manage("start-node", "gateway-1")
+            else:
+                for name in ("root", "data"):
+                    cluster.run("disk", "detach", name, "--gateway", "gateway-1")
+            # QEMU answers only after the device's start, at which point the guest runs.
+            print('{"execute": "query-status"}', file=destination.process.stdin, flush=True)
+            time.sleep(3)
+            assert destination.process.poll() is None
+            destination.process.kill()
+            assert "running" not in destination.process.stdout.read()
+        cluster.manage("start-node", "gateway-0")
+        source.execute_command("cont")
+        wait_for_reads(guest)
+
+
 @mark_known_bug("QEMU 7.2 ends a migration without waiting for its reconnection")
 def test_migration_that_ends_just_after_a_gateway_restart(new_cluster, guest):
     cluster = new_cluster

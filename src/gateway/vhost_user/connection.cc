@@ -390,7 +390,13 @@ Status Connection::StartQueueIfReady(Queue& queue) {
   if (!std::exchange(has_started_device_, true) && inflight && inflight->IsInitialized()) {
     device_.WatchForPausedGuest();
   }
+  const bool had_data_loss = !is_first && absl::IsDataLoss(device_.GetFailure());
   device_.StartQueue(config, inflight, precedes_guest ? guest_marks_.get() : nullptr);
+  if (!had_data_loss && absl::IsDataLoss(device_.GetFailure())) {
+    // A disconnection would end QEMU's wait for the reply to GET_STATUS. It does not read the
+    // back-end channel meanwhile, so a descriptor queued there keeps the socket open.
+    SendMessage(back_end_channel_, {}, {}, &socket_->GetSocket()).IgnoreError();
+  }
   // The previous back end may have ended between a completion and its interrupt.
   NotifyGuest(index);
   if (is_first) ReportSize();
