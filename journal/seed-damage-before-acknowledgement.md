@@ -1,7 +1,11 @@
-# Seed 44067025 destroys a write's only copy
+# Seed 44067025 destroyed a write's only copy
 
-The seed, at `ed71a36`, ends with one lost block in the episode "damage beside an absence". The cluster has two servers. A write of that block is in flight
-when one server's drive is damaged and the other loses power. It is acknowledged after the bypass, and reads of the block then fail with `EIO`.
+**Symptom.** The seed, at `ed71a36`, ended with one lost block in the episode "damage beside an absence", on two servers. A write of that block was in flight
+when one server's drive was damaged and the other lost power. It was acknowledged after the bypass, and the block was then unreadable.
 
-By the request log, the damage hit the block between its write and its acknowledgement, and the other server never stored it. The episode assumes that the absent
-server has every damaged block, which does not hold for a write in flight. The episode is unchanged; it would have to wait for those writes.
+**Cause.** The episode assumed that every damaged block has a second copy. The write's data had reached the other drive, but its commit had not: that store,
+opened in isolation, returned the block's older content. With two servers, no spare receives the write. The first server had made it durable before the damage,
+so no node could tell this from damage just after the acknowledgement of a single copy.
+
+**Change.** On two servers, the episode skips the blocks that hold a pending write's data, which is one block in this seed. Its random draws, timing and checks
+are the same. With more servers it still damages those blocks, because the spare must have them.

@@ -101,6 +101,21 @@ std::vector<RequestId> GatewayNode::ListPendingRequests(const std::string& expor
   return ids;
 }
 
+bool GatewayNode::MatchesPendingWrite(ByteSpan block) const {
+  for (const RequestId id : ListPendingRequests()) {
+    const DiskRequest& request = instance_->pending_requests.at(id).parameters;
+    if (!request.IsMutation()) continue;
+    const uint64_t end = request.offset + request.length;
+    std::vector<uint8_t> bytes;
+    for (uint64_t offset = request.offset; offset < end; offset += bytes.size()) {
+      bytes.resize(std::min(end - offset, kBlockSize - offset % kBlockSize));
+      FillWritePattern(request.kind == RequestKind::kWrite ? id : 0, offset, bytes);
+      if (std::ranges::equal(bytes, block.subspan(offset % kBlockSize, bytes.size()))) return true;
+    }
+  }
+  return false;
+}
+
 std::vector<RequestId> GatewayNode::ListOverwrites(RequestId id) const {
   const auto& requests = instance_->pending_requests;
   const PendingRequest& write = requests.at(id);

@@ -40,6 +40,9 @@ class GatewayNode final : public SimulatedNode {
   // Ascending; of all exports if `export_name` is empty.
   std::vector<RequestId> ListPendingRequests(const std::string& export_name = "") const;
 
+  // Returns whether `block` holds the bytes that a pending write stores in one of its blocks.
+  bool MatchesPendingWrite(ByteSpan block) const;
+
  private:
   struct PendingRequest {
     std::shared_ptr<Disk> disk;

@@ -1,10 +1,13 @@
+#include "base/coverage.h"
 #include "simulation/seeded_run/episodes.h"
 
 namespace petal {
 namespace {
 
-// Corrupts blocks of one drive of `node`, or makes it fail or misbehave from now on.
-void DamageDrive(Random& random, StorageNode& node, bool only_corrupts = false) {
+// Corrupts blocks of one drive of `node`, or makes it fail or misbehave from now on. It
+// corrupts no block whose content satisfies `is_excluded`.
+void DamageDrive(Random& random, StorageNode& node, bool only_corrupts = false,
+                 const std::function<bool(ByteSpan)>& is_excluded = nullptr) {
   node.MarkDamaged();
   SimulatedDrive& drive = *random.DrawElement(node.GetDrives());
   DriveOptions& options = drive.GetOptions();
@@ -25,10 +28,13 @@ void DamageDrive(Random& random, StorageNode& node, bool only_corrupts = false) 
   for (const auto& entry : drive.CopyImage()) {
     if (!random.DrawChance(block_probability)) continue;
     const uint64_t offset = entry.first * kBlockSize + random.DrawBelow(kBlockSize);
-    if (is_unreadable) {
+    const uint64_t bit_index = is_unreadable ? 0 : random.DrawBelow(8);
+    if (is_excluded && is_excluded(*entry.second)) {
+      MarkCovered("simulator.damage_skips_pending_write");
+    } else if (is_unreadable) {
       drive.MakeUnreadable(offset);
     } else {
-      drive.FlipBit(offset, random.DrawBelow(8));
+      drive.FlipBit(offset, bit_index);
     }
   }
 }
@@ -104,7 +110,14 @@ Status RunDamageBesideAbsence(Run& run) {
   StorageNode& damaged_node = *run.random.DrawElement(nodes);
   std::erase(nodes, &damaged_node);
   StorageNode& absent_node = *run.random.DrawElement(nodes);
-  DamageDrive(run.random, damaged_node, /*only_corrupts=*/true);
+  // Without a spare, a write in flight may never get a second copy.
+  const auto may_be_only_copy = [&](ByteSpan block) {
+    return run.faults.ListStorageNodes().size() == 2 &&
+           std::ranges::any_of(run.cluster.GetGatewayNodes(), [&](const GatewayNode& gateway) {
+             return gateway.MatchesPendingWrite(block);
+           });
+  };
+  DamageDrive(run.random, damaged_node, /*only_corrupts=*/true, may_be_only_copy);
   run.faults.Crash(absent_node);
   run.io_workload.StartBursts();
   run.simulation.RunFor(std::min<Duration>(expulsion_timeout, 30s) + 3s);
