@@ -131,7 +131,7 @@ that no seed reaches or checks, and for which no defect is known.
 
 | exemption | verdict |
 |---|---|
-| At feature level 1, the metadata partition heals after the server's restart, and cuts no gateway if a disk is shared (`55cee46`). | It checks all that the episode of 0.4.0 checked, and more. It does excuse waits that P4 forbids, which are a known issue. It can also fail from that issue: 8 of 300 level-1 runs of the episode did, all with a cut gateway. At level 2, none of 800 did. |
+| At feature level 1, the metadata partition heals after the server's restart, and cuts no gateway if a disk is shared (`55cee46`). | It checks all that the episode of 0.4.0 checked, and more. It does excuse waits that P4 forbids, which are a known issue. It can also fail from that issue: 8 of 300 level-1 runs of the episode did, all with a cut gateway. At level 2, none of 800 did. In another 300 seeds with three such episodes each, 7 failed. All were waits: after healing, every request was answered, and both copies passed the checks. `KnownBugFailoverWaitsForTheMetadataPartition` shows the issue. |
 | The stall bound is 30 s while any drive is slow. | A known issue without a spare. It no longer covers a single fault with room for a spare. Of 600 runs with only slow drives and a bound of 6 s, 13 failed on two servers, and 3 beside another server's restart, which is now a known issue too. |
 | No command runs in the last phase of a metadata disaster, which always accepts data loss. | A coverage gap. [The bug](bug-1.5-recovery-undoes-command.md) is fixed and has scenarios, and the seeds still reject lost data. |
 | The workload stops while the drives are filled and freed. | Justified: its writes and trims would change which requests need space. |
@@ -144,7 +144,7 @@ that no seed reaches or checks, and for which no defect is known.
 | Two copies are required only in some episodes. | Now also during a partial partition, and beside a metadata partition. The other episodes are a coverage gap. |
 | Overlapping faults need progress only after healing; timed failures skip shared disks. | Coverage gaps. The black-box checker judges overlapping faults, and single faults bound shared disks by 6 s. |
 | Metadata outages skip shared disks. | A documented [limit of P8](bug-2.14-p8-exclusions.md). |
-| The Spin model omits progress, layers, damage and unflushed data. | A documented coverage gap. |
+| The Spin model omits progress, layers, a second damaged block and unflushed data. | A documented coverage gap. |
 
 Outside the simulator, these excuse no broken promise: the longer timeouts of emulated machines, the guest's extra 8 KiB, the shorter
 fuzz runs, the paused server of the lossy-link test, and the Paxos test's count of damaged members. The upgrade tests now run in CI. The

@@ -5,6 +5,7 @@
 #include "protocol/channel.h"
 #include "protocol/io_messages.h"
 #include "simulation/scenarios/mirror_scenario.h"
+#include "simulation/scenarios/recovery_scenario.h"
 
 namespace petal {
 namespace {
@@ -75,6 +76,61 @@ TEST_F(LostMajorityWithFourServersTest, KnownBugSealedSegmentWaitsForTheMetadata
   ASSERT_NO_FATAL_FAILURE(LoseMajorityDuringBypass(*FindReplica("spare")));
   ExpectKnownTimeout(WriteDisk());
   RestoreMajority();
+}
+
+template <FeatureLevel kLevel>
+class GatewayWithoutLeaderScenario : public MirrorScenario {
+ protected:
+  GatewayWithoutLeaderScenario()
+      : MirrorScenario({.storage_count = 3, .cluster = {.max_feature_level = kLevel}}) {}
+
+  // Neither gateway-0 nor `left_` reaches a metadata server when `right_` falls silent.
+  Status WriteAfterFailure() {
+    cluster_.BlockMetadataLinks(GetGateway(0));
+    cluster_.BlockMetadataLinks(*left_);
+    right_->Pause();
+    return RunRequest(kWriteFirstBlock, 15s);
+  }
+};
+
+using GatewayWithoutLeaderAtLevelOneTest = GatewayWithoutLeaderScenario<kFeatureLevelV04>;
+using GatewayWithoutLeaderAtLevelTwoTest = GatewayWithoutLeaderScenario<kFeatureLevelV05>;
+
+TEST_F(GatewayWithoutLeaderAtLevelOneTest, KnownBugFailoverWaitsForTheMetadataPartition) {
+  ExpectKnownTimeout(WriteAfterFailure());
+  network_.Heal();
+  ASSERT_OK(ReadDisk());
+  right_->Start();
+  ASSERT_OK(ReadEachCopy());
+}
+
+TEST_F(GatewayWithoutLeaderAtLevelTwoTest, FailoverCompletesDuringTheMetadataPartition) {
+  ASSERT_OK(WriteAfterFailure());
+  ASSERT_OK(ReadDisk());
+}
+
+using SharedDiskRecoveryBugTest = RecoveryScenario;
+
+TEST_F(SharedDiskRecoveryBugTest, KnownBugMetadataRecoveryAbortsAStoredWrite) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  ASSERT_OK(WriteDisk());
+  StorageNode& replica = *ListReplicas("current").front();
+  DestroyMetadata(cluster_.FindLeader()->SaveImage());
+  // Only the other replica stores the write before the recovery fences both.
+  replica.Kill();
+  const auto result = std::make_shared<Status>(absl::DeadlineExceededError("no answer"));
+  GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite},
+                              [result](const Status& status) { *result = status; });
+  simulation_.RunFor(100ms);
+  // The recovered disk has no owner, and gateway-1 acquires it first.
+  GetGateway(0).Pause();
+  replica.Start();
+  ASSERT_OK(RecoverAndStart());
+  ASSERT_OK(ReadDisk(1));
+  GetGateway(0).Start();
+  ASSERT_OK(ReadDisk());
+  ASSERT_FALSE(HasReached("client.unresolved_write"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*result, absl::OkStatus()), "another gateway took over");
 }
 
 class CapacityBugTest : public Scenario {
