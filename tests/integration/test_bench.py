@@ -100,7 +100,8 @@ def test_leaves_an_existing_disk_alone(cluster):
                          "--disks=3", *SHORT_RUN)
     assert result.returncode == 1
     # On a busy host, its gateway can log a slow connection before the error.
-    assert re.fullmatch(r"(\[.*\] \[warning\] .*\n)*petal: .*vm-1.*\n", result.stderr)
+    warning = r"(not connected to a leader: .*|.* answers (only|much faster) through \S+)"
+    assert re.fullmatch(rf"(\[.*\] \[warning\] {warning}\n)*petal: .*vm-1.*\n", result.stderr)
     listing = cluster.run("disk", "list")
     assert "vm-1" in listing and "vm-0" not in listing and "vm-2" not in listing
 
