@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -35,7 +36,12 @@ StatusOr<std::vector<pb::EarlierWatermarks>> WatermarkFiles::LoadArrays(
                 reinterpret_cast<char*>(stored.data()));
     pb::EarlierWatermarks report;
     report.set_instance(instance);
-    const bool is_final = std::ranges::count(exited_instance_ids, instance) != 0;
+    struct stat attributes {};
+    if (stat(entry.path().c_str(), &attributes) != 0) return MakeFileError("inspect", entry.path());
+    // A write sets both times. A restore that preserves the modification time makes them differ.
+    const bool is_restored = attributes.st_mtim.tv_sec != attributes.st_ctim.tv_sec ||
+                             attributes.st_mtim.tv_nsec != attributes.st_ctim.tv_nsec;
+    const bool is_final = !is_restored && std::ranges::count(exited_instance_ids, instance) != 0;
     EncodeWatermarks(disk, stored, is_final, *report.mutable_watermarks());
     if (report.watermarks().empty()) {
       RemoveArray(instance, disk);

@@ -13,7 +13,8 @@ class WatermarkFiles final : public WatermarkStore {
   explicit WatermarkFiles(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   // Creates the directory, and returns its arrays that name a write. It removes the others. Only
-  // those of `exited_instance_ids`, which ran in this boot, have certainly lost no update.
+  // those of `exited_instance_ids`, which ran in this boot, have lost no update, unless they were
+  // restored from a backup.
   StatusOr<std::vector<pb::EarlierWatermarks>> LoadArrays(
       const std::vector<uint64_t>& exited_instance_ids);
 
