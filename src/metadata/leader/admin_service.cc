@@ -227,6 +227,14 @@ Task<Status> AdminService::Commit(const pb::AdminRequest& request) {
     PETAL_CO_RETURN_IF_ERROR(
         AdmitSnapshot(context_.state, *context_.state.FindDisk(request.create_snapshot().disk())));
   }
+  // The check is not in the replicated command, so that earlier releases do not diverge.
+  if (request.has_publish_disk()) {
+    const DiskState& disk = *context_.state.FindDisk(request.publish_disk().temporary_name());
+    if (disk.record.recovery_generation() != 0) {
+      co_return absl::FailedPreconditionError(fmt::format(
+          "`disk recover` may have dropped data of {}; repeat the import", disk.record.name()));
+    }
+  }
   co_return co_await context_.log.Commit(std::move(command));
 }
 
@@ -314,7 +322,7 @@ Task<Status> AdminService::Attach(const pb::AdminRequest& request, pb::AdminResp
       return absl::UnavailableError(
           fmt::format("gateway \"{}\" has not confirmed the attachment", attach.gateway()));
     }
-    if (attach.force()) return CheckFenced(present);
+    if (attach.force()) PETAL_RETURN_IF_ERROR(CheckFenced(present));
     // After the handover, the disk serves without the metadata servers.
     if (attach.name() == disk_name && present.record.owner() == attach.gateway() &&
         !present.IsHandedOver() && reporter_.IsAvailable(present)) {

@@ -57,6 +57,14 @@ TEST_F(PartialLossTest, ServerThatRestartsAsTheCommandStartsKeepsItsSegments) {
   ASSERT_OK(ReadSurvivingSegment());
 }
 
+TEST_F(PartialLossTest, ImportDoesNotPublishARecoveredDisk) {
+  const uint64_t size = cluster_.CallAdmin("show_disk", "name: 'disk'")->disks(0).size_bytes();
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  const std::string fields = fmt::format("temporary_name: 'disk' name: 'vm' size_bytes: {}", size);
+  EXPECT_THAT(GetMessage(cluster_.CallAdmin("publish_disk", fields).status()),
+              HasSubstr("repeat the import"));
+}
+
 TEST_F(PartialLossTest, ServerThatFailsDuringTheCommandKeepsItsSegments) {
   survivor_->Pause();
   cluster_.CallAdmin("recover_disk", "name: 'disk'", 1min).IgnoreError();

@@ -687,14 +687,17 @@ TEST_F(SharedMirrorTest, GatewayThatHasYieldedReturnsWithOneHomeAndASpare) {
   ASSERT_OK(RunRequest(kWriteFirstBlock, 8s));
 }
 
-using UnusedDiskTest = Scenario;
+// The parameter is `force`.
+class UnusedDiskTest : public Scenario, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, UnusedDiskTest, testing::Bool());
 
-TEST_F(UnusedDiskTest, ServesIfTheMetadataServersFailDirectlyAfterTheAttach) {
+TEST_P(UnusedDiskTest, ServesIfTheMetadataServersFailDirectlyAfterTheAttach) {
   ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
   ASSERT_OK(cluster_.WaitUntilHealthy());
   for (const MetadataNode& node : cluster_.GetMetadataNodes())
     network_.SetLinkLatency("storage-0", node.GetName(), 20ms);
-  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1'"));
+  ASSERT_OK(cluster_.CallAdmin(
+      "attach_disk", fmt::format("name: 'disk' gateway: 'gateway-1' force: {}", GetParam())));
   for (MetadataNode& node : cluster_.GetMetadataNodes()) node.PowerOff();
   simulation_.RunFor(2min);
   ASSERT_OK(ReadDisk(1));
