@@ -1,5 +1,7 @@
 // A merge takes its records only from a replica that holds nothing but the writes of its run.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -90,6 +92,8 @@ class MergeSourceTest : public MirrorScenarioWithServers<3> {
     ASSERT_OK(CreateSnapshot("after"));
     WriteTwice();
     simulation_.RunFor(2s);
+    // Otherwise the merge would depend on the spare's change log, which can overflow.
+    EXPECT_TRUE(GetProgress(*spare_).HoldsOnlyRun());
 
     left_->Kill();
     right_->Start();
@@ -142,6 +146,35 @@ TEST_F(MergeSourceTest, NewSpareKeepsItsDataIfItRestartsDuringACatchUp) {
   RestartWithProgress(*spare_, progress);
   simulation_.RunFor(2s);
   EXPECT_EQ(spare_->GetStores().front()->GetUsedBytes({1, 0}), kBlockSize);
+}
+
+TEST_F(MergeSourceTest, KnownBugAbandonedMergeEndsTheCoverOfTheSpare) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(WriteToOneReplica(*spare_, *left_));
+  left_->Kill();
+  network_.Heal();
+  simulation_.RunFor(1s);
+  // Without the owner's watermark, the merge cannot be deferred.
+  GetGateway(0).Pause();
+  network_.SetLinkLatency(right_->GetName(), spare_->GetName(), 100ms);
+  network_.SetLinkLatency(right_->GetName(), left_->GetName(), 100ms);
+  right_->Start();
+  ASSERT_OK(cluster_.WaitForMark("repair.merge"));
+  ASSERT_TRUE(simulation_.RunUntil([&] { return !GetProgress(*right_).IsComplete(); }, 10s));
+  simulation_.RunFor(50ms);
+  right_->Kill();
+  left_->Start();
+  simulation_.RunFor(5s);
+  right_->Start();
+  ASSERT_OK(WaitForState(*right_, "syncing"));
+  GetGateway(0).Start();
+  ASSERT_OK(cluster_.WaitForMark("storage.discard_merge"));
+  left_->Kill();
+  const Status status = ReadDisk();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  left_->Start();
+  ASSERT_OK(ReadDisk());
 }
 
 TEST_F(MergeSourceTest, MergingReplicaIsNoSourceForTheReturnedSurvivor) {
