@@ -6,6 +6,8 @@ namespace petal {
 namespace {
 
 constexpr size_t kMaxOutputCount = 512;
+// How long after the last possible probe a write waits for another request's reply as its proof.
+constexpr Duration kReplyTimeout = 10s;
 
 ByteSpan GetCommonPrefix(nbd::Features features) {
   static const nbd::ChunkHeader kChunk{};
@@ -60,7 +62,9 @@ Requester::State ReplyStream::CheckOpenSince(Time time) {
   if (open_time_ >= time) return State::kOpen;
   // A reply has few bytes for probes, so only one is outstanding.
   if (outputs_.empty() || (!HasStartedReply() && outputs_.back().time < time)) {
-    if (probe_count_ == common_prefix_.size()) return State::kClosed;
+    if (probe_count_ == common_prefix_.size()) {
+      return loop_.GetTime() < open_time_ + kReplyTimeout ? State::kUnknown : State::kClosed;
+    }
     Send(common_prefix_.subspan(probe_count_++, 1));
   }
   return State::kUnknown;

@@ -1,5 +1,6 @@
 #include "gateway/nbd/reply_stream.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/environment/simulated_process.h"
@@ -33,6 +34,45 @@ TEST(ReplyStreamTest, ManyHandoversWithinARoundTripDoNotExhaustTheProbes) {
   EXPECT_EQ(replies.CheckOpenSince(times.back()), Requester::State::kUnknown);
   stream.unacknowledged_bytes = 0;
   EXPECT_EQ(replies.CheckOpenSince(times.back()), Requester::State::kOpen);
+}
+
+// Each probe has confirmed one write, and none of those writes has its reply yet.
+class ExhaustedProbesTest : public testing::Test {
+ protected:
+  static constexpr int kProbeCount = 5;
+
+  void SetUp() override {
+    for (int index = 0; index < kProbeCount; ++index) {
+      simulation.RunFor(1ms);
+      ASSERT_EQ(replies.CheckOpenSince(process.GetTime()), Requester::State::kUnknown);
+      stream.unacknowledged_bytes = 0;
+      ASSERT_EQ(replies.CheckOpenSince(process.GetTime()), Requester::State::kOpen);
+    }
+    simulation.RunFor(1ms);
+    handover_time = process.GetTime();
+  }
+
+  Simulation simulation{1};
+  SimulatedProcess process{simulation, "gateway"};
+  FakeTcpStream stream;
+  ReplyStream replies{process, stream, {.has_structured_replies = true}};
+  Time handover_time;
+};
+
+TEST_F(ExhaustedProbesTest, NextReplyConfirmsAFurtherWrite) {
+  simulation.RunFor(8s);
+  EXPECT_EQ(replies.CheckOpenSince(handover_time), Requester::State::kUnknown);
+  EXPECT_EQ(replies.GetWrittenBytes(), kProbeCount);
+  replies.Write(GetStructBytes(nbd::ChunkHeader{}));
+  EXPECT_EQ(replies.CheckOpenSince(handover_time), Requester::State::kUnknown);
+  stream.unacknowledged_bytes = 0;
+  EXPECT_EQ(replies.CheckOpenSince(handover_time), Requester::State::kOpen);
+}
+
+TEST_F(ExhaustedProbesTest, KnownBugConnectionClosesIfNoReplyFollows) {
+  simulation.RunFor(20s);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_NE(replies.CheckOpenSince(handover_time), Requester::State::kClosed), "kClosed");
 }
 
 }  // namespace
