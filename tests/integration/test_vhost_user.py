@@ -161,6 +161,19 @@ def test_killed_vms_with_waiting_requests_do_not_lock_out_the_next(new_cluster, 
         wait_for_boot(cluster)
 
 
+@contextlib.contextmanager
+def suspend_and_kill_gateway(cluster):
+    """Sends SIGSTOP to gateway-0, and SIGKILL at the end of the block."""
+    cluster.kill_nodes("gateway-0", signal_number=signal.SIGSTOP)
+    try:
+        threads = list(Path(f"/proc/{cluster.get_pid('gateway-0')}/task").glob("*/status"))
+        wait_until(lambda: all("T (stopped)" in path.read_text() for path in threads
+                               if path.exists()), "the gateway has stopped")
+        yield
+    finally:
+        cluster.stop_node("gateway-0")
+
+
 @mark_known_bug("QEMU 7.2 never repeats an initialization that has failed")
 def test_vm_continues_after_a_gateway_crash_during_its_reconnection(new_cluster, tmp_path):
     cluster = new_cluster
@@ -173,22 +186,16 @@ def test_vm_continues_after_a_gateway_crash_during_its_reconnection(new_cluster,
         os.waitpid(qemu.process.pid, os.WUNTRACED)
         cluster.manage("start-node", "gateway-0")
         cluster.attach_disk("boot")
-        cluster.kill_nodes("gateway-0", signal_number=signal.SIGSTOP)
-        try:
-            threads = list(Path(f"/proc/{cluster.get_pid('gateway-0')}/task").glob("*/status"))
-            wait_until(lambda: all("T (stopped)" in path.read_text() for path in threads
-                                   if path.exists()), "the gateway has stopped")
+        with suspend_and_kill_gateway(cluster):
             qemu.process.send_signal(signal.SIGCONT)
-            wait_until(lambda: has_unaccepted_connection(cluster), "QEMU has connected")
-        finally:
-            cluster.stop_node("gateway-0")
+            wait_until(lambda: has_queued_input(cluster, "--listening"), "QEMU has connected")
         cluster.manage("start-node", "gateway-0")
         check_device_serves(cluster)
 
 
-def has_unaccepted_connection(cluster):
-    listeners = run_checked("ss", "--unix", "--listening", "--processes").splitlines()
-    return any(line.split()[2] != "0" for line in listeners
+def has_queued_input(cluster, *ss_options):
+    sockets = run_checked("ss", "--unix", "--processes", *ss_options).splitlines()
+    return any(line.split()[2] != "0" for line in sockets
                if f"pid={cluster.get_pid('gateway-0')}," in line)
 
 
@@ -370,6 +377,39 @@ def test_vm_that_is_paused_during_a_gateway_restart_migrates(new_cluster, guest)
                        "the destination has the state")
             destination.execute_command("cont")
             wait_for_reads(guest)
+
+
+@pytest.mark.parametrize("resumes_vm", [True, pytest.param(False, marks=mark_known_bug(
+    "QEMU 7.2 does not show a stopped device's rings to the next gateway"))])
+def test_vm_is_saved_after_a_gateway_crash_interrupts_its_pause(new_cluster, tmp_path, resumes_vm):
+    def count_requests():
+        return sum_metric(cluster, "gateway", "petal_disk_requests_total")
+
+    cluster = new_cluster
+    cluster.create("--metadata-servers", 1)
+    options = shlex.split(attach_boot_disk(cluster, tmp_path))
+    with ThreadPoolExecutor() as executor, run_qemu(tmp_path, *options) as source:
+        wait_for_boot(cluster)
+        with suspend_and_kill_gateway(cluster):
+            stop_result = executor.submit(source.execute_command, "stop")
+            wait_until(lambda: has_queued_input(cluster), "QEMU stops the device")
+        stop_result.result()
+        cluster.manage("start-node", "gateway-0")
+        wait_until(lambda: "before saving or migrating" in cluster.run("status"), "status names it")
+        if resumes_vm:
+            source.execute_command("cont")
+            source.execute_command("stop")
+        source.execute_command("migrate", {"uri": "exec:cat > partial && mv partial state"})
+        source.finish_migration()
+        wait_until((tmp_path / "state").exists, "the saved state is complete")
+    expected_count = count_requests() + 16
+    with run_qemu(tmp_path, *options, "-incoming", "exec:cat state", "-S") as destination:
+        wait_until(lambda: destination.execute_command("query-status")["status"] == "paused",
+                   "the destination has the state")
+        print('{"execute": "cont"}', file=destination.process.stdin, flush=True)
+        wait_until(lambda: has_incomplete_vm(cluster) or count_requests() >= expected_count,
+                   "the guest writes, or status reports the VM")
+        check_promise(not has_incomplete_vm(cluster), "the restored VM runs")
 
 
 def test_guest_does_not_run_with_requests_behind_an_outdated_stop_mark(new_cluster, guest):

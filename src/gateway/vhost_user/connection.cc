@@ -58,7 +58,8 @@ Status Connection::CheckServing() const {
   if (silence_start_ && loop_.GetTime() - *silence_start_ > kFirstMessageTimeout) {
     return absl::UnavailableError(
         "QEMU has not started it after connecting; restart QEMU if its log says that the "
-        "device's initialization failed, and otherwise pause and resume the VM");
+        "device's initialization failed, and otherwise pause and resume the VM before saving or "
+        "migrating it");
   }
   if (device_.GetFailure().ok()) {
     if (!device_.HasSuspendedChains()) return absl::OkStatus();
