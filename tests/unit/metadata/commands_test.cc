@@ -198,5 +198,26 @@ TEST_F(CommandsTest, StoreThatChangesOnlyItsThreadHasNotMoved) {
   EXPECT_NE(register_at(3), 0);
 }
 
+TEST_F(CommandsTest, StoreHasMovedIfTheAddressOfItsFirstThreadChanges) {
+  ASSERT_EQ(ApplyText("raise_feature_level: 2"), StatusCode::kOk);
+  const auto is_move = [this](const char* address, const char* first_thread_address) {
+    EXPECT_EQ(ApplyText(fmt::format(
+                  "register_stores {{ applies_process_fields: true request {{ name: 'a' address: "
+                  "'{}' first_thread_address: '{}' stores {{ uuid: 'second' label: 'second' "
+                  "capacity_bytes: 1 boot_id: {} }} }} }}",
+                  address, first_thread_address, state_.epoch)),
+              StatusCode::kOk);
+    return state_.stores.at(state_.store_ids.at("second")).record.move_epoch() == state_.epoch;
+  };
+  EXPECT_FALSE(is_move("a:2", "a:1"));
+  EXPECT_FALSE(is_move("a:9", "a:1"));
+  EXPECT_TRUE(is_move("a:10", "a:10"));
+  EXPECT_FALSE(is_move("a:10", "a:9"));
+  // If either registration lacks first_thread_address, the host and the port distance decide.
+  EXPECT_FALSE(is_move("a:11", ""));
+  EXPECT_TRUE(is_move("c:11", ""));
+  EXPECT_FALSE(is_move("c:12", "c:11"));
+}
+
 }  // namespace
 }  // namespace petal
