@@ -1,11 +1,14 @@
-# A replaced drive that returns after a recovery is refused without a problem (open)
+# A replaced drive that returns after a recovery is refused without a problem
 
 **Found by** an independent tester (a model) of the fixes to metadata recovery.
 
 **Symptom.** A replaced drive returns after `metadata recover`. It is not used, `status` shows no problem, and only its server's log says to format it.
 
-**Cause.** The recovery makes such a store a removed one, because a leader would otherwise delete its replicas. A server reports no removed device.
+**Cause.** The recovery makes such a store a removed one, because a leader would otherwise delete its replicas. A server reported no removed device.
 
-**Not fixed.** Reporting every removed device would also report a removed server that still runs. Undoing the refusal would delete data again.
+**Fix.** The leader reports such a device as `device_unusable` while its server is in the cluster, which omits a removed server that still runs.
+The device rejoins once it is formatted. Admitting it with its data would delete that data again.
 
-**Test.** `RecoveredStateTest.KnownBugReplacedDeviceThatReturnsAfterARecoveryIsNotReported`.
+**Cost.** None.
+
+**Tests.** In `RecoveredStateTest`: `ReplacedDeviceThatReturnsAfterARecoveryIsReported` and `RemovedServerThatRestartsIsNotReported`.

@@ -50,6 +50,15 @@ void ReportedProblems::RecordHeartbeat(const ServerSession& session,
       problems.push_back(*std::move(problem));
     }
   }
+  // A server may keep running after `server remove`.
+  if (!session.removed_labels.empty() && context_.state.FindServer(peer.name()) != nullptr) {
+    for (const std::string& label : session.removed_labels) {
+      problems.push_back({.kind = ProblemKind::kDeviceUnusable,
+                          .node = peer.name(),
+                          .device = SanitizeText(label),
+                          .detail = "it was removed from the cluster; format it to use it again"});
+    }
+  }
   ReplaceEntry({peer.name(), session.address}, std::move(problems));
 }
 

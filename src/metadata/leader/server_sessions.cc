@@ -260,6 +260,11 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
       sessions_[request.address()] = {request.address(), channel, stores, state.epoch};
   channel_sessions_[channel.get()] = &session;
   for (const StoreId store : stores) store_sessions_[store] = &session;
+  for (const pb::RegisterServer::Store& store : request.stores()) {
+    if (!store.has_failed() && ClassifyStore(state, store) == StoreRelation::kRemoved) {
+      session.removed_labels.push_back(store.label());
+    }
+  }
 
   std::vector<StoreId> missing;
   if (endpoints_.contains(request.address())) {

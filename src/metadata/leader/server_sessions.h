@@ -32,6 +32,8 @@ struct ServerSession {
   std::vector<SegmentId> changed_segments;
   std::vector<DiskId> changed_disks;
   size_t sent_revocation_count = 0;
+  // The labels of its working devices that were removed from the cluster.
+  std::vector<std::string> removed_labels;
 };
 
 // Registers storage servers and keeps them informed of the segments that they hold.

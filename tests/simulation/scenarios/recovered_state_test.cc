@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/recovery_scenario.h"
 
@@ -95,7 +94,7 @@ TEST_F(RecoveredStateTest, ServerWhoseLastDeviceWasRemovedIsNotCounted) {
   EXPECT_EQ(status.up_server_count(), 7);
 }
 
-TEST_F(RecoveredStateTest, KnownBugReplacedDeviceThatReturnsAfterARecoveryIsNotReported) {
+TEST_F(RecoveredStateTest, ReplacedDeviceThatReturnsAfterARecoveryIsReported) {
   StorageNode& server = GetStorage(0);
   server.Kill();
   const StorageNode::Image old_drive = server.SaveImage();
@@ -113,8 +112,18 @@ TEST_F(RecoveredStateTest, KnownBugReplacedDeviceThatReturnsAfterARecoveryIsNotR
   simulation_.RunFor(1min);
   ASSERT_EQ(server.GetStores().size(), 2);
   ASSERT_FALSE(server.GetStores().back()->ListReplicas().empty());
-  const std::string severity = cluster_.CallAdmin("get_status").value().status().severity();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(severity, "none"), "severity");
+  const pb::ClusterStatus status = cluster_.CallAdmin("get_status").value().status();
+  ASSERT_EQ(status.problems_size(), 1);
+  EXPECT_THAT(status.problems(0), ::testing::HasSubstr("drive-1: it was removed"));
+}
+
+TEST_F(RecoveredStateTest, RemovedServerThatRestartsIsNotReported) {
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: 'storage-0'"));
+  ASSERT_OK(cluster_.CallAdmin("remove_server", "name: 'storage-0'"));
+  GetStorage(0).Kill();
+  GetStorage(0).Start();
+  simulation_.RunFor(1min);
+  EXPECT_EQ(cluster_.CallAdmin("get_status").value().status().severity(), "none");
 }
 
 }  // namespace
