@@ -20,11 +20,7 @@ A second attempt uses one more trace. A running server whose replica was bypasse
 which shows a write set of missing devices. A lead that an empty spare confirms a replica that has missed every write
 did not reproduce: the segment waited.
 
-No fix is possible for the rest. Let every other server be down while one server takes writes, and then lose that server,
-the metadata and the gateway's machine. What is left is identical to a cluster that stopped before those writes, whose
-disks must serve after the loss of one server. The same holds for two replicas that were bypassed at one version, if two
-servers are lost. The command refuses without `--accept-data-loss`, and says that the newest writes may be missing.
-With it, the command and an event now name the disks that may lack such writes.
+A [later fix](bug-recovery-overlooks-only-server.md) extends the rule to one missing server, and describes what remains.
 
 ## Cost
 
@@ -33,4 +29,3 @@ A cluster of two servers that loses one together with its metadata needs `disk r
 ## Tests
 
 In `RecoveryEvidenceTest`: `StateThatIsOlderThanABypassProvesNothing` and `ReplicaWhoseViewShowsALostWriteSetServesNoOldData`.
-`KnownBugRecoveryOverlooksWritesOfTheOnlyServerThatRan` shows the rest.

@@ -2,8 +2,8 @@
 
 import pytest
 
-from local_cluster import MIB
-from nbd_io import has_pattern, write_pattern
+from local_cluster import MIB, PETAL_BINARY, run_process, wait_until
+from nbd_io import has_pattern, open_nbd, send_read, write_pattern
 from verified_load import DISK_SIZE, VerifiedLoad
 
 METADATA_NODES = ["metadata-0", "metadata-1", "metadata-2"]
@@ -60,6 +60,54 @@ def test_cluster_restarts_after_losing_every_metadata_server(cluster, tmp_path, 
     assert has_pattern(old_uri, seed=3, offset=96 * MIB)
     assert has_pattern(new_uri, seed=4)
     assert has_pattern(cluster.attach_disk("old@first"), seed=1)
+
+
+def test_segment_awaits_disk_recover_across_a_second_metadata_recovery(new_cluster):
+    cluster = new_cluster
+    cluster.create("--device-size", "256M", server_count=4)
+    cluster.run("disk", "create", "disk", "--size", "64M", "--slots", 2)
+    uri = cluster.attach_disk("disk")
+    write_pattern(uri, seed=1)
+
+    def list_servers():
+        segment = cluster.run_json("disk", "show", "disk")["segments"][0]
+        return {replica["server"] for replica in segment["replicas"]}
+
+    cluster.wait_until_healthy()
+    stale_server = min(list_servers())
+    cluster.stop_node(stale_server)
+    write_pattern(uri, seed=2)
+    lost_servers = sorted(list_servers() - {stale_server})[:2]
+    destroy_metadata(cluster, METADATA_NODES)
+    for node in lost_servers:
+        cluster.stop_node(node)
+    cluster.manage("start-node", stale_server)
+
+    def run_with_timeout(*arguments):
+        return run_process(PETAL_BINARY, "--config", cluster.config_path, "--timeout", 10,
+                           *arguments)
+
+    def recover_and_check_read_waits():
+        result = run_with_timeout(*get_recover_arguments(cluster), "--accept-data-loss")
+        assert result.returncode == 0, result.stderr
+        for node in METADATA_NODES:
+            cluster.manage("start-node", node)
+        wait_until(lambda: cluster.run_json("status")["up_server_count"] == 2,
+                   "the remaining servers are up")
+        assert not send_read(open_nbd(uri), 0, 4096).wait_for_reply(timeout_seconds=6)
+
+    recover_and_check_read_waits()
+    destroy_metadata(cluster, METADATA_NODES)
+    recover_and_check_read_waits()
+
+    def detach_disk():
+        # It exits with 1, because it cannot fence the owner on the unavailable segments.
+        run_with_timeout("disk", "detach", "disk", "--gateway", "gateway-0")
+        return not cluster.run_json("disk", "show", "disk")["attachments"]
+
+    wait_until(detach_disk, "the disk is detached")
+    cluster.run("disk", "recover", "disk", "--accept-data-loss")
+    assert has_pattern(cluster.attach_disk("disk"), seed=1, length=4096)
 
 
 def test_needless_recovery_and_damaged_backup_are_refused(cluster, tmp_path):

@@ -71,6 +71,7 @@ def test_slot_count_of_0_3_0_is_not_guessed_while_a_device_is_missing(new_cluste
     run_petal("--config", new_cluster.config_path, *arguments, "--slots", 1, 32)
     new_cluster.manage("start-node", "metadata-0")
     wait_until(lambda: new_cluster.run_json("status")["gateways"], "the gateway has registered")
+    new_cluster.run("disk", "recover", "recovered-1", "--accept-data-loss")
     assert has_pattern(new_cluster.attach_disk("recovered-1"), seed=1)
 
 

@@ -56,13 +56,50 @@ bool HasLostLaterWriteSet(const SegmentConfig& stale_config,
          std::ranges::none_of(replicas, is_member) && HasLostWriteSet(config, replicas, stores);
 }
 
+// Returns whether `replica` alone has the newest writes, and another one has all that it lacks, as
+// after a merge that has lost its spare.
+bool NeedsOlderReplica(const StoredReplica& replica, const std::vector<StoredReplica>& replicas) {
+  const ReplicaProgress& progress = replica.progress;
+  const auto is_older = [&](const StoredReplica& other) {
+    return &other == &replica || other.progress.last < progress.last;
+  };
+  const auto can_sync = [&](const StoredReplica& other) {
+    return &other != &replica &&
+           other.progress.CanSync(progress.run_start, progress.last.generation);
+  };
+  return !progress.IsComplete() && progress.GetCompleteVersion() != Version() &&
+         std::ranges::all_of(replicas, is_older) && std::ranges::any_of(replicas, can_sync);
+}
+
+// Returns whether the whole write set of the last config is present, and still runs under it. No
+// missing store can then have copied from it.
+bool IsLastWriteSetRunning(const SegmentConfig& stale_config,
+                           const std::vector<StoredReplica>& replicas,
+                           const StoreEvidence& stores) {
+  const SegmentConfig& config = FindLastConfig(stale_config, replicas);
+  const auto is_running = [&](const ReplicaEntry& entry) {
+    if (!entry.IsInWriteSet()) return true;
+    if (!stores.trusted_since.contains(entry.store)) return false;
+    const auto replica = std::ranges::find(replicas, entry.store, &StoredReplica::store);
+    if (replica == replicas.end()) return !entry.IsCurrent();
+    return replica->config && entry.incarnation >= replica->incarnation;
+  };
+  return !config.replicas.empty() && std::ranges::all_of(config.replicas, is_running);
+}
+
 // Returns whether the server of `newest` may have been bypassed by a write set of missing stores,
 // under a config that is later than any known one.
 bool MayHaveUnseenWriteSet(const SegmentConfig& stale_config,
                            const std::vector<StoredReplica>& replicas,
                            const ReplicaProgress& newest, const StoreEvidence& stores) {
-  // The spare of such a write set would be on an intact server.
-  if (stores.IsComplete() || (stores.missing_server_count == 1 && stores.intact_server_count > 1)) {
+  if (stores.IsComplete()) return false;
+  // The missing store of an unfinished merge is its spare, which cannot continue alone.
+  const auto is_merging = [&](const StoredReplica& replica) {
+    return NeedsOlderReplica(replica, replicas);
+  };
+  if (stores.missing_server_count == 1 && stores.intact_server_count > 1 &&
+      (!stores.may_lack_data || IsLastWriteSetRunning(stale_config, replicas, stores) ||
+       std::ranges::any_of(replicas, is_merging))) {
     return false;
   }
   std::set<ServerId> servers;
@@ -94,21 +131,6 @@ bool IsInLastWriteSet(const StoredReplica& replica, const SegmentConfig& stale_c
   const ReplicaEntry* entry = FindLastConfig(stale_config, replicas).FindReplica(replica.store);
   return entry != nullptr && entry->state == ReplicaState::kCurrent &&
          entry->incarnation >= replica.incarnation;
-}
-
-// Returns whether `replica` alone has the newest writes, and another one has all that it lacks, as
-// after a merge that has lost its spare.
-bool NeedsOlderReplica(const StoredReplica& replica, const std::vector<StoredReplica>& replicas) {
-  const ReplicaProgress& progress = replica.progress;
-  const auto is_older = [&](const StoredReplica& other) {
-    return &other == &replica || other.progress.last < progress.last;
-  };
-  const auto can_sync = [&](const StoredReplica& other) {
-    return &other != &replica &&
-           other.progress.CanSync(progress.run_start, progress.last.generation);
-  };
-  return !progress.IsComplete() && progress.GetCompleteVersion() != Version() &&
-         std::ranges::all_of(replicas, is_older) && std::ranges::any_of(replicas, can_sync);
 }
 
 }  // namespace

@@ -29,6 +29,8 @@ struct StoreEvidence {
   Epoch fence_epoch = 0;
   // See MissingStores::server_count.
   size_t missing_server_count = 0;
+  // See MissingStores::may_hold_data.
+  bool may_lack_data = true;
   // The servers that have a fenced store, and no missing one.
   size_t intact_server_count = 0;
   // StoreRecord::trusted_since in the stale state, or 0 if it has no record, for the fenced stores
@@ -46,5 +48,10 @@ struct StoreEvidence {
 SegmentConfig RebuildConfig(const SegmentConfig& stale_config, const pb::DiskRecord& disk,
                             const std::vector<StoredReplica>& replicas, bool is_lost,
                             const StoreEvidence& stores);
+
+// `config` is a result of RebuildConfig.
+inline bool NeedsDiskRecovery(const SegmentConfig& config, const StoreEvidence& stores) {
+  return config.replicas.front().incarnation < stores.fence_epoch;
+}
 
 }  // namespace petal

@@ -134,6 +134,16 @@ StatusOr<DiskPlacement> TakeRing(GlobalState& state, const DiskEvidence& evidenc
   return ring;
 }
 
+// Returns whether segment `index` has awaited `disk recover` since an earlier recovery, whose
+// evidence may no longer exist.
+bool IsStillDoubtful(const pb::DiskRecord& record, uint32_t index,
+                     const std::vector<StoredReplica>& replicas) {
+  return std::ranges::binary_search(record.doubtful_segments(), index) &&
+         std::ranges::all_of(replicas, [&](const StoredReplica& replica) {
+           return replica.progress.last.generation < record.rebuild_generation();
+         });
+}
+
 Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence& evidence) {
   DiskState disk{evidence.record};
   pb::DiskRecord& record = disk.record;
@@ -157,6 +167,7 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
   KeepPendingSnapshot(state, record);
   const bool may_have_data = !stores.IsComplete() || record.generation() != 0;
   StartGeneration(state, evidence, record);
+  record.clear_doubtful_segments();
   disk.segments.resize(ring.slots.size());
   for (uint32_t index = 0; index < ring.slots.size(); ++index) {
     std::vector<StoredReplica>& replicas = evidence.segments[index];
@@ -165,12 +176,15 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
       replicas = {{ring.slots[index]}, {ring.slots[(index + 1) % ring.slots.size()]}};
     }
     SegmentRecord& segment = disk.segments[index];
-    const bool is_lost = !has_stored_replica && may_have_data;
+    const bool is_lost =
+        (!has_stored_replica && may_have_data) || IsStillDoubtful(evidence.record, index, replicas);
     SegmentConfig config = RebuildConfig(segment.config, record, replicas, is_lost, stores);
     PETAL_RETURN_IF_ERROR(
         RebuildConflicts(state, record, {record.id(), index}, replicas, segment.config, config));
+    if (NeedsDiskRecovery(config, stores)) record.add_doubtful_segments(index);
     segment = {std::move(config)};
   }
+  record.set_rebuild_generation(record.doubtful_segments().empty() ? 0 : record.generation());
   for (const std::string& name : disk.ListGateways()) {
     pb::GatewayRecord& gateway = state.gateways[name];
     gateway.set_name(name);
@@ -196,10 +210,18 @@ void MergeStaleRecords(GlobalState& state, DiskEvidenceMap& disks) {
   }
 }
 
+void ReportDisks(GlobalState& state, std::string_view text, std::span<const std::string> names) {
+  constexpr size_t kNamesPerEvent = 64;
+  while (!names.empty()) {
+    const std::span part = names.first(std::min(names.size(), kNamesPerEvent));
+    state.AddEvent(fmt::format("{}: {}", text, fmt::join(part, ", ")));
+    names = names.subspan(part.size());
+  }
+}
+
 // The remaining stores have no trace of the writes that missing ones took while they were all down.
 void ReportUnconfirmedDisks(GlobalState& state, const StoreEvidence& stores,
                             const std::vector<DiskEvidence*>& disks) {
-  constexpr size_t kNamesPerEvent = 64;
   std::vector<std::string> names;
   for (const DiskEvidence* evidence : disks) {
     const DiskState& disk = state.disks.at(evidence->record.id());
@@ -217,12 +239,18 @@ void ReportUnconfirmedDisks(GlobalState& state, const StoreEvidence& stores,
       names.push_back(disk.record.name());
     }
   }
-  for (std::span rest(names); !rest.empty();) {
-    const std::span part = rest.first(std::min(rest.size(), kNamesPerEvent));
-    state.AddEvent(fmt::format("these disks may lack writes that only missing devices stored: {}",
-                               fmt::join(part, ", ")));
-    rest = rest.subspan(part.size());
+  ReportDisks(state, "these disks may lack writes that only missing devices stored", names);
+}
+
+void ReportDoubtfulDisks(GlobalState& state) {
+  std::vector<std::string> names;
+  for (const auto& [id, disk] : state.disks) {
+    if (!disk.record.doubtful_segments().empty()) names.push_back(disk.record.name());
   }
+  ReportDisks(state,
+              "run `petal disk detach NAME --gateway GATEWAY` if attached, and then `petal disk "
+              "recover NAME --accept-data-loss`, for these unavailable disks",
+              names);
 }
 
 }  // namespace
@@ -253,6 +281,7 @@ Status RebuildDisks(GlobalState& state, const StoreEvidence& stores, DiskEvidenc
                            [](const DiskEvidence* disk) { return disk->record.epoch(); });
   for (DiskEvidence* disk : live_disks) PETAL_RETURN_IF_ERROR(RebuildDisk(state, stores, *disk));
   if (!stores.IsComplete()) ReportUnconfirmedDisks(state, stores, live_disks);
+  ReportDoubtfulDisks(state);
   return absl::OkStatus();
 }
 

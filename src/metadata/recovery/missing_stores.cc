@@ -119,7 +119,14 @@ MissingStores FindMissingStores(const GlobalState& state, const SurveyedStores& 
   }
   // Even if all of them were removed, nothing is deleted on the evidence of a directory.
   if (!missing.descriptions.empty()) {
-    missing.server_count = std::max<size_t>(1, missing.server_count + missing.known_servers.size());
+    missing.server_count += missing.known_servers.size();
+    // A recovery removes stores that hold data. Such a member lacks its doubtful_segments.
+    const auto has_missed_recovery = [&](const auto& member) {
+      return IsBeforeRecovery(member.second.description.last_update().epoch(), directory.epoch());
+    };
+    missing.may_hold_data =
+        missing.server_count != 0 || std::ranges::any_of(members, has_missed_recovery);
+    missing.server_count = std::max<size_t>(1, missing.server_count);
   }
   if (device_count > accounted_count) {
     missing.server_count += device_count - accounted_count;
@@ -131,6 +138,7 @@ MissingStores FindMissingStores(const GlobalState& state, const SurveyedStores& 
         "{} devices answer, and only --device-count can tell whether a cluster of 0.3.0 has more",
         members.size()));
   }
+  missing.may_hold_data |= missing.server_count > 1;
   return missing;
 }
 

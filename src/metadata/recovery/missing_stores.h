@@ -12,6 +12,8 @@ struct MissingStores {
   std::set<std::string> known_servers;
   // An upper bound on the number of all their servers.
   size_t server_count = 0;
+  // False if all of them are known to have been removed after their data was copied.
+  bool may_hold_data = true;
 };
 
 // `device_count` is the operator's count of the cluster's devices, or 0.

@@ -152,7 +152,9 @@ bool AddDiskEvidence(const GlobalState& state, const SurveyedStore& surveyed,
 StoreEvidence CollectStoreEvidence(const GlobalState& state, const SurveyedStores& stores,
                                    Epoch fence_epoch, size_t device_count) {
   const MissingStores missing = FindMissingStores(state, stores, device_count);
-  StoreEvidence evidence{.fence_epoch = fence_epoch, .missing_server_count = missing.server_count};
+  StoreEvidence evidence{.fence_epoch = fence_epoch,
+                         .missing_server_count = missing.server_count,
+                         .may_lack_data = missing.may_hold_data};
   std::set<std::string> intact_servers;
   for (const auto& [uuid, store] : stores) {
     if (!missing.known_servers.contains(store.server.name())) {

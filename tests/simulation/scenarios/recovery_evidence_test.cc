@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "metadata/recovery/missing_stores.h"
+#include "protocol/geometry.h"
 #include "simulation/scenarios/mirror_scenario.h"
 #include "simulation/scenarios/recovery_scenario.h"
 
@@ -156,7 +158,7 @@ TEST_F(RecoveryEvidenceTest, ReplicaWhoseViewShowsALostWriteSetServesNoOldData) 
 }
 
 // The devices that are left are identical to those of a cluster that stopped before the write.
-TEST_F(RecoveryEvidenceTest, KnownBugRecoveryOverlooksWritesOfTheOnlyServerThatRan) {
+TEST_F(RecoveryEvidenceTest, SegmentWaitsIfTheOnlyServerThatRanIsLost) {
   const MetadataNode::Image image = GetMetadata(0).SaveImage();
   for (StorageNode& node : cluster_.GetStorageNodes()) {
     if (&node != left_) node.Kill();
@@ -167,9 +169,35 @@ TEST_F(RecoveryEvidenceTest, KnownBugRecoveryOverlooksWritesOfTheOnlyServerThatR
   RestartServersAndGateways();
   left_->Kill();
   ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
-  simulation_.RunFor(10s);
-  const std::string health = cluster_.CallAdmin("get_status").value().status().health();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(health, "unavailable"), "health");
+  EXPECT_EQ(ReadFirstBlock().code(), StatusCode::kDeadlineExceeded);
+  EXPECT_THAT(cluster_.CallAdmin("list_events").value().DebugString(),
+              HasSubstr("for these unavailable disks: disk"));
+}
+
+TEST_F(RecoveryEvidenceTest, SegmentWaitsIfTheOnlyReachableServerIsLost) {
+  const MetadataNode::Image image = GetMetadata(0).SaveImage();
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_) network_.Isolate(node.GetName());
+  }
+  ASSERT_OK(WriteDisk());
+  DestroyMetadata(image);
+  left_->Kill();
+  // Otherwise the connections would still deliver the views of the bypass.
+  for (StorageNode& node : cluster_.GetStorageNodes()) network_.ResetConnections(node.GetName());
+  network_.Heal();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  EXPECT_EQ(ReadFirstBlock().code(), StatusCode::kDeadlineExceeded);
+}
+
+TEST_F(RecoveryEvidenceTest, DiskThatServesWithoutTheLostServerContinuesWithoutABackup) {
+  left_->Kill();
+  // The other segment stays idle.
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}));
+  simulation_.RunFor(2s);
+  DestroyMetadata();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  EXPECT_FALSE(HasReached("recovery.stored_backup"));
+  ASSERT_OK(ReadDisk());
 }
 
 TEST_F(RecoveryEvidenceTest, WatermarkOfADeposedOwnerDoesNotConfirmADoubtfulReplica) {
@@ -204,6 +232,80 @@ TEST_F(RecoveryEvidenceTest, DiskIsNamedIfOnlyAnEmptySpareConfirmsItsReplica) {
               HasSubstr("only missing devices stored: disk"));
 }
 
+// A first recovery has left the stale replicas of left_ to `disk recover`.
+class SecondRecoveryTest : public RecoveryEvidenceTest {
+ protected:
+  SecondRecoveryTest() : RecoveryEvidenceTest({.storage_count = 5}) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(RecoveryEvidenceTest::SetUp());
+    left_->Kill();
+    ASSERT_OK(WriteDisk());
+    StorageNode* spare = ListReplicas("spare").at(0);
+    DestroyMetadata();
+    right_->Kill();
+    spare->Kill();
+    left_->Start();
+    ASSERT_OK(RunMetadataRecovery(cluster_, GetMetadata(0), {.accepts_data_loss = true}));
+  }
+
+  void RecoverWithoutBackup() {
+    DestroyMetadata();
+    ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+    ASSERT_FALSE(HasReached("recovery.stored_backup"));
+  }
+};
+
+TEST_F(SecondRecoveryTest, SegmentStillAwaitsTheDiskRecovery) {
+  StartMetadata();
+  for (int round = 0; round < 2; ++round) {
+    simulation_.RunFor(6s);
+    ASSERT_NO_FATAL_FAILURE(RecoverWithoutBackup());
+  }
+  ASSERT_EQ(ReadFirstBlock().code(), StatusCode::kDeadlineExceeded);
+  ASSERT_NO_FATAL_FAILURE(RecoverDisk());
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(SecondRecoveryTest, SegmentWaitsIfItsServerNeverReachedTheRecoveredLeader) {
+  left_->Kill();
+  StartMetadata();
+  simulation_.RunFor(8s);
+  StopMetadata();
+  left_->Start();
+  ASSERT_NO_FATAL_FAILURE(RecoverWithoutBackup());
+  EXPECT_EQ(ReadFirstBlock().code(), StatusCode::kDeadlineExceeded);
+}
+
+TEST_F(SecondRecoveryTest, RecoveredDiskNeedsNoFurtherDiskRecovery) {
+  StartMetadata();
+  simulation_.RunFor(6s);
+  ASSERT_NO_FATAL_FAILURE(RecoverDisk());
+  simulation_.RunFor(20s);
+  DestroyMetadata();
+  ASSERT_OK(RecoverAndStart());
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(ReadDisk());
+}
+
+TEST(MissingStoresTest, RemovedStoreMayHoldDataIfAMemberHasMissedTheRecoveryThatRemovedIt) {
+  SurveyedStores members;
+  for (const StoreId id : {1, 2}) {
+    SurveyedStore& store = members[std::to_string(id)];
+    store.hints.set_store_id(id);
+    store.hints.set_last_store_id(3);
+    store.hints.set_feature_level(kFeatureLevelV05);
+    store.description.mutable_last_update()->set_epoch(kRecoveryEpochGap);
+  }
+  pb::StoreDirectory& directory = *members["1"].inventory.mutable_store_directory();
+  directory.set_epoch(kRecoveryEpochGap);
+  for (const ServerId server : {1, 2, 0}) directory.add_servers(server);
+  EXPECT_FALSE(FindMissingStores(GlobalState(), members, /*device_count=*/0).may_hold_data);
+  members["2"].description.mutable_last_update()->set_epoch(1);
+  EXPECT_TRUE(FindMissingStores(GlobalState(), members, /*device_count=*/0).may_hold_data);
+}
+
 class FiveServerEvidenceTest : public RecoveryEvidenceTest {
  protected:
   FiveServerEvidenceTest() : RecoveryEvidenceTest({.storage_count = 5}) {}
@@ -224,6 +326,31 @@ TEST_F(FiveServerEvidenceTest, SpareThatLeftBeforeItsFirstWriteConfirmsNoReplica
   second_spare->Kill();
   ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
   EXPECT_EQ(ReadFirstBlock().code(), StatusCode::kDeadlineExceeded);
+}
+
+class ExpulsionEvidenceTest : public RecoveryEvidenceTest {
+ protected:
+  ExpulsionEvidenceTest()
+      : RecoveryEvidenceTest({.cluster = {.timing = {.expulsion_timeout = 1min}}}) {}
+};
+
+// The devices that are left are identical to those of a cluster that stopped before the bypasses.
+TEST_F(ExpulsionEvidenceTest, KnownBugRecoveryOverlooksWritesAfterBothReplicasWereReplaced) {
+  const MetadataNode::Image image = GetMetadata(0).SaveImage();
+  left_->Kill();
+  simulation_.RunFor(2min);
+  ASSERT_EQ(ListReplicas("current").size(), 2);
+  right_->Kill();
+  ASSERT_OK(WriteDisk());
+  const std::array lost_servers = {ListReplicas("current").at(0), ListReplicas("spare").at(0)};
+  DestroyMetadata(image);
+  GetGateway(0).PowerOff();
+  RestartServersAndGateways();
+  for (StorageNode* node : lost_servers) node->Kill();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  simulation_.RunFor(10s);
+  const std::string health = cluster_.CallAdmin("get_status").value().status().health();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(health, "unavailable"), "health");
 }
 
 class SlowMergeEvidenceTest : public RecoveryEvidenceTest {
@@ -248,6 +375,12 @@ TEST_F(SlowMergeEvidenceTest, MergingReplicaAndSurvivorContinueWithoutTheSpare) 
   RestartServersAndGateways();
   spare->Kill();
   ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  for (uint64_t block = 0; block < kDiskSize / kBlockSize / 2; ++block) {
+    const uint64_t offset = Geometry(/*segment_count=*/2).GetDiskBlock(0, block) * kBlockSize;
+    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kRead, offset}));
+  }
+  // Segment 1 has had no write since its merge began, so its replicas do not show that merge.
+  ASSERT_NO_FATAL_FAILURE(RecoverDisk());
   ASSERT_OK(ReadDisk());
 }
 
@@ -318,10 +451,25 @@ class MultipleDeviceRecoveryTest : public RecoveryScenario {
       : RecoveryScenario({.min_drive_count = 2, .max_drive_count = 2}, /*slot_count=*/8) {}
 };
 
-TEST_F(MultipleDeviceRecoveryTest, OneLostServerStopsNoSegmentWithoutABackup) {
+TEST_F(MultipleDeviceRecoveryTest, DiskRecoveryAfterOneLostServerKeepsEveryWriteAndSnapshot) {
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'first'"));
+  ASSERT_OK(WriteDisk());
   DestroyMetadata();
   RestartServersAndGateways();
   GetStorage(1).Kill();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  EXPECT_FALSE(HasReached("recovery.stored_backup"));
+  ASSERT_EQ(ReadDisk().code(), StatusCode::kDeadlineExceeded);
+  ASSERT_NO_FATAL_FAILURE(RecoverDisk());
+  ASSERT_OK(ReadDisk());
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk@first' gateway: 'gateway-0'"));
+  ASSERT_OK(ReadDisk(0, "disk@first"));
+}
+
+TEST_F(MultipleDeviceRecoveryTest, OneLostServerStopsNoSegmentWithoutABackup) {
+  GetStorage(1).Kill();
+  ASSERT_OK(WriteDisk());
+  DestroyMetadata();
   ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
   EXPECT_FALSE(HasReached("recovery.stored_backup"));
   ASSERT_OK(ReadDisk());

@@ -43,6 +43,15 @@ class RecoveryScenario : public Scenario {
     return absl::OkStatus();
   }
 
+  void RecoverDisk() {
+    // detach_disk removes the attachment, and then times out if it cannot fence a former owner.
+    cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'").IgnoreError();
+    ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+    // The retries of detach_disk must end before the next attachment.
+    simulation_.RunFor(5s);
+    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  }
+
   // Returns the servers whose replica of segment 0 is in `state`.
   std::vector<StorageNode*> ListReplicas(const std::string& state) {
     std::vector<StorageNode*> nodes;

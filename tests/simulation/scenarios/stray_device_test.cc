@@ -184,6 +184,7 @@ TEST_F(InstallationTest, SecondRecoveryErasesNoDeviceThatTheFirstDidNotSee) {
   DestroyMetadata();
   GetStorage(3).Kill();
   ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  ASSERT_NO_FATAL_FAILURE(RecoverDisk());
   ASSERT_OK(WriteDisk());
   DestroyMetadata(GetMetadata(0).SaveImage());
   GetStorage(3).Start();
