@@ -16,15 +16,15 @@ disk of two slots or a segment with one member. With two slots, the tunnel there
 
 With a larger ring, all of whose other servers had failed, writes had one copy until the tunnel was open.
 
-**Fix.** Before it commits a write set of one server, the leader names up to 16 isolated servers to the owner, which contacts them. The change waits up to 3 s for a spare.
+**Fix.** Before it commits a write set of one server, the leader names up to 16 isolated servers to the owner, which contacts them. The change waits 3 s for a spare, or [longer](bug-slow-tunnel-leaves-one-copy.md).
 
 **Cost.** If such a server is dead or out of the owner's reach too, the failover or attach takes 3 s longer. A new field in the response to a heartbeat, from feature level 2.
 
-A server that was silent until its expulsion is not awaited; simulator seeds 44012187 and 44012281 showed that delay.
+A server that was silent until its expulsion does not get those 3 s; simulator seeds 44012187 and 44012281 showed that delay.
 
-Nor does the bypass of a faulty member wait: a tester (a model) showed that its exclusion ended meanwhile, so it rejoined and refused the write in a loop
+Nor does the bypass of a faulty member: a tester (a model) showed that its exclusion ended meanwhile, so it rejoined and refused the write in a loop
 (`RefusedTombstoneTest.WaitForATunnelDoesNotReadmitTheSpare`).
 
-**Limit.** After those 3 s the server counts as unreachable, as P4 requires. A shared disk that already has one member does not wait again at each change of owner.
+**Limit.** A shared disk that already has one member does not wait again at each change of owner.
 
 **Tests.** `TunnelledSpareTest`, `ThirdServerTest.ServerWithoutAReplicaOrALeaderBecomesTheSpare`.

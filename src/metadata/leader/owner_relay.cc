@@ -7,6 +7,8 @@ namespace {
 
 // The gateway applies the call's own timeout, after any wait for earlier calls to the server.
 constexpr Duration kMaxQueueTime = 30min;
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kPollResultLifetime = 3s;
 
 }  // namespace
 
@@ -77,6 +79,26 @@ Task<OwnerRelay::Paths> OwnerRelay::ProbeStores(DiskId disk, std::vector<StoreId
     }
   }
   co_return paths;
+}
+
+Liveness OwnerRelay::PollStore(DiskId disk, StoreId store) {
+  const Time now = context_.GetTime();
+  const Time min_time = now - kPollResultLifetime;
+  const std::pair key(context_.state.disks.at(disk).record.owner(), store);
+  if (!poll_states_.contains(key)) {
+    std::erase_if(poll_states_,
+                  [&](const auto& entry) { return entry.second.send_time < min_time; });
+  }
+  PollState& state = poll_states_[key];
+  if (state.send_time <= now - kPollInterval) {
+    state.send_time = now;
+    poll_tasks_.Spawn(ProbeStore(disk, store, [this, key](const CallResult& result) {
+      PollState& polled = poll_states_[key];
+      (result.ok() ? polled.answer_time : polled.failure_time) = context_.GetTime();
+    }));
+  }
+  if (state.answer_time >= min_time) return Liveness::kUp;
+  return state.failure_time >= min_time ? Liveness::kDown : Liveness::kUnknown;
 }
 
 }  // namespace petal

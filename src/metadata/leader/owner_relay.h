@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "metadata/leader/gateway_sessions.h"
+#include "metadata/segment_rules.h"
 
 namespace petal {
 
@@ -24,7 +25,17 @@ class OwnerRelay {
 
   Task<Paths> ProbeStores(DiskId disk, std::vector<StoreId> stores);
 
+  // Returns the recent result of probes of `store` through the owner of `disk`, and starts another
+  // one if it is due. Any recent answer gives kUp.
+  Liveness PollStore(DiskId disk, StoreId store);
+
  private:
+  struct PollState {
+    Time send_time = Time::min();
+    Time answer_time = Time::min();
+    Time failure_time = Time::min();
+  };
+
   using ResultCallback = std::function<void(CallResult)>;
 
   // Returns null if the gateway has no session.
@@ -34,6 +45,9 @@ class OwnerRelay {
 
   LeaderContext& context_;
   GatewaySessions& gateways_;
+  // By gateway name and store.
+  std::map<std::pair<std::string, StoreId>, PollState> poll_states_;
+  TaskScope poll_tasks_;
 };
 
 }  // namespace petal

@@ -22,8 +22,11 @@ constexpr Duration kLeasePollInterval = 50ms;
 constexpr Duration kSparePollInterval = 20ms;
 // From the start of the term, for a server that the previous leader knew to be down.
 constexpr Duration kReturnTimeout = 3s;
-// From the start of an attempt, for a possible spare that has no path to the leader.
+// From the start of an attempt, for a possible spare that has no path to the leader and has not
+// answered a probe through the owner.
 constexpr Duration kTunnelTimeout = 3s;
+// Replaces kTunnelTimeout for a server that was silent until its expulsion.
+constexpr Duration kExpelledProbeTimeout = 20ms;
 constexpr size_t kMaxPossibleSpareCount = 16;
 constexpr Duration kOwnerTimeout = 500ms;
 constexpr Duration kCatchUpTimeout = 30min;
@@ -105,6 +108,12 @@ bool ReplacesLastWitness(const SegmentFacts& facts, const SealEvidence& evidence
          std::ranges::any_of(config.replicas, [](const ReplicaEntry& entry) {
            return entry.IsInWriteSet() && !entry.IsCurrent();
          });
+}
+
+bool HasMemberOnServer(const SegmentFacts& facts, const SegmentConfig& config, ServerId server) {
+  return std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
+    return entry.IsInWriteSet() && facts.get_store(entry.store).server == server;
+  });
 }
 
 // `session` may be null, and is used only until the first suspension.
@@ -198,8 +207,14 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   const SegmentFacts& facts = attempt.facts;
   const SealEvidence& evidence = attempt.evidence;
   // A seal would stop the writes until the next commit, which the metadata majority may not reach.
-  if (const std::optional<SegmentConfig> bypass = PlanBypassToOneCopy(facts);
-      bypass && !MayFindSpareLater(facts, *bypass) && !RequestSpareTunnels(attempt, *bypass)) {
+  std::optional<SegmentConfig> bypass = PlanBypassToOneCopy(facts);
+  while (bypass && RequestSpareTunnels(attempt, *bypass)) {
+    co_await Sleep(context_.node.loop, kSparePollInterval);
+    const bool is_still_needed = co_await WaitForLease(attempt, Time());
+    if (!is_still_needed) co_return std::nullopt;
+    bypass = PlanBypassToOneCopy(facts);
+  }
+  if (bypass && !MayFindSpareLater(facts, *bypass)) {
     const StoreId survivor =
         std::ranges::find_if(bypass->replicas, &ReplicaEntry::IsCurrent)->store;
     MarkCovered("metadata.survivor_pinged");
@@ -305,8 +320,7 @@ bool Sealer::MayFindSpareLater(const SegmentFacts& facts, const SegmentConfig& c
 
 bool Sealer::RequestSpareTunnels(const Attempt& attempt, const SegmentConfig& config) {
   const SegmentFacts& facts = attempt.facts;
-  if (facts.feature_level < kFeatureLevelV05 || HasTwoCopiesOfNewWrites(facts, config) ||
-      context_.GetTime() - attempt.start_time > kTunnelTimeout) {
+  if (facts.feature_level < kFeatureLevelV05 || HasTwoCopiesOfNewWrites(facts, config)) {
     return false;
   }
   const SegmentConfig& old_config = facts.segment.config;
@@ -317,26 +331,38 @@ bool Sealer::RequestSpareTunnels(const Attempt& attempt, const SegmentConfig& co
   if (owner == nullptr || !(has_new_owner || HasTwoCopiesOfNewWrites(facts, old_config))) {
     return false;
   }
-  bool has_candidate = false;
-  for (const StoreId store : monitor_.ListStores(ExclusionReason::kIsolated)) {
-    // The owner has already contacted the members.
-    const auto is_on_server = [&](const ReplicaEntry& entry) {
-      return entry.IsInWriteSet() &&
-             facts.get_store(entry.store).server == facts.get_store(store).server;
-    };
-    if (std::ranges::any_of(old_config.replicas, is_on_server) || !detector_.MayBeRunning(store)) {
-      continue;
-    }
-    has_candidate = true;
-    if (owner->possible_spare_addresses.size() == kMaxPossibleSpareCount) break;
-    owner->possible_spare_addresses.insert(context_.state.GetAddress(store));
-  }
-  // The exclusion of a faulty member would end during the wait, and it would refuse the write
+  // The exclusion of a faulty member would end within kTunnelTimeout, and it would refuse the write
   // again.
-  return has_candidate && std::ranges::none_of(old_config.replicas, [&](const ReplicaEntry& entry) {
-           return monitor_.GetExclusions(entry.store)
-               .Contains(ExclusionReason::kFaulty, GetSegmentScope(attempt.id));
-         });
+  const bool has_faulty_member =
+      std::ranges::any_of(old_config.replicas, [&](const ReplicaEntry& entry) {
+        return monitor_.GetExclusions(entry.store)
+            .Contains(ExclusionReason::kFaulty, GetSegmentScope(attempt.id));
+      });
+  const Duration elapsed_time = context_.GetTime() - attempt.start_time;
+  bool must_wait = false;
+  for (const auto& entry : context_.state.stores) {
+    const StoreId store = entry.first;
+    const ServerId server = entry.second.record.server();
+    const StoreExclusions& exclusions = monitor_.GetExclusions(store);
+    const bool is_isolated = exclusions.Contains(ExclusionReason::kIsolated);
+    // MayFindSpareLater awaits the other unknown stores until their verdicts.
+    const bool was_down =
+        !exclusions.is_known && exclusions.earlier_outage_time != Duration::zero();
+    if (!(is_isolated || was_down) || HasMemberOnServer(facts, config, server)) continue;
+    const bool may_be_running = !is_isolated || detector_.MayBeRunning(store);
+    const Liveness liveness = relay_.PollStore(attempt.id.disk, store);
+    const Duration probe_timeout = may_be_running ? kTunnelTimeout : kExpelledProbeTimeout;
+    must_wait |= liveness == Liveness::kUp ||
+                 (liveness == Liveness::kUnknown && elapsed_time < probe_timeout);
+    // The owner has already contacted the members.
+    if (!is_isolated || !may_be_running || HasMemberOnServer(facts, old_config, server)) continue;
+    // A server that has restarted answers no probe before it has registered.
+    must_wait |= elapsed_time <= kTunnelTimeout && !has_faulty_member;
+    if (owner->possible_spare_addresses.size() < kMaxPossibleSpareCount) {
+      owner->possible_spare_addresses.insert(context_.state.GetAddress(store));
+    }
+  }
+  return must_wait;
 }
 
 Task<bool> Sealer::WaitForLease(Attempt& attempt, Time lease_end) {

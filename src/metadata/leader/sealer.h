@@ -61,7 +61,7 @@ class Sealer {
   // them.
   bool MayFindSpareLater(const SegmentFacts& facts, const SegmentConfig& config) const;
   // If new writes would have one copy, asks the owner to contact the isolated servers. Returns
-  // whether `config` is to wait for their tunnels.
+  // whether `config` is to wait for their tunnels, without a timeout while the owner reaches one.
   bool RequestSpareTunnels(const Attempt& attempt, const SegmentConfig& config);
   // Keeps what a failed attempt has revealed, for the attempts that no longer reach its witnesses.
   void RecordWatermark(const Attempt& attempt);

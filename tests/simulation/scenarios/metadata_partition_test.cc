@@ -189,7 +189,11 @@ TEST_F(ExpulsionTest, ExpelledServerIsReportedAsBackBeforeItServesTheOnlyCopy) {
     if (&node != left_ && &node != right_) node.Kill();
   }
   cluster_.PartitionFromMetadata(*left_);
+  // The only possible second member stays in the write set while the gateway reaches it.
+  network_.Isolate(left_->GetName());
   ASSERT_OK(WaitForState(*left_, "offline"));
+  network_.Heal();
+  cluster_.PartitionFromMetadata(*left_);
   cluster_.CallAdmin("remove_server", "name: '" + left_->GetName() + "'", 2s).IgnoreError();
   simulation_.RunFor(2s);
   ASSERT_TRUE(IsReportedAsExpelled(*left_));

@@ -148,6 +148,7 @@ TEST_F(RefusedTombstoneTest, WaitForATunnelDoesNotReadmitTheSpare) {
   ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + isolated.GetName() + "'"));
   ASSERT_OK(cluster_.WaitUntilHealthy());
   cluster_.PartitionFromMetadata(isolated);
+  network_.Partition({isolated.GetName()}, {"gateway-0"});
   simulation_.RunFor(20s);
   KillServerOfThinDisk();
   TrimUntilRefusal();

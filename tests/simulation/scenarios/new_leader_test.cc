@@ -63,6 +63,7 @@ TEST_F(NewLeaderTest, NoWriteHasOneCopyWhileAServerThatHasJustReturnedHasYetToRe
 
 TEST_F(NewLeaderTest, WritesWaitOnlyBrieflyForAServerThatTheLastLeaderKnewToBeDown) {
   network_.BlockTunnels(GetThirdServer().GetName());
+  network_.Partition({GetThirdServer().GetName()}, {"gateway-0"});
   for (const MetadataNode& node : cluster_.GetMetadataNodes()) {
     network_.BlockLink(GetThirdServer().GetName(), node.GetName());
   }
@@ -70,6 +71,18 @@ TEST_F(NewLeaderTest, WritesWaitOnlyBrieflyForAServerThatTheLastLeaderKnewToBeDo
   ASSERT_EQ(GetServerState(GetThirdServer()), "down");
   ASSERT_NO_FATAL_FAILURE(RestartLeader());
   right_->Kill();
+  ASSERT_OK(RunRequest(kWriteFirstBlock, 4s));
+}
+
+TEST_F(NewLeaderTest, WritesWaitForAServerThatOnlyTheGatewayReaches) {
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  cluster_.PartitionFromMetadata(GetThirdServer());
+  simulation_.RunFor(25s);
+  ASSERT_NO_FATAL_FAILURE(RestartLeader());
+  simulation_.RunFor(3500ms);
+  right_->Kill();
+  RunRequest(kWriteFirstBlock, 20s).IgnoreError();
+  network_.Heal();
   ASSERT_OK(RunRequest(kWriteFirstBlock, 4s));
 }
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/mirror_scenario.h"
 
 namespace petal {
@@ -175,6 +177,18 @@ class TunnelledSpareTest : public Scenario, public ::testing::WithParamInterface
     }
   }
 
+  // Repeats the partition, with the other storage servers on the leader's side.
+  void ExpelSilentSpare() {
+    network_.Heal();
+    ASSERT_OK(cluster_.WaitUntilHealthy());
+    cluster_.BlockMetadataLinks(*spare_);
+    for (const StorageNode& node : cluster_.GetStorageNodes()) {
+      if (&node != spare_) network_.Partition({spare_->GetName()}, {node.GetName()});
+    }
+    ASSERT_OK(cluster_.WaitForMark("metadata.expel", 1h));
+    simulation_.RunFor(5s);
+  }
+
   Status WriteFirstBlock(Duration timeout) {
     return cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}, timeout);
   }
@@ -212,7 +226,71 @@ TEST_P(TunnelledSpareTest, WriteContinuesIfNoTunnelOpens) {
   ASSERT_OK(WriteFirstBlock(6s));
 }
 
+TEST_P(TunnelledSpareTest, WriteWaitsForALateTunnel) {
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  network_.BlockTunnels(spare_->GetName());
+  FailOtherServers();
+  WriteFirstBlock(20s).IgnoreError();
+  network_.Heal();
+  cluster_.BlockMetadataLinks(*spare_);
+  ASSERT_OK(WriteFirstBlock(6s));
+}
+
+TEST_P(TunnelledSpareTest, TunnelOpensOnALinkWithHighLatency) {
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  network_.SetLinkLatency(spare_->GetName(), "gateway-0", 200ms);
+  FailOtherServers();
+  ASSERT_OK(WriteFirstBlock(20s));
+}
+
+TEST_P(TunnelledSpareTest, WriteContinuesIfTheAwaitedServerFails) {
+  network_.BlockTunnels(spare_->GetName());
+  FailOtherServers();
+  WriteFirstBlock(10s).IgnoreError();
+  GetParam() ? spare_->Kill() : spare_->PowerOff();
+  ASSERT_OK(WriteFirstBlock(6s));
+}
+
+TEST_P(TunnelledSpareTest, WriteWaitsForAServerThatWasSilentUntilItsExpulsion) {
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  ASSERT_NO_FATAL_FAILURE(ExpelSilentSpare());
+  FailOtherServers();
+  ASSERT_OK(WriteFirstBlock(10s));
+}
+
+TEST_P(TunnelledSpareTest, KnownBugSlowExpelledServerLeavesOneCopy) {
+  ASSERT_NO_FATAL_FAILURE(ExpelSilentSpare());
+  network_.SetLinkLatency(spare_->GetName(), "gateway-0", 200ms);
+  FailOtherServers();
+  ASSERT_OK(WriteFirstBlock(20s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(spare_->GetStores().front()->ListReplicas().empty()),
+                          "ListReplicas");
+}
+
+TEST_P(TunnelledSpareTest, KnownBugTunnelTimesOutOnASlowLink) {
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  network_.SetLinkLatency(spare_->GetName(), "gateway-0", 300ms);
+  FailOtherServers();
+  const Status status = WriteFirstBlock(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+}
+
 INSTANTIATE_TEST_SUITE_P(Failures, TunnelledSpareTest, ::testing::Bool());
+
+using IsolatedSpareTest = MirrorScenarioWithServers<3>;
+
+TEST_F(IsolatedSpareTest, OnlySpareStaysWithoutATunnel) {
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  right_->Kill();
+  ASSERT_OK(WriteDisk());
+  for (const StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_) cluster_.PartitionFromMetadata(node);
+  }
+  for (int count = 0; count < 30; ++count) {
+    simulation_.RunFor(1s);
+    ASSERT_OK(RunRequest(kWriteFirstBlock, 1s));
+  }
+}
 
 // One rack of three is down, so re-mirroring is held.
 class HeldSpareTest : public Scenario {

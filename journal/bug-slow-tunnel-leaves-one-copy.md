@@ -1,0 +1,25 @@
+# Writes got one copy when a tunnel took over 3 s
+
+**Found by** a review (by a model) of the promises, which listed the case as a limit of P7.
+
+**Symptom.** The only possible second member is cut from the metadata servers. The gateway reaches it, but its tunnel is late, and writes are
+acknowledged with one copy. A spare or home that was serving was dropped in the same way, also under a new leader.
+
+**Cause.** The leader took the lack of a tunnel for proof that the gateway does not reach the server.
+
+**Fix.** Before it commits a write set of one server, it pings each such store through the owner, and waits for as long as one has answered in the
+last 3 s. A dead server does not answer, so two dead servers of three freeze no disk. A bypass waits without a seal, so a member that still serves
+the owner keeps taking writes.
+
+**Cost.** Requests wait for the tunnel. A round trip of over 250 ms, or less with a real TLS handshake, exceeds the tunnel's timeouts, so they then wait until
+the link recovers or that server stops (`KnownBugTunnelTimesOutOnASlowLink`). Longer timeouts were not tried; they would delay each search that asks a silent peer.
+
+**Open.** A server that was silent until its expulsion gets only 20 ms for its first answer (`KnownBugSlowExpelledServerLeavesOneCopy`). The leader cannot tell it from a
+machine that has been off for long, and a full wait breaks the simulator's limit of 75 ms for a failover. Gateways could contact expelled servers in advance; that was not built.
+
+**Tests.** `TunnelledSpareTest.WriteWaitsForALateTunnel` and `WriteWaitsForAServerThatWasSilentUntilItsExpulsion`, `IsolatedSpareTest`, and
+`NewLeaderTest.WritesWaitForAServerThatOnlyTheGatewayReaches`.
+
+Three tests required one copy beside a server that the gateway reached. They now cut that path too, with the same limits:
+`WritesWaitOnlyBrieflyForAServerThatTheLastLeaderKnewToBeDown`, `WaitForATunnelDoesNotReadmitTheSpare`, and, until the bypass,
+`ExpelledServerIsReportedAsBackBeforeItServesTheOnlyCopy`.
