@@ -1,15 +1,20 @@
-# Unfinished moves fill every device, and a removal never ends (open)
+# Unfinished moves filled every device, and a removal never ended
 
 **Found by** simulator seed 44053878 at ed71a36.
 
-**Symptom.** One of four servers of a full cluster was lost and expelled. The only metadata server restarted 10 ms after the evacuation had begun.
-All segments regained two current replicas, and the lost server held none, but `server remove` had no answer after 900 s.
+**Symptom.** One of four servers of a full cluster was lost and expelled. All segments regained two current replicas, but eleven moves stopped at
+full targets, and `server remove` had no answer after 900 s.
 
-**Cause.** Eleven moves among the three remaining servers had started, and each stopped at a full target. Every device waits for another to
-finish, and nothing cancels a move. By inference, the lost server keeps a slot that fits nowhere. It is not established why so many moves were
-admitted, nor whether the change of leader is needed.
+**Cause.** A move checked that its segment fits, but reserved the space only once its config was committed. All moves of one batch therefore saw the same
+free space, and reservations reached 109% of a device. The seed's change of leader only shaped the plan.
 
-**Not tried.** Dropping a `syncing` replica on a full device beside two current ones would free the space. It needs a rule that keeps the same
-moves from starting again, and a large simulator run.
+**Fix.** A move reserves its space when it is admitted.
 
-**Test.** None, because the seed depends on its schedule.
+That exposed a second stall. A device that is under 97% full, but lacks the space for its next segment, neither got that segment nor shed a slot, so
+health stayed `rebalancing`. Such a target now sheds a slot, like a fuller one.
+
+**Cost.** A device over 85% full starts moves of at most 3% of its size, or one segment, in each commit.
+
+**Limit.** The reservation is the mean size of the disk's segments, so a larger one can still stop at a full target until the planner moves a slot.
+
+**Tests.** `MoveAdmissionTest` and `FullRackTest`. The seed passes.

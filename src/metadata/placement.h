@@ -68,6 +68,8 @@ struct PlacementInput {
   IndexedMap<DiskId, PlacementDisk> disks;
   // Devices that are the source or target of a copy still under way, with the number of segments.
   std::map<StoreId, uint32_t> active_copy_counts;
+  // Devices that lack the space to start a move that has been planned.
+  std::set<StoreId> blocked_targets;
   // The segments that cause much of a device's utilization, each with its part of it.
   std::map<StoreId, std::map<SegmentId, double>> busy_segments;
   // The disks' sizes are changing, so an imbalance counts only if the slot counts show it too.

@@ -46,8 +46,8 @@ bool ToleratesFailure(const SegmentFacts& facts, const SegmentConfig& config) {
 bool MayStartCopy(const SegmentFacts& facts, const SegmentConfig& config, StoreId home) {
   if (HasCoveringSpare(config) && !facts.admit_copy(home)) return false;
   // A move that stopped halfway would hold space that a second copy may need.
-  if (SpansTwoServers(facts, config, &ReplicaEntry::IsCurrent) && !facts.has_space_for_copy(home))
-    return false;
+  if (SpansTwoServers(facts, config, &ReplicaEntry::IsCurrent))
+    return facts.reserve_replacement(home);
   return config.GetExtraReplicas().empty() ||
          !SpansTwoServers(facts, config, &ReplicaEntry::IsInWriteSet) ||
          facts.reserve_replacement(home);

@@ -60,7 +60,7 @@ struct SegmentFacts {
   std::function<StoreId(const SegmentConfig&)> choose_spare;
   // Returns whether a new home may start its copy now, while a spare takes the second copies.
   std::function<bool(StoreId)> admit_copy = [](StoreId) { return true; };
-  // Returns whether a new home has the space for its copy, while another extra replica exists.
+  // Reserves the space for a copy to a new home that replaces a replica. Returns false without it.
   std::function<bool(StoreId)> reserve_replacement = [](StoreId) { return true; };
   // Returns whether the whole segment fits on the store, beside its reservations.
   std::function<bool(StoreId)> has_space_for_copy = [](StoreId) { return true; };

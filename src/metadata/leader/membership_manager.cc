@@ -164,6 +164,7 @@ void MembershipManager::UpdatePlacementInput() {
   const GlobalState& state = context_.state;
   UpdateDiskSizes();
   context_.placement.active_copy_counts.clear();
+  context_.placement.blocked_targets.clear();
   const SegmentSet& unsettled = reconciler_.GetUnsettledSegments();
   for (auto next = unsettled.FindFrom({}); next; next = unsettled.FindAfter(*next)) {
     const SegmentId id = *next;
@@ -177,7 +178,10 @@ void MembershipManager::UpdatePlacementInput() {
       PlacementStore& target = context_.placement.stores.at(home);
       const bool is_full = static_cast<double>(target.used_bytes) >
                            kStalledCopyFill * static_cast<double>(target.capacity_bytes);
-      if (!is_full && context_.space.HasSpaceForCopy(id, home)) involved.insert(home);
+      const bool has_space = context_.space.HasSpaceForCopy(id, home);
+      if (!is_full && has_space) involved.insert(home);
+      if (!has_space && std::ranges::all_of(segment->config.replicas, &ReplicaEntry::IsCurrent))
+        context_.placement.blocked_targets.insert(home);
       // Its spares may be waiting for space too, so their bytes count.
       if (context_.space.IsOutOfSpace(home)) target.extra_bytes = 0;
     }

@@ -52,6 +52,7 @@ struct Store {
   int slot_count = 0;
   bool is_up = true;
   bool is_leaving = false;
+  bool is_blocked_target = false;
   double capacity = 0;
   double utilization = 0;
   // The sum over its busy slots. Unlike `utilization`, it does not lag behind moves.

@@ -114,6 +114,8 @@ ClusterModel ClusterModel::BuildForMoves(const PlacementInput& input) {
   for (const auto& [id, count] : input.active_copy_counts) {
     if (input.stores.contains(id)) model.stores[model.store_indexes_[id]].copy_count = count;
   }
+  for (Store& store : model.stores)
+    store.is_blocked_target = input.blocked_targets.contains(store.id);
   for (const auto& [id, segments] : input.busy_segments) {
     if (!input.stores.contains(id)) continue;
     for (const auto& [segment, part] : segments)

@@ -75,9 +75,9 @@ void ShedToOtherServers(ClusterModel& model, StoreIndex index, int& search_count
   }
 }
 
-// The copies to a device beyond kMaxEvacuationFill may never finish, so it moves one position to
-// any server that stays within that limit, whatever its rack. It invalidates references into
-// `model`.
+// The copies to a blocked target or a device beyond kMaxEvacuationFill may never finish, so it
+// moves one position to any server that stays within that limit, whatever its rack. It invalidates
+// references into `model`.
 void ShedFromOverfullStore(ClusterModel& model, StoreIndex index, int& search_count) {
   std::vector<Position> positions = model.servers[model.stores[index].server].positions;
   std::erase_if(positions, [&](Position position) {
@@ -110,7 +110,8 @@ void RelieveStores(ClusterModel& model) {
     if (store.copy_count == 0 && !model.servers[store.server].is_busy) {
       ShedToOtherServers(model, index, search_count);
     }
-    if (store.copy_count == 0 && IsFilling(store, kMaxEvacuationFill) &&
+    if (store.copy_count == 0 &&
+        (store.is_blocked_target || IsFilling(store, kMaxEvacuationFill)) &&
         overfull_search_count < kMaxServerSearchesPerStep) {
       ShedFromOverfullStore(model, index, overfull_search_count);
     }

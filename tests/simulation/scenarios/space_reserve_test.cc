@@ -12,9 +12,10 @@ constexpr Duration kExpulsionTimeout = 30s;
 // Besides "disk", gateway-0 has the disk "filler", which is larger than the cluster.
 class SpaceReserveScenario : public ProblemScenario {
  protected:
-  SpaceReserveScenario(size_t storage_count, int slot_count)
+  SpaceReserveScenario(size_t storage_count, int slot_count, size_t rack_count = 0)
       : ProblemScenario({.storage_count = storage_count,
                          .drive_size = kDriveSize,
+                         .rack_count = rack_count,
                          .cluster = {.timing = {.expulsion_timeout = kExpulsionTimeout}}}),
         slot_count_(slot_count) {}
 
@@ -156,6 +157,26 @@ TEST_P(LargeSegmentTest, SparesOnFullDevicesKeepTheLastIntactCopiesUntilRemirror
   ASSERT_OK(cluster_.WaitUntilHealthy(30s));
   EXPECT_TRUE(HasReached("repair.damaged_source"));
   ASSERT_OK(AccessAllData(RequestKind::kRead));
+}
+
+// The parameter is the index of the lost server. The racks make the planner fill one device, and
+// the segments differ in size by a factor of two.
+class FullRackTest : public SpaceReserveScenario, public testing::WithParamInterface<size_t> {
+ protected:
+  FullRackTest() : SpaceReserveScenario(4, /*slot_count=*/64, /*rack_count=*/2) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Servers, FullRackTest, testing::Values(0, 1, 2, 3));
+
+TEST_P(FullRackTest, AllMovesEndAfterTheLossOfAServer) {
+  StorageNode& lost_server = GetStorage(GetParam());
+  FillCompletely();
+  lost_server.Kill();
+  ASSERT_OK(AccessAllData(RequestKind::kWrite));
+  ASSERT_OK(cluster_.WaitForMark("metadata.move_slots", 60s));
+  simulation_.RunFor(10ms);
+  ASSERT_OK(cluster_.CallAdmin("remove_server", "name: '" + lost_server.GetName() + "'"));
+  ASSERT_OK(cluster_.WaitUntilHealthy(60s));
 }
 
 template <size_t kStorageCount, int kSlotCount = 32>

@@ -91,10 +91,13 @@ TEST(MoveAdmissionTest, MoveStartsOnlyIfTheWholeSegmentFits) {
   facts.get_store = [](StoreId store) {
     return StoreFacts{.server = store, .liveness = Liveness::kUp};
   };
-  facts.has_space_for_copy = [](StoreId) { return false; };
+  int free_segment_count = 0;
+  facts.has_space_for_copy = [&](StoreId) { return free_segment_count > 0; };
+  facts.reserve_replacement = [&](StoreId) { return free_segment_count-- > 0; };
   EXPECT_FALSE(PlanChange(facts).has_value());
-  facts.has_space_for_copy = [](StoreId) { return true; };
+  free_segment_count = 1;
   EXPECT_EQ(PlanChange(facts).value_or(SegmentConfig()).replicas.size(), 3);
+  EXPECT_FALSE(PlanChange(facts).has_value()) << "the first move has reserved the space";
 }
 
 TEST_F(SegmentRulesTest, AcceptedDataLossKeepsASurplusReplicaThatMayHoldALastCopy) {
