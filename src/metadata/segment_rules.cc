@@ -120,7 +120,8 @@ void AddSpare(const SegmentFacts& facts, SegmentConfig& config) {
   const auto is_former_spare = [&](const ReplicaEntry& entry) {
     return !entry.IsInWriteSet() && !facts.IsHome(entry.store);
   };
-  if (spare == 0 && std::ranges::any_of(config.replicas, is_former_spare)) {
+  if (spare == 0 && !HasTwoCopiesOfNewWrites(facts, config) &&
+      std::ranges::any_of(config.replicas, is_former_spare)) {
     SegmentConfig others = config;
     others.replicas.erase(std::ranges::remove_if(others.replicas, is_former_spare).begin(),
                           others.replicas.end());
@@ -159,8 +160,21 @@ void StartCopyToSpare(const SegmentFacts& facts, SegmentConfig& config) {
   spare->state = ReplicaState::kSyncing;
 }
 
+// Returns whether a spare has just left during a sync. The syncing replica forgets its run if it is
+// bypassed again, so only another spare keeps the following writes available to a merge.
+bool NeedsSuccessorSpare(const SegmentFacts& facts, const SegmentConfig& config) {
+  const auto has_spare_left = [&](const ReplicaEntry& old_entry) {
+    const ReplicaEntry* entry = config.FindReplica(old_entry.store);
+    return old_entry.state == ReplicaState::kSpare && entry != nullptr && !entry->IsInWriteSet();
+  };
+  return facts.feature_level >= kFeatureLevelV05 && !facts.is_owner_absent &&
+         std::ranges::any_of(facts.segment.config.replicas, has_spare_left) &&
+         !SpansTwoServers(facts, config, &ReplicaEntry::IsCurrent);
+}
+
 void AdjustSpare(const SegmentFacts& facts, SegmentConfig& config) {
-  if (config.has_owner && !HasTwoCopiesOfNewWrites(facts, config)) {
+  if (config.has_owner &&
+      (!HasTwoCopiesOfNewWrites(facts, config) || NeedsSuccessorSpare(facts, config))) {
     AddSpare(facts, config);
     if (!HasTwoCopiesOfNewWrites(facts, config)) AddHomes(facts, config, /*may_delay=*/false);
   }

@@ -557,6 +557,40 @@ TEST_F(ReplacedSpareTest, SyncingReplicaMergesAFormerSpareBelowItsRun) {
   ExpectServiceWithoutSurvivor();
 }
 
+TEST_F(ReplacedSpareTest, SyncingReplicaRestartsAfterItsSpareHasLeft) {
+  ASSERT_NO_FATAL_FAILURE(StartSlowSync());
+  ASSERT_OK(TakeOffline(*first_spare_));
+  WriteBlocks(4);
+  ASSERT_EQ(GetState(*right_), "syncing");
+  ASSERT_OK(TakeOffline(*right_));
+  WriteBlocks(2);
+  first_spare_->Start();
+  right_->Start();
+  ASSERT_OK(WaitForState(*right_, "syncing"));
+  WriteBlocks(1);
+  left_->Kill();
+  ExpectServiceWithoutSurvivor();
+}
+
+TEST_F(ReplacedSpareTest, KnownBugEarlierRunOfASyncingReplicaIsNotMerged) {
+  StorageNode& second_spare = *std::ranges::find_if(
+      cluster_.GetStorageNodes(), [&](const StorageNode& node) { return GetState(node).empty(); });
+  second_spare.Kill();
+  ASSERT_NO_FATAL_FAILURE(StartSlowSync());
+  ASSERT_OK(TakeOffline(*first_spare_));
+  WriteBlocks(4);
+  ASSERT_OK(TakeOffline(*right_));
+  second_spare.Start();
+  ASSERT_OK(WaitForState(second_spare, "spare"));
+  WriteBlocks(2);
+  first_spare_->Start();
+  right_->Start();
+  ASSERT_OK(WaitForState(*right_, "syncing"));
+  WriteBlocks(1);
+  left_->Kill();
+  ExpectKnownWait();
+}
+
 TEST_F(ReplacedSpareTest, ReplicaThatRejoinedAfterBothSparesMergesBoth) {
   ASSERT_OK(TakeOffline(*first_spare_));
   WriteBlocks(4);
