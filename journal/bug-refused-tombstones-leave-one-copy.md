@@ -11,6 +11,8 @@
 **Cost.** Tombstones can take space that re-mirroring needs. Another tester (a model) showed that overwrites then get `ENOSPC`, where they used to get one copy
 (`KnownBugTrimsDuringAnOutageMakeOverwritesFail`). A limit of 95% would avoid that, but would acknowledge writes with one copy again, which is worse.
 
-**Open.** Beyond those 15% the old limit applies, so that trims alone cannot fill a device. The leader is not told why a replica is faulty, and `ENOSPC` would be wrong for the other causes.
+**Beyond those 15%** the old limit applies, so that trims alone cannot fill a device. A faulty replica on a device over 84% full therefore sets `lacks_spare_space`
+if there is no other spare. New writes wait up to 2 s for it to rejoin, and then get `ENOSPC`. The first refusal on a cluster that is really full takes those 2 s too.
+The refused trim and the writes in flight have [one copy](bug-2.22-spare-dropped-on-full-device.md#writes-with-one-copy).
 
-**Tests.** `MetadataSpaceTest.SpareOfAFullClusterHasSpaceForTombstones`. The expected failure is `RefusedTombstoneTest.KnownBugTombstonesThatFillASpareLeaveOneCopy`.
+**Tests.** `MetadataSpaceTest.SpareOfAFullClusterHasSpaceForTombstones` and `RefusedTombstoneTest.WriteAfterARefusedTrimHasTwoCopies`.

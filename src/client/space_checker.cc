@@ -16,6 +16,8 @@ constexpr Duration kMaxBackoff = 200ms;
 constexpr Duration kReportTimeout = 500ms;
 // Earlier writes may need less than they have claimed. After this time their claims count in full.
 constexpr Duration kClaimTimeout = 2s;
+// After a refusal for lack of a spare, no request waits for one for this long.
+constexpr Duration kSpareRefusalLifetime = 10s;
 // Other gateways write to the same devices.
 constexpr uint64_t kSpaceSafetyFactor = 4;
 
@@ -201,7 +203,11 @@ Task<Status> SpaceChecker::ClaimSpace(Request& request) {
   const bool reserves = context_.HasSpaceReservations();
   bool has_listed_extents = false;
   Duration backoff{};
-  while (!LacksSpareSpace(request)) {
+  while (true) {
+    if (LacksSpareSpace(request)) {
+      const bool has_spare = co_await WaitForSpare(request, start_time + kClaimTimeout);
+      if (!has_spare) break;
+    }
     SpaceClaims claims;
     for (const Part& part : parts) AddClaims(*part.segment, part.new_block_count, claims);
     // The answer to a reservation has the exact space.
@@ -234,6 +240,19 @@ Task<Status> SpaceChecker::ClaimSpace(Request& request) {
   MarkCovered("client.no_space");
   co_return absl::ResourceExhaustedError(
       "no space is left for new data; trim or delete data, or add servers");
+}
+
+// A spare that has only refused a trim rejoins after 1 s.
+Task<bool> SpaceChecker::WaitForSpare(const Request& request, Time deadline) {
+  EventLoop& loop = context_.GetLoop();
+  while (LacksSpareSpace(request)) {
+    if (loop.GetTime() > deadline || loop.GetTime() < spare_refusal_expiry_time_) {
+      spare_refusal_expiry_time_ = loop.GetTime() + kSpareRefusalLifetime;
+      co_return false;
+    }
+    co_await Sleep(loop, kPollInterval);
+  }
+  co_return true;
 }
 
 Task<bool> SpaceChecker::TryReserve(Request& request, const std::vector<Part>& parts,

@@ -61,6 +61,8 @@ class SpaceChecker {
   bool LacksSpareSpace(const Request& request);
   Task<> RunCheck(Request& request);
   Task<Status> ClaimSpace(Request& request);
+  // Returns false if a segment of `request` still lacks the space for a spare.
+  Task<bool> WaitForSpare(const Request& request, Time deadline);
   // Sets new_block_count to its exact value.
   Task<Status> CountNewBlocks(const Request& request, Part& part);
 
@@ -71,6 +73,7 @@ class SpaceChecker {
   // The writes for which RunCheck runs in tasks_.
   std::vector<Request*> requests_;
   Timer release_timer_;
+  Time spare_refusal_expiry_time_;
   TaskScope tasks_;
 };
 

@@ -28,6 +28,8 @@ struct StoreFacts {
   bool is_avoided = false;
   // It is avoided only for being late, so it leaves a write set only at no cost in redundancy.
   bool is_straggler = false;
+  // It is avoided because its replica has refused a write.
+  bool is_faulty = false;
   // The leader reaches it only through the segment's owner.
   bool is_relayed = false;
   // It has failed repeatedly or has only just returned, and joins a write set only where a write

@@ -29,6 +29,13 @@ struct SpareRank {
   friend auto operator<=>(const SpareRank&, const SpareRank&) = default;
 };
 
+// A device refuses them just below kMaxFill if its log has overflowed far.
+bool MayRefuseTombstones(const PlacementStore& store) {
+  constexpr double kMinRefusalFill = kMaxFill - 0.01;
+  return static_cast<double>(store.used_bytes) >
+         kMinRefusalFill * static_cast<double>(store.capacity_bytes);
+}
+
 }  // namespace
 
 void SpareChooser::CountInheritedReads(const SegmentConfig& config) {
@@ -110,7 +117,9 @@ bool LacksSpareSpace(const LeaderContext& context, const SegmentFacts& facts,
         // A new leader keeps the value until it knows every store.
         if (store.liveness == Liveness::kUnknown) return facts.segment.config.lacks_spare_space;
         // That includes a spare that is avoided because it has just refused a write.
-        return store.liveness == Liveness::kUp && context.space.IsOutOfSpace(entry.first);
+        return store.liveness == Liveness::kUp &&
+               (context.space.IsOutOfSpace(entry.first) ||
+                (store.is_faulty && MayRefuseTombstones(context.placement.stores.at(entry.first))));
       });
   // Two servers have no reserve, so one failure would stop their writes.
   return has_full_store && context.state.servers.size() > 2;

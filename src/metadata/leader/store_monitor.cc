@@ -102,6 +102,7 @@ StoreFacts StoreMonitor::GetFacts(StoreId store, SegmentId segment) const {
   if (HasScopedExclusion(store, segment)) {
     facts.is_avoided = true;
     facts.is_straggler = false;
+    facts.is_faulty = GetExclusions(store).Contains(kFaulty, GetSegmentScope(segment));
   }
   facts.is_long_down = facts.is_long_down || context_.damage.HasConflict(segment, store);
   facts.is_delayed = facts.is_delayed || FindJoinTime(store, segment.disk).has_value();

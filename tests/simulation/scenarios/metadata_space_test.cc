@@ -179,15 +179,11 @@ TEST_F(RefusedTombstoneTest, KnownBugTrimsDuringAnOutageMakeOverwritesFail) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "RESOURCE_EXHAUSTED");
 }
 
-TEST_F(RefusedTombstoneTest, KnownBugTombstonesThatFillASpareLeaveOneCopy) {
+TEST_F(RefusedTombstoneTest, WriteAfterARefusedTrimHasTwoCopies) {
   KillServerOfThinDisk();
   ASSERT_NO_FATAL_FAILURE(TrimUntilRefusal());
-  const pb::AdminResponse response = cluster_.CallAdmin("show_disk", "name: 'thin'").value();
-  size_t spare_count = 0;
-  for (const pb::SegmentInfo& segment : response.disks(0).segments()) {
-    spare_count += std::ranges::count(segment.replicas(), "spare", &pb::ReplicaInfo::state);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spare_count, 2), "spare_count");
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "thin", {RequestKind::kWrite, 0, kMiB}));
 }
 
 // The gateway does not ask for the extents of a trim of this size.
