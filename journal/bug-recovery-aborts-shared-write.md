@@ -1,6 +1,6 @@
 # `metadata recover` aborts a shared disk's write
 
-**Found by** simulator seed 44079639, at `ed71a36`.
+**Found by** simulator seed 44079639 at `ed71a36`, and 47004825 at `642b060`.
 
 **Symptom.** The owner of a `--shared` disk has a write in flight when `metadata recover` fences the stores. The other gateway acquires the recovered disk first, and the write
 fails with `EIO`. No data is lost or wrong.
