@@ -9,4 +9,4 @@
 **Why it is open.** The source could write stop marks instead, but 0.4.0 executes requests that follow a stop mark, and the source could
 then repeat them over newer writes. The upgrade steps say to migrate such a VM only to an upgraded gateway.
 
-**Test.** None, because the missing check is in 0.4.0.
+**Test.** `test_vm_that_is_paused_during_a_gateway_restart_migrates[0.4.0]`, an expected failure.

@@ -15,7 +15,7 @@ import pytest
 
 from expected_failure import check_promise, mark_known_bug
 from linux_guest import ROOT_DISK_SIZE, Guest, build_boot_sector, run_qemu
-from local_cluster import MIB, run_checked, wait_until
+from local_cluster import MIB, get_release_binary, run_checked, wait_until
 from metrics import sum_metric
 from nbd_io import connect_nbd, write_pattern
 
@@ -30,8 +30,14 @@ def attach_disks(cluster, *options, gateway="gateway-0"):
 
 
 @pytest.fixture
-def guest(new_cluster, tmp_path):
-    new_cluster.create("--gateways", 2, "--metadata-servers", 1)
+def guest(request, new_cluster, tmp_path):
+    """Its optional parameter is the released version that the nodes run until their restart."""
+    options = ["--gateways", 2, "--metadata-servers", 1]
+    if version := getattr(request, "param", None):
+        run_checked(get_release_binary(version), "cluster", "up", "--dir", new_cluster.directory,
+                    "--base-port", new_cluster.base_port, "--servers", 3, *options)
+    else:
+        new_cluster.create(*options)
     guest = Guest(tmp_path)
     guest.install_root(new_cluster.create_attached_disk("root", ROOT_DISK_SIZE), "read-loop-init",
                        ["/usr/sbin/blkdiscard"])
@@ -320,11 +326,14 @@ def test_migration_that_ends_just_after_a_gateway_restart(new_cluster, guest):
             cluster.manage("start-node", "gateway-0")
             cluster.wait_until_healthy()
             source.finish_migration()
-            expected_count = guest.read_console().count("guest: read") + 3
-            wait_until(lambda: has_incomplete_vm(cluster)
-                       or guest.read_console().count("guest: read") >= expected_count,
-                       "the guest reads, or status reports the VM")
-            check_promise(not has_incomplete_vm(cluster), "the VM continues on the destination")
+            check_vm_continues(guest, lambda: has_incomplete_vm(cluster))
+
+
+def check_vm_continues(guest, is_refused):
+    expected_count = guest.read_console().count("guest: read") + 3
+    wait_until(lambda: is_refused() or guest.read_console().count("guest: read") >= expected_count,
+               "the guest reads, or the gateway refuses the VM")
+    check_promise(not is_refused(), "the VM continues on the destination")
 
 
 @mark_known_bug("QEMU 7.2's emulator assumes that a dirty page holds no translated code")
@@ -351,6 +360,8 @@ def test_emulated_guest_changes_its_code_after_a_gateway_restart(new_cluster, tm
         check_promise(output.read_text() == "12", "the guest runs the changed function")
 
 
+@pytest.mark.parametrize("guest", [None, pytest.param("0.4.0", marks=mark_known_bug(
+    "the destination's gateway does not know the idle mark"))], indirect=True)
 def test_vm_that_is_paused_during_a_gateway_restart_migrates(new_cluster, guest):
     cluster = new_cluster
     with guest.run_qemu(*attach_disks(cluster)) as source:
@@ -376,6 +387,7 @@ def test_vm_that_is_paused_during_a_gateway_restart_migrates(new_cluster, guest)
             wait_until(lambda: destination.execute_command("query-status")["status"] == "paused",
                        "the destination has the state")
             destination.execute_command("cont")
+            check_vm_continues(guest, lambda: "complete stop" in cluster.read_log("gateway-1"))
             wait_for_reads(guest)
 
 
