@@ -12,4 +12,5 @@
 changelog's upgrade steps for 0.4.0 say to migrate each VM, or to attach its disks again.
 
 **Tests.** `test_old_vm_cannot_write_to_a_new_disk_of_the_same_name`, `test_fenced_vm_cannot_replay_its_write_when_the_disk_returns` and
-`test_attachment_of_the_previous_release_keeps_its_endpoint_until_the_detach`. The remainder has no expected failure.
+`test_attachment_of_the_previous_release_keeps_its_endpoint_until_the_detach`. The remainder's expected failure is
+`test_uri_of_a_deleted_disk_of_0_3_0_reaches_no_disk`.

@@ -13,6 +13,7 @@ from xml.etree import ElementTree
 import nbd
 import pytest
 
+from expected_failure import check_promise, mark_known_bug
 from linux_guest import build_write_loop, run_qemu
 from local_cluster import (PORTS_PER_CLUSTER, TIMEOUT_SECONDS, get_release_binary, run_checked,
                            run_process, wait_until)
@@ -194,6 +195,24 @@ def test_attachment_of_the_previous_release_keeps_its_endpoint_until_the_detach(
     assert cluster.attach_disk("disk") != old_uri
     with pytest.raises(nbd.Error):
         open_nbd(old_uri)
+
+
+@mark_known_bug("an attachment of 0.3.0 has the URI of every earlier disk of its name")
+def test_uri_of_a_deleted_disk_of_0_3_0_reaches_no_disk(new_cluster):
+    cluster = new_cluster
+    run_checked(get_release_binary("0.3.0"), "cluster", "up", "--dir", cluster.directory,
+                "--servers", 3, "--base-port", cluster.base_port)
+    stale_uri = cluster.create_attached_disk("disk", "64M")
+    cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
+    cluster.run("disk", "delete", "disk")
+    uri = cluster.create_attached_disk("disk", "64M")
+    for node in cluster.list_nodes():
+        cluster.manage("start-node", node)
+        cluster.wait_until_healthy()
+    write_pattern(uri, seed=1)
+    with contextlib.suppress(nbd.Error):
+        write_pattern(stale_uri, seed=2)
+    check_promise(has_pattern(uri, seed=1), "a client of the deleted disk has changed the new one")
 
 
 def parse_libvirt_arguments(text):

@@ -1,6 +1,7 @@
 // An operator's command gives up only data that is lost, and only while the command runs.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/admin_client.h"
 #include "simulation/scenarios/mirror_scenario.h"
@@ -140,6 +141,16 @@ TEST_F(LossAcceptanceTest, RecoveryIsRefusedWhileASnapshotIsAttached) {
               HasSubstr("petal disk detach disk@backup --gateway gateway-0"));
   left_->Start();
   ASSERT_OK(ReadDisk(0, "disk@backup"));
+}
+
+TEST_F(LossAcceptanceTest, KnownBugRecoveryDoesNotFenceAPartitionedWriteSet) {
+  cluster_.AddStorageNode();
+  cluster_.SplitNetwork({&GetGateway(0), left_, right_});
+  simulation_.RunFor(10s);
+  ASSERT_FALSE(cluster_.CallAdmin("detach_disk", kAttachment, 5s).ok());
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  const bool is_acknowledged = RunRequest(kWriteFirstBlock).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_acknowledged), "is_acknowledged");
 }
 
 TEST_F(LossAcceptanceTest, RemovalOfADeviceWithTheOnlyIntactCopyOfABlockIsRefused) {
