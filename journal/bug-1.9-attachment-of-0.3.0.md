@@ -8,8 +8,8 @@
 
 **Fix.** From feature level 1, each new attachment has [its own endpoint](attachment-endpoints.md), which no old URI reaches.
 
-**What remains.** An attachment from before that level keeps its URI until it is detached, because its running VM reconnects to it. The
-changelog's upgrade steps for 0.4.0 say to migrate each VM, or to attach its disks again.
+**What remains.** An attachment from before that level keeps its URI until it is detached, because its running VM reconnects to it.
+A QEMU of a still earlier attachment of that name can reach it too. The changelog's upgrade steps for 0.4.0 say to migrate each VM, or to attach its disks again.
 
 **Tests.** `test_old_vm_cannot_write_to_a_new_disk_of_the_same_name`, `test_fenced_vm_cannot_replay_its_write_when_the_disk_returns` and
 `test_attachment_of_the_previous_release_keeps_its_endpoint_until_the_detach`. The remainder's expected failure is

@@ -14,4 +14,4 @@ ID, which a command line reveals, so it separates nothing.
 **Cost.** None.
 
 **Tests.** `test_runbook.py` runs the guide's command, and `test_file_permissions_separate_the_users_of_vms` checks the
-separation. The `<seclabel>` was not run under libvirt.
+separation. `test_upgrade_and_libvirt_on_one_machine`, which CI skips, runs the `<seclabel>` under libvirt.
