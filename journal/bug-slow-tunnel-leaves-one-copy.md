@@ -17,6 +17,15 @@ the link recovers or that server stops (`KnownBugTunnelTimesOutOnASlowLink`). Lo
 **Open.** A server that was silent until its expulsion gets only 20 ms for its first answer (`KnownBugSlowExpelledServerLeavesOneCopy`). The leader cannot tell it from a
 machine that has been off for long, and a full wait breaks the simulator's limit of 75 ms for a failover. Gateways could contact expelled servers in advance; that was not built.
 
+An independent tester (a model) of this fix found three more cases on real processes:
+- Requests, reads too, also wait if the gateway keeps its session with the leader but can open no new connection for the tunnel. Before, they had one copy after 3 s.
+  The fix stays, since a wait loses nothing.
+- A server that was killed and has started in its partition counts as dead, and answers no probe. Writes had one copy for 0.3 to 0.5 s
+  (`KnownBugOneCopyBesideAServerThatStartedInItsPartition`).
+- The gateway searches no relay to a possible spare, so writes keep one copy (`KnownBugOneCopyBesideAServerThatNeedsARelay`).
+
+The last two are older than the fix. Both need gateways to open paths to possible spares in advance, which was not attempted.
+
 **Tests.** `TunnelledSpareTest.WriteWaitsForALateTunnel` and `WriteWaitsForAServerThatWasSilentUntilItsExpulsion`, `IsolatedSpareTest`, and
 `NewLeaderTest.WritesWaitForAServerThatOnlyTheGatewayReaches`.
 

@@ -14,6 +14,8 @@ TEST_F(MetadataReplacementTest, RunningNodesFindAMajorityThatTheirConfigurationD
     ASSERT_OK(cluster_.ReplaceMetadataNode(follower, cluster_.AddMetadataNode()));
     ASSERT_OK(cluster_.WaitUntilHealthy());
   }
+  // A tunnel would also lead a node to the new members.
+  for (const SimulatedNode* node : cluster_.ListNodes()) network_.BlockTunnels(node->GetName());
   leader.Kill();
   left_->Kill();
   ASSERT_OK(WriteDisk());

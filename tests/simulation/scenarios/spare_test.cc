@@ -267,6 +267,20 @@ TEST_P(TunnelledSpareTest, KnownBugSlowExpelledServerLeavesOneCopy) {
                           "ListReplicas");
 }
 
+TEST_P(TunnelledSpareTest, KnownBugOneCopyBesideAServerThatStartedInItsPartition) {
+  network_.Heal();
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  spare_->Kill();
+  simulation_.RunFor(1s);
+  cluster_.BlockMetadataLinks(*spare_);
+  spare_->Start();
+  simulation_.RunFor(20s);
+  FailOtherServers();
+  ASSERT_OK(WriteFirstBlock(20s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(spare_->GetStores().front()->ListReplicas().empty()),
+                          "ListReplicas");
+}
+
 TEST_P(TunnelledSpareTest, KnownBugTunnelTimesOutOnASlowLink) {
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
   network_.SetLinkLatency(spare_->GetName(), "gateway-0", 300ms);
@@ -278,6 +292,19 @@ TEST_P(TunnelledSpareTest, KnownBugTunnelTimesOutOnASlowLink) {
 INSTANTIATE_TEST_SUITE_P(Failures, TunnelledSpareTest, ::testing::Bool());
 
 using IsolatedSpareTest = MirrorScenarioWithServers<3>;
+
+TEST_F(IsolatedSpareTest, KnownBugOneCopyBesideAServerThatNeedsARelay) {
+  const StorageNode& spare = *std::ranges::find_if(
+      cluster_.GetStorageNodes(),
+      [&](const StorageNode& node) { return &node != left_ && &node != right_; });
+  cluster_.BlockMetadataLinks(spare);
+  network_.Partition({spare.GetName()}, {"gateway-0", "gateway-1"});
+  simulation_.RunFor(20s);
+  right_->Kill();
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(spare.GetStores().front()->ListReplicas().empty()),
+                          "ListReplicas");
+}
 
 TEST_F(IsolatedSpareTest, OnlySpareStaysWithoutATunnel) {
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
