@@ -104,12 +104,14 @@ std::vector<RequestId> GatewayNode::ListPendingRequests(const std::string& expor
 bool GatewayNode::MatchesPendingWrite(ByteSpan block) const {
   for (const RequestId id : ListPendingRequests()) {
     const DiskRequest& request = instance_->pending_requests.at(id).parameters;
-    if (!request.IsMutation()) continue;
+    if (request.kind != RequestKind::kWrite) continue;
     const uint64_t end = request.offset + request.length;
     std::vector<uint8_t> bytes;
     for (uint64_t offset = request.offset; offset < end; offset += bytes.size()) {
       bytes.resize(std::min(end - offset, kBlockSize - offset % kBlockSize));
-      FillWritePattern(request.kind == RequestKind::kWrite ? id : 0, offset, bytes);
+      // A shorter fragment would also match unrelated blocks.
+      if (bytes.size() < sizeof(uint64_t)) continue;
+      FillWritePattern(id, offset, bytes);
       if (std::ranges::equal(bytes, block.subspan(offset % kBlockSize, bytes.size()))) return true;
     }
   }
