@@ -10,6 +10,9 @@ are killed, and the backup is restored in place, in the same boot. The bypassed 
 **Fix.** No restore can preserve a file's change time. `instances` records its own, to the second, and lists nothing if that differs. A tool
 that restores only the changed files preserves their modification times, so an array is final only if its two times are equal.
 
+A tester (a model) of that fix restored the directory under a running gateway, which sent the mapped array as final at the detach.
+It now sends a private copy (`RunningOwnerIgnoresARevertedFile`).
+
 **Left.** An array that alone is overwritten by a plain copy, or a file system that is reverted to a snapshot in the same boot, leaves no
 trace (`KnownBugArrayThatIsRevertedWithoutATraceIsFinal`). The default tmpfs has no snapshots. Trusting no file would make a segment wait
 for its survivor after every restart of the gateway.

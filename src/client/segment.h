@@ -46,6 +46,7 @@ class Segment {
   // Serves no more requests under epochs up to `epoch`, and returns the last acknowledged version.
   Version Seal(Epoch epoch);
   void SetStoredWatermark(StoredWatermark& stored) { write_set_.SetStoredWatermark(stored); }
+  Version GetLastAcknowledged() const { return write_set_.GetLastAcknowledged(); }
 
   std::span<const Member> GetMembers() { return write_set_.GetMembers(); }
   // No current replica has the space for its next write, which blocks the later ones.

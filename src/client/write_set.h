@@ -66,9 +66,11 @@ class WriteSet {
   uint64_t GetWatermark() const { return watermark_; }
   void AdvanceWatermark() {
     ++watermark_;
-    if (stored_watermark_ != nullptr)
-      stored_watermark_->Store({view_.config.generation, watermark_});
+    last_acknowledged_ = {view_.config.generation, watermark_};
+    if (stored_watermark_ != nullptr) stored_watermark_->Store(last_acknowledged_);
   }
+  // The last version that this gateway has acknowledged, in any generation.
+  Version GetLastAcknowledged() const { return last_acknowledged_; }
   // From now on, `stored` follows the watermark.
   void SetStoredWatermark(StoredWatermark& stored) { stored_watermark_ = &stored; }
 
@@ -111,6 +113,7 @@ class WriteSet {
   Time handover_time_;
   Epoch seal_epoch_ = 0;
   uint64_t watermark_ = 0;
+  Version last_acknowledged_;
   StoredWatermark* stored_watermark_ = nullptr;
   std::vector<Member> members_;
 };

@@ -43,6 +43,8 @@ class GatewayNode final : public SimulatedNode {
   // Returns whether `block` holds the bytes that a pending write stores in one of its blocks.
   bool MatchesPendingWrite(ByteSpan block) const;
 
+  SimulatedWatermarkStore& GetWatermarkStore() { return *watermarks_; }
+
  private:
   struct PendingRequest {
     std::shared_ptr<Disk> disk;

@@ -17,6 +17,7 @@ class SimulatedWatermarkStore final : public WatermarkStore {
   }
   void RemoveArray(uint64_t instance, DiskId disk) override { arrays_.erase({instance, disk}); }
   void RemoveAllArrays() { arrays_.clear(); }
+  StoredWatermark& GetFirstEntry() { return arrays_.begin()->second.entries[0]; }
 
   std::vector<pb::EarlierWatermarks> LoadArrays() const {
     std::vector<pb::EarlierWatermarks> reports;

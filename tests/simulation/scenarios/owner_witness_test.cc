@@ -430,5 +430,25 @@ TEST_F(MissingWitnessTest, KnownBugRollbackIsAcceptedIfTheMachineOfTheOwnerFails
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster_.CheckSafety(), absl::OkStatus()), "not linearizable");
 }
 
+using RestoredWatermarkTest = MirrorScenarioWithServers<3>;
+
+TEST_F(RestoredWatermarkTest, RunningOwnerIgnoresARevertedFile) {
+  StoredWatermark& stored = GetGateway(0).GetWatermarkStore().GetFirstEntry();
+  const Version old_version = stored.Load();
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  StorageNode& spare = *FindReplica("spare");
+  spare.Kill();
+  left_->Kill();
+  stored.Store(old_version);
+  right_->Start();
+  cluster_.CallAdmin("detach_disk", kAttachment, 10s).IgnoreError();
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
+  EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDeadlineExceeded);
+  spare.Start();
+  left_->Start();
+  ASSERT_OK(ReadDisk());
+}
+
 }  // namespace
 }  // namespace petal
