@@ -46,6 +46,24 @@ void ResetProgress(BlockStore& blocks, SegmentId id) {
   blocks.SetProgress(id, {.gap = progress.gap});
 }
 
+// Returns whether no block of the replica can ever have had two records. Only such a block made a
+// version before 0.5.0 set `holds_only_run` wrongly.
+bool HasAlwaysHadOneLayer(const BlockStore& blocks, SegmentId id) {
+  constexpr uint64_t kBatchRecordCount = 65536;
+  // Layers start at 1. The records of one that is no longer live may have been erased or moved.
+  const LayerSet& live_layers = blocks.GetLayers(id);
+  if (live_layers.snapshots.size() + 1 < live_layers.head) return false;
+  std::set<Layer> layers;
+  for (BlockRange rest{0, kSegmentBlockLimit}; rest.begin < rest.end && layers.size() <= 1;) {
+    const BlockRange batch{
+        rest.begin, blocks.FindRangeEnd(id, rest, Tombstones::kHidingData, kBatchRecordCount).end};
+    for (const BlockRecord& record : blocks.ListRecords(id, batch)) layers.insert(record.layer);
+    for (const ZeroRun& run : blocks.ListZeroRuns(id, batch, SIZE_MAX)) layers.insert(run.layer);
+    rest.begin = batch.end;
+  }
+  return layers.size() <= 1;
+}
+
 }  // namespace
 
 Replica::Replica(LocalStore& store, SegmentId id) : store_(store), id_(id) {}
@@ -112,15 +130,16 @@ void Replica::ApplyView(const SegmentView& view) {
 void Replica::VerifyStoredRun() {
   ReplicaProgress progress = GetProgress();
   if (!progress.gap || !progress.gap->may_hold_only_run) return;
-  const bool has_logged_every_record =
-      progress.horizon == Version() && progress.gap->copy_cursor == kSegmentBlockLimit;
+  const bool is_verifiable =
+      (progress.horizon == Version() || HasAlwaysHadOneLayer(store_.GetBlocks(), id_)) &&
+      progress.gap->copy_cursor == kSegmentBlockLimit;
   const auto is_in_run = [&](const Change& change) {
     return change.blocks.GetCount() == 0 ||
            (change.kind != ChangeKind::kRepair && change.version > progress.run_start);
   };
   progress.gap->may_hold_only_run = false;
   progress.gap->started_empty = progress.gap->holds_only_run =
-      has_logged_every_record && std::ranges::all_of(GetChanges(), is_in_run);
+      is_verifiable && std::ranges::all_of(GetChanges(), is_in_run);
   store_.GetBlocks().SetProgress(id_, progress);
 }
 
@@ -403,14 +422,16 @@ Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
   const bool is_watermark_durable =
       IsAttached() && Decode(request.owner_watermark()) > attach_watermark_;
   std::vector<RepairSource> salvaged;
+  std::set<size_t> given_up_indexes;
   for (const pb::CatchUp::Replica& replica : request.salvaged_replicas()) {
+    if (replica.is_given_up()) given_up_indexes.insert(salvaged.size());
     salvaged.push_back({replica.store(), replica.address()});
   }
   std::vector<EarlierSource> earlier;
   for (const pb::CatchUp::Replica& replica : request.earlier_sources()) {
     earlier.push_back({{replica.store(), replica.address()}, Decode(replica.last())});
   }
-  Task<Status> catch_up = !salvaged.empty()               ? SalvageBlocks(*this, salvaged)
+  Task<Status> catch_up = !salvaged.empty() ? SalvageBlocks(*this, salvaged, given_up_indexes)
                           : request.has_owner_watermark() ? DeferMerge(request)
                           : request.is_sync()             ? repairer.SyncFrom(source)
                           : request.is_merge()            ? repairer.Merge(source, target, earlier)

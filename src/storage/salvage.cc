@@ -47,7 +47,8 @@ void AddDuplicatedBlocks(std::span<const RecordBatch> replicas, Plan& plan) {
   }
 }
 
-Task<StatusOr<Plan>> BuildPlan(Replica& replica, std::span<const RepairSource> sources) {
+Task<StatusOr<Plan>> BuildPlan(Replica& replica, std::span<const RepairSource> sources,
+                               const std::set<size_t>& given_up_indexes) {
   LocalStore& store = replica.GetStore();
   Plan plan;
   std::vector<RecordBatch> batches(sources.size());
@@ -67,7 +68,8 @@ Task<StatusOr<Plan>> BuildPlan(Replica& replica, std::span<const RepairSource> s
     }
     PETAL_CO_ASSIGN_OR_RETURN(
         const std::vector<SalvageStep> steps,
-        PlanSalvageSteps(batches, store.GetBlocks().GetLayers(replica.GetId()), blocks));
+        PlanSalvageSteps(batches, store.GetBlocks().GetLayers(replica.GetId()), blocks,
+                         given_up_indexes));
     for (const SalvageStep& step : steps) AddStep(step, plan);
     AddDuplicatedBlocks(batches, plan);
     rest.begin = blocks.end;
@@ -96,8 +98,9 @@ Task<Status> RestoreBlocks(Replica& replica, std::span<const RepairSource> sourc
 
 }  // namespace
 
-Task<Status> SalvageBlocks(Replica& replica, std::vector<RepairSource> sources) {
-  PETAL_CO_ASSIGN_OR_RETURN(Plan plan, co_await BuildPlan(replica, sources));
+Task<Status> SalvageBlocks(Replica& replica, std::vector<RepairSource> sources,
+                           std::set<size_t> given_up_indexes) {
+  PETAL_CO_ASSIGN_OR_RETURN(Plan plan, co_await BuildPlan(replica, sources, given_up_indexes));
   Repairer repairer(replica, RepairUrgency::kBlocking);
   if (!plan.parts.empty()) {
     MarkCovered("repair.salvage");

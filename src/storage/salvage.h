@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "storage/record_fetch.h"
@@ -10,7 +11,8 @@ namespace petal {
 // Gives the sealed `replica` the newest version of each block that any of the sealed `sources` has,
 // before a recovery continues from it. The first source is `replica` itself. If the newest version
 // of a block is unknown, it fails and changes nothing. After any other failure, the replica's gap
-// and change log still tell a later sync what to copy.
-Task<Status> SalvageBlocks(Replica& replica, std::vector<RepairSource> sources);
+// and change log still tell a later sync what to copy. See PlanSalvageSteps for `given_up_indexes`.
+Task<Status> SalvageBlocks(Replica& replica, std::vector<RepairSource> sources,
+                           std::set<size_t> given_up_indexes);
 
 }  // namespace petal

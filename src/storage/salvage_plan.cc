@@ -123,23 +123,34 @@ Content GetContent(const ReplicaProgress& progress, const BlockState& state, uin
   return content;
 }
 
-// Returns nothing if a replica with another content may be newer.
-std::optional<size_t> FindNewest(std::span<const Content> contents) {
+// Returns nothing if a replica with another content may be newer, and neither of them is given up.
+std::optional<size_t> FindNewest(std::span<const Content> contents,
+                                 const std::set<size_t>& given_up_indexes) {
   const auto newest = std::ranges::max_element(contents, {}, [](const Content& content) {
     return std::pair(content.min_version, content.max_version);
   });
-  for (const Content& other : contents) {
+  const size_t newest_index = newest - contents.begin();
+  std::optional<size_t> omitted_index;
+  for (size_t index = 0; index < contents.size(); ++index) {
+    const Content& other = contents[index];
     if (other.max_version > newest->min_version && other.checksum != newest->checksum) {
-      return std::nullopt;
+      omitted_index =
+          given_up_indexes.contains(index) ? index : omitted_index.value_or(newest_index);
     }
   }
-  return newest - contents.begin();
+  if (!omitted_index) return newest_index;
+  if (!given_up_indexes.contains(*omitted_index)) return std::nullopt;
+  // With the lowest versions, it is older than every other content.
+  std::vector<Content> remaining(contents.begin(), contents.end());
+  remaining[*omitted_index].min_version = remaining[*omitted_index].max_version = Version();
+  return FindNewest(remaining, given_up_indexes);
 }
 
 // Returns the steps for `blocks`, which share `states`; nothing if the newest version is unknown.
 std::optional<std::vector<SalvageStep>> PlanBlocks(std::span<const RecordBatch> replicas,
                                                    std::span<const BlockState> states,
-                                                   BlockRange blocks) {
+                                                   BlockRange blocks,
+                                                   const std::set<size_t>& given_up_indexes) {
   std::set<Layer> layers = {0};
   for (const BlockState& state : states) {
     for (const auto& record : state.records) layers.insert(record.first);
@@ -155,7 +166,7 @@ std::optional<std::vector<SalvageStep>> PlanBlocks(std::span<const RecordBatch> 
     for (size_t index = 0; index < replicas.size(); ++index) {
       contents[index] = GetContent(replicas[index].progress, states[index], blocks.begin, layer);
     }
-    const std::optional<size_t> source = FindNewest(contents);
+    const std::optional<size_t> source = FindNewest(contents, given_up_indexes);
     if (!source) return std::nullopt;
     const Content& newest = contents[*source];
     is_outdated = is_outdated || contents.front().checksum != newest.checksum;
@@ -181,8 +192,8 @@ std::optional<std::vector<SalvageStep>> PlanBlocks(std::span<const RecordBatch> 
 }  // namespace
 
 StatusOr<std::vector<SalvageStep>> PlanSalvageSteps(std::span<const RecordBatch> replicas,
-                                                    const LayerSet& live_layers,
-                                                    BlockRange blocks) {
+                                                    const LayerSet& live_layers, BlockRange blocks,
+                                                    const std::set<size_t>& given_up_indexes) {
   StateMap states = SplitBlocks(replicas, blocks);
   for (size_t index = 0; index < replicas.size(); ++index) {
     AddReplica(replicas[index], index, live_layers, states);
@@ -191,7 +202,7 @@ StatusOr<std::vector<SalvageStep>> PlanSalvageSteps(std::span<const RecordBatch>
   for (auto entry = states.begin(); entry != states.end(); ++entry) {
     const auto next = std::next(entry);
     const BlockRange range{entry->first, next == states.end() ? blocks.end : next->first};
-    const auto block_steps = PlanBlocks(replicas, entry->second, range);
+    const auto block_steps = PlanBlocks(replicas, entry->second, range, given_up_indexes);
     if (!block_steps) {
       return absl::FailedPreconditionError(
           fmt::format("they differ in its block {}, and {}", range.begin, kAmbiguousSalvageText));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -17,8 +18,10 @@ struct SalvageStep {
 
 // Returns the steps that give the first of `replicas` the newest version of each of `blocks`, in
 // every live layer. They ascend by block. Each batch must include its history and span
-// `blocks`. Fails with FailedPrecondition if replicas differ and either may be the newer one.
+// `blocks`. If two replicas differ in a block and either may be the newer one, it omits one whose
+// index is in `given_up_indexes` for that block, or else fails with FailedPrecondition.
 StatusOr<std::vector<SalvageStep>> PlanSalvageSteps(std::span<const RecordBatch> replicas,
-                                                    const LayerSet& live_layers, BlockRange blocks);
+                                                    const LayerSet& live_layers, BlockRange blocks,
+                                                    const std::set<size_t>& given_up_indexes);
 
 }  // namespace petal

@@ -96,9 +96,13 @@ void AddRecoverCommand(CommandLine& command_line, CLI::App& group) {
   command.GetApp().add_flag("--accept-data-loss", *is_accepted,
                             "Required: writes that only unreachable replicas hold are lost");
   command.GetApp()
-      .add_option(
-          "--give-up", *action->mutable_given_up_server(),
-          "Omit this running server's replica wherever it is unknown which replica is newer")
+      .add_option_function<std::vector<std::string>>(
+          "--give-up",
+          [action](const std::vector<std::string>& servers) {
+            action->mutable_given_up_servers()->Assign(servers.begin(), servers.end());
+          },
+          "Omit this server's version of each block whose newest version is unknown; repeatable")
+      ->allow_extra_args(false)
       ->type_name("NODE");
   command.GetApp().callback([is_accepted] {
     if (*is_accepted) return;

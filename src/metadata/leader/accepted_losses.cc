@@ -16,10 +16,11 @@ constexpr Duration kStallTimeout = 15s;
 }  // namespace
 
 void AcceptedLosses::AddCommand(DiskId disk, uint64_t idempotency_key,
-                                std::set<uint32_t> segment_indexes, std::string given_up_server) {
+                                std::set<uint32_t> segment_indexes,
+                                std::set<std::string> given_up_servers) {
   std::erase_if(commands_,
                 [&](const auto& entry) { return !context_.state.disks.contains(entry.first); });
-  commands_[disk] = {idempotency_key, std::move(segment_indexes), std::move(given_up_server),
+  commands_[disk] = {idempotency_key, std::move(segment_indexes), std::move(given_up_servers),
                      context_.GetTime(), context_.state.epoch};
 }
 
@@ -103,7 +104,7 @@ bool AcceptedLosses::IsReplicaGivenUp(SegmentId id, StoreId store) const {
 bool AcceptedLosses::MayOmitRunningReplica(SegmentId id, StoreId store) const {
   const Command* command = FindCommand(id);
   return command != nullptr && context_.state.stores.contains(store) &&
-         context_.state.GetServerOf(store).name() == command->given_up_server;
+         command->given_up_servers.contains(context_.state.GetServerOf(store).name());
 }
 
 bool AcceptedLosses::CoversSegment(SegmentId id) const {

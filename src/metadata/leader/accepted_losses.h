@@ -17,7 +17,7 @@ class AcceptedLosses {
 
   // Replaces any earlier command of `disk`. It has no effect before RenewCommand.
   void AddCommand(DiskId disk, uint64_t idempotency_key, std::set<uint32_t> segment_indexes,
-                  std::string given_up_server);
+                  std::set<std::string> given_up_servers);
   bool HasCommand(DiskId disk, uint64_t idempotency_key) const;
   // Returns Unavailable while an outage is so recent that it may be a pause or a restart.
   Status CheckOutageTimes(DiskId disk) const;
@@ -47,7 +47,7 @@ class AcceptedLosses {
     uint64_t idempotency_key = 0;
     std::set<uint32_t> segment_indexes;
     // As in pb::AdminRequest::RecoverDisk.
-    std::string given_up_server;
+    std::set<std::string> given_up_servers;
     Time start_time;
     Epoch start_epoch = 0;
     Time expiry_time = Time::min();

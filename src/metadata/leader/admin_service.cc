@@ -403,12 +403,13 @@ Task<Status> AdminService::CancelSnapshot(const pb::AdminRequest& request) {
 Task<Status> AdminService::Recover(const pb::AdminRequest& request) {
   const std::string& name = request.recover_disk().name();
   const uint64_t key = request.idempotency_key();
-  const std::string& given_up_server = request.recover_disk().given_up_server();
+  const auto& server_names = request.recover_disk().given_up_servers();
+  const std::set<std::string> given_up_servers(server_names.begin(), server_names.end());
   bool gives_up_conflicts = false;
   const auto admit = [&](const DiskState& disk) {
-    gives_up_conflicts = given_up_server.empty() && recoverer_.GivesUpConflicts(disk, key);
+    gives_up_conflicts = given_up_servers.empty() && recoverer_.GivesUpConflicts(disk, key);
     return gives_up_conflicts ? absl::OkStatus()
-                              : recoverer_.AdmitCommand(disk, key, given_up_server);
+                              : recoverer_.AdmitCommand(disk, key, given_up_servers);
   };
   PETAL_CO_RETURN_IF_ERROR(co_await WaitForDisk(name, admit));
   if (gives_up_conflicts) {

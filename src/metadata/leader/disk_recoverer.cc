@@ -32,11 +32,11 @@ bool DiskRecoverer::GivesUpConflicts(const DiskState& disk, uint64_t idempotency
 }
 
 Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_key,
-                                   const std::string& given_up_server) {
+                                   const std::set<std::string>& given_up_servers) {
   if (context_.state.HasSeenKey(idempotency_key)) return absl::OkStatus();
   PETAL_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
-  if (!given_up_server.empty())
-    PETAL_RETURN_IF_ERROR(GetServer(context_.state, given_up_server).status());
+  for (const std::string& server : given_up_servers)
+    PETAL_RETURN_IF_ERROR(GetServer(context_.state, server).status());
   const DiskId id = disk.record.id();
   std::set<uint32_t> indexes;
   for (uint32_t index = 0; index < disk.segments.size(); ++index) {
@@ -64,7 +64,7 @@ Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_k
                     fmt::join(members, ", ")));
   }
   if (!losses_.HasCommand(id, idempotency_key)) {
-    losses_.AddCommand(id, idempotency_key, std::move(indexes), given_up_server);
+    losses_.AddCommand(id, idempotency_key, std::move(indexes), given_up_servers);
   }
   return losses_.CheckOutageTimes(id);
 }

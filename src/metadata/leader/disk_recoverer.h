@@ -22,7 +22,7 @@ class DiskRecoverer {
   bool GivesUpConflicts(const DiskState& disk, uint64_t idempotency_key) const;
   // The first call for `idempotency_key` decides what is given up. Succeeds once that is due.
   Status AdmitCommand(const DiskState& disk, uint64_t idempotency_key,
-                      const std::string& given_up_server);
+                      const std::set<std::string>& given_up_servers);
   // Data is given up only while this is being polled. Succeeds once the disk is recovered.
   Status ContinueRecovery(const DiskState& disk, uint64_t idempotency_key);
   // Moves the slots without which a segment cannot continue.

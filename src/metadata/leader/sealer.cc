@@ -46,14 +46,15 @@ void EncodeSeal(SegmentId id, const SegmentFacts& facts, pb::Seal::Segment& seal
   seal.set_keeps_generation(!facts.ChangesGeneration());
 }
 
-void EncodeSalvagedReplicas(const GlobalState& state, const SealEvidence& evidence,
-                            pb::CatchUp& request) {
+void EncodeSalvagedReplicas(const GlobalState& state, const AcceptedLosses& losses,
+                            const SealEvidence& evidence, pb::CatchUp& request) {
   auto& replicas = *request.mutable_salvaged_replicas();
   for (const ReplicaReport& report : evidence.reports) {
     if (report.progress == kOmittedProgress) continue;
     pb::CatchUp::Replica& replica = *replicas.Add();
     replica.set_store(report.store);
     replica.set_address(state.GetAddress(report.store));
+    replica.set_is_given_up(losses.MayOmitRunningReplica(Decode(request.segment()), report.store));
     if (report.store == request.store()) replicas.SwapElements(0, replicas.size() - 1);
   }
 }
@@ -493,7 +494,8 @@ Task<bool> Sealer::SalvageReplicas(Attempt& attempt) {
   if (report == reports.end()) co_return false;
   if (report->has_salvaged) co_return true;
   const bool is_ambiguous = absl::StrContains(report->salvage_failure, kAmbiguousSalvageText);
-  // One at a time, because all replicas may be on that server.
+  // Omitting single blocks was not enough, so whole replicas follow. One at a time, because all of
+  // them may be given up.
   for (ReplicaReport& other : attempt.evidence.reports) {
     if (is_ambiguous && other.progress != kOmittedProgress &&
         losses_.MayOmitRunningReplica(attempt.id, other.store)) {
@@ -503,7 +505,9 @@ Task<bool> Sealer::SalvageReplicas(Attempt& attempt) {
   }
   std::string reason = report->salvage_failure.empty() ? "a server runs a version before 0.5.0"
                                                        : report->salvage_failure;
-  if (is_ambiguous) reason += "; stop no server, and run this command again with --give-up NODE";
+  if (is_ambiguous)
+    reason +=
+        "; stop no server, and run this command again with --give-up NODE for one or more of them";
   losses_.RefuseSegment(attempt.id,
                         fmt::format("the replicas of segment {} on {} were not combined: {}",
                                     attempt.id.index, fmt::join(servers, " and "), reason));
@@ -533,7 +537,7 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
     request.set_is_merge(is_deferred || step.kind == CatchUpStep::Kind::kMerge);
     request.set_is_sync(step.kind == CatchUpStep::Kind::kSync);
     if (step.kind == CatchUpStep::Kind::kSalvage) {
-      EncodeSalvagedReplicas(context_.state, attempt.evidence, request);
+      EncodeSalvagedReplicas(context_.state, losses_, attempt.evidence, request);
     }
     if (const std::optional<Version> watermark = attempt.evidence.owner_watermark;
         is_deferred && watermark) {

@@ -61,6 +61,7 @@ class MergeSourceTest : public MirrorScenarioWithServers<3> {
     ReplicaProgress progress = GetProgress(node);
     const Gap gap = progress.gap.value_or(Gap());
     progress.gap = Gap{.base = gap.base, .watermark = gap.watermark, .may_hold_only_run = true};
+    if (trims_change_log_) progress.horizon = progress.last;
     RestartWithProgress(node, progress);
   }
 
@@ -103,7 +104,19 @@ class MergeSourceTest : public MirrorScenarioWithServers<3> {
     ASSERT_OK(ReadEachCopy(0, "disk@after"));
   }
 
+  void ExpectMergeFromSpareOfEarlierRelease() {
+    ASSERT_OK(TakeOffline(*right_));
+    WriteTwice();
+    left_->Kill();
+    RestartWithFlagOfEarlierRelease(*spare_);
+    right_->Start();
+    ASSERT_OK(ReadDisk());
+    EXPECT_TRUE(HasReached("repair.merge"));
+  }
+
   StorageNode* spare_ = nullptr;
+  // For RestartWithFlagOfEarlierRelease.
+  bool trims_change_log_ = false;
 };
 
 TEST_F(MergeSourceTest, StaleReplicaWithLayersIsNoSource) {
@@ -118,13 +131,37 @@ TEST_F(MergeSourceTest, StaleReplicaThatAnEarlierReleaseFlaggedIsNoSource) {
 }
 
 TEST_F(MergeSourceTest, SpareOfAnEarlierReleaseIsASource) {
+  ExpectMergeFromSpareOfEarlierRelease();
+}
+
+TEST_F(MergeSourceTest, SpareOfAnEarlierReleaseWithATrimmedLogIsASource) {
+  trims_change_log_ = true;
+  ASSERT_OK(CreateSnapshot("before"));
+  ExpectMergeFromSpareOfEarlierRelease();
+}
+
+TEST_F(MergeSourceTest, FlaggedReplicaWithATrimmedLogAndTwoLayersIsNoSource) {
+  trims_change_log_ = true;
+  ASSERT_NO_FATAL_FAILURE(LayerFirstWrittenBlock());
+  ASSERT_NO_FATAL_FAILURE(RejoinWithStaleRecords());
+  ExpectNoMergeFromStaleReplica(/*has_stored_flag=*/true);
+}
+
+TEST_F(MergeSourceTest, FlagIsNotTrustedAfterSnapshotDeletionsHaveLeftOneLayer) {
+  trims_change_log_ = true;
   ASSERT_OK(TakeOffline(*right_));
   WriteTwice();
+  ASSERT_OK(CreateSnapshot("before"));
+  WriteTwice();
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk@before' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.CallAdmin("delete_snapshot", "disk: 'disk' snapshot: 'before'"));
+  simulation_.RunFor(2s);
+  ASSERT_EQ(spare_->GetStores().front()->GetUsedBytes({1, 0}), kBlockSize);
   left_->Kill();
   RestartWithFlagOfEarlierRelease(*spare_);
-  right_->Start();
-  ASSERT_OK(ReadDisk());
-  EXPECT_TRUE(HasReached("repair.merge"));
+  simulation_.RunFor(2s);
+  ASSERT_FALSE(GetProgress(*spare_).gap.value_or(Gap()).may_hold_only_run);
+  EXPECT_FALSE(GetProgress(*spare_).HoldsOnlyRun());
 }
 
 TEST_F(MergeSourceTest, SpareThatMissedItsRemovalCoversAgain) {

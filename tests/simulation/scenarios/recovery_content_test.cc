@@ -65,8 +65,17 @@ class RecoveryContentTest : public MirrorScenario, public ::testing::WithParamIn
     EXPECT_TRUE(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'").ok());
   }
 
-  void RecoverAndExpect(const Content& expected) {
-    ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  Status RecoverDisk(const std::vector<const StorageNode*>& given_up_nodes) {
+    std::string fields = "name: 'disk'";
+    for (const StorageNode* node : given_up_nodes) {
+      fields += fmt::format(" given_up_servers: '{}'", node->GetName());
+    }
+    return cluster_.CallAdmin("recover_disk", fields).status();
+  }
+
+  void RecoverAndExpect(const Content& expected,
+                        const std::vector<const StorageNode*>& given_up_nodes = {}) {
+    ASSERT_OK(RecoverDisk(given_up_nodes));
     EXPECT_TRUE(HasReached("metadata.accept_data_loss"));
     simulation_.RunFor(1s);
     const BlockStore& store = *FindReplica("current")->GetStores().front();
@@ -311,18 +320,54 @@ TEST_P(OverflowedRecoveryTest, GivesUpANamedReplicaWhileItsServerRuns) {
     return ReadStoredWrites(simulation_, *node.GetStores().front(), kSegment, head_, kBlocks)
         .value();
   };
-  const std::vector<RequestId> expected = read_writes(*right_);
+  std::vector<RequestId> expected = read_writes(*right_);
+  // The writes that remain in the spare's change log are known to be the newest.
+  const StorageNode& spare_node = *FindReplica("syncing");
+  for (const Change& change : spare_node.GetStores().front()->GetChanges(kSegment)) {
+    if (change.kind != ChangeKind::kWrite) continue;
+    expected[change.blocks.begin] = read_writes(spare_node)[change.blocks.begin];
+  }
   const auto recover_disk = [&](const std::string& server) {
-    return cluster_.CallAdmin("recover_disk", "name: 'disk' given_up_server: '" + server + "'")
+    return cluster_.CallAdmin("recover_disk", "name: 'disk' given_up_servers: '" + server + "'")
         .status();
   };
-  ASSERT_THAT(GetMessage(recover_disk("")), ::testing::HasSubstr("--give-up"));
+  ASSERT_THAT(GetMessage(RecoverDisk({})), ::testing::HasSubstr("--give-up"));
   ASSERT_THAT(GetMessage(recover_disk(left_->GetName())), ::testing::HasSubstr("--give-up"));
   ASSERT_EQ(recover_disk("unknown").code(), StatusCode::kNotFound);
   ASSERT_OK(recover_disk(spare));
   simulation_.RunFor(5s);
   ASSERT_EQ(GetState(*right_), "current");
   EXPECT_EQ(read_writes(*right_), expected);
+}
+
+TEST_P(OverflowedRecoveryTest, KeepsTheBlocksThatOnlyTheGivenUpReplicaHas) {
+  ASSERT_NO_FATAL_FAILURE(LoseSurvivorAfterTwoRuns());
+  RecoverAndExpect(ReadNewestWrites(), {right_});
+}
+
+TEST_P(OverflowedRecoveryTest, GivesUpTwoOfThreeAmbiguousReplicas) {
+  ASSERT_OK(TakeOffline(*right_));
+  AddSnapshot();
+  StorageNode* spare = FindReplica("spare");
+  StorageNode* former_spare = &FindUnusedServer();
+  for (int run_index = 0; run_index < 4; ++run_index) {
+    if (run_index != 0) {
+      ASSERT_OK(TakeOffline(*spare));
+      std::swap(spare, former_spare);
+      ASSERT_OK(WaitForState(*spare, "spare"));
+      former_spare->Start();
+    }
+    WriteBlocks({10, 30});
+    WaitForTrimmedChangeLogs();
+  }
+  left_->Kill();
+  right_->Start();
+  DetachDisk();
+  const Content expected = ReadNewestWrites();
+  for (const StorageNode* node : {right_, spare, former_spare}) {
+    ASSERT_THAT(GetMessage(RecoverDisk({node})), ::testing::HasSubstr("--give-up"));
+  }
+  RecoverAndExpect(expected, {right_, former_spare});
 }
 
 INSTANTIATE_TEST_SUITE_P(ChangeLogLengths, OverflowedRecoveryTest, ::testing::Values(4));
