@@ -93,13 +93,8 @@ bool MayHaveUnseenWriteSet(const SegmentConfig& stale_config,
                            const std::vector<StoredReplica>& replicas,
                            const ReplicaProgress& newest, const StoreEvidence& stores) {
   if (stores.IsComplete()) return false;
-  // The missing store of an unfinished merge is its spare, which cannot continue alone.
-  const auto is_merging = [&](const StoredReplica& replica) {
-    return NeedsOlderReplica(replica, replicas);
-  };
   if (stores.missing_server_count == 1 && stores.intact_server_count > 1 &&
-      (!stores.may_lack_data || IsLastWriteSetRunning(stale_config, replicas, stores) ||
-       std::ranges::any_of(replicas, is_merging))) {
+      (!stores.may_lack_data || IsLastWriteSetRunning(stale_config, replicas, stores))) {
     return false;
   }
   std::set<ServerId> servers;

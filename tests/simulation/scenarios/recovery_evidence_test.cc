@@ -174,6 +174,21 @@ TEST_F(RecoveryEvidenceTest, SegmentWaitsIfTheOnlyServerThatRanIsLost) {
               HasSubstr("for these unavailable disks: disk"));
 }
 
+TEST_F(RecoveryEvidenceTest, SegmentWaitsIfTheLostSurvivorWroteAfterItsSpareStopped) {
+  right_->Kill();
+  ASSERT_OK(WriteDisk());
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_) node.Kill();
+  }
+  ASSERT_OK(WriteDisk());
+  DestroyMetadata();
+  GetGateway(0).PowerOff();
+  RestartServersAndGateways();
+  left_->Kill();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  EXPECT_EQ(ReadFirstBlock().code(), StatusCode::kDeadlineExceeded);
+}
+
 TEST_F(RecoveryEvidenceTest, SegmentWaitsIfTheOnlyReachableServerIsLost) {
   const MetadataNode::Image image = GetMetadata(0).SaveImage();
   for (StorageNode& node : cluster_.GetStorageNodes()) {
@@ -358,7 +373,7 @@ class SlowMergeEvidenceTest : public RecoveryEvidenceTest {
   SlowMergeEvidenceTest() : RecoveryEvidenceTest({.storage = {.repair_batch_records = 1}}) {}
 };
 
-TEST_F(SlowMergeEvidenceTest, MergingReplicaAndSurvivorContinueWithoutTheSpare) {
+TEST_F(SlowMergeEvidenceTest, DiskRecoveryCombinesAMergingReplicaAndTheSurvivor) {
   left_->Kill();
   ASSERT_OK(WriteDisk());
   ASSERT_OK(WriteDisk());
@@ -375,11 +390,7 @@ TEST_F(SlowMergeEvidenceTest, MergingReplicaAndSurvivorContinueWithoutTheSpare) 
   RestartServersAndGateways();
   spare->Kill();
   ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
-  for (uint64_t block = 0; block < kDiskSize / kBlockSize / 2; ++block) {
-    const uint64_t offset = Geometry(/*segment_count=*/2).GetDiskBlock(0, block) * kBlockSize;
-    ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kRead, offset}));
-  }
-  // Segment 1 has had no write since its merge began, so its replicas do not show that merge.
+  // The replicas do not show that the missing store is a spare, which cannot have continued alone.
   ASSERT_NO_FATAL_FAILURE(RecoverDisk());
   ASSERT_OK(ReadDisk());
 }
@@ -466,7 +477,7 @@ TEST_F(MultipleDeviceRecoveryTest, DiskRecoveryAfterOneLostServerKeepsEveryWrite
   ASSERT_OK(ReadDisk(0, "disk@first"));
 }
 
-TEST_F(MultipleDeviceRecoveryTest, OneLostServerStopsNoSegmentWithoutABackup) {
+TEST_F(MultipleDeviceRecoveryTest, BypassedLostServerStopsNoSegmentWithoutABackup) {
   GetStorage(1).Kill();
   ASSERT_OK(WriteDisk());
   DestroyMetadata();
