@@ -108,7 +108,12 @@ void DropSurplusReplicas(const SegmentFacts& facts, SegmentConfig& config) {
     if (is_surplus(entry)) {
       if (!facts.may_hold_last_copy(config, entry.store)) continue;
       // After a restart, the new view makes the others ask for their blocks, at its new address.
-      if (!entry.IsInWriteSet()) entry.incarnation = facts.get_store(entry.store).incarnation;
+      const Epoch incarnation = facts.get_store(entry.store).incarnation;
+      if (!entry.IsInWriteSet() && entry.incarnation != incarnation) {
+        entry.incarnation = incarnation;
+        // That hides a rollback, so the replica stops being a joint witness.
+        entry.join_epoch = 0;
+      }
     }
     kept.push_back(entry);
   }

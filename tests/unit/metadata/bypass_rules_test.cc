@@ -86,5 +86,21 @@ TEST_F(BypassRulesTest, BypassedReplicaIsAWitnessOnlyWithItsReplacement) {
   EXPECT_FALSE(FindRequirement(facts_, evidence).has_value());
 }
 
+TEST_F(BypassRulesTest, ReplicaThatIsKeptForItsBlocksIsNoWitnessAfterARollback) {
+  stores_[4] = {.server = 4, .incarnation = 1, .liveness = Liveness::kUp};
+  facts_.homes = {1, 4};
+  facts_.may_hold_last_copy = [](const SegmentConfig&, StoreId) { return true; };
+  config_.replicas.push_back({3, ReplicaState::kOffline, 1, 10});
+  config_.replicas.push_back({4, ReplicaState::kSyncing, 1, 10});
+  SealEvidence evidence;
+  evidence.reports.push_back({.store = 3, .incarnation = 1, .progress = {.last = {1, 5}}});
+  evidence.reports.push_back({.store = 4, .incarnation = 1});
+  ASSERT_TRUE(FindRequirement(facts_, evidence).has_value());
+  stores_[3].incarnation = stores_[3].trusted_since = 11;
+  config_ = PlanChange(facts_).value_or(SegmentConfig());
+  ASSERT_EQ(FormatReplicas(config_), "1:current 2:current 3:offline 4:syncing");
+  EXPECT_FALSE(FindRequirement(facts_, evidence).has_value());
+}
+
 }  // namespace
 }  // namespace petal
