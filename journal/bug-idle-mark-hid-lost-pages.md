@@ -11,6 +11,6 @@ That gateway died after a migration had stopped the first disk. QEMU lost the di
 
 **Cost.** A paused VM with disks on two gateways, of which one has restarted, is refused too; resume it before migrating.
 
-**Left.** The check needs both disks on one destination gateway.
+The check at first missed disks on [two destination gateways](bug-marks-on-two-gateways.md).
 
 **Test.** `DestinationRefusesAStoppedDeviceBesideOneWithAnIdleMark`.

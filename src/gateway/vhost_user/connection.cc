@@ -275,7 +275,7 @@ Status Connection::SetFeatures(const Message& message) {
   return absl::OkStatus();
 }
 
-Status Connection::SetMemoryTable(const Message& message) {
+Status Connection::SetMemoryTable(Message& message) {
   PETAL_ASSIGN_OR_RETURN(const auto header, message.ReadPayload<MemoryTableHeader>());
   std::vector<MemoryRegion> regions;
   for (size_t index = 0; index < header.region_count; ++index) {
@@ -284,7 +284,7 @@ Status Connection::SetMemoryTable(const Message& message) {
   }
   PETAL_RETURN_IF_ERROR(memory_.SetRegions(regions, message.files));
   if (guest_marks_ == nullptr && !regions.empty()) {
-    guest_marks_ = std::make_unique<GuestMarks>(message.files.front());
+    guest_marks_ = std::make_unique<GuestMarks>(std::move(message.files.front()));
   }
   for (const auto& [index, queue] : queues_) {
     if (device_.IsStarted(index)) PETAL_RETURN_IF_ERROR(device_.MapRings(queue.config.address));

@@ -58,7 +58,7 @@ class Connection final : private BlockDevice::Delegate, private Requester {
   Status StopQueue(const Message& message);
   Status SetLog(Message& message);
   Status SetFeatures(const Message& message);
-  Status SetMemoryTable(const Message& message);
+  Status SetMemoryTable(Message& message);
   Status SetInflightFile(Message& message);
   Status SetQueueState(const Message& message);
   Status SetQueueAddress(const Message& message);

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <functional>
 #include <optional>
@@ -18,6 +20,8 @@ using testing::IsEmpty;
 
 constexpr uint64_t kSize = 36 * kMiB;
 constexpr GuestBuffer::Range kData{VirtioGuest::kDataAddress, kBlockSize};
+
+FileDescriptor DuplicateFile(const FileDescriptor& file) { return FileDescriptor(dup(file.Get())); }
 
 class VirtioBlockDeviceTest : public testing::Test {
  protected:
@@ -49,7 +53,7 @@ class VirtioBlockDeviceTest : public testing::Test {
   // Starts the device as a new QEMU does, before the guest runs in it.
   void StartDestination() {
     guest.ClearInflightTables();
-    guest.marks = &destination_marks.emplace(guest.file);
+    guest.marks = &destination_marks.emplace(DuplicateFile(guest.file));
     guest.StartDevice();
     guest.marks = nullptr;
   }
@@ -336,7 +340,7 @@ TEST_F(VirtioBlockDeviceTest, KnownBugLostPagesAreMissedAfterACrashBeforeTheLast
 }
 
 TEST_F(VirtioBlockDeviceTest, KnownBugLostPagesAreMissedIfOnlyAnUnusedDeviceWasNotStopped) {
-  GuestMarks other_device_marks(guest.file);
+  GuestMarks other_device_marks(DuplicateFile(guest.file));
   ASSERT_TRUE(other_device_marks.AddMarks(/*has_stop_mark=*/true, /*has_idle_mark=*/false));
   StartDestination();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(absl::IsDataLoss(guest.device->GetFailure())), "IsDataLoss");
@@ -491,9 +495,9 @@ TEST_F(VirtioBlockDeviceTest, DestinationRefusesAStoppedDeviceBesideOneWithAnIdl
   ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
   const FileDescriptor memory_file = SharedMemory::CreateFile(kBlockSize).value();
   for (const bool is_other_device_idle : {false, true}) {
-    GuestMarks other_marks(memory_file);
+    GuestMarks other_marks(DuplicateFile(memory_file));
     other_marks.AddMarks(!is_other_device_idle, is_other_device_idle);
-    GuestMarks marks(memory_file);
+    GuestMarks marks(DuplicateFile(memory_file));
     guest.device->StopQueue(0);
     if (guest.device->IsStarted(1)) guest.device->StopQueue(1);
     simulation.RunFor(1s);
@@ -502,6 +506,18 @@ TEST_F(VirtioBlockDeviceTest, DestinationRefusesAStoppedDeviceBesideOneWithAnIdl
         {}, &marks);
     EXPECT_EQ(absl::IsDataLoss(guest.device->GetFailure()), is_other_device_idle);
   }
+}
+
+// The other device's gateway was running at the pause, and this one's returned after it.
+TEST_F(VirtioBlockDeviceTest, KnownBugPausedVmWithBothMarksIsRefused) {
+  ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
+  guest.StartDevice();
+  guest.device->WatchForPausedGuest();
+  simulation.RunFor(5s);
+  GuestMarks other_device_marks(DuplicateFile(guest.file));
+  ASSERT_TRUE(other_device_marks.AddMarks(/*has_stop_mark=*/true, /*has_idle_mark=*/false));
+  StartDestination();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(absl::IsDataLoss(guest.device->GetFailure())), "IsDataLoss");
 }
 
 // An earlier release paused the VM before its migration, with a write that lacked space.
@@ -566,6 +582,21 @@ TEST_F(VirtioBlockDeviceTest, LogsThePagesOfDataStatusAndUsedRing) {
   guest.GetDescriptor(2).addr = 4 * kLogPageSize;
   Publish(0);
   EXPECT_EQ(LoadStruct<uint64_t>(bitmap), 0b11'1001'0001);
+}
+
+TEST(GuestMarksTest, AnotherProcessSeesOnlyTheMarksOfTheSameMemoryFile) {
+  for (const bool has_stop_mark : {false, true}) {
+    const FileDescriptor memory_file = SharedMemory::CreateFile(kBlockSize).value();
+    GuestMarks marks(DuplicateFile(memory_file));
+    const pid_t child_pid = fork();
+    if (child_pid == 0) _exit(marks.AddMarks(has_stop_mark, !has_stop_mark) ? 0 : 1);
+    int exit_status = -1;
+    ASSERT_EQ(waitpid(child_pid, &exit_status, 0), child_pid);
+    ASSERT_EQ(exit_status, 0);
+    EXPECT_FALSE(marks.AddMarks(!has_stop_mark, has_stop_mark));
+    GuestMarks other_vm_marks(SharedMemory::CreateFile(kBlockSize).value());
+    EXPECT_TRUE(other_vm_marks.AddMarks(!has_stop_mark, has_stop_mark));
+  }
 }
 
 TEST(GuestMemoryTest, TruncatedFileFailsTheAccess) {
