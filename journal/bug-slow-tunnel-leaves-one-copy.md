@@ -29,6 +29,7 @@ The last two are older than the fix. Both need gateways to open paths to possibl
 **Tests.** `TunnelledSpareTest.WriteWaitsForALateTunnel` and `WriteWaitsForAServerThatWasSilentUntilItsExpulsion`, `IsolatedSpareTest`, and
 `NewLeaderTest.WritesWaitForAServerThatOnlyTheGatewayReaches`.
 
-Three tests required one copy beside a server that the gateway reached. They now cut that path too, with the same limits:
+Three tests passed only through one copy beside a server that the gateway reached. A review (by a model) noted that two of them asserted only progress,
+so the fix trades P4 for P7 there; `KnownBugReadWaitsIfTheTunnelFails` keeps that case. They now cut that path too, with the same limits:
 `WritesWaitOnlyBrieflyForAServerThatTheLastLeaderKnewToBeDown`, `WaitForATunnelDoesNotReadmitTheSpare`, and, until the bypass,
 `ExpelledServerIsReportedAsBackBeforeItServesTheOnlyCopy`.

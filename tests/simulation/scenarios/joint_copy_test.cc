@@ -600,6 +600,18 @@ TEST_F(ReplacedSpareTest, ReplicaThatRejoinedAfterBothSparesMergesBoth) {
   ExpectServiceWithoutSurvivor();
 }
 
+TEST_F(ReplacedSpareTest, KnownBugRequestsWaitForTheMergeOfTwoSpares) {
+  ASSERT_OK(TakeOffline(*first_spare_));
+  WriteBlocks(4);
+  left_->Kill();
+  network_.SetLinkLatency(first_spare_->GetName(), right_->GetName(), 50ms);
+  first_spare_->Start();
+  right_->Start();
+  const Status status = RunRequest(kWriteFirstBlock, 6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  ASSERT_OK(RunRequest(kReadFirstBlock, 5min));
+}
+
 TEST_F(ReplacedSpareTest, KnownBugFirstRunOfAReusedSpareIsNotMerged) {
   ASSERT_OK(TakeOffline(*first_spare_));
   WriteBlocks(4);

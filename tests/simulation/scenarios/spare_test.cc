@@ -281,6 +281,14 @@ TEST_P(TunnelledSpareTest, KnownBugOneCopyBesideAServerThatStartedInItsPartition
                           "ListReplicas");
 }
 
+TEST_P(TunnelledSpareTest, KnownBugReadWaitsIfTheTunnelFails) {
+  network_.BlockTunnels(spare_->GetName());
+  FailOtherServers();
+  simulation_.RunFor(10s);
+  const Status status = cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kRead});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+}
+
 TEST_P(TunnelledSpareTest, KnownBugTunnelTimesOutOnASlowLink) {
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
   network_.SetLinkLatency(spare_->GetName(), "gateway-0", 300ms);
