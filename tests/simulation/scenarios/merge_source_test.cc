@@ -140,6 +140,21 @@ TEST_F(MergeSourceTest, SpareOfAnEarlierReleaseWithATrimmedLogIsASource) {
   ExpectMergeFromSpareOfEarlierRelease();
 }
 
+TEST_F(MergeSourceTest, KnownBugUpgradedSpareWithTwoLayersIsNoSource) {
+  trims_change_log_ = true;
+  ASSERT_OK(TakeOffline(*right_));
+  WriteTwice();
+  ASSERT_OK(CreateSnapshot("before"));
+  WriteTwice();
+  left_->Kill();
+  RestartWithFlagOfEarlierRelease(*spare_);
+  right_->Start();
+  const Status status = ReadDisk();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  left_->Start();
+  ASSERT_OK(ReadDisk());
+}
+
 TEST_F(MergeSourceTest, FlaggedReplicaWithATrimmedLogAndTwoLayersIsNoSource) {
   trims_change_log_ = true;
   ASSERT_NO_FATAL_FAILURE(LayerFirstWrittenBlock());

@@ -236,6 +236,33 @@ TEST_F(RecoveryEvidenceTest, WatermarkOfADeposedOwnerDoesNotConfirmADoubtfulRepl
   EXPECT_EQ(ReadFirstBlock().code(), StatusCode::kDeadlineExceeded);
 }
 
+TEST_F(RecoveryEvidenceTest, WatermarkOfADeposedOwnerDoesNotConfirmAStoppedSpare) {
+  right_->Kill();
+  ASSERT_OK(WriteDisk());
+  simulation_.RunFor(1s);
+  const MetadataNode::Image image = GetMetadata(0).SaveImage();
+  GetGateway(0).Pause();
+  network_.ResetConnections("gateway-0");
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_) node.Kill();
+  }
+  ASSERT_OK(ForceTakeover());
+  ASSERT_OK(WriteDisk(1));
+  DestroyMetadata(image);
+  GetGateway(1).PowerOff();
+  left_->Kill();
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    if (&node != left_) node.Start();
+  }
+  GetGateway(0).Start();
+  ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  simulation_.RunFor(10s);
+  GetGateway(0).Kill();
+  GetGateway(0).Start();
+  simulation_.RunFor(5s);
+  EXPECT_EQ(ReadFirstBlock().code(), StatusCode::kDeadlineExceeded);
+}
+
 TEST_F(RecoveryEvidenceTest, DiskIsNamedIfOnlyAnEmptySpareConfirmsItsReplica) {
   right_->Kill();
   simulation_.RunFor(3s);

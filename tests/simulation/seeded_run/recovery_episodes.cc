@@ -1,7 +1,36 @@
+#include <fmt/format.h>
+
+#include "base/coverage.h"
 #include "simulation/cluster/metadata_recovery.h"
 #include "simulation/seeded_run/episodes.h"
 
 namespace petal {
+namespace {
+
+uint64_t CountDoubtfulSegments() {
+  const auto count = GetCoverageCounts().find("recovery.doubtful_segment");
+  return count == GetCoverageCounts().end() ? 0 : count->second;
+}
+
+// Follows the procedure that `metadata recover` prints. The checkers allow it to lose no write.
+Status RecoverUnavailableDisks(Run& run) {
+  run.io_workload.Stop();
+  run.simulation.RunFor(20s);
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, run.cluster.CallAdmin("list_disks"));
+  for (const pb::DiskInfo& disk : listing.disks()) {
+    if (disk.health() != "unavailable") continue;
+    for (const pb::SnapshotInfo& snapshot : disk.snapshots()) {
+      PETAL_RETURN_IF_ERROR(
+          run.DetachExport(disk.name() + "@" + snapshot.name(), snapshot.attachments()));
+    }
+    PETAL_RETURN_IF_ERROR(run.DetachExport(disk.name(), disk.attachments()));
+    PETAL_RETURN_IF_ERROR(
+        run.cluster.CallAdmin("recover_disk", fmt::format("name: '{}'", disk.name())).status());
+  }
+  return run.AttachEverything();
+}
+
+}  // namespace
 
 // The metadata majority is destroyed among other faults, and one member recovers the cluster.
 Status RunMetadataDisaster(Run& run) {
@@ -33,12 +62,19 @@ Status RunMetadataDisaster(Run& run) {
   run.faults.Heal();
   for (MetadataNode* node : nodes) node->Kill();
   survivor.RestoreImage(image);
+  const uint64_t old_doubtful_count = CountDoubtfulSegments();
   // The stores that are missing from an old image are those of removed servers and wiped drives.
   PETAL_RETURN_IF_ERROR(
       RunMetadataRecovery(run.cluster, survivor, {.timeout = 1min, .accepts_data_loss = true}));
   run.faults.Heal();
   // A gateway without disks may be unknown until it has reconnected.
   run.simulation.RunFor(5s);
+  // Nothing shows that a missing server, even an expelled one, has not returned and written alone.
+  const bool has_missing_server =
+      run.faults.ListStorageNodes().size() < run.cluster.GetStorageNodes().size();
+  if (has_missing_server && CountDoubtfulSegments() != old_doubtful_count) {
+    PETAL_RETURN_IF_ERROR(RecoverUnavailableDisks(run));
+  }
   return run.CompareCopies();
 }
 

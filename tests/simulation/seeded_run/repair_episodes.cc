@@ -8,20 +8,14 @@ namespace {
 
 // Detaches `disk` and deletes its snapshots.
 Status ReleaseDisk(Run& run, const pb::DiskInfo& disk) {
-  const auto detach = [&](const std::string& name, const auto& gateways) {
-    for (const std::string& gateway : gateways) {
-      PETAL_RETURN_IF_ERROR(
-          run.cluster.CallAdmin("detach_disk", FormatAttachmentFields(name, gateway)).status());
-    }
-    return absl::OkStatus();
-  };
   for (const pb::SnapshotInfo& snapshot : disk.snapshots()) {
-    PETAL_RETURN_IF_ERROR(detach(disk.name() + "@" + snapshot.name(), snapshot.attachments()));
+    PETAL_RETURN_IF_ERROR(
+        run.DetachExport(disk.name() + "@" + snapshot.name(), snapshot.attachments()));
     const std::string fields =
         fmt::format("disk: '{}' snapshot: '{}'", disk.name(), snapshot.name());
     PETAL_RETURN_IF_ERROR(run.cluster.CallAdmin("delete_snapshot", fields).status());
   }
-  return detach(disk.name(), disk.attachments());
+  return run.DetachExport(disk.name(), disk.attachments());
 }
 
 // One server misses writes, and returns after another has failed with writes in flight. Its merge

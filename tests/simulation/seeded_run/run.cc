@@ -133,6 +133,15 @@ StatusOr<std::set<std::string>> Run::ListSharedDisks() {
   return names;
 }
 
+Status Run::DetachExport(const std::string& name,
+                         const google::protobuf::RepeatedPtrField<std::string>& gateways) {
+  for (const std::string& gateway : gateways) {
+    PETAL_RETURN_IF_ERROR(
+        cluster.CallAdmin("detach_disk", FormatAttachmentFields(name, gateway)).status());
+  }
+  return absl::OkStatus();
+}
+
 Status Run::AttachEverything() {
   PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, cluster.CallAdmin("list_disks"));
   std::vector<std::string> names;

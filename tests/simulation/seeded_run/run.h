@@ -60,6 +60,10 @@ struct Run {
   // The disks with several attachments.
   StatusOr<std::set<std::string>> ListSharedDisks();
 
+  // Detaches the disk or snapshot `name` from each of `gateways`.
+  Status DetachExport(const std::string& name,
+                      const google::protobuf::RepeatedPtrField<std::string>& gateways);
+
   // Attaches every disk and snapshot that has no attachment.
   Status AttachEverything();
 
