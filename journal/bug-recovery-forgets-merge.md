@@ -9,6 +9,6 @@ merging replica and the returned survivor together had every write.
 
 **Fix.** It is `merging` if it alone has the newest writes, and another replica is complete up to the start of its run.
 
-**Cost.** None.
+**Cost.** None. Since [a later fix](bug-stopped-spare-hides-lost-survivor.md), the segment needs `disk recover` again unless the state shows that no missing store can have continued.
 
-**Tests.** `SlowMergeEvidenceTest.MergingReplicaAndSurvivorContinueWithoutTheSpare`.
+**Tests.** `SlowMergeEvidenceTest.DiskRecoveryCombinesAMergingReplicaAndTheSurvivor`.

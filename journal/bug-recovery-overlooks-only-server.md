@@ -13,6 +13,8 @@ The owner's watermark cannot replace this rule: it covers only written segments,
 
 **Cost.** The remaining devices look the same if the lost server wrote nothing alone. Its disks then need a detach and `disk recover`, which keeps every
 write and snapshot, and they are not re-mirrored until then. Five tests that expected service in that state now take that step, or bypass the server first.
+So does the simulator's metadata disaster if a server is missing, as in seeds 45008104 and 45008435. Their server had long been expelled, but it is not
+exempt: an expelled server can return and write after the last update that the remaining devices have stored.
 
 **Tests.** In `RecoveryEvidenceTest`: `SegmentWaitsIfTheOnlyServerThatRanIsLost`, `SegmentWaitsIfTheOnlyReachableServerIsLost` and
 `DiskThatServesWithoutTheLostServerContinuesWithoutABackup`. Also `DiskRecoveryAfterOneLostServerKeepsEveryWriteAndSnapshot`.
@@ -20,5 +22,4 @@ write and snapshot, and they are not re-mirrored until then. Five tests that exp
 **Still open.** A missing device can have become current without leaving a trace: it copied or rejoined an idle segment, and wrote only after the
 remaining replicas had stopped. Those are then identical to the replicas of any healthy segment, so no rule can select the affected ones.
 Stopping them all would make one dead drive detach every disk of the cluster, and `disk recover` would reduce each segment to one current copy.
-A replica with an unfinished merge also still serves, because `disk recover` may be unable to order its blocks and would then discard a replica.
 See `KnownBugRecoveryOverlooksWritesAfterBothReplicasWereReplaced`.

@@ -32,7 +32,7 @@ Dropping every old flag was simpler, but would end the cover of each spare that 
 
 - Format: one bit in the flags of a gap, which both releases tolerate.
 - Availability: an upgraded server merges from no spare that still runs an earlier release, nor from one that overflowed its
-  change log under such a release. If the survivor fails in that outage, the segment waits for it, or for the spare's upgrade.
+  change log under such a release, [unless it has always had one layer](bug-upgrade-ends-cover-of-spare.md). If the survivor fails in that outage, the segment waits for it, or for the spare's upgrade.
 
 Data that a merge has already replaced cannot be found afterwards, because both copies agree.
 
