@@ -13,4 +13,7 @@ The locks last until QEMU exits.
 **Cost.** One file descriptor for each connection. A valid paused VM with both kinds of marks is now refused on two gateways too
 (`KnownBugPausedVmWithBothMarksIsRefused`). Its saved state looks exactly like the incomplete one.
 
+A tester (a model) of this fix found a regression: if both QEMUs use one memory file, with `x-ignore-shared`, the marks with which the VM once arrived
+in the source count too, and can refuse a healthy migration (`KnownBugMarkOfAnotherQemuOnTheSameFileCounts`). The fix stays, because the source can resume.
+
 **Test.** `GuestMarksTest.AnotherProcessSeesOnlyTheMarksOfTheSameMemoryFile`.

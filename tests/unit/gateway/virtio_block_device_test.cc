@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <sys/mman.h>
@@ -8,6 +9,7 @@
 #include <optional>
 #include <utility>
 
+#include "runtime/files.h"
 #include "simulation/environment/simulated_process.h"
 #include "support/uring_fixture.h"
 #include "support/virtio_guest.h"
@@ -597,6 +599,15 @@ TEST(GuestMarksTest, AnotherProcessSeesOnlyTheMarksOfTheSameMemoryFile) {
     GuestMarks other_vm_marks(SharedMemory::CreateFile(kBlockSize).value());
     EXPECT_TRUE(other_vm_marks.AddMarks(!has_stop_mark, has_stop_mark));
   }
+}
+
+TEST(GuestMarksTest, KnownBugMarkOfAnotherQemuOnTheSameFileCounts) {
+  const FileDescriptor memory_file = SharedMemory::CreateFile(kBlockSize).value();
+  GuestMarks source_marks(DuplicateFile(memory_file));
+  ASSERT_TRUE(source_marks.AddMarks(/*has_stop_mark=*/false, /*has_idle_mark=*/true));
+  GuestMarks marks(OpenFile("/proc/self/fd/" + std::to_string(memory_file.Get()), O_RDWR).value());
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(marks.AddMarks(/*has_stop_mark=*/true, /*has_idle_mark=*/false)), "AddMarks");
 }
 
 TEST(GuestMemoryTest, TruncatedFileFailsTheAccess) {
