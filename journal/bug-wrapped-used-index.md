@@ -12,3 +12,6 @@ the first start in a QEMU. Later starts ignore that entry, in case a driver keep
 **Cost.** Earlier builds of 0.5.0 wrote no mark at that index, so one in 65,536 of their used queues is refused. Release 0.4.0 wrote it.
 
 **Tests.** `QueueWhoseUsedIndexWrappedToZeroNeedsAndGetsAStopMark` and the two after it.
+
+**The same mistake elsewhere.** A tester (a model) of this fix read that a base of 0 was never taken for a saved one, so a guest with a stale used index ran.
+At a device's first start it now is; `DestinationTakesABaseThatWrappedToZeroForAnIncompleteState` failed before.

@@ -36,9 +36,9 @@ StatusOr<Virtqueue::Origin> Virtqueue::Start(bool precedes_guest) {
     next_available_ = used_index_ + ReadStopRecordCount();
     suspended_heads_ = ReadStopRecord();
     if (suspended_heads_.size() != GetUnfinishedCount()) return Origin{.lacks_mark = true};
-    // Only a saved state sets a base. Its table of requests in flight stayed behind.
+    // Only a saved state sets a base, which can wrap to 0. Its table of requests stayed behind.
     if (config_.base != used_index_ && config_.base != next_available_) {
-      if (config_.base != 0) return Origin{.lacks_mark = true};
+      if (config_.base != 0 || precedes_guest) return Origin{.lacks_mark = true};
       return absl::InvalidArgumentError(
           fmt::format("the base {} differs from the used index {}", config_.base, used_index_));
     }

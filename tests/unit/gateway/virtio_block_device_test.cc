@@ -530,6 +530,16 @@ TEST_F(VirtioBlockDeviceTest, DestinationTakesABaseBeyondTheUsedIndexForAnIncomp
   EXPECT_TRUE(absl::IsDataLoss(guest.device->GetFailure()));
 }
 
+TEST_F(VirtioBlockDeviceTest, DestinationTakesABaseThatWrappedToZeroForAnIncompleteState) {
+  ASSERT_EQ(Execute(VIRTIO_BLK_T_IN, 0), VIRTIO_BLK_S_OK);
+  StopQueues();
+  guest.GetUsedRing().GetIndex() = UINT16_MAX;
+  GuestMarks marks(DuplicateFile(guest.file));
+  guest.device->StartQueue({VirtioGuest::kQueueSize, /*base=*/0, guest.GetRingAddress(0)}, {},
+                           &marks);
+  EXPECT_TRUE(absl::IsDataLoss(guest.device->GetFailure()));
+}
+
 TEST_F(VirtioBlockDeviceTest, ReconnectionDuringAMigrationSetsNoStopMark) {
   CompleteOutOfOrder();
   StartLogging();
