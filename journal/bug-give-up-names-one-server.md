@@ -6,7 +6,7 @@
 
 **Cause.** The three replicas were pairwise ambiguous, and the option took one server.
 
-**Fix.** It is repeatable.
+**Fix.** It is repeatable. A tester (a model) of that found that the oldest of the named replicas won. The one that can have the later write now does.
 
 **Cost.** The request's field is now repeated, with the same encoding.
 

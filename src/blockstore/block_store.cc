@@ -256,6 +256,14 @@ class LoggedBlockStore final : public BlockStore {
     return blockstore::FindRangeEnd(GetIndex(segment), ClampRange(blocks), tombstones,
                                     max_record_count);
   }
+  Layer FindHighestLayer(SegmentId segment) const override {
+    Layer highest = 0;
+    GetIndex(segment).VisitRuns({0, kSegmentBlockLimit}, [&](const IndexPage& page, BlockRange) {
+      for (const PageLayer& layer : page.GetLayers()) highest = std::max(highest, layer.layer);
+      return true;
+    });
+    return highest;
+  }
   std::vector<AllocatedExtent> GetExtents(SegmentId segment, Layer layer, BlockRange blocks,
                                           Layer head_layer) const override {
     return blockstore::GetExtents(GetIndex(segment), GetLayers(segment), layer, ClampRange(blocks),

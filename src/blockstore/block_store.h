@@ -127,6 +127,8 @@ class BlockStore {
   // In the order of the mutations.
   virtual const std::deque<Change>& GetChanges(SegmentId segment) const = 0;
   virtual const LayerSet& GetLayers(SegmentId segment) const = 0;
+  // Of any record or tombstone; 0 without one. It scans the replica's index.
+  virtual Layer FindHighestLayer(SegmentId segment) const = 0;
   // Bytes of block data in all layers.
   virtual uint64_t GetUsedBytes(SegmentId segment) const = 0;
 

@@ -49,19 +49,8 @@ void ResetProgress(BlockStore& blocks, SegmentId id) {
 // Returns whether no block of the replica can ever have had two records. Only such a block made a
 // version before 0.5.0 set `holds_only_run` wrongly.
 bool HasAlwaysHadOneLayer(const BlockStore& blocks, SegmentId id) {
-  constexpr uint64_t kBatchRecordCount = 65536;
-  // Layers start at 1. The records of one that is no longer live may have been erased or moved.
-  const LayerSet& live_layers = blocks.GetLayers(id);
-  if (live_layers.snapshots.size() + 1 < live_layers.head) return false;
-  std::set<Layer> layers;
-  for (BlockRange rest{0, kSegmentBlockLimit}; rest.begin < rest.end && layers.size() <= 1;) {
-    const BlockRange batch{
-        rest.begin, blocks.FindRangeEnd(id, rest, Tombstones::kHidingData, kBatchRecordCount).end};
-    for (const BlockRecord& record : blocks.ListRecords(id, batch)) layers.insert(record.layer);
-    for (const ZeroRun& run : blocks.ListZeroRuns(id, batch, SIZE_MAX)) layers.insert(run.layer);
-    rest.begin = batch.end;
-  }
-  return layers.size() <= 1;
+  // Layers start at 1. The stored ones can be older than the records.
+  return blocks.GetLayers(id).head <= 1 && blocks.FindHighestLayer(id) <= 1;
 }
 
 }  // namespace

@@ -134,8 +134,11 @@ std::optional<size_t> FindNewest(std::span<const Content> contents,
   for (size_t index = 0; index < contents.size(); ++index) {
     const Content& other = contents[index];
     if (other.max_version > newest->min_version && other.checksum != newest->checksum) {
-      omitted_index =
-          given_up_indexes.contains(index) ? index : omitted_index.value_or(newest_index);
+      // Of two that are given up, the one that can have the later write stays.
+      const bool is_omitted =
+          given_up_indexes.contains(index) &&
+          (!given_up_indexes.contains(newest_index) || other.max_version <= newest->max_version);
+      omitted_index = is_omitted ? index : omitted_index.value_or(newest_index);
     }
   }
   if (!omitted_index) return newest_index;

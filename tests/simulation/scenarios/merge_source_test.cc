@@ -136,8 +136,21 @@ TEST_F(MergeSourceTest, SpareOfAnEarlierReleaseIsASource) {
 
 TEST_F(MergeSourceTest, SpareOfAnEarlierReleaseWithATrimmedLogIsASource) {
   trims_change_log_ = true;
-  ASSERT_OK(CreateSnapshot("before"));
   ExpectMergeFromSpareOfEarlierRelease();
+}
+
+TEST_F(MergeSourceTest, FlagIsNotTrustedIfTheSecondLayerHasOnlyTombstones) {
+  trims_change_log_ = true;
+  ASSERT_OK(TakeOffline(*right_));
+  WriteTwice();
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes}));
+  ASSERT_OK(CreateSnapshot("before"));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes}));
+  left_->Kill();
+  RestartWithFlagOfEarlierRelease(*spare_);
+  simulation_.RunFor(2s);
+  EXPECT_FALSE(GetProgress(*spare_).HoldsOnlyRun());
 }
 
 TEST_F(MergeSourceTest, KnownBugUpgradedSpareWithTwoLayersIsNoSource) {

@@ -357,6 +357,8 @@ TEST_P(OverflowedRecoveryTest, GivesUpTwoOfThreeAmbiguousReplicas) {
       ASSERT_OK(WaitForState(*spare, "spare"));
       former_spare->Start();
     }
+    // Both of the replicas that have this block are given up.
+    if (run_index == 0) WriteBlocks({30, 31});
     WriteBlocks({10, 30});
     WaitForTrimmedChangeLogs();
   }
