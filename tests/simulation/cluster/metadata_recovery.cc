@@ -5,15 +5,17 @@
 namespace petal {
 namespace {
 
-Task<> StoreResult(Task<StatusOr<RecoverySummary>> recovery, std::optional<Status>& result) {
+Task<> StoreResult(Task<StatusOr<RecoverySummary>> recovery, std::optional<Status>& result,
+                   std::vector<std::string>* warnings) {
   const StatusOr<RecoverySummary> summary = co_await recovery;
   result = summary.status();
+  if (summary.ok() && warnings != nullptr) *warnings = summary->warnings;
 }
 
 }  // namespace
 
 Status RunMetadataRecovery(SimulatedCluster& cluster, MetadataNode& node,
-                           const RecoveryOptions& options) {
+                           const RecoveryOptions& options, std::vector<std::string>* warnings) {
   MarkCovered("simulator.metadata_recovery");
   SimulatedPaxosStorage storage;
   storage.RestoreImage(node.SaveImage());
@@ -23,8 +25,9 @@ Status RunMetadataRecovery(SimulatedCluster& cluster, MetadataNode& node,
   const MetadataOptions member{.cluster = cluster.GetConfig().cluster,
                                .address = node.GetAddress()};
   std::optional<Status> result;
-  process.Emplace<TaskScope>().Spawn(StoreResult(
-      RecoverMetadata(process, process.GetNetwork(), open_storage, member, options), result));
+  process.Emplace<TaskScope>().Spawn(
+      StoreResult(RecoverMetadata(process, process.GetNetwork(), open_storage, member, options),
+                  result, warnings));
   process.GetSimulation().RunUntil([&] { return result.has_value(); }, 5min);
   node.Kill();
   node.RestoreImage(storage.CopyImage());

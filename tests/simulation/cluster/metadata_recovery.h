@@ -7,6 +7,7 @@ namespace petal {
 
 // Runs `petal metadata recover` on `node`, which must be stopped, and leaves it stopped.
 Status RunMetadataRecovery(SimulatedCluster& cluster, MetadataNode& node,
-                           const RecoveryOptions& options = {});
+                           const RecoveryOptions& options = {},
+                           std::vector<std::string>* warnings = nullptr);
 
 }  // namespace petal

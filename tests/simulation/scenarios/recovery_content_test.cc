@@ -327,6 +327,7 @@ TEST_P(OverflowedRecoveryTest, GivesUpANamedReplicaWhileItsServerRuns) {
     if (change.kind != ChangeKind::kWrite) continue;
     expected[change.blocks.begin] = read_writes(spare_node)[change.blocks.begin];
   }
+  ASSERT_NE(expected, read_writes(*right_));
   const auto recover_disk = [&](const std::string& server) {
     return cluster_.CallAdmin("recover_disk", "name: 'disk' given_up_servers: '" + server + "'")
         .status();

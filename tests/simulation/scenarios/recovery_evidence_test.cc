@@ -419,6 +419,7 @@ TEST_F(SlowMergeEvidenceTest, DiskRecoveryCombinesAMergingReplicaAndTheSurvivor)
   ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
   // The replicas do not show that the missing store is a spare, which cannot have continued alone.
   ASSERT_NO_FATAL_FAILURE(RecoverDisk());
+  EXPECT_TRUE(HasReached("repair.salvage"));
   ASSERT_OK(ReadDisk());
 }
 

@@ -1,24 +1,24 @@
 #include <fmt/format.h>
 
-#include "base/coverage.h"
 #include "simulation/cluster/metadata_recovery.h"
 #include "simulation/seeded_run/episodes.h"
 
 namespace petal {
 namespace {
 
-uint64_t CountDoubtfulSegments() {
-  const auto count = GetCoverageCounts().find("recovery.doubtful_segment");
-  return count == GetCoverageCounts().end() ? 0 : count->second;
+bool IsNamedAsUnavailable(const std::vector<std::string>& warnings, const std::string& disk_name) {
+  return std::ranges::any_of(warnings, [&](const std::string& warning) {
+    return warning.find(disk_name, warning.find("these unavailable disks")) != std::string::npos;
+  });
 }
 
 // Follows the procedure that `metadata recover` prints. The checkers allow it to lose no write.
-Status RecoverUnavailableDisks(Run& run) {
+Status RecoverUnavailableDisks(Run& run, const std::vector<std::string>& warnings) {
   run.io_workload.Stop();
   run.simulation.RunFor(20s);
   PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, run.cluster.CallAdmin("list_disks"));
   for (const pb::DiskInfo& disk : listing.disks()) {
-    if (disk.health() != "unavailable") continue;
+    if (disk.health() != "unavailable" || !IsNamedAsUnavailable(warnings, disk.name())) continue;
     for (const pb::SnapshotInfo& snapshot : disk.snapshots()) {
       PETAL_RETURN_IF_ERROR(
           run.DetachExport(disk.name() + "@" + snapshot.name(), snapshot.attachments()));
@@ -62,18 +62,18 @@ Status RunMetadataDisaster(Run& run) {
   run.faults.Heal();
   for (MetadataNode* node : nodes) node->Kill();
   survivor.RestoreImage(image);
-  const uint64_t old_doubtful_count = CountDoubtfulSegments();
+  std::vector<std::string> warnings;
   // The stores that are missing from an old image are those of removed servers and wiped drives.
-  PETAL_RETURN_IF_ERROR(
-      RunMetadataRecovery(run.cluster, survivor, {.timeout = 1min, .accepts_data_loss = true}));
+  PETAL_RETURN_IF_ERROR(RunMetadataRecovery(
+      run.cluster, survivor, {.timeout = 1min, .accepts_data_loss = true}, &warnings));
   run.faults.Heal();
   // A gateway without disks may be unknown until it has reconnected.
   run.simulation.RunFor(5s);
   // Nothing shows that a missing server, even an expelled one, has not returned and written alone.
   const bool has_missing_server =
       run.faults.ListStorageNodes().size() < run.cluster.GetStorageNodes().size();
-  if (has_missing_server && CountDoubtfulSegments() != old_doubtful_count) {
-    PETAL_RETURN_IF_ERROR(RecoverUnavailableDisks(run));
+  if (has_missing_server && IsNamedAsUnavailable(warnings, /*disk_name=*/"")) {
+    PETAL_RETURN_IF_ERROR(RecoverUnavailableDisks(run, warnings));
   }
   return run.CompareCopies();
 }
