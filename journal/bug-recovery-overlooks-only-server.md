@@ -15,6 +15,7 @@ The owner's watermark cannot replace this rule: it covers only written segments,
 write and snapshot, and they are not re-mirrored until then. Five tests that expected service in that state now take that step, or bypass the server first.
 So does the simulator's metadata disaster if a server is missing, as in seeds 45008104 and 45008435. Their server had long been expelled, but it is not
 exempt: an expelled server can return and write after the last update that the remaining devices have stored.
+In seed 45030150 the detach of that procedure timed out, as documented. The episode now continues with `disk recover`, which refuses an attached disk.
 
 **Tests.** In `RecoveryEvidenceTest`: `SegmentWaitsIfTheOnlyServerThatRanIsLost`, `SegmentWaitsIfTheOnlyReachableServerIsLost` and
 `DiskThatServesWithoutTheLostServerContinuesWithoutABackup`. Also `DiskRecoveryAfterOneLostServerKeepsEveryWriteAndSnapshot`.

@@ -23,9 +23,20 @@ Status RecoverUnavailableDisks(Run& run, const std::vector<std::string>& warning
       PETAL_RETURN_IF_ERROR(
           run.DetachExport(disk.name() + "@" + snapshot.name(), snapshot.attachments()));
     }
-    PETAL_RETURN_IF_ERROR(run.DetachExport(disk.name(), disk.attachments()));
+    // detach_disk times out if it cannot fence a former owner. recover_disk fails unless it has
+    // removed the attachment.
+    bool has_timed_out = false;
+    for (const std::string& gateway : disk.attachments()) {
+      Status status =
+          run.cluster.CallAdmin("detach_disk", FormatAttachmentFields(disk.name(), gateway))
+              .status();
+      if (!status.ok() && !absl::IsDeadlineExceeded(status)) return status;
+      has_timed_out |= !status.ok();
+    }
     PETAL_RETURN_IF_ERROR(
         run.cluster.CallAdmin("recover_disk", fmt::format("name: '{}'", disk.name())).status());
+    // Its retries must end before the next attachment.
+    if (has_timed_out) run.simulation.RunFor(5s);
   }
   return run.AttachEverything();
 }
