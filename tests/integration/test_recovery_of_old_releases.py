@@ -38,11 +38,17 @@ class OldCluster:
             self.cluster.stop_node(node)
             self.cluster.manage("start-node", node)
 
+    def upgrade_gateway(self):
+        """Devices of 0.3.0 record no attachment, so after a recovery from them alone, the feature
+        level can rise before an old gateway has reconnected."""
+        self.upgrade_nodes("gateway-0")
+
 
 def test_devices_of_0_3_0_need_their_count(new_cluster):
     old = OldCluster(new_cluster, "0.3.0")
     old.destroy_metadata()
     old.upgrade_nodes(*STORAGE_NODES[:2])
+    old.upgrade_gateway()
     for node in STORAGE_NODES[2:]:
         new_cluster.stop_node(node)
 
@@ -64,6 +70,7 @@ def test_slot_count_of_0_3_0_is_not_guessed_while_a_device_is_missing(new_cluste
     new_cluster.wait_until_healthy()
     old.destroy_metadata()
     old.upgrade_nodes(*STORAGE_NODES[:3])
+    old.upgrade_gateway()
     new_cluster.stop_node(STORAGE_NODES[3])
     arguments = (*old.recover_arguments, "--accept-data-loss", "--device-count", 4)
     wait_until(lambda: "--slots 1 COUNT" in new_cluster.get_error(*arguments, "--timeout", 1),
@@ -87,6 +94,7 @@ def test_devices_of_0_3_0_without_a_common_term_need_accepted_data_loss(new_clus
     old.destroy_metadata()
     old.upgrade_nodes(*STORAGE_NODES[1:])
     new_cluster.manage("start-node", STORAGE_NODES[0])
+    old.upgrade_gateway()
     arguments = (*old.recover_arguments, "--device-count", 4)
     assert "nothing proves that they have one history" in new_cluster.get_error(*arguments)
     assert "of storage-0, without proof" in new_cluster.run(*arguments, "--accept-data-loss")
