@@ -4,12 +4,12 @@ Several were added after a failing run, and so hid bugs. Each was compared with 
 
 | exemption or gap | result |
 |---|---|
-| Faults started only after every disk had served. | Removed; [2.14](bug-2.14-p8-exclusions.md) is fixed. |
+| Faults started only after every disk had served. | Removed; [2.14](bugs/2.14-p8-exclusions.md) is fixed. |
 | Without a metadata majority, snapshot reads could stall. | Removed. |
-| Without one, a disk with clients on two gateways can stall. | Kept. P4 needs the majority, and so does [a change of owner](bug-2.14-p8-exclusions.md). |
-| A silent owner's writes could fail with `EIO`. | Narrowed to [the cases that remain](bug-2.13-silent-shared-owner.md). Those are open defects. |
+| Without one, a disk with clients on two gateways can stall. | Kept. P4 needs the majority, and so does [a change of owner](bugs/2.14-p8-exclusions.md). |
+| A silent owner's writes could fail with `EIO`. | Narrowed to [the cases that remain](bugs/2.13-silent-shared-owner.md). Those are open defects. |
 | A killed gateway's connections can close late. | Kept. No process acts after `SIGKILL`, and the wait counts as a stall. |
-| A request could wait behind an overlapping one without a copy. | Removed; [2.8](bug-2.8-overlap-with-unavailable-segment.md) is fixed for the sizes that the load sends. The longest such wait was then 1.1 s. |
+| A request could wait behind an overlapping one without a copy. | Removed; [2.8](bugs/2.8-overlap-with-unavailable-segment.md) is fixed for the sizes that the load sends. The longest such wait was then 1.1 s. |
 | `--vhost-user` omits 12 faults. | `stop_neighbours` runs again. Its waits (2.10) came from 2.8 and from the checker: its reads during a stall exceeded the 16 requests that `qemu-nbd` accepts per connection. At most four such reads are in flight now. In a run without any, only write-zeroes waited, each beside a trim or write-zeroes without a copy. The guest's kernel causes that (see below), so it is excused. Nine other faults need NBD access or end the attachment, and two need `ENOSPC`, which virtio-blk lacks. |
 | A device that does not open after bit flips is formatted. | Kept. With 5% of its blocks damaged it is a lost device, and the record must still show no lost write. |
 | A new generation, or a spare that started to copy, ended a copy. | Removed. A server now holds a write until it leaves the map. |
@@ -21,7 +21,7 @@ Several were added after a failing run, and so hid bugs. Each was compared with 
 
 ## Review
 
-By an independent reviewer (a model), who also [narrowed the allowed errors](bug-2.13-silent-shared-owner.md).
+By an independent reviewer (a model), who also [narrowed the allowed errors](bugs/2.13-silent-shared-owner.md).
 
 **A guest's trims.** The cause is proven. In the guest's kernel, Debian's Linux 6.1.197, `blk_ioctl_discard` and `blk_ioctl_zeroout`
 (`block/ioctl.c`) and `blkdev_fallocate` (`block/fops.c`) hold `filemap_invalidate_lock` of the whole device while they wait for the
@@ -35,4 +35,4 @@ three. At `54fbec4`, one of eight runs of `merge_successive_spares` waited for t
 rejoins after its spare was replaced.
 
 **Still trusted.** A write between two samples of the map needs a reachable member of both write sets. A config that no sample
-shows is unknown, so brief writes with one copy go unnoticed, and can cause [a false alarm](bug-catch-up-tries-paths-in-turn.md).
+shows is unknown, so brief writes with one copy go unnoticed, and can cause [a false alarm](bugs/catch-up-tries-paths-in-turn.md).

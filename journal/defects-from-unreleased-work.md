@@ -2,7 +2,7 @@
 
 A line of development after `a42655c` (last source change `5f755816`) was never released. It mixed features and speed work with
 fixes, and one of its rules could lose a write. This entry keeps what it had learnt about defects that `a42655c` has too. A defect
-that has been worked on since has its own `bug-*.md` entry. The others were reproduced only on that line.
+that has been worked on since has its own entry in `bugs/`. The others were reproduced only on that line.
 
 ## Lost data and wrong answers
 

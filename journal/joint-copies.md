@@ -10,10 +10,10 @@ A segment may serve if a *witness* bounds the acknowledged writes, and one repli
 
 | proof | evidence | bugs |
 |---|---|---|
-| No write above R is acknowledged. | Each write set has a member besides the survivor, and the config says from which version that member has been needed. | [2.4](bug-2.4-spare-without-owner-contact.md), [H4](bug-h4-orderly-shutdown.md) |
-| Nothing is missing. | The runs of replicas that started empty cover the gap, alone or in turn. | [H7](bug-h7-target-of-a-move.md), [2.6](bug-2.6-replaced-spare.md) |
-| Nothing was abandoned. | The config keeps the end of each generation in which a run ended. | [H6](bug-h6-owner-change-during-sync.md) |
-| What was abandoned is replaced. | The replica's own change log, block by block. | [H8](bug-h8-abandoned-write.md) |
+| No write above R is acknowledged. | Each write set has a member besides the survivor, and the config says from which version that member has been needed. | [2.4](bugs/2.4-spare-without-owner-contact.md), [H4](bugs/h4-orderly-shutdown.md) |
+| Nothing is missing. | The runs of replicas that started empty cover the gap, alone or in turn. | [H7](bugs/h7-target-of-a-move.md), [2.6](bugs/2.6-replaced-spare.md) |
+| Nothing was abandoned. | The config keeps the end of each generation in which a run ended. | [H6](bugs/h6-owner-change-during-sync.md) |
+| What was abandoned is replaced. | The replica's own change log, block by block. | [H8](bugs/h8-abandoned-write.md) |
 
 All evidence is positive: a missing field or an evicted entry makes requests wait.
 
@@ -21,7 +21,7 @@ All evidence is positive: a missing field or an evicted entry makes requests wai
 
 | option | result |
 |---|---|
-| Serve from the [salvage](bug-w7-recovery-erased-reachable-data.md), which bounds each block's version. | Not built. It reads the whole index under a seal, while requests wait. |
+| Serve from the [salvage](bugs/w7-recovery-erased-reachable-data.md), which bounds each block's version. | Not built. It reads the whole index under a seal, while requests wait. |
 | Merge from any replica, by its change log. | Not built. It ends with an overflow of that log. |
 | Trust a bypassed replica and an uncontacted spare, without a recorded bound. | Unreleased work did, and lost a write after an undetected rollback. Spin shows it: `spec/check without-sealed_version`. |
 | Mark an abandoned block as damaged. | Not built. Healing matches checksums, and that of the overwritten data is unknown. |

@@ -1,6 +1,6 @@
 # The numbered bugs of 0.4.0
 
-The work on 0.5.0 began with a list of the bugs of 0.4.0. Most have a file `bug-ID-*.md`.
+The work on 0.5.0 began with a list of the bugs of 0.4.0. Most have a file `bugs/ID-*.md`.
 
 | identifiers | kind | source |
 |---|---|---|
@@ -15,20 +15,20 @@ The work on 0.5.0 began with a list of the bugs of 0.4.0. Most have a file `bug-
 
 | item | file |
 |---|---|
-| T7 | [2.1](bug-2.1-stalls-beside-metadata-partition.md) |
-| 1.1 | [W3](bug-w3-damaged-last-batch.md) |
-| 1.2 | [W12](bug-w12-owner-witness-is-lost.md) |
-| 1.3 | [W13](bug-w13-old-paxos-image.md) |
-| 1.4 | [W19](bug-w19-lowered-read-lease.md) |
-| 1.8 | [W4](bug-w4-abandoned-writes.md) |
-| 1.10 | [W15](bug-w15-incomplete-migration.md), [H24](bug-h24-migration-before-reconnection.md) and [E7](bug-e7-pause-in-migration.md) |
-| 1.11 | [W23](bug-w23-race-for-space.md) |
-| 1.12 | [W24](bug-w24-scrub-exit-code.md) |
-| 2.3 | [H17](bug-h17-restart-without-leader.md) |
-| 2.10 | [2.8](bug-2.8-overlap-with-unavailable-segment.md) and [the checker's exemptions](blackbox-exemptions.md) |
-| 2.16 | [H32](bug-h32-damaged-log-block.md) |
-| 4.5 | [4.3](bug-4.3-placement-limits.md) |
-| 6.1 | [T1](bug-t1-migration-test-race.md) |
+| T7 | [2.1](bugs/2.1-stalls-beside-metadata-partition.md) |
+| 1.1 | [W3](bugs/w3-damaged-last-batch.md) |
+| 1.2 | [W12](bugs/w12-owner-witness-is-lost.md) |
+| 1.3 | [W13](bugs/w13-old-paxos-image.md) |
+| 1.4 | [W19](bugs/w19-lowered-read-lease.md) |
+| 1.8 | [W4](bugs/w4-abandoned-writes.md) |
+| 1.10 | [W15](bugs/w15-incomplete-migration.md), [H24](bugs/h24-migration-before-reconnection.md) and [E7](bugs/e7-pause-in-migration.md) |
+| 1.11 | [W23](bugs/w23-race-for-space.md) |
+| 1.12 | [W24](bugs/w24-scrub-exit-code.md) |
+| 2.3 | [H17](bugs/h17-restart-without-leader.md) |
+| 2.10 | [2.8](bugs/2.8-overlap-with-unavailable-segment.md) and [the checker's exemptions](blackbox-exemptions.md) |
+| 2.16 | [H32](bugs/h32-damaged-log-block.md) |
+| 4.5 | [4.3](bugs/4.3-placement-limits.md) |
+| 6.1 | [T1](bugs/t1-migration-test-race.md) |
 | 6.3 | [the stalls of unreleased work](defects-from-unreleased-work.md#requests-that-wait-although-their-data-is-reachable) and [joint copies](joint-copies.md) |
 | 6.4 | [joint copies](joint-copies.md#options). No release has the rule that lost a write. |
 

@@ -6,7 +6,7 @@
 |---|---|---|
 | X1, G1, G11 | Two copies whenever two servers are up | System fixed: without a reachable second server writes wait, and without space they fail. The README lists the remainder. |
 | X2 | Overwrites in a full cluster | Document corrected: a block that a snapshot shares needs new space. |
-| X3 | A refused write changes nothing | System fixed by [reservations](bug-w23-race-for-space.md), with a remainder. |
+| X3 | A refused write changes nothing | System fixed by [reservations](bugs/w23-race-for-space.md), with a remainder. |
 | X4 | No write waits for space | System fixed. |
 | X5 | Either server's return restores a segment | System fixed by [joint copies](joint-copies.md), with remainders. It cannot hold if the spare is lost too. |
 | X6, G12 | Serving without a majority | System fixed for unused segments. A new owner needs the majority, or two could write. |

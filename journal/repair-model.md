@@ -2,8 +2,8 @@
 
 ## Problem
 
-A merge could take [a stale replica for a spare](bug-w1-stale-replica-as-merge-source.md), or
-[reveal a snapshot's data](bug-w2-merge-revealed-snapshot-data.md). Seeds ran merges, snapshots and zeroing, and found neither. The reasons,
+A merge could take [a stale replica for a spare](bugs/w1-stale-replica-as-merge-source.md), or
+[reveal a snapshot's data](bugs/w2-merge-revealed-snapshot-data.md). Seeds ran merges, snapshots and zeroing, and found neither. The reasons,
 from reading the workload:
 
 | bug | it needs | seeds had |

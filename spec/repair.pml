@@ -1,4 +1,4 @@
-/* Sync, tail replay and merge: src/storage/repairer.cc, repair_source.cc and change_log.cc. */
+/* Sync, tail replay and merge: src/storage/repair/repairer.cc, repair_source.cc and change_log.cc. */
 
 #define ALL_BLOCKS (BIT(BLOCKS) - 1)
 #define FIRST_BLOCK(mask) (HAS_BIT(mask, 0) -> 0 : BLOCKS - 1)

@@ -1,4 +1,4 @@
-/* A store's replica: src/storage/replica.cc. */
+/* A store's replica: src/storage/replica/replica.cc. */
 
 #define OWN_ENTRY(s) ENTRY(replicas[s].view, s)
 #define OWN_CONFIG(s) configs[replicas[s].view]

@@ -1,4 +1,4 @@
-/* The leader's pure rules: src/metadata/seal_rules.cc and segment_rules.cc. */
+/* The leader's pure rules: src/metadata/rules/seal_rules.cc and segment_rules.cc. */
 
 #define REPORTED(s) reports[s].progress
 #define CHANGES_GENERATION (disk_generation != ACTIVE.generation)

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "client/suspect_reporter.h"
+#include "client/routing/suspect_reporter.h"
 #include "protocol/channel_listener.h"
 #include "protocol/leader_link.h"
 #include "protocol/segment_config.h"

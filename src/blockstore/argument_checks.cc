@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "blockstore/block_store.h"
-#include "blockstore/log_records.h"
+#include "blockstore/log/log_records.h"
 
 namespace petal::blockstore {
 

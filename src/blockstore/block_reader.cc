@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "base/coverage.h"
-#include "blockstore/index_queries.h"
-#include "blockstore/log_records.h"
+#include "blockstore/index/index_queries.h"
+#include "blockstore/log/log_records.h"
 
 namespace petal::blockstore {
 

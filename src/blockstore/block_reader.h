@@ -2,9 +2,9 @@
 
 #include <list>
 
-#include "blockstore/block_index.h"
 #include "blockstore/block_store.h"
-#include "blockstore/log_writer.h"
+#include "blockstore/index/block_index.h"
+#include "blockstore/log/log_writer.h"
 #include "blockstore/slow_read_errors.h"
 
 namespace petal::blockstore {

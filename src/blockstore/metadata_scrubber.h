@@ -1,6 +1,6 @@
 #pragma once
 
-#include "blockstore/log_writer.h"
+#include "blockstore/log/log_writer.h"
 
 namespace petal::blockstore {
 

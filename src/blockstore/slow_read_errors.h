@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "blockstore/block_index.h"
+#include "blockstore/index/block_index.h"
 #include "runtime/event_loop.h"
 
 namespace petal::blockstore {

@@ -3,8 +3,8 @@
 #include <numeric>
 
 #include "base/coverage.h"
-#include "blockstore/index_queries.h"
-#include "blockstore/layer_groups.h"
+#include "blockstore/index/index_queries.h"
+#include "blockstore/index/layer_groups.h"
 #include "blockstore/run_in_parallel.h"
 
 namespace petal::blockstore {

@@ -7,8 +7,8 @@
 #include <memory>
 #include <string>
 
-#include "blockstore/block_index.h"
-#include "blockstore/log_records.h"
+#include "blockstore/index/block_index.h"
+#include "blockstore/log/log_records.h"
 
 namespace petal::blockstore {
 

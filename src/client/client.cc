@@ -7,11 +7,11 @@
 #include <set>
 
 #include "base/coverage.h"
-#include "client/call_relay.h"
 #include "client/exported_disk.h"
+#include "client/routing/call_relay.h"
+#include "client/routing/suspect_reporter.h"
+#include "client/routing/tunnel_carrier.h"
 #include "client/stuck_segments.h"
-#include "client/suspect_reporter.h"
-#include "client/tunnel_carrier.h"
 #include "protocol/conversions.h"
 #include "protocol/load_report.h"
 #include "protocol/problem_kinds.h"

@@ -6,7 +6,7 @@
 
 #include "client/disk_statistics.h"
 #include "client/hedge_policy.h"
-#include "client/link_monitor.h"
+#include "client/routing/link_monitor.h"
 #include "protocol/node.h"
 
 namespace petal {

@@ -9,7 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
-#include "client/requester.h"
+#include "client/requests/requester.h"
 #include "runtime/event_loop.h"
 
 namespace petal {

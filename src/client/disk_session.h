@@ -3,8 +3,8 @@
 #include <deque>
 #include <memory>
 
-#include "client/rate_limiter.h"
-#include "client/request_pipeline.h"
+#include "client/requests/rate_limiter.h"
+#include "client/requests/request_pipeline.h"
 #include "protocol/leader_link.h"
 
 namespace petal {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "client/server_address_cache.h"
+#include "client/routing/server_address_cache.h"
 #include "runtime/files.h"
 
 namespace petal {

@@ -11,8 +11,8 @@
 #include "metadata/leader/leader.h"
 #include "metadata/paxos_transport.h"
 #include "metadata/recovery/surveyed_store.h"
+#include "metadata/rules/store_relation.h"
 #include "metadata/state_snapshot.h"
-#include "metadata/store_relation.h"
 #include "protocol/arena_message.h"
 #include "protocol/channel_listener.h"
 

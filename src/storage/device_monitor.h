@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/load_meter.h"
+#include "storage/scheduling/load_meter.h"
 #include "storage/store_properties.h"
 #include "storage/store_statistics.h"
 

@@ -5,7 +5,7 @@
 #include "base/coverage.h"
 #include "protocol/conversions.h"
 #include "protocol/geometry.h"
-#include "storage/replica.h"
+#include "storage/replica/replica.h"
 
 namespace petal {
 namespace {

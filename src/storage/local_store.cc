@@ -8,8 +8,8 @@
 #include "protocol/conversions.h"
 #include "protocol/fill_limits.h"
 #include "protocol/problem_kinds.h"
-#include "storage/replica.h"
-#include "storage/scrubber.h"
+#include "storage/replica/replica.h"
+#include "storage/scrub/scrubber.h"
 
 namespace petal {
 LocalStore::LocalStore(StorageContext& context, StorageDevice device)

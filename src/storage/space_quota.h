@@ -6,7 +6,7 @@
 #include <limits>
 
 #include "blockstore/block_store.h"
-#include "storage/memory_budget.h"
+#include "storage/scheduling/memory_budget.h"
 
 namespace petal {
 

@@ -3,8 +3,8 @@
 #include <functional>
 
 #include "protocol/node.h"
-#include "storage/owner_path.h"
 #include "storage/peer_pool.h"
+#include "storage/repair/owner_path.h"
 #include "storage/storage_server.h"
 
 namespace petal {

@@ -12,7 +12,7 @@
 #include "runtime/device.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
-#include "storage/memory_budget.h"
+#include "storage/scheduling/memory_budget.h"
 
 namespace petal {
 

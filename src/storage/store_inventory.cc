@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "protocol/conversions.h"
-#include "storage/replica.h"
+#include "storage/replica/replica.h"
 
 namespace petal {
 namespace {

@@ -1,6 +1,6 @@
 #include "storage/store_metrics.h"
 
-#include "storage/scrubber.h"
+#include "storage/scrub/scrubber.h"
 
 namespace petal {
 

@@ -6,7 +6,7 @@
 #include "protocol/conversions.h"
 #include "protocol/feature_level.h"
 #include "protocol/geometry.h"
-#include "storage/replica.h"
+#include "storage/replica/replica.h"
 
 namespace petal {
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "client/requester.h"
+#include "client/requests/requester.h"
 #include "gateway/nbd/nbd_protocol.h"
 #include "runtime/network.h"
 

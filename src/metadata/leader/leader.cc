@@ -7,10 +7,10 @@
 #include "base/coverage.h"
 #include "metadata/commands/commands.h"
 #include "metadata/commands/conflict_commands.h"
-#include "metadata/leader/command_confirmation.h"
-#include "metadata/leader/owner_watermarks.h"
-#include "metadata/leader/read_lease_record.h"
-#include "metadata/leader/server_sample.h"
+#include "metadata/leader/admin/command_confirmation.h"
+#include "metadata/leader/membership/server_sample.h"
+#include "metadata/leader/reconfiguration/owner_watermarks.h"
+#include "metadata/leader/reconfiguration/read_lease_record.h"
 #include "protocol/conversions.h"
 
 namespace petal {

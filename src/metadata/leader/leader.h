@@ -3,11 +3,11 @@
 #include <functional>
 #include <map>
 
-#include "metadata/leader/admin_service.h"
-#include "metadata/leader/backup_writer.h"
-#include "metadata/leader/feature_gate.h"
-#include "metadata/leader/snapshot_watchdog.h"
-#include "metadata/leader/successor_queue.h"
+#include "metadata/leader/admin/admin_service.h"
+#include "metadata/leader/admin/backup_writer.h"
+#include "metadata/leader/membership/feature_gate.h"
+#include "metadata/leader/reconfiguration/snapshot_watchdog.h"
+#include "metadata/leader/sessions/successor_queue.h"
 
 namespace petal {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/store_relation.h"
+#include "metadata/rules/store_relation.h"
 
 namespace petal {
 namespace {

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "metadata/commands/membership_commands.h"
-#include "metadata/store_relation.h"
+#include "metadata/rules/store_relation.h"
 
 namespace petal {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "client/client.h"
-#include "client/server_address_cache.h"
+#include "client/routing/server_address_cache.h"
 #include "simulation/checker/durability_checker.h"
 #include "simulation/checker/history.h"
 #include "simulation/cluster/simulated_node.h"

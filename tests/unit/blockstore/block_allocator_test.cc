@@ -1,11 +1,11 @@
-#include "blockstore/block_allocator.h"
+#include "blockstore/space/block_allocator.h"
 
 #include <gtest/gtest.h>
 
 #include <map>
 #include <random>
 
-#include "blockstore/free_space_builder.h"
+#include "blockstore/space/free_space_builder.h"
 
 namespace petal::blockstore {
 namespace {

@@ -1,4 +1,4 @@
-#include "blockstore/entry_array.h"
+#include "blockstore/index/entry_array.h"
 
 #include <gtest/gtest.h>
 

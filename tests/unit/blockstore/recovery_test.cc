@@ -1,7 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "blockstore/device_format.h"
-#include "blockstore/log_records.h"
+#include "blockstore/log/log_records.h"
 #include "unit/blockstore/store_fixture.h"
 
 namespace petal::blockstore {

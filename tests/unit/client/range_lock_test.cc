@@ -1,4 +1,4 @@
-#include "client/range_lock.h"
+#include "client/requests/range_lock.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "client/serial_io_detector.h"
+#include "client/requests/serial_io_detector.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "metadata/bypass_rules.h"
+#include "metadata/rules/bypass_rules.h"
 
 #include <gtest/gtest.h>
 
-#include "metadata/seal_rules.h"
+#include "metadata/rules/seal_rules.h"
 #include "unit/metadata/segment_fixture.h"
 
 namespace petal {

@@ -1,4 +1,4 @@
-#include "metadata/leader/probe_timeout.h"
+#include "metadata/leader/membership/probe_timeout.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "metadata/leader/problem_events.h"
+#include "metadata/leader/admin/problem_events.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "metadata/seal_rules.h"
+#include "metadata/rules/seal_rules.h"
 
 #include <gtest/gtest.h>
 

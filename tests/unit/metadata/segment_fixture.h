@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "metadata/segment_rules.h"
+#include "metadata/rules/segment_rules.h"
 
 namespace petal {
 

@@ -1,4 +1,4 @@
-#include "metadata/leader/segment_queue.h"
+#include "metadata/leader/reconfiguration/segment_queue.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "metadata/segment_rules.h"
+#include "metadata/rules/segment_rules.h"
 
 #include <gtest/gtest.h>
 

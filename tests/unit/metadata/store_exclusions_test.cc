@@ -1,4 +1,4 @@
-#include "metadata/store_exclusions.h"
+#include "metadata/rules/store_exclusions.h"
 
 #include <gtest/gtest.h>
 

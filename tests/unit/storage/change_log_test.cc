@@ -1,4 +1,4 @@
-#include "storage/change_log.h"
+#include "storage/replica/change_log.h"
 
 #include <gtest/gtest.h>
 

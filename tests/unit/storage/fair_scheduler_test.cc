@@ -1,4 +1,4 @@
-#include "storage/fair_scheduler.h"
+#include "storage/scheduling/fair_scheduler.h"
 
 #include <gtest/gtest.h>
 

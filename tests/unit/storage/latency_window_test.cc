@@ -1,4 +1,4 @@
-#include "storage/latency_window.h"
+#include "storage/scheduling/latency_window.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "storage/load_meter.h"
+#include "storage/scheduling/load_meter.h"
 
 #include <gtest/gtest.h>
 

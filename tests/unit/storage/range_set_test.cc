@@ -1,4 +1,4 @@
-#include "storage/range_set.h"
+#include "storage/replica/range_set.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "storage/repair_budget.h"
+#include "storage/scheduling/repair_budget.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "storage/repair_window.h"
+#include "storage/scheduling/repair_window.h"
 
 #include <gtest/gtest.h>
 

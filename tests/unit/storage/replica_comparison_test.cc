@@ -1,4 +1,4 @@
-#include "storage/replica_comparison.h"
+#include "storage/scrub/replica_comparison.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,117 @@
+#include "blockstore/log/checkpointer.h"
+
+#include "base/coverage.h"
+
+namespace petal::blockstore {
+
+Checkpointer::Checkpointer(const StoreState& state, LogWriter& log, uint64_t interval_bytes,
+                           uint64_t image_record_size)
+    : state_(state),
+      log_(log),
+      checkpoint_(log.GetCheckpointState()),
+      interval_bytes_(interval_bytes),
+      image_record_size_(image_record_size) {
+  if (checkpoint_.phase != CheckpointPhase::kIdle) MarkCovered("blockstore.checkpoint_resumed");
+}
+
+void Checkpointer::Advance(uint64_t record_size) {
+  if (checkpoint_.phase != CheckpointPhase::kIdle ||
+      log_.GetEnd().position - checkpoint_.image_end >= interval_bytes_) {
+    AppendImages(kImageBytesPerRecordByte * record_size);
+  }
+}
+
+void Checkpointer::AppendImages(uint64_t byte_count) {
+  if (checkpoint_.phase == CheckpointPhase::kIdle) StartCheckpoint();
+  due_bytes_ += byte_count;
+  while (due_bytes_ > 0 && checkpoint_.phase != CheckpointPhase::kIdle) {
+    if (checkpoint_.phase == CheckpointPhase::kChanges) {
+      SaveChanges();
+    } else if (checkpoint_.phase == CheckpointPhase::kPages) {
+      SavePages();
+    } else {
+      SaveNextReplica();
+    }
+  }
+}
+
+void Checkpointer::HandleChangesRemoval(SegmentId segment, uint64_t count) {
+  if (checkpoint_.phase != CheckpointPhase::kChanges || checkpoint_.segment != segment) return;
+  MarkCovered("blockstore.changes_removed_during_image");
+  checkpoint_.unsaved_change_count -= std::min<uint64_t>(count, checkpoint_.unsaved_change_count);
+}
+
+void Checkpointer::HandleReplicaDeletion(SegmentId segment) {
+  if (checkpoint_.phase < CheckpointPhase::kChanges || checkpoint_.segment != segment) return;
+  MarkCovered("blockstore.replica_deleted_during_image");
+  checkpoint_.phase = CheckpointPhase::kNextReplica;
+}
+
+void Checkpointer::StartCheckpoint() {
+  checkpoint_.next_replay_start = log_.GetEnd();
+  checkpoint_.phase = CheckpointPhase::kFirstReplica;
+  due_bytes_ = 0;
+  BeginRecord(record_, RecordType::kSetProperties, {});
+  AppendBytes(record_, AsBytes(state_.GetProperties()));
+  AppendImage();
+}
+
+// A replica that is created behind the walk needs no image: all its records follow the start.
+void Checkpointer::SaveNextReplica() {
+  const StoreState::ReplicaMap& replicas = state_.GetReplicas();
+  const auto next = checkpoint_.phase == CheckpointPhase::kFirstReplica
+                        ? replicas.begin()
+                        : replicas.upper_bound(checkpoint_.segment);
+  if (next == replicas.end()) {
+    MarkCovered("blockstore.checkpoint_finished");
+    checkpoint_ = {.replay_start = checkpoint_.next_replay_start,
+                   .image_end = log_.GetEnd().position};
+    // Later records may need the log space that this batch frees.
+    log_.RequireBatch(log_.GetOpenBatchNumber());
+    log_.SealBatch();
+    return;
+  }
+  const Replica& replica = *next->second;
+  checkpoint_.phase = CheckpointPhase::kChanges;
+  checkpoint_.segment = next->first;
+  checkpoint_.unsaved_change_count = replica.changes.size();
+  checkpoint_.next_page_index = 0;
+  log_.MarkImageStart(next->first);
+  BeginRecord(record_, RecordType::kReplicaImage, next->first);
+  AppendProgress(record_, replica.progress);
+  AppendLayers(record_, replica.layers);
+  AppendImage();
+}
+
+// Saves the last change first, so that recovery always holds a suffix of the change log.
+void Checkpointer::SaveChanges() {
+  const std::deque<Change>& changes = state_.GetReplica(checkpoint_.segment).changes;
+  uint32_t& count = checkpoint_.unsaved_change_count;
+  if (count == 0) {
+    checkpoint_.phase = CheckpointPhase::kPages;
+    return;
+  }
+  BeginRecord(record_, RecordType::kChangesImage, checkpoint_.segment);
+  do {
+    AppendChange(record_, changes[--count]);
+  } while (count > 0 && record_.size() < image_record_size_);
+  AppendImage();
+}
+
+void Checkpointer::SavePages() {
+  BeginRecord(record_, RecordType::kPagesImage, checkpoint_.segment);
+  checkpoint_.next_page_index =
+      state_.GetReplica(checkpoint_.segment)
+          .index.EncodePages(checkpoint_.next_page_index, image_record_size_, record_);
+  if (checkpoint_.next_page_index == kPageIndexLimit) {
+    checkpoint_.phase = CheckpointPhase::kNextReplica;
+  }
+  AppendImage();
+}
+
+void Checkpointer::AppendImage() {
+  log_.AppendRecord(FinishRecord(record_));
+  due_bytes_ -= record_.size();
+}
+
+}  // namespace petal::blockstore

@@ -1,0 +1,95 @@
+#include "blockstore/log/log_parity.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace petal::blockstore {
+namespace {
+
+// An unreadable block counts as zeros.
+Task<> ReadIntoParity(DeviceIo io, Location location, BlockBytes& parity) {
+  const BlockBuffer buffer(1);
+  const Status status = co_await io.Read(location, buffer.GetBlocks(0));
+  if (status.ok()) AddToParity(buffer.GetBlocks(0), parity);
+}
+
+// Returns the parity of the log blocks [`index`, `end_index`) of one stripe.
+Task<StripeParity> ComputeStripeParity(DeviceIo io, const LogLayout& layout, uint64_t index,
+                                       uint64_t end_index) {
+  StripeParity parity(layout.GetParityStride());
+  const BlockBuffer buffer(kParityGroupSize);
+  while (index < end_index) {
+    const Extent extent = layout.GetExtent(index, std::min(end_index - index, kParityGroupSize));
+    const Status status = co_await io.Read(extent.location, buffer.GetBlocks(0, extent.count));
+    for (uint32_t offset = 0; offset < extent.count; ++offset, ++index) {
+      BlockBytes& group_parity = parity[index % parity.size()];
+      if (status.ok()) {
+        AddToParity(buffer.GetBlocks(offset), group_parity);
+      } else {
+        co_await ReadIntoParity(io, extent.location + offset, group_parity);
+      }
+    }
+  }
+  co_return parity;
+}
+
+}  // namespace
+
+void AddToParity(ByteSpan block, BlockBytes& parity) {
+  std::ranges::transform(parity, block, parity.begin(), std::bit_xor<uint8_t>());
+}
+
+Task<StatusOr<StripeParity>> WriteLogParity(DeviceIo io, const LogLayout& layout,
+                                            uint64_t begin_index, uint64_t end_index) {
+  const uint64_t stride = layout.GetParityStride();
+  const BlockBuffer buffer(1);
+  StripeParity unfinished_parity(stride);
+  uint64_t index = layout.GetStripeStart(begin_index);
+  if (index == end_index) co_return unfinished_parity;
+  while (index < end_index) {
+    const uint64_t stripe_end = std::min(end_index, index + kParityGroupSize * stride);
+    StripeParity parity =
+        co_await ComputeStripeParity(io, layout, std::max(index, begin_index), stripe_end);
+    for (uint64_t offset = 0; offset < std::min(stride, stripe_end - index); ++offset) {
+      const std::optional<Location> location = layout.GetParityLocation(index + offset);
+      if (!location.has_value()) continue;
+      std::ranges::copy(parity[offset], buffer.GetBlocks(0).begin());
+      Future<Status> written(io.loop);
+      io.device.Write(uint64_t{*location} * kBlockSize, buffer.GetBlocks(0), written.GetSetter());
+      PETAL_CO_RETURN_IF_ERROR(co_await written);
+    }
+    if (layout.GetStripeStart(end_index) == index) unfinished_parity = std::move(parity);
+    index = stripe_end;
+  }
+  PETAL_CO_RETURN_IF_ERROR(co_await io.Flush());
+  co_return unfinished_parity;
+}
+
+Task<std::optional<BlockBytes>> ReconstructLogBlock(DeviceIo io, const LogLayout& layout,
+                                                    uint64_t log_block_index, uint64_t chain) {
+  const std::optional<Location> parity_location = layout.GetParityLocation(log_block_index);
+  if (!parity_location.has_value()) co_return std::nullopt;
+  const uint64_t stride = layout.GetParityStride();
+  const uint64_t stripe_start = layout.GetStripeStart(log_block_index);
+  // The parity may cover any number of the later blocks, also those of a dropped batch. There is a
+  // candidate for each number.
+  std::vector<BlockBytes> candidates(1);
+  co_await ReadIntoParity(io, *parity_location, candidates.back());
+  for (uint64_t index = log_block_index + stride; layout.GetStripeStart(index) == stripe_start;
+       index += stride) {
+    candidates.push_back(candidates.back());
+    co_await ReadIntoParity(io, layout.GetLocation(index), candidates.back());
+  }
+  // It omits the earlier blocks that the last recovery did not need.
+  for (uint64_t index = log_block_index;; index -= stride) {
+    for (const BlockBytes& candidate : candidates) {
+      if (DecodeLogBlock(chain, candidate).has_value()) co_return candidate;
+    }
+    if (index < stripe_start + stride) co_return std::nullopt;
+    BlockBytes earlier_block = {};
+    co_await ReadIntoParity(io, layout.GetLocation(index - stride), earlier_block);
+    for (BlockBytes& candidate : candidates) AddToParity(earlier_block, candidate);
+  }
+}
+
+}  // namespace petal::blockstore

@@ -1,0 +1,75 @@
+#pragma once
+
+// The records of the log. Each is a RecordHeader and the body that its type describes.
+
+#include "blockstore/byte_codec.h"
+#include "blockstore/index/index_entry.h"
+
+namespace petal::blockstore {
+
+enum class RecordType : uint32_t {
+  kWrite = 1,          // WriteStamp, BlockRange, and an IndexEntry for each block.
+  kZero = 2,           // WriteStamp, BlockRange.
+  kInstall = 3,        // BlockRange, LayerRange, uint8_t flags, IndexRecords.
+  kSetProgress = 4,    // ReplicaProgress, uint64_t number of trailing changes to keep.
+  kSetLayers = 5,      // LayerSet.
+  kEraseHidden = 6,    // BlockRange.
+  kDeleteReplica = 7,  // Empty.
+  kSetProperties = 8,  // The bytes.
+  // Checkpoints write these. They restate the state at their position, and change nothing.
+  kReplicaImage = 9,   // ReplicaProgress, LayerSet. Precedes the replica's other images.
+  kChangesImage = 10,  // Changes, last first, that precede those already restored.
+  kPagesImage = 11,    // See BlockIndex::EncodePages.
+  // Since format version 2.
+  kCompact = 12,   // BlockRange.
+  kRelocate = 13,  // IndexRecords that replace records with the same data.
+};
+
+// The flags of a kInstall record. It appends a kRepair change.
+inline constexpr uint8_t kLogChangeFlag = 1;
+// A kDamaged record matches an existing one in any layer of its layer group. Since format
+// version 2.
+inline constexpr uint8_t kMatchLayerGroupFlag = 2;
+
+struct RecordHeader {
+  uint32_t size = 0;  // Includes the header.
+  RecordType type = {};
+  SegmentId segment;
+
+  bool IsImage() const {
+    return type >= RecordType::kReplicaImage && type <= RecordType::kPagesImage;
+  }
+};
+
+inline constexpr uint64_t kEncodedChangeSize = 33;
+
+// BeginRecord replaces the content of `record`; FinishRecord sets its size and returns it.
+void BeginRecord(ByteVector& record, RecordType type, SegmentId segment);
+ByteSpan FinishRecord(ByteVector& record);
+
+void AppendStamp(ByteVector& output, const WriteStamp& stamp);
+void AppendProgress(ByteVector& output, const ReplicaProgress& progress);
+void AppendLayers(ByteVector& output, const LayerSet& layers);
+void AppendChange(ByteVector& output, const Change& change);
+
+// They accept any bytes. The caller checks reader.IsValid().
+WriteStamp ReadStamp(ByteReader& reader);
+ReplicaProgress ReadProgress(ByteReader& reader);
+LayerSet ReadLayers(ByteReader& reader);
+Change ReadChange(ByteReader& reader);
+
+inline bool IsValidRange(BlockRange blocks) {
+  return blocks.begin <= blocks.end && blocks.end <= kSegmentBlockLimit;
+}
+
+// A block of data that a record stores.
+struct DataReference {
+  SegmentId segment;
+  uint64_t block = 0;
+  IndexEntry entry;
+};
+
+// Appends the data blocks that `record` stores to `references`.
+void ListDataReferences(ByteSpan record, std::vector<DataReference>& references);
+
+}  // namespace petal::blockstore

@@ -1,0 +1,327 @@
+#include "blockstore/log/recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/coverage.h"
+#include "blockstore/heap_prefault.h"
+#include "blockstore/log/parity_table.h"
+#include "blockstore/log/replay_filter.h"
+#include "blockstore/run_in_parallel.h"
+#include "blockstore/space/free_space_builder.h"
+#include "blockstore/superblock.h"
+
+namespace petal::blockstore {
+namespace {
+
+// A slot's status is NotFound if its content is invalid, and DataLoss if it cannot be read.
+using CommitSlots = std::array<StatusOr<CommitBlock>, kCommitSlotCount>;
+
+// The most data blocks that are read at once to verify the last batch.
+constexpr size_t kVerifyBlockCount = 256;
+// Each thread holds its own bitmap of the device for a moment.
+constexpr uint64_t kMaxThreadCount = 8;
+
+Task<CommitSlots> ReadCommitSlots(DeviceIo io, const Superblock& superblock) {
+  CommitSlots slots;
+  const BlockBuffer buffer(1);
+  const MutableByteSpan block = buffer.GetBlocks(0);
+  for (Location i = 0; i < kCommitSlotCount; ++i) {
+    const Status status = co_await io.Read(kSuperblockCount + i, block);
+    if (!status.ok()) {
+      slots[i] = absl::DataLossError("cannot read a commit block: " + GetMessage(status));
+      continue;
+    }
+    const std::optional<Commit> commit = DecodeCommit(superblock, block);
+    if (!commit.has_value() || commit->sequence % kCommitSlotCount != i) {
+      slots[i] = absl::NotFoundError("invalid commit block");
+      continue;
+    }
+    const ByteSpan tail = block.subspan(kLogPayloadOffset, commit->end.position % kLogPayloadSize);
+    slots[i] = CommitBlock{*commit, ByteVector(tail.begin(), tail.end())};
+  }
+  co_return slots;
+}
+
+// Returns whether every block matches its checksum. One that cannot be read counts as
+// `accepts_read_error`.
+Task<bool> VerifyData(DeviceIo io, const Superblock& superblock,
+                      std::span<const DataReference> references, bool accepts_read_error) {
+  for (const DataReference& reference : references) {
+    if (reference.entry.location >= superblock.block_count) co_return false;
+  }
+  const BlockBuffer buffer(std::min(references.size(), kVerifyBlockCount));
+  bool is_intact = true;
+  while (is_intact && !references.empty()) {
+    std::vector<Future<Status>> results;
+    for (size_t i = 0; i < std::min(references.size(), kVerifyBlockCount); ++i) {
+      results.push_back(io.Read(references[i].entry.location, buffer.GetBlocks(i)));
+    }
+    for (size_t i = 0; i < results.size(); ++i) {
+      Future<Status>& result = results[i];
+      const Status status = co_await result;
+      const DataReference& reference = references[i];
+      is_intact &= !status.ok()
+                       ? accepts_read_error
+                       : ComputeDataChecksum(reference.segment, reference.block,
+                                             buffer.GetBlocks(i)) == reference.entry.checksum;
+    }
+    references = references.subspan(results.size());
+  }
+  co_return is_intact;
+}
+
+// Returns whether all log blocks and data of the batch that `last` ends have reached the device.
+Task<StatusOr<bool>> IsBatchComplete(DeviceIo io, const Superblock& superblock,
+                                     const CommitBlock& last) {
+  std::vector<DataReference> references;
+  const RecordVisitor visitor = [&references](uint64_t, ByteSpan record) {
+    ListDataReferences(record, references);
+    return true;
+  };
+  const LogCursor begin = last.commit.batch_begin;
+  const StatusOr<LogLayout> layout =
+      co_await LogLayout::Load(io, superblock, last.commit, begin.position);
+  Status status = layout.status();
+  if (status.ok()) status = co_await ReadLog(io, *layout, begin, last, visitor);
+  // A read error is no sign of a torn write, so it drops no batch that may be acknowledged.
+  const bool may_be_acknowledged = !last.commit.NeedsConfirmation();
+  if (absl::IsUnavailable(status) && may_be_acknowledged)
+    co_return absl::DataLossError(status.message());
+  if (!status.ok()) co_return false;
+  co_return co_await VerifyData(io, superblock, references, may_be_acknowledged);
+}
+
+// Returns the commit of the last batch that is complete or may have been confirmed.
+Task<StatusOr<CommitBlock>> FindLastCommit(DeviceIo io, const Superblock& superblock,
+                                           bool& has_dropped_batch) {
+  const CommitSlots slots = co_await ReadCommitSlots(io, superblock);
+  const auto get_slot = [&slots](uint64_t sequence) -> const StatusOr<CommitBlock>& {
+    return slots[sequence % kCommitSlotCount];
+  };
+  uint64_t sequence = 0;
+  for (const StatusOr<CommitBlock>& slot : slots) {
+    if (slot.ok()) sequence = std::max(sequence, slot->commit.sequence);
+  }
+  // A crash tears one commit block at most. Two invalid ones may hide an acknowledged batch.
+  if (!get_slot(sequence).ok() || (!get_slot(sequence + 1).ok() && !get_slot(sequence + 2).ok())) {
+    co_return absl::DataLossError("the latest commit blocks are damaged");
+  }
+
+  const CommitBlock& newest = *get_slot(sequence);
+  const Status& next_status = get_slot(sequence + 1).status();
+  if (!next_status.ok() && newest.commit.NeedsConfirmation()) {
+    // The next commit block, whether torn or damaged, was written after this batch was durable.
+    MarkCovered("blockstore.invalid_confirmation");
+    co_return newest;
+  }
+  if (absl::IsDataLoss(next_status)) co_return next_status;
+  PETAL_CO_ASSIGN_OR_RETURN(const bool is_complete,
+                            co_await IsBatchComplete(io, superblock, newest));
+  if (is_complete) co_return newest;
+
+  MarkCovered("blockstore.torn_batch_dropped");
+  const StatusOr<CommitBlock>& previous = get_slot(sequence - 1);
+  if (!previous.ok() || previous->commit.sequence != sequence - 1 ||
+      previous->commit.end != newest.commit.batch_begin) {
+    co_return absl::DataLossError("the commit block before the torn batch is damaged");
+  }
+  spdlog::warn("dropping batch {} of a device, which is incomplete and {}",
+               newest.commit.batch_number,
+               newest.commit.NeedsConfirmation() ? "was not acknowledged"
+                                                 : "is the last of an earlier release");
+  has_dropped_batch = true;
+  co_return *previous;
+}
+
+Task<Status> WriteBlock(DeviceIo io, Location location, const BlockBytes& block) {
+  const BlockBuffer buffer(1);
+  std::ranges::copy(block, buffer.GetBlocks(0).begin());
+  co_return co_await io.WriteDurably(location, buffer.GetBlocks(0));
+}
+
+Task<Status> RewriteSuperblocks(DeviceIo io, Superblock superblock) {
+  BlockBytes block;
+  EncodeSuperblock(superblock, block);
+  // One at a time, because a power loss may leave the block that is being written unreadable.
+  for (Location location = 0; location < kSuperblockCount; ++location) {
+    PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, location, block));
+  }
+  co_return absl::OkStatus();
+}
+
+// Advances `store.last` by an empty batch.
+Task<Status> WriteEmptyCommit(DeviceIo io, RecoveredStore& store) {
+  Commit& commit = store.last.commit;
+  commit.BeginNextBatch();
+  commit.checkpoint.last_overflow_location = store.log_layout.GetLastOverflowLocation();
+  BlockBytes block;
+  EncodeCommit(store.superblock, commit, store.last.log_tail, block);
+  co_return co_await WriteBlock(io, commit.GetLocation(), block);
+}
+
+Task<Status> RewriteLogParity(DeviceIo io, RecoveredStore& store, uint64_t begin_position) {
+  // A scrub may have left bad sectors before the start of the replay.
+  const uint64_t begin_index =
+      std::max(store.log_layout.GetStripeStart(begin_position / kLogPayloadSize),
+               store.last.commit.checkpoint.replay_start.position / kLogPayloadSize);
+  PETAL_CO_ASSIGN_OR_RETURN(
+      store.log_parity, co_await WriteLogParity(io, store.log_layout, begin_index,
+                                                store.last.commit.end.position / kLogPayloadSize));
+  co_return absl::OkStatus();
+}
+
+// The parity that the last batch or a dropped one has changed may be torn or outdated. An earlier
+// release updates none.
+Task<Status> RefreshLogParity(DeviceIo io, RecoveredStore& store) {
+  store.log_parity.resize(store.log_layout.GetParityStride());
+  if (!store.log_layout.GetParityLocation(0).has_value()) co_return absl::OkStatus();
+  const Commit& commit = store.last.commit;
+  uint64_t position = commit.checkpoint.replay_start.position;
+  if (commit.NeedsConfirmation()) position = std::max(position, commit.batch_begin.position);
+  co_return co_await RewriteLogParity(io, store, position);
+}
+
+// Writes the parity of the whole log if it is missing or has another stride.
+Task<Status> UpgradeLogParity(DeviceIo io, RecoveredStore& store) {
+  const bool has_new_table = AddParityTable(store);
+  const uint64_t stride = store.superblock.ChooseParityStride();
+  if (!store.log_layout.GetParityLocation(0).has_value() ||
+      (!has_new_table && store.superblock.parity_stride == stride)) {
+    co_return absl::OkStatus();
+  }
+  store.log_layout.SetParityStride(stride);
+  store.log_parity.resize(stride);
+  PETAL_CO_RETURN_IF_ERROR(
+      co_await RewriteLogParity(io, store, store.last.commit.checkpoint.replay_start.position));
+  if (has_new_table) {
+    PETAL_CO_RETURN_IF_ERROR(co_await WriteParityTable(io, store.superblock, store.parity_table));
+  }
+  store.superblock.parity_stride = stride;
+  co_return co_await RewriteSuperblocks(io, store.superblock);
+}
+
+Task<Status> ReplayLog(DeviceIo io, RecoveredStore& store, size_t thread_count) {
+  const CheckpointState& checkpoint = store.last.commit.checkpoint;
+  StatusOr<LogLayout> layout = co_await LogLayout::Load(io, store.superblock, store.last.commit,
+                                                        checkpoint.replay_start.position);
+  if (!layout.ok()) co_return absl::DataLossError(layout.status().message());
+  store.log_layout = *std::move(layout);
+  co_await LoadParityTable(io, store);
+  store.log_layout.SetParityLocations(store.parity_table.parity_locations);
+  const ImageStart start = co_await FindReplayStart(io, store.log_layout, checkpoint);
+  const bool skips_images = start.cursor != checkpoint.replay_start;
+  if (skips_images) MarkCovered("blockstore.superseded_images_skipped");
+  ReplayFilter filter(checkpoint, start.segment);
+  FreeQueue freed;  // Unused: the free space is rebuilt from the final index.
+  const RecordVisitor visitor = [&](uint64_t position, ByteSpan record) {
+    const auto header = LoadStruct<RecordHeader>(record);
+    if (skips_images && position == start.cursor.position &&
+        (header.type != RecordType::kReplicaImage || header.segment != start.segment)) {
+      return false;
+    }
+    if (!filter.IsNeeded(position, header)) return true;
+    freed.Clear();
+    return store.state.Apply(record, freed);
+  };
+  // The index takes about as much memory as the log of its checkpoint.
+  const uint64_t index_size = std::min(checkpoint.image_end - checkpoint.replay_start.position,
+                                       store.superblock.GetLogCapacity() / 2);
+  const HeapPrefault prefault(index_size * 15 / 16, thread_count / 2);
+  store.state.BeginReplay();
+  const Status status =
+      co_await ReadLog(io, store.log_layout, start.cursor, store.last, visitor, &store.repairs);
+  store.state.FinishReplay(thread_count);
+  co_return status.ok() ? status : absl::DataLossError(status.message());
+}
+
+bool IsValidCheckpoint(const CheckpointState& checkpoint, const StoreState& state) {
+  if (checkpoint.phase < CheckpointPhase::kChanges) return true;
+  return checkpoint.phase <= CheckpointPhase::kPages &&
+         state.GetReplicas().contains(checkpoint.segment) &&
+         checkpoint.unsaved_change_count <= state.GetReplica(checkpoint.segment).changes.size() &&
+         checkpoint.next_page_index < kPageIndexLimit;
+}
+
+// Returns nullopt if a location is outside the data area or is used twice.
+std::optional<FreeSpaceMap> FindFreeSpace(const RecoveredStore& store, size_t thread_count) {
+  const Superblock& superblock = store.superblock;
+  std::vector<const BlockIndex*> indexes;
+  for (const auto& [segment, replica] : store.state.GetReplicas())
+    indexes.push_back(&replica->index);
+  std::deque<FreeSpaceBuilder> builders;
+  while (builders.size() < thread_count) {
+    builders.emplace_back(superblock.GetFirstDataLocation(), superblock.block_count);
+  }
+  RunInParallel(thread_count, indexes.size(), [&](size_t thread_index, size_t index) {
+    const auto add_page = [&](const IndexPage& page, uint64_t, const BlockMask&) {
+      for (const PageLayer& layer : page.GetLayers()) {
+        layer.entries.ForEachChunk([&](auto entries) { builders[thread_index].AddUsed(entries); });
+      }
+    };
+    indexes[index]->VisitDistinctPages({0, kSegmentBlockLimit}, add_page);
+  });
+  for (const LogLayout::OverflowBlock& block : store.log_layout.GetOverflowBlocks()) {
+    const IndexEntry entry = {block.location};
+    builders[0].AddUsed({&entry, 1});
+  }
+  for (size_t i = 1; i < thread_count; ++i) builders[0].Merge(builders[i]);
+  return std::move(builders[0]).Finish();
+}
+
+}  // namespace
+
+Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
+                                                             const BlockStoreOptions& options) {
+  // A killed process leaves writes in the device's cache. Nothing may be built on them until they
+  // are durable.
+  PETAL_CO_RETURN_IF_ERROR(co_await io.Flush());
+  auto store = std::make_unique<RecoveredStore>();
+  std::optional<Location> damaged_location;
+  PETAL_CO_ASSIGN_OR_RETURN(store->superblock, co_await LoadSuperblock(io, damaged_location));
+  if (options.on_uuid) options.on_uuid(store->superblock.FormatUuid());
+  if (damaged_location.has_value()) {
+    MarkCovered("blockstore.superblock_repaired");
+    EncodeSuperblock(store->superblock, store->repairs[*damaged_location]);
+  }
+  PETAL_CO_ASSIGN_OR_RETURN(
+      store->last, co_await FindLastCommit(io, store->superblock, store->has_dropped_batch));
+  const Commit& commit = store->last.commit;
+  const uint64_t replay_size = commit.end.position - commit.checkpoint.replay_start.position;
+  const size_t thread_count =
+      std::clamp<uint64_t>(replay_size / options.log_bytes_per_recovery_thread, 1, kMaxThreadCount);
+  PETAL_CO_RETURN_IF_ERROR(co_await ReplayLog(io, *store, thread_count));
+  std::optional<FreeSpaceMap> free_space = FindFreeSpace(*store, thread_count);
+  if (!IsValidCheckpoint(commit.checkpoint, store->state) || !free_space.has_value()) {
+    co_return absl::DataLossError("the log describes an inconsistent state");
+  }
+  store->free_space = *std::move(free_space);
+  ReserveParityTable(*store);
+  co_return store;
+}
+
+Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store) {
+  for (const auto& repair : store.repairs) {
+    PETAL_CO_RETURN_IF_ERROR(co_await WriteBlock(io, repair.first, repair.second));
+  }
+  // Both steps precede the commits, after which a further recovery would take the parity as valid.
+  PETAL_CO_RETURN_IF_ERROR(co_await RefreshLogParity(io, store));
+  if (store.parity_table.table_locations.empty() &&
+      std::exchange(store.superblock.parity_table_location, 0) != 0) {
+    PETAL_CO_RETURN_IF_ERROR(co_await RewriteSuperblocks(io, store.superblock));
+  }
+  // A dropped batch is replaced in its own slot, because a torn write to the next would confirm it.
+  if (store.has_dropped_batch) PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));
+  // Confirms the last batch. That ends its verification, so all free locations can be reused.
+  PETAL_CO_RETURN_IF_ERROR(co_await WriteEmptyCommit(io, store));
+  const Status parity_status = co_await UpgradeLogParity(io, store);
+  if (!parity_status.ok()) {
+    spdlog::warn("the log of a device has no parity until its next start: {}",
+                 GetMessage(parity_status));
+    store.log_layout.SetParityLocations({});
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace petal::blockstore

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "blockstore/block_store.h"
+#include "blockstore/log/log_reader.h"
+#include "blockstore/space/free_space_map.h"
+#include "blockstore/store_state.h"
+
+namespace petal::blockstore {
+
+// See parity_table.h.
+struct ParityTable {
+  std::vector<Location> table_locations;
+  std::vector<Location> parity_locations;
+
+  uint64_t GetBlockCount() const { return table_locations.size() + parity_locations.size(); }
+};
+
+struct RecoveredStore {
+  Superblock superblock;
+  // Of damaged superblocks and log blocks.
+  BlockRepairs repairs;
+  CommitBlock last;  // Durable.
+  // The slot after `last` holds the commit block of an incomplete batch.
+  bool has_dropped_batch = false;
+  LogLayout log_layout;
+  ParityTable parity_table;
+  // Of the unfinished parity stripe.
+  StripeParity log_parity;
+  StoreState state;
+  FreeSpaceMap free_space;
+
+  uint64_t CountDataBlocks() const {
+    return superblock.block_count - superblock.GetFirstDataLocation() -
+           parity_table.GetBlockCount();
+  }
+};
+
+// Rebuilds the state from the device, and writes nothing. See BlockStore::Open and
+// BlockStoreOptions.
+Task<StatusOr<std::unique_ptr<RecoveredStore>>> RecoverStore(DeviceIo io,
+                                                             const BlockStoreOptions& options);
+
+// Makes the result of RecoverStore final on the device.
+Task<Status> CommitRecovery(DeviceIo io, RecoveredStore& store);
+
+}  // namespace petal::blockstore

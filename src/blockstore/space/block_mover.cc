@@ -1,0 +1,77 @@
+#include "blockstore/space/block_mover.h"
+
+#include <deque>
+
+#include "base/coverage.h"
+#include "blockstore/index/index_queries.h"
+
+namespace petal::blockstore {
+namespace {
+
+// A request that arrives meanwhile waits for at most this many reads.
+constexpr size_t kMaxReadDepth = 32;
+
+// Compaction may have changed the layer of the record since the move was planned.
+std::optional<Layer> FindLayer(const BlockIndex& index, const BlockMove& move) {
+  std::optional<Layer> found;
+  VisitRecords(index, {move.block, move.block + uint64_t{1}},
+               [&](uint64_t, Layer layer, IndexEntry entry) {
+                 if (entry.location == move.entry.location && entry.checksum == move.entry.checksum)
+                   found = layer;
+               });
+  return found;
+}
+
+}  // namespace
+
+Task<> BlockMover::MoveBlocks(std::span<const BlockMove> moves) {
+  co_await ReadBlocks(moves);
+  CommitMoves(moves);
+  Future<Status> durable(io_.loop);
+  log_.WaitDurable(durable.GetSetter());
+  const Status status = co_await durable;
+  status.IgnoreError();  // LogWriter::GetHealth keeps it.
+}
+
+Task<> BlockMover::ReadBlocks(std::span<const BlockMove> moves) {
+  if (buffer_.GetBlockCount() < moves.size()) buffer_ = BlockBuffer(moves.size());
+  std::deque<Future<Status>> reads;
+  for (size_t index = 0; index < moves.size() || !reads.empty();) {
+    if (index == moves.size() || reads.size() == kMaxReadDepth) {
+      Future<Status>& oldest = reads.front();
+      const Status status = co_await oldest;
+      status.IgnoreError();
+      reads.pop_front();
+      continue;
+    }
+    const uint64_t location = moves[index].entry.location;
+    size_t count = 1;
+    while (index + count < moves.size() && moves[index + count].entry.location == location + count)
+      ++count;
+    reads.push_back(io_.Read(location, buffer_.GetBlocks(index, count)));
+    index += count;
+  }
+}
+
+void BlockMover::CommitMoves(std::span<const BlockMove> moves) {
+  std::vector<IndexRecord> records;
+  for (size_t i = 0; i < moves.size(); ++i) {
+    const BlockMove& move = moves[i];
+    const ByteSpan data = buffer_.GetBlocks(i);
+    const std::optional<Layer> layer = FindLayer(state_.GetReplica(move.segment).index, move);
+    if (layer.has_value() &&
+        ComputeDataChecksum(move.segment, move.block, data) == move.entry.checksum) {
+      log_.AddData(move.destination, data, /*is_cold=*/true);
+      records.push_back({move.block, *layer, {move.destination, move.entry.checksum}});
+    } else {
+      MarkCovered("blockstore.move_abandoned");
+      free_space_.Free(move.destination);
+    }
+    if (!records.empty() && (i + 1 == moves.size() || moves[i + 1].segment != move.segment)) {
+      commit_(move.segment, records);
+      records.clear();
+    }
+  }
+}
+
+}  // namespace petal::blockstore

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "blockstore/device_io.h"
+#include "blockstore/space/space_manager.h"
+
+namespace petal::blockstore {
+
+// A data record, as the index held it when the move was planned, and where its data is to go.
+struct BlockMove {
+  SegmentId segment;
+  uint32_t block = 0;
+  IndexEntry entry;
+  Location destination = 0;
+};
+
+// Copies data to other locations of the device. No read, change log or peer can see a move.
+class BlockMover {
+ public:
+  // Applies a kRelocate record and appends it to the log.
+  using CommitFunction = absl::AnyInvocable<void(SegmentId, std::span<const IndexRecord>)>;
+
+  BlockMover(DeviceIo io, const StoreState& state, FreeSpaceMap& free_space, LogWriter& log,
+             CommitFunction commit)
+      : io_(io), state_(state), free_space_(free_space), log_(log), commit_(std::move(commit)) {}
+
+  // The caller has taken the destinations from the free space. A block that has been replaced, is
+  // damaged or cannot be read stays, and its destination is freed. Ends when the moves are durable.
+  // One call at a time.
+  Task<> MoveBlocks(std::span<const BlockMove> moves);
+
+ private:
+  // Reads the data of moves[i] into block i of buffer_. CommitMoves detects a failed read.
+  Task<> ReadBlocks(std::span<const BlockMove> moves);
+  void CommitMoves(std::span<const BlockMove> moves);
+
+  const DeviceIo io_;
+  const StoreState& state_;
+  FreeSpaceMap& free_space_;
+  LogWriter& log_;
+  CommitFunction commit_;
+  BlockBuffer buffer_;
+};
+
+}  // namespace petal::blockstore

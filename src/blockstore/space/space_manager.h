@@ -1,0 +1,78 @@
+#pragma once
+
+#include "blockstore/block_reader.h"
+#include "blockstore/log/log_reservation.h"
+#include "blockstore/log/log_writer.h"
+#include "blockstore/space/block_allocator.h"
+#include "blockstore/space/free_queue.h"
+#include "blockstore/store_state.h"
+
+namespace petal::blockstore {
+
+// Decides whether a mutation fits on the device, and when freed locations can be reused.
+// Block data and the LogReservation share the data area.
+class SpaceManager {
+ public:
+  SpaceManager(EventLoop& loop, const Superblock& superblock, uint64_t data_block_count,
+               const StoreState& state, FreeSpaceMap& free_space, LogWriter& log,
+               const BlockReader& reader, uint64_t max_pending_bytes);
+
+  StoreUsage GetUsage() const;
+  bool IsAtPendingLimit() const { return log_.GetPendingBytes() >= max_pending_bytes_; }
+  LogReservation& GetLogReservation() { return log_reservation_; }
+  // Where the open batch puts the entries that it removes from the index.
+  FreeQueue& GetFreeQueue();
+
+  struct RecordCounts {
+    uint64_t total = 0;
+    uint64_t data = 0;
+    uint64_t damaged = 0;  // Each may keep a block that the range would otherwise free.
+  };
+
+  // On success, counts.data locations can be allocated for records that replace those of `segment`
+  // within `blocks` and `layers`. Fails as BlockStore's mutations do.
+  Status AdmitRecords(SegmentId segment, BlockRange blocks, LayerRange layers, RecordCounts counts);
+  Status AdmitZero(SegmentId segment, BlockRange blocks, Layer layer);
+  bool HasSpaceForReplica(SegmentId segment) const;
+  // Returns whether the locations that are reserved for the log are free.
+  bool HasSpaceForCheckpoint() {
+    return ReleaseLocations(log_reservation_.GetBlockCount() - log_.GetOverflowBlockCount());
+  }
+
+  // Returns the locations for the data of an admitted mutation, valid until the next call.
+  const Allocation& Allocate(SegmentId segment, uint64_t first_block, uint32_t block_count) {
+    return allocator_.Allocate(segment, first_block, block_count, log_.GetOpenBatchNumber());
+  }
+
+  std::optional<Location> AllocateOverflowBlock();
+
+  // The free locations that optional work may take for a while. 0 if the store has failed.
+  uint64_t CountSpareLocations() const;
+  // Makes the locations that earlier mutations have freed reusable, except those under a read.
+  Task<> ReleaseFreedLocations();
+
+ private:
+  // The image bytes that any mutation of `segment` adds by creating the replica.
+  uint64_t GetCreationSize(SegmentId segment) const;
+  // Fails with Unavailable unless `data_block_count` locations are free, besides those that the log
+  // can still take of a reservation of `reserved_block_count`.
+  Status EnsureFreeLocations(uint64_t data_block_count, uint64_t reserved_block_count);
+  // Returns whether `block_count` locations are free afterwards.
+  bool ReleaseLocations(uint64_t block_count);
+
+  EventLoop& loop_;
+  const StoreState& state_;
+  FreeSpaceMap& free_space_;
+  LogWriter& log_;
+  const BlockReader& reader_;
+  const uint64_t max_pending_bytes_;
+  const uint64_t total_block_count_;
+  // Leaves enough of the total for an overwrite on a full device.
+  const uint64_t capacity_block_count_;
+  LogReservation log_reservation_;
+  uint64_t next_overflow_location_ = 0;  // Location 0 is never free.
+  FreeQueue free_queue_;
+  BlockAllocator allocator_{free_space_, total_block_count_};
+};
+
+}  // namespace petal::blockstore

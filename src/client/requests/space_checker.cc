@@ -1,0 +1,317 @@
+#include "client/requests/space_checker.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "client/requests/partial_blocks.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kPollInterval = 2ms;
+constexpr Duration kMinReportDelay = 250us;
+constexpr Duration kMaxReportDelay = 8ms;
+constexpr Duration kMaxBackoff = 200ms;
+// A check uses the last report of a store that stays silent for this long.
+constexpr Duration kReportTimeout = 500ms;
+// Earlier writes may need less than they have claimed. After this time their claims count in full.
+constexpr Duration kClaimTimeout = 2s;
+// After a refusal for lack of a spare, no request waits for one for this long.
+constexpr Duration kSpareRefusalLifetime = 10s;
+// Other gateways write to the same devices.
+constexpr uint64_t kSpaceSafetyFactor = 4;
+
+void AddClaims(Segment& segment, uint64_t block_count, SpaceClaims& claims) {
+  if (block_count == 0) return;
+  for (const Member& member : segment.GetMembers()) {
+    auto* claim = std::ranges::find(claims, member.condition, &SpaceClaim::store);
+    if (claim == claims.end()) claim = &claims.emplace_back(SpaceClaim{member.condition});
+    claim->byte_count += block_count * kBlockSize;
+  }
+}
+
+void ChargeClaims(SpaceClaims claims, bool is_reserved, Request& request) {
+  for (SpaceClaim& claim : claims) {
+    claim.store->claimed_bytes += claim.byte_count;
+    claim.is_reserved = is_reserved;
+    if (!is_reserved) continue;
+    claim.store->reserved_bytes += claim.byte_count;
+    ++claim.store->reservation_number;
+  }
+  request.space_claims = std::move(claims);
+}
+
+bool IsLowerBound(const StoreCondition& store) {
+  return store.writable_bytes == IoReply::kMaxWritableBytes;
+}
+
+bool MayFitAlone(const SpaceClaim& claim) {
+  return IsLowerBound(*claim.store) || claim.byte_count <= claim.store->writable_bytes;
+}
+
+// A request has at most 4 GiB.
+bool FitsWithOthers(const SpaceClaim& claim) {
+  return claim.store->claimed_bytes + claim.byte_count <= claim.store->writable_bytes ||
+         (claim.store->claimed_bytes == 0 && IsLowerBound(*claim.store));
+}
+
+bool MayFitWithOthers(const SpaceClaim& claim) {
+  return IsLowerBound(*claim.store) || FitsWithOthers(claim);
+}
+
+// Returns whether other gateways could have used up the space since it was reported.
+bool IsOutdated(const StoreCondition& store, Time now) {
+  return store.writable_bytes < 16 * kMiB && now - store.time > 20ms;
+}
+
+bool HasEndedReservation(const Member& member) {
+  return member.condition->report.own_reserved_bytes > member.condition->reserved_bytes;
+}
+
+}  // namespace
+
+SpaceChecker::SpaceChecker(ClientContext& context, std::deque<Segment>& segments,
+                           std::function<void(Request&)> on_checked)
+    : context_(context),
+      segments_(segments),
+      geometry_(static_cast<uint32_t>(segments.size())),
+      on_checked_(std::move(on_checked)),
+      release_timer_(context.GetLoop()) {}
+
+template <typename Function>
+void SpaceChecker::ForEachPart(const Request& request, Function function) {
+  const auto visit = [&](uint32_t segment, BlockRange blocks) {
+    function(Part{&segments_[segment], blocks, blocks.GetCount()});
+  };
+  if (request.kind == Request::Kind::kWrite) {
+    return geometry_.ForEachSegment(request.GetBlocks(), visit);
+  }
+  ForEachEdgeIndex(request, [&](uint64_t block, uint64_t) {
+    geometry_.ForEachSegment({block, block + 1}, visit);
+  });
+}
+
+bool SpaceChecker::LacksSpareSpace(const Request& request) {
+  bool lacks_space = false;
+  ForEachPart(request,
+              [&](Part part) { lacks_space |= part.segment->GetView().config.lacks_spare_space; });
+  return lacks_space;
+}
+
+bool SpaceChecker::TryClaim(Request& request) {
+  if (LacksSpareSpace(request)) return false;
+  SpaceClaims claims;
+  ForEachPart(request, [&](Part part) { AddClaims(*part.segment, part.new_block_count, claims); });
+  const Time now = context_.GetLoop().GetEventTime();
+  for (const SpaceClaim& claim : claims) {
+    const StoreCondition& store = *claim.store;
+    const uint64_t total_bytes = store.claimed_bytes + claim.byte_count;
+    if (kSpaceSafetyFactor * total_bytes > store.writable_bytes || IsOutdated(store, now) ||
+        (context_.HasSpaceReservations() &&
+         total_bytes - store.reserved_bytes > store.allowance_bytes)) {
+      return false;
+    }
+  }
+  ChargeClaims(std::move(claims), /*is_reserved=*/false, request);
+  return true;
+}
+
+SpaceClaims SpaceChecker::BuildClaims(BlockRange blocks) {
+  SpaceClaims claims;
+  if (blocks.GetCount() == 0) return claims;
+  geometry_.ForEachSegment(blocks, [&](uint32_t segment, BlockRange part) {
+    AddClaims(segments_[segment], part.GetCount(), claims);
+  });
+  return claims;
+}
+
+void SpaceChecker::LimitClaims(Request& request, BlockRange blocks) {
+  const SpaceClaims limits = BuildClaims(blocks);
+  for (SpaceClaim& claim : request.space_claims) {
+    const auto* limit = std::ranges::find(limits, claim.store, &SpaceClaim::store);
+    const uint64_t kept_bytes = limit == limits.end() ? 0 : limit->byte_count;
+    if (claim.byte_count <= kept_bytes) continue;
+    const uint64_t byte_count = std::exchange(claim.byte_count, kept_bytes) - kept_bytes;
+    claim.store->claimed_bytes -= byte_count;
+    if (!claim.is_reserved) continue;
+    claim.store->reserved_bytes -= byte_count;
+    release_timer_.StartIfIdle(kPollInterval, [this] { SendReleases(); });
+  }
+}
+
+void SpaceChecker::ReserveBlocks(Request& request, BlockRange blocks) {
+  ReleaseClaims(request);
+  ChargeClaims(BuildClaims(blocks), context_.HasSpaceReservations(), request);
+  geometry_.ForEachSegment(
+      blocks, [&](uint32_t segment, BlockRange) { segments_[segment].SendReservations(); });
+}
+
+void SpaceChecker::FlushReservations() {
+  for (Segment& segment : segments_) {
+    if (std::ranges::any_of(segment.GetMembers(), HasEndedReservation)) segment.SendReservations();
+  }
+}
+
+void SpaceChecker::SendReleases() {
+  for (Segment& segment : segments_) {
+    if (segment.IsStuck() || !segment.IsOwned() ||
+        std::ranges::none_of(segment.GetMembers(), HasEndedReservation))
+      continue;
+    segment.RenewLease(context_.GetTiming().read_lease);
+    release_timer_.StartIfIdle(kPollInterval, [this] { SendReleases(); });
+  }
+}
+
+void SpaceChecker::RepeatReservations() {
+  const auto has_reservation = [](const Member& member) {
+    return member.condition->reserved_bytes != 0;
+  };
+  for (Segment& segment : segments_) {
+    if (std::ranges::any_of(segment.GetMembers(), has_reservation)) {
+      segment.RenewLease(context_.GetTiming().read_lease);
+    }
+  }
+}
+
+void SpaceChecker::StartCheck(Request& request) {
+  requests_.push_back(&request);
+  tasks_.Spawn(RunCheck(request));
+}
+
+std::vector<Request*> SpaceChecker::CancelAll() {
+  tasks_.CancelAll();
+  for (Request* request : requests_) ReleaseClaims(*request);
+  return std::exchange(requests_, {});
+}
+
+Task<> SpaceChecker::RunCheck(Request& request) {
+  request.status = co_await ClaimSpace(request);
+  std::erase(requests_, &request);
+  on_checked_(request);
+}
+
+Task<Status> SpaceChecker::ClaimSpace(Request& request) {
+  EventLoop& loop = context_.GetLoop();
+  const Time start_time = loop.GetEventTime();
+  std::vector<Part> parts;
+  ForEachPart(request, [&](Part part) { parts.push_back(part); });
+  // A trim, a deletion or another gateway may have changed the space since the last reply.
+  const auto needs_report = [&](const SpaceClaim& claim) {
+    return claim.store->time < start_time && loop.GetTime() - start_time < kReportTimeout &&
+           (!FitsWithOthers(claim) || IsOutdated(*claim.store, start_time));
+  };
+  const bool reserves = context_.HasSpaceReservations();
+  bool has_listed_extents = false;
+  Duration backoff{};
+  while (true) {
+    if (LacksSpareSpace(request)) {
+      const bool has_spare = co_await WaitForSpare(request, start_time + kClaimTimeout);
+      if (!has_spare) break;
+    }
+    SpaceClaims claims;
+    for (const Part& part : parts) AddClaims(*part.segment, part.new_block_count, claims);
+    // The answer to a reservation has the exact space.
+    const bool is_fitting =
+        std::ranges::all_of(claims, reserves ? MayFitWithOthers : FitsWithOthers);
+    // A reservation for blocks that are only replaced would make other writes fail.
+    if ((!is_fitting || reserves) && !std::exchange(has_listed_extents, true)) {
+      for (Part& part : parts) PETAL_CO_RETURN_IF_ERROR(co_await CountNewBlocks(request, part));
+      continue;
+    }
+    const bool is_overdue = loop.GetTime() - start_time > kClaimTimeout;
+    if (std::ranges::any_of(claims, needs_report) && !(reserves && is_fitting)) {
+      for (const Part& part : parts) part.segment->RenewLease(context_.GetTiming().read_lease);
+    } else if (is_fitting && !reserves) {
+      ChargeClaims(std::move(claims), /*is_reserved=*/false, request);
+      co_return absl::OkStatus();
+    } else if (is_fitting) {
+      const bool is_reserved = co_await TryReserve(request, parts, claims);
+      if (is_reserved) co_return absl::OkStatus();
+      if (is_overdue) break;
+      // Racing gateways may all have failed, and must not try again at the same time.
+      backoff = std::clamp(2 * backoff, kPollInterval, kMaxBackoff);
+      co_await Sleep(loop, Duration(loop.GetRandom() % backoff.count()));
+    } else if (!std::ranges::all_of(claims, MayFitAlone) ||
+               (is_overdue && !std::ranges::all_of(claims, MayFitWithOthers))) {
+      break;
+    }
+    co_await Sleep(loop, kPollInterval);
+  }
+  MarkCovered("client.no_space");
+  co_return absl::ResourceExhaustedError(
+      "no space is left for new data; trim or delete data, or add servers");
+}
+
+// A spare that has only refused a trim rejoins after 1 s.
+Task<bool> SpaceChecker::WaitForSpare(const Request& request, Time deadline) {
+  EventLoop& loop = context_.GetLoop();
+  while (LacksSpareSpace(request)) {
+    if (loop.GetTime() > deadline || loop.GetTime() < spare_refusal_expiry_time_) {
+      spare_refusal_expiry_time_ = loop.GetTime() + kSpareRefusalLifetime;
+      co_return false;
+    }
+    co_await Sleep(loop, kPollInterval);
+  }
+  co_return true;
+}
+
+Task<bool> SpaceChecker::TryReserve(Request& request, const std::vector<Part>& parts,
+                                    SpaceClaims claims) {
+  ChargeClaims(std::move(claims), /*is_reserved=*/true, request);
+  // The reports may predate the writes that finish from now on, so the present claims count.
+  std::map<const StoreCondition*, StoreCondition> initial;
+  for (const SpaceClaim& claim : request.space_claims) initial[claim.store] = *claim.store;
+  // It needs no timeout: the write would wait for a silent member too.
+  for (Duration delay = kMinReportDelay;; delay = std::min(2 * delay, kMaxReportDelay)) {
+    bool is_answered = true;
+    for (const Part& part : parts) {
+      for (const Member& member : part.segment->GetMembers()) {
+        const auto entry = initial.find(member.condition);
+        if (entry == initial.end()) continue;
+        const SpaceReport& report = member.condition->report;
+        if (member.condition->reported_number < entry->second.reservation_number) {
+          is_answered = false;
+          part.segment->RenewLease(context_.GetTiming().read_lease);
+        } else if (entry->second.claimed_bytes + report.other_reserved_bytes >
+                   report.writable_bytes) {
+          MarkCovered("client.reservation_refused");
+          ReleaseClaims(request);
+          for (const Part& each : parts) each.segment->SendReservations();
+          co_return false;
+        }
+      }
+    }
+    if (is_answered) co_return true;
+    co_await Sleep(context_.GetLoop(), delay);
+  }
+}
+
+// A write replaces the blocks that no snapshot shares. Zeroing part of a block stores nothing in a
+// hole either.
+Task<Status> SpaceChecker::CountNewBlocks(const Request& request, Part& part) {
+  // A server that is cut from the leader does not know the latest snapshots.
+  const Layer write_layer = context_.HasSpaceReservations() ? request.claim_layer : 0;
+  part.new_block_count = 0;
+  for (uint64_t begin = part.blocks.begin; begin < part.blocks.end;
+       begin += kMaxExtentQueryBlocks) {
+    const BlockRange blocks{begin, std::min(begin + kMaxExtentQueryBlocks, part.blocks.end)};
+    Future<StatusOr<uint64_t>> counted(context_.GetLoop());
+    const auto on_done = [kind = request.kind, blocks, deliver = counted.GetSetter()](
+                             const Status& status, ByteSpan payload) {
+      uint64_t hole_count = blocks.GetCount();
+      uint64_t block_count = 0;
+      ForEachExtent(payload, blocks, [&](const IoExtent& extent) {
+        hole_count -= std::min(hole_count, extent.blocks.GetCount());
+        if (extent.is_shared != 0) block_count += extent.blocks.GetCount();
+      });
+      if (kind == Request::Kind::kWrite) block_count += hole_count;
+      deliver(status.ok() ? StatusOr<uint64_t>(block_count) : status);
+    };
+    part.segment->Read({IoOperation::kListExtents, blocks, kTopLayer, on_done, write_layer});
+    PETAL_CO_ASSIGN_OR_RETURN(const uint64_t new_block_count, co_await counted);
+    part.new_block_count += new_block_count;
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace petal

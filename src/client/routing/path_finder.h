@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/routing/server_link.h"
+#include "client/routing/suspicion.h"
+
+namespace petal {
+
+// Finds a working connection to a server that is needed and does not answer. It asks other servers,
+// on the connections that exist, whether they reach it, and opens a relay only through one that
+// does. A server that is paused or overloaded therefore causes no storm of TLS handshakes.
+class PathFinder {
+ public:
+  // The most important role that a server has in any segment of this gateway.
+  enum class Usage { kNone, kOffline, kInWriteSet };
+
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+
+    virtual Usage GetUsage(const std::string& address) = 0;
+    virtual void ReportSuspect(Suspicion suspicion) = 0;
+  };
+
+  // `links` is keyed by address, and must outlive this object.
+  PathFinder(Node& node, Delegate& delegate, std::map<std::string, ServerLink>& links)
+      : node_(node), delegate_(delegate), links_(links) {}
+
+  // The search ends when the server answers on any path, or is no longer needed.
+  void StartSearch(ServerLink& link);
+  bool IsSearching(const ServerLink& link) const { return searched_links_.contains(&link); }
+
+ private:
+  Task<> Search(ServerLink& link);
+  // Runs beside a search since `start_time` whose connection still transfers data. A relay is no
+  // faster if the bottleneck is the gateway's or the server's own link, so `link` is then kept.
+  Task<> SwitchToFasterRelay(ServerLink& link, Time start_time);
+  // Pings the links in `candidates`, and returns the direct ones that have answered since `time`.
+  Task<std::vector<ServerLink*>> FindLiveLinks(std::vector<ServerLink*> candidates, Time time);
+  // Prefers the neighbours of `link`, which relay to it without asking the leader.
+  Task<std::vector<ServerLink*>> FindRelays(ServerLink& link, Time time);
+  // Returns the address of the first of a few `relays` that reaches `address`, or an empty string.
+  Future<std::string> AskRelays(std::vector<ServerLink*> relays, const std::string& address);
+  Task<> RestoreDirectPath(ServerLink& link);
+
+  Node& node_;
+  Delegate& delegate_;
+  std::map<std::string, ServerLink>& links_;
+  std::set<const ServerLink*> searched_links_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

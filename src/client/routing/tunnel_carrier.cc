@@ -1,0 +1,143 @@
+#include "client/routing/tunnel_carrier.h"
+
+#include <set>
+
+namespace petal {
+namespace {
+
+constexpr Duration kContactInterval = 250ms;
+// Until then a handshake may be in the server's queue, where that of a relay would wait too.
+constexpr Duration kHandshakeTimeout = 3s;
+// Servers can be replaced without a change of their number.
+constexpr Duration kServerSampleLifetime = 1min;
+// A new connection works at once where TCP would still be backing off.
+constexpr Duration kReconnectInterval = 5s;
+// Two homes and a spare.
+constexpr size_t kNeededServerCount = 3;
+
+Task<> ConfirmPath(std::shared_ptr<Channel> channel, pb::Path path, Responder responder) {
+  const pb::Request ping = MakePing();
+  const CallResult result = co_await channel->Call(ping, kContactInterval);
+  if (result.ok()) responder.Send(MakePathResponse(path));
+}
+
+}  // namespace
+
+TunnelCarrier::TunnelCarrier(ClientContext& context, Network& network, LeaderLink& leader,
+                             std::map<DiskId, DiskSession>& sessions,
+                             ServerAddressCache* known_servers)
+    : context_(context),
+      network_(network),
+      leader_(leader),
+      sessions_(sessions),
+      known_servers_(known_servers) {
+  tasks_.Spawn(ContactNeededServers());
+}
+
+const ServerLink* TunnelCarrier::FindConnectedLink(const std::string& address) const {
+  const auto link = context_.GetLinks().find(address);
+  if (link == context_.GetLinks().end() || link->second.GetAnswerTime() == Time::min())
+    return nullptr;
+  const bool can_extend_tunnel =
+      link->second.GetChannel()->GetPeer().feature_level() >= kFeatureLevelV05;
+  return !link->second.IsRelayed() || can_extend_tunnel ? &link->second : nullptr;
+}
+
+void TunnelCarrier::AnswerPathQuery(const pb::FindPath& query, Responder responder) {
+  if (query.address().empty()) return leader_.AnswerPathQuery(query, std::move(responder));
+  const ServerLink* link = FindConnectedLink(query.address());
+  if (link == nullptr) return;
+  pb::Path path;
+  path.set_address(query.address());
+  tasks_.Spawn(ConfirmPath(link->GetChannel(), path, std::move(responder)));
+}
+
+std::unique_ptr<Stream> TunnelCarrier::ConnectForServer(const std::string& address) {
+  const ServerLink* link = FindConnectedLink(address);
+  if (link == nullptr) return leader_.ConnectForPeer(address);
+  // At the end of a relayed channel, the server connects to its own address.
+  return link->IsRelayed() ? link->GetChannel()->OpenTunnel(address)
+                           : network_.ConnectTransport(address);
+}
+
+uint32_t TunnelCarrier::GetServerSampleSize() const {
+  return context_.GetLoop().GetTime() < sample_expiry_time_ ? sample_size_ : 0;
+}
+
+void TunnelCarrier::SetServerSample(const pb::AddressList& sample) {
+  sample_size_ = sample.addresses_size();
+  sample_expiry_time_ = context_.GetLoop().GetTime() + kServerSampleLifetime;
+  if (known_servers_ != nullptr)
+    known_servers_->SetAddresses({sample.addresses().begin(), sample.addresses().end()});
+}
+
+void TunnelCarrier::ContactKnownServer() {
+  const ServerAddressCache::Addresses addresses = known_servers_->ListAddresses();
+  if (addresses.empty()) return;
+  context_.GetLink(addresses[next_server_index_++ % addresses.size()]).SendPing();
+}
+
+void TunnelCarrier::ContactPossibleSpares() {
+  std::set<std::string> connected_servers;
+  for (const auto& [address, link] : context_.GetLinks()) {
+    if (link.GetAnswerTime() == Time::min() || link.IsAbandoned()) continue;
+    connected_servers.insert(link.GetChannel()->GetPeer().name());
+    if (connected_servers.size() == kNeededServerCount) return;
+  }
+  for (const std::string& address : known_servers_->ListAddresses()) {
+    ServerLink& link = context_.GetLink(address);
+    if (!link.GetChannel()) link.SendPing();
+  }
+}
+
+void TunnelCarrier::PingKnownServers() {
+  const Time now = context_.GetLoop().GetTime();
+  const bool may_reconnect = now - reconnect_time_ > kReconnectInterval;
+  for (const std::string& address : known_servers_->ListAddresses()) {
+    ServerLink& link = context_.GetLink(address);
+    if (may_reconnect && link.GetAnswerTime() < reconnect_time_ &&
+        (link.IsAbandoned() || !link.HasRequests())) {
+      link.MarkAbandoned();
+      link.EndReconnectDelay();
+    }
+    link.SendPing();
+  }
+  if (may_reconnect) reconnect_time_ = now;
+}
+
+Task<> TunnelCarrier::ContactNeededServers() {
+  while (true) {
+    const Time ping_time = context_.GetLoop().GetTime();
+    co_await Sleep(context_.GetLoop(), kContactInterval);
+    if (known_servers_ != nullptr && !leader_.GetChannel()) ContactKnownServer();
+    const Time now = context_.GetLoop().GetTime();
+    std::map<std::string, bool> needed_servers;
+    bool may_need_other_server = false;
+    bool is_cut_from_storage = false;
+    for (auto& [id, session] : sessions_) {
+      session.ListNeededServers(session.HasRequestBefore(now - kContactInterval / 2),
+                                needed_servers);
+      may_need_other_server |= session.MayNeedOtherServer();
+      is_cut_from_storage |= session.IsCutFromStorage();
+    }
+    if (!is_cut_from_storage) reconnect_time_ = now;
+    if (known_servers_ != nullptr && is_cut_from_storage) PingKnownServers();
+    if (known_servers_ != nullptr && may_need_other_server) ContactPossibleSpares();
+    const std::map<std::string, Time> previous_times = std::exchange(wait_times_, {});
+    for (const auto& [address, is_awaited] : needed_servers) {
+      const auto previous = previous_times.find(address);
+      const Time wait_time = previous == previous_times.end() ? now : previous->second;
+      if (is_awaited) wait_times_[address] = wait_time;
+      ServerLink& link = context_.GetLink(address);
+      // LinkMonitor watches a link with requests.
+      if (link.HasRequests() && !link.IsAbandoned()) continue;
+      link.SendPing();
+      const bool is_queued = link.GetChannel() && link.GetChannel()->IsHandshaking() &&
+                             now - wait_time < kHandshakeTimeout;
+      if (is_awaited && wait_time != now && link.GetAnswerTime() < ping_time && !is_queued)
+        link.StartPathSearch();
+    }
+  }
+}
+
+}  // namespace petal

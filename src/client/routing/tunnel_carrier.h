@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "client/disk_session.h"
+#include "client/routing/server_address_cache.h"
+
+namespace petal {
+
+// Lets a storage server that only this gateway reaches open tunnels to the leader and to the
+// gateway's other servers. A server cannot connect to a gateway, so the gateway connects to each
+// server that its disks may need, bypassed ones too.
+class TunnelCarrier {
+ public:
+  // `known_servers` may be null.
+  TunnelCarrier(ClientContext& context, Network& network, LeaderLink& leader,
+                std::map<DiskId, DiskSession>& sessions, ServerAddressCache* known_servers);
+
+  void AnswerPathQuery(const pb::FindPath& query, Responder responder);
+  // Returns null unless `address` leads to the leader, or is that of a connected server.
+  std::unique_ptr<Stream> ConnectForServer(const std::string& address);
+
+  // Requests wait for a segment that has a replica at `address`.
+  bool IsAwaited(const std::string& address) const { return wait_times_.contains(address); }
+
+  // See pb::GatewayHeartbeat::server_sample_size.
+  uint32_t GetServerSampleSize() const;
+  void SetServerSample(const pb::AddressList& sample);
+
+ private:
+  // Returns null unless the link is established, and a tunnel can follow its path.
+  const ServerLink* FindConnectedLink(const std::string& address) const;
+  Task<> ContactNeededServers();
+  // The servers to which the gateway is connected may all lack a path to the leader.
+  void ContactKnownServer();
+  // A server that is cut from the leader can be a spare only while a gateway carries its tunnel.
+  void ContactPossibleSpares();
+  // A gateway that has yielded a disk for lack of a path may need any of them as a spare.
+  void PingKnownServers();
+
+  ClientContext& context_;
+  Network& network_;
+  LeaderLink& leader_;
+  std::map<DiskId, DiskSession>& sessions_;
+  ServerAddressCache* const known_servers_;
+  size_t next_server_index_ = 0;
+  uint32_t sample_size_ = 0;
+  Time sample_expiry_time_;
+  // When PingKnownServers last replaced the silent connections, or began to run.
+  Time reconnect_time_;
+  // Since when each server has been awaited.
+  std::map<std::string, Time> wait_times_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

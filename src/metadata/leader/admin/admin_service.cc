@@ -1,0 +1,535 @@
+#include "metadata/leader/admin/admin_service.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "metadata/commands/disk_commands.h"
+#include "metadata/commands/membership_commands.h"
+#include "metadata/commands/ownership_commands.h"
+#include "metadata/leader/membership/replica_admission.h"
+#include "metadata/leader/membership/revocation_guard.h"
+#include "metadata/leader/sessions/node_queries.h"
+#include "metadata/recovery/backup.h"
+#include "protocol/fill_limits.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kPollInterval = 1ms;
+// A gateway that has been silent for less than this may only be reconnecting.
+constexpr Duration kGatewayReturnTimeout = 5s;
+constexpr Duration kMaxWait = 500ms;
+constexpr Duration kEndpointTimeout = 2s;
+// Longer than a gateway needs to find a tunnel.
+constexpr Duration kGatewayPingTimeout = 2s;
+
+pb::Command MakeCommand(const pb::AdminRequest& request) {
+  pb::Command command;
+  *command.mutable_admin()->mutable_request() = request;
+  return command;
+}
+
+Status CheckFenced(const DiskState& disk) {
+  if (disk.IsFenced()) return absl::OkStatus();
+  return absl::UnavailableError("the previous owner is not yet fenced; check `petal status`");
+}
+
+// Refuses the options of `request` that its gateway, which must exist, would not honour.
+Status CheckAttachOptions(const GlobalState& state, const pb::AdminRequest::AttachDisk& request) {
+  if (!pb::Attachment::Protocol_IsValid(request.protocol())) {
+    return absl::InvalidArgumentError("unknown attachment protocol; upgrade the metadata servers");
+  }
+  if (request.protocol() != pb::Attachment::NBD) {
+    return RequireFeatureLevel(state, kFeatureLevelV04, "--protocol");
+  }
+  if (request.uid() == 0) return absl::OkStatus();
+  if (!state.gateways.at(request.gateway()).uri_template().starts_with("nbd+unix:")) {
+    return absl::FailedPreconditionError(fmt::format(
+        "--uid needs a unix socket, but the nbd_address of {} is not one", request.gateway()));
+  }
+  return RequireFeatureLevel(state, kFeatureLevelV04, "--uid");
+}
+
+// Fails unless the gateway of `session` answers now. A session outlives its path by seconds.
+Task<Status> PingGateway(const GatewaySession& session) {
+  const std::shared_ptr<Channel> channel = session.channel;
+  const pb::Request ping = MakePing();
+  const CallResult result = co_await channel->Call(ping, kGatewayPingTimeout);
+  if (result.ok()) co_return absl::OkStatus();
+  co_return absl::UnavailableError(
+      fmt::format("gateway \"{}\" does not answer the leader, so the disk keeps its owner",
+                  channel->GetPeer().name()));
+}
+
+// Fails if a command may have changed the disk since `old_record`. Gateways change the epoch of a
+// shared disk at every handover, so only its attachments are compared.
+Status CheckRecordUnchanged(const pb::DiskRecord& old_record, const pb::DiskRecord& record) {
+  const auto get_id = [](const pb::AttachmentRecord& entry) { return entry.attachment().id(); };
+  const bool has_same_shared_attachments =
+      record.attachments_size() > 1 &&
+      std::ranges::equal(old_record.attachments(), record.attachments()) &&
+      std::ranges::equal(old_record.attachment_records(), record.attachment_records(), {}, get_id,
+                         get_id);
+  if (record.epoch() == old_record.epoch() || has_same_shared_attachments) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("disk \"{}\" changed while the leader waited for the gateway", record.name()));
+}
+
+// Sets the URI and the endpoint in `response`, for the export `name` of the gateway of `session`.
+Task<Status> FetchEndpoint(const GlobalState& state, const GatewaySession* session,
+                           std::string name, pb::AdminResponse& response) {
+  if (session == nullptr) co_return absl::UnavailableError("the gateway has disconnected");
+  const std::shared_ptr<Channel> channel = session->channel;
+  if (channel->GetPeer().feature_level() < kFeatureLevelV04) {
+    response.set_uri(
+        absl::StrReplaceAll(state.gateways.at(session->name).uri_template(), {{"{}", name}}));
+    co_return absl::OkStatus();
+  }
+  pb::Request request;
+  request.set_get_endpoint(name);
+  const CallResult result = co_await channel->Call(request, kEndpointTimeout);
+  if (!result.ok()) {
+    if (channel->IsOpen() && absl::IsFailedPrecondition(result.status())) co_return result.status();
+    co_return absl::UnavailableError("the gateway has not reported the attachment's endpoint");
+  }
+  const auto is_uri_character = [](char character) { return absl::ascii_isgraph(character); };
+  if (!std::ranges::all_of(result->endpoint().uri(), is_uri_character)) {
+    co_return absl::InternalError("the gateway reported an invalid URI");
+  }
+  *response.mutable_endpoint() = result->endpoint();
+  response.set_uri(result->endpoint().uri());
+  co_return absl::OkStatus();
+}
+
+// A removal starts with the expulsion, and its copies may then reveal a reason to refuse it.
+Status AddExpulsionNote(const GlobalState& state, StoreId id, const Status& refusal) {
+  const StoreState* store = state.FindStore(id);
+  if (!absl::IsFailedPrecondition(refusal) || store == nullptr || !store->record.is_expelled())
+    return refusal;
+  return absl::FailedPreconditionError(
+      GetMessage(refusal) + "; it is expelled until it returns, so its other data is being copied");
+}
+
+}  // namespace
+
+Task<CallResult> AdminService::HandleRequest(pb::AdminRequest request) {
+  PETAL_CO_RETURN_IF_ERROR(co_await context_.log.ConfirmLeadership());
+  PETAL_CO_RETURN_IF_ERROR(context_.log.GetHaltReason());
+  if (request.has_get_status()) co_await reporter_.CountSegments();
+  pb::Response response;
+  Status status = AnswerQuery(request, *response.mutable_admin());
+  if (absl::IsUnimplemented(status)) status = co_await Dispatch(request, *response.mutable_admin());
+  if (!status.ok()) co_return status;
+  co_return response;
+}
+
+Status AdminService::AnswerQuery(const pb::AdminRequest& request,
+                                 pb::AdminResponse& response) const {
+  const GlobalState& state = context_.state;
+  if (request.has_get_status()) {
+    *response.mutable_status() = reporter_.DescribeCluster();
+  } else if (request.has_list_disks()) {
+    reporter_.ListDisks(response);
+  } else if (request.has_show_disk()) {
+    PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.show_disk().name()));
+    *response.add_disks() = reporter_.DescribeDisk(*disk, true);
+    reporter_.CompleteDisks(response);
+  } else if (request.has_list_servers()) {
+    for (const auto& [id, server] : state.servers)
+      *response.add_servers() = reporter_.DescribeServer(server);
+  } else if (request.has_list_revocations()) {
+    response.mutable_revoked_serials()->Add(state.revoked_serials.begin(),
+                                            state.revoked_serials.end());
+  } else if (request.has_get_backup()) {
+    response.set_backup(EncodeBackup(state, context_.node.cluster.cluster_id));
+  } else if (request.has_list_events()) {
+    response.mutable_events()->Add(state.events.begin(), state.events.end());
+  } else {
+    return absl::UnimplementedError("not a query");
+  }
+  return absl::OkStatus();
+}
+
+Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminResponse& response) {
+  if (request.has_create_disk()) co_return co_await CreateDisk(request, response);
+  if (request.has_resize_disk()) {
+    co_return co_await CommitToGateways(request, request.resize_disk().name());
+  }
+  if (request.has_limit_disk()) co_return co_await LimitDisk(request, response);
+  if (request.has_attach_disk()) co_return co_await Attach(request, response);
+  if (request.has_detach_disk()) co_return co_await Detach(request);
+  if (request.has_create_snapshot()) co_return co_await CreateSnapshot(request);
+  if (request.has_cancel_snapshot()) co_return co_await CancelSnapshot(request);
+  if (request.has_recover_disk()) co_return co_await Recover(request);
+  if (request.has_drain_server()) co_return co_await Drain(request);
+  if (request.has_remove_server()) co_return co_await RemoveServer(request);
+  if (request.has_measure_load()) {
+    *response.mutable_load() = co_await MeasureLoad(servers_, gateways_, request.measure_load());
+    co_return absl::OkStatus();
+  }
+  if (request.has_scrub_disk()) {
+    PETAL_CO_ASSIGN_OR_RETURN(
+        *response.mutable_scrub(),
+        co_await ScrubDisk(context_.state, monitor_, servers_, request.scrub_disk()));
+    co_return absl::OkStatus();
+  }
+  if (request.has_replace_metadata_server()) {
+    co_return co_await ReplaceMetadataServer(request.replace_metadata_server());
+  }
+  Semaphore::Permit lock;
+  if (request.has_revoke_credentials()) {
+    lock = co_await revocation_lock_.Acquire();
+    if (!request.revoke_credentials().force())
+      PETAL_CO_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
+    PETAL_CO_RETURN_IF_ERROR(
+        co_await CheckRevocation(context_, servers_, request.revoke_credentials()));
+  }
+  if (request.has_delete_disk()) lock = co_await membership_.GetPlacementLock().Acquire();
+  co_return co_await Commit(request);
+}
+
+Task<Status> AdminService::ReplaceMetadataServer(
+    const pb::AdminRequest::ReplaceMetadataServer& request) {
+  // This server may stop leading at the replacement, and be the only one that a node knows.
+  const auto joining = context_.joining_addresses.insert(request.new_address());
+  co_await DeliverGatewayUpdates(gateways_);
+  Future<Status> replaced(context_.node.loop);
+  context_.log.GetLog().ReplaceMember(request.old_address(), request.new_address(),
+                                      replaced.GetSetter());
+  const Status status = co_await replaced;
+  context_.joining_addresses.erase(joining);
+  if (absl::IsDeadlineExceeded(status)) {
+    PETAL_CO_RETURN_IF_ERROR(feature_gate_.CheckMember(request.new_address()));
+  }
+  PETAL_CO_RETURN_IF_ERROR(status);
+  servers_.UpdateAllSessions();
+  gateways_.UpdateAllSessions();
+  context_.log.AddRecurringEvent(fmt::format("an operator replaced metadata server {} by {}",
+                                             request.old_address(), request.new_address()));
+  co_return absl::OkStatus();
+}
+
+Task<Status> AdminService::Commit(const pb::AdminRequest& request) {
+  pb::Command command = MakeCommand(request);
+  if (request.has_revoke_credentials()) {
+    command.mutable_admin()->set_view_key(ViewSigner::GenerateKey(context_.node.loop));
+  }
+  if (request.has_attach_disk() && context_.state.feature_level >= kFeatureLevelV04) {
+    command.mutable_admin()->set_attachment_id(context_.node.loop.GetSecretRandom() | 1);
+  }
+  PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation,
+                            PrepareAdminCommand(context_.state, command.admin()));
+  if (!mutation) co_return absl::OkStatus();
+  if (request.has_create_snapshot()) {
+    PETAL_CO_RETURN_IF_ERROR(
+        AdmitSnapshot(context_.state, *context_.state.FindDisk(request.create_snapshot().disk())));
+  }
+  // The check is not in the replicated command, so that earlier releases do not diverge.
+  if (request.has_publish_disk()) {
+    const DiskState& disk = *context_.state.FindDisk(request.publish_disk().temporary_name());
+    if (disk.record.recovery_generation() != 0) {
+      co_return absl::FailedPreconditionError(fmt::format(
+          "`disk recover` may have dropped data of {}; repeat the import", disk.record.name()));
+    }
+  }
+  co_return co_await context_.log.Commit(std::move(command));
+}
+
+Task<Status> AdminService::WaitForDisk(std::string name,
+                                       std::function<Status(const DiskState&)> check) {
+  const Time deadline = context_.GetTime() + kMaxWait;
+  for (Duration delay = kPollInterval;; delay += delay / 8) {
+    PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, name));
+    Status status = check(*disk);
+    if (!absl::IsUnavailable(status) || context_.GetTime() > deadline) co_return status;
+    co_await Sleep(context_.node.loop, delay);
+  }
+}
+
+Task<Status> AdminService::CreateDisk(const pb::AdminRequest& request,
+                                      pb::AdminResponse& response) {
+  const GlobalState& state = context_.state;
+  PETAL_CO_RETURN_IF_ERROR(co_await creator_.CreateDisk(MakeCommand(request)));
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.create_disk().name()));
+  *response.add_disks() = reporter_.DescribeDisk(*disk, false);
+  co_return absl::OkStatus();
+}
+
+Task<Status> AdminService::CommitToGateways(const pb::AdminRequest& request,
+                                            const std::string& name) {
+  PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, name));
+  const auto check = [this, epoch = disk->record.epoch()](const DiskState& present) {
+    const DiskId id = present.record.id();
+    for (const std::string& gateway : present.ListGateways()) {
+      if (gateways_.IsConnected(gateway, id)
+              ? gateways_.FindSession(gateway, id)->applied_epoch < epoch
+              : gateways_.GetSilence(gateway, id) < kGatewayReturnTimeout) {
+        return absl::UnavailableError(
+            fmt::format("gateway \"{}\" has not confirmed the change", gateway));
+      }
+    }
+    return absl::OkStatus();
+  };
+  co_return co_await WaitForDisk(name, check);
+}
+
+Task<Status> AdminService::LimitDisk(const pb::AdminRequest& request, pb::AdminResponse& response) {
+  PETAL_CO_RETURN_IF_ERROR(co_await CommitToGateways(request, request.limit_disk().name()));
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk,
+                            GetDisk(context_.state, request.limit_disk().name()));
+  *response.mutable_limits() = disk->record.limits();
+  co_return absl::OkStatus();
+}
+
+Status AdminService::CheckGatewayConnected(const std::string& gateway, DiskId disk) {
+  if (gateways_.IsConnected(gateway, disk)) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format(
+      "gateway \"{}\" is not connected; start it, or detach the disk from it", gateway));
+}
+
+Task<Status> AdminService::Attach(const pb::AdminRequest& request, pb::AdminResponse& response) {
+  const GlobalState& state = context_.state;
+  const pb::AdminRequest::AttachDisk& attach = request.attach_disk();
+  const std::string disk_name = GetDiskName(attach.name());
+  PETAL_CO_RETURN_IF_ERROR(PrepareAdminCommand(state, MakeCommand(request).admin()).status());
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, disk_name));
+  PETAL_CO_RETURN_IF_ERROR(CheckGatewayConnected(attach.gateway(), disk->record.id()));
+  PETAL_CO_RETURN_IF_ERROR(CheckAttachOptions(state, attach));
+  const std::string& owner = disk->record.owner();
+  if (attach.force() && !owner.empty() && owner != attach.gateway()) {
+    const GatewaySession& successor = *gateways_.FindSession(attach.gateway(), disk->record.id());
+    const pb::DiskRecord old_record = disk->record;
+    PETAL_CO_RETURN_IF_ERROR(co_await PingGateway(successor));
+    // The client may have abandoned this request during the ping, and sent a later command.
+    PETAL_CO_ASSIGN_OR_RETURN(disk, GetDisk(state, disk_name));
+    PETAL_CO_RETURN_IF_ERROR(CheckRecordUnchanged(old_record, disk->record));
+  }
+  PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
+
+  PETAL_CO_ASSIGN_OR_RETURN(disk, GetDisk(state, disk_name));
+  const Epoch attach_epoch = disk->record.epoch();
+  const auto check = [&](const DiskState& present) {
+    const GatewaySession* session = gateways_.FindSession(attach.gateway(), present.record.id());
+    if (!present.ListGateways().contains(attach.gateway())) {
+      return absl::FailedPreconditionError(
+          "another command has detached the disk; attach it again");
+    }
+    if (session == nullptr || session->applied_epoch < attach_epoch) {
+      return absl::UnavailableError(
+          fmt::format("gateway \"{}\" has not confirmed the attachment", attach.gateway()));
+    }
+    if (attach.force()) PETAL_RETURN_IF_ERROR(CheckFenced(present));
+    // After the handover, the disk serves without the metadata servers.
+    if (attach.name() == disk_name && present.record.owner() == attach.gateway() &&
+        !present.IsHandedOver() && reporter_.IsAvailable(present)) {
+      return absl::UnavailableError(
+          "the disk is attached, but not yet handed over; check `petal status`");
+    }
+    return absl::OkStatus();
+  };
+  PETAL_CO_RETURN_IF_ERROR(co_await WaitForDisk(disk_name, check));
+  PETAL_CO_ASSIGN_OR_RETURN(disk, GetDisk(state, disk_name));
+  GatewaySession* session = gateways_.FindSession(attach.gateway(), disk->record.id());
+  if (session != nullptr) gateways_.FlushUpdate(*session, state.epoch);
+  co_return co_await FetchEndpoint(state, session, attach.name(), response);
+}
+
+Task<Status> AdminService::Detach(const pb::AdminRequest& request) {
+  const pb::AdminRequest::DetachDisk& detach = request.detach_disk();
+  PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
+  if (GetDiskName(detach.name()) != detach.name()) co_return absl::OkStatus();
+  const auto check = [&](const DiskState& disk) {
+    if (disk.record.owner() != detach.gateway() || !disk.record.release_requested()) {
+      if (disk.IsFenced() || reporter_.IsAvailable(disk)) return CheckFenced(disk);
+      return absl::UnavailableError(
+          "the attachment is removed, but the previous owner is not yet fenced on the unavailable "
+          "segments; start their servers, or if those are lost, continue with `petal disk "
+          "recover`");
+    }
+    return absl::UnavailableError(
+        fmt::format("gateway \"{}\" is still finishing its requests", detach.gateway()));
+  };
+  co_return co_await WaitForDisk(detach.name(), check);
+}
+
+Task<Status> AdminService::CreateSnapshot(const pb::AdminRequest& request) {
+  const pb::AdminRequest::CreateSnapshot& create = request.create_snapshot();
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, create.disk()));
+  if (!disk->record.owner().empty() && disk->FindSnapshot(create.snapshot()) == nullptr) {
+    PETAL_CO_RETURN_IF_ERROR(CheckGatewayConnected(disk->record.owner(), disk->record.id()));
+    if (!reporter_.IsAvailable(*disk)) {
+      co_return absl::UnavailableError("the disk has an unavailable segment; check `petal status`");
+    }
+  }
+  PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
+  const auto check = [&](const DiskState& present) {
+    const pb::SnapshotRecord* snapshot = present.FindSnapshot(create.snapshot());
+    if (snapshot == nullptr || snapshot->idempotency_key() != request.idempotency_key()) {
+      return absl::AbortedError("the disk changed its owner during the snapshot; try again");
+    }
+    if (!snapshot->is_pending()) return absl::OkStatus();
+    return absl::UnavailableError("the snapshot waits for earlier writes; check `petal status`");
+  };
+  co_return co_await WaitForDisk(create.disk(), check);
+}
+
+Task<Status> AdminService::CancelSnapshot(const pb::AdminRequest& request) {
+  const pb::AdminRequest::CreateSnapshot& cancel = request.cancel_snapshot();
+  PETAL_CO_RETURN_IF_ERROR(
+      RequireFeatureLevel(context_.state, kFeatureLevelV04, "cancelling a snapshot"));
+  // The creation may still wait for its commit, which this empty command follows.
+  pb::Command barrier;
+  barrier.mutable_abort_snapshots();
+  PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(barrier)));
+  while (true) {
+    PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, cancel.disk()));
+    const pb::SnapshotRecord* snapshot = disk->FindSnapshot(cancel.snapshot());
+    if (snapshot == nullptr || snapshot->idempotency_key() != request.idempotency_key()) {
+      co_return absl::CancelledError("the snapshot was not created");
+    }
+    if (!snapshot->is_pending()) co_return absl::OkStatus();
+    pb::Command command;
+    pb::Command::AbortSnapshots::Cut& cut = *command.mutable_abort_snapshots()->add_cuts();
+    cut.set_disk(disk->record.id());
+    cut.set_head_layer(disk->record.head_layer());
+    PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
+  }
+}
+
+Task<Status> AdminService::Recover(const pb::AdminRequest& request) {
+  const std::string& name = request.recover_disk().name();
+  const uint64_t key = request.idempotency_key();
+  const auto& server_names = request.recover_disk().given_up_servers();
+  const std::set<std::string> given_up_servers(server_names.begin(), server_names.end());
+  bool gives_up_conflicts = false;
+  const auto admit = [&](const DiskState& disk) {
+    gives_up_conflicts = given_up_servers.empty() && recoverer_.GivesUpConflicts(disk, key);
+    return gives_up_conflicts ? absl::OkStatus()
+                              : recoverer_.AdmitCommand(disk, key, given_up_servers);
+  };
+  PETAL_CO_RETURN_IF_ERROR(co_await WaitForDisk(name, admit));
+  if (gives_up_conflicts) {
+    pb::Command command = MakeCommand(request);
+    command.mutable_admin()->set_gives_up_conflicts(true);
+    co_return co_await context_.log.Commit(std::move(command));
+  }
+  PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
+  const auto advance = [&](const DiskState& disk) {
+    return recoverer_.ContinueRecovery(disk, key);
+  };
+  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, name));
+  if (Status status = advance(*disk); !absl::IsUnavailable(status)) co_return status;
+  PETAL_CO_RETURN_IF_ERROR(co_await recoverer_.ExpelLostHomes(name));
+  co_return co_await WaitForDisk(name, advance);
+}
+
+Task<Status> AdminService::Drain(const pb::AdminRequest& request) {
+  const pb::AdminRequest::DrainServer& drain = request.drain_server();
+  // The check must see every earlier drain.
+  const Semaphore::Permit lock = co_await membership_.GetPlacementLock().Acquire();
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::ServerRecord* server,
+                            GetServer(context_.state, drain.name()));
+  if (!drain.cancel()) PETAL_CO_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
+  double remaining_capacity = 0;
+  std::set<StoreId> down_stores;
+  for (const auto& [id, store] : context_.placement.stores) {
+    if (monitor_.IsDown(id)) down_stores.insert(id);
+    if (store.is_leaving || monitor_.IsDown(id) || store.server == server->id()) continue;
+    remaining_capacity += static_cast<double>(store.capacity_bytes);
+  }
+  const double max_bytes =
+      std::min(kMaxFill * remaining_capacity,
+               ComputeUsableCapacity(context_.state, server->id(), down_stores).usable_bytes);
+  if (!drain.cancel() && !server->is_draining() &&
+      context_.space.GetTotals().data_bytes > max_bytes) {
+    co_return absl::FailedPreconditionError(fmt::format(
+        "the other servers have no room for the data of {}; add a server first", drain.name()));
+  }
+  co_return co_await Commit(request);
+}
+
+Status AdminService::CheckHoldsNoOnlyCopy(StoreId store) const {
+  const GlobalState& state = context_.state;
+  PETAL_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
+  for (const SegmentId id : state.stores.at(store).segments) {
+    if (state.HasConflict(store, id)) {
+      return absl::FailedPreconditionError(fmt::format(
+          "{0} holds acknowledged writes that disk \"{1}\" lacks; give them up with `petal disk "
+          "recover {1} --accept-data-loss`",
+          state.GetServerOf(store).name(), state.disks.at(id.disk).record.name()));
+    }
+    const SegmentConfig& config = state.FindSegment(id)->config;
+    const bool may_complete_merge =
+        config.HasMergingReplica() &&
+        context_.damage.MayHoldLastCopy(id, config, store, /*gives_up_unreadable=*/false);
+    if (reporter_.GetSegmentHealth(id) != Health::kUnavailable && !may_complete_merge) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("{0} may hold the only copy of data of disk \"{1}\"; start it, or run `petal "
+                    "disk recover {1} --accept-data-loss`",
+                    state.GetServerOf(store).name(), state.disks.at(id.disk).record.name()));
+  }
+  return absl::OkStatus();
+}
+
+Status AdminService::CheckHoldsNoOnlyIntactBlock(StoreId store) const {
+  const GlobalState& state = context_.state;
+  for (const SegmentId id : state.stores.at(store).segments) {
+    const std::optional<DamageReports::Damage> damage = context_.damage.FindDamage(id);
+    if (!damage || damage->is_lost) continue;
+    return absl::FailedPreconditionError(fmt::format(
+        "{0} may hold the only copy of damaged blocks of disk \"{1}\"; start it, or wait until "
+        "health is unavailable and run `petal disk recover {1} --accept-data-loss`",
+        state.GetServerOf(store).name(), state.disks.at(id.disk).record.name()));
+  }
+  return absl::OkStatus();
+}
+
+Task<Status> AdminService::RemoveServer(const pb::AdminRequest& request) {
+  const GlobalState& state = context_.state;
+  const std::string& name = request.remove_server().name();
+  const Semaphore::Permit lock = co_await membership_.GetPlacementLock().Acquire();
+  const pb::StoreRecord* device = FindRemovedDevice(state, request.remove_server());
+  if (device != nullptr && !state.HasSeenKey(request.idempotency_key())) {
+    const StoreId id = device->id();
+    const std::string label = device->label();
+    if (!monitor_.IsDown(id)) {
+      co_return absl::FailedPreconditionError(fmt::format(
+          "device {} of {} is in use; restart the server without it first", label, name));
+    }
+    PETAL_CO_RETURN_IF_ERROR(CheckHoldsNoOnlyCopy(id));
+    Status refusal = CheckHoldsNoOnlyIntactBlock(id);
+    // The other blocks need their second copy, without which `disk recover` gives up no replica.
+    if (!refusal.ok() && !device->is_expelled()) {
+      std::string event = fmt::format("an operator expelled device {} of {}", label, name);
+      PETAL_CO_RETURN_IF_ERROR(
+          co_await membership_.SetExpelled(std::vector<StoreId>(1, id), true, std::move(event)));
+    }
+    PETAL_CO_RETURN_IF_ERROR(AddExpulsionNote(state, id, refusal));
+  }
+  Status status = co_await Commit(request);
+  const pb::ServerRecord* server = state.FindServer(name);
+  if (!absl::IsUnavailable(status) || server == nullptr) co_return status;
+
+  std::vector<StoreId> stores;
+  for (const StoreId store : state.server_stores.at(server->id())) {
+    if (!monitor_.IsDown(store)) {
+      if (server->is_draining()) continue;
+      co_return absl::FailedPreconditionError(
+          monitor_.IsUp(store)
+              ? fmt::format("{0} is up and holds data; run `petal server drain {0}` first", name)
+              : fmt::format("a new leader is still waiting for {}; try again shortly", name));
+    }
+    PETAL_CO_RETURN_IF_ERROR(AddExpulsionNote(state, store, CheckHoldsNoOnlyCopy(store)));
+    if (!state.stores.at(store).record.is_expelled()) stores.push_back(store);
+  }
+  if (stores.empty() || server->is_draining()) co_return status;
+  std::string event = fmt::format("an operator expelled {}", name);
+  PETAL_CO_RETURN_IF_ERROR(co_await membership_.SetExpelled(stores, true, std::move(event)));
+  co_return status;
+}
+
+}  // namespace petal

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "metadata/leader/admin/backup_writer.h"
+#include "metadata/leader/sessions/server_sessions.h"
+
+namespace petal {
+
+// Runs `handler`, which executes `request`. If the request changes the global state, its success is
+// withheld until a store has made the change durable, in its own records or else in a backup. So
+// a metadata recovery keeps it, and no recovery has replaced this group.
+// Such a request runs only if `client` still answers, and so has not abandoned this attempt.
+Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor& monitor,
+                                     ServerSessions& sessions, BackupWriter& backups,
+                                     std::shared_ptr<Channel> client, pb::AdminRequest request,
+                                     Task<CallResult> handler);
+
+}  // namespace petal

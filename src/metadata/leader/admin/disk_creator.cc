@@ -1,0 +1,80 @@
+#include "metadata/leader/admin/disk_creator.h"
+
+#include "metadata/commands/commands.h"
+#include "metadata/commands/disk_commands.h"
+#include "metadata/leader/membership/replica_admission.h"
+
+namespace petal {
+namespace {
+
+// Placing a disk blocks the event loop for 1 to 2 ms in a cluster of 12,000 devices.
+constexpr size_t kMaxBatchSize = 24;
+
+StatusOr<DiskPlacement> ChooseRing(const LeaderContext& context, DiskId disk,
+                                   const pb::AdminRequest::CreateDisk& request) {
+  if (request.ring_of().empty())
+    return PlaceDisk(context.placement, disk, ChooseSlotCount(request));
+  PETAL_ASSIGN_OR_RETURN(const DiskState* model, GetDisk(context.state, request.ring_of()));
+  const PlacementDisk& placed = context.placement.disks.at(model->record.id());
+  return DiskPlacement{.ring_template = placed.ring_template, .slots = placed.slots};
+}
+
+}  // namespace
+
+Future<Status> DiskCreator::CreateDisk(pb::Command command) {
+  Future<Status> created(context_.node.loop);
+  waiting_.push_back({std::move(command), created.GetSetter()});
+  if (runner_.GetTaskCount() == 0) runner_.Spawn(RunBatches());
+  return created;
+}
+
+Task<> DiskCreator::RunBatches() {
+  while (!waiting_.empty()) {
+    const Semaphore::Permit lock = co_await placement_lock_.Acquire();
+    for (Creation& creation : PlaceNextBatch()) {
+      commits_.Spawn(CommitCreation(std::move(creation), lock));
+    }
+  }
+}
+
+std::vector<DiskCreator::Creation> DiskCreator::PlaceNextBatch() {
+  const GlobalState& state = context_.state;
+  std::vector<Creation> batch;
+  DiskId last_disk = state.last_disk_id;
+  for (; !waiting_.empty() && batch.size() < kMaxBatchSize; waiting_.pop_front()) {
+    Creation& creation = waiting_.front();
+    pb::Command::Admin& admin = *creation.command.mutable_admin();
+    const StatusOr<Mutation> mutation = PrepareAdminCommand(state, admin);
+    if (!mutation.ok() || !*mutation) {
+      creation.on_done(mutation.status());
+      continue;
+    }
+    const auto ring = ChooseRing(context_, last_disk + 1, admin.request().create_disk());
+    const Status admission =
+        ring.ok() ? AdmitDiskReplicas(state, context_.placement, ring->slots) : ring.status();
+    if (!admission.ok()) {
+      creation.on_done(admission);
+      continue;
+    }
+    // The next choice must see this disk. If its command is refused, so is any that uses its new
+    // template, with an error that makes the caller retry.
+    AddPlacedDisk(context_.placement, ++last_disk, *ring);
+    admin.set_ring_template(ring->ring_template);
+    admin.mutable_new_template_servers()->Add(ring->new_template_servers.begin(),
+                                              ring->new_template_servers.end());
+    admin.mutable_slots()->Add(ring->slots.begin(), ring->slots.end());
+    batch.push_back(std::move(creation));
+  }
+  // Only commands may change the placement for longer than this call.
+  for (; last_disk != state.last_disk_id; --last_disk)
+    RemovePlacedDisk(context_.placement, last_disk);
+  return batch;
+}
+
+Task<> DiskCreator::CommitCreation(Creation creation, Semaphore::Permit lock) {
+  const Status status = co_await context_.log.Commit(std::move(creation.command));
+  lock.reset();
+  creation.on_done(status);
+}
+
+}  // namespace petal

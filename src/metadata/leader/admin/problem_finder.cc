@@ -1,0 +1,193 @@
+#include "metadata/leader/admin/problem_finder.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "metadata/leader/membership/straggler_policy.h"
+#include "protocol/fill_limits.h"
+
+namespace petal {
+namespace {
+
+using enum ProblemKind;
+
+Problem MakeDeviceProblem(const GlobalState& state, ProblemKind kind, StoreId store,
+                          std::string detail = "") {
+  return {.kind = kind,
+          .node = state.GetServerOf(store).name(),
+          .device = state.stores.at(store).record.label(),
+          .detail = std::move(detail)};
+}
+
+// More devices of the present sizes would not relieve the devices that hold these disks.
+void AddOversizedDisks(const LeaderContext& context, ProblemSet& problems) {
+  const GlobalState& state = context.state;
+  std::vector<uint64_t> capacities;
+  for (const auto& [id, store] : state.placement.stores) {
+    if (!store.is_leaving) capacities.push_back(store.capacity_bytes);
+  }
+  if (capacities.size() < 2) return;
+  // The two copies of a segment need two devices, so the second largest one is the limit.
+  std::ranges::nth_element(capacities, capacities.begin() + 1, std::greater());
+  const double max_slot_bytes = kMaxOptionalFill * static_cast<double>(capacities[1]);
+  for (const auto& [id, disk] : context.placement.disks) {
+    if (disk.GetSlotBytes() <= max_slot_bytes) continue;
+    problems.insert({.kind = kDiskOversized, .disk = state.disks.at(id).record.name()});
+  }
+}
+
+// With a single rack, no protection against the loss of a rack is configured.
+void AddRackConflicts(const GlobalState& state, ProblemSet& problems) {
+  const auto& racks = state.placement.server_racks;
+  const auto is_in_first_rack = [&](const auto& entry) {
+    return entry.second == racks.begin()->second;
+  };
+  if (std::all_of(racks.begin(), racks.end(), is_in_first_rack)) return;
+  std::map<TemplateId, size_t> conflict_counts;
+  for (const auto& [id, servers] : state.placement.ring_templates) {
+    for (size_t slot = 0; slot < servers.size(); ++slot) {
+      const ServerId next_server = servers[(slot + 1) % servers.size()];
+      if (racks.at(servers[slot]) == racks.at(next_server)) ++conflict_counts[id];
+    }
+  }
+  if (conflict_counts.empty()) return;
+  for (const auto& [id, disk] : state.placement.disks) {
+    const auto count = conflict_counts.find(disk.ring_template);
+    if (count == conflict_counts.end()) continue;
+    problems.insert({.kind = kCopiesInOneRack,
+                     .disk = state.disks.at(id).record.name(),
+                     .detail = FormatCount(count->second, "segment")});
+  }
+}
+
+void AddDamagedBlocks(const LeaderContext& context, ProblemSet& problems) {
+  std::map<std::pair<ProblemKind, DiskId>, uint64_t> block_counts;
+  for (const DamageReports::Damage& damage : context.damage.ListDamagedSegments()) {
+    const ProblemKind kind = damage.is_lost ? kBlocksLost : kBlocksUnavailable;
+    block_counts[{kind, damage.segment.disk}] += damage.block_count;
+  }
+  for (const auto& [key, block_count] : block_counts) {
+    problems.insert({.kind = key.first,
+                     .disk = context.state.disks.at(key.second).record.name(),
+                     .detail = FormatCount(block_count, "block")});
+  }
+}
+
+void AddConflictingHistories(const GlobalState& state, ProblemSet& problems) {
+  for (const auto& [store, segment] : state.absent_replicas.GetConflicts()) {
+    if (!state.HasConflict(store, segment)) continue;
+    Problem problem = MakeDeviceProblem(state, kWritesMissing, store);
+    problem.disk = state.disks.at(segment.disk).record.name();
+    problems.insert(std::move(problem));
+  }
+}
+
+}  // namespace
+
+void ProblemFinder::AddProblems(ProblemSet& problems) {
+  const GlobalState& state = context_.state;
+  reported_.AddProblems(problems);
+  AddMetadataProblems(problems);
+  for (const auto& [id, server] : state.servers) AddServerProblems(server, problems);
+  AddSpaceProblems(problems);
+  AddGatewayProblems(problems);
+  AddDamagedBlocks(context_, problems);
+  AddConflictingHistories(state, problems);
+  AddRackConflicts(state, problems);
+  if (const size_t held_count = membership_.GetHeldServers().size(); held_count != 0) {
+    problems.insert({.kind = kRemirroringHeld, .detail = std::to_string(held_count)});
+  }
+  for (const SegmentId segment : reports_.ListMismatchedSegments()) {
+    problems.insert({.kind = kCopiesDiffer,
+                     .disk = state.disks.at(segment.disk).record.name(),
+                     .detail = fmt::format("segment {}", segment.index)});
+  }
+  for (const std::string& node : feature_gate_.ListBlockingNodes()) {
+    problems.insert({.kind = kUpgradeUnfinished, .node = node});
+  }
+}
+
+void ProblemFinder::AddMetadataProblems(ProblemSet& problems) const {
+  if (!context_.log.GetHaltReason().ok()) problems.insert({.kind = kMetadataRolledBack});
+  for (const paxos::MemberStatus& member : context_.log.GetLog().ListMembers()) {
+    if (member.is_reachable && member.is_voter) continue;
+    problems.insert({.kind = kMetadataServerDown,
+                     .node = member.address,
+                     .detail = member.is_reachable
+                                   ? "not voting: it is catching up, or cannot write its data"
+                                   : "unreachable"});
+  }
+}
+
+void ProblemFinder::AddServerProblems(const pb::ServerRecord& server, ProblemSet& problems) const {
+  const GlobalState& state = context_.state;
+  const std::set<StoreId>& stores = state.server_stores.at(server.id());
+  const bool is_up = std::ranges::any_of(stores, [&](StoreId id) { return monitor_.IsUp(id); });
+  for (const StoreId id : stores) {
+    if (state.stores.at(id).record.is_replaced()) continue;
+    const StoreExclusions& exclusions = monitor_.GetExclusions(id);
+    const Exclusion* absence = exclusions.FindAbsence();
+    if (monitor_.IsDown(id) && is_up) {
+      problems.insert(MakeDeviceProblem(state, kDeviceDown, id, absence->detail));
+    } else if (monitor_.IsDown(id)) {
+      problems.insert({.kind = kServerDown, .node = server.name(), .detail = absence->detail});
+    } else if (absence != nullptr && absence->detail == StragglerPolicy::kServerDetail) {
+      problems.insert({.kind = kServerSlow, .node = server.name()});
+    } else if (absence != nullptr) {
+      problems.insert(MakeDeviceProblem(state, kDeviceSlow, id));
+    } else if (const Exclusion* flapping = exclusions.Find(ExclusionReason::kFlapping)) {
+      const Duration delay = std::max(flapping->end_time - context_.GetTime(), Duration());
+      problems.insert({.kind = kServerUnstable,
+                       .node = server.name(),
+                       .detail = fmt::format("{:.0f} s", ToSeconds(delay))});
+    }
+  }
+}
+
+void ProblemFinder::AddSpaceProblems(ProblemSet& problems) const {
+  const GlobalState& state = context_.state;
+  const SpaceLedger::Totals& space = context_.space.GetTotals();
+  const auto add_if_exceeded = [&](ProblemKind kind, double limit_bytes, double min_fraction) {
+    if (limit_bytes == 0 || space.data_bytes <= min_fraction * limit_bytes) return;
+    problems.insert(
+        {.kind = kind, .detail = fmt::format("{:.0f}%", 100 * space.data_bytes / limit_bytes)});
+  };
+  if (space.capacity.has_server_reserve) {
+    add_if_exceeded(kClusterFull, space.capacity.usable_bytes, 0.9);
+  }
+  if (space.capacity.loss_tolerant_bytes < space.capacity.usable_bytes) {
+    add_if_exceeded(kNoFailureReserve, space.capacity.loss_tolerant_bytes, 1);
+  }
+  bool has_full_device = false;
+  for (const auto& [id, store] : context_.placement.stores) {
+    const double fill =
+        static_cast<double>(store.used_bytes) / static_cast<double>(store.capacity_bytes);
+    if (fill < kMaxFill || !monitor_.IsUp(id)) continue;
+    has_full_device = true;
+    problems.insert(MakeDeviceProblem(state, kDeviceFull, id, fmt::format("{:.0f}%", 100 * fill)));
+  }
+  if (has_full_device) AddOversizedDisks(context_, problems);
+}
+
+void ProblemFinder::AddGatewayProblems(ProblemSet& problems) const {
+  for (const auto& entry : context_.state.gateway_disks) {
+    const std::string& gateway = entry.first;
+    const auto add_if_attached = [&](const auto& record, std::string name) {
+      if (std::ranges::count(record.attachments(), gateway) == 0) return;
+      problems.insert({.kind = kGatewayDown, .node = gateway, .disk = std::move(name)});
+    };
+    for (const DiskId id : entry.second) {
+      const bool may_be_queued =
+          !context_.session_requests.IsEmpty() && gateways_.MayStillRegister(gateway, id);
+      if (gateways_.IsConnected(gateway, id) || may_be_queued) continue;
+      const pb::DiskRecord& disk = context_.state.disks.at(id).record;
+      add_if_attached(disk, disk.name());
+      for (const pb::SnapshotRecord& snapshot : disk.snapshots()) {
+        add_if_attached(snapshot, disk.name() + "@" + snapshot.name());
+      }
+    }
+  }
+}
+
+}  // namespace petal

@@ -1,0 +1,291 @@
+#include "metadata/leader/capacity/space_ledger.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/coverage.h"
+#include "protocol/fill_limits.h"
+
+namespace petal {
+namespace {
+
+// The quota is computed again after this time, or a change by this fraction of the usable capacity.
+constexpr Duration kMinQuotaLifetime = 100ms;
+constexpr Duration kQuotaLifetimePerStore = 100us;
+constexpr double kMaxChangedFraction = 0.001;
+// A reservation ends after this time unless a config names its store.
+constexpr Duration kActivationTimeout = 1s;
+// A third server lowers the usable capacity until all of its devices have registered.
+constexpr Duration kCapacityDecreaseDelay = 3s;
+// The last report of a store that is down counts for this long.
+constexpr Duration kReportLifetime = 10s;
+// The replacements that may be under way together on a device beyond kMaxFill.
+constexpr double kMaxReplacementFill = 0.03;
+
+// The spares of several servers can reserve all free space, which they use only as the guests
+// overwrite their data. New data may then still take this fraction of a device.
+constexpr double kOutageGrowthFill = 0.02;
+
+// Returns whether more capacity is down than that of the largest server.
+bool IsOutageBeyondReserve(const GlobalState& state, const PlacementInput& placement) {
+  double down_bytes = 0;
+  double largest_server_bytes = 0;
+  for (const auto& [server, stores] : state.server_stores) {
+    double server_bytes = 0;
+    for (const StoreId id : stores) {
+      const auto store = placement.stores.find(id);
+      if (store == placement.stores.end() || state.stores.at(id).segments.empty()) continue;
+      server_bytes += static_cast<double>(store->second.capacity_bytes);
+      if (!store->second.is_up) down_bytes += static_cast<double>(store->second.capacity_bytes);
+    }
+    largest_server_bytes = std::max(largest_server_bytes, server_bytes);
+  }
+  return down_bytes > largest_server_bytes;
+}
+
+}  // namespace
+
+void SpaceLedger::Account::AddReservation(const Reservation& reservation, double sign) {
+  reserved_bytes += sign * reservation.bytes;
+  if (reservation.is_replacement) replacement_bytes += sign * reservation.bytes;
+}
+
+SpaceLedger::SpaceLedger(EventLoop& loop, const GlobalState& state, PlacementInput& placement)
+    : loop_(loop), state_(state), placement_(placement) {
+  for (const auto& [id, disk] : state.disks) {
+    for (uint32_t index = 0; index < disk.segments.size(); ++index) {
+      if (!disk.segments[index].config.GetExtraReplicas().empty())
+        RecordActivation({id, index}, {});
+    }
+  }
+}
+
+const SpaceLedger::Account& SpaceLedger::GetAccount(StoreId store) const {
+  static const Account kEmptyAccount;
+  const auto account = accounts_.find(store);
+  return account == accounts_.end() ? kEmptyAccount : account->second;
+}
+
+double SpaceLedger::GetCapacityBytes(StoreId store) const {
+  const StoreState* state = state_.FindStore(store);
+  return state == nullptr ? 1 : static_cast<double>(state->record.capacity_bytes());
+}
+
+void SpaceLedger::RecordHeartbeat(const pb::ServerHeartbeat::Store& heartbeat) {
+  PlacementStore& planned = placement_.stores.at(heartbeat.id());
+  planned.used_bytes = heartbeat.used_bytes();
+  planned.extra_bytes = std::min(heartbeat.extra_bytes(), heartbeat.used_bytes());
+  Account& account = accounts_[heartbeat.id()];
+  account.used_bytes = static_cast<double>(heartbeat.used_bytes());
+  const auto data_bytes = static_cast<double>(planned.used_bytes - planned.extra_bytes);
+  if (!is_outage_beyond_reserve_ || !account.report_time)
+    account.data_bytes_before_outage = data_bytes;
+  account.report_time = loop_.GetEventTime();
+  changed_bytes_ += std::abs(data_bytes - std::exchange(account.data_bytes, data_bytes));
+  if (heartbeat.includes_disk_usages()) ForgetDiskUsages(account);
+  for (const pb::ServerHeartbeat::DiskUsage& usage : heartbeat.disk_usages()) {
+    if (!heartbeat.includes_disk_usages() || usage.replica_count() == 0) continue;
+    account.disk_usages.push_back({usage.disk(), usage.replica_count(), usage.used_bytes()});
+    DiskTotal& total = disk_totals_[usage.disk()];
+    total.replica_count += usage.replica_count();
+    total.used_bytes += usage.used_bytes();
+    total.mean_bytes = static_cast<double>(total.used_bytes) / std::max(1U, total.replica_count);
+  }
+  UpdateReservations(heartbeat.id(), account);
+}
+
+void SpaceLedger::ForgetDiskUsages(Account& account) {
+  for (const DiskUsage& usage : account.disk_usages) {
+    DiskTotal& total = disk_totals_[usage.disk];
+    total.replica_count -= usage.replica_count;
+    total.used_bytes -= usage.used_bytes;
+    if (total.replica_count == 0 && !state_.disks.contains(usage.disk))
+      disk_totals_.erase(usage.disk);
+  }
+  account.disk_usages.clear();
+}
+
+double SpaceLedger::EstimateReplicaBytes(DiskId disk) const {
+  const auto total = disk_totals_.find(disk);
+  return total == disk_totals_.end() ? 0 : total->second.mean_bytes;
+}
+
+// A copy without a source makes no progress, and must not keep others from starting.
+bool SpaceLedger::IsReplacement(const SegmentConfig& config, const ReplicaEntry& entry) const {
+  const auto is_source = [&](const ReplicaEntry& peer) {
+    return peer.IsCurrent() && placement_.stores.at(peer.store).is_up;
+  };
+  return entry.state == ReplicaState::kSyncing && &entry != config.GetExtraReplicas().data() &&
+         std::ranges::any_of(config.replicas, is_source);
+}
+
+void SpaceLedger::UpdateReservations(StoreId store, Account& account) {
+  // A bulk change causes many heartbeats a second, and thousands of reservations.
+  constexpr Duration kIntervalPerReservation = 100us;
+  const Time now = loop_.GetEventTime();
+  if (now < account.next_update_time) return;
+  account.next_update_time = now + kIntervalPerReservation * std::ssize(account.reservations);
+  account.reserved_bytes = account.replacement_bytes = account.spare_bytes = 0;
+  for (auto entry = account.reservations.begin(); entry != account.reservations.end();) {
+    auto& [id, reservation] = *entry;
+    const SegmentRecord* segment = state_.FindSegment(id);
+    if (segment != nullptr && segment->config.IsExtraReplica(store)) {
+      const ReplicaEntry& replica = *segment->config.FindReplica(store);
+      reservation.is_replacement = IsReplacement(segment->config, replica);
+      if (replica.state == ReplicaState::kSpare)
+        account.spare_bytes += EstimateReplicaBytes(id.disk);
+    } else if (loop_.GetTime() - reservation.time > kActivationTimeout) {
+      entry = account.reservations.erase(entry);
+      continue;
+    }
+    reservation.bytes = std::ceil(EstimateReplicaBytes(id.disk));
+    account.AddReservation(reservation, 1);
+    ++entry;
+  }
+}
+
+void SpaceLedger::Reserve(SegmentId id, StoreId store, bool is_replacement) {
+  Account& account = accounts_[store];
+  Reservation& reservation = account.reservations[id];
+  account.AddReservation(reservation, -1);
+  reservation = {std::ceil(EstimateReplicaBytes(id.disk)), is_replacement, loop_.GetEventTime()};
+  account.AddReservation(reservation, 1);
+}
+
+void SpaceLedger::RecordActivation(SegmentId id, const SegmentConfig& old_config) {
+  const SegmentConfig& config = state_.FindSegment(id)->config;
+  for (const ReplicaEntry& entry : old_config.GetExtraReplicas()) {
+    if (config.IsExtraReplica(entry.store)) continue;
+    Account& account = accounts_[entry.store];
+    const auto reservation = account.reservations.extract(id);
+    if (!reservation) continue;
+    account.AddReservation(reservation.mapped(), -1);
+    // Its next heartbeat reports the replica as one of the segment's two copies.
+    if (config.FindReplica(entry.store) != nullptr)
+      account.data_bytes += reservation.mapped().bytes;
+  }
+  for (const ReplicaEntry& entry : config.GetExtraReplicas()) {
+    Reserve(id, entry.store, IsReplacement(config, entry));
+  }
+}
+
+double SpaceLedger::PredictFill(StoreId store, DiskId disk) const {
+  const Account& account = GetAccount(store);
+  const double committed_bytes =
+      std::max(account.used_bytes, account.data_bytes + account.reserved_bytes);
+  return (committed_bytes + EstimateReplicaBytes(disk)) / GetCapacityBytes(store);
+}
+
+bool SpaceLedger::IsOutOfSpace(StoreId store) const {
+  return GetAccount(store).used_bytes > kOutOfSpaceFill * GetCapacityBytes(store);
+}
+
+bool SpaceLedger::HasSpaceForCopy(SegmentId id, StoreId store) const {
+  return GetAccount(store).reservations.contains(id) ||
+         PredictFill(store, id.disk) <= kMaxBackgroundRepairFill;
+}
+
+bool SpaceLedger::HasSpaceForReservations(StoreId store) const {
+  const Account& account = GetAccount(store);
+  return std::max(account.used_bytes, account.data_bytes + account.reserved_bytes) <=
+         kMaxBackgroundRepairFill * GetCapacityBytes(store);
+}
+
+bool SpaceLedger::ReserveReplacement(SegmentId id, StoreId store) {
+  // A copy that stopped halfway would hold space that other copies wait for.
+  if (!HasSpaceForCopy(id, store)) return false;
+  const Account& account = GetAccount(store);
+  const double total_bytes = account.replacement_bytes + EstimateReplicaBytes(id.disk);
+  if (!account.reservations.contains(id) && account.replacement_bytes > 0 &&
+      total_bytes > kMaxReplacementFill * GetCapacityBytes(store) &&
+      PredictFill(store, id.disk) > kMaxFill) {
+    MarkCovered("metadata.copy_waits_for_space");
+    return false;
+  }
+  Reserve(id, store, /*is_replacement=*/true);
+  return true;
+}
+
+void SpaceLedger::UpdateTotals(double reported_bytes, bool is_complete) {
+  const UsableCapacity capacity = ComputeUsableCapacity(state_);
+  if (capacity.usable_bytes >= capacity_.usable_bytes || loop_.GetTime() >= capacity_expiry_) {
+    capacity_ = capacity;
+    capacity_expiry_ = loop_.GetTime() + kCapacityDecreaseDelay;
+  }
+  double estimated_bytes = 0;
+  std::vector<DiskSize> disks;
+  for (const auto& [id, disk] : state_.disks) {
+    const double slot_bytes = 2 * EstimateReplicaBytes(id);
+    disks.push_back({slot_bytes, slot_bytes * static_cast<double>(disk.segments.size())});
+    estimated_bytes += disks.back().total_bytes;
+  }
+  totals_ = {capacity_, is_complete ? reported_bytes : std::max(reported_bytes, estimated_bytes)};
+  const double usable_bytes = capacity_.SubtractSlotSlack(std::move(disks));
+  // The slack grows with the data, by at most as much, so the last writes must leave space for it.
+  const double slack_growth = std::clamp((usable_bytes - totals_.data_bytes) / 2, 0.0,
+                                         capacity_.usable_bytes - usable_bytes);
+  totals_.capacity.usable_bytes = usable_bytes - slack_growth;
+}
+
+void SpaceLedger::UpdateQuota() {
+  const Time now = loop_.GetTime();
+  if (now < quota_expiry_ &&
+      changed_bytes_ <= kMaxChangedFraction * totals_.capacity.usable_bytes) {
+    return;
+  }
+  changed_bytes_ = 0;
+  quota_expiry_ = now + std::max(kMinQuotaLifetime, kQuotaLifetimePerStore *
+                                                        static_cast<int64_t>(state_.stores.size()));
+  absl::erase_if(accounts_, [&](auto& entry) {
+    if (state_.stores.contains(entry.first)) return false;
+    ForgetDiskUsages(entry.second);
+    return true;
+  });
+  std::vector<DeviceFill> devices;
+  double present_bytes = 1;
+  double up_bytes = 0;
+  double down_bytes = 0;
+  bool is_complete = true;
+  for (const auto& [id, store] : placement_.stores) {
+    Account& account = accounts_[id];
+    if (!store.is_up) ForgetDiskUsages(account);
+    if (!store.IsEvacuated()) present_bytes += static_cast<double>(store.capacity_bytes);
+    if (!store.is_leaving && account.report_time) {
+      if (store.is_up) {
+        devices.push_back({static_cast<double>(store.capacity_bytes), account.data_bytes});
+        up_bytes += account.data_bytes;
+        continue;
+      }
+      if (now - *account.report_time < kReportLifetime) down_bytes += account.data_bytes;
+    }
+    is_complete = is_complete && state_.stores.at(id).segments.empty();
+  }
+  UpdateTotals(up_bytes + down_bytes, is_complete);
+  is_outage_beyond_reserve_ = IsOutageBeyondReserve(state_, placement_);
+  const double usable_bytes = totals_.capacity.usable_bytes;
+  quota_ = totals_.capacity.has_server_reserve
+               ? DivideBudget(devices, usable_bytes, totals_.data_bytes - up_bytes,
+                              usable_bytes / present_bytes)
+               : FillQuota{.base_fill = kMaxWriteFill};
+}
+
+const SpaceLedger::Totals& SpaceLedger::GetTotals() {
+  UpdateQuota();
+  return totals_;
+}
+
+uint64_t SpaceLedger::GetWriteLimit(StoreId store) {
+  UpdateQuota();
+  const Account& account = GetAccount(store);
+  const double capacity_bytes = GetCapacityBytes(store);
+  double unreserved_bytes = kMaxEvacuationFill * capacity_bytes - account.reserved_bytes;
+  if (is_outage_beyond_reserve_) {
+    unreserved_bytes =
+        std::clamp(account.data_bytes_before_outage + kOutageGrowthFill * capacity_bytes,
+                   unreserved_bytes, unreserved_bytes + account.spare_bytes);
+  }
+  const double quota_bytes = quota_.GetLimitBytes({capacity_bytes, account.data_bytes});
+  return static_cast<uint64_t>(std::max(0.0, std::min(unreserved_bytes, quota_bytes)));
+}
+
+}  // namespace petal

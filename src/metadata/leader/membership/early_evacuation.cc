@@ -1,0 +1,100 @@
+#include "metadata/leader/membership/early_evacuation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/coverage.h"
+
+namespace petal {
+namespace {
+
+// The delay is a fraction of the expulsion timeout, and outlasts a restart of the process.
+constexpr int kExpulsionTimeoutDivisor = 5;
+constexpr Duration kMinDelay = 2min;
+// An evacuation to two servers moves slots between those, which a return could not reverse.
+constexpr size_t kMinUpServerCount = 3;
+
+Duration GetEvacuationDelay(const Timing& timing) {
+  return std::max(kMinDelay, timing.expulsion_timeout / kExpulsionTimeoutDivisor);
+}
+
+}  // namespace
+
+std::optional<SegmentConfig> PlanRemirroringForOwner(const LeaderContext& context,
+                                                     const StoreMonitor& monitor, SegmentId id) {
+  const DiskState& disk = context.state.disks.at(id.disk);
+  SegmentConfig config = disk.segments[id.index].config;
+  auto* spare = std::ranges::find(config.replicas, ReplicaState::kSpare, &ReplicaEntry::state);
+  if (spare == config.replicas.end() || config.HasMergingReplica()) return std::nullopt;
+
+  const Timing& timing = context.node.GetTiming();
+  const Duration delay = std::min(GetEvacuationDelay(timing), timing.expulsion_timeout);
+  const auto find_exclusion = [&](StoreId store) {
+    return monitor.GetExclusions(store).Find(ExclusionReason::kUnreachable,
+                                             disk.record.owner_instance());
+  };
+  const bool has_overdue_home = std::ranges::any_of(context.state.GetHomes(id), [&](StoreId home) {
+    const Exclusion* exclusion = find_exclusion(home);
+    return exclusion != nullptr && context.GetTime() - exclusion->start_time > delay;
+  });
+  const bool reaches_current = std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
+    return entry.IsCurrent() && find_exclusion(entry.store) == nullptr;
+  });
+  if (reaches_current &&
+      !(has_overdue_home && context.space.HasSpaceForReservations(spare->store))) {
+    return std::nullopt;
+  }
+  MarkCovered("metadata.remirror_for_owner");
+  spare->state = ReplicaState::kSyncing;
+  config.is_covered = false;
+  return config;
+}
+
+bool EarlyEvacuation::UpdateStores(const std::set<ServerId>& held_servers, size_t up_server_count) {
+  const Duration delay = GetEvacuationDelay(context_.node.GetTiming());
+  bool has_changed = false;
+  for (auto& [id, store] : context_.placement.stores) {
+    const Exclusion* outage = monitor_.GetExclusions(id).FindOutage();
+    const bool is_lost = outage != nullptr && !outage->is_announced && !store.is_leaving &&
+                         context_.GetTime() - outage->start_time > delay &&
+                         up_server_count >= kMinUpServerCount &&
+                         !held_servers.contains(store.server);
+    if (std::exchange(store.is_presumed_lost, is_lost) == is_lost) continue;
+    has_changed = true;
+    if (!is_lost) continue;
+    MarkCovered("metadata.early_evacuation");
+    evacuated_stores_.insert(id);
+    context_.log.AddRecurringEvent(
+        fmt::format("devices of {} failed {:g} s ago; their data is re-mirrored unless they return",
+                    context_.state.GetServerOf(id).name(), ToSeconds(delay)));
+  }
+  return has_changed;
+}
+
+FormerHomes EarlyEvacuation::TakeFormerHomes() {
+  const GlobalState& state = context_.state;
+  FormerHomes former_homes;
+  std::erase_if(evacuated_stores_, [&](StoreId store) {
+    if (!state.stores.contains(store)) return true;
+    if (!monitor_.IsUp(store) || context_.placement.stores.at(store).IsEvacuated()) return false;
+    for (const SegmentId id : state.stores.at(store).segments) {
+      const SegmentConfig& config = state.FindSegment(id)->config;
+      const auto is_new = [&](StoreId home) {
+        return config.FindReplica(home) == nullptr || config.IsExtraReplica(home);
+      };
+      const auto [left, right] = state.GetHomes(id);
+      if (config.IsExtraReplica(store) || left == store || right == store ||
+          is_new(left) == is_new(right)) {
+        continue;
+      }
+      const auto slot_count = static_cast<uint32_t>(state.disks.at(id.disk).segments.size());
+      former_homes[{id.disk, is_new(left) ? id.index : (id.index + 1) % slot_count}] = store;
+    }
+    return true;
+  });
+  return former_homes;
+}
+
+}  // namespace petal

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "metadata/leader/membership/store_monitor.h"
+
+namespace petal {
+
+// Returns the config in which the spare of segment `id` copies everything, because the owner has
+// long been unable to reach a home, or reaches no current replica. Such a store is up and keeps its
+// slots. Returns nothing if the config is to stay. Only for a segment without another change.
+std::optional<SegmentConfig> PlanRemirroringForOwner(const LeaderContext& context,
+                                                     const StoreMonitor& monitor, SegmentId id);
+
+// Lets the planner move the slots of a store that has failed without notice, long before its
+// expulsion, and reverse the unfinished moves if the store comes back. See
+// journal/early-remirroring.md.
+class EarlyEvacuation {
+ public:
+  EarlyEvacuation(LeaderContext& context, const StoreMonitor& monitor)
+      : context_(context), monitor_(monitor) {}
+
+  // Sets PlacementStore::is_presumed_lost, but not on `held_servers`. Returns whether the planner
+  // has new work.
+  bool UpdateStores(const std::set<ServerId>& held_servers, size_t up_server_count);
+
+  // Returns the slots that have moved off the stores that came back since the last call, and whose
+  // data those still hold.
+  FormerHomes TakeFormerHomes();
+
+ private:
+  LeaderContext& context_;
+  const StoreMonitor& monitor_;
+  // They have been presumed lost, and have not come back as members since.
+  std::set<StoreId> evacuated_stores_;
+};
+
+}  // namespace petal

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "metadata/leader/membership/early_evacuation.h"
+#include "metadata/leader/membership/expulsion_fence.h"
+#include "metadata/leader/reconfiguration/reconciler.h"
+#include "runtime/semaphore.h"
+
+namespace petal {
+
+// The leader's slow decisions: it expels stores that stay down, readmits those that return, runs
+// the placement planner, and records failure histories and commit counters.
+class MembershipManager {
+ public:
+  MembershipManager(LeaderContext& context, StoreMonitor& monitor, ServerSessions& servers,
+                    GatewaySessions& gateways, const Reconciler& reconciler);
+
+  // The planner runs again soon, and the cluster counts as rebalancing until it has.
+  void RequestPlanning();
+  bool IsBalanced() const { return is_balanced_; }
+
+  // The servers whose expulsion is held because too many are down at once.
+  const std::set<ServerId>& GetHeldServers() const { return held_servers_; }
+
+  // Held from planning a change of disks or rings until it is committed.
+  Semaphore& GetPlacementLock() { return placement_lock_; }
+
+  Task<Status> SetExpelled(std::vector<StoreId> stores, bool is_expelled, std::string event);
+  // It is expelled, and can complete no write.
+  bool IsFenced(const StoreState& store) const { return fence_.IsFenced(store); }
+
+ private:
+  Task<> Run();
+  Task<> UpdateExpulsions();
+  Task<> RestoreLabels();
+  Task<> RunPlanner();
+  Task<> RecordFailureHistories();
+  Task<> RecordCounters();
+  void UpdateDiskSizes();
+  void UpdatePlacementInput();
+
+  LeaderContext& context_;
+  StoreMonitor& monitor_;
+  ExpulsionFence fence_;
+  EarlyEvacuation early_evacuation_{context_, monitor_};
+  const Reconciler& reconciler_;
+  Semaphore placement_lock_;
+  std::set<ServerId> held_servers_;
+  bool is_balanced_ = false;
+  Time planning_time_;
+  // The sum of the disks' sizes at its last large change, and the time of that.
+  double settled_bytes_ = 0;
+  Time size_change_time_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

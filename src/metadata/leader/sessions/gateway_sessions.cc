@@ -1,0 +1,317 @@
+#include "metadata/leader/sessions/gateway_sessions.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "metadata/commands/ownership_commands.h"
+#include "metadata/leader/membership/duplicate_guard.h"
+#include "metadata/leader/reconfiguration/read_lease_record.h"
+#include "metadata/leader/reconfiguration/write_bounds.h"
+#include "protocol/conversions.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kLibraryClientTimeout = 3s;
+constexpr Duration kFirstRegistrationTimeout = 20s;
+constexpr Duration kGatewayTimeout = 24h;
+constexpr Duration kReplacementPingTimeout = 3s;
+
+pb::DiskView DescribeDisk(const DiskState& disk, const std::string& gateway) {
+  const pb::DiskRecord& record = disk.record;
+  pb::DiskView view;
+  const auto add_export = [&](const auto& source, const std::string& name, Layer layer) {
+    if (std::count(source.attachments().begin(), source.attachments().end(), gateway) == 0) return;
+    pb::DiskView::Export& description = *view.add_exports();
+    description.set_name(name);
+    description.set_size_bytes(source.size_bytes());
+    description.set_snapshot_layer(layer);
+    *description.mutable_attachment() = GetAttachment(source.attachment_records(), gateway);
+  };
+  add_export(record, record.name(), 0);
+  for (const pb::SnapshotRecord& snapshot : record.snapshots()) {
+    add_export(snapshot, record.name() + "@" + snapshot.name(), snapshot.layer());
+  }
+  view.set_id(record.id());
+  view.set_slot_count(static_cast<uint32_t>(disk.segments.size()));
+  view.set_generation(record.generation());
+  view.set_owner_instance(record.owner_instance());
+  view.set_tenure_start(record.tenure_start());
+  view.set_head_layer(record.head_layer());
+  view.set_has_pending_snapshot(disk.HasPendingSnapshot());
+  view.set_release_requested(record.release_requested());
+  if (record.has_limits()) *view.mutable_limits() = record.limits();
+  view.set_is_shared(record.attachments_size() > 1);
+  return view;
+}
+
+std::string SignGrant(LeaderContext& context, const pb::RelayedRequest& grant) {
+  pb::Request request;
+  context.view_signer.SetKey(context.state.view_key);
+  *request.mutable_relayed_request() = context.view_signer.SignRequest(grant);
+  return request.SerializeAsString();
+}
+
+// A server that is cut from the leader learns of new snapshot attachments only from the gateway.
+void AddSnapshotGrant(LeaderContext& context, const std::string& gateway, pb::DiskView& view) {
+  if (context.state.feature_level < kFeatureLevelV04 ||
+      std::ranges::none_of(view.exports(), &pb::DiskView::Export::snapshot_layer)) {
+    return;
+  }
+  pb::RelayedRequest relayed;
+  pb::MapUpdate& grant = *relayed.mutable_request()->mutable_map_update();
+  grant.set_epoch(context.state.epoch);
+  pb::DiskLayers& disk = *grant.add_layers();
+  disk.set_disk(view.id());
+  for (const pb::DiskView::Export& description : view.exports()) {
+    if (description.snapshot_layer() == 0) continue;
+    pb::SnapshotReader& reader = *disk.add_snapshot_readers();
+    reader.set_gateway(gateway);
+    reader.set_layer(description.snapshot_layer());
+  }
+  view.set_snapshot_grant(SignGrant(context, relayed));
+}
+
+// The owner may learn of a resize or a snapshot before a storage server does.
+void AddWriteGrant(LeaderContext& context, const DiskState& disk, pb::DiskView& view) {
+  pb::RelayedRequest relayed;
+  pb::DiskLayers& layers = *relayed.mutable_request()->mutable_map_update()->add_layers();
+  layers.set_disk(view.id());
+  AddWriteBounds(context.state, disk, layers);
+  if (layers.has_write_bounds()) view.set_write_grant(SignGrant(context, relayed));
+}
+
+}  // namespace
+
+GatewaySessions::GatewaySessions(LeaderContext& context, std::function<void(Channel&)> disconnect)
+    : context_(context), disconnect_(std::move(disconnect)), start_time_(context.GetTime()) {}
+
+GatewaySessions::~GatewaySessions() {
+  for (auto& [key, session] : sessions_) disconnect_(*session.channel);
+}
+
+Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
+                                           pb::RegisterGateway request) {
+  const GlobalState& state = context_.state;
+  PETAL_CO_RETURN_IF_ERROR(co_await context_.log.ConfirmLeadership());
+  PETAL_CO_RETURN_IF_ERROR(context_.log.GetHaltReason());
+  const bool has_comparable_update =
+      request.last_update().term_id() != 0 &&
+      (request.installation_id() == 0 || request.installation_id() == state.installation_id);
+  if (request.highest_epoch() > state.epoch ||
+      (has_comparable_update && !state.IsOnHistory(request.last_update()))) {
+    co_return absl::FailedPreconditionError(
+        "the global state is older than this gateway has seen; see `petal metadata recover`");
+  }
+  PETAL_CO_RETURN_IF_ERROR(co_await RaiseMaxReadLease(context_));
+  PETAL_CO_RETURN_IF_ERROR(co_await AdmitGateway(context_, *this, channel, request));
+  PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareGatewayRegistration(state, request));
+  if (mutation) PETAL_CO_RETURN_IF_ERROR(co_await CommitInstance(channel, request));
+  const auto gateway = state.gateways.find(request.name());
+  // Also if this instance has exited since: a replaced session would get no more updates.
+  if (gateway != state.gateways.end()) CloseSessions(request.name(), gateway->second.instance());
+  if (!channel->IsOpen() || FindSession(*channel) != nullptr || gateway == state.gateways.end() ||
+      gateway->second.instance() != request.instance() ||
+      request.shard_index() >= gateway->second.shard_count()) {
+    co_return absl::UnavailableError("the registration is outdated");
+  }
+  const Key key(request.name(), request.shard_index());
+  if (const auto old = sessions_.find(key); old != sessions_.end()) Close(old->second);
+  GatewaySession& session = sessions_[key] = {key.first, key.second, request.instance(), channel};
+  channel_sessions_[channel.get()] = &session;
+  pb::Response response;
+  response.set_read_lease_ns(context_.node.GetTiming().read_lease.count());
+  co_return response;
+}
+
+Task<Status> GatewaySessions::CommitInstance(std::shared_ptr<Channel> channel,
+                                             pb::RegisterGateway request) {
+  const auto get_instance = [&] {
+    const auto gateway = context_.state.gateways.find(request.name());
+    return gateway == context_.state.gateways.end() ? 0 : gateway->second.instance();
+  };
+  const uint64_t old_instance = get_instance();
+  bool is_latest = true;
+  if (old_instance != 0) {
+    const CallResult answer = co_await channel->Call(MakePing(), kReplacementPingTimeout);
+    if (answer.ok() && get_instance() == request.instance()) co_return absl::OkStatus();
+    is_latest = answer.ok() && get_instance() == old_instance;
+  }
+  // An instance whose command is not yet applied may also have started after this one exited.
+  if (!is_latest ||
+      committing_instances_.try_emplace(request.name(), request.instance()).first->second !=
+          request.instance()) {
+    MarkCovered("metadata.late_registration");
+    co_return absl::UnavailableError("the registration is outdated");
+  }
+  pb::Command command;
+  *command.mutable_register_gateway() = request;
+  const Status status = co_await context_.log.Commit(std::move(command));
+  const auto committing = committing_instances_.find(request.name());
+  if (committing != committing_instances_.end() && committing->second == request.instance()) {
+    committing_instances_.erase(committing);
+  }
+  co_return status;
+}
+
+void GatewaySessions::CloseSessions(const std::string& gateway, uint64_t kept_instance) {
+  for (auto entry = sessions_.lower_bound({gateway, 0});
+       entry != sessions_.end() && entry->first.first == gateway;) {
+    const GatewaySession& session = (entry++)->second;
+    if (session.instance != kept_instance) Close(session);
+  }
+}
+
+Status GatewaySessions::Subscribe(Channel& channel, Epoch known_epoch) {
+  GatewaySession* session = FindSession(channel);
+  if (session == nullptr) return absl::UnavailableError("not registered");
+  session->is_subscribed = true;
+  SendUpdate(*session, known_epoch);
+  return absl::OkStatus();
+}
+
+void GatewaySessions::Close(const GatewaySession& session) {
+  const std::shared_ptr<Channel> channel = session.channel;
+  close_times_[session.name] = channel->GetLastReceiveTime();
+  channel_sessions_.erase(channel.get());
+  sessions_.erase(Key(session.name, session.shard_index));
+  disconnect_(*channel);
+}
+
+GatewaySession* GatewaySessions::FindSession(const Channel& channel) {
+  const auto session = channel_sessions_.find(&channel);
+  return session == channel_sessions_.end() ? nullptr : session->second;
+}
+
+GatewaySession* GatewaySessions::FindSession(const std::string& gateway, DiskId disk) {
+  const auto record = context_.state.gateways.find(gateway);
+  if (record == context_.state.gateways.end()) return nullptr;
+  const auto entry = sessions_.find({gateway, disk % record->second.shard_count()});
+  if (entry == sessions_.end()) return nullptr;
+  GatewaySession& session = entry->second;
+  return session.is_subscribed && session.instance == record->second.instance() ? &session
+                                                                                : nullptr;
+}
+
+Duration GatewaySessions::GetSilence(const std::string& gateway, DiskId disk) {
+  if (const GatewaySession* session = FindSession(gateway, disk)) {
+    return context_.GetTime() - session->channel->GetLastReceiveTime();
+  }
+  const auto close_time = close_times_.find(gateway);
+  return context_.GetTime() - (close_time == close_times_.end() ? start_time_ : close_time->second);
+}
+
+bool GatewaySessions::MayStillRegister(const std::string& gateway, DiskId disk) {
+  return context_.GetTime() - start_time_ < kFirstRegistrationTimeout &&
+         FindSession(gateway, disk) == nullptr && !close_times_.contains(gateway);
+}
+
+bool GatewaySessions::IsConnected(const std::string& gateway, DiskId disk) {
+  return FindSession(gateway, disk) != nullptr &&
+         GetSilence(gateway, disk) < 4 * context_.node.GetTiming().heartbeat_interval;
+}
+
+bool GatewaySessions::IsUnused(const pb::GatewayRecord& gateway) {
+  const std::string& name = gateway.name();
+  if (!context_.state.GetGatewayDisks(name).empty()) return false;
+  const auto session = sessions_.lower_bound({name, 0});
+  const bool has_session = session != sessions_.end() && session->first.first == name;
+  // A program that uses the client library is not expected back.
+  const Duration timeout = gateway.uri_template().empty() ? kLibraryClientTimeout : kGatewayTimeout;
+  // A new instance is in the state before it has a session.
+  return !has_session && !committing_instances_.contains(name) && GetSilence(name, 0) > timeout;
+}
+
+Task<Status> GatewaySessions::ForgetUnusedGateways() {
+  const auto& gateways = context_.state.gateways;
+  std::vector<std::string> names;
+  for (const auto& [name, gateway] : gateways) {
+    if (IsUnused(gateway)) names.push_back(name);
+  }
+  for (const std::string& name : names) {
+    // It may have returned during the earlier commands.
+    if (!IsUnused(gateways.at(name))) continue;
+    pb::Command command;
+    command.set_forget_gateway(name);
+    PETAL_CO_RETURN_IF_ERROR(co_await context_.log.Commit(std::move(command)));
+    close_times_.erase(name);
+    // One that has just registered does so again.
+    CloseSessions(name, /*kept_instance=*/0);
+  }
+  co_return absl::OkStatus();
+}
+
+GatewaySession* GatewaySessions::MarkChanged(const std::string& gateway, DiskId disk) {
+  GatewaySession* session = FindSession(gateway, disk);
+  if (session != nullptr) ScheduleUpdate(*session);
+  return session;
+}
+
+void GatewaySessions::UpdateAllSessions() {
+  for (auto& [key, session] : sessions_) ScheduleUpdate(session);
+}
+
+void GatewaySessions::ScheduleUpdate(GatewaySession& session) {
+  if (!session.is_subscribed) return;
+  context_.urgent_updates.SubmitUpdate(session.channel, [this, &session] { SendUpdate(session); });
+}
+
+void GatewaySessions::OnSegmentActivated(SegmentId id) {
+  for (const std::string& gateway : context_.state.disks.at(id.disk).ListGateways()) {
+    if (GatewaySession* session = MarkChanged(gateway, id.disk))
+      session->changed_segments.insert(id);
+  }
+}
+
+void GatewaySessions::OnDiskChanged(const DiskState& disk,
+                                    const std::set<std::string>& old_gateways) {
+  const DiskId id = disk.record.id();
+  std::set<std::string> gateways = disk.ListGateways();
+  for (const std::string& gateway : old_gateways) {
+    // If it is attached again before the next update, it has missed segment changes in between.
+    GatewaySession* session = FindSession(gateway, id);
+    if (gateways.insert(gateway).second && session != nullptr) session->known_disks.erase(id);
+  }
+  for (const std::string& gateway : gateways) {
+    if (GatewaySession* session = MarkChanged(gateway, id)) session->changed_disks.insert(id);
+  }
+}
+
+void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
+  const GlobalState& state = context_.state;
+  ArenaMessage<pb::Request> request;
+  pb::MapUpdate& update = *request->mutable_map_update();
+  update.set_epoch(state.epoch);
+  update.set_installation_id(state.installation_id);
+  if (!state.terms.empty()) update.set_term_id(state.terms.back().term_id());
+  update.set_feature_level(state.feature_level);
+  session.sent_epoch = state.epoch;
+  context_.AddMetadataAddresses(update);
+  context_.AddRevocations(update, session.sent_revocation_count);
+  const bool is_present = FindSession(session.name, session.shard_index) == &session;
+  const uint32_t shard_count = is_present ? state.gateways.at(session.name).shard_count() : 1;
+  for (const DiskId id : state.GetGatewayDisks(session.name)) {
+    if (!is_present || id % shard_count != session.shard_index) continue;
+    update.add_disk_ids(id);
+    const bool is_new = session.known_disks.insert(id).second;
+    if (!is_new && !session.changed_disks.contains(id)) continue;
+    const DiskState& disk = state.disks.at(id);
+    pb::DiskView& view = *update.add_disks() = DescribeDisk(disk, session.name);
+    AddSnapshotGrant(context_, session.name, view);
+    AddWriteGrant(context_, disk, view);
+    for (uint32_t index = 0; is_new && index < disk.segments.size(); ++index) {
+      // A changed record may be a new attachment.
+      if (std::max(disk.record.epoch(), disk.segments[index].config.epoch) <= known_epoch) continue;
+      session.changed_segments.insert({id, index});
+    }
+  }
+  for (const SegmentId id : std::exchange(session.changed_segments, {})) {
+    if (!session.known_disks.contains(id.disk)) continue;
+    context_.EncodeSignedView(state.BuildView(id), *update.add_segments());
+  }
+  session.changed_disks.clear();
+  context_.pacer.RecordSent(session.channel, state.epoch, update.segments_size());
+  session.channel->Notify(*request);
+}
+
+}  // namespace petal

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "metadata/leader/membership/store_monitor.h"
+#include "metadata/leader/reconfiguration/returned_replicas.h"
+#include "protocol/channel.h"
+
+namespace petal {
+
+// The connection of one storage server thread, and the changes that it has not yet been sent.
+struct ServerSession {
+  std::string address;
+  std::shared_ptr<Channel> channel;
+  std::vector<StoreId> stores;
+  // Of its registration. A store with a later incarnation belongs to another process.
+  Epoch epoch = 0;
+  bool is_subscribed = false;
+  // Of the last update.
+  Epoch sent_epoch = 0;
+  uint64_t sent_term_id = 0;
+  Epoch sent_directory_epoch = 0;
+  Epoch applied_epoch = 0;
+  // With duplicates.
+  std::vector<SegmentId> changed_segments;
+  std::vector<DiskId> changed_disks;
+  size_t sent_revocation_count = 0;
+  // The labels of its working devices that were removed from the cluster.
+  std::vector<std::string> removed_labels;
+};
+
+// Registers storage servers and keeps them informed of the segments that they hold.
+class ServerSessions {
+ public:
+  // `disconnect` closes an accepted channel without an event.
+  ServerSessions(LeaderContext& context, StoreMonitor& monitor,
+                 std::function<void(Channel&)> disconnect);
+  ~ServerSessions();
+
+  Task<CallResult> Register(std::shared_ptr<Channel> channel, pb::RegisterServer request);
+  Status Subscribe(Channel& channel, Epoch known_epoch);
+  // Does nothing if `address` has no session.
+  void Close(const std::string& address);
+
+  // These return null if there is no such session.
+  ServerSession* FindSession(const Channel& channel);
+  ServerSession* FindSession(const std::string& address);
+  // Only a subscribed session of the store's present incarnation.
+  ServerSession* FindSession(StoreId store);
+
+  const IndexedMap<std::string, ServerSession>& GetSessions() const { return sessions_; }
+  // The stores last registered at each address.
+  const IndexedMap<std::string, std::set<StoreId>>& GetEndpoints() const { return endpoints_; }
+  std::vector<StoreId> ListStores(const std::string& address) const {
+    const auto endpoint = endpoints_.find(address);
+    if (endpoint == endpoints_.end()) return {};
+    return {endpoint->second.begin(), endpoint->second.end()};
+  }
+
+  void OnStoreChanged(StoreId store);
+  void OnSegmentActivated(SegmentId id, const SegmentConfig& old_config);
+  // The disk's layers have changed, or it is being deleted.
+  void OnDiskChanged(const DiskState& disk);
+  void UpdateAllSessions();
+  // Sends the waiting changes now, unless the session has been sent all up to `epoch`.
+  void FlushUpdate(ServerSession& session, Epoch epoch) {
+    if (session.sent_epoch < epoch) SendUpdate(session, /*is_complete=*/false);
+  }
+
+ private:
+  void HaltIfBehind(const pb::RegisterServer& request);
+  // A state without stores was either lost or is that of a new installation. So this halt ends
+  // when the server stops, or one with only blank devices registers.
+  void HaltWhileEmpty(const std::string& server_name);
+  // Fails if `request` would take over the address of another server's stores without listening
+  // there.
+  Task<Status> CheckAddressIsFree(const pb::RegisterServer& request);
+  ServerSession* MarkChanged(StoreId store);
+  // Its epoch advances only if its content changes.
+  const pb::StoreDirectory& GetStoreDirectory();
+  void ScheduleUpdate(ServerSession& session);
+  void SendUpdate(ServerSession& session, bool is_complete);
+
+  LeaderContext& context_;
+  StoreMonitor& monitor_;
+  ReturnedReplicas returned_replicas_{context_, monitor_};
+  std::function<void(Channel&)> disconnect_;
+  IndexedMap<std::string, ServerSession> sessions_;
+  absl::flat_hash_map<const Channel*, ServerSession*> channel_sessions_;
+  absl::flat_hash_map<StoreId, ServerSession*> store_sessions_;
+  IndexedMap<std::string, std::set<StoreId>> endpoints_;
+  std::map<StoreId, std::string> store_addresses_;
+  pb::StoreDirectory directory_;
+  Epoch directory_check_epoch_ = 0;
+  // Ends the halt of HaltWhileEmpty.
+  Timer resume_timer_{context_.node.loop};
+};
+
+}  // namespace petal

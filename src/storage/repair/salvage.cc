@@ -1,0 +1,127 @@
+#include "storage/repair/salvage.h"
+
+#include <map>
+
+#include "base/coverage.h"
+#include "storage/repair/repairer.h"
+#include "storage/repair/salvage_plan.h"
+#include "storage/scrub/healer.h"
+
+namespace petal {
+namespace {
+
+// A source's failure to read a block may be transient.
+constexpr int kReadRetryCount = 2;
+
+struct Plan {
+  // By their first layer and the number of their source, so that lower layers are copied first.
+  std::map<std::pair<Layer, size_t>, std::vector<Replacement>> parts;
+  std::vector<Replacement> trimmed_parts;
+  // The blocks of which several replicas have the same data.
+  RangeSet duplicated_blocks;
+  // The last write of any replica.
+  Version last;
+};
+
+void AddStep(const SalvageStep& step, Plan& plan) {
+  std::vector<Replacement>& parts =
+      step.source ? plan.parts[{step.part.layers.begin, *step.source}] : plan.trimmed_parts;
+  if (!parts.empty() && parts.back().blocks.end == step.part.blocks.begin &&
+      parts.back().layers.begin == step.part.layers.begin &&
+      parts.back().layers.end == step.part.layers.end) {
+    parts.back().blocks.end = step.part.blocks.end;
+  } else {
+    parts.push_back(step.part);
+  }
+}
+
+void AddDuplicatedBlocks(std::span<const RecordBatch> replicas, Plan& plan) {
+  std::set<std::pair<uint64_t, uint32_t>> checksums;
+  for (const RecordBatch& replica : replicas) {
+    for (const BlockRecord& record : replica.records.records) {
+      if (record.kind != RecordKind::kZero &&
+          !checksums.emplace(record.block, record.checksum).second) {
+        plan.duplicated_blocks.Add({record.block, record.block + 1});
+      }
+    }
+  }
+}
+
+Task<StatusOr<Plan>> BuildPlan(Replica& replica, std::span<const RepairSource> sources,
+                               const std::set<size_t>& given_up_indexes) {
+  LocalStore& store = replica.GetStore();
+  Plan plan;
+  std::vector<RecordBatch> batches(sources.size());
+  for (BlockRange rest{0, kSegmentBlockLimit}; rest.begin < rest.end;) {
+    BlockRange blocks = rest;
+    for (size_t index = 0; index < sources.size(); ++index) {
+      RecordBatch& batch = batches[index];
+      if (batch.ranges.empty() || batch.ranges.back().end == rest.begin) {
+        PETAL_CO_ASSIGN_OR_RETURN(
+            batch,
+            co_await FetchRecords(store, sources[index], replica.GetId(), std::span(&rest, 1),
+                                  RepairUrgency::kBlocking, FetchContent::kIndexAndHistory));
+        replica.ApplyLayers(batch.layers);
+        plan.last = std::max(plan.last, batch.progress.last);
+      }
+      blocks.end = std::min(blocks.end, batch.ranges.back().end);
+    }
+    PETAL_CO_ASSIGN_OR_RETURN(
+        const std::vector<SalvageStep> steps,
+        PlanSalvageSteps(batches, store.GetBlocks().GetLayers(replica.GetId()), blocks,
+                         given_up_indexes));
+    for (const SalvageStep& step : steps) AddStep(step, plan);
+    AddDuplicatedBlocks(batches, plan);
+    rest.begin = blocks.end;
+  }
+  co_return plan;
+}
+
+// Restores the damaged records of `replica` within `blocks` that a source has intact.
+Task<Status> RestoreBlocks(Replica& replica, std::span<const RepairSource> sources,
+                           RangeSet blocks) {
+  while (!blocks.IsEmpty()) {
+    std::vector<BlockRange> ranges =
+        blocks.ListRanges({0, kSegmentBlockLimit}, BlockStore::kMaxTransferBlocks);
+    PETAL_CO_ASSIGN_OR_RETURN(std::vector<BlockRecord> damaged,
+                              co_await FindDamagedRecords(replica, ranges));
+    for (const RepairSource& source : sources.subspan(1)) {
+      if (damaged.empty()) break;
+      const StatusOr<bool> has_read_error =
+          co_await RestoreFromSource(replica.GetStore(), source, replica.GetId(), damaged);
+      PETAL_CO_RETURN_IF_ERROR(has_read_error.status());
+    }
+    for (const BlockRange range : ranges) blocks.Remove(range);
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace
+
+Task<Status> SalvageBlocks(Replica& replica, std::vector<RepairSource> sources,
+                           std::set<size_t> given_up_indexes) {
+  PETAL_CO_ASSIGN_OR_RETURN(Plan plan, co_await BuildPlan(replica, sources, given_up_indexes));
+  Repairer repairer(replica, RepairUrgency::kBlocking);
+  if (!plan.parts.empty()) {
+    MarkCovered("repair.salvage");
+    PETAL_CO_RETURN_IF_ERROR(
+        co_await repairer.BeginSalvage(plan.last, std::move(plan.trimmed_parts)));
+  }
+  for (auto& entry : plan.parts) {
+    const RepairSource& source = sources[entry.first.second];
+    PETAL_CO_RETURN_IF_ERROR(co_await repairer.SalvageParts(source, std::move(entry.second)));
+  }
+  PETAL_CO_RETURN_IF_ERROR(
+      co_await RestoreBlocks(replica, sources, std::move(plan.duplicated_blocks)));
+  for (int attempt = 0; attempt < kReadRetryCount; ++attempt) {
+    RangeSet damaged;
+    for (const BlockRange blocks :
+         replica.GetStore().GetBlocks().ListDamagedBlocks(replica.GetId())) {
+      damaged.Add(blocks);
+    }
+    PETAL_CO_RETURN_IF_ERROR(co_await RestoreBlocks(replica, sources, std::move(damaged)));
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace petal

@@ -1,0 +1,282 @@
+#include "storage/scrub/healer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "protocol/conversions.h"
+#include "storage/repair/record_fetch.h"
+#include "storage/repair/record_transfer.h"
+#include "storage/replica/change_log.h"
+
+namespace petal {
+namespace {
+
+constexpr RepairUrgency kUrgency = RepairUrgency::kDelta;
+constexpr Duration kMinRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 2s;
+constexpr Duration kMaxLostRetryDelay = 60s;
+// Corruption on the way from a device may be transient, so a replica is asked this often.
+constexpr int kLostPassCount = 3;
+constexpr uint64_t kStepRecordCount = 256;
+// Past this many ranges, blocks are remembered in aligned groups, which bounds the memory.
+constexpr size_t kMaxExactRangeCount = 4096;
+constexpr uint64_t kGroupBlockCount = 4096;
+// The store's properties have a size limit.
+constexpr int kMaxSavedDiskCount = 16;
+
+// Removes from `damaged` the records that `batch` restores.
+Task<Status> RestoreBatch(LocalStore& store, SegmentId segment, const RecordSet& batch,
+                          std::vector<BlockRecord>& damaged) {
+  ByteSpan data = AsBytes(batch.data);
+  for (BlockRecord record : batch.records) {
+    if (record.kind != RecordKind::kData) continue;
+    auto match = std::ranges::lower_bound(damaged, record.block, {}, &BlockRecord::block);
+    while (match != damaged.end() && match->block == record.block) {
+      if (match->checksum != record.checksum) {
+        ++match;
+        continue;
+      }
+      MarkCovered("repair.restore");
+      record.layer = match->layer;
+      const auto restore = [&] {
+        return store.GetBlocks().Restore(segment, record, data.first(kBlockSize));
+      };
+      PETAL_CO_RETURN_IF_ERROR(co_await RetryWhileBusy(store, restore));
+      match = damaged.erase(match);
+    }
+    data = data.subspan(kBlockSize);
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace
+
+Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, SegmentId segment,
+                                       std::vector<BlockRecord>& damaged) {
+  std::vector<BlockRange> ranges;
+  ranges.reserve(damaged.size());
+  for (const BlockRecord& record : damaged) ranges.push_back({record.block, record.block + 1});
+  MergeRanges(ranges);
+  bool has_read_error = false;
+  while (!ranges.empty()) {
+    PETAL_CO_ASSIGN_OR_RETURN(const RecordBatch batch,
+                              co_await FetchRecords(store, source, segment, ranges, kUrgency));
+    PETAL_CO_RETURN_IF_ERROR(co_await RestoreBatch(store, segment, batch.records, damaged));
+    has_read_error = has_read_error || batch.records.has_read_error;
+    ranges = ClipRanges(ranges, {batch.ranges.back().end, kSegmentBlockLimit});
+  }
+  PETAL_CO_RETURN_IF_ERROR(co_await store.WaitDurable());
+  co_return has_read_error;
+}
+
+Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView view,
+                                              std::vector<BlockRecord> records,
+                                              RestoreFailures& failures) {
+  if (!records.empty()) {
+    spdlog::warn("segment {}.{} has damaged data from block {}; restoring it from a peer",
+                 view.id.disk, view.id.index, records.front().block);
+  }
+  // Offline replicas come last, because asking them usually ends in a timeout.
+  for (const bool is_in_write_set : {true, false}) {
+    for (const ReplicaEntry& entry : view.config.replicas) {
+      if (records.empty() || entry.store == store.GetId() ||
+          entry.IsInWriteSet() != is_in_write_set || failures.silent_stores.contains(entry.store)) {
+        continue;
+      }
+      const RepairSource source{entry.store, view.GetAddress(entry)};
+      const StatusOr<bool> has_read_error =
+          co_await RestoreFromSource(store, source, view.id, records);
+      // A later read may succeed, so a replica that the leader could drop has not yet answered.
+      const bool may_be_dropped =
+          !entry.IsCurrent() ||
+          std::ranges::count_if(view.config.replicas, &ReplicaEntry::IsInWriteSet) > 2;
+      if (!has_read_error.ok()) {
+        failures.silent_stores.insert(entry.store);
+      } else if (*has_read_error && may_be_dropped) {
+        failures.has_read_error = true;
+      }
+    }
+  }
+  co_return records;
+}
+
+Healer::Healer(Replica& replica)
+    : replica_(replica), store_(replica.GetStore()), loop_(store_.GetContext().node.loop) {}
+
+std::vector<BlockRange> Healer::LoadDamage(const Replica& replica) {
+  LocalStore& store = replica.GetStore();
+  std::vector<BlockRange> ranges = store.GetBlocks().ListDamagedBlocks(replica.GetId());
+  for (const pb::ScrubState::DamagedDisk& saved :
+       store.GetProperties().GetScrubState().damaged_disks()) {
+    if (saved.disk() == replica.GetId().disk) {
+      ranges.push_back({saved.first_block(), saved.end_block()});
+    }
+  }
+  return ranges;
+}
+
+// The index marks only the records that were copied without data. The others keep theirs, because
+// a later read may succeed.
+void Healer::SaveDamage() const {
+  auto& disks = *store_.GetProperties().GetScrubState().mutable_damaged_disks();
+  disks.Clear();
+  for (const Replica* replica = store_.FindReplicaFrom({}); replica != nullptr;
+       replica = store_.FindReplicaFrom({replica->GetId().disk, replica->GetId().index + 1})) {
+    const Healer* healer = replica->FindHealer();
+    if (healer == nullptr || !healer->HasDamage()) continue;
+    const BlockRange bounds = healer->damaged_.GetBounds();
+    if (disks.empty() || disks.rbegin()->disk() != replica->GetId().disk) {
+      if (disks.size() == kMaxSavedDiskCount) break;
+      disks.Add()->set_first_block(bounds.begin);
+    }
+    pb::ScrubState::DamagedDisk& saved = *disks.rbegin();
+    saved.set_disk(replica->GetId().disk);
+    saved.set_first_block(std::min(saved.first_block(), bounds.begin));
+    saved.set_end_block(std::max(saved.end_block(), bounds.end));
+  }
+  store_.GetProperties().Save();
+}
+
+void Healer::InsertBlocks(BlockRange blocks) {
+  if (damaged_.GetRangeCount() >= kMaxExactRangeCount) {
+    has_groups_ = true;
+    blocks = {blocks.begin / kGroupBlockCount * kGroupBlockCount,
+              DivideRoundingUp(blocks.end, kGroupBlockCount) * kGroupBlockCount};
+  }
+  damaged_.Add(blocks);
+}
+
+void Healer::AddDamagedBlocks(BlockRange blocks) {
+  if (is_in_pass_) reported_during_step_.Add(blocks);
+  if (damaged_.Contains(blocks) && !has_groups_) return;
+  InsertBlocks(blocks);
+  has_new_damage_ = true;
+  is_reported_ = false;
+  pass_count_ = conclusive_pass_count_ = answered_pass_count_ = 0;
+  replica_.UpdateReport();
+  SchedulePass(Duration::zero());
+}
+
+void Healer::AddSuspectBlocks(BlockRange blocks) {
+  if (damaged_.Contains(blocks) || suspects_.GetRangeCount() >= kMaxExactRangeCount) return;
+  suspects_.Add(blocks);
+  Wake();
+}
+
+void Healer::HandleWrite(BlockRange blocks) {
+  // A snapshot may still see the damaged record.
+  if (damaged_.Overlaps(blocks)) SchedulePass(kMinRetryDelay);
+}
+
+void Healer::HandleViewChange() {
+  if (HasDamage()) SchedulePass(Duration::zero());
+}
+
+void Healer::SchedulePass(Duration delay) {
+  retry_delay_ = delay;
+  pass_time_ = std::min(pass_time_, loop_.GetTime() + delay);
+  Wake();
+}
+
+void Healer::Wake() {
+  if (tasks_.GetTaskCount() == 0) tasks_.Spawn(Run());
+  wake_(true);
+}
+
+Task<> Healer::Run() {
+  while (true) {
+    Future<bool> woken(loop_);
+    wake_ = woken.GetSetter();
+    if (!suspects_.IsEmpty()) {
+      woken.SetAfter(Duration::zero(), true);
+    } else if (pass_time_ != Time::max()) {
+      woken.SetAfter(std::max(pass_time_ - loop_.GetTime(), Duration::zero()), true);
+    }
+    co_await woken;
+    if (!suspects_.IsEmpty()) co_await VerifySuspectBlocks();
+    if (loop_.GetTime() < pass_time_) continue;
+    pass_time_ = Time::max();
+    if (!replica_.IsActive()) continue;
+    is_in_pass_ = true;
+    co_await RunPass();
+    is_in_pass_ = false;
+    has_groups_ = has_groups_ && HasDamage();
+    replica_.UpdateReport();
+    const Duration max_delay =
+        conclusive_pass_count_ >= kLostPassCount ? kMaxLostRetryDelay : kMaxRetryDelay;
+    if (HasDamage()) SchedulePass(std::clamp(2 * retry_delay_, kMinRetryDelay, max_delay));
+  }
+}
+
+Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(const Replica& replica,
+                                                            std::vector<BlockRange>& ranges) {
+  LocalStore& store = replica.GetStore();
+  RepairBudget& budget = store.GetRepairBudget();
+  const Semaphore::Permit turn = co_await budget.WaitForTurn(kUrgency);
+  BlockStore& blocks = store.GetBlocks();
+  LimitRanges(blocks, replica.GetId(), Tombstones::kHidingData,
+              budget.GetTransferSize(RepairBudget::Direction::kRead, kUrgency, kStepRecordCount),
+              ranges);
+  Future<StatusOr<RecordSet>> read(store.GetContext().node.loop);
+  blocks.ReadRecords(replica.GetId(), ranges, Tombstones::kHidingData, read.GetSetter());
+  PETAL_CO_ASSIGN_OR_RETURN(const RecordSet result, co_await read);
+  co_return ListDamagedRecords(result);
+}
+
+Task<> Healer::VerifySuspectBlocks() {
+  std::vector<BlockRange> ranges = suspects_.ListRanges({0, kSegmentBlockLimit}, kStepRecordCount);
+  const StatusOr<std::vector<BlockRecord>> records = co_await FindDamagedRecords(replica_, ranges);
+  for (const BlockRange range : ranges) suspects_.Remove(range);
+  if (records.ok()) replica_.RecordDamage(*records);
+}
+
+Task<> Healer::RunPass() {
+  has_new_damage_ = false;
+  RestoreFailures failures;
+  uint64_t unrestored_count = 0;
+  for (BlockRange rest{0, kSegmentBlockLimit}; damaged_.Overlaps(rest);) {
+    std::vector<BlockRange> ranges = damaged_.ListRanges(rest, kStepRecordCount);
+    reported_during_step_ = {};
+    StatusOr<std::vector<BlockRecord>> records = co_await FindDamagedRecords(replica_, ranges);
+    if (!records.ok()) co_return;
+    const std::vector<BlockRecord> unrestored =
+        co_await RestoreRecords(store_, replica_.GetView(), *std::move(records), failures);
+    for (const BlockRange range : ranges) {
+      damaged_.Remove(range);
+      for (const BlockRange reported : reported_during_step_.ListRanges(range, SIZE_MAX))
+        InsertBlocks(reported);
+    }
+    for (const BlockRecord& record : unrestored) InsertBlocks({record.block, record.block + 1});
+    unrestored_count += unrestored.size();
+    rest.begin = ranges.back().end;
+  }
+  if (!has_new_damage_) {
+    ++pass_count_;
+    const bool is_answered = failures.silent_stores.empty();
+    answered_pass_count_ = is_answered ? answered_pass_count_ + 1 : 0;
+    conclusive_pass_count_ =
+        is_answered && !failures.has_read_error ? conclusive_pass_count_ + 1 : 0;
+  }
+  if (unrestored_count != 0 && unrestored_count_ == 0) {
+    MarkCovered("repair.unrestored");
+    spdlog::warn("segment {}.{} has {} damaged blocks of which no reachable replica has a copy",
+                 replica_.GetId().disk, replica_.GetId().index, unrestored_count);
+  }
+  const bool has_saved_damage = !store_.GetProperties().GetScrubState().damaged_disks().empty();
+  if (unrestored_count != unrestored_count_ || (has_saved_damage && !HasDamage())) SaveDamage();
+  unrestored_count_ = unrestored_count;
+}
+
+void Healer::ReportDamage(pb::ServerHeartbeat::Store& heartbeat) {
+  if (!HasDamage()) return;
+  is_reported_ = pass_count_ != 0;
+  pb::ServerHeartbeat::Damage& damage = *heartbeat.add_damaged();
+  *damage.mutable_segment() = Encode(replica_.GetId());
+  damage.set_block_count(unrestored_count_);
+  damage.set_is_lost(conclusive_pass_count_ >= kLostPassCount);
+  damage.set_is_unreadable(answered_pass_count_ >= kLostPassCount);
+}
+
+}  // namespace petal

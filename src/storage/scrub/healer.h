@@ -1,0 +1,94 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "storage/repair/record_fetch.h"
+#include "storage/replica/range_set.h"
+#include "storage/replica/replica.h"
+
+namespace petal {
+
+// Shortens `ranges` to one transfer, and returns its damaged records.
+Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(const Replica& replica,
+                                                            std::vector<BlockRange>& ranges);
+
+// Rewrites the `damaged` records that `source` has intact, and removes them. Returns whether the
+// source had a read error.
+Task<StatusOr<bool>> RestoreFromSource(LocalStore& store, RepairSource source, SegmentId segment,
+                                       std::vector<BlockRecord>& damaged);
+
+// Why a later attempt may restore more records.
+struct RestoreFailures {
+  // They have not answered, and are not asked again.
+  std::set<StoreId> silent_stores;
+  // A replica that the leader could drop has failed to read a block.
+  bool has_read_error = false;
+};
+
+// Rewrites the kDamaged `records` of a replica on `store` from the other replicas in `view` that
+// have them intact, and returns those that are still damaged.
+Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView view,
+                                              std::vector<BlockRecord> records,
+                                              RestoreFailures& failures);
+
+// The damaged blocks of one replica. It asks the other replicas for them, offline ones too, until
+// they are restored or overwritten. Heartbeats report them, and the leader drops no replica of the
+// segment before all have answered.
+class Healer {
+ public:
+  explicit Healer(Replica& replica);
+
+  // Returns the blocks of `replica` that may have been damaged when its store was last stopped.
+  static std::vector<BlockRange> LoadDamage(const Replica& replica);
+
+  void AddDamagedBlocks(BlockRange blocks);
+  // Some of `blocks` may be damaged.
+  void AddSuspectBlocks(BlockRange blocks);
+  void HandleWrite(BlockRange blocks);
+  void HandleViewChange();
+
+  void ReportDamage(pb::ServerHeartbeat::Store& heartbeat);
+  bool HasDamage() const { return !damaged_.IsEmpty(); }
+  // There is damage for which no pass has ended, or that no heartbeat has reported since.
+  bool HasUnreportedDamage() const { return HasDamage() && !is_reported_; }
+
+ private:
+  void InsertBlocks(BlockRange blocks);
+  void SchedulePass(Duration delay);
+  void Wake();
+  Task<> Run();
+  Task<> VerifySuspectBlocks();
+  // Verifies each damaged block again, and asks the other replicas for it.
+  Task<> RunPass();
+  void SaveDamage() const;
+
+  Replica& replica_;
+  LocalStore& store_;
+  EventLoop& loop_;
+  RangeSet damaged_;
+  // `damaged_` includes whole groups, and so blocks that no pass has seen damaged.
+  bool has_groups_ = false;
+  // Reported since the present step of a pass began, which may have read them earlier.
+  RangeSet reported_during_step_;
+  bool is_in_pass_ = false;
+  RangeSet suspects_;
+  // The records that the last pass could not restore.
+  uint64_t unrestored_count_ = 0;
+  // Since the last new damage: the passes that have ended, and the consecutive ones in which every
+  // other replica answered.
+  int pass_count_ = 0;
+  int conclusive_pass_count_ = 0;
+  // As above, but a read error counts as an answer.
+  int answered_pass_count_ = 0;
+  bool has_new_damage_ = false;
+  bool is_reported_ = false;
+  Duration retry_delay_ = Duration::zero();
+  Time pass_time_ = Time::max();
+  std::function<void(bool)> wake_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal

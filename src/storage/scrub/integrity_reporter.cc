@@ -1,0 +1,47 @@
+#include "storage/scrub/integrity_reporter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/parse.h"
+#include "protocol/problem_kinds.h"
+
+namespace petal {
+namespace {
+
+// A very short scrub_period asks for continuous scrubbing, not for a deadline.
+constexpr Duration kMinOverdueTime = 10min;
+
+}  // namespace
+
+void IntegrityReporter::UpdateErrorHistory() {
+  pb::ChecksumErrorHistory& history = properties_.GetChecksumErrors();
+  const uint64_t total_count = statistics_.checksum_error_count;
+  const uint64_t new_count = total_count - std::exchange(recorded_error_count_, total_count);
+  if (new_count != 0) {
+    history.set_error_count(history.error_count() + new_count);
+    history.set_last_pass(pass_count_);
+    properties_.Save();
+  } else if (history.error_count() != 0 && pass_count_ > history.last_pass() + 1) {
+    history.Clear();
+    properties_.Save();
+  }
+}
+
+void IntegrityReporter::AddProblems(bool has_replicas, pb::ServerHeartbeat::Store& heartbeat) {
+  const Time now = node_.loop.GetTime();
+  const uint64_t pass_count = properties_.GetScrubState().pass_count();
+  if (std::exchange(pass_count_, pass_count) != pass_count || !has_replicas) {
+    pass_start_time_ = now;
+  }
+  const Duration overdue_time = std::max(2 * node_.GetTiming().scrub_period, kMinOverdueTime);
+  if (now - pass_start_time_ > overdue_time) {
+    AddProblemReport(heartbeat, ProblemKind::kScrubOverdue, FormatDuration(overdue_time));
+  }
+  UpdateErrorHistory();
+  if (const uint64_t count = properties_.GetChecksumErrors().error_count(); count != 0) {
+    AddProblemReport(heartbeat, ProblemKind::kChecksumErrors, FormatCount(count, "checksum error"));
+  }
+}
+
+}  // namespace petal
