@@ -12,6 +12,7 @@ using FeatureLevel = uint32_t;
 inline constexpr FeatureLevel kFeatureLevelV03 = 0;
 inline constexpr FeatureLevel kFeatureLevelV04 = 1;
 inline constexpr FeatureLevel kFeatureLevelV05 = 2;
-inline constexpr FeatureLevel kMaxFeatureLevel = kFeatureLevelV05;
+inline constexpr FeatureLevel kFeatureLevelV06 = 3;
+inline constexpr FeatureLevel kMaxFeatureLevel = kFeatureLevelV06;
 
 }  // namespace petal
