@@ -56,7 +56,7 @@ void EmulatedGateway::ApplyUpdate(const pb::MapUpdate& update) {
 }
 
 void EmulatedGateway::HandleLeaderRequest(Channel& channel, const pb::Request& request) {
-  if (!request.has_seal_owner() && !request.has_seal_owned_segments()) {
+  if (!request.has_seal_owned_segments()) {
     // An emulated attachment has no endpoint, and there is no connection to relay a call on.
     return Responder(channel, request)
         .SendStatus(request.has_get_endpoint()
@@ -67,8 +67,6 @@ void EmulatedGateway::HandleLeaderRequest(Channel& channel, const pb::Request& r
   const auto get_watermark = [this](const pb::SegmentView& view) {
     return Encode(views_.at(Decode(view.id())).config.GetStartVersion());
   };
-  if (request.has_seal_owner())
-    *response.mutable_owner_watermark() = get_watermark(request.seal_owner().view());
   for (const pb::Seal::Segment& segment : request.seal_owned_segments().segments()) {
     *response.mutable_seal_reports()->add_reports()->mutable_highest_watermark() =
         get_watermark(segment.view());

@@ -336,18 +336,12 @@ class ClientNode final : public Client,
     }
     if (request.has_relay_call())
       return call_relay_.ForwardCall(request.relay_call(), std::move(responder));
-    if (!request.has_seal_owner() && !request.has_seal_owned_segments()) return;
+    if (!request.has_seal_owned_segments()) return;
     pb::Response response;
     for (const pb::Seal::Segment& segment : request.seal_owned_segments().segments()) {
       pb::SealReports::Report& report = *response.mutable_seal_reports()->add_reports();
       const std::optional<Version> watermark = SealSegment(Decode(segment.view()), segment.epoch());
       if (watermark) EncodeInto(*watermark, *report.mutable_highest_watermark());
-    }
-    if (request.has_seal_owner()) {
-      const std::optional<Version> watermark =
-          SealSegment(Decode(request.seal_owner().view()), request.seal_owner().epoch());
-      if (!watermark) return;
-      EncodeInto(*watermark, *response.mutable_owner_watermark());
     }
     responder.Send(std::move(response));
   }

@@ -42,8 +42,6 @@ class ClientContext {
 
   EventLoop& GetLoop() const { return node_.loop; }
   const Timing& GetTiming() const { return node_.GetTiming(); }
-  bool HasSpaceReservations() const { return node_.feature_level >= kFeatureLevelV05; }
-  bool CanMigrateRequests() const { return node_.feature_level >= kFeatureLevelV05; }
   bool ShiftsReads() const { return shifts_reads_; }
   HedgePolicy& GetHedgePolicy() { return hedge_policy_; }
   StoreCondition& GetCondition(StoreId store) { return conditions_[store]; }

@@ -54,8 +54,6 @@ class Disk {
   virtual bool IsReadOnly() const = 0;
   // Requests are waiting for the disk's IOPS or bandwidth limit.
   virtual bool IsThrottled() const { return false; }
-  // Whether every gateway can continue a migrated VM's unfinished requests.
-  virtual bool CanMigrateRequests() const { return false; }
   // Returns what an unanswered request at `offset` waits for, for a diagnostic message.
   virtual std::string DescribeWait(uint64_t /*offset*/) const { return "waits for the server"; }
 

@@ -24,7 +24,6 @@ void EncodeWatermarks(DiskId disk, std::span<const StoredWatermark> stored, bool
 
 Task<Status> ReportEarlierWatermarks(Channel& leader, WatermarkStore& store,
                                      std::vector<pb::EarlierWatermarks>& reports) {
-  if (leader.GetPeer().feature_level() < kFeatureLevelV05) co_return absl::OkStatus();
   while (!reports.empty()) {
     std::vector<Future<CallResult>> calls;
     for (auto report = reports.rbegin(); report != reports.rend() && calls.size() < kMaxCallCount;

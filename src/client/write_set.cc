@@ -93,8 +93,7 @@ bool WriteSet::RenewLease(Duration margin) {
     const IoTag tag{.operation = IoOperation::kRenewLease,
                     .sequence = member.condition->reservation_number};
     const SpaceReservation reservation{member.condition->reserved_bytes};
-    member.is_renewing = Send(
-        member, {tag}, context_.HasSpaceReservations() ? GetStructBytes(reservation) : ByteSpan());
+    member.is_renewing = Send(member, {tag}, GetStructBytes(reservation));
     has_sent_all = has_sent_all && member.is_renewing;
   }
   return has_sent_all;

@@ -94,8 +94,6 @@ StatusOr<FileDescriptor> SocketDirectory::Listen(const pb::Attachment& attachmen
   if (!inherited || inherited.mapped().Get() < 0) {
     return CreateSocketFile(path, attachment.uid(), uses_vhost_user);
   }
-  // The socket files of 0.4.0 have no mark.
-  if (uses_vhost_user) PETAL_RETURN_IF_ERROR(MarkAsVhostUser(path));
   return std::move(inherited.mapped());
 }
 

@@ -12,9 +12,7 @@ constexpr Duration kQueryTimeout = 250ms;
 
 Future<std::optional<Carrier>> FindCarrier(Node& node, ChannelList peers,
                                            const pb::FindPath& query) {
-  std::erase_if(peers, [](const std::shared_ptr<Channel>& peer) {
-    return !peer->IsOpen() || peer->GetPeer().feature_level() < kFeatureLevelV05;
-  });
+  std::erase_if(peers, [](const std::shared_ptr<Channel>& peer) { return !peer->IsOpen(); });
   // Half are the peers last heard from, because the partition may have cut most of the others.
   std::ranges::stable_sort(peers, std::greater(), &Channel::GetLastReceiveTime);
   const size_t query_count = std::min(peers.size(), kMaxQueryCount);

@@ -27,7 +27,7 @@ enum class FrameType : uint32_t {
   kIoReply = 6,      // IoReply
   kSegmentView = 7,  // pb::SegmentView
   kPaxos = 8,
-  kTunnel = 9,  // See TunnelSet. Needs kFeatureLevelV05 of the peer.
+  kTunnel = 9,  // See TunnelSet.
 };
 
 // Precedes each frame's body.

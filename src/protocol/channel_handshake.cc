@@ -49,6 +49,12 @@ Status Channel::HandleHello(ByteSpan body) {
         "the node belongs to another cluster; check the addresses in the configuration file");
   }
   PETAL_RETURN_IF_ERROR(AuthenticateHello());
+  if (peer_.feature_level() < node_.cluster.GetMinFeatureLevel()) {
+    return absl::UnauthenticatedError(
+        fmt::format("{} {:?} runs a release before 0.5.0; first upgrade every node to 0.5.0, or "
+                    "stop all nodes and upgrade them together",
+                    GetRoleName(peer_.role()), peer_.name()));
+  }
   is_established_ = true;
   close_timer_.Cancel();
   if (relay_partner_ != nullptr) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
@@ -52,6 +53,9 @@ struct ClusterOptions {
   std::shared_ptr<const TlsContext> tls;
   // A simulation lowers this to run a node as an older release.
   FeatureLevel max_feature_level = kMaxFeatureLevel;
+
+  // Below kMinFeatureLevel only in a test that creates the stored data of an earlier level.
+  FeatureLevel GetMinFeatureLevel() const { return std::min(kMinFeatureLevel, max_feature_level); }
 };
 
 }  // namespace petal

@@ -17,8 +17,8 @@ enum class IoOperation : uint32_t {
   kRead = 0,
   kWrite = 1,  // The blocks follow the header.
   kZero = 2,
-  kListExtents = 3,  // From kFeatureLevelV05, the Layer of the owner's next write may follow.
-  kRenewLease = 4,   // From kFeatureLevelV05, a SpaceReservation may follow.
+  kListExtents = 3,  // The Layer of the owner's next write may follow.
+  kRenewLease = 4,   // A SpaceReservation may follow.
 };
 
 inline bool UsesDevice(IoOperation operation) {
@@ -87,7 +87,7 @@ struct IoReply {
   static constexpr uint16_t kGrantsLeaseFlag = 1;
   // The store accepts no new data.
   static constexpr uint16_t kFullFlag = 2;
-  // From kFeatureLevelV05, these six bits are the bit width of the bytes that one gateway may claim
+  // These six bits are the bit width of the bytes that one gateway may claim
   // without a reservation.
   static constexpr int kAllowanceShift = 2;
   static constexpr uint16_t kAllowanceMask = 63;

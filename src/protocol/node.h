@@ -19,7 +19,7 @@ struct Node {
   std::string name;
   RevocationList revocations;
   // On a storage server or gateway: the committed level, as of the last map update.
-  FeatureLevel feature_level = kFeatureLevelV03;
+  FeatureLevel feature_level = kMinFeatureLevel;
 
   const Timing& GetTiming() const { return cluster.timing; }
 };

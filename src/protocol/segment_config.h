@@ -29,10 +29,10 @@ struct ReplicaEntry {
   // merge; for kOffline, when a planned bypass replaced it while it was current. Otherwise 0.
   Epoch join_epoch = 0;
   // For kSpare: the store was outside the config, so what it holds from before it joined belongs to
-  // a replica that was dropped. For kOffline, see IsReturned. Needs kFeatureLevelV05.
+  // a replica that was dropped. For kOffline, see IsReturned.
   bool is_new_spare = false;
   // For a member that joined in a sealed change: no write above this version can be acknowledged
-  // without it. Otherwise Version(). Needs kFeatureLevelV05.
+  // without it. Otherwise Version().
   Version sealed_version;
 
   // Messages and snapshots represent kMerging as kCurrent with a join_epoch, as version 0.3.0 does.
@@ -72,11 +72,11 @@ struct SegmentConfig {
   // The spare has been in the write set since the absent replica left.
   bool is_covered = false;
   // The write set has one server, because the others lack the space for a spare. The owner then
-  // refuses writes, but no trims. Needs kFeatureLevelV05.
+  // refuses writes, but no trims.
   bool lacks_spare_space = false;
   absl::InlinedVector<ReplicaEntry, 2> replicas;
   // The last write of each generation in which a replica's run may have ended, ascending. The entry
-  // of `generation` itself has sequence 0. Entries may be missing. Needs kFeatureLevelV05.
+  // of `generation` itself has sequence 0. Entries may be missing.
   std::vector<Version> generation_ends;
 
   Version GetStartVersion() const { return {generation, 0}; }

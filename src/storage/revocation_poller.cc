@@ -25,8 +25,7 @@ Task<> PollRevocations(Node& node, LeaderLink& leader, const std::set<std::strin
                        std::function<void()> on_fetched) {
   while (true) {
     co_await Sleep(node.loop, kPollInterval);
-    if (node.feature_level < kFeatureLevelV05 || leader.GetChannel() || peer_addresses.empty())
-      continue;
+    if (leader.GetChannel() || peer_addresses.empty()) continue;
     const auto index = static_cast<ptrdiff_t>(node.loop.GetRandom() % peer_addresses.size());
     const std::string address = *std::next(peer_addresses.begin(), index);
     const Status status = co_await FetchRevocations(node, address);

@@ -60,12 +60,8 @@ void StoreSet::ApplyUpdate(const pb::MapUpdate& update) {
   }
   for (const auto& store : stores_) {
     if (store->GetId() == 0) continue;
-    // An older peer expects a record to have the same layer on every replica, and until then this
-    // server may be downgraded.
-    if (update.feature_level() >= kFeatureLevelV04) {
-      store->GetBlocks().EnableIndexCompaction();
-      store->GetBlocks().EnableDefragmentation();
-    }
+    store->GetBlocks().EnableIndexCompaction();
+    store->GetBlocks().EnableDefragmentation();
     const auto is_stored = [&](const pb::DiskLayers& disk) {
       return HoldsDisk(*store, disk.disk());
     };

@@ -125,10 +125,8 @@ void FuzzedPeer::AnswerRequest(Channel& channel, const pb::Request& request) {
   } else if (request.has_register_server()) {
     auto& store = *response.mutable_server_registration()->add_stores();
     store = generator_.DrawMessage<pb::ServerRegistration::Store>();
-  } else if (request.has_seal() || request.has_catch_up()) {
+  } else if (request.has_seal() || request.has_seal_owned_segments() || request.has_catch_up()) {
     *response.mutable_seal_reports() = generator_.DrawMessage<pb::SealReports>();
-  } else if (request.has_seal_owner()) {
-    *response.mutable_owner_watermark() = generator_.DrawMessage<pb::Version>();
   } else if (request.has_list_missed()) {
     *response.mutable_missed_blocks() = generator_.DrawMessage<pb::MissedBlocks>();
   } else if (request.has_list_tail()) {

@@ -34,7 +34,7 @@ endforeach()
 # The suites with a metadata partition run again with tunnels, except for the tests whose subject is
 # a node without any path to the leader.
 set(partition_suites *PartitionTest.* Takeover* PlannedBypass* *SuspectedSurvivorTest.* OwnerOnly*
-    ReadLease* CommandDurability* DroppedSpare* DuplicateServer* HotBlock* IsolatedGateway* MergeSource*
+    ReadLease* CommandDurability* DuplicateServer* HotBlock* IsolatedGateway* MergeSource*
     NewLeader* RecoveryEvidence* RefusedWrite* RegainedOwnership*)
 set(isolation_tests *.DiscardedMergeKeepsTheLastIntactCopy *MergesThroughTheOwner
     *.PartitionedSurvivorGetsASecondSpare* *.SealedOwnerLosesTheLease* *EndsItsLeaseAtOnce
@@ -57,9 +57,8 @@ add_test(NAME simulator_seeds COMMAND petal_simulator --seeds 1-100 --require-ma
          client.reservation_refused metadata.early_evacuation
          space.overwritten_during_failure space.remirrored_when_full
          metadata.move_slots metadata.rejoin_delayed repair.delta_resumed)
-# Without reservations, gateways that race for space fill the drives.
-add_test(NAME simulator_seeds_level_1 COMMAND petal_simulator --seeds 1-100 --feature-level 1
-         --require-marks storage.out_of_space client.withdraw_write)
+# The rules that apply during an upgrade.
+add_test(NAME simulator_seeds_level_2 COMMAND petal_simulator --seeds 1-100 --feature-level 2)
 # An expected failure; see journal/seed-failover-beside-expelled-server.md. The schedule of a seed
 # depends on the compiler.
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")

@@ -68,7 +68,7 @@ int main(int argc, char** argv) {
       ->required();
   app.add_option("--jobs", options.job_count, "Seeds to run at a time")->check(CLI::PositiveNumber);
   app.add_option("--feature-level", options.feature_level, "The highest level of the nodes")
-      ->check(CLI::Range(petal::kFeatureLevelV04, petal::kMaxFeatureLevel));
+      ->check(CLI::Range(petal::kMinFeatureLevel, petal::kMaxFeatureLevel));
   app.add_flag("-v,--verbose", verbosity, "Print the nodes' logs; twice, every request too");
   app.add_flag("--check-replay", options.check_replay, "Run each seed twice and compare the runs");
   app.add_option("--require-marks", options.required_marks, "Fail unless these marks are reached");

@@ -25,7 +25,6 @@ class MemoryDisk final : public Disk {
   uint64_t GetSize() const override { return contents.size(); }
   bool IsReadOnly() const override { return is_read_only; }
   bool IsThrottled() const override { return is_throttled; }
-  bool CanMigrateRequests() const override { return can_migrate_requests; }
 
   void Read(uint64_t offset, MutableByteSpan buffer, StatusCallback on_done) override {
     PETAL_CHECK(buffer.size() <= kMaxTransferBytes);
@@ -84,7 +83,6 @@ class MemoryDisk final : public Disk {
   std::string contents;
   bool is_read_only = false;
   bool is_throttled = false;
-  bool can_migrate_requests = true;
   bool completes_in_reverse_order = false;
   // Requests that include `failing_offset` fail with `failure`.
   std::optional<uint64_t> failing_offset;

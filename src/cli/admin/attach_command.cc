@@ -27,14 +27,6 @@ Status AttachDisk(const GlobalOptions& global, const pb::AdminRequest& request,
                   const OutputOptions& options) {
   const pb::AdminRequest::AttachDisk& attach = request.attach_disk();
   PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, request));
-  const bool needs_endpoint =
-      attach.uid() != 0 || attach.protocol() != pb::Attachment::NBD || !options.format.empty();
-  if (needs_endpoint && !response.has_endpoint()) {
-    return absl::FailedPreconditionError(fmt::format(
-        "{} is attached at {}, but --protocol, --uid and --format need 0.4.0 on the leader and the "
-        "gateway; finish upgrading every node",
-        attach.name(), response.uri()));
-  }
   Json document = {{"uri", response.uri()}};
   std::string text = response.uri();
   VmDisk disk{attach.name(), response.endpoint(), {}, options.tls_directory};

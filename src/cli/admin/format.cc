@@ -65,8 +65,6 @@ std::string FormatHealth(const pb::ClusterStatus& status) {
 // Shows every kind, and as many problems of each as fit one screen.
 std::string FormatProblems(const pb::ClusterStatus& status) {
   constexpr int kMaxLineCount = 8;
-  // A leader of version 0.3.0 sends only the text.
-  if (status.problem_counts().empty()) return JoinFirst(status.problems(), kMaxLineCount, "\n  ");
   const uint32_t max_count_per_kind = std::max(1, kMaxLineCount / status.problem_counts_size());
   std::vector<std::string> lines;
   for (const pb::ProblemCount& total : status.problem_counts()) {
@@ -129,10 +127,6 @@ std::string FormatStatus(const pb::ClusterStatus& status) {
                              FormatSize(status.repair_bytes_total()))},
       {"Scrub", FormatPercent(status.scrub_progress()) + " of the present pass"},
   };
-  // A leader of version 0.3.0 reports neither a severity nor the usable capacity.
-  if (status.severity().empty()) {
-    std::erase_if(table, [](const auto& row) { return row.front() == "Data"; });
-  }
   if (!status.disks_at_risk().empty()) {
     const int name_count = std::min(3, status.disks_at_risk_size());
     table.push_back(

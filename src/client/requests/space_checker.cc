@@ -107,8 +107,7 @@ bool SpaceChecker::TryClaim(Request& request) {
     const StoreCondition& store = *claim.store;
     const uint64_t total_bytes = store.claimed_bytes + claim.byte_count;
     if (kSpaceSafetyFactor * total_bytes > store.writable_bytes || IsOutdated(store, now) ||
-        (context_.HasSpaceReservations() &&
-         total_bytes - store.reserved_bytes > store.allowance_bytes)) {
+        total_bytes - store.reserved_bytes > store.allowance_bytes) {
       return false;
     }
   }
@@ -141,7 +140,7 @@ void SpaceChecker::LimitClaims(Request& request, BlockRange blocks) {
 
 void SpaceChecker::ReserveBlocks(Request& request, BlockRange blocks) {
   ReleaseClaims(request);
-  ChargeClaims(BuildClaims(blocks), context_.HasSpaceReservations(), request);
+  ChargeClaims(BuildClaims(blocks), /*is_reserved=*/true, request);
   geometry_.ForEachSegment(
       blocks, [&](uint32_t segment, BlockRange) { segments_[segment].SendReservations(); });
 }
@@ -200,7 +199,6 @@ Task<Status> SpaceChecker::ClaimSpace(Request& request) {
     return claim.store->time < start_time && loop.GetTime() - start_time < kReportTimeout &&
            (!FitsWithOthers(claim) || IsOutdated(*claim.store, start_time));
   };
-  const bool reserves = context_.HasSpaceReservations();
   bool has_listed_extents = false;
   Duration backoff{};
   while (true) {
@@ -211,19 +209,15 @@ Task<Status> SpaceChecker::ClaimSpace(Request& request) {
     SpaceClaims claims;
     for (const Part& part : parts) AddClaims(*part.segment, part.new_block_count, claims);
     // The answer to a reservation has the exact space.
-    const bool is_fitting =
-        std::ranges::all_of(claims, reserves ? MayFitWithOthers : FitsWithOthers);
+    const bool is_fitting = std::ranges::all_of(claims, MayFitWithOthers);
     // A reservation for blocks that are only replaced would make other writes fail.
-    if ((!is_fitting || reserves) && !std::exchange(has_listed_extents, true)) {
+    if (!std::exchange(has_listed_extents, true)) {
       for (Part& part : parts) PETAL_CO_RETURN_IF_ERROR(co_await CountNewBlocks(request, part));
       continue;
     }
     const bool is_overdue = loop.GetTime() - start_time > kClaimTimeout;
-    if (std::ranges::any_of(claims, needs_report) && !(reserves && is_fitting)) {
+    if (std::ranges::any_of(claims, needs_report) && !is_fitting) {
       for (const Part& part : parts) part.segment->RenewLease(context_.GetTiming().read_lease);
-    } else if (is_fitting && !reserves) {
-      ChargeClaims(std::move(claims), /*is_reserved=*/false, request);
-      co_return absl::OkStatus();
     } else if (is_fitting) {
       const bool is_reserved = co_await TryReserve(request, parts, claims);
       if (is_reserved) co_return absl::OkStatus();
@@ -290,7 +284,7 @@ Task<bool> SpaceChecker::TryReserve(Request& request, const std::vector<Part>& p
 // hole either.
 Task<Status> SpaceChecker::CountNewBlocks(const Request& request, Part& part) {
   // A server that is cut from the leader does not know the latest snapshots.
-  const Layer write_layer = context_.HasSpaceReservations() ? request.claim_layer : 0;
+  const Layer write_layer = request.claim_layer;
   part.new_block_count = 0;
   for (uint64_t begin = part.blocks.begin; begin < part.blocks.end;
        begin += kMaxExtentQueryBlocks) {

@@ -163,13 +163,10 @@ Future<std::string> PathFinder::AskRelays(std::vector<ServerLink*> relays,
   for (size_t index = 0; index < std::min(relays.size(), kPeerCount); ++index) {
     std::swap(relays[index], relays[index + node_.loop.GetRandom() % (relays.size() - index)]);
     Channel& channel = *relays[index]->GetChannel();
-    // A server of the previous release relays, but takes no probe from a gateway.
-    const bool can_probe = channel.GetPeer().feature_level() >= kFeatureLevelV04;
-    channel.Call(can_probe ? MakeProbe(address, /*is_padded=*/true) : MakePing(), timeout,
-                 [can_probe, set_address = relay_address.GetSetter(),
+    channel.Call(MakeProbe(address, /*is_padded=*/true), timeout,
+                 [set_address = relay_address.GetSetter(),
                   candidate = relays[index]->GetAddress()](const CallResult& result) {
-                   if (result.ok() && (result->is_reachable() || !can_probe))
-                     set_address(candidate);
+                   if (result.ok() && result->is_reachable()) set_address(candidate);
                  });
   }
   return relay_address;

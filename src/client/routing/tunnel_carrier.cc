@@ -38,9 +38,7 @@ const ServerLink* TunnelCarrier::FindConnectedLink(const std::string& address) c
   const auto link = context_.GetLinks().find(address);
   if (link == context_.GetLinks().end() || link->second.GetAnswerTime() == Time::min())
     return nullptr;
-  const bool can_extend_tunnel =
-      link->second.GetChannel()->GetPeer().feature_level() >= kFeatureLevelV05;
-  return !link->second.IsRelayed() || can_extend_tunnel ? &link->second : nullptr;
+  return &link->second;
 }
 
 void TunnelCarrier::AnswerPathQuery(const pb::FindPath& query, Responder responder) {

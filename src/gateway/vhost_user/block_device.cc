@@ -120,7 +120,7 @@ void BlockDevice::StopQueue(uint32_t queue_index) {
   if (queue.ring != nullptr) {
     queue.ring->LimitToAvailable();
     if (!queue.ring->KeepsRequestsAtStop()) queue.ring->RetryDeferredChains();
-    if (disk_->CanMigrateRequests()) queue.ring->EnableRequestMigration();
+    queue.ring->EnableRequestMigration();
   }
   KickQueue(queue_index);
 }

@@ -66,7 +66,7 @@ class BlockDevice {
   void KickQueue(uint32_t queue_index);
 
   // Completes the requests that are in a started queue now, and stops it. Writes that wait for
-  // free space stay unfinished, except during a migration without Disk::CanMigrateRequests.
+  // free space stay unfinished.
   void StopQueue(uint32_t queue_index);
 
   // As Virtqueue::MapRings, for a started queue. After an error, call Close.

@@ -249,7 +249,6 @@ void Leader::HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat) {
 }
 
 void Leader::CheckAbsentReplicas(const pb::ServerHeartbeat::Store& heartbeat, Epoch applied_epoch) {
-  if (context_.state.feature_level < kFeatureLevelV05) return;
   pb::Command command;
   pb::Command::ReplicaCheck& check = *command.mutable_replica_check();
   check.set_store(heartbeat.id());

@@ -60,10 +60,8 @@ std::optional<SegmentConfig> BypassMembers(const SegmentFacts& facts, Usability 
   AdjustReplicas(facts, config);
   // Without a second member, nothing could later prove that a dead survivor took no more writes.
   if (config.has_owner && !HasTwoCopiesOfNewWrites(facts, config)) return std::nullopt;
-  // An older gateway grants itself the lease of a new member, which no other replica bounds.
-  if (facts.feature_level >= kFeatureLevelV04) MarkReplacedReplicas(old_config, config);
-  if (config.has_owner && needs_witness && facts.feature_level >= kFeatureLevelV05 &&
-      !HasSecondWitness(config)) {
+  MarkReplacedReplicas(old_config, config);
+  if (config.has_owner && needs_witness && !HasSecondWitness(config)) {
     return std::nullopt;
   }
   return config;

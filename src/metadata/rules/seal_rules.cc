@@ -113,8 +113,7 @@ const ReplicaReport* FindNextSource(const SegmentFacts& facts, const SealEvidenc
     const ReplicaProgress& source = report.progress;
     // A source with older records needs its change log to tell them from those of its run.
     const bool has_logged_gap =
-        facts.feature_level >= kFeatureLevelV05 && source.gap &&
-        !config.FindReplica(report.store)->IsCurrent() && HasAllOlderData(progress) &&
+        source.gap && !config.FindReplica(report.store)->IsCurrent() && HasAllOlderData(progress) &&
         progress.GetCompleteVersion() >= std::max(source.run_start, source.horizon);
     if (report.store != store && (CoversGap(source, progress) || has_logged_gap) &&
         config.IsOnHistory(source.last) &&
@@ -387,9 +386,7 @@ std::optional<CatchUpStep> PlanDeferredMerge(const SegmentFacts& facts,
     for (const ReplicaReport& spare : evidence.reports) {
       const StoreFacts spare_store = facts.get_store(spare.store);
       const ReplicaState state = config.FindReplica(spare.store)->state;
-      const bool may_be_spare =
-          state == ReplicaState::kSpare ||
-          (state == ReplicaState::kSyncing && facts.feature_level >= kFeatureLevelV05);
+      const bool may_be_spare = state == ReplicaState::kSpare || state == ReplicaState::kSyncing;
       if (may_be_spare && !spare_store.MustLeave() && spare_store.server != store.server &&
           spare.progress.last >= requirement.version &&
           CoversGap(spare.progress, report.progress)) {
@@ -455,7 +452,7 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
   AdjustReplicas(facts, config);
   if (DropsLastWitness(facts, config)) return ApplyPromotions(facts.segment.config, config);
   for (ReplicaEntry& entry : config.replicas) {
-    if (entry.join_epoch == kNewJoinEpoch && facts.feature_level >= kFeatureLevelV05) {
+    if (entry.join_epoch == kNewJoinEpoch) {
       entry.sealed_version = std::max(version, config.GetStartVersion());
     }
   }

@@ -141,7 +141,7 @@ void AddSpare(const SegmentFacts& facts, SegmentConfig& config) {
   const ReplicaState state = entry->IsReturned() ? ReplicaState::kSyncing : ReplicaState::kSpare;
   *entry = {spare, state, facts.get_store(spare).incarnation, kNewJoinEpoch};
   // The store may have missed the view that dropped an earlier replica.
-  entry->is_new_spare = is_new && facts.feature_level >= kFeatureLevelV05;
+  entry->is_new_spare = is_new;
 }
 
 // Only two current replicas free a spare, so the copies to two devices could each wait for the
@@ -172,7 +172,7 @@ bool NeedsSuccessorSpare(const SegmentFacts& facts, const SegmentConfig& config)
     const ReplicaEntry* entry = config.FindReplica(old_entry.store);
     return old_entry.state == ReplicaState::kSpare && entry != nullptr && !entry->IsInWriteSet();
   };
-  return facts.feature_level >= kFeatureLevelV05 && !facts.is_owner_absent &&
+  return !facts.is_owner_absent &&
          std::ranges::any_of(facts.segment.config.replicas, has_spare_left) &&
          !SpansTwoServers(facts, config, &ReplicaEntry::IsCurrent);
 }
@@ -199,9 +199,8 @@ void AdjustSpare(const SegmentFacts& facts, SegmentConfig& config) {
 // A replica whose run ends stays in the present generation, or at the base if it never entered it.
 void UpdateGenerationEnds(const SegmentFacts& facts, SegmentConfig& config) {
   std::vector<Version>& ends = config.generation_ends;
-  if (facts.feature_level < kFeatureLevelV05 ||
-      (std::ranges::all_of(config.replicas, &ReplicaEntry::IsCurrent) &&
-       !config.HasMergingReplica())) {
+  if (std::ranges::all_of(config.replicas, &ReplicaEntry::IsCurrent) &&
+      !config.HasMergingReplica()) {
     return ends.clear();
   }
   const SegmentConfig& old_config = facts.segment.config;
@@ -266,9 +265,7 @@ bool NeedsSeal(const SegmentFacts& facts) {
 bool IsKeptOffline(const SegmentFacts& facts, const ReplicaEntry& entry) {
   if (entry.IsCurrent() || !entry.IsInWriteSet()) return true;
   if (entry.state == ReplicaState::kSyncing && facts.IsHome(entry.store)) return true;
-  // A leader of version 0.3.0 would never use that store as a spare again.
-  return facts.feature_level >= kFeatureLevelV04 &&
-         facts.segment.config.replicas.size() <= kMaxKeptReplicaCount;
+  return facts.segment.config.replicas.size() <= kMaxKeptReplicaCount;
 }
 
 ReplicaEntry MakeOfflineEntry(const ReplicaEntry& entry) {

@@ -76,7 +76,6 @@ struct SegmentFacts {
   // store.
   std::function<bool(const SegmentConfig&, StoreId)> may_hold_last_copy =
       [](const SegmentConfig&, StoreId) { return false; };
-  FeatureLevel feature_level = kMaxFeatureLevel;
   // The owner is not connected to the leader, so it may never contact a new member.
   bool is_owner_absent = false;
   // The gateway of the config's owner has a new process. Set only if the config is covered.

@@ -10,7 +10,6 @@ constexpr Duration kDirectRetryInterval = 10s;
 }  // namespace
 
 void OwnerPath::AddGateway(Channel& channel) {
-  if (channel.GetPeer().feature_level() < kFeatureLevelV04) return;
   auto& channels = gateway_channels_[channel.GetPeer().name()];
   std::erase_if(channels, [](const auto& each) { return each.expired(); });
   channels.push_back(channel.weak_from_this());

@@ -60,9 +60,7 @@ CallResult ListMissedBlocks(const Replica& replica, const pb::ListMissed& reques
   // The requester may still have to enter this replica's generation.
   const bool is_ahead = progress.last.generation > request.generation() && progress.IsComplete() &&
                         (run_start < progress.horizon || IsOnRun(replica, run_start));
-  const bool has_logged_gap =
-      gap.base >= std::max(progress.run_start, progress.horizon) &&
-      replica.GetStore().GetContext().node.feature_level >= kFeatureLevelV05;
+  const bool has_logged_gap = gap.base >= std::max(progress.run_start, progress.horizon);
   const bool is_usable =
       request.is_merge()
           ? progress.last == run_start && (progress.IsMergeSource() || has_logged_gap)

@@ -232,11 +232,6 @@ Task<Status> Repairer::CopyMissedBlocks() {
     progress.gap->base = progress.gap->watermark = run_start;
     progress.gap->delta_cursor = 0;
     if (needs_full_copy) progress.gap->copy_cursor = 0;
-    // An earlier version that continues the copy does not raise the horizon at its end.
-    if (progress.gap->copy_cursor != kSegmentBlockLimit &&
-        context_.node.feature_level < kFeatureLevelV05) {
-      progress.horizon = std::max(progress.horizon, run_start);
-    }
   });
   co_return absl::OkStatus();
 }
@@ -266,9 +261,8 @@ Task<Status> Repairer::UpdateCopiedBlocks() {
 }
 
 bool Repairer::MayStoreDeltaCursor() const {
-  // Version 0.3.0 could not open the store again. A sync under a seal may copy writes that this
-  // replica has not logged.
-  return context_.node.feature_level >= kFeatureLevelV04 && urgency_ != RepairUrgency::kBlocking;
+  // A sync under a seal may copy writes that this replica has not logged.
+  return urgency_ != RepairUrgency::kBlocking;
 }
 
 void Repairer::SetDeltaCursor(uint64_t block) {
@@ -457,15 +451,12 @@ Status Repairer::Install(const InstallBatch& batch, Mode mode, BlockRange& block
     MarkCovered("repair.batch_of_earlier_generation");
   }
   const bool is_overlay = mode == Mode::kMerge || mode == Mode::kSalvage;
-  const bool keeps_run_records = own.IsMergeSource() && !is_overlay &&
-                                 urgency_ != RepairUrgency::kBlocking &&
-                                 context_.node.feature_level >= kFeatureLevelV05;
+  const bool keeps_run_records =
+      own.IsMergeSource() && !is_overlay && urgency_ != RepairUrgency::kBlocking;
   if (own.HoldsOnlyRun() || own.IsMergeSource() != keeps_run_records) {
     UpdateProgress([&](ReplicaProgress& progress) {
       progress.gap->holds_only_run = false;
       progress.gap->keeps_run_records = keeps_run_records;
-      // Version 0.3.0 would read it as holds_only_run.
-      if (context_.node.feature_level < kFeatureLevelV04) progress.gap->started_empty = false;
     });
   }
   // A full copy lies below the horizon, except for writes in flight that only the source has.

@@ -4,7 +4,6 @@
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
-#include "protocol/feature_level.h"
 #include "protocol/problem_kinds.h"
 
 namespace petal {
@@ -31,10 +30,7 @@ std::vector<SegmentId> ConflictGuard::CheckUpdate(StoreId store, const pb::MapUp
     }
     const SegmentConfig config = Decode(view.config());
     const ReplicaEntry* entry = config.FindReplica(store);
-    // A leader before 0.5.0 would wait for a member that refuses to join.
-    const bool may_be_kept = update.feature_level() >= kFeatureLevelV05
-                                 ? entry == nullptr || !entry->IsCurrent()
-                                 : entry != nullptr && !entry->IsInWriteSet();
+    const bool may_be_kept = entry == nullptr || !entry->IsCurrent();
     if (may_be_kept && (old_conflicts.contains(segment) || ContradictsReplica(segment, config))) {
       conflicts_[segment] = acknowledged;
     }

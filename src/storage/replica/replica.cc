@@ -174,8 +174,7 @@ void Replica::SkipTo(Version version) {
   const bool has_linear_history =
       is_run_on_history && (!progress.gap || progress.gap->has_linear_history);
   progress.gap = GetGapAfterRun(progress);
-  progress.gap->has_linear_history =
-      has_linear_history && store_.GetContext().node.feature_level >= kFeatureLevelV05;
+  progress.gap->has_linear_history = has_linear_history;
   progress.gap->started_empty = progress.gap->holds_only_run =
       !HasRecords(store_.GetBlocks(), id_, {0, kSegmentBlockLimit}, Tombstones::kAll, 1);
   progress.gap->keeps_run_records = false;

@@ -103,6 +103,7 @@ class AuthorizationTest : public Scenario {
                                const std::string& address) {
     pb::Hello hello;
     hello.set_protocol_version(kProtocolVersion);
+    hello.set_feature_level(kMaxFeatureLevel);
     hello.set_cluster_id(node_.cluster.cluster_id);
     hello.set_role(role);
     hello.set_name("gateway-0");

@@ -7,7 +7,7 @@ namespace {
 
 class FeatureLevelTest : public Scenario {
  protected:
-  FeatureLevelTest() : Scenario({.cluster = {.max_feature_level = kFeatureLevelV03}}) {}
+  FeatureLevelTest() : Scenario({.cluster = {.max_feature_level = kMinFeatureLevel}}) {}
 
   static void Restart(SimulatedNode& node, FeatureLevel level) {
     node.Kill();
@@ -31,9 +31,9 @@ class FeatureLevelTest : public Scenario {
 
   void ExpectLevelWaitsFor(SimulatedNode& node) {
     UpgradeAllExcept(&node);
-    EXPECT_EQ(GetSettledStatus().feature_level(), kFeatureLevelV03);
+    EXPECT_EQ(GetSettledStatus().feature_level(), kMinFeatureLevel);
     node.Kill();
-    EXPECT_EQ(GetSettledStatus().feature_level(), kFeatureLevelV03);
+    EXPECT_EQ(GetSettledStatus().feature_level(), kMinFeatureLevel);
     Restart(node, kMaxFeatureLevel);
     EXPECT_EQ(GetSettledStatus().feature_level(), kMaxFeatureLevel);
     ASSERT_OK(ReadDisk());
@@ -51,7 +51,7 @@ TEST_F(FeatureLevelTest, WaitsForEveryMetadataServer) {
 TEST_F(FeatureLevelTest, RefusesAnOlderServerAfterTheUpgrade) {
   UpgradeAllExcept(nullptr);
   ASSERT_EQ(GetSettledStatus().feature_level(), kMaxFeatureLevel);
-  Restart(GetStorage(0), kFeatureLevelV03);
+  Restart(GetStorage(0), kMinFeatureLevel);
   ASSERT_OK(WriteDisk());
   EXPECT_EQ(GetSettledStatus().up_server_count(), 3);
 }
@@ -63,10 +63,10 @@ TEST_F(FeatureLevelTest, WaitsForAnUpgradedMetadataServerThatHasStopped) {
   follower.Kill();
   simulation_.RunFor(5s);
   Restart(GetStorage(0), kMaxFeatureLevel);
-  ASSERT_EQ(GetSettledStatus().feature_level(), kFeatureLevelV03);
-  Restart(follower, kFeatureLevelV03);
+  ASSERT_EQ(GetSettledStatus().feature_level(), kMinFeatureLevel);
+  Restart(follower, kMinFeatureLevel);
   ASSERT_OK(cluster_.WaitUntilHealthy());
-  EXPECT_EQ(GetSettledStatus().feature_level(), kFeatureLevelV03);
+  EXPECT_EQ(GetSettledStatus().feature_level(), kMinFeatureLevel);
 }
 
 // A leader of an earlier release copies the fields that it does not know into its command.

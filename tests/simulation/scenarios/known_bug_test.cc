@@ -78,11 +78,9 @@ TEST_F(LostMajorityWithFourServersTest, KnownBugSealedSegmentWaitsForTheMetadata
   RestoreMajority();
 }
 
-template <FeatureLevel kLevel>
-class GatewayWithoutLeaderScenario : public MirrorScenario {
+class GatewayWithoutLeaderTest : public MirrorScenario {
  protected:
-  GatewayWithoutLeaderScenario()
-      : MirrorScenario({.storage_count = 3, .cluster = {.max_feature_level = kLevel}}) {}
+  GatewayWithoutLeaderTest() : MirrorScenario({.storage_count = 3}) {}
 
   // Neither gateway-0 nor `left_` reaches a metadata server when `right_` falls silent.
   Status WriteAfterFailure() {
@@ -93,18 +91,7 @@ class GatewayWithoutLeaderScenario : public MirrorScenario {
   }
 };
 
-using GatewayWithoutLeaderAtLevelOneTest = GatewayWithoutLeaderScenario<kFeatureLevelV04>;
-using GatewayWithoutLeaderAtLevelTwoTest = GatewayWithoutLeaderScenario<kFeatureLevelV05>;
-
-TEST_F(GatewayWithoutLeaderAtLevelOneTest, KnownBugFailoverWaitsForTheMetadataPartition) {
-  ExpectKnownTimeout(WriteAfterFailure());
-  network_.Heal();
-  ASSERT_OK(ReadDisk());
-  right_->Start();
-  ASSERT_OK(ReadEachCopy());
-}
-
-TEST_F(GatewayWithoutLeaderAtLevelTwoTest, FailoverCompletesDuringTheMetadataPartition) {
+TEST_F(GatewayWithoutLeaderTest, FailoverCompletesDuringTheMetadataPartition) {
   ASSERT_OK(WriteAfterFailure());
   ASSERT_OK(ReadDisk());
 }

@@ -190,7 +190,7 @@ TEST_F(LossAcceptanceTest, RemovalOfADeadDrainingServerWithTheOnlyCopyIsRefused)
 class RecoveryDuringUpgradeTest : public MirrorScenario {
  protected:
   RecoveryDuringUpgradeTest()
-      : MirrorScenario({.cluster = {.max_feature_level = kFeatureLevelV04}}) {}
+      : MirrorScenario({.cluster = {.max_feature_level = kMinFeatureLevel}}) {}
 
   void RestartNode(MetadataNode& node) {
     node.Kill();
@@ -219,36 +219,6 @@ TEST_F(RecoveryDuringUpgradeTest, IsRefusedWhileAnEarlierReleaseCanBecomeTheLead
   old_node.SetMaxFeatureLevel(kMaxFeatureLevel);
   RestartNode(old_node);
   ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
-}
-
-TEST_F(RecoveryDuringUpgradeTest, IsRefusedWhileTheUpgradeOfASpareMayRestoreTheSegment) {
-  for (MetadataNode& node : cluster_.GetMetadataNodes()) {
-    node.SetMaxFeatureLevel(kMaxFeatureLevel);
-    RestartNode(node);
-  }
-  ASSERT_OK(TakeOffline(*right_));
-  ASSERT_OK(RunRequest(kWriteFirstBlock));
-  // The simulated release is merged like the present one, so the first spare is lost too.
-  ASSERT_OK(TakeOffline(*FindReplica("spare")));
-  ASSERT_OK(RunRequest(kWriteFirstBlock));
-  StorageNode& spare = *FindReplica("spare");
-  left_->Kill();
-  right_->SetMaxFeatureLevel(kMaxFeatureLevel);
-  right_->Start();
-  simulation_.RunFor(10s);
-  ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
-  const pb::ProblemInfo problem =
-      cluster_.CallAdmin("get_status").value().status().problem_details(0);
-  EXPECT_THAT(problem.description(), HasSubstr("an upgrade of " + spare.GetName()));
-  ASSERT_THAT(GetMessage(cluster_.CallAdmin("recover_disk", "name: 'disk'").status()),
-              HasSubstr("first upgrade " + spare.GetName()));
-  spare.Kill();
-  spare.SetMaxFeatureLevel(kMaxFeatureLevel);
-  spare.Start();
-  simulation_.RunFor(10s);
-  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
-  ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
-  ASSERT_OK(ReadDisk());
 }
 
 }  // namespace

@@ -34,9 +34,9 @@ TEST_F(MetadataReplacementTest, ServerBelowTheFeatureLevelBecomesNoMember) {
     new_node.Start();
     return cluster_.ReplaceMetadataNode(old_node, new_node);
   };
-  const Status status = replace_at_level(kFeatureLevelV04);
-  EXPECT_TRUE(GetMessage(status).ends_with("supports only level 1; upgrade it")) << status;
-  ASSERT_OK(replace_at_level(kFeatureLevelV05));
+  const Status status = replace_at_level(kMinFeatureLevel);
+  EXPECT_TRUE(GetMessage(status).ends_with("supports only level 2; upgrade it")) << status;
+  ASSERT_OK(replace_at_level(kMaxFeatureLevel));
   ASSERT_OK(cluster_.WaitUntilHealthy());
 }
 

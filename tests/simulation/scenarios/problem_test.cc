@@ -308,7 +308,7 @@ TEST_F(TwoRackProblemTest, CopiesInOneRackAreReported) {
 
 class UpgradeProblemTest : public ProblemScenario {
  protected:
-  UpgradeProblemTest() : ProblemScenario({.cluster = {.max_feature_level = kFeatureLevelV03}}) {}
+  UpgradeProblemTest() : ProblemScenario({.cluster = {.max_feature_level = kMinFeatureLevel}}) {}
 
   static void UpgradeNode(SimulatedNode& node) {
     node.Kill();

@@ -17,9 +17,8 @@ class RecoveryContentTest : public MirrorScenario, public ::testing::WithParamIn
   // For each layer and block of kSegment, its write.
   using Content = std::vector<std::vector<RequestId>>;
 
-  explicit RecoveryContentTest(FeatureLevel level = kMaxFeatureLevel)
+  RecoveryContentTest()
       : MirrorScenario({.storage_count = 4,
-                        .cluster = {.max_feature_level = level},
                         .storage = {.max_change_count = GetParam(), .repair_batch_records = 1}}) {}
 
   // `blocks` are within the first stripe.
@@ -280,24 +279,6 @@ TEST_P(RecoveryContentTest, InterruptedSalvageLosesNothingIfTheSurvivorReturns) 
 }
 
 INSTANTIATE_TEST_SUITE_P(ChangeLogLengths, RecoveryContentTest, ::testing::Values(4, 1 << 20));
-
-// At a higher feature level, the two replicas merge without the operator.
-class LevelZeroRecoveryTest : public RecoveryContentTest {
- protected:
-  LevelZeroRecoveryTest() : RecoveryContentTest(kFeatureLevelV03) {}
-};
-
-TEST_P(LevelZeroRecoveryTest, CombinesASpareAndAReplicaThatHadStartedAFullCopy) {
-  ASSERT_OK(TakeOffline(*right_));
-  WriteBlocks({0, 30});
-  WaitForTrimmedChangeLogs();
-  right_->Start();
-  KillSurvivorDuringCopy("repair.full_copy", *right_, 150ms);
-  DetachDisk();
-  RecoverAndExpect(ReadNewestWrites());
-}
-
-INSTANTIATE_TEST_SUITE_P(ChangeLogLengths, LevelZeroRecoveryTest, ::testing::Values(4));
 
 class OverflowedRecoveryTest : public RecoveryContentTest {};
 

@@ -13,12 +13,9 @@ class RefusedWriteTest : public MirrorScenario {
  protected:
   using Result = std::shared_ptr<std::optional<StatusCode>>;
 
-  explicit RefusedWriteTest(uint64_t drive_size = 8 * kMiB, size_t gateway_count = 2,
-                            FeatureLevel feature_level = kMaxFeatureLevel)
-      : MirrorScenario({.storage_count = 2,
-                        .gateway_count = gateway_count,
-                        .drive_size = drive_size,
-                        .cluster = {.max_feature_level = feature_level}}) {
+  explicit RefusedWriteTest(uint64_t drive_size = 8 * kMiB, size_t gateway_count = 2)
+      : MirrorScenario(
+            {.storage_count = 2, .gateway_count = gateway_count, .drive_size = drive_size}) {
     cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
   }
 
@@ -227,11 +224,8 @@ TEST_F(LargeDriveClaimTest, ClaimsCountOnADriveWithMoreSpaceThanAReplyCanState) 
   EXPECT_EQ(*result, StatusCode::kResourceExhausted);
 }
 
-class WithdrawnWriteTest : public RefusedWriteTest,
-                           public testing::WithParamInterface<FeatureLevel> {
+class WithdrawnWriteTest : public RefusedWriteTest {
  protected:
-  WithdrawnWriteTest() : RefusedWriteTest(8 * kMiB, 2, GetParam()) {}
-
   // For the gateway, this equals a refusal, and a retry that succeeds without its reply.
   void ReplaceAcknowledgementsWithNoSpace(IoOperation operation = IoOperation::kWrite) {
     EditReplies([operation](IoReply& reply) {
@@ -262,7 +256,7 @@ class WithdrawnWriteTest : public RefusedWriteTest,
   }
 };
 
-TEST_P(WithdrawnWriteTest, BlockThatAReplicaHasStoredIsNotRefusedAfterASnapshotBegins) {
+TEST_F(WithdrawnWriteTest, BlockThatAReplicaHasStoredIsNotRefusedAfterASnapshotBegins) {
   FillCluster();
   ReplaceAcknowledgementsWithNoSpace();
   const Result result = StartRequest(0, "disk", kWriteFirstBlock);
@@ -276,7 +270,7 @@ TEST_P(WithdrawnWriteTest, BlockThatAReplicaHasStoredIsNotRefusedAfterASnapshotB
   ASSERT_OK(ReadDisk());
 }
 
-TEST_P(WithdrawnWriteTest, TrimThatReplicasKeepRefusingEndsAndUnblocksItsSegment) {
+TEST_F(WithdrawnWriteTest, TrimThatReplicasKeepRefusingEndsAndUnblocksItsSegment) {
   cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
   ReplaceAcknowledgementsWithNoSpace(IoOperation::kZero);
   const Result trim = StartRequest(0, "disk", {RequestKind::kWriteZeroes, kBlockSize, kMiB});
@@ -286,14 +280,14 @@ TEST_P(WithdrawnWriteTest, TrimThatReplicasKeepRefusingEndsAndUnblocksItsSegment
   ASSERT_OK(ReadDisk());
 }
 
-TEST_P(WithdrawnWriteTest, OverwriteThatReplicasKeepRefusingEnds) {
+TEST_F(WithdrawnWriteTest, OverwriteThatReplicasKeepRefusingEnds) {
   cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
   ReplaceAcknowledgementsWithNoSpace();
   EXPECT_EQ(WriteDisk().code(), StatusCode::kFailedPrecondition);
   ASSERT_OK(ReadDisk());
 }
 
-TEST_P(WithdrawnWriteTest, LongZeroingIsNotRepeatedOverAWriteThatOvertookIt) {
+TEST_F(WithdrawnWriteTest, LongZeroingIsNotRepeatedOverAWriteThatOvertookIt) {
   cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
   constexpr uint64_t kSize = 4 * kMiB + kStripeSize;
   ASSERT_OK(cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kSize)));
@@ -309,7 +303,7 @@ TEST_P(WithdrawnWriteTest, LongZeroingIsNotRepeatedOverAWriteThatOvertookIt) {
   ASSERT_OK(RunRequest({RequestKind::kRead, 0, kSize}));
 }
 
-TEST_P(WithdrawnWriteTest, KnownBugReachableBlockWaitsBehindAWithdrawnWrite) {
+TEST_F(WithdrawnWriteTest, KnownBugReachableBlockWaitsBehindAWithdrawnWrite) {
   StallSecondSegment(IoResult::kNoSpace);
   const Result write = StartRequest(0, "disk", {RequestKind::kWrite, 0, kStripeSize + kBlockSize});
   ASSERT_OK(cluster_.WaitForMark("client.reissue_writes"));
@@ -320,9 +314,6 @@ TEST_P(WithdrawnWriteTest, KnownBugReachableBlockWaitsBehindAWithdrawnWrite) {
   network_.GetOptions().filter_output = nullptr;
   EXPECT_EQ(WaitForResult(write), StatusCode::kOk);
 }
-
-INSTANTIATE_TEST_SUITE_P(Levels, WithdrawnWriteTest,
-                         testing::Values(kFeatureLevelV04, kMaxFeatureLevel));
 
 }  // namespace
 }  // namespace petal

@@ -11,7 +11,7 @@ ClusterConfig DrawConfig(Random& random) {
   config.storage_count = random.DrawOneOf({2, 3, 3, 3, 4, 5});
   config.cluster.timing.expulsion_timeout = random.DrawOneOf<Duration>({20s, 50s, 200s});
   config.cluster.max_feature_level =
-      random.DrawOneOf({kFeatureLevelV03, kMaxFeatureLevel, kMaxFeatureLevel, kMaxFeatureLevel});
+      random.DrawOneOf({kMinFeatureLevel, kMaxFeatureLevel, kMaxFeatureLevel, kMaxFeatureLevel});
   config.storage.max_change_count = random.DrawOneOf({4, 32, 1 << 20});
   config.storage.repair_batch_records = random.DrawOneOf({1, 8, 256});
   config.storage.trims_first_fill = random.DrawOneOf({0.0, 0.5});

@@ -8,21 +8,16 @@ namespace {
 using testing::Each;
 
 // Two servers, of which storage-0 has a drive of 8 MiB. Gateway i has the empty disk "filler-i".
-// The parameter is the feature level. Without reservations, gateways can admit more than a drive
-// holds.
-class SpaceRaceTest : public MirrorScenario, public testing::WithParamInterface<FeatureLevel> {
+class SpaceRaceTest : public MirrorScenario {
  protected:
   static constexpr uint64_t kFillerSize = 8 * kMiB;
   // One such write fits on the small drive, and two exceed its capacity.
   static constexpr DiskRequest kLargeWrite{RequestKind::kWrite, 0, 3 * kMiB};
 
   explicit SpaceRaceTest(uint64_t second_drive_size = 8 * kMiB)
-      : MirrorScenario({.storage_count = 2,
-                        .drive_size = second_drive_size,
-                        .first_drive_size = 8 * kMiB,
-                        .cluster = {.max_feature_level = GetParam()}}) {}
+      : MirrorScenario(
+            {.storage_count = 2, .drive_size = second_drive_size, .first_drive_size = 8 * kMiB}) {}
 
-  static bool HasReservations() { return GetParam() >= kFeatureLevelV05; }
   static std::string GetFillerName(size_t index) { return fmt::format("filler-{}", index); }
 
   void SetUp() override {
@@ -61,14 +56,8 @@ class SpaceRaceTest : public MirrorScenario, public testing::WithParamInterface<
   }
 };
 
-TEST_P(SpaceRaceTest, WriteThatNoReplicaCanStoreFailsAndBlocksNoOther) {
-  if (HasReservations()) {
-    ExpectOneRefusal();
-  } else {
-    cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
-    EXPECT_THAT(RunRace(3s), testing::Contains(StatusCode::kFailedPrecondition));
-    EXPECT_TRUE(HasReached("client.withdraw_write"));
-  }
+TEST_F(SpaceRaceTest, WriteThatNoReplicaCanStoreFailsAndBlocksNoOther) {
+  ExpectOneRefusal();
   ASSERT_OK(WriteDisk());
   for (const size_t index : {0, 1}) {
     ASSERT_OK(RunFillerRequest(index, {RequestKind::kRead, 0, kFillerSize}));
@@ -77,7 +66,7 @@ TEST_P(SpaceRaceTest, WriteThatNoReplicaCanStoreFailsAndBlocksNoOther) {
   for (const size_t index : {0, 1}) ASSERT_OK(ReadEachCopy(index, GetFillerName(index)));
 }
 
-TEST_P(SpaceRaceTest, ZeroingPartOfASharedBlockNeedsSpace) {
+TEST_F(SpaceRaceTest, ZeroingPartOfASharedBlockNeedsSpace) {
   ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, kBlockSize}));
   ASSERT_OK(CreateSnapshot("full"));
   DiskRequest write{RequestKind::kWrite};
@@ -94,31 +83,21 @@ class OneSmallDriveTest : public SpaceRaceTest {
   OneSmallDriveTest() : SpaceRaceTest(64 * kMiB) {}
 };
 
-TEST_P(OneSmallDriveTest, WriteThatOnlyOneReplicaCouldStoreIsRefused) {
+TEST_F(OneSmallDriveTest, WriteThatOnlyOneReplicaCouldStoreIsRefused) {
   EXPECT_EQ(RunFillerRequest(0, {RequestKind::kWrite, 0, kFillerSize}).code(),
             StatusCode::kResourceExhausted);
   EXPECT_FALSE(HasReached("storage.out_of_space"));
   ASSERT_OK(ReadEachCopy(0, GetFillerName(0)));
 }
 
-TEST_P(OneSmallDriveTest, WriteThatOneReplicaCommittedSucceedsWhenTheOtherIsFull) {
-  if (HasReservations()) {
-    ExpectOneRefusal();
-  } else {
-    EXPECT_THAT(RunRace(SimulatedCluster::kRequestTimeout), Each(StatusCode::kOk));
-    EXPECT_TRUE(HasReached("storage.out_of_space"));
-  }
+TEST_F(OneSmallDriveTest, WriteThatOneReplicaCommittedSucceedsWhenTheOtherIsFull) {
+  ExpectOneRefusal();
   for (const size_t index : {0, 1}) {
     ASSERT_OK(RunFillerRequest(index, {RequestKind::kRead, 0, kFillerSize}));
     ASSERT_OK(RunFillerRequest(index, {RequestKind::kWriteZeroes, kMiB, kFillerSize - kMiB}));
   }
   for (const size_t index : {0, 1}) ASSERT_OK(ReadEachCopy(index, GetFillerName(index)));
 }
-
-INSTANTIATE_TEST_SUITE_P(Levels, SpaceRaceTest,
-                         testing::Values(kFeatureLevelV04, kMaxFeatureLevel));
-INSTANTIATE_TEST_SUITE_P(Levels, OneSmallDriveTest,
-                         testing::Values(kFeatureLevelV04, kMaxFeatureLevel));
 
 }  // namespace
 }  // namespace petal

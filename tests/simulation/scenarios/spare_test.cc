@@ -23,53 +23,6 @@ TEST_F(SpareTest, SecondSpareDoesNotCoverTheWritesOfTheFirst) {
   ASSERT_OK(ReadEachCopy());
 }
 
-// Below feature level 0.4, a bypassed spare is dropped at once.
-class DroppedSpareTest : public MirrorScenario {
- protected:
-  DroppedSpareTest()
-      : MirrorScenario({.cluster = {.max_feature_level = kFeatureLevelV03},
-                        .storage = {.repair_batch_records = 1}}) {}
-};
-
-TEST_F(DroppedSpareTest, MergeFailsIfItsSourceStartsANewRunAtTheSameVersion) {
-  ASSERT_OK(TakeOffline(*right_));
-  ASSERT_OK(WriteDisk());
-  // Its watermark acknowledges the earlier writes, so a replay of the tail cannot replace the
-  // merge.
-  ASSERT_OK(RunRequest(kWriteFirstBlock));
-  StorageNode& spare = *FindReplica("spare");
-  for (StorageNode& node : cluster_.GetStorageNodes()) {
-    if (&node != left_ && &node != &spare) node.Kill();
-  }
-  left_->Pause();
-  simulation_.RunFor(1s);
-  // Without the owner's watermark, the merge cannot be deferred.
-  cluster_.PartitionFromMetadata(GetGateway(0));
-  right_->Start();
-  ASSERT_OK(cluster_.WaitForMark("repair.merge"));
-  simulation_.RunFor(3ms);
-  ASSERT_FALSE(GetProgress(*right_).IsComplete());
-  right_->Pause();
-  cluster_.PartitionFromMetadata(*right_);
-  network_.Partition({right_->GetName()}, {GetGateway(0).GetName()});
-
-  // The spare is dropped and added again, empty, while the merge is suspended.
-  left_->Start();
-  simulation_.RunFor(2s);
-  spare.Pause();
-  ASSERT_OK(WaitForState(spare, ""));
-  spare.Start();
-  ASSERT_OK(WaitForState(spare, "spare"));
-  ASSERT_TRUE(simulation_.RunUntil(
-      [&] { return GetProgress(spare).run_start == GetProgress(*right_).last; }, 5s));
-  right_->Start();
-  simulation_.RunFor(1s);
-  EXPECT_FALSE(GetProgress(*right_).IsComplete());
-
-  network_.Heal();
-  ASSERT_OK(ReadEachCopy());
-}
-
 TEST_F(SpareTest, InterruptedMergeLeavesNoDataOfAnUnacknowledgedWrite) {
   ASSERT_OK(WriteToOneReplica(*right_, *left_, {RequestKind::kWrite, 2 * kStripeSize}));
   right_->Kill();

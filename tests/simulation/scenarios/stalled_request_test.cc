@@ -289,10 +289,7 @@ TEST_P(LongZeroingOverlapTest, ReachableBlocksDoNotWaitAndKeepTheirLaterWrites) 
 // gateway-0 owns a disk that it shares with gateway-1.
 class SharedOwnerTest : public StalledRequestTest {
  protected:
-  explicit SharedOwnerTest(FeatureLevel feature_level = kMaxFeatureLevel)
-      : StalledRequestTest({.storage_count = 4,
-                            .gateway_count = 3,
-                            .cluster = {.max_feature_level = feature_level}}) {}
+  SharedOwnerTest() : StalledRequestTest({.storage_count = 4, .gateway_count = 3}) {}
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(Scenario::SetUp());
@@ -463,16 +460,9 @@ TEST_F(SharedOwnerTest, KnownBugWriteFailsIfItsOwnerHasMissedTheOutcome) {
   ASSERT_OK(ReadDisk());
 }
 
-class UnreplicatedWriteTest : public SharedOwnerTest,
-                              public testing::WithParamInterface<FeatureLevel> {
- protected:
-  UnreplicatedWriteTest() : SharedOwnerTest(GetParam()) {}
-};
+using UnreplicatedWriteTest = SharedOwnerTest;
 
-INSTANTIATE_TEST_SUITE_P(Levels, UnreplicatedWriteTest,
-                         testing::Values(kFeatureLevelV04, kMaxFeatureLevel));
-
-TEST_P(UnreplicatedWriteTest, SucceedsOnlyAfterARepairAndTheNextWriteIsStored) {
+TEST_F(UnreplicatedWriteTest, SucceedsOnlyAfterARepairAndTheNextWriteIsStored) {
   const std::vector<StorageNode*> servers = ListServersOfSecondSegment();
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
   IsolateOwner({servers[0]});
@@ -482,9 +472,7 @@ TEST_P(UnreplicatedWriteTest, SucceedsOnlyAfterARepairAndTheNextWriteIsStored) {
   network_.Heal();
   ASSERT_OK(
       cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite, kStripeSize + kBlockSize}));
-  // Below this level, the spare does not copy directly after a takeover.
-  const bool is_repaired = GetParam() >= kFeatureLevelV05;
-  EXPECT_EQ(WaitForResult(result), is_repaired ? StatusCode::kOk : StatusCode::kAborted);
+  EXPECT_EQ(WaitForResult(result), StatusCode::kOk);
   ASSERT_OK(ReadDisk());
 }
 

@@ -266,27 +266,5 @@ TEST_F(TwoServerTunnelTest, ServerThatRestartsBehindThePartitionTakesTheSecondCo
   ASSERT_OK(ReadDisk());
 }
 
-class OldPeerTunnelTest : public MirrorScenario {
- protected:
-  OldPeerTunnelTest()
-      : MirrorScenario({.storage_count = 4, .cluster = {.max_feature_level = kFeatureLevelV04}}) {}
-};
-
-TEST_F(OldPeerTunnelTest, UpgradedServerAmongOldGatewaysUsesTheRelayOfTheOwner) {
-  left_->Kill();
-  left_->SetMaxFeatureLevel(kFeatureLevelV05);
-  left_->Start();
-  ASSERT_OK(WriteDisk());
-  ASSERT_OK(cluster_.WaitUntilHealthy());
-  ASSERT_OK(TakeOffline(*right_));
-  ASSERT_OK(WriteDisk());
-  cluster_.BlockMetadataLinks(*left_);
-  simulation_.RunFor(5s);
-  ASSERT_OK(ForceTakeover());
-  ASSERT_OK(ReadDisk(1));
-  EXPECT_TRUE(HasReached("metadata.seal_through_owner"));
-  EXPECT_FALSE(HasReached("channel.tunnel"));
-}
-
 }  // namespace
 }  // namespace petal

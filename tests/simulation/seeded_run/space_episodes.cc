@@ -38,10 +38,6 @@ Status RaceForSpace(Run& run, std::span<Filler> fillers) {
   const ClusterConfig& config = run.config.cluster;
   const uint64_t length =
       config.storage_count * config.drive_size / (config.first_drive_size == 0 ? 4 : 8);
-  const bool has_reservations = config.cluster.max_feature_level >= kFeatureLevelV05;
-  if (fillers.size() > 1 && !has_reservations) {
-    run.cluster.GetHistory().AllowError(StatusCode::kFailedPrecondition);
-  }
   const auto reply_count = std::make_shared<size_t>(0);
   for (const Filler& filler : fillers) {
     filler.gateway->SubmitRequest(filler.name, {RequestKind::kWrite, 0, length},
@@ -49,8 +45,6 @@ Status RaceForSpace(Run& run, std::span<Filler> fillers) {
   }
   if (run.simulation.RunUntil([&] { return *reply_count == fillers.size(); },
                               SimulatedCluster::kRequestTimeout)) {
-    // A write that used a report from before the race would still be a part of it.
-    if (!has_reservations) run.simulation.RunFor(50ms);
     return absl::OkStatus();
   }
   return absl::DeadlineExceededError("P4: a write waits for space");

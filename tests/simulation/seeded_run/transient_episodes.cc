@@ -16,7 +16,7 @@ SimulatedNode& DrawRedundantNode(Run& run) {
 
 // Cuts `node` from the metadata servers, and perhaps from the other storage servers. A gateway may
 // be cut from the metadata servers too.
-void StartMetadataPartition(Run& run, const StorageNode& node, bool may_cut_gateway) {
+void StartMetadataPartition(Run& run, const StorageNode& node) {
   RecordFault("metadata partition", node.GetName());
   run.cluster.BlockMetadataLinks(node);
   if (run.random.DrawChance(0.4)) {
@@ -24,7 +24,7 @@ void StartMetadataPartition(Run& run, const StorageNode& node, bool may_cut_gate
     for (const StorageNode& peer : run.cluster.GetStorageNodes())
       run.simulation.GetNetwork().Partition({node.GetName()}, {peer.GetName()});
   }
-  if (run.random.DrawChance(0.2) && may_cut_gateway) {
+  if (run.random.DrawChance(0.2)) {
     const GatewayNode& gateway = run.random.DrawElement(run.cluster.GetGatewayNodes());
     RecordFault("metadata partition of a gateway", gateway.GetName());
     run.cluster.BlockMetadataLinks(gateway);
@@ -72,21 +72,13 @@ Status RunFailureBesideMetadataPartition(Run& run) {
   StorageNode& partitioned = run.faults.DrawStorageNode();
   // A partitioned server that is bypassed first remains a copy only together with a spare.
   if (&failed == &partitioned || run.faults.ListStorageNodes().size() < 3) return absl::OkStatus();
-  // Peers of an earlier release carry no tunnel. Without one, a gateway cannot acquire a shared
-  // disk, and a restarted server cannot register.
-  const bool has_tunnels = run.config.cluster.cluster.max_feature_level >= kFeatureLevelV05;
-  bool may_cut_gateway = has_tunnels;
-  if (!has_tunnels) {
-    PETAL_ASSIGN_OR_RETURN(const std::set<std::string> shared_names, run.ListSharedDisks());
-    may_cut_gateway = shared_names.empty();
-  }
   const bool fails_first = run.random.DrawChance(0.5);
   for (const bool is_failure : {fails_first, !fails_first}) {
     run.io_workload.StartBursts();
     if (is_failure) {
       run.faults.InjectNodeFault(failed);
     } else {
-      StartMetadataPartition(run, partitioned, may_cut_gateway);
+      StartMetadataPartition(run, partitioned);
     }
     run.RunForRandomDuration();
     // Long enough for the leader to give up on the partitioned server.
@@ -98,10 +90,6 @@ Status RunFailureBesideMetadataPartition(Run& run) {
   run.io_workload.StartBursts();
   run.faults.Crash(partitioned);
   partitioned.Start();
-  if (!has_tunnels) {
-    run.RunForRandomDuration();
-    run.faults.Heal();
-  }
   return run.CheckProgress();
 }
 

@@ -182,16 +182,6 @@ TEST_F(VirtioBlockDeviceTest, WriteThatWaitsForSpaceDelaysNeitherReadsNorAPause)
   EXPECT_EQ(guest.GetStatus(0), VIRTIO_BLK_S_OK);
 }
 
-TEST_F(VirtioBlockDeviceTest, WriteThatWaitsForSpaceFailsAtAMigrationDuringAnUpgrade) {
-  disk.can_migrate_requests = false;
-  CompleteOutOfOrder();
-  disk.failing_offset = 0;
-  StartLogging();
-  StopQueues();
-  EXPECT_FALSE(guest.device->HasStartedQueues());
-  EXPECT_EQ(guest.GetStatus(0), VIRTIO_BLK_S_IOERR);
-}
-
 TEST_F(VirtioBlockDeviceTest, PauseDuringAMigrationKeepsAWriteThatWaitsForSpace) {
   CompleteOutOfOrder();
   disk.failing_offset = 0;

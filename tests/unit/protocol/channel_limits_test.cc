@@ -142,6 +142,7 @@ TEST_F(ChannelLimitsTest, BoundsTheUnansweredRequestsOfOneCredential) {
 TEST_F(ChannelLimitsTest, BoundsTheIncompleteFramesOfOneCredential) {
   pb::Hello hello;
   hello.set_protocol_version(kProtocolVersion);
+  hello.set_feature_level(kMaxFeatureLevel);
   hello.set_cluster_id(client.cluster.cluster_id);
   hello.set_role(client.role);
   hello.set_name(client.name);
@@ -216,6 +217,7 @@ TEST_F(ChannelLimitsTest, RefusesAnUnknownProtocolVersion) {
                                                  /*is_acceptor=*/false);
   pb::Hello hello;
   hello.set_protocol_version(99);
+  hello.set_feature_level(kMaxFeatureLevel);
   hello.set_role(client.role);
   hello.set_name(client.name);
   channel->SendMessage(FrameType::kHello, hello);

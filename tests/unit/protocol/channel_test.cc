@@ -95,6 +95,7 @@ TEST_F(ChannelTest, RefusesAnotherCluster) {
 TEST_F(ChannelTest, RefusesAnUnknownProtocolVersion) {
   pb::Hello hello;
   hello.set_protocol_version(kProtocolVersion + 1);
+  hello.set_feature_level(kMaxFeatureLevel);
   hello.set_cluster_id("cluster");
   const std::string body = hello.SerializeAsString();
   EXPECT_THAT(GetRefusal({static_cast<uint32_t>(body.size())}, body),

@@ -1,7 +1,6 @@
 #include "metadata/leader/admin/admin_service.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -42,15 +41,12 @@ Status CheckAttachOptions(const GlobalState& state, const pb::AdminRequest::Atta
   if (!pb::Attachment::Protocol_IsValid(request.protocol())) {
     return absl::InvalidArgumentError("unknown attachment protocol; upgrade the metadata servers");
   }
-  if (request.protocol() != pb::Attachment::NBD) {
-    return RequireFeatureLevel(state, kFeatureLevelV04, "--protocol");
-  }
-  if (request.uid() == 0) return absl::OkStatus();
+  if (request.protocol() != pb::Attachment::NBD || request.uid() == 0) return absl::OkStatus();
   if (!state.gateways.at(request.gateway()).uri_template().starts_with("nbd+unix:")) {
     return absl::FailedPreconditionError(fmt::format(
         "--uid needs a unix socket, but the nbd_address of {} is not one", request.gateway()));
   }
-  return RequireFeatureLevel(state, kFeatureLevelV04, "--uid");
+  return absl::OkStatus();
 }
 
 // Fails unless the gateway of `session` answers now. A session outlives its path by seconds.
@@ -79,15 +75,10 @@ Status CheckRecordUnchanged(const pb::DiskRecord& old_record, const pb::DiskReco
 }
 
 // Sets the URI and the endpoint in `response`, for the export `name` of the gateway of `session`.
-Task<Status> FetchEndpoint(const GlobalState& state, const GatewaySession* session,
-                           std::string name, pb::AdminResponse& response) {
+Task<Status> FetchEndpoint(const GatewaySession* session, std::string name,
+                           pb::AdminResponse& response) {
   if (session == nullptr) co_return absl::UnavailableError("the gateway has disconnected");
   const std::shared_ptr<Channel> channel = session->channel;
-  if (channel->GetPeer().feature_level() < kFeatureLevelV04) {
-    response.set_uri(
-        absl::StrReplaceAll(state.gateways.at(session->name).uri_template(), {{"{}", name}}));
-    co_return absl::OkStatus();
-  }
   pb::Request request;
   request.set_get_endpoint(name);
   const CallResult result = co_await channel->Call(request, kEndpointTimeout);
@@ -217,7 +208,7 @@ Task<Status> AdminService::Commit(const pb::AdminRequest& request) {
   if (request.has_revoke_credentials()) {
     command.mutable_admin()->set_view_key(ViewSigner::GenerateKey(context_.node.loop));
   }
-  if (request.has_attach_disk() && context_.state.feature_level >= kFeatureLevelV04) {
+  if (request.has_attach_disk()) {
     command.mutable_admin()->set_attachment_id(context_.node.loop.GetSecretRandom() | 1);
   }
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation,
@@ -335,7 +326,7 @@ Task<Status> AdminService::Attach(const pb::AdminRequest& request, pb::AdminResp
   PETAL_CO_ASSIGN_OR_RETURN(disk, GetDisk(state, disk_name));
   GatewaySession* session = gateways_.FindSession(attach.gateway(), disk->record.id());
   if (session != nullptr) gateways_.FlushUpdate(*session, state.epoch);
-  co_return co_await FetchEndpoint(state, session, attach.name(), response);
+  co_return co_await FetchEndpoint(session, attach.name(), response);
 }
 
 Task<Status> AdminService::Detach(const pb::AdminRequest& request) {
@@ -379,8 +370,6 @@ Task<Status> AdminService::CreateSnapshot(const pb::AdminRequest& request) {
 
 Task<Status> AdminService::CancelSnapshot(const pb::AdminRequest& request) {
   const pb::AdminRequest::CreateSnapshot& cancel = request.cancel_snapshot();
-  PETAL_CO_RETURN_IF_ERROR(
-      RequireFeatureLevel(context_.state, kFeatureLevelV04, "cancelling a snapshot"));
   // The creation may still wait for its commit, which this empty command follows.
   pb::Command barrier;
   barrier.mutable_abort_snapshots();

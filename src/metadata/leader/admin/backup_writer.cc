@@ -67,10 +67,6 @@ Task<> BackupWriter::RunBackups() {
       wake_ = woken.GetSetter();
       co_await woken;
     }
-    if (state.feature_level < kFeatureLevelV04) {
-      AnswerRequests(state.epoch, /*is_saved=*/false);
-      continue;
-    }
     const auto directory = SummarizeDirectory(state);
     const bool lacks_copies = copy_count < std::min(kCopyCount, CountConnectedServers(servers_));
     if (requests_.empty() && directory == saved_directory && context_.GetTime() < due_time &&

@@ -66,10 +66,8 @@ Future<bool> RequestConfirmation(LeaderContext& context, ServerSessions& session
   for (const StoreId store : stores) {
     ServerSession& session = *sessions.FindSession(store);
     sessions.FlushUpdate(session, context.state.epoch);
-    pb::Request request = MakePing();
-    if (session.channel->GetPeer().feature_level() >= kFeatureLevelV04) {
-      request.mutable_recovery()->set_store_uuid(context.state.stores.at(store).record.uuid());
-    }
+    pb::Request request;
+    request.mutable_recovery()->set_store_uuid(context.state.stores.at(store).record.uuid());
     session.channel->Call(
         request, context.node.GetTiming().device_timeout,
         [pending_count, set_result = is_confirmed.GetSetter()](const CallResult& result) {
@@ -97,13 +95,9 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
   if (!result.ok()) co_return result;
 
   if (!request.has_delete_disk()) candidates = ListDiskStores(state, *disk_name);
-  const bool has_backups = state.feature_level >= kFeatureLevelV04;
-  // Only from this level on does every store record revocations.
-  if (!has_backups ||
-      (request.has_revoke_credentials() && state.feature_level >= kFeatureLevelV05)) {
-    if (ChooseStores(monitor, sessions, candidates).empty()) {
-      for (const auto& [id, store] : state.stores) candidates.push_back(id);
-    }
+  // Every store records revocations.
+  if (request.has_revoke_credentials() && ChooseStores(monitor, sessions, candidates).empty()) {
+    for (const auto& [id, store] : state.stores) candidates.push_back(id);
   }
   const std::vector<StoreId> stores = ChooseStores(monitor, sessions, candidates);
   // A cluster without stores cannot be recovered.

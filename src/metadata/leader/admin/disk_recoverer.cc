@@ -46,15 +46,6 @@ Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_k
     return absl::FailedPreconditionError(fmt::format(
         "disk \"{}\" has a usable copy of every segment; nothing was changed", disk.record.name()));
   }
-  std::set<std::string> outdated_servers;
-  for (const uint32_t index : indexes) {
-    outdated_servers.merge(feature_gate_.ListOutdatedServers(disk.segments[index].config));
-  }
-  if (!outdated_servers.empty()) {
-    return absl::FailedPreconditionError(fmt::format(
-        "first upgrade {}, which may restore disk {:?} without a loss; nothing was changed",
-        fmt::join(outdated_servers, ", "), disk.record.name()));
-  }
   PETAL_RETURN_IF_ERROR(CheckDetached(disk));
   if (const auto members = feature_gate_.ListOutdatedMembers(); !members.empty()) {
     return absl::FailedPreconditionError(

@@ -238,7 +238,6 @@ void StatusReporter::AddDiskProblems(const DiskState& disk, ProblemSet& problems
   const std::string& name = disk.record.name();
   std::map<ProblemKind, size_t> segment_counts;
   std::set<StoreId> needed_stores;
-  std::set<std::string> outdated_servers;
   for (uint32_t index = 0; index < disk.segments.size(); ++index) {
     const SegmentId id{disk.record.id(), index};
     const Health health = GetSegmentHealth(id);
@@ -259,7 +258,6 @@ void StatusReporter::AddDiskProblems(const DiskState& disk, ProblemSet& problems
     }
     if (health == Health::kUnavailable) {
       ++segment_counts[kDiskUnavailable];
-      outdated_servers.merge(problem_finder_.GetFeatureGate().ListOutdatedServers(config));
     } else {
       const bool is_unmirrored = config.has_owner && writing_servers.size() < 2;
       ++segment_counts[is_unmirrored ? kDiskUnmirrored : kDiskDegraded];
@@ -269,10 +267,6 @@ void StatusReporter::AddDiskProblems(const DiskState& disk, ProblemSet& problems
     std::string detail = FormatCount(count, "segment");
     if (kind == kDiskUnavailable && !needed_stores.empty()) {
       detail += " without " + DescribeDownStores(state, monitor_, needed_stores);
-    }
-    if (kind == kDiskUnavailable && !outdated_servers.empty()) {
-      detail += fmt::format(" {} an upgrade of {}", needed_stores.empty() ? "without" : "or",
-                            fmt::join(outdated_servers, ", "));
     }
     problems.insert({.kind = kind, .disk = name, .detail = std::move(detail)});
   }

@@ -203,8 +203,7 @@ Task<Status> AdmitStores(LeaderContext& context, const StoreMonitor& monitor,
 bool MayRegainLabel(const LeaderContext& context, const StoreMonitor& monitor,
                     const pb::StoreRecord& record) {
   const GlobalState& state = context.state;
-  if (!record.is_replaced() || state.feature_level < kFeatureLevelV05 ||
-      !monitor.GetFacts(record.id()).MayJoin()) {
+  if (!record.is_replaced() || !monitor.GetFacts(record.id()).MayJoin()) {
     return false;
   }
   return std::ranges::any_of(state.server_stores.at(record.server()), [&](StoreId id) {

@@ -57,7 +57,6 @@ Task<> ExpulsionFence::RecordFencedStores() {
   pb::Command command;
   for (const auto& [server, stores] : fenced_stores) {
     command.add_events(fmt::format("{} devices of {} are expelled", stores.size(), server));
-    if (state.feature_level < kFeatureLevelV04) continue;
     command.mutable_set_expelled()->mutable_stores()->Add(stores.begin(), stores.end());
     command.mutable_set_expelled()->set_is_expelled(true);
     command.mutable_set_expelled()->set_is_fenced(true);

@@ -147,9 +147,7 @@ bool FailureDetector::IsReported(const Probe& probe) const {
 }
 
 void FailureDetector::BypassIfReported(Probe& probe) {
-  // Below this level every bypass needs a seal, which only a metadata majority can end.
-  if (!probe.is_late || !IsReported(probe) || context_.state.feature_level < kFeatureLevelV04 ||
-      !stragglers_.MayBypass(probe.target)) {
+  if (!probe.is_late || !IsReported(probe) || !stragglers_.MayBypass(probe.target)) {
     return;
   }
   probe.is_late = false;

@@ -17,6 +17,11 @@ FeatureGate::FeatureGate(LeaderContext& context, const MemberFeatureLevels& memb
       gateways_(gateways),
       target_level_(context.node.cluster.max_feature_level),
       required_level_(context.state.feature_level) {
+  // Every node that can connect supports this level, and all later commands rely on it.
+  if (const FeatureLevel min_level = context.node.cluster.GetMinFeatureLevel();
+      required_level_ < min_level) {
+    tasks_.Spawn(CommitLevel(min_level));
+  }
   tasks_.Spawn(RaiseLevel());
 }
 
@@ -79,30 +84,20 @@ std::set<std::string> FeatureGate::ListBlockingNodes() const {
   return names;
 }
 
-std::set<std::string> FeatureGate::ListOutdatedServers(const SegmentConfig& config) const {
-  std::set<std::string> names;
-  size_t running_count = 0;
-  for (const ReplicaEntry& entry : config.replicas) {
-    const ServerSession* session = servers_.FindSession(entry.store);
-    if (session == nullptr) continue;
-    ++running_count;
-    const pb::Hello& peer = session->channel->GetPeer();
-    if (peer.feature_level() < target_level_) names.insert(peer.name());
-  }
-  return running_count < 2 ? std::set<std::string>() : names;
+Task<> FeatureGate::CommitLevel(FeatureLevel level) {
+  required_level_ = level;
+  pb::Command command;
+  command.set_raise_feature_level(level);
+  const Status status = co_await context_.log.Commit(std::move(command));
+  if (!status.ok()) co_return;
+  servers_.UpdateAllSessions();
+  gateways_.UpdateAllSessions();
 }
 
 Task<> FeatureGate::RaiseLevel() {
   while (context_.state.feature_level < target_level_) {
     if (context_.log.GetHaltReason().ok() && ListBlockingNodes().empty()) {
-      required_level_ = target_level_;
-      pb::Command command;
-      command.set_raise_feature_level(target_level_);
-      const Status status = co_await context_.log.Commit(std::move(command));
-      if (status.ok()) {
-        servers_.UpdateAllSessions();
-        gateways_.UpdateAllSessions();
-      }
+      co_await CommitLevel(target_level_);
     }
     co_await Sleep(context_.node.loop, kCheckInterval);
   }

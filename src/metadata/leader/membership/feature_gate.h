@@ -29,11 +29,10 @@ class FeatureGate {
   std::set<std::string> ListBlockingNodes() const;
   // The metadata servers that are not known to support the level of this leader.
   std::set<std::string> ListOutdatedMembers() const;
-  // The servers whose release may keep the connected replicas of `config` from being combined.
-  std::set<std::string> ListOutdatedServers(const SegmentConfig& config) const;
 
  private:
   Status CheckLevel(const std::string& name, FeatureLevel level) const;
+  Task<> CommitLevel(FeatureLevel level);
   Task<> RaiseLevel();
 
   LeaderContext& context_;

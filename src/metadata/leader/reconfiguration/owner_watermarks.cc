@@ -7,7 +7,7 @@ namespace petal {
 void AddOwnerWatermarks(const GlobalState& state, uint64_t instance,
                         const google::protobuf::RepeatedPtrField<pb::SegmentWatermark>& watermarks,
                         pb::Command& command) {
-  if (state.feature_level < kFeatureLevelV05 || instance == 0) return;
+  if (instance == 0) return;
   for (const pb::SegmentWatermark& watermark : watermarks) {
     const SegmentId id = Decode(watermark.segment());
     const Version version = Decode(watermark.version());

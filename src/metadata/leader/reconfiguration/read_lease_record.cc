@@ -25,8 +25,7 @@ bool HaveAllOwnersRegistered(const GlobalState& state, GatewaySessions& gateways
 }  // namespace
 
 Task<Status> RaiseMaxReadLease(LeaderContext& context) {
-  if (context.state.feature_level < kFeatureLevelV05 ||
-      context.state.max_read_lease >= context.node.GetTiming().read_lease) {
+  if (context.state.max_read_lease >= context.node.GetTiming().read_lease) {
     co_return absl::OkStatus();
   }
   co_return co_await CommitOwnReadLease(context);

@@ -259,11 +259,7 @@ std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
             return !losses_.IsReplicaGivenUp(id, store) &&
                    context_.damage.MayHoldLastCopy(id, config, store, losses_.CoversSegment(id));
           },
-      .feature_level = state.feature_level,
-      // Before that level, an owner without a path to the leader has no tunnel, and may still
-      // write.
-      .is_owner_absent = state.feature_level >= kFeatureLevelV05 && !disk.owner().empty() &&
-                         !gateways_.IsConnected(disk.owner(), id.disk) &&
+      .is_owner_absent = !disk.owner().empty() && !gateways_.IsConnected(disk.owner(), id.disk) &&
                          !gateways_.MayStillRegister(disk.owner(), id.disk),
       .has_owner_restarted = HasOwnerRestarted(state, *segment),
       .is_config_confirmed =
@@ -480,7 +476,7 @@ bool Reconciler::MaySeal(const SegmentFacts& facts, const Notes& notes) const {
 }
 
 bool Reconciler::NeedsOwnerProbe(const SegmentFacts& facts, const Notes& notes) const {
-  if (notes.owner_paths || facts.feature_level < kFeatureLevelV04) return false;
+  if (notes.owner_paths) return false;
   bool reaches_all = true;
   bool reaches_current = false;
   bool reaches_copy = false;
@@ -525,7 +521,7 @@ void Reconciler::RecordStuck(SegmentId id) {
   }
   if (stuck_probe_count_ == kMaxStuckProbesPerTick) return;
   const SegmentRecord* segment = context_.state.FindSegment(id);
-  if (segment == nullptr || context_.state.feature_level < kFeatureLevelV04 ||
+  if (segment == nullptr ||
       std::ranges::all_of(segment->config.replicas, [&](const ReplicaEntry& entry) {
         return !entry.IsInWriteSet() || HasDirectPath(entry.store);
       })) {

@@ -72,7 +72,6 @@ bool ReturnedReplicas::MayLackAnyCopy() const {
 Task<Status> ReturnedReplicas::KeepReplicas(Channel& channel,
                                             const pb::RegisterServer& registration) {
   const GlobalState& state = context_.state;
-  if (state.feature_level < kFeatureLevelV05) co_return absl::OkStatus();
   std::vector<Listing> listings;
   for (const pb::RegisterServer::Store& description : registration.stores()) {
     const StoreId store = FindReturnedStore(state, description);

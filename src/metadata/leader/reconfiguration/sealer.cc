@@ -79,12 +79,7 @@ std::function<bool()> WatchSurvivors(const pb::Request& request, const SegmentFa
   return [=] { return !std::ranges::all_of(survivors, is_down); };
 }
 
-bool AcceptsBatches(const Channel& channel) {
-  return channel.GetPeer().feature_level() >= kFeatureLevelV04;
-}
-
 std::optional<Version> DecodeWatermark(const CallResult& result, int index) {
-  if (result.ok() && result->has_owner_watermark()) return Decode(result->owner_watermark());
   if (!result.ok() || index >= result->seal_reports().reports_size()) return std::nullopt;
   const pb::SealReports::Report& report = result->seal_reports().reports(index);
   if (!report.has_highest_watermark()) return std::nullopt;
@@ -104,8 +99,7 @@ bool HasAllReports(const SegmentFacts& facts, const SealEvidence& evidence) {
 // Returns whether only the survivor stays, and a member that is not current leaves.
 bool ReplacesLastWitness(const SegmentFacts& facts, const SealEvidence& evidence) {
   const SegmentConfig& config = facts.segment.config;
-  return facts.feature_level >= kFeatureLevelV05 && config.has_owner &&
-         evidence.reports.size() == 1 &&
+  return config.has_owner && evidence.reports.size() == 1 &&
          std::ranges::any_of(config.replicas, [](const ReplicaEntry& entry) {
            return entry.IsInWriteSet() && !entry.IsCurrent();
          });
@@ -194,7 +188,6 @@ Task<bool> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
 }
 
 void Sealer::RecordWatermark(const Attempt& attempt) {
-  if (context_.state.feature_level < kFeatureLevelV05) return;
   Version watermark = attempt.evidence.owner_watermark.value_or(Version());
   for (const ReplicaReport& report : attempt.evidence.reports) {
     watermark = std::max(watermark, report.highest_watermark);
@@ -321,7 +314,7 @@ bool Sealer::MayFindSpareLater(const SegmentFacts& facts, const SegmentConfig& c
 
 bool Sealer::RequestSpareTunnels(const Attempt& attempt, const SegmentConfig& config) {
   const SegmentFacts& facts = attempt.facts;
-  if (facts.feature_level < kFeatureLevelV05 || HasTwoCopiesOfNewWrites(facts, config)) {
+  if (HasTwoCopiesOfNewWrites(facts, config)) {
     return false;
   }
   const SegmentConfig& old_config = facts.segment.config;
@@ -438,16 +431,9 @@ GatewaySession* Sealer::FindOwner(const Attempt& attempt) {
 void Sealer::CallOwner(GatewaySession& session, std::vector<OwnerCall> calls) {
   ArenaMessage<pb::Request> request;
   for (const OwnerCall& call : calls) {
-    const SegmentRecord& segment = call.attempt->facts.segment;
-    gateways_.FlushUpdate(session, segment.config.epoch);
-    if (AcceptsBatches(*session.channel)) {
-      EncodeSeal(call.attempt->id, call.attempt->facts,
-                 *request->mutable_seal_owned_segments()->add_segments());
-    } else {
-      EncodeViewReference(call.attempt->id, segment.config,
-                          *request->mutable_seal_owner()->mutable_view());
-      request->mutable_seal_owner()->set_epoch(segment.proposal);
-    }
+    gateways_.FlushUpdate(session, call.attempt->facts.segment.config.epoch);
+    EncodeSeal(call.attempt->id, call.attempt->facts,
+               *request->mutable_seal_owned_segments()->add_segments());
   }
   session.channel->Call(*request, kOwnerTimeout,
                         [calls = std::move(calls)](const CallResult& result) {
@@ -574,7 +560,7 @@ void Sealer::FlushReplicaSeals() {
     const SegmentFacts& facts = call.attempt->facts;
     // A report that waits for its device must not delay those of the server's other devices.
     const bool may_share =
-        session != nullptr && AcceptsBatches(*session->channel) && !facts.ChangesGeneration() &&
+        session != nullptr && !facts.ChangesGeneration() &&
         facts.segment.config.FindReplica(call.store)->state == ReplicaState::kCurrent;
     return std::pair(session, may_share ? 0 : call.store);
   };
@@ -595,11 +581,7 @@ void Sealer::FlushReplicaSeals() {
 }
 
 void Sealer::FlushOwnerSeals() {
-  const auto get_key = [this](const OwnerCall& call) {
-    const GatewaySession* session = FindOwner(*call.attempt);
-    const bool may_share = session == nullptr || AcceptsBatches(*session->channel);
-    return std::pair(session, may_share ? nullptr : call.attempt);
-  };
+  const auto get_key = [this](const OwnerCall& call) { return FindOwner(*call.attempt); };
   for (std::vector<OwnerCall>& calls : GroupCalls(std::exchange(owner_seals_, {}), get_key)) {
     if (GatewaySession* session = FindOwner(*calls.front().attempt)) {
       CallOwner(*session, std::move(calls));

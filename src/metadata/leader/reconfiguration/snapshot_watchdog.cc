@@ -17,7 +17,6 @@ SnapshotWatchdog::SnapshotWatchdog(LeaderContext& context, const StatusReporter&
 Task<> SnapshotWatchdog::AbortBlockedSnapshots() {
   while (true) {
     co_await Sleep(context_.node.loop, kCheckInterval);
-    if (context_.state.feature_level < kFeatureLevelV04) continue;
     pb::Command command;
     for (const auto& [id, disk] : context_.state.disks) {
       if (!disk.HasPendingSnapshot() || reporter_.IsAvailable(disk)) continue;

@@ -104,8 +104,7 @@ StoreId SpareChooser::ChooseSpare(SegmentId id, const SegmentConfig& config,
 
 bool LacksSpareSpace(const LeaderContext& context, const SegmentFacts& facts,
                      const SegmentConfig& config) {
-  if (facts.feature_level < kFeatureLevelV05 || !config.has_owner ||
-      HasTwoCopiesOfNewWrites(facts, config)) {
+  if (!config.has_owner || HasTwoCopiesOfNewWrites(facts, config)) {
     return false;
   }
   const StoreId member = std::ranges::find_if(config.replicas, &ReplicaEntry::IsInWriteSet)->store;

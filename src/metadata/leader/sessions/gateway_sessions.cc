@@ -54,8 +54,7 @@ std::string SignGrant(LeaderContext& context, const pb::RelayedRequest& grant) {
 
 // A server that is cut from the leader learns of new snapshot attachments only from the gateway.
 void AddSnapshotGrant(LeaderContext& context, const std::string& gateway, pb::DiskView& view) {
-  if (context.state.feature_level < kFeatureLevelV04 ||
-      std::ranges::none_of(view.exports(), &pb::DiskView::Export::snapshot_layer)) {
+  if (std::ranges::none_of(view.exports(), &pb::DiskView::Export::snapshot_layer)) {
     return;
   }
   pb::RelayedRequest relayed;
@@ -77,8 +76,8 @@ void AddWriteGrant(LeaderContext& context, const DiskState& disk, pb::DiskView& 
   pb::RelayedRequest relayed;
   pb::DiskLayers& layers = *relayed.mutable_request()->mutable_map_update()->add_layers();
   layers.set_disk(view.id());
-  AddWriteBounds(context.state, disk, layers);
-  if (layers.has_write_bounds()) view.set_write_grant(SignGrant(context, relayed));
+  AddWriteBounds(disk, layers);
+  view.set_write_grant(SignGrant(context, relayed));
 }
 
 }  // namespace

@@ -196,8 +196,8 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
   pb::Command::RegisterStores& registration = *command.mutable_register_stores();
   *registration.mutable_request() = request;
   registration.mutable_request()->clear_stores();
-  registration.set_allows_label_swap(state.feature_level >= kFeatureLevelV05);
-  registration.set_applies_process_fields(state.feature_level >= kFeatureLevelV05);
+  registration.set_allows_label_swap(true);
+  registration.set_applies_process_fields(true);
   if (state.view_key.empty())
     registration.set_view_key(ViewSigner::GenerateKey(context_.node.loop));
   bool has_replaced_store = false;
@@ -289,16 +289,14 @@ Status ServerSessions::Subscribe(Channel& channel, Epoch known_epoch) {
                         state.stores.at(id).record.incarnation()) > known_epoch;
       });
   if (is_complete) known_epoch = 0;
-  // A leader of 0.3.0 may have sent the earlier updates, without the disks' records.
-  const Epoch record_epoch = state.feature_level < kFeatureLevelV04 ? 0 : known_epoch;
   for (const StoreId store : session->stores) {
-    if (!state.stores.contains(store) || state.stores.at(store).change_epoch <= record_epoch)
+    if (!state.stores.contains(store) || state.stores.at(store).change_epoch <= known_epoch)
       continue;
     for (const SegmentId id : state.stores.at(store).segments) {
       const DiskState& disk = state.disks.at(id.disk);
       const bool is_new = is_complete || disk.segments[id.index].config.epoch > known_epoch;
       if (is_new) session->changed_segments.push_back(id);
-      if (is_new || disk.record.epoch() > record_epoch) session->changed_disks.push_back(id.disk);
+      if (is_new || disk.record.epoch() > known_epoch) session->changed_disks.push_back(id.disk);
     }
   }
   session->is_subscribed = true;
@@ -411,8 +409,7 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
     AddEarlierTerms(state, known_epoch, update);
   }
   // A recovery needs the directory only for the segments of disks.
-  if (!state.disks.empty() && state.feature_level >= kFeatureLevelV04 &&
-      session.sent_directory_epoch != GetStoreDirectory().epoch()) {
+  if (!state.disks.empty() && session.sent_directory_epoch != GetStoreDirectory().epoch()) {
     *update.mutable_store_directory() = directory_;
     session.sent_directory_epoch = directory_.epoch();
   }
@@ -439,7 +436,7 @@ void ServerSessions::SendUpdate(ServerSession& session, bool is_complete) {
       pb::DiskLayers& layers = *update.add_layers();
       DescribeLayers(*disk, layers);
       AppendAbsentPeers(state, session, layers);
-      AddWriteBounds(state, *disk, layers);
+      AddWriteBounds(*disk, layers);
     } else {
       update.add_deleted_disks(id);
     }

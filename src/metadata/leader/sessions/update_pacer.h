@@ -17,10 +17,7 @@ class UpdatePacer {
  public:
   // For an update on `channel` with the changes up to `epoch`.
   void RecordSent(const std::shared_ptr<Channel>& channel, Epoch epoch, int view_count) {
-    if (view_count < LeaderLink::kConfirmedViewCount ||
-        channel->GetPeer().feature_level() < kFeatureLevelV04) {
-      return;
-    }
+    if (view_count < LeaderLink::kConfirmedViewCount) return;
     Backlog& backlog = backlogs_[channel.get()];
     backlog = {channel, epoch, backlog.view_count + view_count};
   }
