@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "runtime/buffer_pool.h"
 #include "runtime/identity.h"
+#include "runtime/stream_state.h"
 
 namespace petal {
 
@@ -88,6 +89,12 @@ class Stream {
 
   // Null unless the peer has been authenticated.
   virtual const Identity* GetPeerIdentity() const { return nullptr; }
+
+  // The stream stays usable. It does not use its socket again before the event loop next polls.
+  // Fails with Unavailable during a TLS handshake, and with another code if the stream has failed.
+  virtual StatusOr<StreamState> SaveState() {
+    return absl::UnimplementedError("the stream has no socket");
+  }
 };
 
 // Accepts connections until destroyed.

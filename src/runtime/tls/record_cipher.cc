@@ -35,7 +35,10 @@ Output ExpandSecret(TrafficSecret& secret, std::string label) {
 
 }  // namespace
 
-RecordCipher::RecordCipher(const TrafficSecret& secret) : secret_(secret) { DeriveKey(); }
+RecordCipher::RecordCipher(const TrafficSecret& secret, uint64_t sequence) : secret_(secret) {
+  DeriveKey();
+  sequence_ = sequence;
+}
 
 RecordCipher::~RecordCipher() { OPENSSL_cleanse(secret_.data(), secret_.size()); }
 

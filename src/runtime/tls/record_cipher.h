@@ -5,11 +5,10 @@
 #include <optional>
 
 #include "base/units.h"
+#include "runtime/stream_state.h"
 #include "runtime/tls/aes_gcm.h"
 
 namespace petal {
-
-using TrafficSecret = std::array<uint8_t, 32>;
 
 enum class RecordType : uint8_t { kAlert = 21, kHandshake = 22, kApplicationData = 23 };
 
@@ -27,7 +26,7 @@ class RecordCipher {
     ByteSpan data;
   };
 
-  explicit RecordCipher(const TrafficSecret& secret);
+  explicit RecordCipher(const TrafficSecret& secret, uint64_t sequence = 0);
   ~RecordCipher();
 
   // Returns the size of the record that starts with `header`, or nothing if it is not a valid one.
@@ -42,6 +41,8 @@ class RecordCipher {
 
   // Continues with the next traffic secret.
   void UpdateKey();
+
+  CipherState GetState() const { return {secret_, sequence_}; }
 
  private:
   void DeriveKey();

@@ -5,6 +5,7 @@
 #include "runtime/host_queues.h"
 #include "runtime/tls/tls_stream.h"
 #include "runtime/uring/ring.h"
+#include "runtime/uring/uring_stream.h"
 
 namespace petal {
 namespace {
@@ -80,6 +81,14 @@ std::unique_ptr<Stream> TlsNetwork::AcceptTls(std::unique_ptr<Stream> stream) {
                                               TlsSide::kServer, std::move(stream));
   accepted->SetLimiter(limiter_);
   return accepted;
+}
+
+std::unique_ptr<Stream> TlsNetwork::RestoreStream(FileDescriptor socket, const StreamState& state) {
+  auto transport = std::make_unique<UringStream>(loop_, std::move(socket), AsBytes(state.input),
+                                                 AsBytes(state.output));
+  if (!state.tls) return transport;
+  return std::make_unique<TlsStream>(loop_, loop_.GetRing().GetBufferPool(), *context_, *state.tls,
+                                     std::move(transport));
 }
 
 }  // namespace petal

@@ -6,6 +6,7 @@
 #include "runtime/network.h"
 #include "runtime/tls/handshake_limiter.h"
 #include "runtime/tls/tls_context.h"
+#include "runtime/uring/file_descriptor.h"
 #include "runtime/uring/uring_network.h"
 
 namespace petal {
@@ -34,6 +35,10 @@ class TlsNetwork final : public Network {
 
   // Starts the server's side of a handshake on a stream of the transport.
   std::unique_ptr<Stream> AcceptTls(std::unique_ptr<Stream> stream);
+
+  // Continues a stream that another process has saved, with or without TLS. It does not use
+  // `socket` before the event loop next runs.
+  std::unique_ptr<Stream> RestoreStream(FileDescriptor socket, const StreamState& state);
 
  private:
   UringLoop& loop_;

@@ -17,17 +17,55 @@ constexpr std::array<uint8_t, 5> kKeyUpdateRequest = {SSL3_MT_KEY_UPDATE, 0, 0, 
 
 }  // namespace
 
-TlsStream::TlsStream(EventLoop& loop, BufferPool& pool, const TlsContext& context, TlsSide side,
+TlsStream::TlsStream(EventLoop& loop, BufferPool& pool, const TlsContext& context,
                      std::unique_ptr<Stream> transport)
     : pool_(pool),
       transport_(std::move(transport)),
-      handshake_(std::make_unique<TlsHandshake>(context, side, *transport_)),
       key_update_bytes_(context.GetKeyUpdateBytes()),
       encryption_timer_(loop),
       delivery_timer_(loop),
       limiter_timer_(loop),
       alert_timer_(loop) {
   transport_->SetHandler(this);
+}
+
+TlsStream::TlsStream(EventLoop& loop, BufferPool& pool, const TlsContext& context, TlsSide side,
+                     std::unique_ptr<Stream> transport)
+    : TlsStream(loop, pool, context, std::move(transport)) {
+  handshake_ = std::make_unique<TlsHandshake>(context, side, *transport_);
+}
+
+TlsStream::TlsStream(EventLoop& loop, BufferPool& pool, const TlsContext& context,
+                     const StreamState::Tls& state, std::unique_ptr<Stream> transport)
+    : TlsStream(loop, pool, context, std::move(transport)) {
+  PETAL_CHECK(state.output.size() < state.max_content_bytes);
+  peer_ = state.peer;
+  sender_ = std::make_unique<RecordCipher>(state.sender.secret, state.sender.sequence);
+  receiver_ = std::make_unique<RecordCipher>(state.receiver.secret, state.receiver.sequence);
+  remaining_key_bytes_ = state.remaining_key_bytes;
+  max_content_bytes_ = state.max_content_bytes;
+  has_close_notify_ = state.has_close_notify;
+  if (has_close_notify_) close_status_ = TlsHandshake::DescribeAlert(SSL_AD_CLOSE_NOTIFY);
+  input_.Append(AsBytes(state.input));
+  delivery_timer_.Start(Duration::zero(), [this] { DeliverInput(); });
+  Write(AsBytes(state.output));
+}
+
+StatusOr<StreamState> TlsStream::SaveState() {
+  if (!MaySend()) return absl::AbortedError("the TLS session has ended");
+  if (!peer_) return absl::UnavailableError("a TLS handshake is in progress");
+  PETAL_ASSIGN_OR_RETURN(StreamState state, transport_->SaveState());
+  state.tls = {.peer = *peer_,
+               .sender = sender_->GetState(),
+               .receiver = receiver_->GetState(),
+               .remaining_key_bytes = remaining_key_bytes_,
+               .max_content_bytes = max_content_bytes_,
+               .has_close_notify = has_close_notify_,
+               .input = std::string(AsStringView(input_.GetData()))};
+  if (record_) {
+    state.tls->output = AsStringView({record_.get() + RecordCipher::kHeaderBytes, content_size_});
+  }
+  return state;
 }
 
 TlsStream::~TlsStream() {

@@ -21,6 +21,9 @@ class TlsStream final : public Stream, private StreamHandler {
  public:
   TlsStream(EventLoop& loop, BufferPool& pool, const TlsContext& context, TlsSide side,
             std::unique_ptr<Stream> transport);
+  // Continues a saved session. It sends nothing before the event loop next runs.
+  TlsStream(EventLoop& loop, BufferPool& pool, const TlsContext& context,
+            const StreamState::Tls& state, std::unique_ptr<Stream> transport);
   ~TlsStream() override;
 
   // The handshake input after the first waits while `limiter` is exhausted. Many peers may answer
@@ -41,8 +44,12 @@ class TlsStream final : public Stream, private StreamHandler {
   std::string GetPeerHost() const override { return transport_->GetPeerHost(); }
   bool IsHandshaking() const override { return !peer_ && !transport_->IsConnecting(); }
   const Identity* GetPeerIdentity() const override { return peer_ ? &*peer_ : nullptr; }
+  StatusOr<StreamState> SaveState() override;
 
  private:
+  TlsStream(EventLoop& loop, BufferPool& pool, const TlsContext& context,
+            std::unique_ptr<Stream> transport);
+
   size_t OnData(ByteSpan data) override;
   void OnConnected() override { handshake_->SendClientHello(); }
   void OnClosed(const Status& status) override;

@@ -61,6 +61,7 @@ void Operation::StartPoll(int descriptor, unsigned events) {
 void Operation::StartJob(Job job) {
   PETAL_CHECK(!IsPending());
   job_ = std::move(job);
+  result_ = -ECANCELED;
   is_on_worker_ = true;
   ring_.workers_->Add(*this);
 }
@@ -72,15 +73,28 @@ void Operation::CompleteWith(int result) {
   ring_.completed_.PushBack(*this);
 }
 
+void Operation::CancelInKernel() {
+  if (!is_in_kernel_) return;
+  io_uring_prep_cancel(ring_.GetEntry(), this, 0);
+  // Submits at least once: a cancellation left in the queue could match a later request.
+  do {
+    ring_.SubmitAndReap(1);
+  } while (is_in_kernel_);
+}
+
+Operation::Completion Operation::Interrupt() {
+  if (!IsPending()) return {-ECANCELED};
+  if (std::exchange(is_on_worker_, false)) {
+    ring_.workers_->Cancel(*this);
+    CompleteWith(result_);
+  }
+  CancelInKernel();
+  return {result_, ring_.FindSelectedBuffer(completion_flags_)};
+}
+
 void Operation::Cancel() {
   if (std::exchange(is_on_worker_, false)) ring_.workers_->Cancel(*this);
-  if (is_in_kernel_) {
-    io_uring_prep_cancel(ring_.GetEntry(), this, 0);
-    // Submits at least once: a cancellation left in the queue could match a later request.
-    do {
-      ring_.SubmitAndReap(1);
-    } while (is_in_kernel_);
-  }
+  CancelInKernel();
   if (!IsLinked()) return;
   Unlink();
   ring_.RecycleSelectedBuffer(completion_flags_);
@@ -143,9 +157,7 @@ bool Ring::Poll(bool may_sleep) {
   while (!batch.IsEmpty()) {
     Operation& operation = batch.PopFront();
     const uint32_t flags = operation.completion_flags_;
-    selected_buffer_ = (flags & IORING_CQE_F_BUFFER) != 0
-                           ? provided_buffers_->data[flags >> IORING_CQE_BUFFER_SHIFT].data()
-                           : nullptr;
+    selected_buffer_ = FindSelectedBuffer(flags);
     ++callback_count_;
     operation.on_completion_(operation.result_);
     RecycleSelectedBuffer(flags);
@@ -184,6 +196,11 @@ void Ring::ProvideBuffer(uint16_t index) {
   entry.len = kProvidedBufferBytes;
   entry.bid = index;
   tail.store(position + 1, std::memory_order_release);
+}
+
+const uint8_t* Ring::FindSelectedBuffer(uint32_t completion_flags) const {
+  if ((completion_flags & IORING_CQE_F_BUFFER) == 0) return nullptr;
+  return provided_buffers_->data[completion_flags >> IORING_CQE_BUFFER_SHIFT].data();
 }
 
 void Ring::RecycleSelectedBuffer(uint32_t completion_flags) {

@@ -46,9 +46,20 @@ class Operation : public ListNode {
   // Blocks until the kernel or the worker has released the request's memory. Runs no callback.
   void Cancel();
 
+  struct Completion {
+    int result = 0;
+    // The provided buffer that the request has filled, or null.
+    const uint8_t* buffer = nullptr;
+  };
+  // Ends the pending request, and returns what its callback will get from the next Poll. The result
+  // is -ECANCELED if the request had no effect.
+  Completion Interrupt();
+
  private:
   friend class Ring;
   friend class WorkerPool;
+
+  void CancelInKernel();
 
   Ring& ring_;
   CompletionCallback on_completion_;
@@ -116,6 +127,7 @@ class Ring {
 
   Ring();
   void ProvideBuffer(uint16_t index);
+  const uint8_t* FindSelectedBuffer(uint32_t completion_flags) const;
   void RecycleSelectedBuffer(uint32_t completion_flags);
 
   io_uring ring_{.ring_fd = -1};

@@ -80,6 +80,15 @@ size_t OutputQueue::FillVectors(std::span<iovec> vectors) const {
   return count;
 }
 
+std::string OutputQueue::CopyData() const {
+  std::string data;
+  data.reserve(size_);
+  for (const Chunk& chunk : chunks_) {
+    data += AsStringView({chunk.buffer.get() + chunk.begin, chunk.end - chunk.begin});
+  }
+  return data;
+}
+
 void OutputQueue::Consume(size_t length) {
   size_ -= length;
   auto chunk = chunks_.begin();

@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/bytes.h"
@@ -50,6 +51,7 @@ class OutputQueue {
   // Describes a prefix of the queue in `vectors`, and returns how many of them it used.
   size_t FillVectors(std::span<iovec> vectors) const;
   void Consume(size_t length);
+  std::string CopyData() const;
 
  private:
   struct Chunk {

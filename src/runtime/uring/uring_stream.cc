@@ -24,14 +24,18 @@ constexpr size_t kMinWorkerBytes = 32 * kKiB;
 
 int GetResult(ssize_t length) { return length < 0 ? -errno : static_cast<int>(length); }
 
-bool IsRetryable(int result) { return result == -EAGAIN || result == -EINTR; }
+bool IsRetryable(int result) {
+  return result == -EAGAIN || result == -EINTR || result == -ECANCELED;
+}
 
 }  // namespace
 
-UringStream::UringStream(UringLoop& loop, FileDescriptor connected_socket, ByteSpan input)
+UringStream::UringStream(UringLoop& loop, FileDescriptor connected_socket, ByteSpan input,
+                         ByteSpan output)
     : ring_(loop.GetRing()), socket_(std::move(connected_socket)), delivery_timer_(loop) {
   ring_.ScheduleHook(*this);
   input_.Append(input);
+  output_.Append(output);
   if (!input.empty()) delivery_timer_.Start(Duration::zero(), [this] { DeliverInput({}); });
 }
 
@@ -106,6 +110,19 @@ size_t UringStream::GetUnacknowledgedBytes() const {
 bool UringStream::IsPeerClosed() const {
   pollfd request{.fd = socket_.Get(), .events = POLLRDHUP};
   return is_closed_ || poll(&request, 1, 0) > 0;
+}
+
+StatusOr<StreamState> UringStream::SaveState() {
+  PETAL_RETURN_IF_ERROR(send_error_);
+  if (!socket_.IsOpen()) return absl::AbortedError("the stream is not connected");
+  StreamState state{socket_.Get(), std::string(AsStringView(input_.GetData())), output_.CopyData()};
+  state.output.erase(0, std::max(send_.Interrupt().result, 0));
+  // The socket reports the end of its input again to the next reader.
+  if (const auto [length, buffer] = receive_.Interrupt(); length > 0) {
+    const uint8_t* data = buffer != nullptr ? buffer : std::to_address(input_.GetData().end());
+    state.input += AsStringView({data, static_cast<size_t>(length)});
+  }
+  return state;
 }
 
 FileDescriptor UringStream::ReleaseSocket() {

@@ -20,8 +20,10 @@ namespace petal {
 // failed send is reported even then.
 class UringStream final : public Stream, private SubmissionHook {
  public:
-  // `input` is offered to the handler before the socket's own data.
-  UringStream(UringLoop& loop, FileDescriptor connected_socket, ByteSpan input = {});
+  // `input` is offered to the handler before the socket's own data. `output` is sent from the event
+  // loop.
+  UringStream(UringLoop& loop, FileDescriptor connected_socket, ByteSpan input = {},
+              ByteSpan output = {});
   UringStream(UringLoop& loop, const std::string& address);
   ~UringStream() override;
 
@@ -36,6 +38,7 @@ class UringStream final : public Stream, private SubmissionHook {
   bool IsDisconnected() const override { return is_closed_ || petal::IsDisconnected(socket_); }
   std::string GetPeerHost() const override { return petal::GetPeerHost(socket_); }
   bool IsConnecting() const override { return connector_ != nullptr; }
+  StatusOr<StreamState> SaveState() override;
 
   // Gives up the socket, after which the stream must be destroyed. Call it from OnData, with no
   // output queued.
