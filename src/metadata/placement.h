@@ -11,6 +11,7 @@
 
 #include "base/indexed_map.h"
 #include "base/status.h"
+#include "metadata/homes.h"
 #include "protocol/identifiers.h"
 
 namespace petal {
@@ -19,7 +20,7 @@ using TemplateId = uint32_t;
 
 inline constexpr uint32_t kDefaultSlotCount = 32;
 inline constexpr uint32_t kMinSlotCount = 2;
-// The maximum number of other servers that share a segment with one server.
+// The maximum number of other servers that are adjacent to one server in the rings.
 inline constexpr uint32_t kMaxScatterWidth = 32;
 
 // The planner's view of one device.
@@ -41,23 +42,30 @@ struct PlacementStore {
   bool IsEvacuated() const { return is_leaving || is_presumed_lost; }
 };
 
-// The planner's view of one disk. Segment i is stored on slots i and (i + 1) % slots.size().
+// The planner's view of one disk. homes.h defines the slots that hold each segment.
 struct PlacementDisk {
   TemplateId ring_template = 0;
+  uint32_t copy_count = kMinCopyCount;
   std::vector<StoreId> slots;
   // Bytes of one copy, as last reported. Only SetPlacedDiskBytes may change it.
   uint64_t used_bytes = 0;
+  // Derived from `copy_count`, and from the servers and racks of `slots`.
+  ThirdHomes third_homes;
 
-  // A slot holds two segments.
-  double GetSlotBytes() const {
-    return 2 * static_cast<double>(used_bytes) / static_cast<double>(slots.size());
+  HomeSlots GetHomeSlots(uint32_t segment) const;
+  Homes GetHomes(uint32_t segment) const;
+  double GetSegmentBytes() const {
+    return static_cast<double>(used_bytes) / static_cast<double>(slots.size());
   }
+  // The mean over the slots.
+  double GetSlotBytes() const { return copy_count * GetSegmentBytes(); }
 };
 
 // Everything that placement decisions depend on. Slot i of a disk is on a device of server i of the
-// disk's template. Only AddPlacedDisk, RemovePlacedDisk and ApplyPlacementChange may change which
-// disks exist, their templates and their slots. A store that holds a slot must stay in `stores`,
-// and the server of every store in `server_racks`. docs/placement.md describes the policy.
+// disk's template. Only the functions below may change which disks exist, their templates, slots
+// and copy counts, and the rack of a server with slots. A store that holds a slot must stay in
+// `stores`, and the server of every store in `server_racks`. docs/placement.md describes the
+// policy.
 struct PlacementInput {
   // Servers in one rack have the same number; a server without a rack has a number of its own.
   IndexedMap<ServerId, uint32_t> server_racks;
@@ -106,7 +114,11 @@ struct DiskPlacement {
   // Non-empty if the template is new.
   std::vector<ServerId> new_template_servers;
   std::vector<StoreId> slots;
+  uint32_t copy_count = kMinCopyCount;
 };
+
+// Returns the entry that AddPlacedDisk would add.
+PlacementDisk BuildPlacedDisk(const PlacementInput& input, const DiskPlacement& placement);
 
 // Adds `disk`, which must not exist, with used_bytes 0, and its template if that is new. To rebuild
 // an input, set ring_templates and then add each disk with empty new_template_servers.
@@ -116,6 +128,9 @@ void AddPlacedDisk(PlacementInput& input, DiskId disk, const DiskPlacement& plac
 void RemovePlacedDisk(PlacementInput& input, DiskId disk);
 
 void SetPlacedDiskBytes(PlacementInput& input, DiskId disk, uint64_t used_bytes);
+void SetPlacedCopyCount(PlacementInput& input, DiskId disk, uint32_t copy_count);
+// Takes O(slots of three-copy disks).
+void MoveServerToRack(PlacementInput& input, ServerId server, uint32_t rack);
 
 // Applies `change` and deletes the templates that no disk uses. No disk may have been added,
 // removed or moved since `change` was planned.
@@ -126,7 +141,8 @@ void ApplyPlacementChange(PlacementInput& input, const PlacementChange& change);
 // Chooses the ring of a new disk. Fails with FailedPrecondition, naming the remedy, if the servers
 // cannot form a ring of `slot_count` slots, and with InvalidArgument if that is out of range.
 // `disk` must not be in `input`.
-StatusOr<DiskPlacement> PlaceDisk(const PlacementInput& input, DiskId disk, uint32_t slot_count);
+StatusOr<DiskPlacement> PlaceDisk(const PlacementInput& input, DiskId disk, uint32_t slot_count,
+                                  uint32_t copy_count = kMinCopyCount);
 
 // Moves every slot that can move off the leaving devices. With very many slots, or in an
 // almost full cluster, that takes several calls, so call it again while such a device holds a slot.

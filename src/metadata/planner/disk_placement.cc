@@ -125,14 +125,15 @@ void BuildRing(ClusterModel& model, uint32_t slot_count) {
   }
 }
 
-Status CheckServerCount(const ClusterModel& model, uint32_t slot_count) {
+Status CheckServerCount(const ClusterModel& model, uint32_t slot_count, uint32_t copy_count) {
   const auto count = std::ranges::count_if(
       model.servers, [](const Server& server) { return server.free_bytes[kLastResort] >= 0; });
-  if (count < 2) {
-    return absl::FailedPreconditionError(fmt::format(
-        "a disk needs 2 storage servers that are not leaving and are under {:.0f}% full, but the "
-        "cluster has {}; add a server or free some space",
-        kMaxFill * 100, count));
+  if (count < copy_count) {
+    return absl::FailedPreconditionError(
+        fmt::format("a disk with {0} copies needs {0} storage servers that are not leaving and are "
+                    "under {1:.0f}% full, but the "
+                    "cluster has {2}; add a server or free some space",
+                    copy_count, kMaxFill * 100, count));
   }
   if (count == 2 && slot_count % 2 != 0) {
     return absl::FailedPreconditionError(fmt::format(
@@ -155,8 +156,8 @@ std::vector<StoreId> ChooseDevices(ClusterModel& model, const Ring& ring) {
   return slots;
 }
 
-DiskPlacement ChoosePlacement(ClusterModel& model, const PlacementInput& input,
-                              uint32_t slot_count) {
+DiskPlacement ChoosePlacement(ClusterModel& model, const PlacementInput& input, uint32_t slot_count,
+                              uint32_t copy_count) {
   std::optional<std::pair<RingScore, RingIndex>> best;
   if (!IsBelowTemplateBudget(model, input, slot_count)) {
     for (RingIndex ring = 0; ring < model.rings.size(); ++ring) {
@@ -171,7 +172,7 @@ DiskPlacement ChoosePlacement(ClusterModel& model, const PlacementInput& input,
     }
   }
 
-  DiskPlacement placement;
+  DiskPlacement placement = {.copy_count = copy_count};
   if (!best || best->first.GetDefects() != RingScore{}.GetDefects()) {
     BuildRing(model, slot_count);
     const std::optional<RingScore> score = ScoreRing(model, model.rings.back());
@@ -189,15 +190,16 @@ DiskPlacement ChoosePlacement(ClusterModel& model, const PlacementInput& input,
 }  // namespace
 }  // namespace planner
 
-StatusOr<DiskPlacement> PlaceDisk(const PlacementInput& input, DiskId disk, uint32_t slot_count) {
+StatusOr<DiskPlacement> PlaceDisk(const PlacementInput& input, DiskId disk, uint32_t slot_count,
+                                  uint32_t copy_count) {
   PETAL_CHECK(!input.disks.contains(disk));
   if (slot_count < kMinSlotCount || slot_count > kMaxSlotCount) {
     return absl::InvalidArgumentError(fmt::format("the slot count is {}; use a value from {} to {}",
                                                   slot_count, kMinSlotCount, kMaxSlotCount));
   }
   auto model = planner::ClusterModel::BuildForNewDisk(input, slot_count);
-  PETAL_RETURN_IF_ERROR(planner::CheckServerCount(model, slot_count));
-  return planner::ChoosePlacement(model, input, slot_count);
+  PETAL_RETURN_IF_ERROR(planner::CheckServerCount(model, slot_count, copy_count));
+  return planner::ChoosePlacement(model, input, slot_count, copy_count);
 }
 
 }  // namespace petal

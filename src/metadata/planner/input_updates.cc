@@ -24,18 +24,73 @@ void AddSlotBytes(PlacementInput& input, StoreId store, int64_t byte_count) {
   if (input.store_slot_bytes[store] == 0) input.store_slot_bytes.erase(store);
 }
 
-int64_t GetWholeSlotBytes(const PlacementDisk& disk) {
-  return static_cast<int64_t>(disk.used_bytes / disk.slots.size() * 2);
+// Adds the bytes of `disk` to its devices, or with a `sign` of -1 subtracts them.
+void AddDiskBytes(PlacementInput& input, const PlacementDisk& disk, int64_t sign) {
+  const int64_t segment_bytes = sign * static_cast<int64_t>(disk.used_bytes / disk.slots.size());
+  for (uint32_t slot = 0; slot < disk.slots.size() && segment_bytes != 0; ++slot) {
+    AddSlotBytes(input, disk.slots[slot], segment_bytes * disk.third_homes.CountSlotSegments(slot));
+  }
+}
+
+ThirdHomes FindThirdHomes(const PlacementInput& input, const PlacementDisk& disk) {
+  if (disk.copy_count == kMinCopyCount) return {};
+  std::vector<SlotLocation> locations;
+  locations.reserve(disk.slots.size());
+  for (const StoreId store : disk.slots) {
+    const ServerId server = input.stores.at(store).server;
+    locations.push_back({server, input.server_racks.at(server)});
+  }
+  return {static_cast<uint32_t>(locations.size()), [&](uint32_t slot) { return locations[slot]; }};
+}
+
+void EditDisk(PlacementInput& input, DiskId id, absl::FunctionRef<void(PlacementDisk&)> edit) {
+  PlacementDisk& disk = GetDisk(input, id);
+  AddDiskBytes(input, disk, -1);
+  edit(disk);
+  AddDiskBytes(input, disk, 1);
 }
 
 }  // namespace
 
+HomeSlots PlacementDisk::GetHomeSlots(uint32_t segment) const {
+  const auto slot_count = static_cast<uint32_t>(slots.size());
+  HomeSlots home_slots = {segment, (segment + 1) % slot_count};
+  if (const uint32_t offset = third_homes.GetOffset(segment); offset != 0) {
+    home_slots.push_back((segment + offset) % slot_count);
+  }
+  return home_slots;
+}
+
+Homes PlacementDisk::GetHomes(uint32_t segment) const {
+  Homes homes;
+  for (const uint32_t slot : GetHomeSlots(segment)) homes.push_back(slots[slot]);
+  return homes;
+}
+
+PlacementDisk BuildPlacedDisk(const PlacementInput& input, const DiskPlacement& placement) {
+  PlacementDisk disk = {.ring_template = placement.ring_template,
+                        .copy_count = placement.copy_count,
+                        .slots = placement.slots};
+  disk.third_homes = FindThirdHomes(input, disk);
+  return disk;
+}
+
 void SetPlacedDiskBytes(PlacementInput& input, DiskId disk, uint64_t used_bytes) {
-  PlacementDisk& entry = GetDisk(input, disk);
-  const int64_t old_slot_bytes = GetWholeSlotBytes(entry);
-  entry.used_bytes = used_bytes;
-  for (const StoreId store : entry.slots)
-    AddSlotBytes(input, store, GetWholeSlotBytes(entry) - old_slot_bytes);
+  EditDisk(input, disk, [&](PlacementDisk& entry) { entry.used_bytes = used_bytes; });
+}
+
+void SetPlacedCopyCount(PlacementInput& input, DiskId disk, uint32_t copy_count) {
+  EditDisk(input, disk, [&](PlacementDisk& entry) {
+    entry.copy_count = copy_count;
+    entry.third_homes = FindThirdHomes(input, entry);
+  });
+}
+
+void MoveServerToRack(PlacementInput& input, ServerId server, uint32_t rack) {
+  input.server_racks[server] = rack;
+  for (const auto& [id, disk] : input.disks) {
+    if (disk.copy_count > kMinCopyCount) SetPlacedCopyCount(input, id, disk.copy_count);
+  }
 }
 
 void AddPlacedDisk(PlacementInput& input, DiskId disk, const DiskPlacement& placement) {
@@ -45,7 +100,7 @@ void AddPlacedDisk(PlacementInput& input, DiskId disk, const DiskPlacement& plac
   }
   PETAL_CHECK(input.ring_templates.contains(placement.ring_template));
   PETAL_CHECK(!input.disks.contains(disk));
-  input.disks[disk] = {.ring_template = placement.ring_template, .slots = placement.slots};
+  input.disks[disk] = BuildPlacedDisk(input, placement);
   ++input.template_disk_counts[placement.ring_template];
   for (const StoreId store : placement.slots) ++input.store_slot_counts[store];
 }
@@ -69,15 +124,16 @@ void ApplyPlacementChange(PlacementInput& input, const PlacementChange& change) 
     ring_template = id;
     ++input.template_disk_counts[id];
   }
-  for (const PlacementChange::SlotMove& move : change.slot_moves) {
-    std::vector<StoreId>& slots = GetDisk(input, move.disk).slots;
-    PETAL_CHECK(move.slot < slots.size());
-    DecrementCount(input.store_slot_counts, slots[move.slot]);
-    const int64_t slot_bytes = GetWholeSlotBytes(GetDisk(input, move.disk));
-    AddSlotBytes(input, slots[move.slot], -slot_bytes);
-    AddSlotBytes(input, move.store, slot_bytes);
-    slots[move.slot] = move.store;
-    ++input.store_slot_counts[move.store];
+  for (auto move = change.slot_moves.begin(); move != change.slot_moves.end();) {
+    const DiskId id = move->disk;
+    EditDisk(input, id, [&](PlacementDisk& disk) {
+      for (; move != change.slot_moves.end() && move->disk == id; ++move) {
+        PETAL_CHECK(move->slot < disk.slots.size());
+        DecrementCount(input.store_slot_counts, std::exchange(disk.slots[move->slot], move->store));
+        ++input.store_slot_counts[move->store];
+      }
+      disk.third_homes = FindThirdHomes(input, disk);
+    });
   }
   std::erase_if(input.ring_templates, [&](const auto& entry) {
     return !input.template_disk_counts.contains(entry.first);
