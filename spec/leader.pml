@@ -155,7 +155,7 @@ inline propose_change(stores, is_owner_reachable) {
   :: else
   fi;
   if
-  :: required_version != 0 && !CAN_CONTINUE -> plan_replays()
+  :: required_version != 0 && !CAN_CONTINUE && !WITHOUT_tail_replay -> plan_replays()
   :: else
   fi;
   free_configs();

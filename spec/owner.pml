@@ -130,7 +130,8 @@ inline deliver_requests(g, s) {
   (!IN_WRITE_SET(OWNER(g).view, s) || IS_OMITTED(g, s) || OWNER(g).durable[s] > OWNER(g).watermark)
 #define CAN_COMPLETE(g) \
   (IS_WRITING(g) && OWNER(g).watermark < OWNER(g).issued && \
-   HAS_REPLIED(g, 0) && HAS_REPLIED(g, 1) && HAS_REPLIED(g, 2) && HAS_REPLIED(g, 3))
+   HAS_REPLIED(g, 0) && HAS_REPLIED(g, 1) && \
+   (HAS_REPLIED(g, 2) || WITHOUT_third_acknowledgement) && HAS_REPLIED(g, 3))
 
 inline complete_write(g) {
   printf("owner %d acknowledges version %d\n", g, WATERMARK(g) + 1);

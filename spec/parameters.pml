@@ -26,6 +26,9 @@
   apply(SEALED_VERSIONS) /* With 1, a sealed change records its version for new members. */ \
   apply(SNAPSHOTS)       /* With 1, any gateway may read a snapshot through any view. */ \
   apply(MIGRATION)       /* With 1, the segment's homes are stores 0 and 2 instead of 0 and 1. */ \
+  apply(THREE_COPIES)    /* With 1, the segment starts with three copies. */ \
+  apply(CONVERSION_FROM) /* From this change on it has the other copy count; 0 for never. */ \
+  apply(HOLDER_COUNT)    /* This many stores must hold each acknowledged write. */ \
   apply(DAMAGE)          /* With 1, one copy of a block is damaged while another is intact. */ \
   apply(SECOND_SPARE_FROM) /* The leader reaches store 3 from this change on; 0 for never. */ \
   apply(REACHABLE)       /* Digit k from the left, from 0, is the mask of the stores that the */ \
@@ -66,6 +69,12 @@
   apply(WITHOUT_keep_intact_block) \
   apply(WITHOUT_report_damage_first) \
   apply(WITHOUT_lease_wait) \
+  apply(WITHOUT_third_acknowledgement) \
+  apply(WITHOUT_complete_source) \
+  apply(WITHOUT_any_witness) \
+  apply(WITHOUT_tail_replay) \
+  apply(WITHOUT_complete_before_drop) \
+  apply(WITHOUT_substitute) \
   apply(WITHOUT_sync_from_gap_base) \
   apply(WITHOUT_seal_of_replacement) \
   apply(WITHOUT_sealed_version) \

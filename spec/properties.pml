@@ -1,7 +1,7 @@
 /* The properties. Spin prints the name of the variable in a failed assertion. */
 
 hidden byte holds_acknowledged_writes, completes_in_active_history, read_is_fresh, read_is_stable;
-hidden byte merge_has_fallback, snapshot_read_is_fresh, has_intact_copy, reader;
+hidden byte merge_has_fallback, snapshot_read_is_fresh, has_intact_copy, has_enough_copies, reader;
 
 /* P3. A write that completes late, under a superseded write set, must have been applied before the
  * seal: it is then part of the history that the active config continues. */
@@ -55,6 +55,8 @@ inline check_properties() {
   assert(merge_has_fallback);
   has_intact_copy = !DAMAGE || HOLDS_INTACT(0) || HOLDS_INTACT(1) || HOLDS_INTACT(2);
   assert(has_intact_copy);
+  has_enough_copies = HOLDS(0, 0) + HOLDS(1, 0) + HOLDS(2, 0) + HOLDS(3, 0) >= HOLDER_COUNT;
+  assert(has_enough_copies);
   FOR_STORES(store) {
     /* P5. */
     snapshot_read_is_fresh = !SNAPSHOTS || !SERVES_READ(store, 0, replicas[store].view, 0) ||

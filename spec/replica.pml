@@ -37,7 +37,7 @@ inline enter_generation(s) {
   if
   :: GENERATION(PROGRESS(s).last) < OWN_CONFIG(s).generation &&
      (PROGRESS(s).last == OWN_CONFIG(s).base ||
-      (OWN_ENTRY(s).state == CURRENT && WITHOUT_exact_agreement) ||
+      (OWN_ENTRY(s).state == CURRENT && SKIPS_AGREEMENT) ||
       (PROGRESS(s).last > OWN_CONFIG(s).base &&
        (SEQUENCE(PROGRESS(s).last) == 0 || WITHOUT_base_check))) ->
     PROGRESS(s).last = START_VERSION(replicas[s].view);

@@ -2,7 +2,6 @@
 
 #define REPORTED(s) reports[s].progress
 #define CHANGES_GENERATION (disk_generation != ACTIVE.generation)
-#define NEXT_ENTRY(s) ENTRY(NEXT, s)
 
 #define IS_IN_EVERY_WRITE_SET(s) \
   (IS_CURRENT(epoch, s) || \
@@ -10,7 +9,8 @@
     (REPORTED(s).join_epoch == ENTRY(epoch, s).join_epoch || WITHOUT_attach_before_counting)))
 
 #define MEETS(s, version) \
-  (reports[s].is_present && !REPORTED(s).has_gap && REPORTED(s).last >= version)
+  (reports[s].is_present && (!REPORTED(s).has_gap || WITHOUT_complete_source) && \
+   REPORTED(s).last >= version)
 #define HAS_AUTHORITY \
   (required_version != 0 && \
    (MEETS(0, required_version) || MEETS(1, required_version) || MEETS(2, required_version) || \
@@ -75,7 +75,7 @@ inline find_requirement() {
   FOR_STORES(store) {
     reports[store].is_witness =
         IS_TRUSTED(store) && REPORTED(store).last >= highest_reported &&
-        IS_IN_EVERY_WRITE_SET(store);
+        (IS_IN_EVERY_WRITE_SET(store) || WITHOUT_any_witness);
     is_bound_continuous =
         reports[store].incarnation == ENTRY(epoch, store).incarnation || WITHOUT_continuous_witness;
     if
@@ -151,10 +151,6 @@ inline plan_replays() {
    IN_WRITE_SET(epoch, SPARE_STORE) && !IS_CURRENT(epoch, SPARE_STORE) && \
    REPORTED(SPARE_STORE).holds_only_run && REPORTED(SPARE_STORE).last >= required_version)
 
-#define COUNT_NEXT(lowest_state) \
-  ((NEXT_ENTRY(0).state >= lowest_state) + (NEXT_ENTRY(1).state >= lowest_state) + \
-   (NEXT_ENTRY(2).state >= lowest_state) + (NEXT_ENTRY(3).state >= lowest_state))
-
 /* The store that is neither a home nor the second spare. */
 #define OTHER_STORE (MIGRATION -> 1 : 2)
 
@@ -188,6 +184,7 @@ inline add_and_drop_replicas(joinable_stores) {
 
 inline adjust_replicas(joinable_stores) {
   if
+  :: !HAS_MERGING_REPLICA(NEXT) && HAS_THREE_COPIES -> adjust_three_copies(joinable_stores)
   :: !HAS_MERGING_REPLICA(NEXT) || WITHOUT_fixed_replicas_during_merge ->
     add_and_drop_replicas(joinable_stores)
   :: else
@@ -212,7 +209,7 @@ inline build_sealed_config() {
     if
     :: reports[store].has_deferred_merge ->
       set_entry(NEXT_ENTRY(store), CURRENT, reports[store].incarnation, epoch)
-    :: MEETS(store, (WITHOUT_exact_agreement -> required_version : agreed_version)) ->
+    :: MEETS(store, (SKIPS_AGREEMENT -> required_version : agreed_version)) ->
       set_entry(NEXT_ENTRY(store), CURRENT, reports[store].incarnation, 0)
     :: reports[store].is_present && IN_WRITE_SET(epoch, store) ->
       set_entry(NEXT_ENTRY(store),

@@ -9,6 +9,7 @@
 #include "repair.pml"
 #include "damage.pml"
 #include "owner.pml"
+#include "three_copies.pml"
 #include "seal_rules.pml"
 #include "leader.pml"
 #include "shortcuts.pml"
@@ -23,6 +24,7 @@ proctype run_store(byte self) provided (!is_pruned) {
   :: deliver_requests(2, self)
   :: sync_from(self, (self + 1) % STORE_COUNT)
   :: sync_from(self, (self + 2) % STORE_COUNT)
+  :: sync_from(self, (self == 3 -> 0 : 3))
   :: d_step { replicas[self].sync_phase != SYNC_IDLE && CAN_INSTALL(self) -> install_block(self) }
   :: continue_deferred_merge(self)
   :: damage_block(self, 0)

@@ -153,6 +153,12 @@ Device image;
 
 #define ACTIVE configs[epoch]
 #define ENTRY(view, store) configs[view].entries[store]
+#define NEXT_ENTRY(s) ENTRY(NEXT, s)
+#define COUNT_NEXT(lowest_state) \
+  ((NEXT_ENTRY(0).state >= lowest_state) + (NEXT_ENTRY(1).state >= lowest_state) + \
+   (NEXT_ENTRY(2).state >= lowest_state) + (NEXT_ENTRY(3).state >= lowest_state))
+/* Without the tail replay, replicas that differ in the writes in flight all stay current. */
+#define SKIPS_AGREEMENT (WITHOUT_exact_agreement || WITHOUT_tail_replay)
 #define IN_WRITE_SET(view, store) (ENTRY(view, store).state >= SPARE)
 #define IS_CURRENT(view, store) (ENTRY(view, store).state == CURRENT)
 #define IS_MERGING(view, store) (IS_CURRENT(view, store) && ENTRY(view, store).join_epoch != 0)
@@ -234,7 +240,7 @@ inline free_configs() {
 inline initialize_segment() {
   ACTIVE.generation = 1;
   OWNER(1).view = 1;
-  for (store : 0 .. 1) {
+  for (store : 0 .. 1 + THREE_COPIES) {
     ENTRY(1, store).state = CURRENT;
     replicas[store].view = 1;
     PROGRESS(store).last = VERSION(1, 0);
