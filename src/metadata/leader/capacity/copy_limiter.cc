@@ -7,7 +7,7 @@ namespace {
 
 constexpr double kMinLimitedUtilization = 0.5;
 // For a loaded store whose repair window one copy cannot fill.
-constexpr size_t kMaxCopyCount = 3;
+constexpr size_t kMaxConcurrentCopyCount = 3;
 // A copy stops counting after this time, so one that cannot finish does not block the others.
 constexpr Duration kMaxCountedTime = 30s;
 
@@ -21,7 +21,7 @@ bool CopyLimiter::HasRoom(StoreId store, Target& target) const {
     return entry == nullptr ? !is_changing_(copy.first) : entry->state != ReplicaState::kSyncing;
   });
   const StoreCounters::Counters counters = context_.counters.Get(store);
-  return target.start_times.size() < (counters.has_repair_headroom ? kMaxCopyCount : 1) ||
+  return target.start_times.size() < (counters.has_repair_headroom ? kMaxConcurrentCopyCount : 1) ||
          counters.utilization < kMinLimitedUtilization;
 }
 
