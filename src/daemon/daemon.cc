@@ -21,8 +21,9 @@
 namespace petal {
 namespace {
 
-// Leaves the time to close the devices and exit within 2 s of the signal.
-constexpr Duration kHandOverTimeout = 1700ms;
+// Both count from the signal, and leave the time to close the devices and exit within 2 s of it.
+constexpr Duration kHandOverTimeout = 1400ms;
+constexpr Duration kStopRecordTimeout = 1700ms;
 // A hung device blocks the destruction of its service, so SIGALRM ends the process after this time.
 constexpr unsigned kShutdownTimeoutSeconds = 10;
 
@@ -94,13 +95,16 @@ class ServiceThread {
     };
     start_promise_.set_value(absl::OkStatus());
     const bool hand_over = co_await stop_request;
-    if (!hand_over) co_return;
-
-    Future<bool> completion(loop);
-    completion.SetAfter(kHandOverTimeout, false);
-    service.HandOver([set = completion.GetSetter()] { set(true); });
-    const bool is_complete = co_await completion;
-    if (!is_complete) spdlog::warn("no handover within {}", FormatDuration(kHandOverTimeout));
+    const Time signal_time = loop.GetTime();
+    const auto run_step = [&](auto step, const char* name, Duration timeout) -> Task<> {
+      Future<bool> completion(loop);
+      completion.SetAfter(std::max(signal_time + timeout - loop.GetTime(), Duration()), false);
+      (service.*step)([set = completion.GetSetter()] { set(true); });
+      const bool is_complete = co_await completion;
+      if (!is_complete) spdlog::warn("no {} within {}", name, FormatDuration(timeout));
+    };
+    if (hand_over) co_await run_step(&Service::HandOver, "handover", kHandOverTimeout);
+    co_await run_step(&Service::RecordStop, "record of the stop", kStopRecordTimeout);
   }
 
   std::shared_ptr<const TlsContext> tls_;

@@ -20,6 +20,9 @@ class Service {
 
   // Prepares for a planned shutdown. The service is destroyed after `on_done`, or after a timeout.
   virtual void HandOver(Callback on_done) { on_done(); }
+  // Follows HandOver, also after its timeout or without it. Stops acknowledging, and records that
+  // the stored data is complete. It has a timeout too.
+  virtual void RecordStop(Callback on_done) { on_done(); }
 
   virtual void ReportMetrics(MetricSink& /*sink*/) {}
 };

@@ -180,6 +180,26 @@ void AddRemoveCommand(CommandLine& command_line, CLI::App& group) {
   });
 }
 
+void AddTrustCommand(CommandLine& command_line, CLI::App& group) {
+  AdminCommand command(command_line, group, "trust",
+                       "State that running servers were not restored from images or copies");
+  auto* action = command.GetRequest().mutable_trust_servers();
+  command.GetApp()
+      .add_option_function<std::vector<std::string>>(
+          "NODE",
+          [action](const auto& names) { action->mutable_names()->Add(names.begin(), names.end()); },
+          "The storage or metadata servers that `petal status` names")
+      ->required();
+  command.SetFormatter([action](const pb::AdminResponse& response) {
+    const std::vector<std::string> notices(response.notices().begin(), response.notices().end());
+    CommandOutput output{ConvertToJson(*action), fmt::format("Trusted the present start of {}.\n",
+                                                             fmt::join(action->names(), ", "))};
+    output.document["notices"] = notices;
+    for (const std::string& notice : notices) output.text += notice + "\n";
+    return output;
+  });
+}
+
 }  // namespace
 
 void AddServerCommands(CommandLine& command_line) {
@@ -187,6 +207,7 @@ void AddServerCommands(CommandLine& command_line) {
   AddListCommand(command_line, group);
   AddDrainCommand(command_line, group);
   AddRemoveCommand(command_line, group);
+  AddTrustCommand(command_line, group);
 }
 
 }  // namespace petal
