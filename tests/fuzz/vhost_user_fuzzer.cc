@@ -81,7 +81,8 @@ void RunInput(ByteSpan input) {
   PETAL_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) == 0);
   FileDescriptor front_end(sockets[0]);
   BufferPool buffers(0);
-  Connection connection(*loop, FileDescriptor(sockets[1]), guest.disk, buffers);
+  Connection connection(*loop, FileDescriptor(sockets[1]), guest.disk, buffers,
+                        [](const Status&) {});
   for (; input.size() >= 4 && input.size() >= 4U + input[3]; input = input.subspan(4 + input[3])) {
     guest.disk->SetStalled(input[0] >= 128);
     const FileDescriptor file = CreateFile(input[0], guest);

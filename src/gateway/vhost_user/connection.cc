@@ -23,21 +23,14 @@ constexpr uint64_t kIncompatibleFeatures =
 
 constexpr Duration kFirstMessageTimeout = 3s;
 
-// Returns the bytes that the tables of `description` need.
-StatusOr<uint64_t> GetInflightSize(const InflightDescription& description) {
-  if (description.queue_count == 0 || description.queue_count > kMaxQueueCount ||
-      description.queue_size > kMaxQueueSize) {
-    return absl::InvalidArgumentError(fmt::format("invalid queue count {} or queue size {}",
-                                                  description.queue_count, description.queue_size));
-  }
-  return description.queue_count * InflightTable::GetByteCount(description.queue_size);
-}
-
 }  // namespace
 
 Connection::Connection(UringLoop& loop, FileDescriptor socket, std::shared_ptr<Disk> disk,
-                       BufferPool& buffers)
-    : loop_(loop), disk_(std::move(disk)), device_(loop, disk_, memory_, buffers, *this, {}, this) {
+                       BufferPool& buffers, ErrorCallback on_error)
+    : loop_(loop),
+      on_error_(std::move(on_error)),
+      disk_(std::move(disk)),
+      device_(loop, disk_, memory_, buffers, *this, {}, this) {
   socket_ = std::make_unique<MessageSocket>(
       loop.GetRing(), std::move(socket), [this](StatusOr<Message> message) {
         CloseOnError(message.ok() ? HandleMessage(*message) : message.status());
@@ -79,7 +72,7 @@ void Connection::Close() {
   queues_.clear();
   memory_ = GuestMemory();
   guest_marks_.reset();
-  inflight_memory_.reset();
+  inflight_region_.reset();
   back_end_channel_ = FileDescriptor();
   disk_.reset();
   socket_.reset();
@@ -110,10 +103,7 @@ Requester::State Connection::CheckOpenSince(Time /*time*/) {
 
 void Connection::CloseOnError(const Status& status) {
   if (status.ok()) return;
-  if (!absl::IsAborted(status)) {
-    spdlog::warn("closing a vhost-user connection to disk {}: {}", disk_->GetName(),
-                 GetMessage(status));
-  }
+  if (!absl::IsAborted(status)) on_error_(status);
   Close();
 }
 
@@ -229,9 +219,7 @@ Status Connection::SendConfig(const Message& message) {
 
 Status Connection::SendInflightFile(const Message& message) {
   PETAL_ASSIGN_OR_RETURN(auto description, message.ReadPayload<InflightDescription>());
-  PETAL_ASSIGN_OR_RETURN(description.size, GetInflightSize(description));
-  description.file_offset = 0;
-  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, SharedMemory::CreateFile(description.size));
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, InflightRegion::CreateFile(description));
   return SendReply(Request::kGetInflightFd, GetStructBytes(description), &file);
 }
 
@@ -294,14 +282,9 @@ Status Connection::SetMemoryTable(Message& message) {
 
 Status Connection::SetInflightFile(Message& message) {
   PETAL_ASSIGN_OR_RETURN(const auto description, message.ReadPayload<InflightDescription>());
-  PETAL_ASSIGN_OR_RETURN(const uint64_t size, GetInflightSize(description));
-  if (device_.HasStartedQueues() || description.size < size ||
-      description.file_offset % alignof(uint64_t) != 0) {
-    return absl::InvalidArgumentError("a queue is started, or the size or offset is invalid");
-  }
+  if (device_.HasStartedQueues()) return absl::InvalidArgumentError("a queue is started");
   PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, message.TakeFile());
-  PETAL_ASSIGN_OR_RETURN(inflight_memory_, SharedMemory::Map(file, description.file_offset, size));
-  inflight_description_ = description;
+  PETAL_ASSIGN_OR_RETURN(inflight_region_, InflightRegion::MapFile(file, description));
   return absl::OkStatus();
 }
 
@@ -374,13 +357,8 @@ Status Connection::StartQueueIfReady(Queue& queue) {
     return absl::InvalidArgumentError(fmt::format("invalid queue size {}", config.size));
   }
   std::optional<InflightTable> inflight;
-  if (inflight_memory_ != nullptr) {
-    const InflightDescription& description = inflight_description_;
-    if (index >= description.queue_count || config.size > description.queue_size) {
-      return absl::InvalidArgumentError("the queue exceeds the table of requests in flight");
-    }
-    const size_t offset = index * InflightTable::GetByteCount(description.queue_size);
-    inflight.emplace(&inflight_memory_->GetBytes()[offset], config.size);
+  if (inflight_region_) {
+    PETAL_ASSIGN_OR_RETURN(inflight, inflight_region_->GetTable(index, config.size));
   }
   config.uses_event_index = (features_ & GetFeatureMask(VIRTIO_RING_F_EVENT_IDX)) != 0;
   config.follows_reconnection = follows_reconnection_;

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 
 #include "gateway/vhost_user/block_device.h"
 #include "gateway/vhost_user/event_fd.h"
+#include "gateway/vhost_user/inflight_region.h"
 #include "gateway/vhost_user/message_socket.h"
 #include "runtime/uring/uring_loop.h"
 
@@ -17,8 +19,11 @@ namespace petal::vhost_user {
 // It may be destroyed only if IsFinished(), or once the disk's callbacks have been dropped.
 class Connection final : private BlockDevice::Delegate, private Requester {
  public:
+  // Runs before the back end closes the connection because of an error.
+  using ErrorCallback = std::function<void(const Status&)>;
+
   Connection(UringLoop& loop, FileDescriptor socket, std::shared_ptr<Disk> disk,
-             BufferPool& buffers);
+             BufferPool& buffers, ErrorCallback on_error);
 
   // Tells the front end to read the configuration again, unless it has the disk's present size.
   void ReportSize();
@@ -69,6 +74,7 @@ class Connection final : private BlockDevice::Delegate, private Requester {
   Status StartQueueIfReady(Queue& queue);
 
   UringLoop& loop_;
+  const ErrorCallback on_error_;
   // Null once closed.
   std::shared_ptr<Disk> disk_;
   // Empty once the front end has initialized the connection or started a queue.
@@ -81,8 +87,7 @@ class Connection final : private BlockDevice::Delegate, private Requester {
   bool follows_reconnection_ = false;
   GuestMemory memory_;
   std::unique_ptr<GuestMarks> guest_marks_;
-  std::unique_ptr<SharedMemory> inflight_memory_;
-  InflightDescription inflight_description_;
+  std::optional<InflightRegion> inflight_region_;
   BlockDevice device_;
   std::map<uint32_t, Queue> queues_;
   // The front end waits for the reply to GET_VRING_BASE.

@@ -1,8 +1,15 @@
 #include "gateway/vhost_user/server.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 namespace petal::vhost_user {
+namespace {
+
+// Exceeds the printed reconnection interval of 1 s, and the interval between heartbeats.
+constexpr Duration kRefusalLifetime = 10s;
+
+}  // namespace
 
 Server::Server(UringLoop& loop) : loop_(loop) {}
 
@@ -10,21 +17,41 @@ Server::~Server() = default;
 
 void Server::AddConnection(FileDescriptor socket, const std::shared_ptr<Disk>& disk) {
   RemoveFinishedConnections();
+  const std::string& name = disk->GetName();
+  if (const Status status = CheckConnectionLimits(name); !status.ok()) {
+    return RecordRefusal(name, status);
+  }
+  const auto on_error = [this, name](const Status& status) { RecordRefusal(name, status); };
+  connections_.emplace(
+      name, std::make_unique<Connection>(loop_, std::move(socket), disk, buffers_, on_error));
+}
+
+Status Server::CheckConnectionLimits(const std::string& disk_name) const {
   size_t open_count = 0;
   size_t closed_count = 0;
-  for (auto [entry, end] = connections_.equal_range(disk->GetName()); entry != end; ++entry) {
+  for (auto [entry, end] = connections_.equal_range(disk_name); entry != end; ++entry) {
     ++(entry->second->IsOpen() ? open_count : closed_count);
   }
   if (closed_count >= kMaxClosedConnectionsPerDisk) {
-    return spdlog::warn("disk {} refuses vhost-user connections while {} closed ones have requests",
-                        disk->GetName(), closed_count);
+    return absl::ResourceExhaustedError(
+        fmt::format("{} closed connections still have requests", closed_count));
   }
   if (open_count >= kMaxConnectionsPerDisk) {
-    return spdlog::warn("disk {} has its limit of {} vhost-user connections: close one of them",
-                        disk->GetName(), kMaxConnectionsPerDisk);
+    return absl::ResourceExhaustedError(fmt::format(
+        "the disk has its limit of {} connections; close one of them", kMaxConnectionsPerDisk));
   }
-  connections_.emplace(disk->GetName(),
-                       std::make_unique<Connection>(loop_, std::move(socket), disk, buffers_));
+  return absl::OkStatus();
+}
+
+void Server::RecordRefusal(const std::string& disk_name, const Status& status) {
+  spdlog::warn("closing a vhost-user connection to disk {}: {}", disk_name, GetMessage(status));
+  std::erase_if(refusals_, [this](const auto& entry) { return !IsRecent(entry.second); });
+  const bool is_repeated = refusals_.contains(disk_name);
+  refusals_[disk_name] = {loop_.GetTime(), GetMessage(status), is_repeated};
+}
+
+bool Server::IsRecent(const Refusal& refusal) const {
+  return loop_.GetTime() - refusal.time < kRefusalLifetime;
 }
 
 void Server::CloseConnections(const std::string& disk_name) {
@@ -37,6 +64,11 @@ void Server::CloseConnections(const std::string& disk_name) {
 Status Server::CheckServing(const std::string& disk_name) const {
   for (auto [entry, end] = connections_.equal_range(disk_name); entry != end; ++entry) {
     PETAL_RETURN_IF_ERROR(entry->second->CheckServing());
+  }
+  const auto entry = refusals_.find(disk_name);
+  if (entry != refusals_.end() && entry->second.is_repeated && IsRecent(entry->second)) {
+    return absl::UnavailableError("the gateway keeps refusing its connection: " +
+                                  entry->second.reason);
   }
   return absl::OkStatus();
 }

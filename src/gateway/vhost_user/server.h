@@ -31,19 +31,31 @@ class Server {
 
   void CloseConnections(const std::string& disk_name);
 
-  // Returns the first error of Connection::CheckServing for this disk.
+  // Returns the first error of Connection::CheckServing for this disk, or else the reason for which
+  // its connections are being refused repeatedly.
   Status CheckServing(const std::string& disk_name) const;
 
   // Informs the guests whose disks have grown.
   void ReportSizes();
 
  private:
+  // The last connection of a disk that the server refused or closed because of an error.
+  struct Refusal {
+    Time time;
+    std::string reason;
+    bool is_repeated = false;
+  };
+
+  Status CheckConnectionLimits(const std::string& disk_name) const;
+  void RecordRefusal(const std::string& disk_name, const Status& status);
+  bool IsRecent(const Refusal& refusal) const;
   void RemoveFinishedConnections();
 
   UringLoop& loop_;
   BufferPool buffers_{16 * kMiB};
-  // By disk name.
+  // Both are keyed by the disk's name.
   std::multimap<std::string, std::unique_ptr<Connection>> connections_;
+  std::map<std::string, Refusal> refusals_;
 };
 
 }  // namespace petal::vhost_user
