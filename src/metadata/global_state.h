@@ -141,6 +141,10 @@ struct GlobalState {
   // No gateway uses a longer read lease. 0 below feature level 2.
   Duration max_read_lease = Duration::zero();
   AbsentReplicas absent_replicas;
+  // The first of the latest commands that came from unproven leaders; 0 if the last one did not.
+  Epoch unproven_epoch = 0;
+  // See IsWitnessStore.
+  StoreId last_witness_store_id = 0;
 
   // Indexes.
   std::map<std::string, ServerId> server_ids;

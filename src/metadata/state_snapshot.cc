@@ -199,6 +199,8 @@ std::string SaveState(const GlobalState& state) {
     *snapshot.add_absent_replicas() = entry;
   }
   snapshot.set_max_read_lease_ns(state.max_read_lease.count());
+  snapshot.set_unproven_epoch(state.unproven_epoch);
+  snapshot.set_last_witness_store_id(state.last_witness_store_id);
   std::string bytes;
   bytes.reserve(kBytesPerDisk * state.disks.size() + kBytesPerStore * state.stores.size());
   snapshot.AppendToString(&bytes);
@@ -252,6 +254,8 @@ StatusOr<GlobalState> RestoreState(std::string_view bytes) {
     state.absent_replicas.PutEntry(entry);
   }
   state.max_read_lease = Duration(snapshot.max_read_lease_ns());
+  state.unproven_epoch = snapshot.unproven_epoch();
+  state.last_witness_store_id = snapshot.last_witness_store_id();
   return state;
 }
 

@@ -206,6 +206,11 @@ StatusOr<Mutation> PrepareAdminCommand(const GlobalState& state,
 pb::CommandResult ApplyCommand(GlobalState& state, const pb::Command& command) {
   state.BeginEpoch(command.term_id());
   state.command_time_ms = command.unix_time_ms();
+  if (!command.is_unproven() || state.unproven_epoch == 0) {
+    state.unproven_epoch = command.is_unproven() ? state.epoch : 0;
+  }
+  state.last_witness_store_id =
+      std::max(state.last_witness_store_id, command.last_witness_store_id());
   pb::CommandResult result;
   result.set_epoch(state.epoch);
   const StatusOr<Mutation> mutation = PrepareCommand(state, command);
