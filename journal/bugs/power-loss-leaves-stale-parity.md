@@ -13,7 +13,7 @@ from the superblocks before it commits (`ParityIsRebuiltAfterAnEarlierReleaseHas
 
 **Left.** The scrub does not read parity blocks, so a damaged one leaves its group unprotected until the next checkpoint.
 A torn parity block also protects nothing until that `Open`; the tester of the fix met this in 4 of 98 power losses with aimed damage
-(`KnownBugTornParityProtectsEarlierBlocksOfItsGroup`). Avoiding it would take a second parity block for the unfinished groups.
+(`DamagedLogBlockWithTornParityFailsOpen`). Avoiding it would take a second parity block for the unfinished groups.
 
 **Cost.** `Open` reads the last batch's log once more.
 
