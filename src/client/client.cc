@@ -11,6 +11,7 @@
 #include "client/routing/call_relay.h"
 #include "client/routing/suspect_reporter.h"
 #include "client/routing/tunnel_carrier.h"
+#include "client/saved_client.pb.h"
 #include "client/stuck_segments.h"
 #include "protocol/conversions.h"
 #include "protocol/load_report.h"
@@ -45,8 +46,7 @@ class ClientNode final : public Client,
         context_(node_, *this, options_.shifts_reads, options_.allows_polling),
         leader_(node_, *this) {
     node_.revocations.Add(options_.revoked_serials);
-    leader_.Start();
-    tasks_.Spawn(RunPeriodicWork());
+    if (!options_.is_successor) StartTasks();
   }
 
   std::shared_ptr<Disk> FindDisk(const std::string& name) override {
@@ -99,7 +99,98 @@ class ClientNode final : public Client,
 
   void SetRevocationCallback(Callback on_revoked) override { on_revoked_ = std::move(on_revoked); }
 
+  Status CheckSavable() const override {
+    if (leader_.GetEpoch() == 0) return absl::FailedPreconditionError("it is not registered");
+    if (mismatched_disks_.empty()) return absl::OkStatus();
+    return absl::FailedPreconditionError("a metadata recovery has replaced one of its disks");
+  }
+
+  std::vector<std::string> ListConnectedServers() const override {
+    std::vector<std::string> addresses;
+    for (const auto& [address, link] : context_.GetLinks()) {
+      if (link.GetAnswerTime() != Time::min() && !link.IsAbandoned() && !link.IsRelayed())
+        addresses.push_back(address);
+    }
+    return addresses;
+  }
+
+  bool ConnectToServers(const std::vector<std::string>& addresses) override {
+    bool is_finished = true;
+    for (const std::string& address : addresses) {
+      ServerLink& link = context_.GetLink(address);
+      if (link.GetAnswerTime() != Time::min() || link.IsFailing()) continue;
+      link.SendPing();
+      is_finished = false;
+    }
+    return is_finished;
+  }
+
+  void SaveState(pb::SavedClient& saved) override {
+    while (context_.RunPostedCallbacks()) {
+    }
+    pb::MapUpdate& cluster = *saved.mutable_cluster();
+    leader_.SaveClusterState(cluster);
+    cluster.set_installation_id(last_update_.installation_id);
+    cluster.set_term_id(last_update_.term_id);
+    saved.set_highest_epoch(highest_epoch_);
+    saved.set_read_lease_ns(node_.GetTiming().read_lease.count());
+    for (const auto& [id, session] : sessions_) session.SaveState(*saved.add_sessions());
+  }
+
+  Status RestoreState(pb::SavedClient& saved) override {
+    const pb::MapUpdate& cluster = saved.cluster();
+    if (cluster.feature_level() > node_.cluster.max_feature_level) {
+      return absl::FailedPreconditionError(fmt::format(
+          "this release does not support the cluster's feature level {}", cluster.feature_level()));
+    }
+    leader_.ApplyClusterState(cluster);
+    last_update_ = {cluster.installation_id(), cluster.epoch(), cluster.term_id()};
+    highest_epoch_ = saved.highest_epoch();
+    LimitReadLease(saved.read_lease_ns());
+    for (pb::SavedSession& saved_session : *saved.mutable_sessions()) {
+      DiskSession& session = AddSession(saved_session.id(), saved_session.segments_size());
+      session.RestoreState(saved_session);
+      AddExports(session);
+    }
+    return absl::OkStatus();
+  }
+
+  void ResumeRestoredRequests() override {
+    for (auto& [id, session] : sessions_) session.ResumeRestoredRequests();
+    StartTasks();
+  }
+
  private:
+  void StartTasks() {
+    leader_.Start();
+    tasks_.Spawn(RunPeriodicWork());
+  }
+
+  // A lease that outlasted the leader's wait would allow stale reads after a takeover.
+  void LimitReadLease(uint64_t nanoseconds) {
+    Duration& read_lease = node_.cluster.timing.read_lease;
+    read_lease = Duration(std::min<uint64_t>(read_lease.count(), nanoseconds));
+  }
+
+  DiskSession& AddSession(DiskId id, uint32_t segment_count) {
+    return sessions_
+        .try_emplace(id, context_, leader_, options_.instance_id, id, segment_count,
+                     CreateWatermarks(id, segment_count))
+        .first->second;
+  }
+
+  void AddExports(DiskSession& session) {
+    const DiskId id = session.GetView().id();
+    for (const pb::DiskView::Export& description : session.GetView().exports()) {
+      std::shared_ptr<ExportedDisk>& disk = exports_[description.name()];
+      if (disk) continue;
+      spdlog::info("attached {}", description.name());
+      context_.GetStatistics()[id].name =
+          description.name().substr(0, description.name().find('@'));
+      disk = std::make_shared<ExportedDisk>(context_, session, id, description);
+    }
+  }
+
   // Takes a third of the lease. All renewals of a thousand disks at once would stall their
   // requests.
   Task<> RenewLeases() {
@@ -171,11 +262,7 @@ class ClientNode final : public Client,
       MarkCovered("client.superseded");
       ApplyDiskViews(pb::MapUpdate());
     }
-    if (result.ok() && result->read_lease_ns() != 0) {
-      // A lease that outlasted the leader's wait would allow stale reads after a takeover.
-      Duration& read_lease = node_.cluster.timing.read_lease;
-      read_lease = Duration(std::min<uint64_t>(read_lease.count(), result->read_lease_ns()));
-    }
+    if (result.ok() && result->read_lease_ns() != 0) LimitReadLease(result->read_lease_ns());
     co_return result.status();
   }
 
@@ -219,8 +306,7 @@ class ClientNode final : public Client,
         CheckSegmentCount(view.id(), segment_count);
         continue;
       }
-      sessions_.try_emplace(view.id(), context_, leader_, options_.instance_id, view.id(),
-                            segment_count, CreateWatermarks(view.id(), segment_count));
+      AddSession(view.id(), segment_count);
     }
     // A snapshot may be read only through segment views that are at least as new as it is.
     for (const pb::SegmentView& view : update.segments()) ApplySegmentView(Decode(view));
@@ -260,14 +346,7 @@ class ClientNode final : public Client,
     for (const auto& [id, view] : views) {
       DiskSession& session = sessions_.at(id);
       session.ApplyDiskView(*view);
-      for (const pb::DiskView::Export& description : view->exports()) {
-        std::shared_ptr<ExportedDisk>& disk = exports_[description.name()];
-        if (disk) continue;
-        spdlog::info("attached {}", description.name());
-        context_.GetStatistics()[id].name =
-            description.name().substr(0, description.name().find('@'));
-        disk = std::make_shared<ExportedDisk>(context_, session, id, description);
-      }
+      AddExports(session);
     }
     if (on_exports_changed_) on_exports_changed_();
     // An attach command waits for this.

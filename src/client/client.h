@@ -17,6 +17,10 @@
 
 namespace petal {
 
+namespace pb {
+class SavedClient;
+}  // namespace pb
+
 class ServerAddressCache;
 
 // A map update's position in the history of one installation's global state.
@@ -58,6 +62,8 @@ struct ClientOptions {
   bool allows_polling = true;
   // Without it, the client needs a path to a metadata server until it has a disk.
   std::shared_ptr<ServerAddressCache> known_servers;
+  // It will continue `instance_id` for a running process, and until then does not register.
+  bool is_successor = false;
 };
 
 // The client library: registers as a gateway and serves the disks attached to it, on one event
@@ -92,6 +98,25 @@ class Client : public DiskDirectory {
   virtual Status CheckNotRevoked(const Identity& credential) const = 0;
   // `on_revoked` runs, from the event loop, after the client has learned of revocations.
   virtual void SetRevocationCallback(Callback on_revoked) = 0;
+
+  // A successor process continues this client's instance, with its ownership and its requests. To
+  // the cluster, that is a reconnection. The methods are in the order of their use.
+
+  // Fails if this client has no state worth continuing.
+  virtual Status CheckSavable() const = 0;
+  // The addresses of the storage servers that have answered on a direct connection.
+  virtual std::vector<std::string> ListConnectedServers() const = 0;
+  // Returns false while a connection is still being opened. Call it again until then.
+  virtual bool ConnectToServers(const std::vector<std::string>& addresses) = 0;
+  // First runs the callbacks that are due. The client stays usable, but `saved` is outdated once
+  // its event loop has continued.
+  virtual void SaveState(pb::SavedClient& saved) = 0;
+  // Has no effect outside the process. It moves data out of `saved`. The event loop must not
+  // continue before ResumeRestoredRequests.
+  virtual Status RestoreState(pb::SavedClient& saved) = 0;
+  // Only once the previous process can no longer continue. A write that Disk::AdoptRequest has not
+  // been called for counts as abandoned.
+  virtual void ResumeRestoredRequests() = 0;
 };
 
 }  // namespace petal

@@ -13,6 +13,7 @@ namespace petal {
 
 // What a store said about itself in its last reply.
 struct StoreCondition {
+  StoreId id = 0;
   double load = 0;
   // The new data that it accepts. The maximum means at least that much.
   uint64_t writable_bytes = IoReply::kMaxWritableBytes;
@@ -44,7 +45,9 @@ class ClientContext {
   const Timing& GetTiming() const { return node_.GetTiming(); }
   bool ShiftsReads() const { return shifts_reads_; }
   HedgePolicy& GetHedgePolicy() { return hedge_policy_; }
-  StoreCondition& GetCondition(StoreId store) { return conditions_[store]; }
+  StoreCondition& GetCondition(StoreId store) {
+    return conditions_.try_emplace(store, StoreCondition{store}).first->second;
+  }
   // A disk has an entry for as long as it has a session.
   std::map<DiskId, DiskStatistics>& GetStatistics() { return statistics_; }
   // Unique among all disks, so that a late reply never matches another read.
@@ -64,9 +67,13 @@ class ClientContext {
   // Runs `callback` from the event loop, unless the client is destroyed first.
   void Post(Callback callback) {
     posted_.push_back(std::move(callback));
-    post_timer_.StartIfIdle(Duration::zero(), [this] {
-      for (Callback& posted : std::exchange(posted_, {})) posted();
-    });
+    post_timer_.StartIfIdle(Duration::zero(), [this] { RunPostedCallbacks(); });
+  }
+
+  // Returns whether the callbacks have posted further ones.
+  bool RunPostedCallbacks() {
+    for (Callback& posted : std::exchange(posted_, {})) posted();
+    return !posted_.empty();
   }
 
  private:

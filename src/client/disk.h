@@ -73,6 +73,17 @@ class Disk {
 
   // Describes a non-empty prefix of the range, as consecutive extents.
   virtual void GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) = 0;
+
+  // Identifies the read or write of the last call, for as long as its callback is outstanding.
+  virtual DiskRequestId GetLastRequestId() const { return 0; }
+
+  // Becomes the caller of a read or write that the previous process has left unfinished. Only
+  // between Client::RestoreState and Client::ResumeRestoredRequests. `read_buffer` is for a read,
+  // and `requester` for a write, which has kept its data.
+  virtual void AdoptRequest(DiskRequestId /*id*/, MutableByteSpan /*read_buffer*/,
+                            StatusCallback /*on_done*/, Requester* /*requester*/) {
+    PETAL_CHECK(false);
+  }
 };
 
 // The disks that are attached to one gateway.

@@ -9,6 +9,10 @@
 
 namespace petal {
 
+namespace pb {
+class SavedSession;
+}  // namespace pb
+
 // A gateway's state for one disk: its segments, its requests and its ownership.
 class DiskSession {
  public:
@@ -50,6 +54,15 @@ class DiskSession {
 
   bool HasRequests() const { return pipeline_.HasRequests(); }
   bool HasOwned(Generation generation) const { return generation == last_generation_; }
+
+  // See Client::SaveState and the methods that follow it. Defined in saved_session.cc.
+  void SaveState(pb::SavedSession& saved) const;
+  void RestoreState(pb::SavedSession& saved);
+  void AdoptRequest(DiskRequestId id, MutableByteSpan read_buffer, StatusCallback on_done,
+                    Requester* requester) {
+    pipeline_.AdoptRequest(id, read_buffer, std::move(on_done), requester);
+  }
+  void ResumeRestoredRequests();
 
  private:
   void SubmitAdmitted(Request& request);

@@ -72,6 +72,7 @@ Request* ExportedDisk::CreateRequest(Request::Kind kind, uint64_t offset, uint64
     return nullptr;
   }
   Request& request = session_->CreateRequest();
+  last_request_id_ = request.id;
   request.kind = kind;
   request.offset = offset;
   request.length = length;

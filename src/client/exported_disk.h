@@ -35,6 +35,11 @@ class ExportedDisk final : public Disk {
   void WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done,
                             Requester* requester) override;
   void GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) override;
+  DiskRequestId GetLastRequestId() const override { return last_request_id_; }
+  void AdoptRequest(DiskRequestId id, MutableByteSpan read_buffer, StatusCallback on_done,
+                    Requester* requester) override {
+    session_->AdoptRequest(id, read_buffer, std::move(on_done), requester);
+  }
 
  private:
   Status Validate(Request::Kind kind, uint64_t offset, uint64_t length) const;
@@ -49,6 +54,7 @@ class ExportedDisk final : public Disk {
   const Layer snapshot_layer_;
   const pb::Attachment attachment_;
   uint64_t size_;
+  DiskRequestId last_request_id_ = 0;
 };
 
 }  // namespace petal

@@ -64,6 +64,13 @@ class Segment {
 
   void SetChainShare(double left_share) { reader_.GetBalancer().SetChainShare(left_share); }
 
+  // A successor process restores the writes, then the state, and then sends.
+  const std::deque<SegmentWrite>& GetWrites() const { return writer_.GetWrites(); }
+  void SaveState(pb::SavedSegment& saved) const;
+  void RestoreWrite(SegmentWrite write) { writer_.RestoreWrite(std::move(write)); }
+  void RestoreState(const pb::SavedSegment& saved, Generation generation);
+  void SendRestoredWrites() { RetryUnless(writer_.Send()); }
+
  private:
   void ProcessReply(const IoReply& reply, ByteSpan payload);
   void SendAll();

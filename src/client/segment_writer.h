@@ -54,6 +54,11 @@ class SegmentWriter {
   bool HasFinalOutcomes() const;
   std::deque<SegmentWrite> TakeWrites();
 
+  const std::deque<SegmentWrite>& GetWrites() const { return writes_; }
+  bool IsSuspended() const { return is_suspended_; }
+  // As Add, but sends nothing.
+  void RestoreWrite(SegmentWrite write) { writes_.push_back(std::move(write)); }
+
   bool Overlaps(BlockRange blocks) const;
   bool IsIdle() const { return writes_.empty(); }
 

@@ -10,6 +10,10 @@
 
 namespace petal {
 
+namespace pb {
+class SavedSegment;
+}  // namespace pb
+
 inline bool HaveCommonBlock(BlockRange first, BlockRange second) {
   return first.begin < second.end && second.begin < first.end;
 }
@@ -103,6 +107,10 @@ class WriteSet {
   bool IsStuck() const;
   // Returns the epoch and each member's lease, writes and connection, for a diagnostic message.
   std::string DescribeState() const;
+
+  // Defined in saved_session.cc.
+  void SaveState(pb::SavedSegment& saved) const;
+  void RestoreState(const pb::SavedSegment& saved);
 
  private:
   Duration GetLeasePeriod() const;

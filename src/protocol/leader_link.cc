@@ -220,15 +220,27 @@ Task<Status> LeaderLink::RunSession() {
   }
 }
 
+void LeaderLink::SaveClusterState(pb::MapUpdate& update) const {
+  update.set_epoch(epoch_);
+  update.set_feature_level(node_.feature_level);
+  for (const std::string& address : node_.cluster.metadata_addresses)
+    update.add_metadata_addresses(address);
+  for (const uint64_t serial : node_.revocations.GetSerials()) update.add_revoked_serials(serial);
+}
+
+void LeaderLink::ApplyClusterState(const pb::MapUpdate& update) {
+  epoch_ = update.epoch();
+  node_.feature_level = update.feature_level();
+  finder_.SetAddresses(update.metadata_addresses());
+  const auto& members = update.metadata_addresses();
+  if (!members.empty()) node_.cluster.metadata_addresses.assign(members.begin(), members.end());
+  node_.revocations.Add(update.revoked_serials());
+}
+
 void LeaderLink::HandleRequest(Channel& channel, const pb::Request& request) {
   if (!request.has_map_update()) return delegate_.HandleLeaderRequest(channel, request);
   // Registration has checked that the leader is not behind epoch_.
-  epoch_ = request.map_update().epoch();
-  node_.feature_level = request.map_update().feature_level();
-  finder_.SetAddresses(request.map_update().metadata_addresses());
-  const auto& members = request.map_update().metadata_addresses();
-  if (!members.empty()) node_.cluster.metadata_addresses.assign(members.begin(), members.end());
-  node_.revocations.Add(request.map_update().revoked_serials());
+  ApplyClusterState(request.map_update());
   delegate_.ApplyUpdate(request.map_update());
   unconfirmed_view_count_ += request.map_update().segments_size();
   if (unconfirmed_view_count_ < kConfirmedViewCount) return;

@@ -53,6 +53,11 @@ class LeaderLink {
   // The epoch of the last update applied; 0 before the first.
   Epoch GetEpoch() const { return epoch_; }
 
+  // The part of an update that concerns every node: its epoch, the feature level, the metadata
+  // servers and the revocations. A successor process applies the saved one before Start.
+  void SaveClusterState(pb::MapUpdate& update) const;
+  void ApplyClusterState(const pb::MapUpdate& update);
+
   // Whether this process has been refused as a duplicate of another since its last session.
   bool WasRefused() const { return was_refused_; }
 

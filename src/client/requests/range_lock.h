@@ -91,6 +91,15 @@ class RangeLock {
     }
   }
 
+  // Ascending by lock_number.
+  std::vector<Request*> ListRequests() const {
+    std::vector<Request*> requests;
+    ForEachRequest([&](Request& request) { requests.push_back(&request); });
+    std::ranges::sort(requests, {}, &Request::lock_number);
+    requests.erase(std::unique(requests.begin(), requests.end()), requests.end());
+    return requests;
+  }
+
  private:
   struct Entry {
     BlockRange blocks;

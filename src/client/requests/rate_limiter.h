@@ -30,6 +30,9 @@ class RateLimiter {
   void RemoveIf(const std::function<bool(Request*)>& predicate);
 
   bool IsEmpty() const { return queue_.empty(); }
+  const std::deque<Request*>& GetQueue() const { return queue_; }
+  // Queues `request` until the next SetLimits.
+  void RestoreRequest(Request& request) { queue_.push_back(&request); }
 
  private:
   // A cost above the capacity is admitted when the bucket is full, and leaves a negative balance.

@@ -2,7 +2,9 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <memory>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "client/disk.h"
@@ -25,9 +27,16 @@ struct SegmentBlocks {
   BlockRange blocks;
 };
 
-// One call of a Disk method, from submission to completion.
+// One call of a Disk method, from submission to completion. saved_pipeline.cc passes its fields to
+// a successor process.
 struct Request {
   enum class Kind : uint8_t { kRead, kExtents, kWrite, kZero };
+
+  // The data of a request from the previous process, whose caller no longer has it.
+  struct RestoredBuffers {
+    std::string data;
+    std::string unmerged_data;
+  };
 
   Kind kind = Kind::kRead;
   uint64_t offset = 0;
@@ -38,6 +47,8 @@ struct Request {
   // If it is shorter than `length`, it holds zeros, which the write repeats.
   ByteSpan write_data;
   StatusCallback on_done;
+  // 0 while the object is unused.
+  DiskRequestId id = 0;
   // Null if the caller cannot abandon the write.
   Requester* requester = nullptr;
   Time start_time;
@@ -98,14 +109,25 @@ struct Request {
   ByteSpan unmerged_data;
   bool is_merged = false;
 
+  std::unique_ptr<RestoredBuffers> restored_buffers;
+
   bool IsWrite() const { return kind == Kind::kWrite || kind == Kind::kZero; }
   bool HasOwnData() const { return write_data.size() == length; }
   bool RepeatsZeros() const { return kind == Kind::kWrite && !HasOwnData(); }
   bool IsIssuedWrite() const { return IsWrite() && layer != kTopLayer; }
+  // After a handover, the caller repeats an extent query.
+  bool IsSavable() const { return id != 0 && kind != Kind::kExtents; }
   // The blocks that it touches.
   BlockRange GetBlocks() const {
     return {offset / kBlockSize, DivideRoundingUp(offset + length, kBlockSize)};
   }
 };
+
+template <typename Requests, typename RepeatedField>
+void SaveRequestIds(const Requests& requests, RepeatedField& ids) {
+  for (const Request* request : requests) {
+    if (request->IsSavable()) ids.Add(request->id);
+  }
+}
 
 }  // namespace petal

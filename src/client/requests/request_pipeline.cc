@@ -84,6 +84,7 @@ RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& se
 
 Request& RequestPipeline::CreateRequest() {
   Request& request = requests_.Acquire();
+  request.id = ++last_request_id_;
   request.start_time = context_.GetLoop().GetEventTime();
   serial_io_.BeginRequest(request.start_time);
   if (serial_io_.IsSerial()) context_.StartPolling(SerialIoDetector::kMaxLatency);
@@ -156,12 +157,9 @@ bool RequestPipeline::IsStalled(const Request& request) const {
 // So does a read that no replica serves, which is withdrawn and repeated.
 void RequestPipeline::OvertakeStalledRequests() {
   const Time now = context_.GetLoop().GetTime();
-  std::vector<Request*> requests;
-  lock_.ForEachRequest([&](Request& request) { requests.push_back(&request); });
+  const std::vector<Request*> requests = lock_.ListRequests();
   if (std::ranges::none_of(requests, &Request::blocker_count)) return;
   ScheduleOvertaking(kOvertakeInterval);
-  std::ranges::sort(requests, {}, &Request::lock_number);
-  requests.erase(std::unique(requests.begin(), requests.end()), requests.end());
 
   std::set<const Request*> stalled;
   std::vector<Request*> stalled_zeroings;
@@ -616,14 +614,17 @@ void RequestPipeline::IssueWrite(Request& request) {
               is_zero ? ByteSpan() : request.write_data.subspan(part.request_offset, part.length));
 }
 
+StatusCallback RequestPipeline::BeginWritePart(Request& request) {
+  ++request.pending_part_count;
+  return [this, &request](const Status& status) {
+    FinishPart(request, status, &RequestPipeline::FinishWrite);
+  };
+}
+
 void RequestPipeline::IssueBlocks(Request& request, BlockRange blocks, ByteSpan data) {
   const auto write = [&](uint32_t segment, BlockRange part, ByteSpan part_data) {
-    ++request.pending_part_count;
     ++request.issued_part_count;
-    const auto on_done = [this, &request](const Status& status) {
-      FinishPart(request, status, &RequestPipeline::FinishWrite);
-    };
-    segments_[segment].Write({part, request.layer, part_data, on_done, &request});
+    segments_[segment].Write({part, request.layer, part_data, BeginWritePart(request), &request});
   };
   const auto issue = [&](uint32_t segment, BlockRange part, ByteSpan part_data) {
     if (request.missing_parts.empty()) return write(segment, part, part_data);

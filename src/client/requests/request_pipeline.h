@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -14,6 +15,10 @@
 #include "runtime/object_pool.h"
 
 namespace petal {
+
+namespace pb {
+class SavedPipeline;
+}  // namespace pb
 
 // Turns one disk's byte requests into segment requests. It orders overlapping requests, completes
 // partial blocks and makes snapshot cuts.
@@ -64,6 +69,14 @@ class RequestPipeline {
   // Returns whether a write with a start_time before `time` waits for its silent requester.
   bool HasSuspendedWriteBefore(Time time) const;
 
+  // See Client::SaveState and the methods that follow it. Defined in saved_pipeline.cc.
+  void SaveState(pb::SavedPipeline& saved) const;
+  void RestoreState(pb::SavedPipeline& saved);
+  Request& GetRestoredRequest(DiskRequestId id) { return *restored_requests_.at(id); }
+  void AdoptRequest(DiskRequestId id, MutableByteSpan read_buffer, StatusCallback on_done,
+                    Requester* requester);
+  void ResumeRestoredRequests();
+
  private:
   using Step = void (RequestPipeline::*)(Request&);
 
@@ -106,6 +119,8 @@ class RequestPipeline {
   void MergeEdges(Request& request);
   void MergeWaitingRequests(Request& request);
   void IssueWrite(Request& request);
+  // Counts a part of the write as pending, and returns the callback of its SegmentWrite.
+  StatusCallback BeginWritePart(Request& request);
   void IssueBlocks(Request& request, BlockRange blocks, ByteSpan data);
   // As IssueBlocks for zeros or a trim, but omits Request::early_stripes.
   void IssueRemainingBlocks(Request& request, BlockRange blocks, ByteSpan zeros);
@@ -133,6 +148,9 @@ class RequestPipeline {
   std::function<void()> on_progress_;
   std::function<void(Request&)> resubmit_;
   ObjectPool<Request> requests_;
+  DiskRequestId last_request_id_ = 0;
+  // Between RestoreState and ResumeRestoredRequests.
+  std::map<DiskRequestId, Request*> restored_requests_;
   RangeLock lock_;
   SerialIoDetector serial_io_;
   std::deque<Request*> ready_;

@@ -4,6 +4,9 @@
 
 namespace petal {
 
+// Identifies an unfinished request among those of its disk, also in a successor process. Never 0.
+using DiskRequestId = uint64_t;
+
 // The connection on which a gateway received a write.
 //
 // A client that closes its connection abandons its unanswered writes. It, or its successor, then

@@ -30,15 +30,10 @@ void AddClaims(Segment& segment, uint64_t block_count, SpaceClaims& claims) {
   }
 }
 
-void ChargeClaims(SpaceClaims claims, bool is_reserved, Request& request) {
-  for (SpaceClaim& claim : claims) {
-    claim.store->claimed_bytes += claim.byte_count;
-    claim.is_reserved = is_reserved;
-    if (!is_reserved) continue;
-    claim.store->reserved_bytes += claim.byte_count;
-    ++claim.store->reservation_number;
-  }
-  request.space_claims = std::move(claims);
+void ChargeClaims(const SpaceClaims& claims, bool is_reserved, Request& request) {
+  request.space_claims.clear();
+  for (const SpaceClaim& claim : claims)
+    ChargeClaim({claim.store, claim.byte_count, is_reserved}, request);
 }
 
 bool IsLowerBound(const StoreCondition& store) {
@@ -69,6 +64,14 @@ bool HasEndedReservation(const Member& member) {
 }
 
 }  // namespace
+
+void ChargeClaim(const SpaceClaim& claim, Request& request) {
+  request.space_claims.push_back(claim);
+  claim.store->claimed_bytes += claim.byte_count;
+  if (!claim.is_reserved) return;
+  claim.store->reserved_bytes += claim.byte_count;
+  ++claim.store->reservation_number;
+}
 
 SpaceChecker::SpaceChecker(ClientContext& context, std::deque<Segment>& segments,
                            std::function<void(Request&)> on_checked)
@@ -111,7 +114,7 @@ bool SpaceChecker::TryClaim(Request& request) {
       return false;
     }
   }
-  ChargeClaims(std::move(claims), /*is_reserved=*/false, request);
+  ChargeClaims(claims, /*is_reserved=*/false, request);
   return true;
 }
 
@@ -251,7 +254,7 @@ Task<bool> SpaceChecker::WaitForSpare(const Request& request, Time deadline) {
 
 Task<bool> SpaceChecker::TryReserve(Request& request, const std::vector<Part>& parts,
                                     SpaceClaims claims) {
-  ChargeClaims(std::move(claims), /*is_reserved=*/true, request);
+  ChargeClaims(claims, /*is_reserved=*/true, request);
   // The reports may predate the writes that finish from now on, so the present claims count.
   std::map<const StoreCondition*, StoreCondition> initial;
   for (const SpaceClaim& claim : request.space_claims) initial[claim.store] = *claim.store;

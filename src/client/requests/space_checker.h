@@ -11,6 +11,9 @@
 
 namespace petal {
 
+// Adds `claim` to `request`, and to the totals of its store.
+void ChargeClaim(const SpaceClaim& claim, Request& request);
+
 // Claims space for one disk's writes before they are sent, on every store of their write sets. It
 // refuses a write whose new blocks exceed what one of those stores accepts. A write that only
 // replaces blocks claims nothing there, and waits for no other.

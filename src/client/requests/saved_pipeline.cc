@@ -1,0 +1,259 @@
+// Passes the requests of a RequestPipeline to a successor process.
+//
+// A replica may already hold an issued part under its sequence number, so issued writes are copied
+// exactly. Nothing that a request does before it is issued has an effect, so the others start
+// again.
+
+#include <algorithm>
+#include <set>
+
+#include "client/requests/request_pipeline.h"
+#include "client/saved_client.pb.h"
+#include "client/saved_time.h"
+#include "protocol/conversions.h"
+
+namespace petal {
+namespace {
+
+static_assert(static_cast<int>(SegmentWrite::Outcome::kStored) == pb::SavedSegmentWrite::STORED &&
+              static_cast<int>(SegmentWrite::Outcome::kUnreplicated) ==
+                  pb::SavedSegmentWrite::UNREPLICATED &&
+              static_cast<int>(SegmentWrite::Outcome::kUnknown) == pb::SavedSegmentWrite::UNKNOWN);
+
+// The requester of a restored write, unless a connection adopts it.
+class ClosedRequester final : public Requester {
+ public:
+  State CheckOpenSince(Time /*time*/) override { return State::kClosed; }
+};
+
+void SaveBlocks(SegmentBlocks part, pb::SavedBlocks& saved) {
+  saved.set_segment(part.segment);
+  saved.set_begin(part.blocks.begin);
+  saved.set_end(part.blocks.end);
+}
+
+BlockRange RestoreBlocks(const pb::SavedBlocks& saved) { return {saved.begin(), saved.end()}; }
+
+bool IsSubspan(ByteSpan part, ByteSpan whole) {
+  return std::less_equal()(whole.data(), part.data()) &&
+         std::less_equal()(part.data() + part.size(), whole.data() + whole.size());
+}
+
+void SaveSegmentWrite(uint32_t segment, const SegmentWrite& write, pb::SavedSegmentWrite& saved) {
+  const Request& request = *write.request;
+  saved.set_request(request.id);
+  SaveBlocks({segment, write.blocks}, *saved.mutable_blocks());
+  saved.set_layer(write.layer);
+  saved.set_is_sent(write.is_sent);
+  saved.set_outcome(static_cast<pb::SavedSegmentWrite::Outcome>(write.outcome));
+  if (write.data.empty()) return;
+  if (IsSubspan(write.data, request.edge_blocks)) {
+    return saved.set_edge_blocks_offset(write.data.data() - request.edge_blocks.data());
+  }
+  PETAL_CHECK(IsSubspan(write.data, request.write_data));
+  saved.set_data_offset(write.data.data() - request.write_data.data());
+}
+
+ByteSpan FindSegmentWriteData(const pb::SavedSegmentWrite& saved, const Request& request) {
+  const uint64_t length = RestoreBlocks(saved.blocks()).GetCount() * kBlockSize;
+  if (saved.has_data_offset()) return request.write_data.subspan(saved.data_offset(), length);
+  if (!saved.has_edge_blocks_offset()) return {};
+  return ByteSpan(request.edge_blocks).subspan(saved.edge_blocks_offset(), length);
+}
+
+void SaveRequest(const Request& request, bool has_segment_writes, pb::SavedRequest& saved) {
+  saved.set_id(request.id);
+  if (request.kind == Request::Kind::kWrite) saved.set_kind(pb::SavedRequest::WRITE);
+  if (request.kind == Request::Kind::kZero) saved.set_kind(pb::SavedRequest::ZERO);
+  saved.set_offset(request.offset);
+  saved.set_length(request.length);
+  saved.set_layer(request.layer);
+  const bool has_result = request.is_merged && !request.IsWrite();
+  *saved.mutable_data() = AsStringView(has_result ? request.read_buffer : request.write_data);
+  saved.set_start_time(SaveTime(request.start_time));
+  saved.set_admission_time(SaveTime(request.admission_time));
+  saved.set_overtake_time(SaveTime(request.overtake_time));
+  saved.set_suspension_deadline(SaveTime(request.suspension_deadline));
+  if (request.IsIssuedWrite() || request.is_merged)
+    *saved.mutable_status() = Encode(request.status);
+  *saved.mutable_edge_blocks() = AsStringView(request.edge_blocks);
+  saved.set_tenure(request.tenure);
+  saved.set_was_withdrawn(request.was_withdrawn);
+  saved.set_issued_part_count(request.issued_part_count);
+  saved.set_issue_layer(request.issue_layer);
+  for (const SegmentBlocks& part : request.missing_parts)
+    SaveBlocks(part, *saved.add_missing_parts());
+  saved.set_may_be_overwritten(request.may_be_overwritten);
+  saved.set_refusal_count(request.refusal_count);
+  SaveBlocks({.blocks = request.unissued_blocks}, *saved.mutable_unissued_blocks());
+  saved.set_are_unissued_blocks_zeroed(request.are_unissued_blocks_zeroed);
+  saved.mutable_early_stripes()->Add(request.early_stripes.begin(), request.early_stripes.end());
+  for (const Request* merged : request.merged_requests) saved.add_merged_requests(merged->id);
+  if (!request.merged_requests.empty())
+    *saved.mutable_unmerged_data() = AsStringView(request.unmerged_data);
+  saved.set_is_merged(request.is_merged);
+  if (!has_segment_writes) return;
+  for (const SpaceClaim& claim : request.space_claims) {
+    pb::SavedRequest::Claim& saved_claim = *saved.add_space_claims();
+    saved_claim.set_store(claim.store->id);
+    saved_claim.set_byte_count(claim.byte_count);
+    saved_claim.set_is_reserved(claim.is_reserved);
+  }
+}
+
+// Restores all but `merged_requests` and `space_claims`. Moves the data out of `saved`.
+void RestoreRequest(pb::SavedRequest& saved, Request& request) {
+  static ClosedRequester closed_requester;
+  request.id = saved.id();
+  if (saved.kind() == pb::SavedRequest::WRITE) request.kind = Request::Kind::kWrite;
+  if (saved.kind() == pb::SavedRequest::ZERO) request.kind = Request::Kind::kZero;
+  request.offset = saved.offset();
+  request.length = saved.length();
+  request.layer = saved.layer();
+  request.on_done = [](const Status&) {};
+  request.restored_buffers = std::make_unique<Request::RestoredBuffers>();
+  auto& [data, unmerged_data] = *request.restored_buffers;
+  data = std::move(*saved.mutable_data());
+  unmerged_data = std::move(*saved.mutable_unmerged_data());
+  if (request.IsWrite()) {
+    request.write_data = AsBytes(data);
+    request.unmerged_data = AsBytes(unmerged_data);
+    request.requester = &closed_requester;
+  }
+  request.start_time = RestoreTime(saved.start_time());
+  request.admission_time = RestoreTime(saved.admission_time());
+  request.overtake_time = RestoreTime(saved.overtake_time());
+  request.suspension_deadline = RestoreTime(saved.suspension_deadline());
+  request.status = Decode(saved.status());
+  request.edge_blocks.assign(saved.edge_blocks().begin(), saved.edge_blocks().end());
+  request.tenure = saved.tenure();
+  request.was_withdrawn = saved.was_withdrawn();
+  request.issued_part_count = saved.issued_part_count();
+  request.issue_layer = saved.issue_layer();
+  for (const pb::SavedBlocks& part : saved.missing_parts()) {
+    request.missing_parts.push_back({part.segment(), RestoreBlocks(part)});
+  }
+  request.may_be_overwritten = saved.may_be_overwritten();
+  request.refusal_count = saved.refusal_count();
+  request.unissued_blocks = RestoreBlocks(saved.unissued_blocks());
+  request.are_unissued_blocks_zeroed = saved.are_unissued_blocks_zeroed();
+  request.early_stripes = {saved.early_stripes().begin(), saved.early_stripes().end()};
+  request.is_merged = saved.is_merged();
+}
+
+}  // namespace
+
+void RequestPipeline::SaveState(pb::SavedPipeline& saved) const {
+  std::set<const Request*> requests_with_segment_writes;
+  for (uint32_t index = 0; index < segments_.size(); ++index) {
+    for (const SegmentWrite& write : segments_[index].GetWrites()) {
+      SaveSegmentWrite(index, write, *saved.add_segment_writes());
+      requests_with_segment_writes.insert(write.request);
+    }
+  }
+  for (const Request& request : requests_.GetObjects()) {
+    if (!request.IsSavable()) continue;
+    SaveRequest(request, requests_with_segment_writes.contains(&request), *saved.add_requests());
+  }
+  SaveRequestIds(lock_.ListRequests(), *saved.mutable_locked_requests());
+  SaveRequestIds(held_writes_, *saved.mutable_held_writes());
+  for (const auto& [request, time] : suspended_writes_) {
+    pb::SavedPipeline::SuspendedWrite& write = *saved.add_suspended_writes();
+    write.set_request(request->id);
+    write.set_required_open_time(SaveTime(time));
+  }
+  saved.set_tenure(tenure_);
+  saved.set_disk_size(disk_size_);
+  saved.set_head_layer(head_layer_);
+  saved.set_head_write_count(head_write_count_);
+  saved.set_older_write_count(older_write_count_);
+}
+
+void RequestPipeline::RestoreState(pb::SavedPipeline& saved) {
+  for (pb::SavedRequest& saved_request : *saved.mutable_requests()) {
+    Request& request = requests_.Acquire();
+    RestoreRequest(saved_request, request);
+    restored_requests_[request.id] = &request;
+    last_request_id_ = std::max(last_request_id_, request.id);
+  }
+  for (const pb::SavedRequest& saved_request : saved.requests()) {
+    Request& request = GetRestoredRequest(saved_request.id());
+    for (const DiskRequestId id : saved_request.merged_requests()) {
+      request.merged_requests.push_back(&GetRestoredRequest(id));
+    }
+    for (const pb::SavedRequest::Claim& claim : saved_request.space_claims()) {
+      ChargeClaim({&context_.GetCondition(claim.store()), claim.byte_count(), claim.is_reserved()},
+                  request);
+    }
+  }
+  for (const pb::SavedSegmentWrite& write : saved.segment_writes()) {
+    Request& request = GetRestoredRequest(write.request());
+    segments_.at(write.blocks().segment())
+        .RestoreWrite({.blocks = RestoreBlocks(write.blocks()),
+                       .layer = write.layer(),
+                       .data = FindSegmentWriteData(write, request),
+                       .on_done = BeginWritePart(request),
+                       .request = &request,
+                       .is_sent = write.is_sent(),
+                       .outcome = static_cast<SegmentWrite::Outcome>(write.outcome())});
+  }
+  for (const DiskRequestId id : saved.locked_requests()) lock_.Acquire(GetRestoredRequest(id));
+  for (const DiskRequestId id : saved.held_writes())
+    held_writes_.push_back(&GetRestoredRequest(id));
+  for (const pb::SavedPipeline::SuspendedWrite& write : saved.suspended_writes()) {
+    suspended_writes_.emplace_back(&GetRestoredRequest(write.request()),
+                                   RestoreTime(write.required_open_time()));
+  }
+  tenure_ = saved.tenure();
+  disk_size_ = saved.disk_size();
+  head_layer_ = saved.head_layer();
+  head_write_count_ = saved.head_write_count();
+  older_write_count_ = saved.older_write_count();
+}
+
+void RequestPipeline::AdoptRequest(DiskRequestId id, MutableByteSpan read_buffer,
+                                   StatusCallback on_done, Requester* requester) {
+  Request& request = GetRestoredRequest(id);
+  request.on_done = std::move(on_done);
+  if (request.IsWrite()) {
+    request.requester = requester;
+    return;
+  }
+  PETAL_CHECK(read_buffer.size() == request.length);
+  request.read_buffer = read_buffer;
+  std::ranges::copy(request.restored_buffers->data, read_buffer.begin());
+}
+
+void RequestPipeline::ResumeRestoredRequests() {
+  std::vector<Request*> withdrawn_writes;
+  for (Request* request : lock_.ListRequests()) {
+    request->is_started = request->IsIssuedWrite();
+    if (!request->is_started) {
+      if (request->blocker_count == 0) ready_.push_back(request);
+    } else if (request->pending_part_count == 0 && std::ranges::count(held_writes_, request) == 0) {
+      withdrawn_writes.push_back(request);
+    }
+  }
+  for (const auto& [id, request] : std::exchange(restored_requests_, {})) {
+    if (request->IsWrite()) continue;
+    if (request->read_buffer.empty()) {
+      std::string& data = request->restored_buffers->data;
+      data.resize(request->length);
+      request->read_buffer = {reinterpret_cast<uint8_t*>(data.data()), data.size()};
+    }
+    // An admitted read of a snapshot is in no queue.
+    if (request->layer != kTopLayer && request->admission_time != Time::max())
+      ready_.push_back(request);
+  }
+  if (!HasRequests()) return;
+  for (Request* request : withdrawn_writes) {
+    request->status = absl::ResourceExhaustedError("the segment has no space");
+    RestartWrite(*request);
+  }
+  for (const auto& [request, time] : suspended_writes_) request->requester->HandleSuspendedWrite();
+  StartReadyRequests();
+  PollSuspendedWrites();
+  ScheduleOvertaking(Duration::zero());
+}
+
+}  // namespace petal
