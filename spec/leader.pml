@@ -250,7 +250,7 @@ inline defer_merge(s) {
 #define SYNC_POSITION(source) \
   (WITHOUT_sync_from_gap_base -> PROGRESS(source).last : GAP_BASE(PROGRESS(source)))
 
-/* Repairer::SyncFrom, as one event. The source may have a gap from an interrupted merge. */
+/* SyncUnderSeal, as one event. The source may have a gap from an interrupted merge. */
 inline sync_under_seal(s, source) {
   printf("store %d syncs from sealed store %d\n", s, source);
   cancel_sync(s);

@@ -1,4 +1,4 @@
-/* Sync, tail replay and merge: src/storage/repair/repairer.cc, repair_source.cc and change_log.cc. */
+/* Sync, tail replay and merge: src/storage/repair/ and replica/change_log.cc. */
 
 #define ALL_BLOCKS (BIT(BLOCKS) - 1)
 #define FIRST_BLOCK(mask) (HAS_BIT(mask, 0) -> 0 : BLOCKS - 1)
@@ -42,7 +42,7 @@ inline close_gap(s) {
   replicas[s].delta_cursor = 0
 }
 
-/* Moves to the next phase of Repairer::Sync once the present one has no block left. */
+/* Moves to the next phase of DeltaCopier::CloseGap once the present one has no block left. */
 inline advance_sync(s) {
   if
   :: replicas[s].sync_blocks == 0 ->
@@ -153,7 +153,7 @@ inline install_block(s) {
   fi
 }
 
-/* Repairer::FindAbandonedBlocks. Only writes of generation 1 can be abandoned. */
+/* Merger::FindAbandonedBlocks. Only writes of generation 1 can be abandoned. */
 #define IS_LINEAR(s) (PROGRESS(s).has_linear_history && IS_KEPT(OWN_CONFIG(s), PROGRESS(s).last))
 #define IS_ABANDONED(s, b) \
   (OWN_CONFIG(s).generation == 2 && !IS_LINEAR(s) && \
@@ -194,7 +194,7 @@ inline install_missing_block(s) {
   cancel_sync(s)
 }
 
-/* Repairer::RevertBlocks, as one event. */
+/* RevertBlocks, as one event. */
 #define CAN_REVERT(s, b) \
   (IS_MERGING_IN_BACKGROUND(s) && IS_ABANDONED(s, b) && \
    CAN_SYNC_FROM(PROGRESS(1 - s), PROGRESS(s)) && PROGRESS(1 - s).last <= PROGRESS(s).last)
@@ -233,7 +233,7 @@ inline replay_write(s, source) {
   store_write(s, replayed_version, replayed_value, PROGRESS(source).acknowledged)
 }
 
-/* The checks of Repairer::Merge. */
+/* The checks of Merger::Merge. */
 #define COVERS_GAP(source, from) \
   (IS_ON_HISTORY(source, from) || WITHOUT_merge_cover_check || \
    (from > PROGRESS(source).run_start && from <= PROGRESS(source).last && \
@@ -253,6 +253,6 @@ inline replay_write(s, source) {
   (COVERS_GAP(source, from) && \
    (IS_LINEAR(s) || PROGRESS(s).horizon <= from || GENERATION(from) == GENERATION(target)))
 
-/* Repairer::CheckReplacement. */
+/* Merger::CheckReplacement. */
 #define REPLACES(s, source, b) \
   (!IS_ABANDONED(s, b) || devices[source].data[b] != 0 || WITHOUT_replace_abandoned_blocks)

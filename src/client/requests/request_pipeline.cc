@@ -553,7 +553,7 @@ void RequestPipeline::MergeEdges(Request& request) {
 // Requests for one block would otherwise take a round trip each, and if they arrived faster, their
 // queue would grow until it stalled the disk. They all take effect at once: only the block's final
 // content is sent, and each read gets the content that the writes before it left. Sending every
-// write would break Repairer::ReplayWrite, which needs the writes in flight not to overlap.
+// write would break ReplayTail, which needs the writes in flight not to overlap.
 void RequestPipeline::MergeWaitingRequests(Request& request) {
   const BlockRange blocks = request.GetBlocks();
   if (request.kind != Request::Kind::kWrite || blocks.GetCount() != 1) return;

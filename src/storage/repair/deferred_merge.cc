@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "protocol/conversions.h"
+#include "storage/repair/sync.h"
 #include "storage/replica/change_log.h"
 
 namespace petal {
@@ -79,17 +80,16 @@ void DeferredMerge::ReportAbandonedBlocks(pb::ServerHeartbeat::Store& heartbeat)
 }
 
 Task<> DeferredMerge::RevertAbandonedBlocks(RepairSource source) {
-  Repairer repairer(replica_, RepairUrgency::kDelta);
-  const Status status = co_await repairer.RevertBlocks(std::move(source), abandoned_.ListRanges());
+  const Status status = co_await RevertBlocks(replica_, std::move(source), abandoned_.ListRanges());
   if (status.ok()) MarkCovered("repair.abandoned_block_reverted");
 }
 
 Task<Status> DeferredMerge::MergeNextBatch() {
-  Repairer repairer(replica_, RepairUrgency::kDelta);
-  if (!has_merged_trims_ && repairer.NeedsTrimsFirst()) {
+  Merger merger(replica_, source_, RepairUrgency::kDelta);
+  if (!has_merged_trims_ && merger.NeedsTrimsFirst()) {
     std::vector<BlockRange> ranges =
         missing_.ListRanges({0, kSegmentBlockLimit}, missing_.GetRangeCount());
-    PETAL_CO_RETURN_IF_ERROR(co_await repairer.MergeTrims(source_, std::move(ranges)));
+    PETAL_CO_RETURN_IF_ERROR(co_await merger.CopyTrims(std::move(ranges)));
     has_merged_trims_ = true;
   }
   while (!missing_.IsEmpty()) {
@@ -122,8 +122,8 @@ Task<Status> DeferredMerge::MergeNextBatch() {
 }
 
 Task<Status> DeferredMerge::MergeBatch(std::vector<BlockRange> ranges, RepairUrgency urgency) {
-  Repairer repairer(replica_, urgency);
-  PETAL_CO_ASSIGN_OR_RETURN(const uint64_t end, co_await repairer.MergeBatch(source_, ranges));
+  Merger merger(replica_, source_, urgency);
+  PETAL_CO_ASSIGN_OR_RETURN(const uint64_t end, co_await merger.MergeBatch(ranges));
   for (const BlockRange range : ClipRanges(ranges, {0, end})) missing_.Remove(range);
   co_return absl::OkStatus();
 }

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "storage/repair/repairer.h"
+#include "storage/repair/merger.h"
 #include "storage/replica/range_set.h"
 
 namespace petal {

@@ -23,6 +23,63 @@ struct Plan {
   Version last;
 };
 
+// Lays the records of sealed sources over those of a sealed replica, whatever either lacks.
+class Salvager final : public Repairer {
+ public:
+  explicit Salvager(Replica& replica) : Repairer(replica, {}, RepairUrgency::kBlocking) {}
+
+  // Gives this sealed replica a gap that ends at `last`, the last write of any replica, and zeroes
+  // the ascending `trimmed_parts`.
+  Task<Status> BeginSalvage(Version last, std::vector<Replacement> trimmed_parts);
+  // Then replaces its ascending `parts` from `source`.
+  Task<Status> SalvageParts(RepairSource source, std::vector<Replacement> parts);
+
+ private:
+  bool MustReachSource(const InstallBatch& batch) const override {
+    return batch.progress.IsComplete();
+  }
+  StatusOr<InstallPlan> PlanInstall(const InstallBatch& batch) override {
+    SetKeepsRunRecords(false);
+    return InstallPlan{.parts = ListReplacedParts(batch.replacements, std::nullopt),
+                       .is_overlay = true,
+                       .logs_change = false};
+  }
+  // This replaces nothing, and only logs the change.
+  Status PreparePart(BlockRange blocks) override {
+    return store_.GetBlocks().Install(replica_.GetId(), blocks, {kSalvageLayer, kSalvageLayer}, {},
+                                      {}, /*log_change=*/true);
+  }
+};
+
+Task<Status> Salvager::BeginSalvage(Version last, std::vector<Replacement> trimmed_parts) {
+  ForgetDeltaCursor();
+  if (replica_.GetProgress().last < last || replica_.GetProgress().IsComplete()) {
+    replica_.SkipTo(last);
+  }
+  UpdateProgress([](ReplicaProgress& progress) {
+    progress.gap->started_empty = progress.gap->holds_only_run = false;
+    progress.gap->has_linear_history = progress.gap->keeps_run_records = false;
+  });
+  InstallBatch batch;
+  batch.replacements = std::move(trimmed_parts);
+  co_return co_await InstallWhenReady(batch);
+}
+
+Task<Status> Salvager::SalvageParts(RepairSource source, std::vector<Replacement> parts) {
+  source_ = std::move(source);
+  std::vector<BlockRange> ranges(parts.size());
+  std::ranges::transform(parts, ranges.begin(), &Replacement::blocks);
+  for (std::span<BlockRange> remaining = ranges; !remaining.empty();) {
+    PETAL_CO_ASSIGN_OR_RETURN(InstallBatch batch,
+                              co_await FetchBatch(remaining, FetchContent::kData));
+    auto part = parts.end() - std::ssize(remaining);
+    for (Replacement& replacement : batch.replacements) replacement.layers = (part++)->layers;
+    PETAL_CO_RETURN_IF_ERROR(co_await InstallWhenReady(batch));
+    RemovePrefix(remaining, batch.ranges.back().end);
+  }
+  co_return absl::OkStatus();
+}
+
 void AddStep(const SalvageStep& step, Plan& plan) {
   std::vector<Replacement>& parts =
       step.source ? plan.parts[{step.part.layers.begin, *step.source}] : plan.trimmed_parts;
@@ -101,15 +158,15 @@ Task<Status> RestoreBlocks(Replica& replica, std::span<const RepairSource> sourc
 Task<Status> SalvageBlocks(Replica& replica, std::vector<RepairSource> sources,
                            std::set<size_t> given_up_indexes) {
   PETAL_CO_ASSIGN_OR_RETURN(Plan plan, co_await BuildPlan(replica, sources, given_up_indexes));
-  Repairer repairer(replica, RepairUrgency::kBlocking);
+  Salvager salvager(replica);
   if (!plan.parts.empty()) {
     MarkCovered("repair.salvage");
     PETAL_CO_RETURN_IF_ERROR(
-        co_await repairer.BeginSalvage(plan.last, std::move(plan.trimmed_parts)));
+        co_await salvager.BeginSalvage(plan.last, std::move(plan.trimmed_parts)));
   }
   for (auto& entry : plan.parts) {
     const RepairSource& source = sources[entry.first.second];
-    PETAL_CO_RETURN_IF_ERROR(co_await repairer.SalvageParts(source, std::move(entry.second)));
+    PETAL_CO_RETURN_IF_ERROR(co_await salvager.SalvageParts(source, std::move(entry.second)));
   }
   PETAL_CO_RETURN_IF_ERROR(
       co_await RestoreBlocks(replica, sources, std::move(plan.duplicated_blocks)));

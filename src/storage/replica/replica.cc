@@ -7,9 +7,11 @@
 #include "base/coverage.h"
 #include "protocol/conversions.h"
 #include "storage/repair/deferred_merge.h"
+#include "storage/repair/merger.h"
 #include "storage/repair/record_transfer.h"
-#include "storage/repair/repairer.h"
 #include "storage/repair/salvage.h"
+#include "storage/repair/sync.h"
+#include "storage/repair/tail_replay.h"
 #include "storage/replica/change_log.h"
 #include "storage/scrub/healer.h"
 
@@ -340,8 +342,7 @@ Task<> Replica::RunSync() {
   while (!IsAttached() || !GetProgress().IsComplete()) {
     if (entry_->state == ReplicaState::kSpare) co_return;
     if (IsAttached()) {
-      Repairer repairer(*this, RepairUrgency::kDelta);
-      const Status status = co_await repairer.Sync();
+      const Status status = co_await SyncReplica(*this);
       if (status.ok()) break;
       spdlog::debug("sync of segment {}.{} interrupted: {}", id_.disk, id_.index,
                     GetMessage(status));
@@ -389,12 +390,12 @@ void Replica::StartCatchUp(const pb::CatchUp& request, Responder responder) {
 }
 
 Task<Status> Replica::DeferMerge(const pb::CatchUp& request) {
-  Repairer repairer(*this, RepairUrgency::kBlocking);
   const RepairSource source{request.source_store(), request.source_address()};
+  Merger merger(*this, source, RepairUrgency::kBlocking);
   PETAL_CO_ASSIGN_OR_RETURN(
       MergePlan plan,
-      co_await repairer.PrepareMerge(source, Decode(request.target()),
-                                     Decode(request.owner_watermark()), /*is_deferred=*/true));
+      co_await merger.PrepareMerge(Decode(request.target()), Decode(request.owner_watermark()),
+                                   /*is_deferred=*/true));
   MarkCovered("repair.merge_deferred");
   plan.ranges = ClipRanges(plan.ranges, {GetProgress().GetSyncedBlockLimit(), kSegmentBlockLimit});
   merge_ = std::make_unique<DeferredMerge>(*this, source, std::move(plan));
@@ -403,7 +404,6 @@ Task<Status> Replica::DeferMerge(const pb::CatchUp& request) {
 }
 
 Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
-  Repairer repairer(*this, RepairUrgency::kBlocking);
   const Version target = Decode(request.target());
   const RepairSource source{request.source_store(), request.source_address()};
   // The owner cannot have advanced its watermark before an attached replica had made it durable.
@@ -419,11 +419,12 @@ Task<> Replica::RunCatchUp(pb::CatchUp request, Responder responder) {
   for (const pb::CatchUp::Replica& replica : request.earlier_sources()) {
     earlier.push_back({{replica.store(), replica.address()}, Decode(replica.last())});
   }
+  Merger merger(*this, source, RepairUrgency::kBlocking);
   Task<Status> catch_up = !salvaged.empty() ? SalvageBlocks(*this, salvaged, given_up_indexes)
                           : request.has_owner_watermark() ? DeferMerge(request)
-                          : request.is_sync()             ? repairer.SyncFrom(source)
-                          : request.is_merge()            ? repairer.Merge(source, target, earlier)
-                                                          : repairer.ReplayTail(source, target);
+                          : request.is_sync()             ? SyncUnderSeal(*this, source)
+                          : request.is_merge()            ? merger.Merge(target, earlier)
+                                                          : ReplayTail(*this, source, target);
   const Status status = co_await catch_up;
   if (!status.ok()) {
     spdlog::info("catch-up of segment {}.{} failed: {}", id_.disk, id_.index, GetMessage(status));

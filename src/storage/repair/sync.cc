@@ -1,0 +1,283 @@
+#include "storage/repair/sync.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "blockstore/index/layer_groups.h"
+#include "protocol/conversions.h"
+#include "storage/repair/merged_runs.h"
+#include "storage/repair/record_transfer.h"
+#include "storage/repair/repairer.h"
+
+namespace petal {
+namespace {
+
+constexpr Duration kDamagePollInterval = 10ms;
+
+// Replaces blocks in all layers, except for the replica's newer writes.
+class SyncCopier : public Repairer {
+ public:
+  using Repairer::Repairer;
+
+ protected:
+  bool MustReachSource(const InstallBatch& batch) const override;
+  StatusOr<InstallPlan> PlanInstall(const InstallBatch& batch) override;
+  // A catch-up under a seal keeps its urgency.
+  void LowerUrgency(RepairUrgency urgency);
+
+ private:
+  // Returns the parts of `replacements` that lie below all records of this replica.
+  std::vector<Replacement> ExcludeOwnRecords(std::span<const Replacement> replacements) const;
+};
+
+class DeltaCopier final : public SyncCopier {
+ public:
+  using SyncCopier::SyncCopier;
+
+  // Continues with a FullCopier if a delta does not suffice.
+  Task<Status> CloseGap();
+  Task<Status> CloseGapUnderSeal();
+  Task<Status> RevertBlocks(std::vector<BlockRange> ranges);
+
+ private:
+  void FinishBatch(uint64_t end) override {
+    if (advances_cursor_) SetDeltaCursor(end);
+  }
+  Task<Status> CopyMissedBlocks();
+  // Copies what the blocks below the delta cursor have missed since an earlier run copied them.
+  Task<Status> UpdateCopiedBlocks();
+  bool MayStoreDeltaCursor() const;
+  void SetDeltaCursor(uint64_t block);
+
+  // False while it copies blocks below the delta cursor.
+  bool advances_cursor_ = false;
+};
+
+class FullCopier final : public SyncCopier {
+ public:
+  using SyncCopier::SyncCopier;
+
+  // Copies the blocks from the copy cursor on.
+  Task<Status> CopyRemainder();
+  Task<Status> CopyTrims(std::vector<BlockRange> ranges) override;
+
+ private:
+  StatusOr<InstallPlan> PlanInstall(const InstallBatch& batch) override;
+  // Only the cursor tells a salvage that the records of a part are new.
+  void FinishPart(uint64_t end) override { AdvanceCopyCursor(end); }
+  void FinishBatch(uint64_t end) override { AdvanceCopyCursor(end); }
+  void AdvanceCopyCursor(uint64_t block);
+};
+
+void SyncCopier::LowerUrgency(RepairUrgency urgency) {
+  if (urgency_ != RepairUrgency::kBlocking) urgency_ = std::max(urgency_, urgency);
+}
+
+bool SyncCopier::MustReachSource(const InstallBatch& batch) const {
+  if (urgency_ != RepairUrgency::kBlocking || batch.progress.IsComplete()) return true;
+  // This replica becomes the only complete one, so the writes in flight that the source had merged
+  // may take effect.
+  MarkCovered("repair.sync_from_interrupted_merge");
+  return false;
+}
+
+std::vector<Replacement> SyncCopier::ExcludeOwnRecords(
+    std::span<const Replacement> replacements) const {
+  MarkCovered("repair.copy_below_run");
+  const BlockStore& blocks = store_.GetBlocks();
+  const SegmentId id = replica_.GetId();
+  std::vector<Replacement> parts;
+  for (const Replacement& replacement : replacements) {
+    BlockRange rest = replacement.blocks;
+    for (const Replacement& own :
+         ListOverlays(blocks.ListRecords(id, rest), blocks.ListZeroRuns(id, rest, SIZE_MAX))) {
+      if (rest.begin < own.blocks.begin) parts.push_back({{rest.begin, own.blocks.begin}});
+      parts.push_back(
+          {own.blocks, {.end = GetLayerGroup(blocks.GetLayers(id), own.layers.begin).begin}});
+      rest.begin = own.blocks.end;
+    }
+    if (rest.begin < rest.end) parts.push_back({rest});
+  }
+  return parts;
+}
+
+StatusOr<SyncCopier::InstallPlan> SyncCopier::PlanInstall(const InstallBatch& batch) {
+  const ReplicaProgress& own = replica_.GetProgress();
+  const Version position = batch.progress.GetCompleteVersion();
+  if (!batch.progress.CanSync(own.run_start, position.generation)) {
+    return absl::AbortedError("the source lacks writes from before this replica's run");
+  }
+  PETAL_RETURN_IF_ERROR(CheckPosition(batch, position));
+  const bool keeps_run_records = own.IsMergeSource() && urgency_ != RepairUrgency::kBlocking;
+  SetKeepsRunRecords(keeps_run_records);
+  return InstallPlan{ListReplacedParts(
+      keeps_run_records ? ExcludeOwnRecords(batch.replacements) : batch.replacements, position)};
+}
+
+Task<Status> DeltaCopier::CloseGapUnderSeal() {
+  if (replica_.GetProgress().IsComplete()) co_return absl::OkStatus();
+  MarkCovered("repair.sync_under_seal");
+  ForgetDeltaCursor();
+  // The source may hold parts of writes that this replica never logs.
+  UpdateProgress([](ReplicaProgress& progress) { progress.gap->has_linear_history = false; });
+  co_return co_await CloseGap();
+}
+
+Task<Status> DeltaCopier::CloseGap() {
+  PETAL_CO_RETURN_IF_ERROR(co_await CopyMissedBlocks());
+  FullCopier full_copier(replica_, source_, urgency_);
+  PETAL_CO_RETURN_IF_ERROR(co_await full_copier.CopyRemainder());
+  // A seal may make a complete replica current, and drop the one with the last intact copy.
+  while (replica_.HasUnreportedDamage()) co_await Sleep(context_.node.loop, kDamagePollInterval);
+  UpdateProgress([](ReplicaProgress& progress) { progress.gap.reset(); });
+  co_return absl::OkStatus();
+}
+
+// Moves the gap's watermark to the start of the run, by copying or by requiring a full copy.
+Task<Status> DeltaCopier::CopyMissedBlocks() {
+  const Version run_start = replica_.GetProgress().run_start;
+  const Gap gap = *replica_.GetProgress().gap;
+  if (gap.watermark == run_start) co_return absl::OkStatus();
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed,
+                            co_await ListMissed(gap, run_start, std::nullopt));
+
+  const Version from = Decode(missed.from());
+  const bool is_log_trimmed = missed.needs_full_copy() || replica_.GetProgress().horizon > from;
+  // A full copy forgets the gap, which a merge from a spare needs. A delta of all blocks keeps it.
+  const auto may_be_merge_source = [&](const ReplicaEntry& entry) {
+    return entry.IsInWriteSet() && !entry.IsCurrent() && entry.store != store_.GetId();
+  };
+  const bool has_spare =
+      std::ranges::any_of(replica_.GetView().config.replicas, may_be_merge_source);
+  const bool keeps_gap = (has_spare || gap.delta_cursor != 0) && MayStoreDeltaCursor() &&
+                         replica_.GetProgress().GetCompleteVersion() != Version();
+  const bool needs_full_copy = is_log_trimmed && !keeps_gap;
+  // To a new replica, the changes since the beginning are everything.
+  if (from.sequence == 0 || is_log_trimmed) LowerUrgency(RepairUrgency::kRedundancy);
+  if (!needs_full_copy) {
+    MarkCovered(is_log_trimmed ? "repair.full_copy" : "repair.delta");
+    // The replica's own changes may be writes that were never acknowledged, and are reverted.
+    std::vector<BlockRange> ranges = ListChangedBlocks(replica_.GetChanges(), from, run_start);
+    if (!ranges.empty()) MarkCovered("repair.own_changes");
+    const std::vector<BlockRange> missed_ranges = Decode(missed.ranges());
+    ranges.insert(ranges.end(), missed_ranges.begin(), missed_ranges.end());
+    if (is_log_trimmed) ranges.push_back({0, kSegmentBlockLimit});
+    MergeRanges(ranges);
+    ranges = ClipRanges(ranges, {0, gap.copy_cursor});
+    PETAL_CO_RETURN_IF_ERROR(co_await UpdateCopiedBlocks());
+    advances_cursor_ = true;
+    PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(OmitSyncedBlocks(std::move(ranges))));
+  }
+  UpdateProgress([&](ReplicaProgress& progress) {
+    progress.gap->base = progress.gap->watermark = run_start;
+    progress.gap->delta_cursor = 0;
+    if (needs_full_copy) progress.gap->copy_cursor = 0;
+  });
+  co_return absl::OkStatus();
+}
+
+Task<Status> DeltaCopier::UpdateCopiedBlocks() {
+  const ReplicaProgress progress = replica_.GetProgress();
+  const uint64_t cursor = progress.gap->delta_cursor;
+  if (cursor == progress.GetSyncedBlockLimit()) co_return absl::OkStatus();
+  const Gap gap{progress.gap->delta_watermark, progress.gap->delta_watermark};
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::MissedBlocks missed,
+                            co_await ListMissed(gap, progress.run_start, std::nullopt));
+  // The delta then starts from its first block.
+  if (missed.needs_full_copy() || replica_.GetProgress().horizon > gap.watermark) {
+    co_return absl::OkStatus();
+  }
+  MarkCovered("repair.delta_resumed_in_new_run");
+  // Its kRepair changes need no second copy: it has itself logged each write that they contain.
+  std::vector<BlockRange> ranges = Decode(missed.ranges());
+  for (const Change& write : ListWritesAfter(replica_.GetChanges(), gap.watermark)) {
+    if (write.version <= progress.run_start) ranges.push_back(write.blocks);
+  }
+  MergeRanges(ranges);
+  ranges = ClipRanges(ranges, {0, cursor});
+  PETAL_CO_RETURN_IF_ERROR(co_await CopyRanges(OmitSyncedBlocks(std::move(ranges))));
+  SetDeltaCursor(cursor);
+  co_return absl::OkStatus();
+}
+
+bool DeltaCopier::MayStoreDeltaCursor() const {
+  // A sync under a seal may copy writes that this replica has not logged.
+  return urgency_ != RepairUrgency::kBlocking;
+}
+
+void DeltaCopier::SetDeltaCursor(uint64_t block) {
+  if (!MayStoreDeltaCursor()) return;
+  UpdateProgress([&](ReplicaProgress& progress) {
+    progress.gap->delta_cursor = block;
+    progress.gap->delta_watermark = progress.run_start;
+  });
+}
+
+Task<Status> DeltaCopier::RevertBlocks(std::vector<BlockRange> ranges) {
+  // The source is probably down, and a fetch would hold a permit until its timeout.
+  const Version run_start = replica_.GetProgress().run_start;
+  const Gap gap{run_start, run_start};
+  const StatusOr<pb::MissedBlocks> missed = co_await ListMissed(gap, run_start, std::nullopt);
+  PETAL_CO_RETURN_IF_ERROR(missed.status());
+  co_return co_await CopyRanges(OmitSyncedBlocks(std::move(ranges)));
+}
+
+Task<Status> FullCopier::CopyRemainder() {
+  const uint64_t cursor = replica_.GetProgress().gap->copy_cursor;
+  if (cursor == kSegmentBlockLimit) co_return absl::OkStatus();
+  LowerUrgency(RepairUrgency::kRedundancy);
+  MarkCovered(cursor == 0 ? "repair.full_copy" : "repair.full_copy_resumed");
+  std::vector<BlockRange> remainder(1, BlockRange{cursor, kSegmentBlockLimit});
+  co_return co_await CopyRanges(std::move(remainder));
+}
+
+// The trims of a full copy lie beyond its cursor, so they are logged like those of a delta.
+Task<Status> FullCopier::CopyTrims(std::vector<BlockRange> ranges) {
+  DeltaCopier delta_copier(replica_, source_, urgency_);
+  co_return co_await delta_copier.CopyTrims(std::move(ranges));
+}
+
+StatusOr<FullCopier::InstallPlan> FullCopier::PlanInstall(const InstallBatch& batch) {
+  PETAL_ASSIGN_OR_RETURN(InstallPlan plan, SyncCopier::PlanInstall(batch));
+  // A full copy lies below the horizon, except for writes in flight that only the source has.
+  plan.logs_change = batch.progress.last > replica_.GetProgress().last;
+  return plan;
+}
+
+void FullCopier::AdvanceCopyCursor(uint64_t block) {
+  if (replica_.GetProgress().gap->copy_cursor == block) return;
+  UpdateProgress([&](ReplicaProgress& progress) {
+    progress.gap->copy_cursor = block;
+    // The copy is not logged. Until it ends, the replica is no source, and a salvage needs the
+    // changes of earlier runs.
+    if (block == kSegmentBlockLimit) {
+      progress.horizon = std::max(progress.horizon, progress.run_start);
+    }
+  });
+}
+
+}  // namespace
+
+Task<Status> SyncReplica(Replica& replica) {
+  const SegmentView& view = replica.GetView();
+  std::vector<RepairSource> sources;
+  for (const ReplicaEntry& entry : view.config.replicas) {
+    if (entry.IsCurrent()) sources.push_back({entry.store, view.GetAddress(entry)});
+  }
+  if (sources.empty()) co_return absl::UnavailableError("no current replica");
+  const uint64_t index = replica.GetStore().GetContext().node.loop.GetRandom() % sources.size();
+  DeltaCopier copier(replica, sources[index], RepairUrgency::kDelta);
+  co_return co_await copier.CloseGap();
+}
+
+Task<Status> SyncUnderSeal(Replica& replica, RepairSource source) {
+  DeltaCopier copier(replica, std::move(source), RepairUrgency::kBlocking);
+  co_return co_await copier.CloseGapUnderSeal();
+}
+
+Task<Status> RevertBlocks(Replica& replica, RepairSource source, std::vector<BlockRange> ranges) {
+  DeltaCopier copier(replica, std::move(source), RepairUrgency::kDelta);
+  co_return co_await copier.RevertBlocks(std::move(ranges));
+}
+
+}  // namespace petal

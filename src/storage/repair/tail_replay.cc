@@ -1,0 +1,79 @@
+#include "storage/repair/tail_replay.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "protocol/conversions.h"
+#include "storage/repair/repairer.h"
+
+namespace petal {
+namespace {
+
+// The writes of a tail were in flight together, so none overlaps another: the source's highest
+// record is the write's data. Compaction may have moved it below the write's layer.
+Task<Status> ReplayWrite(Replica& replica, const RepairSource& source, pb::Tail::Write write,
+                         WriteStamp stamp, Version target) {
+  std::vector<BlockRange> ranges(1,
+                                 {write.first_block(), write.first_block() + write.block_count()});
+  const BlockRange blocks = ranges.front();
+  std::string data;
+  const auto apply = [&] {
+    BlockStore& store = replica.GetStore().GetBlocks();
+    return write.is_zero() ? store.Zero(replica.GetId(), stamp, blocks)
+                           : store.Write(replica.GetId(), stamp, blocks.begin, AsBytes(data));
+  };
+  if (write.is_zero()) co_return co_await RetryWhileBusy(replica.GetStore(), apply);
+
+  std::span<BlockRange> remaining = ranges;
+  while (!remaining.empty()) {
+    PETAL_CO_ASSIGN_OR_RETURN(
+        const RecordBatch batch,
+        co_await FetchForReplica(replica, source, remaining, RepairUrgency::kBlocking));
+    if (batch.progress.last != target || batch.progress.run_start >= stamp.version) {
+      co_return absl::AbortedError("the source has moved on");
+    }
+    size_t offset = 0;
+    const std::vector<BlockRecord>& records = batch.records.records;
+    for (size_t i = 0; i < records.size(); ++i) {
+      if (records[i].kind != RecordKind::kData) continue;
+      const bool is_highest = i + 1 == records.size() || records[i + 1].block != records[i].block;
+      if (is_highest) data.append(batch.records.data, offset, kBlockSize);
+      offset += kBlockSize;
+    }
+    RemovePrefix(remaining, batch.ranges.back().end);
+  }
+  if (data.size() != blocks.GetCount() * kBlockSize) {
+    co_return absl::DataLossError("the source's copy of a write is damaged");
+  }
+  co_return co_await RetryWhileBusy(replica.GetStore(), apply);
+}
+
+}  // namespace
+
+Task<Status> ReplayTail(Replica& replica, RepairSource source, Version target) {
+  pb::Request request;
+  pb::ListTail& list = *request.mutable_list_tail();
+  list.set_store(source.store);
+  *list.mutable_segment() = Encode(replica.GetId());
+  *list.mutable_after() = Encode(replica.GetProgress().last);
+  *list.mutable_target() = Encode(target);
+  PETAL_CO_ASSIGN_OR_RETURN(
+      const pb::Response response,
+      co_await CallSource(replica.GetStore(), source, replica.GetId(), std::move(request)));
+
+  MarkCovered("repair.replay_tail");
+  WriteStamp stamp;
+  stamp.acknowledged =
+      std::max(replica.GetProgress().acknowledged, Decode(response.tail().acknowledged()));
+  for (const pb::Tail::Write& write : response.tail().writes()) {
+    stamp.version = {target.generation, write.sequence()};
+    stamp.layer = write.layer();
+    if (write.sequence() != replica.GetProgress().last.sequence + 1) {
+      co_return absl::FailedPreconditionError("the source's writes are not consecutive");
+    }
+    PETAL_CO_RETURN_IF_ERROR(co_await ReplayWrite(replica, source, write, stamp, target));
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace petal
