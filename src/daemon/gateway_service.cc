@@ -123,6 +123,7 @@ StatusOr<DaemonServices> ConfigureGatewayDaemon(const ClusterOptions& cluster,
   daemon->options.client.name = config.name;
   daemon->options.client.allows_polling = config.allows_polling;
   daemon->options.nbd_address = config.nbd_address;
+  daemon->options.nbd_multi_conn = config.nbd_multi_conn;
   daemon->options.nbd_tls = config.nbd_tls;
   daemon->options.connections_path = config.state_directory / "nbd-connections";
   daemon->options.threads = std::make_shared<GatewayThreads>(thread_count);

@@ -177,9 +177,11 @@ StatusOr<GatewayConfig> LoadGatewayConfig(const std::filesystem::path& path) {
         reader.ResolvePath("nbd_address", config.nbd_address.substr(kUnixPrefix.size())).string();
   } else if (const StatusOr<TcpAddress> parsed = ParseTcpAddress(config.nbd_address); parsed.ok()) {
     RejectImplicitLoopback(reader, "nbd_address", parsed->host);
+    config.nbd_multi_conn = false;
   } else {
     reader.Reject("nbd_address", R"(expected "unix:PATH" or "HOST:PORT")");
   }
+  reader.Read("nbd_multi_conn", config.nbd_multi_conn);
   PETAL_RETURN_IF_ERROR(reader.Finish());
   return config;
 }

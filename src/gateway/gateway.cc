@@ -14,9 +14,10 @@
 namespace petal {
 namespace {
 
-NbdLimits GetThreadLimits(uint32_t thread_count) {
+NbdLimits GetThreadLimits(const GatewayOptions& options) {
   NbdLimits limits;
-  limits.max_total_bytes /= thread_count;
+  limits.max_total_bytes /= options.threads->GetCount();
+  limits.allows_multi_conn = options.nbd_multi_conn;
   return limits;
 }
 
@@ -28,7 +29,7 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
         threads_(options.threads),
         thread_index_(options.client.shard_index),
         sockets_(options.sockets),
-        server_(loop, GetThreadLimits(threads_->GetCount())) {
+        server_(loop, GetThreadLimits(options)) {
     threads_->AddThread(thread_index_, loop, *this);
   }
 

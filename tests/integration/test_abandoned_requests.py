@@ -8,7 +8,6 @@ from urllib.parse import urlparse
 
 import pytest
 
-from expected_failure import check_promise, mark_known_bug
 from local_cluster import MIB, PORTS_PER_CLUSTER, TIMEOUT_SECONDS
 from nbd_io import BLOCK_SIZE, connect_nbd, get_socket_path, open_nbd, send_read, send_write
 
@@ -17,14 +16,15 @@ SUCCESS_REPLY = struct.pack(">IIQ", 0x67446698, 0, 0)
 OLD_BLOCK, NEW_BLOCK = b"o" * BLOCK_SIZE, b"n" * BLOCK_SIZE
 
 
-@pytest.fixture(params=["unix", "tcp"])
+@pytest.fixture(params=["unix", "tcp-multi-conn"])
 def uri(request, new_cluster):
     """A disk on gateway-0, in a cluster with two gateways."""
     new_cluster.create("--gateways", 2)
-    if request.param == "tcp":
+    if request.param != "unix":
         config = new_cluster.directory / "gateway-0/node.toml"
         port = new_cluster.base_port + PORTS_PER_CLUSTER - 2
-        config.write_text(f'nbd_address = "127.0.0.1:{port}"\n' + config.read_text())
+        option = "" if request.param == "tcp" else "nbd_multi_conn = true\n"
+        config.write_text(f'nbd_address = "127.0.0.1:{port}"\n' + option + config.read_text())
         new_cluster.manage("start-node", "gateway-0")
     return new_cluster.create_attached_disk("disk", "1G")
 
@@ -118,14 +118,26 @@ def test_all_connections_write_and_read_one_block_together(uri):
             assert request.wait_for_reply() and request.get_data() == NEW_BLOCK
 
 
-@mark_known_bug("NBD cannot reveal that the client of a proxy has closed its connection")
 @pytest.mark.parametrize("uri", ["tcp"], indirect=True)
-def test_write_that_a_proxy_forwards_after_the_close_is_dropped(uri):
-    client, proxy_input = socket.socketpair()
-    with proxy_input, connect_raw(uri) as proxy_output, connect_nbd(uri) as handle:
-        with client:
-            client.sendall(encode_request(WRITE, 0, OLD_BLOCK))
-        handle.pwrite(NEW_BLOCK, 0)
-        proxy_output.sendall(receive_bytes(proxy_input, MIB))
-        receive_bytes(proxy_output, len(SUCCESS_REPLY))
-        check_promise(handle.pread(BLOCK_SIZE, 0) != OLD_BLOCK, "the acknowledged write was lost")
+@pytest.mark.parametrize("is_older, has_written", [(True, False), (True, True), (False, True)])
+def test_write_that_a_proxy_forwards_after_the_close_is_dropped(uri, is_older, has_written):
+    with connect_raw(uri) as older, connect_raw(uri) as newer:
+        proxy_output, client = (older, newer) if is_older else (newer, older)
+        if has_written:
+            write_block(proxy_output, BLOCK_SIZE, OLD_BLOCK)
+        write_block(client, 0, NEW_BLOCK)
+        with contextlib.suppress(ConnectionError):
+            proxy_output.sendall(encode_request(WRITE, 0, OLD_BLOCK))
+            assert receive_bytes(proxy_output, len(SUCCESS_REPLY)) != SUCCESS_REPLY
+    with connect_nbd(uri) as handle:
+        assert handle.pread(BLOCK_SIZE, 0) == NEW_BLOCK
+
+
+@pytest.mark.parametrize("uri", ["tcp"], indirect=True)
+def test_reader_does_not_supersede_the_writer(uri):
+    with connect_nbd(uri) as source, connect_nbd(uri) as destination:
+        assert not source.can_multi_conn()
+        for data in (OLD_BLOCK, NEW_BLOCK):
+            source.pwrite(data, 0)
+            assert destination.pread(BLOCK_SIZE, 0) == data
+        destination.pwrite(OLD_BLOCK, 0)

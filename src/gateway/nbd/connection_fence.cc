@@ -1,5 +1,7 @@
 #include "gateway/nbd/connection_fence.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -17,11 +19,13 @@ constexpr Duration kConfirmationTimeout = 1s;
 }  // namespace
 
 ConnectionFence::ConnectionFence(EventLoop& loop, Group& group, ReplyStream& replies,
-                                 Callback on_retry)
+                                 bool allows_multi_conn, Callback on_retry, Callback on_superseded)
     : loop_(loop),
       group_(&group),
       replies_(replies),
+      allows_multi_conn_(allows_multi_conn),
       on_retry_(std::move(on_retry)),
+      on_superseded_(std::move(on_superseded)),
       retry_timer_(loop) {
   group.members_.push_back(this);
 }
@@ -37,10 +41,12 @@ void ConnectionFence::BeginRequest(uint64_t offset, uint64_t length) {
 }
 
 ConnectionFence::Result ConnectionFence::AdmitRequest(bool is_write) {
+  if (is_write && role_ == Role::kSuperseded) return Result::kClosed;
   if (!IsBehindConfirmation()) {
     const Requester::State state = is_write ? ConfirmWrite() : Requester::State::kOpen;
     if (state == Requester::State::kClosed) return Result::kClosed;
     if (state == Requester::State::kOpen) {
+      if (is_write && !allows_multi_conn_ && role_ == Role::kReader) BecomeOnlyWriter();
       RecordAdmission();
       return Result::kAdmitted;
     }
@@ -48,6 +54,21 @@ ConnectionFence::Result ConnectionFence::AdmitRequest(bool is_write) {
   retry_timer_.StartIfIdle(retry_delay_, [this] { on_retry_(); });
   retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
   return Result::kPending;
+}
+
+void ConnectionFence::BecomeOnlyWriter() {
+  bool is_older = true;
+  for (ConnectionFence* other : group_->members_) {
+    is_older = is_older && other != this;
+    if (other->role_ == Role::kWriter) {
+      spdlog::warn(
+          "closing an NBD connection, because another one writes to its disk; see nbd_multi_conn");
+      // The close also discards its stalled writes.
+      other->retry_timer_.Start(Duration::zero(), [other] { other->on_superseded_(); });
+    }
+    if (is_older || other->role_ == Role::kWriter) other->role_ = Role::kSuperseded;
+  }
+  role_ = Role::kWriter;
 }
 
 // A request that arrived after another connection's probe would outdate it, and a reply has only a

@@ -11,6 +11,9 @@ namespace petal {
 // Keeps the unread writes of a closed connection from following newer requests on the disk's other
 // connections. A write that overlaps another connection's submitted request is admitted only if its
 // own connection was open after that request had arrived.
+//
+// A proxy hides a close. So without `allows_multi_conn`, a connection's first write also supersedes
+// the previous writer and all older connections, none of which writes again.
 class ConnectionFence {
   struct Access {
     bool Overlaps(const Access& other) const { return begin < other.end && other.begin < end; }
@@ -29,6 +32,7 @@ class ConnectionFence {
   class Group {
     friend class ConnectionFence;
 
+    // Oldest first.
     std::vector<ConnectionFence*> members_;
     // The latest requests that were admitted while it had several members, oldest first.
     std::deque<Access> log_;
@@ -36,8 +40,9 @@ class ConnectionFence {
     Time truncation_time_;
   };
 
-  // `on_retry` must call AdmitRequest again.
-  ConnectionFence(EventLoop& loop, Group& group, ReplyStream& replies, Callback on_retry);
+  // `on_retry` must call AdmitRequest again, and `on_superseded` must close the connection.
+  ConnectionFence(EventLoop& loop, Group& group, ReplyStream& replies, bool allows_multi_conn,
+                  Callback on_retry, Callback on_superseded);
   ~ConnectionFence() { Close(); }
 
   // Leaves the group.
@@ -57,6 +62,9 @@ class ConnectionFence {
     Time start_time;
   };
 
+  enum class Role { kReader, kWriter, kSuperseded };
+
+  void BecomeOnlyWriter();
   bool IsBehindConfirmation() const;
   Time FindConflictTime();
   Requester::State ConfirmWrite();
@@ -65,7 +73,10 @@ class ConnectionFence {
   EventLoop& loop_;
   Group* group_;  // Null once closed.
   ReplyStream& replies_;
+  const bool allows_multi_conn_;
   Callback on_retry_;
+  Callback on_superseded_;
+  Role role_ = Role::kReader;
   Access request_;
   std::optional<Confirmation> confirmation_;
   Duration retry_delay_{};

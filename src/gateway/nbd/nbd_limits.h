@@ -13,6 +13,8 @@ struct NbdLimits {
   size_t max_connections_per_disk = 16;
   // A disk with this many such connections accepts no new one.
   size_t max_closed_connections_per_disk = 128;
+  // Whether several connections may write to one disk; see ConnectionFence.
+  bool allows_multi_conn = true;
 
   Duration negotiation_timeout = 30s;
   size_t max_option_bytes = 16 * kKiB;

@@ -252,11 +252,12 @@ void NbdNegotiation::HandleMetaContext(ByteSpan payload) {
 }
 
 nbd::ExportInfo NbdNegotiation::DescribeExport(const Disk& disk) const {
-  constexpr uint16_t kCommonFlags = nbd::kFlagHasFlags | nbd::kFlagSendFlush | nbd::kFlagSendFua |
-                                    nbd::kFlagCanMultiConn | nbd::kFlagSendCache;
+  constexpr uint16_t kCommonFlags =
+      nbd::kFlagHasFlags | nbd::kFlagSendFlush | nbd::kFlagSendFua | nbd::kFlagSendCache;
   constexpr uint16_t kWritableFlags =
       nbd::kFlagSendTrim | nbd::kFlagSendWriteZeroes | nbd::kFlagSendFastZero;
   uint16_t flags = kCommonFlags | (disk.IsReadOnly() ? nbd::kFlagReadOnly : kWritableFlags);
+  if (disk.IsReadOnly() || limits_.allows_multi_conn) flags |= nbd::kFlagCanMultiConn;
   if (has_structured_replies_) flags |= nbd::kFlagSendDontFragment;
   return {disk.GetSize(), flags};
 }

@@ -33,7 +33,9 @@ NbdTransmission::NbdTransmission(Stream& stream, std::shared_ptr<Disk> disk, nbd
                  suspension_timer_.StartIfIdle(Duration::zero(),
                                                [this] { ReleaseExecutionShare(); });
                }),
-      fence_(resources.loop, disk_usage.fences, replies_, [this] { Resume(); }),
+      fence_(
+          resources.loop, disk_usage.fences, replies_, resources.limits.allows_multi_conn,
+          [this] { Resume(); }, [this] { on_finished_(); }),
       memory_account_(
           resources.client_memory, disk_usage.memory_accounts, [this] { Resume(); },
           [this] { on_finished_(); }) {}
