@@ -34,7 +34,6 @@ struct EndpointSet::Endpoint final : DiskDirectory, std::enable_shared_from_this
   }
 
   std::string GetQualifiedName() const {
-    if (attachment.id() == 0) return disk->GetName();
     return fmt::format("{}{}{:016x}", disk->GetName(), kIdSeparator, attachment.id());
   }
 
@@ -89,6 +88,10 @@ void EndpointSet::Stop() {
 
 StatusOr<pb::Endpoint> EndpointSet::DescribeEndpoint(const std::string& disk_name) const {
   const Endpoint& endpoint = *endpoints_.at(disk_name);
+  if (endpoint.attachment.id() == 0) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the attachment of {} is from 0.3.0, and is not served; detach it first", disk_name));
+  }
   if (!endpoint.listen_status.ok()) {
     return absl::FailedPreconditionError(
         fmt::format("{} is attached, but the gateway {}; correct that, or detach it", disk_name,
@@ -113,6 +116,8 @@ StatusOr<pb::Endpoint> EndpointSet::DescribeEndpoint(const std::string& disk_nam
 std::shared_ptr<Disk> EndpointSet::FindSharedExport(const std::string& export_name) const {
   const auto entry = endpoints_.find(export_name.substr(0, export_name.find(kIdSeparator)));
   if (entry == endpoints_.end() || HasOwnSocket(entry->second->attachment)) return nullptr;
+  // Without an ID, the client could be that of an earlier attachment of the same name.
+  if (entry->second->attachment.id() == 0) return nullptr;
   return entry->second->GetQualifiedName() == export_name ? entry->second->disk : nullptr;
 }
 

@@ -25,7 +25,7 @@ constexpr ProblemDefinition kDefinitions[] = {
      "Stop the metadata servers, and run `petal metadata recover` on one."},
     {kDiskUnavailable, "disk_unavailable", kCritical, kLeader,
      "Disk {disk} has no usable copy of {detail}, and its requests wait",
-     "Start or upgrade any server that is named, or that once held the disk. If none is left, run "
+     "Start any server that is named, or that once held the disk. If none is left, run "
      "`petal disk recover {disk} --accept-data-loss`."},
     {kBlocksLost, "blocks_lost", kCritical, kLeader,
      "Disk {disk} has lost {detail}: every copy is damaged, and reads fail",
@@ -48,6 +48,9 @@ constexpr ProblemDefinition kDefinitions[] = {
      "Disk {disk} is attached to {node}, which is not connected",
      "Start or reconnect the gateway; if no guest uses it, run `petal disk detach {disk} --gateway "
      "{node}`."},
+    {kAttachmentOutdated, "attachment_outdated", kCritical, kLeader,
+     "The attachment of {disk} to {node} is from 0.3.0, and is not served",
+     "Run `petal disk detach {disk} --gateway {node}`, attach it again, and use the new URI."},
     {kDiskOutOfSpace, "disk_out_of_space", kCritical, kGateway,
      "Writes to disk {disk} on {node} have failed for lack of space: {detail}",
      "Add servers or delete data, and then resume the guest."},

@@ -32,6 +32,7 @@ enum class ProblemKind {
   kCopiesDiffer,
   kWritesMissing,
   kGatewayDown,
+  kAttachmentOutdated,
   kDiskOutOfSpace,
   kDiskErrors,
   kDiskStalled,

@@ -13,13 +13,11 @@ from xml.etree import ElementTree
 import nbd
 import pytest
 
-from expected_failure import check_promise, mark_known_bug
 from linux_guest import build_write_loop, run_qemu
 from local_cluster import (PORTS_PER_CLUSTER, TIMEOUT_SECONDS, get_release_binary, run_checked,
                            run_process, wait_until)
 from nbd_io import (BLOCK_SIZE, connect_nbd, get_socket_path, has_pattern, list_exports, open_nbd,
                     write_pattern)
-from verified_load import VerifiedLoad
 
 # QEMU retries at once and after 1 and 3 s. When the delay ends, its request fails.
 SHORT_RECONNECT_DELAY = "reconnect-delay=4"
@@ -173,46 +171,35 @@ def test_attach_reports_a_socket_that_cannot_be_created(cluster):
     write_pattern(cluster.attach_disk("disk"), seed=1)
 
 
-def test_attachment_of_the_previous_release_keeps_its_endpoint_until_the_detach(new_cluster):
-    cluster = new_cluster
-    run_checked(get_release_binary("0.3.0"), "cluster", "up", "--dir", cluster.directory,
-                "--servers", 3, "--base-port", cluster.base_port)
-    old_uri = cluster.create_attached_disk("disk", "64M")
-    with VerifiedLoad([old_uri]) as load:
-        load.wait_for_progress()
-        load.allow_reconnection()
-        for node in cluster.list_nodes():
-            assert "finish upgrading" in cluster.get_error(
-                "disk", "attach", "disk", "--gateway", "gateway-0", "--uid", VM_UID)
-            cluster.manage("start-node", node)
-            cluster.wait_until_healthy()
-            load.wait_for_progress()
-    wait_until(lambda: cluster.run_json("status")["feature_level"] > 0, "the level rises")
-    write_pattern(cluster.create_attached_disk("new", "64M"), seed=1)
-    assert (cluster.attach_disk("disk"), list_exports(old_uri)) == (old_uri, ["disk"])
-
-    cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
-    assert cluster.attach_disk("disk") != old_uri
-    with pytest.raises(nbd.Error):
-        open_nbd(old_uri)
-
-
-@mark_known_bug("an attachment of 0.3.0 has the URI of every earlier disk of its name")
 def test_uri_of_a_deleted_disk_of_0_3_0_reaches_no_disk(new_cluster):
     cluster = new_cluster
-    run_checked(get_release_binary("0.3.0"), "cluster", "up", "--dir", cluster.directory,
-                "--servers", 3, "--base-port", cluster.base_port)
-    stale_uri = cluster.create_attached_disk("disk", "64M")
-    cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
-    cluster.run("disk", "delete", "disk")
-    uri = cluster.create_attached_disk("disk", "64M")
-    for node in cluster.list_nodes():
-        cluster.manage("start-node", node)
-        cluster.wait_until_healthy()
-    write_pattern(uri, seed=1)
-    with contextlib.suppress(nbd.Error):
+    old_binary = get_release_binary("0.3.0")
+    run_checked(old_binary, "cluster", "up", "--dir", cluster.directory, "--servers", 3,
+                "--base-port", cluster.base_port)
+
+    def run_disk_command(verb, *options):
+        return run_checked(old_binary, "--config", cluster.config_path, "--timeout", 120, "disk",
+                           verb, "disk", *options).strip()
+
+    run_disk_command("create", "--size", "64M")
+    stale_uri = run_disk_command("attach", "--gateway", "gateway-0")
+    run_disk_command("detach", "--gateway", "gateway-0")
+    run_disk_command("delete")
+    run_disk_command("create", "--size", "64M")
+    write_pattern(run_disk_command("attach", "--gateway", "gateway-0"), seed=1)
+    cluster.manage("down")
+    cluster.manage("up")
+    problems = cluster.run_json("status")["problem_details"]
+    assert ("attachment_outdated", "disk") in [(each["kind"], each["disk"]) for each in problems]
+    assert "detach it first" in cluster.get_error("disk", "attach", "disk", "--gateway",
+                                                  "gateway-0")
+    with pytest.raises(nbd.Error):
         write_pattern(stale_uri, seed=2)
-    check_promise(has_pattern(uri, seed=1), "a client of the deleted disk has changed the new one")
+    cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
+    uri = cluster.attach_disk("disk")
+    with pytest.raises(nbd.Error):
+        write_pattern(stale_uri, seed=2)
+    assert has_pattern(uri, seed=1)
 
 
 def parse_libvirt_arguments(text):

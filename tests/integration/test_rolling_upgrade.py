@@ -1,4 +1,4 @@
-"""Upgrades a cluster of each release, one node at a time, under verified load."""
+"""Upgrades 0.5.0 one node at a time under verified load, and each release while it is stopped."""
 
 import itertools
 import os
@@ -68,9 +68,8 @@ class MixedCluster:
 
 
 @pytest.mark.parametrize("order", ORDERS.values(), ids=ORDERS)
-@pytest.mark.parametrize("version", RELEASED_VERSIONS)
-def test_rolling_upgrade_under_load(new_cluster, version, order):
-    mixed = MixedCluster(new_cluster, get_release_binary(version))
+def test_rolling_upgrade_under_load(new_cluster, order):
+    mixed = MixedCluster(new_cluster, get_release_binary("0.5.0"))
     old_level = mixed.get_feature_level()
     idle_uri = mixed.create_attached_disk("idle", "gateway-0")
     write_pattern(idle_uri, seed=1)
@@ -115,3 +114,27 @@ def test_rolling_upgrade_under_load(new_cluster, version, order):
     assert has_pattern(idle_uri, seed=3) and has_pattern(mixed_uri, seed=4)
     for disk in new_cluster.run_json("disk", "list"):
         new_cluster.scrub_disk(disk["name"])
+
+
+@pytest.mark.parametrize("version", RELEASED_VERSIONS)
+def test_stored_data_of_a_degraded_cluster_opens(new_cluster, version):
+    mixed = MixedCluster(new_cluster, get_release_binary(version))
+    uri = mixed.create_attached_disk("disk", "gateway-0")
+    write_pattern(uri, seed=1)
+    mixed.run_old_command("snapshot", "create", "disk@old")
+    new_cluster.stop_node("storage-0")
+    write_pattern(uri, seed=2)
+    for node in GATEWAYS + METADATA + STORAGE[1:]:
+        new_cluster.stop_node(node)
+    new_cluster.manage("up")
+    wait_until(lambda: mixed.get_feature_level() == 3, "the feature level rises")
+    new_cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
+    new_cluster.scrub_disk("disk")
+    new_cluster.stop_node("storage-1")
+    assert has_pattern(new_cluster.attach_disk("disk@old"), seed=1)
+    assert has_pattern(new_cluster.attach_disk("disk"), seed=2)
+
+
+def test_peer_before_0_5_0_is_refused_with_the_upgrade_step(new_cluster):
+    MixedCluster(new_cluster, get_release_binary("0.4.0"))
+    assert "first upgrade every node to 0.5.0" in new_cluster.get_error("disk", "list")

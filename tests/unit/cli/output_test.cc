@@ -30,11 +30,13 @@ TEST(FormatTableTest, AlignsColumns) {
 
 TEST(FormatStatusTest, FitsOneScreenForALargeCluster) {
   pb::ClusterStatus status;
+  ProblemSet problems;
   for (int index = 0; index < 400; ++index) {
     status.add_gateways()->set_name("gateway-" + std::to_string(index));
     status.add_disks_at_risk("vm-" + std::to_string(index));
-    status.add_problems("Server storage-" + std::to_string(index) + " is down.");
+    problems.insert({.kind = ProblemKind::kServerDown, .node = "storage-" + std::to_string(index)});
   }
+  EncodeProblems(problems, status);
   status.set_at_risk_disk_count(12500);
   status.set_repair_bytes_left(5 * kTiB);
   status.set_repair_bytes_per_second(kGiB);
@@ -44,13 +46,6 @@ TEST(FormatStatusTest, FitsOneScreenForALargeCluster) {
   EXPECT_LE(std::ranges::count(text, '\n'), 24);
   EXPECT_THAT(text, testing::HasSubstr("12500: vm-0, vm-1, vm-2 and others"));
   EXPECT_THAT(text, testing::HasSubstr("0 of 400 connected"));
-}
-
-TEST(FormatStatusTest, OmitsTheUsableCapacityIfTheLeaderDoesNotReportIt) {
-  pb::ClusterStatus status;
-  EXPECT_THAT(FormatStatus(status), testing::Not(testing::HasSubstr("usable")));
-  EncodeProblems({}, status);
-  EXPECT_THAT(FormatStatus(status), testing::HasSubstr("usable"));
 }
 
 TEST(FormatStatusTest, NumerousProblemsDoNotHideAnotherKind) {

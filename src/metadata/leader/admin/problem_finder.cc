@@ -4,10 +4,22 @@
 
 #include <algorithm>
 
+#include "metadata/commands/ownership_commands.h"
 #include "metadata/leader/membership/straggler_policy.h"
 #include "protocol/fill_limits.h"
 
 namespace petal {
+namespace {
+
+// `record` is that of the disk or snapshot `name`.
+void AddOutdatedAttachments(const auto& record, const std::string& name, ProblemSet& problems) {
+  for (const std::string& gateway : record.attachments()) {
+    if (GetAttachment(record.attachment_records(), gateway).id() != 0) continue;
+    problems.insert({.kind = ProblemKind::kAttachmentOutdated, .node = gateway, .disk = name});
+  }
+}
+
+}  // namespace
 namespace {
 
 using enum ProblemKind;
@@ -102,6 +114,13 @@ void ProblemFinder::AddProblems(ProblemSet& problems) {
     problems.insert({.kind = kCopiesDiffer,
                      .disk = state.disks.at(segment.disk).record.name(),
                      .detail = fmt::format("segment {}", segment.index)});
+  }
+  for (const auto& [id, disk] : state.disks) {
+    AddOutdatedAttachments(disk.record, disk.record.name(), problems);
+    for (const pb::SnapshotRecord& snapshot : disk.record.snapshots()) {
+      if (snapshot.attachments().empty()) continue;
+      AddOutdatedAttachments(snapshot, disk.record.name() + "@" + snapshot.name(), problems);
+    }
   }
   for (const std::string& node : feature_gate_.ListBlockingNodes()) {
     problems.insert({.kind = kUpgradeUnfinished, .node = node});
