@@ -20,9 +20,6 @@ constexpr double kTargetUtilizationMargin = 0.1;
 constexpr double kHotUtilizationFloor = 0.7;
 constexpr double kHotUtilizationMargin = 0.2;
 
-// A slot holds two segments.
-constexpr uint32_t kCopiesPerMove = 2;
-
 }  // namespace
 
 size_t ClusterModel::GetPositionBudget() const {
@@ -41,15 +38,37 @@ StoreIndex ClusterModel::GetStore(DiskSlot slot) const {
                                                 : disk.new_slots)[slot.slot]];
 }
 
+uint32_t ClusterModel::CountSegments(DiskSlot slot) const {
+  const Disk& disk = disks[slot.disk];
+  if (disk.original->copy_count == kMinCopyCount) return kMinCopyCount;
+  return rings[disk.ring].third_homes.CountSlotSegments(slot.slot);
+}
+
+double ClusterModel::GetBytes(DiskSlot slot) const {
+  const Disk& disk = disks[slot.disk];
+  return disk.third_copy_bytes == 0 ? disk.slot_bytes : disk.third_copy_bytes * CountSegments(slot);
+}
+
+double ClusterModel::GetPositionLoad(Position position) const {
+  const Ring& ring = rings[position.ring];
+  const double segment_count = ring.third_homes.CountSlotSegments(position.slot);
+  return ring.load + ring.third_copy_bytes * (segment_count - kMaxCopyCount);
+}
+
+double ClusterModel::GetPositionBytes(Position position) const {
+  return GetPositionLoad(position) -
+         slot_allowance * static_cast<double>(rings[position.ring].disks.size());
+}
+
 double ClusterModel::GetUtilization(DiskSlot slot) const {
   const Disk& disk = disks[slot.disk];
   const auto segments = input_->busy_segments.find(disk.original->slots[slot.slot]);
   if (segments == input_->busy_segments.end()) return 0;
   double utilization = 0;
   for (const auto& [id, part] : segments->second) {
-    const bool is_in_slot =
-        id.index == slot.slot || (id.index + 1) % disk.original->slots.size() == slot.slot;
-    if (id.disk == disk.id && is_in_slot) utilization += part;
+    if (id.disk != disk.id || id.index >= disk.original->slots.size()) continue;
+    if (std::ranges::count(disk.original->GetHomeSlots(id.index), slot.slot) != 0)
+      utilization += part;
   }
   return utilization;
 }
@@ -114,10 +133,8 @@ void ClusterModel::MoveSlots(std::span<const DiskSlot> slots, std::span<const St
     for (const auto& [store, sign] : {std::pair(&source, -1), std::pair(&target, 1)}) {
       store->slot_count += sign;
       store->busy_utilization += sign * GetUtilization(slots[i]);
-      store->load += sign * disk.slot_load;
-      store->planned_bytes += sign * disk.slot_bytes;
-      store->reported_bytes += sign * disk.slot_bytes;
-      store->copy_count += kCopiesPerMove;
+      store->AddBytes(sign * GetBytes(slots[i]), sign * GetLoad(slots[i]));
+      store->copy_count += CountSegments(slots[i]);
       if (std::ranges::count(changed_servers, store->server) == 0) {
         changed_servers.push_back(store->server);
       }
@@ -147,6 +164,37 @@ void ClusterModel::SetServer(Position position, ServerIndex server) {
   if (server != kNoServer) servers[server].positions.push_back(position);
   UpdateEdges(position, 1);
   ring.is_changed = true;
+  if (ring.copy_count > kMinCopyCount && !ring.disks.empty()) ShiftThirdHomes(ring);
+}
+
+ThirdHomes ClusterModel::FindRingThirdHomes(const Ring& ring) const {
+  if (ring.copy_count == kMinCopyCount) return {};
+  return {static_cast<uint32_t>(ring.servers.size()),
+          [&](uint32_t slot) { return LocateServer(ring.servers[slot], slot); }};
+}
+
+void ClusterModel::SummarizeRing(Ring& ring) const {
+  ring.copy_count = kMinCopyCount;
+  ring.third_copy_bytes = 0;
+  for (const DiskIndex disk : ring.disks) {
+    ring.copy_count = std::max(ring.copy_count, disks[disk].original->copy_count);
+    ring.third_copy_bytes += disks[disk].third_copy_bytes;
+  }
+  ring.third_homes = FindRingThirdHomes(ring);
+}
+
+void ClusterModel::ShiftThirdHomes(Ring& ring) {
+  const ThirdHomes old_homes = std::exchange(ring.third_homes, FindRingThirdHomes(ring));
+  for (uint32_t slot = 0; slot < ring.servers.size(); ++slot) {
+    const int added_count = static_cast<int>(ring.third_homes.CountSlotSegments(slot)) -
+                            static_cast<int>(old_homes.CountSlotSegments(slot));
+    if (added_count == 0) continue;
+    for (const DiskIndex disk : ring.disks) {
+      const double bytes = added_count * disks[disk].third_copy_bytes;
+      stores[GetStore({disk, slot})].AddBytes(bytes, bytes);
+    }
+    SummarizeServer(servers[ring.servers[slot]]);
+  }
 }
 
 void ClusterModel::AddRingEdges(const Ring& ring) {
@@ -175,6 +223,8 @@ RingIndex ClusterModel::SplitRing(RingIndex ring, std::span<const DiskIndex> mov
   }
   rings[ring].load -= copy.load;
   std::erase_if(rings[ring].disks, [&](DiskIndex disk) { return disks[disk].ring != ring; });
+  SummarizeRing(rings[ring]);
+  SummarizeRing(copy);
   rings.push_back(std::move(copy));
   AddRingEdges(rings.back());
   AddRingPositions(new_ring);

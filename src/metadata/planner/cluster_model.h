@@ -64,6 +64,11 @@ struct Store {
   double reported_bytes = 0;
 
   bool IsBusy() const { return copy_count >= kMaxCopiesPerStore; }
+  void AddBytes(double bytes, double added_load) {
+    load += added_load;
+    planned_bytes += bytes;
+    reported_bytes += bytes;
+  }
 };
 
 struct Server {
@@ -89,8 +94,14 @@ struct Ring {
   TemplateId id = 0;
   std::vector<ServerIndex> servers;
   std::vector<DiskIndex> disks;
-  // Of one position.
+  // The mean over its positions.
   double load = 0;
+  // The highest of its disks.
+  uint32_t copy_count = kMinCopyCount;
+  // The sum over its disks.
+  double third_copy_bytes = 0;
+  // Empty without a three-copy disk.
+  ThirdHomes third_homes;
   bool is_changed = false;
 };
 
@@ -98,8 +109,11 @@ struct Disk {
   DiskId id = 0;
   RingIndex ring = 0;
   const PlacementDisk* original = nullptr;
+  // Both are the mean over its slots.
   double slot_bytes = 0;
   double slot_load = 0;
+  // The bytes of one segment if it has three copies; otherwise 0.
+  double third_copy_bytes = 0;
   // Empty until this plan moves one of the disk's slots.
   std::vector<StoreId> new_slots;
 };
@@ -122,6 +136,15 @@ class ClusterModel {
   TemplateId GetUnusedTemplateId() const { return rings.empty() ? 1 : rings.back().id + 1; }
   StoreIndex GetStore(DiskSlot slot) const;
   StoreIndex GetStoreIndex(StoreId id) const { return store_indexes_.at(id); }
+  double GetBytes(DiskSlot slot) const;
+  double GetLoad(DiskSlot slot) const { return GetBytes(slot) + slot_allowance; }
+  double GetPositionLoad(Position position) const;
+  double GetPositionBytes(Position position) const;
+  // An empty position is in a server and a rack of its own, which `slot` identifies.
+  SlotLocation LocateServer(ServerIndex server, uint32_t slot) const {
+    return server == kNoServer ? SlotLocation{~slot, ~slot}
+                               : SlotLocation{server, servers[server].rack};
+  }
   // The part of its device's utilization that `slot` causes; 0 unless it is busy.
   double GetUtilization(DiskSlot slot) const;
   bool IsHot(double utilization) const;
@@ -170,6 +193,12 @@ class ClusterModel {
   explicit ClusterModel(const PlacementInput& input);
   void AddDisks(const PlacementInput& input);
   void SetStoreLoads();
+  uint32_t CountSegments(DiskSlot slot) const;
+  ThirdHomes FindRingThirdHomes(const Ring& ring) const;
+  // Derives the fields about third copies from ring.disks.
+  void SummarizeRing(Ring& ring) const;
+  // Accounts the third homes of `ring` to their devices after a change of its servers.
+  void ShiftThirdHomes(Ring& ring);
   void SummarizeServer(Server& server);
   void SummarizeServers();
   void UpdateEdges(Position position, int delta);

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "metadata/placement.h"
 #include "metadata/planner/cluster_model.h"
+#include "metadata/planner/home_spread.h"
 #include "metadata/planner/target_selection.h"
 
 namespace petal {
@@ -24,17 +25,23 @@ constexpr int kMaxBuildAttempts = 4;
 constexpr double kTieBreakWeight = 1e-9;
 
 struct RingScore {
+  // This and `missing_rack_count` are as in SpreadDefects.
+  int missing_server_count = 0;
   size_t down_count = 0;
   // Beyond those that the number of racks forces.
   size_t rack_conflict_count = 0;
+  int missing_rack_count = 0;
   double density_sum = 0;
 
-  auto GetDefects() const { return std::pair(down_count, rack_conflict_count); }
+  auto GetDefects() const {
+    return std::tuple(missing_server_count, down_count, rack_conflict_count, missing_rack_count);
+  }
   friend auto operator<=>(const RingScore&, const RingScore&) = default;
 };
 
 // Returns nothing if a server of `ring` cannot take a slot.
-std::optional<RingScore> ScoreRing(const ClusterModel& model, const Ring& ring) {
+std::optional<RingScore> ScoreRing(const ClusterModel& model, const Ring& ring,
+                                   uint32_t copy_count) {
   RingScore score;
   uint32_t previous_rack = model.servers[ring.servers.back()].rack;
   for (const ServerIndex index : ring.servers) {
@@ -46,6 +53,11 @@ std::optional<RingScore> ScoreRing(const ClusterModel& model, const Ring& ring) 
     previous_rack = server.rack;
   }
   if (model.rack_count == 2) score.rack_conflict_count -= ring.servers.size() % 2;
+  if (copy_count > kMinCopyCount) {
+    const SpreadDefects defects = CountRingDefects(model, ring);
+    score.missing_server_count = defects.missing_server_count;
+    score.missing_rack_count = defects.missing_rack_count;
+  }
   return score;
 }
 
@@ -89,7 +101,7 @@ ServerIndex FillRing(ClusterModel& model, RingIndex ring) {
 }
 
 // Appends a ring to `model`, which must have enough eligible servers. Overwrites Server::load.
-void BuildRing(ClusterModel& model, uint32_t slot_count) {
+void BuildRing(ClusterModel& model, uint32_t slot_count, uint32_t copy_count) {
   model.BuildGraph();
   const double slot_load = model.slot_allowance;
   for (Server& server : model.servers) {
@@ -101,7 +113,8 @@ void BuildRing(ClusterModel& model, uint32_t slot_count) {
   }
   const RingIndex ring = model.rings.size();
   model.rings.push_back({.id = model.GetUnusedTemplateId(),
-                         .servers = std::vector<ServerIndex>(slot_count, kNoServer)});
+                         .servers = std::vector<ServerIndex>(slot_count, kNoServer),
+                         .copy_count = copy_count});
   // The last position has little choice. If a server is needed there but these neighbors would
   // exceed its scatter width, as for the only server of a third rack, the ring starts from it.
   ServerIndex first_server = kNoServer;
@@ -162,7 +175,7 @@ DiskPlacement ChoosePlacement(ClusterModel& model, const PlacementInput& input, 
   if (!IsBelowTemplateBudget(model, input, slot_count)) {
     for (RingIndex ring = 0; ring < model.rings.size(); ++ring) {
       if (model.rings[ring].servers.size() != slot_count) continue;
-      std::optional<RingScore> score = ScoreRing(model, model.rings[ring]);
+      std::optional<RingScore> score = ScoreRing(model, model.rings[ring], copy_count);
       if (!score) continue;
       const auto disk_count = input.template_disk_counts.find(model.rings[ring].id);
       if (disk_count != input.template_disk_counts.end()) {
@@ -174,8 +187,8 @@ DiskPlacement ChoosePlacement(ClusterModel& model, const PlacementInput& input, 
 
   DiskPlacement placement = {.copy_count = copy_count};
   if (!best || best->first.GetDefects() != RingScore{}.GetDefects()) {
-    BuildRing(model, slot_count);
-    const std::optional<RingScore> score = ScoreRing(model, model.rings.back());
+    BuildRing(model, slot_count, copy_count);
+    const std::optional<RingScore> score = ScoreRing(model, model.rings.back(), copy_count);
     PETAL_CHECK(score.has_value());
     if (!best || score->GetDefects() < best->first.GetDefects()) {
       best = {*score, model.rings.size() - 1};

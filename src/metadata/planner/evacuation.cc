@@ -58,7 +58,7 @@ void MoveToFullSibling(ClusterModel& model, DiskSlot slot) {
   for (const StoreIndex index : model.servers[model.stores[model.GetStore(slot)].server].stores) {
     const Store& store = model.stores[index];
     if (store.is_leaving || !store.is_up ||
-        store.planned_bytes + model.disks[slot.disk].slot_bytes > store.capacity) {
+        store.planned_bytes + model.GetBytes(slot) > store.capacity) {
       continue;
     }
     return model.MoveSlots({&slot, 1}, {&index, 1});
@@ -77,7 +77,7 @@ void MoveToLessLoadedServer(ClusterModel& model, Position position) {
   const Server& source = model.servers[model.rings[position.ring].servers[position.slot]];
   const std::optional<ServerChoice> choice = ChooseServer(model, request, [&](ServerIndex target) {
     return ComputeGain(source, model.servers[target], request.load) > 0 &&
-           KeepsRackSeparation(model, position, target);
+           KeepsSeparation(model, position, target);
   });
   if (choice && !choice->penalty.exceeds_preferred_width) {
     MoveToServer(model, position, slots, choice->server, kRequired);
@@ -109,13 +109,24 @@ void EvacuatePosition(ClusterModel& model, Position position, const Pass& pass,
   }
 }
 
+// Moves the three-copy disks of `ring` to a new ring. Returns false if it has no other disk.
+bool SplitOffThreeCopyDisks(ClusterModel& model, RingIndex ring) {
+  std::vector<DiskIndex> disks = model.rings[ring].disks;
+  const size_t two_copy_count = std::erase_if(disks, [&](DiskIndex disk) {
+    return model.disks[disk].original->copy_count == kMinCopyCount;
+  });
+  if (two_copy_count != 0 && !disks.empty()) model.SplitRing(ring, disks);
+  return two_copy_count != 0;
+}
+
 // Makes `ring` alternate between the two servers of `pair`, with the fewest moves, if the slots
-// fit. One position of an odd ring stays on the third server.
+// fit. One position of an odd ring stays on the third server. Three-copy disks already have a copy
+// on each of the two, so their slots wait for a third server.
 void RecolorRing(ClusterModel& model, RingIndex ring, std::array<ServerIndex, 2> pair) {
   const std::vector<ServerIndex> members = model.rings[ring].servers;
   const auto leaving = std::ranges::find_if(
       members, [&](ServerIndex server) { return std::ranges::count(pair, server) == 0; });
-  if (leaving == members.end()) return;
+  if (leaving == members.end() || !SplitOffThreeCopyDisks(model, ring)) return;
   const size_t first_slot = leaving - members.begin() + 1;
   const size_t path_length = members.size() - members.size() % 2;
 
@@ -146,8 +157,8 @@ void RecolorRing(ClusterModel& model, RingIndex ring, std::array<ServerIndex, 2>
     for (const std::vector<DiskSlot>& moved_slots : slots) {
       for (const DiskSlot slot : moved_slots) {
         Store& source = model.stores[model.GetStore(slot)];
-        source.planned_bytes += sign * model.disks[slot.disk].slot_bytes;
-        source.reported_bytes += sign * model.disks[slot.disk].slot_bytes;
+        source.planned_bytes += sign * model.GetBytes(slot);
+        source.reported_bytes += sign * model.GetBytes(slot);
       }
     }
   };

@@ -143,14 +143,20 @@ void ClusterModel::AddDisks(const PlacementInput& input) {
   }
   disks.reserve(input.disks.size());
   for (const auto& [id, disk] : input.disks) {
-    const double disk_bytes = 2 * static_cast<double>(disk.used_bytes);
+    const double disk_bytes = disk.copy_count * static_cast<double>(disk.used_bytes);
     const auto disk_slot_count = static_cast<double>(disk.slots.size());
     const RingIndex ring = GetIndex(ring_indexes, disk.ring_template);
     rings[ring].disks.push_back(disks.size());
-    disks.push_back({.id = id, .ring = ring, .original = &disk, .slot_bytes = disk.GetSlotBytes()});
+    disks.push_back(
+        {.id = id,
+         .ring = ring,
+         .original = &disk,
+         .slot_bytes = disk.GetSlotBytes(),
+         .third_copy_bytes = disk.copy_count > kMinCopyCount ? disk.GetSegmentBytes() : 0});
     bytes += disk_bytes;
     slot_count += disk_slot_count;
   }
+  for (Ring& ring : rings) SummarizeRing(ring);
 
   slot_allowance = ComputeAllowance(total_capacity, bytes, slot_count);
   const double total_load = bytes + slot_allowance * slot_count;

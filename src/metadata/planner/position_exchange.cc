@@ -13,11 +13,6 @@ constexpr size_t kMaxServerCount = 16;
 constexpr size_t kMaxCopiedEntryCount = 1 << 19;
 constexpr size_t kMaxChainLength = 32;
 
-double SumBytes(const ClusterModel& model, Position position) {
-  const Ring& ring = model.rings[position.ring];
-  return ring.load - model.slot_allowance * static_cast<double>(ring.disks.size());
-}
-
 // Each position of `chain` goes to the server of the next one, and the last to `target`.
 struct Exchange {
   ServerIndex GetNewServer(const ClusterModel& model, Position position) const {
@@ -47,7 +42,8 @@ bool KeepsNeighborsDistinct(const ClusterModel& model, const Exchange& exchange)
 // Returns false, and changes nothing, unless a server can take the last position of `chain`.
 bool MoveChain(ClusterModel& model, std::span<const Position> chain, int& attempt_budget) {
   for (Exchange exchange{chain, 0}; exchange.target < model.servers.size(); ++exchange.target) {
-    if (model.servers[exchange.target].free_bytes[kRequired] < SumBytes(model, chain.back()) ||
+    if (model.servers[exchange.target].free_bytes[kRequired] <
+            model.GetPositionBytes(chain.back()) ||
         !KeepsNeighborsDistinct(model, exchange) || --attempt_budget < 0) {
       continue;
     }
@@ -73,7 +69,8 @@ bool ExchangePosition(ClusterModel& model, Position failed, int& attempt_budget)
   for (const Server& server : model.servers) {
     const double free_bytes = server.free_bytes[kRequired];
     for (const Position passed : server.positions) {
-      if (free_bytes < 0 || free_bytes + SumBytes(model, passed) < SumBytes(model, failed))
+      if (free_bytes < 0 ||
+          free_bytes + model.GetPositionBytes(passed) < model.GetPositionBytes(failed))
         continue;
       if (passed != failed && MoveChain(model, std::array{failed, passed}, attempt_budget))
         return true;

@@ -1,5 +1,6 @@
 #include <optional>
 
+#include "metadata/planner/home_spread.h"
 #include "metadata/planner/position_moves.h"
 #include "metadata/planner/rebalancing.h"
 
@@ -49,6 +50,9 @@ void RepairRacks(ClusterModel& model) {
       if (IsStepFull(model) || ++search_count > kMaxSearchesPerStep) return;
       MoveToBestServer(
           model, position, ListSlots(model, position), kOptional, [&](ServerIndex target) {
+            const HomeShift shift = PredictHomeShift(model, position, target);
+            if (shift.new_defects.missing_server_count > shift.old_defects.missing_server_count)
+              return false;
             return has_two_racks ? model.servers[target].rack != model.servers[source].rack
                                  : CountRackConflicts(model, position, target) < conflict_count;
           });

@@ -8,6 +8,7 @@ PlacementChange PlanRebalancing(const PlacementInput& input) {
   using planner::BalancingMode;
   auto model = planner::ClusterModel::BuildForMoves(input);
   if (model.server_count == 0 || model.disks.empty()) return {};
+  planner::RepairHomeSpread(model);
   planner::RelieveStores(model);
   planner::RepairRacks(model);
   planner::SplitHeavyRings(model);

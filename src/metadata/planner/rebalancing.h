@@ -44,6 +44,9 @@ void RelieveStores(ClusterModel& model);
 // Moves positions that share a rack with a neighbor.
 void RepairRacks(ClusterModel& model);
 
+// Moves positions until the window of each three-copy segment has three servers and three racks.
+void RepairHomeSpread(ClusterModel& model);
+
 // Splits the heaviest templates while there are too few, or while one is far too heavy.
 void SplitHeavyRings(ClusterModel& model);
 

@@ -2,6 +2,7 @@
 #include <array>
 #include <optional>
 
+#include "metadata/planner/home_spread.h"
 #include "metadata/planner/position_moves.h"
 #include "metadata/planner/rebalancing.h"
 
@@ -46,13 +47,18 @@ bool IsAllowedMove(const ClusterModel& model, Position position, ServerIndex tar
   const ServerIndex source = ring.servers[position.slot];
   const Neighbors neighbors = GetNeighbors(ring.servers, position.slot);
   if (target == neighbors.left || target == neighbors.right ||
-      !KeepsRackSeparation(model, position, target)) {
+      !KeepsSeparation(model, position, target)) {
     return false;
   }
   const Server& server = model.servers[target];
-  if (WouldOverloadServer(model, ListSlots(model, position), target)) return false;
+  const double load = model.GetPositionLoad(position);
+  if (WouldOverloadServer(model, ListSlots(model, position), target) ||
+      !HasSpaceForShift(model, PredictHomeShift(model, position, target), ring.third_copy_bytes,
+                        kOptional)) {
+    return false;
+  }
   if (mode == BalancingMode::kStrict &&
-      !AvoidsOvershoot(model, model.servers[source], server, ring.load)) {
+      !AvoidsOvershoot(model, model.servers[source], server, load)) {
     return false;
   }
   const auto widths = model.graph.PredictWidths(
@@ -62,7 +68,7 @@ bool IsAllowedMove(const ClusterModel& model, Position position, ServerIndex tar
   }
   // A server gains neighbors in proportion to its load. A large server would otherwise reach the
   // maximum width long before its share.
-  const double progress = std::min(1.0, (server.load + ring.load) / GetShare(model, server));
+  const double progress = std::min(1.0, (server.load + load) / GetShare(model, server));
   return widths.neighbor <= kPreferredScatterWidth &&
          widths.target <=
              kInitialScatterWidth + progress * (kMaxScatterWidth - kInitialScatterWidth) &&
@@ -74,12 +80,13 @@ bool IsAllowedMove(const ClusterModel& model, Position position, ServerIndex tar
 bool UnbalancesStore(const ClusterModel& model, Position position) {
   const Ring& ring = model.rings[position.ring];
   const Server& server = model.servers[ring.servers[position.slot]];
-  const double density = (server.load - ring.load) / server.capacity;
+  const double density = (server.load - model.GetPositionLoad(position)) / server.capacity;
   return std::ranges::any_of(server.stores, [&](StoreIndex index) {
     const Store& store = model.stores[index];
     double load = store.load;
     for (const DiskIndex disk : ring.disks) {
-      if (model.GetStore({disk, position.slot}) == index) load -= model.disks[disk].slot_load;
+      if (model.GetStore({disk, position.slot}) == index)
+        load -= model.GetLoad({disk, position.slot});
     }
     return !store.is_leaving &&
            IsOutsideTolerance(model, load, density * store.capacity, kStoreTolerance);
@@ -99,6 +106,32 @@ double ComputeDiscount(const ClusterModel& model, Position position) {
   return discount;
 }
 
+// As ComputeGain. A move that shifts third homes copies more than the position, and changes the
+// load of other servers too.
+double ComputeMoveGain(const ClusterModel& model, Position position, ServerIndex target,
+                       BalancingMode mode) {
+  const Ring& ring = model.rings[position.ring];
+  const ServerIndex source = ring.servers[position.slot];
+  const HomeShift shift = PredictHomeShift(model, position, target);
+  if (shift.moved_home_count == 0) {
+    return ComputeGain(model.servers[source], model.servers[target],
+                       model.GetPositionLoad(position));
+  }
+  if (mode == BalancingMode::kStrict) return 0;
+  const double two_copy_load = ring.load - ring.third_copy_bytes;
+  double gain = 0;
+  double min_gain = 0;
+  for (const auto [index, third_home_count] : shift.deltas) {
+    const Server& server = model.servers[index];
+    double added_load = third_home_count * ring.third_copy_bytes;
+    if (index == source) added_load -= two_copy_load;
+    if (index == target) added_load += two_copy_load;
+    gain -= (2 * server.load + added_load) * added_load / server.capacity;
+    min_gain += (kMinGapRatio - 1) * added_load * added_load / server.capacity;
+  }
+  return gain > min_gain ? gain : 0;
+}
+
 // Moves the position of `source` that improves the balance most. Returns false if there is none.
 bool MoveBestPosition(ClusterModel& model, ServerIndex source, ServerIndex target,
                       BalancingMode mode) {
@@ -106,9 +139,8 @@ bool MoveBestPosition(ClusterModel& model, ServerIndex source, ServerIndex targe
   std::optional<Position> best;
   double best_gain = 0;
   for (const Position position : model.servers[source].positions) {
-    const Ring& ring = model.rings[position.ring];
-    const double gain = ComputeGain(model.servers[source], model.servers[target], ring.load);
-    const double bytes = ring.load - model.slot_allowance * static_cast<double>(ring.disks.size());
+    const double gain = ComputeMoveGain(model, position, target, mode);
+    const double bytes = model.GetPositionBytes(position);
     if (gain <= best_gain || bytes > free_bytes || !IsAllowedMove(model, position, target, mode)) {
       continue;
     }

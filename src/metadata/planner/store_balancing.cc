@@ -29,22 +29,22 @@ bool MoveBestSlot(ClusterModel& model, StoreIndex store, bool is_source) {
   double best_gain = 0;
   for (const Position position : server.positions) {
     for (const DiskIndex index : model.rings[position.ring].disks) {
-      const Disk& disk = model.disks[index];
-      const StoreIndex source = model.GetStore({index, position.slot});
+      const DiskSlot slot = {index, position.slot};
+      const StoreIndex source = model.GetStore(slot);
       if ((is_source && source != store) || !IsUsable(model.stores[source]) ||
-          disk.slot_bytes > free_bytes ||
-          model.WouldOverload(model.stores[*target], {index, position.slot})) {
+          model.GetBytes(slot) > free_bytes || model.WouldOverload(model.stores[*target], slot)) {
         continue;
       }
-      const double gain = ComputeGain(model.stores[source], model.stores[*target], disk.slot_load);
+      const double gain =
+          ComputeGain(model.stores[source], model.stores[*target], model.GetLoad(slot));
       const double share = server.load / server.capacity * model.stores[source].capacity;
-      const double remaining_load = model.stores[source].load - disk.slot_load;
+      const double remaining_load = model.stores[source].load - model.GetLoad(slot);
       if (gain <= best_gain ||
           (remaining_load < share &&
            IsOutsideTolerance(model, remaining_load, share, kStoreGoalTolerance))) {
         continue;
       }
-      best = {index, position.slot};
+      best = slot;
       best_gain = gain;
     }
   }

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "metadata/planner/home_spread.h"
 #include "metadata/planner/position_exchange.h"
 #include "metadata/planner/position_moves.h"
 #include "metadata/planner/rebalancing.h"
@@ -22,8 +23,8 @@ bool ShouldShed(const ClusterModel& model, const Store& store, std::span<const D
   double load = 0;
   double bytes = 0;
   for (const DiskSlot slot : slots) {
-    load += model.disks[slot.disk].slot_load;
-    bytes += model.disks[slot.disk].slot_bytes;
+    load += model.GetLoad(slot);
+    bytes += model.GetBytes(slot);
   }
   if (slots.empty() || store.IsBusy()) return false;
   return (IsFilling(store) && bytes > 0) ||
@@ -51,6 +52,13 @@ std::vector<Position> ListBusiestPositions(const ClusterModel& model, StoreIndex
   return positions;
 }
 
+// The third homes that a move shifts can return all of its data to the same server.
+bool RelievesServer(const ClusterModel& model, Position position, ServerIndex target) {
+  const HomeShift shift = PredictHomeShift(model, position, target);
+  return shift.deltas[0].third_home_count < static_cast<int>(kMinCopyCount) &&
+         shift.new_defects.missing_server_count <= shift.old_defects.missing_server_count;
+}
+
 void ShedToSiblings(ClusterModel& model, StoreIndex index) {
   const Store& store = model.stores[index];
   const Server& server = model.servers[store.server];
@@ -70,7 +78,7 @@ void ShedToOtherServers(ClusterModel& model, StoreIndex index, int& search_count
     if (!ShouldShed(model, store, slots)) continue;
     ++search_count;
     MoveToBestServer(model, position, slots, kOptional, [&](ServerIndex target) {
-      return KeepsRackSeparation(model, position, target);
+      return KeepsSeparation(model, position, target) && RelievesServer(model, position, target);
     });
   }
 }
@@ -87,10 +95,17 @@ void ShedFromOverfullStore(ClusterModel& model, StoreIndex index, int& search_co
     const std::vector<DiskSlot> slots = ListSlotsOnStore(model, position, index);
     return ++search_count > kMaxServerSearchesPerStep ||
            MoveToSibling(model, slots[0], kRequired) ||
-           MoveToBestServer(model, position, slots, kRequired, AcceptAnyServer);
+           MoveToBestServer(model, position, slots, kRequired, [&](ServerIndex target) {
+             return RelievesServer(model, position, target);
+           });
   };
   model.SetMaxFill(kMaxEvacuationFill);
-  if (std::ranges::none_of(positions, ends_search)) ShedByExchange(model, positions);
+  if (std::ranges::none_of(positions, ends_search)) {
+    std::erase_if(positions, [&](Position position) {
+      return model.rings[position.ring].copy_count > kMinCopyCount;
+    });
+    ShedByExchange(model, positions);
+  }
   model.SetMaxFill(kMaxFill);
 }
 

@@ -4,6 +4,8 @@
 #include <numeric>
 #include <tuple>
 
+#include "metadata/planner/home_spread.h"
+
 namespace petal::planner {
 namespace {
 
@@ -109,8 +111,14 @@ std::optional<ServerChoice> ChooseServer(const ClusterModel& model, const Server
     const auto is_better = [&] {
       return !best || std::tie(penalty, cost) < std::tie(best->penalty, best_cost);
     };
-    // The graph lookups are the expensive part, and can only make a candidate worse.
+    // The third homes and the graph lookups are the expensive part, and can only make a candidate
+    // worse.
     if (!is_better() || !filter(index)) continue;
+    const HomeShift shift = PredictHomeShift(model, request.position, index);
+    if (!HasSpaceForShift(model, shift, request.third_copy_bytes, request.eligibility)) continue;
+    penalty.missing_server_count = shift.new_defects.missing_server_count;
+    penalty.missing_rack_count = shift.new_defects.missing_rack_count;
+    penalty.moved_home_count = shift.moved_home_count;
     AddWidthPenalty(model, vertices, request.is_whole_position ? source : kNoServer, index,
                     penalty);
     cost += kRepeatedEdgeCost * request.load / server.capacity *
@@ -140,9 +148,9 @@ std::optional<std::vector<StoreIndex>> ChooseStores(const ClusterModel& model, S
   StoreCandidates candidates = ListCandidates(model, server, eligibility);
   std::vector<StoreIndex> targets(slots.size());
   for (const size_t i : order) {
-    const Disk& disk = model.disks[slots[i].disk];
+    const double bytes = PredictSlotBytes(model, slots[i], server);
     const std::optional<StoreIndex> store =
-        AssignSlot(candidates, disk.slot_load, disk.slot_bytes, [&](StoreIndex index) {
+        AssignSlot(candidates, bytes + model.slot_allowance, bytes, [&](StoreIndex index) {
           return eligibility != kOptional || !model.WouldOverload(model.stores[index], slots[i]);
         });
     if (!store) return std::nullopt;
@@ -171,7 +179,9 @@ int CountRackConflicts(const ClusterModel& model, Position position, ServerIndex
   return count;
 }
 
-bool KeepsRackSeparation(const ClusterModel& model, Position position, ServerIndex server) {
+bool KeepsSeparation(const ClusterModel& model, Position position, ServerIndex server) {
+  const HomeShift shift = PredictHomeShift(model, position, server);
+  if (shift.new_defects > shift.old_defects) return false;
   const ServerIndex source = model.rings[position.ring].servers[position.slot];
   if (model.servers[source].rack == model.servers[server].rack) return true;
   // With two racks, a change of rack that keeps the count could reverse a step of rack repair.

@@ -16,12 +16,17 @@ inline constexpr int kPreferredScatterWidth = static_cast<int>(kMaxScatterWidth)
 
 // The rules that a server would break at a position, most important first.
 struct Penalty {
+  // This and `missing_rack_count` are as in SpreadDefects.
+  int missing_server_count = 0;
   bool is_down = false;
   // Three racks allow a ring without conflicts, and two may not; so only then are racks first.
   bool exceeds_max_width_with_two_racks = false;
   int rack_conflict_count = 0;
+  int missing_rack_count = 0;
   bool exceeds_max_width = false;
   bool exceeds_preferred_width = false;
+  // As in HomeShift. In a new ring, each is a third home that skips a slot.
+  int moved_home_count = 0;
   bool exceeds_ring_share = false;
 
   friend auto operator<=>(const Penalty&, const Penalty&) = default;
@@ -33,6 +38,7 @@ struct ServerRequest {
   bool is_whole_position = true;
   double load = 0;
   double bytes = 0;
+  double third_copy_bytes = 0;
   Eligibility eligibility = kLastResort;
 };
 
@@ -67,19 +73,22 @@ bool WouldOverloadServer(const ClusterModel& model, std::span<const DiskSlot> sl
 // Returns how many of the position's two neighbors are in the rack of `server`.
 int CountRackConflicts(const ClusterModel& model, Position position, ServerIndex server);
 
-// Whether moving the position to `server` undoes none of the separation of racks.
-bool KeepsRackSeparation(const ClusterModel& model, Position position, ServerIndex server);
+// Whether moving the position to `server` undoes none of the separation of homes by server and
+// rack.
+bool KeepsSeparation(const ClusterModel& model, Position position, ServerIndex server);
 
 // Whether a server with `position_count` positions in `ring` has its share by capacity already.
 bool HasRingShare(const ClusterModel& model, const Ring& ring, const Server& server,
                   size_t position_count);
+
+// A balancing move needs this multiple of the difference in load at which it would gain nothing.
+inline constexpr double kMinGapRatio = 1.5;
 
 // Returns by how much moving `load` from `source` to `target` lowers the sum of load^2 / capacity,
 // or 0 if the move is too close to a mere exchange of their roles. Every balancing move lowers that
 // sum, so balancing terminates.
 template <typename Holder>
 double ComputeGain(const Holder& source, const Holder& target, double load) {
-  constexpr double kMinGapRatio = 1.5;
   const double gap = source.load / source.capacity - target.load / target.capacity;
   const double break_even_gap = load / 2 * (1 / source.capacity + 1 / target.capacity);
   return gap > kMinGapRatio * break_even_gap ? 2 * load * (gap - break_even_gap) : 0;

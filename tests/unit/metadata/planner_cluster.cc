@@ -65,8 +65,8 @@ void PlannerCluster::MarkDown(ServerId server) {
 
 DiskId PlannerCluster::CreateDisk(uint64_t used_bytes, uint32_t slot_count) {
   const DiskId disk = GetUnusedId(input.disks);
-  const StatusOr<DiskPlacement> placement =
-      MeasureCall(placement_timing, [&] { return PlaceDisk(input, disk, slot_count); });
+  const StatusOr<DiskPlacement> placement = MeasureCall(
+      placement_timing, [&] { return PlaceDisk(input, disk, slot_count, default_copy_count); });
   PETAL_CHECK(placement.ok());
   AddPlacedDisk(input, disk, *placement);
   SetDiskBytes(disk, used_bytes);
@@ -77,13 +77,25 @@ void PlannerCluster::CreateDisks(int disk_count, uint64_t used_bytes, uint32_t s
   for (int i = 0; i < disk_count; ++i) CreateDisk(used_bytes, slot_count);
 }
 
-void PlannerCluster::SetDiskBytes(DiskId disk, uint64_t used_bytes) {
+void PlannerCluster::AddUsedBytes(DiskId disk, int sign) {
   const PlacementDisk& entry = input.disks.at(disk);
-  const uint64_t old_slot_bytes = GetSlotBytes(entry);
-  SetPlacedDiskBytes(input, disk, used_bytes);
-  for (const StoreId store : entry.slots) {
-    input.stores[store].used_bytes += GetSlotBytes(entry) - old_slot_bytes;
+  for (uint32_t segment = 0; segment < entry.slots.size(); ++segment) {
+    for (const StoreId home : entry.GetHomes(segment)) {
+      input.stores[home].used_bytes += sign * GetSegmentBytes(entry);
+    }
   }
+}
+
+void PlannerCluster::SetDiskBytes(DiskId disk, uint64_t used_bytes) {
+  AddUsedBytes(disk, -1);
+  SetPlacedDiskBytes(input, disk, used_bytes);
+  AddUsedBytes(disk, 1);
+}
+
+void PlannerCluster::SetCopyCount(DiskId disk, uint32_t copy_count) {
+  AddUsedBytes(disk, -1);
+  SetPlacedCopyCount(input, disk, copy_count);
+  AddUsedBytes(disk, 1);
 }
 
 PlacementChange PlannerCluster::Evacuate() {
@@ -109,29 +121,48 @@ bool PlannerCluster::Rebalance() {
 
 void PlannerCluster::FinishCopies() { FinishCopiesUntil(step_ + kCopyStepCount); }
 
-void PlannerCluster::Apply(const PlacementChange& change) {
-  for (const PlacementChange::SlotMove& move : change.slot_moves) {
-    const PlacementDisk& disk = input.disks.at(move.disk);
-    const Copy copy = {.source = disk.slots.at(move.slot),
-                       .target = move.store,
-                       .bytes = GetSlotBytes(disk),
-                       .end_step = step_ + kCopyStepCount};
-    copies_.push_back(copy);
-    for (const StoreId store : {copy.source, copy.target}) input.active_copy_counts[store] += 2;
-    moved_bytes += copy.bytes;
-    ++moved_slot_count;
+void PlannerCluster::StartCopies(const PlacementDisk& old_disk, const PlacementDisk& disk) {
+  for (uint32_t segment = 0; segment < disk.slots.size(); ++segment) {
+    const auto subtract_homes = [&](const PlacementDisk& left, const PlacementDisk& right) {
+      Homes homes;
+      for (const StoreId home : left.GetHomes(segment)) {
+        if (std::ranges::count(right.GetHomes(segment), home) == 0) homes.push_back(home);
+      }
+      homes.resize(kMaxCopyCount);
+      return homes;
+    };
+    const Homes sources = subtract_homes(old_disk, disk);
+    const Homes targets = subtract_homes(disk, old_disk);
+    for (size_t i = 0; i < kMaxCopyCount; ++i) {
+      if (targets[i] == 0) {
+        if (sources[i] != 0) input.stores[sources[i]].used_bytes -= GetSegmentBytes(disk);
+        continue;
+      }
+      copies_.push_back({sources[i], targets[i], GetSegmentBytes(disk), step_ + kCopyStepCount});
+      if (sources[i] != 0) ++input.active_copy_counts[sources[i]];
+      ++input.active_copy_counts[targets[i]];
+      moved_bytes += GetSegmentBytes(disk);
+    }
   }
+}
+
+void PlannerCluster::Apply(const PlacementChange& change) {
+  std::map<DiskId, PlacementDisk> old_disks;
+  for (const PlacementChange::SlotMove& move : change.slot_moves) {
+    old_disks.try_emplace(move.disk, input.disks.at(move.disk));
+  }
+  moved_slot_count += change.slot_moves.size();
   ApplyPlacementChange(input, change);
+  for (const auto& [id, old_disk] : old_disks) StartCopies(old_disk, input.disks.at(id));
 }
 
 void PlannerCluster::FinishCopiesUntil(int step) {
   for (; !copies_.empty() && copies_.front().end_step <= step; copies_.pop_front()) {
     const Copy& copy = copies_.front();
-    input.stores[copy.source].used_bytes -= copy.bytes;
-    input.stores[copy.target].used_bytes += copy.bytes;
-    for (const StoreId store : {copy.source, copy.target}) {
-      input.active_copy_counts[store] -= 2;
-      if (input.active_copy_counts[store] == 0) input.active_copy_counts.erase(store);
+    for (const auto& [store, sign] : {std::pair(copy.source, -1), std::pair(copy.target, 1)}) {
+      if (store == 0) continue;
+      input.stores[store].used_bytes += sign * copy.bytes;
+      if (--input.active_copy_counts[store] == 0) input.active_copy_counts.erase(store);
     }
   }
 }

@@ -46,6 +46,8 @@ class PlannerCluster {
   DiskId CreateDisk(uint64_t used_bytes, uint32_t slot_count = kDefaultSlotCount);
   void CreateDisks(int disk_count, uint64_t used_bytes, uint32_t slot_count = kDefaultSlotCount);
   void SetDiskBytes(DiskId disk, uint64_t used_bytes);
+  // The conversion takes no time.
+  void SetCopyCount(DiskId disk, uint32_t copy_count);
 
   // Each plans once, applies the change and returns it.
   PlacementChange Evacuate();
@@ -55,6 +57,7 @@ class PlannerCluster {
   void FinishCopies();
 
   PlacementInput input;
+  uint32_t default_copy_count = kMinCopyCount;
   uint64_t moved_bytes = 0;
   uint64_t moved_slot_count = 0;
   Timing placement_timing;
@@ -62,13 +65,17 @@ class PlannerCluster {
   Timing rebalancing_timing;
 
  private:
+  // Of one segment.
   struct Copy {
+    // 0 if the segment gains a home.
     StoreId source = 0;
     StoreId target = 0;
     uint64_t bytes = 0;
     int end_step = 0;
   };
 
+  void AddUsedBytes(DiskId disk, int sign);
+  void StartCopies(const PlacementDisk& old_disk, const PlacementDisk& disk);
   void Apply(const PlacementChange& change);
   void FinishCopiesUntil(int step);
 
@@ -76,9 +83,8 @@ class PlannerCluster {
   int step_ = 0;
 };
 
-// The bytes of one slot, which holds two segments.
-inline uint64_t GetSlotBytes(const PlacementDisk& disk) {
-  return 2 * disk.used_bytes / disk.slots.size();
+inline uint64_t GetSegmentBytes(const PlacementDisk& disk) {
+  return disk.used_bytes / disk.slots.size();
 }
 
 }  // namespace petal

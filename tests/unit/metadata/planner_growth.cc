@@ -18,6 +18,7 @@ constexpr double kDiskSizeDeviation = 0.8;
 
 GrowthSimulation::GrowthSimulation(const GrowthOptions& options)
     : options_(options), random_(options.seed) {
+  cluster.default_copy_count = options.copy_count;
   while (cluster.input.server_racks.size() < options.initial_server_count) AddRack();
   CreateDisks();
   PETAL_CHECK(cluster.Rebalance());

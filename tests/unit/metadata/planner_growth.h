@@ -18,6 +18,7 @@ struct GrowthOptions {
   uint32_t large_rack_period = 4;
   uint32_t deaths_per_month = 8;
   double disks_per_server = 12.5;
+  uint32_t copy_count = kMinCopyCount;
 };
 
 // Bytes that the planner moved, and the least that the events require: the share of the joining

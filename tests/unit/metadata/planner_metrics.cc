@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "unit/metadata/planner_cluster.h"
 
@@ -39,6 +40,22 @@ struct StoreEntry {
 void MeasureDisk(const PlacementInput& input, const PlacementDisk& disk,
                  std::vector<StoreEntry>& entries, PlacementMetrics& metrics) {
   const std::vector<ServerId>& ring = input.ring_templates.at(disk.ring_template);
+  std::vector<uint32_t> segment_counts(disk.slots.size());
+  for (uint32_t segment = 0; segment < disk.slots.size(); ++segment) {
+    const HomeSlots homes = disk.GetHomeSlots(segment);
+    for (const uint32_t slot : homes) ++segment_counts[slot];
+    if (disk.copy_count == kMinCopyCount) continue;
+    std::set<ServerId> servers;
+    std::set<uint32_t> racks;
+    for (const uint32_t slot : homes) {
+      servers.insert(ring[slot]);
+      racks.insert(input.server_racks.at(ring[slot]));
+    }
+    if (servers.size() < disk.copy_count) ++metrics.missing_server_count;
+    if (racks.size() < disk.copy_count) ++metrics.missing_rack_count;
+  }
+  metrics.max_slot_segment_count =
+      std::max(metrics.max_slot_segment_count, std::ranges::max(segment_counts));
   for (size_t slot = 0; slot < disk.slots.size(); ++slot) {
     auto& [store, usage] = entries.at(disk.slots[slot]);
     if (store.server != ring.at(slot) || store.server == ring[(slot + 1) % ring.size()]) {
@@ -47,7 +64,7 @@ void MeasureDisk(const PlacementInput& input, const PlacementDisk& disk,
     if (store.is_leaving) {
       ++metrics.leaving_slot_count;
     } else {
-      AddUsage(usage, {.bytes = GetSlotBytes(disk), .slot_count = 1});
+      AddUsage(usage, {.bytes = segment_counts[slot] * GetSegmentBytes(disk), .slot_count = 1});
     }
   }
 }
@@ -55,7 +72,7 @@ void MeasureDisk(const PlacementInput& input, const PlacementDisk& disk,
 void MeasureRings(const PlacementInput& input, PlacementMetrics& metrics) {
   std::map<TemplateId, Usage> segments;
   for (const auto& [id, disk] : input.disks) {
-    AddUsage(segments[disk.ring_template], {.bytes = GetSlotBytes(disk) / 2, .slot_count = 1});
+    AddUsage(segments[disk.ring_template], {.bytes = GetSegmentBytes(disk), .slot_count = 1});
   }
   for (const auto& [id, usage] : segments) {
     const std::vector<ServerId>& ring = input.ring_templates.at(id);

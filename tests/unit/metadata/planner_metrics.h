@@ -32,6 +32,11 @@ struct PlacementMetrics {
   double mean_scatter_width = 0;
   // Segments with both copies in one rack.
   uint32_t rack_conflict_count = 0;
+  // Three-copy segments on fewer than three servers, and in fewer than three racks.
+  uint32_t missing_server_count = 0;
+  uint32_t missing_rack_count = 0;
+  // The most segments in one slot.
+  uint32_t max_slot_segment_count = 0;
   uint32_t leaving_slot_count = 0;
   // Segments with both copies on one server, and slots that contradict their template.
   uint32_t invalid_slot_count = 0;
