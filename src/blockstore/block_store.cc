@@ -158,31 +158,14 @@ class LoggedBlockStore final : public BlockStore {
 
   Status Install(SegmentId segment, BlockRange blocks, LayerRange layers,
                  std::span<const BlockRecord> records, ByteSpan data, bool log_change) override {
-    PETAL_RETURN_IF_ERROR(log_.GetHealth());
-    PETAL_RETURN_IF_ERROR(CheckInstall(segment, blocks, layers, records, data));
-    const uint64_t damaged_count =
-        std::ranges::count(records, RecordKind::kDamaged, &BlockRecord::kind);
-    PETAL_RETURN_IF_ERROR(space_.AdmitRecords(
-        segment, blocks, layers, {records.size(), data.size() / kBlockSize, damaged_count}));
-    uint8_t flags = log_change ? kLogChangeFlag : 0;
-    if (damaged_count > 0 && collector_.IsCompactionEnabled()) {
-      log_.UpgradeFormat();
-      flags |= kMatchLayerGroupFlag;
-    }
-    BeginRecord(record_, RecordType::kInstall, segment);
-    AppendValues(record_, blocks, layers, flags);
-    auto next_location = StoreData(segment, blocks.begin, data).begin();
-    for (const BlockRecord& record : records) {
-      IndexEntry entry;
-      if (record.kind == RecordKind::kData) {
-        entry = {*next_location++, record.checksum};
-      } else if (record.kind == RecordKind::kDamaged) {
-        entry = {IndexEntry::kDamagedLocation, record.checksum};
-      }
-      AppendValues(record_, IndexRecord{static_cast<uint32_t>(record.block), record.layer, entry});
-    }
-    CommitRequest(segment, data.size() / kBlockSize);
-    return absl::OkStatus();
+    return ReplaceRecords(segment, nullptr, blocks, layers, records, data,
+                          log_change ? kLogChangeFlag : 0);
+  }
+
+  Status WriteRecords(SegmentId segment, const WriteStamp& stamp, BlockRange blocks,
+                      const RecordSet& content) override {
+    return ReplaceRecords(segment, &stamp, blocks, {.begin = stamp.layer}, content.records,
+                          AsBytes(content.data), 0);
   }
 
   Status Restore(SegmentId segment, const BlockRecord& record, ByteSpan data) override {
@@ -272,6 +255,44 @@ class LoggedBlockStore final : public BlockStore {
 
  private:
   const BlockIndex& GetIndex(SegmentId segment) const { return state_.GetReplica(segment).index; }
+
+  // `stamp` is null for an Install.
+  Status ReplaceRecords(SegmentId segment, const WriteStamp* stamp, BlockRange blocks,
+                        LayerRange layers, std::span<const BlockRecord> records, ByteSpan data,
+                        uint8_t flags) {
+    PETAL_RETURN_IF_ERROR(log_.GetHealth());
+    PETAL_RETURN_IF_ERROR(CheckInstall(segment, blocks, layers, records, data));
+    const uint64_t damaged_count =
+        std::ranges::count(records, RecordKind::kDamaged, &BlockRecord::kind);
+    const uint64_t whiteout_count =
+        std::ranges::count(records, RecordKind::kWhiteout, &BlockRecord::kind);
+    PETAL_RETURN_IF_ERROR(space_.AdmitRecords(
+        segment, blocks, layers,
+        {records.size(), data.size() / kBlockSize, damaged_count, whiteout_count}));
+    if (stamp != nullptr || whiteout_count > 0) log_.UpgradeFormat(kMaxFormatVersion);
+    if (damaged_count > 0 && collector_.IsCompactionEnabled()) {
+      log_.UpgradeFormat();
+      flags |= kMatchLayerGroupFlag;
+    }
+    BeginRecord(record_, stamp == nullptr ? RecordType::kInstall : RecordType::kWriteRecords,
+                segment);
+    if (stamp != nullptr) AppendStamp(record_, *stamp);
+    AppendValues(record_, blocks, layers, flags);
+    auto next_location = StoreData(segment, blocks.begin, data).begin();
+    for (const BlockRecord& record : records) {
+      IndexEntry entry;
+      if (record.kind == RecordKind::kData) {
+        entry = {*next_location++, record.checksum};
+      } else if (record.kind == RecordKind::kDamaged) {
+        entry = {IndexEntry::kDamagedLocation, record.checksum};
+      } else if (record.kind == RecordKind::kWhiteout) {
+        entry = {IndexEntry::kWhiteoutLocation};
+      }
+      AppendValues(record_, IndexRecord{static_cast<uint32_t>(record.block), record.layer, entry});
+    }
+    CommitRequest(segment, data.size() / kBlockSize);
+    return absl::OkStatus();
+  }
 
   // Adds whole blocks to the open batch, and returns their locations.
   std::span<const Location> StoreData(SegmentId segment, uint64_t first_block, ByteSpan data) {

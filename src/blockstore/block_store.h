@@ -155,6 +155,10 @@ class BlockStore {
   virtual Status Install(SegmentId segment, BlockRange blocks, LayerRange layers,
                          std::span<const BlockRecord> records, ByteSpan data, bool log_change) = 0;
 
+  // As Install in the layers from stamp.layer up, but with the progress and the change of a Write.
+  virtual Status WriteRecords(SegmentId segment, const WriteStamp& stamp, BlockRange blocks,
+                              const RecordSet& content) = 0;
+
   // Writes `data` again if the block's record in the layer group of record.layer has
   // record.checksum, which repairs it if it was damaged. Does nothing if that record is missing or
   // different.

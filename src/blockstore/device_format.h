@@ -19,7 +19,10 @@ using Location = uint32_t;
 // Version 2 adds overflow blocks and index compaction. A store of version 1 keeps that version
 // until it first uses one of them.
 inline constexpr uint32_t kMinFormatVersion = 1;
+// Of a new store.
 inline constexpr uint32_t kFormatVersion = 2;
+// A store gets it with the first record that needs it, which only kFeatureLevelV06 causes.
+inline constexpr uint32_t kMaxFormatVersion = 3;
 inline constexpr uint64_t kSuperblockMagic = 0x31'53'42'4c'41'54'45'50;  // "PETALBS1"
 inline constexpr uint64_t kCommitMagic = 0x31'4d'43'4c'41'54'45'50;      // "PETALCM1"
 

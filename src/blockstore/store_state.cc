@@ -123,9 +123,10 @@ bool StoreState::ApplyToReplica(RecordType type, ByteReader& reader, Replica& re
   switch (type) {
     case RecordType::kWrite:
     case RecordType::kZero:
+    case RecordType::kWriteRecords:
       return ApplyWrite(type, reader, replica, freed);
     case RecordType::kInstall:
-      return ApplyInstall(reader, replica, freed);
+      return ApplyInstall(reader.Read<BlockRange>(), reader, replica, freed);
     case RecordType::kSetProgress: {
       replica.progress = ReadProgress(reader);
       const uint64_t kept_count = std::min(reader.Read<uint64_t>(), replica.changes.size());
@@ -173,7 +174,9 @@ bool StoreState::ApplyWrite(RecordType type, ByteReader& reader, Replica& replic
   const WriteStamp stamp = ReadStamp(reader);
   const auto blocks = reader.Read<BlockRange>();
   if (!IsValidRange(blocks)) return false;
-  if (type == RecordType::kZero) {
+  if (type == RecordType::kWriteRecords) {
+    if (!ApplyInstall(blocks, reader, replica, freed)) return false;
+  } else if (type == RecordType::kZero) {
     replica.index.Zero(blocks, stamp.layer, !replica.progress.IsComplete(), replica.layers, freed);
   } else if (reader.GetRemainingSize() != blocks.GetCount() * sizeof(IndexEntry)) {
     return false;
@@ -192,8 +195,8 @@ bool StoreState::ApplyWrite(RecordType type, ByteReader& reader, Replica& replic
   return true;
 }
 
-bool StoreState::ApplyInstall(ByteReader& reader, Replica& replica, FreeQueue& freed) {
-  const auto blocks = reader.Read<BlockRange>();
+bool StoreState::ApplyInstall(BlockRange blocks, ByteReader& reader, Replica& replica,
+                              FreeQueue& freed) {
   const auto layers = reader.Read<LayerRange>();
   const auto flags = reader.Read<uint8_t>();
   auto records = reader.ReadArray<IndexRecord>(reader.GetRemainingSize() / sizeof(IndexRecord));

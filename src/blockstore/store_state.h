@@ -54,7 +54,7 @@ class StoreState {
   static void ApplyDeferredWrites(Replica& replica, FreeQueue& freed);
   bool ApplyToReplica(RecordType type, ByteReader& reader, Replica& replica, FreeQueue& freed);
   bool ApplyWrite(RecordType type, ByteReader& reader, Replica& replica, FreeQueue& freed);
-  bool ApplyInstall(ByteReader& reader, Replica& replica, FreeQueue& freed);
+  bool ApplyInstall(BlockRange blocks, ByteReader& reader, Replica& replica, FreeQueue& freed);
 
   ReplicaMap replicas_;
   absl::flat_hash_map<SegmentId, Replica*> replica_lookup_;  // The same, without a search.

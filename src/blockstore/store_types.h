@@ -19,6 +19,9 @@ enum class RecordKind : uint8_t {
   kData = 0,
   kZero = 1,     // A tombstone: reads as zeros and hides lower layers.
   kDamaged = 2,  // Data that cannot be read back: reads fail.
+  // Reads as zeros and has no data, but is otherwise kept, copied and compared as kData is. A clone
+  // hides its parent with it, because a tombstone without local data below it may be dropped.
+  kWhiteout = 3,
 };
 
 // The content of one block in one layer, as it is copied between replicas.
@@ -58,11 +61,12 @@ struct LayerRange {
   Layer end = std::numeric_limits<Layer>::max();
 };
 
-// Consecutive blocks that read as data, not as a hole, in some layer.
+// Consecutive blocks for which some layer sees a record other than a tombstone.
 struct AllocatedExtent {
   BlockRange blocks;
   // A live snapshot below that layer sees the data too, so overwriting it frees nothing.
   bool is_shared = false;
+  bool is_whiteout = false;
 };
 
 // Identifies an owner's write.

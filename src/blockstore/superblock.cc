@@ -67,11 +67,11 @@ bool HasCommittedBatch(const Superblock& superblock, const BlockBuffer& header) 
 
 Status ValidateSuperblock(const Superblock& superblock, const BlockBuffer& header,
                           uint64_t device_size) {
-  if (superblock.version < kMinFormatVersion || superblock.version > kFormatVersion) {
+  if (superblock.version < kMinFormatVersion || superblock.version > kMaxFormatVersion) {
     return absl::UnimplementedError(
         fmt::format("the block store has format version {}, but this program reads only versions "
                     "{} to {}; run the release that wrote it",
-                    superblock.version, kMinFormatVersion, kFormatVersion));
+                    superblock.version, kMinFormatVersion, kMaxFormatVersion));
   }
   if (superblock.is_format_complete == 0 && !HasCommittedBatch(superblock, header)) {
     return absl::NotFoundError("the formatting of the device was interrupted");

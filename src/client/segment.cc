@@ -99,9 +99,12 @@ void Segment::ProcessReply(const IoReply& reply, ByteSpan payload) {
   switch (reply.tag.operation) {
     case IoOperation::kRead:
     case IoOperation::kListExtents:
+    case IoOperation::kPrepareFill:
       return RetryUnless(reader_.HandleReply(member, reply, payload));
     case IoOperation::kWrite:
     case IoOperation::kZero:
+    case IoOperation::kWhiteout:
+    case IoOperation::kFill:
       if (member != nullptr) RetryUnless(writer_.HandleReply(*member, reply));
       return;
     case IoOperation::kRenewLease:

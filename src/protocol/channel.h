@@ -48,7 +48,7 @@ class Channel final : public std::enable_shared_from_this<Channel>,
  public:
   // A server's largest frame is a complete map update. Clients are gateways and administrators.
   static constexpr uint32_t kMaxServerFrameSize = 256 * kMiB;
-  static constexpr uint32_t kMaxClientFrameSize = 2 * kMiB;
+  static constexpr uint32_t kMaxClientFrameSize = 2 * kMiB + 64 * kKiB;
   static constexpr uint32_t kMaxClientRequestSize = 64 * kKiB;
   // An accepted channel stops reading at this many unanswered requests, or unsent bytes.
   static constexpr size_t kMaxServerRequestCount = 4096;

@@ -13,13 +13,29 @@ namespace petal {
 // A read of this layer sees every write.
 inline constexpr Layer kTopLayer = std::numeric_limits<Layer>::max();
 
+// Below every layer that a client writes. A flatten stores the parent's data in it.
+inline constexpr Layer kBaseLayer = 0;
+
 enum class IoOperation : uint32_t {
   kRead = 0,
   kWrite = 1,  // The blocks follow the header.
   kZero = 2,
   kListExtents = 3,  // The Layer of the owner's next write may follow.
   kRenewLease = 4,   // A SpaceReservation may follow.
+  // The others are for clones, from kFeatureLevelV06.
+  kWhiteout = 5,     // As kZero, but it hides the parent too. At most kMaxWhiteoutBlocks.
+  kPrepareFill = 6,  // Answered by a FillHeader and the present records of its blocks.
+  kFill = 7,         // That answer follows, and then the parent's data for `absent_mask`.
 };
+
+inline bool IsReadOperation(IoOperation operation) {
+  return operation == IoOperation::kRead || operation == IoOperation::kListExtents ||
+         operation == IoOperation::kPrepareFill;
+}
+
+inline bool IsWriteOperation(IoOperation operation) {
+  return !IsReadOperation(operation) && operation != IoOperation::kRenewLease;
+}
 
 inline bool UsesDevice(IoOperation operation) {
   return operation != IoOperation::kListExtents && operation != IoOperation::kRenewLease;
@@ -41,7 +57,7 @@ struct IoTag {
   StoreId store = 0;
   IoOperation operation = IoOperation::kRead;
   Epoch epoch = 0;
-  // For kWrite and kZero, the sequence of the write's version. Otherwise the gateway's own number.
+  // For a write operation, the sequence of its version. Otherwise the gateway's own number.
   uint64_t sequence = 0;
   // On the gateway's clock; a read lease starts then.
   int64_t send_time_ns = 0;
@@ -54,6 +70,9 @@ struct IoRequest {
   static constexpr uint32_t kSnapshotFlag = 1;
   // The gateway polls for the reply, and asks the server to poll for its device.
   static constexpr uint32_t kPollingFlag = 2;
+  // The gateway reads a clone. The reply to a kRead starts with the uint64_t mask of the blocks
+  // that have a record, and omits the data if that is 0. kListExtents also lists whiteouts.
+  static constexpr uint32_t kCloneFlag = 4;
   // Another replica can serve this read, so a store with a long queue may decline it. The flags
   // from kPeerLoadShift on are then the IoReply::load that the other store last reported.
   static constexpr uint32_t kMayDeclineFlag = 0x8000;
@@ -120,7 +139,9 @@ struct IoReply {
 struct IoExtent {
   BlockRange blocks;
   // 1 if a snapshot sees the data too.
-  uint64_t is_shared = 0;
+  uint32_t is_shared = 0;
+  // 1 if the blocks are a hole that hides the parent.
+  uint32_t is_whiteout = 0;
 };
 
 // Calls function(extent) for the part within `bounds` of each extent of a kListExtents reply.
@@ -136,5 +157,15 @@ void ForEachExtent(ByteSpan payload, BlockRange bounds, Function function) {
 
 // The most blocks in one kListExtents request.
 inline constexpr uint64_t kMaxExtentQueryBlocks = 16384;
+inline constexpr uint64_t kMaxWhiteoutBlocks = 1024;
+
+// A fill replaces all layers of its blocks, as if each were written again from kBaseLayer up. So a
+// replica that lacks older writes is up to date from a write's layer on, as after any other write.
+struct FillHeader {
+  // The requested blocks before these need no fill. Those after them are not described.
+  BlockRange blocks;
+  // Bit i is set if the oldest live layer has no record of block blocks.begin + i.
+  uint64_t absent_mask = 0;
+};
 
 }  // namespace petal

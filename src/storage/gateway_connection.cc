@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "protocol/conversions.h"
 #include "protocol/geometry.h"
+#include "storage/replica/clone_records.h"
 #include "storage/replica/replica.h"
 
 namespace petal {
@@ -32,6 +33,12 @@ bool IsValid(const IoRequest& request, ByteSpan data) {
       return is_transfer && has_version && data.size() == count * kBlockSize;
     case IoOperation::kZero:
       return has_version && data.empty();
+    case IoOperation::kWhiteout:
+      return count >= 1 && count <= kMaxWhiteoutBlocks && has_version && data.empty();
+    case IoOperation::kPrepareFill:
+      return is_transfer && (request.flags & IoRequest::kSnapshotFlag) == 0 && data.empty();
+    case IoOperation::kFill:
+      return is_transfer && request.watermark < request.tag.sequence && request.layer == kBaseLayer;
     case IoOperation::kListExtents:
       return count <= kMaxExtentQueryBlocks && has_read_layer &&
              (data.empty() || data.size() == sizeof(Layer));
@@ -41,8 +48,11 @@ bool IsValid(const IoRequest& request, ByteSpan data) {
   return false;
 }
 
-// The blocks that a kRead, kWrite or kZero transfers.
+// The blocks that a request which uses the device transfers, or costs as much as.
 uint32_t CountDataBlocks(const IoRequest& request) {
+  if (request.tag.operation == IoOperation::kWhiteout) {
+    return request.blocks.GetCount() * kStripeBlocks / kMaxWhiteoutBlocks;
+  }
   return request.tag.operation == IoOperation::kZero ? 0 : request.blocks.GetCount();
 }
 
@@ -70,7 +80,7 @@ bool ShouldDecline(LocalStore& store, const IoRequest& request) {
 bool IsDeviceUsable(const Replica& replica, IoOperation operation) {
   const LocalStore& store = replica.GetStore();
   if (store.GetHealth().ok()) return true;
-  if (operation == IoOperation::kWrite || operation == IoOperation::kZero) return false;
+  if (IsWriteOperation(operation)) return false;
   const BlockStore& blocks = store.GetBlocks();
   const bool has_write_error = !blocks.GetHealth().ok() || !blocks.GetRetriedError().ok();
   return has_write_error && replica.IsCurrent() && replica.GetProgress().IsComplete() &&
@@ -84,7 +94,8 @@ bool TakesGrantedSpace(const Replica& replica, ByteSpan data) {
          store.GetQuota().IsSpaceGranted(data.size(), store.GetContext().node.loop.GetEventTime());
 }
 
-void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payload = {}) {
+void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payload = {},
+               std::optional<uint64_t> record_mask = std::nullopt) {
   if (store != nullptr) {
     const Time now = store->GetContext().node.loop.GetEventTime();
     const double load = store->GetLoadMeter().GetWeightedLoad(now);
@@ -96,7 +107,12 @@ void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payl
     reply.free_space = static_cast<uint16_t>(
         std::min(writable_bytes / IoReply::kFreeSpaceUnit, IoReply::kMaxFreeSpace));
   }
-  channel.SendFrame(FrameType::kIoReply, GetStructBytes(reply), payload);
+  const struct {
+    IoReply reply;
+    uint64_t record_mask;
+  } header{reply, record_mask.value_or(0)};
+  channel.SendFrame(FrameType::kIoReply,
+                    record_mask ? GetStructBytes(header) : GetStructBytes(reply), payload);
 }
 
 std::string ListExtents(const Replica& replica, const IoRequest& request, ByteSpan data) {
@@ -105,7 +121,9 @@ std::string ListExtents(const Replica& replica, const IoRequest& request, ByteSp
   const BlockStore& blocks = replica.GetStore().GetBlocks();
   for (const auto& extent :
        blocks.GetExtents(replica.GetId(), request.layer, request.blocks, write_layer)) {
-    payload += AsStringView(GetStructBytes(IoExtent{extent.blocks, extent.is_shared ? 1U : 0U}));
+    if (extent.is_whiteout && (request.flags & IoRequest::kCloneFlag) == 0) continue;
+    payload += AsStringView(GetStructBytes(
+        IoExtent{extent.blocks, extent.is_shared ? 1U : 0U, extent.is_whiteout ? 1U : 0U}));
   }
   return payload;
 }
@@ -169,10 +187,11 @@ void GatewayConnection::HandleRequest(Channel& channel, const IoRequest& request
 
 Callback GatewayConnection::DeferRequest(LocalStore& store, const IoRequest& request, ByteSpan data,
                                          Time arrival_time) {
-  pending_bytes_ += GetChargedBytes(request);
-  return [self = shared_from_this(), &store, request,
+  const size_t byte_count = std::max<size_t>(GetChargedBytes(request), data.size());
+  pending_bytes_ += byte_count;
+  return [self = shared_from_this(), &store, request, byte_count,
           copy = std::vector<uint8_t>(data.begin(), data.end()), arrival_time] {
-    self->pending_bytes_ -= GetChargedBytes(request);
+    self->pending_bytes_ -= byte_count;
     const auto channel = self->channel_.lock();
     if (channel == nullptr || !channel->IsOpen()) return;
     self->DispatchRequest(*channel, &store, request, copy, arrival_time, /*was_queued=*/true);
@@ -219,6 +238,7 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
   const uint16_t flags = replica->IsSealed() || is_snapshot_read ? 0 : IoReply::kGrantsLeaseFlag;
   switch (tag.operation) {
     case IoOperation::kRead:
+    case IoOperation::kPrepareFill:
       return Read(*replica, request, flags, arrival_time);
     case IoOperation::kListExtents:
       return SendReply(channel, store, {tag, result, flags},
@@ -227,8 +247,11 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
       return SendReply(channel, store, {tag, result, flags}, AsBytes(ReserveSpace(*store, data)));
     case IoOperation::kWrite:
     case IoOperation::kZero:
+    case IoOperation::kWhiteout:
+    case IoOperation::kFill:
       // A retry of a write that is already applied changes nothing.
-      if (stores_.IsLayerFrozen(tag.segment.disk, request.layer) &&
+      if (tag.operation != IoOperation::kFill &&
+          stores_.IsLayerFrozen(tag.segment.disk, request.layer) &&
           tag.sequence > replica->GetProgress().last.sequence) {
         MarkCovered("storage.write_to_snapshot");
         return SendReply(channel, store, {tag, IoResult::kRetry});
@@ -254,20 +277,31 @@ void GatewayConnection::Read(Replica& replica, const IoRequest& request, uint16_
                              Time arrival_time) {
   LocalStore& store = replica.GetStore();
   const BlockRange blocks = request.blocks;
+  std::optional<uint64_t> record_mask;
+  if ((request.flags & IoRequest::kCloneFlag) != 0) {
+    record_mask = GetRecordMask(store.GetBlocks(), replica.GetId(), request.layer, blocks);
+  }
+  if (record_mask == 0) {
+    return SendReply(*channel_.lock(), &store, {request.tag, IoResult::kOk, flags}, {},
+                     record_mask);
+  }
   store.GetLoadMeter().RecordReadArrival(
       !replica.GetView().config.HasOtherCurrentReplica(store.GetId()));
-  store.GetBlocks().Read(replica.GetId(), request.layer, blocks,
-                         [operation = BeginOperation(store, request, flags, arrival_time), blocks](
-                             const Status& status, ByteSpan data) {
-                           IoResult result = status.ok() ? IoResult::kOk : IoResult::kRetry;
-                           if (absl::IsDataLoss(status)) {
-                             result = IoResult::kDataLoss;
-                             Replica* damaged = operation.store->FindReplica(operation.tag.segment);
-                             if (damaged != nullptr) damaged->StartHealing(blocks);
-                           }
-                           operation.connection->FinishOperation(operation, result,
-                                                                 status.ok() ? data : ByteSpan());
-                         });
+  Operation operation = BeginOperation(store, request, flags, arrival_time);
+  operation.record_mask = record_mask;
+  auto on_done = [operation = std::move(operation), blocks](const Status& status, ByteSpan data) {
+    IoResult result = status.ok() ? IoResult::kOk : IoResult::kRetry;
+    if (absl::IsDataLoss(status)) {
+      result = IoResult::kDataLoss;
+      Replica* damaged = operation.store->FindReplica(operation.tag.segment);
+      if (damaged != nullptr) damaged->StartHealing(blocks);
+    }
+    operation.connection->FinishOperation(operation, result, status.ok() ? data : ByteSpan());
+  };
+  if (request.tag.operation == IoOperation::kPrepareFill) {
+    return PrepareFill(store.GetBlocks(), replica.GetId(), blocks, std::move(on_done));
+  }
+  store.GetBlocks().Read(replica.GetId(), request.layer, blocks, std::move(on_done));
 }
 
 GatewayConnection::Operation GatewayConnection::BeginOperation(LocalStore& store,
@@ -312,7 +346,7 @@ void GatewayConnection::FinishOperation(const Operation& operation, IoResult res
   store.GetRepairBudget().RecordForegroundLatency(now, now - operation.arrival_time);
   if (result == IoResult::kRetry) store.GetMonitor().CheckHealth();
   if (const auto channel = channel_.lock()) {
-    SendReply(*channel, &store, {operation.tag, result, flags}, payload);
+    SendReply(*channel, &store, {operation.tag, result, flags}, payload, operation.record_mask);
     UpdateFlowControl(*channel);
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "protocol/channel.h"
 #include "protocol/io_messages.h"
@@ -28,6 +29,8 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
     uint32_t byte_count;
     Time arrival_time;
     FairScheduler::Ticket ticket;
+    // For a read with IoRequest::kCloneFlag.
+    std::optional<uint64_t> record_mask;
   };
 
   Status HandleFrame(Channel& channel, FrameType type, ByteSpan body);

@@ -154,6 +154,7 @@ void StoreSet::ApplyWriteGrant(const pb::MapUpdate& grant) {
     pb::WriteBounds& bounds = disk->second.write_bounds;
     bounds.set_block_count(std::max(bounds.block_count(), message.write_bounds().block_count()));
     bounds.set_head_layer(std::max(bounds.head_layer(), message.write_bounds().head_layer()));
+    if (bounds.has_parent() && message.write_bounds().allows_fill()) bounds.set_allows_fill(true);
   }
 }
 
@@ -164,6 +165,7 @@ bool StoreSet::IsWithinBounds(const IoRequest& write) const {
   const uint64_t block_count =
       Geometry(bounds.slot_count())
           .CountSegmentBlocks(write.tag.segment.index, bounds.block_count());
+  if (write.tag.operation == IoOperation::kFill && !bounds.allows_fill()) return false;
   // The next layer is allowed, so that the writes after each snapshot need no grant.
   return write.blocks.end <= block_count && write.layer <= bounds.head_layer() + 1;
 }

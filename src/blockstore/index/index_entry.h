@@ -5,18 +5,20 @@
 
 namespace petal::blockstore {
 
-// One record of the index. The superblocks' locations stand for the kinds without data.
+// One record of the index. The device's first locations stand for the kinds without data.
 struct IndexEntry {
   static constexpr Location kDamagedLocation = 0;
   static constexpr Location kZeroLocation = 1;
+  static constexpr Location kWhiteoutLocation = 2;
 
   Location location = kZeroLocation;
   uint32_t checksum = 0;
 
-  bool HasData() const { return location > kZeroLocation; }
+  bool HasData() const { return location > kWhiteoutLocation; }
 
   RecordKind GetKind() const {
     if (HasData()) return RecordKind::kData;
+    if (location == kWhiteoutLocation) return RecordKind::kWhiteout;
     return location == kZeroLocation ? RecordKind::kZero : RecordKind::kDamaged;
   }
 };

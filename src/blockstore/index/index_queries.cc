@@ -139,18 +139,23 @@ std::vector<AllocatedExtent> GetExtents(const BlockIndex& index, const LayerSet&
   const auto add_page = [&](const IndexPage& page, uint64_t first_block, const BlockMask& mask) {
     BlockMask allocated;
     BlockMask shared;
+    bool has_only_data = true;
     for (const PageLayer& page_layer : page.GetLayers()) {
       if (page_layer.layer > layer) break;
       allocated = (allocated - page_layer.tombstones) | page_layer.stored;
+      has_only_data &= page_layer.entries.GetSize() == page_layer.data_block_count;
       shared = live_layers.HasLiveLayer(page_layer.layer, snapshot_end)
                    ? shared | page_layer.stored
                    : shared - page_layer.stored;
     }
     (allocated & mask).ForEach([&](uint32_t offset) {
       const uint64_t block = first_block + offset;
+      const bool is_whiteout =
+          !has_only_data && page.FindVisible(offset, layer).GetKind() == RecordKind::kWhiteout;
       if (extents.empty() || extents.back().blocks.end != block ||
-          extents.back().is_shared != shared.Contains(offset)) {
-        extents.push_back({{block, block}, shared.Contains(offset)});
+          extents.back().is_shared != shared.Contains(offset) ||
+          extents.back().is_whiteout != is_whiteout) {
+        extents.push_back({{block, block}, shared.Contains(offset), is_whiteout});
       }
       ++extents.back().blocks.end;
     });

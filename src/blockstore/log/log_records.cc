@@ -117,8 +117,10 @@ void ListDataReferences(ByteSpan record, std::vector<DataReference>& references)
     for (uint64_t block = reader.Read<BlockRange>().begin; reader.GetRemainingSize() > 0; ++block) {
       add_reference(block, reader.Read<IndexEntry>());
     }
-  } else if (header.type == RecordType::kInstall || header.type == RecordType::kRelocate) {
-    if (header.type == RecordType::kInstall) {
+  } else if (header.type == RecordType::kInstall || header.type == RecordType::kRelocate ||
+             header.type == RecordType::kWriteRecords) {
+    if (header.type == RecordType::kWriteRecords) ReadStamp(reader);
+    if (header.type != RecordType::kRelocate) {
       reader.ReadBytes(sizeof(BlockRange) + sizeof(LayerRange) + sizeof(uint8_t));
     }
     while (reader.GetRemainingSize() > 0) {

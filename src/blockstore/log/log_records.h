@@ -23,6 +23,8 @@ enum class RecordType : uint32_t {
   // Since format version 2.
   kCompact = 12,   // BlockRange.
   kRelocate = 13,  // IndexRecords that replace records with the same data.
+  // Since format version 3.
+  kWriteRecords = 14,  // WriteStamp, and the body of a kInstall.
 };
 
 // The flags of a kInstall record. It appends a kRepair change.

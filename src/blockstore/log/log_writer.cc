@@ -82,8 +82,9 @@ void LogWriter::AddParityBlocks() {
   }
 }
 
-void LogWriter::UpgradeFormat() {
-  if (std::exchange(superblock_.version, kFormatVersion) == kFormatVersion) return;
+void LogWriter::UpgradeFormat(uint32_t version) {
+  if (superblock_.version >= version) return;
+  superblock_.version = version;
   for (Location i = 0; i < kSuperblockCount; ++i) RewriteSuperblock(i);
 }
 

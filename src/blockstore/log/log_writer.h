@@ -47,8 +47,8 @@ class LogWriter {
   // The state that the open batch's commit block will hold.
   CheckpointState& GetCheckpointState() { return open_commit_.checkpoint; }
 
-  // Raises the superblocks to kFormatVersion with the open batch, unless they have it.
-  void UpgradeFormat();
+  // Raises the superblocks to `version` with the open batch, unless they have reached it.
+  void UpgradeFormat(uint32_t version = kFormatVersion);
   // Writes the copy at `location` with the open batch or its confirmation.
   void RewriteSuperblock(Location location);
   // Call before appending the kReplicaImage record of `segment`.

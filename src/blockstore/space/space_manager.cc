@@ -69,7 +69,8 @@ Status SpaceManager::AdmitRecords(SegmentId segment, BlockRange blocks, LayerRan
   if (peak_data_count + reserved_count > capacity_block_count_) {
     const Replica& replica = state_.GetReplica(segment);
     // A record for every block also frees those that it hides in the dead layers below.
-    if (counts.total == blocks.GetCount() && layers.end == layers.begin + 1) {
+    if (counts.total == blocks.GetCount() &&
+        (layers.end == layers.begin + 1 || counts.total == counts.whiteouts)) {
       layers.begin = GetLayerGroup(replica.layers, layers.begin).begin;
     }
     const uint64_t replaced_count = CountDataBlocks(replica.index, blocks, layers);

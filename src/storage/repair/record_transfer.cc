@@ -30,7 +30,7 @@ StatusOr<std::vector<BlockRecord>> DecodeRecordFields(const pb::Records& message
   if (message.fields_size() % kFieldsPerRecord != 0) return malformed;
   std::vector<BlockRecord> records;
   for (int i = 0; i < message.fields_size(); i += kFieldsPerRecord) {
-    if (message.fields(i + 2) > static_cast<uint32_t>(RecordKind::kDamaged)) return malformed;
+    if (message.fields(i + 2) > static_cast<uint32_t>(RecordKind::kWhiteout)) return malformed;
     const BlockRecord record{message.fields(i), message.fields(i + 1),
                              static_cast<RecordKind>(message.fields(i + 2)), message.fields(i + 3)};
     if (!records.empty()) {

@@ -10,17 +10,23 @@ namespace petal {
 namespace {
 
 // The writes of a tail were in flight together, so none overlaps another: the source's highest
-// record is the write's data. Compaction may have moved it below the write's layer.
+// record is the write's data. Compaction may have moved it below the write's layer. A fill has
+// written every layer.
 Task<Status> ReplayWrite(Replica& replica, const RepairSource& source, pb::Tail::Write write,
                          WriteStamp stamp, Version target) {
   std::vector<BlockRange> ranges(1,
                                  {write.first_block(), write.first_block() + write.block_count()});
   const BlockRange blocks = ranges.front();
-  std::string data;
+  const bool is_fill = stamp.layer == kBaseLayer;
+  RecordSet content;
   const auto apply = [&] {
     BlockStore& store = replica.GetStore().GetBlocks();
-    return write.is_zero() ? store.Zero(replica.GetId(), stamp, blocks)
-                           : store.Write(replica.GetId(), stamp, blocks.begin, AsBytes(data));
+    if (write.is_zero()) return store.Zero(replica.GetId(), stamp, blocks);
+    if (is_fill || content.data.size() != blocks.GetCount() * kBlockSize) {
+      MarkCovered(is_fill ? "repair.replay_fill" : "repair.replay_whiteout");
+      return store.WriteRecords(replica.GetId(), stamp, blocks, content);
+    }
+    return store.Write(replica.GetId(), stamp, blocks.begin, AsBytes(content.data));
   };
   if (write.is_zero()) co_return co_await RetryWhileBusy(replica.GetStore(), apply);
 
@@ -35,14 +41,19 @@ Task<Status> ReplayWrite(Replica& replica, const RepairSource& source, pb::Tail:
     size_t offset = 0;
     const std::vector<BlockRecord>& records = batch.records.records;
     for (size_t i = 0; i < records.size(); ++i) {
-      if (records[i].kind != RecordKind::kData) continue;
-      const bool is_highest = i + 1 == records.size() || records[i + 1].block != records[i].block;
-      if (is_highest) data.append(batch.records.data, offset, kBlockSize);
-      offset += kBlockSize;
+      BlockRecord record = records[i];
+      const size_t size = record.kind == RecordKind::kData ? kBlockSize : 0;
+      offset += size;
+      const bool is_highest = i + 1 == records.size() || records[i + 1].block != record.block;
+      if (!is_fill && (!is_highest || record.kind == RecordKind::kZero)) continue;
+      if (!is_fill) record.layer = stamp.layer;
+      content.records.push_back(record);
+      content.data.append(batch.records.data, offset - size, size);
     }
     RemovePrefix(remaining, batch.ranges.back().end);
   }
-  if (data.size() != blocks.GetCount() * kBlockSize) {
+  if ((!is_fill && content.records.size() != blocks.GetCount()) ||
+      std::ranges::count(content.records, RecordKind::kDamaged, &BlockRecord::kind) != 0) {
     co_return absl::DataLossError("the source's copy of a write is damaged");
   }
   co_return co_await RetryWhileBusy(replica.GetStore(), apply);

@@ -13,6 +13,7 @@
 #include "storage/repair/sync.h"
 #include "storage/repair/tail_replay.h"
 #include "storage/replica/change_log.h"
+#include "storage/replica/clone_records.h"
 #include "storage/scrub/healer.h"
 
 namespace petal {
@@ -53,6 +54,24 @@ void ResetProgress(BlockStore& blocks, SegmentId id) {
 bool HasAlwaysHadOneLayer(const BlockStore& blocks, SegmentId id) {
   // Layers start at 1. The stored ones can be older than the records.
   return blocks.GetLayers(id).head <= 1 && blocks.FindHighestLayer(id) <= 1;
+}
+
+Status StoreWrite(BlockStore& store, const IoRequest& request, const WriteStamp& stamp,
+                  ByteSpan data) {
+  const SegmentId id = request.tag.segment;
+  const BlockRange blocks = request.blocks;
+  switch (request.tag.operation) {
+    case IoOperation::kZero:
+      return store.Zero(id, stamp, blocks);
+    case IoOperation::kWhiteout:
+      return store.WriteRecords(id, stamp, blocks, MakeWhiteouts(blocks, stamp.layer));
+    case IoOperation::kFill: {
+      PETAL_ASSIGN_OR_RETURN(const RecordSet content, DecodeFill(id, blocks, data));
+      return store.WriteRecords(id, stamp, blocks, content);
+    }
+    default:
+      return store.Write(id, stamp, blocks.begin, data);
+  }
 }
 
 }  // namespace
@@ -233,7 +252,7 @@ IoResult Replica::AdmitRequest(const IoRequest& request, const std::string& gate
   if (request.tag.epoch < view_.config.epoch) return IoResult::kStaleEpoch;
   if (request.tag.epoch > view_.config.epoch || !IsActive()) return IoResult::kRetry;
   const IoOperation operation = request.tag.operation;
-  const bool is_read = operation == IoOperation::kRead || operation == IoOperation::kListExtents;
+  const bool is_read = IsReadOperation(operation);
   const bool is_snapshot_read = is_read && (request.flags & IoRequest::kSnapshotFlag) != 0;
   if (!is_snapshot_read && (!view_.config.has_owner || gateway != view_.owner)) {
     return IoResult::kRetry;
@@ -287,10 +306,7 @@ IoResult Replica::ApplyWrite(const IoRequest& request, ByteSpan data) {
       .version = {generation, request.tag.sequence},
       .acknowledged = std::max(GetProgress().acknowledged, Version{generation, request.watermark}),
       .layer = request.layer};
-  BlockStore& blocks = store_.GetBlocks();
-  const Status status = request.tag.operation == IoOperation::kWrite
-                            ? blocks.Write(id_, stamp, request.blocks.begin, data)
-                            : blocks.Zero(id_, stamp, request.blocks);
+  const Status status = StoreWrite(store_.GetBlocks(), request, stamp, data);
   if (healer_ != nullptr) healer_->HandleWrite(request.blocks);
   if (status.ok()) return IoResult::kOk;
   if (absl::IsResourceExhausted(status)) {

@@ -50,7 +50,7 @@ TEST_F(RecoveryTest, RefusesUnknownVersionAndUnsuitableDeviceSize) {
   EXPECT_TRUE(absl::IsOutOfRange(StoreHost(1, kMiB).Format()));
 
   Superblock superblock = ReadSuperblock();
-  ++superblock.version;
+  superblock.version = kMaxFormatVersion + 1;
   DriveBlock block;
   EncodeSuperblock(superblock, block);
   ReplaceBlock(0, block);
