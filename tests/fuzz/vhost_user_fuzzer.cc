@@ -64,8 +64,7 @@ std::vector<std::string> GenerateSeeds() {
               EncodeMessage(Request::kGetConfig, ConfigHeader{.size = 60}) +
               EncodeMessage(Request::kSetBackEndChannel, zero, kEventFd) +
               EncodeMessage(Request::kGetInflightFd, inflight) + start,
-          start + EncodeMessage(Request::kSetFeatures, kFeatureLogAll) +
-              EncodeMessage(Request::kSetLogBase, LogDescription{8}, kEmptyMemory) + set_memory,
+          start + EncodeMessage(Request::kSetLogBase, zero) + set_memory,
           start + EncodeMessage(Request::kGetVringBase, VringState{}) + start};
 }
 

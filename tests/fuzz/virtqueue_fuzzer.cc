@@ -10,7 +10,6 @@
 namespace petal::fuzz {
 namespace {
 
-using vhost_user::SharedMemory;
 using vhost_user::VirtioGuest;
 
 constexpr uint64_t kMemorySize = 32 * kKiB;
@@ -26,7 +25,6 @@ enum class Step {
   kRun,
   kStop,
   kCrash,
-  kSetLog,
   kChangeDisk,
   kMaxValue = kChangeDisk,
 };
@@ -75,11 +73,8 @@ void RunStep(FuzzedDataProvider& input, VirtioGuest& guest, Simulation& simulati
       return;
     case Step::kCrash:
       guest.uses_event_index = input.ConsumeBool();
-      guest.follows_reconnection = input.ConsumeBool();
       if (input.ConsumeBool()) guest.ClearInflightTables();
       return guest.StartDevice({.max_request_count = 3, .max_buffer_bytes = 8 * kKiB});
-    case Step::kSetLog:
-      return guest.memory.SetLog(SharedMemory::Map(*SharedMemory::CreateFile(1), 0, 1).value());
     case Step::kChangeDisk:
       guest.disk->SetStalled(input.ConsumeBool());
       guest.disk->completes_in_reverse_order = input.ConsumeBool();

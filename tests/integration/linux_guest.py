@@ -45,12 +45,8 @@ def create_busybox_tree(directory: Path, init_script: str) -> Path:
 
 
 def build_write_loop(directory: Path) -> bytes:
-    return build_boot_sector(directory, "write-loop.s")
-
-
-def build_boot_sector(directory: Path, source_name: str) -> bytes:
-    """Returns the boot sector of guest/`source_name`, which it assembles in `directory`."""
-    run_checked("as", GUEST_SOURCES / source_name, "-o", "boot.o", cwd=directory)
+    """Returns the boot sector of guest/write-loop.s, which it assembles in `directory`."""
+    run_checked("as", GUEST_SOURCES / "write-loop.s", "-o", "boot.o", cwd=directory)
     run_checked("ld", "-Ttext=0x7c00", "--entry=0x7c00", "--oformat=binary", "boot.o", "-o", "boot",
                 cwd=directory)
     return (directory / "boot").read_bytes()

@@ -8,8 +8,6 @@ import pytest
 from linux_guest import ROOT_DISK_SIZE, Guest, attach_root_disk
 from local_cluster import run_checked, wait_until
 
-pytestmark = pytest.mark.parametrize("protocol", ["nbd", "vhost-user"])
-
 
 def create_database_guest(cluster, directory, protocol):
     uri = cluster.create_attached_disk("root", ROOT_DISK_SIZE)
@@ -55,6 +53,7 @@ def verify_disk(guest, uri):
     assert int(intact_count) == min(200, len(stored.splitlines()))
 
 
+@pytest.mark.parametrize("protocol", ["nbd", "vhost-user"])
 def test_commits_survive_failures_of_every_role(new_cluster, tmp_path, record_property, protocol):
     cluster = new_cluster
     cluster.create(server_count=4)
@@ -82,16 +81,15 @@ def test_commits_survive_failures_of_every_role(new_cluster, tmp_path, record_pr
         verify_disk(guest, cluster.attach_disk("root@early"))
 
 
-def test_live_migration_to_another_gateway_and_back(new_cluster, tmp_path, protocol):
+def test_live_migration_to_another_gateway_and_back(new_cluster, tmp_path):
     cluster = new_cluster
     cluster.create("--gateways", 2)
-    guest = create_database_guest(cluster, tmp_path, protocol)
+    guest = create_database_guest(cluster, tmp_path, "nbd")
     with contextlib.ExitStack() as stack:
         source = stack.enter_context(guest.run_qemu(*attach_root_disk(cluster)))
         wait_for_commits(guest)
         for old_gateway, new_gateway in [("gateway-0", "gateway-1"), ("gateway-1", "gateway-0")]:
-            options = attach_root_disk(cluster, "--shared", "--protocol", protocol,
-                                       gateway=new_gateway)
+            options = attach_root_disk(cluster, "--shared", gateway=new_gateway)
             destination = stack.enter_context(guest.run_qemu(*options, "-incoming", "defer"))
             wait_for_commits(guest)
             assert cluster.run_json("disk", "show", "root")["owner"] == old_gateway

@@ -6,6 +6,8 @@ import os
 import random
 import shlex
 import signal
+import socket
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,7 +16,7 @@ import nbd
 import pytest
 
 from expected_failure import check_promise, mark_known_bug
-from linux_guest import ROOT_DISK_SIZE, Guest, build_boot_sector, run_qemu
+from linux_guest import ROOT_DISK_SIZE, Guest, build_write_loop, run_qemu
 from local_cluster import MIB, get_release_binary, run_checked, wait_until
 from metrics import sum_metric
 from nbd_io import connect_nbd, write_pattern
@@ -101,39 +103,10 @@ def test_queues_discard_zeroing_resizing_and_pausing(new_cluster, guest):
                "only the discarded range is free")
 
 
-@pytest.mark.parametrize("restarts_gateway", [False, True])
-def test_migration_copies_every_page_that_the_gateway_wrote(new_cluster, guest, restarts_gateway):
-    cluster = new_cluster
-    with contextlib.ExitStack() as stack:
-        source = stack.enter_context(guest.run_qemu(*attach_disks(cluster)))
-        options = attach_disks(cluster, "--shared", gateway="gateway-1")
-        destination = stack.enter_context(guest.run_qemu(*options, "-incoming", "defer", "-S"))
-        wait_for_reads(guest)
-        source.start_migration(destination, "unix:migration")
-        wait_for_reads(guest)
-        # The guest stops reading into one buffer, so only the present log shows it as dirty.
-        cluster.run("disk", "resize", "data", "--size", "17M")
-        wait_for_reads(guest, 17 * MIB)
-        if restarts_gateway:
-            cluster.kill_nodes("gateway-0")
-            cluster.manage("start-node", "gateway-0")
-            wait_for_reads(guest, 17 * MIB)
-        source.finish_migration()
-        wait_until(lambda: destination.execute_command("query-status")["status"] == "paused",
-                   "the destination has the state")
-        paths = [guest.directory / name for name in ("source-memory", "destination-memory")]
-        for qemu, path in zip((source, destination), paths):
-            stack.callback(path.unlink, missing_ok=True)
-            qemu.execute_command("pmemsave", {"val": MIB, "size": 255 * MIB, "filename": str(path)})
-        assert filecmp.cmp(*paths, shallow=False)
-        destination.execute_command("cont")
-        wait_for_reads(guest, 17 * MIB)
-
-
-def attach_boot_disk(cluster, directory, source_name="write-loop.s"):
-    """Returns the QEMU options, as text, of a disk with that boot sector."""
+def attach_boot_disk(cluster, directory):
+    """Returns the QEMU options, as text, of a disk whose boot sector writes in a loop."""
     with connect_nbd(cluster.create_attached_disk("boot", "64M")) as handle:
-        handle.pwrite(build_boot_sector(directory, source_name), 0)
+        handle.pwrite(build_write_loop(directory), 0)
     cluster.run("disk", "detach", "boot", "--gateway", "gateway-0")
     return cluster.attach_disk("boot", "--protocol=vhost-user", "--format=qemu")
 
@@ -221,8 +194,7 @@ def test_vm_continues_after_two_gateway_restarts_without_a_leader(new_cluster, t
                    "the disk has served 16 requests")
 
 
-@pytest.mark.parametrize("is_paused", [False, True])
-def test_write_that_waits_for_space_migrates(new_cluster, tmp_path, is_paused):
+def test_write_that_waits_for_space_survives_a_pause(new_cluster, tmp_path):
     cluster = new_cluster
     cluster.create("--gateways", 2, "--metadata-servers", 1, "--device-size", "64M", server_count=2)
     options = attach_boot_disk(cluster, tmp_path)
@@ -236,20 +208,12 @@ def test_write_that_waits_for_space_migrates(new_cluster, tmp_path, is_paused):
     with run_qemu(tmp_path, *shlex.split(options)) as source:
         wait_until(lambda: sum_metric(cluster, "gateway", "petal_disk_errors_total", disk="boot"),
                    "the guest's write lacks space")
-        if is_paused:
-            source.execute_command("stop")
-        source.execute_command("migrate", {"uri": "exec:cat > state"})
-        source.finish_migration()
-        options = cluster.attach_disk("boot", "--protocol=vhost-user", "--format=qemu", "--shared",
-                                      gateway="gateway-1")
-        with run_qemu(tmp_path, *shlex.split(options), "-incoming", "exec:cat state",
-                      "-S") as destination:
-            wait_until(lambda: destination.execute_command("query-status")["status"] == "paused",
-                       "the destination has the state")
-            destination.execute_command("cont")
-            cluster.run("disk", "detach", "filler", "--gateway", "gateway-0")
-            cluster.run("disk", "delete", "filler")
-            wait_for_boot(cluster)
+        source.execute_command("stop")
+        assert_migration_is_refused(source)
+        source.execute_command("cont")
+        cluster.run("disk", "detach", "filler", "--gateway", "gateway-0")
+        cluster.run("disk", "delete", "filler")
+        wait_for_boot(cluster)
 
 
 def wait_for_disconnections(qemu, expected_count):
@@ -258,187 +222,144 @@ def wait_for_disconnections(qemu, expected_count):
         f"QEMU lacks {expected_count} connections")
 
 
-def has_incomplete_vm(cluster):
-    return "without a complete stop" in cluster.run("status")
+def assert_migration_is_refused(qemu):
+    with pytest.raises(AssertionError, match="Migration disabled: vhost"):
+        qemu.execute_command("migrate", {"uri": "exec:cat > state"})
 
 
-def test_guest_does_not_run_if_one_of_its_disks_missed_the_end_of_a_migration(new_cluster, guest):
-    cluster = new_cluster
-    options = ["-smp", "2"]
-    for name, gateway in (("root", "gateway-0"), ("data", "gateway-1")):
-        options += shlex.split(
-            cluster.attach_disk(name, "--protocol=vhost-user", "--format=qemu", gateway=gateway))
-    with guest.run_qemu(*options) as source:
+@pytest.mark.parametrize("guest", [None, "0.5.0"], indirect=True)
+def test_qemu_refuses_a_migration_after_a_gateway_restart_or_upgrade(new_cluster, guest):
+    with guest.run_qemu(*attach_disks(new_cluster)) as qemu:
+        wait_for_reads(guest)
+        new_cluster.manage("start-node", "gateway-0")
+        wait_for_disconnections(qemu, 0)
+        wait_for_reads(guest)
+        assert_migration_is_refused(qemu)
+        wait_for_reads(guest)
+
+
+def test_vm_that_is_paused_during_a_gateway_restart_is_not_saved_and_resumes(new_cluster, guest):
+    with guest.run_qemu(*attach_disks(new_cluster)) as qemu:
+        wait_for_reads(guest)
+        new_cluster.stop_node("gateway-0")
+        wait_for_disconnections(qemu, 2)
+        wait_until(lambda: has_unanswered_request(qemu), "the guest has a request")
+        qemu.execute_command("stop")
+        new_cluster.manage("start-node", "gateway-0")
+        wait_for_disconnections(qemu, 0)
+        assert_migration_is_refused(qemu)
+        qemu.execute_command("cont")
+        wait_for_reads(guest)
+
+
+@contextlib.contextmanager
+def run_source_and_destination(cluster, guest, *destination_options):
+    """Yields a QEMU on gateway-0 whose guest reads, and one on gateway-1 that awaits it."""
+    with guest.run_qemu(*attach_disks(cluster)) as source:
         wait_for_reads(guest)
         options = attach_disks(cluster, "--shared", gateway="gateway-1")
-        with guest.run_qemu(*options, "-incoming", "defer") as destination:
-            source.start_migration(destination, "unix:migration")
-            cluster.stop_node("gateway-0")
-            wait_for_disconnections(source, 1)
-            source.finish_migration()
-            console = guest.read_console()
-            wait_until(lambda: has_incomplete_vm(cluster), "status reports the VM")
-            time.sleep(3)
-            assert guest.read_console() == console
-        cluster.manage("start-node", "gateway-0")
-        source.execute_command("cont")
-        wait_for_reads(guest)
+        with guest.run_qemu(*options, "-incoming", "defer", *destination_options) as destination:
+            yield source, destination
+
+
+def stop_gateway(cluster, name, qemu):
+    """QEMU removes its migration blocker when both disks are disconnected."""
+    cluster.stop_node(name)
+    wait_for_disconnections(qemu, 2)
+
+
+def wait_for_refused_vm(cluster):
+    wait_until(lambda: "was migrated or restored" in cluster.run("status"), "status reports the VM")
+
+
+def assert_memory_is_equal(guest, source, destination):
+    wait_until(lambda: destination.execute_command("query-status")["status"] == "paused",
+               "the destination has the state")
+    paths = [guest.directory / name for name in ("source-memory", "destination-memory")]
+    with contextlib.ExitStack() as stack:
+        for qemu, path in zip((source, destination), paths):
+            stack.callback(path.unlink, missing_ok=True)
+            qemu.execute_command("pmemsave", {"val": MIB, "size": 255 * MIB, "filename": str(path)})
+        assert filecmp.cmp(*paths, shallow=False)
+
+
+@pytest.mark.parametrize("restarts_gateway", [False, pytest.param(True, marks=mark_known_bug(
+    "QEMU 7.2 frees a migration blocker twice if a migration is in progress"))])
+def test_migration_without_either_gateway_copies_all_memory(new_cluster, guest, restarts_gateway):
+    cluster = new_cluster
+    with run_source_and_destination(cluster, guest, "-S") as (source, destination):
+        assert_migration_is_refused(source)
+        stop_gateway(cluster, "gateway-0", source)
+        stop_gateway(cluster, "gateway-1", destination)
+        wait_until(lambda: has_unanswered_request(source), "the guest has a request")
+        source.start_migration(destination, "unix:migration")
+        if restarts_gateway:
+            cluster.manage("start-node", "gateway-0")
+            attach_disks(cluster)
+            # Several of QEMU's reconnection intervals.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                source.process.wait(20)
+            check_promise(source.process.poll() is None, "QEMU survives its reconnection")
+        source.finish_migration()
+        assert has_unanswered_request(source)
+        assert_memory_is_equal(guest, source, destination)
 
 
 @pytest.mark.parametrize("restarts_gateway", [False, True])
 def test_refused_guest_does_not_run_after_a_detach_or_a_gateway_restart(
         new_cluster, guest, restarts_gateway):
     cluster = new_cluster
-    with guest.run_qemu(*attach_disks(cluster)) as source:
-        wait_for_reads(guest)
-        options = attach_disks(cluster, "--shared", gateway="gateway-1")
-        with guest.run_qemu(*options, "-incoming", "defer") as destination:
-            source.start_migration(destination, "unix:migration")
-            cluster.stop_node("gateway-0")
-            wait_for_disconnections(source, 2)
-            source.finish_migration()
-            wait_until(lambda: has_incomplete_vm(cluster), "status reports the VM")
-            if restarts_gateway:
-                cluster.manage("start-node", "gateway-1")
-            else:
-                for name in ("root", "data"):
-                    cluster.run("disk", "detach", name, "--gateway", "gateway-1")
-            # QEMU answers only after the device's start, at which point the guest runs.
-            print('{"execute": "query-status"}', file=destination.process.stdin, flush=True)
-            time.sleep(3)
-            assert destination.process.poll() is None
-            destination.process.kill()
-            assert "running" not in destination.process.stdout.read()
-        cluster.manage("start-node", "gateway-0")
-        source.execute_command("cont")
-        wait_for_reads(guest)
-
-
-@mark_known_bug("QEMU 7.2 ends a migration without waiting for its reconnection")
-def test_migration_that_ends_just_after_a_gateway_restart(new_cluster, guest):
-    cluster = new_cluster
-    options = [word.replace("reconnect=1", "reconnect=3600") for word in attach_disks(cluster)]
-    with guest.run_qemu(*options) as source:
-        wait_for_reads(guest)
-        options = attach_disks(cluster, "--shared", gateway="gateway-1")
-        with guest.run_qemu(*options, "-incoming", "defer") as destination:
-            source.start_migration(destination, "unix:migration")
-            cluster.manage("start-node", "gateway-0")
-            cluster.wait_until_healthy()
-            source.finish_migration()
-            check_vm_continues(guest, lambda: has_incomplete_vm(cluster))
-
-
-def check_vm_continues(guest, is_refused):
-    expected_count = guest.read_console().count("guest: read") + 3
-    wait_until(lambda: is_refused() or guest.read_console().count("guest: read") >= expected_count,
-               "the guest reads, or the gateway refuses the VM")
-    check_promise(not is_refused(), "the VM continues on the destination")
-
-
-@mark_known_bug("QEMU 7.2's emulator assumes that a dirty page holds no translated code")
-def test_emulated_guest_changes_its_code_after_a_gateway_restart(new_cluster, tmp_path):
-    cluster = new_cluster
-    cluster.create("--metadata-servers", 1)
-    options = shlex.split(attach_boot_disk(cluster, tmp_path, "patch-code.s"))
-    output = tmp_path / "output"
-    with run_qemu(tmp_path, *options, "-debugcon", "file:output") as qemu:
-        wait_until(lambda: output.read_text() == "1", "the guest has called its function")
-        qemu.execute_command("migrate-set-parameters", {"max-bandwidth": 100, "downtime-limit": 1})
-        qemu.execute_command("migrate", {"uri": "exec:cat > /dev/null"})
-        wait_until(lambda: qemu.execute_command("query-migrate")["status"] == "active",
-                   "QEMU logs dirty pages")
-        cluster.stop_node("gateway-0")
-        wait_for_disconnections(qemu, 1)
-        cluster.manage("start-node", "gateway-0")
-        wait_for_disconnections(qemu, 0)
-        # QEMU collects the dirty log at the pause.
-        for command in ("stop", "migrate_cancel", "cont"):
-            qemu.execute_command(command)
-        qemu.execute_command("send-key", {"keys": [{"type": "qcode", "data": "a"}]})
-        wait_until(lambda: len(output.read_text()) == 2, "the guest has called it again")
-        check_promise(output.read_text() == "12", "the guest runs the changed function")
-
-
-@pytest.mark.parametrize("guest", [None, pytest.param("0.4.0", marks=mark_known_bug(
-    "the destination's gateway does not know the idle mark"))], indirect=True)
-def test_vm_that_is_paused_during_a_gateway_restart_migrates(new_cluster, guest):
-    cluster = new_cluster
-    with guest.run_qemu(*attach_disks(cluster)) as source:
-        wait_for_reads(guest)
-        cluster.stop_node("gateway-0")
-        wait_for_disconnections(source, 2)
-
-        def pause_with_a_request():
-            source.execute_command("cont")
-            time.sleep(0.2)
-            source.execute_command("stop")
-            return has_unanswered_request(source)
-
-        wait_until(pause_with_a_request, "the paused guest has a request")
-        cluster.manage("start-node", "gateway-0")
-        wait_until(lambda: "seems paused" in cluster.read_log("gateway-0"),
-                   "the gateway makes QEMU update its position in the queues")
-        wait_for_disconnections(source, 0)
-        options = attach_disks(cluster, "--shared", gateway="gateway-1")
-        with guest.run_qemu(*options, "-incoming", "defer", "-S") as destination:
-            source.start_migration(destination, "unix:migration")
-            source.finish_migration()
-            wait_until(lambda: destination.execute_command("query-status")["status"] == "paused",
-                       "the destination has the state")
-            destination.execute_command("cont")
-            check_vm_continues(guest, lambda: "complete stop" in cluster.read_log("gateway-1"))
-            wait_for_reads(guest)
-
-
-@pytest.mark.parametrize("resumes_vm", [True, pytest.param(False, marks=mark_known_bug(
-    "QEMU 7.2 does not show a stopped device's rings to the next gateway"))])
-def test_vm_is_saved_after_a_gateway_crash_interrupts_its_pause(new_cluster, tmp_path, resumes_vm):
-    def count_requests():
-        return sum_metric(cluster, "gateway", "petal_disk_requests_total")
-
-    cluster = new_cluster
-    cluster.create("--metadata-servers", 1)
-    options = shlex.split(attach_boot_disk(cluster, tmp_path))
-    with ThreadPoolExecutor() as executor, run_qemu(tmp_path, *options) as source:
-        wait_for_boot(cluster)
-        with suspend_and_kill_gateway(cluster):
-            stop_result = executor.submit(source.execute_command, "stop")
-            wait_until(lambda: has_queued_input(cluster), "QEMU stops the device")
-        stop_result.result()
-        cluster.manage("start-node", "gateway-0")
-        wait_until(lambda: "before saving or migrating" in cluster.run("status"), "status names it")
-        if resumes_vm:
-            source.execute_command("cont")
-            source.execute_command("stop")
-        source.execute_command("migrate", {"uri": "exec:cat > partial && mv partial state"})
+    with run_source_and_destination(cluster, guest) as (source, destination):
+        stop_gateway(cluster, "gateway-0", source)
+        source.start_migration(destination, "unix:migration")
         source.finish_migration()
-        wait_until((tmp_path / "state").exists, "the saved state is complete")
-    expected_count = count_requests() + 16
-    with run_qemu(tmp_path, *options, "-incoming", "exec:cat state", "-S") as destination:
-        wait_until(lambda: destination.execute_command("query-status")["status"] == "paused",
-                   "the destination has the state")
-        print('{"execute": "cont"}', file=destination.process.stdin, flush=True)
-        wait_until(lambda: has_incomplete_vm(cluster) or count_requests() >= expected_count,
-                   "the guest writes, or status reports the VM")
-        check_promise(not has_incomplete_vm(cluster), "the restored VM runs")
-
-
-def test_guest_does_not_run_with_requests_behind_an_outdated_stop_mark(new_cluster, guest):
-    """The source would execute those requests again when its gateway returns."""
-    cluster = new_cluster
-    with guest.run_qemu(*attach_disks(cluster)) as source:
-        wait_for_reads(guest)
-        source.execute_command("stop")
-        cluster.stop_node("gateway-0")
-        wait_for_disconnections(source, 2)
+        wait_for_refused_vm(cluster)
+        if restarts_gateway:
+            cluster.manage("start-node", "gateway-1")
+        else:
+            for name in ("root", "data"):
+                cluster.run("disk", "detach", name, "--gateway", "gateway-1")
+        assert_guest_does_not_run(destination)
+        cluster.manage("start-node", "gateway-0")
         source.execute_command("cont")
-        wait_until(lambda: has_unanswered_request(source), "the guest has a request")
-        options = attach_disks(cluster, "--shared", gateway="gateway-1")
-        with guest.run_qemu(*options, "-incoming", "defer") as destination:
-            source.start_migration(destination, "unix:migration")
-            source.finish_migration()
-            wait_until(lambda: has_incomplete_vm(cluster), "status reports the VM")
+        wait_for_reads(guest)
+
+
+@pytest.mark.parametrize("guest", ["0.5.0"], indirect=True)
+def test_guest_does_not_run_after_a_migration_from_an_earlier_release(new_cluster, guest):
+    new_cluster.manage("start-node", "gateway-1")
+    with run_source_and_destination(new_cluster, guest) as (source, destination):
+        source.start_migration(destination, "unix:migration")
+        source.finish_migration()
+        wait_for_refused_vm(new_cluster)
+        assert_guest_does_not_run(destination)
+        source.execute_command("cont")
+        wait_for_reads(guest)
+
+
+def assert_guest_does_not_run(destination):
+    """Kills `destination`, which would answer only after the start of its devices and guest."""
+    print('{"execute": "query-status"}', file=destination.process.stdin, flush=True)
+    time.sleep(3)
+    assert destination.process.poll() is None
+    destination.process.kill()
+    assert "running" not in destination.process.stdout.read()
+
+
+def test_status_reports_a_connection_that_the_gateway_keeps_refusing(cluster):
+    def has_problem():
+        return "keeps refusing its connection: invalid message flags" in cluster.run("status")
+
+    def send_invalid_header():
+        with socket.socket(socket.AF_UNIX) as front_end:
+            front_end.connect(socket_path)
+            front_end.sendall(bytes(12))
+            assert front_end.recv(1) == b""
+
+    cluster.run("disk", "create", "refused", "--size", "1M")
+    socket_path = cluster.attach_disk("refused", "--protocol=vhost-user")
+    wait_until(lambda: send_invalid_header() or has_problem(), "status reports the refusals")
+    wait_until(lambda: not has_problem(), "the problem ends")
 
 
 def has_unanswered_request(qemu):
@@ -466,7 +387,8 @@ def test_resize_reaches_a_guest_that_was_paused_during_a_gateway_restart(new_clu
                       "the guest sees the new size")
 
 
-def test_device_that_qemu_has_not_started_stays_reported_during_a_migration(new_cluster, tmp_path):
+def test_device_that_qemu_has_not_started_is_reported_and_prevents_a_migration(
+        new_cluster, tmp_path):
     cluster = new_cluster
     cluster.create("--metadata-servers", 1)
     with run_qemu(tmp_path, *shlex.split(attach_boot_disk(cluster, tmp_path))) as qemu:
@@ -479,11 +401,7 @@ def test_device_that_qemu_has_not_started_stays_reported_during_a_migration(new_
         qemu.execute_command("cont")
         cluster.manage("start-node", "gateway-0")
         wait_until(lambda: "pause and resume the VM" in cluster.run("status"), "status names it")
-        qemu.execute_command("migrate-set-parameters", {"max-bandwidth": 1000})
-        qemu.execute_command("migrate", {"uri": "exec:cat >/dev/null"})
-        # Several heartbeats.
-        time.sleep(3)
-        assert "pause and resume the VM" in cluster.run("status")
+        assert_migration_is_refused(qemu)
 
 
 def test_requests_in_flight_survive_gateway_crashes(cluster):
@@ -498,24 +416,6 @@ def test_requests_in_flight_survive_gateway_crashes(cluster):
             cluster.run("top", "--count=1", "--interval=300ms")
         # The command fails on any wrong read, and aborts on a repeated completion.
         run.result()
-
-
-@mark_known_bug("no gateway runs that could keep QEMU 7.2 from starting the guest")
-def test_guest_does_not_run_after_a_migration_without_either_gateway(new_cluster, guest):
-    cluster = new_cluster
-    with guest.run_qemu(*attach_disks(cluster)) as source:
-        wait_for_reads(guest)
-        options = attach_disks(cluster, "--shared", gateway="gateway-1")
-        with guest.run_qemu(*options, "-incoming", "defer") as destination:
-            source.start_migration(destination, "unix:migration")
-            for gateway, qemu in (("gateway-0", source), ("gateway-1", destination)):
-                cluster.stop_node(gateway)
-                wait_for_disconnections(qemu, 2)
-            source.finish_migration()
-            wait_until(lambda: destination.execute_command("query-status")["status"] != "inmigrate",
-                       "the destination has the state")
-            check_promise(not destination.execute_command("query-status")["running"],
-                          "a guest with incomplete memory does not run")
 
 
 @mark_known_bug("QEMU 7.2 ignores a connection that it opened while the VM was paused")

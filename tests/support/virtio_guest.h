@@ -34,7 +34,7 @@ class VirtioGuest final : public BlockDevice::Delegate {
 
   static VringAddress GetRingAddress(uint32_t queue) {
     const uint64_t page = queue * kBlockSize;
-    return {queue, VringAddress::kFlagLogsUsedRing, page, page + 512, page + 256, page + 512};
+    return {queue, /*flags=*/0, page, page + 512, page + 256};
   }
   static uint64_t GetHeaderAddress(uint16_t head, uint32_t queue = 0) {
     return queue * kBlockSize + kKiB + head * uint64_t{32};
@@ -97,27 +97,23 @@ class VirtioGuest final : public BlockDevice::Delegate {
     const auto stop = stopped_indexes.extract(queue);
     const uint16_t base = stop ? stop.mapped() : GetUsedRing(queue).GetIndex().load();
     device->StartQueue(
-        {kQueueSize, base, GetRingAddress(queue), uses_event_index, follows_reconnection},
-        InflightTable(&inflight_bytes[queue * InflightTable::GetByteCount(kQueueSize)], kQueueSize),
-        marks);
+        {kQueueSize, base, GetRingAddress(queue), uses_event_index},
+        InflightTable(&inflight_bytes[queue * InflightTable::GetByteCount(kQueueSize)],
+                      kQueueSize));
   }
 
   void NotifyGuest(uint32_t /*queue_index*/) override { ++interrupt_count; }
   void OnQueueStopped(uint32_t queue_index, uint16_t next_available_index) override {
     stopped_indexes[queue_index] = next_available_index;
   }
-  void OnBaseOutdated() override { ++outdated_base_count; }
 
   const std::shared_ptr<MemoryDisk> disk;
   const FileDescriptor file;
   GuestMemory memory;
   std::vector<uint8_t> inflight_bytes;
   bool uses_event_index = true;
-  bool follows_reconnection = false;
-  GuestMarks* marks = nullptr;
   BlockDevice* device = nullptr;
   int interrupt_count = 0;
-  int outdated_base_count = 0;
   std::map<uint32_t, uint16_t> stopped_indexes;
 
  private:

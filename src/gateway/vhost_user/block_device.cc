@@ -12,9 +12,6 @@ namespace {
 using Kind = BlockRequest::Kind;
 
 constexpr Duration kSpaceRetryInterval = 500ms;
-constexpr Duration kPausePollInterval = 20ms;
-// A guest that ignores its completions for this many polls counts as paused.
-constexpr int kPausedPollCount = 25;
 
 }  // namespace
 
@@ -28,81 +25,19 @@ BlockDevice::BlockDevice(EventLoop& loop, std::shared_ptr<Disk> disk, GuestMemor
       limits_(limits),
       requester_(requester),
       batch_timer_(loop),
-      retry_timer_(loop),
-      pause_timer_(loop) {}
+      retry_timer_(loop) {}
 
-void BlockDevice::StartQueue(const Virtqueue::Config& config, std::optional<InflightTable> inflight,
-                             GuestMarks* guest_marks) {
-  stopped_rings_.clear();
-  if (queues_.empty()) {
-    failure_ = absl::OkStatus();
-    origin_ = {};
-    guest_marks_ = guest_marks;
-  }
+void BlockDevice::StartQueue(const Virtqueue::Config& config,
+                             std::optional<InflightTable> inflight) {
+  if (queues_.empty()) failure_ = absl::OkStatus();
   const uint32_t index = config.address.index;
   Queue& queue =
       queues_[index] = {index, config.base, std::make_unique<Virtqueue>(memory_, config, inflight)};
-  StatusOr<Virtqueue::Origin> origin = queue.ring->Start(guest_marks_ != nullptr);
-  if (origin.ok()) {
-    origin_.lacks_mark |= origin->lacks_mark;
-    origin_.has_idle_mark |= origin->has_idle_mark;
-    origin_.has_stop_mark |= origin->has_stop_mark;
-    origin_.has_requests |= origin->has_requests;
-  }
-  // QEMU 7.2 completes a migration even if the source's back end has died. It then loses the last
-  // dirty pages, and the source executes the unfinished requests when its back end returns.
-  // A stop mark is outdated if the source's next start failed, and the guest went on. Requests
-  // behind it can also come from the destination, if the guest has run there.
-  const bool expects_no_request =
-      origin_.has_idle_mark || (origin_.has_stop_mark && guest_marks_ != nullptr);
-  // A running VM's idle device keeps its idle mark until it is stopped.
-  const bool has_mixed_marks =
-      guest_marks_ != nullptr &&
-      !guest_marks_->AddMarks(origin_.has_stop_mark, origin_.has_idle_mark);
-  if (origin_.lacks_mark || has_mixed_marks || (expects_no_request && origin_.has_requests)) {
-    origin = absl::DataLossError(
-        "the VM was migrated or saved without a complete stop, so its state is incomplete");
-  }
-  if (!origin.ok()) {
+  if (const Status status = queue.ring->Start(has_stopped_queue_); !status.ok()) {
     queue.ring.reset();
-    return Fail(origin.status());
+    return Fail(status);
   }
-  if (queue.ring->HasSuspendedChains()) WatchForPausedGuest();
   KickQueue(index);
-}
-
-bool BlockDevice::HasSuspendedChains() const {
-  return std::ranges::any_of(queues_, [](const auto& entry) {
-    return entry.second.ring != nullptr && entry.second.ring->HasSuspendedChains();
-  });
-}
-
-void BlockDevice::WatchForPausedGuest() {
-  pause_timer_.Start(kPausePollInterval, [this] { CheckForPausedGuest(); });
-}
-
-void BlockDevice::CheckForPausedGuest() {
-  if (!failure_.ok()) return;
-  const auto has_ring = [this](bool (Virtqueue::*predicate)() const) {
-    return std::ranges::any_of(
-        queues_, [&](const auto& entry) { return (*entry.second.ring.*predicate)(); });
-  };
-  if (has_ring(&Virtqueue::HasDriverActivity)) {
-    for (const auto& [index, queue] : queues_) {
-      queue.ring->ResumeSuspendedChains();
-      KickQueue(index);
-    }
-    return;
-  }
-  WatchForPausedGuest();
-  if (!IsIdle()) return;
-  // A disconnection would lose the dirty log, and a mark would then vouch for incomplete memory.
-  if (!memory_.HasLog()) {
-    for (const auto& [index, queue] : queues_) queue.ring->MarkIdle();
-  }
-  if (has_ring(&Virtqueue::HasCompletedSinceStart) && ++idle_poll_count_ == kPausedPollCount) {
-    delegate_.OnBaseOutdated();
-  }
 }
 
 void BlockDevice::KickQueue(uint32_t queue_index) {
@@ -111,33 +46,27 @@ void BlockDevice::KickQueue(uint32_t queue_index) {
   TakeRequests();
 }
 
-// Requests that stayed in the ring of a migration's source would run twice: QEMU 7.2 starts the
-// queues again at a reconnection, even after the VM has left.
 void BlockDevice::StopQueue(uint32_t queue_index) {
   Queue& queue = queues_.at(queue_index);
   queue.is_stopping = true;
-  pause_timer_.Cancel();
+  has_stopped_queue_ = true;
   if (queue.ring != nullptr) {
     queue.ring->LimitToAvailable();
     if (!queue.ring->KeepsRequestsAtStop()) queue.ring->RetryDeferredChains();
-    queue.ring->EnableRequestMigration();
   }
   KickQueue(queue_index);
 }
 
 Status BlockDevice::MapRings(const VringAddress& address) {
-  stopped_rings_.clear();
   const Queue& queue = queues_.at(address.index);
   return queue.ring == nullptr ? absl::OkStatus() : queue.ring->MapRings(address);
 }
 
 void BlockDevice::Close() {
   disk_.reset();
-  pause_timer_.Cancel();
   ready_queues_.clear();
   changed_queues_.clear();
   queues_.clear();
-  stopped_rings_.clear();
 }
 
 void BlockDevice::TakeRequests() {
@@ -289,13 +218,7 @@ void BlockDevice::FinishBatch() {
     if (queue.ring != nullptr && queue.ring->TakeNotification()) delegate_.NotifyGuest(index);
     if (!queue.is_stopping || queue.is_ready || queue.operation_count != 0) continue;
     const uint16_t base = queue.ring != nullptr ? queue.ring->GetNextAvailableIndex() : queue.base;
-    stopped_rings_.push_back(std::move(queue.ring));
     queues_.erase(index);
-    // QEMU 7.2 discards the dirty log unless it gets the last queue's base. A queue that was never
-    // used cannot show that, so the stop marks of the others must.
-    if (queues_.empty() && failure_.ok()) {
-      for (const auto& ring : stopped_rings_) ring->Stop();
-    }
     delegate_.OnQueueStopped(index, base);
   }
 }

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "gateway/vhost_user/block_request.h"
-#include "gateway/vhost_user/guest_marks.h"
 #include "runtime/buffer_pool.h"
 #include "runtime/event_loop.h"
 #include "runtime/object_pool.h"
@@ -28,9 +27,6 @@ class BlockDevice {
     virtual void NotifyGuest(uint32_t queue_index) = 0;
     // Ends StopQueue. May call Close.
     virtual void OnQueueStopped(uint32_t queue_index, uint16_t next_available_index) = 0;
-    // Requests have completed for a guest that seems paused, so the front end may save a base that
-    // is behind the used index. No request is in progress. May call Close.
-    virtual void OnBaseOutdated() = 0;
 
    protected:
     ~Delegate() = default;
@@ -47,26 +43,17 @@ class BlockDevice {
 
   // An invalid ring or descriptor chain fails the device: no queue takes further requests until all
   // have been stopped, as at a reset.
-  // `guest_marks` is given only if the guest has not yet used this device in the present front end.
-  void StartQueue(const Virtqueue::Config& config, std::optional<InflightTable> inflight,
-                  GuestMarks* guest_marks = nullptr);
-  // Why the device has failed, or OK. DataLoss means that the guest's memory may be incomplete.
+  void StartQueue(const Virtqueue::Config& config, std::optional<InflightTable> inflight);
+  // Why the device has failed, or OK. DataLoss means that the VM was migrated or restored.
   const Status& GetFailure() const { return failure_; }
   bool IsStarted(uint32_t queue_index) const { return queues_.contains(queue_index); }
   bool HasStartedQueues() const { return !queues_.empty(); }
-  // As Virtqueue::HasSuspendedChains, for any queue.
-  bool HasSuspendedChains() const;
-
-  // Call it when a front end starts the device after a reconnection. QEMU does that even for a
-  // paused VM, which it then saves without stopping the device. So until the guest shows that it
-  // runs, the queues carry idle marks, and are polled.
-  void WatchForPausedGuest();
 
   // Looks for new requests in a started queue.
   void KickQueue(uint32_t queue_index);
 
   // Completes the requests that are in a started queue now, and stops it. Writes that wait for
-  // free space stay unfinished.
+  // free space stay unfinished if the queue has an InflightTable, and otherwise fail.
   void StopQueue(uint32_t queue_index);
 
   // As Virtqueue::MapRings, for a started queue. After an error, call Close.
@@ -114,7 +101,6 @@ class BlockDevice {
   void MarkChanged(Queue& queue);
   // Runs once after a batch of events: takes requests, sends interrupts and finishes stops.
   void FinishBatch();
-  void CheckForPausedGuest();
 
   // Null once closed.
   std::shared_ptr<Disk> disk_;
@@ -124,9 +110,6 @@ class BlockDevice {
   const Limits limits_;
   Requester* const requester_;
   std::map<uint32_t, Queue> queues_;
-  // They get their stop marks when the last queue stops. A start or a new mapping clears the list,
-  // because their memory may then be invalid.
-  std::vector<std::unique_ptr<Virtqueue>> stopped_rings_;
   // The queues that may hold requests.
   std::deque<Queue*> ready_queues_;
   // The queues that may need an interrupt, or may have become idle.
@@ -134,13 +117,9 @@ class BlockDevice {
   ObjectPool<Operation> operations_;
   size_t buffer_bytes_ = 0;
   Status failure_;
-  // Of all started queues together.
-  Virtqueue::Origin origin_;
-  GuestMarks* guest_marks_ = nullptr;
+  bool has_stopped_queue_ = false;
   Timer batch_timer_;
   Timer retry_timer_;
-  Timer pause_timer_;
-  int idle_poll_count_ = 0;
 };
 
 }  // namespace petal::vhost_user

@@ -1,7 +1,6 @@
 #include "gateway/vhost_user/connection.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include <bit>
 #include <string>
@@ -13,9 +12,9 @@
 namespace petal::vhost_user {
 namespace {
 
-constexpr uint64_t kProtocolFeatures = kProtocolMultipleQueues | kProtocolSharedLog |
-                                       kProtocolReplyAck | kProtocolBackEndChannel |
-                                       kProtocolConfig | kProtocolInflight | kProtocolStatus;
+constexpr uint64_t kProtocolFeatures = kProtocolMultipleQueues | kProtocolReplyAck |
+                                       kProtocolBackEndChannel | kProtocolConfig |
+                                       kProtocolInflight | kProtocolStatus;
 // QEMU passes on features that only it offered, such as VIRTIO_F_ANY_LAYOUT. Only these change the
 // meaning of the rings.
 constexpr uint64_t kIncompatibleFeatures =
@@ -54,12 +53,7 @@ Status Connection::CheckServing() const {
         "device's initialization failed, and otherwise pause and resume the VM before saving or "
         "migrating it");
   }
-  if (device_.GetFailure().ok()) {
-    if (!device_.HasSuspendedChains()) return absl::OkStatus();
-    return absl::UnavailableError(
-        "a write waits, because the VM may have migrated; if it still runs in this QEMU, pause and "
-        "resume it");
-  }
+  if (device_.GetFailure().ok()) return absl::OkStatus();
   const char* remedy = absl::IsDataLoss(device_.GetFailure())
                            ? "; kill this QEMU. If the guest has never run in it, resume the "
                              "source; otherwise kill the source's QEMU too, and boot the VM"
@@ -71,7 +65,6 @@ void Connection::Close() {
   device_.Close();
   queues_.clear();
   memory_ = GuestMemory();
-  guest_marks_.reset();
   inflight_region_.reset();
   back_end_channel_ = FileDescriptor();
   disk_.reset();
@@ -87,13 +80,6 @@ void Connection::OnQueueStopped(uint32_t queue_index, uint16_t next_available_in
   queues_.at(queue_index).config.base = next_available_index;
   const VringState state{queue_index, next_available_index};
   CloseOnError(SendReply(Request::kGetVringBase, GetStructBytes(state)));
-}
-
-// QEMU takes the used index as the base at a disconnection, and then reconnects.
-void Connection::OnBaseOutdated() {
-  spdlog::info("the VM of disk {} seems paused; its QEMU must reconnect before it can be saved",
-               disk_->GetName());
-  Close();
 }
 
 // It polls for every write, because another connection of this gateway may have the newer request.
@@ -134,14 +120,14 @@ Status Connection::AnswerQuery(Message& message) {
   };
   switch (request) {
     case Request::kGetFeatures:
-      return send_number(GetBlockFeatures(*disk_) | kFeatureLogAll | kFeatureProtocolFeatures);
+      return send_number(GetBlockFeatures(*disk_) | kFeatureProtocolFeatures);
     case Request::kGetProtocolFeatures:
       return send_number(kProtocolFeatures);
     case Request::kGetQueueCount:
       return send_number(kMaxQueueCount);
     case Request::kGetStatus:
-      // QEMU asks at the end of a start, and runs the guest only after the reply. A guest whose
-      // memory lacks pages must not run: it would use them as the data of completed reads.
+      // QEMU asks at the end of a start, and runs the guest only after the reply. It permits a
+      // migration while it is disconnected, or connected to 0.5.0, and that guest must not run.
       if (device_.HasStartedQueues() && absl::IsDataLoss(device_.GetFailure())) {
         return absl::OkStatus();
       }
@@ -152,9 +138,6 @@ Status Connection::AnswerQuery(Message& message) {
       return SendInflightFile(message);
     case Request::kGetVringBase:
       return StopQueue(message);
-    case Request::kSetLogBase:
-      PETAL_RETURN_IF_ERROR(SetLog(message));
-      return send_number(0);
     default:
       return absl::UnimplementedError("not a query");
   }
@@ -162,9 +145,12 @@ Status Connection::AnswerQuery(Message& message) {
 
 Status Connection::ApplySetting(Message& message) {
   switch (message.header.request) {
+    case Request::kSetLogBase:
+      // QEMU's calc-dirty-rate sends it without a file, whatever the features. A file means that
+      // QEMU still uses the features that it negotiated with 0.5.0.
+      return message.files.empty() ? absl::OkStatus()
+                                   : absl::InvalidArgumentError("dirty logging is not supported");
     case Request::kSetOwner:
-      follows_reconnection_ = true;
-      return absl::OkStatus();
     case Request::kResetOwner:
     case Request::kSetProtocolFeatures:
     case Request::kSetLogFd:
@@ -213,7 +199,6 @@ Status Connection::SendConfig(const Message& message) {
   std::string reply(AsStringView(GetStructBytes(header)));
   reply.append(space, header.offset, header.size);
   reported_size_ = disk_->GetSize();
-  follows_reconnection_ = false;
   return SendReply(Request::kGetConfig, AsBytes(reply));
 }
 
@@ -227,7 +212,6 @@ Status Connection::StopQueue(const Message& message) {
   PETAL_ASSIGN_OR_RETURN(auto state, message.ReadPayload<VringState>());
   PETAL_ASSIGN_OR_RETURN(Queue * queue, GetQueue(state.index));
   queue->kick.reset();
-  follows_reconnection_ = false;
   // This connection does not know the base. After an empty reply, QEMU takes the used index.
   if (queue->config.size == 0) return SendReply(Request::kGetVringBase, {});
   if (!device_.IsStarted(state.index)) {
@@ -239,26 +223,11 @@ Status Connection::StopQueue(const Message& message) {
   return absl::OkStatus();
 }
 
-Status Connection::SetLog(Message& message) {
-  PETAL_ASSIGN_OR_RETURN(const auto description, message.ReadPayload<LogDescription>());
-  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, message.TakeFile());
-  PETAL_ASSIGN_OR_RETURN(auto log,
-                         SharedMemory::Map(file, description.file_offset, description.size));
-  // QEMU sets the feature before the first log only if it starts the device during a migration.
-  // At a disconnection, version 7.2 discards the dirty pages that it has not yet collected.
-  const bool may_have_lost_pages = (features_ & kFeatureLogAll) != 0 && !memory_.HasLog();
-  memory_.SetLog(std::move(log));
-  if (may_have_lost_pages) memory_.LogAllRegions();
-  for (auto& [index, queue] : queues_) PETAL_RETURN_IF_ERROR(StartQueueIfReady(queue));
-  return absl::OkStatus();
-}
-
 Status Connection::SetFeatures(const Message& message) {
   PETAL_ASSIGN_OR_RETURN(const auto features, message.ReadPayload<uint64_t>());
   if ((features & kIncompatibleFeatures) != 0) {
     return absl::InvalidArgumentError("packed rings and an IOMMU are not supported");
   }
-  if ((features_ & ~features & kFeatureLogAll) != 0) memory_.SetLog(nullptr);
   features_ = features;
   return absl::OkStatus();
 }
@@ -271,9 +240,6 @@ Status Connection::SetMemoryTable(Message& message) {
     PETAL_ASSIGN_OR_RETURN(regions.emplace_back(), message.ReadPayload<MemoryRegion>(offset));
   }
   PETAL_RETURN_IF_ERROR(memory_.SetRegions(regions, message.files));
-  if (guest_marks_ == nullptr && !regions.empty()) {
-    guest_marks_ = std::make_unique<GuestMarks>(std::move(message.files.front()));
-  }
   for (const auto& [index, queue] : queues_) {
     if (device_.IsStarted(index)) PETAL_RETURN_IF_ERROR(device_.MapRings(queue.config.address));
   }
@@ -349,8 +315,7 @@ StatusOr<Connection::Queue*> Connection::GetQueue(uint32_t index) {
 Status Connection::StartQueueIfReady(Queue& queue) {
   Virtqueue::Config& config = queue.config;
   const uint32_t index = config.address.index;
-  const bool awaits_log = (features_ & kFeatureLogAll) != 0 && !memory_.HasLog();
-  if (device_.IsStarted(index) || !queue.is_enabled || queue.kick == nullptr || awaits_log) {
+  if (device_.IsStarted(index) || !queue.is_enabled || queue.kick == nullptr) {
     return absl::OkStatus();
   }
   if (!std::has_single_bit(config.size) || config.size > kMaxQueueSize) {
@@ -361,16 +326,9 @@ Status Connection::StartQueueIfReady(Queue& queue) {
     PETAL_ASSIGN_OR_RETURN(inflight, inflight_region_->GetTable(index, config.size));
   }
   config.uses_event_index = (features_ & GetFeatureMask(VIRTIO_RING_F_EVENT_IDX)) != 0;
-  config.follows_reconnection = follows_reconnection_;
   const bool is_first = !device_.HasStartedQueues();
-  // QEMU reads the configuration when it creates the device, and not at a reconnection. It then
-  // starts a loaded device before the processors.
-  const bool precedes_guest = !has_started_device_ && reported_size_.has_value();
-  if (!std::exchange(has_started_device_, true) && inflight && inflight->IsInitialized()) {
-    device_.WatchForPausedGuest();
-  }
   const bool had_data_loss = !is_first && absl::IsDataLoss(device_.GetFailure());
-  device_.StartQueue(config, inflight, precedes_guest ? guest_marks_.get() : nullptr);
+  device_.StartQueue(config, inflight);
   if (!had_data_loss && absl::IsDataLoss(device_.GetFailure())) {
     // A disconnection would end QEMU's wait for the reply to GET_STATUS. It does not read the
     // back-end channel meanwhile, so a descriptor queued there keeps the socket open.

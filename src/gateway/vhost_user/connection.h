@@ -16,6 +16,9 @@ namespace petal::vhost_user {
 // The back end of one vhost-user connection: it applies the front end's messages to a BlockDevice.
 // An invalid message closes it.
 //
+// It offers no dirty logging, so QEMU refuses to migrate or save the VM, and starts no connection's
+// queues during a migration. See journal/vhost-user-migration.md.
+//
 // It may be destroyed only if IsFinished(), or once the disk's callbacks have been dropped.
 class Connection final : private BlockDevice::Delegate, private Requester {
  public:
@@ -47,7 +50,6 @@ class Connection final : private BlockDevice::Delegate, private Requester {
 
   void NotifyGuest(uint32_t queue_index) override;
   void OnQueueStopped(uint32_t queue_index, uint16_t next_available_index) override;
-  void OnBaseOutdated() override;
 
   State CheckOpenSince(Time time) override;
 
@@ -61,7 +63,6 @@ class Connection final : private BlockDevice::Delegate, private Requester {
   Status SendConfig(const Message& message);
   Status SendInflightFile(const Message& message);
   Status StopQueue(const Message& message);
-  Status SetLog(Message& message);
   Status SetFeatures(const Message& message);
   Status SetMemoryTable(Message& message);
   Status SetInflightFile(Message& message);
@@ -81,12 +82,7 @@ class Connection final : private BlockDevice::Delegate, private Requester {
   std::optional<Time> silence_start_ = loop_.GetTime();
   uint64_t features_ = 0;
   uint64_t device_status_ = 0;
-  bool has_started_device_ = false;
-  // The front end has initialized this connection, but has neither read the configuration, as for a
-  // new device, nor stopped a queue.
-  bool follows_reconnection_ = false;
   GuestMemory memory_;
-  std::unique_ptr<GuestMarks> guest_marks_;
   std::optional<InflightRegion> inflight_region_;
   BlockDevice device_;
   std::map<uint32_t, Queue> queues_;

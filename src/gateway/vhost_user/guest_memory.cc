@@ -1,7 +1,6 @@
 #include "gateway/vhost_user/guest_memory.h"
 
 #include <algorithm>
-#include <atomic>
 #include <cstring>
 
 #include "base/units.h"
@@ -60,7 +59,7 @@ bool GuestMemory::VisitRange(const GuestBuffer& buffer, uint64_t offset, uint64_
       const MutableByteSpan rest =
           region->memory->GetBytes().subspan(address - region->description.guest_address);
       const uint64_t part_length = std::min({rest.size(), range.length - offset, length});
-      visit(address, rest.first(part_length));
+      visit(rest.first(part_length));
       if (region->memory->HasFaulted()) return false;
       offset += part_length;
       length -= part_length;
@@ -72,35 +71,17 @@ bool GuestMemory::VisitRange(const GuestBuffer& buffer, uint64_t offset, uint64_
 }
 
 bool GuestMemory::Read(const GuestBuffer& buffer, uint64_t offset, MutableByteSpan data) const {
-  return VisitRange(buffer, offset, data.size(), [&](uint64_t /*address*/, ByteSpan part) {
+  return VisitRange(buffer, offset, data.size(), [&](ByteSpan part) {
     std::memcpy(data.data(), part.data(), part.size());
     data = data.subspan(part.size());
   });
 }
 
 bool GuestMemory::Write(const GuestBuffer& buffer, uint64_t offset, ByteSpan data) {
-  return VisitRange(buffer, offset, data.size(), [&](uint64_t address, MutableByteSpan part) {
+  return VisitRange(buffer, offset, data.size(), [&](MutableByteSpan part) {
     std::memcpy(part.data(), data.data(), part.size());
     data = data.subspan(part.size());
-    LogWrite(address, part.size());
   });
-}
-
-void GuestMemory::LogWrite(uint64_t address, uint64_t length) {
-  if (log_ == nullptr) return;
-  const MutableByteSpan bitmap = log_->GetBytes();
-  const uint64_t end_page = std::min((address + length - 1) / kLogPageSize + 1, bitmap.size() * 8);
-  for (uint64_t page = address / kLogPageSize; page < end_page;) {
-    const uint64_t bit_count = std::min(8 - page % 8, end_page - page);
-    std::atomic_ref(bitmap[page / 8]).fetch_or(((1U << bit_count) - 1) << page % 8);
-    page += bit_count;
-  }
-}
-
-void GuestMemory::LogAllRegions() {
-  for (const Region& region : regions_) {
-    LogWrite(region.description.guest_address, region.description.size);
-  }
 }
 
 bool GuestMemory::HasFaulted() const {

@@ -28,7 +28,7 @@ struct GuestBuffer {
   uint64_t size = 0;
 };
 
-// A guest's memory, and the log of the pages that the device writes during a live migration.
+// A guest's memory.
 // Addresses are translated at each access, so the regions may change while requests are in flight.
 class GuestMemory {
  public:
@@ -40,16 +40,9 @@ class GuestMemory {
   uint8_t* FindUserRange(uint64_t user_address, uint64_t length, size_t alignment) const;
 
   // These copy from or to `buffer` at `offset`. They return false if the buffer is too short or a
-  // byte is not in guest memory. Write also logs the pages.
+  // byte is not in guest memory.
   bool Read(const GuestBuffer& buffer, uint64_t offset, MutableByteSpan data) const;
   bool Write(const GuestBuffer& buffer, uint64_t offset, ByteSpan data);
-
-  // A null `log` ends the logging.
-  void SetLog(std::unique_ptr<SharedMemory> log) { log_ = std::move(log); }
-  bool HasLog() const { return log_ != nullptr; }
-  // Call it after the write. Ignores pages beyond the log.
-  void LogWrite(uint64_t address, uint64_t length);
-  void LogAllRegions();
 
   bool HasFaulted() const;
 
@@ -59,12 +52,11 @@ class GuestMemory {
     std::unique_ptr<SharedMemory> memory;
   };
 
-  // Calls `visit(guest address, bytes)` for each contiguous part of the range, in order.
+  // Calls `visit(bytes)` for each contiguous part of the range, in order.
   template <typename Visitor>
   bool VisitRange(const GuestBuffer& buffer, uint64_t offset, uint64_t length, Visitor visit) const;
 
   std::vector<Region> regions_;
-  std::unique_ptr<SharedMemory> log_;
 };
 
 }  // namespace petal::vhost_user

@@ -42,11 +42,9 @@ inline constexpr uint32_t kFlagReply = 4;
 inline constexpr uint32_t kFlagNeedsReply = 8;
 
 // Beside the virtio features.
-inline constexpr uint64_t kFeatureLogAll = 1ULL << 26;
 inline constexpr uint64_t kFeatureProtocolFeatures = 1ULL << 30;
 
 inline constexpr uint64_t kProtocolMultipleQueues = 1ULL << 0;
-inline constexpr uint64_t kProtocolSharedLog = 1ULL << 1;
 inline constexpr uint64_t kProtocolReplyAck = 1ULL << 3;
 inline constexpr uint64_t kProtocolBackEndChannel = 1ULL << 5;
 inline constexpr uint64_t kProtocolConfig = 1ULL << 9;
@@ -57,7 +55,6 @@ inline constexpr size_t kMaxRegionCount = 8;
 // The messages that carry an eventfd have 8 bits for the queue's index.
 inline constexpr uint32_t kMaxQueueCount = 256;
 inline constexpr uint64_t kVringHasNoDescriptor = 1 << 8;
-inline constexpr uint64_t kLogPageSize = 4096;
 inline constexpr size_t kMaxConfigSize = 256;
 inline constexpr size_t kMaxPayloadSize = 512;
 
@@ -74,8 +71,6 @@ struct VringState {
 
 // The first three addresses are in the front end's address space.
 struct VringAddress {
-  static constexpr uint32_t kFlagLogsUsedRing = 1;
-
   uint32_t index = 0;
   uint32_t flags = 0;
   uint64_t descriptors = 0;
@@ -94,11 +89,6 @@ struct MemoryRegion {
   uint64_t guest_address = 0;
   uint64_t size = 0;
   uint64_t user_address = 0;
-  uint64_t file_offset = 0;
-};
-
-struct LogDescription {
-  uint64_t size = 0;
   uint64_t file_offset = 0;
 };
 

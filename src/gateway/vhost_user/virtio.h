@@ -33,11 +33,6 @@ class RingView {
   // `data` is aligned for Entry, and `queue_size` is a power of two.
   RingView(uint8_t* data, uint32_t queue_size) : data_(data), queue_size_(queue_size) {}
 
-  size_t GetEntryOffset(uint16_t index) const {
-    return kHeaderSize + (index & (queue_size_ - 1)) * sizeof(Entry);
-  }
-  size_t GetEventIndexOffset() const { return kHeaderSize + queue_size_ * sizeof(Entry); }
-
   std::atomic_ref<uint16_t> GetFlags() const { return GetField(0); }
   std::atomic_ref<uint16_t> GetIndex() const { return GetField(2); }
   // The index of the other ring after which this ring's writer expects a notification.
@@ -53,6 +48,10 @@ class RingView {
   }
 
  private:
+  size_t GetEntryOffset(uint16_t index) const {
+    return kHeaderSize + (index & (queue_size_ - 1)) * sizeof(Entry);
+  }
+  size_t GetEventIndexOffset() const { return kHeaderSize + queue_size_ * sizeof(Entry); }
   std::atomic_ref<uint16_t> GetField(size_t offset) const {
     return std::atomic_ref(*reinterpret_cast<uint16_t*>(data_ + offset));
   }

@@ -2,148 +2,37 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <atomic>
 #include <utility>
 
 #include "base/coverage.h"
 
 namespace petal::vhost_user {
-namespace {
 
-// A stopped queue's event index is this far from its used index, which a running queue's never is.
-// Without VIRTIO_RING_F_EVENT_IDX that field need not exist, and the mark is
-// VRING_USED_F_NO_NOTIFY.
-constexpr uint16_t kStoppedEventDistance = 0x8000;
-constexpr uint16_t kIdleEventDistance = 0x8001;
-constexpr uint32_t kStopRecordTagBits = 0xf8000000;
-
-}  // namespace
-
-StatusOr<Virtqueue::Origin> Virtqueue::Start(bool precedes_guest) {
-  Origin origin;
+Status Virtqueue::Start(bool follows_stop) {
   PETAL_RETURN_IF_ERROR(MapRings(config_.address));
-  initial_used_index_ = notified_index_ = used_index_ = used_.GetIndex().load();
-  last_used_length_ = ReadLastUsedLength();
-  initial_driver_fields_ = ReadDriverFields();
+  next_available_ = notified_index_ = used_index_ = used_.GetIndex().load();
   if (inflight_ && inflight_->IsInitialized()) {
     PETAL_ASSIGN_OR_RETURN(const std::vector<uint16_t> heads, inflight_->Recover(used_index_));
     if (!heads.empty()) MarkCovered("vhost_user.recovered_requests");
-    next_available_ = used_index_ + heads.size();
-    suspended_heads_ = heads;
+    next_available_ += heads.size();
+    recovered_heads_.assign(heads.begin(), heads.end());
   } else {
-    // The base cannot locate a stop record, because QEMU takes the used index at a disconnection.
-    next_available_ = used_index_ + ReadStopRecordCount();
-    suspended_heads_ = ReadStopRecord();
-    if (suspended_heads_.size() != GetUnfinishedCount()) return Origin{.lacks_mark = true};
-    // Only a saved state sets a base, which can wrap to 0. Its table of requests stayed behind.
-    if (config_.base != used_index_ && config_.base != next_available_) {
-      if (config_.base != 0 || precedes_guest) return Origin{.lacks_mark = true};
-      return absl::InvalidArgumentError(
-          fmt::format("the base {} differs from the used index {}", config_.base, used_index_));
-    }
-    // A VM that was saved under 0.4.0 has the mark in the event index, whatever its features.
-    const auto distance = static_cast<uint16_t>(used_.GetEventIndex().load() - used_index_);
-    const bool has_stop_mark =
-        distance == kStoppedEventDistance || used_.GetFlags().load() == VRING_USED_F_NO_NOTIFY;
     // The used index wraps to 0. After a reset, though, a driver may have kept the old entries.
-    const bool was_used = used_index_ != 0 || (precedes_guest && last_used_length_ != 0);
-    origin.has_idle_mark = config_.uses_event_index && was_used && distance == kIdleEventDistance;
-    const bool needs_mark = was_used || HasSuspendedChains();
-    origin.lacks_mark = needs_mark && !has_stop_mark && !origin.has_idle_mark;
-    origin.has_stop_mark = needs_mark && has_stop_mark;
-    origin.has_requests = available_.GetIndex().load() != config_.base;
-    if (origin.lacks_mark) return origin;
-    if (inflight_) {
-      for (const uint16_t head : suspended_heads_) inflight_->AddRequest(head);
-      inflight_->Initialize(used_index_);
+    const bool has_wrapped = !follows_stop && used_.GetEntry(used_index_ - 1).len != 0;
+    const bool is_unused = used_index_ == 0 && !has_wrapped;
+    // A front end without inflight tables resumes from its base alone.
+    const bool is_resumed = follows_stop && !inflight_;
+    if (config_.base != used_index_ || (!is_unused && !is_resumed)) {
+      return absl::DataLossError(
+          "the VM was migrated or restored, which vhost-user disks do not support");
     }
+    if (inflight_) inflight_->Initialize(used_index_);
   }
-  ClearMark();
-  // A destination refuses a stop record that a request has followed, or whose base was lost.
-  if (!config_.follows_reconnection || origin.has_requests || ReadStopRecord().empty() ||
-      available_.GetIndex().load() != next_available_) {
-    ResumeSuspendedChains();
-  }
-  return origin;
-}
-
-void Virtqueue::ResumeSuspendedChains() {
-  if (!ReadStopRecord().empty()) SetUsedEntry(used_index_, /*head=*/0, /*length=*/0);
-  recovered_heads_.insert(recovered_heads_.end(), suspended_heads_.begin(), suspended_heads_.end());
-  suspended_heads_.clear();
-}
-
-// Equal indexes imply equal heads, so pages from two stops cannot form a wrong record.
-uint32_t Virtqueue::GetStopRecordTag() const {
-  return kStopRecordTagBits | uint32_t{GetUnfinishedCount()} << 16 | used_index_;
-}
-
-uint16_t Virtqueue::ReadStopRecordCount() const {
-  const uint32_t fields = used_.GetEntry(used_index_).len ^ kStopRecordTagBits;
-  const uint16_t count = fields >> 16;
-  const uint16_t max_count = available_.GetIndex().load() - used_index_;
-  const bool is_tag = static_cast<uint16_t>(fields) == used_index_ && count <= config_.size;
-  return is_tag && count <= max_count ? count : 0;
-}
-
-bool Virtqueue::WriteStopRecord() {
-  std::vector<uint16_t> heads = deferred_heads_;
-  heads.insert(heads.end(), suspended_heads_.begin(), suspended_heads_.end());
-  if (!migrates_requests_ || heads.empty() || heads.size() != GetUnfinishedCount() ||
-      available_.GetIndex().load() != next_available_ || !IsUsedRingIntact()) {
-    return false;
-  }
-  std::ranges::sort(heads);
-  uint16_t index = used_index_;
-  for (const uint16_t head : heads) SetUsedEntry(index++, head, GetStopRecordTag());
-  return true;
-}
-
-std::vector<uint16_t> Virtqueue::ReadStopRecord() const {
-  std::vector<uint16_t> heads;
-  for (uint16_t index = used_index_; index != next_available_; ++index) {
-    const uint32_t head = used_.GetEntry(index).id;
-    if (used_.GetEntry(index).len != GetStopRecordTag() || head >= config_.size ||
-        (!heads.empty() && head <= heads.back())) {
-      return {};
-    }
-    heads.push_back(head);
-  }
-  return heads;
-}
-
-bool Virtqueue::CanSetMark() const {
-  if (next_available_ != used_index_ || !IsUsedRingIntact()) return false;
-  // At the used index 0, zeroed memory would look intact. An unused queue needs no mark.
-  return used_index_ != 0 || (last_used_length_ != 0 && last_used_length_ == ReadLastUsedLength());
-}
-
-void Virtqueue::Stop() {
-  if (!CanSetMark() && !WriteStopRecord()) return;
-  SetUsedFlags(VRING_USED_F_NO_NOTIFY);
-  SetEventIndex(used_index_ + kStoppedEventDistance);
-}
-
-void Virtqueue::MarkIdle() {
-  if (!CanSetMark()) return;
-  has_set_idle_mark_ = true;
-  SetEventIndex(used_index_ + kIdleEventDistance);
-}
-
-void Virtqueue::ClearMark() {
-  has_set_idle_mark_ = false;
-  SetUsedFlags(0);
+  // The previous back end may have suppressed kicks.
+  used_.GetFlags().store(0);
   SetEventIndex(next_available_);
-}
-
-bool Virtqueue::HasDriverActivity() const {
-  return ReadDriverFields() != initial_driver_fields_ && IsUsedRingIntact();
-}
-
-std::array<uint16_t, 3> Virtqueue::ReadDriverFields() const {
-  return {available_.GetFlags().load(), available_.GetIndex().load(),
-          config_.uses_event_index ? available_.GetEventIndex().load() : uint16_t{0}};
+  return absl::OkStatus();
 }
 
 Status Virtqueue::MapRings(const VringAddress& address) {
@@ -176,7 +65,6 @@ StatusOr<bool> Virtqueue::PopChain(DescriptorChain& chain) {
 
 StatusOr<std::optional<uint16_t>> Virtqueue::PopHead() {
   if (!IsUsedRingIntact()) return absl::InvalidArgumentError("the guest overwrote the used ring");
-  if (has_set_idle_mark_) ClearMark();
   if (!recovered_heads_.empty()) {
     const uint16_t head = recovered_heads_.front();
     recovered_heads_.pop_front();
@@ -198,8 +86,7 @@ StatusOr<std::optional<uint16_t>> Virtqueue::PopHead() {
                     config_.size));
   }
   if (inflight_) inflight_->AddRequest(head);
-  // Also keeps the event index of a queue that is never empty from looking like a stopped one's.
-  if (++next_available_ % kMaxQueueSize == 0) SetEventIndex(next_available_);
+  ++next_available_;
   return head;
 }
 
@@ -239,21 +126,14 @@ Status Virtqueue::ReadChain(DescriptorChain& chain) const {
   return absl::InvalidArgumentError("a descriptor chain is cyclic or too long");
 }
 
-void Virtqueue::SetUsedEntry(uint16_t index, uint16_t head, uint32_t length) {
-  volatile vring_used_elem& entry = used_.GetEntry(index);
-  entry.id = head;
-  entry.len = length;
-  LogUsedRingWrite(used_.GetEntryOffset(index), sizeof(entry));
-}
-
 void Virtqueue::CompleteChain(uint16_t head, uint32_t written_length) {
-  SetUsedEntry(used_index_, head, written_length);
-  last_used_length_ = written_length;
+  volatile vring_used_elem& entry = used_.GetEntry(used_index_);
+  entry.id = head;
+  entry.len = written_length;
   if (inflight_) inflight_->BeginCompletion(head);
   used_.GetIndex().store(++used_index_, std::memory_order_release);
   std::atomic_signal_fence(std::memory_order_seq_cst);
   if (inflight_) inflight_->EndCompletion(head, used_index_);
-  LogUsedRingWrite(0, UsedRing::kHeaderSize);
 }
 
 bool Virtqueue::RetryDeferredChains() {
@@ -269,21 +149,8 @@ bool Virtqueue::TakeNotification() {
   return (available_.GetFlags().load() & VRING_AVAIL_F_NO_INTERRUPT) == 0;
 }
 
-void Virtqueue::SetUsedFlags(uint16_t flags) {
-  if (config_.uses_event_index) return;
-  used_.GetFlags().store(flags);
-  LogUsedRingWrite(0, sizeof(flags));
-}
-
 void Virtqueue::SetEventIndex(uint16_t index) {
-  if (!config_.uses_event_index) return;
-  used_.GetEventIndex().store(index);
-  LogUsedRingWrite(used_.GetEventIndexOffset(), sizeof(index));
-}
-
-void Virtqueue::LogUsedRingWrite(size_t offset, size_t length) {
-  if ((config_.address.flags & VringAddress::kFlagLogsUsedRing) == 0) return;
-  memory_.LogWrite(config_.address.used_guest_address + offset, length);
+  if (config_.uses_event_index) used_.GetEventIndex().store(index);
 }
 
 }  // namespace petal::vhost_user
