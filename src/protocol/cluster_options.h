@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "protocol/copy_count.h"
 #include "protocol/feature_level.h"
 
 namespace petal {
@@ -49,6 +50,8 @@ struct ClusterOptions {
   std::string cluster_id;
   std::vector<std::string> metadata_addresses;
   Timing timing;
+  // For new disks. Only the value of the metadata leader applies.
+  uint32_t default_copy_count = kMinCopyCount;
   // This process's credential, from which it creates its networks. Null in a simulation.
   std::shared_ptr<const TlsContext> tls;
   // A simulation lowers this to run a node as an older release.

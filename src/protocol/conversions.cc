@@ -41,6 +41,7 @@ void EncodeInto(const SegmentConfig& config, pb::SegmentConfig& message) {
   message.set_reset_generation(config.reset_generation);
   if (config.base != Version()) EncodeInto(config.base, *message.mutable_base());
   message.set_has_owner(config.has_owner);
+  message.set_copy_count(EncodeCopyCount(config.copy_count));
   message.set_is_covered(config.is_covered);
   message.set_lacks_spare_space(config.lacks_spare_space);
   for (const ReplicaEntry& entry : config.replicas) {
@@ -64,7 +65,8 @@ SegmentConfig Decode(const pb::SegmentConfig& message) {
                        .base = Decode(message.base()),
                        .has_owner = message.has_owner(),
                        .is_covered = message.is_covered(),
-                       .lacks_spare_space = message.lacks_spare_space()};
+                       .lacks_spare_space = message.lacks_spare_space(),
+                       .copy_count = DecodeCopyCount(message.copy_count())};
   for (const pb::ReplicaEntry& replica : message.replicas()) {
     const auto state = std::min(replica.state(), static_cast<uint32_t>(ReplicaState::kOffline));
     config.replicas.push_back(

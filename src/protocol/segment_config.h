@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/copy_count.h"
 #include "protocol/identifiers.h"
 
 namespace petal {
@@ -74,6 +75,8 @@ struct SegmentConfig {
   // The write set has one server, because the others lack the space for a spare. The owner then
   // refuses writes, but no trims.
   bool lacks_spare_space = false;
+  // The count whose rules the segment follows. It differs from the disk's during a conversion.
+  uint32_t copy_count = kMinCopyCount;
   absl::InlinedVector<ReplicaEntry, 2> replicas;
   // The last write of each generation in which a replica's run may have ended, ascending. The entry
   // of `generation` itself has sequence 0. Entries may be missing.
@@ -102,10 +105,10 @@ struct SegmentConfig {
     return entry == replicas.end() ? nullptr : entry;
   }
 
-  // Added replicas are appended, so the first two are the segment's two copies, even while one is
-  // absent. The others are spares and the targets of copies, which take reserved space.
+  // Added replicas are appended, so the first `copy_count` are the segment's copies, even while one
+  // is absent. The others are spares and the targets of copies, which take reserved space.
   std::span<const ReplicaEntry> GetExtraReplicas() const {
-    return std::span(replicas).subspan(std::min<size_t>(2, replicas.size()));
+    return std::span(replicas).subspan(std::min<size_t>(copy_count, replicas.size()));
   }
   bool IsExtraReplica(StoreId store) const {
     return std::ranges::count(GetExtraReplicas(), store, &ReplicaEntry::store) != 0;
