@@ -119,10 +119,9 @@ def test_all_connections_write_and_read_one_block_together(uri):
 
 
 @pytest.mark.parametrize("uri", ["tcp"], indirect=True)
-@pytest.mark.parametrize("is_older, has_written", [(True, False), (True, True), (False, True)])
-def test_write_that_a_proxy_forwards_after_the_close_is_dropped(uri, is_older, has_written):
-    with connect_raw(uri) as older, connect_raw(uri) as newer:
-        proxy_output, client = (older, newer) if is_older else (newer, older)
+@pytest.mark.parametrize("has_written", [False, True])
+def test_write_that_a_proxy_forwards_after_the_close_is_dropped(uri, has_written):
+    with connect_raw(uri) as proxy_output, connect_raw(uri) as client:
         if has_written:
             write_block(proxy_output, BLOCK_SIZE, OLD_BLOCK)
         write_block(client, 0, NEW_BLOCK)

@@ -57,16 +57,15 @@ ConnectionFence::Result ConnectionFence::AdmitRequest(bool is_write) {
 }
 
 void ConnectionFence::BecomeOnlyWriter() {
-  bool is_older = true;
   for (ConnectionFence* other : group_->members_) {
-    is_older = is_older && other != this;
+    if (other == this) break;
     if (other->role_ == Role::kWriter) {
       spdlog::warn(
           "closing an NBD connection, because another one writes to its disk; see nbd_multi_conn");
       // The close also discards its stalled writes.
       other->retry_timer_.Start(Duration::zero(), [other] { other->on_superseded_(); });
     }
-    if (is_older || other->role_ == Role::kWriter) other->role_ = Role::kSuperseded;
+    other->role_ = Role::kSuperseded;
   }
   role_ = Role::kWriter;
 }

@@ -13,7 +13,7 @@ namespace petal {
 // own connection was open after that request had arrived.
 //
 // A proxy hides a close. So without `allows_multi_conn`, a connection's first write also supersedes
-// the previous writer and all older connections, none of which writes again.
+// all older connections, none of which writes again.
 class ConnectionFence {
   struct Access {
     bool Overlaps(const Access& other) const { return begin < other.end && other.begin < end; }
