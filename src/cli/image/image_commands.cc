@@ -8,6 +8,7 @@
 
 #include "base/parse.h"
 #include "cli/admin/admin_command.h"
+#include "cli/image/image_conversion.h"
 #include "cli/image/image_copy.h"
 #include "cli/image/image_file.h"
 
@@ -25,6 +26,8 @@ struct ImageOptions {
   // 0 if any size is accepted.
   uint64_t expected_size = 0;
   bool assume_raw = false;
+  // Empty for a raw image.
+  std::string format;
   bool overwrite = false;
 };
 
@@ -99,8 +102,10 @@ StatusOr<CopyResult> FillAndPublishDisk(const GlobalOptions& global, const Image
 
 StatusOr<CopyResult> ImportImage(const GlobalOptions& global, const ImageOptions& options) {
   PETAL_RETURN_IF_ERROR(global.LoadCluster().status());
-  PETAL_ASSIGN_OR_RETURN(ImageReader image, ImageReader::Open(options.path, options.assume_raw,
-                                                              options.expected_size != 0));
+  PETAL_ASSIGN_OR_RETURN(
+      ImageReader image,
+      ImageReader::Open(options.path, options.assume_raw || !options.format.empty(),
+                        options.expected_size != 0));
   if (const auto size = image.GetSize()) PETAL_RETURN_IF_ERROR(CheckImageSize(options, *size));
   const Status existing = FetchDisk(global, options.name).status();
   if (existing.ok()) {
@@ -110,6 +115,7 @@ StatusOr<CopyResult> ImportImage(const GlobalOptions& global, const ImageOptions
   if (!absl::IsNotFound(existing)) return existing;
 
   CatchInterruptions();
+  if (!options.format.empty()) PETAL_RETURN_IF_ERROR(image.ConvertFrom(options.format));
   const std::string temporary_name = MakeTemporaryName("import");
   StatusOr<CopyResult> result = FillAndPublishDisk(global, options, image, temporary_name);
   if (result.ok()) return result;
@@ -163,17 +169,21 @@ void PrintCopyResult(const GlobalOptions& global, const char* past_tense, const 
 void AddImportCommand(CommandLine& command_line, CLI::App& group) {
   const auto options = std::make_shared<ImageOptions>();
   AdminCommand command(command_line, group, "import",
-                       "Create a disk from a raw image, without its holes and zero blocks");
+                       "Create a disk from an image, without its holes and zero blocks");
   command.GetApp()
       .add_option("FILE", options->path, "A file, a block device, or - for standard input")
       ->required();
   command.AddName("NAME", "The new disk, which appears only if the import succeeds",
                   &options->name);
   AddSizeOption(command.GetApp(), "--expected-size", options->expected_size,
-                "The image's size; a pipe needs it unless a partition table gives that size");
-  command.GetApp().add_flag(
+                "The size of FILE; a pipe needs it unless a partition table gives that size");
+  CLI::Option* raw = command.GetApp().add_flag(
       "--raw", options->assume_raw,
-      "Accept an image that looks truncated, or like another format such as qcow2");
+      "Import the bytes unchanged, even if they look truncated or like another format");
+  command.GetApp()
+      .add_option("--format", options->format, "Convert FILE from this format with qemu-img")
+      ->check(CLI::IsMember(ListImageFormats()))
+      ->excludes(raw);
   command.SetAction([options](const GlobalOptions& global) -> Status {
     PETAL_ASSIGN_OR_RETURN(const CopyResult result, ImportImage(global, *options));
     PrintCopyResult(global, "Imported", options->name, result);

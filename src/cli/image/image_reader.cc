@@ -9,9 +9,11 @@
 #include <cerrno>
 
 #include "base/units.h"
+#include "cli/image/image_conversion.h"
 #include "cli/image/image_file.h"
-#include "cli/image/image_header.h"
+#include "cli/image/image_format.h"
 #include "cli/image/interruption.h"
+#include "cli/image/partition_table.h"
 
 namespace petal {
 
@@ -30,9 +32,34 @@ StatusOr<ImageReader> ImageReader::Open(const std::filesystem::path& path, bool 
     const off_t size = lseek(reader.file_.Get(), 0, SEEK_END);
     if (size < 0) return MakeFileError("find the size of", path);
     reader.size_ = size;
+    if (!assume_raw && *reader.size_ >= kImageFooterSize) {
+      std::string footer(kImageFooterSize, '\0');
+      if (pread(reader.file_.Get(), footer.data(), footer.size(), size - std::ssize(footer)) < 0) {
+        return MakeFileError("read", path);
+      }
+      PETAL_RETURN_IF_ERROR(CheckRawFooter(path, footer));
+    }
   }
   reader.has_size_of_partition_table_ = !reader.size_ && !has_expected_size;
   return reader;
+}
+
+Status ImageReader::ConvertFrom(const std::string& format) {
+  if (!size_) {
+    return absl::InvalidArgumentError("--format needs a file or a block device, not a pipe");
+  }
+  PETAL_ASSIGN_OR_RETURN(file_, ConvertToRaw(file_, path_, format));
+  size_ = lseek(file_.Get(), 0, SEEK_END);
+  return absl::OkStatus();
+}
+
+// `data` is at offset_, and empty at the end.
+Status ImageReader::CheckFormat(std::string_view data) {
+  if (offset_ == 0) PETAL_RETURN_IF_ERROR(CheckRawHeader(path_, data));
+  if (size_) return absl::OkStatus();
+  footer_ += data.substr(data.size() - std::min(data.size(), kImageFooterSize));
+  footer_.erase(0, footer_.size() - std::min(footer_.size(), kImageFooterSize));
+  return data.empty() ? CheckRawFooter(path_, footer_) : absl::OkStatus();
 }
 
 StatusOr<ImageReader::Chunk> ImageReader::EndImage(uint64_t size) const {
@@ -69,8 +96,8 @@ StatusOr<ImageReader::Chunk> ImageReader::ReadChunk(uint64_t max_length) {
     length += count;
   }
   chunk.data.resize(length);
+  if (!assume_raw_) PETAL_RETURN_IF_ERROR(CheckFormat(chunk.data));
   if (length == 0) return EndImage(offset_);
-  if (offset_ == 0 && !assume_raw_) PETAL_RETURN_IF_ERROR(CheckIsRawImage(path_, chunk.data));
   if (offset_ == 0 && (!assume_raw_ || has_size_of_partition_table_)) {
     min_size_ = GetPartitionedSize(chunk.data);
     if (size_ && *size_ < min_size_) return EndImage(*size_);

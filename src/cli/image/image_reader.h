@@ -23,6 +23,9 @@ class ImageReader {
   static StatusOr<ImageReader> Open(const std::filesystem::path& path, bool assume_raw,
                                     bool has_expected_size);
 
+  // Continues with the content of the container, which has `format`. Call it before ReadChunk.
+  Status ConvertFrom(const std::string& format);
+
   // Unknown for a pipe.
   std::optional<uint64_t> GetSize() const { return size_; }
 
@@ -30,6 +33,7 @@ class ImageReader {
   StatusOr<Chunk> ReadChunk(uint64_t max_length);
 
  private:
+  Status CheckFormat(std::string_view data);
   StatusOr<Chunk> EndImage(uint64_t size) const;
 
   std::filesystem::path path_;
@@ -39,6 +43,8 @@ class ImageReader {
   std::optional<uint64_t> size_;
   uint64_t min_size_ = 0;
   uint64_t offset_ = 0;
+  // The last kImageFooterSize bytes that a pipe has delivered.
+  std::string footer_;
 };
 
 }  // namespace petal

@@ -1,0 +1,121 @@
+"""`disk import` converts a container on request, and otherwise refuses it by name."""
+
+import random
+import struct
+import subprocess
+
+import pytest
+
+from local_cluster import KIB, MIB, PETAL_BINARY, TIMEOUT_SECONDS, run_checked
+
+DATA = random.Random(1).randbytes(MIB)
+IMAGE = DATA + bytes(2 * MIB) + DATA
+# The name in the refusal, the driver of qemu-img, and further options.
+IMAGE_FORMATS = [
+    ("qcow2", "qcow2"), ("qcow2", "qcow2", "-c"), ("qcow2", "qcow2", "-o", "compat=0.10"),
+    ("qcow2", "qcow2", "-o", "preallocation=metadata"), ("VMDK", "vmdk"),
+    ("VMDK", "vmdk", "-o", "subformat=streamOptimized"), ("VDI", "vdi"), ("QED", "qed"),
+    ("VHD", "vpc", "-o", "force_size=on"), ("VHD", "vpc", "-o", "force_size=on,subformat=fixed"),
+    ("VHDX", "vhdx", "-o", "block_size=1M"), ("Parallels", "parallels")]
+
+
+@pytest.fixture
+def raw_path(tmp_path):
+    path = tmp_path / "image.raw"
+    path.write_bytes(IMAGE)
+    return path
+
+
+def run_with_pipes(cluster, *arguments, content=b""):
+    return subprocess.run(
+        [PETAL_BINARY, "--config", cluster.config_path, "--timeout", "120", *map(str, arguments)],
+        input=content, capture_output=True, timeout=TIMEOUT_SECONDS)
+
+
+def read_disk(cluster, name):
+    return run_with_pipes(cluster, "disk", "export", name, "-").stdout
+
+
+def check_refusal(cluster, path, text):
+    assert text in cluster.get_error("disk", "import", path, "vm")
+    result = run_with_pipes(cluster, "disk", "import", "-", "vm", "--expected-size",
+                            path.stat().st_size, content=path.read_bytes())
+    assert result.returncode == 1 and text in result.stderr.decode()
+
+
+def test_compressed_files_are_refused_with_their_command(cluster, raw_path):
+    path = raw_path.with_suffix(".img")
+    for command, name in [("pzstd", "zstd"), ("zstd", "zstd"), ("lz4", "lz4"), ("lz4 -l", "lz4"),
+                          ("xz -0 --format=lzma", "xz")]:
+        path.write_bytes(subprocess.check_output([*command.split(), "-c", raw_path]))
+        check_refusal(cluster, path, f"`{name} -d`")
+    assert cluster.run_json("disk", "list") == []
+    cluster.run("disk", "import", path, "vm", "--raw")
+    assert read_disk(cluster, "vm").startswith(path.read_bytes())
+
+
+def test_image_is_converted_only_on_request_and_only_if_complete(cluster, raw_path):
+    path = raw_path.with_name("a, b:c.img")
+    for name, driver, *options in IMAGE_FORMATS:
+        run_checked("qemu-img", "convert", "-O", driver, *options, raw_path, path)
+        check_refusal(cluster, path, f"has the {name} format, not raw; add --format {driver}")
+        cluster.run("disk", "import", path, "vm", "--format", driver)
+        assert read_disk(cluster, "vm") == IMAGE, (driver, options)
+        cluster.run("disk", "delete", "vm")
+        content = path.read_bytes()
+        for length in (600, 140000, len(content) // 2, len(content.rstrip(b"\0")) - KIB):
+            path.write_bytes(content[:length])
+            assert path.name in cluster.get_error("disk", "import", path, "vm", "--format", driver)
+    assert cluster.run_json("disk", "list") == []
+
+
+def test_header_that_a_guest_wrote_is_not_converted(cluster, raw_path):
+    path = raw_path.with_suffix(".qcow2")
+    run_checked("qemu-img", "create", "-f", "qcow2", raw_path, "1G")
+    run_checked("qemu-img", "convert", "-f", "raw", "-O", "qcow2", raw_path, path)
+    cluster.run("disk", "import", path, "vm", "--format", "qcow2")
+    assert read_disk(cluster, "vm").startswith(raw_path.read_bytes())
+    result = run_with_pipes(cluster, "disk", "import", "-", "piped", "--format", "qcow2")
+    assert b"not a pipe" in result.stderr
+
+
+def test_image_that_refers_to_another_file_is_refused(cluster, raw_path):
+    def get_import_error(driver):
+        return cluster.get_error("disk", "import", path, "vm", "--format", driver)
+
+    path = raw_path.with_suffix(".img")
+    for driver, *options in [("qcow2", "-F", "raw", "-b", raw_path),
+                             ("qed", "-F", "raw", "-b", raw_path.name),
+                             ("qcow2", "-o", f"data_file={path}.data")]:
+        run_checked("qemu-img", "create", "-f", driver, *options, path, len(IMAGE))
+        assert "refers to another file" in get_import_error(driver)
+
+    run_checked("qemu-img", "create", "-f", "vmdk", "-o", "subformat=monolithicFlat", path, "1M")
+    assert "in one file" in get_import_error("vmdk")
+    path.write_text(path.read_text().replace("image-flat.img", str(raw_path)))
+    assert "refers to another file" in get_import_error("vmdk")
+
+    run_checked("qemu-img", "create", "-f", "vpc", path, "1M")
+    footer = bytearray(path.read_bytes()[:512])
+    differencing_type = 4
+    struct.pack_into(">II", footer, 60, differencing_type, 0)
+    struct.pack_into(">i", footer, 64, ~sum(footer))
+    path.write_bytes(footer + path.read_bytes()[512:-512] + footer)
+    assert "refers to another file" in get_import_error("vpc")
+    assert cluster.run_json("disk", "list") == []
+
+
+def test_raw_file_system_is_accepted_whatever_its_label(cluster, raw_path):
+    run_checked("mkfs.ext4", "-q", "-F", "-L", "zip archive", raw_path)
+    cluster.run("disk", "import", raw_path, "vm")
+    assert read_disk(cluster, "vm") == raw_path.read_bytes()
+
+
+def test_gpt_with_sectors_of_4_kib_gives_the_size(cluster, raw_path):
+    header = (bytes(510) + b"\x55\xaa").ljust(4 * KIB, b"\0") + struct.pack(
+        "<8s24xQ", b"EFI PART", len(IMAGE) // (4 * KIB) - 1)
+    image = header + IMAGE[len(header):]
+    raw_path.write_bytes(image[:len(image) // 2])
+    check_refusal(cluster, raw_path, "is truncated")
+    assert run_with_pipes(cluster, "disk", "import", "-", "vm", content=image).returncode == 0
+    assert read_disk(cluster, "vm") == image
