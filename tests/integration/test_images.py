@@ -181,6 +181,19 @@ def test_export_of_a_snapshot_overwrites_only_on_request(cluster, tmp_path):
     assert cluster.run_json("snapshot", "list", "vm")[0]["attachments"] == []
 
 
+def test_restore_without_space_leaves_the_disk_unchanged(new_cluster):
+    new_cluster.create("--device-size", "64M", server_count=2)
+    uri = new_cluster.create_attached_disk("vm", "36M")
+    write_pattern(uri, seed=1, length=36 * MIB)
+    new_cluster.run("snapshot", "create", "vm@old")
+    write_pattern(uri, seed=2, length=MIB)
+    with start_petal(new_cluster, "disk", "export", "vm@old", "-") as exporter, start_petal(
+            new_cluster, "disk", "import", "-", "new", "--raw", "--expected-size=36M") as importer:
+        assert b"no space" in importer.communicate(exporter.stdout.read(), TIMEOUT_SECONDS)[1]
+    assert list_disk_names(new_cluster) == ["vm"]
+    assert has_pattern(uri, seed=2, length=MIB)
+
+
 def test_attached_disk_grows_under_an_open_connection(cluster):
     uri = cluster.create_attached_disk("vm", PATTERN_LENGTH)
     write_pattern(uri, seed=1)

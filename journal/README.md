@@ -1,0 +1,70 @@
+# Journal
+
+Each file records one design decision: the problem, the options and what failed. [bugs/](bugs/) has a file for
+each defect.
+
+- [A Spin model of the replication protocol](spin-model.md)
+- [A bypass without a seal](planned-bypass.md)
+- [A failover took 454 ms, against a bound of 450 ms (open)](seed-failover-beside-expelled-server.md)
+- [A segment is a log, not a set of versioned blocks](replication-log.md)
+- [An endpoint for each attachment](attachment-endpoints.md)
+- [Audit of the documented limits](limits-audit.md)
+- [Bad input: fuzzers and limits](input-limits.md)
+- [Baseline](baseline.md)
+- [Black-box checker](blackbox-checker.md)
+- [Block store: a dense log with checkpoints inside it](block-store.md)
+- [Bypassing a late server early](early-bypass.md)
+- [Changing tens of thousands of segments at once](bulk-changes.md)
+- [Copies that consist of several replicas](joint-copies.md)
+- [Data-block space: a reserve for one server](space-reserve.md)
+- [Defects of 0.4.0 that unreleased work revealed](defects-from-unreleased-work.md)
+- [Design review](design-review.md)
+- [Detecting failures](failure-detection.md)
+- [Fair queueing between disks](fair-queueing.md)
+- [Gateway threads](gateway-threads.md)
+- [Handshake storms](handshake-storms.md)
+- [How much of a device repair may take](repair-budget.md)
+- [How the load generator verifies reads](bench-verifier.md)
+- [Importing images that are not raw](image-formats.md)
+- [Keeping the last intact copy of a block](last-intact-copy.md)
+- [Latency during re-mirroring](remirroring.md)
+- [Log damage that parity misses is a device failure](log-damage-is-a-device-failure.md)
+- [Measurements against targets and earlier releases](targets-and-releases.md)
+- [Metadata space: one resource instead of two](metadata-space.md)
+- [Metrics and `top`](metrics.md)
+- [One disk beyond one thread](worker-pool.md)
+- [One writer over TCP](single-tcp-writer.md)
+- [Paxos with members that lose their storage](paxos.md)
+- [Placement: shared ring templates, moved one position at a time](placement.md)
+- [Polling for serial requests](polling.md)
+- [Problems and log limits](problems.md)
+- [Recovering the global state](metadata-recovery.md)
+- [Requests that wait for one block](hot-blocks.md)
+- [Resident memory of a growing index](index-memory.md)
+- [Roofline of the I/O path](roofline.md)
+- [Seed 44067025 destroyed a write's only copy](seed-damage-before-acknowledgement.md)
+- [Shifting reads along the chain](read-shifting.md)
+- [Sizing repair by feedback](repair-controller.md)
+- [Stalls when neighbours pause in turn](short-pauses.md)
+- [Starting beside a bad device](hung-devices.md)
+- [Supervising a local cluster without a supervisor process](local-cluster.md)
+- [TLS and credentials](tls.md)
+- [The black-box checker's exemptions](blackbox-exemptions.md)
+- [The device requests of a lone commit](block-store-commit.md)
+- [The event loop and the NBD server](runtime.md)
+- [The formulas behind the timers of 0.4.0](timer-formulas.md)
+- [The leader at 1,000 servers](leader-scalability.md)
+- [The numbered bugs of 0.4.0](numbered-bugs.md)
+- [The oldest peer is 0.5.0](oldest-peer.md)
+- [The scrub](scrub.md)
+- [Two processes under one name](duplicate-nodes.md)
+- [Undoing the effects of random overwrites](defragmentation.md)
+- [What broke at 240 and 1,000 servers](scale.md)
+- [What the kernel alone costs](kernel-floor.md)
+- [What the simulator checks, and when](simulator-checks.md)
+- [When to start re-mirroring a server that is down](early-remirroring.md)
+- [Where new blocks go on a full device](block-allocation.md)
+- [Where the documents contradicted each other or the brief](promises-against-documents.md)
+- [Who sends the second copy, and where a write goes](write-path-trade-offs.md)
+- [Why 130,000 seeds missed two wrong merges](repair-model.md)
+- [vhost-user-blk](vhost-user.md)
