@@ -7,6 +7,7 @@
 #include "daemon/credential_files.h"
 #include "daemon/descriptor_closer.h"
 #include "daemon/devices.h"
+#include "daemon/host_counter_table.h"
 #include "daemon/memory_limit.h"
 #include "daemon/services.h"
 #include "runtime/future.h"
@@ -28,6 +29,7 @@ struct StorageDaemon {
   ClusterOptions cluster;
   StorageConfig config;
   std::unique_ptr<DeviceRegistry> registry;
+  std::unique_ptr<HostCounterTable> host_counters;
   std::mutex mutex;
   DeviceFailures device_failures;
 
@@ -48,6 +50,9 @@ struct StorageDaemon {
 struct StorageService final : Service {
   void HandOver(Callback on_done) override {
     server ? server->HandOver(std::move(on_done)) : Service::HandOver(std::move(on_done));
+  }
+  void RecordStop(Callback on_done) override {
+    server ? server->RecordStop(std::move(on_done)) : Service::RecordStop(std::move(on_done));
   }
   void ReportMetrics(MetricSink& sink) override {
     if (server) server->ReportMetrics(sink);
@@ -111,6 +116,8 @@ Task<ServiceResult> StartStorageService(UringLoop& loop, Network& network, Stora
   PETAL_CO_ASSIGN_OR_RETURN(
       auto devices, co_await OpenDevices(loop, daemon, thread_index, service->pending_stores));
   if (devices.empty()) co_return std::move(service);
+  for (StorageDevice& device : devices)
+    device.host_counter = daemon.host_counters->GetCounter(device.store->GetUuid());
   const StorageConfig& config = daemon.config;
   StorageOptions options;
   options.cluster = daemon.cluster;
@@ -148,6 +155,7 @@ StatusOr<DaemonServices> ConfigureStorageDaemon(const ClusterOptions& cluster,
                     path.string(), address));
   }
   daemon->registry = std::make_unique<DeviceRegistry>(daemon->config.devices.size());
+  daemon->host_counters = std::make_unique<HostCounterTable>(path);
   std::vector<ServiceStarter> starters;
   starters.reserve(daemon->config.thread_count);
   for (uint32_t index = 0; index < daemon->config.thread_count; ++index) {

@@ -163,8 +163,8 @@ void GlobalState::PutStore(const pb::StoreRecord& record) {
   store_ids[record.uuid()] = record.id();
   const auto [address, is_new] = address_indexes.try_emplace(record.address(), addresses.size());
   if (is_new) addresses.push_back(record.address());
-  store_boots[record.id()] = {record.server(), address->second, record.incarnation(),
-                              record.trusted_since(), record.move_epoch()};
+  store_boots[record.id()] = {record.server(),        address->second,     record.incarnation(),
+                              record.trusted_since(), record.move_epoch(), record.intact_since()};
   server_stores[record.server()].insert(record.id());
   EditPlacement([&](PlacementInput& input) {
     PlacementStore& planned = input.stores[record.id()];

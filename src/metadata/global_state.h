@@ -29,6 +29,9 @@ constexpr uint32_t GetStateFormatVersion(FeatureLevel level) { return level + 1;
 // In a config that is not yet activated, a join_epoch that becomes the epoch of the activation.
 inline constexpr Epoch kNewJoinEpoch = std::numeric_limits<Epoch>::max();
 
+// No store has a lower incarnation.
+inline constexpr Epoch kFirstIncarnation = 1;
+
 struct SegmentRecord {
   SegmentConfig config;
   // The epoch of a proposal under which replicas may be sealed; 0 if there is none.
@@ -85,6 +88,7 @@ struct StoreBoot {
   Epoch incarnation = 0;
   Epoch trusted_since = 0;
   Epoch move_epoch = 0;
+  Epoch intact_since = 0;
 };
 
 using PlacementEdit = absl::FunctionRef<void(PlacementInput&)>;

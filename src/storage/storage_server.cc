@@ -13,6 +13,7 @@
 #include "storage/recovery_records.h"
 #include "storage/repair/repair_source.h"
 #include "storage/replica/replica.h"
+#include "storage/replica/tail_verifier.h"
 #include "storage/revocation_poller.h"
 #include "storage/scrub/replica_comparison.h"
 #include "storage/scrub/scrubber.h"
@@ -54,6 +55,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   }
 
   void HandOver(Callback on_done) override { tasks_.Spawn(RunHandOver(std::move(on_done))); }
+  void RecordStop(Callback on_done) override { tasks_.Spawn(RunStop(std::move(on_done))); }
 
   void ReportMetrics(MetricSink& sink) override {
     for (const auto& store : stores_.GetStores()) ReportStoreMetrics(*store, sink);
@@ -66,6 +68,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     store.GetMonitor().CheckHealth();
     --booting_count_;
     if (!status.ok()) co_return;
+    store.GetProperties().StartHostCounter();
     booted_stores_.push_back(&store);
     leader_.RegisterAgain();
   }
@@ -117,6 +120,23 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
     const std::vector<LocalStore*> stores = booted_stores_;
     for (LocalStore* store : stores) {
       if (store->GetId() != 0) co_await store->GetScrubber().ScrubMetadata(deadline);
+    }
+    node_.loop.StartTimer(Duration::zero(), std::move(on_done));
+  }
+
+  Task<> RunStop(Callback on_done) {
+    for (const auto& store : stores_.GetStores()) store->GetProperties().EndBoot();
+    const std::vector<LocalStore*> stores = booted_stores_;
+    for (LocalStore* store : stores) {
+      if (!store->GetHealth().ok()) continue;
+      const Status status = co_await store->WaitDurable();
+      status.IgnoreError();
+    }
+    if (const std::shared_ptr<Channel> channel = leader_.GetChannel()) {
+      pb::Request request = BuildHeartbeat();
+      request.mutable_server_heartbeat()->set_has_stopped(true);
+      const CallResult result = co_await channel->Call(request, leader_.GetCallTimeout());
+      result.IgnoreError();
     }
     node_.loop.StartTimer(Duration::zero(), std::move(on_done));
   }
@@ -358,6 +378,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   Task<> SealReplicas(pb::Seal request, Responder responder) {
     pb::Response response;
     std::vector<LocalStore*> committing_stores;
+    std::vector<std::pair<pb::SealReports::Report*, Future<Version>>> verifications;
     for (const pb::Seal::Segment& segment : request.segments()) {
       const SegmentView view = Decode(segment.view());
       // A view without replicas only names a config. Applying it would delete the replica.
@@ -371,11 +392,22 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       if (replica != nullptr && replica->GetView().config.epoch == view.config.epoch &&
           replica->Seal(segment.epoch()).ok()) {
         report = replica->BuildSealReport();
+        if (segment.has_verify_above()) {
+          const Version watermark =
+              std::max(Decode(segment.verify_above()), Decode(report.highest_watermark()));
+          verifications.emplace_back(
+              &report, FindDamagedWrite(node_.loop, store->GetBlocks(), view.id, watermark));
+        }
         if (!replica->IsActive()) store->GetRepairBudget().PauseForCatchUp();
         const bool needs_commit = !segment.keeps_generation() || replica->MayBecomeCurrent();
         if (needs_commit && std::ranges::count(committing_stores, store) == 0)
           committing_stores.push_back(store);
       }
+    }
+    for (auto& verification : verifications) {
+      Future<Version>& result = verification.second;
+      const Version version = co_await result;
+      if (version != Version()) EncodeInto(version, *verification.first->mutable_damaged_version());
     }
     Status durable;
     for (LocalStore* store : committing_stores) {

@@ -11,6 +11,7 @@
 #include "protocol/cluster_options.h"
 #include "runtime/device.h"
 #include "runtime/event_loop.h"
+#include "runtime/host_counter.h"
 #include "runtime/network.h"
 #include "storage/scheduling/memory_budget.h"
 
@@ -23,6 +24,8 @@ struct StorageDevice {
   std::string label;
   std::unique_ptr<BlockStore> store;
   std::unique_ptr<Device> device;  // Destroyed before `store`.
+  // As the store's last process on this machine left it. May be null, and must outlive `store`.
+  HostCounter* host_counter = nullptr;
 };
 
 // By label, why each configured device that did not open was left out.
@@ -66,6 +69,8 @@ class StorageServer {
 
   // Asks the cluster to bypass this server, for a planned shutdown. `on_done` runs once it has.
   virtual void HandOver(Callback on_done) = 0;
+  // Stops serving, and records a clean stop on each device and then with the leader, if it has one.
+  virtual void RecordStop(Callback on_done) = 0;
 
   virtual void ReportMetrics(MetricSink& sink) = 0;
 };

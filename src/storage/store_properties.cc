@@ -7,7 +7,18 @@
 namespace petal {
 namespace {
 
-constexpr int kMaxBootCount = 64;
+constexpr int kMaxBootCount = 56;
+
+// `boot` is the last on its device. `counter` may be of an earlier one, if the device has run on
+// another machine since.
+void CompareWithHost(const HostCounter& counter, pb::Boot& boot) {
+  if (boot.commit_counter() < counter.GetCommitCounter() &&
+      boot.integrity() != pb::Boot::COMPLETE) {
+    boot.set_integrity(pb::Boot::ROLLED_BACK);
+  } else if (boot.id() == counter.GetBootId()) {
+    boot.set_integrity(pb::Boot::COMPLETE);
+  }
+}
 
 }  // namespace
 
@@ -42,7 +53,9 @@ Status StoreProperties::BeginBoot() {
   PETAL_ASSIGN_OR_RETURN(message_, ParseOwnProperties(device_.store->GetProperties(), device_.label,
                                                       options.cluster.cluster_id, options.name));
   if (!message_.boots().empty()) {
-    message_.mutable_boots()->rbegin()->set_commit_counter(device_.store->GetCommitCounter());
+    pb::Boot& last_boot = *message_.mutable_boots()->rbegin();
+    last_boot.set_commit_counter(device_.store->GetCommitCounter());
+    if (device_.host_counter != nullptr) CompareWithHost(*device_.host_counter, last_boot);
   }
   // The first entry is the last that is known to be registered.
   if (message_.boots_size() >= kMaxBootCount) message_.mutable_boots()->DeleteSubrange(1, 1);
@@ -66,12 +79,25 @@ pb::RegisterServer::Store StoreProperties::DescribeBoot() const {
 }
 
 void StoreProperties::SetRegistration(StoreId id, Epoch incarnation) {
-  if (id == id_ && incarnation == incarnation_) return;
+  const pb::Boot& boot = *message_.boots().rbegin();
+  if ((id == id_ && incarnation == incarnation_) || boot.integrity() == pb::Boot::COMPLETE) return;
   id_ = id;
   incarnation_ = incarnation;
   GetRecoveryHints().set_incarnation(incarnation);
   message_.mutable_boots()->DeleteSubrange(0, message_.boots_size() - 1);
   message_.set_highest_epoch(std::max(message_.highest_epoch(), incarnation));
+  Save();
+}
+
+void StoreProperties::StartHostCounter() {
+  if (device_.host_counter == nullptr) return;
+  device_.host_counter->BeginBoot(message_.boots().rbegin()->id(),
+                                  device_.store->GetCommitCounter());
+}
+
+void StoreProperties::EndBoot() {
+  incarnation_ = 0;
+  message_.mutable_boots()->rbegin()->set_integrity(pb::Boot::COMPLETE);
   Save();
 }
 

@@ -22,9 +22,14 @@ class StoreProperties {
   // Loads the properties and records a new boot. Fails if the store belongs to another cluster or
   // server.
   Status BeginBoot();
-  // Valid once the boot is durable.
+  // These two are valid once the boot is durable.
+  void StartHostCounter();
   pb::RegisterServer::Store DescribeBoot() const;
+  // Does nothing after EndBoot.
   void SetRegistration(StoreId id, Epoch incarnation);
+  // Ends the incarnation for good, and marks the boot as complete. Any image with that mark holds
+  // every write of the boot.
+  void EndBoot();
   // Does nothing if `installation_id` is 0, or the store is not registered.
   void SetInstallationId(uint64_t installation_id);
 

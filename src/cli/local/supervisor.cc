@@ -90,9 +90,9 @@ Status StopNodes(const std::vector<LocalNode>& nodes, int signal_number) {
 }
 
 Status StopCluster(const std::vector<LocalNode>& nodes) {
-  // SIGINT skips the handover, and no metadata server is left to see the storage servers exit.
+  // SIGINT skips the handover. The metadata servers record the storage servers' stops.
   Status status;
-  for (const pb::Role role : {pb::ROLE_METADATA, pb::ROLE_GATEWAY, pb::ROLE_STORAGE}) {
+  for (const pb::Role role : {pb::ROLE_GATEWAY, pb::ROLE_STORAGE, pb::ROLE_METADATA}) {
     status.Update(StopNodes(SelectNodes(nodes, role), SIGINT));
   }
   return status;

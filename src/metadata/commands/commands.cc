@@ -176,6 +176,8 @@ StatusOr<Mutation> PrepareAdminAction(const GlobalState& state, const pb::Comman
       return PrepareRecovery(state, request.recover_disk());
     case pb::AdminRequest::kDrainServer:
       return PrepareDrain(state, request.drain_server());
+    case pb::AdminRequest::kTrustServers:
+      return Mutation([&](GlobalState& target) { TrustStores(target, command); });
     case pb::AdminRequest::kRevokeCredentials:
       return PrepareRevokeCredentials(state, command);
     case pb::AdminRequest::kRemoveServer:

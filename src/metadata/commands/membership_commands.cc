@@ -64,6 +64,16 @@ void ClearUnseenSealedVersions(GlobalState& state, StoreId store, Epoch update_e
   }
 }
 
+// Returns what `store` knows of the boot that `record` names. Release 0.5.0 copies that field into
+// its commands without applying it.
+pb::Boot::Integrity GetBootIntegrity(const GlobalState& state, const pb::StoreRecord& record,
+                                     const pb::RegisterServer::Store& store) {
+  const auto boot = std::ranges::find(store.earlier_boots(), record.boot_id(), &pb::Boot::id);
+  return state.feature_level < kFeatureLevelV06 || boot == store.earlier_boots().end()
+             ? pb::Boot::UNPROVEN
+             : boot->integrity();
+}
+
 void RegisterStore(GlobalState& state, const pb::ServerRecord& server,
                    const pb::RegisterServer& request, const pb::RegisterServer::Store& store,
                    const pb::Boot& observed_boot, bool allows_label_swap) {
@@ -72,7 +82,15 @@ void RegisterStore(GlobalState& state, const pb::ServerRecord& server,
   if (const pb::StoreRecord* known = FindStoreRecord(state, store.uuid())) {
     if (known->boot_id() == store.boot_id()) return;
     record = *known;
-    if (!IsStoreIntact(record, store, observed_boot)) {
+    const pb::Boot::Integrity integrity = GetBootIntegrity(state, record, store);
+    const bool is_rolled_back =
+        integrity == pb::Boot::ROLLED_BACK || !IsStoreIntact(record, store, observed_boot);
+    if (is_rolled_back || integrity != pb::Boot::COMPLETE) {
+      record.clear_intact_since();
+    } else if (record.intact_since() == 0) {
+      record.set_intact_since(record.incarnation());
+    }
+    if (is_rolled_back) {
       MarkCovered("metadata.store_rolled_back");
       record.set_trusted_since(state.epoch);
       state.AddEvent(fmt::format("device {} of {} returned with older data than it acknowledged",
@@ -230,6 +248,18 @@ StatusOr<Mutation> PrepareStoreRegistration(const GlobalState& state,
   }
   if (!has_new_boot) return Mutation();
   return Mutation([command](GlobalState& target) { RegisterStores(target, command); });
+}
+
+void TrustStores(GlobalState& state, const pb::Command::Admin& command) {
+  for (const StoreId id : command.trusted_stores()) {
+    const StoreState* store = state.FindStore(id);
+    if (store == nullptr || store->record.incarnation() > command.trust_epoch()) continue;
+    pb::StoreRecord record = store->record;
+    record.set_intact_since(kFirstIncarnation);
+    state.PutStore(record);
+  }
+  for (const std::string& name : command.request().trust_servers().names())
+    state.AddEvent(fmt::format("an operator stated that {} was not restored from an image", name));
 }
 
 StatusOr<Mutation> PrepareDrain(const GlobalState& state,

@@ -12,6 +12,7 @@ const pb::StoreRecord* FindStoreRecord(const GlobalState& state, const std::stri
 bool IsStoreIntact(const pb::StoreRecord& record, const pb::RegisterServer::Store& store,
                    const pb::Boot& observed_boot);
 
+void TrustStores(GlobalState& state, const pb::Command::Admin& command);
 StatusOr<Mutation> PrepareDrain(const GlobalState& state,
                                 const pb::AdminRequest::DrainServer& request);
 StatusOr<Mutation> PrepareRemoveServer(const GlobalState& state,

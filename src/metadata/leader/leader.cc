@@ -9,6 +9,7 @@
 #include "metadata/commands/conflict_commands.h"
 #include "metadata/leader/admin/command_confirmation.h"
 #include "metadata/leader/membership/server_sample.h"
+#include "metadata/leader/membership/stop_record.h"
 #include "metadata/leader/reconfiguration/owner_watermarks.h"
 #include "metadata/leader/reconfiguration/read_lease_record.h"
 #include "protocol/conversions.h"
@@ -155,7 +156,11 @@ void Leader::DispatchRequest(Channel& channel, const pb::Request& request, Respo
   } else if (request.has_subscribe()) {
     responder.SendStatus(servers_.Subscribe(channel, request.subscribe().known_epoch()));
   } else if (request.has_server_heartbeat()) {
-    responder.Send(HandleServerHeartbeat(channel, request.server_heartbeat()));
+    CallResult result = HandleServerHeartbeat(channel, request.server_heartbeat());
+    if (!result.ok() || !request.server_heartbeat().has_stopped())
+      return responder.Send(std::move(result));
+    tasks_.Spawn(
+        Respond(RecordServerStop(context_, request.server_heartbeat()), std::move(responder)));
   } else if (role == pb::ROLE_STORAGE && request.has_probe()) {
     pb::Response response;
     response.set_is_reachable(servers_.GetEndpoints().contains(request.probe().address()));

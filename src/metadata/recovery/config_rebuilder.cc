@@ -154,7 +154,7 @@ SegmentConfig RebuildConfig(const SegmentConfig& stale_config, const pb::DiskRec
       MayHaveUnseenWriteSet(stale_config, replicas, newest, stores);
   if (may_lack_writes) MarkCovered("recovery.doubtful_segment");
   // No seal trusts an incarnation below the fence, so the segment then needs `disk recover`.
-  // MayLackGeneration in seal_rules.cc relies on the difference of 1.
+  // MayLackGeneration in witness_rules.cc relies on the difference of 1.
   const Epoch incarnation = stores.fence_epoch - (may_lack_writes ? 1 : 0);
   for (const StoredReplica& replica : replicas) {
     const ReplicaProgress& progress = replica.progress;

@@ -46,6 +46,11 @@ void PutSurveyedStore(GlobalState& state, const SurveyedStore& store, Epoch fenc
   record.set_capacity_bytes(description.capacity_bytes());
   record.set_incarnation(state.epoch);
   record.set_trusted_since(fence_epoch);
+  // The first earlier boot is the last that was registered. Servers of 0.5.0 can prove nothing.
+  const bool is_intact = description.earlier_boots().empty() ||
+                         description.earlier_boots(0).integrity() == pb::Boot::COMPLETE ||
+                         store.hints.feature_level() < kFeatureLevelV06;
+  record.set_intact_since(is_intact ? fence_epoch : 0);
   record.set_boot_id(store.inventory.boot_id());
   record.set_commit_counter(0);
   record.set_is_replaced(false);

@@ -15,74 +15,6 @@ const ReplicaReport* FindReport(const SealEvidence& evidence, StoreId store) {
   return nullptr;
 }
 
-// Returns whether the owner can have completed no write without this replica.
-bool IsInEveryWriteSet(const ReplicaEntry& entry, const ReplicaReport& report) {
-  return entry.IsCurrent() ||
-         (entry.IsInWriteSet() && report.progress.join_epoch == entry.join_epoch);
-}
-
-// Its registration has shown no rollback since it entered its state.
-bool IsTrusted(const SegmentFacts& facts, const SealEvidence& evidence, const ReplicaEntry& entry) {
-  const StoreFacts store = facts.get_store(entry.store);
-  // A store at a new address may be a copy without the writes since its original's last heartbeat.
-  const auto is_unreported = [&](const ReplicaEntry& member) {
-    return member.IsInWriteSet() && FindReport(evidence, member.store) == nullptr;
-  };
-  return entry.incarnation >= store.trusted_since &&
-         (entry.incarnation >= store.move_epoch ||
-          std::ranges::none_of(facts.segment.config.replicas, is_unreported));
-}
-
-// The survivor of a planned bypass may have been dead already, and the owner too. Every write set
-// has held the bypassed replica or the member that joined then, so together they are a witness.
-std::optional<Requirement> FindJointRequirement(const SegmentFacts& facts,
-                                                const SealEvidence& evidence, Version watermark) {
-  const SegmentConfig& config = facts.segment.config;
-  for (const ReplicaReport& bypassed : evidence.reports) {
-    const ReplicaEntry& old_member = *config.FindReplica(bypassed.store);
-    if (old_member.IsInWriteSet() || old_member.join_epoch == 0 ||
-        !IsTrusted(facts, evidence, old_member) || bypassed.progress.last < watermark) {
-      continue;
-    }
-    for (const ReplicaReport& joined : evidence.reports) {
-      const ReplicaEntry& new_member = *config.FindReplica(joined.store);
-      if (new_member.IsInWriteSet() && new_member.join_epoch == old_member.join_epoch &&
-          IsTrusted(facts, evidence, new_member)) {
-        MarkCovered("metadata.joint_witnesses");
-        return Requirement{.version = std::max(bypassed.progress.last, joined.progress.last),
-                           .lease_end = std::max(bypassed.lease_end, joined.lease_end)};
-      }
-    }
-  }
-  return std::nullopt;
-}
-
-// A member that joined in a sealed change has every write above its sealed_version that can have
-// been acknowledged, so it is a witness before the owner has contacted it.
-std::optional<Requirement> FindSealedRequirement(const SegmentFacts& facts,
-                                                 const SealEvidence& evidence, Version watermark) {
-  for (const ReplicaReport& report : evidence.reports) {
-    const ReplicaEntry& entry = *facts.segment.config.FindReplica(report.store);
-    const Version version = std::max(entry.sealed_version, report.progress.last);
-    const bool has_forgotten_history = report.progress.gap && report.progress.last == Version();
-    if (entry.sealed_version != Version() && version >= watermark && !has_forgotten_history &&
-        IsTrusted(facts, evidence, entry)) {
-      MarkCovered("metadata.sealed_version_witness");
-      return Requirement{.version = version, .lease_end = report.lease_end};
-    }
-  }
-  return std::nullopt;
-}
-
-// Returns whether a recovery of the global state has found that missing stores may have continued
-// the segment. An owner's watermark proves where its generation ended, but not that none followed.
-// After a rollback the difference is larger, because a config lies between the two registrations.
-bool MayLackGeneration(const SegmentFacts& facts) {
-  return std::ranges::any_of(facts.segment.config.replicas, [&](const ReplicaEntry& entry) {
-    return entry.IsCurrent() && entry.incarnation + 1 == facts.get_store(entry.store).trusted_since;
-  });
-}
-
 bool MeetsRequirement(const ReplicaReport& report, Version version) {
   return report.progress.IsComplete() && report.progress.last >= version;
 }
@@ -244,37 +176,9 @@ void StartCopyAfterTakeover(const SegmentFacts& facts, const SealEvidence& evide
 
 }  // namespace
 
-std::optional<Requirement> FindRequirement(const SegmentFacts& facts,
-                                           const SealEvidence& evidence) {
-  const SegmentConfig& config = facts.segment.config;
-  if (!config.has_owner) return Requirement{config.GetStartVersion(), true, Time()};
-  if (evidence.owner_watermark) return Requirement{*evidence.owner_watermark, true};
-
-  Version highest_watermark = facts.segment.GetWatermark();
-  for (const ReplicaReport& report : evidence.reports)
-    highest_watermark = std::max(highest_watermark, report.highest_watermark);
-  std::optional<Requirement> best;
-  Time lease_end = Time::max();
-  for (const ReplicaReport& report : evidence.reports) {
-    const ReplicaEntry& entry = *config.FindReplica(report.store);
-    const bool is_trusted =
-        IsTrusted(facts, evidence, entry) && report.progress.last >= highest_watermark;
-    if (!is_trusted || !IsInEveryWriteSet(entry, report)) continue;
-    lease_end = std::min(lease_end, report.lease_end);
-    const Requirement bound{report.progress.last, report.incarnation == entry.incarnation};
-    if (!best || std::tuple(!bound.is_continuous, bound.version) <
-                     std::tuple(!best->is_continuous, best->version)) {
-      best = bound;
-    }
-  }
-  if (!best && facts.segment.is_watermark_final && !MayLackGeneration(facts))
-    return Requirement{highest_watermark, false, Time()};
-  if (!best) {
-    best = FindJointRequirement(facts, evidence, highest_watermark);
-    return best ? best : FindSealedRequirement(facts, evidence, highest_watermark);
-  }
-  best->lease_end = lease_end;
-  return best;
+bool IsInEveryWriteSet(const ReplicaEntry& entry, const ReplicaReport& report) {
+  return entry.IsCurrent() ||
+         (entry.IsInWriteSet() && report.progress.join_epoch == entry.join_epoch);
 }
 
 bool HasAuthority(const SealEvidence& evidence, const Requirement& requirement) {

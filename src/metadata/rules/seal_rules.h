@@ -27,6 +27,8 @@ struct ReplicaReport {
   // It has the newest version of each block among the sealed replicas, or why not.
   bool has_salvaged = false;
   std::string salvage_failure;
+  // Its last write above the known watermark that has a damaged block; Version() if none is known.
+  Version damaged_version;
 };
 
 struct SealEvidence {
@@ -39,7 +41,7 @@ struct SealEvidence {
 struct Requirement {
   // No acknowledged write is above this version, and none can be acknowledged any more.
   Version version;
-  // It rests on a witness that has not restarted, so an undetected rollback cannot have lowered it.
+  // It rests on the owner, or on a member that has not restarted.
   bool is_continuous = false;
   // No read lease of the segment's owner lasts beyond this time.
   Time lease_end = Time::max();
@@ -62,8 +64,8 @@ struct CatchUpStep {
   std::vector<std::pair<StoreId, Version>> earlier_sources;
 };
 
-// Returns nothing if the evidence does not show that writes have stopped, and where.
-std::optional<Requirement> FindRequirement(const SegmentFacts& facts, const SealEvidence& evidence);
+// Returns whether the owner can have completed no write without this replica.
+bool IsInEveryWriteSet(const ReplicaEntry& entry, const ReplicaReport& report);
 
 // Returns whether a complete replica meets the requirement.
 bool HasAuthority(const SealEvidence& evidence, const Requirement& requirement);

@@ -23,6 +23,7 @@ struct StoreFacts {
   Epoch incarnation = 0;
   Epoch trusted_since = 0;
   Epoch move_epoch = 0;
+  Epoch intact_since = 0;
   Liveness liveness = Liveness::kUnknown;
   // It works, but is to stay out of the write set unless the segment cannot do without it.
   bool is_avoided = false;
@@ -40,6 +41,10 @@ struct StoreFacts {
   // The join_epoch under which it has reported that it holds every acknowledged write; or 0.
   Epoch synced_join_epoch = 0;
 
+  // Returns whether the store is known to have lost nothing since the incarnation `earlier`.
+  bool IsIntactSince(Epoch earlier) const {
+    return earlier >= (intact_since != 0 ? intact_since : incarnation);
+  }
   bool MayJoin() const { return liveness == Liveness::kUp && !is_avoided; }
   bool MustLeave() const { return is_avoided && !is_straggler; }
   Usability GetUsability() const {

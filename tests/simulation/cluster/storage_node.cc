@@ -42,6 +42,10 @@ void StorageNode::Wipe() {
   is_damaged_ = false;
 }
 
+void StorageNode::ClearHostMemory() {
+  for (auto& [uuid, counter] : host_counters_) counter.BeginBoot(0, 0);
+}
+
 void StorageNode::Launch() { GetProcess().Emplace<TaskScope>().Spawn(OpenStoresAndServe()); }
 
 Task<> StorageNode::OpenStoresAndServe() {
@@ -65,7 +69,10 @@ Task<> StorageNode::OpenStoresAndServe() {
   }
   if (devices.empty()) co_return;
   stores_.clear();
-  for (const StorageDevice& device : devices) stores_.push_back(device.store.get());
+  for (StorageDevice& device : devices) {
+    stores_.push_back(device.store.get());
+    device.host_counter = &host_counters_[device.store->GetUuid()];
+  }
   StorageOptions options = GetConfig().storage;
   options.cluster = GetClusterOptions();
   options.name = GetRegisteredName();

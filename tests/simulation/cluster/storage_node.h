@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "simulation/checker/durability_checker.h"
@@ -39,12 +40,15 @@ class StorageNode final : public SimulatedNode {
 
  private:
   void Launch() override;
+  void ClearHostMemory() override;
   Task<> OpenStoresAndServe();
 
   std::function<void(ByteSpan)> on_durable_;
   std::string rack_;
   std::vector<SimulatedDrive*> drives_;
   std::vector<const BlockStore*> stores_;
+  // By store UUID.
+  std::map<std::string, HostCounter> host_counters_;
   bool is_damaged_ = false;
   std::weak_ptr<StorageServer> server_;
 };

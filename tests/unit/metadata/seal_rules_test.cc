@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "metadata/rules/witness_rules.h"
 #include "unit/metadata/segment_fixture.h"
 
 namespace petal {

@@ -8,6 +8,7 @@
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/membership_commands.h"
 #include "metadata/commands/ownership_commands.h"
+#include "metadata/leader/admin/server_trust.h"
 #include "metadata/leader/membership/replica_admission.h"
 #include "metadata/leader/membership/revocation_guard.h"
 #include "metadata/leader/sessions/node_queries.h"
@@ -157,6 +158,8 @@ Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminRe
   if (request.has_recover_disk()) co_return co_await Recover(request);
   if (request.has_drain_server()) co_return co_await Drain(request);
   if (request.has_remove_server()) co_return co_await RemoveServer(request);
+  if (request.has_trust_servers())
+    co_return co_await TrustStorageServers(context_, servers_, monitor_, request, response);
   if (request.has_measure_load()) {
     *response.mutable_load() = co_await MeasureLoad(servers_, gateways_, request.measure_load());
     co_return absl::OkStatus();

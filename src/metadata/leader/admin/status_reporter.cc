@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "metadata/leader/admin/witness_waits.h"
+
 namespace petal {
 namespace {
 
@@ -238,10 +240,15 @@ void StatusReporter::AddDiskProblems(const DiskState& disk, ProblemSet& problems
   const std::string& name = disk.record.name();
   std::map<ProblemKind, size_t> segment_counts;
   std::set<StoreId> needed_stores;
+  WitnessWaits witness_waits(state, monitor_, gateways_, disk);
   for (uint32_t index = 0; index < disk.segments.size(); ++index) {
     const SegmentId id{disk.record.id(), index};
     const Health health = GetSegmentHealth(id);
     if (health < Health::kDegraded) continue;
+    if (health == Health::kUnavailable && reconciler_.IsWitnessMissing(id) &&
+        witness_waits.AddSegment(index)) {
+      continue;
+    }
     const SegmentConfig& config = disk.segments[index].config;
     std::set<ServerId> writing_servers;
     for (const ReplicaEntry& entry : config.replicas) {
@@ -263,6 +270,7 @@ void StatusReporter::AddDiskProblems(const DiskState& disk, ProblemSet& problems
       ++segment_counts[is_unmirrored ? kDiskUnmirrored : kDiskDegraded];
     }
   }
+  witness_waits.AddProblems(problems);
   for (const auto& [kind, count] : segment_counts) {
     std::string detail = FormatCount(count, "segment");
     if (kind == kDiskUnavailable && !needed_stores.empty()) {

@@ -85,6 +85,7 @@ StoreFacts StoreMonitor::GetFacts(StoreId store) const {
                    .incarnation = boot.incarnation,
                    .trusted_since = boot.trusted_since,
                    .move_epoch = boot.move_epoch,
+                   .intact_since = boot.intact_since,
                    .liveness = exclusions.is_known ? Liveness::kUp : Liveness::kUnknown};
   if (exclusions.rows.empty()) return facts;
   if (exclusions.FindOutage() != nullptr) facts.liveness = Liveness::kDown;

@@ -513,6 +513,11 @@ bool Reconciler::IsHandoverBlocked(SegmentId id) const {
   return notes != notes_.end() && notes->second.retry_delay >= kBlockedRetryDelay;
 }
 
+bool Reconciler::IsWitnessMissing(SegmentId id) const {
+  const auto notes = notes_.find(id);
+  return notes != notes_.end() && notes->second.last_outcome == ChangeOutcome::kWitnessMissing;
+}
+
 void Reconciler::RecordStuck(SegmentId id) {
   if (!context_.session_requests.IsEmpty()) return;
   if (urgent_.Contains(id)) {
@@ -567,9 +572,11 @@ Task<> Reconciler::ProbeThroughOwner(SegmentId id) {
   Examine(id);
 }
 
-void Reconciler::RecordOutcome(SegmentId id, bool has_changed) {
+void Reconciler::RecordOutcome(SegmentId id, ChangeOutcome outcome) {
+  const bool has_changed = outcome == ChangeOutcome::kActivated;
   if (has_changed && !notes_.contains(id)) return;
   Notes& notes = notes_[id];
+  notes.last_outcome = outcome;
   notes.owner_paths.reset();
   // The attempt may have failed only because its facts changed.
   notes.retry_time =
@@ -581,20 +588,20 @@ void Reconciler::RecordOutcome(SegmentId id, bool has_changed) {
 }
 
 Task<> Reconciler::RunChange(SegmentId id, std::optional<SegmentConfig> planned_config) {
-  bool has_changed = false;
+  ChangeOutcome outcome = ChangeOutcome::kFailed;
   if (planned_config) {
     const Epoch epoch =
         co_await sealer_.Activate(id, *context_.state.FindSegment(id), *planned_config);
-    has_changed = epoch != 0;
+    if (epoch != 0) outcome = ChangeOutcome::kActivated;
   } else {
     const auto notes = notes_.find(id);
     const bool is_owner_silent =
         notes != notes_.end() && notes->second.owner_paths == OwnerRelay::Paths();
-    has_changed = co_await sealer_.ChangeSegment(id, is_owner_silent);
+    outcome = co_await sealer_.ChangeSegment(id, is_owner_silent);
   }
   changing_.Erase(id);
-  RecordOutcome(id, has_changed);
-  if (has_changed && !marked_again_.Contains(id) && is_backlogged_) {
+  RecordOutcome(id, outcome);
+  if (outcome == ChangeOutcome::kActivated && !marked_again_.Contains(id) && is_backlogged_) {
     MarkSegment(id);
   } else {
     marked_again_.Erase(id);

@@ -40,6 +40,8 @@ class Reconciler {
   // Repeated seals have found no replica with which it could enter the generation of its disk.
   bool IsHandoverBlocked(SegmentId id) const;
 
+  bool IsWitnessMissing(SegmentId id) const;
+
   AcceptedLosses& GetAcceptedLosses() { return losses_; }
 
   // Examines the segments that wait for time to pass.
@@ -69,6 +71,7 @@ class Reconciler {
 
     std::map<StoreId, Synced> synced;
     bool needs_check = false;
+    ChangeOutcome last_outcome = ChangeOutcome::kActivated;
     // Of the last config with a covering spare that its owner has confirmed.
     Epoch owner_epoch = 0;
     // Set from the end of a probe through the owner until the end of the change that it causes.
@@ -110,7 +113,7 @@ class Reconciler {
   bool MaySeal(const SegmentFacts& facts, const Notes& notes) const;
   bool NeedsOwnerProbe(const SegmentFacts& facts, const Notes& notes) const;
   Task<> ProbeThroughOwner(SegmentId id);
-  void RecordOutcome(SegmentId id, bool has_changed);
+  void RecordOutcome(SegmentId id, ChangeOutcome outcome);
   // While servers are starting, a segment whose replicas have all restarted waits for the rest.
   bool ShouldWaitForReplicas(const SegmentFacts& facts) const;
   Task<> RunChange(SegmentId id, std::optional<SegmentConfig> planned_config);

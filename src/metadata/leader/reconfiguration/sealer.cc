@@ -9,6 +9,7 @@
 #include "base/coverage.h"
 #include "metadata/leader/reconfiguration/spare_chooser.h"
 #include "metadata/rules/bypass_rules.h"
+#include "metadata/rules/witness_rules.h"
 #include "protocol/conversions.h"
 #include "protocol/salvage_failure.h"
 
@@ -44,6 +45,14 @@ void EncodeSeal(SegmentId id, const SegmentFacts& facts, pb::Seal::Segment& seal
   EncodeViewReference(id, facts.segment.config, *seal.mutable_view());
   seal.set_epoch(facts.segment.proposal);
   seal.set_keeps_generation(!facts.ChangesGeneration());
+  const auto has_restarted = [&](const ReplicaEntry& entry) {
+    return entry.IsInWriteSet() && facts.get_store(entry.store).incarnation != entry.incarnation;
+  };
+  // Any other change is a failover under an owner that sends its last writes again.
+  if (facts.ChangesGeneration() || facts.is_owner_absent ||
+      std::ranges::any_of(facts.segment.config.replicas, has_restarted)) {
+    EncodeInto(facts.segment.GetWatermark(), *seal.mutable_verify_above());
+  }
 }
 
 void EncodeSalvagedReplicas(const GlobalState& state, const AcceptedLosses& losses,
@@ -153,11 +162,12 @@ Future<Epoch> Sealer::Activate(SegmentId id, const SegmentRecord& segment,
   return context_.log.CommitSegmentChange(id, segment, &config);
 }
 
-Task<bool> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
+Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
   const Epoch proposal =
       co_await context_.log.CommitSegmentChange(id, *context_.state.FindSegment(id), nullptr);
   std::optional<SegmentFacts> facts = get_facts_(id);
-  if (proposal == 0 || !facts || facts->segment.proposal != proposal) co_return false;
+  if (proposal == 0 || !facts || facts->segment.proposal != proposal)
+    co_return ChangeOutcome::kFailed;
 
   Attempt attempt{.id = id, .facts = *std::move(facts), .start_time = context_.GetTime()};
   std::optional<SegmentConfig> config = co_await ChooseConfig(attempt);
@@ -165,7 +175,7 @@ Task<bool> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
   if (config) {
     config->lacks_spare_space = LacksSpareSpace(context_, attempt.facts, *config);
     const Epoch epoch = co_await Activate(id, segment, *config);
-    co_return epoch != 0;
+    co_return epoch != 0 ? ChangeOutcome::kActivated : ChangeOutcome::kFailed;
   }
   RecordWatermark(attempt);
   // A replica that the leader cannot seal may still serve the owner, so the others are unsealed.
@@ -184,7 +194,7 @@ Task<bool> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
     MarkCovered("metadata.proposal_superseded");
     co_await Activate(id, segment, segment.config);
   }
-  co_return false;
+  co_return attempt.lacks_witness ? ChangeOutcome::kWitnessMissing : ChangeOutcome::kFailed;
 }
 
 void Sealer::RecordWatermark(const Attempt& attempt) {
@@ -226,7 +236,8 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
     (is_staying ? staying : others).push_back(entry.store);
   }
   co_await SealReplicas(attempt, std::move(staying));
-  std::optional<Requirement> requirement = FindRequirement(facts, evidence);
+  std::optional<Requirement> requirement;
+  if (!HasDamagedTail(facts, evidence)) requirement = FindRequirement(facts, evidence);
   if (!requirement || !CanContinue(facts, evidence, *requirement)) {
     // A takeover would otherwise wait for the commit of a slow device that stays offline.
     if (requirement && requirement->is_continuous && HasAuthority(evidence, *requirement)) {
@@ -239,10 +250,13 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
       attempt.facts.segment.config = present->config;
     }
     requirement = FindRequirement(facts, evidence);
-    if (!facts.ChangesGeneration() && !(requirement && requirement->is_continuous)) {
+    if (!facts.ChangesGeneration() &&
+        (!requirement || !requirement->is_continuous || HasDamagedTail(facts, evidence))) {
       co_await SealOwner(attempt);
       requirement = FindRequirement(facts, evidence);
     }
+    attempt.lacks_witness = !requirement && WouldTrustSuffice(facts, evidence);
+    if (HasDamagedTail(facts, evidence)) requirement = ExcludeDamagedTails(facts, attempt.evidence);
   } else if (ReplacesLastWitness(facts, evidence) && !facts.is_owner_absent) {
     // The new member's sealed_version then omits the writes in flight, which only the survivor has.
     co_await SealOwner(attempt);

@@ -11,6 +11,12 @@
 
 namespace petal {
 
+enum class ChangeOutcome {
+  kActivated,
+  kFailed,
+  kWitnessMissing,  // It failed, because a restarted replica may be an old image.
+};
+
 // Runs the epoch changes that need a seal: propose, seal, catch up, activate.
 class Sealer {
  public:
@@ -21,9 +27,9 @@ class Sealer {
          GatewaySessions& gateways, FailureDetector& detector, AcceptedLosses& losses,
          FactsGetter get_facts);
 
-  // Returns whether it activated a config that follows the facts. A change that cannot be sealed
-  // demotes nobody. With `is_owner_silent`, replicas that are down may still serve the owner.
-  Task<bool> ChangeSegment(SegmentId id, bool is_owner_silent);
+  // Activates a config that follows the facts. A change that cannot be sealed demotes nobody. With
+  // `is_owner_silent`, replicas that are down may still serve the owner.
+  Task<ChangeOutcome> ChangeSegment(SegmentId id, bool is_owner_silent);
 
   // Commits `config` as the successor of `segment`.
   Future<Epoch> Activate(SegmentId id, const SegmentRecord& segment, const SegmentConfig& config);
@@ -36,6 +42,7 @@ class Sealer {
     SegmentFacts facts;
     SealEvidence evidence;
     Time start_time;
+    bool lacks_witness = false;
   };
 
   using ReportCallback = std::function<void(OptionalReport)>;
