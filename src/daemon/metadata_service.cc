@@ -8,10 +8,12 @@
 #include <utility>
 
 #include "daemon/credential_files.h"
+#include "daemon/host_memory.h"
 #include "daemon/node_config.h"
 #include "daemon/services.h"
 #include "metadata/metadata_server.h"
 #include "paxos/sqlite_storage.h"
+#include "paxos/witnessed_storage.h"
 #include "runtime/future.h"
 #include "runtime/tls/tls_network.h"
 #include "runtime/uring/file_descriptor.h"
@@ -63,11 +65,18 @@ class MetadataService final : public Service {
   TaskScope tasks_;
 };
 
-StatusOr<std::unique_ptr<paxos::Storage>> OpenPaxosStorage(UringLoop& loop,
-                                                           const MetadataConfig& config) {
-  return paxos::OpenSqliteStorage(config.data_directory, [&loop](Callback callback) {
+StatusOr<std::unique_ptr<paxos::Storage>> OpenPaxosStorage(
+    UringLoop& loop, const MetadataConfig& config, const std::filesystem::path& config_path) {
+  const auto post_to_loop = [&loop](Callback callback) {
     loop.PostFromAnyThread(std::move(callback));
-  });
+  };
+  PETAL_ASSIGN_OR_RETURN(auto storage,
+                         paxos::OpenSqliteStorage(config.data_directory, post_to_loop));
+  const auto memory = std::make_shared<HostMemory>(
+      HostMemory::Open(config_path, "metadata 1", sizeof(paxos::CommitWitness)));
+  return paxos::AddCommitWitness(
+      std::move(storage),
+      {memory, reinterpret_cast<paxos::CommitWitness*>(memory->GetBytes().data())});
 }
 
 MetadataOptions BuildOptions(const ClusterOptions& cluster, const MetadataConfig& config) {
@@ -81,8 +90,9 @@ MetadataOptions BuildOptions(const ClusterOptions& cluster, const MetadataConfig
 
 Task<ServiceResult> StartMetadataService(UringLoop& loop, Network& network,
                                          const ClusterOptions& cluster,
-                                         const MetadataConfig& config) {
-  PETAL_CO_ASSIGN_OR_RETURN(auto storage, OpenPaxosStorage(loop, config));
+                                         const MetadataConfig& config,
+                                         const std::filesystem::path& config_path) {
+  PETAL_CO_ASSIGN_OR_RETURN(auto storage, OpenPaxosStorage(loop, config, config_path));
   const MetadataOptions options = BuildOptions(cluster, config);
   PETAL_CO_ASSIGN_OR_RETURN(auto server, MetadataServer::Start(loop, network, *storage, options));
   spdlog::info("metadata server listening on {}", options.listen_address);
@@ -101,8 +111,8 @@ StatusOr<DaemonServices> ConfigureMetadataDaemon(const ClusterOptions& cluster,
                                                  const std::filesystem::path& path) {
   PETAL_ASSIGN_OR_RETURN(const MetadataConfig config, LoadMetadataConfig(path));
   PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_METADATA, config.address.Format()));
-  const auto starter = [cluster, config](UringLoop& loop, Network& network) {
-    return StartMetadataService(loop, network, cluster, config);
+  const auto starter = [cluster, config, path](UringLoop& loop, Network& network) {
+    return StartMetadataService(loop, network, cluster, config, path);
   };
   return DaemonServices{{starter}, config.metrics_address};
 }
@@ -114,7 +124,7 @@ StatusOr<RecoverySummary> RecoverMetadataServer(const ClusterOptions& cluster,
   PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_METADATA, config.address.Format()));
   PETAL_ASSIGN_OR_RETURN(const auto loop, UringLoop::Create());
   TlsNetwork network(*loop, cluster.tls);
-  PETAL_ASSIGN_OR_RETURN(const auto storage, OpenPaxosStorage(*loop, config));
+  PETAL_ASSIGN_OR_RETURN(const auto storage, OpenPaxosStorage(*loop, config, path));
   return loop->RunTask(
       RecoverMetadata(*loop, network, *storage, BuildOptions(cluster, config), options));
 }

@@ -61,6 +61,7 @@ std::string Context::EncodeMessage(Message message) const {
   header.set_is_leader(is_leading);
   *header.mutable_history() = store.GetDurableHistory();
   *header.mutable_recorded_histories() = store.GetState().recorded_histories();
+  if (store.GetState().has_doubt()) *header.mutable_doubt() = store.GetState().doubt();
   return message.SerializeAsString();
 }
 

@@ -1,6 +1,7 @@
 #include "paxos/followers.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "paxos/vote_history.h"
 
@@ -20,11 +21,20 @@ bool Followers::RecordReply(const Header& header, const Accepted& accepted) {
     follower.chosen_slot = header.chosen_slot();
     follower.outcome = accepted.outcome();
     follower.is_storage_stalled = accepted.is_storage_stalled();
+    follower.doubt = header.doubt();
   }
   if (accepted.outcome() != Accepted::VOTED || !IsFromCurrentBoot(context_, header)) return false;
   follower.voted_sequence = std::max(follower.voted_sequence, accepted.sequence());
   follower.ticks_since_vote = 0;
+  for (const uint64_t slot : accepted.slots()) {
+    follower.last_accepted_slot = std::max(follower.last_accepted_slot, slot);
+  }
   return true;
+}
+
+bool Followers::RecordBoot(const Header& header) {
+  const uint64_t boot_nonce = header.history().boot_nonce();
+  return std::exchange(followers_[header.address()].boot_nonce, boot_nonce) != boot_nonce;
 }
 
 void Followers::HandleTick() {
@@ -53,6 +63,32 @@ bool Followers::IsConfirmed(uint64_t sequence) const {
   const size_t count = std::ranges::count_if(
       followers_, [sequence](const auto& item) { return item.second.voted_sequence >= sequence; });
   return count + 1 >= context_.GetQuorumSize();
+}
+
+bool Followers::ProvesLog(uint64_t sequence, uint64_t slot) const {
+  int witness_count = 0;
+  size_t intact_count = 0;
+  const auto count_witness = [&](const Doubt& doubt) {
+    if (doubt.lacks_earlier_votes()) return;
+    ++witness_count;
+    if (!doubt.may_be_old_image()) ++intact_count;
+  };
+  count_witness(context_.store.GetState().doubt());
+  for (const auto& [address, follower] : followers_) {
+    if (follower.outcome == Accepted::VOTED && follower.voted_sequence >= sequence &&
+        follower.chosen_slot >= slot) {
+      count_witness(follower.doubt);
+    }
+  }
+  // At most one member has an old image, and a quorum of several members has two.
+  return intact_count >= context_.GetQuorumSize() ||
+         witness_count >= std::max(2, context_.configuration.voters_size());
+}
+
+bool Followers::HaveAllAccepted(uint64_t slot) const {
+  return std::ranges::all_of(context_.ListPeers(), [&](const std::string& address) {
+    return followers_.at(address).last_accepted_slot >= slot;
+  });
 }
 
 std::optional<std::string> Followers::SelectSuccessor() const {

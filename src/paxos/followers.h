@@ -18,7 +18,11 @@ class Followers {
     uint64_t chosen_slot = 0;
     Accepted::Outcome outcome = Accepted::REJECTED;
     bool is_storage_stalled = false;
+    Doubt doubt;
 
+    // Of its last vote.
+    uint64_t boot_nonce = 0;
+    uint64_t last_accepted_slot = 0;
     uint64_t voted_sequence = 0;
     uint64_t ticks_since_vote = 0;
     uint64_t ticks_since_reply = 0;
@@ -30,6 +34,8 @@ class Followers {
   void Reset();
   // Returns whether the reply is a vote that counts.
   bool RecordReply(const Header& header, const Accepted& accepted);
+  // Returns whether `header`, that of a vote, is the first of its sender's boot in this ballot.
+  bool RecordBoot(const Header& header);
   void HandleTick();
 
   // Returns null unless the member at `address` replied within the election timeout.
@@ -38,6 +44,10 @@ class Followers {
   bool HasQuorum() const;
   // Whether a quorum still held the leader's ballot on receiving Accept `sequence` or a later one.
   bool IsConfirmed(uint64_t sequence) const;
+  // Whether the voters that have answered Accept `sequence` or a later one, and have chosen this
+  // log up to `slot`, include an intact member of every earlier quorum.
+  bool ProvesLog(uint64_t sequence, uint64_t slot) const;
+  bool HaveAllAccepted(uint64_t slot) const;
   // Returns the voting follower that answered the latest Accept, if there is one. Of several, it is
   // the next after the leader in the cyclic order of addresses, so that handovers reach each
   // member.

@@ -49,6 +49,7 @@ void Leader::Start(Ballot ballot, const std::map<uint64_t, Entry>& recovered) {
   Value barrier = MakeValue();
   barrier.set_is_barrier(true);
   Append(std::move(barrier));
+  barrier_slot_ = GetLastSlot();
 }
 
 void Leader::Stop() {
@@ -203,6 +204,9 @@ uint64_t Leader::SendAccept(const std::string& address, uint64_t first_slot) {
   Accept& accept = *message.mutable_accept();
   *accept.mutable_ballot() = ballot_;
   accept.set_sequence(sequence_);
+  if (const Followers::Follower* follower = followers_.FindReachable(address)) {
+    accept.set_voter_boot_nonce(follower->boot_nonce);
+  }
   const uint64_t next_slot = context_.store.CopyEntries(
       first_slot, GetLastSlot(), context_.options.page_bytes, *accept.mutable_entries());
   context_.SendMessage(address, std::move(message));
@@ -212,8 +216,23 @@ uint64_t Leader::SendAccept(const std::string& address, uint64_t first_slot) {
 void Leader::HandleAccepted(const Header& header, const Accepted& accepted) {
   if (!context_.is_leading || accepted.ballot() != ballot_) return;
   if (!followers_.RecordReply(header, accepted)) return;
+  UpdateProof(header);
   for (const uint64_t slot : accepted.slots()) RecordVote(header.address(), slot);
   CommitProposals();
+}
+
+void Leader::UpdateProof(const Header& header) {
+  if (followers_.RecordBoot(header) && header.doubt().may_be_old_image()) {
+    // The sender may have forgotten a promise to a later leader.
+    context_.store.EditState().mutable_doubt();
+    proof_sequence_ = sequence_ + 1;
+    BroadcastAccepts(kNoEntries);
+  }
+  if (context_.store.GetState().has_doubt() &&
+      followers_.ProvesLog(proof_sequence_, barrier_slot_)) {
+    MarkCovered("paxos.log_proven_by_voters");
+    context_.store.EditState().clear_doubt();
+  }
 }
 
 void Leader::RecordVote(const std::string& address, uint64_t slot) {

@@ -31,6 +31,7 @@ class Leader {
   // Whether the barrier is chosen, so that the state machine has been told of the leadership.
   bool IsReady() const { return is_ready_; }
   const Followers& GetFollowers() const { return followers_; }
+  uint64_t GetProofSequence() const { return proof_sequence_; }
 
   void Propose(std::string command, ProposalCallback on_done);
   void ConfirmLeadership(StatusCallback on_done);
@@ -79,6 +80,8 @@ class Leader {
   void RetransmitProposals(const std::string& address);
   std::vector<std::string> ListRecipients() const;
   void RecordVote(const std::string& address, uint64_t slot);
+  // `header` is that of a vote which has not yet taken effect.
+  void UpdateProof(const Header& header);
   void CommitProposals();
   void CommitFrontProposal();
   void EnterConfiguration(bool is_own_value);
@@ -98,6 +101,9 @@ class Leader {
   uint64_t transfer_ticks_ = 0;
   // Of the latest Accept.
   uint64_t sequence_ = 0;
+  // The first Accept that was sent after every voting boot had begun.
+  uint64_t proof_sequence_ = 0;
+  uint64_t barrier_slot_ = 0;
   uint64_t last_sent_slot_ = 0;
   std::deque<QueuedCommand> queue_;
   size_t queued_bytes_ = 0;

@@ -145,6 +145,7 @@ void Learner::RestoreSnapshot(const Snapshot& snapshot) {
     // The entries that the snapshot skips may hold values that were not chosen.
     context_.store.EditState().set_chosen_slot(snapshot.slot());
     context_.store.Compact(snapshot.slot());
+    context_.store.RecordLossOfVotes();
   }
   state_machine_.RestoreSnapshot(snapshot.state());
 }

@@ -55,9 +55,19 @@ uint64_t LogStore::CopyEntries(uint64_t first_slot, uint64_t last_slot, size_t p
 
 void LogStore::PutEntry(Entry entry) {
   const uint64_t slot = entry.slot();
+  const Entry* replaced = FindEntry(slot);
+  if (replaced != nullptr && replaced->value().origin() != entry.value().origin()) {
+    RecordLossOfVotes();
+  }
   is_dirty_ = true;
   batch_.entries[slot] = entry.SerializeAsString();
   entries_[slot] = std::move(entry);
+}
+
+void LogStore::RecordLossOfVotes() {
+  if (state_.has_doubt() && !state_.doubt().lacks_earlier_votes()) {
+    EditState().mutable_doubt()->set_lacks_earlier_votes(true);
+  }
 }
 
 void LogStore::Compact(uint64_t slot) {

@@ -35,6 +35,8 @@ class LogStore {
   uint64_t CopyEntries(uint64_t first_slot, uint64_t last_slot, size_t page_bytes,
                        EntryList& output) const;
   void PutEntry(Entry entry);
+  // Sets Doubt::lacks_earlier_votes, unless the log is proven.
+  void RecordLossOfVotes();
   // Deletes the entries up to `slot`, which a durable snapshot must cover.
   void Compact(uint64_t slot);
 

@@ -40,6 +40,9 @@ Status Member::Recover() {
                     stored_address, context_.options.address));
   }
   PETAL_RETURN_IF_ERROR(learner_.Recover(std::move(image.snapshot)));
+  if (!image.member_state.empty() && !image.is_latest) {
+    context_.store.EditState().mutable_doubt()->set_may_be_old_image(true);
+  }
   tick_timer_.Start(Duration::zero(), [this] { HandleTick(); });
   return absl::OkStatus();
 }
@@ -48,6 +51,8 @@ void Member::TakeNewIdentity() {
   VoteHistory& history = *context_.store.EditState().mutable_history();
   history.Clear();
   history.set_member_id(context_.GenerateNonce());
+  if (!IsProven()) context_.store.EditState().mutable_doubt()->set_may_be_old_image(false);
+  context_.store.RecordLossOfVotes();
   context_.store.Sync();
   boot_verifier_.Reset();
   leader_.Stop();
@@ -65,11 +70,11 @@ void Member::ReceiveMessage(std::string_view bytes) {
       header.group_id() != context_.configuration.group_id()) {
     return HandleOtherGroup(header);
   }
-  if (context_.HasGroup() && header.group_id() != 0) {
-    if (HasForkedLog(header)) return ReportForkedLog(header);
-    ObserveHeader(header);
-    DispatchGroupMessage(message);
-  }
+  const bool is_from_group = context_.HasGroup() && header.group_id() != 0;
+  if (is_from_group && HasForkedLog(header)) return ReportForkedLog(header);
+  if (is_from_group) ObserveHeader(header);
+  UpdateDoubt(message);
+  if (is_from_group) DispatchGroupMessage(message);
   if (message.has_probe()) HandleProbe(header, message.probe());
   if (message.has_probe_reply()) {
     bootstrapper_.HandleProbeReply(header, message.probe_reply());
@@ -104,6 +109,7 @@ bool Member::HasForkedLog(const Header& header) const {
 
 void Member::ReportForkedLog(const Header& header) {
   MarkCovered("paxos.forked_log");
+  fork_ticks_[header.address()] = tick_count_;
   if (!forked_member_ids_.insert(header.member_id()).second) return;
   spdlog::critical(
       "ignoring {}, which has chosen another value in slot {}: a member has run from an old image, "
@@ -126,6 +132,26 @@ void Member::ObserveHeader(const Header& header) {
   election_.ObservePeer(header);
   if (header.is_leader() && !context_.is_leading) {
     learner_.ChooseAcceptedEntries(header.promised(), header.chosen_slot());
+  }
+}
+
+void Member::UpdateDoubt(const Message& message) {
+  const Header& header = message.header();
+  if (header.has_doubt()) {
+    const bool is_from_leader =
+        message.has_accept() && message.accept().ballot() >= context_.GetPromised();
+    if (IsProven() &&
+        (is_from_leader || (message.has_promise() && !context_.is_leading) ||
+         message.has_fetch_reply() || !message.probe_reply().page().entries().empty())) {
+      context_.store.EditState().mutable_doubt();
+    }
+    if (!context_.IsSelfListed()) context_.store.RecordLossOfVotes();
+  } else if (!IsProven() && message.has_accept() && context_.IsVoter() &&
+             message.accept().ballot() == context_.GetPromised() &&
+             header.chosen_slot() == context_.GetChosenSlot() &&
+             message.accept().voter_boot_nonce() ==
+                 context_.store.GetState().history().boot_nonce()) {
+    MarkProven();
   }
 }
 
@@ -226,7 +252,8 @@ void Member::Advance() {
 void Member::ReportConnectionRefused(const std::string& address) {
   context_.DeferCallback([this, address] {
     election_.HandlePeerExit(address);
-    boot_verifier_.HandleConnectionRefused(address);
+    // After a power loss, the peer may be about to start with entries that only it has accepted.
+    if (IsProven()) boot_verifier_.HandleConnectionRefused(address);
     Advance();
   });
 }
@@ -249,7 +276,13 @@ std::string Member::GetLeaderAddress() const {
 }
 
 std::vector<MemberStatus> Member::ListMembers() const {
-  return membership_.ListMembers(GetLeaderAddress());
+  std::vector<MemberStatus> members = membership_.ListMembers(GetLeaderAddress());
+  for (MemberStatus& member : members) {
+    const auto fork_tick = fork_ticks_.find(member.address);
+    member.has_forked_log = fork_tick != fork_ticks_.end() &&
+                            tick_count_ - fork_tick->second <= context_.GetStallTicks();
+  }
+  return members;
 }
 
 }  // namespace petal::paxos

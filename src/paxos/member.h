@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -30,6 +31,13 @@ class Member final : public ReplicatedLog {
   void ReplaceMember(const std::string& old_address, const std::string& new_address,
                      StatusCallback on_done) override;
   void TransferLeadership() override { leader_.TransferLeadership(); }
+  bool IsProven() const override { return !context_.store.GetState().has_doubt(); }
+  uint64_t GetProofRound() const override { return leader_.GetProofSequence(); }
+  void MarkProven() override { context_.store.EditState().clear_doubt(); }
+  bool IsStoredOnAllVoters() const override {
+    return IsLeader() && leader_.GetFollowers().HaveAllAccepted(context_.GetChosenSlot());
+  }
+  size_t GetVoterCount() const override { return context_.configuration.voters_size(); }
   bool IsLeader() const override { return leader_.IsReady(); }
   bool IsVoter() const override { return context_.IsVoter(); }
   std::string GetLeaderAddress() const override;
@@ -41,6 +49,9 @@ class Member final : public ReplicatedLog {
   bool HasForkedLog(const Header& header) const;
   void ReportForkedLog(const Header& header);
   void ObserveHeader(const Header& header);
+  // A log becomes unproven before it depends on an unproven one, and proven once it equals that of
+  // a proven leader.
+  void UpdateDoubt(const Message& message);
   void DispatchGroupMessage(const Message& message);
   void HandleProbe(const Header& header, const Probe& probe);
   void SendProbeReply(const std::string& address, const Probe& probe, bool is_boot_recorded);
@@ -62,6 +73,8 @@ class Member final : public ReplicatedLog {
   uint64_t reported_group_id_ = 0;
   // Those that have been reported.
   std::set<uint64_t> forked_member_ids_;
+  // By address, the tick of the last message from a member with a forked log.
+  std::map<std::string, uint64_t> fork_ticks_;
   Timer tick_timer_;
 };
 

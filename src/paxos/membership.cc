@@ -117,11 +117,13 @@ std::vector<MemberStatus> Membership::ListMembers(const std::string& leader_addr
     if (address == context_.options.address) {
       member.is_voter = context_.IsVoter() && !context_.IsStorageStalled();
       member.is_reachable = true;
+      member.may_be_old_image = context_.store.GetState().doubt().may_be_old_image();
     } else if (context_.is_leading) {
       const Followers::Follower* follower = leader_.GetFollowers().FindReachable(address);
       member.is_reachable = follower != nullptr;
       if (follower != nullptr) {
         member.is_voter = follower->outcome == Accepted::VOTED && !follower->is_storage_stalled;
+        member.may_be_old_image = follower->doubt.may_be_old_image();
       }
     }
     members.push_back(std::move(member));

@@ -64,6 +64,10 @@ struct MemberStatus {
   bool is_leader = false;
   // As seen from the leader.
   bool is_reachable = false;
+  // Only while the log is unproven: the member has restarted, and nothing vouches for its storage.
+  bool may_be_old_image = false;
+  // It runs, and has chosen a value that this member's log lacks.
+  bool has_forked_log = false;
 };
 
 // One member of a Multi-Paxos group, on one event loop. Callbacks come from the event loop, and
@@ -106,6 +110,19 @@ class ReplicatedLog {
 
   // Hands leadership, if it holds it, to an up-to-date member; for a planned shutdown.
   virtual void TransferLeadership() = 0;
+
+  // Whether the log provably holds every value that was ever chosen. A leader that relies on a
+  // member which may have started from an old image is unproven, until all members or a majority of
+  // intact ones have voted with logs that agree, or until MarkProven.
+  virtual bool IsProven() const = 0;
+  // Changes whenever this leader begins to rely on another start of a member. Evidence from before
+  // that proves nothing, because this leader may have been paused and replaced meanwhile.
+  virtual uint64_t GetProofRound() const = 0;
+  // For a leader whose application has other evidence.
+  virtual void MarkProven() = 0;
+  // Whether this member leads, and every other voter has stored the last chosen value.
+  virtual bool IsStoredOnAllVoters() const = 0;
+  virtual size_t GetVoterCount() const = 0;
 
   // A leader that has not heard from a majority for an election timeout steps down.
   virtual bool IsLeader() const = 0;

@@ -20,6 +20,8 @@ struct StorageImage {
   std::string member_state;
   std::string snapshot;
   std::map<uint64_t, std::string> entries;  // By slot.
+  // It provably includes every commit that this member has completed.
+  bool is_latest = false;
 };
 
 // One atomic change: replaces the member state, writes `entries`, and then deletes every entry up

@@ -193,6 +193,8 @@ Task<> RecoveryRecords::AnswerRequest(StoreRecords& records, pb::RecoveryRequest
     if (request.has_fence_epoch()) FenceStore(records.store, request.fence_epoch());
     status = co_await ListInventory(records, *result.mutable_inventory());
   } else {
+    // An update that concerned none of its disks is otherwise recorded lazily.
+    records.store.GetProperties().Save();
     WriteChanges(records);
     if (!records.changed_keys.empty() || records.have_removals_changed) {
       status = absl::ResourceExhaustedError("the device has not stored its last map update");

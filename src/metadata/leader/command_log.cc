@@ -31,6 +31,10 @@ void CommandLog::Propose(pb::Command& command, ResultCallback on_done) {
   feature_level_ = std::max(feature_level_, command.raise_feature_level());
   command.set_format_version(GetStateFormatVersion(feature_level_));
   command.set_term_id(term_id_);
+  if (feature_level_ >= kFeatureLevelV06) {
+    command.set_is_unproven(!log_.IsProven());
+    command.set_last_witness_store_id(last_witness_store_id_);
+  }
   if (get_unix_time_ms_) command.set_unix_time_ms(get_unix_time_ms_());
   log_.Propose(command.SerializeAsString(),
                [on_done = std::move(on_done)](const StatusOr<std::string>& bytes) {

@@ -57,6 +57,9 @@ class CommandLog {
   void Halt(const Status& reason) { halt_reason_ = reason; }
   const Status& GetHaltReason() const { return halt_reason_; }
 
+  // With the next command, the stores up to `last_id` become witnesses; see IsWitnessStore.
+  void AddWitnessStores(StoreId last_id) { last_witness_store_id_ = last_id; }
+
   paxos::ReplicatedLog& GetLog() { return log_; }
 
  private:
@@ -75,6 +78,7 @@ class CommandLog {
   std::function<int64_t()> get_unix_time_ms_;
   const uint64_t term_id_ = node_.loop.GetRandom();
   Status halt_reason_;
+  StoreId last_witness_store_id_ = 0;
   std::unique_ptr<ArenaMessage<pb::Command>> batch_ = std::make_unique<ArenaMessage<pb::Command>>();
   std::vector<std::function<void(Epoch)>> batch_callbacks_;
   std::set<std::string> recurring_events_;
@@ -105,6 +109,8 @@ struct LeaderContext {
   std::multiset<std::string> joining_addresses;
   // See MembershipManager::GetHeldServers. Unset until this leader knows the state of every store.
   std::optional<std::set<ServerId>> held_servers;
+  // Whether the state provably has the latest configs of a disk. Set by StateProof.
+  std::function<bool(DiskId)> is_disk_proven = [](DiskId) { return true; };
 
   Time GetTime() const { return node.loop.GetTime(); }
   // A gateway may still use the lease of an earlier leader.

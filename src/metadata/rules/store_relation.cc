@@ -1,5 +1,7 @@
 #include "metadata/rules/store_relation.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace petal {
@@ -61,6 +63,13 @@ bool ProvesStateRollback(const GlobalState& state, const pb::RegisterServer& req
          std::ranges::any_of(request.stores(), [&](const pb::RegisterServer::Store& store) {
            return IsWitness(state, store) && !state.IsOnHistory(store.last_update());
          });
+}
+
+Status MakeRollbackError(const std::string& witness) {
+  return absl::FailedPreconditionError(
+      fmt::format("the global state lacks changes that {} has seen; stop the metadata servers, "
+                  "and run `petal metadata recover` on one",
+                  witness));
 }
 
 }  // namespace petal

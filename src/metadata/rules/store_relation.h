@@ -25,4 +25,7 @@ Epoch GetWitnessedEpoch(const GlobalState& state, const pb::RegisterServer& requ
 // Returns whether a store of this installation in `request` has seen changes that `state` lacks.
 bool ProvesStateRollback(const GlobalState& state, const pb::RegisterServer& request);
 
+// The error of a leader that lacks changes which `witness` has seen.
+Status MakeRollbackError(const std::string& witness);
+
 }  // namespace petal

@@ -25,6 +25,7 @@ class MetadataNode final : public SimulatedNode {
 
  private:
   void Launch() override;
+  void ClearHostMemory() override { storage_.ClearHostMemory(); }
 
   AgreementChecker& checker_;
   SimulatedPaxosStorage storage_;

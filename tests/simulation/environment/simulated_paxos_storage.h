@@ -3,7 +3,7 @@
 #include <memory>
 #include <utility>
 
-#include "paxos/storage.h"
+#include "paxos/witnessed_storage.h"
 #include "runtime/event_loop.h"
 
 namespace petal {
@@ -28,6 +28,8 @@ class SimulatedPaxosStorage {
   // These must not be called while the storage is open.
   void RestoreImage(paxos::StorageImage image) { image_ = std::move(image); }
   void Wipe() { RestoreImage({}); }
+  // As after a reboot, nothing vouches for the image at the next Open.
+  void ClearHostMemory() { witness_ = std::make_shared<paxos::CommitWitness>(); }
 
   uint64_t GetCommitCount() const { return commit_count_; }
 
@@ -35,6 +37,7 @@ class SimulatedPaxosStorage {
   class OpenStorage;
 
   paxos::StorageImage image_;
+  std::shared_ptr<paxos::CommitWitness> witness_ = std::make_shared<paxos::CommitWitness>();
   Duration min_latency_ = 200us;
   Duration max_latency_ = 2ms;
   uint64_t commit_count_ = 0;

@@ -1,11 +1,8 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/paxos/scenario.h"
 
 namespace petal::paxos {
 namespace {
 
-using testing::Contains;
 using testing::ElementsAre;
 
 // The leader and follower 0 acknowledge "x". Follower 0 then starts from an older image together
@@ -25,9 +22,19 @@ class ForkedLogTest : public Scenario {
   }
 };
 
-TEST_F(ForkedLogTest, KnownBugOldImageWithoutAWitnessLosesAnAcknowledgedCommand) {
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(group_->FindLeader()->state_machine->GetCommands(), Contains("x")), "\"x\"");
+TEST_F(ForkedLogTest, OldImageWithoutAWitnessLeavesTheLogUnproven) {
+  RunFor(5s);
+  EXPECT_FALSE(GetFollower(0).log->IsProven());
+  EXPECT_FALSE(GetFollower(1).log->IsProven());
+}
+
+TEST_F(ForkedLogTest, EmptyReplacementOfTheWitnessProvesNothing) {
+  GetLeader().RestartFrom({});
+  ASSERT_TRUE(WaitUntil([&] { return GetLeader().IsVoter(); }));
+  for (TestNode& node : group_->nodes) node.RestartFrom(node.storage.CopyImage());
+  RunFor(5s);
+  ASSERT_NE(group_->FindLeader(), nullptr);
+  EXPECT_FALSE(group_->FindLeader()->log->IsProven());
 }
 
 TEST_F(ForkedLogTest, WitnessThatReturnsKeepsItsLogUnmixed) {

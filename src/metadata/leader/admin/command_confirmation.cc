@@ -4,14 +4,16 @@
 #include <optional>
 
 #include "metadata/commands/ownership_commands.h"
+#include "metadata/rules/command_witnesses.h"
 
 namespace petal {
 namespace {
 
-// The first answer suffices, so slow or silent servers delay no command.
+// The first answers suffice, so slow or silent servers delay no command.
 constexpr size_t kMaxAskedServerCount = 4;
 // A client abandons a connection only after at least this much silence.
 constexpr Duration kClientTimeout = 1s;
+constexpr Duration kLastVoteTimeout = 100ms;
 
 // Returns the name of the disk that `request` changes, "" if it changes another part of the global
 // state, and nothing if it needs no confirmation.
@@ -44,37 +46,68 @@ std::vector<StoreId> ListDiskStores(const GlobalState& state, const std::string&
   return stores;
 }
 
-// Returns connected stores among `candidates`, each with another session.
+// Returns connected stores among `candidates`, each on another server.
 std::vector<StoreId> ChooseStores(const StoreMonitor& monitor, ServerSessions& sessions,
                                   const std::vector<StoreId>& candidates) {
   std::vector<StoreId> stores;
-  std::set<std::string> addresses;
+  std::set<std::string> names;
   for (const StoreId store : candidates) {
     const ServerSession* session = sessions.FindSession(store);
     if (session == nullptr || monitor.IsDown(store)) continue;
-    if (addresses.insert(session->address).second) stores.push_back(store);
+    if (names.insert(session->channel->GetPeer().name()).second) stores.push_back(store);
     if (stores.size() == kMaxAskedServerCount) break;
   }
   return stores;
 }
 
-// Yields whether one of `stores`, a nonempty result of ChooseStores, has made its updates durable.
+// Yields whether `count` of `stores`, a result of ChooseStores, have made their updates durable.
 Future<bool> RequestConfirmation(LeaderContext& context, ServerSessions& sessions,
-                                 const std::vector<StoreId>& stores) {
+                                 const std::vector<StoreId>& stores, size_t count) {
   Future<bool> is_confirmed(context.node.loop);
+  if (stores.size() < count) {
+    is_confirmed.GetSetter()(false);
+    return is_confirmed;
+  }
   const auto pending_count = std::make_shared<size_t>(stores.size());
+  const auto success_count = std::make_shared<size_t>(0);
   for (const StoreId store : stores) {
     ServerSession& session = *sessions.FindSession(store);
     sessions.FlushUpdate(session, context.state.epoch);
     pb::Request request;
     request.mutable_recovery()->set_store_uuid(context.state.stores.at(store).record.uuid());
-    session.channel->Call(
-        request, context.node.GetTiming().device_timeout,
-        [pending_count, set_result = is_confirmed.GetSetter()](const CallResult& result) {
-          if (--*pending_count == 0 || result.ok()) set_result(result.ok());
-        });
+    session.channel->Call(request, context.node.GetTiming().device_timeout,
+                          [=, set_result = is_confirmed.GetSetter()](const CallResult& result) {
+                            if (result.ok()) ++*success_count;
+                            if (--*pending_count == 0 || *success_count >= count)
+                              set_result(*success_count >= count);
+                          });
   }
   return is_confirmed;
+}
+
+// Yields whether enough nodes know the present state that every proof of a later one asks one of
+// them; see StateProof.
+Task<bool> InformWitnesses(LeaderContext& context, const StoreMonitor& monitor,
+                           ServerSessions& sessions, bool has_removed_server) {
+  const GlobalState& state = context.state;
+  if (state.stores.empty() || context.log.GetLog().IsStoredOnAllVoters()) co_return true;
+  std::vector<StoreId> candidates;
+  for (const auto& [id, store] : state.stores) {
+    if (IsWitnessStore(state, id)) candidates.push_back(id);
+  }
+  const size_t server_count = CountWitnessServers(state) + (has_removed_server ? 1 : 0);
+  const StoreId last_store_id = state.last_store_id;
+  const std::vector<StoreId> stores = ChooseStores(monitor, sessions, candidates);
+  const bool is_confirmed = co_await RequestConfirmation(
+      context, sessions, stores, server_count >= kMinRedundantWitnessCount ? 2 : 1);
+  if (is_confirmed) {
+    context.log.AddWitnessStores(last_store_id);
+    co_return true;
+  }
+  // A voter that has returned confirms what it has stored only with its next vote.
+  const Status status = co_await context.log.Commit(pb::Command());
+  co_await Sleep(context.node.loop, kLastVoteTimeout);
+  co_return status.ok() && context.log.GetLog().IsStoredOnAllVoters();
 }
 
 }  // namespace
@@ -102,11 +135,17 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
   const std::vector<StoreId> stores = ChooseStores(monitor, sessions, candidates);
   // A cluster without stores cannot be recovered.
   bool is_confirmed = state.stores.empty();
-  if (!stores.empty()) is_confirmed = co_await RequestConfirmation(context, sessions, stores);
+  if (!is_confirmed) is_confirmed = co_await RequestConfirmation(context, sessions, stores, 1);
   if (!is_confirmed) is_confirmed = co_await backups.RequestBackup();
+  if (!is_confirmed) {
+    co_return absl::UnavailableError(
+        "the change is committed, but no storage server has confirmed it; check `petal status`");
+  }
+  is_confirmed = co_await InformWitnesses(context, monitor, sessions, request.has_remove_server());
   if (is_confirmed) co_return result;
   co_return absl::UnavailableError(
-      "the change is committed, but no storage server has confirmed it; check `petal status`");
+      "the change is committed, but too few servers have confirmed it; start every metadata "
+      "server, or another storage server");
 }
 
 }  // namespace petal

@@ -16,6 +16,8 @@ constexpr Duration kLibraryClientTimeout = 3s;
 constexpr Duration kFirstRegistrationTimeout = 20s;
 constexpr Duration kGatewayTimeout = 24h;
 constexpr Duration kReplacementPingTimeout = 3s;
+// Longer than the interval at which a refused gateway registers again.
+constexpr Duration kContradictionTimeout = 10s;
 
 pb::DiskView DescribeDisk(const DiskState& disk, const std::string& gateway) {
   const pb::DiskRecord& record = disk.record;
@@ -99,6 +101,7 @@ Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
       (request.installation_id() == 0 || request.installation_id() == state.installation_id);
   if (request.highest_epoch() > state.epoch ||
       (has_comparable_update && !state.IsOnHistory(request.last_update()))) {
+    contradiction_times_[request.name()] = context_.GetTime();
     co_return absl::FailedPreconditionError(
         "the global state is older than this gateway has seen; see `petal metadata recover`");
   }
@@ -117,6 +120,7 @@ Task<CallResult> GatewaySessions::Register(std::shared_ptr<Channel> channel,
   const Key key(request.name(), request.shard_index());
   if (const auto old = sessions_.find(key); old != sessions_.end()) Close(old->second);
   GatewaySession& session = sessions_[key] = {key.first, key.second, request.instance(), channel};
+  session.exited_instances = {request.exited_instances().begin(), request.exited_instances().end()};
   channel_sessions_[channel.get()] = &session;
   pb::Response response;
   response.set_read_lease_ns(context_.node.GetTiming().read_lease.count());
@@ -208,6 +212,14 @@ bool GatewaySessions::MayStillRegister(const std::string& gateway, DiskId disk) 
 bool GatewaySessions::IsConnected(const std::string& gateway, DiskId disk) {
   return FindSession(gateway, disk) != nullptr &&
          GetSilence(gateway, disk) < 4 * context_.node.GetTiming().heartbeat_interval;
+}
+
+std::set<std::string> GatewaySessions::ListContradictingGateways() const {
+  std::set<std::string> names;
+  for (const auto& [name, time] : contradiction_times_) {
+    if (context_.GetTime() - time < kContradictionTimeout) names.insert(name);
+  }
+  return names;
 }
 
 bool GatewaySessions::IsUnused(const pb::GatewayRecord& gateway) {

@@ -19,6 +19,8 @@ struct GatewaySession {
   uint32_t shard_index = 0;
   uint64_t instance = 0;
   std::shared_ptr<Channel> channel;
+  // The earlier processes of this gateway that have provably exited.
+  std::set<uint64_t> exited_instances;
   bool is_subscribed = false;
   // Of the last update.
   Epoch sent_epoch = 0;
@@ -56,6 +58,8 @@ class GatewaySessions {
   // The gateway has not yet reached this leader, whose term has only just begun.
   bool MayStillRegister(const std::string& gateway, DiskId disk);
   bool IsConnected(const std::string& gateway, DiskId disk);
+  // The running gateways that are refused, because they have seen changes that the state lacks.
+  std::set<std::string> ListContradictingGateways() const;
 
   // Forgets the gateways that have no disk and have been away for long.
   Task<Status> ForgetUnusedGateways();
@@ -86,6 +90,7 @@ class GatewaySessions {
   IndexedMap<Key, GatewaySession> sessions_;
   absl::flat_hash_map<const Channel*, GatewaySession*> channel_sessions_;
   std::map<std::string, Time> close_times_;
+  std::map<std::string, Time> contradiction_times_;
   // By gateway name, the instance whose registration command is under way.
   std::map<std::string, uint64_t> committing_instances_;
 };

@@ -128,10 +128,7 @@ void ServerSessions::HaltIfBehind(const pb::RegisterServer& request) {
   }
   if (!context_.log.GetHaltReason().ok() || !ProvesStateRollback(state, request)) return;
   MarkCovered("metadata.leader_behind");
-  context_.log.Halt(absl::FailedPreconditionError(
-      fmt::format("the global state lacks changes that {} has seen; stop the metadata servers, "
-                  "and run `petal metadata recover` on one",
-                  request.name())));
+  context_.log.Halt(MakeRollbackError(request.name()));
   spdlog::critical("{}", GetMessage(context_.log.GetHaltReason()));
 }
 

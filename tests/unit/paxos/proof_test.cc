@@ -1,0 +1,110 @@
+#include <algorithm>
+
+#include "unit/paxos/scenario.h"
+
+namespace petal::paxos {
+namespace {
+
+class ProofTest : public Scenario {
+ protected:
+  static void Reboot(TestNode& node) {
+    node.Crash();
+    node.storage.ClearHostMemory();
+    node.Start();
+  }
+
+  bool WaitForProvenLeader() {
+    RunFor(3s);
+    EXPECT_NE(group_->FindLeader(), nullptr);
+    return HasProvenLeader();
+  }
+
+  bool HasProvenLeader() {
+    return std::ranges::any_of(group_->nodes, [](const TestNode& node) {
+      return node.IsLeader() && node.log->IsProven();
+    });
+  }
+};
+
+TEST_F(ProofTest, HostMemoryProvesARestartedMajority) {
+  StartGroup(3);
+  for (TestNode& node : group_->nodes) node.Crash();
+  GetFollower(0).Start();
+  GetFollower(1).Start();
+  EXPECT_TRUE(WaitForProvenLeader());
+}
+
+TEST_F(ProofTest, RebootedMajorityWaitsForTheLastMember) {
+  StartGroup(3);
+  GetLeader().Crash();
+  GetLeader().storage.ClearHostMemory();
+  Reboot(GetFollower(0));
+  Reboot(GetFollower(1));
+  EXPECT_FALSE(WaitForProvenLeader());
+  GetLeader().Start();
+  EXPECT_TRUE(WaitForProvenLeader());
+}
+
+TEST_F(ProofTest, IntactMajorityNeedsNoOtherMember) {
+  StartGroup(5);
+  GetLeader().Crash();
+  Reboot(GetFollower(0));
+  EXPECT_TRUE(WaitForProvenLeader());
+}
+
+TEST_F(ProofTest, RebootedSoleMemberIsUnproven) {
+  StartGroup(1);
+  Reboot(GetLeader());
+  EXPECT_FALSE(WaitForProvenLeader());
+}
+
+TEST_F(ProofTest, ProofOfTheApplicationOutlivesItsLeader) {
+  StartGroup(3);
+  GetFollower(1).Crash();
+  Reboot(GetFollower(0));
+  ASSERT_FALSE(WaitForProvenLeader());
+  TestNode& leader = *group_->FindLeader();
+  leader.log->MarkProven();
+  RunFor(1s);
+  leader.Crash();
+  leader.Start();
+  EXPECT_TRUE(WaitForProvenLeader());
+}
+
+TEST_F(ProofTest, PausedLeaderDoesNotVouchForAnOldImage) {
+  StartGroup(3);
+  RunFor(1s);
+  const StorageImage image = GetFollower(0).storage.CopyImage();
+  Isolate(GetLeader());
+  GetLeader().process.Pause();
+  ASSERT_TRUE(WaitUntil([&] { return group_->FindLeader() != nullptr; }));
+  ASSERT_TRUE(Propose(*group_->FindLeader(), "x").ok());
+  GetFollower(1).Crash();
+  GetFollower(0).RestartFrom(image);
+  RunFor(1s);
+  HealNetwork();
+  GetLeader().process.Resume();
+  ASSERT_TRUE(ConfirmLeadership(GetLeader()).ok());
+  EXPECT_FALSE(HasProvenLeader());
+  EXPECT_FALSE(WaitForProvenLeader());
+}
+
+// The witness has accepted "x", but has neither learned that it is chosen nor recorded the vote of
+// the leader.
+TEST_F(ProofTest, WitnessWhoseEntryWasOverwrittenProvesNothing) {
+  StartGroup(3);
+  RunFor(1s);
+  GetFollower(1).Crash();
+  const StorageImage image = GetLeader().storage.CopyImage();
+  ASSERT_TRUE(Propose(GetLeader(), "x").ok());
+  GetFollower(0).Crash();
+  GetLeader().RestartFrom(image);
+  GetFollower(1).Start();
+  ASSERT_FALSE(WaitForProvenLeader());
+  GetFollower(0).Start();
+  EXPECT_FALSE(WaitForProvenLeader());
+  EXPECT_TRUE(std::ranges::all_of(group_->nodes, &TestNode::IsVoter));
+}
+
+}  // namespace
+}  // namespace petal::paxos
