@@ -7,7 +7,7 @@
 
 namespace petal {
 
-// A Scenario whose disk has two slots, so that both segments are on the same two servers. States
+// A Scenario whose disk has two slots by default, so that both segments are on the same two servers. States
 // and progress are those of segment 0, which holds the even stripes.
 class MirrorScenario : public Scenario {
  public:
@@ -18,10 +18,12 @@ class MirrorScenario : public Scenario {
   static constexpr DiskRequest kReadFirstBlock{RequestKind::kRead};
   static constexpr DiskRequest kWriteFirstBlock{RequestKind::kWrite};
 
-  explicit MirrorScenario(const ClusterConfig& config) : Scenario(config, /*slot_count=*/2) {}
+  explicit MirrorScenario(const ClusterConfig& config, int slot_count = 2) : Scenario(config, slot_count) {}
 
   void SetUp() override;
 
+  pb::SegmentInfo DescribeSegment();
+  StorageNode* FindStorage(const std::string& name);
   // Returns the first server whose replica is in `state`; null if there is none.
   StorageNode* FindReplica(const std::string& state);
   // "current", "merging", "syncing", "spare" or "offline"; empty if `node` has no replica.
@@ -55,10 +57,6 @@ class MirrorScenario : public Scenario {
   // The two servers in the disk's slots.
   StorageNode* left_ = nullptr;
   StorageNode* right_ = nullptr;
-
- private:
-  pb::SegmentInfo DescribeSegment();
-  StorageNode* FindStorage(const std::string& name);
 };
 
 // With two servers, there is no spare. Repair copies one block at a time, so that it takes long.
