@@ -231,7 +231,7 @@ bool LocalStore::IsPastRepairLimit(RepairUrgency urgency) const {
                                      : quota_.GetGrantedBytes(context_.node.loop.GetEventTime());
   const auto capacity_bytes = static_cast<double>(GetBlocks().GetUsage().capacity_bytes);
   return GetUsedFraction() + static_cast<double>(granted_bytes) / capacity_bytes >
-         (urgency == RepairUrgency::kBackground ? kMaxBackgroundRepairFill : kMaxUrgentRepairFill);
+         (RestoresSecondCopy(urgency) ? kMaxUrgentRepairFill : kMaxBackgroundRepairFill);
 }
 
 Task<> LocalStore::WaitForGrantedWrites(uint64_t byte_count) {

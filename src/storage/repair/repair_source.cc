@@ -111,7 +111,7 @@ CallResult ListTailWrites(const Replica& replica, const pb::ListTail& request) {
 
 Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder responder) {
   const auto urgency = static_cast<RepairUrgency>(
-      std::min(request.urgency(), static_cast<uint32_t>(RepairUrgency::kBackground)));
+      std::min(request.urgency(), static_cast<uint32_t>(std::ranges::max(kRepairOrder))));
   const SegmentId segment = Decode(request.segment());
   const Replica* replica = store.FindReplica(segment);
   const bool is_covered = replica != nullptr && replica->IsCovered();

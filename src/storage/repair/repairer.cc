@@ -44,10 +44,12 @@ Repairer::Repairer(Replica& replica, RepairSource source, RepairUrgency urgency)
       urgency_(urgency) {}
 
 RepairUrgency Repairer::GetUrgency() const {
-  const bool has_two_copies =
-      std::ranges::count_if(replica_.GetView().config.replicas, &ReplicaEntry::IsCurrent) >= 2;
-  return has_two_copies && urgency_ != RepairUrgency::kBlocking ? RepairUrgency::kBackground
-                                                                : urgency_;
+  const SegmentConfig& config = replica_.GetView().config;
+  const size_t current_count = std::ranges::count_if(config.replicas, &ReplicaEntry::IsCurrent);
+  if (urgency_ == RepairUrgency::kBlocking || current_count < 2) return urgency_;
+  if (current_count >= config.copy_count) return RepairUrgency::kBackground;
+  return urgency_ == RepairUrgency::kDelta ? RepairUrgency::kThirdCopyDelta
+                                           : RepairUrgency::kThirdCopy;
 }
 
 Task<StatusOr<pb::MissedBlocks>> Repairer::ListMissed(Gap gap, Version run_start,

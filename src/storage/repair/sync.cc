@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "blockstore/index/layer_groups.h"
 #include "protocol/conversions.h"
+#include "protocol/copy_count.h"
 #include "storage/repair/merged_runs.h"
 #include "storage/repair/record_transfer.h"
 #include "storage/repair/repairer.h"
@@ -13,6 +14,16 @@ namespace petal {
 namespace {
 
 constexpr Duration kDamagePollInterval = 10ms;
+// Outlasts a pause or a false alarm, after which the leader drops the substitute again.
+constexpr Duration kSubstituteCopyDelay = 1s;
+
+// Returns whether `replica` has replaced two absent ones of three, and has copied nothing yet.
+bool IsNewSubstitute(const Replica& replica) {
+  const SegmentConfig& config = replica.GetView().config;
+  return config.copy_count == kMaxCopyCount && config.IsExtraReplica(replica.GetStore().GetId()) &&
+         replica.GetProgress().HoldsOnlyRun() &&
+         std::ranges::count_if(config.replicas, &ReplicaEntry::IsInWriteSet) == 2;
+}
 
 // Replaces blocks in all layers, except for the replica's newer writes.
 class SyncCopier : public Repairer {
@@ -259,13 +270,15 @@ void FullCopier::AdvanceCopyCursor(uint64_t block) {
 }  // namespace
 
 Task<Status> SyncReplica(Replica& replica) {
+  EventLoop& loop = replica.GetStore().GetContext().node.loop;
+  if (IsNewSubstitute(replica)) co_await Sleep(loop, kSubstituteCopyDelay);
   const SegmentView& view = replica.GetView();
   std::vector<RepairSource> sources;
   for (const ReplicaEntry& entry : view.config.replicas) {
     if (entry.IsCurrent()) sources.push_back({entry.store, view.GetAddress(entry)});
   }
   if (sources.empty()) co_return absl::UnavailableError("no current replica");
-  const uint64_t index = replica.GetStore().GetContext().node.loop.GetRandom() % sources.size();
+  const uint64_t index = loop.GetRandom() % sources.size();
   DeltaCopier copier(replica, sources[index], RepairUrgency::kDelta);
   co_return co_await copier.CloseGap();
 }

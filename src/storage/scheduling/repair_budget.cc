@@ -44,6 +44,14 @@ Duration ConvertWaitTime(double seconds) {
       std::chrono::duration<double>(std::min(kMaxWaitSeconds, seconds)));
 }
 
+bool IsDelta(RepairUrgency urgency) {
+  return urgency == RepairUrgency::kDelta || urgency == RepairUrgency::kThirdCopyDelta;
+}
+
+bool IsRemirroring(RepairUrgency urgency) {
+  return urgency == RepairUrgency::kRedundancy || urgency == RepairUrgency::kThirdCopy;
+}
+
 Semaphore::Priority GetPriority(RepairUrgency urgency, bool is_covered) {
   const bool is_low = urgency == RepairUrgency::kDelta && is_covered;
   return is_low ? Semaphore::Priority::kLow : Semaphore::Priority::kHigh;
@@ -55,7 +63,7 @@ bool RepairBudget::IsIdle(RepairUrgency urgency) {
   const double mean_count = load_.GetMeanCount(loop_.GetTime());
   // A device that serves many requests in parallel is never empty, but has lulls.
   double max_count = mean_count / 16;
-  if (urgency == RepairUrgency::kRedundancy) {
+  if (IsRemirroring(urgency)) {
     max_count = std::max(max_count, std::min(kShortQueueCount, mean_count / 2));
   }
   return load_.GetQueuedCount() == 0 && load_.GetOutstandingCount() <= max_count;
@@ -68,7 +76,7 @@ double RepairBudget::GetLatencySeconds() {
 }
 
 RepairBudget::Lane& RepairBudget::GetLane(RepairUrgency urgency) {
-  return lanes_[static_cast<size_t>(urgency) - static_cast<size_t>(RepairUrgency::kDelta)];
+  return lanes_[std::ranges::find(kRepairOrder, urgency) - kRepairOrder.begin()];
 }
 
 Time RepairBudget::GetYieldEnd(RepairUrgency urgency) {
@@ -89,7 +97,8 @@ void RepairBudget::PauseForCatchUp() { resume_time_ = loop_.GetTime() + kCatchUp
 
 void RepairBudget::RecordForegroundLatency(Time now, Duration latency) {
   window_.RecordForegroundLatency(now, latency);
-  for (const RepairUrgency urgency : {RepairUrgency::kRedundancy, RepairUrgency::kBackground}) {
+  for (const RepairUrgency urgency :
+       {RepairUrgency::kRedundancy, RepairUrgency::kThirdCopy, RepairUrgency::kBackground}) {
     Lane& lane = GetLane(urgency);
     if (lane.on_idle && (IsIdle(urgency) || GetWindow(urgency) != 0)) {
       return std::exchange(lane.on_idle, nullptr)(true);
@@ -113,7 +122,7 @@ Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency, bool is
   Semaphore::Permit permit = co_await lane.turns.Acquire(GetPriority(urgency, is_covered));
   lane.priority_end = loop_.GetTime() + kLanePriorityTime;
   const Time yield_deadline = loop_.GetTime() + ConvertWaitTime(kMaxWaitSeconds);
-  while (urgency == RepairUrgency::kBackground &&
+  while (!RestoresSecondCopy(urgency) &&
          loop_.GetTime() < std::min(GetYieldEnd(urgency), yield_deadline)) {
     co_await Sleep(loop_, kLanePriorityTime);
   }
@@ -121,7 +130,7 @@ Task<Semaphore::Permit> RepairBudget::WaitForTurn(RepairUrgency urgency, bool is
   if (GetWindow(urgency) != 0) {
     window_.RecordUse(loop_.GetTime());
     load_.RecordRepairWindow(GetWindow(urgency), loop_.GetTime() + kLanePriorityTime);
-  } else if (urgency != RepairUrgency::kDelta) {
+  } else if (!IsDelta(urgency)) {
     co_await WaitUntilIdleOrOverdue(urgency);
   } else if (is_covered && GetLatencySeconds() > kBacklogSeconds &&
              load_.GetMeanCount(loop_.GetTime()) > kBacklogCount) {
@@ -135,6 +144,8 @@ Task<> RepairBudget::WaitUntilIdleOrOverdue(RepairUrgency urgency) {
     Future<bool> idle(loop_);
     idle.SetAfter(copy_deadline_ - loop_.GetTime(), false);
     GetLane(urgency).on_idle = idle.GetSetter();
+    // Less urgent work must not use the device while this transfer waits for it.
+    GetLane(urgency).priority_end = copy_deadline_ + kLanePriorityTime;
     co_await idle;
   }
   const Time now = loop_.GetTime();
@@ -150,7 +161,7 @@ double RepairBudget::GetFloorTransferSize(RepairUrgency urgency, Direction direc
   // Behind a long queue every transfer takes a whole latency, so feedback alone would starve it.
   return std::max({GetLane(urgency).transfer_sizes[static_cast<int>(direction)],
                    kMinQueueFraction * load_.GetMeanCount(loop_.GetTime()),
-                   urgency == RepairUrgency::kRedundancy ? kMinRedundancyTransferSize : 0});
+                   IsRemirroring(urgency) ? kMinRedundancyTransferSize : 0});
 }
 
 uint64_t RepairBudget::GetTransferSize(Direction direction, RepairUrgency urgency,
@@ -188,8 +199,8 @@ void RepairBudget::RecordTransfer(Direction direction, RepairUrgency urgency, ui
   if (GetWindow(urgency) != 0) return window_.RecordUse(loop_.GetTime());
   double& size = GetLane(urgency).transfer_sizes[static_cast<int>(direction)];
   const double latency = GetLatencySeconds();
-  const double allowed = std::min(
-      latency * (urgency == RepairUrgency::kDelta ? kDeltaLatencyFactor : 1), kMaxTransferSeconds);
+  const double allowed =
+      std::min(latency * (IsDelta(urgency) ? kDeltaLatencyFactor : 1), kMaxTransferSeconds);
   // A short transfer says nothing about whether a longer one would fit.
   if (ToSeconds(duration) > allowed) {
     // A commit on a parallel device outlasts the mean latency at any size.

@@ -10,18 +10,29 @@
 
 namespace petal {
 
-// From the most to the least urgent. The first two do not wait for an idle device, and the first
-// has no budget at all.
+// The values are those of pb::FetchRecords. Deltas do not wait for an idle device.
 enum class RepairUrgency : uint8_t {
-  kBlocking = 0,    // Requests wait for it.
-  kDelta = 1,       // Restores a second copy by copying the missed writes.
-  kRedundancy = 2,  // Restores a second copy by copying everything.
-  kBackground = 3,  // Rebalancing and scrubbing.
+  kBlocking = 0,        // Requests wait for it, so it has no budget.
+  kDelta = 1,           // Restores a second copy by copying the missed writes.
+  kRedundancy = 2,      // Restores a second copy by copying everything.
+  kBackground = 3,      // Rebalancing and scrubbing.
+  kThirdCopyDelta = 4,  // As kDelta, for a three-copy segment that has two.
+  kThirdCopy = 5,       // As kRedundancy, for such a segment.
 };
+
+// The work that has a budget, from the most to the least urgent.
+inline constexpr std::array kRepairOrder = {RepairUrgency::kDelta, RepairUrgency::kRedundancy,
+                                            RepairUrgency::kThirdCopyDelta,
+                                            RepairUrgency::kThirdCopy, RepairUrgency::kBackground};
+
+// Returns whether the work is for a segment that has at most one complete copy.
+constexpr bool RestoresSecondCopy(RepairUrgency urgency) {
+  return urgency <= RepairUrgency::kRedundancy;
+}
 
 // Gives background work the capacity of one device that foreground requests leave. The most urgent
 // work has the device's RepairWindow. Other work, and all while that is closed, has a floor so that
-// it always finishes: one transfer at a time starts when the device is idle, or for kRedundancy
+// it always finishes: one transfer at a time starts when the device is idle, or for re-mirroring
 // nearly idle, and is sized to delay the next request by about one normal latency.
 class RepairBudget {
  public:
@@ -33,7 +44,7 @@ class RepairBudget {
   RepairBudget(EventLoop& loop, LoadMeter& load)
       : loop_(loop),
         load_(load),
-        lanes_{Lane(loop), Lane(loop), Lane(loop)},
+        lanes_{Lane(loop), Lane(loop), Lane(loop), Lane(loop), Lane(loop)},
         blocking_fetches_(loop, kMaxFetchCount) {}
 
   // Waits for the turn of one device transfer, which lasts while the permit is held. Among deltas,
@@ -91,8 +102,8 @@ class RepairBudget {
   EventLoop& loop_;
   LoadMeter& load_;
   RepairWindow window_;
-  // By urgency, from kDelta on. Long copies hold their permits while they wait for an idle device.
-  std::array<Lane, 3> lanes_;
+  // In kRepairOrder. Long copies hold their permits while they wait for an idle device.
+  std::array<Lane, kRepairOrder.size()> lanes_;
   Semaphore blocking_fetches_;
   // When a long copy would fall below its floor, and until when a catch-up has the device to
   // itself.

@@ -7,8 +7,8 @@
 
 namespace petal {
 
-// A Scenario whose disk has two slots by default, so that both segments are on the same two servers. States
-// and progress are those of segment 0, which holds the even stripes.
+// A Scenario whose disk has two slots by default, so that both segments are on the same two
+// servers. States and progress are those of segment 0, which holds the even stripes.
 class MirrorScenario : public Scenario {
  public:
   // Flips a bit in the stored copy of the disk's block at `offset`, as request `write` wrote it.
@@ -18,7 +18,8 @@ class MirrorScenario : public Scenario {
   static constexpr DiskRequest kReadFirstBlock{RequestKind::kRead};
   static constexpr DiskRequest kWriteFirstBlock{RequestKind::kWrite};
 
-  explicit MirrorScenario(const ClusterConfig& config, int slot_count = 2) : Scenario(config, slot_count) {}
+  explicit MirrorScenario(const ClusterConfig& config, int slot_count = 2)
+      : Scenario(config, slot_count) {}
 
   void SetUp() override;
 

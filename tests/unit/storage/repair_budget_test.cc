@@ -77,6 +77,17 @@ TEST_F(RepairBudgetTest, DeltaWithoutACoveringSpareGoesFirst) {
   EXPECT_GT(record_counts_[0], 10 * record_counts_[1]);
 }
 
+TEST_F(RepairBudgetTest, SecondCopyGoesBeforeThirdCopy) {
+  tasks_.Spawn(RunTransfers(RepairUrgency::kRedundancy, false, 1ms, record_counts_[0]));
+  for (const RepairUrgency urgency : {RepairUrgency::kThirdCopyDelta, RepairUrgency::kThirdCopy}) {
+    tasks_.Spawn(RunTransfers(urgency, false, 1ms, record_counts_[1]));
+  }
+  simulation_.RunFor(10s);
+  // On this saturated device, the others keep only one transfer in 0.5 s each.
+  EXPECT_GT(record_counts_[0], 2 * record_counts_[1]);
+  EXPECT_GT(record_counts_[1], 0);
+}
+
 TEST_F(RepairBudgetTest, DeltaPausesDuringACatchUp) {
   const auto start_catch_up = [](RepairBudget& budget) -> Task<> {
     co_await budget.AcquireFetchPermit(RepairUrgency::kBlocking, false);
