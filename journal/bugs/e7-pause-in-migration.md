@@ -20,3 +20,5 @@ that base. The next gateway then repeated completed writes from reused memory. T
 a write can wait for the guest's next request, which `status` reports (`KnownBugIdleGuestGetsItsMigratedWriteAfterAReconnection`).
 
 **Tests.** `PauseDuringAMigrationKeepsAWriteThatWaitsForSpace` and the tests after it, and `test_write_that_waits_for_space_migrates`.
+
+**Superseded.** [These VMs no longer migrate](../vhost-user-migration.md), which removed this case and its tests.

@@ -1,4 +1,4 @@
-# E8: under emulation, a gateway restart in a cancelled migration breaks the next boot (open)
+# E8: under emulation, a gateway restart in a cancelled migration breaks the next boot
 
 **Found by** an independent tester (a model) of vhost-user.
 
@@ -8,3 +8,5 @@ translated code, so later writes do not invalidate that code. KVM translates non
 **Why it is open.** Without those marks the migration would lose pages, and the gateway cannot know which pages its predecessor wrote.
 
 **Test.** `test_emulated_guest_changes_its_code_after_a_gateway_restart`, an expected failure. It passes without the restart.
+
+**Superseded.** [These VMs no longer migrate](../vhost-user-migration.md), which removed this case and its tests.

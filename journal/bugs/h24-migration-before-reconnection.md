@@ -1,4 +1,4 @@
-# H24: a migration that ends just after a gateway restart does not continue (open)
+# H24: a migration that ends just after a gateway restart does not continue
 
 **Found by** an independent tester (a model) of vhost-user.
 
@@ -12,3 +12,5 @@ The pages are lost, and refusing is the only right answer. Since the fix of [W15
 does not run on the destination, so the VM can be resumed on the source without a loss.
 
 **Test.** `test_migration_that_ends_just_after_a_gateway_restart`, an expected failure.
+
+**Superseded.** [These VMs no longer migrate](../vhost-user-migration.md), which removed this case and its tests.

@@ -14,3 +14,5 @@ That gateway died after a migration had stopped the first disk. QEMU lost the di
 The check at first missed disks on [two destination gateways](marks-on-two-gateways.md).
 
 **Test.** `DestinationRefusesAStoppedDeviceBesideOneWithAnIdleMark`.
+
+**Superseded.** [These VMs no longer migrate](../vhost-user-migration.md), which removed this case and its tests.

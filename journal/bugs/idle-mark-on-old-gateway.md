@@ -1,4 +1,4 @@
-# A gateway of 0.4.0 refuses a VM that was paused during its source's upgrade (open)
+# A gateway of 0.4.0 refuses a VM that was paused during its source's upgrade
 
 **Found by** an independent tester (a model) of the operator's tools.
 
@@ -10,3 +10,5 @@
 then repeat them over newer writes. The upgrade steps say to migrate such a VM only to an upgraded gateway.
 
 **Test.** `test_vm_that_is_paused_during_a_gateway_restart_migrates[0.4.0]`, an expected failure.
+
+**Superseded.** [These VMs no longer migrate](../vhost-user-migration.md), which removed this case and its tests.

@@ -17,3 +17,5 @@ A tester (a model) of this fix found a regression: if both QEMUs use one memory 
 in the source count too, and can refuse a healthy migration (`KnownBugMarkOfAnotherQemuOnTheSameFileCounts`). The fix stays, because the source can resume.
 
 **Test.** `GuestMarksTest.AnotherProcessSeesOnlyTheMarksOfTheSameMemoryFile`.
+
+**Superseded.** [These VMs no longer migrate](../vhost-user-migration.md), which removed this case and its tests.

@@ -14,3 +14,5 @@ is kept from running, as in [W15](w15-incomplete-migration.md).
 **Left.** As there, the case passes if the destination's gateway has restarted too since that QEMU started.
 
 **Test.** `test_guest_does_not_run_with_requests_behind_an_outdated_stop_mark`.
+
+**Superseded.** [These VMs no longer migrate](../vhost-user-migration.md), which removed this case and its tests.

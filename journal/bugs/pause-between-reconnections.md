@@ -1,4 +1,4 @@
-# A VM that is paused between the reconnections of its disks cannot be restored (open)
+# A VM that is paused between the reconnections of its disks cannot be restored
 
 **Found by** an independent tester (a model) of the clients.
 
@@ -10,3 +10,5 @@
 could outlast the pause and hide lost pages. That was not built. Resuming the VM once before the save avoids the refusal.
 
 **Test.** `KnownBugPausedVmWithBothMarksIsRefused`, an expected failure.
+
+**Superseded.** [These VMs no longer migrate](../vhost-user-migration.md), which removed this case and its tests.

@@ -8,4 +8,4 @@
 
 **Fix.** Only `SET_OWNER` or a queue's start counts. An unknown queue gets an empty reply, after which QEMU takes the used index.
 
-**Test.** `test_device_that_qemu_has_not_started_stays_reported_during_a_migration`.
+**Test.** `test_device_that_qemu_has_not_started_is_reported_and_prevents_a_migration`.

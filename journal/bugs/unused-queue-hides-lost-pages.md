@@ -19,3 +19,5 @@ VMs of such sources.
   one device cannot wait for another. Linux reads every disk's partition table, but firmware need not.
 
 **Tests.** `DestinationRefusesADeviceWhoseUnusedQueueWasNotStopped`. The expected failures are `KnownBugLostPagesAreMissed...`.
+
+**Superseded.** [These VMs no longer migrate](../vhost-user-migration.md), which removed this case and its tests.

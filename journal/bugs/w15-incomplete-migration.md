@@ -28,3 +28,5 @@ the source's VM is still valid and can be resumed.
 
 **Test.** `test_guest_does_not_run_if_one_of_its_disks_missed_the_end_of_a_migration`. The expected failure is
 `test_guest_does_not_run_after_a_migration_without_either_gateway`.
+
+**Superseded.** [These VMs no longer migrate](../vhost-user-migration.md), which removed this case and its tests.

@@ -21,3 +21,5 @@ migration, because a further disconnection would lose the dirty log.
 
 **Tests.** `test_vm_that_is_paused_during_a_gateway_restart_migrates`;
 `GuestThatIsPausedAtAReconnectionCanBeSavedWithoutAStop` and the two unit tests after it.
+
+**Superseded.** [These VMs no longer migrate](../vhost-user-migration.md), which removed this case and its tests.
