@@ -67,28 +67,24 @@ const pb::ServerRecord* GlobalState::FindServer(const std::string& name) const {
   return id == nullptr ? nullptr : &servers.at(*id);
 }
 
-std::array<StoreId, 2> GlobalState::GetHomes(SegmentId id) const {
-  const std::vector<StoreId>& slots = placement.disks.at(id.disk).slots;
-  return {slots[id.index], slots[(id.index + 1) % slots.size()]};
-}
-
 bool GlobalState::IsSettled(SegmentId id) const {
   const DiskState& disk = disks.at(id.disk);
   const SegmentRecord& segment = disk.segments[id.index];
   const auto& replicas = segment.config.replicas;
-  const std::array<StoreId, 2> homes = GetHomes(id);
+  const Homes homes = GetHomes(id);
   return segment.proposal == 0 && segment.config.generation == disk.record.generation() &&
-         replicas.size() == 2 &&
+         segment.config.copy_count == disk.GetCopyCount() && replicas.size() == homes.size() &&
          std::all_of(replicas.begin(), replicas.end(), [&](const ReplicaEntry& entry) {
-           return entry.IsCurrent() && (entry.store == homes[0] || entry.store == homes[1]) &&
+           return entry.IsCurrent() && std::ranges::count(homes, entry.store) != 0 &&
                   entry.incarnation == store_boots.at(entry.store).incarnation;
          });
 }
 
 SegmentView GlobalState::BuildView(SegmentId id) const {
   const DiskState& disk = disks.at(id.disk);
-  SegmentView view{
-      .id = id, .config = disk.segments[id.index].config, .left_store = GetHomes(id)[0]};
+  SegmentView view{.id = id,
+                   .config = disk.segments[id.index].config,
+                   .left_store = placement.disks.at(id.disk).slots[id.index]};
   view.addresses.reserve(view.config.replicas.size());
   for (const ReplicaEntry& entry : view.config.replicas) {
     view.addresses.push_back(GetAddress(entry.store));
@@ -131,6 +127,22 @@ void GlobalState::EditPlacement(PlacementEdit edit) {
   if (observer != nullptr) observer->OnPlacementEdited(edit);
 }
 
+void GlobalState::EditHomes(const std::set<DiskId>& edited_disks, PlacementEdit edit) {
+  if (observer == nullptr) return EditPlacement(edit);
+  std::map<DiskId, PlacementDisk> old_disks;
+  for (const DiskId id : edited_disks) old_disks[id] = placement.disks.at(id);
+  EditPlacement(edit);
+  for (const auto& [id, old_disk] : old_disks) {
+    const PlacementDisk& disk = placement.disks.at(id);
+    for (uint32_t index = 0; index < disk.slots.size(); ++index) {
+      if (disk.copy_count != old_disk.copy_count ||
+          disk.GetHomes(index) != old_disk.GetHomes(index)) {
+        observer->OnSlotMoved(id, index);
+      }
+    }
+  }
+}
+
 void GlobalState::PutServer(const pb::ServerRecord& record) {
   // Servers with the same rack name share a number; any other gets an unused one.
   uint32_t rack_number = 0;
@@ -144,7 +156,16 @@ void GlobalState::PutServer(const pb::ServerRecord& record) {
       rack_number = std::max(rack_number, number);
     ++rack_number;
   }
-  EditPlacement([&](PlacementInput& input) { input.server_racks[record.id()] = rack_number; });
+  if (servers.contains(record.id()) && servers.at(record.id()).rack() != record.rack()) {
+    std::set<DiskId> three_copy_disks;
+    for (const auto& [id, disk] : disks) {
+      if (disk.GetCopyCount() > kMinCopyCount) three_copy_disks.insert(id);
+    }
+    EditHomes(three_copy_disks,
+              [&](PlacementInput& input) { MoveServerToRack(input, record.id(), rack_number); });
+  } else {
+    EditPlacement([&](PlacementInput& input) { input.server_racks[record.id()] = rack_number; });
+  }
   servers[record.id()] = record;
   server_ids[record.name()] = record.id();
   for (const StoreId store : server_stores[record.id()]) PutStore(stores.at(store).record);
@@ -194,8 +215,9 @@ void GlobalState::RemoveStore(StoreId id, bool may_return) {
   if (observer != nullptr) observer->OnStoreChanged(id);
 }
 
-void GlobalState::AddDisk(DiskState disk, const DiskPlacement& ring) {
+void GlobalState::AddDisk(DiskState disk, DiskPlacement ring) {
   const DiskId id = disk.record.id();
+  ring.copy_count = disk.GetCopyCount();
   EditPlacement([&](PlacementInput& input) { AddPlacedDisk(input, id, ring); });
   disk_ids[disk.record.name()] = id;
   for (const std::string& gateway : disk.ListGateways()) gateway_disks[gateway].insert(id);
@@ -224,6 +246,11 @@ void GlobalState::PutDisk(pb::DiskRecord record) {
   disk_ids.erase(disk.record.name());
   disk_ids[record.name()] = record.id();
   disk.record = std::move(record);
+  if (const DiskId id = disk.record.id();
+      disk.GetCopyCount() != placement.disks.at(id).copy_count) {
+    EditHomes({id},
+              [&](PlacementInput& input) { SetPlacedCopyCount(input, id, disk.GetCopyCount()); });
+  }
   for (const SegmentRecord& segment : disk.segments) {
     for (const ReplicaEntry& entry : segment.config.replicas)
       stores.at(entry.store).change_epoch = epoch;

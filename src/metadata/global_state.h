@@ -56,6 +56,8 @@ struct DiskState {
   pb::DiskRecord record;
   std::vector<SegmentRecord> segments;
 
+  // The count that every segment is to have.
+  uint32_t GetCopyCount() const { return DecodeCopyCount(record.copy_count()); }
   // Returns null if there is no such snapshot.
   const pb::SnapshotRecord* FindSnapshot(const std::string& name) const;
   bool HasPendingSnapshot() const {
@@ -172,9 +174,9 @@ struct GlobalState {
   const StoreState* FindStore(StoreId id) const;
   const pb::ServerRecord* FindServer(const std::string& name) const;
 
-  // The stores in the segment's two ring slots.
-  std::array<StoreId, 2> GetHomes(SegmentId id) const;
-  // Returns whether the config is just the two homes, both current, and nothing is to change it.
+  // The stores that are to hold the segment, for the copy count of its disk.
+  Homes GetHomes(SegmentId id) const { return placement.disks.at(id.disk).GetHomes(id.index); }
+  // Returns whether the config is just the homes, all current, and nothing is to change it.
   bool IsSettled(SegmentId id) const;
   SegmentView BuildView(SegmentId id) const;
   const std::string& GetAddress(StoreId store) const {
@@ -190,12 +192,15 @@ struct GlobalState {
   bool IsOnHistory(const pb::EpochStamp& stamp) const;
 
   void EditPlacement(PlacementEdit edit);
+  // For an edit that may change the homes of `edited_disks`.
+  void EditHomes(const std::set<DiskId>& edited_disks, PlacementEdit edit);
   void PutServer(const pb::ServerRecord& record);
   void RemoveServer(ServerId id);
   void PutStore(const pb::StoreRecord& record);
   // The store must hold no data.
   void RemoveStore(StoreId id, bool may_return);
-  void AddDisk(DiskState disk, const DiskPlacement& ring);
+  // The copy count is that of disk.record.
+  void AddDisk(DiskState disk, DiskPlacement ring);
   // Replaces the record of an existing disk.
   void PutDisk(pb::DiskRecord record);
   void RemoveDisk(DiskId id);

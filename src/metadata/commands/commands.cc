@@ -159,6 +159,8 @@ StatusOr<Mutation> PrepareAdminAction(const GlobalState& state, const pb::Comman
       return PrepareResizeDisk(state, request.resize_disk());
     case pb::AdminRequest::kLimitDisk:
       return PrepareLimitDisk(state, request.limit_disk());
+    case pb::AdminRequest::kSetDisk:
+      return PrepareSetDisk(state, request.set_disk());
     case pb::AdminRequest::kPublishDisk:
       return PreparePublishDisk(state, request.publish_disk());
     case pb::AdminRequest::kDeleteDisk:

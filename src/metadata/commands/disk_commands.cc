@@ -56,11 +56,14 @@ void CreateDisk(GlobalState& state, const pb::AdminRequest::CreateDisk& request,
   disk.record.set_size_bytes(request.size_bytes());
   disk.record.set_epoch(state.epoch);
   disk.record.set_head_layer(1);
+  disk.record.set_copy_count(EncodeCopyCount(ring.copy_count));
   disk.segments.resize(ring.slots.size());
-  for (size_t index = 0; index < ring.slots.size(); ++index) {
+  const PlacementDisk placed = BuildPlacedDisk(state.placement, ring);
+  for (uint32_t index = 0; index < ring.slots.size(); ++index) {
     SegmentConfig& config = disk.segments[index].config;
     config.epoch = state.epoch;
-    for (const StoreId store : {ring.slots[index], ring.slots[(index + 1) % ring.slots.size()]}) {
+    config.copy_count = ring.copy_count;
+    for (const StoreId store : placed.GetHomes(index)) {
       config.replicas.push_back(
           {.store = store, .incarnation = state.stores.at(store).record.incarnation()});
     }
@@ -83,6 +86,20 @@ uint32_t ChooseSlotCount(const pb::AdminRequest::CreateDisk& request) {
   return slot_count;
 }
 
+Status ValidateCopyCount(const GlobalState& state, uint32_t copy_count, size_t slot_count) {
+  if (copy_count == kMinCopyCount) return absl::OkStatus();
+  if (copy_count != kMaxCopyCount) {
+    return absl::InvalidArgumentError(fmt::format("invalid copy count {}; use {} or {}", copy_count,
+                                                  kMinCopyCount, kMaxCopyCount));
+  }
+  if (slot_count < copy_count) {
+    return absl::InvalidArgumentError(fmt::format(
+        "a ring of {} slots cannot hold {} copies; create a disk with --slots 4 or more",
+        slot_count, copy_count));
+  }
+  return RequireFeatureLevel(state, kFeatureLevelV06, "a disk with 3 copies");
+}
+
 StatusOr<Mutation> PrepareCreateDisk(const GlobalState& state, const pb::Command::Admin& command) {
   const pb::AdminRequest::CreateDisk& request = command.request().create_disk();
   PETAL_RETURN_IF_ERROR(ValidateName("disk", request.name()));
@@ -100,7 +117,9 @@ StatusOr<Mutation> PrepareCreateDisk(const GlobalState& state, const pb::Command
   const DiskPlacement ring{
       command.ring_template(),
       {command.new_template_servers().begin(), command.new_template_servers().end()},
-      {command.slots().begin(), command.slots().end()}};
+      {command.slots().begin(), command.slots().end()},
+      DecodeCopyCount(command.copy_count())};
+  PETAL_RETURN_IF_ERROR(ValidateCopyCount(state, ring.copy_count, slot_count));
   const bool has_template = state.placement.ring_templates.contains(ring.ring_template);
   const bool has_stores = std::all_of(ring.slots.begin(), ring.slots.end(),
                                       [&](StoreId store) { return state.stores.contains(store); });
@@ -153,6 +172,20 @@ StatusOr<Mutation> PrepareLimitDisk(const GlobalState& state,
     record.clear_limits();
   }
   return ReplaceDisk(std::move(record));
+}
+
+StatusOr<Mutation> PrepareSetDisk(const GlobalState& state,
+                                  const pb::AdminRequest::SetDisk& request) {
+  PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.name()));
+  PETAL_RETURN_IF_ERROR(ValidateCopyCount(state, request.copy_count(), disk->segments.size()));
+  if (request.copy_count() == disk->GetCopyCount()) return Mutation();
+  pb::DiskRecord record = disk->record;
+  record.set_copy_count(EncodeCopyCount(request.copy_count()));
+  return Mutation([record, request](GlobalState& target) {
+    target.PutDisk(record);
+    target.AddEvent(
+        fmt::format("an operator set disk {} to {} copies", request.name(), request.copy_count()));
+  });
 }
 
 StatusOr<Mutation> PreparePublishDisk(const GlobalState& state,

@@ -12,6 +12,8 @@ StatusOr<Mutation> PrepareResizeDisk(const GlobalState& state,
                                      const pb::AdminRequest::ResizeDisk& request);
 StatusOr<Mutation> PrepareLimitDisk(const GlobalState& state,
                                     const pb::AdminRequest::LimitDisk& request);
+StatusOr<Mutation> PrepareSetDisk(const GlobalState& state,
+                                  const pb::AdminRequest::SetDisk& request);
 StatusOr<Mutation> PreparePublishDisk(const GlobalState& state,
                                       const pb::AdminRequest::PublishDisk& request);
 StatusOr<Mutation> PrepareDeleteDisk(const GlobalState& state,
@@ -22,6 +24,7 @@ StatusOr<Mutation> PrepareCreateSnapshot(const GlobalState& state,
 StatusOr<Mutation> PrepareDeleteSnapshot(const GlobalState& state,
                                          const pb::AdminRequest::DeleteSnapshot& request);
 
+Status ValidateCopyCount(const GlobalState& state, uint32_t copy_count, size_t slot_count);
 uint32_t ChooseSlotCount(const pb::AdminRequest::CreateDisk& request);
 
 // Returns the index of a finished snapshot in disk.record.snapshots().

@@ -346,10 +346,10 @@ StatusOr<Mutation> PreparePlacementChange(const GlobalState& state,
     change.slot_moves.push_back({move.disk(), move.slot(), move.store()});
   }
   return Mutation([change = std::move(change)](GlobalState& target) {
-    target.EditPlacement([&](PlacementInput& input) { ApplyPlacementChange(input, change); });
-    for (const PlacementChange::SlotMove& move : change.slot_moves) {
-      if (target.observer != nullptr) target.observer->OnSlotMoved(move.disk, move.slot);
-    }
+    std::set<DiskId> moved_disks;
+    for (const PlacementChange::SlotMove& move : change.slot_moves) moved_disks.insert(move.disk);
+    target.EditHomes(moved_disks,
+                     [&](PlacementInput& input) { ApplyPlacementChange(input, change); });
   });
 }
 

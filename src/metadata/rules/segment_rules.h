@@ -61,7 +61,7 @@ struct SegmentFacts {
   bool has_owner = false;
   // An operator has accepted data loss for this change of generation.
   bool accepts_data_loss = false;
-  std::array<StoreId, 2> homes = {};
+  Homes homes;
   std::function<StoreFacts(StoreId)> get_store;
   // Returns a store on a server that the config does not use; 0 if there is none.
   std::function<StoreId(const SegmentConfig&)> choose_spare;
@@ -88,7 +88,7 @@ struct SegmentFacts {
   // That owner has applied the config, and so has sent its unfinished writes to the write set.
   bool is_config_confirmed = false;
 
-  bool IsHome(StoreId store) const { return store == homes[0] || store == homes[1]; }
+  bool IsHome(StoreId store) const { return std::ranges::count(homes, store) != 0; }
   bool ChangesGeneration() const { return generation != segment.config.generation; }
 };
 

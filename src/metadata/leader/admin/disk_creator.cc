@@ -12,11 +12,15 @@ constexpr size_t kMaxBatchSize = 24;
 
 StatusOr<DiskPlacement> ChooseRing(const LeaderContext& context, DiskId disk,
                                    const pb::AdminRequest::CreateDisk& request) {
+  const uint32_t copy_count =
+      request.copy_count() != 0 ? request.copy_count() : context.node.cluster.default_copy_count;
+  PETAL_RETURN_IF_ERROR(ValidateCopyCount(context.state, copy_count, ChooseSlotCount(request)));
   if (request.ring_of().empty())
-    return PlaceDisk(context.placement, disk, ChooseSlotCount(request));
+    return PlaceDisk(context.placement, disk, ChooseSlotCount(request), copy_count);
   PETAL_ASSIGN_OR_RETURN(const DiskState* model, GetDisk(context.state, request.ring_of()));
   const PlacementDisk& placed = context.placement.disks.at(model->record.id());
-  return DiskPlacement{.ring_template = placed.ring_template, .slots = placed.slots};
+  return DiskPlacement{
+      .ring_template = placed.ring_template, .slots = placed.slots, .copy_count = copy_count};
 }
 
 }  // namespace
@@ -59,6 +63,7 @@ std::vector<DiskCreator::Creation> DiskCreator::PlaceNextBatch() {
     // The next choice must see this disk. If its command is refused, so is any that uses its new
     // template, with an error that makes the caller retry.
     AddPlacedDisk(context_.placement, ++last_disk, *ring);
+    admin.set_copy_count(EncodeCopyCount(ring->copy_count));
     admin.set_ring_template(ring->ring_template);
     admin.mutable_new_template_servers()->Add(ring->new_template_servers.begin(),
                                               ring->new_template_servers.end());

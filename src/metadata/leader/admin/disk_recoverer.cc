@@ -107,7 +107,7 @@ Task<Status> DiskRecoverer::ExpelLostHomes(std::string disk_name) {
   std::set<StoreId> stores;
   for (uint32_t index = 0; index < disk->segments.size(); ++index) {
     const SegmentId id{disk->record.id(), index};
-    const std::array<StoreId, 2> homes = state.GetHomes(id);
+    const Homes homes = state.GetHomes(id);
     const auto is_given_up = [&](StoreId home) { return losses_.IsReplicaGivenUp(id, home); };
     if (!std::ranges::all_of(homes, is_given_up) && !context_.damage.FindDamage(id)) continue;
     for (const StoreId home : homes) {

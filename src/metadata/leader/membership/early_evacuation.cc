@@ -84,13 +84,13 @@ FormerHomes EarlyEvacuation::TakeFormerHomes() {
       const auto is_new = [&](StoreId home) {
         return config.FindReplica(home) == nullptr || config.IsExtraReplica(home);
       };
-      const auto [left, right] = state.GetHomes(id);
-      if (config.IsExtraReplica(store) || left == store || right == store ||
-          is_new(left) == is_new(right)) {
+      const Homes homes = state.GetHomes(id);
+      if (config.IsExtraReplica(store) || std::ranges::count(homes, store) != 0 ||
+          std::ranges::count_if(homes, is_new) != 1) {
         continue;
       }
-      const auto slot_count = static_cast<uint32_t>(state.disks.at(id.disk).segments.size());
-      former_homes[{id.disk, is_new(left) ? id.index : (id.index + 1) % slot_count}] = store;
+      const HomeSlots slots = state.placement.disks.at(id.disk).GetHomeSlots(id.index);
+      former_homes[{id.disk, slots[std::ranges::find_if(homes, is_new) - homes.begin()]}] = store;
     }
     return true;
   });
