@@ -20,6 +20,7 @@ constexpr uint64_t kFinalWatermarkFlag = 128;
 constexpr uint64_t kFormerOwnerFlag = 256;
 // The count of the generation ends and their versions follow the former owner.
 constexpr uint64_t kGenerationEndsFlag = 32;
+constexpr uint64_t kThreeCopiesFlag = 512;
 constexpr uint64_t kLacksSpareSpaceFlag = 8192;
 // Beside the state of a replica. The sealed version follows the join epoch.
 constexpr uint64_t kNewSpareFlag = 8;
@@ -33,6 +34,7 @@ void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Sna
   const SegmentConfig& config = segment.config;
   const uint64_t flags =
       (config.has_owner ? kHasOwnerFlag : 0) | (config.is_covered ? kCoveredFlag : 0) |
+      (config.copy_count == kMaxCopyCount ? kThreeCopiesFlag : 0) |
       (config.lacks_spare_space ? kLacksSpareSpaceFlag : 0) |
       (segment.is_lease_free ? kLeaseFreeFlag : 0) | (segment.watermark != 0 ? kWatermarkFlag : 0) |
       (segment.is_watermark_final ? kFinalWatermarkFlag : 0) |
@@ -94,6 +96,7 @@ StatusOr<std::vector<SegmentRecord>> RestoreSegments(const GlobalState& state,
     config.has_owner = (flags & kHasOwnerFlag) != 0;
     config.is_covered = (flags & kCoveredFlag) != 0;
     config.lacks_spare_space = (flags & kLacksSpareSpaceFlag) != 0;
+    config.copy_count = (flags & kThreeCopiesFlag) != 0 ? kMaxCopyCount : kMinCopyCount;
     segment.is_lease_free = (flags & kLeaseFreeFlag) != 0;
     segment.proposal = next();
     config.epoch = next();

@@ -166,8 +166,9 @@ TEST_F(CommandsTest, SnapshotOfTheStateRestoresRecordsAndIndexes) {
   segment.proposal = 7;
   segment.is_lease_free = true;
   segment.config = {
-      6,    3,    2,    {1, 9},
-      true, true, true, {{1, ReplicaState::kOffline, 1}, {2, ReplicaState::kSyncing, 3, 5}}};
+      6,      3,    2,
+      {1, 9}, true, true,
+      true,   3,    {{1, ReplicaState::kOffline, 1}, {2, ReplicaState::kSyncing, 3, 5}}};
 
   const GlobalState restored = RestoreState(SaveState(state_)).value();
   EXPECT_EQ(SaveState(restored), SaveState(state_));
