@@ -60,10 +60,22 @@ class LoggedBlockStore final : public BlockStore {
                    options.discard_delay),
         metadata_scrubber_({loop, device}, *store_, log_, [this] { UpdateLogReservation(); }) {
     UpdateLogReservation();
+    if (options.get_host_counter) host_counter_ = options.get_host_counter(uuid_);
+    // Background work could otherwise raise the counter of an old image to that of the host.
+    if (host_counter_ != nullptr &&
+        log_.GetConfirmedBatchNumber() < host_counter_->GetCommitCounter()) {
+      host_counter_->BeginBoot(/*boot_id=*/0, host_counter_->GetCommitCounter());
+    }
   }
 
   const std::string& GetUuid() const override { return uuid_; }
   uint64_t GetCommitCounter() const override { return log_.GetConfirmedBatchNumber(); }
+  const HostCounter* GetHostCounter() const override { return host_counter_; }
+  void StartHostCounter(uint64_t boot_id) override {
+    if (host_counter_ == nullptr) return;
+    host_counter_->BeginBoot(boot_id, GetCommitCounter());
+    log_.SetHostCounter(*host_counter_);
+  }
   StoreUsage GetUsage() const override { return space_.GetUsage(); }
   bool IsAtPendingLimit() const override { return space_.IsAtPendingLimit(); }
   Status GetHealth() const override { return log_.GetHealth(); }
@@ -357,6 +369,7 @@ class LoggedBlockStore final : public BlockStore {
 
   EventLoop& loop_;
   const BlockStoreOptions options_;
+  HostCounter* host_counter_ = nullptr;
   const std::unique_ptr<RecoveredStore> store_;
   StoreState& state_;
   const std::string uuid_;

@@ -15,6 +15,7 @@
 #include "blockstore/store_types.h"
 #include "runtime/device.h"
 #include "runtime/event_loop.h"
+#include "runtime/host_counter.h"
 #include "runtime/task.h"
 
 namespace petal {
@@ -26,6 +27,8 @@ struct BlockStoreOptions {
   std::function<void(const std::string& uuid)> on_uuid;
   // Open calls it before its first write, and fails with its error. May be null.
   std::function<Task<Status>(std::string uuid, std::string properties)> admit_store;
+  // Returns the store's counter, which must outlive it, or null. May be null.
+  std::function<HostCounter*(const std::string& uuid)> get_host_counter;
 
   // Internal limits, which tests shrink to reach rare branches.
 
@@ -86,6 +89,11 @@ class BlockStore {
   virtual const std::string& GetUuid() const = 0;
   // Increases with every confirmed batch, and never decreases over a restart of an intact device.
   virtual uint64_t GetCommitCounter() const = 0;
+  // As an earlier process has left it, but without its boot if the device lacked commits. May be
+  // null.
+  virtual const HostCounter* GetHostCounter() const = 0;
+  // From now on, the host counter follows GetCommitCounter.
+  virtual void StartHostCounter(uint64_t boot_id) = 0;
   virtual StoreUsage GetUsage() const = 0;
   // While true, Write and Install fail with Unavailable until earlier mutations become durable.
   virtual bool IsAtPendingLimit() const = 0;

@@ -210,7 +210,8 @@ Task<StoreResult> WaitForStore(EventLoop& loop, PendingStore& pending, Duration 
 
 Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(
     UringLoop& loop, const DeviceConfig& device, const StorageConfig& config,
-    const ClusterOptions& cluster, DeviceRegistry& registry, PendingStore& pending) {
+    const ClusterOptions& cluster, DeviceRegistry& registry, HostCounterTable& host_counters,
+    PendingStore& pending) {
   const Duration timeout = GetOpenTimeout(cluster);
   StatusOr<std::unique_ptr<Device>> opened =
       co_await OpenDevice(loop, device, config.device_files, timeout, pending);
@@ -224,6 +225,7 @@ Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(
     pending.device = std::make_unique<MeteredDevice>(*std::move(opened));
     BlockStoreOptions options;
     options.on_uuid = std::bind_front(&DeviceRegistry::AddUuid, &registry, device.label);
+    options.get_host_counter = std::bind_front(&HostCounterTable::GetCounter, &host_counters);
     options.admit_store =
         StoreAdmission{loop, device.label, config.name, cluster, registry, pending};
     pending.task.Spawn(OpenPendingStore(loop, pending, device.path, options));

@@ -5,6 +5,7 @@
 
 #include "base/status.h"
 #include "daemon/device_registry.h"
+#include "daemon/host_counter_table.h"
 #include "daemon/node_config.h"
 #include "runtime/metered_device.h"
 #include "runtime/task.h"
@@ -43,7 +44,8 @@ Task<StatusOr<std::unique_ptr<BlockStore>>> WaitForStore(EventLoop& loop, Pendin
 // the store of another device in `registry`.
 Task<StatusOr<std::optional<StorageDevice>>> OpenStorageDevice(
     UringLoop& loop, const DeviceConfig& device, const StorageConfig& config,
-    const ClusterOptions& cluster, DeviceRegistry& registry, PendingStore& pending);
+    const ClusterOptions& cluster, DeviceRegistry& registry, HostCounterTable& host_counters,
+    PendingStore& pending);
 
 // Creates an empty block store at `path`. Unless `erase_data` is set, the device must be blank.
 Task<Status> FormatStorageDevice(UringLoop& loop, std::filesystem::path path, bool erase_data);

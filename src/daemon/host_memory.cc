@@ -88,17 +88,20 @@ SegmentMapping AttachUnusedSegment(int id, const std::string& name, size_t segme
   return nullptr;
 }
 
-StatusOr<SegmentMapping> OpenSegment(key_t key, const std::string& name, size_t segment_size) {
+// Also sets `id`.
+StatusOr<SegmentMapping> OpenSegment(key_t key, const std::string& name, size_t segment_size,
+                                     int& id) {
   const std::string description = fmt::format("shared memory segment {:#x}", key);
-  if (const int old_id = shmget(key, 0, 0); old_id >= 0) {
-    if (SegmentMapping mapping = AttachUnusedSegment(old_id, name, segment_size)) {
+  id = shmget(key, 0, 0);
+  if (id >= 0) {
+    if (SegmentMapping mapping = AttachUnusedSegment(id, name, segment_size)) {
       spdlog::info("host memory: reusing {}", description);
       return mapping;
     }
-    shmctl(old_id, IPC_RMID, nullptr);
+    shmctl(id, IPC_RMID, nullptr);
   }
   RemoveOrphanedSegments();
-  const int id = shmget(key, segment_size, IPC_CREAT | IPC_EXCL | SHM_NORESERVE | kSegmentMode);
+  id = shmget(key, segment_size, IPC_CREAT | IPC_EXCL | SHM_NORESERVE | kSegmentMode);
   if (id < 0) return MakeFileError("create", description);
   SegmentMapping mapping = AttachSegment(id, 0);
   if (mapping == nullptr) return MakeFileError("attach", description);
@@ -109,6 +112,17 @@ StatusOr<SegmentMapping> OpenSegment(key_t key, const std::string& name, size_t 
 
 }  // namespace
 
+StatusOr<HostMemory> HostMemory::Attach(int id, size_t size) {
+  const SegmentMapping mapping = AttachSegment(id, 0);
+  shmid_ds attributes{};
+  if (mapping == nullptr || shmctl(id, IPC_STAT, &attributes) != 0 ||
+      !IsPrivateSegment(attributes) || attributes.shm_segsz != kSegmentNameSize + size) {
+    return absl::FailedPreconditionError(
+        fmt::format("shared memory segment {} is not host memory of {} bytes", id, size));
+  }
+  return HostMemory(id, {mapping, mapping.get() + kSegmentNameSize}, size);
+}
+
 HostMemory HostMemory::Open(const std::filesystem::path& config_path, std::string_view layout,
                             size_t size) {
   std::error_code error;
@@ -117,16 +131,18 @@ HostMemory HostMemory::Open(const std::filesystem::path& config_path, std::strin
                   std::filesystem::weakly_canonical(config_path, error).string());
   const auto hash = static_cast<key_t>(XXH3_64bits_withSeed(name.data(), name.size(), geteuid()) >>
                                        (64 - kSegmentKeyHashBits));
-  const StatusOr<SegmentMapping> mapping =
-      OpenSegment(kSegmentKeyPrefix << kSegmentKeyHashBits | hash, name, kSegmentNameSize + size);
-  if (mapping.ok()) return {{*mapping, mapping->get() + kSegmentNameSize}, size};
+  int id = -1;
+  const StatusOr<SegmentMapping> mapping = OpenSegment(
+      kSegmentKeyPrefix << kSegmentKeyHashBits | hash, name, kSegmentNameSize + size, id);
+  if (mapping.ok()) return {id, {*mapping, mapping->get() + kSegmentNameSize}, size};
 
   spdlog::warn("{}; a crash of this process will count as a reboot of its machine",
                GetMessage(mapping.status()));
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE,
                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   PETAL_CHECK(address != MAP_FAILED);
-  return {{static_cast<uint8_t*>(address), [size](uint8_t* data) { munmap(data, size); }}, size};
+  return {
+      -1, {static_cast<uint8_t*>(address), [size](uint8_t* data) { munmap(data, size); }}, size};
 }
 
 }  // namespace petal

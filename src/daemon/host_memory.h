@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/status.h"
 
 namespace petal {
 
@@ -20,12 +21,19 @@ class HostMemory {
   static HostMemory Open(const std::filesystem::path& config_path, std::string_view layout,
                          size_t size);
 
+  // Shares the memory of a running process, whose GetId has returned `id`.
+  static StatusOr<HostMemory> Attach(int id, size_t size);
+
+  // -1 for private memory.
+  int GetId() const { return id_; }
   // Aligned to a page, and valid until the last copy of this object is destroyed.
   MutableByteSpan GetBytes() const { return {data_.get(), size_}; }
 
  private:
-  HostMemory(std::shared_ptr<uint8_t> data, size_t size) : data_(std::move(data)), size_(size) {}
+  HostMemory(int id, std::shared_ptr<uint8_t> data, size_t size)
+      : id_(id), data_(std::move(data)), size_(size) {}
 
+  int id_;
   std::shared_ptr<uint8_t> data_;
   size_t size_;
 };

@@ -67,7 +67,7 @@ using OpenResult = StatusOr<std::optional<StorageDevice>>;
 Task<> OpenDeviceInto(UringLoop& loop, const DeviceConfig& device, const StorageDaemon& daemon,
                       PendingStore& pending, Future<OpenResult>& result) {
   OpenResult opened = co_await OpenStorageDevice(loop, device, daemon.config, daemon.cluster,
-                                                 *daemon.registry, pending);
+                                                 *daemon.registry, *daemon.host_counters, pending);
   result.GetSetter()(std::move(opened));
 }
 
@@ -116,8 +116,6 @@ Task<ServiceResult> StartStorageService(UringLoop& loop, Network& network, Stora
   PETAL_CO_ASSIGN_OR_RETURN(
       auto devices, co_await OpenDevices(loop, daemon, thread_index, service->pending_stores));
   if (devices.empty()) co_return std::move(service);
-  for (StorageDevice& device : devices)
-    device.host_counter = daemon.host_counters->GetCounter(device.store->GetUuid());
   const StorageConfig& config = daemon.config;
   StorageOptions options;
   options.cluster = daemon.cluster;

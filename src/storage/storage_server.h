@@ -11,7 +11,6 @@
 #include "protocol/cluster_options.h"
 #include "runtime/device.h"
 #include "runtime/event_loop.h"
-#include "runtime/host_counter.h"
 #include "runtime/network.h"
 #include "storage/scheduling/memory_budget.h"
 
@@ -24,8 +23,6 @@ struct StorageDevice {
   std::string label;
   std::unique_ptr<BlockStore> store;
   std::unique_ptr<Device> device;  // Destroyed before `store`.
-  // As the store's last process on this machine left it. May be null, and must outlive `store`.
-  HostCounter* host_counter = nullptr;
 };
 
 // By label, why each configured device that did not open was left out.

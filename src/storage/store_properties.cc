@@ -55,7 +55,8 @@ Status StoreProperties::BeginBoot() {
   if (!message_.boots().empty()) {
     pb::Boot& last_boot = *message_.mutable_boots()->rbegin();
     last_boot.set_commit_counter(device_.store->GetCommitCounter());
-    if (device_.host_counter != nullptr) CompareWithHost(*device_.host_counter, last_boot);
+    if (const HostCounter* counter = device_.store->GetHostCounter())
+      CompareWithHost(*counter, last_boot);
   }
   // The first entry is the last that is known to be registered.
   if (message_.boots_size() >= kMaxBootCount) message_.mutable_boots()->DeleteSubrange(1, 1);
@@ -90,9 +91,7 @@ void StoreProperties::SetRegistration(StoreId id, Epoch incarnation) {
 }
 
 void StoreProperties::StartHostCounter() {
-  if (device_.host_counter == nullptr) return;
-  device_.host_counter->BeginBoot(message_.boots().rbegin()->id(),
-                                  device_.store->GetCommitCounter());
+  device_.store->StartHostCounter(message_.boots().rbegin()->id());
 }
 
 void StoreProperties::EndBoot() {

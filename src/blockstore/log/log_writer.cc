@@ -212,6 +212,7 @@ void LogWriter::FinishBatch() {
   retried_error_ = absl::OkStatus();
   Batch& batch = batches_.front();
   confirmed_batch_number_ = durable_commit_.batch_number;
+  if (host_counter_ != nullptr) host_counter_->SetCommitCounter(confirmed_batch_number_);
   durable_commit_ = batch.commit;
   for (WriteBuffer* buffer : {&batch.data, &batch.cold_data}) {
     for (const WriteBuffer::Transfer& transfer : buffer->GetTransfers()) {

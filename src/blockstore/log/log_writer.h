@@ -10,6 +10,7 @@
 #include "blockstore/log/recovery.h"
 #include "blockstore/write_buffer.h"
 #include "runtime/device.h"
+#include "runtime/host_counter.h"
 
 namespace petal::blockstore {
 
@@ -36,6 +37,8 @@ class LogWriter {
   uint64_t GetDurableBatchNumber() const { return durable_commit_.batch_number; }
   const Commit& GetDurableCommit() const { return durable_commit_; }
   uint64_t GetConfirmedBatchNumber() const { return confirmed_batch_number_; }
+  // `counter` is raised before the waiters of each batch run.
+  void SetHostCounter(HostCounter& counter) { host_counter_ = &counter; }
   LogCursor GetEnd() const { return open_commit_.end; }
   uint64_t GetOverflowBlockCount() const { return layout_.GetOverflowBlocks().size(); }
   // The bytes of data and records that are not durable yet, and those of the open batch.
@@ -115,6 +118,7 @@ class LogWriter {
   Commit durable_commit_;
   Commit open_commit_;
   uint64_t confirmed_batch_number_ = durable_commit_.batch_number;
+  HostCounter* host_counter_ = nullptr;
   ImageStart last_image_;
   StripeParity log_parity_;
   std::array<std::optional<Location>, kMaxParityStride> changed_parity_locations_;

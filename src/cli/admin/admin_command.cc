@@ -39,6 +39,12 @@ StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
   return CallAdminBlocking(cluster, request, global.timeout);
 }
 
+std::string CheckPrintableName(const std::string& text) {
+  return std::ranges::all_of(text, absl::ascii_isprint)
+             ? ""
+             : "expected only printable ASCII characters";
+}
+
 uint64_t GenerateIdempotencyKey() {
   return uint64_t{std::random_device()()} << 32 | std::random_device()();
 }
@@ -59,15 +65,10 @@ AdminCommand::AdminCommand(CommandLine& command_line, CLI::App& parent, const st
     : command_line_(command_line), app_(*parent.add_subcommand(name, description)) {}
 
 void AdminCommand::AddName(const std::string& option, const std::string& description,
-                           std::function<void(const std::string&)> set_value) {
-  // The server validates names, but a request cannot carry a string that is not UTF-8.
-  const auto store_value = [option, set_value = std::move(set_value)](const std::string& text) {
-    if (!std::ranges::all_of(text, absl::ascii_isprint)) {
-      throw CLI::ValidationError(option, "expected only printable ASCII characters");
-    }
-    set_value(text);
-  };
-  app_.add_option_function<std::string>(option, store_value, description)->required();
+                           const std::function<void(const std::string&)>& set_value) {
+  app_.add_option_function<std::string>(option, set_value, description)
+      ->check(CheckPrintableName)
+      ->required();
 }
 
 void AdminCommand::AddName(const std::string& option, const std::string& description,

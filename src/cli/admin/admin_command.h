@@ -26,6 +26,10 @@ void AddMetadataServerCommands(CommandLine& command_line);
 StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
                                              const pb::AdminRequest& request);
 
+// Returns an error message for an option, or an empty string. The server validates names, but a
+// request cannot carry a string that is not UTF-8.
+std::string CheckPrintableName(const std::string& text);
+
 // For a request that is sent several times, and must be applied once.
 uint64_t GenerateIdempotencyKey();
 
@@ -51,7 +55,7 @@ class AdminCommand {
 
   // Adds a required option or positional argument that takes a name or an address.
   void AddName(const std::string& option, const std::string& description,
-               std::function<void(const std::string&)> set_value);
+               const std::function<void(const std::string&)>& set_value);
   void AddName(const std::string& option, const std::string& description, std::string* value);
 
   // Adds the required option --size.

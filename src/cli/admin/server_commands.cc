@@ -189,6 +189,7 @@ void AddTrustCommand(CommandLine& command_line, CLI::App& group) {
           "NODE",
           [action](const auto& names) { action->mutable_names()->Add(names.begin(), names.end()); },
           "The storage or metadata servers that `petal status` names")
+      ->check(CheckPrintableName)
       ->required();
   command.SetFormatter([action](const pb::AdminResponse& response) {
     const std::vector<std::string> notices(response.notices().begin(), response.notices().end());

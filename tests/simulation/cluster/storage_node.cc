@@ -32,12 +32,14 @@ StorageNode::Image StorageNode::SaveImage() const {
 
 void StorageNode::RestoreImage(const Image& image) {
   PETAL_CHECK(!IsRunning() && image.size() == drives_.size());
+  may_hold_old_image_ = true;
   spdlog::info("replacing the drive contents of {}", GetName());
   for (size_t index = 0; index < image.size(); ++index) drives_[index]->RestoreImage(image[index]);
 }
 
 void StorageNode::Wipe() {
   RestoreImage(Image(drives_.size()));
+  may_hold_old_image_ = false;
   for (SimulatedDrive* drive : drives_) drive->GetOptions() = {};
   is_damaged_ = false;
 }
@@ -54,7 +56,8 @@ Task<> StorageNode::OpenStoresAndServe() {
   for (size_t index = 0; index < drives_.size(); ++index) {
     std::unique_ptr<Device> device =
         LimitDeviceRate(process, drives_[index]->Open(), GetConfig().drive_rate_limit);
-    const BlockStoreOptions& store_options = GetConfig().block_store;
+    BlockStoreOptions store_options = GetConfig().block_store;
+    store_options.get_host_counter = [this](const auto& uuid) { return &host_counters_[uuid]; };
     auto store = co_await BlockStore::Open(process, *device, store_options);
     if (absl::IsNotFound(store.status())) {
       store = co_await BlockStore::Format(process, *device, store_options);
@@ -69,10 +72,7 @@ Task<> StorageNode::OpenStoresAndServe() {
   }
   if (devices.empty()) co_return;
   stores_.clear();
-  for (StorageDevice& device : devices) {
-    stores_.push_back(device.store.get());
-    device.host_counter = &host_counters_[device.store->GetUuid()];
-  }
+  for (const StorageDevice& device : devices) stores_.push_back(device.store.get());
   StorageOptions options = GetConfig().storage;
   options.cluster = GetClusterOptions();
   options.name = GetRegisteredName();

@@ -27,6 +27,9 @@ class StorageNode final : public SimulatedNode {
   // The node must be stopped. Wipe also repairs the drives.
   void RestoreImage(const Image& image);
   void Wipe();
+  // True from RestoreImage until MarkCaughtUp.
+  bool MayHoldOldImage() const { return may_hold_old_image_; }
+  void MarkCaughtUp() { may_hold_old_image_ = false; }
 
   // Until the next Wipe, the server starts without a drive whose store does not open.
   void MarkDamaged() { is_damaged_ = true; }
@@ -50,6 +53,7 @@ class StorageNode final : public SimulatedNode {
   // By store UUID.
   std::map<std::string, HostCounter> host_counters_;
   bool is_damaged_ = false;
+  bool may_hold_old_image_ = false;
   std::weak_ptr<StorageServer> server_;
 };
 

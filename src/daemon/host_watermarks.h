@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <utility>
+
+#include "base/units.h"
+#include "client/watermark_store.h"
+#include "daemon/host_memory.h"
+
+namespace petal {
+
+// Keeps the arrays in host memory, so those of an exited process are exact. It first reads that
+// memory when a method is called.
+class HostWatermarks final : public WatermarkStore {
+ public:
+  // Enough for 100,000 disks of 32 slots. Only the used part takes memory.
+  static constexpr size_t kMemorySize = 64 * kMiB;
+  static constexpr char kMemoryLayout[] = "gateway 1";
+
+  explicit HostWatermarks(HostMemory memory) : memory_(std::move(memory)) {}
+
+  const HostMemory& GetMemory() const { return memory_; }
+
+  // Returns the arrays of earlier processes that name a generation, and removes their others.
+  std::vector<pb::EarlierWatermarks> LoadArrays();
+
+  StatusOr<WatermarkArray> CreateArray(uint64_t instance, DiskId disk,
+                                       uint32_t segment_count) override;
+  void RemoveArray(uint64_t instance, DiskId disk) override;
+
+ private:
+  struct Header;
+  using Record = std::shared_ptr<Header>;
+
+  // These need mutex_.
+  void ScanRecords();
+  Record GetRecord(size_t offset) const;
+  // Returns null if the memory is full.
+  Record AllocateRecord(uint32_t segment_count);
+
+  const HostMemory memory_;
+  std::mutex mutex_;
+  // The end of the last record.
+  size_t end_offset_ = 0;
+  // By instance and disk.
+  std::map<std::pair<uint64_t, DiskId>, Record> records_;
+  std::vector<Record> free_records_;
+};
+
+}  // namespace petal
