@@ -94,7 +94,7 @@ void FuzzedPeer::SendIoRequest() {
                    .store = draw_near(view.config().replicas(index).store()),
                    .epoch = draw_near(view.config().epoch())};
   }
-  request.tag.operation = static_cast<IoOperation>(draw_near(generator_.DrawBelow(5)));
+  request.tag.operation = static_cast<IoOperation>(draw_near(generator_.DrawBelow(8)));
   request.tag.sequence = 1 + generator_.DrawNumber();
   request.watermark = draw_near(uint64_t{0});
   request.blocks.begin = generator_.DrawNumber();

@@ -29,10 +29,17 @@ History::Timestamp History::TakeTimestamp() {
           GetCoverageCounts()["client.read_refused"]};
 }
 
+std::string History::GetOriginalName(const std::string& export_name) const {
+  const std::string disk = export_name.substr(0, export_name.find('@'));
+  const auto original = original_names_.find(disk);
+  return original == original_names_.end() ? export_name
+                                           : original->second + export_name.substr(disk.size());
+}
+
 History::SessionId History::OpenSession(const std::string& gateway,
                                         const std::string& export_name) {
-  const AttachmentModel& model = attachments_[export_name];
-  sessions_.push_back({gateway, export_name, model.MayBeRevoked(gateway)});
+  const AttachmentModel& model = attachments_[GetOriginalName(export_name)];
+  sessions_.push_back({gateway, GetOriginalName(export_name), model.MayBeRevoked(gateway)});
   return sessions_.size() - 1;
 }
 
@@ -85,10 +92,19 @@ void History::EndExtentsRequest(RequestId id, const StatusOr<std::vector<DiskExt
 
 void History::BeginAdminRequest(const pb::AdminRequest& request) {
   if (request.has_create_snapshot()) {
-    snapshots_.try_emplace(GetSnapshotName(request.create_snapshot()),
-                           Snapshot{request.create_snapshot().disk(), TakeTimestamp()});
+    snapshots_.try_emplace(
+        GetOriginalName(GetSnapshotName(request.create_snapshot())),
+        Snapshot{GetOriginalName(request.create_snapshot().disk()), TakeTimestamp()});
   }
-  const std::string& export_name = GetChangedExport(request);
+  if (!request.create_disk().parent().empty()) {
+    clones_.emplace_back(request.create_disk().name(),
+                         GetOriginalName(request.create_disk().parent()));
+  }
+  if (request.has_rename_disk()) {
+    original_names_[request.rename_disk().new_name()] =
+        GetOriginalName(request.rename_disk().name());
+  }
+  const std::string export_name = GetOriginalName(GetChangedExport(request));
   if (export_name.empty()) return;
   AttachmentModel& model = attachments_[export_name];
   model.BeginChange(request);
@@ -106,9 +122,11 @@ void History::BeginAdminRequest(const pb::AdminRequest& request) {
 
 void History::EndAdminRequest(const pb::AdminRequest& request, const Status& status) {
   if (request.has_create_snapshot() && status.ok()) {
-    snapshots_[GetSnapshotName(request.create_snapshot())].end = TakeTimestamp();
+    snapshots_[GetOriginalName(GetSnapshotName(request.create_snapshot()))].end = TakeTimestamp();
   }
-  const std::string& export_name = GetChangedExport(request);
+  if (request.has_rename_disk() && !status.ok())
+    original_names_.erase(request.rename_disk().new_name());
+  const std::string export_name = GetOriginalName(GetChangedExport(request));
   if (!export_name.empty()) attachments_[export_name].EndChange(request, status.ok());
 }
 

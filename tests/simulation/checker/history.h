@@ -27,8 +27,8 @@ struct DiskRequest {
 };
 
 // Records what clients send and receive, and checks the record against the safety promises:
-// linearizability of each block, snapshot contents, fencing and the documented error codes.
-// Writes must carry FillWritePattern of their RequestId, and names must not be reused.
+// linearizability of each block, snapshot and clone contents, fencing and the documented error
+// codes. Writes must carry FillWritePattern of their RequestId, and names must not be reused.
 class History {
  public:
   using SessionId = uint32_t;
@@ -96,6 +96,8 @@ class History {
   using OperationMap = std::map<BlockKey, std::vector<BlockOperation>>;
 
   Timestamp TakeTimestamp();
+  // The History knows each disk by the name with which it was created.
+  std::string GetOriginalName(const std::string& export_name) const;
   void Observe(RequestId id, uint64_t offset, ByteSpan data);
   bool FollowsAbortedWrite(const Request& read) const;
   // Returns whether one of the documented causes applies to a write of a shared disk.
@@ -105,7 +107,9 @@ class History {
 
   // In history_check.cc.
   OperationMap ListBlockOperations() const;
-  Status AddSnapshotReads(const std::string& name, OperationMap& operations) const;
+  void AddParentReads(OperationMap& operations) const;
+  Status AddSnapshotReads(const std::string& name, OperationMap& operations,
+                          std::map<BlockKey, BlockContents>& snapshot_contents) const;
   std::string DescribeViolation(const BlockKey& key, std::span<const BlockOperation> operations,
                                 const BlockOperation& violation) const;
 
@@ -115,6 +119,9 @@ class History {
   std::vector<Request> requests_{1};  // By RequestId, which starts at 1.
   std::map<std::string, AttachmentModel> attachments_;
   std::map<std::string, Snapshot> snapshots_;
+  // Each clone with its parent snapshot, in the order of creation. A flatten changes no content.
+  std::vector<std::pair<std::string, std::string>> clones_;
+  std::map<std::string, std::string> original_names_;
   std::set<StatusCode> allowed_errors_;
   Status first_violation_;
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "protocol/geometry.h"
 #include "simulation/checker/history.h"
@@ -11,14 +12,28 @@ namespace petal {
 
 Status History::Check() const {
   OperationMap operations = ListBlockOperations();
+  AddParentReads(operations);
+  std::map<BlockKey, BlockContents> snapshot_contents;
   for (const auto& entry : snapshots_) {
-    PETAL_RETURN_IF_ERROR(AddSnapshotReads(entry.first, operations));
+    PETAL_RETURN_IF_ERROR(AddSnapshotReads(entry.first, operations, snapshot_contents));
   }
+  // The check of a parent yields the initial contents of its clones, so it comes first.
+  std::vector<std::tuple<size_t, BlockKey, std::string>> blocks;
+  for (const auto& entry : operations) {
+    auto& [rank, key, parent] = blocks.emplace_back(0, entry.first, "");
+    for (size_t index = 0; index < clones_.size() && rank == 0; ++index) {
+      if (clones_[index].first == key.first)
+        std::tie(rank, parent) = std::pair(index + 1, clones_[index].second);
+    }
+  }
+  std::ranges::sort(blocks);
   // The earliest violation is the most likely cause of the others.
   uint64_t earliest_tick = std::numeric_limits<uint64_t>::max();
   Status violation;
-  for (const auto& [key, block_operations] : operations) {
-    const auto index = FindLinearizabilityViolation(key.second, block_operations);
+  for (const auto& [rank, key, parent] : blocks) {
+    const std::vector<BlockOperation>& block_operations = operations.at(key);
+    const auto index = FindLinearizabilityViolation(key.second, block_operations,
+                                                    snapshot_contents[{parent, key.second}]);
     if (!index.has_value() || block_operations[*index].end_tick > earliest_tick) continue;
     earliest_tick = block_operations[*index].end_tick;
     violation =
@@ -62,10 +77,23 @@ History::OperationMap History::ListBlockOperations() const {
   return operations;
 }
 
+// Adds a read of no bytes of the parent for each block that a request of a clone has touched.
+void History::AddParentReads(OperationMap& operations) const {
+  for (size_t index = clones_.size(); index-- > 0;) {
+    const auto& [clone, parent] = clones_[index];
+    for (const auto& [key, block_operations] : operations) {
+      if (key.first != clone && !key.first.starts_with(clone + "@")) continue;
+      operations[{parent, key.second}].push_back({.request_id = block_operations.front().request_id,
+                                                  .observations = {Observation::Make(0, {})}});
+    }
+  }
+}
+
 // A snapshot is a read of every block at one instant during its creation. That instant follows the
 // invocation of every write that the snapshot contains, and also its acknowledgement unless that
 // came after the creation.
-Status History::AddSnapshotReads(const std::string& name, OperationMap& operations) const {
+Status History::AddSnapshotReads(const std::string& name, OperationMap& operations,
+                                 std::map<BlockKey, BlockContents>& snapshot_contents) const {
   const Snapshot& snapshot = snapshots_.at(name);
   uint64_t begin_tick = snapshot.begin.tick;
   std::map<uint64_t, BlockOperation> reads;
@@ -90,7 +118,9 @@ Status History::AddSnapshotReads(const std::string& name, OperationMap& operatio
     }
   }
   for (auto& [block_index, read] : reads) {
-    read.session_id = sessions_.size() + read.request_id;  // Unordered with every other session.
+    // Unordered with every other session.
+    read.session_id = sessions_.size() + std::distance(snapshots_.begin(), snapshots_.find(name));
+    if (!clones_.empty()) read.seen_contents = &snapshot_contents[{name, block_index}];
     read.begin_tick = begin_tick;
     read.end_tick = snapshot.end.tick;
     operations[{snapshot.disk, block_index}].push_back(std::move(read));

@@ -41,10 +41,14 @@ struct Configuration {
 // Just-in-time linearization: an operation takes effect only when a completion requires it to.
 class Search {
  public:
-  Search(uint64_t block_index, std::span<const BlockOperation> operations, bool allows_overtaking)
+  Search(uint64_t block_index, std::span<const BlockOperation> operations,
+         const BlockContents& initial_contents, bool allows_overtaking)
       : block_offset_(block_index * kBlockSize),
         operations_(operations),
         allows_overtaking_(allows_overtaking) {
+    for (const auto& [hash, content] : initial_contents)
+      configurations_.insert({content, hash, {}});
+    if (!initial_contents.empty()) return;
     const auto zeroes = std::make_shared<const Block>();
     configurations_.insert({zeroes, HashBytes(*zeroes), {}});
   }
@@ -88,7 +92,10 @@ class Search {
       Configuration next = start;
       next.linearized.insert(index);
       if (operation.is_indeterminate) Explore(next, target, visited);
-      if (Apply(operation, next)) Explore(std::move(next), target, visited);
+      if (!Apply(operation, next)) continue;
+      if (operation.seen_contents != nullptr)
+        operation.seen_contents->emplace(next.content_hash, next.content);
+      Explore(std::move(next), target, visited);
     }
   }
 
@@ -124,7 +131,8 @@ Observation Observation::Make(uint64_t offset, ByteSpan data) {
 }
 
 std::optional<size_t> FindLinearizabilityViolation(uint64_t block_index,
-                                                   std::span<const BlockOperation> operations) {
+                                                   std::span<const BlockOperation> operations,
+                                                   const BlockContents& initial_contents) {
   std::vector<std::tuple<uint64_t, bool, size_t>> events;
   for (size_t index = 0; index < operations.size(); ++index) {
     events.emplace_back(operations[index].begin_tick, false, index);
@@ -132,7 +140,7 @@ std::optional<size_t> FindLinearizabilityViolation(uint64_t block_index,
   }
   std::ranges::sort(events);
   const auto find_violation = [&](bool allows_overtaking) -> std::optional<size_t> {
-    Search search(block_index, operations, allows_overtaking);
+    Search search(block_index, operations, initial_contents, allows_overtaking);
     for (const auto& [tick, is_completion, index] : events) {
       if (!is_completion) {
         search.Invoke(index);

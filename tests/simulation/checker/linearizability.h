@@ -1,6 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -23,6 +26,9 @@ struct Observation {
   friend bool operator==(const Observation&, const Observation&) = default;
 };
 
+// The contents that a block may have, by their hash.
+using BlockContents = std::map<uint64_t, std::shared_ptr<const std::array<uint8_t, kBlockSize>>>;
+
 // One request's access to one block. Ticks order all invocations and completions of a history.
 struct BlockOperation {
   RequestId request_id = 0;
@@ -44,11 +50,15 @@ struct BlockOperation {
   bool may_be_refused_read = false;
   Duration begin_time{};
   Duration end_time{};
+  // Unless it is null, it receives every content that this read may have seen.
+  BlockContents* seen_contents = nullptr;
 };
 
-// Checks that `operations` are linearizable on an initially zero block. Otherwise returns the index
-// of the first operation to complete that no order explains. A torn block matches no order.
+// Checks that `operations` are linearizable on a block that starts with one of `initial_contents`,
+// or as zeros if there is none. Otherwise returns the index of the first operation to complete that
+// no order explains. A torn block matches no order.
 std::optional<size_t> FindLinearizabilityViolation(uint64_t block_index,
-                                                   std::span<const BlockOperation> operations);
+                                                   std::span<const BlockOperation> operations,
+                                                   const BlockContents& initial_contents = {});
 
 }  // namespace petal

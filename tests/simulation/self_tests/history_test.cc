@@ -95,6 +95,48 @@ TEST_F(HistoryTest, RejectsStaleRead) {
   EXPECT_THAT(GetViolation(), HasSubstr("block 0 of disk is not linearizable"));
 }
 
+class CloneHistoryTest : public HistoryTest {
+ protected:
+  CloneHistoryTest() {
+    CompleteAdmin(MakeSnapshot());
+    later_write_ = Write(first_);
+    pb::AdminRequest request;
+    request.mutable_create_disk()->set_name("clone");
+    request.mutable_create_disk()->set_parent("disk@snapshot");
+    CompleteAdmin(request);
+    request.mutable_rename_disk()->set_name("clone");
+    request.mutable_rename_disk()->set_new_name("renamed");
+    CompleteAdmin(request);
+    request = MakeAttach("first");
+    request.mutable_attach_disk()->set_name("renamed");
+    CompleteAdmin(request);
+    clone_ = history_.OpenSession("first", "renamed");
+  }
+
+  const RequestId parent_write_ = Write(first_);
+  RequestId later_write_ = 0;
+  History::SessionId clone_ = 0;
+};
+
+TEST_F(CloneHistoryTest, RejectsTheParentAfterATrim) {
+  ReadMixed(clone_, Write(clone_, 0, 1001), 1001, parent_write_);
+  history_.EndRequest(history_.BeginRequest(clone_, {RequestKind::kWriteZeroes}), Status());
+  Read(clone_, 0);
+  EXPECT_EQ(GetViolation(), "");
+  Read(clone_, parent_write_);
+  EXPECT_THAT(GetViolation(), HasSubstr("block 0 of clone is not linearizable"));
+}
+
+TEST_F(CloneHistoryTest, RejectsZerosInPlaceOfTheParent) {
+  Read(clone_, 0);
+  EXPECT_THAT(GetViolation(), HasSubstr("block 0 of clone is not linearizable"));
+}
+
+TEST_F(CloneHistoryTest, RejectsALaterWriteToTheParentDisk) {
+  Read(clone_, later_write_);
+  EXPECT_THAT(GetViolation(), HasSubstr("block 0 of clone is not linearizable"));
+}
+
 TEST_F(HistoryTest, RejectsMisdirectedRead) {
   const RequestId id = Write(first_, 0, 2 * kBlockSize);
   std::vector<uint8_t> data(kBlockSize);
