@@ -17,6 +17,18 @@ const typename Map::mapped_type* FindValue(const Map& map, const Key& key) {
   return entry == map.end() ? nullptr : &entry->second;
 }
 
+void RemoveClone(GlobalState& state, const pb::DiskRecord& record) {
+  const auto entry = state.clone_ids.find({record.parent().disk(), record.parent().layer()});
+  if (entry == state.clone_ids.end()) return;
+  entry->second.erase(record.id());
+  if (entry->second.empty()) state.clone_ids.erase(entry);
+}
+
+void AddClone(GlobalState& state, const pb::DiskRecord& record) {
+  if (!record.has_parent()) return;
+  state.clone_ids[{record.parent().disk(), record.parent().layer()}].insert(record.id());
+}
+
 }  // namespace
 
 const pb::SnapshotRecord* DiskState::FindSnapshot(const std::string& name) const {
@@ -24,6 +36,11 @@ const pb::SnapshotRecord* DiskState::FindSnapshot(const std::string& name) const
     if (snapshot.name() == name) return &snapshot;
   }
   return nullptr;
+}
+
+const pb::SnapshotRecord* DiskState::FindSnapshot(Layer layer) const {
+  const auto snapshot = std::ranges::find(record.snapshots(), layer, &pb::SnapshotRecord::layer);
+  return snapshot == record.snapshots().end() ? nullptr : &*snapshot;
 }
 
 bool DiskState::IsHandedOver() const {
@@ -44,6 +61,7 @@ std::set<std::string> DiskState::ListGateways() const {
   if (!record.owner().empty()) names.insert(record.owner());
   for (const pb::SnapshotRecord& snapshot : record.snapshots()) {
     names.insert(snapshot.attachments().begin(), snapshot.attachments().end());
+    names.insert(snapshot.clone_gateways().begin(), snapshot.clone_gateways().end());
   }
   return names;
 }
@@ -120,6 +138,12 @@ const std::set<DiskId>& GlobalState::GetGatewayDisks(const std::string& gateway)
   static const std::set<DiskId> kNoDisks;
   const std::set<DiskId>* ids = FindValue(gateway_disks, gateway);
   return ids == nullptr ? kNoDisks : *ids;
+}
+
+const std::set<DiskId>& GlobalState::GetClones(DiskId disk, Layer snapshot_layer) const {
+  static const std::set<DiskId> kNoClones;
+  const std::set<DiskId>* ids = FindValue(clone_ids, std::pair(disk, snapshot_layer));
+  return ids == nullptr ? kNoClones : *ids;
 }
 
 void GlobalState::EditPlacement(PlacementEdit edit) {
@@ -220,6 +244,7 @@ void GlobalState::AddDisk(DiskState disk, DiskPlacement ring) {
   ring.copy_count = disk.GetCopyCount();
   EditPlacement([&](PlacementInput& input) { AddPlacedDisk(input, id, ring); });
   disk_ids[disk.record.name()] = id;
+  AddClone(*this, disk.record);
   for (const std::string& gateway : disk.ListGateways()) gateway_disks[gateway].insert(id);
   const DiskState& added = disks[id] = std::move(disk);
   for (uint32_t index = 0; index < added.segments.size(); ++index) {
@@ -245,6 +270,9 @@ void GlobalState::PutDisk(pb::DiskRecord record) {
   record.set_epoch(epoch);
   disk_ids.erase(disk.record.name());
   disk_ids[record.name()] = record.id();
+  const pb::ParentLink old_parent = disk.record.parent();
+  RemoveClone(*this, disk.record);
+  AddClone(*this, record);
   disk.record = std::move(record);
   if (const DiskId id = disk.record.id();
       disk.GetCopyCount() != placement.disks.at(id).copy_count) {
@@ -260,6 +288,25 @@ void GlobalState::PutDisk(pb::DiskRecord record) {
     gateway_disks[gateway].insert(disk.record.id());
   }
   if (observer != nullptr) observer->OnDiskChanged(disk, old_gateways);
+  if (!disk.record.has_parent() || disk.ListGateways() != old_gateways) {
+    UpdateCloneGateways(old_parent.disk(), old_parent.layer());
+  }
+}
+
+void GlobalState::UpdateCloneGateways(DiskId disk, Layer snapshot_layer) {
+  const DiskState* parent = FindDisk(disk);
+  const pb::SnapshotRecord* snapshot =
+      parent == nullptr ? nullptr : parent->FindSnapshot(snapshot_layer);
+  if (snapshot == nullptr) return;
+  std::set<std::string> names;
+  for (const DiskId clone : GetClones(disk, snapshot_layer))
+    names.merge(disks.at(clone).ListGateways());
+  if (std::ranges::equal(names, snapshot->clone_gateways())) return;
+  pb::DiskRecord record = parent->record;
+  std::ranges::find(*record.mutable_snapshots(), snapshot_layer, &pb::SnapshotRecord::layer)
+      ->mutable_clone_gateways()
+      ->Assign(names.begin(), names.end());
+  PutDisk(std::move(record));
 }
 
 void GlobalState::RemoveDisk(DiskId id) {
@@ -274,6 +321,7 @@ void GlobalState::RemoveDisk(DiskId id) {
   }
   EditPlacement([&](PlacementInput& input) { RemovePlacedDisk(input, id); });
   disk_ids.erase(disk.record.name());
+  RemoveClone(*this, disk.record);
   disks.erase(id);
 }
 

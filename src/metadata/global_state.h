@@ -60,6 +60,7 @@ struct DiskState {
   uint32_t GetCopyCount() const { return DecodeCopyCount(record.copy_count()); }
   // Returns null if there is no such snapshot.
   const pb::SnapshotRecord* FindSnapshot(const std::string& name) const;
+  const pb::SnapshotRecord* FindSnapshot(Layer layer) const;
   bool HasPendingSnapshot() const {
     return !record.snapshots().empty() && record.snapshots().rbegin()->is_pending();
   }
@@ -67,7 +68,7 @@ struct DiskState {
   bool IsHandedOver() const;
   // No earlier owner can still read or write.
   bool IsFenced() const;
-  // The gateways that own it or have it or one of its snapshots attached.
+  // The gateways that own it or have it or one of its snapshots attached, or read it for a clone.
   std::set<std::string> ListGateways() const;
 };
 
@@ -161,6 +162,8 @@ struct GlobalState {
   absl::flat_hash_map<std::string, uint32_t> address_indexes;
   std::map<ServerId, std::set<StoreId>> server_stores;
   std::map<std::string, DiskId> disk_ids;
+  // The clones of each snapshot that has any.
+  std::map<std::pair<DiskId, Layer>, std::set<DiskId>> clone_ids;
   IndexedMap<std::string, std::set<DiskId>> gateway_disks;
 
   // Not part of the state.
@@ -170,6 +173,10 @@ struct GlobalState {
   // These return null if there is no such entry.
   const DiskState* FindDisk(DiskId id) const;
   const DiskState* FindDisk(const std::string& name) const;
+  // A clone lacks its parent only after a recovery of the global state.
+  const DiskState* FindParent(const DiskState& disk) const {
+    return FindDisk(disk.record.parent().disk());
+  }
   const SegmentRecord* FindSegment(SegmentId id) const;
   const StoreState* FindStore(StoreId id) const;
   const pb::ServerRecord* FindServer(const std::string& name) const;
@@ -184,6 +191,7 @@ struct GlobalState {
   }
   const pb::ServerRecord& GetServerOf(StoreId store) const;
   const std::set<DiskId>& GetGatewayDisks(const std::string& gateway) const;
+  const std::set<DiskId>& GetClones(DiskId disk, Layer snapshot_layer) const;
   bool HoldsData(StoreId store) const;
   // Returns whether `store` is recorded to hold acknowledged writes that the segment lacks.
   bool HasConflict(StoreId store, SegmentId id) const;
@@ -204,6 +212,8 @@ struct GlobalState {
   // Replaces the record of an existing disk.
   void PutDisk(pb::DiskRecord record);
   void RemoveDisk(DiskId id);
+  // Derives the clone_gateways of that snapshot, if it exists. PutDisk calls it.
+  void UpdateCloneGateways(DiskId disk, Layer snapshot_layer);
   void ActivateSegment(SegmentId id, SegmentConfig config);
   void RememberKey(uint64_t idempotency_key);
   // Advances the epoch for a command of the term `term_id`.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "metadata/commands/clone_commands.h"
 #include "metadata/commands/conflict_commands.h"
 #include "metadata/commands/credential_commands.h"
 #include "metadata/commands/disk_commands.h"
@@ -163,6 +164,10 @@ StatusOr<Mutation> PrepareAdminAction(const GlobalState& state, const pb::Comman
       return PrepareSetDisk(state, request.set_disk());
     case pb::AdminRequest::kPublishDisk:
       return PreparePublishDisk(state, request.publish_disk());
+    case pb::AdminRequest::kRenameDisk:
+      return PrepareRenameDisk(state, request.rename_disk());
+    case pb::AdminRequest::kFlattenDisk:
+      return PrepareFlattenDisk(state, request.flatten_disk());
     case pb::AdminRequest::kDeleteDisk:
       return PrepareDeleteDisk(state, request.delete_disk());
     case pb::AdminRequest::kDeleteSnapshot:

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "base/units.h"
+#include "metadata/commands/clone_commands.h"
 #include "protocol/replica_size.h"
 
 namespace petal {
@@ -48,9 +50,19 @@ Status CheckNameIsFree(const GlobalState& state, const std::string& name) {
       fmt::format("disk \"{}\" already exists; choose another name or delete it first", name));
 }
 
+// `record` is the DiskRecord or SnapshotRecord of `name`.
+template <typename Record>
+Status CheckNotAttached(const char* kind, const std::string& name, const Record& record) {
+  if (record.attachments().empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("{0} \"{1}\" is attached to {2}; run `petal disk detach {1} --gateway {2}` first",
+                  kind, name, record.attachments(0)));
+}
+
 void CreateDisk(GlobalState& state, const pb::AdminRequest::CreateDisk& request,
-                const DiskPlacement& ring) {
+                const DiskPlacement& ring, const std::optional<pb::ParentLink>& parent) {
   DiskState disk;
+  if (parent) *disk.record.mutable_parent() = *parent;
   disk.record.set_id(++state.last_disk_id);
   disk.record.set_name(request.name());
   disk.record.set_size_bytes(request.size_bytes());
@@ -101,10 +113,17 @@ Status ValidateCopyCount(const GlobalState& state, uint32_t copy_count, size_t s
 }
 
 StatusOr<Mutation> PrepareCreateDisk(const GlobalState& state, const pb::Command::Admin& command) {
-  const pb::AdminRequest::CreateDisk& request = command.request().create_disk();
+  pb::AdminRequest::CreateDisk request = command.request().create_disk();
   PETAL_RETURN_IF_ERROR(ValidateName("disk", request.name()));
+  std::optional<pb::ParentLink> parent;
+  if (!request.parent().empty()) {
+    PETAL_ASSIGN_OR_RETURN(parent, ResolveParent(state, request));
+  }
   const uint32_t slot_count =
       command.slots().empty() ? ChooseSlotCount(request) : command.slots_size();
+  if (parent && slot_count != request.slot_count()) {
+    return absl::UnavailableError("the parent changed while the clone was being placed");
+  }
   // Two remaining servers can alternate only around an even ring.
   if (slot_count < kMinSlotCount || slot_count > kMaxSlotCount || slot_count % 2 != 0) {
     return absl::InvalidArgumentError(
@@ -126,7 +145,8 @@ StatusOr<Mutation> PrepareCreateDisk(const GlobalState& state, const pb::Command
   if (!ring.slots.empty() && (!has_stores || has_template != ring.new_template_servers.empty())) {
     return absl::UnavailableError("the membership changed while the disk was being placed");
   }
-  return Mutation([request, ring](GlobalState& target) { CreateDisk(target, request, ring); });
+  return Mutation(
+      [request, ring, parent](GlobalState& target) { CreateDisk(target, request, ring, parent); });
 }
 
 StatusOr<Mutation> PrepareResizeDisk(const GlobalState& state,
@@ -204,14 +224,32 @@ StatusOr<Mutation> PreparePublishDisk(const GlobalState& state,
   return ReplaceDisk(std::move(record));
 }
 
+// An attachment's URI contains the name.
+StatusOr<Mutation> PrepareRenameDisk(const GlobalState& state,
+                                     const pb::AdminRequest::RenameDisk& request) {
+  PETAL_RETURN_IF_ERROR(RequireFeatureLevel(state, kFeatureLevelV06, "`disk rename`"));
+  PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.name()));
+  PETAL_RETURN_IF_ERROR(ValidateName("disk", request.new_name()));
+  PETAL_RETURN_IF_ERROR(CheckNameIsFree(state, request.new_name()));
+  pb::DiskRecord record = disk->record;
+  PETAL_RETURN_IF_ERROR(CheckNotAttached("disk", record.name(), record));
+  for (const pb::SnapshotRecord& snapshot : record.snapshots()) {
+    PETAL_RETURN_IF_ERROR(
+        CheckNotAttached("snapshot", record.name() + "@" + snapshot.name(), snapshot));
+  }
+  PETAL_RETURN_IF_ERROR(CheckNoFlattenOwner(record));
+  record.set_name(request.new_name());
+  return ReplaceDisk(std::move(record));
+}
+
 StatusOr<Mutation> PrepareDeleteDisk(const GlobalState& state,
                                      const pb::AdminRequest::DeleteDisk& request) {
   PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.name()));
   const pb::DiskRecord& record = disk->record;
-  if (!record.attachments().empty()) {
-    return absl::FailedPreconditionError(fmt::format(
-        "disk \"{0}\" is attached to {1}; run `petal disk detach {0} --gateway {1}` first",
-        record.name(), record.attachments(0)));
+  PETAL_RETURN_IF_ERROR(CheckNotAttached("disk", record.name(), record));
+  PETAL_RETURN_IF_ERROR(CheckNoFlattenOwner(record));
+  for (const pb::SnapshotRecord& snapshot : record.snapshots()) {
+    PETAL_RETURN_IF_ERROR(CheckNoClones(state, *disk, snapshot));
   }
   if (!record.snapshots().empty()) {
     return absl::FailedPreconditionError(
@@ -301,12 +339,9 @@ StatusOr<Mutation> PrepareDeleteSnapshot(const GlobalState& state,
   PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.disk()));
   PETAL_ASSIGN_OR_RETURN(const int index, GetSnapshotIndex(*disk, request.snapshot()));
   pb::DiskRecord record = disk->record;
-  if (!record.snapshots(index).attachments().empty()) {
-    return absl::FailedPreconditionError(
-        fmt::format("snapshot \"{0}@{1}\" is attached to {2}; run `petal disk detach {0}@{1} "
-                    "--gateway {2}` first",
-                    request.disk(), request.snapshot(), record.snapshots(index).attachments(0)));
-  }
+  PETAL_RETURN_IF_ERROR(CheckNoClones(state, *disk, record.snapshots(index)));
+  PETAL_RETURN_IF_ERROR(CheckNotAttached("snapshot", request.disk() + "@" + request.snapshot(),
+                                         record.snapshots(index)));
   record.mutable_snapshots()->DeleteSubrange(index, 1);
   return ReplaceDisk(std::move(record));
 }

@@ -16,6 +16,8 @@ StatusOr<Mutation> PrepareSetDisk(const GlobalState& state,
                                   const pb::AdminRequest::SetDisk& request);
 StatusOr<Mutation> PreparePublishDisk(const GlobalState& state,
                                       const pb::AdminRequest::PublishDisk& request);
+StatusOr<Mutation> PrepareRenameDisk(const GlobalState& state,
+                                     const pb::AdminRequest::RenameDisk& request);
 StatusOr<Mutation> PrepareDeleteDisk(const GlobalState& state,
                                      const pb::AdminRequest::DeleteDisk& request);
 StatusOr<Mutation> PrepareCreateSnapshot(const GlobalState& state,

@@ -8,6 +8,7 @@
 #include "base/coverage.h"
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/ownership_commands.h"
+#include "metadata/recovery/clone_rebuilder.h"
 #include "metadata/recovery/conflict_rebuilder.h"
 #include "metadata/recovery/ring_rebuilder.h"
 #include "protocol/geometry.h"
@@ -276,12 +277,14 @@ Status RebuildDisks(GlobalState& state, const StoreEvidence& stores, DiskEvidenc
   }
   if (!disks.empty()) state.last_disk_id = std::max(state.last_disk_id, disks.rbegin()->first);
   state.last_disk_id += kUnseenChangeCount;
+  PinParentSnapshots(disks);
   // Of two records with one name, the newer one keeps it.
   std::ranges::stable_sort(live_disks, std::greater(),
                            [](const DiskEvidence* disk) { return disk->record.epoch(); });
   for (DiskEvidence* disk : live_disks) PETAL_RETURN_IF_ERROR(RebuildDisk(state, stores, *disk));
   if (!stores.IsComplete()) ReportUnconfirmedDisks(state, stores, live_disks);
   ReportDoubtfulDisks(state);
+  RebuildParentLinks(state);
   return absl::OkStatus();
 }
 

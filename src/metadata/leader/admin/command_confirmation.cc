@@ -22,6 +22,8 @@ std::optional<std::string> GetChangedDiskName(const pb::AdminRequest& request) {
   if (request.has_resize_disk()) return request.resize_disk().name();
   if (request.has_limit_disk()) return request.limit_disk().name();
   if (request.has_publish_disk()) return request.publish_disk().name();
+  if (request.has_rename_disk()) return request.rename_disk().new_name();
+  if (request.has_flatten_disk()) return request.flatten_disk().name();
   if (request.has_delete_disk()) return request.delete_disk().name();
   if (request.has_recover_disk()) return request.recover_disk().name();
   if (request.has_attach_disk()) return GetDiskName(request.attach_disk().name());
@@ -110,6 +112,25 @@ Task<bool> InformWitnesses(LeaderContext& context, const StoreMonitor& monitor,
   co_return status.ok() && context.log.GetLog().IsStoredOnAllVoters();
 }
 
+Task<Status> ConfirmState(LeaderContext& context, const StoreMonitor& monitor,
+                          ServerSessions& sessions, BackupWriter& backups,
+                          std::vector<StoreId> candidates, bool removes_server) {
+  const std::vector<StoreId> stores = ChooseStores(monitor, sessions, candidates);
+  // A cluster without stores cannot be recovered.
+  bool is_confirmed = context.state.stores.empty();
+  if (!is_confirmed) is_confirmed = co_await RequestConfirmation(context, sessions, stores, 1);
+  if (!is_confirmed) is_confirmed = co_await backups.RequestBackup();
+  if (!is_confirmed) {
+    co_return absl::UnavailableError(
+        "the change is committed, but no storage server has confirmed it; check `petal status`");
+  }
+  is_confirmed = co_await InformWitnesses(context, monitor, sessions, removes_server);
+  if (is_confirmed) co_return absl::OkStatus();
+  co_return absl::UnavailableError(
+      "the change is committed, but too few servers have confirmed it; start every metadata "
+      "server, or another storage server");
+}
+
 }  // namespace
 
 Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor& monitor,
@@ -132,20 +153,16 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
   if (request.has_revoke_credentials() && ChooseStores(monitor, sessions, candidates).empty()) {
     for (const auto& [id, store] : state.stores) candidates.push_back(id);
   }
-  const std::vector<StoreId> stores = ChooseStores(monitor, sessions, candidates);
-  // A cluster without stores cannot be recovered.
-  bool is_confirmed = state.stores.empty();
-  if (!is_confirmed) is_confirmed = co_await RequestConfirmation(context, sessions, stores, 1);
-  if (!is_confirmed) is_confirmed = co_await backups.RequestBackup();
-  if (!is_confirmed) {
-    co_return absl::UnavailableError(
-        "the change is committed, but no storage server has confirmed it; check `petal status`");
-  }
-  is_confirmed = co_await InformWitnesses(context, monitor, sessions, request.has_remove_server());
-  if (is_confirmed) co_return result;
-  co_return absl::UnavailableError(
-      "the change is committed, but too few servers have confirmed it; start every metadata "
-      "server, or another storage server");
+  PETAL_CO_RETURN_IF_ERROR(co_await ConfirmState(context, monitor, sessions, backups, candidates,
+                                                 request.has_remove_server()));
+  co_return result;
+}
+
+Task<Status> ConfirmDiskRecord(LeaderContext& context, const StoreMonitor& monitor,
+                               ServerSessions& sessions, BackupWriter& backups,
+                               const std::string& name) {
+  return ConfirmState(context, monitor, sessions, backups, ListDiskStores(context.state, name),
+                      /*removes_server=*/false);
 }
 
 }  // namespace petal

@@ -15,4 +15,9 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
                                      std::shared_ptr<Channel> client, pb::AdminRequest request,
                                      Task<CallResult> handler);
 
+// Succeeds once a metadata recovery would find the present record of the disk `name`.
+Task<Status> ConfirmDiskRecord(LeaderContext& context, const StoreMonitor& monitor,
+                               ServerSessions& sessions, BackupWriter& backups,
+                               const std::string& name);
+
 }  // namespace petal

@@ -1,5 +1,6 @@
 #include "metadata/leader/admin/disk_creator.h"
 
+#include "metadata/commands/clone_commands.h"
 #include "metadata/commands/commands.h"
 #include "metadata/commands/disk_commands.h"
 #include "metadata/leader/membership/replica_admission.h"
@@ -11,7 +12,9 @@ namespace {
 constexpr size_t kMaxBatchSize = 24;
 
 StatusOr<DiskPlacement> ChooseRing(const LeaderContext& context, DiskId disk,
-                                   const pb::AdminRequest::CreateDisk& request) {
+                                   pb::AdminRequest::CreateDisk request) {
+  if (!request.parent().empty())
+    PETAL_RETURN_IF_ERROR(ResolveParent(context.state, request).status());
   const uint32_t copy_count =
       request.copy_count() != 0 ? request.copy_count() : context.node.cluster.default_copy_count;
   PETAL_RETURN_IF_ERROR(ValidateCopyCount(context.state, copy_count, ChooseSlotCount(request)));

@@ -4,21 +4,9 @@
 
 #include <algorithm>
 
-#include "metadata/commands/ownership_commands.h"
+#include "metadata/commands/clone_commands.h"
 
 namespace petal {
-namespace {
-
-Status CheckDetached(const DiskState& disk) {
-  PETAL_RETURN_IF_ERROR(CheckNoAttachments(disk.record.name(), disk.record.attachments()));
-  for (const pb::SnapshotRecord& snapshot : disk.record.snapshots()) {
-    PETAL_RETURN_IF_ERROR(
-        CheckNoAttachments(disk.record.name() + "@" + snapshot.name(), snapshot.attachments()));
-  }
-  return absl::OkStatus();
-}
-
-}  // namespace
 
 bool DiskRecoverer::GivesUpConflicts(const DiskState& disk, uint64_t idempotency_key) const {
   const GlobalState& state = context_.state;
@@ -42,11 +30,13 @@ Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_k
   for (uint32_t index = 0; index < disk.segments.size(); ++index) {
     if (reporter_.GetSegmentHealth({id, index}) == Health::kUnavailable) indexes.insert(index);
   }
-  if (indexes.empty()) {
+  if (indexes.empty() && !HasLostParent(context_.state, disk)) {
     return absl::FailedPreconditionError(fmt::format(
-        "disk \"{}\" has a usable copy of every segment; nothing was changed", disk.record.name()));
+        "disk \"{}\" has a usable copy of every segment; nothing was changed{}", disk.record.name(),
+        disk.record.has_parent() ? "; if one of its ancestors is unavailable, recover that disk"
+                                 : ""));
   }
-  PETAL_RETURN_IF_ERROR(CheckDetached(disk));
+  PETAL_RETURN_IF_ERROR(CheckDescendantsDetached(context_.state, disk));
   if (const auto members = feature_gate_.ListOutdatedMembers(); !members.empty()) {
     return absl::FailedPreconditionError(
         fmt::format("first upgrade or replace metadata server {}: as the leader, an earlier "
@@ -63,7 +53,7 @@ Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_k
 Status DiskRecoverer::ContinueRecovery(const DiskState& disk, uint64_t idempotency_key) {
   if (disk.IsHandedOver() && reporter_.IsAvailable(disk)) return absl::OkStatus();
   const DiskId id = disk.record.id();
-  PETAL_RETURN_IF_ERROR(CheckDetached(disk));
+  PETAL_RETURN_IF_ERROR(CheckDescendantsDetached(context_.state, disk));
   if (!losses_.HasCommand(id, idempotency_key) ||
       disk.record.generation() != disk.record.recovery_generation()) {
     return absl::FailedPreconditionError(

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "metadata/commands/clone_commands.h"
 #include "metadata/leader/admin/witness_waits.h"
 
 namespace petal {
@@ -40,6 +41,20 @@ void ApplyHealthLimit(ProblemKind kind, std::string& health) {
   if (GetDefinition(kind).degrades_health && health != GetHealthName(Health::kUnavailable)) {
     health = GetHealthName(Health::kDegraded);
   }
+}
+
+pb::FlattenInfo DescribeFlatten(const pb::DiskRecord& record) {
+  const pb::FlattenRecord& flatten = record.flatten();
+  pb::FlattenInfo info;
+  info.set_state(flatten.has_error()      ? "failed"
+                 : !flatten.is_running()  ? "cancelled"
+                 : record.owner().empty() ? "paused"
+                                          : "running");
+  info.set_done_bytes(flatten.next_block() * kBlockSize);
+  info.set_total_bytes(record.parent().block_count() * kBlockSize);
+  info.set_error(flatten.error().message());
+  info.set_error_code(flatten.error().code());
+  return info;
 }
 
 }  // namespace
@@ -142,6 +157,9 @@ pb::DiskInfo StatusReporter::DescribeDisk(const DiskState& disk, Health health,
     description.set_name(snapshot.name());
     description.set_size_bytes(snapshot.size_bytes());
     *description.mutable_attachments() = snapshot.attachments();
+    for (const DiskId clone : state.GetClones(record.id(), snapshot.layer())) {
+      description.add_clones(state.disks.at(clone).record.name());
+    }
   }
   for (uint32_t index = 0; index < disk.segments.size(); ++index) {
     const SegmentConfig& config = disk.segments[index].config;
@@ -157,7 +175,27 @@ pb::DiskInfo StatusReporter::DescribeDisk(const DiskState& disk, Health health,
       replica.set_state(GetStateName(entry));
     }
   }
+  info.set_own_copy_count(disk.GetCopyCount());
+  if (record.has_parent()) AddAncestors(disk, health, info);
+  if (record.has_flatten()) *info.mutable_flatten() = DescribeFlatten(record);
   return info;
+}
+
+void StatusReporter::AddAncestors(const DiskState& disk, Health health, pb::DiskInfo& info) const {
+  const GlobalState& state = context_.state;
+  info.set_parent(GetParentName(state, disk));
+  for (const DiskState* clone = &disk; clone->record.has_parent();
+       clone = state.FindParent(*clone)) {
+    if (HasLostParent(state, *clone)) {
+      health = Health::kUnavailable;
+      info.set_min_current_copy_count(0);
+      break;
+    }
+    const DiskState& parent = *state.FindParent(*clone);
+    health = std::max(health, GetDiskHealth(parent));
+    info.set_copy_count(std::min(info.copy_count(), parent.GetCopyCount()));
+  }
+  info.set_health(GetHealthName(health));
 }
 
 void StatusReporter::CompleteDisks(pb::AdminResponse& response) const {

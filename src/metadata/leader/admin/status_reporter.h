@@ -55,6 +55,8 @@ class StatusReporter {
   };
 
   Health GetDiskHealth(const DiskState& disk) const;
+  // A clone is no healthier than its ancestors, and has no more copies.
+  void AddAncestors(const DiskState& disk, Health health, pb::DiskInfo& info) const;
   pb::DiskInfo DescribeDisk(const DiskState& disk, Health health, bool includes_segments) const;
   // Every other disk is ok. Examining all segments would block the leader of a large cluster.
   absl::flat_hash_set<DiskId> ListAffectedDisks() const;

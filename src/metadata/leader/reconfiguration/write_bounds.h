@@ -10,6 +10,8 @@ inline void AddWriteBounds(const DiskState& disk, pb::DiskLayers& message) {
   bounds.set_block_count(DivideRoundingUp(disk.record.size_bytes(), kBlockSize));
   bounds.set_slot_count(static_cast<uint32_t>(disk.segments.size()));
   bounds.set_head_layer(disk.record.head_layer());
+  bounds.set_has_parent(disk.record.has_parent());
+  bounds.set_allows_fill(disk.record.has_flatten());
 }
 
 }  // namespace petal

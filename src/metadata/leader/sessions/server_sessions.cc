@@ -42,10 +42,12 @@ void DescribeLayers(const DiskState& state, pb::DiskLayers& message) {
   for (const pb::SnapshotRecord& snapshot : disk.snapshots()) {
     message.mutable_layers()->add_snapshots(snapshot.layer());
     if (!snapshot.is_pending()) message.set_min_write_layer(snapshot.layer() + 1);
-    for (const std::string& gateway : snapshot.attachments()) {
-      pb::SnapshotReader& reader = *message.add_snapshot_readers();
-      reader.set_gateway(gateway);
-      reader.set_layer(snapshot.layer());
+    for (const auto* gateways : {&snapshot.attachments(), &snapshot.clone_gateways()}) {
+      for (const std::string& gateway : *gateways) {
+        pb::SnapshotReader& reader = *message.add_snapshot_readers();
+        reader.set_gateway(gateway);
+        reader.set_layer(snapshot.layer());
+      }
     }
   }
 }
