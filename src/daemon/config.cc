@@ -40,6 +40,10 @@ StatusOr<ClusterOptions> LoadClusterConfig(const std::filesystem::path& path) {
   reader.ReadRequired("cluster_id", cluster.cluster_id);
   reader.ReadRequired("metadata_servers", cluster.metadata_addresses);
   reader.Check("metadata_servers", CheckMetadataAddresses(cluster.metadata_addresses));
+  reader.Read("default_copies", cluster.default_copy_count);
+  if (cluster.default_copy_count < kMinCopyCount || cluster.default_copy_count > kMaxCopyCount) {
+    reader.Reject("default_copies", "expected 2 or 3");
+  }
   for (const auto& [key, member, maximum] : kTimingKeys) {
     reader.Read(fmt::format("timing.{}", key), cluster.timing.*member, maximum);
   }
@@ -64,9 +68,10 @@ Status CheckMetadataAddresses(const std::vector<std::string>& addresses) {
 }
 
 std::string FormatClusterConfig(const ClusterOptions& cluster) {
-  std::string text =
-      fmt::format("cluster_id = {}\nmetadata_servers = {}\n\n[timing]\n",
-                  FormatToml(cluster.cluster_id), FormatToml(cluster.metadata_addresses));
+  std::string text = fmt::format(
+      "cluster_id = {}\nmetadata_servers = {}\n{}default_copies = {}\n\n[timing]\n",
+      FormatToml(cluster.cluster_id), FormatToml(cluster.metadata_addresses),
+      cluster.default_copy_count == kMinCopyCount ? "# " : "", cluster.default_copy_count);
   for (const auto& [key, member, maximum] : kTimingKeys) {
     const Duration value = cluster.timing.*member;
     const bool is_default = value == Timing().*member;

@@ -100,6 +100,7 @@ Task<StatusOr<Disk*>> CreatedDiskSet::OpenDisk(uint32_t run_index) {
   pb::AdminRequest request;
   request.mutable_create_disk()->set_name(name);
   request.mutable_create_disk()->set_ring_of(target_.ring_of);
+  request.mutable_create_disk()->set_copy_count(target_.copy_count);
   request.mutable_create_disk()->set_size_bytes(target_.disk_bytes);
   PETAL_CO_ASSIGN_OR_RETURN(pb::AdminResponse response, co_await SendRequest(request));
   created_disks_.insert(run_index);

@@ -47,6 +47,8 @@ struct TargetOptions {
   bool keep_disks = false;
   // Unless empty, the disks are placed like the disk of this name.
   std::string ring_of;
+  // 0 selects the default of the cluster.
+  uint32_t copy_count = 0;
   bool shifts_reads = true;
 };
 

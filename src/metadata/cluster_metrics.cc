@@ -82,6 +82,8 @@ void ReportClusterMetrics(const pb::ClusterStatus& status, MetricSink& sink) {
   ReportUpAndDown(sink, "cluster_gateways", "Gateways; one that is connected to the leader is up.",
                   std::ranges::count_if(status.gateways(), &pb::GatewayInfo::connected),
                   status.gateways_size());
+  add_gauge("cluster_single_copy_segments", "Degraded segments with one complete copy left.",
+            status.single_copy_segment_count());
   add_gauge("cluster_disks_at_risk", "Disks that are degraded or unavailable.",
             status.at_risk_disk_count());
   add_gauge("cluster_repair_remaining_bytes", "An estimate for the copies under way.",

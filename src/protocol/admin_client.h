@@ -26,11 +26,14 @@ class AdminClient {
 
  private:
   Task<StatusOr<std::shared_ptr<Channel>>> GetChannel(Time deadline);
+  Task<Status> CheckSupportsThreeCopies(Duration timeout);
 
   Node node_;
   LeaderFinder finder_;
   Semaphore connect_lock_;
   std::shared_ptr<Channel> channel_;
+  // A lower bound of the committed level.
+  FeatureLevel feature_level_ = 0;
 };
 
 // AdminClient::Call on a connection of its own.

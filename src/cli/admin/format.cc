@@ -10,6 +10,7 @@
 #include "base/parse.h"
 #include "cli/output.h"
 #include "cli/progress.h"
+#include "protocol/copy_count.h"
 #include "protocol/problem_set.h"
 
 namespace petal {
@@ -82,6 +83,19 @@ std::string FormatProblems(const pb::ClusterStatus& status) {
   return absl::StrJoin(lines, "\n  ");
 }
 
+std::string FormatDegradedSegments(const pb::ClusterStatus& status) {
+  if (status.degraded_segment_count() == 0) return "0 degraded";
+  return fmt::format("{} degraded, of which {} with one copy left", status.degraded_segment_count(),
+                     status.single_copy_segment_count());
+}
+
+std::string FormatCopies(const pb::DiskInfo& disk) {
+  // A leader of 0.5.0 sets neither field.
+  std::string text = std::to_string(DecodeCopyCount(disk.copy_count()));
+  if (disk.min_current_copy_count() >= disk.copy_count()) return text;
+  return fmt::format("{} (a segment has only {})", text, disk.min_current_copy_count());
+}
+
 std::string FormatDiskHealth(const pb::DiskInfo& disk) {
   if (disk.problems().empty()) return disk.health();
   return fmt::format("{} (replication: {}); see `petal status`", fmt::join(disk.problems(), ", "),
@@ -119,10 +133,9 @@ std::string FormatStatus(const pb::ClusterStatus& status) {
       {"Space used", FormatUsage(status.used_bytes(), status.capacity_bytes())},
       {"Disks", fmt::format("{} ({} provisioned)", status.disk_count(),
                             FormatSize(status.provisioned_bytes()))},
-      {"Segments",
-       fmt::format("{} ({} rebalancing, {} degraded, {} unavailable)", status.segment_count(),
-                   status.rebalancing_segment_count(), status.degraded_segment_count(),
-                   status.unavailable_segment_count())},
+      {"Segments", fmt::format("{} ({} rebalancing, {}, {} unavailable)", status.segment_count(),
+                               status.rebalancing_segment_count(), FormatDegradedSegments(status),
+                               status.unavailable_segment_count())},
       {"Repair", fmt::format("{}; {} copied so far", FormatRepairProgress(status),
                              FormatSize(status.repair_bytes_total()))},
       {"Scrub", FormatPercent(status.scrub_progress()) + " of the present pass"},
@@ -167,6 +180,7 @@ std::string FormatDisk(const pb::DiskInfo& disk) {
       {"Name", disk.name()},
       {"Size", fmt::format("{} ({} bytes)", FormatSize(disk.size_bytes()), disk.size_bytes())},
       {"Used", FormatSize(disk.used_bytes())},
+      {"Copies", FormatCopies(disk)},
       {"Health", FormatDiskHealth(disk)},
       {"Epoch", std::to_string(disk.epoch())},
       {"Attached to", absl::StrJoin(disk.attachments(), ", ")},

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "cli/copies_option.h"
 #include "cli/credentials/authority.h"
 #include "cli/local/cluster_commands.h"
 #include "cli/local/node.h"
@@ -13,6 +14,7 @@ namespace {
 struct InitOptions {
   std::string directory;
   std::vector<std::string> metadata_addresses;
+  uint32_t default_copy_count = kMinCopyCount;
 };
 
 Status InitializeCluster(const GlobalOptions& global, const InitOptions& options) {
@@ -30,7 +32,9 @@ Status InitializeCluster(const GlobalOptions& global, const InitOptions& options
   }
   PETAL_RETURN_IF_ERROR(CreateDirectories(directory));
   PETAL_RETURN_IF_ERROR(Authority::Create(directory).status());
-  const ClusterOptions cluster{GenerateClusterId(), options.metadata_addresses};
+  const ClusterOptions cluster{.cluster_id = GenerateClusterId(),
+                               .metadata_addresses = options.metadata_addresses,
+                               .default_copy_count = options.default_copy_count};
   PETAL_RETURN_IF_ERROR(WriteFile(config_path, FormatClusterConfig(cluster)));
   PrintResult(
       global.json, {{"config", config_path}, {"cluster_id", cluster.cluster_id}},
@@ -55,6 +59,9 @@ void AddClusterInitCommand(CommandLine& command_line, CLI::App& group) {
       ->type_name("HOST:PORT,...")
       ->delimiter(',')
       ->required();
+  AddCopiesOption(
+      command, [options](uint32_t count) { options->default_copy_count = count; },
+      "Copies of each block of a new disk (default: 2)");
   command_line.SetAction(command, [options](const GlobalOptions& global) {
     return InitializeCluster(global, *options);
   });

@@ -93,10 +93,16 @@ Status WriteClusterLayout(const std::filesystem::path& directory, const ClusterS
         fmt::format("each thread needs a device; use --devices {} or more, or fewer --threads",
                     shape.thread_count));
   }
+  if (shape.server_count < shape.default_copy_count) {
+    return absl::InvalidArgumentError(
+        fmt::format("--copies {0} needs --servers {0} or more", shape.default_copy_count));
+  }
   PETAL_ASSIGN_OR_RETURN(uint32_t port, SelectBasePort(shape));
   uint32_t metrics_port = port + CountClusterPorts(shape);
   PETAL_ASSIGN_OR_RETURN(const Authority authority, Authority::Create(directory));
-  ClusterOptions cluster{.cluster_id = GenerateClusterId(), .timing = shape.timing};
+  ClusterOptions cluster{.cluster_id = GenerateClusterId(),
+                         .timing = shape.timing,
+                         .default_copy_count = shape.default_copy_count};
   for (uint32_t index = 0; index < shape.metadata_server_count; ++index) {
     MetadataConfig config{.data_directory = "data"};
     config.address.port = port++;

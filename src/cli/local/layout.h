@@ -20,6 +20,7 @@ struct ClusterShape {
   uint64_t device_size = 4 * kGiB;
   uint32_t metadata_server_count = 3;
   uint32_t gateway_count = 1;
+  uint32_t default_copy_count = kMinCopyCount;
   // 0 leaves the racks unnamed.
   uint32_t rack_count = 0;
   // 0 chooses free ports.

@@ -91,7 +91,8 @@ Task<std::vector<BlockRecord>> RestoreRecords(LocalStore& store, SegmentView vie
       // A later read may succeed, so a replica that the leader could drop has not yet answered.
       const bool may_be_dropped =
           !entry.IsCurrent() ||
-          std::ranges::count_if(view.config.replicas, &ReplicaEntry::IsInWriteSet) > 2;
+          std::ranges::count_if(view.config.replicas, &ReplicaEntry::IsInWriteSet) >
+              view.config.copy_count;
       if (!has_read_error.ok()) {
         failures.silent_stores.insert(entry.store);
       } else if (*has_read_error && may_be_dropped) {
