@@ -18,7 +18,7 @@ namespace {
 // Sends QEMU's messages to a Server, over a socket pair.
 class VhostUserServerTest : public UringFixture {
  protected:
-  ~VhostUserServerTest() override { server.CloseConnections(guest.disk->GetName()); }
+  void TearDown() override { server.CloseConnections(guest.disk->GetName()); }
 
   FileDescriptor OpenSocket() {
     std::array<int, 2> sockets{};
