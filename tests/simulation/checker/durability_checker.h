@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <bitset>
+#include <functional>
 #include <span>
 #include <string>
 
@@ -16,7 +17,18 @@ namespace petal {
 // no later fault to expose an early acknowledgement, and trusts no state of the servers.
 class DurabilityChecker {
  public:
-  // The number of servers on which a write must be durable when it is acknowledged; at first 1.
+  // Returns how many servers `gateway` or the leader has reached ever since `start_time`.
+  using ServerCounter = std::function<int(const std::string& gateway, Duration start_time)>;
+
+  // Who sent a write, and at what elapsed time.
+  struct Origin {
+    std::string gateway;
+    Duration start_time{};
+  };
+
+  // Every write then needs two copies if two servers were reachable.
+  void SetServerCounter(ServerCounter count_servers) { count_servers_ = std::move(count_servers); }
+  // The number of servers on which a write must be durable, whatever is reachable; at first 1.
   void SetRequiredCopyCount(int count) { required_copy_count_ = count; }
 
   // A drive of storage server `server_index` has made `block` durable.
@@ -25,7 +37,7 @@ class DurabilityChecker {
   // Checks the whole blocks of the write `id`, which has just been acknowledged. `overwrites` are
   // the later writes of the same range that are in progress; the data of one of them also counts.
   void CheckWrite(const History& history, RequestId id, const DiskRequest& request,
-                  std::span<const RequestId> overwrites);
+                  std::span<const RequestId> overwrites, const Origin& origin);
 
   const Status& GetViolation() const { return violation_; }
 
@@ -34,6 +46,7 @@ class DurabilityChecker {
 
   int CountCopies(RequestId id, uint64_t block);
 
+  ServerCounter count_servers_ = [](const std::string&, Duration) { return 0; };
   int required_copy_count_ = 1;
   // The first word of a block identifies its write and offset. Bit i stands for server i.
   absl::flat_hash_map<uint64_t, std::bitset<kMaxServerCount>> server_masks_;

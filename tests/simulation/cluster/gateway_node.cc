@@ -7,6 +7,7 @@ namespace petal {
 GatewayNode::GatewayNode(Simulation& simulation, const ClusterConfig& config, History& history,
                          DurabilityChecker& checker, size_t index)
     : SimulatedNode(simulation, config, fmt::format("gateway-{}", index)),
+      simulation_(simulation),
       history_(history),
       checker_(checker) {}
 
@@ -60,10 +61,11 @@ bool GatewayNode::SubmitRequest(const std::string& export_name, const DiskReques
   const RequestId id = history_.BeginRequest(session->second, request);
   PendingRequest& pending =
       instance_->pending_requests[id] = {disk, request, {}, std::move(on_done)};
-  const auto finish = [this, id, request](const Status& status) {
+  const auto finish = [this, id, request,
+                       start_time = simulation_.GetElapsedTime()](const Status& status) {
     history_.EndRequest(id, status, instance_->pending_requests.at(id).buffer);
     if (status.ok() && request.kind == RequestKind::kWrite)
-      checker_.CheckWrite(history_, id, request, ListOverwrites(id));
+      checker_.CheckWrite(history_, id, request, ListOverwrites(id), {GetName(), start_time});
     FinishRequest(id, status);
   };
   switch (request.kind) {

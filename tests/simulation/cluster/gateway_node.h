@@ -71,6 +71,7 @@ class GatewayNode final : public SimulatedNode {
   std::vector<RequestId> ListOverwrites(RequestId id) const;
   void FinishRequest(RequestId id, const Status& status);
 
+  const Simulation& simulation_;
   History& history_;
   DurabilityChecker& checker_;
   std::vector<uint64_t> exited_instance_ids_;

@@ -33,6 +33,8 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, ClusterConfig config)
       history_(simulation),
       admin_process_(simulation, "admin") {
   config_.cluster.cluster_id = "simulated";
+  durability_checker_.SetServerCounter(
+      std::bind_front(&ReachabilityRecorder::CountReachableServers, &reachability_));
   for (size_t index = 0; index < config_.metadata_count; ++index) {
     config_.cluster.metadata_addresses.push_back(AddMetadataNode().GetAddress());
   }

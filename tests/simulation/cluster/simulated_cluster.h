@@ -6,6 +6,7 @@
 
 #include "simulation/cluster/gateway_node.h"
 #include "simulation/cluster/metadata_node.h"
+#include "simulation/cluster/reachability_recorder.h"
 #include "simulation/cluster/simulation_log.h"
 #include "simulation/cluster/storage_node.h"
 
@@ -97,6 +98,7 @@ class SimulatedCluster {
   std::deque<StorageNode> storage_nodes_;
   std::deque<GatewayNode> gateway_nodes_;
   SimulatedProcess admin_process_;
+  ReachabilityRecorder reachability_{simulation_, *this, admin_process_};
   TaskScope admin_tasks_;
 };
 

@@ -10,6 +10,7 @@ SimulatedNode::SimulatedNode(Simulation& simulation, const ClusterConfig& config
 }
 
 void SimulatedNode::Start() {
+  if (process_.IsPaused() || !IsRunning()) ++start_count_;
   if (process_.IsPaused()) {
     spdlog::info("resuming {}", GetName());
     process_.Resume();

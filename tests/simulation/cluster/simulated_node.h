@@ -31,6 +31,8 @@ class SimulatedNode {
   std::string GetAddress() const { return GetName() + ":7000"; }
   SimulatedProcess& GetProcess() { return process_; }
   bool IsRunning() const { return process_.IsRunning(); }
+  // How often it has been started or resumed.
+  uint64_t GetStartCount() const { return start_count_; }
 
   // The first failure to start that no injected fault explains.
   const Status& GetStartError() const { return start_error_; }
@@ -52,6 +54,7 @@ class SimulatedNode {
   Duration read_lease_ = config_.cluster.timing.read_lease;
   SimulatedProcess process_;
   std::string registered_name_ = GetName();
+  uint64_t start_count_ = 0;
   Status start_error_;
 };
 

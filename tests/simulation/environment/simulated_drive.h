@@ -80,6 +80,7 @@ class SimulatedDrive {
 
   // While hung, operations neither take effect nor complete.
   void SetHung(bool is_hung);
+  bool IsHung() const { return is_hung_; }
 
   // Returns what reads would return now, unflushed writes included.
   DriveImage CopyImage() const;

@@ -88,6 +88,12 @@ void SimulatedNetwork::Isolate(const std::string& host) {
   for (const auto& entry : hosts_) Partition({host}, {entry.first});
 }
 
+bool SimulatedNetwork::HasLink(const std::string& source, const std::string& destination) {
+  return !GetHost(destination).refuses_connections &&
+         !blocked_links_.contains(GetLink(source, destination)) &&
+         !blocked_links_.contains(GetLink(destination, source));
+}
+
 void SimulatedNetwork::Heal() {
   blocked_links_.clear();
   for (auto& [name, host] : hosts_) host.blocks_tunnels = false;

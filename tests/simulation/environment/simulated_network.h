@@ -88,6 +88,9 @@ class SimulatedNetwork {
   // Makes the later tunnels of `host` fail, as if it had no peer that could carry them.
   void BlockTunnels(const std::string& host) { GetHost(host).blocks_tunnels = true; }
 
+  // Returns whether `source` can open a connection to `destination`, and get answers.
+  bool HasLink(const std::string& source, const std::string& destination);
+
   // Unblocks every link and all tunnels.
   void Heal();
 

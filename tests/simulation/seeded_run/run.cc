@@ -108,7 +108,7 @@ Status Run::CheckProgress(ExportFilter filter, Duration timeout) {
 Status Run::CheckProgress() { return CheckProgress(SelectAll); }
 
 Status Run::CheckRedundantProgress(ExportFilter filter) {
-  cluster.GetDurabilityChecker().SetRequiredCopyCount(config.has_small_drives ? 1 : 2);
+  cluster.GetDurabilityChecker().SetRequiredCopyCount(2);
   Status status = CheckProgress(filter);
   cluster.GetDurabilityChecker().SetRequiredCopyCount(1);
   return status;

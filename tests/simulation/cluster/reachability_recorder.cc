@@ -1,0 +1,76 @@
+#include "simulation/cluster/reachability_recorder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "simulation/cluster/simulated_cluster.h"
+#include "simulation/environment/simulated_network.h"
+
+namespace petal {
+namespace {
+
+// Shorter than any silence after which a node counts as failed.
+constexpr Duration kSampleInterval = 100ms;
+// The nodes need this long to notice that a server or a link has returned.
+constexpr Duration kDiscoveryTime = 2s;
+// Samples of larger clusters would dominate their tests.
+constexpr size_t kMaxSampledServerCount = 32;
+
+bool IsDriveHealthy(SimulatedDrive* drive) {
+  const DriveOptions& options = drive->GetOptions();
+  return !drive->IsHung() && options.read_error_probability == 0 && !options.reads_zeros &&
+         options.write_error_probability == 0 && options.flush_error_probability == 0 &&
+         options.max_latency + options.added_write_latency < Timing().device_timeout / 2;
+}
+
+bool CanStoreWrites(StorageNode& node) {
+  const auto is_store_healthy = [](const BlockStore* store) { return store->GetHealth().ok(); };
+  return !node.GetProcess().IsPaused() && node.GetStores().size() == node.GetDrives().size() &&
+         std::ranges::all_of(node.GetStores(), is_store_healthy) &&
+         std::ranges::all_of(node.GetDrives(), IsDriveHealthy);
+}
+
+}  // namespace
+
+ReachabilityRecorder::ReachabilityRecorder(Simulation& simulation, SimulatedCluster& cluster,
+                                           EventLoop& loop)
+    : simulation_(simulation), cluster_(cluster), timer_(loop) {
+  ScheduleSample();
+}
+
+void ReachabilityRecorder::ScheduleSample() {
+  timer_.Start(kSampleInterval, [this] {
+    TakeSample();
+    ScheduleSample();
+  });
+}
+
+void ReachabilityRecorder::TakeSample() {
+  if (cluster_.GetStorageNodes().size() > kMaxSampledServerCount) return periods_.clear();
+  const auto has_link = [this](const SimulatedNode& first, const SimulatedNode& second) {
+    return simulation_.GetNetwork().HasLink(first.GetName(), second.GetName());
+  };
+  MetadataNode* leader = cluster_.FindLeader();
+  for (GatewayNode& gateway : cluster_.GetGatewayNodes()) {
+    const bool has_leader =
+        leader != nullptr && !leader->GetProcess().IsPaused() && has_link(gateway, *leader);
+    for (StorageNode& server : cluster_.GetStorageNodes()) {
+      Period& period = periods_[gateway.GetName()][server.GetName()];
+      const uint64_t start_count = gateway.GetStartCount() + server.GetStartCount();
+      const bool is_reachable =
+          std::exchange(period.start_count, start_count) == start_count && CanStoreWrites(server) &&
+          (has_link(gateway, server) || (has_leader && has_link(server, *leader)));
+      period.start_time = is_reachable ? std::min(period.start_time, simulation_.GetElapsedTime())
+                                       : Duration::max();
+    }
+  }
+}
+
+int ReachabilityRecorder::CountReachableServers(const std::string& gateway, Duration start_time) {
+  TakeSample();
+  return static_cast<int>(std::ranges::count_if(periods_[gateway], [&](const auto& entry) {
+    return entry.second.start_time <= start_time - kDiscoveryTime;
+  }));
+}
+
+}  // namespace petal

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "runtime/event_loop.h"
+#include "simulation/environment/simulation.h"
+
+namespace petal {
+
+class SimulatedCluster;
+
+// Samples which healthy storage servers each gateway reaches, itself or through the leader's
+// report. It reads only the injected faults, and no belief of any node.
+class ReachabilityRecorder {
+ public:
+  ReachabilityRecorder(Simulation& simulation, SimulatedCluster& cluster, EventLoop& loop);
+
+  // Counts the servers that have been reachable without interruption, from shortly before the
+  // elapsed time `start_time` until now.
+  int CountReachableServers(const std::string& gateway, Duration start_time);
+
+ private:
+  struct Period {
+    Duration start_time = Duration::max();
+    // The sum of both nodes' GetStartCount, which reveals a fault between two samples.
+    uint64_t start_count = 0;
+  };
+
+  void ScheduleSample();
+  void TakeSample();
+
+  Simulation& simulation_;
+  SimulatedCluster& cluster_;
+  // By the names of the gateway and of the server.
+  std::map<std::string, std::map<std::string, Period>> periods_;
+  Timer timer_;
+};
+
+}  // namespace petal
