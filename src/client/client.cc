@@ -38,12 +38,13 @@ void LimitProblems(pb::GatewayHeartbeat& heartbeat) {
 
 class ClientNode final : public Client,
                          private LeaderLink::Delegate,
-                         private LinkMonitor::Delegate {
+                         private LinkMonitor::Delegate,
+                         private SecondServerWatch::Delegate {
  public:
   ClientNode(EventLoop& loop, Network& network, ClientOptions options)
       : options_(std::move(options)),
         node_{loop, network, options_.cluster, pb::ROLE_GATEWAY, options_.name},
-        context_(node_, *this, options_.shifts_reads, options_.allows_polling),
+        context_(node_, *this, *this, options_.shifts_reads, options_.allows_polling),
         leader_(node_, *this) {
     node_.revocations.Add(options_.revoked_serials);
     if (!options_.is_successor) StartTasks();
@@ -273,6 +274,8 @@ class ClientNode final : public Client,
     for (const auto& [id, session] : sessions_) {
       session.AddProblems(*request.mutable_gateway_heartbeat());
     }
+    request.mutable_gateway_heartbeat()->set_has_sole_copy(
+        context_.GetSecondServerWatch().HasRecentSoleCopy());
     for (const auto& [name, disk] : exports_) {
       const Status status = check_serving_ ? check_serving_(name) : absl::OkStatus();
       if (status.ok()) continue;
@@ -286,8 +289,18 @@ class ClientNode final : public Client,
 
   void HandleHeartbeatResponse(const pb::Response& response) override {
     if (response.has_server_sample()) carrier_.SetServerSample(response.server_sample());
-    for (const std::string& address : response.possible_spares().addresses()) {
-      context_.GetLink(address).SendPing();
+    context_.GetSecondServerWatch().SetReport(response.has_server_reachability()
+                                                  ? std::optional(response.server_reachability())
+                                                  : std::nullopt);
+  }
+
+  void RequestServerReport() override { leader_.RequestHeartbeat(); }
+
+  void CompleteHeldWrites() override {
+    for (auto& [id, session] : sessions_) {
+      if (!session.HasRequests()) continue;
+      for (uint32_t index = 0; index < session.GetSegmentCount(); ++index)
+        session.FindSegment(index)->CompleteDurableWrites();
     }
   }
 
@@ -493,6 +506,11 @@ class ClientNode final : public Client,
   }
 
   PathFinder::Usage GetUsage(const std::string& address) override {
+    return context_.GetSecondServerWatch().NeedsPathSearch(address) ? PathFinder::Usage::kInWriteSet
+                                                                    : GetSegmentUsage(address);
+  }
+
+  PathFinder::Usage GetSegmentUsage(const std::string& address) {
     auto usage = PathFinder::Usage::kNone;
     for (auto& [id, session] : sessions_) {
       for (uint32_t index = 0; index < session.GetSegmentCount(); ++index) {
@@ -510,6 +528,10 @@ class ClientNode final : public Client,
   }
 
   void ReportSuspect(Suspicion suspicion) override {
+    // Other gateways may still use a server that this one only watches.
+    if (context_.GetSecondServerWatch().IsWatching(suspicion.address) &&
+        GetSegmentUsage(suspicion.address) != PathFinder::Usage::kInWriteSet)
+      return;
     suspect_reporter_.Report(std::move(suspicion));
   }
 

@@ -7,6 +7,7 @@
 #include "client/disk_statistics.h"
 #include "client/hedge_policy.h"
 #include "client/routing/link_monitor.h"
+#include "client/routing/second_server_watch.h"
 #include "protocol/node.h"
 
 namespace petal {
@@ -34,11 +35,13 @@ struct StoreCondition {
 // What the disks of one client share. References to links and conditions stay valid.
 class ClientContext {
  public:
-  ClientContext(Node& node, LinkMonitor::Delegate& delegate, bool shifts_reads, bool allows_polling)
+  ClientContext(Node& node, LinkMonitor::Delegate& delegate,
+                SecondServerWatch::Delegate& watch_delegate, bool shifts_reads, bool allows_polling)
       : node_(node),
         shifts_reads_(shifts_reads),
         allows_polling_(allows_polling),
         links_(node, delegate),
+        second_server_watch_(node, links_, watch_delegate),
         post_timer_(node.loop) {}
 
   EventLoop& GetLoop() const { return node_.loop; }
@@ -61,6 +64,7 @@ class ClientContext {
   }
   bool IsPolling(Time now) const { return now < polling_deadline_; }
 
+  SecondServerWatch& GetSecondServerWatch() { return second_server_watch_; }
   ServerLink& GetLink(const std::string& address) { return links_.GetLink(address); }
   const std::map<std::string, ServerLink>& GetLinks() const { return links_.GetLinks(); }
 
@@ -86,6 +90,7 @@ class ClientContext {
   std::map<StoreId, StoreCondition> conditions_;
   std::map<DiskId, DiskStatistics> statistics_;
   LinkMonitor links_;
+  SecondServerWatch second_server_watch_;
   std::vector<Callback> posted_;
   Timer post_timer_;
 };

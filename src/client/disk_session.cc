@@ -37,12 +37,6 @@ bool HasOneMember(const Segment& segment) {
   return std::ranges::count_if(segment.GetView().config.replicas, &ReplicaEntry::IsInWriteSet) < 2;
 }
 
-// The threads of one server have different addresses.
-const std::string& GetServerName(const ServerLink& link) {
-  return link.GetAnswerTime() == Time::min() ? link.GetAddress()
-                                             : link.GetChannel()->GetPeer().name();
-}
-
 Status MakeDetachedError() { return absl::AbortedError("the disk was detached from this gateway"); }
 
 const pb::DiskView::Export* FindExport(const pb::DiskView& view, Layer snapshot_layer) {
@@ -346,9 +340,9 @@ bool DiskSession::CanBypassSilentMembers() const {
   std::set<std::string> answering_servers;
   for (const auto& [address, link] : context_.GetLinks()) {
     if (link.GetAnswerTime() > context_.GetLoop().GetTime() - kStallTime)
-      answering_servers.insert(GetServerName(link));
+      answering_servers.insert(link.GetServerName());
   }
-  return answering_servers.size() >= 2 || usable_server_count_ <= 2;
+  return answering_servers.size() >= 2 || usable_server_count_ <= 1;
 }
 
 void DiskSession::CheckStoragePaths() {
@@ -378,11 +372,13 @@ void DiskSession::CheckStoragePaths() {
       }
       if (member.entry.IsCurrent()) segment_time = std::max(segment_time, entry->second);
     }
+    // The other gateway may reach a second server.
+    if (segment.IsHoldingWrites()) segment_time = Time::min();
     readable_time = std::min(readable_time, segment_time);
   }
   std::map<std::string, Time> server_times;
   for (const auto& [link, time] : answer_times) {
-    const std::string& key = generation_ != 0 ? link->GetAddress() : GetServerName(*link);
+    const std::string& key = generation_ != 0 ? link->GetAddress() : link->GetServerName();
     Time& server_time = server_times.try_emplace(key, time).first->second;
     server_time = std::max(server_time, time);
   }

@@ -34,6 +34,9 @@ class Segment {
   std::deque<SegmentWrite> TakeWrites() { return writer_.TakeWrites(); }
   void AbortReads(Layer layer, const Status& status) { reader_.Abort(layer, status); }
 
+  void CompleteDurableWrites() {
+    if (writer_.CompleteDurableWrites()) RetryUnless(writer_.Send());
+  }
   void HandleReply(const IoReply& reply, ByteSpan payload);
   void HandleLinkLoss(const ServerLink& link);
 
@@ -51,6 +54,10 @@ class Segment {
   std::span<const Member> GetMembers() { return write_set_.GetMembers(); }
   // No current replica has the space for its next write, which blocks the later ones.
   bool IsOutOfSpace();
+  // Its writes wait for a second server.
+  bool IsHoldingWrites() const {
+    return IsOwned() && !writer_.IsIdle() && !write_set_.AdmitAcknowledgement();
+  }
   bool HasRequests() const { return !writer_.IsIdle() || !reader_.IsIdle(); }
   // Returns whether a new request for `blocks` must wait for an unfinished one. If not, call
   // WithdrawRefusedReads before a write.

@@ -21,7 +21,9 @@ bool IsBaseReplicated(const SegmentConfig& old_config, const SegmentConfig& conf
     return entry == nullptr || old_entry == nullptr || entry->state != old_entry->state ||
            entry->join_epoch != old_entry->join_epoch;
   };
-  return std::ranges::none_of(old_config.replicas, lacks_base) ||
+  const bool had_two_members =
+      std::ranges::count_if(old_config.replicas, &ReplicaEntry::IsInWriteSet) >= 2;
+  return (had_two_members && std::ranges::none_of(old_config.replicas, lacks_base)) ||
          std::ranges::none_of(config.replicas, lacks_base);
 }
 
@@ -86,10 +88,18 @@ bool SegmentWriter::HandleReply(Member& member, const IoReply& reply) {
   // A replica applies writes in order, so one acknowledgement covers the earlier ones.
   member.durable_sequence = sequence;
   member.sent_sequence = std::max(member.sent_sequence, sequence);
-  uint64_t durable_everywhere = sequence;
+  CompleteDurableWrites();
+  return true;
+}
+
+bool SegmentWriter::CompleteDurableWrites() {
+  if (!write_set_.IsActive()) return false;
+  uint64_t durable_everywhere = write_set_.GetWatermark() + writes_.size();
   for (const Member& each : write_set_.GetMembers()) {
     durable_everywhere = std::min(durable_everywhere, each.durable_sequence);
   }
+  if (durable_everywhere <= write_set_.GetWatermark() || !write_set_.AdmitAcknowledgement())
+    return false;
   while (write_set_.GetWatermark() < durable_everywhere) {
     StatusCallback on_done = std::move(writes_.front().on_done);
     writes_.pop_front();
@@ -137,7 +147,8 @@ bool SegmentWriter::HasFinalOutcomes() const {
       !write_set_.IsOwned() ||
       context_.GetLoop().GetTime() < write_set_.GetHandoverTime() + kReplicationTimeout;
   return std::ranges::none_of(writes_, [&](const SegmentWrite& write) {
-    return write.is_sent || (write.outcome == kUnreplicated && awaits_repair);
+    return write.is_sent || (write.outcome == kUnreplicated && awaits_repair) ||
+           (write.outcome == kStored && !write_set_.AdmitAcknowledgement());
   });
 }
 

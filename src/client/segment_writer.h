@@ -41,6 +41,9 @@ class SegmentWriter {
   // Sends each member the writes that it has not been sent.
   bool Send();
   bool HandleReply(Member& member, const IoReply& reply);
+  // Completes the writes that every member holds, if the write set admits that. Returns whether it
+  // completed any.
+  bool CompleteDurableWrites();
   // Sends the member's unacknowledged writes again at the next Send.
   void Rewind(Member& member);
 

@@ -78,6 +78,20 @@ bool WriteSet::Send(Member& member, IoRequest request, ByteSpan data) {
   return true;
 }
 
+const std::string* WriteSet::FindSoleServer() const {
+  const std::string* server = nullptr;
+  for (const Member& member : members_) {
+    if (server != nullptr && *server != member.link->GetServerName()) return nullptr;
+    server = &member.link->GetServerName();
+  }
+  return server;
+}
+
+bool WriteSet::AdmitAcknowledgement() const {
+  const std::string* server = FindSoleServer();
+  return server == nullptr || context_.GetSecondServerWatch().AdmitSoleCopy(*server);
+}
+
 bool WriteSet::HasLease() const {
   const Time now = context_.GetLoop().GetTime();
   return IsActive() && std::all_of(members_.begin(), members_.end(),
@@ -116,6 +130,10 @@ bool WriteSet::IsStuck() const {
 std::string WriteSet::DescribeState() const {
   std::string text = fmt::format("at epoch {}", view_.config.epoch);
   if (!IsActive()) text += IsOwned() ? ", which is sealed" : ", which is not handed over";
+  if (const std::string* server = FindSoleServer(); server != nullptr && IsActive()) {
+    const std::string reason = context_.GetSecondServerWatch().DescribeSecondServer(*server);
+    if (!reason.empty()) text += "; writes need a second copy, because " + reason;
+  }
   for (const Member& member : members_) {
     text += fmt::format(
         "; the {} replica {}, has {} unacknowledged writes, and its {}", GetStateName(member.entry),

@@ -95,6 +95,10 @@ class WriteSet {
   // Completes the header of `request` and sends it. Returns false if the link is down.
   bool Send(Member& member, IoRequest request, ByteSpan data = {});
 
+  // Returns whether a write that every member holds may be acknowledged. If not, the client
+  // completes it later; see SecondServerWatch.
+  bool AdmitAcknowledgement() const;
+
   // No other gateway can have written while this holds.
   bool HasLease() const;
   // Contacts the members that have not accepted the epoch or whose lease ends within `margin`.
@@ -114,6 +118,8 @@ class WriteSet {
 
  private:
   Duration GetLeasePeriod() const;
+  // Returns the name of the server that has all members; null if they span two.
+  const std::string* FindSoleServer() const;
 
   ClientContext& context_;
   SegmentView view_;

@@ -15,9 +15,11 @@ inline constexpr double kStalledCopyFill = 0.97;
 // Repair allocates nothing on a fuller device. Restoring redundancy may use most of the reserve.
 inline constexpr double kMaxBackgroundRepairFill = 0.98;
 inline constexpr double kMaxUrgentRepairFill = 0.99;
+// Tombstones and the replicas of new spares may take a part of what repair leaves free.
+inline constexpr double kMaxTombstoneFill = 0.995;
 // The limit for the slots of a failed device, and for a device's data plus its reservations.
 inline constexpr double kMaxEvacuationFill = 0.97;
-// A fuller device gets no spare.
+// A new spare on a fuller device takes only trims and the writes that were in flight.
 inline constexpr double kOutOfSpaceFill = 0.975;
 
 static_assert(kMaxOptionalFill < kMaxFill && kMaxFill < kMaxWriteFill,
@@ -28,6 +30,6 @@ static_assert(kMaxWriteFill < kMaxBackgroundRepairFill &&
                   kMaxBackgroundRepairFill < kMaxUrgentRepairFill,
               "writes must leave space for repair");
 static_assert(kMaxEvacuationFill < kOutOfSpaceFill && kOutOfSpaceFill < kMaxBackgroundRepairFill,
-              "a device must get no spare once repair stops");
+              "a device must get no ordinary spare once repair stops");
 
 }  // namespace petal

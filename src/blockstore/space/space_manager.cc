@@ -106,7 +106,7 @@ Status SpaceManager::AdmitZero(SegmentId segment, BlockRange blocks, Layer layer
   // A spare that refuses a trim is bypassed, and the outage of one server fills devices beyond
   // kMaxFill.
   const double max_fill = reserved_count <= GetBlockLimit(capacity_block_count_, kMaxOverflowFill)
-                              ? kMaxBackgroundRepairFill
+                              ? kMaxTombstoneFill
                               : kMaxFill;
   const uint64_t max_used_count =
       GetBlockLimit(capacity_block_count_, keeps_all_tombstones ? max_fill : 1);
@@ -125,7 +125,7 @@ bool SpaceManager::HasSpaceForReplica(SegmentId segment) const {
       GetCreationSize(segment) + state_.GetReplicas().size() * kGrowthPerReplica, 0);
   return reserved_count == log_reservation_.GetBlockCount() ||
          state_.GetDataBlockCount() + reserved_count <=
-             GetBlockLimit(capacity_block_count_, kMaxBackgroundRepairFill);
+             GetBlockLimit(capacity_block_count_, kMaxTombstoneFill);
 }
 
 std::optional<Location> SpaceManager::AllocateOverflowBlock() {

@@ -18,6 +18,7 @@ constexpr Duration kReportTimeout = 500ms;
 constexpr Duration kClaimTimeout = 2s;
 // After a refusal for lack of a spare, no request waits for one for this long.
 constexpr Duration kSpareRefusalLifetime = 10s;
+constexpr Duration kSpaceRetryInterval = 500ms;
 // Other gateways write to the same devices.
 constexpr uint64_t kSpaceSafetyFactor = 4;
 
@@ -57,6 +58,11 @@ bool MayFitWithOthers(const SpaceClaim& claim) {
 // Returns whether other gateways could have used up the space since it was reported.
 bool IsOutdated(const StoreCondition& store, Time now) {
   return store.writable_bytes < 16 * kMiB && now - store.time > 20ms;
+}
+
+bool MayBePartlyStored(const Request& request) {
+  return (request.was_withdrawn || request.issued_part_count != 0) &&
+         request.GetBlocks().GetCount() > 1;
 }
 
 bool HasEndedReservation(const Member& member) {
@@ -188,6 +194,12 @@ std::vector<Request*> SpaceChecker::CancelAll() {
 
 Task<> SpaceChecker::RunCheck(Request& request) {
   request.status = co_await ClaimSpace(request);
+  while (absl::IsResourceExhausted(request.status) && MayBePartlyStored(request)) {
+    MarkCovered("client.write_waits_for_space");
+    request.refusal_count = 0;
+    co_await Sleep(context_.GetLoop(), kSpaceRetryInterval);
+    request.status = co_await ClaimSpace(request);
+  }
   std::erase(requests_, &request);
   on_checked_(request);
 }

@@ -19,6 +19,10 @@ constexpr size_t kMaxNeighbourCount = 64;
 
 }  // namespace
 
+const std::string& ServerLink::GetServerName() const {
+  return channel_ && channel_->IsEstablished() ? channel_->GetPeer().name() : last_server_name_;
+}
+
 void ServerLink::AddNeighbour(const std::string& address) {
   if (address == address_ || neighbours_.contains(address)) return;
   if (neighbours_.size() >= kMaxNeighbourCount) neighbours_.erase(neighbours_.begin());
@@ -143,6 +147,7 @@ std::string ServerLink::DescribeState() const {
 }
 
 void ServerLink::DropConnection() {
+  last_server_name_ = GetServerName();
   if (channel_) std::exchange(channel_, nullptr)->Close();
   ++connection_number_;
   outstanding_count_ = 0;

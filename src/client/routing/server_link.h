@@ -48,6 +48,8 @@ class ServerLink {
       : node_(node), delegate_(delegate), observer_(observer), address_(std::move(address)) {}
 
   const std::string& GetAddress() const { return address_; }
+  // Of the server that last answered; the address if none has. A server has one address a thread.
+  const std::string& GetServerName() const;
 
   // Opens a direct connection if it has none. Returns false while it waits to reconnect.
   bool Connect();
@@ -103,6 +105,7 @@ class ServerLink {
   Delegate& delegate_;
   Observer& observer_;
   const std::string address_;
+  std::string last_server_name_ = address_;
   std::set<std::string> neighbours_;
   bool is_relayed_ = false;
   bool has_pending_ping_ = false;

@@ -8,6 +8,7 @@
 #include "metadata/commands/commands.h"
 #include "metadata/commands/conflict_commands.h"
 #include "metadata/leader/admin/command_confirmation.h"
+#include "metadata/leader/membership/server_reachability.h"
 #include "metadata/leader/membership/server_sample.h"
 #include "metadata/leader/membership/stop_record.h"
 #include "metadata/leader/reconfiguration/owner_watermarks.h"
@@ -306,7 +307,12 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
       if (session->known_disks.contains(segment.disk())) reconciler_.RecordStuck(Decode(segment));
     }
     problem_finder_.GetReportedProblems().RecordHeartbeat(*session, request.gateway_heartbeat());
-    return responder.Send(BuildHeartbeatResponse(servers_, *session, request.gateway_heartbeat()));
+    pb::Response response = BuildHeartbeatResponse(servers_, request.gateway_heartbeat());
+    if (auto report = BuildServerReachability(context_, monitor_, servers_,
+                                              request.gateway_heartbeat().has_sole_copy())) {
+      *response.mutable_server_reachability() = *std::move(report);
+    }
+    return responder.Send(std::move(response));
   } else if (request.has_probe()) {
     pb::Response response;
     response.set_is_reachable(

@@ -157,7 +157,8 @@ void StartCopyToSpare(const SegmentFacts& facts, SegmentConfig& config) {
     return !entry.IsInWriteSet() && !config.IsExtraReplica(entry.store) &&
            facts.is_leaving(entry.store);
   };
-  if (spare == config.replicas.end() || std::ranges::none_of(config.replicas, is_expelled) ||
+  if (spare == config.replicas.end() || config.lacks_spare_space ||
+      std::ranges::none_of(config.replicas, is_expelled) ||
       std::ranges::none_of(facts.homes, is_blocked)) {
     return;
   }

@@ -114,15 +114,33 @@ class FullSpareTest : public MirrorScenario {
   }
 
   // Takes space as a merge does, which no gateway has reserved.
-  void FillStore(const StorageNode& node, uint64_t percentage, size_t drive_index = 0) {
+  void FillStore(const StorageNode& node, double percentage, size_t drive_index = 0) {
     BlockStore& store = GetStore(node, drive_index);
     const std::vector<uint8_t> data(kBlockSize, 1);
-    while (store.GetUsage().used_bytes * 100 < store.GetUsage().capacity_bytes * percentage) {
+    while (static_cast<double>(store.GetUsage().used_bytes) * 100 <
+           static_cast<double>(store.GetUsage().capacity_bytes) * percentage) {
       const uint64_t sequence = store.GetProgress(kFiller).last.sequence + 1;
       ASSERT_OK(store.Write(kFiller, {.version = {1, sequence}}, sequence, data));
       simulation_.RunFor(10us);
     }
   }
+
+  // Returns once the gateway has the view too, so that no later write counts as in flight.
+  void BypassRightServer() {
+    ASSERT_OK(TakeOffline(*right_));
+    simulation_.RunFor(10ms);
+  }
+
+  void DeleteSnapshotAndDisk() {
+    ASSERT_OK(cluster_.CallAdmin("delete_snapshot", "disk: 'disk' snapshot: 'first'"));
+    ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+    ASSERT_OK(cluster_.CallAdmin("delete_disk", "name: 'disk'"));
+    simulation_.RunFor(2s);
+    EXPECT_EQ(GetStore(*left_).GetUsedBytes({.disk = 1}), 0);
+    EXPECT_TRUE(GetGateway(0).ListPendingRequests().empty());
+  }
+
+  std::optional<Status> result_;
 };
 
 TEST_F(FullSpareTest, NoWriteIsAcknowledgedWithOneCopy) {
@@ -130,14 +148,15 @@ TEST_F(FullSpareTest, NoWriteIsAcknowledgedWithOneCopy) {
       cluster_.GetStorageNodes(), [&](const StorageNode& node) { return GetState(node).empty(); });
   ASSERT_NO_FATAL_FAILURE(FillStore(third, 98));
   simulation_.RunFor(1s);
-  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_NO_FATAL_FAILURE(BypassRightServer());
   cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
   EXPECT_EQ(RunRequest(kWriteFirstBlock).code(), StatusCode::kResourceExhausted);
   ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, kBlockSize}));
   ASSERT_OK(ReadDisk());
 
   GetStore(third).DeleteReplica(kFiller);
-  ASSERT_OK(WaitForState(third, "spare"));
+  simulation_.RunFor(3s);
+  ASSERT_EQ(GetState(third), "spare");
   ASSERT_OK(RunRequest(kWriteFirstBlock));
 }
 
@@ -162,18 +181,66 @@ class FullThirdServerTest : public FullSpareTest {
 TEST_F(FullThirdServerTest, NoWriteIsAcknowledgedWithOneCopyDuringADrain) {
   ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + third_->GetName() + "'"));
   ASSERT_NO_FATAL_FAILURE(FillThirdServer());
-  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_NO_FATAL_FAILURE(BypassRightServer());
   EXPECT_EQ(RunRequest(kWriteFirstBlock).code(), StatusCode::kResourceExhausted);
 }
 
-TEST_F(FullThirdServerTest, WritesAreRefusedAsSoonAsAFullSpareIsBypassed) {
+TEST_F(FullThirdServerTest, WriteThatAFullSpareRefusesWaitsForSpace) {
   ASSERT_OK(TakeOffline(*right_));
   ASSERT_OK(RunRequest(kWriteFirstBlock));
+  network_.SetLinkLatency("gateway-0", third_->GetName(), 100ms);
+  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite, kBlockSize, 2 * kBlockSize},
+                                          [this](const Status& status) { result_ = status; }));
+  ASSERT_NO_FATAL_FAILURE(FillStore(*third_, 100));
+  simulation_.RunFor(10s);
+  ASSERT_TRUE(HasReached("storage.out_of_space"));
+  ASSERT_EQ(result_, std::nullopt);
+  EXPECT_EQ(RunRequest(kWriteFirstBlock).code(), StatusCode::kResourceExhausted);
+  ASSERT_OK(RunRequest(kReadFirstBlock, 1s));
+  GetStore(*third_).DeleteReplica(kFiller);
+  ASSERT_TRUE(simulation_.RunUntil([&] { return result_ == absl::OkStatus(); }, 5s));
+}
+
+TEST_F(FullThirdServerTest, SpareKeepsItsLastSpaceForTrims) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_NO_FATAL_FAILURE(FillThirdServer());
+  simulation_.RunFor(3s);
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  ASSERT_NO_FATAL_FAILURE(FillStore(*third_, 99.2));
+  simulation_.RunFor(3s);
+  EXPECT_EQ(WriteDisk().code(), StatusCode::kResourceExhausted);
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, 0, kDiskSize}));
+  EXPECT_EQ(GetProgress(*third_).last, GetProgress(*left_).last);
+}
+
+TEST_F(FullThirdServerTest, NewServerReplacesTheFullSpare) {
+  ASSERT_NO_FATAL_FAILURE(FillThirdServer());
+  ASSERT_NO_FATAL_FAILURE(BypassRightServer());
+  ASSERT_EQ(WriteDisk().code(), StatusCode::kResourceExhausted);
+  const StorageNode& added = cluster_.AddStorageNode();
+  simulation_.RunFor(5s);
+  ASSERT_OK(WriteDisk());
+  EXPECT_EQ(GetProgress(added).last, GetProgress(*left_).last);
+}
+
+TEST_F(FullThirdServerTest, ReturningServerEndsTheRefusals) {
+  ASSERT_NO_FATAL_FAILURE(FillThirdServer());
+  for (int count = 0; count < 6; ++count) {
+    ASSERT_NO_FATAL_FAILURE(BypassRightServer());
+    ASSERT_EQ(WriteDisk().code(), StatusCode::kResourceExhausted);
+    right_->Start();
+    simulation_.RunFor(500ms);
+    ASSERT_OK(WriteDisk());
+  }
+}
+
+TEST_F(FullThirdServerTest, SnapshotAndDiskAreDeletedWhileAWriteWaits) {
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'first'"));
   ASSERT_NO_FATAL_FAILURE(FillStore(*third_, 100));
   simulation_.RunFor(1s);
-  ASSERT_OK(WriteDisk());
-  ASSERT_TRUE(HasReached("storage.out_of_space"));
-  EXPECT_EQ(WriteDisk().code(), StatusCode::kResourceExhausted);
+  right_->PowerOff();
+  ASSERT_EQ(RunRequest(kWriteFirstBlock, 10s).code(), StatusCode::kDeadlineExceeded);
+  ASSERT_NO_FATAL_FAILURE(DeleteSnapshotAndDisk());
 }
 
 TEST_F(FullThirdServerTest, SpareCopiesOnlyIfItsReservationsFit) {
@@ -188,19 +255,19 @@ TEST_F(FullThirdServerTest, SpareCopiesOnlyIfItsReservationsFit) {
   EXPECT_EQ(GetState(*third_), "current");
 }
 
-TEST_F(FullThirdServerTest, KnownBugTrimHasOneCopy) {
+TEST_F(FullThirdServerTest, TrimHasTwoCopies) {
   ASSERT_NO_FATAL_FAILURE(FillThirdServer());
   ASSERT_OK(TakeOffline(*right_));
   ASSERT_OK(RunRequest({RequestKind::kWriteZeroes}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetProgress(*third_).last, GetProgress(*left_).last), "third_");
+  EXPECT_EQ(GetProgress(*third_).last, GetProgress(*left_).last);
 }
 
-TEST_F(FullThirdServerTest, KnownBugWriteInFlightHasOneCopy) {
+TEST_F(FullThirdServerTest, WriteInFlightHasTwoCopies) {
   ASSERT_NO_FATAL_FAILURE(FillThirdServer());
   ASSERT_OK(RunRequest(kWriteFirstBlock));
   right_->PowerOff();
   ASSERT_OK(RunRequest(kWriteFirstBlock));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetProgress(*third_).last, GetProgress(*left_).last), "third_");
+  EXPECT_EQ(GetProgress(*third_).last, GetProgress(*left_).last);
 }
 
 class FullSiblingTest : public FullSpareTest {
@@ -208,25 +275,20 @@ class FullSiblingTest : public FullSpareTest {
   FullSiblingTest() : FullSpareTest(/*storage_count=*/2, /*drive_count=*/2) {}
 };
 
-TEST_F(FullSiblingTest, ClusterWithoutAReserveOverwritesAfterADeviceFailure) {
-  const size_t drive_index = left_->GetStores().front()->ListReplicas().empty() ? 1 : 0;
-  left_->GetDrives()[drive_index]->SetHung(true);
-  ASSERT_NO_FATAL_FAILURE(FillStore(*left_, 98, 1 - drive_index));
-  simulation_.RunFor(1s);
-  ASSERT_OK(WriteDisk());
-  simulation_.RunFor(5s);
-  ASSERT_EQ(CountReplicas("current") + CountReplicas("spare"), 1);
-  ASSERT_OK(WriteDisk());
-}
-
-TEST_F(FullSiblingTest, KnownBugOverwriteHasOneCopy) {
+TEST_F(FullSiblingTest, OverwriteHasTwoCopiesOrIsRefused) {
+  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
   const size_t drive_index = left_->GetStores().front()->ListReplicas().empty() ? 1 : 0;
   left_->GetDrives()[drive_index]->SetHung(true);
   ASSERT_NO_FATAL_FAILURE(FillStore(*left_, 98, 1 - drive_index));
   simulation_.RunFor(1s);
   ASSERT_OK(RunRequest(kWriteFirstBlock));
-  const uint64_t spare_bytes = GetStore(*left_, 1 - drive_index).GetUsedBytes({.disk = 1});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(spare_bytes, kBlockSize), "Which is: 0");
+  EXPECT_EQ(GetStore(*left_, 1 - drive_index).GetUsedBytes({.disk = 1}), kBlockSize);
+  EXPECT_EQ(WriteDisk().code(), StatusCode::kResourceExhausted);
+  ASSERT_OK(ReadDisk());
+  GetStore(*left_, 1 - drive_index).DeleteReplica(kFiller);
+  simulation_.RunFor(3s);
+  ASSERT_OK(WriteDisk());
 }
 
 class FullMirrorTest : public FullSpareTest {
@@ -307,7 +369,6 @@ class GrantedSpaceTest : public FullSpareTest {
   }
 
   StorageNode* third_ = nullptr;
-  std::optional<Status> result_;
 };
 
 TEST_F(GrantedSpaceTest, SpareLeavesTheSpaceOfAnAdmittedWrite) {
@@ -440,20 +501,41 @@ TEST_F(TwoSlotCapacityTest, KnownBugDiskCannotOutgrowTheDevicesOfItsSlots) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "RESOURCE_EXHAUSTED");
 }
 
-TEST_F(FullMirrorTest, KnownBugRepairTakesTheSpaceOfAnAdmittedWrite) {
-  cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
-  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, 0, kDiskSize}));
-  for (const StorageNode* node : {left_, right_}) {
-    network_.SetLinkLatency(GetGateway(0).GetName(), node->GetName(), 200ms);
+// Repair takes the space of an admitted write, whose first block is an overwrite.
+class LostSpaceTest : public FullMirrorTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(FullMirrorTest::SetUp());
+    ASSERT_OK(RunRequest({RequestKind::kWriteZeroes, 0, kDiskSize}));
+    ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'first'"));
+    ASSERT_OK(RunRequest({RequestKind::kWrite, 0, kStripeSize}));
+    SetGatewayLatency(200ms);
+    ASSERT_TRUE(GetGateway(0).SubmitRequest(
+        "disk", {RequestKind::kWrite, kStripeSize - kBlockSize, 2 * kBlockSize},
+        [this](const Status& status) { result_ = status; }));
+    for (const StorageNode* node : {left_, right_}) FillStore(*node, 100);
+    ASSERT_OK(cluster_.WaitForMark("client.withdraw_write"));
+    SetGatewayLatency(50us);
+    simulation_.RunFor(30s);
+    ASSERT_EQ(result_, std::nullopt);
   }
-  std::optional<Status> result;
-  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {RequestKind::kWrite, 0, 2 * kBlockSize},
-                                          [&](const Status& status) { result = status; }));
-  for (const StorageNode* node : {left_, right_}) FillStore(*node, 100);
-  ASSERT_TRUE(simulation_.RunUntil([&] { return result.has_value(); }, 30s));
-  const StatusCode code = result.value_or(Status()).code();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kOk), "FAILED_PRECONDITION");
+
+  void SetGatewayLatency(Duration latency) {
+    for (const StorageNode* node : {left_, right_}) {
+      network_.SetLinkLatency("gateway-0", node->GetName(), latency);
+    }
+  }
+};
+
+TEST_F(LostSpaceTest, WriteWaitsAndSucceedsOnceSpaceIsFree) {
+  ASSERT_OK(RunRequest(kReadFirstBlock, 100ms));
+  ASSERT_OK(RunRequest({RequestKind::kWriteZeroes}, 100ms));
+  for (const StorageNode* node : {left_, right_}) GetStore(*node).DeleteReplica(kFiller);
+  ASSERT_TRUE(simulation_.RunUntil([&] { return result_ == absl::OkStatus(); }, 5s));
+  ASSERT_OK(ReadEachCopy());
 }
+
+TEST_F(LostSpaceTest, SnapshotAndDiskCanBeDeleted) { DeleteSnapshotAndDisk(); }
 
 }  // namespace
 }  // namespace petal

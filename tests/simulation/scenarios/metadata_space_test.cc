@@ -130,29 +130,25 @@ class RefusedTombstoneTest : public SmallLogTest {
     ASSERT_OK(cluster_.RunRequest(GetGateway(0), "thin", {RequestKind::kWrite, 0, kMiB}));
   }
 
+  // The last trim stays pending.
   void TrimUntilRefusal() {
     constexpr uint64_t kTrimSize = 2 * (kMaxExtentQueryBlocks + kStripeBlocks) * kBlockSize;
     const std::shared_ptr<Disk> disk = GetGateway(0).ListDisks().back();
-    for (uint64_t index = 1; !HasReached("blockstore.tombstones_refused"); ++index) {
-      const auto status = std::make_shared<std::optional<Status>>();
-      disk->WriteZeroes(2 * index * kTrimSize + kBlockSize, kTrimSize,
-                        [status](const Status& result) { *status = result; });
-      ASSERT_TRUE(simulation_.RunUntil([&] { return *status == absl::OkStatus(); }, 5s));
+    while (!HasReached("blockstore.tombstones_refused")) {
+      trim_result_.reset();
+      disk->WriteZeroes(2 * ++trim_count_ * kTrimSize + kBlockSize, kTrimSize,
+                        [this](const Status& result) { trim_result_ = result; });
+      ASSERT_TRUE(simulation_.RunUntil(
+          [&] {
+            return trim_result_ == absl::OkStatus() || HasReached("blockstore.tombstones_refused");
+          },
+          5s));
     }
   }
-};
 
-TEST_F(RefusedTombstoneTest, WaitForATunnelDoesNotReadmitTheSpare) {
-  StorageNode& isolated = cluster_.AddStorageNode();
-  simulation_.RunFor(100ms);
-  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + isolated.GetName() + "'"));
-  ASSERT_OK(cluster_.WaitUntilHealthy());
-  cluster_.PartitionFromMetadata(isolated);
-  network_.Partition({isolated.GetName()}, {"gateway-0"});
-  simulation_.RunFor(20s);
-  KillServerOfThinDisk();
-  TrimUntilRefusal();
-}
+  uint64_t trim_count_ = 0;
+  std::optional<Status> trim_result_;
+};
 
 TEST_F(RefusedTombstoneTest, KnownBugTrimsDuringAnOutageMakeOverwritesFail) {
   cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
@@ -179,11 +175,23 @@ TEST_F(RefusedTombstoneTest, KnownBugTrimsDuringAnOutageMakeOverwritesFail) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "RESOURCE_EXHAUSTED");
 }
 
-TEST_F(RefusedTombstoneTest, WriteAfterARefusedTrimHasTwoCopies) {
-  KillServerOfThinDisk();
-  ASSERT_NO_FATAL_FAILURE(TrimUntilRefusal());
+TEST_F(RefusedTombstoneTest, RefusedTrimAndLaterWritesWaitForASecondCopy) {
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
-  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "thin", {RequestKind::kWrite, 0, kMiB}));
+  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  constexpr DiskRequest kOverwrite{RequestKind::kWrite, 0, kMiB};
+  StorageNode& killed = KillServerOfThinDisk();
+  // The spare first gains space by trimming its change log.
+  do {
+    GetCoverageCounts().erase("blockstore.tombstones_refused");
+    ASSERT_NO_FATAL_FAILURE(TrimUntilRefusal());
+    simulation_.RunFor(10s);
+  } while (trim_result_.has_value());
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "thin", {RequestKind::kRead, 0, kMiB}, 1s));
+  ASSERT_FALSE(cluster_.RunRequest(GetGateway(0), "thin", kOverwrite, 3s).ok());
+  ASSERT_EQ(trim_result_, std::nullopt);
+  killed.Start();
+  ASSERT_TRUE(simulation_.RunUntil([&] { return trim_result_ == absl::OkStatus(); }, 5s));
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "thin", kOverwrite));
 }
 
 // The gateway does not ask for the extents of a trim of this size.
@@ -199,13 +207,17 @@ TEST_F(SmallLogTest, SparesRefuseLargeScatteredTrimsBeforeTheDeviceIsFull) {
     std::optional<Status> status;
     disk->WriteZeroes(2 * i * kTrimSize + kBlockSize, kTrimSize,
                       [&](const Status& result) { status = result; });
+    if (!simulation_.RunUntil([&] { return status.has_value(); }, 5s)) {
+      ASSERT_TRUE(HasReached("blockstore.tombstones_refused") && !killed.IsRunning());
+      ASSERT_OK(WriteBlock(0));
+      killed.Start();
+    }
     ASSERT_TRUE(simulation_.RunUntil([&] { return status.has_value(); }, 5s));
     ASSERT_OK(*status);
   }
   EXPECT_TRUE(HasReached("blockstore.tombstones_refused"));
   ASSERT_OK(WriteBlock(0));
   ASSERT_OK(cluster_.RunRequest(GetGateway(0), "thin", {RequestKind::kWrite, kMiB}));
-  killed.Start();
   ASSERT_OK(cluster_.WaitUntilHealthy());
   simulation_.RunFor(10s);
   EXPECT_LT(GetMaxMetadataSize(), 64 * kKiB);

@@ -63,7 +63,7 @@ TEST_F(NewLeaderTest, NoWriteHasOneCopyWhileAServerThatHasJustReturnedHasYetToRe
 
 TEST_F(NewLeaderTest, WritesWaitOnlyBrieflyForAServerThatTheLastLeaderKnewToBeDown) {
   network_.BlockTunnels(GetThirdServer().GetName());
-  network_.Partition({GetThirdServer().GetName()}, {"gateway-0"});
+  network_.Partition({GetThirdServer().GetName()}, {"gateway-0", left_->GetName()});
   for (const MetadataNode& node : cluster_.GetMetadataNodes()) {
     network_.BlockLink(GetThirdServer().GetName(), node.GetName());
   }

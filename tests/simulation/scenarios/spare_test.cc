@@ -120,6 +120,9 @@ class TunnelledSpareTest : public Scenario, public ::testing::WithParamInterface
       if (store.GetUsedBytes({.disk = 1, .index = 0}) != 0) survivor_ = &node;
     }
     ASSERT_NE(spare_, nullptr);
+    // Gateways may have contacted it while the cluster started.
+    network_.ResetConnections(spare_->GetName());
+    ASSERT_OK(cluster_.WaitUntilHealthy());
     cluster_.BlockMetadataLinks(*spare_);
     simulation_.RunFor(20s);
   }
@@ -211,16 +214,15 @@ TEST_P(TunnelledSpareTest, WriteWaitsForAServerThatWasSilentUntilItsExpulsion) {
   ASSERT_OK(WriteFirstBlock(10s));
 }
 
-TEST_P(TunnelledSpareTest, KnownBugSlowExpelledServerLeavesOneCopy) {
+TEST_P(TunnelledSpareTest, SlowExpelledServerBecomesTheSpare) {
   ASSERT_NO_FATAL_FAILURE(ExpelSilentSpare());
   network_.SetLinkLatency(spare_->GetName(), "gateway-0", 200ms);
   FailOtherServers();
   ASSERT_OK(WriteFirstBlock(20s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(spare_->GetStores().front()->ListReplicas().empty()),
-                          "ListReplicas");
+  EXPECT_FALSE(spare_->GetStores().front()->ListReplicas().empty());
 }
 
-TEST_P(TunnelledSpareTest, KnownBugOneCopyBesideAServerThatStartedInItsPartition) {
+TEST_P(TunnelledSpareTest, ServerThatStartedInItsPartitionBecomesTheSpare) {
   network_.Heal();
   ASSERT_OK(cluster_.WaitUntilHealthy());
   spare_->Kill();
@@ -230,19 +232,25 @@ TEST_P(TunnelledSpareTest, KnownBugOneCopyBesideAServerThatStartedInItsPartition
   simulation_.RunFor(20s);
   FailOtherServers();
   ASSERT_OK(WriteFirstBlock(20s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(spare_->GetStores().front()->ListReplicas().empty()),
-                          "ListReplicas");
+  EXPECT_FALSE(spare_->GetStores().front()->ListReplicas().empty());
 }
 
-TEST_P(TunnelledSpareTest, KnownBugReadWaitsIfTheTunnelFails) {
+TEST_P(TunnelledSpareTest, ReadContinuesIfTheTunnelFails) {
   network_.BlockTunnels(spare_->GetName());
   FailOtherServers();
   simulation_.RunFor(10s);
-  const Status status = cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kRead});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kRead}));
+}
+
+TEST_P(TunnelledSpareTest, TunnelOpensThroughARelayBesideASlowLink) {
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  network_.SetLinkLatency(spare_->GetName(), "gateway-0", 300ms);
+  FailOtherServers();
+  ASSERT_OK(WriteFirstBlock(20s));
 }
 
 TEST_P(TunnelledSpareTest, KnownBugTunnelTimesOutOnASlowLink) {
+  network_.Partition({spare_->GetName()}, {survivor_->GetName()});
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
   network_.SetLinkLatency(spare_->GetName(), "gateway-0", 300ms);
   FailOtherServers();
@@ -254,7 +262,7 @@ INSTANTIATE_TEST_SUITE_P(Failures, TunnelledSpareTest, ::testing::Bool());
 
 using IsolatedSpareTest = MirrorScenarioWithServers<3>;
 
-TEST_F(IsolatedSpareTest, KnownBugOneCopyBesideAServerThatNeedsARelay) {
+TEST_F(IsolatedSpareTest, ServerThatNeedsARelayBecomesTheSpare) {
   const StorageNode& spare = *std::ranges::find_if(
       cluster_.GetStorageNodes(),
       [&](const StorageNode& node) { return &node != left_ && &node != right_; });
@@ -263,8 +271,7 @@ TEST_F(IsolatedSpareTest, KnownBugOneCopyBesideAServerThatNeedsARelay) {
   simulation_.RunFor(20s);
   right_->Kill();
   ASSERT_OK(RunRequest(kWriteFirstBlock));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(spare.GetStores().front()->ListReplicas().empty()),
-                          "ListReplicas");
+  EXPECT_FALSE(spare.GetStores().front()->ListReplicas().empty());
 }
 
 TEST_F(IsolatedSpareTest, OnlySpareStaysWithoutATunnel) {

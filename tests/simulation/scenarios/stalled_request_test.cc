@@ -636,7 +636,21 @@ using OneOfThreeServersTest = OneReachableServerScenario<3>;
 
 TEST_F(OneOfTwoServersTest, GatewayThatHasYieldedReturns) {
   ASSERT_NO_FATAL_FAILURE(YieldDisk());
+  simulation_.RunFor(20s);
+  ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kWriteFirstBlock, 100ms));
+  right_->Kill();
   ASSERT_OK(RunRequest(kWriteFirstBlock, 8s));
+}
+
+TEST_F(OneOfTwoServersTest, OwnerWhoseWriteWaitsForASecondServerYields) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' shared: true"));
+  PartitionOtherServers();
+  write_ = StartRequest(GetGateway(0), kWriteFirstBlock);
+  ASSERT_OK(WaitForState(*right_, "offline"));
+  ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kWriteFirstBlock, 8s));
+  network_.Heal();
+  ASSERT_OK(ReadDisk());
+  EXPECT_EQ(*write_, StatusCode::kOk);
 }
 
 TEST_F(OneOfThreeServersTest, GatewayThatHasYieldedReturnsOnlyOnceItCanServe) {
@@ -646,7 +660,7 @@ TEST_F(OneOfThreeServersTest, GatewayThatHasYieldedReturnsOnlyOnceItCanServe) {
     ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", kWriteFirstBlock, 100ms));
   }
   for (StorageNode& node : cluster_.GetStorageNodes()) {
-    if (&node != left_ && &node != right_) node.Kill();
+    if (&node != left_) node.Kill();
   }
   ASSERT_OK(RunRequest(kWriteFirstBlock, 8s));
   EXPECT_EQ(*write_, StatusCode::kOk);

@@ -14,7 +14,6 @@ constexpr int kMaxRoundCount = 4;
 constexpr int kMissedHeartbeatCount = 3;
 constexpr Duration kUnconfirmedTimeout = 3s;
 constexpr Duration kRegistrationTimeout = 15s;
-constexpr const char* kAliveDetail = "it does not reach the leader";
 
 }  // namespace
 
@@ -116,11 +115,6 @@ bool FailureDetector::IsUnreachable(StoreId store) const {
   const Duration interval =
       std::max(timing.heartbeat_interval, timing.ScaleLeaderTimeout(timing.heartbeat_interval));
   return session != nullptr && HasMissedHeartbeats(*session, interval);
-}
-
-bool FailureDetector::MayBeRunning(StoreId store) const {
-  return !context_.state.stores.at(store).record.is_expelled() ||
-         monitor_.GetExclusions(store).Find(ExclusionReason::kIsolated)->detail == kAliveDetail;
 }
 
 void FailureDetector::Tick() {
@@ -268,7 +262,7 @@ void FailureDetector::ApplyVerdict(const Probe& probe, Verdict verdict) {
         context_.node.GetTiming().ScaleLeaderTimeout(is_alive ? kRegistrationTimeout
                                                               : kUnconfirmedTimeout))
       return;
-    detail = is_alive ? kAliveDetail : "neither it nor its peers answer";
+    detail = is_alive ? "it does not reach the leader" : "neither it nor its peers answer";
   }
   if (verdict == Verdict::kSilent) MarkCovered("metadata.silent_failure");
   unregistered_times_.erase(address);

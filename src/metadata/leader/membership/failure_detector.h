@@ -33,10 +33,6 @@ class FailureDetector {
   // for several heartbeats. In the latter case it may still serve gateways.
   bool IsUnreachable(StoreId store) const;
 
-  // Returns whether the isolated `store` may still run: it answered its last probe, or is not yet
-  // expelled.
-  bool MayBeRunning(StoreId store) const;
-
   // Suspects the servers that have missed their heartbeats.
   void Tick();
 

@@ -1,7 +1,6 @@
 #include "metadata/leader/membership/server_sample.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace petal {
 namespace {
@@ -10,13 +9,9 @@ constexpr size_t kMaxSampleSize = 16;
 
 }  // namespace
 
-pb::Response BuildHeartbeatResponse(const ServerSessions& servers, GatewaySession& session,
+pb::Response BuildHeartbeatResponse(const ServerSessions& servers,
                                     const pb::GatewayHeartbeat& heartbeat) {
   pb::Response response;
-  for (const std::string& address : std::exchange(session.possible_spare_addresses, {})) {
-    response.mutable_possible_spares()->add_addresses(address);
-  }
-  if (response.has_possible_spares()) return response;
   const size_t server_count = servers.GetEndpoints().size();
   const size_t sample_size = std::min(server_count, kMaxSampleSize);
   if (heartbeat.server_sample_size() == sample_size) return response;

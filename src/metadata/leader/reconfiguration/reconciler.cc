@@ -191,6 +191,7 @@ StoreFacts Reconciler::GetStoreFacts(SegmentId id, StoreId store) const {
   // A change in progress may still name a store of a deleted disk that has since been removed.
   if (!context_.state.store_boots.contains(store)) return {.liveness = Liveness::kDown};
   StoreFacts facts = monitor_.GetFacts(store, id);
+  spares_.AdjustForLackOfSpace(id, store, facts);
   if (MayServeOwner(id, store)) facts.liveness = Liveness::kUnknown;
   const auto notes = notes_.find(id);
   if (notes == notes_.end()) return facts;

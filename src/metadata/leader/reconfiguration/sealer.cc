@@ -23,12 +23,8 @@ constexpr Duration kLeasePollInterval = 50ms;
 constexpr Duration kSparePollInterval = 20ms;
 // From the start of the term, for a server that the previous leader knew to be down.
 constexpr Duration kReturnTimeout = 3s;
-// From the start of an attempt, for a possible spare that has no path to the leader and has not
-// answered a probe through the owner.
-constexpr Duration kTunnelTimeout = 3s;
-// Replaces kTunnelTimeout for a server that was silent until its expulsion.
-constexpr Duration kExpelledProbeTimeout = 20ms;
-constexpr size_t kMaxPossibleSpareCount = 16;
+// From the start of an attempt, for an isolated member that has not answered through the owner.
+constexpr Duration kMemberProbeTimeout = 3s;
 constexpr Duration kOwnerTimeout = 500ms;
 constexpr Duration kCatchUpTimeout = 30min;
 // Replaces that of a sealed replica which an operator has given up: incomplete, and without data.
@@ -212,7 +208,7 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   const SealEvidence& evidence = attempt.evidence;
   // A seal would stop the writes until the next commit, which the metadata majority may not reach.
   std::optional<SegmentConfig> bypass = PlanBypassToOneCopy(facts);
-  while (bypass && RequestSpareTunnels(attempt, *bypass)) {
+  while (bypass && MayOwnerReachMember(attempt, *bypass)) {
     co_await Sleep(context_.node.loop, kSparePollInterval);
     const bool is_still_needed = co_await WaitForLease(attempt, Time());
     if (!is_still_needed) co_return std::nullopt;
@@ -287,7 +283,7 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
       const bool has_salvaged = co_await SalvageReplicas(attempt);
       if (has_salvaged) continue;
     }
-    if (!config || !(RequestSpareTunnels(attempt, *config) || MayFindSpareLater(facts, *config))) {
+    if (!config || !MayFindSpareLater(facts, *config)) {
       co_return config;
     }
     co_await Sleep(context_.node.loop, kSparePollInterval);
@@ -326,51 +322,27 @@ bool Sealer::MayFindSpareLater(const SegmentFacts& facts, const SegmentConfig& c
          std::any_of(stores.begin(), stores.end(), may_be_up);
 }
 
-bool Sealer::RequestSpareTunnels(const Attempt& attempt, const SegmentConfig& config) {
+bool Sealer::MayOwnerReachMember(const Attempt& attempt, const SegmentConfig& bypass) {
   const SegmentFacts& facts = attempt.facts;
-  if (HasTwoCopiesOfNewWrites(facts, config)) {
-    return false;
-  }
   const SegmentConfig& old_config = facts.segment.config;
   const pb::DiskRecord& disk = context_.state.disks.at(attempt.id.disk).record;
-  GatewaySession* owner = gateways_.FindSession(disk.owner(), attempt.id.disk);
-  // A shared disk would wait again at each of its frequent changes of owner.
-  const bool has_new_owner = facts.ChangesGeneration() && disk.attachments_size() == 1;
-  if (owner == nullptr || !(has_new_owner || HasTwoCopiesOfNewWrites(facts, old_config))) {
+  if (gateways_.FindSession(disk.owner(), attempt.id.disk) == nullptr ||
+      !HasTwoCopiesOfNewWrites(facts, old_config))
     return false;
-  }
-  // The exclusion of a faulty member would end within kTunnelTimeout, and it would refuse the write
-  // again.
-  const bool has_faulty_member =
-      std::ranges::any_of(old_config.replicas, [&](const ReplicaEntry& entry) {
-        return monitor_.GetExclusions(entry.store)
-            .Contains(ExclusionReason::kFaulty, GetSegmentScope(attempt.id));
-      });
-  const Duration elapsed_time = context_.GetTime() - attempt.start_time;
-  bool must_wait = false;
-  for (const auto& entry : context_.state.stores) {
-    const StoreId store = entry.first;
-    const ServerId server = entry.second.record.server();
-    const StoreExclusions& exclusions = monitor_.GetExclusions(store);
-    const bool is_isolated = exclusions.Contains(ExclusionReason::kIsolated);
-    // MayFindSpareLater awaits the other unknown stores until their verdicts.
-    const bool was_down =
-        !exclusions.is_known && exclusions.earlier_outage_time != Duration::zero();
-    if (!(is_isolated || was_down) || HasMemberOnServer(facts, config, server)) continue;
-    const bool may_be_running = !is_isolated || detector_.MayBeRunning(store);
+  const bool is_overdue = context_.GetTime() - attempt.start_time >= kMemberProbeTimeout;
+  bool may_reach = false;
+  for (const auto& [store, state] : context_.state.stores) {
+    const ServerId server = state.record.server();
+    // Below this level, the owner does not itself wait for the servers outside the write set.
+    const bool is_awaited = HasMemberOnServer(facts, old_config, server) ||
+                            context_.state.feature_level < kFeatureLevelV06;
+    if (!is_awaited || HasMemberOnServer(facts, bypass, server) ||
+        !monitor_.GetExclusions(store).Contains(ExclusionReason::kIsolated))
+      continue;
     const Liveness liveness = relay_.PollStore(attempt.id.disk, store);
-    const Duration probe_timeout = may_be_running ? kTunnelTimeout : kExpelledProbeTimeout;
-    must_wait |= liveness == Liveness::kUp ||
-                 (liveness == Liveness::kUnknown && elapsed_time < probe_timeout);
-    // The owner has already contacted the members.
-    if (!is_isolated || !may_be_running || HasMemberOnServer(facts, old_config, server)) continue;
-    // A server that has restarted answers no probe before it has registered.
-    must_wait |= elapsed_time <= kTunnelTimeout && !has_faulty_member;
-    if (owner->possible_spare_addresses.size() < kMaxPossibleSpareCount) {
-      owner->possible_spare_addresses.insert(context_.state.GetAddress(store));
-    }
+    may_reach |= liveness == Liveness::kUp || (liveness == Liveness::kUnknown && !is_overdue);
   }
-  return must_wait;
+  return may_reach;
 }
 
 Task<bool> Sealer::WaitForLease(Attempt& attempt, Time lease_end) {

@@ -67,9 +67,8 @@ class Sealer {
   // New writes would have one copy, although a store that is not known yet may be able to take
   // them.
   bool MayFindSpareLater(const SegmentFacts& facts, const SegmentConfig& config) const;
-  // If new writes would have one copy, asks the owner to contact the isolated servers. Returns
-  // whether `config` is to wait for their tunnels, without a timeout while the owner reaches one.
-  bool RequestSpareTunnels(const Attempt& attempt, const SegmentConfig& config);
+  // Returns whether an isolated member that `bypass` removes may still take the owner's writes.
+  bool MayOwnerReachMember(const Attempt& attempt, const SegmentConfig& bypass);
   // Keeps what a failed attempt has revealed, for the attempts that no longer reach its witnesses.
   void RecordWatermark(const Attempt& attempt);
   // Adds the reports of those that can be reached.

@@ -13,9 +13,12 @@ constexpr size_t kSpareCandidateCount = 4;
 // The spares of one failure are chosen before the global state shows any of them.
 constexpr Duration kAddedLoadMemory = 2s;
 constexpr size_t kRingCandidateCount = 8;
+// A device refuses tombstones just below kMaxFill if its log has overflowed far.
+constexpr double kMinRefusalFill = kMaxFill - 0.01;
 
 // The lowest rank is the best.
 struct SpareRank {
+  bool is_out_of_space;
   // The device could not hold the whole segment.
   bool lacks_space;
   bool is_second_choice;
@@ -29,11 +32,30 @@ struct SpareRank {
   friend auto operator<=>(const SpareRank&, const SpareRank&) = default;
 };
 
-// A device refuses them just below kMaxFill if its log has overflowed far.
-bool MayRefuseTombstones(const PlacementStore& store) {
-  constexpr double kMinRefusalFill = kMaxFill - 0.01;
-  return static_cast<double>(store.used_bytes) >
-         kMinRefusalFill * static_cast<double>(store.capacity_bytes);
+bool ExceedsFill(const LeaderContext& context, StoreId id, double fill) {
+  const PlacementStore& store = context.placement.stores.at(id);
+  return static_cast<double>(store.used_bytes) > fill * static_cast<double>(store.capacity_bytes);
+}
+
+// Returns whether the member `entry` has space only for trims and for writes in flight. A spare
+// that was chosen with more space has a reservation, which repair leaves free.
+bool HasOnlyLastReserve(const LeaderContext& context, const SegmentFacts& facts,
+                        const ReplicaEntry& entry) {
+  if (entry.IsCurrent() || !context.space.IsOutOfSpace(entry.store)) return false;
+  if (facts.IsHome(entry.store) && entry.state != ReplicaState::kSpare) return false;
+  const SegmentConfig& old_config = facts.segment.config;
+  const ReplicaEntry* old_entry = old_config.FindReplica(entry.store);
+  return old_config.lacks_spare_space || old_entry == nullptr || !old_entry->IsInWriteSet() ||
+         ExceedsFill(context, entry.store, kMaxUrgentRepairFill);
+}
+
+// Of the write set.
+size_t CountServers(const GlobalState& state, const SegmentConfig& config) {
+  absl::flat_hash_set<ServerId> servers;
+  for (const ReplicaEntry& entry : config.replicas) {
+    if (entry.IsInWriteSet()) servers.insert(state.store_boots.at(entry.store).server);
+  }
+  return servers.size();
 }
 
 }  // namespace
@@ -68,7 +90,7 @@ StoreId SpareChooser::ChooseSpare(SegmentId id, const SegmentConfig& config,
     const auto planned = context_.placement.stores.find(store);
     if (planned == context_.placement.stores.end() || !is_usable(store)) return true;
     const PlacementStore& candidate = planned->second;
-    bool is_excluded = context_.space.IsOutOfSpace(store);
+    bool is_excluded = false;
     bool is_second_choice = candidate.is_leaving || monitor_.GetFacts(store).is_delayed;
     for (const ReplicaEntry& entry : config.replicas) {
       const ServerId server = state.store_boots.at(entry.store).server;
@@ -78,13 +100,15 @@ StoreId SpareChooser::ChooseSpare(SegmentId id, const SegmentConfig& config,
     }
     if (is_excluded) return true;
     const double fill = context_.space.PredictFill(store, id.disk);
-    const SpareRank rank{fill > kMaxEvacuationFill,
+    const SpareRank rank{context_.space.IsOutOfSpace(store),
+                         fill > kMaxEvacuationFill,
                          is_second_choice,
                          std::max(0.0, fill - kMaxFill),
                          added_load_counts_[store],
                          state.stores.at(store).segments.size(),
                          store};
     if (!best || rank < *best) best = rank;
+    if (rank.is_out_of_space) return true;
     return ++candidate_count < kSpareCandidateCount * (best->IsGood() ? 1 : 8);
   };
   const auto has_good_candidate = [&] { return candidate_count >= 2 && best->IsGood(); };
@@ -96,32 +120,65 @@ StoreId SpareChooser::ChooseSpare(SegmentId id, const SegmentConfig& config,
   }
   if (!has_good_candidate()) monitor_.VisitUpStores(rank_store);
   if (!best) return 0;
+  if (best->is_out_of_space &&
+      (CountServers(state, config) > 1 || HasCandidateWithSpace(id, config)))
+    return 0;
   const StoreId spare = best->store;
   context_.space.ReserveSpare(id, spare);
   ++added_load_counts_[spare];
   return spare;
 }
 
+bool SpareChooser::HasCandidateWithSpace(SegmentId id, const SegmentConfig& config) const {
+  const GlobalState& state = context_.state;
+  return std::ranges::any_of(context_.placement.stores, [&](const auto& candidate) {
+    const auto excludes_candidate = [&](const ReplicaEntry& entry) {
+      if (entry.store == candidate.first)
+        return entry.IsInWriteSet() || std::ranges::count(state.GetHomes(id), entry.store) != 0;
+      return entry.IsCurrent() &&
+             state.store_boots.at(entry.store).server == candidate.second.server;
+    };
+    return !context_.space.IsOutOfSpace(candidate.first) &&
+           monitor_.GetFacts(candidate.first, id).MayJoin() &&
+           std::ranges::none_of(config.replicas, excludes_candidate);
+  });
+}
+
+void SpareChooser::AdjustForLackOfSpace(SegmentId id, StoreId store, StoreFacts& facts) const {
+  const SegmentRecord* segment = context_.state.FindSegment(id);
+  if (segment == nullptr || !segment->config.lacks_spare_space) return;
+  facts.is_delayed = false;
+  const ReplicaEntry* entry = segment->config.FindReplica(store);
+  if (entry != nullptr && entry->IsInWriteSet() && !entry->IsCurrent() &&
+      !segment->config.HasMergingReplica() && context_.space.IsOutOfSpace(store) &&
+      HasCandidateWithSpace(id, segment->config)) {
+    facts.is_avoided = true;
+    facts.is_straggler = false;
+  }
+}
+
 bool LacksSpareSpace(const LeaderContext& context, const SegmentFacts& facts,
                      const SegmentConfig& config) {
-  if (!config.has_owner || HasTwoCopiesOfNewWrites(facts, config)) {
-    return false;
+  if (!config.has_owner) return false;
+  if (HasTwoCopiesOfNewWrites(facts, config)) {
+    SegmentConfig members_with_space = config;
+    for (ReplicaEntry& entry : members_with_space.replicas) {
+      if (HasOnlyLastReserve(context, facts, entry)) entry.state = ReplicaState::kOffline;
+    }
+    return !HasTwoCopiesOfNewWrites(facts, members_with_space);
   }
   const StoreId member = std::ranges::find_if(config.replicas, &ReplicaEntry::IsInWriteSet)->store;
   const ServerId server = facts.get_store(member).server;
-  const bool has_full_store =
-      std::ranges::any_of(context.state.store_boots, [&](const auto& entry) {
-        if (entry.second.server == server) return false;
-        const StoreFacts store = facts.get_store(entry.first);
-        // A new leader keeps the value until it knows every store.
-        if (store.liveness == Liveness::kUnknown) return facts.segment.config.lacks_spare_space;
-        // That includes a spare that is avoided because it has just refused a write.
-        return store.liveness == Liveness::kUp &&
-               (context.space.IsOutOfSpace(entry.first) ||
-                (store.is_faulty && MayRefuseTombstones(context.placement.stores.at(entry.first))));
-      });
-  // Two servers have no reserve, so one failure would stop their writes.
-  return has_full_store && context.state.servers.size() > 2;
+  return std::ranges::any_of(context.state.store_boots, [&](const auto& entry) {
+    if (entry.second.server == server) return false;
+    const StoreFacts store = facts.get_store(entry.first);
+    // A new leader keeps the value until it knows every store.
+    if (store.liveness == Liveness::kUnknown) return facts.segment.config.lacks_spare_space;
+    // That includes a spare that is avoided because it has just refused a write.
+    return store.liveness == Liveness::kUp &&
+           (context.space.IsOutOfSpace(entry.first) ||
+            (store.is_faulty && ExceedsFill(context, entry.first, kMinRefusalFill)));
+  });
 }
 
 }  // namespace petal

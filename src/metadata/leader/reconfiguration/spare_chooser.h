@@ -18,11 +18,17 @@ class SpareChooser {
   // Returns a store that may join, on a server that `config` does not use; 0 if there is none.
   // Successive calls spread the spares evenly, away from the stores that inherit the reads.
   // In a cluster much larger than the disk's ring, it prefers the stores of that ring, to which
-  // the gateway is already connected. It reserves the segment's size on the spare.
+  // the gateway is already connected. It reserves the segment's size on the spare. It returns a
+  // store that is out of space only if writes would otherwise have one copy.
   StoreId ChooseSpare(SegmentId id, const SegmentConfig& config,
                       const std::function<bool(StoreId)>& is_usable);
 
+  // While segment `id` refuses writes for lack of space, no store waits to rejoin it, and a full
+  // spare leaves once another store has space.
+  void AdjustForLackOfSpace(SegmentId id, StoreId store, StoreFacts& facts) const;
+
  private:
+  bool HasCandidateWithSpace(SegmentId id, const SegmentConfig& config) const;
   // Adds the neighbors of the absent stores of `config` to `added_load_counts_`.
   void CountInheritedReads(const SegmentConfig& config);
 

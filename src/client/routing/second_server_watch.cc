@@ -1,0 +1,114 @@
+#include "client/routing/second_server_watch.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/coverage.h"
+
+namespace petal {
+namespace {
+
+// A server is unreachable once no path has carried an answer for this long. That suffices to open a
+// connection at a round trip of 500 ms, or to find a relay.
+constexpr Duration kSecondServerTimeout = 2s;
+// The interval grows with the time for which writes have been held.
+constexpr Duration kMinWatchInterval = 2ms;
+constexpr Duration kMaxWatchInterval = 100ms;
+constexpr Duration kSoleCopyMemory = 1min;
+
+}  // namespace
+
+void SecondServerWatch::SetReport(std::optional<pb::ServerReachability> report) {
+  report_ = std::move(report);
+  std::map<std::string, Endpoint> old_endpoints = std::exchange(endpoints_, {});
+  if (!report_) return;
+  for (const pb::ServerReachability::Endpoint& entry : report_->unreached_endpoints()) {
+    if (auto old = old_endpoints.extract(entry.address())) endpoints_.insert(std::move(old));
+    const Endpoint initial{.link = &links_.GetLink(entry.address()),
+                           .ping_time = node_.loop.GetTime()};
+    Endpoint& endpoint = endpoints_.try_emplace(entry.address(), initial).first->second;
+    endpoint.server = entry.server();
+    endpoint.is_failure_proven |= entry.has_just_failed();
+  }
+  PingEndpoints();
+  if (has_held_write_) delegate_.CompleteHeldWrites();
+}
+
+bool SecondServerWatch::MayReach(const Endpoint& endpoint) const {
+  const ServerLink& link = *endpoint.link;
+  if (link.GetAnswerTime() > endpoint.ping_time) return true;
+  if (!endpoint.is_failure_proven) return endpoint.silence < kSecondServerTimeout;
+  // The failure detector has tried the other paths, so this gateway only checks its own.
+  return !link.IsFailing() &&
+         std::max(endpoint.silence, link.GetSilence()) < node_.GetTiming().probe_timeout;
+}
+
+std::string SecondServerWatch::DescribeSecondServer(const std::string& server) const {
+  if (node_.feature_level < kFeatureLevelV06) return "";
+  if (!report_) return "the leader last reached other servers";
+  for (const std::string& other : report_->reached_servers()) {
+    if (other != server) return fmt::format("the leader reaches {}", other);
+  }
+  for (const auto& [address, endpoint] : endpoints_) {
+    if (endpoint.server != server && MayReach(endpoint))
+      return fmt::format("{} answers the gateway, but not the leader", endpoint.server);
+  }
+  return "";
+}
+
+// A short pause of a server is to cause no TLS handshake.
+bool SecondServerWatch::NeedsPathSearch(const std::string& address) const {
+  const auto entry = endpoints_.find(address);
+  if (entry == endpoints_.end()) return false;
+  const Endpoint& endpoint = entry->second;
+  const bool may_be_paused = endpoint.is_failure_proven && !endpoint.link->IsFailing();
+  return endpoint.silence >= (may_be_paused ? kSecondServerTimeout : kMaxWatchInterval);
+}
+
+bool SecondServerWatch::HasRecentSoleCopy() const {
+  return sole_copy_time_ > node_.loop.GetTime() - kSoleCopyMemory;
+}
+
+bool SecondServerWatch::AdmitSoleCopy(const std::string& server) {
+  sole_copy_time_ = node_.loop.GetEventTime();
+  if (DescribeSecondServer(server).empty()) return true;
+  MarkCovered("client.write_waits_for_second_server");
+  has_held_write_ = true;
+  if (!hold_time_) {
+    hold_time_ = node_.loop.GetTime();
+    delegate_.RequestServerReport();
+    timer_.Start(kMinWatchInterval, [this] { Poll(); });
+  }
+  return false;
+}
+
+void SecondServerWatch::PingEndpoints() {
+  const Time now = node_.loop.GetTime();
+  for (auto& [address, endpoint] : endpoints_) {
+    ServerLink& link = *endpoint.link;
+    endpoint.silence += std::min(now - endpoint.ping_time, kMaxWatchInterval);
+    if (link.GetAnswerTime() > endpoint.ping_time) {
+      endpoint.silence = Duration::zero();
+      endpoint.is_failure_proven = false;
+    }
+    endpoint.ping_time = now;
+    if (!link.GetChannel()) link.EndReconnectDelay();
+    link.SendPing();
+    if (NeedsPathSearch(address)) link.StartPathSearch();
+    timer_.StartIfIdle(kMaxWatchInterval, [this] { Poll(); });
+  }
+}
+
+void SecondServerWatch::Poll() {
+  PingEndpoints();
+  if (std::exchange(has_held_write_, false)) delegate_.CompleteHeldWrites();
+  if (!has_held_write_) hold_time_.reset();
+  if (!hold_time_) return;
+  delegate_.RequestServerReport();
+  const Duration interval = (node_.loop.GetTime() - *hold_time_) / 4;
+  timer_.Start(std::clamp(interval, kMinWatchInterval, kMaxWatchInterval), [this] { Poll(); });
+}
+
+}  // namespace petal

@@ -1,0 +1,51 @@
+#include "metadata/leader/membership/server_reachability.h"
+
+#include <algorithm>
+#include <set>
+#include <string>
+
+namespace petal {
+namespace {
+
+// Gateways watch this many addresses in advance, so that the next failover does not wait for them.
+constexpr int kMaxAdvanceEndpointCount = 16;
+// A server may have restarted in a partition since an older verdict.
+constexpr Duration kMaxVerdictAge = 1s;
+
+}  // namespace
+
+std::optional<pb::ServerReachability> BuildServerReachability(const LeaderContext& context,
+                                                              const StoreMonitor& monitor,
+                                                              ServerSessions& servers,
+                                                              bool has_sole_copy) {
+  const GlobalState& state = context.state;
+  std::set<std::string> reached_servers;
+  for (const auto& [id, store] : state.stores) {
+    if (monitor.IsUp(id)) reached_servers.insert(state.GetServerOf(id).name());
+    if (reached_servers.size() > 2) return std::nullopt;
+  }
+  pb::ServerReachability report;
+  report.mutable_reached_servers()->Add(reached_servers.begin(), reached_servers.end());
+  const bool is_needed = has_sole_copy && reached_servers.size() < 2;
+  for (const auto& [address, stores] : servers.GetEndpoints()) {
+    if (stores.empty()) continue;
+    const std::string& name = state.GetServerOf(*stores.begin()).name();
+    const bool is_down = std::ranges::all_of(stores, [&](StoreId store) {
+      return monitor.GetExclusions(store).Contains(ExclusionReason::kDown);
+    });
+    const ServerSession* session = servers.FindSession(address);
+    const bool has_only_failed_devices =
+        is_down && session != nullptr && session->applied_epoch != 0;
+    if (reached_servers.contains(name) || has_only_failed_devices) continue;
+    if (!is_needed && report.unreached_endpoints_size() == kMaxAdvanceEndpointCount)
+      return std::nullopt;
+    pb::ServerReachability::Endpoint& endpoint = *report.add_unreached_endpoints();
+    endpoint.set_server(name);
+    endpoint.set_address(address);
+    const Duration age = context.GetTime() - monitor.GetExclusions(*stores.begin()).change_time;
+    endpoint.set_has_just_failed(is_down && age < kMaxVerdictAge);
+  }
+  return report;
+}
+
+}  // namespace petal

@@ -1,0 +1,122 @@
+// A write is acknowledged with one copy only if neither the leader nor the gateway reaches a second
+// server.
+
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+// The parameter is the kind of the requests that modify the disk.
+class SoleCopyTest : public MirrorScenarioWithServers<2>,
+                     public ::testing::WithParamInterface<RequestKind> {
+ protected:
+  // Leaves a request pending, and checks that reads of other blocks pass it.
+  void StartWaitingRequest() {
+    ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {GetParam()},
+                                            [this](const Status& status) { result_ = status; }));
+    simulation_.RunFor(20s);
+    ASSERT_EQ(result_, std::nullopt);
+    ASSERT_EQ(GetState(*right_), "offline");
+    ASSERT_OK(RunRequest({RequestKind::kRead, kBlockSize, kDiskSize - kBlockSize}, 50ms));
+  }
+
+  bool WaitForSuccess(Duration timeout) {
+    return simulation_.RunUntil([&] { return result_ == absl::OkStatus(); }, timeout);
+  }
+
+  void ExpectProblem(const std::string& text) {
+    EXPECT_THAT(cluster_.CallAdmin("get_status").value().status().problems(),
+                testing::Contains(testing::HasSubstr(text)));
+  }
+
+  void CutSecondServerFromGateway() {
+    network_.Partition({right_->GetName()}, {"gateway-0", left_->GetName()});
+  }
+
+  void RestartSecondServerWithoutLeader() {
+    ASSERT_OK(TakeOffline(*right_));
+    ASSERT_OK(RunRequest({GetParam(), kBlockSize}));
+    simulation_.RunFor(30s);
+    cluster_.BlockMetadataLinks(*right_);
+    network_.BlockTunnels(right_->GetName());
+    right_->Start();
+    simulation_.RunFor(200ms);
+  }
+
+  std::optional<Status> result_;
+};
+
+TEST_P(SoleCopyTest, LastServerAcknowledgesAloneAndStatusSaysSo) {
+  right_->Kill();
+  ASSERT_OK(RunRequest({GetParam()}, 20ms));
+  simulation_.RunFor(10s);
+  ASSERT_OK(RunRequest({GetParam()}, 5ms));
+  ExpectProblem("even for new writes");
+}
+
+TEST_P(SoleCopyTest, LastServerNeverStallsAfterTheFailover) {
+  right_->PowerOff();
+  ASSERT_OK(RunRequest({GetParam()}, 250ms));
+  for (int count = 0; count < 100; ++count) {
+    if (count == 40) cluster_.FindLeader()->Kill();
+    if (count == 70) cluster_.FindLeader()->Kill();
+    simulation_.RunFor(100ms);
+    ASSERT_OK(RunRequest({GetParam()}, 5ms));
+  }
+}
+
+TEST_P(SoleCopyTest, WaitsForAServerThatOnlyTheLeaderReaches) {
+  CutSecondServerFromGateway();
+  ASSERT_NO_FATAL_FAILURE(StartWaitingRequest());
+  ExpectProblem("the leader reaches " + right_->GetName());
+  network_.Heal();
+  ASSERT_TRUE(WaitForSuccess(6s));
+  EXPECT_EQ(GetProgress(*right_).last, GetProgress(*left_).last);
+  ASSERT_OK(ReadEachCopy());
+}
+
+TEST_P(SoleCopyTest, ContinuesOnceTheLeaderLosesThatServer) {
+  CutSecondServerFromGateway();
+  ASSERT_NO_FATAL_FAILURE(StartWaitingRequest());
+  right_->Kill();
+  ASSERT_TRUE(WaitForSuccess(1s));
+}
+
+TEST_P(SoleCopyTest, WaitsForAServerThatOnlyTheGatewayReaches) {
+  ASSERT_NO_FATAL_FAILURE(RestartSecondServerWithoutLeader());
+  ASSERT_NO_FATAL_FAILURE(StartWaitingRequest());
+  ExpectProblem(right_->GetName() + " answers the gateway");
+  network_.Heal();
+  ASSERT_TRUE(WaitForSuccess(6s));
+  EXPECT_EQ(GetProgress(*right_).last, GetProgress(*left_).last);
+  ASSERT_OK(ReadEachCopy());
+}
+
+TEST_P(SoleCopyTest, ContinuesOnceTheGatewayLosesThatServer) {
+  ASSERT_NO_FATAL_FAILURE(RestartSecondServerWithoutLeader());
+  ASSERT_NO_FATAL_FAILURE(StartWaitingRequest());
+  right_->PowerOff();
+  ASSERT_TRUE(WaitForSuccess(3s));
+}
+
+TEST_P(SoleCopyTest, NeitherAPauseOfTheGatewayNorANewLeaderEndsTheWait) {
+  ASSERT_NO_FATAL_FAILURE(RestartSecondServerWithoutLeader());
+  network_.SetLinkLatency(right_->GetName(), "gateway-0", 200ms);
+  ASSERT_NO_FATAL_FAILURE(StartWaitingRequest());
+  GetGateway(0).Pause();
+  simulation_.RunFor(5s);
+  GetGateway(0).Start();
+  ASSERT_FALSE(WaitForSuccess(5s));
+  cluster_.FindLeader()->Kill();
+  ASSERT_FALSE(WaitForSuccess(30s));
+  network_.Heal();
+  ASSERT_TRUE(WaitForSuccess(6s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, SoleCopyTest,
+                         ::testing::Values(RequestKind::kWrite, RequestKind::kWriteZeroes));
+
+}  // namespace
+}  // namespace petal
