@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/background.h"
 #include "cli/output.h"
 #include "cli/recover_command.h"
 #include "daemon/credential_files.h"
@@ -13,7 +14,8 @@ namespace {
 
 CLI::App& AddDaemonCommand(CommandLine& command_line, const std::string& role,
                            const std::string& description,
-                           decltype(&ConfigureStorageDaemon) configure) {
+                           decltype(&ConfigureStorageDaemon) configure,
+                           decltype(configure) configure_successor = nullptr) {
   const auto options = std::make_shared<DaemonOptions>();
   const auto node_path = std::make_shared<std::string>(fmt::format("/etc/petal/{}.toml", role));
   CLI::App& command = *command_line.GetRoot().add_subcommand(role, description);
@@ -25,6 +27,16 @@ CLI::App& AddDaemonCommand(CommandLine& command_line, const std::string& role,
       ->type_name("FILE");
   command.add_option("--ready-fd", options->ready_descriptor,
                      "Write a newline to this file descriptor once started");
+  const auto takes_over = std::make_shared<bool>();
+  const auto runs_in_background = std::make_shared<bool>();
+  if (configure_successor != nullptr) {
+    command.add_flag("--take-over", *takes_over,
+                     "Replace the running process, without disconnecting its clients");
+    command
+        .add_flag("--background", *runs_in_background,
+                  "Continue in a child process, and return once it has started")
+        ->excludes("--ready-fd");
+  }
   command_line.SetAction(command, [=](const GlobalOptions& global) -> Status {
     if (!std::filesystem::exists(*node_path)) {
       return absl::NotFoundError(fmt::format(
@@ -34,7 +46,11 @@ CLI::App& AddDaemonCommand(CommandLine& command_line, const std::string& role,
     PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster,
                            global.LoadCluster(GetNodeCredentialPath(*node_path)));
     options->tls = cluster.tls;
-    PETAL_ASSIGN_OR_RETURN(const DaemonServices services, configure(cluster, *node_path));
+    if (*runs_in_background) {
+      PETAL_ASSIGN_OR_RETURN(options->ready_descriptor, ContinueInBackground());
+    }
+    PETAL_ASSIGN_OR_RETURN(const DaemonServices services,
+                           (*takes_over ? configure_successor : configure)(cluster, *node_path));
     return RunDaemon(*options, services);
   });
   return command;
@@ -62,7 +78,8 @@ void AddDaemonCommands(CommandLine& command_line) {
                                      &ConfigureMetadataDaemon));
   AddFormatCommand(command_line, AddDaemonCommand(command_line, "storage", "Run a storage server",
                                                   &ConfigureStorageDaemon));
-  AddDaemonCommand(command_line, "gateway", "Run an NBD gateway", &ConfigureGatewayDaemon);
+  AddDaemonCommand(command_line, "gateway", "Run an NBD gateway", &ConfigureGatewayDaemon,
+                   &ConfigureGatewaySuccessor);
 }
 
 }  // namespace petal

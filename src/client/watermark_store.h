@@ -38,7 +38,8 @@ class WatermarkStore {
  public:
   virtual ~WatermarkStore() = default;
 
-  // The entries are zero.
+  // The entries of a new array are zero. An existing one is unchanged, since the previous process
+  // of `instance` may still use it.
   virtual StatusOr<WatermarkArray> CreateArray(uint64_t instance, DiskId disk,
                                                uint32_t segment_count) = 0;
   virtual void RemoveArray(uint64_t instance, DiskId disk) = 0;

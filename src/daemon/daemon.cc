@@ -1,14 +1,18 @@
 #include "daemon/daemon.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
 #include <systemd/sd-daemon.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <future>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "base/parse.h"
@@ -130,6 +134,26 @@ std::jthread ServeMetrics(const std::string& address, const std::list<ServiceThr
   return *std::move(server);
 }
 
+// Returns true once a successor has taken over, and false once one of `stop_signals` is pending.
+bool WaitForSuccessor(ProcessHandover& handover, const sigset_t& stop_signals) {
+  const FileDescriptor signals(signalfd(-1, &stop_signals, SFD_CLOEXEC));
+  std::array<pollfd, 2> requests = {
+      {{signals.Get(), POLLIN}, {handover.GetListener().Get(), POLLIN}}};
+  while (signals.IsOpen() && TEMP_FAILURE_RETRY(poll(requests.data(), requests.size(), -1)) > 0 &&
+         requests[0].revents == 0) {
+    if (handover.ServeSuccessor(signals)) return true;
+  }
+  return false;
+}
+
+// Destroying the services would end TLS sessions and remove sockets that another process uses.
+[[noreturn]] void ExitAfterHandover(std::optional<BackgroundLog>& log, const Status& status) {
+  log.reset();
+  if (!status.ok())
+    dprintf(STDERR_FILENO, "petal: cannot take over: %s\n", GetMessage(status).c_str());
+  _exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
 }  // namespace
 
 Status RunDaemon(const DaemonOptions& options, const DaemonServices& services) {
@@ -137,9 +161,13 @@ Status RunDaemon(const DaemonOptions& options, const DaemonServices& services) {
   for (const int number : {SIGHUP, SIGUSR1, SIGUSR2, SIGPIPE, SIGXFSZ})
     std::signal(number, SIG_IGN);
   FileDescriptor pid_file;
-  if (!options.pid_path.empty()) {
+  const auto lock_pid_file = [&] {
+    if (options.pid_path.empty()) return absl::OkStatus();
     PETAL_ASSIGN_OR_RETURN(pid_file, LockPidFile(options.pid_path));
-  }
+    return absl::OkStatus();
+  };
+  const bool is_successor = services.handover && services.handover->IsSuccessor();
+  if (!is_successor) PETAL_RETURN_IF_ERROR(lock_pid_file());
 
   // Service threads inherit the blocked mask. During start-up, a signal ends the process at once.
   sigset_t stop_signals;
@@ -147,7 +175,7 @@ Status RunDaemon(const DaemonOptions& options, const DaemonServices& services) {
   sigaddset(&stop_signals, SIGTERM);
   sigaddset(&stop_signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
-  const BackgroundLog log;
+  std::optional<BackgroundLog> log(std::in_place);
   std::list<ServiceThread> threads;
   for (const ServiceStarter& starter : services.starters)
     threads.emplace_back(starter, options.tls, services.worker_count);
@@ -155,6 +183,14 @@ Status RunDaemon(const DaemonOptions& options, const DaemonServices& services) {
   Status status;
   for (ServiceThread& thread : threads) status.Update(thread.WaitUntilStarted());
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+
+  if (status.ok() && services.handover) {
+    status = services.handover->Start();
+    if (is_successor && !status.ok()) ExitAfterHandover(log, status);
+    // A successor is serving by now, and must not stop for this error.
+    const Status lock_status = is_successor ? lock_pid_file() : absl::OkStatus();
+    if (!lock_status.ok()) spdlog::error("{}", GetMessage(lock_status));
+  }
 
   int signal_number = 0;
   // It ends before `pid_file` is unlocked, which tells the next process that the port is free.
@@ -167,6 +203,8 @@ Status RunDaemon(const DaemonOptions& options, const DaemonServices& services) {
       // The process that waited for this notification may have exited.
       WriteAll(FileDescriptor(options.ready_descriptor), "--ready-fd", "\n").IgnoreError();
     }
+    if (services.handover && WaitForSuccessor(*services.handover, stop_signals))
+      ExitAfterHandover(log, status);
     sigwait(&stop_signals, &signal_number);
     spdlog::info("stopping on {}", signal_number == SIGTERM ? "SIGTERM" : "SIGINT");
   }

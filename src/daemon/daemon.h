@@ -30,6 +30,25 @@ class Service {
 using ServiceResult = StatusOr<std::unique_ptr<Service>>;
 using ServiceStarter = std::function<Task<ServiceResult>(UringLoop&, TlsNetwork&)>;
 
+// Lets a new process continue all services of a running one. It is used on the main thread.
+class ProcessHandover {
+ public:
+  virtual ~ProcessHandover() = default;
+
+  virtual bool IsSuccessor() const = 0;
+
+  // Call it once the services have started. In a successor, it returns when the previous process
+  // has exited; after an error, that successor must exit without destroying its services.
+  virtual Status Start() = 0;
+
+  // Call ServeSuccessor when it is readable.
+  virtual const FileDescriptor& GetListener() const = 0;
+
+  // Returns true if the successor has taken over. This process must then exit without destroying
+  // its services. It gives up if `stop_signals` becomes readable.
+  virtual bool ServeSuccessor(const FileDescriptor& stop_signals) = 0;
+};
+
 struct DaemonServices {
   // One per thread.
   std::vector<ServiceStarter> starters;
@@ -37,6 +56,8 @@ struct DaemonServices {
   std::string metrics_address;
   // For each thread; see UringLoop::Create.
   uint32_t worker_count = 0;
+  // Null if the role has none.
+  std::shared_ptr<ProcessHandover> handover;
 };
 
 struct DaemonOptions {

@@ -124,8 +124,9 @@ StatusOr<InstanceLock> LockGatewayInstance(const std::filesystem::path& runtime_
   return lock;
 }
 
-StatusOr<std::filesystem::path> ChooseSocketPath(const std::filesystem::path& runtime_directory) {
-  return ShortenPath(runtime_directory / "nbd.sock", /*suffix_length=*/0);
+StatusOr<std::filesystem::path> ChooseSocketPath(const std::filesystem::path& runtime_directory,
+                                                 const std::string& name) {
+  return ShortenPath(runtime_directory / name, /*suffix_length=*/0);
 }
 
 StatusOr<std::filesystem::path> ChooseSocketDirectory(

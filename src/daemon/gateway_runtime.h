@@ -24,9 +24,10 @@ struct InstanceLock {
 StatusOr<InstanceLock> LockGatewayInstance(const std::filesystem::path& runtime_directory,
                                            uint64_t instance_id);
 
-// Returns "nbd.sock" in `runtime_directory`, an absolute path. If that is too long for a unix
+// Returns `name` in `runtime_directory`, an absolute path. If that is too long for a unix
 // socket, returns a path derived from it in a private directory under /tmp.
-StatusOr<std::filesystem::path> ChooseSocketPath(const std::filesystem::path& runtime_directory);
+StatusOr<std::filesystem::path> ChooseSocketPath(const std::filesystem::path& runtime_directory,
+                                                 const std::string& name = "nbd.sock");
 
 // Returns the directory for the attachments' sockets: "PATH.d" if `nbd_address` is "unix:PATH", and
 // otherwise "sockets" in `runtime_directory`. Shortens it as ChooseSocketPath does.

@@ -7,6 +7,7 @@
 
 #include "daemon/credential_files.h"
 #include "daemon/gateway_runtime.h"
+#include "daemon/handover/gateway_handover.h"
 #include "daemon/last_update_file.h"
 #include "daemon/node_config.h"
 #include "daemon/revocation_file.h"
@@ -30,7 +31,7 @@ struct GatewayDaemon {
   std::mutex mutex;  // Threads start one at a time, and the first is thread 0.
   uint32_t started_count = 0;
   Status start_status;
-  InstanceLock lock;
+  std::shared_ptr<GatewayHandover> handover;
   GatewayOptions options;
 };
 
@@ -52,19 +53,34 @@ StatusOr<uint32_t> ChooseThreadCount(const GatewayConfig& config) {
                     kMaxDefaultThreadCount);
 }
 
+// Starts a new instance, or continues that of the running process.
+Status ChooseInstance(EventLoop& loop, GatewayDaemon& daemon) {
+  const std::filesystem::path& directory = daemon.config.runtime_directory;
+  ClientOptions& client = daemon.options.client;
+  GatewayHandover& handover = *daemon.handover;
+  const auto watermarks = std::make_shared<WatermarkFiles>(directory / "watermarks");
+  client.watermark_store = watermarks;
+  client.is_successor = handover.IsSuccessor();
+  if (client.is_successor) {
+    client.instance_id = handover.GetOffer().instance();
+  } else {
+    client.instance_id = loop.GetRandom() | 1;
+    PETAL_ASSIGN_OR_RETURN(InstanceLock lock, LockGatewayInstance(directory, client.instance_id));
+    handover.SetInstanceLock(std::move(lock.file));
+    client.exited_instance_ids = lock.exited_instance_ids;
+    PETAL_ASSIGN_OR_RETURN(client.earlier_watermarks,
+                           watermarks->LoadArrays(lock.exited_instance_ids));
+  }
+  handover.SetInstance(client.instance_id, /*host_memory_id=*/-1);
+  return absl::OkStatus();
+}
+
 Status ClaimRuntimeDirectory(EventLoop& loop, GatewayDaemon& daemon) {
   const GatewayConfig& config = daemon.config;
   GatewayOptions& options = daemon.options;
-  options.client.instance_id = loop.GetRandom() | 1;
-  PETAL_ASSIGN_OR_RETURN(daemon.lock,
-                         LockGatewayInstance(config.runtime_directory, options.client.instance_id));
-  options.client.exited_instance_ids = daemon.lock.exited_instance_ids;
+  PETAL_RETURN_IF_ERROR(ChooseInstance(loop, daemon));
   PETAL_RETURN_IF_ERROR(CreateDirectories(config.state_directory));
   options.client.known_servers = OpenServerAddressCache(config.state_directory);
-  const auto watermarks = std::make_shared<WatermarkFiles>(config.runtime_directory / "watermarks");
-  PETAL_ASSIGN_OR_RETURN(options.client.earlier_watermarks,
-                         watermarks->LoadArrays(daemon.lock.exited_instance_ids));
-  options.client.watermark_store = watermarks;
   const auto last_update = std::make_shared<LastUpdateFile>();
   PETAL_ASSIGN_OR_RETURN(options.client.earlier_update,
                          last_update->Open(config.runtime_directory / "last-update"));
@@ -91,6 +107,7 @@ ServiceResult StartNextThread(UringLoop& loop, TlsNetwork& network, GatewayDaemo
   if (index == 0) PETAL_RETURN_IF_ERROR(ClaimRuntimeDirectory(loop, daemon));
   auto service = std::make_unique<GatewayService>();
   PETAL_ASSIGN_OR_RETURN(service->gateway, Gateway::Start(loop, network, options));
+  daemon.handover->AddThread({&loop, service->gateway.get()});
   if (index != 0) return service;
   if (daemon.config.nbd_group_access && options.nbd_address.starts_with("unix:")) {
     const std::string path = options.nbd_address.substr(options.nbd_address.find(':') + 1);
@@ -110,15 +127,20 @@ Task<ServiceResult> StartGatewayService(UringLoop& loop, TlsNetwork& network,
   co_return std::move(service);
 }
 
-}  // namespace
-
-StatusOr<DaemonServices> ConfigureGatewayDaemon(const ClusterOptions& cluster,
-                                                const std::filesystem::path& path) {
+StatusOr<DaemonServices> ConfigureGateway(const ClusterOptions& cluster,
+                                          const std::filesystem::path& path, bool takes_over) {
   PETAL_ASSIGN_OR_RETURN(const GatewayConfig config, LoadGatewayConfig(path));
   PETAL_RETURN_IF_ERROR(CheckOwnCredential(cluster, pb::ROLE_GATEWAY, config.name));
-  PETAL_ASSIGN_OR_RETURN(const uint32_t thread_count, ChooseThreadCount(config));
+  PETAL_ASSIGN_OR_RETURN(uint32_t thread_count, ChooseThreadCount(config));
+  std::optional<AcceptedOffer> predecessor;
+  if (takes_over) {
+    PETAL_ASSIGN_OR_RETURN(predecessor, RequestHandoverOffer(cluster.cluster_id, config));
+    thread_count = predecessor->offer.threads_size();
+  }
   const auto daemon = std::make_shared<GatewayDaemon>();
   daemon->config = config;
+  daemon->handover =
+      std::make_shared<GatewayHandover>(cluster.cluster_id, config, std::move(predecessor));
   daemon->options.client.cluster = cluster;
   daemon->options.client.name = config.name;
   daemon->options.client.allows_polling = config.allows_polling;
@@ -130,9 +152,21 @@ StatusOr<DaemonServices> ConfigureGatewayDaemon(const ClusterOptions& cluster,
   const auto starter = [daemon](UringLoop& loop, TlsNetwork& network) {
     return StartGatewayService(loop, network, *daemon);
   };
-  return DaemonServices{
-      std::vector<ServiceStarter>(thread_count, starter), config.metrics_address,
-      config.uses_socket_workers ? UringLoop::ChooseWorkerCount(thread_count) : 0};
+  return DaemonServices{std::vector<ServiceStarter>(thread_count, starter), config.metrics_address,
+                        config.uses_socket_workers ? UringLoop::ChooseWorkerCount(thread_count) : 0,
+                        daemon->handover};
+}
+
+}  // namespace
+
+StatusOr<DaemonServices> ConfigureGatewayDaemon(const ClusterOptions& cluster,
+                                                const std::filesystem::path& path) {
+  return ConfigureGateway(cluster, path, /*takes_over=*/false);
+}
+
+StatusOr<DaemonServices> ConfigureGatewaySuccessor(const ClusterOptions& cluster,
+                                                   const std::filesystem::path& path) {
+  return ConfigureGateway(cluster, path, /*takes_over=*/true);
 }
 
 }  // namespace petal

@@ -16,4 +16,8 @@ StatusOr<DaemonServices> ConfigureStorageDaemon(const ClusterOptions& cluster,
 StatusOr<DaemonServices> ConfigureGatewayDaemon(const ClusterOptions& cluster,
                                                 const std::filesystem::path& path);
 
+// As ConfigureGatewayDaemon, for a process that takes over from the running gateway.
+StatusOr<DaemonServices> ConfigureGatewaySuccessor(const ClusterOptions& cluster,
+                                                   const std::filesystem::path& path);
+
 }  // namespace petal

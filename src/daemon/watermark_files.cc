@@ -60,9 +60,11 @@ StatusOr<WatermarkArray> WatermarkFiles::CreateArray(uint64_t instance, DiskId d
                                                      uint32_t segment_count) {
   const std::filesystem::path path = GetPath(instance, disk);
   const size_t size = segment_count * sizeof(StoredWatermark);
-  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_RDWR | O_CREAT | O_TRUNC));
+  PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_RDWR | O_CREAT));
+  PETAL_ASSIGN_OR_RETURN(const std::string content, ReadToEnd(file, path));
   // A store to a hole raises SIGBUS if the file system is full.
-  PETAL_RETURN_IF_ERROR(WriteAll(file, path, std::string(size, '\0')));
+  PETAL_RETURN_IF_ERROR(
+      WriteAll(file, path, std::string(size - std::min(size, content.size()), '\0')));
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.Get(), 0);
   if (address == MAP_FAILED) return MakeFileError("map", path);
   return WatermarkArray(static_cast<StoredWatermark*>(address),

@@ -60,15 +60,12 @@ bool IsRefused(const FileDescriptor& probe) {
 
 }  // namespace
 
-Status ConnectionResetter::Start(const FileDescriptor& listener,
-                                 const std::filesystem::path& path) {
+Status ConnectionResetter::Start(const std::filesystem::path& path) {
   const StatusOr<std::string> file = ReadFile(path);
   if (!absl::IsNotFound(file.status())) PETAL_RETURN_IF_ERROR(file.status());
   for (const absl::string_view line : absl::StrSplit(file.value_or(""), '\n', absl::SkipEmpty())) {
     probe_counts_.try_emplace(std::string(line));
   }
-  // A second gateway binds without this option, and so still finds the address in use.
-  SharePort(listener);
   thread_ = std::jthread(std::bind_front(&ConnectionResetter::Run, this), path);
   return absl::OkStatus();
 }

@@ -21,8 +21,9 @@ namespace petal {
 // gets a valid RST in return (RFC 9293, section 3.5.1).
 class ConnectionResetter {
  public:
-  // `listener` already listens. `path` has the connections of earlier processes, if it exists.
-  Status Start(const FileDescriptor& listener, const std::filesystem::path& path);
+  // `path` has the connections of earlier processes, if it exists. The listener must have
+  // SharePort.
+  Status Start(const std::filesystem::path& path);
 
   void AddConnection(const FileDescriptor& socket);
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "gateway/nbd/nbd_uri.h"
+#include "gateway/saved_gateway.pb.h"
 #include "runtime/uring/uring_listener.h"
 #include "runtime/uring/uring_stream.h"
 
@@ -46,6 +47,8 @@ struct EndpointSet::Endpoint final : DiskDirectory, std::enable_shared_from_this
   // Null after Close.
   std::shared_ptr<Disk> disk;
   std::unique_ptr<Listener> listener;
+  // Owned by `listener`.
+  int listener_descriptor = -1;
   Status listen_status;
 };
 
@@ -68,6 +71,12 @@ void EndpointSet::Update(Client& client) {
     vhost_user_server_.CloseConnections(entry.first);
     return true;
   });
+  AddEndpoints(client);
+  OpenSockets();
+  vhost_user_server_.ReportSizes();
+}
+
+void EndpointSet::AddEndpoints(Client& client) {
   for (const std::string& name : client.ListDisks()) {
     std::shared_ptr<Endpoint>& endpoint = endpoints_[name];
     if (endpoint != nullptr) continue;
@@ -75,8 +84,31 @@ void EndpointSet::Update(Client& client) {
     endpoint->attachment = client.GetAttachment(name);
     endpoint->disk = client.FindDisk(name);
   }
-  OpenSockets();
-  vhost_user_server_.ReportSizes();
+}
+
+void EndpointSet::SaveState(SavedFiles& files, pb::SavedGateway& saved) const {
+  for (const auto& [name, endpoint] : endpoints_) {
+    if (endpoint->listener == nullptr) continue;
+    (*saved.mutable_endpoint_listener_files())[name] = files.AddFile(endpoint->listener_descriptor);
+  }
+  vhost_user_server_.SaveConnections(files, saved);
+}
+
+Status EndpointSet::RestoreState(const pb::SavedGateway& saved, ReceivedFiles& files,
+                                 Client& client) {
+  AddEndpoints(client);
+  for (const auto& [name, file] : saved.endpoint_listener_files()) {
+    PETAL_RETURN_IF_ERROR(AcceptConnections(*endpoints_.at(name), files.TakeFile(file)));
+  }
+  for (const pb::SavedVhostUserConnection& connection : saved.vhost_user_connections()) {
+    PETAL_RETURN_IF_ERROR(vhost_user_server_.RestoreConnection(
+        connection, files, endpoints_.at(connection.disk_name())->disk));
+  }
+  return absl::OkStatus();
+}
+
+std::shared_ptr<DiskDirectory> EndpointSet::GetDirectory(const std::string& disk_name) const {
+  return endpoints_.at(disk_name);
 }
 
 void EndpointSet::Stop() {
@@ -147,6 +179,11 @@ void EndpointSet::OpenSockets() {
 
 Status EndpointSet::OpenSocket(Endpoint& endpoint) {
   PETAL_ASSIGN_OR_RETURN(FileDescriptor socket, sockets_.Listen(endpoint.attachment));
+  return AcceptConnections(endpoint, std::move(socket));
+}
+
+Status EndpointSet::AcceptConnections(Endpoint& endpoint, FileDescriptor socket) {
+  endpoint.listener_descriptor = socket.Get();
   const auto on_accept = [this, &endpoint](FileDescriptor connection) {
     if (UsesVhostUser(endpoint.attachment)) {
       return vhost_user_server_.AddConnection(std::move(connection), endpoint.disk);

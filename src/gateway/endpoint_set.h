@@ -51,13 +51,22 @@ class EndpointSet {
   // "DISK~ID", or "DISK" without an identifier, for every attachment. Ascending.
   std::vector<std::string> ListQualifiedNames() const;
 
+  // See Gateway::SaveState. These cover the listeners and the vhost-user connections.
+  void SaveState(SavedFiles& files, pb::SavedGateway& saved) const;
+  Status RestoreState(const pb::SavedGateway& saved, ReceivedFiles& files, Client& client);
+  void ResumeRestoredRequests() { vhost_user_server_.ResumeRestoredRequests(); }
+  // Returns a directory that has only the attached disk `disk_name`.
+  std::shared_ptr<DiskDirectory> GetDirectory(const std::string& disk_name) const;
+
  private:
   struct Endpoint;
 
+  void AddEndpoints(Client& client);
   bool HasOwnSocket(const pb::Attachment& attachment) const;
   // Retries periodically while a socket fails.
   void OpenSockets();
   Status OpenSocket(Endpoint& endpoint);
+  Status AcceptConnections(Endpoint& endpoint, FileDescriptor socket);
 
   UringLoop& loop_;
   SocketDirectory& sockets_;

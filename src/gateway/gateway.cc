@@ -1,13 +1,16 @@
 #include "gateway/gateway.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "gateway/connection_resetter.h"
 #include "gateway/endpoint_set.h"
 #include "gateway/nbd/nbd_server.h"
 #include "gateway/nbd/nbd_uri.h"
+#include "gateway/nbd/saved_stream.h"
 #include "protocol/authorization.h"
 #include "runtime/address.h"
+#include "runtime/uring/socket.h"
 #include "runtime/uring/uring_listener.h"
 #include "runtime/uring/uring_stream.h"
 
@@ -23,9 +26,11 @@ NbdLimits GetThreadLimits(const GatewayOptions& options) {
 
 class NbdGateway final : public Gateway, private DiskDirectory, private GatewayThreads::Member {
  public:
-  NbdGateway(UringLoop& loop, const GatewayOptions& options)
+  NbdGateway(UringLoop& loop, TlsNetwork& network, const GatewayOptions& options)
       : loop_(loop),
+        network_(network),
         name_(options.client.name),
+        nbd_address_(options.nbd_address),
         threads_(options.threads),
         thread_index_(options.client.shard_index),
         sockets_(options.sockets),
@@ -39,22 +44,19 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
     if (endpoints_) endpoints_->Stop();
   }
 
-  Status Open(TlsNetwork& network, GatewayOptions options) {
+  Status Open(GatewayOptions options) {
     PETAL_ASSIGN_OR_RETURN(const Address address, ParseAddress(options.nbd_address));
     const bool uses_tls = options.nbd_tls || !address.IsLocal();
     PETAL_ASSIGN_OR_RETURN(options.client.uri_template,
                            MakeNbdUriTemplate(options.nbd_address, uses_tls));
-    if (uses_tls) PETAL_RETURN_IF_ERROR(RequireTls(network, options.client.name, address.host));
+    if (uses_tls) PETAL_RETURN_IF_ERROR(RequireTls(options.client.name, address.host));
     PETAL_CHECK(!uses_tls || threads_->GetCount() == 1);
+    if (uses_tls && !address.IsUnix()) connections_path_ = options.connections_path;
     // Listening comes first: a second process for this address must fail before it registers.
-    if (thread_index_ == 0) {
-      PETAL_ASSIGN_OR_RETURN(
-          listener_, uses_tls && !address.IsUnix()
-                         ? ListenForRemoteClients(options)
-                         : network.GetTransport().Listen(options.nbd_address,
-                                                         [this](std::unique_ptr<Stream> stream) {
-                                                           server_.AddConnection(std::move(stream));
-                                                         }));
+    if (thread_index_ == 0 && !options.client.is_successor) {
+      PETAL_ASSIGN_OR_RETURN(FileDescriptor socket, OpenListeningSocket(nbd_address_));
+      PETAL_RETURN_IF_ERROR(AcceptConnections(std::move(socket)));
+      PETAL_RETURN_IF_ERROR(StartResetter());
       PETAL_RETURN_IF_ERROR(sockets_->Open());
     }
     endpoints_ =
@@ -66,19 +68,17 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
                                std::move(handover));
     });
     options.client.shard_count = threads_->GetCount();
-    client_ = Client::Start(loop_, network, std::move(options.client));
+    const bool is_successor = options.client.is_successor;
+    client_ = Client::Start(loop_, network_, std::move(options.client));
     client_->SetDetachCallback(
         [this](const Disk& disk) { server_.CloseConnections(disk.GetName()); });
     client_->SetRevocationCallback([this] { server_.CloseRejectedConnections(); });
-    client_->SetExportsCallback([this] {
-      endpoints_->Update(*client_);
-      threads_->SetExports(thread_index_, endpoints_->ListQualifiedNames());
-    });
+    client_->SetExportsCallback([this] { UpdateExports(); });
     client_->SetServingCallback(
         [this](const std::string& name) { return endpoints_->CheckServing(name); });
     client_->SetEndpointCallback(
         [this](const std::string& name) { return endpoints_->DescribeEndpoint(name); });
-    client_->WaitUntilReady([this] { threads_->ReportReady(); });
+    if (!is_successor) client_->WaitUntilReady([this] { threads_->ReportReady(); });
     return absl::OkStatus();
   }
 
@@ -88,6 +88,49 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
                     {{"gateway", name_}}, static_cast<double>(threads_->ListExports().size()));
     }
     client_->ReportMetrics(sink);
+  }
+
+  Client& GetClient() override { return *client_; }
+
+  bool HasTransientConnections() const override {
+    return threads_->HasMovingConnections() || server_.HasTransientConnections();
+  }
+
+  void SaveState(SavedFiles& files, pb::SavedGateway& saved) override {
+    // It comes first, because it runs callbacks of the connections.
+    client_->SaveState(*saved.mutable_client());
+    saved.set_listener_file(files.AddFile(listener_descriptor_));
+    endpoints_->SaveState(files, saved);
+    server_.SaveConnections(files, saved);
+  }
+
+  Status RestoreState(pb::SavedGateway& saved, ReceivedFiles& files) override {
+    PETAL_RETURN_IF_ERROR(client_->RestoreState(*saved.mutable_client()));
+    PETAL_RETURN_IF_ERROR(client_->CheckNotRevoked(network_.GetCredential().GetIdentity()));
+    if (thread_index_ == 0)
+      PETAL_RETURN_IF_ERROR(AcceptConnections(files.TakeFile(saved.listener_file())));
+    PETAL_RETURN_IF_ERROR(endpoints_->RestoreState(saved, files, *client_));
+    threads_->SetExports(thread_index_, endpoints_->ListQualifiedNames());
+    server_.Start(*this);
+    for (pb::SavedNbdConnection& connection : *saved.mutable_nbd_connections()) {
+      FileDescriptor socket = files.TakeFile(connection.stream().socket_file());
+      RecordConnection(socket);
+      const std::string& name = connection.disk_name();
+      server_.RestoreConnection(
+          network_.RestoreStream(std::move(socket),
+                                 DecodeStreamState(*connection.mutable_stream())),
+          connection, name.empty() ? nullptr : endpoints_->GetDirectory(name));
+    }
+    return absl::OkStatus();
+  }
+
+  void ResumeRestoredRequests() override {
+    client_->ResumeRestoredRequests();
+    server_.ResumeRestoredRequests();
+    endpoints_->ResumeRestoredRequests();
+    UpdateExports();
+    if (const Status status = StartResetter(); !status.ok())
+      spdlog::error("{}", GetMessage(status));
   }
 
  private:
@@ -118,18 +161,35 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
         &handover);
   }
 
-  StatusOr<std::unique_ptr<Listener>> ListenForRemoteClients(const GatewayOptions& options) {
-    PETAL_ASSIGN_OR_RETURN(FileDescriptor socket, OpenListeningSocket(options.nbd_address));
-    PETAL_RETURN_IF_ERROR(resetter_.Start(socket, options.connections_path));
-    return StartAccepting(
-        loop_, std::move(socket), options.nbd_address, [this](FileDescriptor connection) {
-          resetter_.AddConnection(connection);
-          server_.AddConnection(std::make_unique<UringStream>(loop_, std::move(connection)));
-        });
+  Status AcceptConnections(FileDescriptor socket) {
+    // A second gateway binds without this option, and so still finds the address in use.
+    if (!connections_path_.empty()) SharePort(socket);
+    listener_descriptor_ = socket.Get();
+    const auto on_accept = [this](FileDescriptor connection) {
+      RecordConnection(connection);
+      server_.AddConnection(std::make_unique<UringStream>(loop_, std::move(connection)));
+    };
+    PETAL_ASSIGN_OR_RETURN(listener_,
+                           StartAccepting(loop_, std::move(socket), nbd_address_, on_accept,
+                                          ParseAddress(nbd_address_)->unix_path));
+    return absl::OkStatus();
   }
 
-  Status RequireTls(TlsNetwork& network, const std::string& name, const std::string& host) {
-    if (!network.GetCredential().IsValidForHost(host)) {
+  Status StartResetter() {
+    return connections_path_.empty() ? absl::OkStatus() : resetter_.Start(connections_path_);
+  }
+
+  void RecordConnection(const FileDescriptor& socket) {
+    if (!connections_path_.empty()) resetter_.AddConnection(socket);
+  }
+
+  void UpdateExports() {
+    endpoints_->Update(*client_);
+    threads_->SetExports(thread_index_, endpoints_->ListQualifiedNames());
+  }
+
+  Status RequireTls(const std::string& name, const std::string& host) {
+    if (!network_.GetCredential().IsValidForHost(host)) {
       return absl::InvalidArgumentError(
           fmt::format("NBD clients would reject this gateway's credential, which does not name the "
                       "host {0}; set nbd_address "
@@ -137,8 +197,8 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
                       "{1} --host HOST`",
                       host, name));
     }
-    const auto accept_tls = [&network](std::unique_ptr<Stream> stream) {
-      return network.AcceptTls(std::move(stream));
+    const auto accept_tls = [this](std::unique_ptr<Stream> stream) {
+      return network_.AcceptTls(std::move(stream));
     };
     const auto check_client = [this, name](const Identity& client) {
       if (client.role == kNbdClientRole && client.name == name)
@@ -152,7 +212,11 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
   }
 
   UringLoop& loop_;
+  TlsNetwork& network_;
   const std::string name_;
+  const std::string nbd_address_;
+  // Empty unless `resetter_` is used.
+  std::filesystem::path connections_path_;
   const std::shared_ptr<GatewayThreads> threads_;
   const uint32_t thread_index_;
   const std::shared_ptr<SocketDirectory> sockets_;
@@ -162,14 +226,16 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
   std::unique_ptr<Client> client_;
   ConnectionResetter resetter_;
   std::unique_ptr<Listener> listener_;
+  // Owned by `listener_`.
+  int listener_descriptor_ = -1;
 };
 
 }  // namespace
 
 StatusOr<std::unique_ptr<Gateway>> Gateway::Start(UringLoop& loop, TlsNetwork& network,
                                                   GatewayOptions options) {
-  auto gateway = std::make_unique<NbdGateway>(loop, options);
-  PETAL_RETURN_IF_ERROR(gateway->Open(network, std::move(options)));
+  auto gateway = std::make_unique<NbdGateway>(loop, network, options);
+  PETAL_RETURN_IF_ERROR(gateway->Open(std::move(options)));
   return gateway;
 }
 

@@ -6,10 +6,15 @@
 #include "base/status.h"
 #include "client/client.h"
 #include "gateway/gateway_threads.h"
+#include "gateway/saved_files.h"
 #include "gateway/socket_directory.h"
 #include "runtime/tls/tls_network.h"
 
 namespace petal {
+
+namespace pb {
+class SavedGateway;
+}  // namespace pb
 
 struct GatewayOptions {
   // Gateway::Start sets `client.uri_template` and `client.shard_count`.
@@ -40,6 +45,20 @@ class Gateway {
   virtual ~Gateway() = default;
 
   virtual void ReportMetrics(MetricSink& sink) = 0;
+  virtual Client& GetClient() = 0;
+
+  // The methods below pass a thread's disks, listeners and connections to the same thread of a
+  // successor process, whose gateway was started with `client.is_successor`.
+
+  // A connection is in a short-lived state that SaveState omits, such as a TLS handshake.
+  virtual bool HasTransientConnections() const = 0;
+  // The gateway stays usable, but `saved` is outdated once its event loop has continued.
+  virtual void SaveState(SavedFiles& files, pb::SavedGateway& saved) = 0;
+  // Has no effect outside the process. Afterwards, even after an error, the event loop may continue
+  // and the gateway may be destroyed only if ResumeRestoredRequests has been called.
+  virtual Status RestoreState(pb::SavedGateway& saved, ReceivedFiles& files) = 0;
+  // Only once the previous process can no longer continue.
+  virtual void ResumeRestoredRequests() = 0;
 };
 
 }  // namespace petal

@@ -51,10 +51,12 @@ std::optional<uint32_t> GatewayThreads::FindThread(const std::string& name) cons
 void GatewayThreads::MoveConnection(uint32_t index, FileDescriptor socket,
                                     NbdNegotiation::Handover handover) {
   const std::lock_guard lock(mutex_);
-  PostCall(index,
-           [socket = std::move(socket), handover = std::move(handover)](Member& member) mutable {
-             member.AdoptConnection(std::move(socket), std::move(handover));
-           });
+  ++moving_count_;
+  PostCall(index, [this, socket = std::move(socket),
+                   handover = std::move(handover)](Member& member) mutable {
+    --moving_count_;
+    member.AdoptConnection(std::move(socket), std::move(handover));
+  });
 }
 
 void GatewayThreads::PostCall(uint32_t index, absl::AnyInvocable<void(Member&)> call) {

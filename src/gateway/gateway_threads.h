@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <mutex>
@@ -51,6 +52,9 @@ class GatewayThreads {
   // Closes `socket` if the thread `index` has stopped.
   void MoveConnection(uint32_t index, FileDescriptor socket, NbdNegotiation::Handover handover);
 
+  // A thread has yet to adopt such a connection.
+  bool HasMovingConnections() const { return moving_count_ != 0; }
+
  private:
   struct Thread {
     UringLoop* loop = nullptr;
@@ -64,6 +68,7 @@ class GatewayThreads {
   mutable std::mutex mutex_;
   std::vector<Thread> threads_;
   uint32_t ready_count_ = 0;
+  std::atomic<uint32_t> moving_count_ = 0;
 };
 
 }  // namespace petal

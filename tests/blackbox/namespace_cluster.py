@@ -78,7 +78,7 @@ class NamespaceCluster(local_cluster.LocalCluster):
             return super().manage(command, *arguments)
         return local_cluster.run_checked(
             *get_namespace_command(str(arguments[0])), local_cluster.PETAL_BINARY, "cluster",
-            command, "--dir", self.directory, *arguments)
+            command, "--disconnect", "--dir", self.directory, *arguments)
 
     def change_neighbours(self, links: list[tuple[str, str]], command_format: str) -> None:
         for sender, group in itertools.groupby(sorted(links), key=lambda link: link[0]):

@@ -112,8 +112,15 @@ class LocalCluster:
         self.manage("up", "--servers", server_count, "--base-port", self.base_port, *options)
 
     def manage(self, command: str, *arguments: object) -> str:
-        """Runs `petal cluster COMMAND`."""
+        """Runs `petal cluster COMMAND`. start-node disconnects a running gateway's clients."""
+        if command == "start-node":
+            arguments += ("--disconnect",)
         return run_petal("cluster", command, "--dir", self.directory, *arguments)
+
+    def hand_over_gateway(self, node: str = "gateway-0") -> None:
+        """Replaces the gateway's process by a successor that takes over its connections."""
+        run_petal("cluster", "start-node", "--dir", self.directory, node)
+        assert f"handed over to process {self.get_pid(node)} " in self.read_log(node)
 
     def run(self, *arguments: object) -> str:
         return run_petal("--config", self.config_path, "--timeout", 120, *arguments)

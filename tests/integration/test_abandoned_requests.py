@@ -3,16 +3,13 @@
 import contextlib
 import signal
 import socket
-import struct
-from urllib.parse import urlparse
 
 import pytest
 
-from local_cluster import MIB, PORTS_PER_CLUSTER, TIMEOUT_SECONDS
-from nbd_io import BLOCK_SIZE, connect_nbd, get_socket_path, open_nbd, send_read, send_write
+from local_cluster import MIB, PORTS_PER_CLUSTER
+from nbd_io import BLOCK_SIZE, connect_nbd, open_nbd, send_read, send_write
+from raw_nbd import DISCONNECT, SUCCESS_REPLY, WRITE, connect_raw, encode_request, receive_bytes
 
-WRITE, DISCONNECT = 1, 2
-SUCCESS_REPLY = struct.pack(">IIQ", 0x67446698, 0, 0)
 OLD_BLOCK, NEW_BLOCK = b"o" * BLOCK_SIZE, b"n" * BLOCK_SIZE
 
 
@@ -27,30 +24,6 @@ def uri(request, new_cluster):
         config.write_text(f'nbd_address = "127.0.0.1:{port}"\n' + option + config.read_text())
         new_cluster.manage("start-node", "gateway-0")
     return new_cluster.create_attached_disk("disk", "1G")
-
-
-def receive_bytes(client, length):
-    data = b""
-    while len(data) < length and (part := client.recv(length - len(data))):
-        data += part
-    return data
-
-
-def connect_raw(uri):
-    """Returns a socket in the transmission phase, with simple replies."""
-    parts = urlparse(uri)
-    client = socket.socket(socket.AF_INET if parts.port else socket.AF_UNIX)
-    client.settimeout(TIMEOUT_SECONDS)
-    client.connect((parts.hostname, parts.port) if parts.port else str(get_socket_path(uri)))
-    assert receive_bytes(client, 18).startswith(b"NBDMAGIC")
-    name = parts.path[1:].encode()
-    client.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name)
-    assert len(receive_bytes(client, 10)) == 10
-    return client
-
-
-def encode_request(command, offset=0, data=b""):
-    return struct.pack(">IHHQQI", 0x25609513, 0, command, 0, offset, len(data)) + data
 
 
 def write_block(client, offset, data):

@@ -112,14 +112,17 @@ void AddClusterCommands(CommandLine& command_line) {
   AddShapeOptions(up, *shape);
 
   const auto name = std::make_shared<std::string>();
+  const auto disconnects_clients = std::make_shared<bool>();
   CLI::App& start_node = AddClusterCommand(
-      command_line, group, "start-node", "Start one node, after stopping it if it is running",
-      [name](const LocalCluster& cluster, bool as_json) {
-        PETAL_RETURN_IF_ERROR(cluster.RestartNode(*name));
+      command_line, group, "start-node", "Start one node, or replace its process if it is running",
+      [name, disconnects_clients](const LocalCluster& cluster, bool as_json) {
+        PETAL_RETURN_IF_ERROR(cluster.RestartNode(*name, *disconnects_clients));
         PrintResult(as_json, {{"node", *name}}, fmt::format("Started {}.\n", *name));
         return absl::OkStatus();
       });
   start_node.add_option("NODE", *name, "Such as storage-0, metadata-1 or gateway-0")->required();
+  start_node.add_flag("--disconnect", *disconnects_clients,
+                      "Stop a running gateway first, instead of taking over its connections");
 
   const auto count = std::make_shared<uint32_t>();
   CLI::App& add_servers = AddClusterCommand(command_line, group, "add-servers",

@@ -13,8 +13,10 @@
 #include "cli/admin/admin_call.h"
 #include "cli/admin/format.h"
 #include "cli/credentials/authority.h"
+#include "cli/local/process.h"
 #include "cli/local/supervisor.h"
 #include "daemon/credential_files.h"
+#include "daemon/handover/handover_offer.h"
 #include "daemon/node_config.h"
 #include "runtime/files.h"
 
@@ -80,6 +82,17 @@ Status StartNewServers(std::vector<LocalNode> servers, Duration timeout) {
   }
 }
 
+// Returns false if `node` is not a running gateway, or needs a restart for its release or settings.
+bool CanHandOver(const LocalNode& node) {
+  if (node.role != pb::ROLE_GATEWAY) return false;
+  const auto stopped_nodes = ResumeAndListStoppedNodes({node});
+  if (!stopped_nodes.ok() || !stopped_nodes->empty()) return false;
+  const auto cluster = LoadClusterConfig(GetClusterConfigPath(node.cluster_directory));
+  const auto config = LoadGatewayConfig(node.GetConfigPath());
+  // The new process reports an invalid configuration, while the old one continues.
+  return !cluster.ok() || !config.ok() || RequestHandoverOffer(cluster->cluster_id, *config).ok();
+}
+
 // Serializes the commands that add nodes to `directory`, until the result is closed.
 StatusOr<FileDescriptor> LockDirectory(const std::filesystem::path& directory) {
   PETAL_ASSIGN_OR_RETURN(FileDescriptor file, OpenFile(directory, O_RDONLY | O_DIRECTORY));
@@ -126,13 +139,18 @@ Status LocalCluster::Start() const {
   return WaitUntilHealthy(nodes);
 }
 
-Status LocalCluster::RestartNode(const std::string& name) const {
+Status LocalCluster::RestartNode(const std::string& name, bool disconnects_clients) const {
   PETAL_ASSIGN_OR_RETURN(const auto nodes, ListNodes());
   const auto node = std::ranges::find(nodes, name, &LocalNode::GetName);
   if (node == nodes.end()) {
     return absl::NotFoundError(
         fmt::format("{} has no node '{}'; use the name of a directory in it, such as {}",
                     directory_.string(), name, nodes.front().GetName()));
+  }
+  if (!disconnects_clients && CanHandOver(*node)) {
+    PETAL_ASSIGN_OR_RETURN(const FileDescriptor ready_pipe,
+                           SpawnDaemon(*node, /*takes_over=*/true));
+    return WaitUntilReady(*node, ready_pipe, std::chrono::steady_clock::now() + timeout_);
   }
   PETAL_RETURN_IF_ERROR(StopNodes({*node}, SIGTERM));
   return StartNodes({*node}, timeout_);

@@ -28,8 +28,9 @@ class LocalCluster {
   // Starts or resumes every node that is not running, and waits until the cluster is healthy.
   Status Start() const;
 
-  // Stops the node if it is running, starts it, and waits until it listens.
-  Status RestartNode(const std::string& name) const;
+  // Starts the node, and waits until it listens. If it is running, it is stopped first; but unless
+  // `disconnects_clients` is set, a gateway hands over to the new process if it can.
+  Status RestartNode(const std::string& name, bool disconnects_clients) const;
 
   // Starts more storage servers and waits until they have joined; rebalancing continues after that.
   StatusOr<std::vector<LocalNode>> AddServers(uint32_t count) const;

@@ -3,9 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <poll.h>
 #include <spawn.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,16 +18,6 @@ namespace petal {
 namespace {
 
 constexpr int kReadyDescriptor = 3;
-
-bool WaitUntilReadable(const FileDescriptor& file, Time deadline) {
-  pollfd request = {.fd = file.Get(), .events = POLLIN};
-  do {
-    const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(
-        std::clamp<Duration>(deadline - std::chrono::steady_clock::now(), 0s, 1h));
-    if (poll(&request, 1, static_cast<int>(remaining.count())) > 0) return true;
-  } while (std::chrono::steady_clock::now() < deadline);
-  return false;
-}
 
 StatusOr<std::string> ReadLastLine(const std::filesystem::path& path) {
   PETAL_ASSIGN_OR_RETURN(const FileDescriptor file, OpenFile(path, O_RDONLY));
@@ -78,18 +66,12 @@ StatusOr<std::optional<NodeProcess>> NodeProcess::Find(const LocalNode& node) {
   while (true) {
     PETAL_ASSIGN_OR_RETURN(const pid_t pid, FindPidFileHolder(node.GetPidPath()));
     if (pid == 0) return std::nullopt;
-    FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
-    if (!pidfd.IsOpen() && errno != ESRCH) {
-      return MakeFileError("open the process that holds", node.GetPidPath());
-    }
+    StatusOr<ProcessHandle> handle = Open(pid);
+    if (!absl::IsNotFound(handle.status())) PETAL_RETURN_IF_ERROR(handle.status());
     // The pidfd refers to the holder only if the same id still holds the lock.
     PETAL_ASSIGN_OR_RETURN(const pid_t holder, FindPidFileHolder(node.GetPidPath()));
-    if (holder == pid && pidfd.IsOpen()) return NodeProcess(pid, std::move(pidfd));
+    if (holder == pid && handle.ok()) return NodeProcess(pid, *std::move(handle));
   }
-}
-
-void NodeProcess::SendSignal(int signal_number) const {
-  syscall(SYS_pidfd_send_signal, pidfd_.Get(), signal_number, nullptr, 0);
 }
 
 bool NodeProcess::IsKilled() const {
@@ -101,9 +83,7 @@ bool NodeProcess::IsKilled() const {
   return (pending_signals >> (SIGKILL - 1) & 1) != 0;
 }
 
-bool NodeProcess::WaitForExit(Time deadline) const { return WaitUntilReadable(pidfd_, deadline); }
-
-StatusOr<FileDescriptor> SpawnDaemon(const LocalNode& node) {
+StatusOr<FileDescriptor> SpawnDaemon(const LocalNode& node, bool takes_over) {
   PETAL_ASSIGN_OR_RETURN(const FileDescriptor log,
                          OpenFile(node.GetLogPath(), O_WRONLY | O_CREAT | O_APPEND));
   std::array<int, 2> descriptors{};
@@ -113,11 +93,14 @@ StatusOr<FileDescriptor> SpawnDaemon(const LocalNode& node) {
   FileDescriptor read_end(descriptors[0]);
   const FileDescriptor write_end(descriptors[1]);
   const std::string executable = std::filesystem::read_symlink("/proc/self/exe");
-  errno = SpawnDetached(
-      {executable, GetRoleName(node.role), "--config", GetClusterConfigPath(node.cluster_directory),
-       "--node-config", node.GetConfigPath(), "--pid-file", node.GetPidPath(), "--ready-fd",
-       std::to_string(kReadyDescriptor)},
-      log, write_end);
+  std::vector<std::string> arguments = {
+      executable,      GetRoleName(node.role),
+      "--config",      GetClusterConfigPath(node.cluster_directory),
+      "--node-config", node.GetConfigPath(),
+      "--pid-file",    node.GetPidPath(),
+      "--ready-fd",    std::to_string(kReadyDescriptor)};
+  if (takes_over) arguments.emplace_back("--take-over");
+  errno = SpawnDetached(std::move(arguments), log, write_end);
   if (errno != 0) return MakeFileError("execute", executable);
   return read_end;
 }

@@ -8,6 +8,10 @@
 
 namespace petal {
 
+namespace pb {
+class SavedConnectionFence;
+}  // namespace pb
+
 // Keeps the unread writes of a closed connection from following newer requests on the disk's other
 // connections. A write that overlaps another connection's submitted request is admitted only if its
 // own connection was open after that request had arrived.
@@ -52,6 +56,13 @@ class ConnectionFence {
   void BeginRequest(uint64_t offset, uint64_t length);
   // Call it directly before that request's first operation is submitted, until it is not kPending.
   Result AdmitRequest(bool is_write);
+
+  // `on_superseded` may be about to run.
+  bool MayBeClosing() const { return role_ == Role::kSuperseded && retry_timer_.IsPending(); }
+
+  // Defined in saved_connection.cc.
+  void SaveState(pb::SavedConnectionFence& saved) const;
+  void RestoreState(const pb::SavedConnectionFence& saved);
 
  private:
   // A write that waits for the proof that its connection is open.

@@ -12,6 +12,10 @@
 
 namespace petal {
 
+namespace pb {
+class SavedNbdNegotiation;
+}  // namespace pb
+
 // The server's side of the fixed newstyle handshake. It only writes to its stream.
 class NbdNegotiation {
  public:
@@ -46,7 +50,7 @@ class NbdNegotiation {
   NbdNegotiation(Stream& stream, DiskDirectory& directory, const NbdLimits& limits,
                  bool requires_tls, AdmitCallback admit);
 
-  // One of these two comes first.
+  // One of these two, or RestoreState, comes first.
   void WriteGreeting();
   void ContinueAfterHandover(const Handover& handover);
 
@@ -63,6 +67,10 @@ class NbdNegotiation {
   // Valid in the state kSucceeded.
   const std::shared_ptr<Disk>& GetDisk() const { return disk_; }
   nbd::Features GetFeatures() const;
+
+  // Defined in saved_connection.cc.
+  void SaveState(pb::SavedNbdNegotiation& saved) const;
+  void RestoreState(const pb::SavedNbdNegotiation& saved);
 
  private:
   size_t ConsumeClientFlags(ByteSpan data);

@@ -38,6 +38,10 @@ struct NbdOperation {
   uint32_t length = 0;
   nbd::Error error = nbd::Error::kNone;
   size_t charged_bytes = 0;
+  // Null while the object is unused.
+  const NbdTransmission* owner = nullptr;
+  // Not 0 while the disk executes it, unless it is a block status.
+  DiskRequestId disk_request = 0;
   // Set while it counts toward NbdExecution.
   const NbdTransmission* executor = nullptr;
   BufferPool::Buffer buffer;

@@ -7,6 +7,7 @@
 
 #include "base/coverage.h"
 #include "gateway/nbd/nbd_transmission.h"
+#include "gateway/nbd/saved_stream.h"
 
 namespace petal {
 
@@ -25,16 +26,55 @@ class NbdServer::Connection final : public StreamHandler {
 
   void StartNegotiation(const NbdNegotiation::Handover* handover = nullptr) {
     if (stream_ == nullptr) return;
-    const NbdLimits& limits = server_.resources_.limits;
-    DiskDirectory& directory = own_directory_ ? *own_directory_ : *server_.directory_;
-    negotiation_.emplace(*stream_, directory, limits, server_.tls_policy_.has_value(),
-                         [this](const Disk& disk) { return server_.AdmitToDisk(disk.GetName()); });
+    CreateNegotiation();
     if (handover != nullptr) {
       negotiation_->ContinueAfterHandover(*handover);
     } else {
       negotiation_->WriteGreeting();
     }
-    timer_.Start(limits.negotiation_timeout, [this] { Close(); });
+  }
+
+  bool IsTransient() const {
+    if (stream_ == nullptr) return false;
+    return transmission_ ? transmission_->MayBeClosing()
+                         : !negotiation_ || stream_->IsHandshaking();
+  }
+
+  // Omits a connection that is transient or about to close.
+  void SaveState(SavedFiles& files, pb::SavedGateway& gateway) {
+    if (stream_ == nullptr || IsTransient()) return;
+    if (negotiation_ && negotiation_->GetState() == NbdNegotiation::State::kEnded) return;
+    StatusOr<StreamState> stream = stream_->SaveState();
+    if (!stream.ok()) return;
+    pb::SavedNbdConnection& saved = *gateway.add_nbd_connections();
+    if (transmission_) {
+      saved.set_disk_name(export_->first);
+      transmission_->SaveState(*saved.mutable_transmission(), stream->GetHandlerInput());
+    } else {
+      negotiation_->SaveState(*saved.mutable_negotiation());
+      if (own_directory_ != nullptr) {
+        const std::vector<std::string> names = own_directory_->ListDisks();
+        if (names.empty()) return gateway.mutable_nbd_connections()->RemoveLast();
+        saved.set_disk_name(names.front());
+      }
+    }
+    EncodeStreamState(*std::move(stream), files, *saved.mutable_stream());
+  }
+
+  void RestoreState(const pb::SavedNbdConnection& saved) {
+    if (saved.has_negotiation()) {
+      CreateNegotiation();
+      return negotiation_->RestoreState(saved.negotiation());
+    }
+    const pb::SavedNbdTransmission& state = saved.transmission();
+    StartTransmission(
+        own_directory_->FindDisk(saved.disk_name()),
+        {state.has_structured_replies(), state.has_allocation_context(), state.export_size()});
+    transmission_->RestoreState(state);
+  }
+
+  void ResumeRestoredRequests() {
+    if (transmission_) transmission_->ResumeRestoredRequests();
   }
 
   bool HasEnteredTransmission() const { return transmission_.has_value(); }
@@ -92,7 +132,7 @@ class NbdServer::Connection final : public StreamHandler {
         Close();
         break;
       case NbdNegotiation::State::kSucceeded:
-        StartTransmission();
+        StartTransmission(negotiation_->GetDisk(), negotiation_->GetFeatures());
         return length + transmission_->Consume(data.subspan(length));
       case NbdNegotiation::State::kEnded:
         stream_->SetReadingPaused(true);
@@ -122,12 +162,20 @@ class NbdServer::Connection final : public StreamHandler {
   }
 
  private:
-  void StartTransmission() {
+  void CreateNegotiation() {
+    const NbdLimits& limits = server_.resources_.limits;
+    DiskDirectory& directory = own_directory_ ? *own_directory_ : *server_.directory_;
+    negotiation_.emplace(*stream_, directory, limits, server_.tls_policy_.has_value(),
+                         [this](const Disk& disk) { return server_.AdmitToDisk(disk.GetName()); });
+    timer_.Start(limits.negotiation_timeout, [this] { Close(); });
+  }
+
+  void StartTransmission(std::shared_ptr<Disk> disk, nbd::Features features) {
     timer_.Cancel();
-    export_ = server_.exports_.try_emplace(negotiation_->GetDisk()->GetName()).first;
+    export_ = server_.exports_.try_emplace(disk->GetName()).first;
     export_->second.connections.push_back(this);
-    transmission_.emplace(*stream_, negotiation_->GetDisk(), negotiation_->GetFeatures(),
-                          server_.resources_, export_->second.usage, [this] { Close(); });
+    transmission_.emplace(*stream_, std::move(disk), features, server_.resources_,
+                          export_->second.usage, [this] { Close(); });
     negotiation_.reset();
   }
 
@@ -198,6 +246,29 @@ void NbdServer::CloseRejectedConnections() {
 }
 
 size_t NbdServer::GetConnectionCount() const { return connections_.size(); }
+
+bool NbdServer::HasTransientConnections() const {
+  return std::ranges::any_of(connections_, &Connection::IsTransient);
+}
+
+void NbdServer::SaveConnections(SavedFiles& files, pb::SavedGateway& saved) {
+  for (const auto& [name, disk_export] : exports_) {
+    for (Connection* connection : disk_export.connections) connection->SaveState(files, saved);
+  }
+  for (Connection& connection : connections_) {
+    if (!connection.HasEnteredTransmission()) connection.SaveState(files, saved);
+  }
+}
+
+void NbdServer::RestoreConnection(std::unique_ptr<Stream> stream,
+                                  const pb::SavedNbdConnection& saved,
+                                  std::shared_ptr<DiskDirectory> directory) {
+  connections_.emplace_back(*this, std::move(stream), std::move(directory)).RestoreState(saved);
+}
+
+void NbdServer::ResumeRestoredRequests() {
+  for (Connection& connection : connections_) connection.ResumeRestoredRequests();
+}
 
 bool NbdServer::AdmitToDisk(const std::string& disk_name) {
   const auto entry = exports_.find(disk_name);

@@ -11,10 +11,16 @@
 #include "client/disk.h"
 #include "gateway/nbd/nbd_negotiation.h"
 #include "gateway/nbd/nbd_resources.h"
+#include "gateway/saved_files.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 
 namespace petal {
+
+namespace pb {
+class SavedGateway;
+class SavedNbdConnection;
+}  // namespace pb
 
 // How a server that requires TLS starts it, and which clients it accepts.
 struct NbdTlsPolicy {
@@ -60,6 +66,14 @@ class NbdServer {
 
   // Includes closed connections whose requests are still with the disk.
   size_t GetConnectionCount() const;
+
+  // See the methods of Gateway. Restoring requires Start. `directory` has the connection's disk, or
+  // is null if `saved` names none.
+  bool HasTransientConnections() const;
+  void SaveConnections(SavedFiles& files, pb::SavedGateway& saved);
+  void RestoreConnection(std::unique_ptr<Stream> stream, const pb::SavedNbdConnection& saved,
+                         std::shared_ptr<DiskDirectory> directory);
+  void ResumeRestoredRequests();
 
  private:
   class Connection;

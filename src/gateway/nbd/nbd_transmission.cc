@@ -126,11 +126,9 @@ NbdTransmission::Step NbdTransmission::ReceivePayload(ByteSpan& input) {
   NbdRequest& request = *current_request_;
   const uint32_t length = request.header.length;
   if (request.error == Error::kNone && receiving_operation_ == nullptr) {
-    const bool is_large = length > resources_.limits.reserved_bytes_per_connection;
-    receiving_operation_ =
-        CreateOperation(length, BufferPool::RoundUpCapacity(is_large ? 0 : length));
+    receiving_operation_ = CreateOperation(length);
     if (receiving_operation_ == nullptr) return Step::kBlocked;
-    if (is_large) {
+    if (IsLargeWrite(request.header)) {
       receiving_operation_->ticket = std::make_unique<LargeWriteQueue::Ticket>(
           resources_.large_writes, usage_.GetDiskUsage().large_write_bytes, length,
           [this] { Resume(); },
@@ -165,7 +163,7 @@ NbdTransmission::Step NbdTransmission::ReceivePayload(ByteSpan& input) {
     if (const Step step = PassFence(/*is_write=*/true); step != Step::kProgress) return step;
     if (operation->ticket) operation->ticket->MarkSubmitted();
     receiving_operation_ = nullptr;
-    disk_->Write(operation->offset, operation->GetData(), BindCompletion(*operation), &replies_);
+    SubmitOperation(*operation);
     if (operation->ticket && disk_->IsThrottled()) operation->ticket->MarkStalled();
   }
   return Step::kProgress;
@@ -179,23 +177,14 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
   if (is_first && IsOrderedRead(header) && has_earlier_operations) return Step::kBlocked;
 
   const bool has_buffer = header.command == Command::kRead;
-  const bool allocates_zeros = header.HasFlag(nbd::kCommandFlagNoHole);
   const size_t max_length = resources_.limits.reserved_bytes_per_connection;
   uint32_t length = request.unassigned_length;
   if (has_buffer && length > max_length) {
     // Operations meet at block boundaries, so that no block is torn.
     length = max_length - (header.offset + (header.length - length)) % kBlockSize;
   }
-  // Allocated zeros take memory in the connections to the storage servers.
-  size_t memory_bytes = has_buffer || allocates_zeros ? std::min<size_t>(length, max_length) : 0;
-  if (header.command == Command::kBlockStatus) {
-    // The disk may list an extent for each block, although the reply holds few of them.
-    memory_bytes = std::min(std::max(nbd::kMaxBlockDescriptorCount * sizeof(nbd::BlockDescriptor),
-                                     length / kBlockSize * sizeof(DiskExtent)),
-                            max_length);
-  }
   if (receiving_operation_ == nullptr) {
-    receiving_operation_ = CreateOperation(length, BufferPool::RoundUpCapacity(memory_bytes));
+    receiving_operation_ = CreateOperation(length);
     if (receiving_operation_ == nullptr) return Step::kBlocked;
   }
   if (is_first) {
@@ -207,25 +196,34 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
   request.unassigned_length -= length;
   if (has_buffer) operation->buffer = resources_.buffers.Allocate(length);
 
-  if (header.command == Command::kRead) {
-    disk_->Read(operation->offset, operation->GetData(), BindCompletion(*operation));
-  } else if (header.command == Command::kBlockStatus) {
-    BeginExecution(*operation);
-    disk_->GetExtents(operation->offset, length,
-                      [this, operation](const StatusOr<std::vector<DiskExtent>>& extents) {
-                        if (extents.ok() && stream_ != nullptr) {
-                          nbd::WriteBlockStatusReply(replies_, operation->request->header,
-                                                     *extents);
-                          operation->request->is_replied = true;
-                        }
-                        OnOperationDone(*operation, extents.status());
-                      });
-  } else if (allocates_zeros) {
-    disk_->WriteAllocatedZeroes(operation->offset, length, BindCompletion(*operation), &replies_);
-  } else {
-    disk_->WriteZeroes(operation->offset, length, BindCompletion(*operation), &replies_);
-  }
+  SubmitOperation(*operation);
   return Step::kProgress;
+}
+
+void NbdTransmission::SubmitOperation(NbdOperation& operation) {
+  const nbd::RequestHeader& header = operation.request->header;
+  if (header.command == Command::kBlockStatus) {
+    BeginExecution(operation);
+    const auto on_done = [this, &operation](const StatusOr<std::vector<DiskExtent>>& extents) {
+      if (extents.ok() && stream_ != nullptr) {
+        nbd::WriteBlockStatusReply(replies_, operation.request->header, *extents);
+        operation.request->is_replied = true;
+      }
+      OnOperationDone(operation, extents.status());
+    };
+    return disk_->GetExtents(operation.offset, operation.length, on_done);
+  }
+  if (header.command == Command::kRead) {
+    disk_->Read(operation.offset, operation.GetData(), BindCompletion(operation));
+  } else if (header.command == Command::kWrite) {
+    disk_->Write(operation.offset, operation.GetData(), BindCompletion(operation), &replies_);
+  } else if (header.HasFlag(nbd::kCommandFlagNoHole)) {
+    disk_->WriteAllocatedZeroes(operation.offset, operation.length, BindCompletion(operation),
+                                &replies_);
+  } else {
+    disk_->WriteZeroes(operation.offset, operation.length, BindCompletion(operation), &replies_);
+  }
+  operation.disk_request = disk_->GetLastRequestId();
 }
 
 NbdTransmission::Step NbdTransmission::PassFence(bool is_write) {
@@ -234,21 +232,50 @@ NbdTransmission::Step NbdTransmission::PassFence(bool is_write) {
   return result == ConnectionFence::Result::kAdmitted ? Step::kProgress : Step::kBlocked;
 }
 
-NbdOperation* NbdTransmission::CreateOperation(uint32_t length, size_t charged_bytes) {
+bool NbdTransmission::IsLargeWrite(const nbd::RequestHeader& header) const {
+  return header.command == Command::kWrite &&
+         header.length > resources_.limits.reserved_bytes_per_connection;
+}
+
+size_t NbdTransmission::GetChargedBytes(const nbd::RequestHeader& header, uint32_t length) const {
+  size_t bytes = 0;
+  if (header.command == Command::kBlockStatus) {
+    // The disk may list an extent for each block, although the reply holds few of them.
+    bytes = std::max(nbd::kMaxBlockDescriptorCount * sizeof(nbd::BlockDescriptor),
+                     length / kBlockSize * sizeof(DiskExtent));
+  } else if (header.command == Command::kRead || header.HasFlag(nbd::kCommandFlagNoHole) ||
+             (header.command == Command::kWrite && !IsLargeWrite(header))) {
+    // Allocated zeros take memory in the connections to the storage servers.
+    bytes = length;
+  }
+  return BufferPool::RoundUpCapacity(
+      std::min(bytes, resources_.limits.reserved_bytes_per_connection));
+}
+
+NbdOperation* NbdTransmission::CreateOperation(uint32_t length) {
+  NbdRequest& request = *current_request_;
+  const size_t charged_bytes = GetChargedBytes(request.header, length);
   if (!HasCapacity(charged_bytes) ||
       !memory_account_.AdmitOperation(usage_.GetBytes() + charged_bytes,
                                       usage_.GetDiskUsage().bytes, has_execution_turn_) ||
       !TakeExecutionTurn(charged_bytes))
     return nullptr;
-  NbdRequest& request = *current_request_;
+  const uint64_t offset =
+      request.header.offset + (request.header.length - request.unassigned_length);
+  return &AddOperation(request, offset, length, charged_bytes);
+}
+
+NbdOperation& NbdTransmission::AddOperation(NbdRequest& request, uint64_t offset, uint32_t length,
+                                            size_t charged_bytes) {
   NbdOperation& operation = resources_.operations.Acquire();
+  operation.owner = this;
   operation.request = &request;
-  operation.offset = request.header.offset + (request.header.length - request.unassigned_length);
+  operation.offset = offset;
   operation.length = length;
   operation.charged_bytes = charged_bytes;
   ++request.operation_count;
   usage_.AddOperation(charged_bytes);
-  return &operation;
+  return operation;
 }
 
 void NbdTransmission::BeginExecution(NbdOperation& operation) {
@@ -276,6 +303,7 @@ StatusCallback NbdTransmission::BindCompletion(NbdOperation& operation) {
 }
 
 void NbdTransmission::OnOperationDone(NbdOperation& operation, const Status& status) {
+  operation.disk_request = 0;
   // The client may still be there. It repeats its writes after a disconnection, but not after EIO.
   if (absl::IsCancelled(status) && stream_ != nullptr) on_finished_();
   EndExecution(operation);
@@ -343,6 +371,7 @@ void NbdTransmission::ReleaseOperation(NbdOperation& operation) {
   usage_.RemoveOperation(operation.charged_bytes);
   operation.buffer.reset();
   operation.ticket.reset();
+  operation.owner = nullptr;
   resources_.operations.Release(operation);
 }
 

@@ -2,12 +2,17 @@
 
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "client/disk.h"
 #include "gateway/nbd/nbd_connection_usage.h"
 #include "runtime/network.h"
 
 namespace petal {
+
+namespace pb {
+class SavedNbdTransmission;
+}  // namespace pb
 
 // The transmission phase of one connection. It submits requests to the disk in the order received,
 // and pauses its stream while a limit is reached. Apart from large writes, it waits only for memory
@@ -37,6 +42,14 @@ class NbdTransmission {
 
   bool IsIdle() const { return usage_.GetOperationCount() == 0; }
 
+  bool MayBeClosing() const { return fence_.MayBeClosing(); }
+
+  // See Gateway::SaveState. Defined in saved_connection.cc. Saving inserts a partly received write
+  // before `input`, the stream's unconsumed bytes.
+  void SaveState(pb::SavedNbdTransmission& saved, std::string& input);
+  void RestoreState(const pb::SavedNbdTransmission& saved);
+  void ResumeRestoredRequests();
+
  private:
   enum class Step { kProgress, kNeedsInput, kBlocked, kFatal };
 
@@ -49,7 +62,15 @@ class NbdTransmission {
   Step PassFence(bool is_write);
 
   // Returns null if a limit is reached.
-  NbdOperation* CreateOperation(uint32_t length, size_t charged_bytes);
+  NbdOperation* CreateOperation(uint32_t length);
+  NbdOperation& AddOperation(NbdRequest& request, uint64_t offset, uint32_t length,
+                             size_t charged_bytes);
+  void RestoreOperation(NbdRequest& request, uint64_t offset, uint32_t length,
+                        DiskRequestId disk_request);
+  // The memory of an operation of `length` bytes.
+  size_t GetChargedBytes(const nbd::RequestHeader& header, uint32_t length) const;
+  bool IsLargeWrite(const nbd::RequestHeader& header) const;
+  void SubmitOperation(NbdOperation& operation);
   void BeginExecution(NbdOperation& operation);
   void EndExecution(NbdOperation& operation);
   // Stops counting the submitted operations against other connections; they wait for the client.
@@ -90,6 +111,8 @@ class NbdTransmission {
   NbdOperation* receiving_operation_ = nullptr;
   // The completed operations of an ordered read that wait for an earlier one, by offset.
   std::map<uint64_t, NbdOperation*> reordered_operations_;
+  // The restored operations that ResumeRestoredRequests submits again.
+  std::vector<NbdOperation*> repeated_operations_;
   bool is_blocked_ = false;
   bool is_waiter_ = false;
   bool has_execution_turn_ = false;

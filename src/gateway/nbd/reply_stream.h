@@ -8,6 +8,10 @@
 
 namespace petal {
 
+namespace pb {
+class SavedReplyStream;
+}  // namespace pb
+
 // Sends the replies of one connection, and determines whether its client still has it open.
 //
 // A unix socket shows a close at once. Over TCP, the client's kernel keeps sending a closed
@@ -39,6 +43,10 @@ class ReplyStream final : public Requester {
   Time GetOpenTime() const { return open_time_; }
   // Advances that time without a probe. Returns false if the connection is closed.
   bool UpdateOpenTime();
+
+  // Defined in saved_connection.cc.
+  void SaveState(pb::SavedReplyStream& saved);
+  void RestoreState(const pb::SavedReplyStream& saved);
 
  private:
   static constexpr size_t kReservedProbeCount = 2;

@@ -94,9 +94,16 @@ bool BlockDevice::TakeRequest(Queue& queue) {
   if (!has_chain.ok()) Fail(has_chain.status());
   if (!has_chain.value_or(false)) return false;
 
+  const BlockRequest request = ParseBlockRequest(memory_, chain, *disk_);
+  SubmitPart(AddOperation(queue, request, std::move(chain)));
+  return true;
+}
+
+BlockDevice::Operation& BlockDevice::AddOperation(Queue& queue, const BlockRequest& request,
+                                                  DescriptorChain chain) {
   Operation& operation = operations_.Acquire();
   operation.queue = &queue;
-  operation.request = ParseBlockRequest(memory_, chain, *disk_);
+  operation.request = request;
   operation.chain = std::move(chain);
   operation.finished_length = 0;
   const Kind kind = operation.request.kind;
@@ -106,8 +113,7 @@ bool BlockDevice::TakeRequest(Queue& queue) {
   operation.charged_bytes = kind == Kind::kAllocatedZero ? length : GetCapacity(operation.buffer);
   buffer_bytes_ += operation.charged_bytes;
   ++queue.operation_count;
-  SubmitPart(operation);
-  return true;
+  return operation;
 }
 
 void BlockDevice::SubmitPart(Operation& operation) {
@@ -129,20 +135,25 @@ void BlockDevice::SubmitPart(Operation& operation) {
       return Complete(operation, is_written ? VIRTIO_BLK_S_OK : VIRTIO_BLK_S_IOERR);
     }
     case Kind::kRead:
-      return disk_->Read(offset, {operation.buffer.get(), length}, on_done);
+      disk_->Read(offset, {operation.buffer.get(), length}, on_done);
+      break;
     case Kind::kWrite: {
       const MutableByteSpan data(operation.buffer.get(), length);
       const uint64_t data_offset = sizeof(virtio_blk_outhdr) + operation.finished_length;
       if (!memory_.Read(operation.chain.readable, data_offset, data)) {
         return Complete(operation, VIRTIO_BLK_S_IOERR);
       }
-      return disk_->Write(offset, data, on_done, requester_);
+      disk_->Write(offset, data, on_done, requester_);
+      break;
     }
     case Kind::kZero:
-      return disk_->WriteZeroes(offset, length, on_done, requester_);
+      disk_->WriteZeroes(offset, length, on_done, requester_);
+      break;
     case Kind::kAllocatedZero:
-      return disk_->WriteAllocatedZeroes(offset, length, on_done, requester_);
+      disk_->WriteAllocatedZeroes(offset, length, on_done, requester_);
+      break;
   }
+  operation.disk_request = disk_->GetLastRequestId();
 }
 
 void BlockDevice::FinishPart(Operation& operation, const Status& status) {
@@ -179,6 +190,10 @@ void BlockDevice::Complete(Operation& operation, uint8_t status) {
 void BlockDevice::Defer(Operation& operation) {
   operation.queue->ring->DeferChain(operation.chain.head);
   Release(operation);
+  ScheduleRetry();
+}
+
+void BlockDevice::ScheduleRetry() {
   retry_timer_.StartIfIdle(kSpaceRetryInterval, [this] {
     for (auto& [index, queue] : queues_) {
       if (!queue.is_stopping && failure_.ok() && queue.ring->RetryDeferredChains())
@@ -191,9 +206,10 @@ void BlockDevice::Release(Operation& operation) {
   buffer_bytes_ -= operation.charged_bytes;
   operation.buffer.reset();
   operations_.Release(operation);
+  Queue* queue = std::exchange(operation.queue, nullptr);
   if (disk_ == nullptr) return;
-  --operation.queue->operation_count;
-  MarkChanged(*operation.queue);
+  --queue->operation_count;
+  MarkChanged(*queue);
 }
 
 void BlockDevice::Fail(const Status& status) {

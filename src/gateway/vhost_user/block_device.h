@@ -11,6 +11,11 @@
 #include "runtime/event_loop.h"
 #include "runtime/object_pool.h"
 
+namespace petal::pb {
+class SavedBlockQueue;
+class SavedVhostUserConnection;
+}  // namespace petal::pb
+
 namespace petal::vhost_user {
 
 // Executes the virtio-blk requests of one guest's virtqueues on a Disk.
@@ -63,6 +68,14 @@ class BlockDevice {
   void Close();
   bool IsIdle() const { return operations_.GetUsedCount() == 0; }
 
+  // See Gateway::SaveState. Defined in saved_device.cc.
+  void SaveState(pb::SavedVhostUserConnection& saved) const;
+  void SaveQueue(uint32_t queue_index, pb::SavedBlockQueue& saved) const;
+  void RestoreState(const pb::SavedVhostUserConnection& saved);
+  Status RestoreQueue(const Virtqueue::Config& config, std::optional<InflightTable> inflight,
+                      const pb::SavedBlockQueue& saved);
+  void ResumeRestoredRequests();
+
  private:
   struct Queue {
     uint32_t index;
@@ -77,12 +90,14 @@ class BlockDevice {
   };
 
   struct Operation {
+    // Null while the object is unused.
     Queue* queue = nullptr;
     DescriptorChain chain;
     BlockRequest request;
     // A transfer above Disk::kMaxTransferBytes has several parts.
     uint64_t finished_length = 0;
     uint64_t part_length = 0;
+    DiskRequestId disk_request = 0;
     size_t charged_bytes = 0;
     BufferPool::Buffer buffer;
   };
@@ -91,11 +106,13 @@ class BlockDevice {
   void TakeRequests();
   // Returns false if `queue` has no request.
   bool TakeRequest(Queue& queue);
+  Operation& AddOperation(Queue& queue, const BlockRequest& request, DescriptorChain chain);
   void SubmitPart(Operation& operation);
   void FinishPart(Operation& operation, const Status& status);
   void Complete(Operation& operation, uint8_t status);
   // Frees `operation`, and repeats its request later.
   void Defer(Operation& operation);
+  void ScheduleRetry();
   void Release(Operation& operation);
   void Fail(const Status& status);
   void MarkChanged(Queue& queue);

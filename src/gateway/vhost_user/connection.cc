@@ -296,11 +296,21 @@ Status Connection::SetQueueEventFd(Message& message) {
     return absl::OkStatus();
   }
   if ((features_ & kFeatureProtocolFeatures) == 0) queue->is_enabled = true;
-  queue->kick =
-      std::make_unique<EventReceiver>(loop_.GetRing(), std::move(file), [this, queue, index] {
-        if (queue->is_enabled && device_.IsStarted(index)) device_.KickQueue(index);
-      });
+  ReceiveKicks(*queue, std::move(file));
   return StartQueueIfReady(*queue);
+}
+
+void Connection::ReceiveKicks(Queue& queue, FileDescriptor file) {
+  queue.kick = std::make_unique<EventReceiver>(loop_.GetRing(), std::move(file), [this, &queue] {
+    const uint32_t index = queue.config.address.index;
+    if (queue.is_enabled && device_.IsStarted(index)) device_.KickQueue(index);
+  });
+}
+
+StatusOr<std::optional<InflightTable>> Connection::FindInflightTable(
+    const Virtqueue::Config& config) const {
+  if (!inflight_region_) return std::nullopt;
+  return inflight_region_->GetTable(config.address.index, config.size);
 }
 
 StatusOr<Connection::Queue*> Connection::GetQueue(uint32_t index) {
@@ -321,10 +331,7 @@ Status Connection::StartQueueIfReady(Queue& queue) {
   if (!std::has_single_bit(config.size) || config.size > kMaxQueueSize) {
     return absl::InvalidArgumentError(fmt::format("invalid queue size {}", config.size));
   }
-  std::optional<InflightTable> inflight;
-  if (inflight_region_) {
-    PETAL_ASSIGN_OR_RETURN(inflight, inflight_region_->GetTable(index, config.size));
-  }
+  PETAL_ASSIGN_OR_RETURN(const auto inflight, FindInflightTable(config));
   config.uses_event_index = (features_ & GetFeatureMask(VIRTIO_RING_F_EVENT_IDX)) != 0;
   const bool is_first = !device_.HasStartedQueues();
   const bool had_data_loss = !is_first && absl::IsDataLoss(device_.GetFailure());

@@ -40,6 +40,11 @@ class Connection final : private BlockDevice::Delegate, private Requester {
   bool IsOpen() const { return disk_ != nullptr; }
   bool IsFinished() const { return disk_ == nullptr && device_.IsIdle(); }
 
+  // See Gateway::SaveState. Defined in saved_device.cc. After an error, call Close.
+  void SaveState(SavedFiles& files, pb::SavedVhostUserConnection& saved) const;
+  Status RestoreState(const pb::SavedVhostUserConnection& saved, ReceivedFiles& files);
+  void ResumeRestoredRequests() { device_.ResumeRestoredRequests(); }
+
  private:
   struct Queue {
     Virtqueue::Config config;
@@ -71,6 +76,9 @@ class Connection final : private BlockDevice::Delegate, private Requester {
   Status SetQueueEventFd(Message& message);
 
   StatusOr<Queue*> GetQueue(uint32_t index);
+  void ReceiveKicks(Queue& queue, FileDescriptor file);
+  StatusOr<std::optional<InflightTable>> FindInflightTable(const Virtqueue::Config& config) const;
+  Status RestoreSharedMemory(const pb::SavedVhostUserConnection& saved, ReceivedFiles& files);
   // Does nothing unless the queue is stopped, enabled and has its kick descriptor.
   Status StartQueueIfReady(Queue& queue);
 

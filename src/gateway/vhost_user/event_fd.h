@@ -15,6 +15,7 @@ class EventSender {
   EventSender(Ring& ring, FileDescriptor file);
 
   void Signal();
+  const FileDescriptor& GetFile() const { return file_; }
 
  private:
   FileDescriptor file_;
@@ -27,6 +28,8 @@ class EventSender {
 class EventReceiver {
  public:
   EventReceiver(Ring& ring, FileDescriptor file, Callback on_event);
+
+  const FileDescriptor& GetFile() const { return file_; }
 
  private:
   void HandleReadable();

@@ -32,6 +32,11 @@ struct GuestBuffer {
 // Addresses are translated at each access, so the regions may change while requests are in flight.
 class GuestMemory {
  public:
+  struct Region {
+    MemoryRegion description;
+    std::unique_ptr<SharedMemory> memory;
+  };
+
   // Replaces all regions, which invalidates the results of FindUserRange.
   Status SetRegions(std::span<const MemoryRegion> regions, std::span<const FileDescriptor> files);
 
@@ -45,13 +50,9 @@ class GuestMemory {
   bool Write(const GuestBuffer& buffer, uint64_t offset, ByteSpan data);
 
   bool HasFaulted() const;
+  const std::vector<Region>& GetRegions() const { return regions_; }
 
  private:
-  struct Region {
-    MemoryRegion description;
-    std::unique_ptr<SharedMemory> memory;
-  };
-
   // Calls `visit(bytes)` for each contiguous part of the range, in order.
   template <typename Visitor>
   bool VisitRange(const GuestBuffer& buffer, uint64_t offset, uint64_t length, Visitor visit) const;

@@ -25,6 +25,9 @@ class InflightRegion {
   // `queue_size` is at most kMaxQueueSize. The region must outlive the result.
   StatusOr<InflightTable> GetTable(uint32_t queue_index, uint32_t queue_size) const;
 
+  const InflightDescription& GetDescription() const { return description_; }
+  const SharedMemory& GetMemory() const { return *memory_; }
+
  private:
   InflightRegion(const InflightDescription& description, std::unique_ptr<SharedMemory> memory)
       : description_(description), memory_(std::move(memory)) {}

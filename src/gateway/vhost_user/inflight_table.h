@@ -31,6 +31,10 @@ class InflightTable {
   void BeginCompletion(uint16_t head);
   void EndCompletion(uint16_t head, uint16_t used_index);
 
+  // For a successor process, which knows the requests in flight and does not call Recover.
+  uint64_t GetNextCounter() const { return next_counter_; }
+  void SetNextCounter(uint64_t counter) { next_counter_ = counter; }
+
  private:
   struct Header;
   struct Entry;

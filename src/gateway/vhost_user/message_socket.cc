@@ -2,23 +2,13 @@
 
 #include <fmt/format.h>
 #include <poll.h>
-#include <sys/socket.h>
 
-#include <array>
 #include <cerrno>
-#include <cstring>
 #include <utility>
 
-#include "runtime/uring/socket.h"
+#include "runtime/file_passing.h"
 
 namespace petal::vhost_user {
-namespace {
-
-struct alignas(cmsghdr) ControlBuffer {
-  std::array<char, CMSG_SPACE(kMaxRegionCount * sizeof(int))> bytes{};
-};
-
-}  // namespace
 
 StatusOr<FileDescriptor> Message::TakeFile() {
   if (files.size() == 1) return std::move(files[0]);
@@ -31,22 +21,8 @@ Status SendMessage(const FileDescriptor& socket, Header header, ByteSpan payload
   header.size = payload.size();
   std::string bytes(AsStringView(GetStructBytes(header)));
   bytes += AsStringView(payload);
-  iovec vector{bytes.data(), bytes.size()};
-  msghdr message{.msg_iov = &vector, .msg_iovlen = 1};
-  ControlBuffer control;
-  if (file != nullptr) {
-    const int descriptor = file->Get();
-    message.msg_control = &control;
-    message.msg_controllen = CMSG_SPACE(sizeof(descriptor));
-    cmsghdr* rights = CMSG_FIRSTHDR(&message);
-    rights->cmsg_len = CMSG_LEN(sizeof(descriptor));
-    rights->cmsg_level = SOL_SOCKET;
-    rights->cmsg_type = SCM_RIGHTS;
-    std::memcpy(CMSG_DATA(rights), &descriptor, sizeof(descriptor));
-  }
-  const ssize_t size = sendmsg(socket.Get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (std::cmp_equal(size, bytes.size())) return absl::OkStatus();
-  return MakeConnectionError(size < 0 ? errno : EAGAIN);
+  const int descriptor = file != nullptr ? file->Get() : -1;
+  return SendWithFiles(socket, AsBytes(bytes), std::span(&descriptor, file != nullptr ? 1 : 0));
 }
 
 MessageSocket::MessageSocket(Ring& ring, FileDescriptor socket, MessageCallback on_message)
@@ -88,26 +64,9 @@ StatusOr<bool> MessageSocket::ReceiveMessage() {
 }
 
 StatusOr<size_t> MessageSocket::ReceiveBytes(MutableByteSpan buffer) {
-  iovec vector{buffer.data(), buffer.size()};
-  ControlBuffer control;
-  msghdr message{.msg_iov = &vector,
-                 .msg_iovlen = 1,
-                 .msg_control = &control,
-                 .msg_controllen = sizeof(control)};
-  const ssize_t size = recvmsg(socket_.Get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
-  if (size < 0 && errno == EAGAIN) return 0;
-  if (size <= 0) return MakeConnectionError(size < 0 ? errno : ECONNRESET);
-  if (const cmsghdr* rights = CMSG_FIRSTHDR(&message);
-      rights != nullptr && rights->cmsg_type == SCM_RIGHTS) {
-    for (ByteSpan data(CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0)); !data.empty();
-         data = data.subspan(sizeof(int))) {
-      message_.files.emplace_back(LoadStruct<int>(data));
-    }
-  }
-  if ((message.msg_flags & MSG_CTRUNC) != 0 || message_.files.size() > kMaxRegionCount) {
-    return absl::InvalidArgumentError(
-        "a message has over 8 file descriptors, or the limit on open files is reached");
-  }
+  StatusOr<size_t> size = ReceiveWithFiles(socket_, buffer, message_.files);
+  if (message_.files.size() > kMaxRegionCount)
+    return absl::InvalidArgumentError("a message has over 8 file descriptors");
   return size;
 }
 

@@ -7,9 +7,14 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
+#include "gateway/saved_files.h"
 #include "gateway/vhost_user/protocol.h"
 #include "runtime/uring/file_descriptor.h"
 #include "runtime/uring/ring.h"
+
+namespace petal::pb {
+class SavedVhostUserConnection;
+}  // namespace petal::pb
 
 namespace petal::vhost_user {
 
@@ -45,6 +50,10 @@ class MessageSocket {
   MessageSocket(Ring& ring, FileDescriptor socket, MessageCallback on_message);
 
   const FileDescriptor& GetSocket() const { return socket_; }
+
+  // Defined in saved_device.cc.
+  void SaveState(SavedFiles& files, pb::SavedVhostUserConnection& saved) const;
+  void RestoreState(const pb::SavedVhostUserConnection& saved, ReceivedFiles& files);
 
  private:
   void HandleReadable();

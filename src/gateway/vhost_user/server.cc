@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "gateway/saved_gateway.pb.h"
+
 namespace petal::vhost_user {
 namespace {
 
@@ -21,9 +23,36 @@ void Server::AddConnection(FileDescriptor socket, const std::shared_ptr<Disk>& d
   if (const Status status = CheckConnectionLimits(name); !status.ok()) {
     return RecordRefusal(name, status);
   }
+  CreateConnection(std::move(socket), disk);
+}
+
+Connection& Server::CreateConnection(FileDescriptor socket, const std::shared_ptr<Disk>& disk) {
+  const std::string& name = disk->GetName();
   const auto on_error = [this, name](const Status& status) { RecordRefusal(name, status); };
-  connections_.emplace(
-      name, std::make_unique<Connection>(loop_, std::move(socket), disk, buffers_, on_error));
+  auto connection =
+      std::make_unique<Connection>(loop_, std::move(socket), disk, buffers_, on_error);
+  return *connections_.emplace(name, std::move(connection))->second;
+}
+
+void Server::SaveConnections(SavedFiles& files, pb::SavedGateway& saved) const {
+  for (const auto& [name, connection] : connections_) {
+    if (connection->IsOpen()) connection->SaveState(files, *saved.add_vhost_user_connections());
+  }
+}
+
+Status Server::RestoreConnection(const pb::SavedVhostUserConnection& saved, ReceivedFiles& files,
+                                 const std::shared_ptr<Disk>& disk) {
+  Connection& connection = CreateConnection(files.TakeFile(saved.socket_file()), disk);
+  Status status = connection.RestoreState(saved, files);
+  if (!absl::IsInvalidArgument(status)) return status;
+  // A front end that has truncated its memory must not prevent the handover of the others.
+  RecordRefusal(disk->GetName(), status);
+  connection.Close();
+  return absl::OkStatus();
+}
+
+void Server::ResumeRestoredRequests() {
+  for (const auto& [name, connection] : connections_) connection->ResumeRestoredRequests();
 }
 
 Status Server::CheckConnectionLimits(const std::string& disk_name) const {

@@ -10,6 +10,10 @@
 #include "runtime/uring/file_descriptor.h"
 #include "runtime/uring/uring_loop.h"
 
+namespace petal::pb {
+class SavedGateway;
+}  // namespace petal::pb
+
 namespace petal::vhost_user {
 
 // Serves disks as vhost-user-blk devices, on the sockets that it is given.
@@ -38,6 +42,12 @@ class Server {
   // Informs the guests whose disks have grown.
   void ReportSizes();
 
+  // See Gateway::SaveState.
+  void SaveConnections(SavedFiles& files, pb::SavedGateway& saved) const;
+  Status RestoreConnection(const pb::SavedVhostUserConnection& saved, ReceivedFiles& files,
+                           const std::shared_ptr<Disk>& disk);
+  void ResumeRestoredRequests();
+
  private:
   // The last connection of a disk that the server refused or closed because of an error.
   struct Refusal {
@@ -46,6 +56,7 @@ class Server {
     bool is_repeated = false;
   };
 
+  Connection& CreateConnection(FileDescriptor socket, const std::shared_ptr<Disk>& disk);
   Status CheckConnectionLimits(const std::string& disk_name) const;
   void RecordRefusal(const std::string& disk_name, const Status& status);
   bool IsRecent(const Refusal& refusal) const;

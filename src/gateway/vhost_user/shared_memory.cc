@@ -46,16 +46,22 @@ StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::Map(const FileDescriptor& 
   const uint64_t page_size = std::max<uint64_t>(attributes.st_blksize, getpagesize());
   const uint64_t padding = offset % page_size;
   const uint64_t mapping_size = DivideRoundingUp(padding + size, page_size) * page_size;
+  FileDescriptor duplicate(fcntl(file.Get(), F_DUPFD_CLOEXEC, 0));
+  if (!duplicate.IsOpen()) return MakeFileError("keep", "shared memory");
   void* address = mmap(nullptr, mapping_size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE,
                        file.Get(), static_cast<off_t>(offset - padding));
   if (address == MAP_FAILED) return MakeFileError("map", "shared memory");
   madvise(address, mapping_size, MADV_DONTDUMP);
   const MutableByteSpan mapping(static_cast<uint8_t*>(address), mapping_size);
-  return std::unique_ptr<SharedMemory>(new SharedMemory(mapping, mapping.subspan(padding, size)));
+  return std::unique_ptr<SharedMemory>(
+      new SharedMemory(std::move(duplicate), mapping, mapping.subspan(padding, size)));
 }
 
-SharedMemory::SharedMemory(MutableByteSpan mapping, MutableByteSpan bytes)
-    : mapping_(mapping), bytes_(bytes), next_(std::exchange(first_mapping, this)) {
+SharedMemory::SharedMemory(FileDescriptor file, MutableByteSpan mapping, MutableByteSpan bytes)
+    : file_(std::move(file)),
+      mapping_(mapping),
+      bytes_(bytes),
+      next_(std::exchange(first_mapping, this)) {
   static std::once_flag is_handler_installed;
   std::call_once(is_handler_installed, [] {
     struct sigaction action {};

@@ -29,16 +29,19 @@ class SharedMemory {
 
   MutableByteSpan GetBytes() const { return bytes_; }
 
+  // For a successor process.
+  const FileDescriptor& GetFile() const { return file_; }
   bool HasFaulted() const {
     std::atomic_signal_fence(std::memory_order_seq_cst);
     return has_faulted_ != 0;
   }
 
  private:
-  SharedMemory(MutableByteSpan mapping, MutableByteSpan bytes);
+  SharedMemory(FileDescriptor file, MutableByteSpan mapping, MutableByteSpan bytes);
 
   static void HandleBusError(int signal_number, siginfo_t* information, void* context);
 
+  const FileDescriptor file_;
   // `bytes_`, extended to whole pages of the file.
   const MutableByteSpan mapping_;
   const MutableByteSpan bytes_;

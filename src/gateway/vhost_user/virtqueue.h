@@ -9,6 +9,10 @@
 #include "gateway/vhost_user/inflight_table.h"
 #include "gateway/vhost_user/virtio.h"
 
+namespace petal::pb {
+class SavedVirtqueue;
+}  // namespace petal::pb
+
 namespace petal::vhost_user {
 
 // A copy of one request's descriptors.
@@ -62,6 +66,10 @@ class Virtqueue {
   bool TakeNotification();
 
   uint16_t GetNextAvailableIndex() const { return next_available_; }
+
+  // Defined in saved_device.cc. RestoreState replaces Start.
+  void SaveState(pb::SavedVirtqueue& saved) const;
+  Status RestoreState(const pb::SavedVirtqueue& saved);
 
  private:
   StatusOr<std::optional<uint16_t>> PopHead();

@@ -1,0 +1,110 @@
+// The side of the successor. It changes nothing outside its process before the Commit message.
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "daemon/handover/gateway_handover.h"
+#include "daemon/process_handle.h"
+#include "gateway/saved_gateway.pb.h"
+#include "protocol/arena_message.h"
+#include "runtime/uring/uring_listener.h"
+
+namespace petal {
+namespace {
+
+// A server that has not answered by then is connected on demand.
+constexpr Duration kServerConnectionTimeout = 2s;
+constexpr Duration kServerConnectionPollInterval = 5ms;
+constexpr Duration kStateTimeout = 30s;
+constexpr Duration kPredecessorExitTimeout = 5s;
+constexpr int kReservedDescriptorCount = 1 << 16;
+
+// Each growth of a threaded process's descriptor table waits for an RCU grace period.
+void GrowDescriptorTable(const FileDescriptor& file) {
+  const int descriptor = std::min(getdtablesize(), kReservedDescriptorCount) - 1;
+  const FileDescriptor duplicate(fcntl(file.Get(), F_DUPFD_CLOEXEC, descriptor));
+}
+
+}  // namespace
+
+GatewayHandover::~GatewayHandover() {
+  if (listener_.IsOpen()) unlink(listener_path_.c_str());
+}
+
+Status GatewayHandover::Start() {
+  PETAL_ASSIGN_OR_RETURN(listener_path_, ChooseHandoverPath(config_));
+  if (predecessor_) return TakeOver(predecessor_->channel);
+  PETAL_ASSIGN_OR_RETURN(listener_, OpenListeningSocket("unix:" + listener_path_.string()));
+  return absl::OkStatus();
+}
+
+Status GatewayHandover::TakeOver(HandoverChannel& channel) {
+  ConnectToServers();
+  paused_threads_.emplace(threads_);
+  PETAL_ASSIGN_OR_RETURN(const ProcessHandle process, ProcessHandle::Open(getpid()));
+  GrowDescriptorTable(process.GetFile());
+  pb::HandoverMessage message;
+  message.mutable_prepared();
+  PETAL_RETURN_IF_ERROR(channel.SendMessage(message, {process.GetFile().Get()}));
+
+  PETAL_ASSIGN_OR_RETURN(auto state,
+                         channel.ReceiveMessage(pb::HandoverMessage::kState, kStateTimeout));
+  const ProcessHandle predecessor(std::move(state.files.at(0)));
+  instance_lock_ = std::move(state.files.at(1));
+  listener_ = std::move(state.files.at(2));
+  PETAL_RETURN_IF_ERROR(RestoreThreads(state.message.state(), std::span(state.files).subspan(3)));
+  message.mutable_restored();
+  PETAL_RETURN_IF_ERROR(channel.SendMessage(message));
+
+  // With a timeout, both processes could give up.
+  PETAL_RETURN_IF_ERROR(
+      channel.ReceiveMessage(pb::HandoverMessage::kCommit, std::nullopt).status());
+  PETAL_RETURN_IF_ERROR(paused_threads_->RunJob([](int /*index*/, Gateway& gateway) {
+    gateway.ResumeRestoredRequests();
+    return absl::OkStatus();
+  }));
+  paused_threads_.reset();
+  spdlog::info("took over from the previous process");
+
+  // It still has the pid file, the metrics port and copies of the sockets.
+  if (!predecessor.WaitForExit(std::chrono::steady_clock::now() + kPredecessorExitTimeout)) {
+    predecessor.SendSignal(SIGKILL);
+    predecessor.WaitForExit(Time::max());
+  }
+  return absl::OkStatus();
+}
+
+void GatewayHandover::ConnectToServers() {
+  const Time deadline = std::chrono::steady_clock::now() + kServerConnectionTimeout;
+  const auto connect_thread = [this](int index, Gateway& gateway) {
+    const auto& servers = GetOffer().threads(index).connected_servers();
+    const bool is_finished = gateway.GetClient().ConnectToServers({servers.begin(), servers.end()});
+    return is_finished ? absl::OkStatus() : absl::UnavailableError("");
+  };
+  while (!PausedThreads(threads_).RunJob(connect_thread).ok() &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kServerConnectionPollInterval);
+  }
+}
+
+Status GatewayHandover::RestoreThreads(const pb::HandoverMessage::State& state,
+                                       std::span<FileDescriptor> files) {
+  std::vector<ReceivedFiles> thread_files;
+  for (const uint32_t file_count : state.thread_file_counts()) {
+    PETAL_CHECK(file_count != 0 && file_count <= files.size());
+    std::ranges::move(files.first(file_count),
+                      std::back_inserter(thread_files.emplace_back().descriptors));
+    files = files.subspan(file_count);
+  }
+  return paused_threads_->RunJob([&](int index, Gateway& gateway) {
+    ArenaMessage<pb::SavedGateway> saved;
+    PETAL_RETURN_IF_ERROR(ReadMessageFile(thread_files.at(index).descriptors.back(), *saved));
+    return gateway.RestoreState(*saved, thread_files[index]);
+  });
+}
+
+}  // namespace petal
