@@ -29,7 +29,8 @@ struct Summary {
       server_deviation = std::max(server_deviation, metrics->server_byte_deviation);
       store_deviation = std::max(store_deviation, metrics->store_byte_deviation);
       scatter_width = std::max(scatter_width, metrics->max_scatter_width);
-      broken_rule_count += metrics->rack_conflict_count + metrics->invalid_slot_count;
+      broken_rule_count +=
+          metrics->rack_conflict_count + metrics->invalid_slot_count + metrics->missing_rack_count;
     }
     if (!month.has_converged) ++broken_rule_count;
     join_ratio = std::max(join_ratio, month.join.GetRatio());
@@ -117,6 +118,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--seed", options.seed, "Seed for disk sizes and deaths");
   app.add_option("--servers", final_server_count, "Final number of servers")
       ->check(CLI::Range(options.initial_server_count + 1, 10'000U));
+  app.add_option("--copies", options.copy_count, "Copies of each disk")
+      ->check(CLI::Range(petal::kMinCopyCount, petal::kMaxCopyCount));
   app.add_option("--rebuild-delay", delay_seconds, "Seconds from a failure to its rebuild")
       ->check(CLI::NonNegativeNumber);
   CLI11_PARSE(app, argc, argv);

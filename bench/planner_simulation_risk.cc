@@ -8,7 +8,6 @@
 #include <string_view>
 
 #include "unit/metadata/planner_cluster.h"
-#include "unit/metadata/planner_metrics.h"
 
 namespace petal {
 namespace {
@@ -18,8 +17,12 @@ constexpr double kRebuildBytesPerSecond = 500e6;
 constexpr double kDeathsPerServerYear = 0.5;
 constexpr double kSecondsPerYear = 365 * 24 * 3600;
 constexpr int kSampledDeathCount = 50;
+// The servers that fail at once, as after a power loss.
+constexpr double kSimultaneousFailureFraction = 0.01;
 
 using BytesByServer = std::map<ServerId, uint64_t>;
+// The ascending servers of a segment.
+using CopySet = absl::InlinedVector<ServerId, kMaxCopyCount>;
 
 enum class Layout : uint8_t { kPlanner, kGlobalRing, kRandomRings };
 
@@ -53,11 +56,12 @@ class LayoutBuilder {
     return result;
   }
 
+  uint32_t GetCopyCount() const { return input_.disks.begin()->second.copy_count; }
   ServerId DrawServer() { return servers_[random_() % servers_.size()]; }
 
  private:
   void AddDisk(PlacementInput& result, DiskId disk, size_t slot_count, uint64_t used_bytes) {
-    DiskPlacement placement = {.ring_template = disk};
+    DiskPlacement placement = {.ring_template = disk, .copy_count = GetCopyCount()};
     for (size_t slot = 0; slot < slot_count; ++slot) {
       placement.new_template_servers.push_back(servers_[slot]);
       placement.slots.push_back(first_stores_[servers_[slot]]);
@@ -79,51 +83,87 @@ BytesByServer ComputeReceivedBytes(Layout layout, PlacementInput& input, ServerI
   if (layout == Layout::kPlanner) {
     for (auto& [id, store] : input.stores) store.is_leaving = store.server == dead_server;
     for (const auto& move : PlanEvacuation(input).slot_moves) {
-      received[input.stores[move.store].server] += GetSlotBytes(input.disks[move.disk]);
+      received[input.stores[move.store].server] +=
+          builder.GetCopyCount() * GetSegmentBytes(input.disks[move.disk]);
     }
     return received;
   }
   for (const auto& [id, disk] : input.disks) {
     if (std::ranges::count(input.ring_templates[disk.ring_template], dead_server) > 0) {
-      received[builder.DrawServer()] += GetSlotBytes(disk);
+      received[builder.DrawServer()] += disk.copy_count * GetSegmentBytes(disk);
     }
   }
   return received;
 }
 
+// Returns the bytes of one copy of the segments of each copy set.
+std::map<CopySet, uint64_t> ListCopySets(const PlacementInput& input) {
+  std::map<CopySet, uint64_t> copy_sets;
+  for (const auto& [id, disk] : input.disks) {
+    for (uint32_t segment = 0; segment < disk.slots.size(); ++segment) {
+      CopySet servers;
+      for (const StoreId home : disk.GetHomes(segment))
+        servers.push_back(input.stores.at(home).server);
+      std::ranges::sort(servers);
+      copy_sets[servers] += GetSegmentBytes(disk);
+    }
+  }
+  return copy_sets;
+}
+
+double CountSubsets(double element_count, uint32_t subset_size) {
+  double count = 1;
+  for (uint32_t index = 0; index < subset_size; ++index)
+    count *= (element_count - index) / (index + 1);
+  return count;
+}
+
 void PrintLayout(std::string_view name, Layout layout, LayoutBuilder& builder,
                  double delay_seconds) {
   PlacementInput input = builder.Build(layout);
-  const PlacementMetrics metrics = MeasurePlacement(input);
+  const uint32_t copy_count = builder.GetCopyCount();
+  const std::map<CopySet, uint64_t> copy_sets = ListCopySets(input);
   double rebuild_seconds = 0;
-  // The mean, over deaths, of the number of neighbors times the time that they are the only copy.
-  double exposure_seconds = 0;
+  double losses_per_death = 0;
   for (int i = 0; i < kSampledDeathCount; ++i) {
     const ServerId server = builder.DrawServer();
-    const BytesByServer& sent = metrics.shared_bytes.at(server);
+    BytesByServer sent;
+    double exposed_set_count = 0;
+    for (const auto& [servers, bytes] : copy_sets) {
+      if (std::ranges::count(servers, server) == 0) continue;
+      ++exposed_set_count;
+      for (const ServerId source : servers) sent[source] += bytes / (copy_count - 1);
+    }
+    sent.erase(server);
     const uint64_t bottleneck_bytes = std::max(
         GetMaxBytes(sent), GetMaxBytes(ComputeReceivedBytes(layout, input, server, builder)));
     const double seconds = static_cast<double>(bottleneck_bytes) / kRebuildBytesPerSecond;
     rebuild_seconds += seconds / kSampledDeathCount;
-    exposure_seconds +=
-        static_cast<double>(sent.size()) * (delay_seconds + seconds) / kSampledDeathCount;
+    const double death_probability =
+        kDeathsPerServerYear * (delay_seconds + seconds) / kSecondsPerYear;
+    losses_per_death +=
+        exposed_set_count * std::pow(death_probability, copy_count - 1) / kSampledDeathCount;
   }
-  const auto server_count = static_cast<double>(metrics.servers.size());
-  const double losses_per_year = server_count * kDeathsPerServerYear * kDeathsPerServerYear *
-                                 exposure_seconds / kSecondsPerYear;
-  fmt::print(
-      "{:<14}{:>14.1f}{:>13.1f}{:>17.1f}%{:>18.1f}%{:>13.1f}\n", name, metrics.mean_scatter_width,
-      rebuild_seconds / 60, 100 * (1 - std::exp(-losses_per_year)),
-      100 * metrics.mean_scatter_width / (server_count - 1),
-      static_cast<double>(metrics.total.bytes) / server_count / metrics.mean_scatter_width / 1e9);
+  const auto server_count = static_cast<double>(input.server_racks.size());
+  const auto set_count = static_cast<double>(copy_sets.size());
+  const double losses_per_year = server_count * kDeathsPerServerYear * losses_per_death;
+  const double fatal_fraction = set_count / CountSubsets(server_count, copy_count);
+  const double failed_set_count =
+      CountSubsets(std::ceil(kSimultaneousFailureFraction * server_count), copy_count);
+  double total_bytes = 0;
+  for (const auto& [servers, bytes] : copy_sets) total_bytes += static_cast<double>(bytes);
+  fmt::print("{:<14}{:>11}{:>13.1f}{:>17.2g}%{:>21.2g}%{:>13.1f}\n", name, copy_sets.size(),
+             rebuild_seconds / 60, -100 * std::expm1(-losses_per_year),
+             100 * (1 - std::pow(1 - fatal_fraction, failed_set_count)),
+             total_bytes / set_count / 1e9);
 }
 
 }  // namespace
 
 void PrintLayoutComparison(const PlacementInput& input, uint64_t seed, double delay_seconds) {
-  fmt::print("\n{:<14}{:>14}{:>13}{:>18}{:>19}{:>13}\n",
-             fmt::format("{} servers", input.server_racks.size()), "scatter width", "rebuild min",
-             "yearly loss risk", "fatal server pairs", "GB per loss");
+  fmt::print("\n{:<14}{:>11}{:>13}{:>18}{:>22}{:>13}\n",
+             fmt::format("{} servers", input.server_racks.size()), "copy sets", "rebuild min",
+             "yearly loss risk", "loss risk if 1% fail", "GB per loss");
   LayoutBuilder builder(input, seed);
   PrintLayout("planner", Layout::kPlanner, builder, delay_seconds);
   PrintLayout("global ring", Layout::kGlobalRing, builder, delay_seconds);

@@ -17,6 +17,7 @@ from harness.cluster import LocalCluster, run_local_cluster
 from harness.errors import BenchmarkError
 from harness.load import Load, run_load
 from harness.metrics import ServerSamples, sample_servers
+from harness.options import get_copy_arguments
 from harness.reports import Report, get_longest_stall_us, get_worst_disk_p99_us, merge_timelines
 
 Figures = dict[str, float]
@@ -42,6 +43,7 @@ def create_parser(description: str | None, server_count: int, iops: int) -> argp
     parser.add_argument("--servers", type=int, default=server_count, help="storage servers")
     parser.add_argument("--device-iops", type=int, default=iops,
                         help="4 KiB blocks per second of each server's device; 0 sets no limit")
+    parser.add_argument("--copies", type=int, choices=(2, 3), default=2, help="of each block")
     parser.add_argument("--disks-per-server", type=float, default=1)
     parser.add_argument("--disk-mib", type=int, default=8, help="prewritten size of each disk")
     parser.add_argument("--load", type=float, default=0.8,
@@ -72,9 +74,9 @@ class Setup:
     @contextlib.contextmanager
     def run_cluster(self) -> Iterator[LocalCluster]:
         options = self.options
-        device_mib = math.ceil(10 * options.disks_per_server * options.disk_mib)
+        device_mib = math.ceil(5 * options.copies * options.disks_per_server * options.disk_mib)
         arguments = [f"--servers={options.servers}", f"--device-size={device_mib}M",
-                     *self.up_arguments]
+                     *get_copy_arguments(options.copies), *self.up_arguments]
         if options.device_iops:
             arguments += [f"--device-iops={options.device_iops}",
                           f"--device-bandwidth={options.device_iops * BLOCK_BYTES}"]
@@ -117,8 +119,8 @@ def measure_capacity(setup: Setup) -> Capacity:
     arguments = [get_saturating_depth(setup.options), "--warmup=3s", "--duration=5s"]
     with setup.run_cluster() as cluster, setup.start_load(cluster, arguments) as load:
         report = load.wait_for_report()
-    server_iops = (report["read"]["iops"] + 2 * report["write"]["iops"]) / setup.options.servers
-    return Capacity(report["total"]["iops"], server_iops)
+    replica_iops = report["read"]["iops"] + setup.options.copies * report["write"]["iops"]
+    return Capacity(report["total"]["iops"], replica_iops / setup.options.servers)
 
 
 @dataclass

@@ -27,6 +27,11 @@ def run_cluster(options: argparse.Namespace, *up_arguments: str,
                              [*up_arguments, *port_arguments])
 
 
+def get_copy_arguments(copy_count: int) -> list[str]:
+    """Returns options of `petal cluster up`. Two copies need none, so --petal may be older."""
+    return [] if copy_count == 2 else [f"--copies={copy_count}"]
+
+
 def add_rate_limit_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--device-iops", type=int, default=0, help="0 sets no rate limit")
     parser.add_argument("--device-bandwidth", default="32M", help="with --device-iops")

@@ -41,7 +41,8 @@ def create_petal_system(cluster: LocalCluster, disk_count: int, disk_mib: int) -
             for index in range(disk_count)]
     pids = [cluster.get_pid(node) for role in ("storage", "gateway", "metadata")
             for node in cluster.list_nodes(role)]
-    return System("petal", [get_nbd_options(uri) for uri in uris], pids)
+    copy_count = cluster.get_status().get("default_copy_count", 2)
+    return System(f"petal, {copy_count} copies", [get_nbd_options(uri) for uri in uris], pids)
 
 
 @contextlib.contextmanager
@@ -75,18 +76,24 @@ def run_nbdkit(disk_mib: int) -> Iterator[System]:
 
 
 @contextlib.contextmanager
-def run_ceph(script: Path, parent_directory: Path, disk_count: int,
-             disk_mib: int) -> Iterator[System]:
-    """`script start DIR` must create DIR/ceph.conf, DIR/*.pid and a pool named rbd."""
+def run_ceph(script: Path, parent_directory: Path, disk_count: int, disk_mib: int,
+             copy_count: int) -> Iterator[System]:
+    """`script start DIR` must create DIR/ceph.conf, DIR/*.pid and a pool named rbd.
+
+    The pool's size must be the environment variable COPY_COUNT.
+    """
     with tempfile.TemporaryDirectory(prefix="ceph-", dir=parent_directory) as directory:
         try:
-            host.run_command([script, "start", directory])
+            host.run_command(["env", f"COPY_COUNT={copy_count}", script, "start", directory])
             os.environ["CEPH_CONF"] = f"{directory}/ceph.conf"
+            pool_size = host.run_command(["ceph", "osd", "pool", "get", "rbd", "size"]).split()[-1]
+            if int(pool_size) != copy_count:
+                raise BenchmarkError(f"{script} ignored COPY_COUNT: the pool's size is {pool_size}")
             disks: list[DiskOptions] = []
             for index in range(disk_count):
                 host.run_command(["rbd", "create", f"fio-{index}", f"--size={disk_mib}M"])
                 disks.append(["--ioengine=rbd", "--pool=rbd", f"--rbdname=fio-{index}"])
             pids = [int(path.read_text()) for path in Path(directory).glob("osd.*.pid")]
-            yield System("Ceph", disks, pids, has_client_library=True)
+            yield System(f"Ceph, {copy_count} copies", disks, pids, has_client_library=True)
         finally:
             host.run_command([script, "stop", directory])
