@@ -15,22 +15,54 @@ constexpr double kMaxGrowthFill = 0.10;
 constexpr double kUnlentFraction = 0.05;
 constexpr int kBisectionCount = 14;
 
-// Returns the bytes that fit with their two copies on different servers. `capacities` is ascending.
-double ComputeMirroredBytes(std::span<const double> capacities) {
-  if (capacities.empty()) return 0;
-  const double total = std::accumulate(capacities.begin(), capacities.end(), 0.0);
-  return kMaxWriteFill * std::min(total, 2 * (total - capacities.back()));
+// Returns the bytes that fit with all of their copies on different servers. `capacities` is
+// ascending.
+double ComputeMirroredBytes(std::span<const double> capacities, double mean_copy_count) {
+  if (capacities.size() < kMinCopyCount) return 0;
+  // Third copies wait for a third server, and take no space meanwhile.
+  const double stored_count = std::min(mean_copy_count, static_cast<double>(capacities.size()));
+  double other_bytes = std::accumulate(capacities.begin(), capacities.end(), 0.0);
+  double copy_bytes = other_bytes;
+  // The `count` largest servers hold at most `count` copies, so the others must hold the rest.
+  for (int count = 0; count < stored_count; ++count) {
+    copy_bytes = std::min(copy_bytes, other_bytes / (stored_count - count));
+    other_bytes -= capacities.rbegin()[count];
+  }
+  return kMaxWriteFill * (mean_copy_count * copy_bytes);
 }
 
-double ComputeLossTolerantBytes(std::span<const double> capacities) {
-  return ComputeMirroredBytes(capacities.size() < 3 ? capacities
-                                                    : capacities.first(capacities.size() - 1));
+// As ComputeMirroredBytes, after the loss of the largest server and of the fraction
+// `second_loss_fraction` of the next one, as far as enough servers remain for all copies.
+double ComputeLossTolerantBytes(std::vector<double> capacities, double mean_copy_count,
+                                double second_loss_fraction) {
+  if (capacities.size() > kMinCopyCount) capacities.pop_back();
+  if (capacities.size() > kMaxCopyCount) capacities.back() *= 1 - second_loss_fraction;
+  std::ranges::sort(capacities);
+  return ComputeMirroredBytes(capacities, mean_copy_count);
 }
 
 }  // namespace
 
+double SumDiskBytes(std::span<const DiskSize> disks) {
+  double bytes = 0;
+  for (const DiskSize disk : disks) bytes += disk.total_bytes;
+  return bytes;
+}
+
+double ComputeMeanCopyCount(std::span<const DiskSize> disks) {
+  double copy_bytes = 0;
+  double third_copy_bytes = 0;
+  for (const DiskSize disk : disks) {
+    const double bytes = std::max(1.0, disk.total_bytes / disk.copy_count);
+    copy_bytes += bytes;
+    if (disk.copy_count > kMinCopyCount) third_copy_bytes += bytes;
+  }
+  return kMinCopyCount + third_copy_bytes / std::max(1.0, copy_bytes);
+}
+
 UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded_server,
-                                     const std::set<StoreId>& excluded_stores) {
+                                     const std::set<StoreId>& excluded_stores,
+                                     double mean_copy_count) {
   std::vector<double> member_capacities;
   std::vector<double> present_capacities;
   double present_device_count = 0;
@@ -52,20 +84,22 @@ UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded
   std::ranges::sort(member_capacities);
   std::ranges::sort(present_capacities);
   UsableCapacity capacity{
-      .usable_bytes = std::min(ComputeMirroredBytes(present_capacities),
-                               ComputeLossTolerantBytes(member_capacities)),
-      .loss_tolerant_bytes = ComputeLossTolerantBytes(present_capacities),
-      .has_server_reserve = member_capacities.size() >= 3 && present_capacities.size() >= 2};
+      .usable_bytes = std::min(ComputeMirroredBytes(present_capacities, mean_copy_count),
+                               ComputeLossTolerantBytes(member_capacities, mean_copy_count,
+                                                        mean_copy_count - kMinCopyCount)),
+      .loss_tolerant_bytes = ComputeLossTolerantBytes(present_capacities, mean_copy_count, 0),
+      .has_server_reserve = member_capacities.size() >= 3 && present_capacities.size() >= 2,
+      .mean_copy_count = mean_copy_count};
   if (capacity.has_server_reserve) {
-    capacity.device_count =
-        present_device_count * capacity.usable_bytes / ComputeMirroredBytes(present_capacities);
+    capacity.device_count = present_device_count * capacity.usable_bytes /
+                            ComputeMirroredBytes(present_capacities, mean_copy_count);
   }
   return capacity;
 }
 
 double UsableCapacity::SubtractSlotSlack(std::vector<DiskSize> disks) const {
-  // Two devices each hold all data, however it is divided.
-  if (device_count < 2.5) return usable_bytes;
+  // With as many devices as copies, each holds all data, however it is divided.
+  if (device_count < mean_copy_count + 0.5) return usable_bytes;
   const double margin_bytes = (kMaxEvacuationFill / kMaxWriteFill - 1) * usable_bytes;
   const auto get_max_slack = [&](DiskSize disk) { return (device_count - 1) * disk.slot_bytes; };
   std::erase_if(disks, [&](DiskSize disk) { return get_max_slack(disk) <= margin_bytes; });

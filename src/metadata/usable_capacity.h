@@ -6,19 +6,25 @@
 #include "metadata/global_state.h"
 
 // How much data a cluster admits, and how that amount is divided among its devices. All byte counts
-// include both copies.
+// include all copies.
 namespace petal {
 
 struct DiskSize {
   double slot_bytes = 0;
   double total_bytes = 0;
+  uint32_t copy_count = kMinCopyCount;
 };
+
+double SumDiskBytes(std::span<const DiskSize> disks);
+// Returns the mean over the bytes of `disks`, or over the disks if they are empty.
+double ComputeMeanCopyCount(std::span<const DiskSize> disks);
 
 struct UsableCapacity {
   // From three servers up, it omits the largest one. An expelled server counts as that one until
-  // it is removed, so a failure does not lower it.
+  // it is removed, so a failure does not lower it. From five servers up, it also omits the second
+  // largest, in proportion to the data with three copies.
   double usable_bytes = 0;
-  // What would keep two copies if the largest server that is not expelled failed now. Equal to
+  // What would keep its copies if the largest server that is not expelled failed now. Equal to
   // `usable_bytes` with fewer than three such servers.
   double loss_tolerant_bytes = 0;
   // False with fewer than three servers, or with all but one expelled. Then only the fill of each
@@ -26,6 +32,7 @@ struct UsableCapacity {
   bool has_server_reserve = false;
   // The devices that provide `usable_bytes`.
   double device_count = 0;
+  double mean_copy_count = kMinCopyCount;
 
   // A slot is never split, so each device can be left with almost one slot of free space. Returns
   // the usable bytes that remain.
@@ -34,7 +41,8 @@ struct UsableCapacity {
 
 // Omits draining servers, `excluded_server` and `excluded_stores`. Takes O(stores).
 UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded_server = 0,
-                                     const std::set<StoreId>& excluded_stores = {});
+                                     const std::set<StoreId>& excluded_stores = {},
+                                     double mean_copy_count = kMinCopyCount);
 
 struct DeviceFill {
   double capacity_bytes = 0;

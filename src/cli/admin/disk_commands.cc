@@ -3,6 +3,7 @@
 #include "base/parse.h"
 #include "cli/admin/admin_command.h"
 #include "cli/admin/format.h"
+#include "cli/copies_option.h"
 #include "cli/image/image_commands.h"
 
 namespace petal {
@@ -22,6 +23,7 @@ void AddCreateCommand(CommandLine& command_line, CLI::App& group) {
                   "Place it on the same devices as this disk")
       ->type_name("DISK")
       ->excludes(slots);
+  AddCopiesOption(command.GetApp(), [action](uint32_t count) { action->set_copy_count(count); });
   command.SetFormatter([](const pb::AdminResponse& response) {
     const pb::DiskInfo& disk = GetOnlyDisk(response);
     return CommandOutput{ConvertToJson(disk), fmt::format("Created disk {} ({}).\n", disk.name(),
@@ -128,6 +130,7 @@ void AddDiskCommands(CommandLine& command_line) {
   AddQueryCommands(command_line, group);
   AddResizeCommand(command_line, group);
   AddLimitCommand(command_line, group);
+  AddSetCommand(command_line, group);
   AddDeleteCommand(command_line, group);
   AddAttachCommand(command_line, group);
   AddDetachCommand(command_line, group);

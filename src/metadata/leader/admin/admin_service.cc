@@ -9,11 +9,11 @@
 #include "metadata/commands/membership_commands.h"
 #include "metadata/commands/ownership_commands.h"
 #include "metadata/leader/admin/server_trust.h"
+#include "metadata/leader/capacity/capacity_admission.h"
 #include "metadata/leader/membership/replica_admission.h"
 #include "metadata/leader/membership/revocation_guard.h"
 #include "metadata/leader/sessions/node_queries.h"
 #include "metadata/recovery/backup.h"
-#include "protocol/fill_limits.h"
 
 namespace petal {
 namespace {
@@ -180,6 +180,10 @@ Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminRe
       PETAL_CO_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
     PETAL_CO_RETURN_IF_ERROR(
         co_await CheckRevocation(context_, servers_, request.revoke_credentials()));
+  }
+  if (request.has_set_disk()) {
+    lock = co_await membership_.GetPlacementLock().Acquire();
+    PETAL_CO_RETURN_IF_ERROR(AdmitConversion(context_, monitor_, request.set_disk()));
   }
   if (request.has_delete_disk()) lock = co_await membership_.GetPlacementLock().Acquire();
   co_return co_await Commit(request);
@@ -425,22 +429,7 @@ Task<Status> AdminService::Drain(const pb::AdminRequest& request) {
   const Semaphore::Permit lock = co_await membership_.GetPlacementLock().Acquire();
   PETAL_CO_ASSIGN_OR_RETURN(const pb::ServerRecord* server,
                             GetServer(context_.state, drain.name()));
-  if (!drain.cancel()) PETAL_CO_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
-  double remaining_capacity = 0;
-  std::set<StoreId> down_stores;
-  for (const auto& [id, store] : context_.placement.stores) {
-    if (monitor_.IsDown(id)) down_stores.insert(id);
-    if (store.is_leaving || monitor_.IsDown(id) || store.server == server->id()) continue;
-    remaining_capacity += static_cast<double>(store.capacity_bytes);
-  }
-  const double max_bytes =
-      std::min(kMaxFill * remaining_capacity,
-               ComputeUsableCapacity(context_.state, server->id(), down_stores).usable_bytes);
-  if (!drain.cancel() && !server->is_draining() &&
-      context_.space.GetTotals().data_bytes > max_bytes) {
-    co_return absl::FailedPreconditionError(fmt::format(
-        "the other servers have no room for the data of {}; add a server first", drain.name()));
-  }
+  if (!drain.cancel()) PETAL_CO_RETURN_IF_ERROR(AdmitDrain(context_, monitor_, *server));
   co_return co_await Commit(request);
 }
 

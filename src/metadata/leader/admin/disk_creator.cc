@@ -1,5 +1,7 @@
 #include "metadata/leader/admin/disk_creator.h"
 
+#include <fmt/format.h>
+
 #include "metadata/commands/clone_commands.h"
 #include "metadata/commands/commands.h"
 #include "metadata/commands/disk_commands.h"
@@ -22,8 +24,12 @@ StatusOr<DiskPlacement> ChooseRing(const LeaderContext& context, DiskId disk,
     return PlaceDisk(context.placement, disk, ChooseSlotCount(request), copy_count);
   PETAL_ASSIGN_OR_RETURN(const DiskState* model, GetDisk(context.state, request.ring_of()));
   const PlacementDisk& placed = context.placement.disks.at(model->record.id());
-  return DiskPlacement{
+  DiskPlacement ring = {
       .ring_template = placed.ring_template, .slots = placed.slots, .copy_count = copy_count};
+  if (BuildPlacedDisk(context.placement, ring).GetHomes(0).size() == copy_count) return ring;
+  return absl::FailedPreconditionError(
+      fmt::format("the ring of disk \"{}\" has too few servers for {} copies; omit --ring-of",
+                  request.ring_of(), copy_count));
 }
 
 }  // namespace
@@ -58,7 +64,7 @@ std::vector<DiskCreator::Creation> DiskCreator::PlaceNextBatch() {
     }
     const auto ring = ChooseRing(context_, last_disk + 1, admin.request().create_disk());
     const Status admission =
-        ring.ok() ? AdmitDiskReplicas(state, context_.placement, ring->slots) : ring.status();
+        ring.ok() ? AdmitDiskReplicas(state, context_.placement, *ring) : ring.status();
     if (!admission.ok()) {
       creation.on_done(admission);
       continue;

@@ -160,7 +160,7 @@ void SpaceLedger::RecordActivation(SegmentId id, const SegmentConfig& old_config
     const auto reservation = account.reservations.extract(id);
     if (!reservation) continue;
     account.AddReservation(reservation.mapped(), -1);
-    // Its next heartbeat reports the replica as one of the segment's two copies.
+    // Its next heartbeat reports the replica as one of the segment's copies.
     if (config.FindReplica(entry.store) != nullptr)
       account.data_bytes += reservation.mapped().bytes;
   }
@@ -206,20 +206,30 @@ bool SpaceLedger::ReserveReplacement(SegmentId id, StoreId store) {
   return true;
 }
 
+std::vector<DiskSize> SpaceLedger::EstimateDiskSizes(DiskId converted_disk) const {
+  std::vector<DiskSize> disks;
+  for (const auto& [id, disk] : state_.disks) {
+    const uint32_t copy_count = id == converted_disk ? kMaxCopyCount : disk.GetCopyCount();
+    const double slot_bytes = copy_count * EstimateReplicaBytes(id);
+    disks.push_back(
+        {slot_bytes, slot_bytes * static_cast<double>(disk.segments.size()), copy_count});
+  }
+  return disks;
+}
+
 void SpaceLedger::UpdateTotals(double reported_bytes, bool is_complete) {
-  const UsableCapacity capacity = ComputeUsableCapacity(state_);
-  if (capacity.usable_bytes >= capacity_.usable_bytes || loop_.GetTime() >= capacity_expiry_) {
+  std::vector<DiskSize> disks = EstimateDiskSizes();
+  const double mean_copy_count = ComputeMeanCopyCount(disks);
+  const UsableCapacity capacity = ComputeUsableCapacity(state_, 0, {}, mean_copy_count);
+  if (capacity.usable_bytes >= capacity_.usable_bytes ||
+      mean_copy_count != capacity_.mean_copy_count || loop_.GetTime() >= capacity_expiry_) {
     capacity_ = capacity;
     capacity_expiry_ = loop_.GetTime() + kCapacityDecreaseDelay;
   }
-  double estimated_bytes = 0;
-  std::vector<DiskSize> disks;
-  for (const auto& [id, disk] : state_.disks) {
-    const double slot_bytes = 2 * EstimateReplicaBytes(id);
-    disks.push_back({slot_bytes, slot_bytes * static_cast<double>(disk.segments.size())});
-    estimated_bytes += disks.back().total_bytes;
-  }
-  totals_ = {capacity_, is_complete ? reported_bytes : std::max(reported_bytes, estimated_bytes)};
+  // The reports lack the third copies that are still to be made.
+  const bool is_exact = is_complete && mean_copy_count == kMinCopyCount;
+  totals_ = {capacity_, is_exact ? reported_bytes : std::max(reported_bytes, SumDiskBytes(disks)),
+             mean_copy_count};
   const double usable_bytes = capacity_.SubtractSlotSlack(std::move(disks));
   // The slack grows with the data, by at most as much, so the last writes must leave space for it.
   const double slack_growth = std::clamp((usable_bytes - totals_.data_bytes) / 2, 0.0,

@@ -19,8 +19,9 @@ class SpaceLedger {
  public:
   struct Totals {
     UsableCapacity capacity;
-    // Two copies of every disk, however many it has at present.
+    // All copies that the disks are to have, however many they have at present.
     double data_bytes = 0;
+    double mean_copy_count = kMinCopyCount;
   };
 
   SpaceLedger(EventLoop& loop, const GlobalState& state, PlacementInput& placement);
@@ -31,6 +32,8 @@ class SpaceLedger {
 
   // Returns the mean bytes of a current replica of `disk`; 0 until one is reported.
   double EstimateReplicaBytes(DiskId disk) const;
+  // With `converted_disk`, as if that disk had three copies.
+  std::vector<DiskSize> EstimateDiskSizes(DiskId converted_disk = 0) const;
   // Returns the fraction of `store` that is used or reserved once it has a replica of `disk`.
   double PredictFill(StoreId store, DiskId disk) const;
   // Copies to it have stopped or are about to.

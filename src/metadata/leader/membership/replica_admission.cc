@@ -11,10 +11,9 @@
 namespace petal {
 namespace {
 
-constexpr uint64_t kReplicasPerSlot = 2;
-
-uint64_t GetSlotSize(uint64_t snapshot_count) {
-  return kReplicasPerSlot * GetEmptyReplicaSize(snapshot_count);
+// The mean over the slots of a disk.
+uint64_t GetSlotSize(uint64_t snapshot_count, uint32_t copy_count) {
+  return copy_count * GetEmptyReplicaSize(snapshot_count);
 }
 
 // About a quarter of the log's ring on a small device. No cluster has enough slots to reach it on a
@@ -32,17 +31,17 @@ std::optional<StoreId> FindExhaustedStore(const GlobalState& state, const Placem
   for (auto& [store, size] : sizes) {
     const auto entry = placement.store_slot_counts.find(store);
     const uint64_t slot_count = entry == placement.store_slot_counts.end() ? 0 : entry->second;
-    may_exceed_limit |=
-        size + slot_count * GetSlotSize(kMaxSnapshotCount) > GetSizeLimit(state, store);
-    size += slot_count * GetSlotSize(0);
+    may_exceed_limit |= size + slot_count * GetSlotSize(kMaxSnapshotCount, kMaxCopyCount) >
+                        GetSizeLimit(state, store);
+    size += slot_count * GetSlotSize(0, kMinCopyCount);
   }
   if (!may_exceed_limit) return std::nullopt;
   for (const auto& [id, disk] : state.disks) {
-    if (disk.record.snapshots().empty()) continue;
-    const uint64_t snapshots_size = GetSlotSize(disk.record.snapshots_size()) - GetSlotSize(0);
+    const uint64_t excess_size = GetSlotSize(disk.record.snapshots_size(), disk.GetCopyCount()) -
+                                 GetSlotSize(0, kMinCopyCount);
+    if (excess_size == 0) continue;
     for (const StoreId store : state.placement.disks.at(id).slots) {
-      if (const auto entry = sizes.find(store); entry != sizes.end())
-        entry->second += snapshots_size;
+      if (const auto entry = sizes.find(store); entry != sizes.end()) entry->second += excess_size;
     }
   }
   for (const auto& [store, size] : sizes) {
@@ -59,24 +58,36 @@ std::string DescribeStore(const GlobalState& state, StoreId store) {
 }  // namespace
 
 Status AdmitDiskReplicas(const GlobalState& state, const PlacementInput& placement,
-                         const std::vector<StoreId>& slots) {
-  const std::optional<StoreId> store = FindExhaustedStore(state, placement, slots, GetSlotSize(0));
+                         const DiskPlacement& ring) {
+  const std::optional<StoreId> store =
+      FindExhaustedStore(state, placement, ring.slots, GetSlotSize(0, ring.copy_count));
   if (!store.has_value()) return absl::OkStatus();
   MarkCovered("metadata.disk_lacks_metadata_space");
   return absl::ResourceExhaustedError(fmt::format(
       "{} has no metadata space for a disk of {} slots; use fewer --slots, delete disks "
       "or snapshots, or add servers",
-      DescribeStore(state, *store), slots.size()));
+      DescribeStore(state, *store), ring.slots.size()));
 }
 
 Status AdmitSnapshot(const GlobalState& state, const DiskState& disk) {
   const std::vector<StoreId>& slots = state.placement.disks.at(disk.record.id()).slots;
   const std::optional<StoreId> store =
-      FindExhaustedStore(state, state.placement, slots, GetSlotSize(1) - GetSlotSize(0));
+      FindExhaustedStore(state, state.placement, slots,
+                         GetSlotSize(1, disk.GetCopyCount()) - GetSlotSize(0, disk.GetCopyCount()));
   if (!store.has_value()) return absl::OkStatus();
   MarkCovered("metadata.snapshot_lacks_metadata_space");
   return absl::ResourceExhaustedError(fmt::format(
       "{} has no metadata space for another snapshot; delete snapshots or disks, or add servers",
+      DescribeStore(state, *store)));
+}
+
+Status AdmitThirdReplicas(const GlobalState& state, const DiskState& disk) {
+  const std::optional<StoreId> store =
+      FindExhaustedStore(state, state.placement, state.placement.disks.at(disk.record.id()).slots,
+                         GetSlotSize(disk.record.snapshots_size(), 1));
+  if (!store.has_value()) return absl::OkStatus();
+  return absl::ResourceExhaustedError(fmt::format(
+      "{} has no metadata space for a third copy; delete snapshots or disks, or add servers",
       DescribeStore(state, *store)));
 }
 

@@ -8,11 +8,13 @@ namespace petal {
 // disk. The leader admits that metadata up to a fixed share of each device, so that empty disks and
 // snapshots leave the capacity to data, also after spares and moves have added replicas.
 //
-// Both functions fail with ResourceExhausted, and name the device and the remedy.
+// The functions fail with ResourceExhausted, and name the device and the remedy.
 
-// `slots` is the ring of a disk that is not in `placement` yet.
+// `ring` is that of a disk that is not in `placement` yet.
 Status AdmitDiskReplicas(const GlobalState& state, const PlacementInput& placement,
-                         const std::vector<StoreId>& slots);
+                         const DiskPlacement& ring);
 Status AdmitSnapshot(const GlobalState& state, const DiskState& disk);
+// `disk` has two copies.
+Status AdmitThirdReplicas(const GlobalState& state, const DiskState& disk);
 
 }  // namespace petal
