@@ -12,6 +12,8 @@
 
 namespace petal {
 
+class CloneReader;
+
 // What a store said about itself in its last reply.
 struct StoreCondition {
   StoreId id = 0;
@@ -53,6 +55,8 @@ class ClientContext {
   }
   // A disk has an entry for as long as it has a session.
   std::map<DiskId, DiskStatistics>& GetStatistics() { return statistics_; }
+  // A disk has an entry for as long as it has a session.
+  std::map<DiskId, CloneReader*>& GetCloneReaders() { return clone_readers_; }
   // Unique among all disks, so that a late reply never matches another read.
   uint64_t GetNextReadId() { return ++read_count_; }
 
@@ -89,6 +93,7 @@ class ClientContext {
   Time polling_deadline_;
   std::map<StoreId, StoreCondition> conditions_;
   std::map<DiskId, DiskStatistics> statistics_;
+  std::map<DiskId, CloneReader*> clone_readers_;
   LinkMonitor links_;
   SecondServerWatch second_server_watch_;
   std::vector<Callback> posted_;

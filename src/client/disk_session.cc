@@ -63,8 +63,9 @@ DiskSession::DiskSession(ClientContext& context, LeaderLink& leader, uint64_t in
       watermarks_(std::move(watermarks)),
       segments_(CreateSegments(context, {watermarks_.get(), segment_count})),
       limiter_(context.GetLoop(), [this](Request& request) { SubmitAdmitted(request); }),
+      clone_reader_(context, id, segments_),
       pipeline_(
-          context, segments_, context.GetStatistics()[id], limiter_,
+          context, segments_, clone_reader_, context.GetStatistics()[id], limiter_,
           [this] {
             if (view_.release_requested() || view_.has_pending_snapshot()) UpdateOwnership();
           },
@@ -73,6 +74,7 @@ DiskSession::DiskSession(ClientContext& context, LeaderLink& leader, uint64_t in
             if (!deferred_.empty()) request.overtake_time = context_.GetLoop().GetEventTime();
             SubmitAdmitted(request);
           }),
+      flattener_(context.GetLoop(), leader, clone_reader_, pipeline_, segment_count),
       last_request_time_(context.GetLoop().GetTime()),
       chain_timer_(context.GetLoop()),
       action_timer_(context.GetLoop()) {}
@@ -128,6 +130,7 @@ void DiskSession::SetGeneration(Generation generation) {
   const Layer layer = view_.head_layer() - (view_.has_pending_snapshot() ? 1 : 0);
   for (Segment& segment : segments_) segment.SetGeneration(generation, layer);
   if (generation != 0) pipeline_.BeginGeneration(layer);
+  UpdateFlattener();
 }
 
 void DiskSession::ApplyDiskView(const pb::DiskView& view) {
@@ -174,8 +177,9 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
   for (const pb::DiskView::Export& old_export : old_view.exports()) {
     const Layer layer = old_export.snapshot_layer();
     if (layer == 0 || is_still_attached(layer)) continue;
-    for (Segment& segment : segments_) segment.AbortReads(layer, MakeDetachedError());
+    clone_reader_.AbortReads(layer, MakeDetachedError());
   }
+  clone_reader_.ApplyDiskView(view);
 
   if (is_owner && view.generation() > last_generation_) {
     // They go ahead of a request to release, so that each change of owner makes progress, and
@@ -186,6 +190,7 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
   if (generation_ != 0) pipeline_.BeginCut(view.head_layer());
   if (generation_ != 0 && !view.has_pending_snapshot()) pipeline_.CancelCut();
   UpdateReleasePostponement();
+  UpdateFlattener();
   // A pending call was for the previous view.
   tasks_.CancelAll();
   UpdateOwnership();
@@ -219,7 +224,8 @@ std::optional<pb::OwnerRequest::Action> DiskSession::ChooseAction() {
     const bool has_work = !deferred_.empty() || !pipeline_.IsIdle();
     // An idle gateway must not end the tenure of one that has unfinished writes.
     const bool is_free = !view_.is_shared() || awaits_first_owner_ ||
-                         (view_.owner_instance() == 0 && last_generation_ != ended_generation_);
+                         (view_.owner_instance() == 0 &&
+                          (last_generation_ != ended_generation_ || view_.has_flatten_block()));
     if (HasExport(0) && ((has_work && !is_cut_from_storage_) || is_free))
       return pb::OwnerRequest::ACQUIRE;
     return std::nullopt;
@@ -307,6 +313,7 @@ std::string DiskSession::DescribeWait(uint64_t offset) const {
     }
     text = fmt::format("waits for segment {} {}", index, segments_[index].DescribeState());
   }
+  if (clone_reader_.HasParent()) text += ", or for the clone's parent";
   if (IsThrottled()) text += "; the disk is throttled";
   if (!leader_.GetChannel()) text += "; no leader is connected";
   return text;
@@ -434,6 +441,7 @@ bool DiskSession::MayNeedOtherServer() const {
 }
 
 void DiskSession::ListNeededServers(bool is_overdue, std::map<std::string, bool>& servers) {
+  is_overdue = is_overdue || clone_reader_.HasStuckReadOfClone();
   if (!std::exchange(may_lack_members_, false) && !is_overdue) return;
   for (const Segment& segment : segments_) {
     const SegmentConfig& config = segment.GetView().config;

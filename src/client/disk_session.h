@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "client/clones/flattener.h"
 #include "client/requests/rate_limiter.h"
 #include "client/requests/request_pipeline.h"
 #include "protocol/leader_link.h"
@@ -52,7 +53,9 @@ class DiskSession {
   // Keeps the read leases of a disk in use. Call it three times per lease period.
   void RenewLeases();
 
-  bool HasRequests() const { return pipeline_.HasRequests(); }
+  bool HasRequests() const {
+    return pipeline_.HasRequests() || clone_reader_.HasStuckReadOfClone();
+  }
   bool HasOwned(Generation generation) const { return generation == last_generation_; }
 
   // See Client::SaveState and the methods that follow it. Defined in saved_session.cc.
@@ -73,6 +76,7 @@ class DiskSession {
   // Admits requests while one is stuck and the gateway that asked for the disk has been detached.
   void UpdateReleasePostponement();
   void SetGeneration(Generation generation);
+  void UpdateFlattener() { flattener_.Update(view_, view_.release_requested() ? 0 : generation_); }
   void ResolveAllWrites();
   void ReleaseIfOutOfSpace();
   // Pings the disk's servers while it holds up another gateway, or has done so for lack of a path.
@@ -97,7 +101,9 @@ class DiskSession {
   const WatermarkArray watermarks_;
   std::deque<Segment> segments_;
   RateLimiter limiter_;
+  CloneReader clone_reader_;
   RequestPipeline pipeline_;
+  Flattener flattener_;
   // The generation under which it acts as the owner, or 0; and the last one under which it did.
   Generation generation_ = 0;
   Generation last_generation_ = 0;

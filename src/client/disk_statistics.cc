@@ -11,6 +11,9 @@ void DiskStatistics::Report(MetricSink& sink, const std::string& gateway) const 
                   static_cast<double>(error_count));
   sink.AddCounter("disk_hedged_reads_total", "Slow reads that were also sent to another replica.",
                   labels, static_cast<double>(hedge_count));
+  sink.AddCounter("disk_redirected_reads_total",
+                  "Reads of a clone that asked its own replica before the parent.", labels,
+                  static_cast<double>(redirected_read_count));
 }
 
 }  // namespace petal

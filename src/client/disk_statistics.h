@@ -22,6 +22,7 @@ struct DiskStatistics {
   RequestStatistics zeroes;
   uint64_t error_count = 0;
   uint64_t hedge_count = 0;
+  uint64_t redirected_read_count = 0;
   // The last failure for lack of space, and the last for any other reason.
   std::optional<RequestError> space_error;
   std::optional<RequestError> other_error;

@@ -72,6 +72,7 @@ void DiskSession::SaveState(pb::SavedSession& saved) const {
 
 void DiskSession::RestoreState(pb::SavedSession& saved) {
   view_ = saved.view();
+  clone_reader_.ApplyDiskView(view_);
   generation_ = saved.generation();
   last_generation_ = saved.last_generation();
   ended_generation_ = saved.ended_generation();
@@ -102,6 +103,7 @@ void DiskSession::ResumeRestoredRequests() {
   for (Segment& segment : segments_) segment.SendRestoredWrites();
   pipeline_.ResumeRestoredRequests();
   limiter_.SetLimits(view_.limits());
+  UpdateFlattener();
   UpdateOwnership();
 }
 

@@ -29,6 +29,7 @@ void Segment::ApplyView(const SegmentView& view) {
   if (view.config.replicas.size() > kMaxReplicaCount || !view.config.HasOtherCurrentReplica(0)) {
     return;
   }
+  if (view.config.generation != GetView().config.generation) record_map_.Clear();
   writer_.RecordOutcomes(view.config);
   write_set_.SetView(view);
   reader_.ForgetAllMembers();
@@ -43,6 +44,16 @@ void Segment::SetGeneration(Generation generation, Layer head_layer) {
   if (!writer_.IsIdle()) MarkCovered("client.reissue_writes");
   writer_.SetLayer(head_layer);
   SendAll();
+}
+
+void Segment::LearnRecords(Layer layer, uint64_t block) {
+  // A merging replica would fetch the whole chunk before it answered.
+  if (GetView().config.HasMergingReplica() ||
+      (layer == kTopLayer && writer_.Overlaps(RecordMap::GetChunkBlocks(block)))) {
+    return;
+  }
+  if (std::optional<SegmentRead> query = record_map_.CreateQuery(layer, block))
+    Read(*std::move(query));
 }
 
 void Segment::SendAll() {

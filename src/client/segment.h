@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/clones/record_map.h"
 #include "client/segment_reader.h"
 #include "client/segment_writer.h"
 #include "client/write_set.h"
@@ -24,8 +25,18 @@ class Segment {
 
   // If it is not 0, a read or write should have at most this many blocks.
   uint32_t GetBlockLimit() const { return write_set_.GetBlockLimit(); }
-  void Write(SegmentWrite write) { RetryUnless(writer_.Add(std::move(write))); }
+  void Write(SegmentWrite write) {
+    record_map_.AddWrite(write.blocks);
+    RetryUnless(writer_.Add(std::move(write)));
+  }
   void Read(SegmentRead read) { RetryUnless(reader_.Add(std::move(read))); }
+
+  // For a clone. After LearnRecords, IsKnownAbsent can tell that `layer` sees no record of blocks
+  // near `block`.
+  void LearnRecords(Layer layer, uint64_t block);
+  bool IsKnownAbsent(Layer layer, BlockRange blocks) const {
+    return record_map_.IsKnownAbsent(layer, blocks) && (layer != kTopLayer || HasLease());
+  }
 
   // Only while the gateway does not own the disk.
   void SuspendWrites() { writer_.Suspend(); }
@@ -90,6 +101,7 @@ class Segment {
   WriteSet write_set_;
   SegmentWriter writer_;
   SegmentReader reader_;
+  RecordMap record_map_;
   Duration retry_delay_;
   Timer retry_timer_;
 };

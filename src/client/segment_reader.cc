@@ -13,6 +13,15 @@ constexpr Duration kHedgeRetryDelay = 50ms;
 // Each retry reads the device, and the repair that the read waits for needs that time.
 constexpr Duration kMaxDamageRetryDelay = 4s;
 
+bool IsReplyWhole(const SegmentRead& read, ByteSpan payload) {
+  if (read.operation == IoOperation::kListExtents) return payload.size() % sizeof(IoExtent) == 0;
+  if (read.operation == IoOperation::kPrepareFill) return payload.size() >= sizeof(FillHeader);
+  const uint64_t data_size = read.blocks.GetCount() * kBlockSize;
+  if (!read.is_clone_read) return payload.size() == data_size;
+  return payload.size() >= sizeof(uint64_t) &&
+         payload.size() == sizeof(uint64_t) + (LoadStruct<uint64_t>(payload) == 0 ? 0 : data_size);
+}
+
 }  // namespace
 
 uint32_t SegmentReader::GetMask(const Member& member) const {
@@ -70,7 +79,8 @@ bool SegmentReader::SendRead(PendingRead& pending) {
     return write_set_.RenewLease(Duration::zero());
   }
   const SegmentRead& read = pending.read;
-  const uint32_t flags = read.layer == kTopLayer ? 0 : IoRequest::kSnapshotFlag;
+  const uint32_t flags = (read.layer == kTopLayer ? 0 : IoRequest::kSnapshotFlag) |
+                         (read.is_clone_read ? IoRequest::kCloneFlag : 0);
   IoRequest request{.tag = {.operation = read.operation, .sequence = pending.id},
                     .blocks = read.blocks,
                     .layer = read.layer};
@@ -113,6 +123,8 @@ bool SegmentReader::Send() {
 }
 
 bool SegmentReader::Retry() {
+  FailReads([](const PendingRead& pending) { return pending.read.IsCancelled(); },
+            absl::CancelledError());
   const Time now = context_.GetLoop().GetTime();
   for (PendingRead& pending : reads_) {
     pending.refused_mask &= now < pending.damage_retry_time ? pending.damaged_mask : 0;
@@ -158,7 +170,7 @@ void SegmentReader::ScheduleHedgeRetry(const PendingRead& pending) {
 bool SegmentReader::Overlaps(BlockRange blocks) const {
   return std::ranges::any_of(reads_, [&](const PendingRead& pending) {
     return pending.read.layer == kTopLayer && HaveCommonBlock(pending.read.blocks, blocks) &&
-           !pending.IsWithdrawable(blocks);
+           !pending.IsWithdrawable(blocks) && !pending.read.IsCancelled();
   });
 }
 
@@ -197,7 +209,10 @@ bool SegmentReader::SplitRead(std::vector<PendingRead>::iterator pending) {
       assembly->read.on_done(assembly->status,
                              assembly->status.ok() ? ByteSpan(assembly->data) : ByteSpan());
     };
-    has_sent_all &= Add({IoOperation::kRead, {block, block + 1}, assembly->read.layer, on_done});
+    has_sent_all &= Add({.blocks = {block, block + 1},
+                         .layer = assembly->read.layer,
+                         .on_done = on_done,
+                         .cancellation = assembly->read.cancellation});
   }
   return has_sent_all;
 }
@@ -208,10 +223,7 @@ bool SegmentReader::HandleReply(const Member* member, const IoReply& reply, Byte
                        [](const PendingRead& each, uint64_t id) { return each.id < id; });
   // The slower answer to a hedged read may already include a later write, and is discarded.
   if (pending == reads_.end() || pending->id != reply.tag.sequence) return true;
-  const bool is_whole = pending->read.operation == IoOperation::kRead
-                            ? payload.size() == pending->read.blocks.GetCount() * kBlockSize
-                            : payload.size() % sizeof(IoExtent) == 0;
-  if (reply.result == IoResult::kOk && is_whole) {
+  if (reply.result == IoResult::kOk && IsReplyWhole(pending->read, payload)) {
     context_.GetHedgePolicy().RecordRead(context_.GetLoop().GetEventTime() - pending->send_time);
     Finish(pending, absl::OkStatus(), payload);
     return true;
@@ -226,7 +238,8 @@ bool SegmentReader::HandleReply(const Member* member, const IoReply& reply, Byte
     pending->damage_retry_delay = std::min(2 * pending->damage_retry_delay, kMaxDamageRetryDelay);
     pending->damage_retry_time = context_.GetLoop().GetTime() + pending->damage_retry_delay;
     if (IsDamagedEverywhere(*pending)) {
-      if (pending->read.operation == IoOperation::kRead && pending->read.blocks.GetCount() > 1) {
+      if (pending->read.operation == IoOperation::kRead && !pending->read.is_clone_read &&
+          pending->read.blocks.GetCount() > 1) {
         return SplitRead(pending);
       }
       Finish(pending, absl::DataLossError("no replica has an intact copy of the block"), {});

@@ -1,11 +1,20 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "client/read_balancer.h"
 #include "client/write_set.h"
 
 namespace petal {
+
+// Tells the parts of a clone's read, also those in its ancestors, that their result is not needed.
+struct ReadCancellation {
+  bool IsCancelled() const { return is_cancelled || (outer != nullptr && outer->IsCancelled()); }
+
+  bool is_cancelled = false;
+  std::shared_ptr<const ReadCancellation> outer;
+};
 
 // Part of a client's read or extent query that lies in one segment.
 struct SegmentRead {
@@ -21,6 +30,16 @@ struct SegmentRead {
   Layer write_layer = 0;
   // See SegmentReader::WithdrawRefusedReads.
   bool may_be_withdrawn = false;
+  // See IoRequest::kCloneFlag.
+  bool is_clone_read = false;
+  // May be null. A cancelled read ends with Cancelled instead of being retried.
+  std::shared_ptr<const ReadCancellation> cancellation;
+
+  bool IsCancelled() const { return cancellation != nullptr && cancellation->IsCancelled(); }
+  // A read for a clone outlives the attachments of its own layer.
+  bool IsAbortedWith(Layer detached_layer) const {
+    return layer == detached_layer && (cancellation == nullptr || IsCancelled());
+  }
 };
 
 // Sends each of a segment's reads to one current replica, and to another if that one is slow,

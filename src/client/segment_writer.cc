@@ -53,10 +53,9 @@ bool SegmentWriter::Send() {
     while (member.sent_sequence < last_sequence) {
       SegmentWrite& write = writes_[member.sent_sequence - watermark];
       const IoRequest request{
-          .tag = {.operation = write.data.empty() ? IoOperation::kZero : IoOperation::kWrite,
-                  .sequence = member.sent_sequence + 1},
+          .tag = {.operation = write.operation, .sequence = member.sent_sequence + 1},
           .blocks = write.blocks,
-          .layer = write.layer};
+          .layer = write.operation == IoOperation::kFill ? kBaseLayer : write.layer};
       if (member.is_refusing || !write_set_.Send(member, request, write.data)) {
         has_sent_all = false;
         break;

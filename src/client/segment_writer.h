@@ -12,10 +12,11 @@ struct Request;
 struct SegmentWrite {
   BlockRange blocks;
   Layer layer = 0;
-  // At most one stripe, valid until `on_done`; empty to zero the blocks.
+  // At most one stripe, valid until `on_done`; empty for kZero and kWhiteout.
   ByteSpan data;
   StatusCallback on_done;
   Request* request = nullptr;
+  IoOperation operation = IoOperation::kWrite;
 
   // A replica may have received it in the generation of the present view.
   bool is_sent = false;

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -27,10 +28,24 @@ struct SegmentBlocks {
   BlockRange blocks;
 };
 
+// The parent's data that a flatten copies into one stripe.
+struct Fill {
+  // Sets the last two fields from the reply to a kPrepareFill.
+  Status BuildPayload(ByteSpan reply);
+
+  SegmentBlocks part;
+  // An error fails the fill only if a block needs the data.
+  StatusOr<std::vector<uint8_t>> parent_data;
+  // Of the kFill; empty if none is needed.
+  std::vector<uint8_t> payload;
+  // The blocks from this one on need another fill.
+  uint64_t end_block = 0;
+};
+
 // One call of a Disk method, from submission to completion. saved_pipeline.cc passes its fields to
 // a successor process.
 struct Request {
-  enum class Kind : uint8_t { kRead, kExtents, kWrite, kZero };
+  enum class Kind : uint8_t { kRead, kExtents, kWrite, kZero, kFill };
 
   // The data of a request from the previous process, whose caller no longer has it.
   struct RestoredBuffers {
@@ -80,6 +95,10 @@ struct Request {
   std::vector<uint8_t> edge_blocks;
   // For kZero: a query has found data in its blocks.
   bool covers_data = false;
+  // For kZero in a clone: by segment, the ascending ranges in which it must hide the parent's data.
+  std::map<uint32_t, std::vector<BlockRange>> whiteouts;
+  // For kFill, unless a previous process has issued it.
+  std::shared_ptr<Fill> fill;
   // The tenure in which the write was prepared: its requester, holes, space and edges. It becomes 0
   // if the write is overtaken before it is issued.
   uint64_t tenure = 0;
@@ -111,12 +130,14 @@ struct Request {
 
   std::unique_ptr<RestoredBuffers> restored_buffers;
 
-  bool IsWrite() const { return kind == Kind::kWrite || kind == Kind::kZero; }
+  bool IsWrite() const { return kind != Kind::kRead && kind != Kind::kExtents; }
   bool HasOwnData() const { return write_data.size() == length; }
   bool RepeatsZeros() const { return kind == Kind::kWrite && !HasOwnData(); }
   bool IsIssuedWrite() const { return IsWrite() && layer != kTopLayer; }
-  // After a handover, the caller repeats an extent query.
-  bool IsSavable() const { return id != 0 && kind != Kind::kExtents; }
+  // After a handover, the caller repeats an extent query, and the Flattener a fill.
+  bool IsSavable() const {
+    return id != 0 && kind != Kind::kExtents && (kind != Kind::kFill || IsIssuedWrite());
+  }
   // The blocks that it touches.
   BlockRange GetBlocks() const {
     return {offset / kBlockSize, DivideRoundingUp(offset + length, kBlockSize)};

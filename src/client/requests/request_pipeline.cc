@@ -57,6 +57,25 @@ BlockRange GetStripeBlocks(uint64_t stripe, BlockRange blocks) {
           std::clamp((stripe + 1) * kStripeBlocks, blocks.begin, blocks.end)};
 }
 
+// Calls function(blocks, operation) for the parts into which `request` splits a zeroing of
+// `blocks`.
+template <typename Function>
+void ForEachZeroOperation(const Request& request, uint32_t segment, BlockRange blocks,
+                          Function function) {
+  const auto emit_up_to = [&](uint64_t end, IoOperation operation) {
+    end = std::min(end, blocks.end);
+    if (end > blocks.begin) function(BlockRange{std::exchange(blocks.begin, end), end}, operation);
+  };
+  if (const auto ranges = request.whiteouts.find(segment); ranges != request.whiteouts.end()) {
+    for (const BlockRange whiteouts : ranges->second) {
+      MarkCovered("client.whiteout");
+      emit_up_to(whiteouts.begin, IoOperation::kZero);
+      emit_up_to(whiteouts.end, IoOperation::kWhiteout);
+    }
+  }
+  emit_up_to(blocks.end, IoOperation::kZero);
+}
+
 void MarkMissing(uint32_t segment, const SegmentWrite& write) {
   write.request->missing_parts.push_back({segment, write.blocks});
   --write.request->issued_part_count;
@@ -65,11 +84,12 @@ void MarkMissing(uint32_t segment, const SegmentWrite& write) {
 }  // namespace
 
 RequestPipeline::RequestPipeline(ClientContext& context, std::deque<Segment>& segments,
-                                 DiskStatistics& statistics, RateLimiter& limiter,
-                                 std::function<void()> on_progress,
+                                 CloneReader& clone_reader, DiskStatistics& statistics,
+                                 RateLimiter& limiter, std::function<void()> on_progress,
                                  std::function<void(Request&)> resubmit)
     : context_(context),
       segments_(segments),
+      clone_reader_(clone_reader),
       statistics_(statistics),
       limiter_(limiter),
       geometry_(static_cast<uint32_t>(segments.size())),
@@ -116,13 +136,14 @@ bool RequestPipeline::HasSuspendedWriteBefore(Time time) const {
 }
 
 void RequestPipeline::Fail(Request& request, const Status& status) {
-  if (!absl::IsCancelled(status)) {
+  const bool is_from_client = request.kind != Request::Kind::kFill;
+  if (is_from_client && !absl::IsCancelled(status)) {
     ++statistics_.error_count;
     auto& error =
         absl::IsResourceExhausted(status) ? statistics_.space_error : statistics_.other_error;
     error = RequestError{status, context_.GetLoop().GetEventTime()};
   }
-  if (absl::IsResourceExhausted(status)) limiter_.RefundWrite(request);
+  if (is_from_client && absl::IsResourceExhausted(status)) limiter_.RefundWrite(request);
   context_.Post([on_done = std::move(request.on_done), status]() mutable { on_done(status); });
   Recycle(request);
 }
@@ -147,7 +168,9 @@ bool RequestPipeline::IsStalled(const Request& request) const {
   bool is_stalled = false;
   geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t index, BlockRange blocks) {
     const Segment& segment = segments_[index];
-    is_stalled = is_stalled || segment.IsStuck() || (is_reading && segment.HasRefusedRead(blocks));
+    is_stalled = is_stalled || segment.IsStuck() ||
+                 (is_reading && segment.HasRefusedRead(blocks)) ||
+                 clone_reader_.HasParentRead(index, blocks);
   });
   return is_stalled;
 }
@@ -293,6 +316,8 @@ void RequestPipeline::ConfirmRequester(Request& request, Time deadline) {
     return Finish(request);
   }
   request.tenure = tenure_;
+  if (request.kind == Request::Kind::kZero && clone_reader_.HasParent())
+    return FindWhiteouts(request);
   if (NeedsHoleQuery(request)) return IssueHoleQuery(request);
   ClaimSpace(request);
 }
@@ -387,6 +412,7 @@ void RequestPipeline::FinishHoleQuery(Request& request) {
 }
 
 void RequestPipeline::AdmitWrite(Request& request) {
+  if (request.kind == Request::Kind::kFill) return PrepareFill(request);
   if (!request.was_withdrawn) return ReadEdges(request);
   if (request.tenure == tenure_) return IssueWrite(request);
   space_checker_.ReleaseClaims(request);
@@ -428,7 +454,8 @@ void RequestPipeline::RefuseUnlessStored(Request& request) {
 void RequestPipeline::ReadBlock(uint64_t disk_block, SegmentRead::DoneCallback on_done) {
   const uint32_t segment = geometry_.GetSegmentIndex(disk_block);
   const uint64_t block = geometry_.CountSegmentBlocks(segment, disk_block);
-  segments_[segment].Read({IoOperation::kRead, {block, block + 1}, kTopLayer, std::move(on_done)});
+  clone_reader_.Read(segment,
+                     {IoOperation::kRead, {block, block + 1}, kTopLayer, std::move(on_done)});
 }
 
 void RequestPipeline::FinishPart(Request& request, const Status& status, Step next) {
@@ -494,7 +521,7 @@ void RequestPipeline::IssueRead(Request& request) {
           }
           FinishPart(request, status, &RequestPipeline::FinishRead);
         };
-        segments_[segment].Read(MakeClientRead(request, blocks, on_done));
+        clone_reader_.Read(segment, MakeClientRead(request, blocks, on_done));
       });
 }
 
@@ -511,7 +538,7 @@ void RequestPipeline::IssueExtentQuery(Request& request) {
       });
       FinishPart(request, status, &RequestPipeline::FinishRead);
     };
-    segments_[segment].Read(MakeClientRead(request, blocks, on_done));
+    clone_reader_.Read(segment, MakeClientRead(request, blocks, on_done));
   });
 }
 
@@ -594,6 +621,7 @@ void RequestPipeline::IssueWrite(Request& request) {
     request.layer = head_layer_;
     ++head_write_count_;
   }
+  if (request.kind == Request::Kind::kFill) return IssueFill(request);
   const absl::Cleanup clear_missing_parts = [&request] { request.missing_parts.clear(); };
   const bool is_zero = request.kind == Request::Kind::kZero;
   ForEachEdge(request, [&](uint64_t disk_block, ByteSpan data) {
@@ -623,8 +651,13 @@ StatusCallback RequestPipeline::BeginWritePart(Request& request) {
 
 void RequestPipeline::IssueBlocks(Request& request, BlockRange blocks, ByteSpan data) {
   const auto write = [&](uint32_t segment, BlockRange part, ByteSpan part_data) {
-    ++request.issued_part_count;
-    segments_[segment].Write({part, request.layer, part_data, BeginWritePart(request), &request});
+    const auto send = [&](BlockRange range, IoOperation operation) {
+      ++request.issued_part_count;
+      segments_[segment].Write(
+          {range, request.layer, part_data, BeginWritePart(request), &request, operation});
+    };
+    part_data.empty() ? ForEachZeroOperation(request, segment, part, send)
+                      : send(part, IoOperation::kWrite);
   };
   const auto issue = [&](uint32_t segment, BlockRange part, ByteSpan part_data) {
     if (request.missing_parts.empty()) return write(segment, part, part_data);
@@ -725,6 +758,7 @@ void RequestPipeline::ResumeWrite(Request& request) {
 }
 
 void RequestPipeline::FinishWrite(Request& request) {
+  if (request.kind == Request::Kind::kFill) return FinishFill(request);
   if (request.status.ok() && request.tenure != tenure_) return ResumeWrite(request);
   BlockRange& unissued = request.unissued_blocks;
   // The next step must issue at least one part.
@@ -812,7 +846,7 @@ void RequestPipeline::AbortAll(const Status& status) {
   for (Segment& segment : segments_) {
     for (SegmentWrite& write : segment.TakeWrites()) write.on_done(status);
   }
-  for (Segment& segment : segments_) segment.AbortReads(kTopLayer, status);
+  clone_reader_.AbortReads(kTopLayer, status);
   abort_status_ = absl::OkStatus();
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/clones/clone_reader.h"
 #include "client/requests/range_lock.h"
 #include "client/requests/rate_limiter.h"
 #include "client/requests/serial_io_detector.h"
@@ -26,9 +27,9 @@ class RequestPipeline {
  public:
   // `on_progress` runs when the pipeline becomes idle, and when a cut is complete. `resubmit` gets
   // a write that had left the pipeline to wait for its requester.
-  RequestPipeline(ClientContext& context, std::deque<Segment>& segments, DiskStatistics& statistics,
-                  RateLimiter& limiter, std::function<void()> on_progress,
-                  std::function<void(Request&)> resubmit);
+  RequestPipeline(ClientContext& context, std::deque<Segment>& segments, CloneReader& clone_reader,
+                  DiskStatistics& statistics, RateLimiter& limiter,
+                  std::function<void()> on_progress, std::function<void(Request&)> resubmit);
 
   // The request is returned to the pipeline through Submit or Fail.
   Request& CreateRequest();
@@ -140,8 +141,17 @@ class RequestPipeline {
   void StartReadyRequests();
   void Recycle(Request& request);
 
+  // Defined in clones/clone_requests.cc.
+  void FindWhiteouts(Request& request);
+  void QueryParentData(Request& request, uint32_t segment, BlockRange blocks);
+  void FinishWhiteoutQuery(Request& request);
+  void PrepareFill(Request& request);
+  void IssueFill(Request& request);
+  void FinishFill(Request& request);
+
   ClientContext& context_;
   std::deque<Segment>& segments_;
+  CloneReader& clone_reader_;
   DiskStatistics& statistics_;
   RateLimiter& limiter_;
   const Geometry geometry_;

@@ -44,6 +44,7 @@ void SaveSegmentWrite(uint32_t segment, const SegmentWrite& write, pb::SavedSegm
   saved.set_request(request.id);
   SaveBlocks({segment, write.blocks}, *saved.mutable_blocks());
   saved.set_layer(write.layer);
+  saved.set_operation(static_cast<uint32_t>(write.operation));
   saved.set_is_sent(write.is_sent);
   saved.set_outcome(static_cast<pb::SavedSegmentWrite::Outcome>(write.outcome));
   if (write.data.empty()) return;
@@ -55,6 +56,7 @@ void SaveSegmentWrite(uint32_t segment, const SegmentWrite& write, pb::SavedSegm
 }
 
 ByteSpan FindSegmentWriteData(const pb::SavedSegmentWrite& saved, const Request& request) {
+  if (request.kind == Request::Kind::kFill) return request.write_data;
   const uint64_t length = RestoreBlocks(saved.blocks()).GetCount() * kBlockSize;
   if (saved.has_data_offset()) return request.write_data.subspan(saved.data_offset(), length);
   if (!saved.has_edge_blocks_offset()) return {};
@@ -65,6 +67,7 @@ void SaveRequest(const Request& request, bool has_segment_writes, pb::SavedReque
   saved.set_id(request.id);
   if (request.kind == Request::Kind::kWrite) saved.set_kind(pb::SavedRequest::WRITE);
   if (request.kind == Request::Kind::kZero) saved.set_kind(pb::SavedRequest::ZERO);
+  if (request.kind == Request::Kind::kFill) saved.set_kind(pb::SavedRequest::FILL);
   saved.set_offset(request.offset);
   saved.set_length(request.length);
   saved.set_layer(request.layer);
@@ -77,6 +80,9 @@ void SaveRequest(const Request& request, bool has_segment_writes, pb::SavedReque
   if (request.IsIssuedWrite() || request.is_merged)
     *saved.mutable_status() = Encode(request.status);
   *saved.mutable_edge_blocks() = AsStringView(request.edge_blocks);
+  for (const auto& [segment, ranges] : request.whiteouts) {
+    for (const BlockRange blocks : ranges) SaveBlocks({segment, blocks}, *saved.add_whiteouts());
+  }
   saved.set_tenure(request.tenure);
   saved.set_was_withdrawn(request.was_withdrawn);
   saved.set_issued_part_count(request.issued_part_count);
@@ -107,6 +113,7 @@ void RestoreRequest(pb::SavedRequest& saved, Request& request) {
   request.id = saved.id();
   if (saved.kind() == pb::SavedRequest::WRITE) request.kind = Request::Kind::kWrite;
   if (saved.kind() == pb::SavedRequest::ZERO) request.kind = Request::Kind::kZero;
+  if (saved.kind() == pb::SavedRequest::FILL) request.kind = Request::Kind::kFill;
   request.offset = saved.offset();
   request.length = saved.length();
   request.layer = saved.layer();
@@ -126,6 +133,9 @@ void RestoreRequest(pb::SavedRequest& saved, Request& request) {
   request.suspension_deadline = RestoreTime(saved.suspension_deadline());
   request.status = Decode(saved.status());
   request.edge_blocks.assign(saved.edge_blocks().begin(), saved.edge_blocks().end());
+  for (const pb::SavedBlocks& part : saved.whiteouts()) {
+    request.whiteouts[part.segment()].push_back(RestoreBlocks(part));
+  }
   request.tenure = saved.tenure();
   request.was_withdrawn = saved.was_withdrawn();
   request.issued_part_count = saved.issued_part_count();
@@ -194,6 +204,7 @@ void RequestPipeline::RestoreState(pb::SavedPipeline& saved) {
                        .data = FindSegmentWriteData(write, request),
                        .on_done = BeginWritePart(request),
                        .request = &request,
+                       .operation = static_cast<IoOperation>(write.operation()),
                        .is_sent = write.is_sent(),
                        .outcome = static_cast<SegmentWrite::Outcome>(write.outcome())});
   }

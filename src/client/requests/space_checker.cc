@@ -92,7 +92,7 @@ void SpaceChecker::ForEachPart(const Request& request, Function function) {
   const auto visit = [&](uint32_t segment, BlockRange blocks) {
     function(Part{&segments_[segment], blocks, blocks.GetCount()});
   };
-  if (request.kind == Request::Kind::kWrite) {
+  if (request.kind != Request::Kind::kZero) {
     return geometry_.ForEachSegment(request.GetBlocks(), visit);
   }
   ForEachEdgeIndex(request, [&](uint64_t block, uint64_t) {
@@ -305,15 +305,16 @@ Task<Status> SpaceChecker::CountNewBlocks(const Request& request, Part& part) {
        begin += kMaxExtentQueryBlocks) {
     const BlockRange blocks{begin, std::min(begin + kMaxExtentQueryBlocks, part.blocks.end)};
     Future<StatusOr<uint64_t>> counted(context_.GetLoop());
-    const auto on_done = [kind = request.kind, blocks, deliver = counted.GetSetter()](
-                             const Status& status, ByteSpan payload) {
+    const bool fills_holes = request.kind != Request::Kind::kZero || !request.whiteouts.empty();
+    const auto on_done = [fills_holes, blocks, deliver = counted.GetSetter()](const Status& status,
+                                                                              ByteSpan payload) {
       uint64_t hole_count = blocks.GetCount();
       uint64_t block_count = 0;
       ForEachExtent(payload, blocks, [&](const IoExtent& extent) {
         hole_count -= std::min(hole_count, extent.blocks.GetCount());
         if (extent.is_shared != 0) block_count += extent.blocks.GetCount();
       });
-      if (kind == Request::Kind::kWrite) block_count += hole_count;
+      if (fills_holes) block_count += hole_count;
       deliver(status.ok() ? StatusOr<uint64_t>(block_count) : status);
     };
     part.segment->Read({IoOperation::kListExtents, blocks, kTopLayer, on_done, write_layer});

@@ -1,0 +1,221 @@
+#include "client/clones/clone_reader.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/coverage.h"
+#include "protocol/block_masks.h"
+#include "protocol/geometry.h"
+
+namespace petal {
+namespace {
+
+// Returns the data extents of `own`, and the parts of those of `parent` that `own` does not cover.
+std::vector<IoExtent> OverlayExtents(BlockRange blocks, ByteSpan own, ByteSpan parent) {
+  std::vector<bool> has_data(blocks.GetCount());
+  for (const ByteSpan payload : {parent, own}) {
+    ForEachExtent(payload, blocks, [&](const IoExtent& extent) {
+      std::fill_n(has_data.begin() + static_cast<ptrdiff_t>(extent.blocks.begin - blocks.begin),
+                  extent.blocks.GetCount(), extent.is_whiteout == 0);
+    });
+  }
+  std::vector<IoExtent> extents;
+  for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
+    if (!has_data[block - blocks.begin]) continue;
+    if (extents.empty() || extents.back().blocks.end != block) extents.push_back({{block, block}});
+    ++extents.back().blocks.end;
+  }
+  return extents;
+}
+
+}  // namespace
+
+// A read in progress. It is the cancellation of its parts.
+struct CloneReader::Assembly : ReadCancellation {
+  std::list<AssemblyPointer>::iterator position;
+  uint32_t segment = 0;
+  SegmentRead read;
+  bool reads_only_parent = false;
+  bool has_parent_part = false;
+  uint32_t pending_part_count = 0;
+  Status status;
+  // The blocks that have arrived, or the disk's own extents.
+  std::vector<uint8_t> buffer;
+};
+
+CloneReader::CloneReader(ClientContext& context, DiskId id, std::deque<Segment>& segments)
+    : context_(context), id_(id), segments_(segments) {
+  context.GetCloneReaders()[id] = this;
+}
+
+CloneReader::~CloneReader() {
+  context_.GetCloneReaders().erase(id_);
+  for (const AssemblyPointer& assembly : assemblies_) assembly->is_cancelled = true;
+}
+
+void CloneReader::ApplyDiskView(const pb::DiskView& view) {
+  link_ = view.parent();
+  if (HasParent()) return;
+  // The parent may be deleted now, and the disk has a copy of all its data.
+  while (!assemblies_.empty()) {
+    MarkCovered("client.read_during_unlink");
+    const AssemblyPointer assembly = assemblies_.front();
+    SegmentRead read = TakeRead(*assembly);
+    if (assembly->reads_only_parent || read.may_be_withdrawn) {
+      read.on_done(absl::CancelledError("the parent was unlinked"), {});
+    } else {
+      segments_[assembly->segment].Read(std::move(read));
+    }
+  }
+}
+
+bool CloneReader::HasStuckReadOfClone() const {
+  return has_served_clone_ && std::ranges::any_of(segments_, [](const Segment& segment) {
+           return segment.HasRequests() && segment.IsStuck();
+         });
+}
+
+BlockRange CloneReader::ClipToParent(uint32_t segment, BlockRange blocks) const {
+  const uint64_t end = Geometry(static_cast<uint32_t>(segments_.size()))
+                           .CountSegmentBlocks(segment, link_.block_count());
+  return {blocks.begin, std::clamp(end, blocks.begin, blocks.end)};
+}
+
+void CloneReader::Read(uint32_t segment, SegmentRead read) {
+  const BlockRange blocks = read.blocks;
+  if (!HasParent() || ClipToParent(segment, blocks).GetCount() == 0) {
+    return segments_[segment].Read(std::move(read));
+  }
+  ReadOwnPart(CreateAssembly(segment, std::move(read)), blocks);
+}
+
+void CloneReader::ReadParent(uint32_t segment, SegmentRead read) {
+  const AssemblyPointer assembly = CreateAssembly(segment, std::move(read));
+  assembly->reads_only_parent = true;
+  ReadParentPart(assembly, assembly->read.blocks);
+}
+
+void CloneReader::AbortReads(Layer layer, const Status& status) {
+  std::vector<SegmentRead> aborted;
+  for (auto next = assemblies_.begin(); next != assemblies_.end();) {
+    const AssemblyPointer assembly = *next++;
+    if (assembly->read.IsAbortedWith(layer)) aborted.push_back(TakeRead(*assembly));
+  }
+  for (SegmentRead& read : aborted) read.on_done(status, {});
+  for (Segment& segment : segments_) segment.AbortReads(layer, status);
+}
+
+bool CloneReader::HasParentRead(uint32_t segment, BlockRange blocks) const {
+  return std::ranges::any_of(assemblies_, [&](const AssemblyPointer& assembly) {
+    return assembly->has_parent_part && assembly->segment == segment &&
+           assembly->read.layer == kTopLayer && HaveCommonBlock(assembly->read.blocks, blocks);
+  });
+}
+
+CloneReader::AssemblyPointer CloneReader::CreateAssembly(uint32_t segment, SegmentRead read) {
+  const AssemblyPointer& assembly = assemblies_.emplace_back(std::make_shared<Assembly>());
+  assembly->position = std::prev(assemblies_.end());
+  assembly->outer = read.cancellation;
+  assembly->segment = segment;
+  assembly->read = std::move(read);
+  return assembly;
+}
+
+SegmentRead CloneReader::TakeRead(Assembly& assembly) {
+  SegmentRead read = std::move(assembly.read);
+  assembly.is_cancelled = true;
+  assemblies_.erase(assembly.position);
+  return read;
+}
+
+void CloneReader::ReadOwnPart(const AssemblyPointer& assembly, BlockRange blocks) {
+  const SegmentRead& read = assembly->read;
+  Segment& segment = segments_[assembly->segment];
+  if (read.operation == IoOperation::kRead && segment.IsKnownAbsent(read.layer, blocks)) {
+    MarkCovered("client.direct_parent_read");
+    return ReadParentPart(assembly, blocks);
+  }
+  ++assembly->pending_part_count;
+  const auto on_done = [this, assembly, blocks](const Status& status, ByteSpan payload) {
+    if (assembly->is_cancelled) return;
+    if (assembly->read.operation == IoOperation::kRead) {
+      return HandleOwnData(assembly, blocks, status, payload);
+    }
+    if (!status.ok()) return FinishPart(*assembly, blocks, status, {});
+    assembly->buffer.assign(payload.begin(), payload.end());
+    --assembly->pending_part_count;
+    ReadParentPart(assembly, blocks);
+  };
+  segment.Read({.operation = read.operation,
+                .blocks = blocks,
+                .layer = read.layer,
+                .on_done = on_done,
+                .may_be_withdrawn = read.may_be_withdrawn,
+                .is_clone_read = true,
+                .cancellation = assembly});
+}
+
+void CloneReader::HandleOwnData(const AssemblyPointer& assembly, BlockRange blocks,
+                                const Status& status, ByteSpan payload) {
+  if (absl::IsDataLoss(status) && blocks.GetCount() > 1) {
+    // The replicas may be damaged in different blocks.
+    for (uint64_t block = blocks.begin; block < blocks.end; ++block)
+      ReadOwnPart(assembly, {block, block + 1});
+    return FinishPart(*assembly, blocks, absl::OkStatus(), {});
+  }
+  if (!status.ok()) return FinishPart(*assembly, blocks, status, {});
+  const uint64_t absent_mask = MakeBlockMask(blocks, blocks.begin) & ~LoadStruct<uint64_t>(payload);
+  ForEachMaskedRange(absent_mask, blocks.begin,
+                     [&](BlockRange absent) { ReadParentPart(assembly, absent); });
+  if (absent_mask != 0) {
+    ++context_.GetStatistics()[id_].redirected_read_count;
+    segments_[assembly->segment].LearnRecords(assembly->read.layer, blocks.begin);
+  }
+  FinishPart(*assembly, blocks, status, payload.subspan(sizeof(uint64_t)));
+}
+
+void CloneReader::ReadParentPart(const AssemblyPointer& assembly, BlockRange blocks) {
+  MarkCovered("client.parent_read");
+  ++assembly->pending_part_count;
+  assembly->has_parent_part = true;
+  const auto on_done = [this, assembly, blocks](const Status& status, ByteSpan payload) {
+    if (!assembly->is_cancelled) FinishPart(*assembly, blocks, status, payload);
+  };
+  const auto parent = context_.GetCloneReaders().find(link_.disk());
+  // A parent is older than its clones, which rules out a cycle.
+  if (link_.disk() >= id_ || parent == context_.GetCloneReaders().end() ||
+      parent->second->segments_.size() != segments_.size()) {
+    return context_.Post(
+        [on_done] { on_done(absl::DataLossError("the clone's parent is lost"), {}); });
+  }
+  parent->second->has_served_clone_ = true;
+  parent->second->Read(assembly->segment, {.operation = assembly->read.operation,
+                                           .blocks = blocks,
+                                           .layer = link_.layer(),
+                                           .on_done = on_done,
+                                           .cancellation = assembly});
+}
+
+void CloneReader::FinishPart(Assembly& assembly, BlockRange blocks, const Status& status,
+                             ByteSpan payload) {
+  assembly.status.Update(status);
+  const bool is_last = --assembly.pending_part_count == 0;
+  const BlockRange all_blocks = assembly.read.blocks;
+  std::vector<uint8_t>& buffer = assembly.buffer;
+  std::vector<IoExtent> extents;
+  if (assembly.read.operation == IoOperation::kListExtents) {
+    if (!buffer.empty()) {
+      extents = OverlayExtents(blocks, buffer, payload);
+      payload = {reinterpret_cast<const uint8_t*>(extents.data()),
+                 extents.size() * sizeof(IoExtent)};
+    }
+  } else if (!payload.empty() && (!is_last || blocks != all_blocks)) {
+    buffer.resize(all_blocks.GetCount() * kBlockSize);
+    std::ranges::copy(payload, &buffer[(blocks.begin - all_blocks.begin) * kBlockSize]);
+    payload = buffer;
+  }
+  if (is_last)
+    TakeRead(assembly).on_done(assembly.status, assembly.status.ok() ? payload : ByteSpan());
+}
+
+}  // namespace petal

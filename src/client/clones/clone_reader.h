@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <memory>
+
+#include "client/segment.h"
+#include "protocol/map.pb.h"
+
+namespace petal {
+
+// Reads one disk's segments, and its parent's where they have no record. A clone has the slot count
+// of its parent, so a block has the same segment and index in both.
+class CloneReader {
+ public:
+  CloneReader(ClientContext& context, DiskId id, std::deque<Segment>& segments);
+  CloneReader(const CloneReader&) = delete;
+  CloneReader& operator=(const CloneReader&) = delete;
+  ~CloneReader();
+
+  // Call it after the segments have got the views of the same update.
+  void ApplyDiskView(const pb::DiskView& view);
+  bool HasParent() const { return link_.layer() != 0; }
+  // Returns whether a read that it serves for a clone may wait for a stuck segment.
+  bool HasStuckReadOfClone() const;
+  // Returns the prefix of `blocks` that lies within the parent's size; it is empty without a
+  // parent.
+  BlockRange ClipToParent(uint32_t segment, BlockRange blocks) const;
+
+  // As Segment::Read, for kRead and kListExtents.
+  void Read(uint32_t segment, SegmentRead read);
+  // As Read of the parent alone, for `read.layer` kTopLayer. It ends with Cancelled if the parent
+  // is unlinked meanwhile.
+  void ReadParent(uint32_t segment, SegmentRead read);
+  // Fails this disk's reads of `layer`, but not those that it serves for its clones.
+  void AbortReads(Layer layer, const Status& status);
+
+  // Returns whether a read of the writable disk's `blocks` waits for the parent.
+  bool HasParentRead(uint32_t segment, BlockRange blocks) const;
+
+ private:
+  struct Assembly;
+  using AssemblyPointer = std::shared_ptr<Assembly>;
+
+  AssemblyPointer CreateAssembly(uint32_t segment, SegmentRead read);
+  // Cancels the unfinished parts.
+  SegmentRead TakeRead(Assembly& assembly);
+  void ReadOwnPart(const AssemblyPointer& assembly, BlockRange blocks);
+  void HandleOwnData(const AssemblyPointer& assembly, BlockRange blocks, const Status& status,
+                     ByteSpan payload);
+  void ReadParentPart(const AssemblyPointer& assembly, BlockRange blocks);
+  void FinishPart(Assembly& assembly, BlockRange blocks, const Status& status, ByteSpan payload);
+
+  ClientContext& context_;
+  const DiskId id_;
+  std::deque<Segment>& segments_;
+  // Its layer is 0 without a parent.
+  pb::ParentLink link_;
+  bool has_served_clone_ = false;
+  std::list<AssemblyPointer> assemblies_;
+};
+
+}  // namespace petal

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "client/clones/clone_reader.h"
+#include "client/requests/request_pipeline.h"
+#include "protocol/leader_link.h"
+#include "runtime/future.h"
+#include "runtime/task.h"
+
+namespace petal {
+
+// Copies the parent's data below all layers of a clone, beside its owner's other requests. It
+// commits its position to the global state, where the next owner finds it.
+class Flattener {
+ public:
+  Flattener(EventLoop& loop, LeaderLink& leader, CloneReader& reader, RequestPipeline& pipeline,
+            uint32_t segment_count)
+      : loop_(loop),
+        leader_(leader),
+        reader_(reader),
+        pipeline_(pipeline),
+        segment_count_(segment_count) {}
+
+  // Starts or stops. `generation` is 0 unless this gateway admits requests as the owner.
+  void Update(const pb::DiskView& view, Generation generation);
+
+ private:
+  using Payload = StatusOr<std::vector<uint8_t>>;
+
+  Task<> Run(uint64_t block_count);
+  Task<Status> CopyBlocks(uint64_t block_count);
+  // Returns the blocks that enclose the parent's data in each stripe, in the order of the disk.
+  Task<StatusOr<std::vector<SegmentBlocks>>> ListParentStripes(BlockRange disk_blocks);
+  Task<> RunStripe(SegmentBlocks stripe, StatusCallback on_done);
+  Task<Status> FillBlocks(SegmentBlocks part);
+  Future<Payload> ReadParent(IoOperation operation, SegmentBlocks part);
+  // Repeats the request until the leader has accepted it.
+  Task<> CallLeader(pb::OwnerRequest::Action action, Status error);
+
+  EventLoop& loop_;
+  LeaderLink& leader_;
+  CloneReader& reader_;
+  RequestPipeline& pipeline_;
+  const uint32_t segment_count_;
+  DiskId id_ = 0;
+  // 0 while it is stopped.
+  Generation generation_ = 0;
+  uint64_t next_block_ = 0;
+  TaskScope report_task_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal
