@@ -93,17 +93,11 @@ void DiskSession::ApplySegmentView(const SegmentView& view) {
 }
 
 void DiskSession::UpdateChainShares() {
-  std::vector<bool> is_slot_readable;
-  for (const Segment& segment : segments_) {
-    const ReplicaEntry* left = segment.GetView().config.FindReplica(segment.GetView().left_store);
-    const auto& replicas = segment.GetView().config.replicas;
-    // While a slot moves, its old device still serves.
-    is_slot_readable.push_back(
-        (left != nullptr && left->IsCurrent()) ||
-        std::count_if(replicas.begin(), replicas.end(), std::mem_fn(&ReplicaEntry::IsCurrent)) > 1);
-  }
-  const std::vector<double> shares = ComputeChainShares(is_slot_readable);
-  for (size_t i = 0; i < segments_.size(); ++i) segments_[i].SetChainShare(shares[i]);
+  std::vector<const SegmentView*> views;
+  views.reserve(segments_.size());
+  for (const Segment& segment : segments_) views.push_back(&segment.GetView());
+  const std::vector<ReadShares> shares = ComputeReadShares(views);
+  for (size_t i = 0; i < segments_.size(); ++i) segments_[i].SetReadShares(shares[i]);
 }
 
 void DiskSession::HandleLinkLoss(const ServerLink& link) {

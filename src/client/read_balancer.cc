@@ -5,8 +5,8 @@
 namespace petal {
 namespace {
 
-// Change of the share per second and unit of load difference.
-constexpr double kGain = 3;
+// Change of the share per second and unit of load below the mean of the replicas.
+constexpr double kGain = 6;
 // The fraction of the correction that is forgotten per second.
 constexpr double kDecayRate = 0.02;
 // Loads are averages over about this time, so older ones say nothing about the present.
@@ -14,31 +14,45 @@ constexpr double kMaxStepSeconds = 0.2;
 
 }  // namespace
 
-std::vector<double> ComputeChainShares(const std::vector<bool>& is_slot_readable) {
-  const size_t slot_count = is_slot_readable.size();
-  std::vector<double> shares(slot_count, 0.5);
-  for (size_t failed = 0; failed < slot_count; ++failed) {
-    if (is_slot_readable[failed]) continue;
-    // The `length` readable slots up to the next failure serve length + 1 segments.
-    size_t length = 0;
-    while (is_slot_readable[(failed + 1 + length) % slot_count]) ++length;
-    shares[failed] = 0;
-    for (size_t k = 1; k <= length; ++k) {
-      shares[(failed + k) % slot_count] = static_cast<double>(k) / static_cast<double>(length);
-    }
-  }
-  return shares;
+ReadBalancer::Weight& ReadBalancer::GetWeight(StoreId store, double default_share) {
+  auto* weight = std::ranges::find(weights_, store, &Weight::store);
+  return weight != weights_.end() ? *weight : weights_.emplace_back(Weight{store, default_share});
 }
 
-bool ReadBalancer::ChooseLeft(Time now, double left_load, double right_load) {
+void ReadBalancer::SetShares(const ReadShares& shares) {
+  decltype(weights_) weights;
+  for (const ReadShare share : shares)
+    weights.emplace_back(GetWeight(share.store)).share = share.fraction;
+  weights_ = std::move(weights);
+}
+
+size_t ReadBalancer::ChooseReplica(Time now, std::span<const Candidate> candidates) {
   const double seconds = std::min(kMaxStepSeconds, ToSeconds(now - time_));
   time_ = now;
-  correction_ += seconds * (kGain * (right_load - left_load) - kDecayRate * correction_);
-  correction_ = std::clamp(correction_, -chain_share_, 1 - chain_share_);
-  credit_ += chain_share_ + correction_;
-  if (credit_ < 1) return false;
-  credit_ -= 1;
-  return true;
+  const double even_share = 1 / static_cast<double>(candidates.size());
+  double mean_load = 0;
+  for (const Candidate candidate : candidates) mean_load += even_share * candidate.load;
+  double share_sum = 0;
+  for (const Candidate candidate : candidates) {
+    Weight& weight = GetWeight(candidate.store, even_share);
+    weight.correction +=
+        seconds * (kGain * (mean_load - candidate.load) - kDecayRate * weight.correction);
+    weight.correction = std::clamp(weight.correction, -weight.share, 1 - weight.share);
+    share_sum += weight.share + weight.correction;
+  }
+  size_t best_index = 0;
+  Weight* best = nullptr;
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    Weight& weight = GetWeight(candidates[index].store);
+    const double share =
+        share_sum > 0 ? (weight.share + weight.correction) / share_sum : even_share;
+    weight.credit += share;
+    if (share == 0 || (best != nullptr && weight.credit <= best->credit)) continue;
+    best = &weight;
+    best_index = index;
+  }
+  best->credit -= 1;
+  return best_index;
 }
 
 }  // namespace petal

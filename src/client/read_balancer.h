@@ -1,29 +1,41 @@
 #pragma once
 
-#include <vector>
+#include <span>
 
 #include "base/units.h"
+#include "client/read_shares.h"
 
 namespace petal {
 
-// Returns, for each segment of a ring, the share of its reads that its left slot serves so that all
-// readable slots carry the same load. Segment i lies on slots i (left) and i + 1 (right).
-std::vector<double> ComputeChainShares(const std::vector<bool>& is_slot_readable);
-
-// Splits one segment's reads between its two replicas: by the chained-declustering share, corrected
-// by the load that the two stores report.
+// Splits one segment's reads between its replicas: by their shares, corrected by the load that
+// their stores report.
 class ReadBalancer {
  public:
-  void SetChainShare(double left_share) { chain_share_ = left_share; }
+  struct Candidate {
+    StoreId store = 0;
+    // From 0 to 1.
+    double load = 0;
+  };
 
-  // Returns true if the left replica is to serve the next read. Loads range from 0 to 1.
-  bool ChooseLeft(Time now, double left_load, double right_load);
+  // A store that stays keeps its correction.
+  void SetShares(const ReadShares& shares);
+
+  // Returns the index of the candidate that is to serve the next read. There must be one.
+  size_t ChooseReplica(Time now, std::span<const Candidate> candidates);
 
  private:
-  double chain_share_ = 0.5;
-  double correction_ = 0;
-  // Accumulates the share, so that the two replicas alternate evenly.
-  double credit_ = 0;
+  struct Weight {
+    StoreId store = 0;
+    double share = 0;
+    double correction = 0;
+    // Accumulates the corrected share, so that the replicas alternate evenly.
+    double credit = 0;
+  };
+
+  // Adds an entry with `default_share` for an unknown store, which invalidates references.
+  Weight& GetWeight(StoreId store, double default_share = 0);
+
+  absl::InlinedVector<Weight, kMaxCopyCount> weights_;
   Time time_;
 };
 

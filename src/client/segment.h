@@ -80,7 +80,7 @@ class Segment {
   bool IsStuck() const { return write_set_.IsStuck(); }
   std::string DescribeState() const { return write_set_.DescribeState(); }
 
-  void SetChainShare(double left_share) { reader_.GetBalancer().SetChainShare(left_share); }
+  void SetReadShares(const ReadShares& shares) { reader_.GetBalancer().SetShares(shares); }
 
   // A successor process restores the writes, then the state, and then sends.
   const std::deque<SegmentWrite>& GetWrites() const { return writer_.GetWrites(); }

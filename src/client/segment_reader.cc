@@ -48,15 +48,20 @@ SegmentReader::Choice SegmentReader::ChooseMember(const PendingRead& pending) {
     }
   }
   if (responsive.size() < 2) return {responsive.empty() ? fallback : responsive[0]};
-  if (!context_.ShiftsReads()) return {responsive[context_.GetLoop().GetRandom() % 2]};
-  Member* left = responsive[0];
-  Member* right = responsive[1];
-  if (pending.declined_mask != 0) return {pending.declined_mask == GetMask(*left) ? right : left};
-  if (right->entry.store == write_set_.GetView().left_store) std::swap(left, right);
-  return balancer_.ChooseLeft(context_.GetLoop().GetEventTime(), left->condition->load,
-                              right->condition->load)
-             ? Choice{left, right}
-             : Choice{right, left};
+  if (!context_.ShiftsReads())
+    return {responsive[context_.GetLoop().GetRandom() % responsive.size()]};
+  const auto find_least_loaded = [&](uint32_t omitted_mask) {
+    return std::ranges::min(responsive, {}, [&](const Member* member) {
+      return std::pair(GetMask(*member) == omitted_mask, member->condition->load);
+    });
+  };
+  if (pending.declined_mask != 0) return {find_least_loaded(pending.declined_mask)};
+  absl::InlinedVector<ReadBalancer::Candidate, 4> candidates;
+  for (const Member* member : responsive)
+    candidates.push_back({member->entry.store, member->condition->load});
+  Member* member =
+      responsive[balancer_.ChooseReplica(context_.GetLoop().GetEventTime(), candidates)];
+  return {member, find_least_loaded(GetMask(*member))};
 }
 
 bool SegmentReader::MayRead(const PendingRead& pending) const {
@@ -136,16 +141,19 @@ void SegmentReader::HedgeSlowReads() {
   HedgePolicy& policy = context_.GetHedgePolicy();
   const Time now = context_.GetLoop().GetTime();
   const std::span<Member> members = write_set_.GetMembers();
-  const bool has_choice = std::count_if(members.begin(), members.end(), [](const Member& member) {
-                            return member.entry.IsCurrent();
-                          }) > 1;
+  const auto current_count =
+      std::ranges::count_if(members, [](const Member& member) { return member.entry.IsCurrent(); });
   Duration next_check = Duration::max();
   for (PendingRead& pending : reads_) {
-    if (!has_choice || !std::has_single_bit(pending.asked_mask) || !MayRead(pending)) continue;
+    const int asked_count = std::popcount(pending.asked_mask);
+    if (asked_count == 0 || asked_count >= current_count || !MayRead(pending)) continue;
     const Duration remaining = pending.send_time + policy.GetDelay() - now;
-    const ServerLink& link = *members[std::countr_zero(pending.asked_mask)].link;
-    const bool is_suspected = link.GetSilence() >= context_.GetTiming().suspicion_timeout;
-    if (remaining <= Duration::zero() && (is_suspected || policy.TakeToken())) {
+    const bool is_suspected = std::ranges::all_of(members, [&](const Member& member) {
+      return (pending.asked_mask & GetMask(member)) == 0 ||
+             member.link->GetSilence() >= context_.GetTiming().suspicion_timeout;
+    });
+    if (remaining <= Duration::zero() &&
+        (is_suspected || (asked_count == 1 && policy.TakeToken()))) {
       MarkCovered("client.hedge");
       ++context_.GetStatistics()[write_set_.GetView().id.disk].hedge_count;
       SendRead(pending);
