@@ -4,6 +4,7 @@
 
 #include "base/parse.h"
 #include "blockstore/device_format.h"
+#include "cli/copies_option.h"
 #include "cli/local/local_cluster.h"
 #include "cli/output.h"
 
@@ -51,6 +52,9 @@ void AddShapeOptions(CLI::App& command, ClusterShape& shape) {
                  "The first of consecutive TCP ports (default: free ports)");
   AddCountOption(command, "--racks", shape.rack_count, 1, kMaxNodeCount,
                  "Spread the servers over this many failure domains");
+  AddCopiesOption(
+      command, [&shape](uint32_t count) { shape.default_copy_count = count; },
+      "Copies of each block of a new disk (default: 2)");
   AddCountOption(command, "--threads", shape.thread_count, 1, 256, "Threads per storage server");
   AddCountOption(command, "--device-iops", shape.rate_limit.operations_per_second, 1, 100'000'000,
                  "Limit each device's operations per second");

@@ -5,7 +5,7 @@
 namespace petal {
 namespace {
 
-// For one slot: how much of its two segments each candidate holds.
+// For one slot: how much of its segments each candidate holds.
 using SlotScores = std::map<StoreId, int>;
 
 struct ScoredRing {
@@ -29,6 +29,10 @@ std::vector<SlotScores> ScoreCandidates(const DiskEvidence& evidence,
       const int score = replica.progress.IsComplete() ? 3 : 1;
       scores[index % slot_count][replica.store] += score;
       scores[(index + 1) % slot_count][replica.store] += score;
+      // A third home may have skipped this slot, so it is weaker evidence.
+      if (DecodeCopyCount(evidence.record.copy_count()) > kMinCopyCount) {
+        ++scores[(index + 2) % slot_count][replica.store];
+      }
     }
   }
   return scores;

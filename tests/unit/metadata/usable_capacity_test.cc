@@ -39,6 +39,20 @@ TEST(UsableCapacityTest, OmitsTheLargestOfThreeOrMoreServers) {
   EXPECT_DOUBLE_EQ(ComputeUsableBytes({100, 900, 100, 100}, /*excluded_server=*/1), 180);
 }
 
+TEST(UsableCapacityTest, ReservesASecondServerForThreeCopies) {
+  const auto compute_copy_bytes = [](const std::vector<uint64_t>& capacities, double copy_count) {
+    GlobalState state;
+    AddServers(state, capacities);
+    return ComputeUsableCapacity(state, 0, {}, copy_count).usable_bytes / copy_count;
+  };
+  EXPECT_DOUBLE_EQ(compute_copy_bytes({100, 200, 300}, 3), 90);
+  EXPECT_DOUBLE_EQ(compute_copy_bytes({100, 100, 100, 100}, 3), 90);
+  EXPECT_DOUBLE_EQ(compute_copy_bytes({10, 100, 100, 100}, 3), 9);
+  EXPECT_DOUBLE_EQ(compute_copy_bytes({100, 100, 100, 900, 900}, 3), 90);
+  EXPECT_DOUBLE_EQ(compute_copy_bytes(std::vector<uint64_t>(8, 100), 3), 180);
+  EXPECT_DOUBLE_EQ(compute_copy_bytes(std::vector<uint64_t>(8, 100), 2.5), 234);
+}
+
 TEST(UsableCapacityTest, FirstExpelledServerTakesOnlyTheReserve) {
   GlobalState state;
   AddServers(state, {100, 100, 100, 100, 100});
