@@ -17,8 +17,8 @@ READ_LEASE_SECONDS = 3.0
 MINIMUM_STALL_SECONDS = 0.1
 # A guest may take the requests of one burst from its connections in any order.
 REORDERING_SECONDS = 0.25
-# A server must be usable as a spare once it has been reachable for this long.
-REJOIN_SECONDS = 15.0
+# No write may have one copy once a second server has been reachable for this long.
+REJOIN_SECONDS = 5.0
 
 
 class Stall(NamedTuple):
@@ -159,21 +159,19 @@ def check_attach_times(record: Record, stall_limit_seconds: float) -> Iterator[V
 
 
 def check_second_copies(record: Record) -> Iterator[Violation]:
-    """P7: no write has a write set of one server, unless no other one is reachable or has space."""
+    """P7: no write or trim has a write set of one server, unless no other one is reachable."""
     topology = Topology(record)
-    full_intervals = record.list_events("full")
     for disk_map in record.list_events("map"):
         segments = {index for index, replicas in enumerate(disk_map.segments)
                     if len(get_write_set(replicas)) == 1}
         servers = {server for replicas in disk_map.segments for server, _ in replicas}
         for request in record.list_requests(disk_map.disk) if segments else ():
-            if (request.kind != "write" or request.error
+            if (request.kind not in MODIFYING_KINDS or request.error
                     or not disk_map.contains(request.start, request.end)
-                    or segments.isdisjoint(request.list_segments(len(disk_map.segments)))
-                    or any(full.overlaps(request.start, request.end) for full in full_intervals)):
+                    or segments.isdisjoint(request.list_segments(len(disk_map.segments)))):
                 continue
             reachable = servers.intersection(*(
-                topology.find_reachable_servers(period, record.clients[request.client_id].nodes[0])
+                topology.find_possible_members(period, record.clients[request.client_id].nodes[0])
                 for period in topology.periods
                 if period.start < request.end and request.start - REJOIN_SECONDS < period.end))
             if len(reachable) > 1:

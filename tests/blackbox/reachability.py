@@ -68,6 +68,14 @@ class Topology:
         return {server for server in self.storage_servers
                 if any(period.has_link(relay, server) for relay in relays)}
 
+    def find_possible_members(self, period: Period, gateway: str) -> set[str]:
+        """Returns the storage servers that `gateway` reaches, or that its leader reports."""
+        servers = self.find_reachable_servers(period, gateway)
+        if self.has_majority(period, gateway) and self.can_elect_leader(period):
+            servers |= {server for server in self.storage_servers
+                        if self.has_majority(period, server)}
+        return servers
+
     def list_unavailable_intervals(self, record: Record, gateway: str,
                                    disk: str) -> dict[int, list[Interval]]:
         """Returns, by segment index, the intervals in which neither P4 nor P8 covers a segment."""

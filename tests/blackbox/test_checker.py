@@ -224,8 +224,12 @@ def test_attach_time(stopped_nodes, is_exempt):
 
 
 @pytest.mark.parametrize("spares, events, expected", [
-    ({}, [], {"second copy"}), ({2: "spare"}, [], set()), ({}, [Event("full", 1, 40)], set()),
-    ({}, [Event("crash", 1, 25, nodes=["storage-2"])], set())])
+    ({}, [], {"second copy"}), ({2: "spare"}, [], set()),
+    ({}, [Event("full", 1, 40)], {"second copy"}),
+    ({}, [Event("partition", 1, 40, nodes=["storage-2"], peers=["gateway-0", "storage-1"])],
+     {"second copy"}),
+    ({}, [Event("crash", 1, 20, nodes=["storage-2"])], {"second copy"}),
+    ({}, [Event("crash", 1, 26, nodes=["storage-2"])], set())])
 def test_write_gets_a_second_copy(spares, events, expected):
     events = [make_map(1, {0: "offline", 1: "current", **spares}),
               Event("crash", 0, 40, nodes=["storage-0"]), *events]

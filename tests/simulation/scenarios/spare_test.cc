@@ -145,6 +145,13 @@ class TunnelledSpareTest : public Scenario, public ::testing::WithParamInterface
     simulation_.RunFor(5s);
   }
 
+  // An idle gateway could carry the tunnel too.
+  void SetSpareLatency(Duration latency) {
+    for (const GatewayNode& gateway : cluster_.GetGatewayNodes()) {
+      network_.SetLinkLatency(spare_->GetName(), gateway.GetName(), latency);
+    }
+  }
+
   Status WriteFirstBlock(Duration timeout) {
     return cluster_.RunRequest(GetGateway(0), "disk", {RequestKind::kWrite}, timeout);
   }
@@ -194,7 +201,7 @@ TEST_P(TunnelledSpareTest, WriteWaitsForALateTunnel) {
 
 TEST_P(TunnelledSpareTest, TunnelOpensOnALinkWithHighLatency) {
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
-  network_.SetLinkLatency(spare_->GetName(), "gateway-0", 200ms);
+  SetSpareLatency(200ms);
   FailOtherServers();
   ASSERT_OK(WriteFirstBlock(20s));
 }
@@ -216,7 +223,7 @@ TEST_P(TunnelledSpareTest, WriteWaitsForAServerThatWasSilentUntilItsExpulsion) {
 
 TEST_P(TunnelledSpareTest, SlowExpelledServerBecomesTheSpare) {
   ASSERT_NO_FATAL_FAILURE(ExpelSilentSpare());
-  network_.SetLinkLatency(spare_->GetName(), "gateway-0", 200ms);
+  SetSpareLatency(200ms);
   FailOtherServers();
   ASSERT_OK(WriteFirstBlock(20s));
   EXPECT_FALSE(spare_->GetStores().front()->ListReplicas().empty());
@@ -244,7 +251,7 @@ TEST_P(TunnelledSpareTest, ReadContinuesIfTheTunnelFails) {
 
 TEST_P(TunnelledSpareTest, TunnelOpensThroughARelayBesideASlowLink) {
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
-  network_.SetLinkLatency(spare_->GetName(), "gateway-0", 300ms);
+  SetSpareLatency(300ms);
   FailOtherServers();
   ASSERT_OK(WriteFirstBlock(20s));
 }
@@ -252,7 +259,7 @@ TEST_P(TunnelledSpareTest, TunnelOpensThroughARelayBesideASlowLink) {
 TEST_P(TunnelledSpareTest, KnownBugTunnelTimesOutOnASlowLink) {
   network_.Partition({spare_->GetName()}, {survivor_->GetName()});
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
-  network_.SetLinkLatency(spare_->GetName(), "gateway-0", 300ms);
+  SetSpareLatency(300ms);
   FailOtherServers();
   const Status status = WriteFirstBlock(20s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "no answer within");
