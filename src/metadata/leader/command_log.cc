@@ -2,11 +2,14 @@
 
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/coverage.h"
+#include "metadata/rules/config_transition.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -58,6 +61,16 @@ Task<Status> CommandLog::Commit(pb::Command command) {
 Future<Epoch> CommandLog::CommitSegmentChange(SegmentId id, const SegmentRecord& segment,
                                               const SegmentConfig* config) {
   Future<Epoch> committed(node_.loop);
+  const Status valid =
+      config == nullptr ? absl::OkStatus() : ValidateConfigTransition(segment, *config);
+  // An abort would repeat on every new leader, and so stop the failovers of all other segments.
+  if (!valid.ok()) {
+    MarkCovered("metadata.invalid_transition");
+    AddRecurringEvent(fmt::format("internal error: a config of segment {}.{} was refused: {}",
+                                  id.disk, id.index, GetMessage(valid)));
+    committed.SetAfter(Duration::zero(), 0);
+    return committed;
+  }
   pb::Command::SegmentChange& change = *(*batch_)->mutable_segment_changes()->add_changes();
   EncodeInto(id, *change.mutable_segment());
   change.set_expected_epoch(segment.config.epoch);

@@ -38,7 +38,8 @@ class CommandLog {
   Task<Status> Commit(pb::Command command);
 
   // Commits `config` as the successor of `segment`, or a new proposal if `config` is null. Changes
-  // of one loop iteration share a command. Yields the epoch, or 0 if the change did not apply.
+  // of one loop iteration share a command. Yields the epoch, or 0 if the change did not apply
+  // or fails ValidateConfigTransition.
   Future<Epoch> CommitSegmentChange(SegmentId id, const SegmentRecord& segment,
                                     const SegmentConfig* config);
 

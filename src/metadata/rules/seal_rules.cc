@@ -272,7 +272,8 @@ std::vector<CatchUpStep> PlanMerges(const SegmentFacts& facts, const SealEvidenc
 std::optional<CatchUpStep> PlanDeferredMerge(const SegmentFacts& facts,
                                              const SealEvidence& evidence,
                                              const Requirement& requirement) {
-  if (facts.ChangesGeneration() || HasAuthority(evidence, requirement)) {
+  if (facts.segment.config.copy_count != kMinCopyCount || facts.ChangesGeneration() ||
+      HasAuthority(evidence, requirement)) {
     return std::nullopt;
   }
   const SegmentConfig& config = facts.segment.config;

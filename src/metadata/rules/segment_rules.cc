@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "metadata/rules/replica_set.h"
+#include "metadata/rules/three_copy_rules.h"
 
 namespace petal {
 namespace {
@@ -14,14 +16,7 @@ constexpr ptrdiff_t kMaxGenerationEndCount = 32;
 // Returns whether the replicas that satisfy `predicate` are on at least two servers.
 template <typename Predicate>
 bool SpansTwoServers(const SegmentFacts& facts, const SegmentConfig& config, Predicate predicate) {
-  ServerId first_server = 0;
-  for (const ReplicaEntry& entry : config.replicas) {
-    if (!std::invoke(predicate, entry)) continue;
-    const ServerId server = facts.get_store(entry.store).server;
-    if (first_server != 0 && server != first_server) return true;
-    first_server = server;
-  }
-  return false;
+  return CountServers(facts, config, predicate) >= 2;
 }
 
 // Returns whether a replica that was current is offline in `config`.
@@ -75,63 +70,12 @@ void AddHomes(const SegmentFacts& facts, SegmentConfig& config, bool may_delay) 
     const StoreFacts store = facts.get_store(home);
     if (!store.MayJoin() || (store.is_delayed && may_delay)) continue;
     if (!is_listed && !MayStartCopy(facts, config, home)) continue;
-    if (!is_listed) entry = &config.replicas.emplace_back();
-    *entry = {home, ReplicaState::kSyncing, store.incarnation, kNewJoinEpoch};
+    JoinWriteSet(facts, home, ReplicaState::kSyncing, config);
   }
-}
-
-// The source of a move needs only a delta, while the move's target copies everything.
-void AddReturnedSources(const SegmentFacts& facts, SegmentConfig& config) {
-  for (ReplicaEntry& entry : config.replicas) {
-    if (entry.IsInWriteSet() || facts.IsHome(entry.store) || entry.incarnation == 0 ||
-        SpansTwoServers(facts, config, &ReplicaEntry::IsCurrent)) {
-      continue;
-    }
-    const StoreFacts store = facts.get_store(entry.store);
-    if (!store.MayJoin() || (store.is_delayed && ToleratesFailure(facts, config))) continue;
-    entry = {entry.store, ReplicaState::kSyncing, store.incarnation, kNewJoinEpoch};
-  }
-}
-
-void DropSurplusReplicas(const SegmentFacts& facts, SegmentConfig& config) {
-  if (!SpansTwoServers(facts, config, &ReplicaEntry::IsCurrent)) return;
-  const bool are_homes_current =
-      std::all_of(facts.homes.begin(), facts.homes.end(), [&](StoreId home) {
-        const ReplicaEntry* entry = config.FindReplica(home);
-        return entry != nullptr && entry->IsCurrent();
-      });
-  const auto is_surplus = [&](const ReplicaEntry& entry) {
-    return !facts.IsHome(entry.store) && (are_homes_current || !entry.IsCurrent());
-  };
-  decltype(config.replicas) kept;
-  for (ReplicaEntry entry : config.replicas) {
-    if (is_surplus(entry)) {
-      if (!facts.may_hold_last_copy(config, entry.store)) continue;
-      // After a restart, the new view makes the others ask for their blocks, at its new address.
-      const Epoch incarnation = facts.get_store(entry.store).incarnation;
-      if (!entry.IsInWriteSet() && entry.incarnation != incarnation) {
-        entry.incarnation = incarnation;
-        // That hides a rollback, so the replica stops being a joint witness.
-        entry.join_epoch = 0;
-      }
-    }
-    kept.push_back(entry);
-  }
-  config.replicas = std::move(kept);
 }
 
 void AddSpare(const SegmentFacts& facts, SegmentConfig& config) {
-  StoreId spare = facts.choose_spare(config);
-  const auto is_former_spare = [&](const ReplicaEntry& entry) {
-    return !entry.IsInWriteSet() && !facts.IsHome(entry.store);
-  };
-  if (spare == 0 && !HasTwoCopiesOfNewWrites(facts, config) &&
-      std::ranges::any_of(config.replicas, is_former_spare)) {
-    SegmentConfig others = config;
-    others.replicas.erase(std::ranges::remove_if(others.replicas, is_former_spare).begin(),
-                          others.replicas.end());
-    spare = facts.choose_spare(others);
-  }
+  const StoreId spare = ChooseAdditionalStore(facts, config);
   if (spare == 0) return;
   auto* entry = std::ranges::find(config.replicas, spare, &ReplicaEntry::store);
   const bool is_new = entry == config.replicas.end();
@@ -195,6 +139,14 @@ void AdjustSpare(const SegmentFacts& facts, SegmentConfig& config) {
              facts.may_copy_to_spare(config, spare->store)) {
     spare->state = ReplicaState::kSyncing;
   }
+}
+
+void AdjustTwoCopyReplicas(const SegmentFacts& facts, SegmentConfig& config) {
+  AddHomes(facts, config, /*may_delay=*/ToleratesFailure(facts, config));
+  AddReturnedSources(facts, /*may_delay=*/ToleratesFailure(facts, config), config);
+  DropSurplusReplicas(facts, config);
+  StartCopyToSpare(facts, config);
+  AdjustSpare(facts, config);
 }
 
 // A replica whose run ends stays in the present generation, or at the base if it never entered it.
@@ -279,11 +231,12 @@ void AdjustReplicas(const SegmentFacts& facts, SegmentConfig& config) {
   // The spare must stay. A bypassed replica that rejoined would skip writes, and could then no
   // longer close the gap if the spare failed.
   if (!config.HasMergingReplica()) {
-    AddHomes(facts, config, /*may_delay=*/ToleratesFailure(facts, config));
-    AddReturnedSources(facts, config);
-    DropSurplusReplicas(facts, config);
-    StartCopyToSpare(facts, config);
-    AdjustSpare(facts, config);
+    config.copy_count = facts.homes.size();
+    if (config.copy_count == kMinCopyCount) {
+      AdjustTwoCopyReplicas(facts, config);
+    } else {
+      AdjustThreeCopyReplicas(facts, config);
+    }
   }
   UpdateGenerationEnds(facts, config);
 }

@@ -38,6 +38,8 @@ struct StoreFacts {
   bool is_delayed = false;
   // It has been down for so long that a spare without cover should copy everything.
   bool is_long_down = false;
+  // The owner has not reached it for so long that another store should copy the segment.
+  bool is_long_unreachable = false;
   // The join_epoch under which it has reported that it holds every acknowledged write; or 0.
   Epoch synced_join_epoch = 0;
 

@@ -10,15 +10,8 @@
 namespace petal {
 namespace {
 
-// The delay is a fraction of the expulsion timeout, and outlasts a restart of the process.
-constexpr int kExpulsionTimeoutDivisor = 5;
-constexpr Duration kMinDelay = 2min;
 // An evacuation to two servers moves slots between those, which a return could not reverse.
 constexpr size_t kMinUpServerCount = 3;
-
-Duration GetEvacuationDelay(const Timing& timing) {
-  return std::max(kMinDelay, timing.expulsion_timeout / kExpulsionTimeoutDivisor);
-}
 
 }  // namespace
 
@@ -29,15 +22,12 @@ std::optional<SegmentConfig> PlanRemirroringForOwner(const LeaderContext& contex
   auto* spare = std::ranges::find(config.replicas, ReplicaState::kSpare, &ReplicaEntry::state);
   if (spare == config.replicas.end() || config.HasMergingReplica()) return std::nullopt;
 
-  const Timing& timing = context.node.GetTiming();
-  const Duration delay = std::min(GetEvacuationDelay(timing), timing.expulsion_timeout);
   const auto find_exclusion = [&](StoreId store) {
     return monitor.GetExclusions(store).Find(ExclusionReason::kUnreachable,
                                              disk.record.owner_instance());
   };
   const bool has_overdue_home = std::ranges::any_of(context.state.GetHomes(id), [&](StoreId home) {
-    const Exclusion* exclusion = find_exclusion(home);
-    return exclusion != nullptr && context.GetTime() - exclusion->start_time > delay;
+    return monitor.GetFacts(home, id).is_long_unreachable;
   });
   const bool reaches_current = std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
     return entry.IsCurrent() && find_exclusion(entry.store) == nullptr;

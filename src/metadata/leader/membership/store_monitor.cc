@@ -22,8 +22,16 @@ constexpr Duration kMaxJoinPeriod = 10s;
 constexpr uint32_t kJoinGroupCount = 32;
 // A change of leader delays the timers of an outage by about this much.
 constexpr Duration kOutageRecordInterval = 2s;
+// The evacuation delay is a fraction of the expulsion timeout, and outlasts a restart of the
+// process.
+constexpr int kExpulsionTimeoutDivisor = 5;
+constexpr Duration kMinDelay = 2min;
 
 }  // namespace
+
+Duration GetEvacuationDelay(const Timing& timing) {
+  return std::max(kMinDelay, timing.expulsion_timeout / kExpulsionTimeoutDivisor);
+}
 
 StoreMonitor::StoreMonitor(LeaderContext& context, ChangeCallback on_change)
     : context_(context),
@@ -104,10 +112,21 @@ StoreFacts StoreMonitor::GetFacts(StoreId store, SegmentId segment) const {
     facts.is_avoided = true;
     facts.is_straggler = false;
     facts.is_faulty = GetExclusions(store).Contains(kFaulty, GetSegmentScope(segment));
+    facts.is_long_unreachable = IsLongUnreachable(store, segment.disk);
   }
   facts.is_long_down = facts.is_long_down || context_.damage.HasConflict(segment, store);
   facts.is_delayed = facts.is_delayed || FindJoinTime(store, segment.disk).has_value();
   return facts;
+}
+
+bool StoreMonitor::IsLongUnreachable(StoreId store, DiskId disk) const {
+  const DiskState* state = context_.state.FindDisk(disk);
+  if (state == nullptr) return false;
+  const Exclusion* exclusion =
+      GetExclusions(store).Find(kUnreachable, state->record.owner_instance());
+  const Timing& timing = context_.node.GetTiming();
+  return exclusion != nullptr && context_.GetTime() - exclusion->start_time >
+                                     std::min(GetEvacuationDelay(timing), timing.expulsion_timeout);
 }
 
 std::optional<Time> StoreMonitor::FindJoinTime(StoreId store, DiskId disk) const {

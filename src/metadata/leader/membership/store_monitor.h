@@ -14,6 +14,9 @@
 
 namespace petal {
 
+// Returns the time after which the data of a store that has failed without notice is re-mirrored.
+Duration GetEvacuationDelay(const Timing& timing);
+
 // Holds the exclusion table. Every change goes through ApplyExclusionEvent, and is recorded in the
 // event log. Where a method takes several stores, they belong to one server.
 class StoreMonitor {
@@ -67,6 +70,7 @@ class StoreMonitor {
   std::optional<pb::Command> BuildHistoryCommand() const;
 
  private:
+  bool IsLongUnreachable(StoreId store, DiskId disk) const;
   // Returns the stores for which `event` has started or ended an exclusion.
   std::vector<StoreId> ApplyEvent(const std::vector<StoreId>& stores, const ExclusionEvent& event);
   void EndUnaffordableExclusions(ExclusionReason reason);

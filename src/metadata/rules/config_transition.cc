@@ -1,0 +1,78 @@
+#include "metadata/rules/config_transition.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <string_view>
+
+#include "protocol/copy_count.h"
+
+namespace petal {
+namespace {
+
+Status RefuseEntry(const ReplicaEntry& entry, std::string_view reason) {
+  return absl::InternalError(
+      fmt::format("the {} replica on store {} {}", GetStateName(entry), entry.store, reason));
+}
+
+Status ValidateStates(const SegmentConfig& config) {
+  if (std::ranges::none_of(config.replicas, &ReplicaEntry::IsCurrent)) {
+    return absl::InternalError("the config has no current replica");
+  }
+  for (const ReplicaEntry& entry : config.replicas) {
+    if (config.FindReplica(entry.store) != &entry) return RefuseEntry(entry, "is listed twice");
+    if (config.copy_count != kMinCopyCount &&
+        (entry.state == ReplicaState::kSpare || entry.IsMerging())) {
+      return RefuseEntry(entry, "is in a three-copy config");
+    }
+    if (entry.IsMerging() && config.HasOtherCurrentReplica(entry.store)) {
+      return RefuseEntry(entry, "is not the only current one");
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Without a seal, the owner may complete writes under either config. Only a member of both write
+// sets is certain to hold them all.
+Status ValidatePlannedChange(const SegmentConfig& old_config, const SegmentConfig& config) {
+  if (config.generation != old_config.generation || config.has_owner != old_config.has_owner) {
+    return absl::InternalError("the owner changes without a seal");
+  }
+  for (const ReplicaEntry& entry : config.replicas) {
+    const ReplicaEntry* old_entry = old_config.FindReplica(entry.store);
+    const bool was_member = old_entry != nullptr && old_entry->IsInWriteSet() &&
+                            old_entry->incarnation == entry.incarnation;
+    if (was_member || !entry.IsInWriteSet()) continue;
+    if (entry.IsCurrent()) return RefuseEntry(entry, "was not in the write set, and is not sealed");
+    if (entry.join_epoch != kNewJoinEpoch)
+      return RefuseEntry(entry, "joins with an old join_epoch");
+  }
+  return absl::OkStatus();
+}
+
+Status ValidateDrops(const SegmentConfig& old_config, const SegmentConfig& config) {
+  const size_t current_count = std::ranges::count_if(config.replicas, &ReplicaEntry::IsCurrent);
+  const bool accepts_data_loss = config.reset_generation != old_config.reset_generation;
+  if (current_count >= config.copy_count || accepts_data_loss) return absl::OkStatus();
+  for (const ReplicaEntry& old_entry : old_config.replicas) {
+    if (old_entry.IsCurrent() && config.FindReplica(old_entry.store) == nullptr) {
+      return RefuseEntry(old_entry, fmt::format("is dropped while {} of {} replicas are current",
+                                                current_count, config.copy_count));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+Status ValidateConfigTransition(const SegmentRecord& segment, const SegmentConfig& config) {
+  if (config.generation < segment.config.generation) {
+    return absl::InternalError(fmt::format("the generation decreases from {} to {}",
+                                           segment.config.generation, config.generation));
+  }
+  PETAL_RETURN_IF_ERROR(ValidateStates(config));
+  if (segment.proposal == 0) PETAL_RETURN_IF_ERROR(ValidatePlannedChange(segment.config, config));
+  return ValidateDrops(segment.config, config);
+}
+
+}  // namespace petal

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "metadata/rules/segment_rules.h"
+
+// The steps towards a segment's homes that do not depend on its copy count.
+namespace petal {
+
+// Returns the number of servers that hold a replica of `config` which satisfies `predicate`.
+template <typename Predicate>
+size_t CountServers(const SegmentFacts& facts, const SegmentConfig& config, Predicate predicate) {
+  absl::InlinedVector<ServerId, 8> servers;
+  for (const ReplicaEntry& entry : config.replicas) {
+    if (!std::invoke(predicate, entry)) continue;
+    const ServerId server = facts.get_store(entry.store).server;
+    if (std::ranges::count(servers, server) == 0) servers.push_back(server);
+  }
+  return servers.size();
+}
+
+// Makes `store` a new member in `state`, and returns its entry. It is appended unless it is listed.
+ReplicaEntry& JoinWriteSet(const SegmentFacts& facts, StoreId store, ReplicaState state,
+                           SegmentConfig& config);
+
+// While the segment lacks a copy, lets the offline replicas that are no homes rejoin. The source of
+// a move needs only a delta, while its target copies everything. With `may_delay`, it omits the
+// delayed stores.
+void AddReturnedSources(const SegmentFacts& facts, bool may_delay, SegmentConfig& config);
+
+// Drops the replicas that are no homes: a current one once every home is current, and any other
+// once the segment has all its copies. One that may hold the last intact copy of a block stays.
+void DropSurplusReplicas(const SegmentFacts& facts, SegmentConfig& config);
+
+// Returns the store for a spare or a substitute; 0 if there is none. It is an offline replica of
+// `config` only if new writes would otherwise have one copy.
+StoreId ChooseAdditionalStore(const SegmentFacts& facts, const SegmentConfig& config);
+
+}  // namespace petal

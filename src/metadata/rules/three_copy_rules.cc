@@ -1,0 +1,66 @@
+#include "metadata/rules/three_copy_rules.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "metadata/rules/replica_set.h"
+
+namespace petal {
+namespace {
+
+void ConvertSpares(SegmentConfig& config) {
+  config.is_covered = false;
+  for (ReplicaEntry& entry : config.replicas) {
+    if (entry.state != ReplicaState::kSpare) continue;
+    MarkCovered("metadata.spare_converted");
+    entry.state = ReplicaState::kSyncing;
+  }
+}
+
+// With `has_two_copies`, a home waits for the end of its delay and for the space of its whole copy.
+void AddThreeCopyHomes(const SegmentFacts& facts, bool has_two_copies, SegmentConfig& config) {
+  for (const StoreId home : facts.homes) {
+    const ReplicaEntry* entry = config.FindReplica(home);
+    const StoreFacts store = facts.get_store(home);
+    if ((entry != nullptr && entry->IsInWriteSet()) || !store.MayJoin()) continue;
+    if (has_two_copies && store.is_delayed) continue;
+    // Beside a substitute, a copy that stopped halfway would only hold space.
+    const bool is_replacement = entry == nullptr && HasTwoCopiesOfNewWrites(facts, config);
+    if (is_replacement && !facts.reserve_replacement(home)) continue;
+    JoinWriteSet(facts, home, ReplicaState::kSyncing, config);
+  }
+}
+
+bool NeedsSubstitute(const SegmentFacts& facts, const SegmentConfig& config) {
+  const size_t server_count = CountServers(facts, config, &ReplicaEntry::IsInWriteSet);
+  if (server_count >= config.copy_count) return false;
+  if (server_count < kMinCopyCount && config.has_owner) return true;
+  return std::ranges::any_of(facts.homes, [&](StoreId home) {
+    const StoreFacts store = facts.get_store(home);
+    // The planner replaces a home that is down, but not one that only this segment cannot use.
+    const bool keeps_slot = store.liveness == Liveness::kUp && !store.is_straggler;
+    return store.is_long_unreachable ||
+           (store.is_long_down && (keeps_slot || server_count < kMinCopyCount));
+  });
+}
+
+void AddSubstitute(const SegmentFacts& facts, SegmentConfig& config) {
+  const StoreId substitute = ChooseAdditionalStore(facts, config);
+  if (substitute == 0) return;
+  MarkCovered("metadata.substitute");
+  const bool is_new = config.FindReplica(substitute) == nullptr;
+  JoinWriteSet(facts, substitute, ReplicaState::kSyncing, config).is_new_spare = is_new;
+}
+
+}  // namespace
+
+void AdjustThreeCopyReplicas(const SegmentFacts& facts, SegmentConfig& config) {
+  ConvertSpares(config);
+  const bool has_two_copies = CountServers(facts, config, &ReplicaEntry::IsCurrent) >= 2;
+  AddThreeCopyHomes(facts, has_two_copies, config);
+  AddReturnedSources(facts, /*may_delay=*/has_two_copies, config);
+  DropSurplusReplicas(facts, config);
+  if (NeedsSubstitute(facts, config)) AddSubstitute(facts, config);
+}
+
+}  // namespace petal

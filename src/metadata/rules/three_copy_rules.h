@@ -1,0 +1,14 @@
+#pragma once
+
+#include "metadata/rules/segment_rules.h"
+
+namespace petal {
+
+// AdjustReplicas for a three-copy segment, whose replicas are kCurrent, kSyncing or kOffline.
+//
+// One failure leaves two current replicas, and adds none. After a second one, a substitute joins:
+// a syncing replica that is no home. A spare of a converted segment becomes such a substitute.
+// `config` must have no merging replica.
+void AdjustThreeCopyReplicas(const SegmentFacts& facts, SegmentConfig& config);
+
+}  // namespace petal
