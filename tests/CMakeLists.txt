@@ -7,7 +7,7 @@ target_include_directories(petal_simulated_environment INTERFACE ${CMAKE_CURRENT
 if(environment_sources)
   add_library(petal_simulated_environment_objects STATIC ${environment_sources})
   target_include_directories(petal_simulated_environment_objects PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
-  target_link_libraries(petal_simulated_environment_objects PUBLIC petal_runtime)
+  target_link_libraries(petal_simulated_environment_objects PUBLIC petal_paxos petal_runtime)
   target_link_libraries(petal_simulated_environment INTERFACE petal_simulated_environment_objects)
 endif()
 
