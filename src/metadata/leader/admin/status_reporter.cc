@@ -59,12 +59,23 @@ pb::FlattenInfo DescribeFlatten(const pb::DiskRecord& record) {
 
 }  // namespace
 
+uint32_t StatusReporter::CountCurrentCopies(SegmentId id) const {
+  absl::InlinedVector<ServerId, kMaxCopyCount> servers;
+  for (const ReplicaEntry& entry : context_.state.FindSegment(id)->config.replicas) {
+    const StoreBoot& store = context_.state.store_boots.at(entry.store);
+    if (entry.IsCurrent() && entry.incarnation == store.incarnation && monitor_.IsUp(entry.store) &&
+        !monitor_.HasScopedExclusion(entry.store, id) &&
+        std::ranges::count(servers, store.server) == 0) {
+      servers.push_back(store.server);
+    }
+  }
+  return static_cast<uint32_t>(servers.size());
+}
+
 Health StatusReporter::GetSegmentHealth(SegmentId id) const {
   const GlobalState& state = context_.state;
   const SegmentRecord& segment = *state.FindSegment(id);
   if (segment.proposal != 0 && reconciler_.IsHandoverBlocked(id)) return Health::kUnavailable;
-  ServerId first_server = 0;
-  bool has_two_copies = false;
   bool has_source = false;
   for (const ReplicaEntry& entry : segment.config.replicas) {
     if (monitor_.IsDown(entry.store) && entry.state == ReplicaState::kSpare &&
@@ -74,12 +85,6 @@ Health StatusReporter::GetSegmentHealth(SegmentId id) const {
     if (!entry.IsCurrent() || monitor_.IsDown(entry.store)) continue;
     const StoreBoot& store = state.store_boots.at(entry.store);
     has_source = has_source || entry.incarnation == store.incarnation;
-    if (entry.incarnation != store.incarnation || !monitor_.IsUp(entry.store) ||
-        monitor_.HasScopedExclusion(entry.store, id)) {
-      continue;
-    }
-    has_two_copies = has_two_copies || (first_server != 0 && first_server != store.server);
-    first_server = store.server;
   }
   if (!has_source)
     return reconciler_.IsServedThroughOwner(id) ? Health::kDegraded : Health::kUnavailable;
@@ -87,14 +92,14 @@ Health StatusReporter::GetSegmentHealth(SegmentId id) const {
   if (segment.config.HasMergingReplica() && context_.damage.FindDamage(id)) {
     return Health::kUnavailable;
   }
-  if (!has_two_copies) return Health::kDegraded;
+  if (CountCurrentCopies(id) < state.disks.at(id.disk).GetCopyCount()) return Health::kDegraded;
   // Reads of damaged blocks wait for an offline replica, which only `disk recover` gives up.
   if (!std::ranges::all_of(segment.config.replicas, &ReplicaEntry::IsInWriteSet)) {
     const auto damage = context_.damage.FindDamage(id);
     if (damage && !damage->is_lost) return Health::kUnavailable;
   }
   // They also wait for a replica that has been moved, and keeps failing to read them.
-  if (segment.config.replicas.size() > 2 &&
+  if (segment.config.replicas.size() > segment.config.copy_count &&
       std::ranges::all_of(segment.config.replicas, &ReplicaEntry::IsCurrent)) {
     const auto damage = context_.damage.FindDamage(id);
     if (damage && damage->is_unreadable && !damage->is_lost) return Health::kUnavailable;
@@ -147,6 +152,8 @@ pb::DiskInfo StatusReporter::DescribeDisk(const DiskState& disk, Health health,
   info.set_id(record.id());
   info.set_size_bytes(record.size_bytes());
   info.set_health(GetHealthName(health));
+  info.set_copy_count(disk.GetCopyCount());
+  info.set_min_current_copy_count(disk.GetCopyCount());
   info.set_generation(record.generation());
   info.set_owner(record.owner());
   *info.mutable_limits() = record.limits();
@@ -164,6 +171,10 @@ pb::DiskInfo StatusReporter::DescribeDisk(const DiskState& disk, Health health,
   for (uint32_t index = 0; index < disk.segments.size(); ++index) {
     const SegmentConfig& config = disk.segments[index].config;
     info.set_epoch(std::max(info.epoch(), config.epoch));
+    if (health >= Health::kDegraded) {
+      info.set_min_current_copy_count(
+          std::min(info.min_current_copy_count(), CountCurrentCopies({record.id(), index})));
+    }
     if (!includes_segments) continue;
     pb::SegmentInfo& segment = *info.add_segments();
     segment.set_index(index);
@@ -257,6 +268,9 @@ void StatusReporter::CountAffectedDisk(const DiskState& disk,
     ++counts.counts_by_health[static_cast<int>(health)];
     disk_health = std::max(disk_health, health);
     if (health == Health::kOk) continue;
+    if (health == Health::kDegraded && CountCurrentCopies(id) < kMinCopyCount) {
+      counts.status.set_single_copy_segment_count(counts.status.single_copy_segment_count() + 1);
+    }
     for (const StoreId home : context_.state.GetHomes(id)) {
       const ReplicaEntry* entry = disk.segments[index].config.FindReplica(home);
       if ((entry != nullptr && entry->IsCurrent()) || !monitor_.IsUp(home)) continue;
@@ -430,8 +444,13 @@ void StatusReporter::AddServers(pb::ClusterStatus& status) const {
     }
   }
   const SpaceLedger::Totals& space = context_.space.GetTotals();
-  status.set_data_bytes(static_cast<uint64_t>(space.data_bytes / 2));
-  status.set_usable_bytes(static_cast<uint64_t>(space.capacity.usable_bytes / 2));
+  const uint32_t default_copy_count = context_.node.cluster.default_copy_count;
+  const UsableCapacity capacity = state.disks.empty() && default_copy_count > kMinCopyCount
+                                      ? ComputeUsableCapacity(state, 0, {}, default_copy_count)
+                                      : space.capacity;
+  status.set_default_copy_count(default_copy_count);
+  status.set_data_bytes(static_cast<uint64_t>(space.data_bytes / space.mean_copy_count));
+  status.set_usable_bytes(static_cast<uint64_t>(capacity.usable_bytes / capacity.mean_copy_count));
   status.set_repair_bytes_total(repair_bytes);
 }
 

@@ -54,6 +54,8 @@ class StatusReporter {
     ProblemSet problems;
   };
 
+  // Counts the servers that have a current replica in use.
+  uint32_t CountCurrentCopies(SegmentId id) const;
   Health GetDiskHealth(const DiskState& disk) const;
   // A clone is no healthier than its ancestors, and has no more copies.
   void AddAncestors(const DiskState& disk, Health health, pb::DiskInfo& info) const;
