@@ -10,6 +10,10 @@ using enum SegmentWrite::Outcome;
 // A regained disk waits this long for the repair of a kUnreplicated write, which then fails.
 constexpr Duration kReplicationTimeout = 3s;
 
+bool HasTwoMembers(const SegmentConfig& config) {
+  return std::ranges::count_if(config.replicas, &ReplicaEntry::IsInWriteSet) >= 2;
+}
+
 // Returns whether the write set of `config` or that of the preceding `old_config` has config.base.
 bool IsBaseReplicated(const SegmentConfig& old_config, const SegmentConfig& config) {
   const auto lacks_base = [&](const ReplicaEntry& member) {
@@ -21,9 +25,7 @@ bool IsBaseReplicated(const SegmentConfig& old_config, const SegmentConfig& conf
     return entry == nullptr || old_entry == nullptr || entry->state != old_entry->state ||
            entry->join_epoch != old_entry->join_epoch;
   };
-  const bool had_two_members =
-      std::ranges::count_if(old_config.replicas, &ReplicaEntry::IsInWriteSet) >= 2;
-  return (had_two_members && std::ranges::none_of(old_config.replicas, lacks_base)) ||
+  return (HasTwoMembers(old_config) && std::ranges::none_of(old_config.replicas, lacks_base)) ||
          std::ranges::none_of(config.replicas, lacks_base);
 }
 
@@ -120,6 +122,10 @@ void SegmentWriter::RecordOutcomes(const SegmentConfig& config) {
   if (std::ranges::none_of(config.replicas, lacks_writes)) {
     for (SegmentWrite& write : writes_) {
       if (write.outcome == kUnreplicated) write.outcome = kStored;
+    }
+  } else if (!HasTwoMembers(old_config)) {
+    for (SegmentWrite& write : writes_) {
+      if (write.outcome == kStored) write.outcome = kUnreplicated;
     }
   }
   if (config.generation == old_config.generation) return;

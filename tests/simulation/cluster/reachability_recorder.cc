@@ -57,11 +57,14 @@ void ReachabilityRecorder::TakeSample() {
     for (StorageNode& server : cluster_.GetStorageNodes()) {
       Period& period = periods_[gateway.GetName()][server.GetName()];
       const uint64_t start_count = gateway.GetStartCount() + server.GetStartCount();
-      const bool is_reachable =
-          std::exchange(period.start_count, start_count) == start_count && CanStoreWrites(server) &&
-          (has_link(gateway, server) || (has_leader && has_link(server, *leader)));
-      period.start_time = is_reachable ? std::min(period.start_time, simulation_.GetElapsedTime())
-                                       : Duration::max();
+      const bool is_healthy =
+          std::exchange(period.start_count, start_count) == start_count && CanStoreWrites(server);
+      const auto update_time = [&](Duration& time, bool has_path) {
+        time =
+            is_healthy && has_path ? std::min(time, simulation_.GetElapsedTime()) : Duration::max();
+      };
+      update_time(period.gateway_time, has_link(gateway, server));
+      update_time(period.leader_time, has_leader && has_link(server, *leader));
     }
   }
 }
@@ -69,7 +72,8 @@ void ReachabilityRecorder::TakeSample() {
 int ReachabilityRecorder::CountReachableServers(const std::string& gateway, Duration start_time) {
   TakeSample();
   return static_cast<int>(std::ranges::count_if(periods_[gateway], [&](const auto& entry) {
-    return entry.second.start_time <= start_time - kDiscoveryTime;
+    return std::min(entry.second.gateway_time, entry.second.leader_time) <=
+           start_time - kDiscoveryTime;
   }));
 }
 

@@ -22,7 +22,9 @@ class ReachabilityRecorder {
 
  private:
   struct Period {
-    Duration start_time = Duration::max();
+    // Since when the gateway, and the leader, have reached the server.
+    Duration gateway_time = Duration::max();
+    Duration leader_time = Duration::max();
     // The sum of both nodes' GetStartCount, which reveals a fault between two samples.
     uint64_t start_count = 0;
   };

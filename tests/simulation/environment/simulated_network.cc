@@ -7,6 +7,9 @@
 namespace petal {
 namespace {
 
+// The default of Timing::probe_timeout.
+constexpr Duration kMinInterruptingDelay = 150ms;
+
 class SimulatedListener final : public Listener {
  public:
   explicit SimulatedListener(std::shared_ptr<Network::AcceptCallback> on_accept)
@@ -89,9 +92,12 @@ void SimulatedNetwork::Isolate(const std::string& host) {
 }
 
 bool SimulatedNetwork::HasLink(const std::string& source, const std::string& destination) {
-  return !GetHost(destination).refuses_connections &&
-         !blocked_links_.contains(GetLink(source, destination)) &&
-         !blocked_links_.contains(GetLink(destination, source));
+  const auto is_open = [this](Link link) {
+    return !blocked_links_.contains(link) &&
+           interruption_end_times_[link] <= simulation_.GetElapsedTime();
+  };
+  return !GetHost(destination).refuses_connections && is_open(GetLink(source, destination)) &&
+         is_open(GetLink(destination, source));
 }
 
 void SimulatedNetwork::Heal() {
@@ -156,7 +162,13 @@ Duration SimulatedNetwork::DrawLatency(Link link) {
   if (random.DrawChance(std::max(link.first->loss_probability, link.second->loss_probability)))
     return latency + options_.max_retransmit_delay;
   const bool is_long = random.DrawChance(options_.long_delay_probability);
-  return latency + random.DrawDuration({}, is_long ? options_.max_long_delay : options_.max_jitter);
+  const Duration delay =
+      random.DrawDuration({}, is_long ? options_.max_long_delay : options_.max_jitter);
+  if (delay >= kMinInterruptingDelay) {
+    Duration& end_time = interruption_end_times_[link];
+    end_time = std::max(end_time, simulation_.GetElapsedTime() + delay);
+  }
+  return latency + delay;
 }
 
 void SimulatedNetwork::RetransmitHeldPackets() {

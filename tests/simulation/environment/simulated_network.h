@@ -88,7 +88,8 @@ class SimulatedNetwork {
   // Makes the later tunnels of `host` fail, as if it had no peer that could carry them.
   void BlockTunnels(const std::string& host) { GetHost(host).blocks_tunnels = true; }
 
-  // Returns whether `source` can open a connection to `destination`, and get answers.
+  // Returns whether `source` can open a connection to `destination`, and get answers. A packet that
+  // is delayed for longer than a probe waits interrupts its link until it arrives.
   bool HasLink(const std::string& source, const std::string& destination);
 
   // Unblocks every link and all tunnels.
@@ -121,6 +122,7 @@ class SimulatedNetwork {
   std::map<std::string, SimulatedHost> hosts_;
   std::set<Link> blocked_links_;  // Ordered by address, so never iterated.
   std::map<Link, Duration> link_latencies_;
+  std::map<Link, Duration> interruption_end_times_;
   // See SimulatedTlsStream.
   std::vector<Identity> tls_identities_;
   std::map<Link, uint64_t> connection_counts_;

@@ -28,8 +28,6 @@ struct GatewaySession {
   absl::btree_set<DiskId> known_disks;
   std::set<DiskId> changed_disks;
   absl::btree_set<SegmentId> changed_segments;
-  // For the response to its next heartbeat.
-  std::set<std::string> possible_spare_addresses;
   size_t sent_revocation_count = 0;
 };
 
