@@ -21,8 +21,17 @@ constexpr ProblemDefinition kDefinitions[] = {
      "The metadata servers give no status: {detail}",
      "Failures are not handled until a majority of them works."},
     {kMetadataRolledBack, "metadata_rolled_back", kCritical, kLeader,
-     "The metadata servers hold an older state than the storage servers have seen",
+     "The metadata servers hold an older state than other nodes have seen",
      "Stop the metadata servers, and run `petal metadata recover` on one."},
+    {kMetadataUnproven, "metadata_unproven", kCritical, kLeader,
+     "A metadata server may have started from an old image, so commands and restarted gateways "
+     "wait for {detail}",
+     "Start those nodes. If they are lost, and no metadata server was restored from an image, run "
+     "`petal server trust {node}`."},
+    {kWitnessMissing, "witness_missing", kCritical, kLeader,
+     "Disk {disk} waits, because {node} has restarted and may hold an old image: {detail}",
+     "Start the nodes that are named. If none returns, and {node} was not restored from an image "
+     "or a copy, run `petal server trust {node}`."},
     {kDiskUnavailable, "disk_unavailable", kCritical, kLeader,
      "Disk {disk} has no usable copy of {detail}, and its requests wait",
      "Start any server that is named, or that once held the disk. If none is left, run "

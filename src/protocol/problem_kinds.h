@@ -26,6 +26,8 @@ enum class Severity {
 enum class ProblemKind {
   kMetadataUnavailable,
   kMetadataRolledBack,
+  kMetadataUnproven,
+  kWitnessMissing,
   kDiskUnavailable,
   kBlocksLost,
   kBlocksUnavailable,

@@ -51,7 +51,7 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
       detector_(context_, monitor_, servers_),
       reconciler_(context_, monitor_, servers_, gateways_, detector_),
       membership_(context_, monitor_, servers_, gateways_, reconciler_),
-      problem_finder_(context_, monitor_, reports_, gateways_, membership_, feature_gate_),
+      problem_finder_(context_, monitor_, reports_, gateways_, membership_, feature_gate_, proof_),
       admin_(context_, monitor_, reports_, servers_, gateways_, reconciler_, membership_,
              problem_finder_) {
   observer_ = this;
@@ -146,9 +146,7 @@ void Leader::DispatchRequest(Channel& channel, const pb::Request& request, Respo
   const pb::Role role = channel.GetPeer().role();
   if (role == pb::ROLE_GATEWAY) return HandleGatewayRequest(channel, request, std::move(responder));
   if (role == pb::ROLE_ADMIN && request.has_admin()) {
-    tasks_.Spawn(Respond(ConfirmAdminRequest(context_, monitor_, servers_, backup_writer_,
-                                             channel.shared_from_this(), request.admin(),
-                                             admin_.HandleRequest(request.admin())),
+    tasks_.Spawn(Respond(HandleAdminRequest(channel.shared_from_this(), request.admin()),
                          std::move(responder)));
   } else if (role == pb::ROLE_STORAGE && request.has_register_server() &&
              request.register_server().name() == channel.GetPeer().name()) {
@@ -169,6 +167,22 @@ void Leader::DispatchRequest(Channel& channel, const pb::Request& request, Respo
   } else {
     responder.SendStatus(absl::PermissionDeniedError("this credential does not allow the request"));
   }
+}
+
+Task<CallResult> Leader::HandleAdminRequest(std::shared_ptr<Channel> client,
+                                            pb::AdminRequest request) {
+  if (request.has_trust_servers()) PETAL_CO_RETURN_IF_ERROR(proof_.TakeTrustedMembers(request));
+  PETAL_CO_RETURN_IF_ERROR(proof_.AdmitRequest(request));
+  CallResult result = pb::Response();
+  if (!request.has_trust_servers() || !request.trust_servers().names().empty()) {
+    result =
+        co_await ConfirmAdminRequest(context_, monitor_, servers_, backup_writer_,
+                                     std::move(client), request, admin_.HandleRequest(request));
+  }
+  if (result.ok() && request.has_trust_servers()) proof_.AddNotices(*result->mutable_admin());
+  // The quorum that confirmed the leadership may have included a member that has just started.
+  PETAL_CO_RETURN_IF_ERROR(proof_.AdmitRequest(request));
+  co_return result;
 }
 
 void Leader::HandleClosedChannel(Channel& channel) {

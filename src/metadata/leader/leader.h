@@ -6,6 +6,7 @@
 #include "metadata/leader/admin/admin_service.h"
 #include "metadata/leader/admin/backup_writer.h"
 #include "metadata/leader/membership/feature_gate.h"
+#include "metadata/leader/membership/state_proof.h"
 #include "metadata/leader/reconfiguration/snapshot_watchdog.h"
 #include "metadata/leader/sessions/successor_queue.h"
 
@@ -34,6 +35,7 @@ class Leader final : private StateObserver {
   void OnCredentialsRevoked() override;
 
   void DispatchRequest(Channel& channel, const pb::Request& request, Responder responder);
+  Task<CallResult> HandleAdminRequest(std::shared_ptr<Channel> client, pb::AdminRequest request);
   CallResult HandleServerHeartbeat(Channel& channel, const pb::ServerHeartbeat& heartbeat);
   void HandleReplicaReports(const pb::ServerHeartbeat::Store& heartbeat);
   void CheckAbsentReplicas(const pb::ServerHeartbeat::Store& heartbeat, Epoch applied_epoch);
@@ -55,6 +57,7 @@ class Leader final : private StateObserver {
   ServerSessions servers_;
   GatewaySessions gateways_;
   FeatureGate feature_gate_;
+  StateProof proof_{context_, servers_, gateways_};
   BackupWriter backup_writer_{context_, servers_};
   FailureDetector detector_;
   Reconciler reconciler_;

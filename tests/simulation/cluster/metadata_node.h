@@ -14,6 +14,7 @@ class MetadataNode final : public SimulatedNode {
   MetadataNode(Simulation& simulation, const ClusterConfig& config, AgreementChecker& checker,
                size_t index);
 
+  SimulatedPaxosStorage& GetStorage() { return storage_; }
   Image SaveImage() const { return storage_.CopyImage(); }
 
   // The node must be stopped.

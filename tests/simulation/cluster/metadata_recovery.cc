@@ -17,11 +17,9 @@ Task<> StoreResult(Task<StatusOr<RecoverySummary>> recovery, std::optional<Statu
 Status RunMetadataRecovery(SimulatedCluster& cluster, MetadataNode& node,
                            const RecoveryOptions& options, std::vector<std::string>* warnings) {
   MarkCovered("simulator.metadata_recovery");
-  SimulatedPaxosStorage storage;
-  storage.RestoreImage(node.SaveImage());
   SimulatedProcess& process = node.GetProcess();
   process.Restart();
-  paxos::Storage& open_storage = process.Adopt(storage.Open(process));
+  paxos::Storage& open_storage = process.Adopt(node.GetStorage().Open(process));
   const MetadataOptions member{.cluster = cluster.GetConfig().cluster,
                                .address = node.GetAddress()};
   std::optional<Status> result;
@@ -30,7 +28,6 @@ Status RunMetadataRecovery(SimulatedCluster& cluster, MetadataNode& node,
                   result, warnings));
   process.GetSimulation().RunUntil([&] { return result.has_value(); }, 5min);
   node.Kill();
-  node.RestoreImage(storage.CopyImage());
   if (result == absl::OkStatus()) cluster.GetAgreementChecker().ForgetChosenValues();
   return result.value_or(absl::DeadlineExceededError("the recovery did not finish"));
 }

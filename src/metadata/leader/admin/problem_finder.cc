@@ -125,6 +125,7 @@ void ProblemFinder::AddProblems(ProblemSet& problems) {
   for (const std::string& node : feature_gate_.ListBlockingNodes()) {
     problems.insert({.kind = kUpgradeUnfinished, .node = node});
   }
+  proof_.AddProblems(problems);
 }
 
 void ProblemFinder::AddMetadataProblems(ProblemSet& problems) const {

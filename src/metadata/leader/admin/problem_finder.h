@@ -4,6 +4,7 @@
 #include "metadata/leader/admin/store_reports.h"
 #include "metadata/leader/membership/feature_gate.h"
 #include "metadata/leader/membership/membership_manager.h"
+#include "metadata/leader/membership/state_proof.h"
 
 namespace petal {
 
@@ -13,13 +14,14 @@ class ProblemFinder {
  public:
   ProblemFinder(LeaderContext& context, const StoreMonitor& monitor, const StoreReports& reports,
                 GatewaySessions& gateways, const MembershipManager& membership,
-                const FeatureGate& feature_gate)
+                const FeatureGate& feature_gate, const StateProof& proof)
       : context_(context),
         monitor_(monitor),
         reports_(reports),
         gateways_(gateways),
         membership_(membership),
         feature_gate_(feature_gate),
+        proof_(proof),
         reported_(context) {}
 
   ReportedProblems& GetReportedProblems() { return reported_; }
@@ -40,6 +42,7 @@ class ProblemFinder {
   GatewaySessions& gateways_;
   const MembershipManager& membership_;
   const FeatureGate& feature_gate_;
+  const StateProof& proof_;
   ReportedProblems reported_;
 };
 

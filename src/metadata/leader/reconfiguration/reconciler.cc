@@ -368,6 +368,7 @@ void Reconciler::Examine(SegmentId id) {
     return;
   }
   unsettled_.Insert(id);
+  if (!context_.is_disk_proven(id.disk)) return ScheduleSweep(kStartPollInterval);
   if (now < notes.retry_time || !StartChange(id, *facts, notes)) notes.owner_paths.reset();
 }
 

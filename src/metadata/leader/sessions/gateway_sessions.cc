@@ -140,6 +140,11 @@ Task<Status> GatewaySessions::CommitInstance(std::shared_ptr<Channel> channel,
     if (answer.ok() && get_instance() == request.instance()) co_return absl::OkStatus();
     is_latest = answer.ok() && get_instance() == old_instance;
   }
+  // A new process would become an owner, and is no witness of what its predecessors have written.
+  if (!context_.log.GetLog().IsProven() &&
+      !context_.state.GetGatewayDisks(request.name()).empty()) {
+    co_return absl::UnavailableError("the global state is unproven; check `petal status`");
+  }
   // An instance whose command is not yet applied may also have started after this one exited.
   if (!is_latest ||
       committing_instances_.try_emplace(request.name(), request.instance()).first->second !=

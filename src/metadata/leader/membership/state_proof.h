@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "metadata/leader/sessions/gateway_sessions.h"
+#include "metadata/leader/sessions/server_sessions.h"
+#include "protocol/problem_set.h"
+
+namespace petal {
+
+// While the Paxos log is unproven, holds back commands and collects the evidence of other nodes
+// that the global state lacks no change. A node is a witness once it has registered, which compares
+// its history with the state, and has answered in the present proof round. See docs/paxos.md.
+class StateProof {
+ public:
+  StateProof(LeaderContext& context, ServerSessions& servers, GatewaySessions& gateways);
+
+  // Applies and removes the metadata servers that a trust_servers `request` names.
+  Status TakeTrustedMembers(pb::AdminRequest& request);
+  // Returns Unavailable if the answer to `request` could be wrong.
+  Status AdmitRequest(const pb::AdminRequest& request) const;
+  void AddProblems(ProblemSet& problems) const;
+  // Tells the sender of trust_servers what the cluster still waits for.
+  void AddNotices(pb::AdminResponse& response) const;
+
+ private:
+  Task<> RunChecks();
+  void PingSession(const std::shared_ptr<Channel>& channel);
+  template <typename Session>
+  bool IsWitness(const Session* session) const;
+  // Returns whether the gateways that could have used `disk` in a lost history are witnesses.
+  bool HasOwnerWitness(const DiskState& disk) const;
+  // The servers with a store that is no witness.
+  std::set<std::string> ListMissingServers() const;
+  // The running nodes that know of changes which the state lacks.
+  std::set<std::string> ListContradictingNodes() const;
+  Status CheckNotContradicted() const;
+  // The voters that an operator must trust.
+  std::set<std::string> ListRestartedMembers() const;
+  bool HasEnoughWitnesses() const;
+  Problem DescribeWait() const;
+
+  LeaderContext& context_;
+  paxos::ReplicatedLog& log_;
+  ServerSessions& servers_;
+  GatewaySessions& gateways_;
+  // The fields below belong to this round.
+  uint64_t round_ = 0;
+  // Whether each pinged session has answered.
+  std::map<std::shared_ptr<Channel>, std::shared_ptr<bool>> answers_;
+  std::set<std::string> trusted_members_;
+  TaskScope tasks_;
+};
+
+}  // namespace petal
