@@ -115,15 +115,21 @@ class ClientNode final : public Client,
     return addresses;
   }
 
-  bool ConnectToServers(const std::vector<std::string>& addresses) override {
-    bool is_finished = true;
+  Status ConnectToServers(const std::vector<std::string>& addresses) override {
+    Status status;
+    size_t failure_count = 0;
     for (const std::string& address : addresses) {
       ServerLink& link = context_.GetLink(address);
-      if (link.GetAnswerTime() != Time::min() || link.IsFailing()) continue;
-      link.SendPing();
-      is_finished = false;
+      if (link.IsFailing()) {
+        ++failure_count;
+      } else if (link.GetAnswerTime() == Time::min()) {
+        link.SendPing();
+        status = absl::UnavailableError("a connection is being opened");
+      }
     }
-    return is_finished;
+    if (failure_count == 0 || failure_count < addresses.size()) return status;
+    return absl::FailedPreconditionError(
+        "no storage server accepts this process; check its credential and its network access");
   }
 
   void SaveState(pb::SavedClient& saved) override {
@@ -134,6 +140,7 @@ class ClientNode final : public Client,
     cluster.set_installation_id(last_update_.installation_id);
     cluster.set_term_id(last_update_.term_id);
     saved.set_highest_epoch(highest_epoch_);
+    context_.GetSecondServerWatch().SaveState(*saved.mutable_second_server_watch());
     saved.set_read_lease_ns(node_.GetTiming().read_lease.count());
     for (const auto& [id, session] : sessions_) session.SaveState(*saved.add_sessions());
   }
@@ -148,6 +155,7 @@ class ClientNode final : public Client,
     last_update_ = {cluster.installation_id(), cluster.epoch(), cluster.term_id()};
     highest_epoch_ = saved.highest_epoch();
     LimitReadLease(saved.read_lease_ns());
+    context_.GetSecondServerWatch().RestoreState(saved.second_server_watch());
     for (pb::SavedSession& saved_session : *saved.mutable_sessions()) {
       DiskSession& session = AddSession(saved_session.id(), saved_session.segments_size());
       session.RestoreState(saved_session);

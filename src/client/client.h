@@ -106,8 +106,9 @@ class Client : public DiskDirectory {
   virtual Status CheckSavable() const = 0;
   // The addresses of the storage servers that have answered on a direct connection.
   virtual std::vector<std::string> ListConnectedServers() const = 0;
-  // Returns false while a connection is still being opened. Call it again until then.
-  virtual bool ConnectToServers(const std::vector<std::string>& addresses) = 0;
+  // Returns Unavailable while a connection is still being opened; call it again until then. Fails
+  // with another code if every connection has failed.
+  virtual Status ConnectToServers(const std::vector<std::string>& addresses) = 0;
   // First runs the callbacks that are due. The client stays usable, but `saved` is outdated once
   // its event loop has continued.
   virtual void SaveState(pb::SavedClient& saved) = 0;

@@ -6,6 +6,8 @@
 #include <utility>
 
 #include "base/coverage.h"
+#include "client/saved_client.pb.h"
+#include "client/saved_time.h"
 
 namespace petal {
 namespace {
@@ -34,6 +36,30 @@ void SecondServerWatch::SetReport(std::optional<pb::ServerReachability> report) 
   }
   PingEndpoints();
   if (has_held_write_) delegate_.CompleteHeldWrites();
+}
+
+void SecondServerWatch::SaveState(pb::SavedSecondServerWatch& saved) const {
+  if (report_) *saved.mutable_report() = *report_;
+  saved.set_sole_copy_time(SaveTime(sole_copy_time_));
+  for (const auto& [address, endpoint] : endpoints_) {
+    pb::SavedSecondServerWatch::Endpoint& entry = *saved.add_endpoints();
+    entry.set_address(address);
+    entry.set_server(endpoint.server);
+    if (endpoint.link->GetAnswerTime() > endpoint.ping_time) continue;
+    entry.set_is_failure_proven(endpoint.is_failure_proven);
+    entry.set_silence_ns(endpoint.silence.count());
+  }
+}
+
+void SecondServerWatch::RestoreState(const pb::SavedSecondServerWatch& saved) {
+  if (saved.has_report()) report_ = saved.report();
+  sole_copy_time_ = RestoreTime(saved.sole_copy_time());
+  for (const pb::SavedSecondServerWatch::Endpoint& entry : saved.endpoints()) {
+    endpoints_[entry.address()] = {entry.server(), &links_.GetLink(entry.address()),
+                                   entry.is_failure_proven(), node_.loop.GetTime(),
+                                   Duration(entry.silence_ns())};
+    timer_.StartIfIdle(Duration::zero(), [this] { Poll(); });
+  }
 }
 
 bool SecondServerWatch::MayReach(const Endpoint& endpoint) const {

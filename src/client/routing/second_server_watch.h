@@ -8,6 +8,10 @@
 
 namespace petal {
 
+namespace pb {
+class SavedSecondServerWatch;
+}  // namespace pb
+
 // Decides whether a write that only one storage server holds may be acknowledged: only if neither
 // the leader nor this gateway reaches another server. It keeps the leader's last report, also while
 // no leader answers, and contacts the servers that the leader does not reach. That gives them a
@@ -39,6 +43,10 @@ class SecondServerWatch {
   bool HasRecentSoleCopy() const;
   bool NeedsPathSearch(const std::string& address) const;
   bool IsWatching(const std::string& address) const { return endpoints_.contains(address); }
+
+  // A successor process needs the last report too, while no leader answers.
+  void SaveState(pb::SavedSecondServerWatch& saved) const;
+  void RestoreState(const pb::SavedSecondServerWatch& saved);
 
  private:
   // An address of a server that the leader does not reach.

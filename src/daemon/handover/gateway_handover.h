@@ -37,13 +37,16 @@ class GatewayHandover final : public ProcessHandover {
   bool ServeSuccessor(const FileDescriptor& stop_signals) override;
 
  private:
+  // Pauses the threads and returns the result of `job`. While that is Unavailable, it lets them run
+  // and tries again; after `timeout` it returns OK.
+  Status PauseWhenAvailable(Duration timeout, const PausedThreads::Job& job);
+
   Status TakeOver(HandoverChannel& channel);
-  void ConnectToServers();
+  Status ConnectToServers();
   Status RestoreThreads(const pb::HandoverMessage::State& state, std::span<FileDescriptor> files);
 
   pb::HandoverMessage BuildOffer();
   Status HandOver(HandoverChannel& channel);
-  void PauseWithoutTransientConnections();
   Status SendState(HandoverChannel& channel);
 
   const std::string cluster_id_;

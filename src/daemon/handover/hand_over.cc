@@ -20,11 +20,16 @@ namespace {
 constexpr Duration kPreparationTimeout = 20s;
 // Afterwards, a connection that is still in its TLS handshake is closed.
 constexpr Duration kTransientConnectionTimeout = 2s;
-constexpr Duration kTransientConnectionPollInterval = 5ms;
 // The longest stall that a successor which hangs can cause.
 constexpr Duration kRestoreTimeout = 3s;
 // After EMFILE the connection stays in the backlog, so accepting again at once would spin.
 constexpr Duration kHandoverAcceptRetryDelay = 100ms;
+
+Status CheckThreadSavable(int /*thread_index*/, Gateway& gateway) {
+  PETAL_RETURN_IF_ERROR(gateway.GetClient().CheckSavable());
+  return gateway.HasTransientConnections() ? absl::UnavailableError("a connection is transient")
+                                           : absl::OkStatus();
+}
 
 }  // namespace
 
@@ -76,7 +81,7 @@ Status GatewayHandover::HandOver(HandoverChannel& channel) {
   if (prepared.files.size() != 1) return absl::DataLossError("the successor sent no pidfd");
   const ProcessHandle successor(std::move(prepared.files.front()));
 
-  PauseWithoutTransientConnections();
+  PETAL_RETURN_IF_ERROR(PauseWhenAvailable(kTransientConnectionTimeout, CheckThreadSavable));
   const Time pause_time = std::chrono::steady_clock::now();
   Status status = SendState(channel);
   if (status.ok())
@@ -95,23 +100,10 @@ Status GatewayHandover::HandOver(HandoverChannel& channel) {
   return status;
 }
 
-void GatewayHandover::PauseWithoutTransientConnections() {
-  const Time deadline = std::chrono::steady_clock::now() + kTransientConnectionTimeout;
-  const auto check_connections = [](int /*index*/, Gateway& gateway) {
-    return gateway.HasTransientConnections() ? absl::UnavailableError("") : absl::OkStatus();
-  };
-  while (!paused_threads_.emplace(threads_).RunJob(check_connections).ok() &&
-         std::chrono::steady_clock::now() < deadline) {
-    paused_threads_.reset();
-    std::this_thread::sleep_for(kTransientConnectionPollInterval);
-  }
-}
-
 Status GatewayHandover::SendState(HandoverChannel& channel) {
   std::vector<SavedFiles> thread_files(threads_.size());
   std::vector<FileDescriptor> state_files(threads_.size());
   PETAL_RETURN_IF_ERROR(paused_threads_->RunJob([&](int index, Gateway& gateway) {
-    PETAL_RETURN_IF_ERROR(gateway.GetClient().CheckSavable());
     ArenaMessage<pb::SavedGateway> saved;
     gateway.SaveState(thread_files[index], *saved);
     PETAL_ASSIGN_OR_RETURN(state_files[index], WriteMessageFile(*saved));

@@ -38,7 +38,9 @@ Status PausedThreads::RunJob(Job job) {
   state_->barrier.arrive_and_wait();
   state_->job = nullptr;
   Status status;
-  for (const Status& result : state_->results) status.Update(result);
+  for (const Status& result : state_->results) {
+    if (!result.ok() && (status.ok() || absl::IsUnavailable(status))) status = result;
+  }
   return status;
 }
 

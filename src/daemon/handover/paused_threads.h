@@ -24,7 +24,8 @@ class PausedThreads {
   PausedThreads& operator=(const PausedThreads&) = delete;
   ~PausedThreads();
 
-  // Once all threads have paused, runs `job` on them in parallel. Returns the first error.
+  // Once all threads have paused, runs `job` on them in parallel. Returns one of the errors, and
+  // Unavailable only if there is no other.
   Status RunJob(Job job);
 
  private:

@@ -18,7 +18,7 @@ namespace {
 
 // A server that has not answered by then is connected on demand.
 constexpr Duration kServerConnectionTimeout = 2s;
-constexpr Duration kServerConnectionPollInterval = 5ms;
+constexpr Duration kPauseRetryInterval = 5ms;
 constexpr Duration kStateTimeout = 30s;
 constexpr Duration kPredecessorExitTimeout = 5s;
 constexpr int kReservedDescriptorCount = 1 << 16;
@@ -43,8 +43,7 @@ Status GatewayHandover::Start() {
 }
 
 Status GatewayHandover::TakeOver(HandoverChannel& channel) {
-  ConnectToServers();
-  paused_threads_.emplace(threads_);
+  PETAL_RETURN_IF_ERROR(ConnectToServers());
   PETAL_ASSIGN_OR_RETURN(const ProcessHandle process, ProcessHandle::Open(getpid()));
   GrowDescriptorTable(process.GetFile());
   pb::HandoverMessage message;
@@ -78,16 +77,22 @@ Status GatewayHandover::TakeOver(HandoverChannel& channel) {
   return absl::OkStatus();
 }
 
-void GatewayHandover::ConnectToServers() {
-  const Time deadline = std::chrono::steady_clock::now() + kServerConnectionTimeout;
-  const auto connect_thread = [this](int index, Gateway& gateway) {
+// Leaves the threads paused.
+Status GatewayHandover::ConnectToServers() {
+  return PauseWhenAvailable(kServerConnectionTimeout, [this](int index, Gateway& gateway) {
     const auto& servers = GetOffer().threads(index).connected_servers();
-    const bool is_finished = gateway.GetClient().ConnectToServers({servers.begin(), servers.end()});
-    return is_finished ? absl::OkStatus() : absl::UnavailableError("");
-  };
-  while (!PausedThreads(threads_).RunJob(connect_thread).ok() &&
-         std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(kServerConnectionPollInterval);
+    return gateway.GetClient().ConnectToServers({servers.begin(), servers.end()});
+  });
+}
+
+Status GatewayHandover::PauseWhenAvailable(Duration timeout, const PausedThreads::Job& job) {
+  const Time deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    Status status = paused_threads_.emplace(threads_).RunJob(job);
+    if (!absl::IsUnavailable(status)) return status;
+    if (std::chrono::steady_clock::now() >= deadline) return absl::OkStatus();
+    paused_threads_.reset();
+    std::this_thread::sleep_for(kPauseRetryInterval);
   }
 }
 

@@ -25,6 +25,8 @@ struct ClusterConfig {
   bool grows_when_full = false;
   // See SimulatedCluster::PartitionFromMetadata.
   bool blocks_tunnels = std::getenv("PETAL_TEST_TUNNELS") == nullptr;
+  // Every gateway keeps handing over to a successor process; see gateway_handover.cc.
+  bool has_gateway_handovers = std::getenv("PETAL_TEST_HANDOVERS") != nullptr;
   size_t rack_count = 0;  // 0 leaves the racks unknown.
   ClusterOptions cluster;
   paxos::LogOptions log;

@@ -17,6 +17,7 @@ GatewayNode::Instance::~Instance() {
     request.disk = nullptr;
   }
   // Disks must not outlive the client, and buffers must.
+  tasks.CancelAll();
   sessions.clear();
   client = nullptr;
   node.instance_ = nullptr;
@@ -37,8 +38,10 @@ void GatewayNode::Launch() {
   exited_instance_ids_.push_back(options.instance_id);
   options.known_servers = known_servers_;
   instance_ = &process.Emplace<Instance>(*this);
+  instance_->options = options;
   instance_->client = Client::Start(process, process.GetNetwork(), std::move(options));
   instance_->client->WaitUntilReady([this] { instance_->is_ready = true; });
+  if (GetConfig().has_gateway_handovers) instance_->tasks.Spawn(RepeatHandovers());
 }
 
 std::vector<std::shared_ptr<Disk>> GatewayNode::ListDisks() const {
@@ -59,39 +62,51 @@ bool GatewayNode::SubmitRequest(const std::string& export_name, const DiskReques
   const auto [session, is_new] = instance_->sessions.try_emplace(disk);
   if (is_new) session->second = history_.OpenSession(GetRegisteredName(), export_name);
   const RequestId id = history_.BeginRequest(session->second, request);
-  PendingRequest& pending =
-      instance_->pending_requests[id] = {disk, request, {}, std::move(on_done)};
-  const auto finish = [this, id, request,
-                       start_time = simulation_.GetElapsedTime()](const Status& status) {
-    history_.EndRequest(id, status, instance_->pending_requests.at(id).buffer);
-    if (status.ok() && request.kind == RequestKind::kWrite)
-      checker_.CheckWrite(history_, id, request, ListOverwrites(id), {GetName(), start_time});
-    FinishRequest(id, status);
-  };
+  PendingRequest& pending = instance_->pending_requests[id] = {
+      disk, request, {}, std::move(on_done), simulation_.GetElapsedTime()};
   switch (request.kind) {
     case RequestKind::kRead:
       pending.buffer.assign(request.length, 0xEE);  // A byte that the read skips matches no write.
-      disk->Read(request.offset, pending.buffer, finish);
+      disk->Read(request.offset, pending.buffer, BindCompletion(id));
       break;
     case RequestKind::kWrite:
       pending.buffer.resize(request.length);
       FillWritePattern(id, request.offset, pending.buffer);
-      disk->Write(request.offset, pending.buffer, finish);
+      disk->Write(request.offset, pending.buffer, BindCompletion(id));
       break;
     case RequestKind::kWriteZeroes:
-      disk->WriteZeroes(request.offset, request.length, finish);
+      disk->WriteZeroes(request.offset, request.length, BindCompletion(id));
       break;
     case RequestKind::kWriteAllocatedZeroes:
-      disk->WriteAllocatedZeroes(request.offset, request.length, finish);
+      disk->WriteAllocatedZeroes(request.offset, request.length, BindCompletion(id));
       break;
     case RequestKind::kGetExtents:
-      disk->GetExtents(request.offset, request.length, [this, id](const auto& extents) {
-        history_.EndExtentsRequest(id, extents);
-        FinishRequest(id, extents.status());
-      });
+      SubmitExtentsRequest(id);
       break;
   }
+  pending.disk_request = disk->GetLastRequestId();
   return true;
+}
+
+StatusCallback GatewayNode::BindCompletion(RequestId id) {
+  return [this, id](const Status& status) {
+    const PendingRequest& pending = instance_->pending_requests.at(id);
+    history_.EndRequest(id, status, pending.buffer);
+    if (status.ok() && pending.parameters.kind == RequestKind::kWrite) {
+      checker_.CheckWrite(history_, id, pending.parameters, ListOverwrites(id),
+                          {GetName(), pending.start_time});
+    }
+    FinishRequest(id, status);
+  };
+}
+
+void GatewayNode::SubmitExtentsRequest(RequestId id) {
+  const PendingRequest& pending = instance_->pending_requests.at(id);
+  pending.disk->GetExtents(pending.parameters.offset, pending.parameters.length,
+                           [this, id](const auto& extents) {
+                             history_.EndExtentsRequest(id, extents);
+                             FinishRequest(id, extents.status());
+                           });
 }
 
 std::vector<RequestId> GatewayNode::ListPendingRequests(const std::string& export_name) const {

@@ -6,6 +6,7 @@
 
 #include "client/client.h"
 #include "client/routing/server_address_cache.h"
+#include "runtime/task.h"
 #include "simulation/checker/durability_checker.h"
 #include "simulation/checker/history.h"
 #include "simulation/cluster/simulated_node.h"
@@ -43,6 +44,9 @@ class GatewayNode final : public SimulatedNode {
   // Returns whether `block` holds the bytes that a pending write stores in one of its blocks.
   bool MatchesPendingWrite(ByteSpan block) const;
 
+  // Replaces the running client by a successor, shortly, unless it has no state to pass on.
+  void StartHandover() { instance_->tasks.Spawn(HandOver()); }
+
   SimulatedWatermarkStore& GetWatermarkStore() { return *watermarks_; }
 
  private:
@@ -51,6 +55,8 @@ class GatewayNode final : public SimulatedNode {
     DiskRequest parameters;
     std::vector<uint8_t> buffer;
     StatusCallback on_done;
+    Duration start_time;
+    DiskRequestId disk_request = 0;
   };
 
   // The state that one process loses when it crashes.
@@ -59,17 +65,26 @@ class GatewayNode final : public SimulatedNode {
     ~Instance();
 
     GatewayNode& node;
+    ClientOptions options;
     std::unique_ptr<Client> client;
     bool is_ready = false;
     std::map<std::shared_ptr<Disk>, History::SessionId> sessions;  // Ordered by address.
     std::map<RequestId, PendingRequest> pending_requests;
+    TaskScope tasks;
   };
 
   void Launch() override;
   void ClearHostMemory() override { watermarks_->RemoveAllArrays(); }
   // Returns the later pending writes that replace the 4 KiB write `id`; none for another length.
   std::vector<RequestId> ListOverwrites(RequestId id) const;
+  StatusCallback BindCompletion(RequestId id);
+  void SubmitExtentsRequest(RequestId id);
   void FinishRequest(RequestId id, const Status& status);
+
+  // Defined in gateway_handover.cc.
+  Task<> RepeatHandovers();
+  Task<> HandOver();
+  void ReplaceClient(std::unique_ptr<Client> successor);
 
   const Simulation& simulation_;
   History& history_;

@@ -11,8 +11,9 @@ class SimulatedWatermarkStore final : public WatermarkStore {
  public:
   StatusOr<WatermarkArray> CreateArray(uint64_t instance, DiskId disk,
                                        uint32_t segment_count) override {
-    Array& array = arrays_[{instance, disk}] = {std::make_unique<StoredWatermark[]>(segment_count),
-                                                segment_count};
+    Array& array = arrays_[{instance, disk}];
+    if (array.entries == nullptr)
+      array = {std::make_unique<StoredWatermark[]>(segment_count), segment_count};
     return array.entries;
   }
   void RemoveArray(uint64_t instance, DiskId disk) override { arrays_.erase({instance, disk}); }
