@@ -42,8 +42,10 @@ std::optional<pb::ServerReachability> BuildServerReachability(const LeaderContex
     pb::ServerReachability::Endpoint& endpoint = *report.add_unreached_endpoints();
     endpoint.set_server(name);
     endpoint.set_address(address);
-    const Duration age = context.GetTime() - monitor.GetExclusions(*stores.begin()).change_time;
-    endpoint.set_has_just_failed(is_down && age < kMaxVerdictAge);
+    const auto has_new_verdict = [&](StoreId store) {
+      return context.GetTime() - monitor.GetExclusions(store).change_time < kMaxVerdictAge;
+    };
+    endpoint.set_has_just_failed(is_down && std::ranges::any_of(stores, has_new_verdict));
   }
   return report;
 }
