@@ -129,6 +129,8 @@ void EmulatedServer::HandleLeaderRequest(Channel& channel, const pb::Request& re
   Responder responder(channel, request);
   if (request.has_seal()) {
     responder.Send(BuildSealReports(request.seal()));
+  } else if (request.has_recovery()) {
+    responder.SendStatus(absl::OkStatus());
   } else if (request.has_probe()) {
     pb::Response response;
     response.set_is_reachable(shared_.is_running.at(request.probe().address()));

@@ -144,6 +144,7 @@ Status RunBenchCommand(const BenchArguments& arguments, const GlobalOptions& glo
     const nlohmann::ordered_json report = BuildReport(options, measurements);
     // Names and messages from an NBD server need not be UTF-8.
     constexpr auto kErrorHandler = nlohmann::ordered_json::error_handler_t::replace;
+    MarkOutputUsed();
     fmt::print("{}", global.json ? report.dump(-1, ' ', false, kErrorHandler) + "\n"
                                  : bench::FormatReport(report));
     std::fflush(stdout);

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/parse.h"
+#include "cli/output.h"
 #include "daemon/credential_files.h"
 #include "runtime/files.h"
 
@@ -16,7 +17,9 @@ namespace {
 constexpr int kFailureExitCode = 1;
 constexpr int kUsageExitCode = 2;
 
-void PrintError(std::string message) {
+void PrintError(const Status& status, bool as_json) {
+  if (as_json) PrintErrorDocument(status);
+  std::string message = GetMessage(status);
   std::ranges::replace(message, '\n', ' ');
   std::fflush(stdout);
   // fmt::print would throw if the stream is broken.
@@ -42,8 +45,10 @@ std::string ListSubcommands(const CLI::App& command) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-int ReportUsageError(const CLI::App& command, const std::string& message) {
-  PrintError(fmt::format("{}; see '{} --help'", message, GetFullName(command)));
+int ReportUsageError(const CLI::App& command, const std::string& message, bool as_json) {
+  PrintError(
+      absl::InvalidArgumentError(fmt::format("{}; see '{} --help'", message, GetFullName(command))),
+      as_json);
   return kUsageExitCode;
 }
 
@@ -115,14 +120,19 @@ int CommandLine::Run(int argument_count, const char* const* arguments) {
   } catch (const CLI::Success& request) {
     return root_.exit(request);
   } catch (const CLI::ParseError& error) {
+    // The error may have preceded the flag's callback.
+    const bool as_json =
+        std::count(arguments, arguments + argument_count, std::string_view("--json")) != 0;
     // An unexpected argument is usually the cause of any other error, such as a missing option.
     const std::vector<std::string> unexpected = root_.remaining(/*recurse=*/true);
     const CLI::App& command = FindInnermostCommand(root_);
-    if (unexpected.empty()) return ReportUsageError(command, error.what());
+    if (unexpected.empty()) return ReportUsageError(command, error.what(), as_json);
     const std::string names = ListSubcommands(command);
     const bool is_command = !names.empty() && !unexpected[0].starts_with('-');
-    return ReportUsageError(command, fmt::format("unexpected argument '{}'{}", unexpected[0],
-                                                 is_command ? "; the commands are " + names : ""));
+    return ReportUsageError(command,
+                            fmt::format("unexpected argument '{}'{}", unexpected[0],
+                                        is_command ? "; the commands are " + names : ""),
+                            as_json);
   }
   options_.is_timeout_explicit = root_.count("--timeout") > 0;
   return RunAction(FindInnermostCommand(root_));
@@ -141,11 +151,11 @@ int CommandLine::RunAction(const CLI::App& command) const {
       status = MakeFileError("write", "standard output");
     }
     if (status.ok()) return 0;
-    PrintError(GetMessage(status));
+    PrintError(status, options_.json);
     return kFailureExitCode;
   }
-  return ReportUsageError(command,
-                          fmt::format("expected a command ({})", ListSubcommands(command)));
+  return ReportUsageError(command, fmt::format("expected a command ({})", ListSubcommands(command)),
+                          options_.json);
 }
 
 CLI::Option* AddSizeOption(CLI::App& command, const std::string& name, uint64_t& value,

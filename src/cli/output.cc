@@ -5,9 +5,12 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "protocol/error_codes.h"
 
 namespace petal {
 namespace {
+
+bool is_output_used = false;
 
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
@@ -66,7 +69,18 @@ Json ConvertToJson(const Message& message) {
   return object;
 }
 
+void MarkOutputUsed() { is_output_used = true; }
+
+void PrintErrorDocument(const Status& status) {
+  if (is_output_used) return;
+  const Json document = {
+      {"error", {{"code", GetErrorCodeName(status)}, {"message", GetMessage(status)}}}};
+  // fmt::print would throw if the stream is broken.
+  std::puts(document.dump(-1, ' ', false, Json::error_handler_t::replace).c_str());
+}
+
 void PrintResult(bool as_json, const Json& document, const std::string& text) {
+  MarkOutputUsed();
   if (as_json) {
     fmt::print("{}\n", document.dump(2, ' ', false, Json::error_handler_t::replace));
   } else {

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/status.h"
+
 namespace petal {
 
 using Json = nlohmann::ordered_json;
@@ -16,6 +18,12 @@ Json ConvertToJson(const google::protobuf::Message& message);
 
 // Prints `document` if `as_json` is set, and otherwise `text`, to standard output.
 void PrintResult(bool as_json, const Json& document, const std::string& text);
+
+// Declares that standard output has a result, or an image, that no error document may follow.
+// PrintResult calls it.
+void MarkOutputUsed();
+// Prints the document of a failed command, unless standard output is used.
+void PrintErrorDocument(const Status& status);
 
 // Rows of cells. The first row is usually a header.
 using Table = std::vector<std::vector<std::string>>;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/error_codes.h"
+
 namespace petal {
 namespace {
 
@@ -185,10 +187,12 @@ pb::Error Encode(const Status& status) {
   pb::Error message;
   message.set_code(static_cast<uint32_t>(status.code()));
   message.set_message(GetMessage(status));
+  message.set_is_in_use(IsInUse(status));
   return message;
 }
 
 Status Decode(const pb::Error& message) {
+  if (message.is_in_use()) return MakeInUseError(message.message());
   const bool is_known = message.code() <= static_cast<uint32_t>(StatusCode::kUnauthenticated);
   return {is_known ? static_cast<StatusCode>(message.code()) : StatusCode::kUnknown,
           message.message()};

@@ -184,7 +184,8 @@ def test_export_of_a_snapshot_overwrites_only_on_request(cluster, tmp_path):
 def test_restore_without_space_leaves_the_disk_unchanged(new_cluster):
     new_cluster.create("--device-size", "64M", server_count=2)
     uri = new_cluster.create_attached_disk("vm", "36M")
-    write_pattern(uri, seed=1, length=36 * MIB)
+    for offset in (0, 18 * MIB):
+        write_pattern(uri, seed=1, offset=offset, length=18 * MIB)
     new_cluster.run("snapshot", "create", "vm@old")
     write_pattern(uri, seed=2, length=MIB)
     with start_petal(new_cluster, "disk", "export", "vm@old", "-") as exporter, start_petal(

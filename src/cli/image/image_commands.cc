@@ -203,6 +203,7 @@ void AddExportCommand(CommandLine& command_line, CLI::App& group) {
                             "Replace an existing file, or the content of a block device");
   command.SetAction([options](const GlobalOptions& global) -> Status {
     const bool is_standard_output = IsStandardOutput(options->path);
+    if (is_standard_output) MarkOutputUsed();
     PETAL_ASSIGN_OR_RETURN(const CopyResult result, ExportImage(global, *options));
     if (!is_standard_output) PrintCopyResult(global, "Exported", options->name, result);
     return absl::OkStatus();

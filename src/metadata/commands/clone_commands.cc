@@ -6,6 +6,7 @@
 
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/ownership_commands.h"
+#include "protocol/error_codes.h"
 
 namespace petal {
 namespace {
@@ -79,7 +80,7 @@ Status CheckNoClones(const GlobalState& state, const DiskState& disk,
     }
     names.push_back(state.disks.at(id).record.name());
   }
-  return absl::FailedPreconditionError(fmt::format(
+  return MakeInUseError(fmt::format(
       "snapshot \"{}@{}\" has clones: {}; delete them or run `petal disk flatten` on each first",
       disk.record.name(), snapshot.name(), fmt::join(names, ", ")));
 }

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "metadata/commands/clone_commands.h"
+#include "protocol/error_codes.h"
 #include "protocol/replica_size.h"
 
 namespace petal {
@@ -54,7 +55,7 @@ Status CheckNameIsFree(const GlobalState& state, const std::string& name) {
 template <typename Record>
 Status CheckNotAttached(const char* kind, const std::string& name, const Record& record) {
   if (record.attachments().empty()) return absl::OkStatus();
-  return absl::FailedPreconditionError(
+  return MakeInUseError(
       fmt::format("{0} \"{1}\" is attached to {2}; run `petal disk detach {1} --gateway {2}` first",
                   kind, name, record.attachments(0)));
 }
@@ -215,7 +216,7 @@ StatusOr<Mutation> PreparePublishDisk(const GlobalState& state,
   PETAL_RETURN_IF_ERROR(CheckNameIsFree(state, request.name()));
   PETAL_RETURN_IF_ERROR(ValidateSize(request.size_bytes(), disk->segments.size()));
   if (!disk->ListGateways().empty()) {
-    return absl::FailedPreconditionError(
+    return MakeInUseError(
         fmt::format("disk \"{}\" is attached; detach it first", request.temporary_name()));
   }
   pb::DiskRecord record = disk->record;
@@ -252,7 +253,7 @@ StatusOr<Mutation> PrepareDeleteDisk(const GlobalState& state,
     PETAL_RETURN_IF_ERROR(CheckNoClones(state, *disk, snapshot));
   }
   if (!record.snapshots().empty()) {
-    return absl::FailedPreconditionError(
+    return MakeInUseError(
         fmt::format("disk \"{0}\" has snapshots; delete them first (`petal snapshot list {0}`)",
                     record.name()));
   }

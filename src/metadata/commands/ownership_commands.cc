@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "metadata/commands/disk_commands.h"
+#include "protocol/error_codes.h"
 
 namespace petal {
 namespace {
@@ -61,7 +62,7 @@ Status CheckSameOptions(const pb::Attachment& attachment,
       request.has_protocol() && request.protocol() != attachment.protocol();
   const bool has_other_uid = request.has_uid() && request.uid() != attachment.uid();
   if (!has_other_protocol && !has_other_uid) return absl::OkStatus();
-  return absl::FailedPreconditionError(
+  return MakeInUseError(
       fmt::format("\"{}\" is already attached to {} with another {}; detach it first",
                   request.name(), request.gateway(), has_other_protocol ? "--protocol" : "--uid"));
 }
@@ -176,7 +177,7 @@ StatusOr<Mutation> PrepareAttach(const GlobalState& state,
   if (request.force() && !attachments.is_snapshot) gateways.Clear();
   if (Contains(gateways, gateway)) return Mutation();
   if (!gateways.empty() && !attachments.is_snapshot && !request.shared()) {
-    return absl::FailedPreconditionError(
+    return MakeInUseError(
         fmt::format("disk \"{}\" is already attached to {}; detach it, or use --shared for a live "
                     "migration or --force to fence that gateway",
                     request.name(), gateways.Get(0)));
@@ -222,7 +223,7 @@ StatusOr<Mutation> PrepareDetach(const GlobalState& state,
 
 Status CheckNoAttachments(const std::string& name, const Names& gateways) {
   if (gateways.empty()) return absl::OkStatus();
-  return absl::FailedPreconditionError(
+  return MakeInUseError(
       fmt::format("\"{0}\" is attached to {1}, whose guest or export would see its data change; "
                   "run `petal disk detach {0} --gateway {1}` first",
                   name, gateways.Get(0)));
