@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "metadata/commands/clone_commands.h"
 #include "metadata/commands/commands.h"
 #include "metadata/commands/conflict_commands.h"
 #include "metadata/leader/admin/command_confirmation.h"
@@ -56,7 +57,8 @@ Leader::Leader(Node& node, GlobalState& state, paxos::ReplicatedLog& log,
              problem_finder_) {
   observer_ = this;
   for (const auto& [id, disk] : state.disks) {
-    if (disk.record.release_requested()) release_times_[id] = context_.GetTime();
+    if (disk.record.release_requested() || HasFlattenOwner(disk.record))
+      release_times_[id] = context_.GetTime();
   }
   tasks_.Spawn(RunTicks());
   tasks_.Spawn(RunCleanup());
@@ -97,6 +99,8 @@ void Leader::OnDiskChanged(const DiskState& disk, const std::set<std::string>& o
   if (!disk.IsHandedOver()) reconciler_.MarkDisk(disk.record.id());
   if (disk.record.release_requested()) {
     release_times_.try_emplace(disk.record.id(), context_.GetTime());
+  } else if (HasFlattenOwner(disk.record)) {
+    release_times_[disk.record.id()] = context_.GetTime();
   } else {
     release_times_.erase(disk.record.id());
   }
@@ -359,6 +363,13 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
 Task<CallResult> Leader::HandleOwnerRequest(pb::Command command) {
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation,
                             PrepareOwnerCommand(context_.state, command.owner()));
+  const pb::OwnerRequest& request = command.owner().request();
+  if (mutation && request.action() == pb::OwnerRequest::UNLINK_PARENT) {
+    // Later trims leave no whiteouts, so no metadata recovery may restore the link.
+    const std::string name = context_.state.disks.at(request.disk()).record.name();
+    PETAL_CO_RETURN_IF_ERROR(
+        co_await ConfirmDiskRecord(context_, monitor_, servers_, backup_writer_, name));
+  }
   if (mutation) PETAL_CO_RETURN_IF_ERROR(co_await log_.Commit(std::move(command)));
   co_return pb::Response();
 }
@@ -382,7 +393,8 @@ void Leader::RevokeOverdueOwners() {
     // Earlier silence does not count: after a partition, the owner may reconnect a moment later.
     const Duration silence = std::min(gateways_.GetSilence(disk.owner(), id), request_age);
     if (silence > timing.ScaleLeaderTimeout(kOwnerSilenceTimeout) ||
-        (!is_attached && request_age > timing.ScaleLeaderTimeout(kDetachTimeout))) {
+        (!is_attached && disk.release_requested() &&
+         request_age > timing.ScaleLeaderTimeout(kDetachTimeout))) {
       tasks_.Spawn(RevokeOwner(id, "it did not release the disk"));
     }
   }

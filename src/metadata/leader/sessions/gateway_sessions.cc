@@ -19,9 +19,18 @@ constexpr Duration kReplacementPingTimeout = 3s;
 // Longer than the interval at which a refused gateway registers again.
 constexpr Duration kContradictionTimeout = 10s;
 
+// All that a gateway thread needs to read the disk for its clones.
+pb::DiskView DescribeAncestor(const DiskState& disk) {
+  pb::DiskView view;
+  view.set_id(disk.record.id());
+  view.set_slot_count(static_cast<uint32_t>(disk.segments.size()));
+  if (disk.record.has_parent()) *view.mutable_parent() = disk.record.parent();
+  return view;
+}
+
 pb::DiskView DescribeDisk(const DiskState& disk, const std::string& gateway) {
   const pb::DiskRecord& record = disk.record;
-  pb::DiskView view;
+  pb::DiskView view = DescribeAncestor(disk);
   const auto add_export = [&](const auto& source, const std::string& name, Layer layer) {
     if (std::count(source.attachments().begin(), source.attachments().end(), gateway) == 0) return;
     pb::DiskView::Export& description = *view.add_exports();
@@ -34,8 +43,7 @@ pb::DiskView DescribeDisk(const DiskState& disk, const std::string& gateway) {
   for (const pb::SnapshotRecord& snapshot : record.snapshots()) {
     add_export(snapshot, record.name() + "@" + snapshot.name(), snapshot.layer());
   }
-  view.set_id(record.id());
-  view.set_slot_count(static_cast<uint32_t>(disk.segments.size()));
+  if (record.flatten().is_running()) view.set_flatten_block(record.flatten().next_block());
   view.set_generation(record.generation());
   view.set_owner_instance(record.owner_instance());
   view.set_tenure_start(record.tenure_start());
@@ -55,22 +63,23 @@ std::string SignGrant(LeaderContext& context, const pb::RelayedRequest& grant) {
 }
 
 // A server that is cut from the leader learns of new snapshot attachments only from the gateway.
-void AddSnapshotGrant(LeaderContext& context, const std::string& gateway, pb::DiskView& view) {
-  if (std::ranges::none_of(view.exports(), &pb::DiskView::Export::snapshot_layer)) {
-    return;
-  }
+void AddSnapshotGrant(LeaderContext& context, const DiskState& state, const std::string& gateway,
+                      pb::DiskView& view) {
   pb::RelayedRequest relayed;
   pb::MapUpdate& grant = *relayed.mutable_request()->mutable_map_update();
   grant.set_epoch(context.state.epoch);
   pb::DiskLayers& disk = *grant.add_layers();
   disk.set_disk(view.id());
-  for (const pb::DiskView::Export& description : view.exports()) {
-    if (description.snapshot_layer() == 0) continue;
+  for (const pb::SnapshotRecord& snapshot : state.record.snapshots()) {
+    if (std::ranges::count(snapshot.attachments(), gateway) == 0 &&
+        !std::ranges::binary_search(snapshot.clone_gateways(), gateway)) {
+      continue;
+    }
     pb::SnapshotReader& reader = *disk.add_snapshot_readers();
     reader.set_gateway(gateway);
-    reader.set_layer(description.snapshot_layer());
+    reader.set_layer(snapshot.layer());
   }
-  view.set_snapshot_grant(SignGrant(context, relayed));
+  if (!disk.snapshot_readers().empty()) view.set_snapshot_grant(SignGrant(context, relayed));
 }
 
 // The owner may learn of a resize or a snapshot before a storage server does.
@@ -257,10 +266,31 @@ Task<Status> GatewaySessions::ForgetUnusedGateways() {
   co_return absl::OkStatus();
 }
 
-GatewaySession* GatewaySessions::MarkChanged(const std::string& gateway, DiskId disk) {
-  GatewaySession* session = FindSession(gateway, disk);
-  if (session != nullptr) ScheduleUpdate(*session);
-  return session;
+absl::InlinedVector<GatewaySession*, 4> GatewaySessions::MarkChanged(const std::string& gateway,
+                                                                     DiskId disk) {
+  absl::InlinedVector<GatewaySession*, 4> sessions;
+  const GatewaySession* home_session = FindSession(gateway, disk);
+  for (auto entry = sessions_.lower_bound({gateway, 0});
+       entry != sessions_.end() && entry->first.first == gateway; ++entry) {
+    GatewaySession& session = sessions_.at(entry->first);
+    if (&session != home_session && !session.known_disks.contains(disk)) continue;
+    ScheduleUpdate(session);
+    sessions.push_back(&session);
+  }
+  return sessions;
+}
+
+absl::btree_set<DiskId> GatewaySessions::ListDisks(const GatewaySession& session) {
+  const GlobalState& state = context_.state;
+  absl::btree_set<DiskId> ids;
+  if (FindSession(session.name, session.shard_index) != &session) return ids;
+  const uint32_t shard_count = state.gateways.at(session.name).shard_count();
+  for (const DiskId id : state.GetGatewayDisks(session.name)) {
+    if (id % shard_count != session.shard_index) continue;
+    const DiskState* disk = state.FindDisk(id);
+    while (disk != nullptr && ids.insert(disk->record.id()).second) disk = state.FindParent(*disk);
+  }
+  return ids;
 }
 
 void GatewaySessions::UpdateAllSessions() {
@@ -274,7 +304,7 @@ void GatewaySessions::ScheduleUpdate(GatewaySession& session) {
 
 void GatewaySessions::OnSegmentActivated(SegmentId id) {
   for (const std::string& gateway : context_.state.disks.at(id.disk).ListGateways()) {
-    if (GatewaySession* session = MarkChanged(gateway, id.disk))
+    for (GatewaySession* session : MarkChanged(gateway, id.disk))
       session->changed_segments.insert(id);
   }
 }
@@ -282,14 +312,14 @@ void GatewaySessions::OnSegmentActivated(SegmentId id) {
 void GatewaySessions::OnDiskChanged(const DiskState& disk,
                                     const std::set<std::string>& old_gateways) {
   const DiskId id = disk.record.id();
-  std::set<std::string> gateways = disk.ListGateways();
+  const std::set<std::string> gateways = disk.ListGateways();
   for (const std::string& gateway : old_gateways) {
+    if (gateways.contains(gateway)) continue;
     // If it is attached again before the next update, it has missed segment changes in between.
-    GatewaySession* session = FindSession(gateway, id);
-    if (gateways.insert(gateway).second && session != nullptr) session->known_disks.erase(id);
+    for (GatewaySession* session : MarkChanged(gateway, id)) session->known_disks.erase(id);
   }
   for (const std::string& gateway : gateways) {
-    if (GatewaySession* session = MarkChanged(gateway, id)) session->changed_disks.insert(id);
+    for (GatewaySession* session : MarkChanged(gateway, id)) session->changed_disks.insert(id);
   }
 }
 
@@ -304,20 +334,22 @@ void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
   session.sent_epoch = state.epoch;
   context_.AddMetadataAddresses(update);
   context_.AddRevocations(update, session.sent_revocation_count);
-  const bool is_present = FindSession(session.name, session.shard_index) == &session;
-  const uint32_t shard_count = is_present ? state.gateways.at(session.name).shard_count() : 1;
-  for (const DiskId id : state.GetGatewayDisks(session.name)) {
-    if (!is_present || id % shard_count != session.shard_index) continue;
+  const absl::btree_set<DiskId> old_disks = std::exchange(session.known_disks, ListDisks(session));
+  for (const DiskId id : session.known_disks) {
     update.add_disk_ids(id);
-    const bool is_new = session.known_disks.insert(id).second;
+    const bool is_new = !old_disks.contains(id);
     if (!is_new && !session.changed_disks.contains(id)) continue;
     const DiskState& disk = state.disks.at(id);
-    pb::DiskView& view = *update.add_disks() = DescribeDisk(disk, session.name);
-    AddSnapshotGrant(context_, session.name, view);
-    AddWriteGrant(context_, disk, view);
+    const bool is_in_shard = FindSession(session.name, id) == &session;
+    pb::DiskView& view = *update.add_disks() =
+        is_in_shard ? DescribeDisk(disk, session.name) : DescribeAncestor(disk);
+    AddSnapshotGrant(context_, disk, session.name, view);
+    if (is_in_shard) AddWriteGrant(context_, disk, view);
     for (uint32_t index = 0; is_new && index < disk.segments.size(); ++index) {
-      // A changed record may be a new attachment.
-      if (std::max(disk.record.epoch(), disk.segments[index].config.epoch) <= known_epoch) continue;
+      // A changed record may be a new attachment. That of a clone need not change its ancestors.
+      if (is_in_shard &&
+          std::max(disk.record.epoch(), disk.segments[index].config.epoch) <= known_epoch)
+        continue;
       session.changed_segments.insert({id, index});
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <functional>
 #include <map>
@@ -71,7 +72,10 @@ class GatewaySessions {
   }
 
  private:
-  GatewaySession* MarkChanged(const std::string& gateway, DiskId disk);
+  // Schedules an update of the gateway's sessions that may need `disk`, and returns them.
+  absl::InlinedVector<GatewaySession*, 4> MarkChanged(const std::string& gateway, DiskId disk);
+  // The disks of the session's shard, and their ancestors.
+  absl::btree_set<DiskId> ListDisks(const GatewaySession& session);
   // Records the instance of `request`, but only if its process still runs after the latest other
   // instance has registered. A delayed registration would otherwise lock out its successor.
   Task<Status> CommitInstance(std::shared_ptr<Channel> channel, pb::RegisterGateway request);
