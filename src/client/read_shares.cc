@@ -7,7 +7,10 @@ namespace petal {
 namespace {
 
 // In k sweeps an excess spreads over about 3 * sqrt(k) slots in each direction.
-constexpr int kLevelingSweepCount = 32;
+constexpr int kLevelingSweepCount = 40;
+// These first sweeps take growing parts of a full step. Otherwise the first segment would absorb a
+// small imbalance alone, and leave one of its replicas without reads.
+constexpr double kDampedSweepCount = 16;
 
 void DivideAlongChain(std::span<const SegmentView* const> views, std::vector<ReadShares>& shares) {
   std::vector<bool> is_slot_readable(views.size());
@@ -42,8 +45,9 @@ struct ReplicaReads {
 };
 using SegmentReads = absl::InlinedVector<ReplicaReads, kMaxCopyCount>;
 
-// Redistributes the reads of one segment to its least loaded stores, up to a common load.
-void LevelSegment(SegmentReads& replicas) {
+// Redistributes the fraction `step` of one segment's reads to its least loaded stores, towards a
+// common load.
+void LevelSegment(SegmentReads& replicas, double step) {
   for (const auto [store, fraction] : replicas) store->segment_count -= *fraction;
   std::ranges::sort(replicas, {},
                     [](ReplicaReads replica) { return replica.store->GetSlotLoad(); });
@@ -54,7 +58,9 @@ void LevelSegment(SegmentReads& replicas) {
     level.segment_count += store->segment_count;
   }
   for (const auto [store, fraction] : replicas) {
-    *fraction = std::max(0.0, level.GetSlotLoad() * store->slot_count - store->segment_count);
+    const double target =
+        std::max(0.0, level.GetSlotLoad() * store->slot_count - store->segment_count);
+    *fraction += step * (target - *fraction);
     store->segment_count += *fraction;
   }
 }
@@ -74,8 +80,10 @@ void DivideByLeveling(std::span<const SegmentView* const> views, std::vector<Rea
       segments[index].push_back({&store, &share.fraction});
     }
   }
-  for (int sweep = 0; sweep < kLevelingSweepCount; ++sweep)
-    std::ranges::for_each(segments, LevelSegment);
+  for (int sweep = 1; sweep <= kLevelingSweepCount; ++sweep) {
+    for (SegmentReads& segment : segments)
+      LevelSegment(segment, std::min(1.0, sweep / kDampedSweepCount));
+  }
 }
 
 }  // namespace
