@@ -5,6 +5,7 @@
 #include <memory>
 #include <random>
 
+#include "cli/copies_option.h"
 #include "cli/protocol_option.h"
 #include "loadgen/bench.h"
 #include "loadgen/report.h"
@@ -34,6 +35,7 @@ void AddTargetOptions(CLI::App& command, bench::BenchOptions& options) {
   AddSizeOption(command, "--disk-size", target.disk_bytes, "Size of each disk")->excludes(uri);
   command.add_option("--name", target.name_prefix, "Prefix of the disks' names (default: random)")
       ->excludes(uri);
+  AddCopiesOption(command, [&target](uint32_t count) { target.copy_count = count; })->excludes(uri);
   command.add_option("--ring-of", target.ring_of, "Place the disks on the ring of this disk")
       ->excludes(uri);
   command

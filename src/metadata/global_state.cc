@@ -161,7 +161,7 @@ void GlobalState::EditHomes(const std::set<DiskId>& edited_disks, PlacementEdit 
     for (uint32_t index = 0; index < disk.slots.size(); ++index) {
       if (disk.copy_count != old_disk.copy_count ||
           disk.GetHomes(index) != old_disk.GetHomes(index)) {
-        observer->OnSlotMoved(id, index);
+        observer->OnHomesChanged({id, index});
       }
     }
   }

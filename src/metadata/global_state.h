@@ -107,7 +107,8 @@ class StateObserver {
   virtual void OnDiskDeleting(const DiskState& disk) = 0;
   // `edit` has been applied to GlobalState::placement.
   virtual void OnPlacementEdited(PlacementEdit edit) = 0;
-  virtual void OnSlotMoved(DiskId disk, uint32_t slot) = 0;
+  // The homes of the segment or the copy count of its disk have changed.
+  virtual void OnHomesChanged(SegmentId id) = 0;
   // It was added, restarted, expelled, readmitted or removed, or its server drains.
   virtual void OnStoreChanged(StoreId store) = 0;
   virtual void OnCredentialsRevoked() = 0;

@@ -57,6 +57,7 @@ enum class ProblemKind {
   kReplicaBypassed,
   kDiskUnmirrored,
   kDiskDegraded,
+  kThirdCopyMissing,
   kCopiesInOneRack,
   kScrubOverdue,
 

@@ -8,6 +8,7 @@
 
 #include "base/parse.h"
 #include "cli/admin/admin_command.h"
+#include "cli/copies_option.h"
 #include "cli/image/image_conversion.h"
 #include "cli/image/image_copy.h"
 #include "cli/image/image_file.h"
@@ -25,6 +26,8 @@ struct ImageOptions {
   std::string name;
   // 0 if any size is accepted.
   uint64_t expected_size = 0;
+  // 0 selects the default of the cluster.
+  uint32_t copy_count = 0;
   bool assume_raw = false;
   // Empty for a raw image.
   std::string format;
@@ -80,6 +83,7 @@ StatusOr<CopyResult> FillAndPublishDisk(const GlobalOptions& global, const Image
   pb::AdminRequest request;
   pb::AdminRequest::CreateDisk& create = *request.mutable_create_disk();
   create.set_name(temporary_name);
+  create.set_copy_count(options.copy_count);
   create.set_size_bytes(RoundUpToSectors(image.GetSize().value_or(kPipeDiskSize)));
   if (!image.GetSize()) create.set_slot_count(kPipeSlotCount);
   PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
@@ -175,6 +179,7 @@ void AddImportCommand(CommandLine& command_line, CLI::App& group) {
       ->required();
   command.AddName("NAME", "The new disk, which appears only if the import succeeds",
                   &options->name);
+  AddCopiesOption(command.GetApp(), [options](uint32_t count) { options->copy_count = count; });
   AddSizeOption(command.GetApp(), "--expected-size", options->expected_size,
                 "The size of FILE; a pipe needs it unless a partition table gives that size");
   CLI::Option* raw = command.GetApp().add_flag(

@@ -112,11 +112,7 @@ void Leader::OnDiskDeleting(const DiskState& disk) {
   reconciler_.MarkDisk(disk.record.id());
 }
 
-void Leader::OnSlotMoved(DiskId disk, uint32_t slot) {
-  const auto slot_count = static_cast<uint32_t>(context_.state.disks.at(disk).segments.size());
-  reconciler_.MarkSegment({disk, slot});
-  reconciler_.MarkSegment({disk, (slot + slot_count - 1) % slot_count});
-}
+void Leader::OnHomesChanged(SegmentId id) { reconciler_.MarkSegment(id); }
 
 void Leader::OnStoreChanged(StoreId store) {
   servers_.OnStoreChanged(store);

@@ -30,7 +30,7 @@ class Leader final : private StateObserver {
   void OnDiskChanged(const DiskState& disk, const std::set<std::string>& old_gateways) override;
   void OnDiskDeleting(const DiskState& disk) override;
   void OnPlacementEdited(PlacementEdit edit) override { edit(context_.placement); }
-  void OnSlotMoved(DiskId disk, uint32_t slot) override;
+  void OnHomesChanged(SegmentId id) override;
   void OnStoreChanged(StoreId store) override;
   void OnCredentialsRevoked() override;
 

@@ -39,34 +39,43 @@ void AddOversizedDisks(const LeaderContext& context, ProblemSet& problems) {
   for (const auto& [id, store] : state.placement.stores) {
     if (!store.is_leaving) capacities.push_back(store.capacity_bytes);
   }
-  if (capacities.size() < 2) return;
-  // The two copies of a segment need two devices, so the second largest one is the limit.
-  std::ranges::nth_element(capacities, capacities.begin() + 1, std::greater());
-  const double max_slot_bytes = kMaxOptionalFill * static_cast<double>(capacities[1]);
+  std::ranges::sort(capacities, std::greater());
   for (const auto& [id, disk] : context.placement.disks) {
-    if (disk.GetSlotBytes() <= max_slot_bytes) continue;
+    // Each copy of a segment needs a device, so the smallest of that many is the limit.
+    if (capacities.size() < disk.copy_count ||
+        disk.GetSlotBytes() <=
+            kMaxOptionalFill * static_cast<double>(capacities[disk.copy_count - 1])) {
+      continue;
+    }
     problems.insert({.kind = kDiskOversized, .disk = state.disks.at(id).record.name()});
   }
 }
 
-// With a single rack, no protection against the loss of a rack is configured.
-void AddRackConflicts(const GlobalState& state, ProblemSet& problems) {
-  const auto& racks = state.placement.server_racks;
-  const auto is_in_first_rack = [&](const auto& entry) {
-    return entry.second == racks.begin()->second;
-  };
-  if (std::all_of(racks.begin(), racks.end(), is_in_first_rack)) return;
-  std::map<TemplateId, size_t> conflict_counts;
-  for (const auto& [id, servers] : state.placement.ring_templates) {
-    for (size_t slot = 0; slot < servers.size(); ++slot) {
-      const ServerId next_server = servers[(slot + 1) % servers.size()];
-      if (racks.at(servers[slot]) == racks.at(next_server)) ++conflict_counts[id];
+// Counts the segments of `disk` whose homes could be in more of the cluster's `rack_count` racks.
+size_t CountSegmentsInSharedRacks(const GlobalState& state, const PlacementDisk& disk,
+                                  size_t rack_count) {
+  size_t segment_count = 0;
+  for (uint32_t index = 0; index < disk.slots.size(); ++index) {
+    const Homes homes = disk.GetHomes(index);
+    absl::InlinedVector<uint32_t, kMaxCopyCount> racks;
+    for (const StoreId home : homes) {
+      const uint32_t rack = state.placement.server_racks.at(state.store_boots.at(home).server);
+      if (std::ranges::count(racks, rack) == 0) racks.push_back(rack);
     }
+    if (racks.size() < std::min(homes.size(), rack_count)) ++segment_count;
   }
-  if (conflict_counts.empty()) return;
+  return segment_count;
+}
+
+void AddRackConflicts(const GlobalState& state, ProblemSet& problems) {
+  std::set<uint32_t> racks;
+  for (const auto& [server, rack] : state.placement.server_racks) racks.insert(rack);
+  // Disks with the same template and copy count have their homes on the same servers.
+  std::map<std::pair<TemplateId, uint32_t>, size_t> conflict_counts;
   for (const auto& [id, disk] : state.placement.disks) {
-    const auto count = conflict_counts.find(disk.ring_template);
-    if (count == conflict_counts.end()) continue;
+    const auto [count, is_new] = conflict_counts.try_emplace({disk.ring_template, disk.copy_count});
+    if (is_new) count->second = CountSegmentsInSharedRacks(state, disk, racks.size());
+    if (count->second == 0) continue;
     problems.insert({.kind = kCopiesInOneRack,
                      .disk = state.disks.at(id).record.name(),
                      .detail = FormatCount(count->second, "segment")});

@@ -317,6 +317,8 @@ void StatusReporter::AddDiskProblems(const DiskState& disk, ProblemSet& problems
     }
     if (health == Health::kUnavailable) {
       ++segment_counts[kDiskUnavailable];
+    } else if (CountCurrentCopies(id) >= kMinCopyCount) {
+      ++segment_counts[kThirdCopyMissing];
     } else {
       const bool is_unmirrored = config.has_owner && writing_servers.size() < 2;
       ++segment_counts[is_unmirrored ? kDiskUnmirrored : kDiskDegraded];
