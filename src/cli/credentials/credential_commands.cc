@@ -120,6 +120,7 @@ void AddCredentialCommands(CommandLine& command_line) {
       "credential", "Issue and revoke the credentials of nodes and users");
   const CLI::IsMember is_role({GetRoleName(pb::ROLE_METADATA), GetRoleName(pb::ROLE_STORAGE),
                                GetRoleName(pb::ROLE_GATEWAY), GetRoleName(pb::ROLE_ADMIN),
+                               std::string(kProvisionerRole), std::string(kViewerRole),
                                std::string(kNbdClientRole)});
 
   const auto options = std::make_shared<IssueOptions>();

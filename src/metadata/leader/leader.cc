@@ -14,6 +14,7 @@
 #include "metadata/leader/membership/stop_record.h"
 #include "metadata/leader/reconfiguration/owner_watermarks.h"
 #include "metadata/leader/reconfiguration/read_lease_record.h"
+#include "protocol/authorization.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -146,6 +147,8 @@ void Leader::DispatchRequest(Channel& channel, const pb::Request& request, Respo
   const pb::Role role = channel.GetPeer().role();
   if (role == pb::ROLE_GATEWAY) return HandleGatewayRequest(channel, request, std::move(responder));
   if (role == pb::ROLE_ADMIN && request.has_admin()) {
+    const Status status = CheckMayRequest(channel.GetPeerCredential(), request.admin());
+    if (!status.ok()) return responder.SendStatus(status);
     tasks_.Spawn(Respond(HandleAdminRequest(channel.shared_from_this(), request.admin()),
                          std::move(responder)));
   } else if (role == pb::ROLE_STORAGE && request.has_register_server() &&
