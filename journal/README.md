@@ -65,6 +65,7 @@ each defect.
 - [When to start re-mirroring a server that is down](early-remirroring.md)
 - [Where new blocks go on a full device](block-allocation.md)
 - [Where the documents contradicted each other or the brief](promises-against-documents.md)
+- [Where the third copy goes](third-homes.md)
 - [Who sends the second copy, and where a write goes](write-path-trade-offs.md)
 - [Why 130,000 seeds missed two wrong merges](repair-model.md)
 - [vhost-user-blk](vhost-user.md)
