@@ -426,6 +426,16 @@ class ClientNode final : public Client,
     return response;
   }
 
+  pb::Response ListOwnedSegments() {
+    pb::Response response;
+    for (auto& [id, session] : sessions_) {
+      for (uint32_t index = 0; index < session.GetSegmentCount(); ++index) {
+        session.FindSegment(index)->AddIfActive(*response.mutable_owned_segments());
+      }
+    }
+    return response;
+  }
+
   void HandleLeaderRequest(Channel& channel, const pb::Request& request) override {
     Responder responder(channel, request);
     if (request.has_get_endpoint()) return responder.Send(DescribeEndpoint(request.get_endpoint()));
@@ -436,6 +446,7 @@ class ClientNode final : public Client,
     }
     if (request.has_relay_call())
       return call_relay_.ForwardCall(request.relay_call(), std::move(responder));
+    if (request.has_list_owned_segments()) return responder.Send(ListOwnedSegments());
     if (!request.has_seal_owned_segments()) return;
     pb::Response response;
     for (const pb::Seal::Segment& segment : request.seal_owned_segments().segments()) {

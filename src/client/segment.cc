@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "protocol/conversions.h"
 
 namespace petal {
 namespace {
@@ -150,6 +151,15 @@ void Segment::SendReservations() {
 Version Segment::Seal(Epoch epoch) {
   write_set_.Seal(epoch);
   return {GetView().config.generation, write_set_.GetWatermark()};
+}
+
+void Segment::AddIfActive(pb::OwnedSegments& owned) {
+  if (!write_set_.IsActive()) return;
+  pb::OwnedSegments::Segment& entry = *owned.add_segments();
+  EncodeInto(GetView().id, *entry.mutable_id());
+  EncodeInto(Version{GetView().config.generation, write_set_.GetWatermark()},
+             *entry.mutable_watermark());
+  for (const Member& member : GetMembers()) entry.add_write_set(member.entry.store);
 }
 
 bool Segment::IsOutOfSpace() {

@@ -106,6 +106,9 @@ void AddRecoverCommand(CommandLine& command_line, CLI::App& group) {
           "Omit this server's version of each block whose newest version is unknown; repeatable")
       ->allow_extra_args(false)
       ->type_name("NODE");
+  command.GetApp().add_flag_callback(
+      "--gateway-stopped", [action] { action->set_is_gateway_stopped(true); },
+      "State that the disconnected gateway process which last owned the disk has stopped");
   command.GetApp().callback([is_accepted] {
     if (*is_accepted) return;
     throw CLI::ValidationError(

@@ -269,7 +269,7 @@ TEST_F(ReturnedCopyTest, IsRecoveredAfterADetachAndUnderANewLeader) {
   cluster_.FindLeader()->Kill();
   right_->Start();
   simulation_.RunFor(10s);
-  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk' is_gateway_stopped: true"));
   GetGateway(0).Start();
   ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
   ASSERT_OK(ReadDisk());

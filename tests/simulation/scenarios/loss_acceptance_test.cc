@@ -87,7 +87,8 @@ class LossAcceptanceTest : public MirrorScenarioWithServers<3> {
   // Unlike SimulatedCluster::CallAdmin, it stops retrying at its timeout.
   Task<> RunRecoverCommand(Duration timeout, Status& result) {
     SimulatedProcess& process = cluster_.GetAdminProcess();
-    const pb::AdminRequest request = MakeAdminRequest("recover_disk", "name: 'disk'");
+    const pb::AdminRequest request =
+        MakeAdminRequest("recover_disk", "name: 'disk' is_gateway_stopped: true");
     const auto response = co_await CallAdmin(process, process.GetNetwork(),
                                              cluster_.GetConfig().cluster, request, timeout);
     result = response.status();
@@ -143,14 +144,30 @@ TEST_F(LossAcceptanceTest, RecoveryIsRefusedWhileASnapshotIsAttached) {
   ASSERT_OK(ReadDisk(0, "disk@backup"));
 }
 
-TEST_F(LossAcceptanceTest, KnownBugRecoveryDoesNotFenceAPartitionedWriteSet) {
+TEST_F(LossAcceptanceTest, RecoveryIsRefusedWhileTheFormerOwnerMayRun) {
   cluster_.AddStorageNode();
   cluster_.SplitNetwork({&GetGateway(0), left_, right_});
   simulation_.RunFor(10s);
   ASSERT_FALSE(cluster_.CallAdmin("detach_disk", kAttachment, 5s).ok());
-  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
-  const bool is_acknowledged = RunRequest(kWriteFirstBlock).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_acknowledged), "is_acknowledged");
+  EXPECT_THAT(GetAdminError("recover_disk", "name: 'disk'"),
+              ::testing::AllOf(HasSubstr("gateway-0"), HasSubstr("--gateway-stopped")));
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  network_.Heal();
+  simulation_.RunFor(10s);
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
+  ASSERT_OK(ReadDisk());
+}
+
+TEST_F(LossAcceptanceTest, GatewayOnARebootedMachineCannotConfirmForItsPredecessor) {
+  cluster_.AddStorageNode();
+  for (SimulatedNode* node : std::initializer_list<SimulatedNode*>{&GetGateway(0), left_, right_}) {
+    node->PowerOff();
+  }
+  GetGateway(0).Start();
+  simulation_.RunFor(10s);
+  ASSERT_FALSE(cluster_.CallAdmin("detach_disk", kAttachment, 5s).ok());
+  EXPECT_THAT(GetAdminError("recover_disk", "name: 'disk'"), HasSubstr("--gateway-stopped"));
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk' is_gateway_stopped: true"));
 }
 
 TEST_F(LossAcceptanceTest, RemovalOfADeviceWithTheOnlyIntactCopyOfABlockIsRefused) {

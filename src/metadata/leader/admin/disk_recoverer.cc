@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "metadata/commands/clone_commands.h"
+#include "metadata/leader/admin/former_owners.h"
 
 namespace petal {
 
@@ -20,7 +21,8 @@ bool DiskRecoverer::GivesUpConflicts(const DiskState& disk, uint64_t idempotency
 }
 
 Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_key,
-                                   const std::set<std::string>& given_up_servers) {
+                                   const std::set<std::string>& given_up_servers,
+                                   bool is_gateway_stopped) {
   if (context_.state.HasSeenKey(idempotency_key)) return absl::OkStatus();
   PETAL_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
   for (const std::string& server : given_up_servers)
@@ -45,7 +47,10 @@ Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_k
                     fmt::join(members, ", ")));
   }
   if (!losses_.HasCommand(id, idempotency_key)) {
-    losses_.AddCommand(id, idempotency_key, std::move(indexes), given_up_servers);
+    losses_.AddCommand(id, idempotency_key, indexes, given_up_servers);
+  }
+  if (!is_gateway_stopped) {
+    PETAL_RETURN_IF_ERROR(CheckFormerOwnersStopped(context_.state, gateways_, disk, indexes));
   }
   return losses_.CheckOutageTimes(id);
 }

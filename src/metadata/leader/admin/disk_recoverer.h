@@ -9,20 +9,21 @@ class DiskRecoverer {
  public:
   DiskRecoverer(LeaderContext& context, const StoreMonitor& monitor, Reconciler& reconciler,
                 MembershipManager& membership, const StatusReporter& reporter,
-                const FeatureGate& feature_gate)
+                const FeatureGate& feature_gate, GatewaySessions& gateways)
       : context_(context),
         monitor_(monitor),
         reconciler_(reconciler),
         losses_(reconciler.GetAcceptedLosses()),
         membership_(membership),
         reporter_(reporter),
-        feature_gate_(feature_gate) {}
+        feature_gate_(feature_gate),
+        gateways_(gateways) {}
 
   // Returns whether the command is new, and finds a conflict but no unavailable segment.
   bool GivesUpConflicts(const DiskState& disk, uint64_t idempotency_key) const;
   // The first call for `idempotency_key` decides what is given up. Succeeds once that is due.
   Status AdmitCommand(const DiskState& disk, uint64_t idempotency_key,
-                      const std::set<std::string>& given_up_servers);
+                      const std::set<std::string>& given_up_servers, bool is_gateway_stopped);
   // Data is given up only while this is being polled. Succeeds once the disk is recovered.
   Status ContinueRecovery(const DiskState& disk, uint64_t idempotency_key);
   // Moves the slots without which a segment cannot continue.
@@ -38,6 +39,7 @@ class DiskRecoverer {
   MembershipManager& membership_;
   const StatusReporter& reporter_;
   const FeatureGate& feature_gate_;
+  GatewaySessions& gateways_;
 };
 
 }  // namespace petal
