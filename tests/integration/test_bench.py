@@ -114,3 +114,11 @@ def test_bench_run_measures_a_failover_and_cleans_up(new_cluster, tmp_path):
     assert figures["failover_offered_iops"] == pytest.approx(0.8 * figures["peak_iops"])
     assert figures["longest_stall_ms"] >= figures["worst_disk_p99_ms"] > 0
     assert not list(tmp_path.glob("petal-bench-*"))
+
+
+def test_leader_load_runs_every_phase(new_cluster, tmp_path):
+    output = run_checked(PETAL_BINARY.with_name("leader_load"), "--petal", PETAL_BINARY,
+                         "--directory", tmp_path / "fleet", "--base-port", new_cluster.base_port,
+                         "--servers=12", "--rack-size=3", "--gateways=4", "--disks=20",
+                         "--threads=1")
+    assert output.splitlines()[-1].startswith("cold start")
