@@ -6,6 +6,7 @@
 #include <random>
 
 #include "cli/copies_option.h"
+#include "cli/output.h"
 #include "cli/protocol_option.h"
 #include "loadgen/bench.h"
 #include "loadgen/report.h"

@@ -297,7 +297,7 @@ void SegmentReader::FailReads(Predicate is_selected, const Status& status) {
 }
 
 void SegmentReader::Abort(Layer layer, const Status& status) {
-  FailReads([&](const PendingRead& pending) { return pending.read.layer == layer; }, status);
+  FailReads([&](const PendingRead& pending) { return pending.read.IsAbortedWith(layer); }, status);
 }
 
 void SegmentReader::WithdrawRefusedReads(BlockRange blocks) {

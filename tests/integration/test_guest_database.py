@@ -81,6 +81,30 @@ def test_commits_survive_failures_of_every_role(new_cluster, tmp_path, record_pr
         verify_disk(guest, cluster.attach_disk("root@early"))
 
 
+def test_clone_of_a_qcow2_image_survives_a_failure_and_a_flatten(new_cluster, tmp_path):
+    cluster = new_cluster
+    cluster.create(server_count=4)
+    guest = Guest(tmp_path)
+    raw_path, qcow2_path = tmp_path / "image.raw", tmp_path / "image.qcow2"
+    run_checked("truncate", "--size", ROOT_DISK_SIZE, raw_path)
+    guest.install_root(str(raw_path), "database-init", ["/usr/bin/sqlite3"])
+    run_checked("qemu-img", "convert", "-O", "qcow2", raw_path, qcow2_path)
+    cluster.run("disk", "import", qcow2_path, "image", "--format", "qcow2")
+    cluster.run("snapshot", "create", "image@base")
+    cluster.run("disk", "clone", "image@base", "root")
+    with guest.run_qemu(*attach_root_disk(cluster)):
+        cluster.kill_nodes("storage-0")
+        wait_for_commits(guest)
+        cluster.manage("up")
+        cluster.kill_nodes("storage-1")
+        wait_for_commits(guest)
+        cluster.run("disk", "flatten", "root")
+        run_checked("qemu-img", "compare", qcow2_path, cluster.attach_disk("image"))
+        cluster.run("snapshot", "delete", "image@base")
+        wait_for_commits(guest)
+    verify_disk(guest, reattach_root_disk(cluster, "nbd"))
+
+
 def test_live_migration_to_another_gateway_and_back(new_cluster, tmp_path):
     cluster = new_cluster
     cluster.create("--gateways", 2)

@@ -18,6 +18,7 @@ void AddDiskCommands(CommandLine& command_line);
 void AddAttachCommand(CommandLine& command_line, CLI::App& group);
 void AddLimitCommand(CommandLine& command_line, CLI::App& group);
 void AddSetCommand(CommandLine& command_line, CLI::App& group);
+void AddCloneCommands(CommandLine& command_line, CLI::App& disk_group);
 void AddScrubCommand(CommandLine& command_line, CLI::App& disk_group);
 void AddSnapshotCommands(CommandLine& command_line);
 void AddServerCommands(CommandLine& command_line);

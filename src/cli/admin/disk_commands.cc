@@ -58,6 +58,17 @@ void AddResizeCommand(CommandLine& command_line, CLI::App& group) {
   });
 }
 
+void AddRenameCommand(CommandLine& command_line, CLI::App& group) {
+  AdminCommand command(command_line, group, "rename", "Rename a detached disk");
+  auto* action = command.GetRequest().mutable_rename_disk();
+  command.AddName("NAME", "The disk", action->mutable_name());
+  command.AddName("NEW_NAME", "Its new name", action->mutable_new_name());
+  command.SetFormatter([action](const pb::AdminResponse&) {
+    return CommandOutput{ConvertToJson(*action), fmt::format("Renamed disk {} to {}.\n",
+                                                             action->name(), action->new_name())};
+  });
+}
+
 void AddDeleteCommand(CommandLine& command_line, CLI::App& group) {
   AdminCommand command(command_line, group, "delete", "Delete a detached disk and its data");
   auto* action = command.GetRequest().mutable_delete_disk();
@@ -130,10 +141,12 @@ void AddRecoverCommand(CommandLine& command_line, CLI::App& group) {
 void AddDiskCommands(CommandLine& command_line) {
   CLI::App& group = *command_line.GetRoot().add_subcommand("disk", "Manage virtual disks");
   AddCreateCommand(command_line, group);
+  AddCloneCommands(command_line, group);
   AddQueryCommands(command_line, group);
   AddResizeCommand(command_line, group);
   AddLimitCommand(command_line, group);
   AddSetCommand(command_line, group);
+  AddRenameCommand(command_line, group);
   AddDeleteCommand(command_line, group);
   AddAttachCommand(command_line, group);
   AddDetachCommand(command_line, group);

@@ -92,6 +92,8 @@ std::string FormatDegradedSegments(const pb::ClusterStatus& status) {
 std::string FormatCopies(const pb::DiskInfo& disk) {
   // A leader of 0.5.0 sets neither field.
   std::string text = std::to_string(DecodeCopyCount(disk.copy_count()));
+  if (disk.own_copy_count() > disk.copy_count())
+    text += fmt::format(", and {} of its own blocks", disk.own_copy_count());
   if (disk.min_current_copy_count() >= disk.copy_count()) return text;
   return fmt::format("{} (a segment has only {})", text, disk.min_current_copy_count());
 }
@@ -158,11 +160,13 @@ std::string FormatStatus(const pb::ClusterStatus& status) {
 }
 
 std::string FormatDiskList(const pb::AdminResponse& response) {
-  Table table = {{"NAME", "SIZE", "USED", "HEALTH", "SNAPSHOTS", "ATTACHED TO", "PROBLEMS"}};
+  Table table = {
+      {"NAME", "SIZE", "USED", "HEALTH", "SNAPSHOTS", "ATTACHED TO", "PROBLEMS", "PARENT"}};
   for (const pb::DiskInfo& disk : response.disks()) {
     table.push_back({disk.name(), FormatSize(disk.size_bytes()), FormatSize(disk.used_bytes()),
                      disk.health(), std::to_string(disk.snapshots_size()),
-                     absl::StrJoin(disk.attachments(), ","), absl::StrJoin(disk.problems(), ",")});
+                     absl::StrJoin(disk.attachments(), ","), absl::StrJoin(disk.problems(), ","),
+                     disk.parent()});
   }
   return FormatTable(table);
 }
@@ -176,7 +180,7 @@ std::string FormatLimits(const pb::DiskLimits& limits) {
 }
 
 std::string FormatDisk(const pb::DiskInfo& disk) {
-  const Table summary = {
+  Table summary = {
       {"Name", disk.name()},
       {"Size", fmt::format("{} ({} bytes)", FormatSize(disk.size_bytes()), disk.size_bytes())},
       {"Used", FormatSize(disk.used_bytes())},
@@ -189,6 +193,13 @@ std::string FormatDisk(const pb::DiskInfo& disk) {
       {"Generation", std::to_string(disk.generation())},
       {"Snapshots", std::to_string(disk.snapshots_size())},
   };
+  if (!disk.parent().empty()) summary.push_back({"Parent", disk.parent()});
+  if (const pb::FlattenInfo& flatten = disk.flatten(); disk.has_flatten()) {
+    summary.push_back(
+        {"Flatten", fmt::format("{} at {} of {}{}{}", flatten.state(),
+                                FormatSize(flatten.done_bytes()), FormatSize(flatten.total_bytes()),
+                                flatten.error().empty() ? "" : ": ", flatten.error())});
+  }
   Table segments = {{"SEGMENT", "EPOCH", "REPLICAS"}};
   for (const pb::SegmentInfo& segment : disk.segments()) {
     std::vector<std::string> replicas;

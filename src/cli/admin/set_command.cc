@@ -25,13 +25,15 @@ StatusOr<pb::DiskInfo> WaitForConversion(const GlobalOptions& global,
   const Time deadline = std::chrono::steady_clock::now() + global.timeout;
   for (Duration delay = 20ms;; delay = std::min<Duration>(delay + 20ms, 1s)) {
     PETAL_ASSIGN_OR_RETURN(pb::DiskInfo disk, FetchDisk(global, action.name()));
-    if (disk.copy_count() != action.copy_count()) {
+    if (disk.own_copy_count() != action.copy_count()) {
       return absl::AbortedError(fmt::format("another command has set disk {} to {} copies",
-                                            disk.name(), disk.copy_count()));
+                                            disk.name(), disk.own_copy_count()));
     }
     const int64_t three_copy_count = CountThreeCopySegments(disk);
-    if (disk.copy_count() == kMinCopyCount ? three_copy_count == 0
-                                           : disk.min_current_copy_count() >= disk.copy_count()) {
+    if (action.copy_count() == kMinCopyCount
+            ? three_copy_count == 0
+            : three_copy_count == disk.segments_size() &&
+                  disk.min_current_copy_count() >= disk.copy_count()) {
       return disk;
     }
     const std::string text = fmt::format("{} of {} segments have three copies; the disk is {}",
@@ -53,8 +55,11 @@ Status SetDisk(const GlobalOptions& global, const pb::AdminRequest& request, boo
                                                     : WaitForConversion(global, action));
   disk.clear_segments();
   PrintResult(global.json, ConvertToJson(disk),
-              fmt::format("Disk {} {} {} copies.\n", disk.name(),
-                          no_wait ? "is being converted to" : "has", disk.copy_count()));
+              fmt::format("Disk {} {} {} copies{}.\n", disk.name(),
+                          no_wait ? "is being converted to" : "has", disk.own_copy_count(),
+                          disk.copy_count() < disk.own_copy_count()
+                              ? " of its own blocks, but an ancestor has fewer"
+                              : ""));
   return absl::OkStatus();
 }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "metadata/commands/clone_commands.h"
 #include "metadata/commands/disk_commands.h"
 #include "protocol/error_codes.h"
 
@@ -236,6 +237,9 @@ StatusOr<Mutation> PrepareRecovery(const GlobalState& state,
   PETAL_RETURN_IF_ERROR(CheckNoAttachments(record.name(), record.attachments()));
   ChangeOwner(state, record, "");
   record.set_recovery_generation(record.generation());
+  // The remaining replicas may lack what a flatten has copied.
+  record.clear_flatten();
+  if (HasLostParent(state, *disk)) record.clear_parent();
   return Mutation([record](GlobalState& target) {
     target.PutDisk(record);
     target.AddEvent(fmt::format("an operator accepted data loss on disk {}", record.name()));
@@ -270,6 +274,10 @@ StatusOr<Mutation> PrepareOwnerCommand(const GlobalState& state,
       EndLease(target, record.id(), generation);
       target.PutDisk(record);
     });
+  }
+  if (request.action() == pb::OwnerRequest::ADVANCE_FLATTEN ||
+      request.action() == pb::OwnerRequest::UNLINK_PARENT) {
+    return is_owner ? PrepareFlattenStep(*disk, request) : Mutation();
   }
   if (request.action() == pb::OwnerRequest::COMMIT_SNAPSHOT) {
     if (!is_owner || !disk->HasPendingSnapshot() || record.head_layer() != request.head_layer()) {

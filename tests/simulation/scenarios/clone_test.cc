@@ -1,0 +1,411 @@
+#include <gmock/gmock.h>
+
+#include "client/clones/flatten_driver.h"
+#include "metadata/commands/clone_commands.h"
+#include "simulation/cluster/metadata_recovery.h"
+#include "simulation/scenarios/mirror_scenario.h"
+
+namespace petal {
+namespace {
+
+using ::testing::HasSubstr;
+
+// "clone" of "disk@image" is attached to gateway-1. Both disks have two slots, on different
+// servers.
+class CloneTest : public MirrorScenario {
+ protected:
+  CloneTest() : MirrorScenario({.storage_count = 6}) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(MirrorScenario::SetUp());
+    ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'image'"));
+    ASSERT_OK(WriteDisk());
+    ASSERT_OK(CreateClone("disk@image", "clone"));
+    homes_ = ListCloneServers("current");
+    ASSERT_THAT(homes_, ::testing::Each(::testing::Not(::testing::AnyOf(left_, right_))));
+  }
+
+  Status Attach(const std::string& name) {
+    return GetStatus(
+        cluster_.CallAdmin("attach_disk", "gateway: 'gateway-1' name: '" + name + "'"));
+  }
+  Status Detach(const std::string& name) {
+    return GetStatus(
+        cluster_.CallAdmin("detach_disk", "gateway: 'gateway-1' name: '" + name + "'"));
+  }
+  Status CreateClone(const std::string& parent, const std::string& name) {
+    PETAL_RETURN_IF_ERROR(GetStatus(
+        cluster_.CallAdmin("create_disk", fmt::format("name: '{}' parent: '{}'", name, parent))));
+    return Attach(name);
+  }
+  Status CreateAttachedSnapshot(const std::string& name, const std::string& disk = "clone") {
+    PETAL_RETURN_IF_ERROR(GetStatus(cluster_.CallAdmin(
+        "create_snapshot", fmt::format("disk: '{}' snapshot: '{}'", disk, name))));
+    return Attach(disk + "@" + name);
+  }
+  Status DeleteImage() {
+    return GetStatus(cluster_.CallAdmin("delete_snapshot", "disk: 'disk' snapshot: 'image'"));
+  }
+  pb::DiskInfo ShowDisk(const std::string& name = "clone") {
+    return cluster_.CallAdmin("show_disk", "name: '" + name + "'").value().disks(0);
+  }
+
+  std::vector<StorageNode*> ListCloneServers(const std::string& state) {
+    std::vector<StorageNode*> nodes;
+    const pb::DiskInfo disk = ShowDisk();
+    for (const pb::ReplicaInfo& replica : disk.segments(0).replicas()) {
+      if (replica.state() != state) continue;
+      nodes.push_back(
+          &*std::ranges::find(cluster_.GetStorageNodes(), replica.server(), &StorageNode::GetName));
+    }
+    return nodes;
+  }
+
+  Status Send(const DiskRequest& request, const std::string& name = "clone",
+              Duration timeout = SimulatedCluster::kRequestTimeout) {
+    return cluster_.RunRequest(GetGateway(1), name, request, timeout);
+  }
+
+  // Writes and zeroes whole and partial blocks, which depend on `round`.
+  Status ChangeBlocks(uint64_t round, const std::string& name = "clone") {
+    const uint64_t offset = round * 5 * kBlockSize;
+    PETAL_RETURN_IF_ERROR(Send({RequestKind::kWrite, offset + 100, 7 * kBlockSize}, name));
+    PETAL_RETURN_IF_ERROR(
+        Send({RequestKind::kWriteZeroes, offset + kBlockSize, 2 * kBlockSize}, name));
+    return Send({RequestKind::kWriteZeroes, 3 * offset + kStripeSize - 700, kStripeSize}, name);
+  }
+
+  // Reads each export of gateway-1 twice, because the second read uses what the first has learned.
+  Status ReadExports() {
+    for (const auto& disk : GetGateway(1).ListDisks()) {
+      for (const RequestKind kind :
+           {RequestKind::kRead, RequestKind::kGetExtents, RequestKind::kRead}) {
+        PETAL_RETURN_IF_ERROR(Send({kind, 0, disk->GetSize()}, disk->GetName()));
+      }
+    }
+    return cluster_.CheckSafety();
+  }
+
+  // Restarts the gateway too, so that it has forgotten which blocks the clone has.
+  Status ReadWithoutEachServer() {
+    for (StorageNode& node : cluster_.GetStorageNodes()) node.Start();
+    for (StorageNode& node : cluster_.GetStorageNodes()) {
+      GetGateway(1).Kill();
+      GetGateway(1).Start();
+      PETAL_RETURN_IF_ERROR(cluster_.WaitUntilHealthy());
+      node.PowerOff();
+      PETAL_RETURN_IF_ERROR(ReadExports());
+      node.Start();
+    }
+    return cluster_.WaitUntilHealthy();
+  }
+
+  Task<> RunFlattenCommand(std::string name) {
+    SimulatedProcess& process = cluster_.GetAdminProcess();
+    const ClientOptions options{.cluster = cluster_.GetConfig().cluster,
+                                .name = fmt::format("flatten-{}", simulation_.GetEventCount())};
+    const std::function ignore_progress = [](const pb::DiskInfo&) { return absl::OkStatus(); };
+    const auto disk =
+        co_await DriveFlatten(process, process.GetNetwork(), options, name, 1h, ignore_progress);
+    flatten_result_ = disk.status();
+  }
+  void StartFlatten(const std::string& name = "clone") {
+    flatten_result_ = absl::DeadlineExceededError("the flatten has not finished");
+    command_.Spawn(RunFlattenCommand(name));
+  }
+  Status WaitForFlatten() {
+    simulation_.RunUntil([&] { return command_.GetTaskCount() == 0; }, 1min);
+    return flatten_result_;
+  }
+  Status Flatten(const std::string& name = "clone") {
+    StartFlatten(name);
+    return WaitForFlatten();
+  }
+
+  Status RecoverMetadata() {
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) {
+      node.Kill();
+      node.Wipe();
+    }
+    PETAL_RETURN_IF_ERROR(RunMetadataRecovery(cluster_, cluster_.GetMetadataNodes().front(),
+                                              {.accepts_data_loss = true}));
+    for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+    simulation_.RunFor(20s);
+    return absl::OkStatus();
+  }
+
+  std::vector<StorageNode*> homes_;
+  Status flatten_result_;
+  TaskScope command_;
+};
+
+TEST_F(CloneTest, TrimsStayAfterSnapshotDeletionAndCompaction) {
+  for (uint64_t round = 0; round < 3; ++round) {
+    ASSERT_OK(ChangeBlocks(round));
+    ASSERT_OK(CreateAttachedSnapshot(std::to_string(round)));
+  }
+  for (const std::string name : {"1", "0", "2"}) {
+    ASSERT_OK(Detach("clone@" + name));
+    ASSERT_OK(cluster_.CallAdmin("delete_snapshot", "disk: 'clone' snapshot: '" + name + "'"));
+    ASSERT_OK(ReadWithoutEachServer());
+  }
+  EXPECT_TRUE(HasReached("blockstore.index_compacted"));
+}
+
+TEST_F(CloneTest, TrimOfEverythingTakesNoSpaceAndSurvivesFullCopies) {
+  ASSERT_OK(ChangeBlocks(0));
+  ASSERT_OK(Send({RequestKind::kWriteZeroes, 0, kDiskSize}));
+  for (StorageNode* node : homes_) {
+    EXPECT_EQ(node->GetStores().front()->GetUsage().used_bytes, 0);
+    node->Kill();
+    node->Wipe();
+    node->Start();
+    ASSERT_OK(cluster_.WaitUntilHealthy());
+  }
+  ASSERT_OK(ReadWithoutEachServer());
+}
+
+TEST_F(CloneTest, TrimsAndFillsSurviveAMergeFromTheSpare) {
+  ASSERT_OK(CreateAttachedSnapshot("empty"));
+  ASSERT_OK(ChangeBlocks(0));
+  ASSERT_OK(CreateAttachedSnapshot("changed"));
+  for (const bool flattens : {false, true}) {
+    GetCoverageCounts()["repair.merge"] = 0;
+    homes_[0]->Kill();
+    ASSERT_OK(flattens ? Flatten() : ChangeBlocks(1));
+    homes_[1]->Kill();
+    homes_[0]->Start();
+    ASSERT_OK(ReadExports());
+    EXPECT_TRUE(HasReached("repair.merge"));
+    ASSERT_OK(ReadWithoutEachServer());
+  }
+}
+
+TEST_F(CloneTest, NewOwnerReplaysAWhiteoutAndAFill) {
+  ASSERT_OK(CreateAttachedSnapshot("empty"));
+  ASSERT_OK(ChangeBlocks(0));
+  for (const std::string operation : {"whiteout", "fill"}) {
+    ASSERT_OK(Send({RequestKind::kRead, 0, kDiskSize}));
+    if (operation == "fill") {
+      StartFlatten();
+    } else {
+      GetGateway(1).SubmitRequest("clone",
+                                  {RequestKind::kWriteZeroes, 4 * kStripeSize, kStripeSize});
+    }
+    const std::string& gateway = GetGateway(1).GetName();
+    network_.SetLinkLatency(gateway, homes_[1]->GetName(), 6ms);
+    ASSERT_OK(cluster_.WaitForMark("client." + operation));
+    simulation_.RunFor(4ms);
+    network_.ResetConnections(gateway);
+    GetGateway(1).PowerOff();
+    network_.Heal();
+    GetGateway(1).Start();
+    ASSERT_OK(cluster_.WaitForMark("repair.replay_" + operation));
+    ASSERT_OK(ReadWithoutEachServer());
+  }
+  ASSERT_OK(WaitForFlatten());
+}
+
+TEST_F(CloneTest, KnownBlockOfTheParentNeedsNoServerOfTheClone) {
+  ASSERT_OK(Send({RequestKind::kWrite, kDiskSize / 2, kDiskSize / 2}));
+  ASSERT_OK(ReadExports());
+  for (StorageNode* node : homes_) node->Pause();
+  ASSERT_OK(Send({RequestKind::kRead, 0, kDiskSize / 2}, "clone", 10ms));
+  simulation_.RunFor(5s);
+  // Without the lease, another gateway may have written the block.
+  EXPECT_TRUE(absl::IsDeadlineExceeded(Send(kReadFirstBlock)));
+}
+
+TEST_F(CloneTest, GatewayForgetsAbsentBlocksThatAnotherOwnerMayHaveWritten) {
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'clone' gateway: 'gateway-0' shared: true"));
+  ASSERT_OK(ReadExports());
+  ASSERT_TRUE(HasReached("client.direct_parent_read"));
+  ASSERT_OK(cluster_.RunRequest(GetGateway(0), "clone", kWriteFirstBlock));
+  ASSERT_OK(ReadExports());
+}
+
+TEST_F(CloneTest, GrownCloneDoesNotShowLaterDataOfItsParentDisk) {
+  for (const std::string name : {"disk", "clone"}) {
+    ASSERT_OK(cluster_.CallAdmin("resize_disk",
+                                 fmt::format("name: '{}' size_bytes: {}", name, 2 * kDiskSize)));
+  }
+  ASSERT_OK(RunRequest({RequestKind::kWrite, kDiskSize, kDiskSize}));
+  ASSERT_OK(Send({RequestKind::kWrite, kDiskSize - 100, 200}));
+  ASSERT_OK(ReadExports());
+  ASSERT_OK(Flatten());
+  ASSERT_OK(ReadExports());
+}
+
+TEST_F(CloneTest, ChainHasALimitedDepthThatAFlattenOfItsMiddleReduces) {
+  std::string parent = "clone";
+  for (int depth = 2; depth <= kMaxCloneDepth; ++depth) {
+    ASSERT_OK(ChangeBlocks(depth, parent));
+    ASSERT_OK(CreateAttachedSnapshot("base", parent));
+    const std::string name = fmt::format("depth-{}", depth);
+    ASSERT_OK(CreateClone(std::exchange(parent, name) + "@base", name));
+  }
+  ASSERT_OK(CreateAttachedSnapshot("base", parent));
+  EXPECT_THAT(GetMessage(CreateClone(parent + "@base", "refused")),
+              HasSubstr("at most 16 ancestors"));
+  ASSERT_OK(ReadExports());
+  ASSERT_OK(Flatten("depth-8"));
+  ASSERT_OK(CreateClone(parent + "@base", "accepted"));
+  ASSERT_OK(ReadExports());
+}
+
+TEST_F(CloneTest, FlattenKeepsEverySnapshotAndReleasesTheParent) {
+  for (uint64_t round = 0; round < 4; ++round) {
+    ASSERT_OK(CreateAttachedSnapshot(std::to_string(round)));
+    ASSERT_OK(ChangeBlocks(round));
+  }
+  ASSERT_OK(ReadExports());
+  EXPECT_THAT(GetMessage(DeleteImage()), HasSubstr("has clones: clone;"));
+  ASSERT_OK(Flatten());
+  ASSERT_OK(DeleteImage());
+  left_->Kill();
+  right_->Kill();
+  ASSERT_OK(ReadExports());
+  ASSERT_OK(ChangeBlocks(5));
+  ASSERT_OK(ReadWithoutEachServer());
+}
+
+TEST_F(CloneTest, FlattenRewritesABlockThatEveryLayerHas) {
+  ASSERT_OK(CreateAttachedSnapshot("empty"));
+  for (int index = 1; index < 512; ++index) {
+    ASSERT_OK(Send(kWriteFirstBlock));
+    ASSERT_OK(
+        cluster_.CallAdmin("create_snapshot", fmt::format("disk: 'clone' snapshot: '{}'", index)));
+  }
+  ASSERT_OK(Send(kWriteFirstBlock));
+  ASSERT_OK(Flatten());
+  ASSERT_OK(Attach("clone@300"));
+  ASSERT_OK(ReadExports());
+}
+
+TEST_F(CloneTest, InterruptedFlattenOfADetachedCloneResumesAtItsPosition) {
+  ASSERT_OK(ChangeBlocks(0));
+  ASSERT_OK(Detach("clone"));
+  for (StorageNode* node : homes_) network_.SetLinkLatency("admin", node->GetName(), 100ms);
+  StartFlatten();
+  ASSERT_OK(cluster_.WaitForMark("client.fill"));
+  EXPECT_THAT(GetMessage(cluster_.CallAdmin("delete_disk", "name: 'clone'").status()),
+              HasSubstr("--cancel"));
+  command_.CancelAll();
+  simulation_.RunFor(10s);
+  EXPECT_EQ(ShowDisk().flatten().state(), "paused");
+  EXPECT_FALSE(DeleteImage().ok());
+  ASSERT_OK(Attach("clone"));
+  simulation_.RunFor(10s);
+  ASSERT_OK(DeleteImage());
+  ASSERT_OK(ReadWithoutEachServer());
+}
+
+TEST_F(CloneTest, DamagedCopyOfTheParentIsNotCopiedIntoTheClone) {
+  CorruptBlock(*left_, 1, 0);
+  CorruptBlock(*right_, 1, kBlockSize);
+  ASSERT_OK(Flatten());
+  ASSERT_OK(ReadWithoutEachServer());
+}
+
+TEST_F(CloneTest, LostBlockOfTheParentFailsTheFlattenUntilItIsOverwritten) {
+  for (StorageNode* node : {left_, right_}) CorruptFirstBlock(*node);
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  EXPECT_TRUE(absl::IsDataLoss(Send(kReadFirstBlock)));
+  EXPECT_TRUE(absl::IsDataLoss(Flatten()));
+  EXPECT_EQ(ShowDisk().parent(), "disk@image");
+  ASSERT_OK(Send(kWriteFirstBlock));
+  ASSERT_OK(Flatten());
+  ASSERT_OK(ReadExports());
+}
+
+TEST_F(CloneTest, OwnBlocksServeWhileTheParentIsUnavailable) {
+  ASSERT_OK(Send({RequestKind::kWrite, kStripeSize, kStripeSize}));
+  left_->Kill();
+  simulation_.RunFor(2s);
+  EXPECT_EQ(ShowDisk().health(), "degraded");
+  right_->Kill();
+  ASSERT_TRUE(absl::IsDeadlineExceeded(Send(kReadFirstBlock, "clone", 5s)));
+  EXPECT_EQ(ShowDisk().health(), "unavailable");
+  ASSERT_OK(Send({RequestKind::kRead, kStripeSize, kStripeSize}));
+  ASSERT_OK(Send(kWriteFirstBlock));
+  ASSERT_OK(Detach("clone"));
+  simulation_.RunFor(1s);
+  EXPECT_TRUE(GetGateway(1).ListPendingRequests().empty());
+}
+
+TEST_F(CloneTest, DetachOfTheParentSnapshotAbortsNoReadOfTheClone) {
+  ASSERT_OK(Attach("disk@image"));
+  for (StorageNode* node : {left_, right_}) node->Kill();
+  ASSERT_TRUE(absl::IsDeadlineExceeded(Send(kReadFirstBlock, "clone", 1s)));
+  ASSERT_OK(Detach("disk@image"));
+  for (StorageNode* node : {left_, right_}) node->Start();
+  ASSERT_OK(ReadExports());
+}
+
+TEST_F(CloneTest, ParentServesFromServersThatAreCutFromTheLeader) {
+  ASSERT_OK(Detach("clone"));
+  simulation_.RunFor(3s);
+  for (StorageNode* node : {left_, right_}) cluster_.PartitionFromMetadata(*node);
+  ASSERT_OK(Attach("clone"));
+  ASSERT_OK(ReadExports());
+}
+
+TEST_F(CloneTest, MetadataRecoveryKeepsLinksTrimsAndNewNames) {
+  ASSERT_OK(ChangeBlocks(0));
+  ASSERT_OK(CreateAttachedSnapshot("base"));
+  ASSERT_OK(CreateClone("clone@base", "flat"));
+  ASSERT_OK(Flatten("flat"));
+  ASSERT_OK(ChangeBlocks(1, "flat"));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.CallAdmin("rename_disk", "name: 'disk' new_name: 'renamed'"));
+  ASSERT_OK(RecoverMetadata());
+  EXPECT_EQ(ShowDisk().parent(), "renamed@image");
+  EXPECT_EQ(ShowDisk("flat").parent(), "");
+  EXPECT_THAT(
+      GetMessage(
+          cluster_.CallAdmin("delete_snapshot", "disk: 'renamed' snapshot: 'image'").status()),
+      HasSubstr("has clones"));
+  ASSERT_OK(ReadWithoutEachServer());
+}
+
+TEST_F(CloneTest, CloneOfALostParentFailsReadsUntilTheLossIsAccepted) {
+  ASSERT_OK(Send({RequestKind::kWrite, kStripeSize, kStripeSize}));
+  for (StorageNode* node : {left_, right_}) node->Kill();
+  ASSERT_OK(RecoverMetadata());
+  EXPECT_EQ(ShowDisk().health(), "unavailable");
+  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+  EXPECT_FALSE(Send(kReadFirstBlock).ok());
+  ASSERT_EQ(ShowDisk().parent(), "(lost)");
+  ASSERT_OK(Detach("clone"));
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'clone'"));
+  EXPECT_EQ(ShowDisk().parent(), "");
+  ASSERT_OK(Attach("clone"));
+  ASSERT_OK(Send({RequestKind::kRead, kStripeSize, kStripeSize}));
+}
+
+TEST_F(CloneTest, DiskRecoveryKeepsTheTrimsOfAnOutdatedReplicaAndOfASpare) {
+  ASSERT_OK(ChangeBlocks(0));
+  homes_[0]->Kill();
+  ASSERT_OK(Send({RequestKind::kWrite, 6 * kStripeSize}));
+  ListCloneServers("spare").at(0)->Kill();
+  ASSERT_OK(Send({RequestKind::kWriteZeroes, 6 * kStripeSize, kStripeSize}));
+  ASSERT_OK(Detach("clone"));
+  homes_[1]->Kill();
+  homes_[0]->Start();
+  simulation_.RunFor(20s);
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'clone'"));
+  EXPECT_TRUE(HasReached("repair.salvage"));
+  ASSERT_OK(Attach("clone"));
+  ASSERT_OK(ReadWithoutEachServer());
+}
+
+TEST_F(CloneTest, RecoveryOfTheParentNeedsItsClonesDetached) {
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  for (StorageNode* node : {left_, right_}) node->Kill();
+  simulation_.RunFor(20s);
+  EXPECT_THAT(GetMessage(cluster_.CallAdmin("recover_disk", "name: 'disk'").status()),
+              HasSubstr("petal disk detach clone"));
+}
+
+}  // namespace
+}  // namespace petal
