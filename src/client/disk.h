@@ -74,7 +74,7 @@ class Disk {
   // Describes a non-empty prefix of the range, as consecutive extents.
   virtual void GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) = 0;
 
-  // Identifies the read or write of the last call, for as long as its callback is outstanding.
+  // Identifies the request of the last call, for as long as its callback is outstanding.
   virtual DiskRequestId GetLastRequestId() const { return 0; }
 
   // Becomes the caller of a read or write that the previous process has left unfinished. Only
@@ -82,6 +82,9 @@ class Disk {
   // and `requester` for a write, which has kept its data.
   virtual void AdoptRequest(DiskRequestId /*id*/, MutableByteSpan /*read_buffer*/,
                             StatusCallback /*on_done*/, Requester* /*requester*/) {
+    PETAL_CHECK(false);
+  }
+  virtual void AdoptExtentsRequest(DiskRequestId /*id*/, ExtentsCallback /*on_done*/) {
     PETAL_CHECK(false);
   }
 };

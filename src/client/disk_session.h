@@ -65,6 +65,7 @@ class DiskSession {
                     Requester* requester) {
     pipeline_.AdoptRequest(id, read_buffer, std::move(on_done), requester);
   }
+  Request& GetRestoredRequest(DiskRequestId id) { return pipeline_.GetRestoredRequest(id); }
   void ResumeRestoredRequests();
 
  private:

@@ -29,6 +29,18 @@ std::vector<DiskExtent> BuildExtents(uint64_t offset, uint64_t end,
   return extents;
 }
 
+// Returns the callback of a kExtents request, and sets `allocated` to the list that it owns.
+StatusCallback BindExtents(uint64_t offset, uint64_t length, Disk::ExtentsCallback on_done,
+                           std::vector<BlockRange>*& allocated) {
+  auto blocks = std::make_unique<std::vector<BlockRange>>();
+  allocated = blocks.get();
+  return [offset, length, blocks = std::move(blocks),
+          on_done = std::move(on_done)](const Status& status) mutable {
+    if (!status.ok()) return on_done(status);
+    on_done(BuildExtents(offset, offset + length, *blocks));
+  };
+}
+
 }  // namespace
 
 ExportedDisk::ExportedDisk(ClientContext& context, DiskSession& session, DiskId id,
@@ -123,18 +135,19 @@ void ExportedDisk::GetExtents(uint64_t offset, uint64_t length, ExtentsCallback 
   // An unaligned range touches one more block than its length holds.
   const uint64_t prefix_length =
       std::min(length, (kMaxExtentQueryBlocks * segment_count - 1) * kBlockSize);
-  auto owned_blocks = std::make_unique<std::vector<BlockRange>>();
-  std::vector<BlockRange>* blocks = owned_blocks.get();
-  auto on_listed = [offset, prefix_length, allocated = std::move(owned_blocks),
-                    on_done = std::move(on_done)](const Status& status) mutable {
-    if (!status.ok()) return on_done(status);
-    on_done(BuildExtents(offset, offset + prefix_length, *allocated));
-  };
+  std::vector<BlockRange>* blocks = nullptr;
+  StatusCallback on_listed = BindExtents(offset, prefix_length, std::move(on_done), blocks);
   Request* request = CreateRequest(Request::Kind::kExtents, offset, length, std::move(on_listed));
   if (request == nullptr) return;
   request->length = prefix_length;
   request->allocated = blocks;
   session_->Submit(*request);
+}
+
+void ExportedDisk::AdoptExtentsRequest(DiskRequestId id, ExtentsCallback on_done) {
+  Request& request = session_->GetRestoredRequest(id);
+  request.on_done =
+      BindExtents(request.offset, request.length, std::move(on_done), request.allocated);
 }
 
 }  // namespace petal

@@ -40,6 +40,7 @@ class ExportedDisk final : public Disk {
                     Requester* requester) override {
     session_->AdoptRequest(id, read_buffer, std::move(on_done), requester);
   }
+  void AdoptExtentsRequest(DiskRequestId id, ExtentsCallback on_done) override;
 
  private:
   Status Validate(Request::Kind kind, uint64_t offset, uint64_t length) const;

@@ -51,6 +51,7 @@ struct Request {
   struct RestoredBuffers {
     std::string data;
     std::string unmerged_data;
+    std::vector<BlockRange> allocated;
   };
 
   Kind kind = Kind::kRead;
@@ -134,10 +135,8 @@ struct Request {
   bool HasOwnData() const { return write_data.size() == length; }
   bool RepeatsZeros() const { return kind == Kind::kWrite && !HasOwnData(); }
   bool IsIssuedWrite() const { return IsWrite() && layer != kTopLayer; }
-  // After a handover, the caller repeats an extent query, and the Flattener a fill.
-  bool IsSavable() const {
-    return id != 0 && kind != Kind::kExtents && (kind != Kind::kFill || IsIssuedWrite());
-  }
+  // After a handover, the Flattener repeats a fill.
+  bool IsSavable() const { return id != 0 && (kind != Kind::kFill || IsIssuedWrite()); }
   // The blocks that it touches.
   BlockRange GetBlocks() const {
     return {offset / kBlockSize, DivideRoundingUp(offset + length, kBlockSize)};

@@ -68,6 +68,7 @@ void SaveRequest(const Request& request, bool has_segment_writes, pb::SavedReque
   if (request.kind == Request::Kind::kWrite) saved.set_kind(pb::SavedRequest::WRITE);
   if (request.kind == Request::Kind::kZero) saved.set_kind(pb::SavedRequest::ZERO);
   if (request.kind == Request::Kind::kFill) saved.set_kind(pb::SavedRequest::FILL);
+  if (request.kind == Request::Kind::kExtents) saved.set_kind(pb::SavedRequest::EXTENTS);
   saved.set_offset(request.offset);
   saved.set_length(request.length);
   saved.set_layer(request.layer);
@@ -114,12 +115,14 @@ void RestoreRequest(pb::SavedRequest& saved, Request& request) {
   if (saved.kind() == pb::SavedRequest::WRITE) request.kind = Request::Kind::kWrite;
   if (saved.kind() == pb::SavedRequest::ZERO) request.kind = Request::Kind::kZero;
   if (saved.kind() == pb::SavedRequest::FILL) request.kind = Request::Kind::kFill;
+  if (saved.kind() == pb::SavedRequest::EXTENTS) request.kind = Request::Kind::kExtents;
   request.offset = saved.offset();
   request.length = saved.length();
   request.layer = saved.layer();
   request.on_done = [](const Status&) {};
   request.restored_buffers = std::make_unique<Request::RestoredBuffers>();
-  auto& [data, unmerged_data] = *request.restored_buffers;
+  auto& [data, unmerged_data, allocated] = *request.restored_buffers;
+  request.allocated = &allocated;
   data = std::move(*saved.mutable_data());
   unmerged_data = std::move(*saved.mutable_unmerged_data());
   if (request.IsWrite()) {
@@ -247,7 +250,7 @@ void RequestPipeline::ResumeRestoredRequests() {
   }
   for (const auto& [id, request] : std::exchange(restored_requests_, {})) {
     if (request->IsWrite()) continue;
-    if (request->read_buffer.empty()) {
+    if (request->kind == Request::Kind::kRead && request->read_buffer.empty()) {
       std::string& data = request->restored_buffers->data;
       data.resize(request->length);
       request->read_buffer = {reinterpret_cast<uint8_t*>(data.data()), data.size()};

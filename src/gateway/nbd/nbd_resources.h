@@ -40,7 +40,7 @@ struct NbdOperation {
   size_t charged_bytes = 0;
   // Null while the object is unused.
   const NbdTransmission* owner = nullptr;
-  // Not 0 while the disk executes it, unless it is a block status.
+  // Not 0 while the disk executes it.
   DiskRequestId disk_request = 0;
   // Set while it counts toward NbdExecution.
   const NbdTransmission* executor = nullptr;

@@ -203,17 +203,8 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
 void NbdTransmission::SubmitOperation(NbdOperation& operation) {
   const nbd::RequestHeader& header = operation.request->header;
   if (header.command == Command::kBlockStatus) {
-    BeginExecution(operation);
-    const auto on_done = [this, &operation](const StatusOr<std::vector<DiskExtent>>& extents) {
-      if (extents.ok() && stream_ != nullptr) {
-        nbd::WriteBlockStatusReply(replies_, operation.request->header, *extents);
-        operation.request->is_replied = true;
-      }
-      OnOperationDone(operation, extents.status());
-    };
-    return disk_->GetExtents(operation.offset, operation.length, on_done);
-  }
-  if (header.command == Command::kRead) {
+    disk_->GetExtents(operation.offset, operation.length, BindBlockStatus(operation));
+  } else if (header.command == Command::kRead) {
     disk_->Read(operation.offset, operation.GetData(), BindCompletion(operation));
   } else if (header.command == Command::kWrite) {
     disk_->Write(operation.offset, operation.GetData(), BindCompletion(operation), &replies_);
@@ -300,6 +291,17 @@ void NbdTransmission::ReleaseExecutionShare() {
 StatusCallback NbdTransmission::BindCompletion(NbdOperation& operation) {
   BeginExecution(operation);
   return [this, &operation](const Status& status) { OnOperationDone(operation, status); };
+}
+
+Disk::ExtentsCallback NbdTransmission::BindBlockStatus(NbdOperation& operation) {
+  BeginExecution(operation);
+  return [this, &operation](const StatusOr<std::vector<DiskExtent>>& extents) {
+    if (extents.ok() && stream_ != nullptr) {
+      nbd::WriteBlockStatusReply(replies_, operation.request->header, *extents);
+      operation.request->is_replied = true;
+    }
+    OnOperationDone(operation, extents.status());
+  };
 }
 
 void NbdTransmission::OnOperationDone(NbdOperation& operation, const Status& status) {

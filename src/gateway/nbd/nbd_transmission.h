@@ -76,6 +76,7 @@ class NbdTransmission {
   // Stops counting the submitted operations against other connections; they wait for the client.
   void ReleaseExecutionShare();
   StatusCallback BindCompletion(NbdOperation& operation);
+  Disk::ExtentsCallback BindBlockStatus(NbdOperation& operation);
   void OnOperationDone(NbdOperation& operation, const Status& status);
   void WriteReadData(NbdOperation& operation);
   // Returns false if the reply cannot be completed.

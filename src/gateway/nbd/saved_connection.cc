@@ -141,6 +141,9 @@ void NbdTransmission::RestoreOperation(NbdRequest& request, uint64_t offset, uin
   }
   if (disk_request == 0) return repeated_operations_.push_back(&operation);
   operation.disk_request = disk_request;
+  if (request.header.command == nbd::Command::kBlockStatus) {
+    return disk_->AdoptExtentsRequest(disk_request, BindBlockStatus(operation));
+  }
   disk_->AdoptRequest(disk_request, read_buffer, BindCompletion(operation), &replies_);
 }
 

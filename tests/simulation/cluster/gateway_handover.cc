@@ -78,13 +78,12 @@ void GatewayNode::ReplaceClient(std::unique_ptr<Client> successor) {
     if (const auto new_disk = find_successor_disk(disk)) instance_->sessions[new_disk] = session;
   }
   std::vector<RequestId> abandoned_ids;
-  std::vector<RequestId> repeated_ids;
   for (auto& [id, request] : instance_->pending_requests) {
     request.disk = find_successor_disk(request.disk);
     if (request.disk == nullptr) {
       abandoned_ids.push_back(id);
     } else if (request.parameters.kind == RequestKind::kGetExtents) {
-      repeated_ids.push_back(id);
+      request.disk->AdoptExtentsRequest(request.disk_request, BindExtentsCompletion(id));
     } else {
       if (request.parameters.kind == RequestKind::kRead) std::ranges::fill(request.buffer, 0xEE);
       request.disk->AdoptRequest(request.disk_request, request.buffer, BindCompletion(id), nullptr);
@@ -99,7 +98,6 @@ void GatewayNode::ReplaceClient(std::unique_ptr<Client> successor) {
 
   instance_->client = std::move(successor);
   instance_->client->ResumeRestoredRequests();
-  for (const RequestId id : repeated_ids) SubmitExtentsRequest(id);
   for (StatusCallback& on_done : abandoned_callbacks) {
     if (on_done != nullptr) on_done(absl::AbortedError("the disk was detached"));
   }

@@ -81,7 +81,7 @@ bool GatewayNode::SubmitRequest(const std::string& export_name, const DiskReques
       disk->WriteAllocatedZeroes(request.offset, request.length, BindCompletion(id));
       break;
     case RequestKind::kGetExtents:
-      SubmitExtentsRequest(id);
+      disk->GetExtents(request.offset, request.length, BindExtentsCompletion(id));
       break;
   }
   pending.disk_request = disk->GetLastRequestId();
@@ -100,13 +100,11 @@ StatusCallback GatewayNode::BindCompletion(RequestId id) {
   };
 }
 
-void GatewayNode::SubmitExtentsRequest(RequestId id) {
-  const PendingRequest& pending = instance_->pending_requests.at(id);
-  pending.disk->GetExtents(pending.parameters.offset, pending.parameters.length,
-                           [this, id](const auto& extents) {
-                             history_.EndExtentsRequest(id, extents);
-                             FinishRequest(id, extents.status());
-                           });
+Disk::ExtentsCallback GatewayNode::BindExtentsCompletion(RequestId id) {
+  return [this, id](const auto& extents) {
+    history_.EndExtentsRequest(id, extents);
+    FinishRequest(id, extents.status());
+  };
 }
 
 std::vector<RequestId> GatewayNode::ListPendingRequests(const std::string& export_name) const {

@@ -78,7 +78,7 @@ class GatewayNode final : public SimulatedNode {
   // Returns the later pending writes that replace the 4 KiB write `id`; none for another length.
   std::vector<RequestId> ListOverwrites(RequestId id) const;
   StatusCallback BindCompletion(RequestId id);
-  void SubmitExtentsRequest(RequestId id);
+  Disk::ExtentsCallback BindExtentsCompletion(RequestId id);
   void FinishRequest(RequestId id, const Status& status);
 
   // Defined in gateway_handover.cc.
