@@ -13,14 +13,6 @@
 #define MAY_CHANGE(stores) \
   (reachable_stores == 0 && epoch <= CHANGES && \
    (REQUIRED_MASK == 0 || REQUIRED_MASK == (stores & ~BIT(SECOND_SPARE))))
-#define IS_RESTARTED_WITNESS(s) \
-  ((IN_WRITE_SET(epoch, s) || ENTRY(epoch, s).join_epoch != 0) && \
-   ENTRY(epoch, s).incarnation != replicas[s].incarnation)
-#define REACHES_PEERS(stores) \
-  (HAS_BIT(stores, 1) && (IN_WRITE_SET(epoch, 1) || !IN_WRITE_SET(epoch, 2) || HAS_BIT(stores, 2)))
-#define MAY_REACH(stores) \
-  (MAY_CHANGE(stores) && \
-   (ROLLBACK != UNDETECTED || !IS_RESTARTED_WITNESS(0) || REACHES_PEERS(stores)))
 #define MAY_TAKE_OVER (disk_generation == 1 && TAKEOVER_FROM != 0 && epoch >= TAKEOVER_FROM)
 
 /* The leader contacts no store, so the survivor may be dead. It may also have restarted or been
@@ -166,24 +158,23 @@ inline propose_change(stores, is_owner_reachable) {
 
 inline start_change(stores) {
   if
-  :: d_step { MAY_REACH(stores) && NEEDS_SEAL(stores) -> propose_change(stores, false) }
+  :: d_step { MAY_CHANGE(stores) && NEEDS_SEAL(stores) -> propose_change(stores, false) }
   :: d_step {
-      MAY_REACH(stores) && NEEDS_SEAL(stores) && (!CHANGES_GENERATION || FINAL_WATERMARK) ->
+      MAY_CHANGE(stores) && NEEDS_SEAL(stores) && (!CHANGES_GENERATION || FINAL_WATERMARK) ->
       propose_change(stores, true)
     }
-  /* An undetected rollback then needs no peer. */
   :: d_step {
       FINAL_WATERMARK && MAY_CHANGE(stores) && MAY_TAKE_OVER ->
       disk_generation = 2;
       propose_change(stores, true)
     }
   :: d_step {
-      MAY_REACH(stores) && MAY_TAKE_OVER ->
+      MAY_CHANGE(stores) && MAY_TAKE_OVER ->
       disk_generation = 2;
       propose_change(stores, false)
     }
   :: d_step {
-      (MAY_REACH(stores) && !NEEDS_SEAL(stores)) || MAY_BYPASS(stores) ->
+      (MAY_CHANGE(stores) && !NEEDS_SEAL(stores)) || MAY_BYPASS(stores) ->
       plan_change(stores);
       if
       :: IS_ENTRY_UNCHANGED(0) && IS_ENTRY_UNCHANGED(1) && IS_ENTRY_UNCHANGED(2) &&

@@ -40,7 +40,8 @@
   apply(WITHOUT_consecutive_sequences) \
   apply(WITHOUT_incarnation_check) \
   apply(WITHOUT_rollback_witness) \
-  apply(WITHOUT_continuous_witness) \
+  apply(WITHOUT_second_witness) \
+  apply(WITHOUT_higher_bound) \
   apply(WITHOUT_attach_before_counting) \
   apply(WITHOUT_exact_agreement) \
   apply(WITHOUT_base_check) \

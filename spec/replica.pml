@@ -197,10 +197,7 @@ inline save_image(s) {
   copy_device(image, devices[s])
 }
 
-/* An undetected rollback is tolerated only while store 1 is a witness; see MAY_REACH. */
-#define CAN_ROLL_BACK(s) \
-  (s == 0 && image_state == IMAGE_SAVED && \
-   (ROLLBACK == DETECTED || (IS_CURRENT(epoch, 1) && reachable_stores == 0)))
+#define CAN_ROLL_BACK(s) (s == 0 && image_state == IMAGE_SAVED)
 
 inline roll_back_store(s) {
   printf("store %d returns to its image\n", s);

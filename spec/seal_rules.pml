@@ -1,4 +1,4 @@
-/* The leader's pure rules: src/metadata/rules/seal_rules.cc and segment_rules.cc. */
+/* The leader's pure rules: src/metadata/rules/witness_rules.cc, seal_rules.cc and segment_rules.cc. */
 
 #define REPORTED(s) reports[s].progress
 #define CHANGES_GENERATION (disk_generation != ACTIVE.generation)
@@ -19,23 +19,41 @@
 #define CAN_ACTIVATE_CONFIG (HAS_AUTHORITY || HAS_DEFERRED_MERGE)
 #define CAN_CONTINUE (!CHANGES_GENERATION && is_continuous && CAN_ACTIVATE_CONFIG)
 
-hidden byte highest_reported, is_bound_continuous, agreed_version, moving_stores;
+hidden byte highest_reported, is_bound_continuous, agreed_version, moving_stores, witness_round;
 
+#define IS_MEMBER_WITNESS(s) (IS_IN_EVERY_WRITE_SET(s) || WITHOUT_any_witness)
 #define IS_TRUSTED(s) (reports[s].is_present && ENTRY(epoch, s).incarnation >= trusted_since[s])
 #define WAS_REPLACED_BY(s, spare) \
   (ENTRY(epoch, s).state == OFFLINE && ENTRY(epoch, s).join_epoch != 0 && \
    IN_WRITE_SET(epoch, spare) && ENTRY(epoch, spare).join_epoch == ENTRY(epoch, s).join_epoch)
 
-/* FindJointRequirement. Every write set has held the bypassed replica or its replacement. */
-inline find_joint_requirement() {
+/* With a detected rollback or none, each restart is proven intact, or trusted by an operator. */
+#define IS_CONTINUOUS(s) (reports[s].incarnation == ENTRY(epoch, s).incarnation)
+#define UNPROVEN_BIT(s) \
+  ((ROLLBACK == UNDETECTED && !IS_CONTINUOUS(s) && !WITHOUT_second_witness) << s)
+
+/* The witness that a store forms, alone or with the member that replaced it. */
+typedef Witness { byte version; byte unproven_stores; byte is_faulty };
+hidden Witness witnesses[STORE_COUNT + 1];
+
+#define set_witness(s, bound, is_intact) \
+  witnesses[s].version = MAX(bound, START_VERSION(epoch)); \
+  witnesses[s].is_faulty = !(is_intact) || bound < highest_reported; \
+  witnesses[s].unproven_stores = UNPROVEN_BIT(s) | witnesses[s].is_faulty << s
+
+#define ARE_TRUSTED(s, spare) (IS_TRUSTED(s) && (IS_TRUSTED(spare) || WITHOUT_seal_of_replacement))
+
+/* AddJointWitnesses. Every write set has held the bypassed replica or its replacement. */
+inline add_joint_witnesses() {
   FOR_STORES(store) {
     FOR_STORES(peer) {
       if
-      :: required_version == 0 && WAS_REPLACED_BY(store, peer) && IS_TRUSTED(store) &&
-         (IS_TRUSTED(peer) || WITHOUT_seal_of_replacement) &&
+      :: witnesses[store].version == 0 && WAS_REPLACED_BY(store, peer) &&
+         reports[store].is_present && (reports[peer].is_present || WITHOUT_seal_of_replacement) &&
          REPORTED(store).last >= highest_reported ->
-        required_version = MAX(REPORTED(store).last, REPORTED(peer).last);
-        reports[store].is_witness = true;
+        set_witness(store, MAX(REPORTED(store).last, REPORTED(peer).last), ARE_TRUSTED(store, peer));
+        witnesses[store].unproven_stores = witnesses[store].unproven_stores | UNPROVEN_BIT(peer) |
+                                           witnesses[store].is_faulty << peer;
         reports[store].older_leases = reports[store].older_leases | reports[peer].older_leases
       :: else
       fi
@@ -44,16 +62,58 @@ inline find_joint_requirement() {
   skip
 }
 
-/* FindSealedRequirement. */
-inline find_sealed_requirement() {
+#define SEALED_BOUND(s) MAX(ENTRY(epoch, s).sealed_version, REPORTED(s).last)
+
+inline add_sealed_witnesses() {
   FOR_STORES(store) {
     if
-    :: required_version == 0 && ENTRY(epoch, store).sealed_version != 0 &&
-       (IS_TRUSTED(store) || WITHOUT_seal_of_uncontacted_member) &&
-       MAX(ENTRY(epoch, store).sealed_version, REPORTED(store).last) >= highest_reported ->
-      required_version = MAX(ENTRY(epoch, store).sealed_version, REPORTED(store).last);
-      reports[store].is_witness = true
+    :: ENTRY(epoch, store).sealed_version != 0 &&
+       (reports[store].is_present || WITHOUT_seal_of_uncontacted_member) ->
+      set_witness(store, SEALED_BOUND(store), IS_TRUSTED(store) || WITHOUT_seal_of_uncontacted_member)
     :: else
+    fi
+  };
+  skip
+}
+
+hidden byte offered_bound;
+
+inline offer_bound() {
+  reports[store].is_witness = true;
+  if
+  :: required_version == 0 || is_bound_continuous > is_continuous ||
+     (is_bound_continuous == is_continuous && offered_bound < required_version) ->
+    required_version = offered_bound;
+    is_continuous = is_bound_continuous
+  :: else
+  fi
+}
+
+#define ARE_INDEPENDENT(left, right) \
+  (left != right && witnesses[left].version != 0 && witnesses[right].version != 0 && \
+   !(witnesses[left].is_faulty && witnesses[right].is_faulty) && \
+   (witnesses[left].unproven_stores & witnesses[right].unproven_stores) == 0)
+#define HIGHER_BOUND(left, right) \
+  MAX(witnesses[left].version, (WITHOUT_higher_bound -> 0 : witnesses[right].version))
+
+inline combine_witnesses() {
+  FOR_STORES(store) {
+    if
+    :: witnesses[store].version != 0 && witnesses[store].unproven_stores == 0 ->
+      offered_bound = witnesses[store].version;
+      is_bound_continuous = IS_CONTINUOUS(store) && IS_MEMBER_WITNESS(store);
+      offer_bound()
+    :: else ->
+      FOR_STORES(peer) {
+        if
+        :: ARE_INDEPENDENT(store, peer) ->
+          offered_bound = HIGHER_BOUND(store, peer);
+          is_bound_continuous = false;
+          offer_bound();
+          reports[store].older_leases = reports[store].older_leases | reports[peer].older_leases
+        :: else
+        fi
+      }
     fi
   };
   skip
@@ -73,22 +133,24 @@ inline find_requirement() {
   required_version = 0;
   is_continuous = false;
   FOR_STORES(store) {
-    reports[store].is_witness =
-        IS_TRUSTED(store) && REPORTED(store).last >= highest_reported &&
-        (IS_IN_EVERY_WRITE_SET(store) || WITHOUT_any_witness);
-    is_bound_continuous =
-        reports[store].incarnation == ENTRY(epoch, store).incarnation || WITHOUT_continuous_witness;
+    reports[store].is_witness = false;
+    witnesses[store].version = 0;
     if
-    :: reports[store].is_witness &&
-       (required_version == 0 || is_bound_continuous > is_continuous ||
-        (is_bound_continuous == is_continuous && REPORTED(store).last < required_version)) ->
-      required_version = REPORTED(store).last;
-      is_continuous = is_bound_continuous
+    :: reports[store].is_present && IS_MEMBER_WITNESS(store) ->
+      set_witness(store, REPORTED(store).last, IS_TRUSTED(store))
     :: else
     fi
   };
-  find_joint_requirement();
-  find_sealed_requirement()
+  for (witness_round : 0 .. 2) {
+    if
+    :: required_version != 0 -> break
+    :: witness_round == 1 -> add_joint_witnesses()
+    :: witness_round == 2 -> add_sealed_witnesses()
+    :: else
+    fi;
+    combine_witnesses()
+  };
+  skip
 }
 
 inline cancel_replay(s) {

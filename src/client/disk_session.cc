@@ -249,7 +249,6 @@ pb::Request DiskSession::BuildOwnerRequest(pb::OwnerRequest::Action action,
   message.set_generation(generation);
   message.set_head_layer(view_.head_layer());
   if (action == pb::OwnerRequest::RELEASE) {
-    // watermarks_ maps a file, which a restore may have reverted.
     std::vector<StoredWatermark> acknowledged(segments_.size());
     for (size_t index = 0; index < segments_.size(); ++index) {
       acknowledged[index].Store(segments_[index].GetLastAcknowledged());

@@ -14,7 +14,7 @@ void EncodeWatermarks(DiskId disk, std::span<const StoredWatermark> stored, bool
                       google::protobuf::RepeatedPtrField<pb::SegmentWatermark>& messages) {
   for (uint32_t index = 0; index < stored.size(); ++index) {
     const Version version = stored[index].Load();
-    if (version.sequence == 0) continue;
+    if (version.generation == 0) continue;
     pb::SegmentWatermark& message = *messages.Add();
     EncodeInto(SegmentId{disk, index}, *message.mutable_segment());
     EncodeInto(version, *message.mutable_version());

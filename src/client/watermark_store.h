@@ -11,15 +11,16 @@
 
 namespace petal {
 
-// The last acknowledged version of a segment. It stays a lower bound of that wherever its writer
-// is killed.
+// The last acknowledged version of a segment. Wherever its writer is killed, it is
+// exact or has generation 0.
 class StoredWatermark {
  public:
   Version Load() const { return {static_cast<Generation>(generation_.load()), sequence_.load()}; }
   void Store(Version version) {
     if (generation_.load(std::memory_order_relaxed) != version.generation) {
-      sequence_.store(0, std::memory_order_relaxed);
-      generation_.store(version.generation, std::memory_order_release);
+      generation_.store(0);
+      sequence_.store(0);
+      generation_.store(version.generation);
     }
     sequence_.store(version.sequence, std::memory_order_release);
   }
@@ -45,7 +46,7 @@ class WatermarkStore {
   virtual void RemoveArray(uint64_t instance, DiskId disk) = 0;
 };
 
-// Adds the entries of `stored` that name a write to `messages`.
+// Adds the entries of `stored` that name a generation to `messages`.
 void EncodeWatermarks(DiskId disk, std::span<const StoredWatermark> stored, bool is_final,
                       google::protobuf::RepeatedPtrField<pb::SegmentWatermark>& messages);
 

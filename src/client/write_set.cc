@@ -27,6 +27,7 @@ void WriteSet::SetView(const SegmentView& view) {
         return entry.IsInWriteSet() && view_.config.FindReplica(entry.store) == nullptr;
       });
   view_ = view;
+  StoreFirstWatermark();
   for (const ReplicaEntry& entry : view_.config.replicas) {
     if (!entry.IsInWriteSet()) continue;
     Member member{.entry = entry,

@@ -55,7 +55,10 @@ class WriteSet {
   void SetView(const SegmentView& view);
 
   // The generation under which this gateway owns the disk; 0 if it does not.
-  void SetGeneration(Generation generation) { generation_ = generation; }
+  void SetGeneration(Generation generation) {
+    generation_ = generation;
+    StoreFirstWatermark();
+  }
   // The segment has been handed over to this gateway.
   bool IsOwned() const { return generation_ != 0 && view_.config.generation == generation_; }
 
@@ -70,10 +73,9 @@ class WriteSet {
   uint64_t GetWatermark() const { return watermark_; }
   void AdvanceWatermark() {
     ++watermark_;
-    last_acknowledged_ = {view_.config.generation, watermark_};
-    if (stored_watermark_ != nullptr) stored_watermark_->Store(last_acknowledged_);
+    StoreWatermark();
   }
-  // The last version that this gateway has acknowledged, in any generation.
+  // The watermark of the last generation in which this gateway has owned the segment.
   Version GetLastAcknowledged() const { return last_acknowledged_; }
   // From now on, `stored` follows the watermark.
   void SetStoredWatermark(StoredWatermark& stored) { stored_watermark_ = &stored; }
@@ -117,6 +119,14 @@ class WriteSet {
   void RestoreState(const pb::SavedSegment& saved);
 
  private:
+  // Once in each owned generation, so never in a handover, whose old process may still continue.
+  void StoreFirstWatermark() {
+    if (IsOwned() && last_acknowledged_.generation != generation_) StoreWatermark();
+  }
+  void StoreWatermark() {
+    last_acknowledged_ = {view_.config.generation, watermark_};
+    if (stored_watermark_ != nullptr) stored_watermark_->Store(last_acknowledged_);
+  }
   Duration GetLeasePeriod() const;
   // Returns the name of the server that has all members; null if they span two.
   const std::string* FindSoleServer() const;

@@ -22,8 +22,6 @@ namespace petal {
 namespace {
 
 constexpr size_t kMaxExitedInstanceCount = 16;
-constexpr int kMaxRewriteCount = 8;
-constexpr std::string_view kChangeTimePrefix = "ctime ";
 
 // Returns a line that identifies this file in this boot. A file from another boot, or a copy of the
 // file, proves nothing: the processes that it lists may still run, on another machine or lock.
@@ -34,27 +32,6 @@ StatusOr<std::string> GetLockIdentity(const FileDescriptor& file,
   struct stat attributes {};
   if (fstat(file.Get(), &attributes) != 0) return MakeFileError("inspect", path);
   return fmt::format("{} {} {}\n", boot_id, attributes.st_dev, attributes.st_ino);
-}
-
-// Returns a line with the second of the file's last change, which no restore can preserve.
-StatusOr<std::string> GetChangeTimeLine(const FileDescriptor& file,
-                                        const std::filesystem::path& path) {
-  struct stat attributes {};
-  if (fstat(file.Get(), &attributes) != 0) return MakeFileError("inspect", path);
-  return fmt::format("{}{}\n", kChangeTimePrefix, attributes.st_ctim.tv_sec);
-}
-
-// Replaces the file's content by `content` and its change time line.
-Status RewriteWithChangeTime(const FileDescriptor& file, const std::filesystem::path& path,
-                             const std::string& content) {
-  std::string written_line;
-  for (int count = 0; count < kMaxRewriteCount; ++count) {
-    if (ftruncate(file.Get(), 0) != 0) return MakeFileError("truncate", path);
-    PETAL_RETURN_IF_ERROR(WriteAll(file, path, content + written_line));
-    PETAL_ASSIGN_OR_RETURN(const std::string line, GetChangeTimeLine(file, path));
-    if (std::exchange(written_line, line) == line) break;
-  }
-  return absl::OkStatus();
 }
 
 std::string GetPrivateDirectory() { return fmt::format("/tmp/petal-{}", geteuid()); }
@@ -104,11 +81,7 @@ StatusOr<InstanceLock> LockGatewayInstance(const std::filesystem::path& runtime_
   PETAL_ASSIGN_OR_RETURN(const std::string identity, GetLockIdentity(lock.file, path));
   PETAL_ASSIGN_OR_RETURN(const std::string old_content, ReadToEnd(lock.file, path));
   std::vector<uint64_t>& ids = lock.exited_instance_ids;
-  PETAL_ASSIGN_OR_RETURN(const std::string change_time_line, GetChangeTimeLine(lock.file, path));
-  // A restored directory can lack the last watermarks of the listed instances.
-  const bool is_restored = old_content.find(kChangeTimePrefix) != std::string::npos &&
-                           !old_content.ends_with(change_time_line);
-  if (old_content.starts_with(identity) && !is_restored) {
+  if (old_content.starts_with(identity)) {
     std::istringstream lines(old_content.substr(identity.size()));
     for (uint64_t id = 0; lines >> id;) ids.push_back(id);
   }
@@ -120,7 +93,8 @@ StatusOr<InstanceLock> LockGatewayInstance(const std::filesystem::path& runtime_
   std::string content = identity;
   for (const uint64_t id : ids) content += fmt::format("{}\n", id);
   content += fmt::format("{}\n", instance_id);
-  PETAL_RETURN_IF_ERROR(RewriteWithChangeTime(lock.file, path, content));
+  if (ftruncate(lock.file.Get(), 0) != 0) return MakeFileError("truncate", path);
+  PETAL_RETURN_IF_ERROR(WriteAll(lock.file, path, content));
   return lock;
 }
 

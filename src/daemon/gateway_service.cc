@@ -8,11 +8,11 @@
 #include "daemon/credential_files.h"
 #include "daemon/gateway_runtime.h"
 #include "daemon/handover/gateway_handover.h"
+#include "daemon/host_watermarks.h"
 #include "daemon/last_update_file.h"
 #include "daemon/node_config.h"
 #include "daemon/revocation_file.h"
 #include "daemon/services.h"
-#include "daemon/watermark_files.h"
 #include "gateway/gateway.h"
 #include "runtime/address.h"
 #include "runtime/files.h"
@@ -27,6 +27,7 @@ constexpr uint32_t kCoresPerDefaultThread = 8;
 
 // What the threads of one gateway daemon share. It outlives them.
 struct GatewayDaemon {
+  std::filesystem::path config_path;
   GatewayConfig config;
   std::mutex mutex;  // Threads start one at a time, and the first is thread 0.
   uint32_t started_count = 0;
@@ -53,13 +54,18 @@ StatusOr<uint32_t> ChooseThreadCount(const GatewayConfig& config) {
                     kMaxDefaultThreadCount);
 }
 
+StatusOr<HostMemory> OpenHostMemory(const GatewayDaemon& daemon) {
+  const int id = daemon.handover->IsSuccessor() ? daemon.handover->GetOffer().host_memory_id() : -1;
+  if (id >= 0) return HostMemory::Attach(id, HostWatermarks::kMemorySize);
+  return HostMemory::Open(daemon.config_path, HostWatermarks::kMemoryLayout,
+                          HostWatermarks::kMemorySize);
+}
+
 // Starts a new instance, or continues that of the running process.
 Status ChooseInstance(EventLoop& loop, GatewayDaemon& daemon) {
   const std::filesystem::path& directory = daemon.config.runtime_directory;
   ClientOptions& client = daemon.options.client;
   GatewayHandover& handover = *daemon.handover;
-  const auto watermarks = std::make_shared<WatermarkFiles>(directory / "watermarks");
-  client.watermark_store = watermarks;
   client.is_successor = handover.IsSuccessor();
   if (client.is_successor) {
     client.instance_id = handover.GetOffer().instance();
@@ -68,10 +74,12 @@ Status ChooseInstance(EventLoop& loop, GatewayDaemon& daemon) {
     PETAL_ASSIGN_OR_RETURN(InstanceLock lock, LockGatewayInstance(directory, client.instance_id));
     handover.SetInstanceLock(std::move(lock.file));
     client.exited_instance_ids = lock.exited_instance_ids;
-    PETAL_ASSIGN_OR_RETURN(client.earlier_watermarks,
-                           watermarks->LoadArrays(lock.exited_instance_ids));
   }
-  handover.SetInstance(client.instance_id, /*host_memory_id=*/-1);
+  PETAL_ASSIGN_OR_RETURN(const HostMemory memory, OpenHostMemory(daemon));
+  const auto watermarks = std::make_shared<HostWatermarks>(memory);
+  client.watermark_store = watermarks;
+  if (!client.is_successor) client.earlier_watermarks = watermarks->LoadArrays();
+  handover.SetInstance(client.instance_id, memory.GetId());
   return absl::OkStatus();
 }
 
@@ -138,6 +146,7 @@ StatusOr<DaemonServices> ConfigureGateway(const ClusterOptions& cluster,
     thread_count = predecessor->offer.threads_size();
   }
   const auto daemon = std::make_shared<GatewayDaemon>();
+  daemon->config_path = path;
   daemon->config = config;
   daemon->handover =
       std::make_shared<GatewayHandover>(cluster.cluster_id, config, std::move(predecessor));

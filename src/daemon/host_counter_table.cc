@@ -18,14 +18,14 @@ constexpr size_t kHostCounterCount = 1 << 16;
 
 }  // namespace
 
-HostCounterTable::HostCounterTable(const std::filesystem::path& config_path)
-    : memory_(HostMemory::Open(config_path, "storage 1",
-                               kHostCounterCount * sizeof(HostCounterEntry))) {}
-
 HostCounter* HostCounterTable::GetCounter(const std::string& store_uuid) {
   const uint64_t uuid_hash = XXH3_64bits(store_uuid.data(), store_uuid.size()) | 1;
-  auto* entries = reinterpret_cast<HostCounterEntry*>(memory_.GetBytes().data());
   const std::lock_guard lock(mutex_);
+  if (!memory_) {
+    memory_ =
+        HostMemory::Open(config_path_, "storage 1", kHostCounterCount * sizeof(HostCounterEntry));
+  }
+  auto* entries = reinterpret_cast<HostCounterEntry*>(memory_->GetBytes().data());
   for (HostCounterEntry& entry : std::span(entries, kHostCounterCount)) {
     if (entry.uuid_hash == 0) entry.uuid_hash = uuid_hash;
     if (entry.uuid_hash == uuid_hash) return &entry.counter;

@@ -20,8 +20,6 @@ class HostWatermarks final : public WatermarkStore {
 
   explicit HostWatermarks(HostMemory memory) : memory_(std::move(memory)) {}
 
-  const HostMemory& GetMemory() const { return memory_; }
-
   // Returns the arrays of earlier processes that name a generation, and removes their others.
   std::vector<pb::EarlierWatermarks> LoadArrays();
 

@@ -395,8 +395,7 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
         if (segment.has_verify_above()) {
           const Version watermark =
               std::max(Decode(segment.verify_above()), Decode(report.highest_watermark()));
-          verifications.emplace_back(
-              &report, FindDamagedWrite(node_.loop, store->GetBlocks(), view.id, watermark));
+          verifications.emplace_back(&report, FindDamagedWrite(*store, view.id, watermark));
         }
         if (!replica->IsActive()) store->GetRepairBudget().PauseForCatchUp();
         const bool needs_commit = !segment.keeps_generation() || replica->MayBecomeCurrent();

@@ -32,7 +32,7 @@ void AddToWitness(const SegmentFacts& facts, const ReplicaReport& report, Witnes
   witness.bound.version = std::max(witness.bound.version, report.progress.last);
   witness.bound.lease_end = std::max(witness.bound.lease_end, report.lease_end);
   witness.is_faulty = witness.is_faulty || incarnation < store.trusted_since;
-  if (witness.is_faulty || (report.incarnation != incarnation && incarnation < store.move_epoch))
+  if (witness.is_faulty || (report.incarnation != incarnation && !store.IsIntactSince(incarnation)))
     witness.unproven_servers.push_back(store.server);
 }
 

@@ -3,29 +3,32 @@
 #include <algorithm>
 #include <memory>
 
+#include "storage/replica/replica.h"
+
 namespace petal {
 
-Future<Version> FindDamagedWrite(EventLoop& loop, BlockStore& blocks, SegmentId segment,
-                                 Version watermark) {
+Future<Version> FindDamagedWrite(LocalStore& store, SegmentId segment, Version watermark) {
   struct Verification {
     size_t pending_read_count = 0;
     Version damaged_version;
   };
-  Future<Version> result(loop);
+  BlockStore& blocks = store.GetBlocks();
+  Future<Version> result(store.GetContext().node.loop);
   const auto verification = std::make_shared<Verification>();
   const std::deque<Change>& changes = blocks.GetChanges(segment);
   for (auto change = changes.rbegin(); change != changes.rend() && change->version > watermark;
        ++change) {
     if (change->kind != ChangeKind::kWrite || change->blocks.GetCount() == 0) continue;
     ++verification->pending_read_count;
-    blocks.Read(segment, change->layer, change->blocks,
-                [verification, version = change->version, set_result = result.GetSetter()](
-                    const Status& status, ByteSpan) {
-                  Version& damaged_version = verification->damaged_version;
-                  if (absl::IsDataLoss(status))
-                    damaged_version = std::max(damaged_version, version);
-                  if (--verification->pending_read_count == 0) set_result(damaged_version);
-                });
+    const auto finish_read = [&store, segment, write = *change, verification,
+                              set_result = result.GetSetter()](const Status& status, ByteSpan) {
+      if (absl::IsDataLoss(status)) {
+        verification->damaged_version = std::max(verification->damaged_version, write.version);
+        if (Replica* replica = store.FindReplica(segment)) replica->StartHealing(write.blocks);
+      }
+      if (--verification->pending_read_count == 0) set_result(verification->damaged_version);
+    };
+    blocks.Read(segment, change->layer, change->blocks, finish_read);
   }
   if (verification->pending_read_count == 0) result.GetSetter()(Version());
   return result;

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "blockstore/block_store.h"
 #include "runtime/future.h"
+#include "storage/local_store.h"
 
 namespace petal {
 
 // Starts reading the blocks of the logged writes of `segment` above `watermark`. The result is the
-// last of those writes that has a damaged block; Version() if none has.
-Future<Version> FindDamagedWrite(EventLoop& loop, BlockStore& blocks, SegmentId segment,
-                                 Version watermark);
+// last of those writes that has a damaged block; Version() if none has. Damaged blocks are
+// repaired as after a read.
+Future<Version> FindDamagedWrite(LocalStore& store, SegmentId segment, Version watermark);
 
 }  // namespace petal

@@ -179,12 +179,7 @@ TEST_F(DuplicateServerTest, SuccessorWithAnOnlyCopyIsAdmittedAfterTheOriginalHas
   ASSERT_OK(ReadDisk());
 }
 
-class DuplicateOnlyMemberTest : public DuplicateServerTest {
- protected:
-  void TearDown() override {}
-};
-
-TEST_F(DuplicateOnlyMemberTest, KnownBugCopyOfTheOnlyMemberLacksItsLastWrites) {
+TEST_F(DuplicateServerTest, CopyOfTheOnlyMemberDoesNotReplaceTheOriginalsWrites) {
   for (size_t index = 1; index < 4; ++index) GetStorage(index).Kill();
   simulation_.RunFor(20s);
   copy_.RestoreImage(original_.SaveImage());
@@ -206,8 +201,17 @@ TEST_F(DuplicateOnlyMemberTest, KnownBugCopyOfTheOnlyMemberLacksItsLastWrites) {
   copy_.Start();
   cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true", 20s)
       .IgnoreError();
+  EXPECT_EQ(cluster_.RunRequest(GetGateway(1), "disk", {RequestKind::kRead, offset}).code(),
+            StatusCode::kDeadlineExceeded);
+
+  copy_.Kill();
+  original_.Start();
+  simulation_.RunFor(20s);
+  cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-1'").IgnoreError();
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  simulation_.RunFor(5s);
+  ASSERT_OK(ForceTakeover());
   ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", {RequestKind::kRead, offset}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster_.CheckSafety(), absl::OkStatus()), "not linearizable");
 }
 
 TEST_F(DuplicateServerTest, KnownBugMovedServerWaitsForADeadPeerAfterAPowerLoss) {

@@ -634,11 +634,12 @@ TEST_F(ReplacedSpareTest, ImageFromBeforeTheJoinIsNoWitness) {
   WriteBlocks(3);
   CrashOwner();
   left_->Kill();
-  second_spare.Kill();
+  second_spare.PowerOff();
   second_spare.RestoreImage(image);
   for (StorageNode* node : {&second_spare, first_spare_, right_}) node->Start();
   GetGateway(0).Start();
   simulation_.RunFor(10s);
+  ASSERT_OK(TrustServer(second_spare));
   EXPECT_TRUE(absl::IsDeadlineExceeded(ReadDisk()));
   EXPECT_FALSE(HasReached("metadata.store_rolled_back"));
   left_->Start();

@@ -204,6 +204,8 @@ TEST_F(LastCopyTest, DamageToTheLastWriteOfAnIdleStoreIsNotTakenForATornWrite) {
   CorruptFirstBlock(*left_, /*write=*/4);
   left_->Start();
   for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  // Its watermark shows that the write was acknowledged.
+  GetGateway(0).Start();
   ASSERT_OK(ForceTakeover());
   EXPECT_EQ(cluster_.RunRequest(GetGateway(1), "disk", kReadFirstBlock).code(),
             StatusCode::kDeadlineExceeded);

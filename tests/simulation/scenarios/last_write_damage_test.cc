@@ -10,11 +10,12 @@ class LastWriteDamageTest : public MirrorScenarioWithServers<2> {
  protected:
   void WriteAndRestartWithDamage() {
     ASSERT_OK(RunRequest(kWriteFirstBlock));
+    // Its next process shows that the write was acknowledged.
+    GetGateway(0).Kill();
     RestartWithDamage();
   }
 
   void RestartWithDamage() {
-    CrashOwner();
     for (MetadataNode& node : cluster_.GetMetadataNodes()) node.PowerOff();
     for (StorageNode& node : cluster_.GetStorageNodes()) node.PowerOff();
     CorruptFirstBlock(*left_, /*write=*/2);
@@ -42,15 +43,19 @@ TEST_F(LastWriteDamageTest, SoleSurvivorFailsTheReadInsteadOfReturningOlderData)
   EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDataLoss);
 }
 
-// The write takes effect while its peer is away, so the peer's older version is replaced.
-TEST_F(LastWriteDamageTest, KnownBugDamagedUnacknowledgedWriteReplacesTheLatePeersBlock) {
-  cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
+TEST_F(LastWriteDamageTest, DamagedUnacknowledgedWriteKeepsTheLatePeersBlock) {
   ASSERT_OK(WriteToOneReplica(*left_, *right_));
+  CrashOwner();
   RestartWithDamage();
-  right_->Start();
-  ASSERT_OK(WaitForState(*right_, "current"));
-  const StatusCode code = RunRequest(kReadFirstBlock).code();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kOk), "DATA_LOSS");
+  ASSERT_OK(ReadEachCopy());
+}
+
+TEST_F(LastWriteDamageTest, DamagedAcknowledgedWriteIsRestoredByTheLatePeer) {
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  CrashOwner();
+  RestartWithDamage();
+  EXPECT_EQ(RunRequest(kReadFirstBlock, 5s).code(), StatusCode::kDeadlineExceeded);
+  ASSERT_OK(ReadEachCopy());
 }
 
 using CatchUpSourceTest = MirrorScenarioWithServers<4>;

@@ -28,8 +28,10 @@ class MetadataForkTest : public RecoveryScenario {
     }
   }
 
+  // The machine of stale_ stays up, so that it needs no witness.
   void PowerOffCluster() {
-    for (SimulatedNode* node : cluster_.ListNodes()) node->PowerOff();
+    for (SimulatedNode* node : cluster_.ListNodes())
+      node == stale_ ? node->Kill() : node->PowerOff();
   }
 
   // The restored state hands the disk over to a replica that lacks the last write.

@@ -1,7 +1,6 @@
 // What an owner knows to be acknowledged reveals a rollback, also after that owner has gone.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "protocol/admin_client.h"
 #include "simulation/cluster/metadata_recovery.h"
@@ -32,6 +31,15 @@ class OwnerWitnessTest : public MirrorScenario {
 
   virtual void PrepareImage() {}
   virtual Status WriteAfterImage() { return RunRequest(kWriteFirstBlock); }
+
+  // An operator trusts the image by mistake.
+  virtual void ServeTheImage() {
+    CrashOwner();
+    right_->Start();
+    GetGateway(0).Start();
+    simulation_.RunFor(500ms);
+    ASSERT_OK(TrustServer(*right_));
+  }
 
   void ExpectReadsToWaitForTheIntactServer(size_t gateway_index) {
     EXPECT_EQ(ReadDisk(gateway_index).code(), StatusCode::kDeadlineExceeded);
@@ -126,9 +134,7 @@ class ReturningWitnessTest : public OwnerWitnessTest {
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(OwnerWitnessTest::SetUp());
-    CrashOwner();
-    right_->Start();
-    GetGateway(0).Start();
+    ASSERT_NO_FATAL_FAILURE(ServeTheImage());
     simulation_.RunFor(10s);
     left_->Start();
     simulation_.RunFor(30s);
@@ -173,9 +179,7 @@ class ConflictingHistoryTest : public OwnerWitnessTest {
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(OwnerWitnessTest::SetUp());
-    CrashOwner();
-    right_->Start();
-    GetGateway(0).Start();
+    ASSERT_NO_FATAL_FAILURE(ServeTheImage());
   }
 
   void WriteAndEndGeneration() {
@@ -375,6 +379,26 @@ TEST_F(ConflictRecoveryTest, ConflictThatWasGivenUpDoesNotReturn) {
 class ConflictRecoveryDuringUpgradeTest : public ConflictRecoveryTest {
  protected:
   ConflictRecoveryDuringUpgradeTest() : ConflictRecoveryTest(kFeatureLevelV04) {}
+
+  void PrepareImage() override {
+    ConflictRecoveryTest::PrepareImage();
+    left_image_ = left_->SaveImage();
+  }
+
+  // There is no `server trust` at this level, so an old image of left_ confirms that of right_.
+  void ServeTheImage() override {
+    const StorageNode::Image intact_image = left_->SaveImage();
+    left_->RestoreImage(left_image_);
+    CrashOwner();
+    for (SimulatedNode* node : cluster_.ListNodes()) node->Start();
+    ASSERT_OK(cluster_.WaitUntilHealthy());
+    CrashOwner();
+    left_->PowerOff();
+    left_->RestoreImage(intact_image);
+    GetGateway(0).Start();
+  }
+
+  StorageNode::Image left_image_;
 };
 
 TEST_F(ConflictRecoveryDuringUpgradeTest, RecoveryRefusesUntilOneHistoryIsStopped) {
@@ -416,18 +440,12 @@ TEST(AbsentReplicasTest, ReplicaThatIsDroppedAtTheEndOfAGenerationIsChecked) {
   EXPECT_EQ(entry->generation_end().sequence(), 7);
 }
 
-class MissingWitnessTest : public OwnerWitnessTest {
- protected:
-  void TearDown() override {}
-};
-
-TEST_F(MissingWitnessTest, KnownBugRollbackIsAcceptedIfTheMachineOfTheOwnerFailsToo) {
+TEST_F(OwnerWitnessTest, RollbackIsNotAcceptedIfTheMachineOfTheOwnerFailsToo) {
   CrashOwner();
   right_->Start();
   GetGateway(0).Start();
   simulation_.RunFor(10s);
-  ASSERT_OK(ReadEachCopy());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster_.CheckSafety(), absl::OkStatus()), "not linearizable");
+  ExpectReadsToWaitForTheIntactServer(0);
 }
 
 using RestoredWatermarkTest = MirrorScenarioWithServers<3>;

@@ -466,6 +466,7 @@ TEST_F(TwoServerEvidenceTest, DeviceThatWasReplacedAfterTheBackupHoldsNoWrites) 
   RestartServersAndGateways();
   ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
   EXPECT_TRUE(HasReached("recovery.abandon_store"));
+  ASSERT_OK(TrustServer(*right_));
   ASSERT_OK(ReadDisk());
 }
 
@@ -481,6 +482,7 @@ TEST_F(TwoServerEvidenceTest, DeviceThatWasJustEmptiedHoldsNoWrites) {
   DestroyMetadata(image);
   RestartServersAndGateways();
   ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
+  ASSERT_OK(TrustServer(*right_));
   ASSERT_OK(ReadDisk());
 }
 

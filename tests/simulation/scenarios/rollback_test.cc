@@ -27,6 +27,8 @@ TEST_F(RollbackTest, OwnerExposesARollbackThatTheLeaderDidNotWitness) {
   right_->PowerOff();
   right_->RestoreImage(image);
   right_->Start();
+  simulation_.RunFor(1s);
+  ASSERT_OK(TrustServer(*right_));
   ASSERT_OK(WaitForState(*left_, "offline"));
   network_.Heal();
   EXPECT_EQ(RunRequest(kReadFirstBlock).code(), StatusCode::kDeadlineExceeded);

@@ -59,6 +59,10 @@ class Scenario : public ::testing::Test {
         cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true"));
   }
 
+  SimulatedCluster::AdminResult TrustServer(const StorageNode& node) {
+    return cluster_.CallAdmin("trust_servers", "names: '" + node.GetName() + "'");
+  }
+
   // Creates "disk@NAME" and attaches it to gateway-0.
   Status CreateSnapshot(const std::string& name) {
     PETAL_RETURN_IF_ERROR(

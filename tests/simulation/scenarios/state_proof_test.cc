@@ -80,6 +80,10 @@ TEST_P(StateProofTest, TrustOverridesNoWitnessAndRecoveryKeepsEveryWrite) {
   EXPECT_THAT(GetMessage(Trust("'metadata-0', 'metadata-2'")), HasSubstr("metadata recover"));
   DestroyMetadata(GetMetadata(0).SaveImage());
   ASSERT_OK(RecoverAndStart());
+  // With two servers, it is the only member of its write sets, and has rebooted.
+  if (GetParam() == 2) {
+    ASSERT_OK(TrustServer(GetStorage(1)));
+  }
   ASSERT_OK(ReadDisk());
 }
 

@@ -59,6 +59,10 @@ Status RunSurvivorLoss(Run& run);
 Status RunOverlappingRollbacks(Run& run);
 Status RunOverlappingDriveDamage(Run& run);
 
+// In image_episodes.cc. The second may destroy every copy.
+Status RunImageAfterPowerLoss(Run& run);
+Status RunImagesOfAllServers(Run& run);
+
 // recovery_episodes.cc
 Status RunMetadataDisaster(Run& run);
 

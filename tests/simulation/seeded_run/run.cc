@@ -90,6 +90,7 @@ Status Run::Stabilize() {
   // Delayed packets may still cause a failover.
   simulation.RunFor(config.network.max_long_delay);
   PETAL_RETURN_IF_ERROR(cluster.WaitUntilHealthy());
+  for (StorageNode* node : faults.ListStorageNodes()) node->MarkCaughtUp();
   // The first request to a disk may start a takeover, and with it a repair.
   PETAL_RETURN_IF_ERROR(CheckProgress());
   return cluster.WaitUntilHealthy();

@@ -7,6 +7,7 @@
 #include "base/coverage.h"
 #include "simulation/seeded_run/episodes.h"
 #include "simulation/seeded_run/swarm.h"
+#include "simulation/seeded_run/trusting_operator.h"
 
 namespace petal {
 namespace {
@@ -76,6 +77,7 @@ constexpr auto kEpisodes = std::to_array<Episode>({
     {"interrupted deferred merge", RunInterruptedDeferredMerge},
     {"successive stops", RunSuccessiveStops},
     {"unwitnessed rollback", RunUnwitnessedRollback},
+    {"image after a power loss", RunImageAfterPowerLoss},
     {"disk recovery", RunDiskRecovery},
     {"metadata disaster", RunMetadataDisaster},
     {"metadata replacement", RunMetadataReplacement},
@@ -100,6 +102,7 @@ std::vector<Episode> DrawEpisodes(Run& run) {
   if (run.random.DrawChance(0.15)) {
     episodes.push_back(
         run.random.DrawOneOf<Episode>({{"overlapping rollbacks", RunOverlappingRollbacks},
+                                       {"images of all servers", RunImagesOfAllServers},
                                        {"overlapping drive damage", RunOverlappingDriveDamage}}));
     episodes.push_back({"read remaining data", ReadRemainingData});
   } else {
@@ -119,6 +122,8 @@ void LogPlacement(Run& run) {
 
 // Returns the first failure to make progress; empty if none.
 std::string RunEpisodes(Run& run) {
+  TaskScope operator_task;
+  operator_task.Spawn(RunTrustingOperator(run));
   for (const Episode& episode : DrawEpisodes(run)) {
     spdlog::info("episode: {}", episode.name);
     MarkCovered((std::string("episode: ") + episode.name).c_str());

@@ -49,19 +49,11 @@ TEST_F(GatewayRuntimeTest, IgnoresACopyOfARunningInstancesFile) {
   EXPECT_THAT(RunInstance(GetDirectory() / "copy", 2), IsEmpty());
 }
 
-TEST_F(GatewayRuntimeTest, IgnoresAFileThatWasRestoredInPlace) {
-  RunInstance(GetDirectory(), 1);
-  const std::string backup = ReadFile(GetDirectory() / "instances").value();
-  std::this_thread::sleep_for(std::chrono::milliseconds(1100));
-  std::ofstream(GetDirectory() / "instances") << backup;
-  EXPECT_THAT(RunInstance(GetDirectory(), 2), IsEmpty());
-  EXPECT_THAT(RunInstance(GetDirectory(), 3), ElementsAre(2));
-}
-
-TEST_F(GatewayRuntimeTest, ListsTheInstancesOfAReleaseThatRecordsNoChangeTime) {
+TEST_F(GatewayRuntimeTest, ListsTheInstancesOfAReleaseThatRecordsAChangeTime) {
   RunInstance(GetDirectory(), 1);
   const std::string content = ReadFile(GetDirectory() / "instances").value();
-  std::ofstream(GetDirectory() / "instances") << content.substr(0, content.find('\n')) << "\n1\n";
+  std::ofstream(GetDirectory() / "instances")
+      << content.substr(0, content.find('\n')) << "\n1\nctime 5\n";
   EXPECT_THAT(RunInstance(GetDirectory(), 2), ElementsAre(1));
 }
 

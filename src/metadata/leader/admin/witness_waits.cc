@@ -33,7 +33,7 @@ bool WitnessWaits::AddSegment(uint32_t index) {
 
 void WitnessWaits::AddProblems(ProblemSet& problems) const {
   for (const auto& [server, nodes] : absent_nodes_) {
-    problems.insert({.kind = ProblemKind::kDiskUnavailable,
+    problems.insert({.kind = ProblemKind::kWitnessMissing,
                      .node = server,
                      .disk = disk_.record.name(),
                      .detail = nodes.empty() ? "no other node can tell"

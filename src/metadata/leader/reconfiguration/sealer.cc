@@ -646,6 +646,7 @@ Sealer::OptionalReport Sealer::DecodeReport(const CallResult& result, int index,
   report.lease_end = context_.GetTime() + read_lease - lease_age;
   if (!message.has_deferred_merge()) report.deferred_merge_source = 0;
   report.is_source_damaged = message.is_source_damaged();
+  report.damaged_version = Decode(message.damaged_version());
   report.has_salvaged = message.has_salvaged();
   report.salvage_failure = message.salvage_failure();
   return report;

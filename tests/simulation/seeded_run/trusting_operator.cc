@@ -1,0 +1,63 @@
+#include "simulation/seeded_run/trusting_operator.h"
+
+#include <absl/strings/match.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "runtime/future.h"
+
+namespace petal {
+namespace {
+
+std::set<std::string> ListServersWithoutWitness(const pb::ClusterStatus& status) {
+  std::set<std::string> names;
+  for (const pb::ProblemInfo& problem : status.problem_details()) {
+    if (problem.kind() == "witness_missing" &&
+        absl::StrContains(problem.description(), "no other node")) {
+      names.insert(problem.node());
+    }
+  }
+  return names;
+}
+
+// `server trust` needs feature level 3.
+void FinishUpgrade(Run& run) {
+  MarkCovered("operator: finished the upgrade");
+  for (SimulatedNode* node : run.faults.ListNodes()) {
+    node->SetMaxFeatureLevel(kMaxFeatureLevel);
+    node->Kill();
+    node->Start();
+  }
+}
+
+}  // namespace
+
+Task<> RunTrustingOperator(Run& run) {
+  std::set<std::string> waiting_names;
+  while (true) {
+    co_await Sleep(run.cluster.GetAdminProcess(), Run::kStallBound + 1s);
+    const pb::AdminRequest query = MakeAdminRequest("get_status", "");
+    const SimulatedCluster::AdminResult response = co_await run.cluster.SendAdminRequest(query);
+    if (!response.ok()) continue;
+    const std::set<std::string> earlier_names =
+        std::exchange(waiting_names, ListServersWithoutWitness(response->status()));
+    pb::AdminRequest request;
+    for (const StorageNode* node : run.faults.ListStorageNodes()) {
+      const std::string& name = node->GetName();
+      if (earlier_names.contains(name) && waiting_names.contains(name) && !node->MayHoldOldImage())
+        request.mutable_trust_servers()->add_names(name);
+    }
+    if (!request.has_trust_servers()) continue;
+    waiting_names.clear();
+    if (response->status().feature_level() < kFeatureLevelV06) {
+      FinishUpgrade(run);
+      continue;
+    }
+    const SimulatedCluster::AdminResult result = co_await run.cluster.SendAdminRequest(request);
+    if (result.ok()) MarkCovered("operator: trusted a storage server");
+  }
+}
+
+}  // namespace petal
