@@ -60,8 +60,8 @@ class GuestRecorder(Recorder):
         with self.guests_by_uri.pop(client.uri, contextlib.ExitStack()):
             super().stop_client(client)
 
-    def scan_disks(self) -> None:
+    def scan_disks(self, min_copy_count: int = 2) -> None:
         """Must follow the load, because an attachment has one protocol."""
         for disk in self.disks:
             self.run_repeatable_command("disk", "detach", disk, "--gateway", self.get_gateway(disk))
-        super().scan_disks()
+        super().scan_disks(min_copy_count)

@@ -5,13 +5,14 @@ import json
 import time
 from collections.abc import Iterator
 
-from local_faults import FaultInjector, list_fault_names
+from local_faults import list_fault_names
+from three_copy_faults import ThreeCopyInjector
 
 # Lets the map sampler record each write set, so that the checker knows the holders of its writes.
 SAMPLING_SECONDS = 1.5
 
 
-class JointCopyInjector(FaultInjector):
+class JointCopyInjector(ThreeCopyInjector):
     def list_segments(self, server: str) -> list[dict[str, str]]:
         """Returns the replica states, by server name, of each segment that `server` belongs to."""
         segments = [{replica["server"]: replica["state"] for replica in segment["replicas"]}

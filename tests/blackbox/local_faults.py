@@ -1,7 +1,6 @@
 """The faults of a run on one machine. Each starts on a healthy cluster, and undoes itself."""
 
 import contextlib
-import json
 import random
 import signal
 import time
@@ -52,12 +51,14 @@ class FaultInjector:
     def choose_server(self) -> str:
         return self.random.choice(self.nodes.storage_servers)
 
+    def choose_segment_servers(self, disk: str) -> list[str]:
+        replicas = self.random.choice(self.recorder.get_disk(disk)["segments"])["replicas"]
+        return [replica["server"] for replica in replicas if replica["state"] != "spare"]
+
     def choose_neighbours(self) -> list[str]:
-        """Returns the two servers of one segment."""
-        disk = json.loads(self.recorder.run_petal(
-            "disk", "show", self.random.choice(self.recorder.disks), "--json"))
-        replicas = self.random.choice(disk["segments"])["replicas"]
-        return [replica["server"] for replica in replicas if replica["state"] != "spare"][:2]
+        """Returns two servers of one segment, which has no third if any disk has two copies."""
+        disks = self.recorder.list_disks(copy_count=2) or self.recorder.disks
+        return self.choose_segment_servers(self.random.choice(disks))[:2]
 
     def restart_tolerated(self, nodes: list[str], signal_number: int = signal.SIGKILL) -> None:
         with self.nodes.stop_nodes(self.name, nodes, signal_number):

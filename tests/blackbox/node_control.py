@@ -63,9 +63,9 @@ class NodeControl:
         return self.metadata_servers[states.index("leader") if "leader" in states else 0]
 
     @contextlib.contextmanager
-    def stop_nodes(self, fault: str, nodes: list[str],
-                   signal_number: int = signal.SIGKILL) -> Iterator[None]:
-        """Ends the nodes' processes, and starts them again after the block."""
+    def stop_nodes(self, fault: str, nodes: list[str], signal_number: int = signal.SIGKILL,
+                   lost_node: str = "") -> Iterator[None]:
+        """Ends the nodes' processes, and starts all but `lost_node` again after the block."""
         with self.recorder.log_interval("crash", name=fault, nodes=nodes):
             pids = [self.cluster.get_pid(node) for node in nodes]
             self.cluster.kill_nodes(*nodes, signal_number=signal_number)
@@ -73,7 +73,8 @@ class NodeControl:
                                      f"{nodes} exit")
             yield
             for node in nodes:
-                self.cluster.manage("start-node", node)
+                if node != lost_node:
+                    self.cluster.manage("start-node", node)
 
     @contextlib.contextmanager
     def pause_nodes(self, fault: str, nodes: list[str]) -> Iterator[None]:

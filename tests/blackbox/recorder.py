@@ -11,7 +11,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -69,6 +69,8 @@ class Recorder:
         self.requests_per_second = requests_per_second
         self.gateways: list[str] = []
         self.disks: list[str] = []
+        # By disk, between faults.
+        self.copy_counts: dict[str, int] = {}
         self.load_clients: dict[str, Client] = {}
         self.running_clients: dict[int, Client] = {}
         self.live_snapshots: list[tuple[str, str]] = []
@@ -103,6 +105,12 @@ class Recorder:
     def get_status(self) -> Any:
         return json.loads(self.run_petal("status", "--json"))
 
+    def get_disk(self, disk: str) -> Any:
+        return json.loads(self.run_petal("disk", "show", disk, "--json"))
+
+    def list_disks(self, copy_count: int) -> list[str]:
+        return [disk for disk in self.disks if self.copy_counts[disk] == copy_count]
+
     def wait_for_status(self, condition: Callable[[Any], bool], description: str) -> None:
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while not condition(status := self.get_status()):
@@ -110,16 +118,19 @@ class Recorder:
                 raise ClusterError(f"timeout while waiting until {description}: {status}")
             time.sleep(0.05)
 
-    def create_disk(self, disk: str) -> None:
+    def create_disk(self, disk: str, copy_count: int = 2) -> None:
         with self.log_interval("disk", disk=disk, cell_count=CELL_COUNT):
-            self.run_petal("disk", "create", disk, "--size", DISK_SIZE)
+            self.run_petal("disk", "create", disk, "--size", DISK_SIZE, "--copies", copy_count)
 
-    def start_load(self, disk_count: int, gateways: list[str], metadata_servers: list[str]) -> None:
+    def start_load(self, disk_count: int, gateways: list[str], metadata_servers: list[str],
+                   copy_counts: Sequence[int] = (2, 3)) -> None:
+        """The disks take `copy_counts` in turn, from an index that depends on the seed."""
         self.gateways = gateways
         self.log_event(Event("cluster", time.monotonic(), time.monotonic(), nodes=metadata_servers))
         for index in range(disk_count):
             disk = f"check-{self.seed}-{index}"
-            self.create_disk(disk)
+            self.copy_counts[disk] = copy_counts[(self.seed + index) % len(copy_counts)]
+            self.create_disk(disk, self.copy_counts[disk])
             self.disks.append(disk)
             self.load_clients[disk] = self.start_client(
                 "load", disk, gateways[index % len(gateways)])
@@ -212,9 +223,9 @@ class Recorder:
             client.process.wait(TIMEOUT_SECONDS)
         self.stop_client(client)
 
-    def scan_disks(self) -> None:
+    def scan_disks(self, min_copy_count: int = 2) -> None:
         for client in [self.start_client("scan", disk, self.get_gateway(disk))
-                       for disk in self.disks]:
+                       for disk in self.disks if self.copy_counts[disk] >= min_copy_count]:
             self.wait_for_scan(client)
 
     def compare_copies(self) -> None:

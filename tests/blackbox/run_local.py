@@ -24,8 +24,10 @@ from node_control import NodeControl, local_cluster
 from partition_faults import PARTITION_FAULT_NAMES, PartitionInjector
 from record import Violation, read_record
 from recorder import ClusterError, Recorder
+from three_copy_faults import THREE_COPY_FAULT_NAMES
 
 SNAPSHOT_INTERVAL_SECONDS = 1.0
+DEFAULT_FAULT_NAMES = FAULT_NAMES + THREE_COPY_FAULT_NAMES
 
 
 def inject_faults(injector: FaultInjector, arguments: argparse.Namespace) -> None:
@@ -41,7 +43,7 @@ def inject_faults(injector: FaultInjector, arguments: argparse.Namespace) -> Non
 
 
 def read_back_copies(nodes: NodeControl) -> None:
-    """Reads everything, then again after a restart, then with each server stopped in turn."""
+    """Reads everything, then again after a restart, then without one or two servers at a time."""
     recorder = nodes.recorder
     recorder.scan_disks()
     recorder.compare_copies()
@@ -50,16 +52,18 @@ def read_back_copies(nodes: NodeControl) -> None:
         pass
     recorder.scan_disks()
     recorder.scan_live_snapshots()
-    for server in nodes.storage_servers:
+    for index, server in enumerate(nodes.storage_servers):
         nodes.wait_until_healthy()
         with nodes.stop_nodes("read_back", [server]):
             recorder.scan_disks()
+            with nodes.stop_nodes("read_back", [nodes.storage_servers[index - 1]]):
+                recorder.scan_disks(min_copy_count=3)
 
 
 def record_run(cluster: local_cluster.LocalCluster, recorder: Recorder,
                arguments: argparse.Namespace) -> None:
     nodes = NodeControl(cluster, recorder)
-    recorder.start_load(arguments.disks, nodes.gateways, nodes.metadata_servers)
+    recorder.start_load(arguments.disks, nodes.gateways, nodes.metadata_servers, arguments.copies)
     injector_class = PartitionInjector if arguments.partitions else JointCopyInjector
     with run_in_background(MapSampler(recorder).sample_until_stopped):
         with run_in_background(partial(resize_until_stopped, recorder)), run_in_background(
@@ -116,10 +120,13 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=600, help="how long to inject faults")
     parser.add_argument("--disks", type=int, default=6)
+    parser.add_argument("--copies", type=int, nargs="+", choices=(2, 3), default=[2, 3],
+                        help="the copy counts that the disks take in turn")
     parser.add_argument("--rate", type=float, default=1000, help="requests per second and disk")
     parser.add_argument("--faults", nargs="+", metavar="FAULT",
-                        choices=FAULT_NAMES + JOINT_COPY_FAULT_NAMES + PARTITION_FAULT_NAMES,
-                        help=f"default: all of {', '.join(FAULT_NAMES)}; only if named: "
+                        choices=DEFAULT_FAULT_NAMES + JOINT_COPY_FAULT_NAMES
+                        + PARTITION_FAULT_NAMES,
+                        help=f"default: all of {', '.join(DEFAULT_FAULT_NAMES)}; only if named: "
                         + ", ".join(JOINT_COPY_FAULT_NAMES))
     parser.add_argument("--partitions", action="store_true",
                         help="run each node in a network namespace, with these faults instead: "
@@ -133,14 +140,14 @@ def parse_arguments(command_line: list[str]) -> argparse.Namespace:
     parser.add_argument("--vhost-user", action="store_true",
                         help="send each disk's load through a Linux guest and vhost-user-blk")
     arguments = parser.parse_args(command_line)
-    supported_faults = GUEST_FAULT_NAMES if arguments.vhost_user else FAULT_NAMES
+    supported_faults = GUEST_FAULT_NAMES if arguments.vhost_user else DEFAULT_FAULT_NAMES
     if arguments.partitions:
         if arguments.vhost_user:
             parser.error("--vhost-user does not support --partitions")
         supported_faults = PARTITION_FAULT_NAMES
     arguments.faults = arguments.faults or supported_faults
     if not arguments.partitions and not arguments.vhost_user:
-        supported_faults = FAULT_NAMES + JOINT_COPY_FAULT_NAMES
+        supported_faults = DEFAULT_FAULT_NAMES + JOINT_COPY_FAULT_NAMES
     if unsupported_faults := sorted(set(arguments.faults) - set(supported_faults)):
         parser.error("this combination of --partitions and --vhost-user does not support "
                      + ", ".join(unsupported_faults))
