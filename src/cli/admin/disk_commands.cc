@@ -141,11 +141,11 @@ void AddRecoverCommand(CommandLine& command_line, CLI::App& group) {
 void AddDiskCommands(CommandLine& command_line) {
   CLI::App& group = *command_line.GetRoot().add_subcommand("disk", "Manage virtual disks");
   AddCreateCommand(command_line, group);
-  AddCloneCommands(command_line, group);
   AddQueryCommands(command_line, group);
   AddResizeCommand(command_line, group);
   AddLimitCommand(command_line, group);
   AddSetCommand(command_line, group);
+  AddCloneCommands(command_line, group);
   AddRenameCommand(command_line, group);
   AddDeleteCommand(command_line, group);
   AddAttachCommand(command_line, group);

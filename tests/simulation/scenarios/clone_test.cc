@@ -323,6 +323,9 @@ TEST_F(CloneTest, OwnBlocksServeWhileTheParentIsUnavailable) {
   left_->Kill();
   simulation_.RunFor(2s);
   EXPECT_EQ(ShowDisk().health(), "degraded");
+  EXPECT_EQ(ShowDisk().min_current_copy_count(), 1);
+  EXPECT_THAT(cluster_.CallAdmin("get_status").value().status().disks_at_risk(),
+              ::testing::Contains("clone"));
   right_->Kill();
   ASSERT_TRUE(absl::IsDeadlineExceeded(Send(kReadFirstBlock, "clone", 5s)));
   EXPECT_EQ(ShowDisk().health(), "unavailable");
@@ -376,6 +379,7 @@ TEST_F(CloneTest, CloneOfALostParentFailsReadsUntilTheLossIsAccepted) {
   cluster_.GetHistory().AllowError(StatusCode::kDataLoss);
   EXPECT_FALSE(Send(kReadFirstBlock).ok());
   ASSERT_EQ(ShowDisk().parent(), "(lost)");
+  EXPECT_EQ(cluster_.CallAdmin("get_status").value().status().health(), "unavailable");
   ASSERT_OK(Detach("clone"));
   ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'clone'"));
   EXPECT_EQ(ShowDisk().parent(), "");

@@ -115,6 +115,14 @@ Health StatusReporter::GetDiskHealth(const DiskState& disk) const {
   return health;
 }
 
+uint32_t StatusReporter::CountCurrentCopies(const DiskState& disk, Health health) const {
+  uint32_t count = disk.GetCopyCount();
+  for (uint32_t index = 0; health >= Health::kDegraded && index < disk.segments.size(); ++index) {
+    count = std::min(count, CountCurrentCopies({disk.record.id(), index}));
+  }
+  return count;
+}
+
 absl::flat_hash_set<DiskId> StatusReporter::ListAffectedDisks() const {
   absl::flat_hash_set<DiskId> affected_disks;
   const SegmentSet& unsettled = reconciler_.GetUnsettledSegments();
@@ -153,7 +161,7 @@ pb::DiskInfo StatusReporter::DescribeDisk(const DiskState& disk, Health health,
   info.set_size_bytes(record.size_bytes());
   info.set_health(GetHealthName(health));
   info.set_copy_count(disk.GetCopyCount());
-  info.set_min_current_copy_count(disk.GetCopyCount());
+  info.set_min_current_copy_count(CountCurrentCopies(disk, health));
   info.set_generation(record.generation());
   info.set_owner(record.owner());
   *info.mutable_limits() = record.limits();
@@ -171,10 +179,6 @@ pb::DiskInfo StatusReporter::DescribeDisk(const DiskState& disk, Health health,
   for (uint32_t index = 0; index < disk.segments.size(); ++index) {
     const SegmentConfig& config = disk.segments[index].config;
     info.set_epoch(std::max(info.epoch(), config.epoch));
-    if (health >= Health::kDegraded) {
-      info.set_min_current_copy_count(
-          std::min(info.min_current_copy_count(), CountCurrentCopies({record.id(), index})));
-    }
     if (!includes_segments) continue;
     pb::SegmentInfo& segment = *info.add_segments();
     segment.set_index(index);
@@ -203,7 +207,10 @@ void StatusReporter::AddAncestors(const DiskState& disk, Health health, pb::Disk
       break;
     }
     const DiskState& parent = *state.FindParent(*clone);
-    health = std::max(health, GetDiskHealth(parent));
+    const Health parent_health = GetDiskHealth(parent);
+    health = std::max(health, parent_health);
+    info.set_min_current_copy_count(
+        std::min(info.min_current_copy_count(), CountCurrentCopies(parent, parent_health)));
     info.set_copy_count(std::min(info.copy_count(), parent.GetCopyCount()));
   }
   info.set_health(GetHealthName(health));
@@ -277,8 +284,18 @@ void StatusReporter::CountAffectedDisk(const DiskState& disk,
       counts.copy_bytes[home] += get_replica_bytes(id.disk);
     }
   }
+  if (HasLostParent(context_.state, disk)) {
+    disk_health = Health::kUnavailable;
+    counts.problems.insert({.kind = ProblemKind::kDiskUnavailable,
+                            .disk = disk.record.name(),
+                            .detail = "its parent is lost"});
+  }
   counts.health = std::max(counts.health, disk_health);
-  if (disk_health < Health::kDegraded) return;
+  // A parent has a lower identifier than its clones, so it has been counted.
+  if (disk_health < Health::kDegraded &&
+      !counts.at_risk_disks.contains(disk.record.parent().disk()))
+    return;
+  counts.at_risk_disks.insert(disk.record.id());
   AddDiskProblems(disk, counts.problems);
   pb::ClusterStatus& status = counts.status;
   status.set_at_risk_disk_count(status.at_risk_disk_count() + 1);
@@ -370,7 +387,11 @@ Task<> StatusReporter::CountSegments() {
     status.set_disk_count(status.disk_count() + 1);
     status.set_provisioned_bytes(status.provisioned_bytes() + disk.record.size_bytes());
     status.set_segment_count(status.segment_count() + disk.segments.size());
-    if (!affected_disks.contains(id)) continue;
+    if (!affected_disks.contains(id) &&
+        !counts.at_risk_disks.contains(disk.record.parent().disk()) &&
+        !HasLostParent(context_.state, disk)) {
+      continue;
+    }
     CountAffectedDisk(disk, get_replica_bytes, counts);
     examined_count += disk.segments.size();
     if (examined_count < kSegmentsPerIteration) continue;

@@ -45,6 +45,7 @@ class StatusReporter {
 
  private:
   struct SegmentCounts {
+    absl::flat_hash_set<DiskId> at_risk_disks;
     // Only the fields about disks and segments.
     pb::ClusterStatus status;
     Health health = Health::kOk;
@@ -57,6 +58,8 @@ class StatusReporter {
   // Counts the servers that have a current replica in use.
   uint32_t CountCurrentCopies(SegmentId id) const;
   Health GetDiskHealth(const DiskState& disk) const;
+  // The fewest of any segment. `health` is that of the disk.
+  uint32_t CountCurrentCopies(const DiskState& disk, Health health) const;
   // A clone is no healthier than its ancestors, and has no more copies.
   void AddAncestors(const DiskState& disk, Health health, pb::DiskInfo& info) const;
   pb::DiskInfo DescribeDisk(const DiskState& disk, Health health, bool includes_segments) const;
