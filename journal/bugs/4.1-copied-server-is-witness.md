@@ -40,3 +40,5 @@ are lost.
 ## Tests
 
 `DuplicateServerTest.CopyWithoutTheLastWritesIsNoWitness`.
+
+**Closed in 0.6.0.** See [the decision](../old-device-images.md).

@@ -20,3 +20,5 @@ for its survivor after every restart of the gateway.
 **Cost.** After a `chown` or `chmod` of `instances`, the next start waits for the read lease once.
 
 **Tests.** `IgnoresAFileThatWasRestoredInPlace` and `ArrayThatIsRestoredWithItsModificationTimeIsOnlyALowerBound` failed before.
+
+**Closed in 0.6.0.** See [the decision](../old-device-images.md).

@@ -26,3 +26,5 @@ read or snapshot has seen the write, and no replica records that. Recording it w
 same bits as one that acknowledged it and was restored from a recent image. In that history the older version is older than an acknowledged
 write, which P2 forbids. So the result stays an error, never wrong data.
 `KnownBugDamagedUnacknowledgedWriteReplacesTheLatePeersBlock` shows it.
+
+**Closed in 0.6.0.** See [the decision](../damaged-tails.md).

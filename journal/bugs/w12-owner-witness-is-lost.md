@@ -50,3 +50,5 @@ watermark covers them.
 **Later.** A second tester (a model) found that the leader discarded the watermarks of a gateway that restarted after
 two changes of owner. A segment now remembers the owner of its generation. The `final_watermark` searches in `spec/`
 check the final watermark with rollbacks, merges and leases.
+
+**Closed in 0.6.0.** See [the decision](../old-device-images.md).
