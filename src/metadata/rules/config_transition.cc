@@ -25,9 +25,6 @@ Status ValidateStates(const SegmentConfig& config) {
         (entry.state == ReplicaState::kSpare || entry.IsMerging())) {
       return RefuseEntry(entry, "is in a three-copy config");
     }
-    if (entry.IsMerging() && config.HasOtherCurrentReplica(entry.store)) {
-      return RefuseEntry(entry, "is not the only current one");
-    }
   }
   return absl::OkStatus();
 }

@@ -271,7 +271,12 @@ void FullCopier::AdvanceCopyCursor(uint64_t block) {
 
 Task<Status> SyncReplica(Replica& replica) {
   EventLoop& loop = replica.GetStore().GetContext().node.loop;
-  if (IsNewSubstitute(replica)) co_await Sleep(loop, kSubstituteCopyDelay);
+  if (IsNewSubstitute(replica)) {
+    co_await Sleep(loop, kSubstituteCopyDelay);
+    if (replica.GetView().config.lacks_spare_space) {
+      co_return absl::ResourceExhaustedError("the substitute has space only for trims");
+    }
+  }
   const SegmentView& view = replica.GetView();
   std::vector<RepairSource> sources;
   for (const ReplicaEntry& entry : view.config.replicas) {
