@@ -189,6 +189,9 @@ Status SimulatedCluster::CheckSafety() {
   PETAL_RETURN_IF_ERROR(agreement_checker_.GetViolation());
   PETAL_RETURN_IF_ERROR(history_.Check());
   PETAL_RETURN_IF_ERROR(durability_checker_.GetViolation());
+  if (GetCoverageCounts().erase("metadata.invalid_transition") != 0) {
+    return absl::InternalError("the leader chose a config that failed ValidateConfigTransition");
+  }
   if (GetCoverageCounts().erase("scrub.mismatch") != 0) {
     return absl::DataLossError("the scrub found two intact copies of a block that differ");
   }

@@ -33,11 +33,16 @@ AdminWorkload::AdminWorkload(Simulation& simulation, SimulatedCluster& cluster)
                           kAttachForce, kCreateSnapshot, kCreateSnapshot, kDeleteSnapshot});
 }
 
+uint32_t AdminWorkload::DrawCopyCount() {
+  return three_copy_probability_ > 0 && random_.DrawChance(three_copy_probability_) ? 3 : 2;
+}
+
 std::string AdminWorkload::DrawCreateDiskFields() {
   const uint64_t size = random_.DrawBetween(1, 3) * kMiB;
-  const uint64_t slot_count = 2 * random_.DrawBetween(1, 4);
-  return fmt::format("name: 'disk{}' size_bytes: {} slot_count: {}", next_name_index_++, size,
-                     slot_count);
+  // Two slots cannot hold three copies.
+  const uint64_t slot_count = 2 * random_.DrawBetween(three_copy_probability_ > 0 ? 2 : 1, 4);
+  return fmt::format("name: 'disk{}' size_bytes: {} slot_count: {} copy_count: {}",
+                     next_name_index_++, size, slot_count, DrawCopyCount());
 }
 
 void AdminWorkload::Start() {
@@ -73,6 +78,13 @@ Task<Status> AdminWorkload::RunChange() {
   if (result.ok() || request->has_create_snapshot() || request->has_create_disk()) {
     co_return absl::OkStatus();
   }
+  // A third copy needs three servers that are up, and space.
+  const bool lacks_space =
+      absl::IsResourceExhausted(result.status()) && cluster_.GetConfig().grows_when_full;
+  if (request->set_disk().copy_count() == 3 &&
+      (lacks_space || absl::IsFailedPrecondition(result.status()))) {
+    co_return absl::OkStatus();
+  }
   co_return absl::InternalError(request->ShortDebugString() + ": " + result.status().ToString());
 }
 
@@ -87,6 +99,10 @@ std::optional<pb::AdminRequest> AdminWorkload::DrawChange(const pb::AdminRespons
   const std::string attach_fields = FormatAttachmentFields(disk.name(), gateway);
   if (disk.attachments().empty() && random_.DrawChance(0.6)) {
     return MakeAdminRequest("attach_disk", attach_fields);
+  }
+  if (three_copy_probability_ > 0 && random_.DrawChance(0.2)) {
+    return MakeAdminRequest("set_disk",
+                            fmt::format("name: '{}' copy_count: {}", disk.name(), DrawCopyCount()));
   }
   switch (change) {
     case Change::kDeleteDisk:

@@ -12,6 +12,10 @@ class AdminWorkload {
  public:
   AdminWorkload(Simulation& simulation, SimulatedCluster& cluster);
 
+  // With 0, it converts no disk either.
+  void SetThreeCopyProbability(double probability) { three_copy_probability_ = probability; }
+  uint32_t DrawCopyCount();
+
   // Returns the fields of a request for a new small disk.
   std::string DrawCreateDiskFields();
 
@@ -45,6 +49,7 @@ class AdminWorkload {
   SimulatedCluster& cluster_;
   SimulatedProcess timer_process_;
   std::vector<Change> changes_;
+  double three_copy_probability_ = 0;
   uint64_t next_name_index_ = 0;
   uint64_t remaining_count_ = 0;
   bool is_change_pending_ = false;

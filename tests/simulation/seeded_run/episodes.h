@@ -55,6 +55,11 @@ Status RunDriveDamage(Run& run);
 Status RunDamageBesideAbsence(Run& run);
 Status RunSurvivorLoss(Run& run);
 
+// In three_copy_episodes.cc: every disk gets three copies first.
+// Two servers, or a rack and a server, lose their data at once or during the first repair.
+Status RunDoubleLoss(Run& run);
+Status RunPowerLossWithoutOneServer(Run& run);
+
 // These may destroy every copy, so only safety can be checked after them.
 Status RunOverlappingRollbacks(Run& run);
 Status RunOverlappingDriveDamage(Run& run);

@@ -5,11 +5,10 @@
 namespace petal {
 namespace {
 
-constexpr size_t kMaxStorageCount = 10;
-
-// True if the other servers can hold two copies of everything.
+// True if the other servers can hold all copies of everything.
 bool CanLoseServer(Run& run) {
-  return !run.config.has_small_drives && run.faults.ListStorageNodes().size() >= 3;
+  return !run.config.has_small_drives &&
+         run.faults.ListStorageNodes().size() > run.config.GetMaxCopyCount();
 }
 
 Status WaitForServerState(Run& run, const std::string& name, const std::string& state) {
@@ -40,7 +39,7 @@ Status RunEarlyEvacuation(Run& run) {
 }  // namespace
 
 Status RunAddServer(Run& run) {
-  if (run.cluster.GetStorageNodes().size() >= kMaxStorageCount) return absl::OkStatus();
+  if (run.cluster.GetStorageNodes().size() >= Run::kMaxStorageCount) return absl::OkStatus();
   RecordFault("added server", run.cluster.AddStorageNode().GetName());
   run.RunRandomFaults(run.random.DrawBelow(10));
   return absl::OkStatus();

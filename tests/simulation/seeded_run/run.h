@@ -18,6 +18,7 @@ struct Run {
 
   // The longest wait that any promise allows is 5 s, for the silent owner of a shared disk.
   static constexpr Duration kStallBound = 6s;
+  static constexpr size_t kMaxStorageCount = 10;
 
   Run(uint64_t seed, FeatureLevel feature_level);
 

@@ -51,6 +51,9 @@ RunConfig RunConfig::Draw(Random& random, FeatureLevel feature_level) {
   cluster.block_store.idle_time = random.DrawOneOf<Duration>({8ms, 1s});
   cluster.block_store.discard_delay = random.DrawOneOf<Duration>({20ms, 10s});
   cluster.supports_discard = random.DrawChance(0.5);
+  if (feature_level >= kFeatureLevelV06 && cluster.storage_count >= 3) {
+    config.three_copy_probability = random.DrawOneOf({0.0, 0.0, 0.3, 0.5, 0.9});
+  }
   return config;
 }
 
@@ -59,13 +62,14 @@ std::string RunConfig::Describe() const {
       "metadata_count={} storage_count={} gateway_count={} max_drive_count={} drive_size={} MiB "
       "rack_count={} expulsion_timeout={} s snapshot_interval={} max_change_count={} "
       "repair_batch_records={} max_pending_bytes={} scrub_period={} s has_native_durable_write={} "
-      "log_block_count={}",
+      "log_block_count={} three_copy_probability={}",
       cluster.metadata_count, cluster.storage_count, cluster.gateway_count, cluster.max_drive_count,
       cluster.drive_size / kMiB, cluster.rack_count,
       ToSeconds(cluster.cluster.timing.expulsion_timeout), cluster.log.snapshot_interval,
       cluster.storage.max_change_count, cluster.storage.repair_batch_records,
       cluster.block_store.max_pending_bytes, ToSeconds(cluster.cluster.timing.scrub_period),
-      cluster.has_native_durable_write, cluster.block_store.log_block_count);
+      cluster.has_native_durable_write, cluster.block_store.log_block_count,
+      three_copy_probability);
 }
 
 }  // namespace petal

@@ -16,8 +16,12 @@ struct RunConfig {
   // The ring of each log has the same share of its drive as on a 4 TB device.
   bool has_large_device_log_share = false;
   size_t episode_count = 0;
+  // The chance that a new or converted disk gets three copies.
+  double three_copy_probability = 0;
 
   static RunConfig Draw(Random& random, FeatureLevel feature_level);
+  // Returns the number of storage servers that the run must keep.
+  size_t GetMaxCopyCount() const { return three_copy_probability > 0 ? 3 : 2; }
   std::string Describe() const;
 };
 

@@ -82,6 +82,8 @@ constexpr auto kEpisodes = std::to_array<Episode>({
     {"metadata disaster", RunMetadataDisaster},
     {"metadata replacement", RunMetadataReplacement},
     {"outage during migration", RunOutageDuringMigration},
+    {"double loss", RunDoubleLoss},
+    {"power loss without one server", RunPowerLossWithoutOneServer},
 });
 
 std::vector<Episode> DrawEpisodes(Run& run) {
@@ -98,6 +100,7 @@ std::vector<Episode> DrawEpisodes(Run& run) {
     episodes.push_back({"interrupted deferred merge", RunInterruptedDeferredMerge});
   }
   if (run.random.DrawChance(0.15)) episodes.push_back({"abandoned writes", RunAbandonedWrites});
+  if (run.random.DrawChance(0.4)) episodes.push_back({"double loss", RunDoubleLoss});
   if (run.random.DrawChance(0.3)) episodes.push_back({"timed failure", RunTimedFailure});
   if (run.random.DrawChance(0.15)) {
     episodes.push_back(
@@ -128,6 +131,7 @@ std::string RunEpisodes(Run& run) {
     spdlog::info("episode: {}", episode.name);
     MarkCovered((std::string("episode: ") + episode.name).c_str());
     run.has_single_fault = false;
+    run.admin_workload.SetThreeCopyProbability(run.config.three_copy_probability);
     const Status status = episode.function(run);
     if (status.ok()) continue;
     std::string failure =

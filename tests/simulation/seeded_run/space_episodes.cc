@@ -22,8 +22,10 @@ StatusOr<std::vector<Filler>> CreateFillers(Run& run) {
     const Filler& filler = fillers.emplace_back(
         Filler{&gateway, fmt::format("filler{}", run.simulation.GetEventCount()),
                run.config.cluster.drive_size * run.cluster.GetStorageNodes().size()});
-    const std::string fields = fmt::format("name: '{}' size_bytes: {} slot_count: {}", filler.name,
-                                           filler.size, run.random.DrawOneOf({4, 32}));
+    const int slot_count = run.random.DrawOneOf({4, 32});
+    const std::string fields =
+        fmt::format("name: '{}' size_bytes: {} slot_count: {} copy_count: {}", filler.name,
+                    filler.size, slot_count, run.admin_workload.DrawCopyCount());
     PETAL_RETURN_IF_ERROR(run.cluster.CallAdmin("create_disk", fields).status());
     PETAL_RETURN_IF_ERROR(
         run.cluster.CallAdmin("attach_disk", FormatAttachmentFields(filler.name, gateway.GetName()))
@@ -143,7 +145,8 @@ Status RunFullDrives(Run& run) {
   PETAL_RETURN_IF_ERROR(run.Stabilize());
   PETAL_ASSIGN_OR_RETURN(std::vector<Filler> fillers, CreateFillers(run));
   PETAL_RETURN_IF_ERROR(run.cluster.WaitUntilHealthy());
-  const bool loses_server = run.config.cluster.storage_count >= 3 && run.random.DrawChance(0.8);
+  const bool loses_server =
+      run.config.cluster.storage_count > run.config.GetMaxCopyCount() && run.random.DrawChance(0.8);
   if (!loses_server) PETAL_RETURN_IF_ERROR(RaceForSpace(run, fillers));
   PETAL_RETURN_IF_ERROR(WriteUntilRefused(run, fillers.front()));
   RecordFault("full drives");
