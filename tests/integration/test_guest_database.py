@@ -2,11 +2,12 @@
 
 import contextlib
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from linux_guest import ROOT_DISK_SIZE, Guest, attach_root_disk
-from local_cluster import run_checked, wait_until
+from local_cluster import TIMEOUT_SECONDS, run_checked, wait_until
 
 
 def create_database_guest(cluster, directory, protocol):
@@ -51,6 +52,39 @@ def verify_disk(guest, uri):
     intact_count = run_checked("sqlite3", database, "SELECT count(*) FROM payloads JOIN commits "
                                "USING (id) WHERE digest = hex(sha3(payload))")
     assert int(intact_count) == min(200, len(stored.splitlines()))
+
+
+@pytest.mark.parametrize("protocol", ["nbd", "vhost-user"])
+def test_guest_sees_no_gateway_handover(new_cluster, tmp_path, protocol):
+    cluster = new_cluster
+    cluster.create()
+    guest = create_database_guest(cluster, tmp_path, protocol)
+    # Without these options, a disconnection is an I/O error or stops the device.
+    options = [re.sub(r",reconnect[a-z-]*=\d+", "", option) for option in attach_root_disk(cluster)]
+    with guest.run_qemu("-smp", "2", *options) as qemu:
+        # These meet QEMU's initialization, the BIOS and the guest's reset of the device.
+        wait_until(lambda: cluster.hand_over_gateway() or list_commits(guest), "the guest commits")
+        for _ in range(5):
+            cluster.hand_over_gateway()
+            wait_for_commits(guest, 5)
+
+        qemu.execute_command("stop")
+        cluster.hand_over_gateway()
+        qemu.execute_command("cont")
+        wait_for_commits(guest)
+
+        # QEMU waits for the requests in flight, and they wait for the storage servers.
+        cluster.kill_nodes(*cluster.list_nodes("storage"))
+        wait_until(lambda: "disk_stalled" in cluster.run("status", "--json"), "a request waits")
+        pause = ThreadPoolExecutor().submit(qemu.execute_command, "stop")
+        for _ in range(3):
+            cluster.hand_over_gateway()
+        assert not pause.done()
+        cluster.manage("up")
+        pause.result(TIMEOUT_SECONDS)
+        qemu.execute_command("cont")
+        wait_for_commits(guest)
+    verify_disk(guest, reattach_root_disk(cluster, "nbd"))
 
 
 @pytest.mark.parametrize("protocol", ["nbd", "vhost-user"])
