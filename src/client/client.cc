@@ -139,6 +139,9 @@ class ClientNode final : public Client,
     leader_.SaveClusterState(cluster);
     cluster.set_installation_id(last_update_.installation_id);
     cluster.set_term_id(last_update_.term_id);
+    for (const auto& [address, link] : context_.GetLinks()) {
+      if (link.IsRelayed()) saved.add_relayed_servers(address);
+    }
     saved.set_highest_epoch(highest_epoch_);
     context_.GetSecondServerWatch().SaveState(*saved.mutable_second_server_watch());
     saved.set_read_lease_ns(node_.GetTiming().read_lease.count());
@@ -155,6 +158,9 @@ class ClientNode final : public Client,
     last_update_ = {cluster.installation_id(), cluster.epoch(), cluster.term_id()};
     highest_epoch_ = saved.highest_epoch();
     LimitReadLease(saved.read_lease_ns());
+    for (const std::string& address : saved.relayed_servers()) {
+      context_.Post([this, address] { context_.GetLink(address).StartPathSearch(); });
+    }
     context_.GetSecondServerWatch().RestoreState(saved.second_server_watch());
     for (pb::SavedSession& saved_session : *saved.mutable_sessions()) {
       DiskSession& session = AddSession(saved_session.id(), saved_session.segments_size());

@@ -25,6 +25,7 @@ void WriteSet::SaveState(pb::SavedSegment& saved) const {
   saved.set_handover_time(SaveTime(handover_time_));
   saved.set_seal_epoch(seal_epoch_);
   saved.set_watermark(watermark_);
+  saved.set_is_view_accepted(IsViewAccepted());
   EncodeInto(last_acknowledged_, *saved.mutable_last_acknowledged());
 }
 
@@ -34,7 +35,10 @@ void WriteSet::RestoreState(const pb::SavedSegment& saved) {
   seal_epoch_ = saved.seal_epoch();
   watermark_ = saved.watermark();
   last_acknowledged_ = Decode(saved.last_acknowledged());
-  for (Member& member : members_) member.sent_sequence = member.durable_sequence = watermark_;
+  for (Member& member : members_) {
+    member.sent_sequence = member.durable_sequence = watermark_;
+    member.has_accepted = saved.is_view_accepted();
+  }
 }
 
 void Segment::SaveState(pb::SavedSegment& saved) const {
@@ -46,6 +50,12 @@ void Segment::RestoreState(const pb::SavedSegment& saved, Generation generation)
   write_set_.RestoreState(saved);
   write_set_.SetGeneration(generation);
   if (saved.are_writes_suspended()) writer_.Suspend();
+}
+
+void Segment::ResumeSending() {
+  RetryUnless(writer_.Send());
+  // A new member starts to sync only once it has heard from the owner, even of an idle disk.
+  if (!write_set_.IsViewAccepted()) RenewLease(Duration::zero());
 }
 
 void DiskSession::SaveState(pb::SavedSession& saved) const {
@@ -100,7 +110,7 @@ void DiskSession::RestoreState(pb::SavedSession& saved) {
 
 void DiskSession::ResumeRestoredRequests() {
   UpdateChainShares();
-  for (Segment& segment : segments_) segment.SendRestoredWrites();
+  for (Segment& segment : segments_) segment.ResumeSending();
   pipeline_.ResumeRestoredRequests();
   limiter_.SetLimits(view_.limits());
   UpdateFlattener();

@@ -89,7 +89,7 @@ class Segment {
   void SaveState(pb::SavedSegment& saved) const;
   void RestoreWrite(SegmentWrite write) { writer_.RestoreWrite(std::move(write)); }
   void RestoreState(const pb::SavedSegment& saved, Generation generation);
-  void SendRestoredWrites() { RetryUnless(writer_.Send()); }
+  void ResumeSending();
 
  private:
   void ProcessReply(const IoReply& reply, ByteSpan payload);

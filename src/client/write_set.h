@@ -101,6 +101,7 @@ class WriteSet {
   // completes it later; see SecondServerWatch.
   bool AdmitAcknowledgement() const;
 
+  bool IsViewAccepted() const { return std::ranges::all_of(members_, &Member::has_accepted); }
   // No other gateway can have written while this holds.
   bool HasLease() const;
   // Contacts the members that have not accepted the epoch or whose lease ends within `margin`.

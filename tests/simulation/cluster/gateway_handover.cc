@@ -12,7 +12,8 @@
 namespace petal {
 namespace {
 
-constexpr Duration kMaxHandoverInterval = 4s;
+constexpr Duration kMaxHandoverInterval = 1s;
+constexpr uint64_t kIdleIntervalFactor = 8;
 constexpr Duration kSuccessorConnectionTimeout = 500ms;
 
 void MarkSavedRequestsCovered(const pb::SavedClient& saved) {
@@ -37,7 +38,8 @@ void MarkSavedRequestsCovered(const pb::SavedClient& saved) {
 Task<> GatewayNode::RepeatHandovers() {
   while (true) {
     co_await Sleep(GetProcess(), Duration(GetProcess().GetRandom() % kMaxHandoverInterval.count()));
-    co_await HandOver();
+    const bool is_idle = instance_->pending_requests.empty();
+    if (!is_idle || GetProcess().GetRandom() % kIdleIntervalFactor == 0) co_await HandOver();
   }
 }
 
