@@ -69,7 +69,7 @@ bool Followers::ProvesLog(uint64_t sequence, uint64_t slot) const {
   int witness_count = 0;
   size_t intact_count = 0;
   const auto count_witness = [&](const Doubt& doubt) {
-    if (doubt.lacks_earlier_votes()) return;
+    if (doubt.lacks_earlier_votes() || doubt.is_old_image()) return;
     ++witness_count;
     if (!doubt.may_be_old_image()) ++intact_count;
   };

@@ -40,8 +40,10 @@ Status Member::Recover() {
                     stored_address, context_.options.address));
   }
   PETAL_RETURN_IF_ERROR(learner_.Recover(std::move(image.snapshot)));
-  if (!image.member_state.empty() && !image.is_latest) {
-    context_.store.EditState().mutable_doubt()->set_may_be_old_image(true);
+  if (!image.member_state.empty() && !image.is_latest.value_or(false)) {
+    Doubt& doubt = *context_.store.EditState().mutable_doubt();
+    doubt.set_may_be_old_image(true);
+    if (image.is_latest.has_value()) doubt.set_is_old_image(true);
   }
   tick_timer_.Start(Duration::zero(), [this] { HandleTick(); });
   return absl::OkStatus();
@@ -51,7 +53,7 @@ void Member::TakeNewIdentity() {
   VoteHistory& history = *context_.store.EditState().mutable_history();
   history.Clear();
   history.set_member_id(context_.GenerateNonce());
-  if (!IsProven()) context_.store.EditState().mutable_doubt()->set_may_be_old_image(false);
+  if (!IsProven()) context_.store.EditState().mutable_doubt()->Clear();
   context_.store.RecordLossOfVotes();
   context_.store.Sync();
   boot_verifier_.Reset();

@@ -114,18 +114,21 @@ std::vector<MemberStatus> Membership::ListMembers(const std::string& leader_addr
   std::vector<MemberStatus> members;
   const auto add_member = [&](const std::string& address, bool is_listed) {
     MemberStatus member{address, is_listed, address == leader_address};
+    Doubt doubt;
     if (address == context_.options.address) {
       member.is_voter = context_.IsVoter() && !context_.IsStorageStalled();
       member.is_reachable = true;
-      member.may_be_old_image = context_.store.GetState().doubt().may_be_old_image();
+      doubt = context_.store.GetState().doubt();
     } else if (context_.is_leading) {
       const Followers::Follower* follower = leader_.GetFollowers().FindReachable(address);
       member.is_reachable = follower != nullptr;
       if (follower != nullptr) {
         member.is_voter = follower->outcome == Accepted::VOTED && !follower->is_storage_stalled;
-        member.may_be_old_image = follower->doubt.may_be_old_image();
+        doubt = follower->doubt;
       }
     }
+    member.may_be_old_image = doubt.may_be_old_image();
+    member.is_old_image = doubt.is_old_image();
     members.push_back(std::move(member));
   };
   for (const Voter& voter : context_.configuration.voters()) add_member(voter.address(), true);

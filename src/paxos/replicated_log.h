@@ -66,6 +66,7 @@ struct MemberStatus {
   bool is_reachable = false;
   // Only while the log is unproven: the member has restarted, and nothing vouches for its storage.
   bool may_be_old_image = false;
+  bool is_old_image = false;
   // It runs, and has chosen a value that this member's log lacks.
   bool has_forked_log = false;
 };

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/status.h"
@@ -20,8 +21,8 @@ struct StorageImage {
   std::string member_state;
   std::string snapshot;
   std::map<uint64_t, std::string> entries;  // By slot.
-  // It provably includes every commit that this member has completed.
-  bool is_latest = false;
+  // Whether it includes every commit that this member has completed; unset if nothing tells.
+  std::optional<bool> is_latest;
 };
 
 // One atomic change: replaces the member state, writes `entries`, and then deletes every entry up

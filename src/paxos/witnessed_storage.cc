@@ -17,9 +17,12 @@ class WitnessedStorage final : public Storage {
   StatusOr<StorageImage> Load() override {
     PETAL_ASSIGN_OR_RETURN(StorageImage image, storage_->Load());
     const uint64_t checksum = ComputeChecksum(image.member_state);
-    image.is_latest =
-        checksum == witness_->durable_checksum || checksum == witness_->pending_checksum;
-    if (image.is_latest) witness_->durable_checksum = checksum;
+    if (checksum == witness_->durable_checksum || checksum == witness_->pending_checksum) {
+      image.is_latest = true;
+      witness_->durable_checksum = checksum;
+    } else if (witness_->durable_checksum != 0) {
+      image.is_latest = false;
+    }
     return image;
   }
 

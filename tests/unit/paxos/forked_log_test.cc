@@ -16,6 +16,7 @@ class ForkedLogTest : public Scenario {
     ASSERT_TRUE(Propose(GetLeader(), "x").ok());
     RunFor(1s);
     GetLeader().Crash();
+    GetFollower(0).storage.ClearHostMemory();
     GetFollower(0).RestartFrom(image);
     GetFollower(1).Start();
     ASSERT_TRUE(WaitUntil([&] { return group_->FindLeader() != nullptr; }));

@@ -45,6 +45,18 @@ TEST_F(ProofTest, RebootedMajorityWaitsForTheLastMember) {
   EXPECT_TRUE(WaitForProvenLeader());
 }
 
+TEST_F(ProofTest, HostMemoryExposesAnyNumberOfOldImages) {
+  StartGroup(3);
+  std::vector<StorageImage> images;
+  for (const TestNode& node : group_->nodes) images.push_back(node.storage.CopyImage());
+  ASSERT_TRUE(Propose(GetLeader(), "x").ok());
+  RunFor(1s);
+  for (size_t index = 0; index < images.size(); ++index) {
+    group_->nodes[index].RestartFrom(images[index]);
+  }
+  EXPECT_FALSE(WaitForProvenLeader());
+}
+
 TEST_F(ProofTest, IntactMajorityNeedsNoOtherMember) {
   StartGroup(5);
   GetLeader().Crash();
@@ -98,6 +110,7 @@ TEST_F(ProofTest, WitnessWhoseEntryWasOverwrittenProvesNothing) {
   const StorageImage image = GetLeader().storage.CopyImage();
   ASSERT_TRUE(Propose(GetLeader(), "x").ok());
   GetFollower(0).Crash();
+  GetLeader().storage.ClearHostMemory();
   GetLeader().RestartFrom(image);
   GetFollower(1).Start();
   ASSERT_FALSE(WaitForProvenLeader());

@@ -94,6 +94,7 @@ bool StateProof::HasOwnerWitness(const DiskState& disk) const {
 std::set<std::string> StateProof::ListMissingServers() const {
   std::set<std::string> names;
   for (const auto& [id, store] : context_.state.stores) {
+    if (store.record.uuid().starts_with(kLostStorePrefix)) continue;
     if (!IsWitness(servers_.FindSession(id))) names.insert(context_.state.GetServerOf(id).name());
   }
   return names;
@@ -161,6 +162,9 @@ Status StateProof::TakeTrustedMembers(pb::AdminRequest& request) {
     if (!member->is_reachable) {
       return absl::UnavailableError(fmt::format(
           "metadata server {} is unreachable, and only its present start can be trusted", name));
+    }
+    if (member->is_old_image && !log_.IsProven()) {
+      return MakeRollbackError("the host of metadata server " + name);
     }
     addresses.insert(std::move(name));
   }
