@@ -100,6 +100,7 @@ void Learner::TakeSnapshot(const Configuration& configuration) {
   snapshot.set_slot(context_.GetChosenSlot());
   *snapshot.mutable_configuration() = configuration;
   snapshot.set_active_origin(active_origin_);
+  snapshot.set_is_unproven(context_.store.GetState().has_doubt());
   snapshot.set_state(state_machine_.SaveSnapshot());
   SaveSnapshot(snapshot.SerializeAsString(), snapshot.slot());
 }
@@ -145,7 +146,7 @@ void Learner::RestoreSnapshot(const Snapshot& snapshot) {
     // The entries that the snapshot skips may hold values that were not chosen.
     context_.store.EditState().set_chosen_slot(snapshot.slot());
     context_.store.Compact(snapshot.slot());
-    context_.store.RecordLossOfVotes();
+    if (snapshot.is_unproven()) context_.store.RecordLossOfVotes();
   }
   state_machine_.RestoreSnapshot(snapshot.state());
 }

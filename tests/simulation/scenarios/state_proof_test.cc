@@ -166,5 +166,23 @@ TEST_P(SoleMemberProofTest, RebootedMemberWaitsForEveryStorageServer) {
   ASSERT_OK(ReadDisk());
 }
 
+TEST_P(SoleMemberProofTest, DeviceThatWasReplacedBeforeThePowerLossIsNotAwaited) {
+  GetStorage(1).Kill();
+  GetStorage(0).Kill();
+  GetStorage(0).Wipe();
+  GetStorage(0).Start();
+  simulation_.RunFor(2s);
+  CyclePower({});
+  ASSERT_OK(ListDisks());
+}
+
+TEST_P(SoleMemberProofTest, BlankDeviceDoesNotReplaceTheMissingWitness) {
+  CyclePower({&GetStorage(0)});
+  GetStorage(0).Wipe();
+  GetStorage(0).Start();
+  simulation_.RunFor(20s);
+  EXPECT_FALSE(ListDisks().ok());
+}
+
 }  // namespace
 }  // namespace petal

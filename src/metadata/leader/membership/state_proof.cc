@@ -94,7 +94,9 @@ bool StateProof::HasOwnerWitness(const DiskState& disk) const {
 std::set<std::string> StateProof::ListMissingServers() const {
   std::set<std::string> names;
   for (const auto& [id, store] : context_.state.stores) {
-    if (store.record.uuid().starts_with(kLostStorePrefix)) continue;
+    // Its successor testifies instead, unless that may have joined after a lost change.
+    const StoreId newest_id = *context_.state.server_stores.at(store.record.server()).rbegin();
+    if (store.record.is_replaced() && IsWitnessStore(context_.state, newest_id)) continue;
     if (!IsWitness(servers_.FindSession(id))) names.insert(context_.state.GetServerOf(id).name());
   }
   return names;
