@@ -1,6 +1,7 @@
 #include "cli/recover_command.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "cli/output.h"
 #include "daemon/credential_files.h"
@@ -18,6 +19,7 @@ struct RecoverArguments {
 };
 
 Status RunRecovery(const GlobalOptions& global, const RecoverArguments& arguments) {
+  spdlog::set_level(spdlog::level::warn);
   RecoveryOptions options{.timeout = global.timeout,
                           .accepts_data_loss = arguments.accepts_data_loss,
                           .layout = arguments.layout};
@@ -66,6 +68,10 @@ void AddRecoverCommand(CommandLine& command_line, CLI::App& metadata) {
       .add_option("--slots", arguments->layout.slot_counts,
                   "The slot count of a disk of 0.3.0 that has no record; repeatable")
       ->type_name("DISK_ID COUNT");
+  command
+      .add_option("--trust", arguments->layout.trusted_servers,
+                  "Storage servers whose devices of 0.3.0 or 0.4.0 have the history of the others")
+      ->type_name("NODE");
   command_line.SetAction(
       command, [=](const GlobalOptions& global) { return RunRecovery(global, *arguments); });
 }

@@ -1,8 +1,8 @@
-"""`petal metadata recover` on the devices of released versions, and during an upgrade."""
+"""`petal metadata recover` on the devices of released versions, also after a partial upgrade."""
 
-import pytest
+import json
 
-from local_cluster import MIB, get_release_binary, run_checked, run_petal, wait_until
+from local_cluster import MIB, PETAL_BINARY, get_release_binary, run_checked, run_petal, wait_until
 from nbd_io import PATTERN_LENGTH, connect_nbd, has_pattern, write_pattern
 
 STORAGE_NODES = [f"storage-{index}" for index in range(4)]
@@ -33,22 +33,41 @@ class OldCluster:
         self.cluster.stop_node("metadata-0")
         self.cluster.erase_data("metadata-0")
 
-    def upgrade_nodes(self, *nodes):
+    def upgrade_nodes(self, *nodes, binary=PETAL_BINARY):
         for node in nodes:
             self.cluster.stop_node(node)
-            self.cluster.manage("start-node", node)
+            run_checked(binary, "cluster", "start-node", "--dir", self.cluster.directory, node)
 
-    def upgrade_gateway(self):
-        """Devices of 0.3.0 record no attachment, so after a recovery from them alone, the feature
-        level can rise before an old gateway has reconnected."""
-        self.upgrade_nodes("gateway-0")
+    def upgrade_to_0_5_0(self, *nodes):
+        """That is the last version which runs beside 0.3.0."""
+        self.upgrade_nodes(*nodes, binary=get_release_binary("0.5.0"))
+        self.wait_until_healthy()
+
+    def wait_until_healthy(self):
+        def is_healthy():
+            status = json.loads(self.run_command("status", "--json"))
+            return (status["health"] == "ok" and status["up_device_count"] == len(STORAGE_NODES)
+                    and all(gateway["connected"] for gateway in status["gateways"]))
+        wait_until(is_healthy, "the cluster is healthy")
+
+    def recover(self, *options):
+        """Loses the metadata, upgrades every other node, and starts the recovered cluster."""
+        self.destroy_metadata()
+        self.upgrade_nodes(*STORAGE_NODES, "gateway-0")
+        self.cluster.run(*self.recover_arguments, *options)
+        self.cluster.manage("up")
+
+    def renew_attachment(self):
+        """An attachment of 0.3.0 is not served."""
+        self.cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")
+        return self.cluster.attach_disk("disk")
 
 
 def test_devices_of_0_3_0_need_their_count(new_cluster):
     old = OldCluster(new_cluster, "0.3.0")
     old.destroy_metadata()
     old.upgrade_nodes(*STORAGE_NODES[:2])
-    old.upgrade_gateway()
+    old.upgrade_nodes("gateway-0")
     for node in STORAGE_NODES[2:]:
         new_cluster.stop_node(node)
 
@@ -67,10 +86,10 @@ def test_devices_of_0_3_0_need_their_count(new_cluster):
 
 def test_slot_count_of_0_3_0_is_not_guessed_while_a_device_is_missing(new_cluster):
     old = OldCluster(new_cluster, "0.3.0")
-    new_cluster.wait_until_healthy()
+    old.wait_until_healthy()
     old.destroy_metadata()
     old.upgrade_nodes(*STORAGE_NODES[:3])
-    old.upgrade_gateway()
+    old.upgrade_nodes("gateway-0")
     new_cluster.stop_node(STORAGE_NODES[3])
     arguments = (*old.recover_arguments, "--accept-data-loss", "--device-count", 4)
     wait_until(lambda: "--slots 1 COUNT" in new_cluster.get_error(*arguments, "--timeout", 1),
@@ -82,9 +101,9 @@ def test_slot_count_of_0_3_0_is_not_guessed_while_a_device_is_missing(new_cluste
     assert has_pattern(new_cluster.attach_disk("recovered-1"), seed=1)
 
 
-def test_devices_of_0_3_0_without_a_common_term_need_accepted_data_loss(new_cluster):
+def test_devices_of_0_3_0_without_a_common_term_must_be_trusted(new_cluster):
     old = OldCluster(new_cluster, "0.3.0")
-    new_cluster.wait_until_healthy()
+    old.wait_until_healthy()
     for node in (STORAGE_NODES[0], "metadata-0"):
         new_cluster.stop_node(node)
     old.manage("start-node", "metadata-0")
@@ -94,31 +113,27 @@ def test_devices_of_0_3_0_without_a_common_term_need_accepted_data_loss(new_clus
     old.destroy_metadata()
     old.upgrade_nodes(*STORAGE_NODES[1:])
     new_cluster.manage("start-node", STORAGE_NODES[0])
-    old.upgrade_gateway()
+    old.upgrade_nodes("gateway-0")
     arguments = (*old.recover_arguments, "--device-count", 4)
-    assert "nothing proves that they have one history" in new_cluster.get_error(*arguments)
-    assert "of storage-0, without proof" in new_cluster.run(*arguments, "--accept-data-loss")
+    error = new_cluster.get_error(*arguments, "--accept-data-loss")
+    assert "storage-0 ran an earlier release, and nothing proves" in error
+    new_cluster.run(*arguments, "--trust", *STORAGE_NODES)
     new_cluster.manage("up")
     assert has_pattern(new_cluster.attach_disk("recovered-1"), seed=2)
 
 
 def test_devices_that_were_upgraded_after_the_loss_are_not_missing(new_cluster):
     old = OldCluster(new_cluster, "0.3.0")
-    old.upgrade_nodes("metadata-0", STORAGE_NODES[0])
-    new_cluster.wait_until_healthy()
+    old.upgrade_to_0_5_0("metadata-0", STORAGE_NODES[0])
     write_pattern(old.uri, seed=2)
-    old.destroy_metadata()
-    old.upgrade_nodes(*STORAGE_NODES[1:])
-    new_cluster.run(*old.recover_arguments)
-    new_cluster.manage("up")
-    assert has_pattern(old.uri, seed=2)
+    old.recover()
+    assert has_pattern(old.renew_attachment(), seed=2)
 
 
 def test_disk_that_a_leader_of_0_3_0_resized_keeps_its_data(new_cluster):
     old = OldCluster(new_cluster, "0.3.0")
     # The gateway keeps the cluster at feature level 0.
-    old.upgrade_nodes("metadata-0", *STORAGE_NODES)
-    new_cluster.wait_until_healthy()
+    old.upgrade_to_0_5_0("metadata-0", *STORAGE_NODES)
     new_cluster.stop_node("metadata-0")
     old.manage("start-node", "metadata-0")
     old.run_command("disk", "resize", "disk", "--size", 32 * MIB)
@@ -131,32 +146,22 @@ def test_disk_that_a_leader_of_0_3_0_resized_keeps_its_data(new_cluster):
     write_pattern(old.uri, seed=2, offset=16 * MIB)
     old.run_command("snapshot", "create", "disk@daily")
     write_pattern(old.uri, seed=3)
-    new_cluster.wait_until_healthy()
-    old.destroy_metadata()
-    new_cluster.run(*old.recover_arguments, "--device-count", 4)
-    new_cluster.manage("up")
-    assert has_pattern(old.uri, seed=2, offset=16 * MIB)
+    old.wait_until_healthy()
+    old.recover("--device-count", 4)
+    assert has_pattern(old.renew_attachment(), seed=2, offset=16 * MIB)
     assert has_pattern(new_cluster.attach_disk("disk@recovered-1"), seed=2, offset=16 * MIB)
 
 
 def test_upgrade_with_the_metadata_servers_last_stores_the_disk_records(new_cluster):
     old = OldCluster(new_cluster, "0.3.0")
     # The gateway keeps the cluster at feature level 0, which has no backups.
-    old.upgrade_nodes(*STORAGE_NODES)
-    new_cluster.wait_until_healthy()
-    old.upgrade_nodes("metadata-0")
-    new_cluster.wait_until_healthy()
-    old.destroy_metadata()
-    new_cluster.run(*old.recover_arguments)
-    new_cluster.manage("up")
+    old.upgrade_to_0_5_0(*STORAGE_NODES)
+    old.upgrade_to_0_5_0("metadata-0")
+    old.recover()
     assert [disk["name"] for disk in new_cluster.run_json("disk", "list")] == ["disk"]
 
 
-@pytest.mark.parametrize("upgraded_count", [2, 4])
-def test_cluster_of_0_4_0_is_recovered_during_an_upgrade(new_cluster, upgraded_count):
+def test_cluster_of_0_4_0_is_recovered_after_its_upgrade(new_cluster):
     old = OldCluster(new_cluster, "0.4.0")
-    old.destroy_metadata()
-    old.upgrade_nodes(*STORAGE_NODES[:upgraded_count])
-    new_cluster.run(*old.recover_arguments)
-    new_cluster.manage("up")
+    old.recover()
     assert has_pattern(old.uri, seed=1)

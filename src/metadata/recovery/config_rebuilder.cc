@@ -1,9 +1,9 @@
 #include "metadata/recovery/config_rebuilder.h"
 
 #include <algorithm>
-#include <set>
 
 #include "base/coverage.h"
+#include "protocol/conversions.h"
 
 namespace petal {
 namespace {
@@ -44,18 +44,6 @@ const SegmentConfig& FindLastConfig(const SegmentConfig& stale_config,
   return *last_config;
 }
 
-// Returns whether a running server's view shows a later write set without any of `replicas`.
-bool HasLostLaterWriteSet(const SegmentConfig& stale_config,
-                          const std::vector<StoredReplica>& replicas, const StoreEvidence& stores) {
-  const SegmentConfig& config = FindLastConfig(stale_config, replicas);
-  const auto is_member = [&](const StoredReplica& replica) {
-    const ReplicaEntry* entry = config.FindReplica(replica.store);
-    return entry != nullptr && entry->IsInWriteSet();
-  };
-  return !stores.IsComplete() && config.epoch > stale_config.epoch &&
-         std::ranges::none_of(replicas, is_member) && HasLostWriteSet(config, replicas, stores);
-}
-
 // Returns whether `replica` alone has the newest writes, and another one has all that it lacks, as
 // after a merge that has lost its spare.
 bool NeedsOlderReplica(const StoredReplica& replica, const std::vector<StoredReplica>& replicas) {
@@ -71,47 +59,16 @@ bool NeedsOlderReplica(const StoredReplica& replica, const std::vector<StoredRep
          std::ranges::all_of(replicas, is_older) && std::ranges::any_of(replicas, can_sync);
 }
 
-// Returns whether the whole write set of the last config is present, and still runs under it. No
-// missing store can then have copied from it.
-bool IsLastWriteSetRunning(const SegmentConfig& stale_config,
-                           const std::vector<StoredReplica>& replicas,
-                           const StoreEvidence& stores) {
-  const SegmentConfig& config = FindLastConfig(stale_config, replicas);
-  const auto is_running = [&](const ReplicaEntry& entry) {
-    if (!entry.IsInWriteSet()) return true;
-    if (!stores.trusted_since.contains(entry.store)) return false;
-    const auto replica = std::ranges::find(replicas, entry.store, &StoredReplica::store);
-    if (replica == replicas.end()) return !entry.IsCurrent();
-    return replica->config && entry.incarnation >= replica->incarnation;
-  };
-  return !config.replicas.empty() && std::ranges::all_of(config.replicas, is_running);
-}
-
-// Returns whether the server of `newest` may have been bypassed by a write set of missing stores,
-// under a config that is later than any known one.
-bool MayHaveUnseenWriteSet(const SegmentConfig& stale_config,
-                           const std::vector<StoredReplica>& replicas,
-                           const ReplicaProgress& newest, const StoreEvidence& stores) {
-  if (stores.IsComplete()) return false;
-  if (stores.missing_server_count == 1 && stores.intact_server_count > 1 &&
-      (!stores.may_lack_data || IsLastWriteSetRunning(stale_config, replicas, stores))) {
-    return false;
-  }
-  std::set<ServerId> servers;
-  for (const StoredReplica& replica : replicas) {
-    // A spare that left before the next write has the version of the replica that it covered.
-    if (stores.trusted_since.contains(replica.store) && replica.progress.IsComplete() &&
-        replica.progress.last >= newest.acknowledged) {
-      servers.insert(replica.server);
-    }
-  }
-  if (servers.size() > 1) return false;
-  // A missing store can have become current only by joining the write set of this config.
-  const auto is_present = [&](const ReplicaEntry& entry) {
-    return !entry.IsInWriteSet() || (stores.trusted_since.contains(entry.store) &&
-                                     !stores.later_stores.contains(entry.store));
-  };
-  return stale_config.replicas.empty() || !std::ranges::all_of(stale_config.replicas, is_present);
+// A missing store can become current without leaving a trace on the others, but not without the
+// owner. Returns whether that still runs, and its whole write set and its last write are present.
+bool IsConfirmedByOwner(const pb::DiskRecord& disk, uint32_t index, Version last,
+                        const StoreEvidence& stores) {
+  const auto report = stores.owner_reports.find({disk.id(), index});
+  if (report == stores.owner_reports.end()) return false;
+  const Version watermark = Decode(report->second.watermark());
+  const auto is_present = [&](StoreId store) { return stores.trusted_since.contains(store); };
+  return watermark.generation == std::max(disk.generation(), last.generation) &&
+         watermark <= last && std::ranges::all_of(report->second.write_set(), is_present);
 }
 
 // Returns whether `replica` was in the write set of every write that any of `replicas` has
@@ -133,8 +90,8 @@ bool IsInLastWriteSet(const StoredReplica& replica, const SegmentConfig& stale_c
 // No acknowledged write is above the highest position on any store. The replicas at that position
 // become a write set that has restarted, so an ordinary seal requires it of the next config.
 SegmentConfig RebuildConfig(const SegmentConfig& stale_config, const pb::DiskRecord& disk,
-                            const std::vector<StoredReplica>& replicas, bool is_lost,
-                            const StoreEvidence& stores) {
+                            uint32_t index, const std::vector<StoredReplica>& replicas,
+                            bool is_lost, const StoreEvidence& stores) {
   const ReplicaProgress& newest =
       std::ranges::max_element(replicas, {}, [](const StoredReplica& replica) {
         return std::pair(replica.progress.last, replica.progress.acknowledged);
@@ -150,8 +107,8 @@ SegmentConfig RebuildConfig(const SegmentConfig& stale_config, const pb::DiskRec
   config.base = is_generation_known ? stale_config.base : config.GetStartVersion();
   const bool may_lack_writes =
       is_lost || (is_generation_known && HasLostWriteSet(stale_config, replicas, stores)) ||
-      HasLostLaterWriteSet(stale_config, replicas, stores) ||
-      MayHaveUnseenWriteSet(stale_config, replicas, newest, stores);
+      (!stores.IsComplete() && stores.may_lack_data &&
+       !IsConfirmedByOwner(disk, index, newest.last, stores));
   if (may_lack_writes) MarkCovered("recovery.doubtful_segment");
   // No seal trusts an incarnation below the fence, so the segment then needs `disk recover`.
   // MayLackGeneration in witness_rules.cc relies on the difference of 1.

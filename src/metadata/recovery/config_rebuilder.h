@@ -2,10 +2,10 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "metadata/global_state.h"
+#include "metadata/recovery/surveyed_store.h"
 #include "protocol/replica_progress.h"
 
 namespace petal {
@@ -27,27 +27,23 @@ struct StoredReplica {
 
 struct StoreEvidence {
   Epoch fence_epoch = 0;
-  // See MissingStores::server_count.
-  size_t missing_server_count = 0;
+  bool has_missing_store = false;
   // See MissingStores::may_hold_data.
   bool may_lack_data = true;
-  // The servers that have a fenced store, and no missing one.
-  size_t intact_server_count = 0;
   // StoreRecord::trusted_since in the stale state, or 0 if it has no record, for the fenced stores
   // that were not rolled back.
   std::map<StoreId, Epoch> trusted_since;
-  // The fenced stores that have applied an update that the stale state lacks.
-  std::set<StoreId> later_stores;
+  OwnerReports owner_reports;
 
   // Every store of the cluster is fenced.
-  bool IsComplete() const { return missing_server_count == 0; }
+  bool IsComplete() const { return !has_missing_store; }
 };
 
 // Returns a segment's config after a recovery. `replicas` must not be empty. If `is_lost`, or if
 // they may lack acknowledged writes, the segment is unavailable until `disk recover`.
 SegmentConfig RebuildConfig(const SegmentConfig& stale_config, const pb::DiskRecord& disk,
-                            const std::vector<StoredReplica>& replicas, bool is_lost,
-                            const StoreEvidence& stores);
+                            uint32_t index, const std::vector<StoredReplica>& replicas,
+                            bool is_lost, const StoreEvidence& stores);
 
 // `config` is a result of RebuildConfig.
 inline bool NeedsDiskRecovery(const SegmentConfig& config, const StoreEvidence& stores) {

@@ -168,6 +168,7 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
   KeepPendingSnapshot(state, record);
   const bool may_have_data = !stores.IsComplete() || record.generation() != 0;
   StartGeneration(state, evidence, record);
+  record.set_rebuild_owner_instance(record.previous_instance());
   record.clear_doubtful_segments();
   disk.segments.resize(ring.slots.size());
   for (uint32_t index = 0; index < ring.slots.size(); ++index) {
@@ -177,9 +178,13 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
       replicas = {{ring.slots[index]}, {ring.slots[(index + 1) % ring.slots.size()]}};
     }
     SegmentRecord& segment = disk.segments[index];
-    const bool is_lost =
-        (!has_stored_replica && may_have_data) || IsStillDoubtful(evidence.record, index, replicas);
-    SegmentConfig config = RebuildConfig(segment.config, record, replicas, is_lost, stores);
+    const bool is_still_doubtful = IsStillDoubtful(evidence.record, index, replicas);
+    if (is_still_doubtful) {
+      record.set_rebuild_owner_instance(evidence.record.rebuild_owner_instance());
+    }
+    const bool is_lost = (!has_stored_replica && may_have_data) || is_still_doubtful;
+    SegmentConfig config =
+        RebuildConfig(segment.config, evidence.record, index, replicas, is_lost, stores);
     PETAL_RETURN_IF_ERROR(
         RebuildConflicts(state, record, {record.id(), index}, replicas, segment.config, config));
     if (NeedsDiskRecovery(config, stores)) record.add_doubtful_segments(index);
@@ -218,29 +223,6 @@ void ReportDisks(GlobalState& state, std::string_view text, std::span<const std:
     state.AddEvent(fmt::format("{}: {}", text, fmt::join(part, ", ")));
     names = names.subspan(part.size());
   }
-}
-
-// The remaining stores have no trace of the writes that missing ones took while they were all down.
-void ReportUnconfirmedDisks(GlobalState& state, const StoreEvidence& stores,
-                            const std::vector<DiskEvidence*>& disks) {
-  std::vector<std::string> names;
-  for (const DiskEvidence* evidence : disks) {
-    const DiskState& disk = state.disks.at(evidence->record.id());
-    const auto has_one_copy = [&](const auto& segment) {
-      const SegmentConfig& config = disk.segments.at(segment.first).config;
-      const auto is_copy = [&](const StoredReplica& replica) {
-        return replica.progress.IsComplete() && config.FindReplica(replica.store)->IsCurrent();
-      };
-      return std::ranges::count_if(segment.second, is_copy) < 2;
-    };
-    const auto segment_end =
-        evidence->segments.lower_bound(static_cast<uint32_t>(disk.segments.size()));
-    if (stores.missing_server_count > 1 ||
-        std::any_of(evidence->segments.begin(), segment_end, has_one_copy)) {
-      names.push_back(disk.record.name());
-    }
-  }
-  ReportDisks(state, "these disks may lack writes that only missing devices stored", names);
 }
 
 void ReportDoubtfulDisks(GlobalState& state) {
@@ -282,7 +264,6 @@ Status RebuildDisks(GlobalState& state, const StoreEvidence& stores, DiskEvidenc
   std::ranges::stable_sort(live_disks, std::greater(),
                            [](const DiskEvidence* disk) { return disk->record.epoch(); });
   for (DiskEvidence* disk : live_disks) PETAL_RETURN_IF_ERROR(RebuildDisk(state, stores, *disk));
-  if (!stores.IsComplete()) ReportUnconfirmedDisks(state, stores, live_disks);
   ReportDoubtfulDisks(state);
   RebuildParentLinks(state);
   return absl::OkStatus();

@@ -266,32 +266,4 @@ Status ResolveForks(const GlobalState& state, SurveyedStores& members) {
   return ForkResolver(state, members).ResolveDisks();
 }
 
-std::vector<std::string> DescribeUnlinkedStores(const GlobalState& state,
-                                                const SurveyedStores& members) {
-  std::map<SegmentId, std::vector<std::pair<const SurveyedStore*, ReplicaProgress>>> segments;
-  std::map<const SurveyedStore*, TermHistory> histories;
-  for (const auto& [uuid, store] : members) {
-    const pb::EpochStamp& update = store.description.last_update();
-    // An earlier recovery has compared these.
-    if (update.term_id() == 0 || IsBeforeRecovery(update.epoch(), state.epoch)) continue;
-    histories.try_emplace(&store, store, state);
-    for (const InventoryReplica& replica : store.inventory.replicas()) {
-      segments[Decode(replica.segment())].emplace_back(&store, Decode(replica.progress()));
-    }
-  }
-  std::set<std::string> descriptions;
-  for (const auto& [id, replicas] : segments) {
-    for (const auto& [winner, newer] : replicas) {
-      if (!winner->hints.terms().empty()) continue;
-      for (const auto& [loser, older] : replicas) {
-        const bool is_replaced = older.last != Version() && older.last < newer.acknowledged;
-        if (is_replaced && histories.at(winner).GetCommonEpoch(histories.at(loser)) == 0) {
-          descriptions.insert(fmt::format("{} overwrites {}", winner->GetName(), loser->GetName()));
-        }
-      }
-    }
-  }
-  return {descriptions.begin(), descriptions.end()};
-}
-
 }  // namespace petal

@@ -12,9 +12,4 @@ namespace petal {
 // Fails unless the remaining replicas provably hold the changes of both histories.
 Status ResolveForks(const GlobalState& state, SurveyedStores& members);
 
-// A store of an earlier release records only its last term. Describes the pairs of stores of which
-// one would replace the other's replica, although no term shows that they have one history.
-std::vector<std::string> DescribeUnlinkedStores(const GlobalState& state,
-                                                const SurveyedStores& members);
-
 }  // namespace petal

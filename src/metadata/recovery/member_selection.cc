@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/recovery/term_history.h"
 #include "metadata/rules/store_relation.h"
 
 namespace petal {
@@ -194,6 +195,38 @@ Status CheckLaterMembers(const GlobalState& state, const SurveyedStores& members
     PETAL_RETURN_IF_ERROR(CheckLaterMember(state, members, store));
   }
   return state.last_store_id == 0 ? CheckStoresAreLinked(members) : absl::OkStatus();
+}
+
+Status CheckCommonHistory(const GlobalState& state, const SurveyedStores& members,
+                          const std::set<std::string>& trusted_servers) {
+  const auto list_unlinked = [&](const TermHistory& history, uint64_t installation_id) {
+    std::set<std::string> servers;
+    for (const auto& [uuid, store] : members) {
+      const bool has_same_id =
+          installation_id != 0 && store.description.installation_id() == installation_id;
+      const bool was_recovered = IsKnown(state, store) && HasMissedRecovery(state, store);
+      if (!has_same_id && !was_recovered &&
+          TermHistory(store, state).GetCommonEpoch(history) == 0) {
+        servers.insert(store.server.name());
+      }
+    }
+    return servers;
+  };
+  const SurveyedStore& newest = std::ranges::max_element(members, {}, [](const auto& entry) {
+                                  return entry.second.description.last_update().epoch();
+                                })->second;
+  std::set<std::string> unlinked =
+      list_unlinked(TermHistory(newest, state), newest.description.installation_id());
+  if (!unlinked.empty()) unlinked.insert(newest.server.name());
+  std::erase_if(unlinked, [&](const std::string& name) { return trusted_servers.contains(name); });
+  if (unlinked.empty() || list_unlinked(TermHistory(state), state.installation_id).empty()) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "devices of {} ran an earlier release, and nothing proves that they have one history with "
+      "{}; pass a recent --backup, or --trust {} if all devices belong to one installation whose "
+      "metadata servers never ran from old images",
+      fmt::join(unlinked, ", "), newest.GetName(), fmt::join(unlinked, " ")));
 }
 
 }  // namespace petal

@@ -20,4 +20,10 @@ StatusOr<SurveyedStores> SelectMembers(const GlobalState& state, const SurveyedS
 // joined. `members` must have their inventories.
 Status CheckLaterMembers(const GlobalState& state, const SurveyedStores& members);
 
+// A store without an installation ID may be foreign, and may have recorded too few terms to show a
+// fork. Fails unless every such store shares a term with `state`, or every one with the newest
+// store. The stores of `trusted_servers` are exempt.
+Status CheckCommonHistory(const GlobalState& state, const SurveyedStores& members,
+                          const std::set<std::string>& trusted_servers);
+
 }  // namespace petal

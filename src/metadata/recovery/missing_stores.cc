@@ -1,8 +1,6 @@
 #include "metadata/recovery/missing_stores.h"
 
 #include <algorithm>
-#include <limits>
-#include <optional>
 #include <utility>
 
 #include "metadata/commands/membership_commands.h"
@@ -40,39 +38,20 @@ const pb::StoreDirectory& FindDirectory(const GlobalState& state, const Surveyed
   return *newest;
 }
 
-// Returns 0 if the store was removed, and nothing if it is newer than `directory`.
-std::optional<ServerId> FindServerId(const pb::StoreDirectory& directory, StoreId store) {
-  if (store == 0 || std::cmp_greater(store, directory.servers_size())) return std::nullopt;
-  return directory.servers(static_cast<int>(store) - 1);
+bool IsRemoved(const pb::StoreDirectory& directory, StoreId store) {
+  return std::cmp_less_equal(store, directory.servers_size()) &&
+         directory.servers(static_cast<int>(store) - 1) == 0;
 }
 
-// Finds the servers of the stores that joined after `state` and are not in `members`. Adds the
-// known names to `names`, and returns an upper bound on the number of the others.
-size_t AddLaterServers(const GlobalState& state, const SurveyedStores& members,
-                       const pb::StoreDirectory& directory, std::set<std::string>& names) {
-  std::map<std::optional<ServerId>, std::string> server_names;
-  for (const auto& [id, store] : state.stores) {
-    server_names[FindServerId(directory, id)] = state.GetServerOf(id).name();
-  }
+// Returns whether every store that joined after `state` is in `members` or was removed.
+bool AreLaterStoresAccountedFor(const GlobalState& state, const SurveyedStores& members,
+                                const pb::StoreDirectory& directory) {
   std::set<StoreId> present_ids;
-  for (const auto& [uuid, store] : members) {
-    present_ids.insert(store.hints.store_id());
-    server_names[FindServerId(directory, store.hints.store_id())] = store.server.name();
-  }
-  size_t unlisted_count = 0;
-  std::set<ServerId> unnamed_servers;
+  for (const auto& [uuid, store] : members) present_ids.insert(store.hints.store_id());
   for (StoreId id = GetLastStoreId(state, members); id > state.last_store_id; --id) {
-    const std::optional<ServerId> server = FindServerId(directory, id);
-    if (present_ids.contains(id) || server == ServerId{0}) continue;
-    if (!server) {
-      ++unlisted_count;
-    } else if (server_names.contains(server)) {
-      names.insert(server_names.at(server));
-    } else {
-      unnamed_servers.insert(*server);
-    }
+    if (!present_ids.contains(id) && !IsRemoved(directory, id)) return false;
   }
-  return unlisted_count + unnamed_servers.size();
+  return true;
 }
 
 // Counts the stores that joined after `state` and are not in `members`.
@@ -103,8 +82,8 @@ MissingStores FindMissingStores(const GlobalState& state, const SurveyedStores& 
     if (has_answered && !IsRolledBack(store.record, surveyed->second)) continue;
     if (store.record.is_replaced() && !state.HoldsData(id)) continue;
     if (!has_answered) ++accounted_count;
-    const bool is_removed = !has_answered && FindServerId(directory, id) == ServerId{0};
-    if (!is_removed) missing.known_servers.insert(state.GetServerOf(id).name());
+    const bool is_abandoned = store.record.uuid().starts_with(kLostStorePrefix);
+    missing.may_hold_data |= has_answered || !(is_abandoned || IsRemoved(directory, id));
     missing.descriptions.push_back(
         fmt::format("device {} of {} {}", store.record.label(), state.GetServerOf(id).name(),
                     has_answered ? "has older data than it acknowledged" : "does not answer"));
@@ -112,33 +91,28 @@ MissingStores FindMissingStores(const GlobalState& state, const SurveyedStores& 
   const size_t later_count = CountMissingLaterStores(state, members);
   accounted_count += later_count;
   if (later_count != 0) {
-    missing.server_count =
-        std::min(later_count, AddLaterServers(state, members, directory, missing.known_servers));
+    missing.may_hold_data |= !AreLaterStoresAccountedFor(state, members, directory);
     missing.descriptions.push_back(
         fmt::format("{} devices newer than the backup do not answer", later_count));
   }
   // Even if all of them were removed, nothing is deleted on the evidence of a directory.
   if (!missing.descriptions.empty()) {
-    missing.server_count += missing.known_servers.size();
     // A recovery removes stores that hold data. Such a member lacks its doubtful_segments.
     const auto has_missed_recovery = [&](const auto& member) {
       return IsBeforeRecovery(member.second.description.last_update().epoch(), directory.epoch());
     };
-    missing.may_hold_data =
-        missing.server_count != 0 || std::ranges::any_of(members, has_missed_recovery);
-    missing.server_count = std::max<size_t>(1, missing.server_count);
+    missing.may_hold_data |= std::ranges::any_of(members, has_missed_recovery);
   }
   if (device_count > accounted_count) {
-    missing.server_count += device_count - accounted_count;
+    missing.may_hold_data = true;
     missing.descriptions.push_back(
         fmt::format("only {} of {} devices answer", members.size(), device_count));
   } else if (device_count == 0 && !IsLastStoreIdKnown(state, members)) {
-    missing.server_count = std::numeric_limits<size_t>::max();
+    missing.may_hold_data = true;
     missing.descriptions.push_back(fmt::format(
         "{} devices answer, and only --device-count can tell whether a cluster of 0.3.0 has more",
         members.size()));
   }
-  missing.may_hold_data |= missing.server_count > 1;
   return missing;
 }
 

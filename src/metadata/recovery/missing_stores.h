@@ -8,12 +8,8 @@ namespace petal {
 // The stores that may hold data but have not answered, and those that were rolled back.
 struct MissingStores {
   std::vector<std::string> descriptions;
-  // The names of their servers, as far as they are known.
-  std::set<std::string> known_servers;
-  // An upper bound on the number of all their servers.
-  size_t server_count = 0;
-  // False if all of them are known to have been removed after their data was copied.
-  bool may_hold_data = true;
+  // False if all of them are known to have been removed.
+  bool may_hold_data = false;
 };
 
 // `device_count` is the operator's count of the cluster's devices, or 0.

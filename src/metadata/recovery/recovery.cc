@@ -6,7 +6,6 @@
 
 #include "metadata/commands/commands.h"
 #include "metadata/recovery/backup.h"
-#include "metadata/recovery/fork_resolver.h"
 #include "metadata/recovery/member_selection.h"
 #include "metadata/recovery/missing_stores.h"
 #include "metadata/recovery/store_survey.h"
@@ -124,36 +123,6 @@ Task<StatusOr<SurveyedStores>> WaitForStores(EventLoop& loop, StoreSurvey& surve
   }
 }
 
-// As RebuildState, unless that overwrites what may be another history, and the operator has not
-// accepted that.
-Status RebuildAcceptedState(GlobalState& state, const SurveyedStores& stores, Epoch fence_epoch,
-                            const RecoveryOptions& options) {
-  const std::string unlinked = JoinDescriptions(DescribeUnlinkedStores(state, stores));
-  PETAL_RETURN_IF_ERROR(RebuildState(state, stores, fence_epoch, options.layout));
-  if (unlinked.empty()) return absl::OkStatus();
-  if (options.accepts_data_loss) {
-    state.AddEvent(unlinked + ", without proof that they have one history");
-    return absl::OkStatus();
-  }
-  return absl::FailedPreconditionError(fmt::format(
-      "in this recovery, {}, but they ran an earlier release, and nothing proves that they have "
-      "one "
-      "history; pass a recent --backup, or --accept-data-loss if they belong to one installation "
-      "whose metadata servers never ran from old images",
-      unlinked));
-}
-
-// Finds the reasons for a refusal while the stores still serve.
-Status CheckRebuild(const GlobalState& state, const SurveyedStores& stores, Epoch fence_epoch,
-                    const RecoveryOptions& options) {
-  const auto has_inventory = [](const auto& entry) {
-    return entry.second.inventory.boot_id() != 0;
-  };
-  if (!std::ranges::all_of(stores, has_inventory)) return absl::OkStatus();
-  PETAL_ASSIGN_OR_RETURN(GlobalState copy, RestoreState(SaveState(state)));
-  return RebuildAcceptedState(copy, stores, fence_epoch, options);
-}
-
 }  // namespace
 
 Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& network,
@@ -177,11 +146,16 @@ Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& networ
 
   const Epoch source_epoch = state.epoch;
   const Epoch fence_epoch = ChooseFenceEpoch(state, stores);
-  PETAL_CO_RETURN_IF_ERROR(CheckRebuild(state, stores, fence_epoch, options));
+  const auto rebuild_state = [&](GlobalState& target) {
+    return RebuildState(target, stores, fence_epoch, options.layout, survey.GetOwnerReports());
+  };
+  // Finds the reasons for a refusal while the stores still serve.
+  PETAL_CO_ASSIGN_OR_RETURN(GlobalState copy, RestoreState(SaveState(state)));
+  PETAL_CO_RETURN_IF_ERROR(rebuild_state(copy));
   PETAL_CO_RETURN_IF_ERROR(co_await CheckNoLeader(finder));
   Status status = co_await survey.FenceStores(stores, fence_epoch);
   if (member.get_unix_time_ms) state.command_time_ms = member.get_unix_time_ms();
-  if (status.ok()) status = RebuildAcceptedState(state, stores, fence_epoch, options);
+  if (status.ok()) status = rebuild_state(state);
   if (!status.ok()) {
     co_return Status(status.code(),
                      GetMessage(status) + "; disks wait until this command is run again");

@@ -62,7 +62,7 @@ void AbandonStore(GlobalState& state, pb::StoreRecord record) {
   MarkCovered("recovery.abandon_store");
   state.former_stores[record.uuid()] = false;
   state.store_ids.erase(record.uuid());
-  record.set_uuid(fmt::format("lost-{}", record.id()));
+  record.set_uuid(fmt::format("{}{}", kLostStorePrefix, record.id()));
   record.set_is_expelled(true);
   record.set_is_replaced(true);
   record.set_incarnation(state.epoch);
@@ -76,7 +76,7 @@ void AddPlaceholderIfNeeded(GlobalState& state) {
   const auto has_store = [](const auto& entry) { return !entry.second.empty(); };
   if (std::ranges::count_if(state.server_stores, has_store) != 1) return;
   pb::RegisterServer server;
-  server.set_name(fmt::format("lost-{}", ++state.last_store_id));
+  server.set_name(fmt::format("{}{}", kLostStorePrefix, ++state.last_store_id));
   pb::StoreRecord record;
   record.set_id(state.last_store_id);
   record.set_server(EnsureServer(state, server));
@@ -154,22 +154,6 @@ bool AddDiskEvidence(const GlobalState& state, const SurveyedStore& surveyed,
   return has_added_all;
 }
 
-StoreEvidence CollectStoreEvidence(const GlobalState& state, const SurveyedStores& stores,
-                                   Epoch fence_epoch, size_t device_count) {
-  const MissingStores missing = FindMissingStores(state, stores, device_count);
-  StoreEvidence evidence{.fence_epoch = fence_epoch,
-                         .missing_server_count = missing.server_count,
-                         .may_lack_data = missing.may_hold_data};
-  std::set<std::string> intact_servers;
-  for (const auto& [uuid, store] : stores) {
-    if (!missing.known_servers.contains(store.server.name())) {
-      intact_servers.insert(store.server.name());
-    }
-  }
-  evidence.intact_server_count = intact_servers.size();
-  return evidence;
-}
-
 }  // namespace
 
 Epoch ChooseFenceEpoch(const GlobalState& state, const SurveyedStores& stores) {
@@ -181,12 +165,16 @@ Epoch ChooseFenceEpoch(const GlobalState& state, const SurveyedStores& stores) {
 }
 
 Status RebuildState(GlobalState& state, SurveyedStores stores, Epoch fence_epoch,
-                    const StatedLayout& layout) {
+                    const StatedLayout& layout, const OwnerReports& owner_reports) {
   PETAL_RETURN_IF_ERROR(CheckLaterMembers(state, stores));
   PETAL_RETURN_IF_ERROR(ResolveForks(state, stores));
-  StoreEvidence store_evidence =
-      CollectStoreEvidence(state, stores, fence_epoch, layout.device_count);
-  const Epoch stale_epoch = std::exchange(state.epoch, fence_epoch + 1);
+  PETAL_RETURN_IF_ERROR(CheckCommonHistory(state, stores, layout.trusted_servers));
+  const MissingStores missing = FindMissingStores(state, stores, layout.device_count);
+  StoreEvidence store_evidence{.fence_epoch = fence_epoch,
+                               .has_missing_store = !missing.descriptions.empty(),
+                               .may_lack_data = missing.may_hold_data,
+                               .owner_reports = owner_reports};
+  state.epoch = fence_epoch + 1;
   // The stores' last updates may belong to terms that the stale state lacks.
   state.terms.clear();
   state.last_store_id = GetLastStoreId(state, stores);
@@ -206,8 +194,6 @@ Status RebuildState(GlobalState& state, SurveyedStores stores, Epoch fence_epoch
     PutSurveyedStore(state, store, fence_epoch);
     const StoreId id = state.store_ids.at(uuid);
     if (is_trusted) store_evidence.trusted_since[id] = trusted_since;
-    if (store.description.last_update().epoch() > stale_epoch)
-      store_evidence.later_stores.insert(id);
     if (state.installation_id == 0) state.installation_id = store.description.installation_id();
     state.feature_level =
         std::max({state.feature_level, store.hints.feature_level(),

@@ -5,11 +5,14 @@
 #include "base/coverage.h"
 #include "metadata/recovery/backup.h"
 #include "metadata/recovery/member_selection.h"
+#include "protocol/conversions.h"
 
 namespace petal {
 namespace {
 
 constexpr Duration kCallTimeout = 20s;
+
+Status MakeRecoveryError() { return absl::UnavailableError("the metadata is being recovered"); }
 
 }  // namespace
 
@@ -26,9 +29,14 @@ StoreSurvey::StoreSurvey(Node& node)
 void StoreSurvey::HandleRequest(Channel& channel, const pb::Request& request) {
   const pb::Hello& peer = channel.GetPeer();
   const bool is_storage = peer.role() == pb::ROLE_STORAGE;
+  const bool is_gateway =
+      peer.role() == pb::ROLE_GATEWAY && peer.feature_level() >= kFeatureLevelV06;
+  if (is_gateway && request.has_register_gateway()) {
+    return tasks_.Spawn(QueryGateway(channel.shared_from_this(), request.id()));
+  }
   if (request.has_find_leader()) {
     pb::Response response;
-    response.mutable_leader_hint()->set_is_leader(is_storage);
+    response.mutable_leader_hint()->set_is_leader(is_storage || is_gateway);
     return channel.Respond(request.id(), std::move(response));
   }
   if (is_storage && request.register_server().name() == peer.name()) {
@@ -48,7 +56,20 @@ void StoreSurvey::HandleRequest(Channel& channel, const pb::Request& request) {
       if (pending_uuids_.insert(store.uuid()).second) tasks_.Spawn(AddStore(surveyed));
     }
   }
-  channel.Respond(request.id(), absl::UnavailableError("the metadata is being recovered"));
+  channel.Respond(request.id(), MakeRecoveryError());
+}
+
+// The gateway closes the connection once its registration is answered.
+Task<> StoreSurvey::QueryGateway(std::shared_ptr<Channel> channel, uint64_t request_id) {
+  pb::Request request;
+  request.mutable_list_owned_segments();
+  const CallResult result = co_await channel->Call(request, kCallTimeout);
+  channel->Respond(request_id, MakeRecoveryError());
+  if (!result.ok()) co_return;
+  for (const pb::OwnedSegments::Segment& report : result->owned_segments().segments()) {
+    pb::OwnedSegments::Segment& latest = owner_reports_[Decode(report.id())];
+    if (Decode(report.watermark()) >= Decode(latest.watermark())) latest = report;
+  }
 }
 
 Future<CallResult> StoreSurvey::CallStore(const SurveyedStore& store, pb::RecoveryRequest action) {

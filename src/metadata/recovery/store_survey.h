@@ -12,7 +12,7 @@
 namespace petal {
 
 // Finds and queries the stores of a cluster without a leader. It listens at a metadata server's
-// address, where every storage server tries to register.
+// address, where every storage server and gateway tries to register.
 class StoreSurvey {
  public:
   explicit StoreSurvey(Node& node);
@@ -23,6 +23,7 @@ class StoreSurvey {
   const SurveyedStores& GetStores() const { return stores_; }
   // Those that their servers have named, but that have failed or not yet answered.
   const SurveyedStores& GetSilentStores() const { return silent_stores_; }
+  const OwnerReports& GetOwnerReports() const { return owner_reports_; }
 
   // Fails if two addresses have named the same store.
   const Status& GetDuplicateError() const { return duplicate_error_; }
@@ -35,7 +36,7 @@ class StoreSurvey {
   // Returns whether there were such stores.
   bool RevokeCredentials(std::span<const uint64_t> serials);
 
-  // Sets the inventory of each of `stores`, unless its server runs 0.4.0.
+  // Sets the inventory of each of `stores`.
   Task<Status> ListInventories(SurveyedStores& stores);
   // Fences each of `stores`, and sets its inventory.
   Task<Status> FenceStores(SurveyedStores& stores, Epoch fence_epoch);
@@ -44,6 +45,7 @@ class StoreSurvey {
   void HandleRequest(Channel& channel, const pb::Request& request);
   Task<Status> FetchInventories(SurveyedStores& stores, pb::RecoveryRequest action);
   Task<> AddStore(SurveyedStore store);
+  Task<> QueryGateway(std::shared_ptr<Channel> channel, uint64_t request_id);
   Task<StatusOr<GlobalState>> LoadBackup(const SurveyedStore& store);
   Future<CallResult> CallStore(const SurveyedStore& store, pb::RecoveryRequest action);
   Future<CallResult> FetchBackupChunk(const SurveyedStore& store, uint32_t index);
@@ -53,6 +55,7 @@ class StoreSurvey {
   std::map<std::string, std::shared_ptr<Channel>> channels_;
   SurveyedStores stores_;
   SurveyedStores silent_stores_;
+  OwnerReports owner_reports_;
   Status duplicate_error_;
   std::set<std::string> pending_uuids_;
   // The epoch of each backup that has not been tried, and its store's UUID.

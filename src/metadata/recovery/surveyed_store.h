@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "protocol/identifiers.h"
@@ -14,6 +15,9 @@ namespace petal {
 
 // A recovery advances the epoch by this much, beyond every epoch that the former group can issue.
 inline constexpr Epoch kRecoveryEpochGap = Epoch{1} << 32;
+
+// Starts the UUID of a store without which a recovery has continued. It never registers again.
+inline constexpr std::string_view kLostStorePrefix = "lost-";
 
 // Returns whether a recovery lies between the two epochs.
 constexpr bool IsBeforeRecovery(Epoch epoch, Epoch later_epoch) {
@@ -48,6 +52,9 @@ struct SurveyedStore {
 
 // By UUID.
 using SurveyedStores = std::map<std::string, SurveyedStore>;
+
+// What the running owner with the highest generation has reported of each segment.
+using OwnerReports = std::map<SegmentId, pb::OwnedSegments::Segment>;
 
 // Joins the first few of `descriptions` for an error message.
 inline std::string JoinDescriptions(std::vector<std::string> descriptions) {

@@ -208,7 +208,7 @@ TEST_F(DuplicateServerTest, CopyOfTheOnlyMemberDoesNotReplaceTheOriginalsWrites)
   original_.Start();
   simulation_.RunFor(20s);
   cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-1'").IgnoreError();
-  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk' is_gateway_stopped: true"));
   simulation_.RunFor(5s);
   ASSERT_OK(ForceTakeover());
   ASSERT_OK(cluster_.RunRequest(GetGateway(1), "disk", {RequestKind::kRead, offset}));

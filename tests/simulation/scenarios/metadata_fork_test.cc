@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
-#include "metadata/recovery/fork_resolver.h"
+#include "metadata/recovery/member_selection.h"
 #include "protocol/conversions.h"
 #include "simulation/scenarios/recovery_scenario.h"
 
@@ -148,16 +147,16 @@ TEST(ForkResolverTest, PossibleForkAmongStoresOfAnEarlierReleaseIsNamedWithoutAS
   };
   add_store("restored", /*term_id=*/2, /*epoch=*/20, /*generation=*/2);
   add_store("original", /*term_id=*/3, /*epoch=*/30, /*generation=*/5);
-  EXPECT_THAT(
-      DescribeUnlinkedStores(GlobalState(), stores),
-      ::testing::ElementsAre("device drive of original overwrites device drive of restored"));
+  EXPECT_THAT(GetMessage(CheckCommonHistory(GlobalState(), stores, {})),
+              HasSubstr("one history with device drive of original; pass a recent --backup, or "
+                        "--trust original restored"));
   GlobalState state;
   while (state.epoch < 30) state.BeginEpoch(/*term_id=*/state.epoch < 25 ? 2 : 3);
-  EXPECT_THAT(DescribeUnlinkedStores(state, stores), ::testing::IsEmpty());
+  ASSERT_OK(CheckCommonHistory(state, stores, {}));
 }
 
 // Each history has given generation 2 another first write.
-TEST(ForkResolverTest, KnownBugForkAmongStoresOfAnEarlierReleaseIsMissedAtEqualVersions) {
+TEST(ForkResolverTest, ForkAmongStoresOfAnEarlierReleaseIsRefusedAtEqualVersions) {
   SurveyedStores stores;
   for (const std::string uuid : {"restored", "original"}) {
     SurveyedStore& store = stores[uuid];
@@ -169,9 +168,11 @@ TEST(ForkResolverTest, KnownBugForkAmongStoresOfAnEarlierReleaseIsMissedAtEqualV
     *replica.mutable_progress()->mutable_last() = Encode(Version{2, 1});
     *replica.mutable_progress()->mutable_acknowledged() = Encode(Version{2, 0});
   }
-  const bool is_refused = !ResolveForks(GlobalState(), stores).ok() ||
-                          !DescribeUnlinkedStores(GlobalState(), stores).empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  EXPECT_THAT(GetMessage(CheckCommonHistory(GlobalState(), stores, {})), HasSubstr("one history"));
+  GlobalState restored_state;
+  while (restored_state.epoch < 10) restored_state.BeginEpoch(/*term_id=*/1);
+  EXPECT_THAT(GetMessage(RebuildState(restored_state, stores, kRecoveryEpochGap, {}, {})),
+              HasSubstr("one history"));
 }
 
 TEST_F(MetadataForkTest, GatewayDoesNotServeADiskWithTheSlotCountOfADiscardedOne) {
@@ -196,10 +197,11 @@ TEST_F(MetadataForkTest, GatewayDoesNotServeADiskWithTheSlotCountOfADiscardedOne
   GetStorage(0).Kill();
   ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
   simulation_.RunFor(5s);
-  EXPECT_FALSE(ReadDisk(0, "kept").ok());
+  EXPECT_EQ(ReadDisk(0, "kept").code(), StatusCode::kNotFound);
   GetGateway(0).Kill();
   GetGateway(0).Start();
   simulation_.RunFor(5s);
+  ASSERT_NO_FATAL_FAILURE(RecoverDisk("kept", /*is_gateway_stopped=*/true));
   ASSERT_OK(ReadDisk(0, "kept"));
 }
 
@@ -239,7 +241,7 @@ TEST_F(MetadataForkTest, RunningGatewayDoesNotFollowTheRestoredHistory) {
   SaveImages();
   stale_->Kill();
   ASSERT_OK(WriteDisk());
-  StopMetadata();
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.PowerOff();
   for (StorageNode& node : cluster_.GetStorageNodes()) node.Kill();
   StartFromImages();
   const Epoch restored_epoch = cluster_.CallAdmin("get_status").value().status().epoch();

@@ -5,6 +5,7 @@
 #include "protocol/admin_client.h"
 #include "simulation/cluster/metadata_recovery.h"
 #include "simulation/scenarios/mirror_scenario.h"
+#include "simulation/scenarios/recovery_scenario.h"
 
 namespace petal {
 namespace {
@@ -118,7 +119,7 @@ TEST_F(OwnerWitnessTest, OperatorCanAcceptARevealedRollback) {
   GetGateway(0).Start();
   simulation_.RunFor(10s);
   cluster_.CallAdmin("detach_disk", kAttachment).IgnoreError();
-  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk' is_gateway_stopped: true"));
   ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
   ASSERT_OK(RunRequest(kWriteFirstBlock));
   ASSERT_OK(ReadEachCopy());
@@ -407,6 +408,7 @@ TEST_F(ConflictRecoveryDuringUpgradeTest, RecoveryRefusesUntilOneHistoryIsStoppe
   ASSERT_OK(RecoverMetadata({.accepts_data_loss = true}));
   left_->Start();
   simulation_.RunFor(30s);
+  ASSERT_NO_FATAL_FAILURE(RecoverAttachedDisk(cluster_, "disk", /*is_gateway_stopped=*/true));
   ASSERT_OK(RunRequest(kWriteSecondBlock));
   EXPECT_EQ(GetProgress(*left_).last, kept_version_);
 }

@@ -82,7 +82,7 @@ TEST_F(RecoveredStateTest, RecoveryWithoutAServerNamesTheDisksThatMayLackWrites)
   lost.Kill();
   ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
   EXPECT_THAT(cluster_.CallAdmin("list_events").value().DebugString(),
-              ::testing::HasSubstr("may lack writes that only missing devices stored: disk"));
+              ::testing::HasSubstr("for these unavailable disks: disk"));
 }
 
 TEST_F(RecoveredStateTest, ServerWhoseLastDeviceWasRemovedIsNotCounted) {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "metadata/recovery/missing_stores.h"
 #include "protocol/geometry.h"
@@ -271,7 +270,7 @@ TEST_F(RecoveryEvidenceTest, DiskIsNamedIfOnlyAnEmptySpareConfirmsItsReplica) {
   left_->Kill();
   ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
   EXPECT_THAT(cluster_.CallAdmin("list_events").value().DebugString(),
-              HasSubstr("only missing devices stored: disk"));
+              HasSubstr("for these unavailable disks: disk"));
 }
 
 // A first recovery has left the stale replicas of left_ to `disk recover`.
@@ -377,7 +376,7 @@ class ExpulsionEvidenceTest : public RecoveryEvidenceTest {
 };
 
 // The devices that are left are identical to those of a cluster that stopped before the bypasses.
-TEST_F(ExpulsionEvidenceTest, KnownBugRecoveryOverlooksWritesAfterBothReplicasWereReplaced) {
+TEST_F(ExpulsionEvidenceTest, SegmentWaitsAfterBothReplicasWereReplaced) {
   const MetadataNode::Image image = GetMetadata(0).SaveImage();
   left_->Kill();
   simulation_.RunFor(2min);
@@ -391,8 +390,8 @@ TEST_F(ExpulsionEvidenceTest, KnownBugRecoveryOverlooksWritesAfterBothReplicasWe
   for (StorageNode* node : lost_servers) node->Kill();
   ASSERT_OK(RecoverAndStart({.accepts_data_loss = true}));
   simulation_.RunFor(10s);
-  const std::string health = cluster_.CallAdmin("get_status").value().status().health();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(health, "unavailable"), "health");
+  EXPECT_EQ(cluster_.CallAdmin("get_status").value().status().health(), "unavailable");
+  EXPECT_EQ(ReadFirstBlock().code(), StatusCode::kDeadlineExceeded);
 }
 
 class SlowMergeEvidenceTest : public RecoveryEvidenceTest {

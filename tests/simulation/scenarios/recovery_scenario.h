@@ -5,6 +5,19 @@
 
 namespace petal {
 
+// Follows the runbook for a disk that is attached to gateway-0.
+inline void RecoverAttachedDisk(SimulatedCluster& cluster, const std::string& name,
+                                bool is_gateway_stopped) {
+  const std::string attachment = fmt::format("name: '{}' gateway: 'gateway-0'", name);
+  // detach_disk removes the attachment, and then times out if it cannot fence a former owner.
+  cluster.CallAdmin("detach_disk", attachment).IgnoreError();
+  ASSERT_OK(cluster.CallAdmin(
+      "recover_disk", fmt::format("name: '{}' is_gateway_stopped: {}", name, is_gateway_stopped)));
+  // The retries of detach_disk must end before the next attachment.
+  cluster.GetAdminProcess().GetSimulation().RunFor(5s);
+  ASSERT_OK(cluster.CallAdmin("attach_disk", attachment));
+}
+
 // A Scenario that loses its metadata servers, and recovers them on metadata-0.
 class RecoveryScenario : public Scenario {
  protected:
@@ -43,13 +56,8 @@ class RecoveryScenario : public Scenario {
     return absl::OkStatus();
   }
 
-  void RecoverDisk() {
-    // detach_disk removes the attachment, and then times out if it cannot fence a former owner.
-    cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'").IgnoreError();
-    ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk'"));
-    // The retries of detach_disk must end before the next attachment.
-    simulation_.RunFor(5s);
-    ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  void RecoverDisk(const std::string& name = "disk", bool is_gateway_stopped = false) {
+    RecoverAttachedDisk(cluster_, name, is_gateway_stopped);
   }
 
   // Returns the servers whose replica of segment 0 is in `state`.

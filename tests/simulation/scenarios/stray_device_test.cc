@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "metadata/recovery/member_selection.h"
 #include "simulation/scenarios/recovery_scenario.h"
@@ -138,18 +137,22 @@ TEST_P(StrayDeviceTest, IsNotTakenForTheMissingDeviceWithItsNumber) {
 }
 
 // Such a store has no identifier and no disk records, and looks like one that missed a term.
-TEST(MemberSelectionTest, KnownBugForeignStoreOfTheFirstFormatIsAcceptedWithoutAState) {
+TEST(MemberSelectionTest, ForeignStoreOfTheFirstFormatIsRefusedWithoutAState) {
   SurveyedStores stores;
   for (const std::string uuid : {"foreign", "local"}) {
     SurveyedStore& store = stores[uuid];
     store.description.set_uuid(uuid);
     store.description.set_was_registered(true);
+    store.server.set_name(uuid);
     store.description.mutable_last_update()->set_term_id(stores.size());
     store.description.mutable_last_update()->set_epoch(10 * stores.size());
     store.inventory.add_replicas()->mutable_segment()->set_disk(1);
   }
-  const Status status = CheckLaterMembers(GlobalState(), stores);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+  GlobalState state;
+  EXPECT_THAT(GetMessage(RebuildState(state, stores, kRecoveryEpochGap, {}, {})),
+              ::testing::HasSubstr("--trust foreign local"));
+  EXPECT_FALSE(CheckCommonHistory(state, stores, {"local"}).ok());
+  ASSERT_OK(CheckCommonHistory(state, stores, {"foreign", "local"}));
 }
 
 using InstallationTest = RecoveryScenario;
