@@ -1,4 +1,4 @@
-# `disk recover` does not fence a gateway that is partitioned with the whole write set (open)
+# `disk recover` does not fence a gateway that is partitioned with the whole write set
 
 **Found by** an independent tester (a model) of the operator's tools.
 
@@ -7,7 +7,7 @@ gateway still reads the old data, and acknowledges writes that are lost (P3). Th
 
 **Cause.** The segment restarts on other servers, and no message reaches the old write set.
 
-**No fix is possible.** That side sees exactly what it sees when all other nodes are down, and P8 then requires it to serve without a time limit.
-The runbook now says to stop the guest first.
+**No fence is possible.** That side sees exactly what it sees when all other nodes are down, and P8 then requires it to serve without a time limit.
+Since 0.6.0, the command [refuses instead](../recovery-without-guesses.md).
 
-**Test.** `KnownBugRecoveryDoesNotFenceAPartitionedWriteSet`.
+**Test.** `RecoveryIsRefusedWhileTheFormerOwnerMayRun`.

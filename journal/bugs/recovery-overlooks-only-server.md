@@ -20,7 +20,7 @@ In seed 45030150 the detach of that procedure timed out, as documented. The epis
 **Tests.** In `RecoveryEvidenceTest`: `SegmentWaitsIfTheOnlyServerThatRanIsLost`, `SegmentWaitsIfTheOnlyReachableServerIsLost` and
 `DiskThatServesWithoutTheLostServerContinuesWithoutABackup`. Also `DiskRecoveryAfterOneLostServerKeepsEveryWriteAndSnapshot`.
 
-**Still open.** A missing device can have become current without leaving a trace: it copied or rejoined an idle segment, and wrote only after the
+**Open in 0.5.0.** A missing device can have become current without leaving a trace: it copied or rejoined an idle segment, and wrote only after the
 remaining replicas had stopped. Those are then identical to the replicas of any healthy segment, so no rule can select the affected ones.
 Stopping them all would make one dead drive detach every disk of the cluster, and `disk recover` would reduce each segment to one current copy.
-See `KnownBugRecoveryOverlooksWritesAfterBothReplicasWereReplaced`.
+0.6.0 [asks the running owners](../recovery-without-guesses.md); see `SegmentWaitsAfterBothReplicasWereReplaced`.

@@ -11,7 +11,7 @@ Members 0 and 1 acknowledge a bypass while 2 is down. All nodes stop. Member 0 r
 
 Every node that starts has exactly the bytes that it would have after a power loss at the time of the image, with one
 metadata server and one storage server dead since. P4 requires service in that run, and the nodes cannot tell the two
-runs apart. So no rule of the metadata or storage servers can refuse only the first. **This case remains open.**
+runs apart. So no rule of the metadata or storage servers can refuse only the first. Since 0.6.0, [both runs wait](../state-proof.md).
 
 ## Fix
 
@@ -38,5 +38,5 @@ a gateway that did waits for `metadata recover`.
 
 `test_gateway_witness.py`,
 `ForkedLogTest.WitnessThatReturnsKeepsItsLogUnmixed` and
-`MetadataForkTest.RunningGatewayDoesNotFollowTheRestoredHistory`. The expected failure is
-`ForkedLogTest.KnownBugOldImageWithoutAWitnessLosesAnAcknowledgedCommand`.
+`MetadataForkTest.RunningGatewayDoesNotFollowTheRestoredHistory`. The former expected failure is now
+`ForkedLogTest.OldImageWithoutAWitnessLeavesTheLogUnproven`.

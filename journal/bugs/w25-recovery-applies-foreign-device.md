@@ -36,6 +36,6 @@ One more round of requests, which lists the inventories before the fence.
 ## Tests
 
 `StrayDeviceTest`, at three pairs of feature levels, and
-`DuplicateServerTest.MetadataRecoveryDoesNotChooseBetweenADeviceAndItsCopy`. `MemberSelectionTest.KnownBug...` shows the
+`DuplicateServerTest.MetadataRecoveryDoesNotChooseBetweenADeviceAndItsCopy`. 0.6.0 [refuses](../recovery-without-guesses.md) the
 remainder. The tester's script no longer applies: it
 waits for the leader to ask for a recovery. The tests run the recovery without that request.
