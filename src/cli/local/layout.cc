@@ -93,7 +93,7 @@ Status WriteClusterLayout(const std::filesystem::path& directory, const ClusterS
         fmt::format("each thread needs a device; use --devices {} or more, or fewer --threads",
                     shape.thread_count));
   }
-  if (shape.server_count < shape.default_copy_count) {
+  if (shape.server_count != 0 && shape.server_count < shape.default_copy_count) {
     return absl::InvalidArgumentError(
         fmt::format("--copies {0} needs --servers {0} or more", shape.default_copy_count));
   }
