@@ -32,6 +32,9 @@ servers it changes no server's load at all. Balancing by the old gain, which ass
 target, would not terminate there. So the planner predicts the shift. Strict balancing makes no move that has one, relaxed balancing
 computes the exact change of the sum of squares, and a full device sheds no position whose data would return to its server.
 
+The first version charged a target for the whole slot. The simulator then found a full cluster of four servers that never evacuated
+one: each survivor lacked one segment, and was charged for three. The target is now credited for the third homes that it loses.
+
 In the growth simulation (seed 1, 240 to 1,008 servers), the worst server is 7.1% from the mean and the moved bytes are 1.01 times
 the minimum; two copies have 7.2% and 1.005. Evacuating 40 servers took 98 ms of CPU against 55 ms, in one run of an `-O1` build.
 

@@ -64,22 +64,17 @@ HomeShift PredictHomeShift(const ClusterModel& model, Position position, ServerI
     const uint32_t segment = (position.slot + slot_count - distance) % slot_count;
     const uint32_t old_offset = ExamineSegment(model, old_ring, segment, shift.old_defects);
     const uint32_t new_offset = ExamineSegment(model, new_ring, segment, shift.new_defects);
-    if (old_offset != new_offset) ++shift.moved_home_count;
+    const auto get_slot = [&](uint32_t offset) {
+      return offset == 0 ? std::nullopt : std::optional((segment + offset) % slot_count);
+    };
+    if (old_offset != new_offset)
+      shift.moved_homes.push_back({get_slot(old_offset), get_slot(new_offset)});
     if (old_offset != 0) AddThirdHomes(shift, old_ring.GetServer(segment + old_offset), -1);
     if (new_offset == 0) continue;
     AddThirdHomes(shift, new_ring.GetServer(segment + new_offset), 1);
     if (new_offset == distance) ++shift.segment_count;
   }
   return shift;
-}
-
-double PredictSlotBytes(const ClusterModel& model, DiskSlot slot, ServerIndex server) {
-  const Disk& disk = model.disks[slot.disk];
-  if (disk.third_copy_bytes == 0 || model.rings[disk.ring].servers[slot.slot] == server) {
-    return model.GetBytes(slot);
-  }
-  return disk.third_copy_bytes *
-         PredictHomeShift(model, {disk.ring, slot.slot}, server).segment_count;
 }
 
 bool HasSpaceForShift(const ClusterModel& model, const HomeShift& shift, double segment_bytes,

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <compare>
+#include <optional>
 
 #include "metadata/planner/cluster_model.h"
 
@@ -29,10 +30,16 @@ struct HomeShift {
     int third_home_count = 0;
   };
 
+  // The third home of one segment, as slot indexes; nothing if it is outside the window.
+  struct MovedHome {
+    std::optional<uint32_t> old_slot;
+    std::optional<uint32_t> new_slot;
+  };
+
   SpreadDefects old_defects;
   SpreadDefects new_defects;
-  // Segments whose third home becomes another slot. With 0, only the position's own data moves.
-  int moved_home_count = 0;
+  // If it is empty, only the position's own data moves.
+  absl::InlinedVector<MovedHome, kHomeWindowSize> moved_homes;
   // The segments of a three-copy disk in the position after the move.
   uint32_t segment_count = kMinCopyCount;
   // The first is the position's old server, and the second its new one.
@@ -41,9 +48,6 @@ struct HomeShift {
 
 // `server` must differ from the position's server. For a ring of two-copy disks, nothing shifts.
 HomeShift PredictHomeShift(const ClusterModel& model, Position position, ServerIndex server);
-
-// Returns the bytes of `slot` once its position is on `server`.
-double PredictSlotBytes(const ClusterModel& model, DiskSlot slot, ServerIndex server);
 
 // Returns whether the servers that gain third homes have `segment_bytes` of free space for each.
 bool HasSpaceForShift(const ClusterModel& model, const HomeShift& shift, double segment_bytes,

@@ -113,7 +113,7 @@ double ComputeMoveGain(const ClusterModel& model, Position position, ServerIndex
   const Ring& ring = model.rings[position.ring];
   const ServerIndex source = ring.servers[position.slot];
   const HomeShift shift = PredictHomeShift(model, position, target);
-  if (shift.moved_home_count == 0) {
+  if (shift.moved_homes.empty()) {
     return ComputeGain(model.servers[source], model.servers[target],
                        model.GetPositionLoad(position));
   }

@@ -76,6 +76,30 @@ std::optional<StoreIndex> AssignSlot(StoreCandidates& candidates, double load, d
   return best->store;
 }
 
+// Returns the bytes of `slot` once its position is on `server`. Adjusts the `candidates` of that
+// server for the third homes that their other slots then gain or lose.
+double ApplyHomeShift(const ClusterModel& model, DiskSlot slot, ServerIndex server,
+                      StoreCandidates& candidates) {
+  const Disk& disk = model.disks[slot.disk];
+  if (disk.third_copy_bytes == 0 || model.rings[disk.ring].servers[slot.slot] == server) {
+    return model.GetBytes(slot);
+  }
+  const auto add_bytes = [&](std::optional<uint32_t> home, double bytes) {
+    if (!home) return;
+    auto* candidate =
+        std::ranges::find(candidates, model.GetStore({slot.disk, *home}), &StoreCandidate::store);
+    if (candidate == candidates.end()) return;
+    candidate->load += bytes;
+    candidate->free_bytes -= bytes;
+  };
+  const HomeShift shift = PredictHomeShift(model, {disk.ring, slot.slot}, server);
+  for (const auto& [old_slot, new_slot] : shift.moved_homes) {
+    add_bytes(old_slot, -disk.third_copy_bytes);
+    add_bytes(new_slot, disk.third_copy_bytes);
+  }
+  return disk.third_copy_bytes * shift.segment_count;
+}
+
 }  // namespace
 
 std::optional<ServerChoice> ChooseServer(const ClusterModel& model, const ServerRequest& request,
@@ -89,12 +113,15 @@ std::optional<ServerChoice> ChooseServer(const ClusterModel& model, const Server
   for (const ServerIndex member : ring.servers) {
     if (member != kNoServer) ++position_counts[member];
   }
+  // A server may already hold the position's three-copy segments, as their third home.
+  const double min_bytes = std::max(
+      0.0, request.bytes - request.third_copy_bytes * ring.third_homes.CountSlotSegments(slot));
 
   std::optional<ServerChoice> best;
   double best_cost = 0;
   for (ServerIndex index = 0; index < model.servers.size(); ++index) {
     const Server& server = model.servers[index];
-    if (server.free_bytes[request.eligibility] < request.bytes || index == source ||
+    if (server.free_bytes[request.eligibility] < min_bytes || index == source ||
         index == neighbors.left || index == neighbors.right) {
       continue;
     }
@@ -104,7 +131,7 @@ std::optional<ServerChoice> ChooseServer(const ClusterModel& model, const Server
     if (best && best->penalty == Penalty{} && cost >= best_cost) continue;
     Penalty penalty = {
         .is_down =
-            server.free_bytes[kRequired]<request.bytes, .rack_conflict_count = model.rack_count> 1
+            server.free_bytes[kRequired]<min_bytes, .rack_conflict_count = model.rack_count> 1
                 ? CountRackConflicts(model, request.position, index)
                 : 0,
         .exceeds_ring_share = HasRingShare(model, ring, server, position_counts[index])};
@@ -115,10 +142,17 @@ std::optional<ServerChoice> ChooseServer(const ClusterModel& model, const Server
     // worse.
     if (!is_better() || !filter(index)) continue;
     const HomeShift shift = PredictHomeShift(model, request.position, index);
-    if (!HasSpaceForShift(model, shift, request.third_copy_bytes, request.eligibility)) continue;
+    const double bytes =
+        min_bytes + request.third_copy_bytes * std::max(0, static_cast<int>(kMinCopyCount) +
+                                                               shift.deltas[1].third_home_count);
+    if (server.free_bytes[request.eligibility] < bytes ||
+        !HasSpaceForShift(model, shift, request.third_copy_bytes, request.eligibility)) {
+      continue;
+    }
+    penalty.is_down = server.free_bytes[kRequired] < bytes;
     penalty.missing_server_count = shift.new_defects.missing_server_count;
     penalty.missing_rack_count = shift.new_defects.missing_rack_count;
-    penalty.moved_home_count = shift.moved_home_count;
+    penalty.moved_home_count = static_cast<int>(shift.moved_homes.size());
     AddWidthPenalty(model, vertices, request.is_whole_position ? source : kNoServer, index,
                     penalty);
     cost += kRepeatedEdgeCost * request.load / server.capacity *
@@ -148,7 +182,7 @@ std::optional<std::vector<StoreIndex>> ChooseStores(const ClusterModel& model, S
   StoreCandidates candidates = ListCandidates(model, server, eligibility);
   std::vector<StoreIndex> targets(slots.size());
   for (const size_t i : order) {
-    const double bytes = PredictSlotBytes(model, slots[i], server);
+    const double bytes = ApplyHomeShift(model, slots[i], server, candidates);
     const std::optional<StoreIndex> store =
         AssignSlot(candidates, bytes + model.slot_allowance, bytes, [&](StoreIndex index) {
           return eligibility != kOptional || !model.WouldOverload(model.stores[index], slots[i]);

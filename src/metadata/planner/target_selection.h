@@ -25,7 +25,7 @@ struct Penalty {
   int missing_rack_count = 0;
   bool exceeds_max_width = false;
   bool exceeds_preferred_width = false;
-  // As in HomeShift. In a new ring, each is a third home that skips a slot.
+  // See HomeShift::moved_homes. In a new ring, each is a third home that skips a slot.
   int moved_home_count = 0;
   bool exceeds_ring_share = false;
 

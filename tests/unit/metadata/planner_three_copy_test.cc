@@ -138,6 +138,36 @@ TEST(ThreeCopyPlannerTest, RestoresThreeCopiesInAFullCluster) {
   }
 }
 
+TEST(ThreeCopyPlannerTest, TargetNeedsNoSpaceForSegmentsThatItAlreadyHolds) {
+  PlannerCluster cluster = MakeThreeCopyCluster({.server_count = 4});
+  cluster.CreateDisk(900 * kGiB, /*slot_count=*/4);
+  cluster.MarkDown(1);
+  cluster.MarkLeaving(1);
+  cluster.Evacuate();
+  EXPECT_EQ(MeasurePlacement(cluster.input).leaving_slot_count, 0);
+}
+
+TEST(ThreeCopyPlannerTest, RestoresOneLargeDiskOfAnySlotCountOnThreeServers) {
+  for (const uint32_t server_count : {4, 5}) {
+    for (uint32_t slot_count = 4; slot_count <= 32; slot_count += 2) {
+      for (const uint32_t initial_copy_count : {2, 3}) {
+        SCOPED_TRACE(fmt::format("{} servers, {} slots, created with {} copies", server_count,
+                                 slot_count, initial_copy_count));
+        PlannerCluster cluster({.server_count = server_count});
+        cluster.default_copy_count = initial_copy_count;
+        cluster.SetCopyCount(cluster.CreateDisk(900 * kGiB, slot_count), 3);
+        for (ServerId server = 4; server <= server_count; ++server) {
+          cluster.MarkDown(server);
+          cluster.MarkLeaving(server);
+        }
+        SettleCluster(cluster);
+        const PlacementMetrics metrics = MeasurePlacement(cluster.input);
+        EXPECT_EQ(metrics.leaving_slot_count + metrics.missing_server_count, 0);
+      }
+    }
+  }
+}
+
 TEST(ThreeCopyPlannerTest, RecolorsOnlyTwoCopyDisksOntoTwoServers) {
   PlannerCluster cluster({.server_count = 3});
   cluster.CreateDisks(40, kGiB);
