@@ -5,6 +5,7 @@ each defect.
 
 - [A Spin model of the replication protocol](spin-model.md)
 - [A bypass without a seal](planned-bypass.md)
+- [A damaged write that may be unacknowledged](damaged-tails.md)
 - [A failover took 454 ms, against a bound of 450 ms (open)](seed-failover-beside-expelled-server.md)
 - [A segment is a log, not a set of versioned blocks](replication-log.md)
 - [An endpoint for each attachment](attachment-endpoints.md)
@@ -32,6 +33,7 @@ each defect.
 - [Measurements against targets and earlier releases](targets-and-releases.md)
 - [Metadata space: one resource instead of two](metadata-space.md)
 - [Metrics and `top`](metrics.md)
+- [Old device images](old-device-images.md)
 - [One disk beyond one thread](worker-pool.md)
 - [One writer over TCP](single-tcp-writer.md)
 - [Paxos with members that lose their storage](paxos.md)

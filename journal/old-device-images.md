@@ -34,6 +34,7 @@ size. It replaced the special case for a store at a new address.
 | **The counters and watermarks themselves in System V shared memory** | Chosen. It costs one store to memory for each commit. |
 
 Segments outlive their clusters, and Linux allows 4,096. So each names its configuration file, and a daemon that creates one removes those whose file is gone.
+That was not enough: test clusters, whose directories stay, left 680 in 40 minutes. It now also keeps only the newest 512 unused ones.
 
 The first version compared the counters when the server began its boot. By then, background work of the block store could have committed, and raised an
 image's counter to that of the host. The block store now compares them before its first commit.

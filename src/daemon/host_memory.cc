@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 #include <string>
 #include <thread>
 
@@ -29,6 +30,8 @@ constexpr key_t kSegmentKeyPrefix = 'p';
 constexpr int kSegmentKeyHashBits = 24;
 constexpr mode_t kSegmentMode = S_IRUSR | S_IWUSR;
 constexpr Duration kSegmentDetachTimeout = 1s;
+// Stopped local clusters must not use up the kernel's default of 4,096 segments.
+constexpr size_t kMaxUnusedSegmentCount = 512;
 
 using SegmentMapping = std::shared_ptr<uint8_t>;
 
@@ -54,6 +57,7 @@ bool IsPrivateSegment(const shmid_ds& attributes) {
 void RemoveOrphanedSegments() {
   shm_info usage{};
   const int last_index = shmctl(0, SHM_INFO, reinterpret_cast<shmid_ds*>(&usage));
+  std::multimap<time_t, int> ids_by_open_time;
   for (int index = 0; index <= last_index; ++index) {
     shmid_ds attributes{};
     const int id = shmctl(index, SHM_STAT, &attributes);
@@ -64,11 +68,16 @@ void RemoveOrphanedSegments() {
     std::string name;
     if (const SegmentMapping mapping = AttachSegment(id, SHM_RDONLY))
       name = GetSegmentName(mapping);
+    if (!name.starts_with(kSegmentNamePrefix)) continue;
     std::error_code error;
-    if (name.starts_with(kSegmentNamePrefix) &&
-        !std::filesystem::exists(name.substr(name.find('\n') + 1), error) && !error) {
+    if (std::filesystem::exists(name.substr(name.find('\n') + 1), error) || error) {
+      ids_by_open_time.emplace(attributes.shm_ctime, id);
+    } else {
       shmctl(id, IPC_RMID, nullptr);
     }
+  }
+  while (ids_by_open_time.size() > kMaxUnusedSegmentCount) {
+    shmctl(ids_by_open_time.extract(ids_by_open_time.begin()).mapped(), IPC_RMID, nullptr);
   }
 }
 
@@ -81,7 +90,8 @@ SegmentMapping AttachUnusedSegment(int id, const std::string& name, size_t segme
   while (mapping != nullptr && shmctl(id, IPC_STAT, &attributes) == 0 &&
          IsPrivateSegment(attributes) && attributes.shm_segsz == segment_size &&
          GetSegmentName(mapping) == name) {
-    if (attributes.shm_nattch == 1) return mapping;
+    // IPC_SET updates shm_ctime, the only time that an inspection leaves unchanged.
+    if (attributes.shm_nattch == 1 && shmctl(id, IPC_SET, &attributes) == 0) return mapping;
     if (std::chrono::steady_clock::now() > deadline) break;
     std::this_thread::sleep_for(2ms);
   }

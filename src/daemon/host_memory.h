@@ -17,7 +17,8 @@ class HostMemory {
   // Returns `size` bytes for the daemon whose node configuration is at `config_path`. They hold
   // what its last process left, if that has exited and passed the same `layout` and `size`.
   // Otherwise they are zeros. If the kernel refuses a segment, logs a warning and returns private
-  // memory. Removes the unused segments of configuration files that no longer exist.
+  // memory. Removes the unused segments of configuration files that no longer exist, and the
+  // oldest unused ones beyond 512.
   static HostMemory Open(const std::filesystem::path& config_path, std::string_view layout,
                          size_t size);
 
