@@ -113,7 +113,11 @@ void Leader::OnDiskDeleting(const DiskState& disk) {
   reconciler_.MarkDisk(disk.record.id());
 }
 
-void Leader::OnHomesChanged(SegmentId id) { reconciler_.MarkSegment(id); }
+void Leader::OnHomesChanged(SegmentId id) {
+  reconciler_.MarkSegment(id);
+  // The ring of a converted disk may lack a third server or rack.
+  membership_.RequestPlanning();
+}
 
 void Leader::OnStoreChanged(StoreId store) {
   servers_.OnStoreChanged(store);
