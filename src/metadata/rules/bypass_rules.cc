@@ -9,7 +9,7 @@ namespace {
 Usability FindSurvivorUsability(const SegmentFacts& facts) {
   Usability best = Usability::kDown;
   for (const ReplicaEntry& entry : facts.segment.config.replicas) {
-    if (entry.IsCurrent()) best = std::min(best, facts.get_store(entry.store).GetUsability());
+    if (entry.IsCurrent()) best = std::min(best, facts.GetStore(entry.store).GetUsability());
   }
   return best;
 }
@@ -35,13 +35,13 @@ bool HasSecondWitness(const SegmentConfig& config) {
 // Bypasses the members whose usability is `leaving_usability` or worse, except for the current
 // replicas in `survivor_usability`.
 std::optional<SegmentConfig> BypassMembers(const SegmentFacts& facts, Usability leaving_usability,
-                                           Usability survivor_usability) {
+                                           Usability survivor_usability, RuleActions& actions) {
   const SegmentConfig& old_config = facts.segment.config;
   SegmentConfig config = old_config;
   bool needs_witness = facts.is_owner_absent;
   for (ReplicaEntry& entry : config.replicas) {
     if (!entry.IsInWriteSet()) continue;
-    const StoreFacts store = facts.get_store(entry.store);
+    const StoreFacts& store = facts.GetStore(entry.store);
     const Usability usability = store.GetUsability();
     if (usability < leaving_usability || (entry.IsCurrent() && usability == survivor_usability)) {
       if (store.incarnation != entry.incarnation) return std::nullopt;
@@ -57,7 +57,7 @@ std::optional<SegmentConfig> BypassMembers(const SegmentFacts& facts, Usability 
     entry = MakeOfflineEntry(entry);
   }
   if (config == old_config) return std::nullopt;
-  AdjustReplicas(facts, config);
+  AdjustReplicas(facts, config, actions);
   // Without a second member, nothing could later prove that a dead survivor took no more writes.
   if (config.has_owner && !HasTwoCopiesOfNewWrites(facts, config)) return std::nullopt;
   MarkReplacedReplicas(old_config, config);
@@ -68,12 +68,12 @@ std::optional<SegmentConfig> BypassMembers(const SegmentFacts& facts, Usability 
 }
 
 // Returns nothing unless the owner continues with a current replica, and no member has restarted.
-std::optional<SegmentConfig> OmitUnusableMembers(const SegmentFacts& facts) {
+std::optional<SegmentConfig> OmitUnusableMembers(const SegmentFacts& facts, RuleActions& actions) {
   SegmentConfig config = facts.segment.config;
   if (facts.ChangesGeneration() || config.HasMergingReplica()) return std::nullopt;
   for (ReplicaEntry& entry : config.replicas) {
     if (!entry.IsInWriteSet()) continue;
-    const StoreFacts store = facts.get_store(entry.store);
+    const StoreFacts& store = facts.GetStore(entry.store);
     const bool is_usable = store.GetUsability() < Usability::kAvoided;
     if (is_usable ? store.incarnation != entry.incarnation : !IsKeptOffline(facts, entry)) {
       return std::nullopt;
@@ -84,13 +84,13 @@ std::optional<SegmentConfig> OmitUnusableMembers(const SegmentFacts& facts) {
       std::ranges::none_of(config.replicas, &ReplicaEntry::IsCurrent)) {
     return std::nullopt;
   }
-  AdjustReplicas(facts, config);
+  AdjustReplicas(facts, config, actions);
   return config;
 }
 
 }  // namespace
 
-std::optional<SegmentConfig> PlanBypass(const SegmentFacts& facts) {
+std::optional<SegmentConfig> PlanBypass(const SegmentFacts& facts, RuleActions& actions) {
   const SegmentConfig& config = facts.segment.config;
   if (facts.segment.proposal != 0 || facts.ChangesGeneration() || config.HasMergingReplica()) {
     return std::nullopt;
@@ -99,13 +99,13 @@ std::optional<SegmentConfig> PlanBypass(const SegmentFacts& facts) {
   if (survivor == Usability::kDown) return std::nullopt;
   // A straggler delays only an owner's writes, and stays if the others cannot replace it.
   if (config.has_owner) {
-    if (auto bypass = BypassMembers(facts, Usability::kStraggler, survivor)) return bypass;
+    if (auto bypass = BypassMembers(facts, Usability::kStraggler, survivor, actions)) return bypass;
   }
-  return BypassMembers(facts, Usability::kAvoided, survivor);
+  return BypassMembers(facts, Usability::kAvoided, survivor, actions);
 }
 
-std::optional<SegmentConfig> PlanBypassToOneCopy(const SegmentFacts& facts) {
-  std::optional<SegmentConfig> config = OmitUnusableMembers(facts);
+std::optional<SegmentConfig> PlanBypassToOneCopy(const SegmentFacts& facts, RuleActions& actions) {
+  std::optional<SegmentConfig> config = OmitUnusableMembers(facts, actions);
   if (!config || !config->has_owner ||
       std::ranges::count_if(config->replicas, &ReplicaEntry::IsInWriteSet) != 1 ||
       DropsLastWitness(facts, *config)) {
@@ -114,9 +114,9 @@ std::optional<SegmentConfig> PlanBypassToOneCopy(const SegmentFacts& facts) {
   return config;
 }
 
-bool ShouldWaitForOwner(const SegmentFacts& facts) {
+bool ShouldWaitForOwner(const SegmentFacts& facts, RuleActions& actions) {
   if (!facts.is_owner_absent || facts.segment.proposal != 0) return false;
-  const std::optional<SegmentConfig> config = OmitUnusableMembers(facts);
+  const std::optional<SegmentConfig> config = OmitUnusableMembers(facts, actions);
   return config && DropsLastWitness(facts, *config);
 }
 

@@ -1,19 +1,46 @@
 #include "metadata/rules/replica_set.h"
 
 namespace petal {
+namespace {
+
+// Returns whether a current replica of `config` may need a block of the replica on `id`.
+bool MayHoldLastCopy(const SegmentFacts& facts, const SegmentConfig& config, StoreId id) {
+  const auto may_need_block = [&](const ReplicaEntry& entry) {
+    return entry.IsCurrent() && entry.store != id &&
+           facts.GetStore(entry.store).undamaged_incarnation != entry.incarnation;
+  };
+  const StoreFacts& store = facts.GetStore(id);
+  return !store.is_given_up &&
+         (store.has_conflict || std::ranges::any_of(config.replicas, may_need_block));
+}
+
+}  // namespace
+
+bool HasTwoCurrentCopies(const SegmentFacts& facts, const SegmentConfig& config) {
+  return CountServers(facts, config, &ReplicaEntry::IsCurrent) >= 2;
+}
+
+bool ReserveReplacement(const SegmentFacts& facts, StoreId home, RuleActions& actions) {
+  if (!facts.GetStore(home).has_space_for_replacement) {
+    actions.waits_for_space = true;
+    return false;
+  }
+  actions.reserved_homes.push_back(home);
+  return true;
+}
 
 ReplicaEntry& JoinWriteSet(const SegmentFacts& facts, StoreId store, ReplicaState state,
                            SegmentConfig& config) {
   auto* entry = std::ranges::find(config.replicas, store, &ReplicaEntry::store);
   if (entry == config.replicas.end()) entry = &config.replicas.emplace_back();
-  return *entry = {store, state, facts.get_store(store).incarnation, kNewJoinEpoch};
+  return *entry = {store, state, facts.GetStore(store).incarnation, kNewJoinEpoch};
 }
 
 void AddReturnedSources(const SegmentFacts& facts, bool may_delay, SegmentConfig& config) {
   if (CountServers(facts, config, &ReplicaEntry::IsCurrent) >= config.copy_count) return;
   for (const ReplicaEntry& entry : config.replicas) {
     if (entry.IsInWriteSet() || facts.IsHome(entry.store) || entry.incarnation == 0) continue;
-    const StoreFacts store = facts.get_store(entry.store);
+    const StoreFacts& store = facts.GetStore(entry.store);
     if (!store.MayJoin() || (store.is_delayed && may_delay)) continue;
     JoinWriteSet(facts, entry.store, ReplicaState::kSyncing, config);
   }
@@ -32,9 +59,9 @@ void DropSurplusReplicas(const SegmentFacts& facts, SegmentConfig& config) {
   decltype(config.replicas) kept;
   for (ReplicaEntry entry : config.replicas) {
     if (is_surplus(entry)) {
-      if (!facts.may_hold_last_copy(config, entry.store)) continue;
+      if (!MayHoldLastCopy(facts, config, entry.store)) continue;
       // After a restart, the new view makes the others ask for their blocks, at its new address.
-      const Epoch incarnation = facts.get_store(entry.store).incarnation;
+      const Epoch incarnation = facts.GetStore(entry.store).incarnation;
       if (!entry.IsInWriteSet() && entry.incarnation != incarnation) {
         entry.incarnation = incarnation;
         // That hides a rollback, so the replica stops being a joint witness.
@@ -46,19 +73,31 @@ void DropSurplusReplicas(const SegmentFacts& facts, SegmentConfig& config) {
   config.replicas = std::move(kept);
 }
 
-StoreId ChooseAdditionalStore(const SegmentFacts& facts, const SegmentConfig& config) {
-  StoreId spare = facts.choose_spare(config);
-  const auto is_former_spare = [&](const ReplicaEntry& entry) {
-    return !entry.IsInWriteSet() && !facts.IsHome(entry.store);
-  };
-  if (spare == 0 && !HasTwoCopiesOfNewWrites(facts, config) &&
-      std::ranges::any_of(config.replicas, is_former_spare)) {
-    SegmentConfig others = config;
-    others.replicas.erase(std::ranges::remove_if(others.replicas, is_former_spare).begin(),
-                          others.replicas.end());
-    spare = facts.choose_spare(others);
+StoreId ChooseAdditionalStore(const SegmentFacts& facts, const SegmentConfig& config,
+                              RuleActions& actions) {
+  for (const StoreId candidate : facts.candidates) {
+    const auto excludes_candidate = [&](const ReplicaEntry& entry) {
+      if (entry.store == candidate) return !MayBeReused(facts, config, entry);
+      return entry.IsInWriteSet() &&
+             facts.GetStore(entry.store).server == facts.GetStore(candidate).server;
+    };
+    if (std::ranges::none_of(config.replicas, excludes_candidate)) return candidate;
   }
-  return spare;
+  if (!actions.candidate_request) actions.candidate_request = config;
+  return 0;
+}
+
+void JoinAsAdditionalMember(const SegmentFacts& facts, StoreId store, ReplicaState state,
+                            SegmentConfig& config) {
+  // The store may have missed the view that dropped an earlier replica.
+  const bool is_new = config.FindReplica(store) == nullptr;
+  JoinWriteSet(facts, store, state, config).is_new_spare = is_new;
+}
+
+bool MayBeReused(const SegmentFacts& facts, const SegmentConfig& config,
+                 const ReplicaEntry& entry) {
+  return !entry.IsInWriteSet() && !facts.IsHome(entry.store) &&
+         !HasTwoCopiesOfNewWrites(facts, config);
 }
 
 }  // namespace petal

@@ -16,11 +16,17 @@ size_t CountServers(const SegmentFacts& facts, const SegmentConfig& config, Pred
   absl::InlinedVector<ServerId, 8> servers;
   for (const ReplicaEntry& entry : config.replicas) {
     if (!std::invoke(predicate, entry)) continue;
-    const ServerId server = facts.get_store(entry.store).server;
+    const ServerId server = facts.GetStore(entry.store).server;
     if (std::ranges::count(servers, server) == 0) servers.push_back(server);
   }
   return servers.size();
 }
+
+bool HasTwoCurrentCopies(const SegmentFacts& facts, const SegmentConfig& config);
+
+// Returns whether `home` has the space for its whole copy. One that stopped halfway would hold
+// space that a second copy may need.
+bool ReserveReplacement(const SegmentFacts& facts, StoreId home, RuleActions& actions);
 
 // Makes `store` a new member in `state`, and returns its entry. It is appended unless it is listed.
 ReplicaEntry& JoinWriteSet(const SegmentFacts& facts, StoreId store, ReplicaState state,
@@ -35,8 +41,16 @@ void AddReturnedSources(const SegmentFacts& facts, bool may_delay, SegmentConfig
 // once the segment has all its copies. One that may hold the last intact copy of a block stays.
 void DropSurplusReplicas(const SegmentFacts& facts, SegmentConfig& config);
 
-// Returns the store for a spare or a substitute; 0 if there is none. It is an offline replica of
-// `config` only if new writes would otherwise have one copy.
-StoreId ChooseAdditionalStore(const SegmentFacts& facts, const SegmentConfig& config);
+// Returns the candidate for a spare or a substitute; 0 if there is none. It is an offline replica
+// of `config` only if new writes would otherwise have one copy.
+StoreId ChooseAdditionalStore(const SegmentFacts& facts, const SegmentConfig& config,
+                              RuleActions& actions);
+
+// JoinWriteSet for such a store.
+void JoinAsAdditionalMember(const SegmentFacts& facts, StoreId store, ReplicaState state,
+                            SegmentConfig& config);
+
+// Returns whether ChooseAdditionalStore may return the store of `entry`, which is in `config`.
+bool MayBeReused(const SegmentFacts& facts, const SegmentConfig& config, const ReplicaEntry& entry);
 
 }  // namespace petal

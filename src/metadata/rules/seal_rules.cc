@@ -4,90 +4,13 @@
 #include <tuple>
 
 #include "base/coverage.h"
+#include "metadata/rules/two_copy_rules.h"
 
 namespace petal {
 namespace {
 
-const ReplicaReport* FindReport(const SealEvidence& evidence, StoreId store) {
-  for (const ReplicaReport& report : evidence.reports) {
-    if (report.store == store) return &report;
-  }
-  return nullptr;
-}
-
 bool MeetsRequirement(const ReplicaReport& report, Version version) {
   return report.progress.IsComplete() && report.progress.last >= version;
-}
-
-bool HasAllOlderData(const ReplicaProgress& progress) {
-  return !progress.gap || progress.gap->copy_cursor == kSegmentBlockLimit;
-}
-
-// Returns whether `source` holds every write that `progress` lacks, and no outdated record.
-bool CoversGap(const ReplicaProgress& source, const ReplicaProgress& progress) {
-  const Version base = progress.gap ? progress.gap->base : progress.last;
-  return HasAllOlderData(progress) && source.IsMergeSource() && base >= source.run_start;
-}
-
-// A merge that skips writes clears the join_epoch. After a restart, a new spare would then take its
-// data for that of a dropped replica, and delete it.
-bool WouldDetachNewSpare(const SegmentConfig& config, const ReplicaReport& report, Version target) {
-  const ReplicaEntry& entry = *config.FindReplica(report.store);
-  return entry.is_new_spare && IsInEveryWriteSet(entry, report) && report.progress.last < target;
-}
-
-// Returns the source of the merge that advances `progress` of `store` furthest; null if none does.
-const ReplicaReport* FindNextSource(const SegmentFacts& facts, const SealEvidence& evidence,
-                                    StoreId store, const ReplicaProgress& progress) {
-  const SegmentConfig& config = facts.segment.config;
-  const ReplicaReport* best = nullptr;
-  for (const ReplicaReport& report : evidence.reports) {
-    const ReplicaProgress& source = report.progress;
-    // A source with older records needs its change log to tell them from those of its run.
-    const bool has_logged_gap =
-        source.gap && !config.FindReplica(report.store)->IsCurrent() && HasAllOlderData(progress) &&
-        progress.GetCompleteVersion() >= std::max(source.run_start, source.horizon);
-    if (report.store != store && (CoversGap(source, progress) || has_logged_gap) &&
-        config.IsOnHistory(source.last) &&
-        (progress.gap ? source.last >= progress.run_start : source.last > progress.last) &&
-        (best == nullptr || source.last > best->progress.last)) {
-      best = &report;
-    }
-  }
-  return best;
-}
-
-// Returns the first merge of each replica that the runs of former members and its own together
-// bring to `version`. Each merge leaves it complete, and the next seal plans the next one.
-std::vector<CatchUpStep> PlanMergeChains(const SegmentFacts& facts, const SealEvidence& evidence,
-                                         Version version) {
-  const SegmentConfig& config = facts.segment.config;
-  std::vector<CatchUpStep> steps;
-  for (const ReplicaReport& report : evidence.reports) {
-    CatchUpStep step{.store = report.store, .kind = CatchUpStep::Kind::kMerge};
-    const ReplicaReport* first = FindNextSource(facts, evidence, report.store, report.progress);
-    // A merge cannot close a part of a gap, so it takes all the runs that the gap needs.
-    for (ReplicaProgress progress = report.progress; first == nullptr && progress.gap;) {
-      const ReplicaReport* earlier =
-          FindNextSource(facts, evidence, report.store, {.last = progress.gap->base});
-      if (earlier == nullptr) break;
-      step.earlier_sources.emplace_back(earlier->store, earlier->progress.last);
-      progress.gap->base = earlier->progress.last;
-      first = FindNextSource(facts, evidence, report.store, progress);
-    }
-    if (first == nullptr || config.FindReplica(report.store)->IsMerging()) continue;
-    Version last = report.progress.last;
-    for (const ReplicaReport* source = first; source != nullptr;
-         source = FindNextSource(facts, evidence, report.store, {.last = last})) {
-      last = std::max(last, source->progress.last);
-    }
-    if (last < version || WouldDetachNewSpare(config, report, last)) continue;
-    MarkCovered("metadata.merge_chain");
-    step.source = first->store;
-    step.target = first->progress.last;
-    steps.push_back(std::move(step));
-  }
-  return steps;
 }
 
 const ReplicaReport* FindAuthority(const SealEvidence& evidence, Version version) {
@@ -146,35 +69,18 @@ void EnterGeneration(const SegmentFacts& facts, Version version, SegmentConfig& 
   config.has_owner = facts.has_owner;
 }
 
-// An owner that failed before it completed a write with the spare may have left writes only on the
-// absent replica. The survivor then has the only copy of those blocks, so the spare copies at once.
-void StartCopyAfterTakeover(const SegmentFacts& facts, const SealEvidence& evidence,
-                            SegmentConfig& config) {
-  const SegmentConfig& old_config = facts.segment.config;
-  auto* spare = std::ranges::find(config.replicas, ReplicaState::kSpare, &ReplicaEntry::state);
-  const bool has_unacknowledged_write = config.base > facts.segment.GetWatermark();
-  const bool was_interrupted =
-      facts.has_owner_restarted && (has_unacknowledged_write || !facts.is_config_confirmed);
-  if (!facts.ChangesGeneration() || !old_config.has_owner ||
-      (facts.segment.is_lease_free && !was_interrupted) || spare == config.replicas.end() ||
-      std::ranges::count(config.generation_ends, old_config.generation, &Version::generation) ==
-          0) {
-    return;
+}  // namespace
+
+const ReplicaReport* FindReport(const SealEvidence& evidence, StoreId store) {
+  for (const ReplicaReport& report : evidence.reports) {
+    if (report.store == store) return &report;
   }
-  const ReplicaReport* report = FindReport(evidence, spare->store);
-  const bool has_completed_write =
-      report != nullptr && report->progress.acknowledged >
-                               std::max(report->progress.run_start, old_config.GetStartVersion());
-  if (has_completed_write) return;
-  config.is_covered = false;
-  // Such a restart may be orderly, so its copy starts only in a long outage.
-  if (facts.segment.is_lease_free && !has_unacknowledged_write) return;
-  if (!facts.may_copy_to_spare(config, spare->store)) return;
-  MarkCovered("metadata.copy_after_takeover");
-  spare->state = ReplicaState::kSyncing;
+  return nullptr;
 }
 
-}  // namespace
+bool HasAllOlderData(const ReplicaProgress& progress) {
+  return !progress.gap || progress.gap->copy_cursor == kSegmentBlockLimit;
+}
 
 bool IsInEveryWriteSet(const ReplicaEntry& entry, const ReplicaReport& report) {
   return entry.IsCurrent() ||
@@ -229,83 +135,10 @@ void ExcludeDamagedSources(const std::vector<CatchUpStep>& replays, const Requir
   }
 }
 
-std::vector<CatchUpStep> PlanMerges(const SegmentFacts& facts, const SealEvidence& evidence,
-                                    const Requirement& requirement) {
-  std::vector<CatchUpStep> steps;
-  if (HasAuthority(evidence, requirement)) return steps;
-  for (const ReplicaReport& report : evidence.reports) {
-    const ReplicaProgress& progress = report.progress;
-    const bool is_merging = facts.segment.config.FindReplica(report.store)->IsMerging();
-    for (const ReplicaReport& other : evidence.reports) {
-      if (other.store == report.store) continue;
-      const ReplicaProgress& source = other.progress;
-      // A merge skips the writes that a failed replay has left out. After that, the bypassed
-      // replica could no longer close the gap.
-      const bool would_end_run =
-          is_merging && progress.last >= source.acknowledged && progress.last < source.last;
-      if (CoversGap(source, progress) && !would_end_run &&
-          !WouldDetachNewSpare(facts.segment.config, report, source.last) &&
-          source.last >= std::max(requirement.version, progress.last)) {
-        steps.push_back({report.store, other.store, source.last, CatchUpStep::Kind::kMerge});
-      } else if (is_merging && progress.last >= requirement.version &&
-                 source.CanSync(progress.run_start, progress.last.generation)) {
-        steps.push_back({report.store, other.store, progress.last, CatchUpStep::Kind::kSync});
-      }
-    }
-  }
-  // A sync may have to copy everything, and an interrupted merge into its source makes it
-  // longer. So a merging replica tries its spare first, and the others come last.
-  std::ranges::stable_sort(steps, {}, [&](const CatchUpStep& step) {
-    return std::pair(!facts.segment.config.FindReplica(step.store)->IsMerging(), step.kind);
-  });
-  // Those steps may all fail. A chain moves none of their replicas, which a later attempt needs.
-  std::vector<CatchUpStep> chains = PlanMergeChains(facts, evidence, requirement.version);
-  std::erase_if(chains, [&](const CatchUpStep& chain) {
-    return std::ranges::any_of(steps, [&](const CatchUpStep& step) {
-      return step.store == chain.store || step.source == chain.store;
-    });
-  });
-  steps.insert(steps.end(), chains.begin(), chains.end());
-  return steps;
-}
-
-std::optional<CatchUpStep> PlanDeferredMerge(const SegmentFacts& facts,
-                                             const SealEvidence& evidence,
-                                             const Requirement& requirement) {
-  if (facts.segment.config.copy_count != kMinCopyCount || facts.ChangesGeneration() ||
-      HasAuthority(evidence, requirement)) {
-    return std::nullopt;
-  }
-  const SegmentConfig& config = facts.segment.config;
-  // Until the merge ends, the writes in the gap need a second copy: that of a bypassed replica.
-  const bool bypasses_complete_replica =
-      std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
-        return entry.state == ReplicaState::kCurrent &&
-               FindReport(evidence, entry.store) == nullptr;
-      });
-  for (const ReplicaReport& report : evidence.reports) {
-    const StoreFacts store = facts.get_store(report.store);
-    const bool has_second_copy =
-        bypasses_complete_replica || config.FindReplica(report.store)->IsMerging();
-    if (!has_second_copy || store.MustLeave()) continue;
-    for (const ReplicaReport& spare : evidence.reports) {
-      const StoreFacts spare_store = facts.get_store(spare.store);
-      const ReplicaState state = config.FindReplica(spare.store)->state;
-      const bool may_be_spare = state == ReplicaState::kSpare || state == ReplicaState::kSyncing;
-      if (may_be_spare && !spare_store.MustLeave() && spare_store.server != store.server &&
-          spare.progress.last >= requirement.version &&
-          CoversGap(spare.progress, report.progress)) {
-        return CatchUpStep{report.store, spare.store, spare.progress.last,
-                           CatchUpStep::Kind::kDeferredMerge};
-      }
-    }
-  }
-  return std::nullopt;
-}
-
 std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
                                                const SealEvidence& evidence,
-                                               const Requirement& requirement) {
+                                               const Requirement& requirement,
+                                               RuleActions& actions) {
   const ReplicaReport* authority = FindAuthority(evidence, requirement.version);
   const ReplicaReport* merging = authority == nullptr ? FindDeferredMerge(evidence) : nullptr;
   if (authority == nullptr && merging == nullptr) return std::nullopt;
@@ -315,7 +148,7 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
                               : authority->progress.last;
   const bool has_preferred_current = std::any_of(
       evidence.reports.begin(), evidence.reports.end(), [&](const ReplicaReport& report) {
-        return MeetsRequirement(report, version) && !facts.get_store(report.store).MustLeave();
+        return MeetsRequirement(report, version) && !facts.GetStore(report.store).MustLeave();
       });
 
   SegmentConfig config = facts.segment.config;
@@ -324,7 +157,7 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
     const ReplicaReport* report = FindReport(evidence, entry.store);
     // A merge needs its spare, even if that has come to be avoided since the merge was planned.
     const bool is_source = merging != nullptr && merging->deferred_merge_source == entry.store;
-    const bool is_avoided = !is_source && facts.get_store(entry.store).MustLeave();
+    const bool is_avoided = !is_source && facts.GetStore(entry.store).MustLeave();
     if (report != nullptr && report == merging) {
       // The sealed owner has this epoch already, so version 0.3.0 grants itself no lease for it.
       entry = {entry.store, ReplicaState::kMerging, report->incarnation, config.epoch};
@@ -354,7 +187,7 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
     config.replicas.push_back(entry);
   }
   if (facts.ChangesGeneration()) EnterGeneration(facts, version, config);
-  AdjustReplicas(facts, config);
+  AdjustReplicas(facts, config, actions);
   if (DropsLastWitness(facts, config)) return ApplyPromotions(facts.segment.config, config);
   for (ReplicaEntry& entry : config.replicas) {
     if (entry.join_epoch == kNewJoinEpoch) {
@@ -375,7 +208,8 @@ std::optional<CatchUpStep> PlanSalvage(const SealEvidence& evidence) {
 }
 
 std::optional<SegmentConfig> BuildRecoveredConfig(const SegmentFacts& facts,
-                                                  const SealEvidence& evidence) {
+                                                  const SealEvidence& evidence,
+                                                  RuleActions& actions) {
   MarkCovered("metadata.accept_data_loss");
   SegmentConfig config{.generation = facts.generation,
                        .reset_generation = facts.generation,
@@ -385,13 +219,12 @@ std::optional<SegmentConfig> BuildRecoveredConfig(const SegmentFacts& facts,
     config.base = best->progress.last;
     config.replicas.push_back({best->store, ReplicaState::kCurrent, best->incarnation});
   } else {
-    const auto* home = std::find_if(facts.homes.begin(), facts.homes.end(), [&](StoreId store) {
-      return facts.get_store(store).MayJoin();
-    });
+    const auto* home = std::find_if(facts.homes.begin(), facts.homes.end(),
+                                    [&](StoreId store) { return facts.GetStore(store).MayJoin(); });
     if (home == facts.homes.end()) return std::nullopt;
-    config.replicas.push_back({*home, ReplicaState::kCurrent, facts.get_store(*home).incarnation});
+    config.replicas.push_back({*home, ReplicaState::kCurrent, facts.GetStore(*home).incarnation});
   }
-  AdjustReplicas(facts, config);
+  AdjustReplicas(facts, config, actions);
   // Like former spares, the others keep their data until two replicas are current.
   for (const ReplicaReport& report : evidence.reports) {
     if (MayHaveData(report) && config.FindReplica(report.store) == nullptr) {

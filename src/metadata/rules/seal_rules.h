@@ -64,6 +64,12 @@ struct CatchUpStep {
   std::vector<std::pair<StoreId, Version>> earlier_sources;
 };
 
+// Null if `store` has not reported.
+const ReplicaReport* FindReport(const SealEvidence& evidence, StoreId store);
+
+// Returns false during a full copy.
+bool HasAllOlderData(const ReplicaProgress& progress);
+
 // Returns whether the owner can have completed no write without this replica.
 bool IsInEveryWriteSet(const ReplicaEntry& entry, const ReplicaReport& report);
 
@@ -83,21 +89,11 @@ std::vector<CatchUpStep> PlanReplays(const SegmentFacts& facts, const SealEviden
 void ExcludeDamagedSources(const std::vector<CatchUpStep>& replays, const Requirement& requirement,
                            SealEvidence& evidence);
 
-// Returns alternative steps, each of which may complete a replica from one that covers its gap.
-// Empty if a complete replica exists.
-std::vector<CatchUpStep> PlanMerges(const SegmentFacts& facts, const SealEvidence& evidence,
-                                    const Requirement& requirement);
-
-// Returns a merge during which the segment could serve, provided that its owner can be sealed.
-// Nothing if a complete replica exists.
-std::optional<CatchUpStep> PlanDeferredMerge(const SegmentFacts& facts,
-                                             const SealEvidence& evidence,
-                                             const Requirement& requirement);
-
 // Returns nothing if no replica meets the requirement and is complete or has deferred its merge.
 std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
                                                const SealEvidence& evidence,
-                                               const Requirement& requirement);
+                                               const Requirement& requirement,
+                                               RuleActions& actions);
 
 // Returns the step that a recovery still needs. Nothing if at most one replica can have data.
 std::optional<CatchUpStep> PlanSalvage(const SealEvidence& evidence);
@@ -105,6 +101,7 @@ std::optional<CatchUpStep> PlanSalvage(const SealEvidence& evidence);
 // Continues from the replica that has all the reachable data, whatever it lacks; from nothing if
 // none is reachable. Returns nothing unless the step of PlanSalvage has succeeded.
 std::optional<SegmentConfig> BuildRecoveredConfig(const SegmentFacts& facts,
-                                                  const SealEvidence& evidence);
+                                                  const SealEvidence& evidence,
+                                                  RuleActions& actions);
 
 }  // namespace petal

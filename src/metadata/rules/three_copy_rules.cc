@@ -18,15 +18,15 @@ void ConvertSpares(SegmentConfig& config) {
 }
 
 // With `has_two_copies`, a home waits for the end of its delay and for the space of its whole copy.
-void AddThreeCopyHomes(const SegmentFacts& facts, bool has_two_copies, SegmentConfig& config) {
+void AddThreeCopyHomes(const SegmentFacts& facts, bool has_two_copies, SegmentConfig& config,
+                       RuleActions& actions) {
   for (const StoreId home : facts.homes) {
     const ReplicaEntry* entry = config.FindReplica(home);
-    const StoreFacts store = facts.get_store(home);
+    const StoreFacts& store = facts.GetStore(home);
     if ((entry != nullptr && entry->IsInWriteSet()) || !store.MayJoin()) continue;
     if (has_two_copies && store.is_delayed) continue;
-    // Beside a substitute, a copy that stopped halfway would only hold space.
     const bool is_replacement = entry == nullptr && HasTwoCopiesOfNewWrites(facts, config);
-    if (is_replacement && !facts.reserve_replacement(home)) continue;
+    if (is_replacement && !ReserveReplacement(facts, home, actions)) continue;
     JoinWriteSet(facts, home, ReplicaState::kSyncing, config);
   }
 }
@@ -36,7 +36,7 @@ bool NeedsSubstitute(const SegmentFacts& facts, const SegmentConfig& config) {
   if (server_count >= config.copy_count) return false;
   if (server_count < kMinCopyCount && config.has_owner) return true;
   return std::ranges::any_of(facts.homes, [&](StoreId home) {
-    const StoreFacts store = facts.get_store(home);
+    const StoreFacts& store = facts.GetStore(home);
     // The planner replaces a home that is down, but not one that only this segment cannot use.
     const bool keeps_slot = store.liveness == Liveness::kUp && !store.is_straggler;
     return store.is_long_unreachable ||
@@ -44,23 +44,23 @@ bool NeedsSubstitute(const SegmentFacts& facts, const SegmentConfig& config) {
   });
 }
 
-void AddSubstitute(const SegmentFacts& facts, SegmentConfig& config) {
-  const StoreId substitute = ChooseAdditionalStore(facts, config);
+void AddSubstitute(const SegmentFacts& facts, SegmentConfig& config, RuleActions& actions) {
+  const StoreId substitute = ChooseAdditionalStore(facts, config, actions);
   if (substitute == 0) return;
   MarkCovered("metadata.substitute");
-  const bool is_new = config.FindReplica(substitute) == nullptr;
-  JoinWriteSet(facts, substitute, ReplicaState::kSyncing, config).is_new_spare = is_new;
+  JoinAsAdditionalMember(facts, substitute, ReplicaState::kSyncing, config);
 }
 
 }  // namespace
 
-void AdjustThreeCopyReplicas(const SegmentFacts& facts, SegmentConfig& config) {
+void AdjustThreeCopyReplicas(const SegmentFacts& facts, SegmentConfig& config,
+                             RuleActions& actions) {
   ConvertSpares(config);
-  const bool has_two_copies = CountServers(facts, config, &ReplicaEntry::IsCurrent) >= 2;
-  AddThreeCopyHomes(facts, has_two_copies, config);
+  const bool has_two_copies = HasTwoCurrentCopies(facts, config);
+  AddThreeCopyHomes(facts, has_two_copies, config, actions);
   AddReturnedSources(facts, /*may_delay=*/has_two_copies, config);
   DropSurplusReplicas(facts, config);
-  if (NeedsSubstitute(facts, config)) AddSubstitute(facts, config);
+  if (NeedsSubstitute(facts, config)) AddSubstitute(facts, config, actions);
 }
 
 }  // namespace petal

@@ -9,6 +9,7 @@ namespace petal {
 // One failure leaves two current replicas, and adds none. After a second one, a substitute joins:
 // a syncing replica that is no home. A spare of a converted segment becomes such a substitute.
 // `config` must have no merging replica.
-void AdjustThreeCopyReplicas(const SegmentFacts& facts, SegmentConfig& config);
+void AdjustThreeCopyReplicas(const SegmentFacts& facts, SegmentConfig& config,
+                             RuleActions& actions);
 
 }  // namespace petal

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/coverage.h"
+#include "metadata/rules/merge_rules.h"
 
 namespace petal {
 namespace {
@@ -28,7 +29,7 @@ Version FindHighestWatermark(const SegmentFacts& facts, const SealEvidence& evid
 
 void AddToWitness(const SegmentFacts& facts, const ReplicaReport& report, Witness& witness) {
   const Epoch incarnation = facts.segment.config.FindReplica(report.store)->incarnation;
-  const StoreFacts store = facts.get_store(report.store);
+  const StoreFacts& store = facts.GetStore(report.store);
   witness.bound.version = std::max(witness.bound.version, report.progress.last);
   witness.bound.lease_end = std::max(witness.bound.lease_end, report.lease_end);
   witness.is_faulty = witness.is_faulty || incarnation < store.trusted_since;
@@ -106,7 +107,7 @@ std::optional<Requirement> CombineWitnesses(const std::vector<Witness>& witnesse
 // After a rollback the difference is larger, because a config lies between the two registrations.
 bool MayLackGeneration(const SegmentFacts& facts) {
   return std::ranges::any_of(facts.segment.config.replicas, [&](const ReplicaEntry& entry) {
-    return entry.IsCurrent() && entry.incarnation + 1 == facts.get_store(entry.store).trusted_since;
+    return entry.IsCurrent() && entry.incarnation + 1 == facts.GetStore(entry.store).trusted_since;
   });
 }
 
@@ -159,11 +160,9 @@ std::optional<Requirement> FindRequirement(const SegmentFacts& facts,
 
 bool WouldTrustSuffice(const SegmentFacts& facts, const SealEvidence& evidence) {
   SegmentFacts trusting = facts;
-  trusting.get_store = [&](StoreId id) {
-    StoreFacts store = facts.get_store(id);
+  for (auto& [id, store] : trusting.stores) {
     store.intact_since = kFirstIncarnation;
-    return store;
-  };
+  }
   return FindRequirement(trusting, evidence).has_value();
 }
 

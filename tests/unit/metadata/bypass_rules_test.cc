@@ -13,7 +13,7 @@ class BypassRulesTest : public SegmentFixture {
   void MarkStraggler(StoreId store) {
     stores_[store].is_avoided = stores_[store].is_straggler = true;
   }
-  std::string FormatBypass() { return FormatReplicas(PlanBypass(facts_)); }
+  std::string FormatBypass() { return FormatReplicas(PlanBypass(GetFacts(), actions_)); }
 };
 
 TEST_F(BypassRulesTest, SurvivorNeedNotBeKnownToBeUp) {
@@ -43,9 +43,9 @@ TEST_F(BypassRulesTest, ProposalTakeoverRestartAndMergeKeepTheSeal) {
 TEST_F(BypassRulesTest, StragglerStaysWithoutASpare) {
   MarkStraggler(2);
   EXPECT_EQ(FormatBypass(), "1:current 2:offline 3:spare");
-  facts_.choose_spare = [](const SegmentConfig&) { return 0; };
+  facts_.candidates.clear();
   EXPECT_EQ(FormatBypass(), "none");
-  EXPECT_FALSE(NeedsSeal(facts_));
+  EXPECT_FALSE(NeedsSeal(GetFacts()));
 }
 
 TEST_F(BypassRulesTest, CoveringSpareLeavesOnlyUnderASeal) {
@@ -53,10 +53,10 @@ TEST_F(BypassRulesTest, CoveringSpareLeavesOnlyUnderASeal) {
   stores_[2].liveness = Liveness::kUp;
   MarkStraggler(3);
   EXPECT_EQ(FormatBypass(), "none");
-  EXPECT_FALSE(NeedsSeal(facts_));
+  EXPECT_FALSE(NeedsSeal(GetFacts()));
   stores_[3].liveness = Liveness::kDown;
   EXPECT_EQ(FormatBypass(), "none");
-  EXPECT_TRUE(NeedsSeal(facts_));
+  EXPECT_TRUE(NeedsSeal(GetFacts()));
 }
 
 TEST_F(BypassRulesTest, StragglerSurvivesAStoreThatMustLeave) {
@@ -72,34 +72,34 @@ TEST_F(BypassRulesTest, BypassedReplicaIsAWitnessOnlyWithItsReplacement) {
   config_.replicas[1].join_epoch = 10;
   SealEvidence evidence;
   evidence.reports.push_back({.store = 2, .incarnation = 1, .progress = {.last = {1, 5}}});
-  EXPECT_FALSE(FindRequirement(facts_, evidence).has_value());
+  EXPECT_FALSE(FindRequirement(GetFacts(), evidence).has_value());
   evidence.reports.push_back({.store = 3, .incarnation = 1, .lease_end = Time(1s)});
-  const Requirement requirement = FindRequirement(facts_, evidence).value_or(Requirement());
+  const Requirement requirement = FindRequirement(GetFacts(), evidence).value_or(Requirement());
   EXPECT_EQ(requirement.version, (Version{1, 5}));
   EXPECT_EQ(requirement.lease_end, Time(1s));
   for (const StoreId rolled_back : {2, 3}) {
     stores_[rolled_back].trusted_since = 2;
-    EXPECT_FALSE(FindRequirement(facts_, evidence).has_value());
+    EXPECT_FALSE(FindRequirement(GetFacts(), evidence).has_value());
     stores_[rolled_back].trusted_since = 0;
   }
   config_.replicas[2].join_epoch = 11;
-  EXPECT_FALSE(FindRequirement(facts_, evidence).has_value());
+  EXPECT_FALSE(FindRequirement(GetFacts(), evidence).has_value());
 }
 
 TEST_F(BypassRulesTest, ReplicaThatIsKeptForItsBlocksIsNoWitnessAfterARollback) {
   stores_[4] = {.server = 4, .incarnation = 1, .liveness = Liveness::kUp};
   facts_.homes = {1, 4};
-  facts_.may_hold_last_copy = [](const SegmentConfig&, StoreId) { return true; };
+  stores_[1].undamaged_incarnation.reset();
   config_.replicas.push_back({3, ReplicaState::kOffline, 1, 10});
   config_.replicas.push_back({4, ReplicaState::kSyncing, 1, 10});
   SealEvidence evidence;
   evidence.reports.push_back({.store = 3, .incarnation = 1, .progress = {.last = {1, 5}}});
   evidence.reports.push_back({.store = 4, .incarnation = 1});
-  ASSERT_TRUE(FindRequirement(facts_, evidence).has_value());
+  ASSERT_TRUE(FindRequirement(GetFacts(), evidence).has_value());
   stores_[3].incarnation = stores_[3].trusted_since = 11;
-  config_ = PlanChange(facts_).value_or(SegmentConfig());
+  config_ = PlanChange(GetFacts(), actions_).value_or(SegmentConfig());
   ASSERT_EQ(FormatReplicas(config_), "1:current 2:current 3:offline 4:syncing");
-  EXPECT_FALSE(FindRequirement(facts_, evidence).has_value());
+  EXPECT_FALSE(FindRequirement(GetFacts(), evidence).has_value());
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "metadata/rules/merge_rules.h"
+#include "metadata/rules/two_copy_rules.h"
 #include "metadata/rules/witness_rules.h"
 #include "unit/metadata/segment_fixture.h"
 
@@ -25,8 +27,9 @@ class SealRulesTest : public SegmentFixture {
   }
 
   std::optional<SegmentConfig> BuildConfig() {
-    const std::optional<Requirement> requirement = FindRequirement(facts_, evidence_);
-    return requirement ? BuildSealedConfig(facts_, evidence_, *requirement) : std::nullopt;
+    const std::optional<Requirement> requirement = FindRequirement(GetFacts(), evidence_);
+    return requirement ? BuildSealedConfig(GetFacts(), evidence_, *requirement, actions_)
+                       : std::nullopt;
   }
 
   SealEvidence evidence_;
@@ -58,7 +61,7 @@ TEST_F(SealRulesTest, ChainOfAnotherReplicaFollowsADirectMerge) {
   AddReport(5, 6).progress = {
       .last = {1, 6}, .run_start = {1, 3}, .gap = Gap{.holds_only_run = true}};
   std::vector<std::pair<StoreId, StoreId>> merges;
-  for (const CatchUpStep& step : PlanMerges(facts_, evidence_, {.version = {1, 9}})) {
+  for (const CatchUpStep& step : PlanMerges(GetFacts(), evidence_, {.version = {1, 9}})) {
     merges.emplace_back(step.store, step.source);
   }
   EXPECT_EQ(merges, (std::vector<std::pair<StoreId, StoreId>>{{2, 3}, {4, 5}}));
@@ -109,20 +112,20 @@ TEST_F(SealRulesTest, OfflineReplicaServesOnlyAtTheSealedOwnersWatermark) {
 TEST_F(SealRulesTest, RolledBackStoreIsNoWitness) {
   stores_[1].incarnation = stores_[1].trusted_since = 2;
   AddReport(1, 3);
-  EXPECT_FALSE(FindRequirement(facts_, evidence_).has_value());
+  EXPECT_FALSE(FindRequirement(GetFacts(), evidence_).has_value());
   AddReport(2, 5);
   EXPECT_EQ(FormatReplicas(BuildConfig()), "1:syncing 2:current");
 }
 
 TEST_F(SealRulesTest, ReplicaBehindAReportedWatermarkIsNoWitness) {
   AddReport(1, 3).highest_watermark = {1, 4};
-  EXPECT_FALSE(FindRequirement(facts_, evidence_).has_value());
+  EXPECT_FALSE(FindRequirement(GetFacts(), evidence_).has_value());
 }
 
 TEST_F(SealRulesTest, SpareThatTheOwnerNeverContactedIsNoWitness) {
   BypassSecondStore();
   AddReport(3, 0);
-  EXPECT_FALSE(FindRequirement(facts_, evidence_).has_value());
+  EXPECT_FALSE(FindRequirement(GetFacts(), evidence_).has_value());
 }
 
 TEST_F(SealRulesTest, ReplicasMayDifferInPendingWritesOnlyWhileTheOwnerContinues) {
@@ -138,12 +141,12 @@ TEST_F(SealRulesTest, ReplayCopiesOnlyUnacknowledgedWrites) {
   AddReport(1, 5);
   ReplicaProgress& ahead = AddReport(2, 7).progress;
   ahead.acknowledged = {1, 5};
-  const std::vector<CatchUpStep> steps = PlanReplays(facts_, evidence_);
+  const std::vector<CatchUpStep> steps = PlanReplays(GetFacts(), evidence_);
   ASSERT_EQ(steps.size(), 1);
   EXPECT_EQ(std::tie(steps[0].store, steps[0].source, steps[0].target),
             std::tuple(1U, 2U, Version{1, 7}));
   ahead.acknowledged = {1, 6};
-  EXPECT_TRUE(PlanReplays(facts_, evidence_).empty());
+  EXPECT_TRUE(PlanReplays(GetFacts(), evidence_).empty());
 }
 
 TEST_F(SealRulesTest, MergeNeedsASpareWhoseRunStartsWithinTheReplicasData) {
@@ -151,23 +154,23 @@ TEST_F(SealRulesTest, MergeNeedsASpareWhoseRunStartsWithinTheReplicasData) {
   AddReport(2, 5);
   AddSpareReport(5, 9);
   EXPECT_EQ(BuildConfig(), std::nullopt);
-  EXPECT_EQ(PlanMerges(facts_, evidence_, {{1, 9}}).size(), 1);
-  EXPECT_TRUE(PlanMerges(facts_, evidence_, {{1, 10}}).empty());
+  EXPECT_EQ(PlanMerges(GetFacts(), evidence_, {{1, 9}}).size(), 1);
+  EXPECT_TRUE(PlanMerges(GetFacts(), evidence_, {{1, 10}}).empty());
   evidence_.reports.pop_back();
   AddSpareReport(6, 9);
-  EXPECT_TRUE(PlanMerges(facts_, evidence_, {{1, 9}}).empty());
+  EXPECT_TRUE(PlanMerges(GetFacts(), evidence_, {{1, 9}}).empty());
 }
 
 TEST_F(SealRulesTest, DeferredMergeNeedsABypassedCompleteReplicaAndTheSameOwner) {
   BypassSecondStore();
   AddReport(2, 5);
   AddSpareReport(5, 9);
-  EXPECT_TRUE(PlanDeferredMerge(facts_, evidence_, {{1, 9}}));
+  EXPECT_TRUE(PlanDeferredMerge(GetFacts(), evidence_, {{1, 9}}));
   facts_.generation = 2;
-  EXPECT_FALSE(PlanDeferredMerge(facts_, evidence_, {{1, 9}}));
+  EXPECT_FALSE(PlanDeferredMerge(GetFacts(), evidence_, {{1, 9}}));
   facts_.generation = 1;
   config_.replicas[0].state = ReplicaState::kMerging;
-  EXPECT_FALSE(PlanDeferredMerge(facts_, evidence_, {{1, 9}}));
+  EXPECT_FALSE(PlanDeferredMerge(GetFacts(), evidence_, {{1, 9}}));
 }
 
 TEST_F(SealRulesTest, DeferredMergeNeedsTwoServersThatAreNotAvoided) {
@@ -176,11 +179,11 @@ TEST_F(SealRulesTest, DeferredMergeNeedsTwoServersThatAreNotAvoided) {
   AddSpareReport(5, 9);
   for (const StoreId store : {2, 3}) {
     stores_[store].is_avoided = true;
-    EXPECT_FALSE(PlanDeferredMerge(facts_, evidence_, {{1, 9}})) << store;
+    EXPECT_FALSE(PlanDeferredMerge(GetFacts(), evidence_, {{1, 9}})) << store;
     stores_[store].is_avoided = false;
   }
   stores_[3].server = 2;
-  EXPECT_FALSE(PlanDeferredMerge(facts_, evidence_, {{1, 9}}));
+  EXPECT_FALSE(PlanDeferredMerge(GetFacts(), evidence_, {{1, 9}}));
 }
 
 TEST_F(SealRulesTest, MergingReplicaKeepsItsSpareAndAdmitsNoHome) {
@@ -200,13 +203,13 @@ TEST_F(SealRulesTest, MergingReplicaSyncsFromTheBypassedOneAndNeverEndsItsRun) {
   AddReport(1, 7);
   AddReport(2, 8).progress = {.last = {1, 8}, .run_start = {1, 7}, .gap = Gap{.base = {1, 5}}};
   AddSpareReport(5, 9);
-  const std::vector<CatchUpStep> steps = PlanMerges(facts_, evidence_, {{1, 8}});
+  const std::vector<CatchUpStep> steps = PlanMerges(GetFacts(), evidence_, {{1, 8}});
   ASSERT_EQ(steps.size(), 2);
   EXPECT_EQ(std::tie(steps[0].store, steps[0].source, steps[0].kind),
             std::tuple(2U, 1U, CatchUpStep::Kind::kSync));
   EXPECT_EQ(std::tie(steps[1].store, steps[1].source), std::tuple(1U, 3U));
   evidence_.reports[1].progress.last = {1, 9};
-  const CatchUpStep first_step = PlanMerges(facts_, evidence_, {{1, 9}}).at(0);
+  const CatchUpStep first_step = PlanMerges(GetFacts(), evidence_, {{1, 9}}).at(0);
   EXPECT_EQ(std::tie(first_step.store, first_step.source), std::tuple(2U, 3U));
 }
 
@@ -215,10 +218,11 @@ TEST_F(SealRulesTest, RecoveryPrefersCompleteOldDataToASparesRecentWrites) {
   facts_.generation = 2;
   AddReport(2, 5);
   AddSpareReport(6, 9);
-  EXPECT_EQ(BuildRecoveredConfig(facts_, evidence_), std::nullopt);
+  EXPECT_EQ(BuildRecoveredConfig(GetFacts(), evidence_, actions_), std::nullopt);
   EXPECT_EQ(PlanSalvage(evidence_).value_or(CatchUpStep()).store, 2);
   evidence_.reports.front().has_salvaged = true;
-  const SegmentConfig config = BuildRecoveredConfig(facts_, evidence_).value_or(SegmentConfig());
+  const SegmentConfig config =
+      BuildRecoveredConfig(GetFacts(), evidence_, actions_).value_or(SegmentConfig());
   EXPECT_EQ(FormatReplicas(config), "2:current 1:syncing 3:offline");
   EXPECT_EQ(config.reset_generation, 2);
 }

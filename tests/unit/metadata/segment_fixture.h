@@ -16,8 +16,7 @@ namespace petal {
 class SegmentFixture : public ::testing::Test {
  protected:
   SegmentFixture() {
-    for (const StoreId id : {1, 2, 3})
-      stores_[id] = {.server = id, .incarnation = 1, .liveness = Liveness::kUp};
+    for (const StoreId id : {1, 2, 3}) AddStore(id);
     config_ = {.epoch = 10, .generation = 1, .has_owner = true};
     config_.replicas = {{1, ReplicaState::kCurrent, 1}, {2, ReplicaState::kCurrent, 1}};
   }
@@ -40,14 +39,23 @@ class SegmentFixture : public ::testing::Test {
     return fmt::format("{}", fmt::join(words, " "));
   }
 
+  // Returns `facts_` with the present `stores_`.
+  const SegmentFacts& GetFacts() {
+    facts_.stores.assign(stores_.begin(), stores_.end());
+    return facts_;
+  }
+
+  void AddStore(StoreId id) {
+    stores_[id] = {.server = id,
+                   .incarnation = 1,
+                   .liveness = Liveness::kUp,
+                   .is_leaving = true,
+                   .undamaged_incarnation = 1};
+  }
+
   std::map<StoreId, StoreFacts> stores_;
-  SegmentFacts facts_{
-      .generation = 1,
-      .has_owner = true,
-      .homes = {1, 2},
-      .get_store = [this](StoreId id) { return stores_.at(id); },
-      .choose_spare =
-          [](const SegmentConfig& config) { return config.FindReplica(3) == nullptr ? 3 : 0; }};
+  SegmentFacts facts_{.generation = 1, .has_owner = true, .homes = {1, 2}, .candidates = {3}};
+  RuleActions actions_;
   SegmentConfig& config_ = facts_.segment.config;
 };
 

@@ -11,8 +11,7 @@ namespace {
 class ThreeCopyRulesTest : public SegmentFixture {
  protected:
   ThreeCopyRulesTest() {
-    for (const StoreId id : {4, 5})
-      stores_[id] = {.server = id, .incarnation = 1, .liveness = Liveness::kUp};
+    for (const StoreId id : {4, 5}) AddStore(id);
     facts_.homes.push_back(4);
     config_.copy_count = 3;
     config_.replicas.push_back({4, ReplicaState::kCurrent, 1});
@@ -33,10 +32,10 @@ class ThreeCopyRulesTest : public SegmentFixture {
   Status ValidateTransition(const SegmentConfig& config) const {
     return ValidateConfigTransition(facts_.segment, config);
   }
-  std::string ApplyPlannedChange() { return ActivateConfig(PlanChange(facts_)); }
+  std::string ApplyPlannedChange() { return ActivateConfig(PlanChange(GetFacts(), actions_)); }
   std::string FailStore(StoreId store) {
     stores_[store].liveness = Liveness::kDown;
-    return ActivateConfig(PlanBypass(facts_));
+    return ActivateConfig(PlanBypass(GetFacts(), actions_));
   }
   std::string FinishSync(StoreId store) {
     stores_[store].synced_join_epoch = config_.FindReplica(store)->join_epoch;

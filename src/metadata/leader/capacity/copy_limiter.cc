@@ -25,15 +25,19 @@ bool CopyLimiter::HasRoom(StoreId store, Target& target) const {
          counters.utilization < kMinLimitedUtilization;
 }
 
-bool CopyLimiter::AdmitCopy(SegmentId id, StoreId target) {
-  Target& state = targets_[target];
-  if (!HasRoom(target, state) && !state.start_times.contains(id)) {
-    MarkCovered("metadata.copy_waits");
-    state.waiting.insert(id);
-    return false;
-  }
-  state.start_times[id] = context_.GetTime();
-  return true;
+bool CopyLimiter::IsBelowLimit(SegmentId id, StoreId target) {
+  const auto entry = targets_.find(target);
+  return entry == targets_.end() || HasRoom(target, entry->second) ||
+         entry->second.start_times.contains(id);
+}
+
+void CopyLimiter::RecordCopy(SegmentId id, StoreId target) {
+  targets_[target].start_times[id] = context_.GetTime();
+}
+
+void CopyLimiter::AddWaitingSegment(SegmentId id, StoreId target) {
+  MarkCovered("metadata.copy_waits");
+  targets_[target].waiting.insert(id);
 }
 
 std::set<SegmentId> CopyLimiter::TakeReadySegments(StoreId target) {

@@ -17,8 +17,10 @@ class CopyLimiter {
   CopyLimiter(LeaderContext& context, std::function<bool(SegmentId)> is_changing)
       : context_(context), is_changing_(std::move(is_changing)) {}
 
-  // Returns whether `target` may join the segment now. If not, the segment waits for that store.
-  bool AdmitCopy(SegmentId id, StoreId target);
+  // Returns whether `target` may join the segment now.
+  bool IsBelowLimit(SegmentId id, StoreId target);
+  void RecordCopy(SegmentId id, StoreId target);
+  void AddWaitingSegment(SegmentId id, StoreId target);
 
   // Returns the segments that wait for `target` if one of them may start now, and forgets them.
   std::set<SegmentId> TakeReadySegments(StoreId target);

@@ -191,7 +191,7 @@ bool SpaceLedger::HasSpaceForReservations(StoreId store) const {
          kMaxBackgroundRepairFill * GetCapacityBytes(store);
 }
 
-bool SpaceLedger::ReserveReplacement(SegmentId id, StoreId store) {
+bool SpaceLedger::HasSpaceForReplacement(SegmentId id, StoreId store) const {
   // A copy that stopped halfway would hold space that other copies wait for.
   if (!HasSpaceForCopy(id, store)) return false;
   const Account& account = GetAccount(store);
@@ -202,7 +202,6 @@ bool SpaceLedger::ReserveReplacement(SegmentId id, StoreId store) {
     MarkCovered("metadata.copy_waits_for_space");
     return false;
   }
-  Reserve(id, store, /*is_replacement=*/true);
   return true;
 }
 

@@ -40,14 +40,17 @@ class SpaceLedger {
   bool IsOutOfSpace(StoreId store) const;
   // Returns whether `store` has a reservation for segment `id`, or the space for all of it.
   bool HasSpaceForCopy(SegmentId id, StoreId store) const;
+  // For a copy that is to replace another extra replica. Returns false if `store` lacks the space
+  // until earlier such copies have finished, and the replicas that they replace are dropped.
+  bool HasSpaceForReplacement(SegmentId id, StoreId store) const;
   // A spare gets its reservation even if that does not fit.
   bool HasSpaceForReservations(StoreId store) const;
 
   // These reserve space for a config that is about to be activated.
   void ReserveSpare(SegmentId id, StoreId store) { Reserve(id, store, /*is_replacement=*/false); }
-  // For a copy that is to replace another extra replica. Returns false if `store` lacks the space
-  // until earlier such copies have finished, and the replicas that they replace are dropped.
-  bool ReserveReplacement(SegmentId id, StoreId store);
+  void ReserveReplacement(SegmentId id, StoreId store) {
+    Reserve(id, store, /*is_replacement=*/true);
+  }
 
   const Totals& GetTotals();
   // Returns the bytes that `store` may hold, without its extra replicas, before it refuses new

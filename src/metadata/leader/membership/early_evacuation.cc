@@ -15,33 +15,6 @@ constexpr size_t kMinUpServerCount = 3;
 
 }  // namespace
 
-std::optional<SegmentConfig> PlanRemirroringForOwner(const LeaderContext& context,
-                                                     const StoreMonitor& monitor, SegmentId id) {
-  const DiskState& disk = context.state.disks.at(id.disk);
-  SegmentConfig config = disk.segments[id.index].config;
-  auto* spare = std::ranges::find(config.replicas, ReplicaState::kSpare, &ReplicaEntry::state);
-  if (spare == config.replicas.end() || config.HasMergingReplica()) return std::nullopt;
-
-  const auto find_exclusion = [&](StoreId store) {
-    return monitor.GetExclusions(store).Find(ExclusionReason::kUnreachable,
-                                             disk.record.owner_instance());
-  };
-  const bool has_overdue_home = std::ranges::any_of(context.state.GetHomes(id), [&](StoreId home) {
-    return monitor.GetFacts(home, id).is_long_unreachable;
-  });
-  const bool reaches_current = std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
-    return entry.IsCurrent() && find_exclusion(entry.store) == nullptr;
-  });
-  if (reaches_current &&
-      !(has_overdue_home && context.space.HasSpaceForReservations(spare->store))) {
-    return std::nullopt;
-  }
-  MarkCovered("metadata.remirror_for_owner");
-  spare->state = ReplicaState::kSyncing;
-  config.is_covered = false;
-  return config;
-}
-
 bool EarlyEvacuation::UpdateStores(const std::set<ServerId>& held_servers, size_t up_server_count) {
   const Duration delay = GetEvacuationDelay(context_.node.GetTiming());
   bool has_changed = false;

@@ -1,17 +1,10 @@
 #pragma once
 
-#include <optional>
 #include <set>
 
 #include "metadata/leader/membership/store_monitor.h"
 
 namespace petal {
-
-// Returns the config in which the spare of segment `id` copies everything, because the owner has
-// long been unable to reach a home, or reaches no current replica. Such a store is up and keeps its
-// slots. Returns nothing if the config is to stay. Only for a segment without another change.
-std::optional<SegmentConfig> PlanRemirroringForOwner(const LeaderContext& context,
-                                                     const StoreMonitor& monitor, SegmentId id);
 
 // Lets the planner move the slots of a store that has failed without notice, long before its
 // expulsion, and reverse the unfinished moves if the store comes back. See

@@ -112,21 +112,23 @@ StoreFacts StoreMonitor::GetFacts(StoreId store, SegmentId segment) const {
     facts.is_avoided = true;
     facts.is_straggler = false;
     facts.is_faulty = GetExclusions(store).Contains(kFaulty, GetSegmentScope(segment));
-    facts.is_long_unreachable = IsLongUnreachable(store, segment.disk);
+    AddOwnerReport(store, segment.disk, facts);
   }
   facts.is_long_down = facts.is_long_down || context_.damage.HasConflict(segment, store);
   facts.is_delayed = facts.is_delayed || FindJoinTime(store, segment.disk).has_value();
   return facts;
 }
 
-bool StoreMonitor::IsLongUnreachable(StoreId store, DiskId disk) const {
+void StoreMonitor::AddOwnerReport(StoreId store, DiskId disk, StoreFacts& facts) const {
   const DiskState* state = context_.state.FindDisk(disk);
-  if (state == nullptr) return false;
+  if (state == nullptr) return;
   const Exclusion* exclusion =
       GetExclusions(store).Find(kUnreachable, state->record.owner_instance());
   const Timing& timing = context_.node.GetTiming();
-  return exclusion != nullptr && context_.GetTime() - exclusion->start_time >
-                                     std::min(GetEvacuationDelay(timing), timing.expulsion_timeout);
+  facts.is_unreachable = exclusion != nullptr;
+  facts.is_long_unreachable =
+      exclusion != nullptr && context_.GetTime() - exclusion->start_time >
+                                  std::min(GetEvacuationDelay(timing), timing.expulsion_timeout);
 }
 
 std::optional<Time> StoreMonitor::FindJoinTime(StoreId store, DiskId disk) const {

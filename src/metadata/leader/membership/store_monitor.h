@@ -43,7 +43,7 @@ class StoreMonitor {
 
   // Without the exclusions that concern only one gateway or one segment.
   StoreFacts GetFacts(StoreId store) const;
-  // All facts but `synced_join_epoch`.
+  // The facts that follow from its record and its exclusions.
   StoreFacts GetFacts(StoreId store, SegmentId segment) const;
 
   // Returns when a store that has just come back is to rejoin the segments of `disk`, or nothing if
@@ -70,7 +70,7 @@ class StoreMonitor {
   std::optional<pb::Command> BuildHistoryCommand() const;
 
  private:
-  bool IsLongUnreachable(StoreId store, DiskId disk) const;
+  void AddOwnerReport(StoreId store, DiskId disk, StoreFacts& facts) const;
   // Returns the stores for which `event` has started or ended an exclusion.
   std::vector<StoreId> ApplyEvent(const std::vector<StoreId>& stores, const ExclusionEvent& event);
   void EndUnaffordableExclusions(ExclusionReason reason);

@@ -44,12 +44,19 @@ bool DamageReports::MayHoldLastCopy(SegmentId id, const SegmentConfig& config, S
   if (state_.FindStore(store) == nullptr) return false;
   if (HasConflict(id, store)) return true;
   return std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
-    if (!entry.IsCurrent() || entry.store == store) return false;
-    const auto incarnation = incarnations_.find(entry.store);
-    if (incarnation == incarnations_.end() || incarnation->second != entry.incarnation) return true;
-    const Damage* report = FindReport(id, entry.store);
-    return report != nullptr && !(gives_up_unreadable ? report->is_unreadable : report->is_lost);
+    return entry.IsCurrent() && entry.store != store &&
+           FindUndamagedIncarnation(id, entry.store, gives_up_unreadable) != entry.incarnation;
   });
+}
+
+std::optional<Epoch> DamageReports::FindUndamagedIncarnation(SegmentId id, StoreId store,
+                                                             bool gives_up_unreadable) const {
+  const auto incarnation = incarnations_.find(store);
+  const Damage* report = FindReport(id, store);
+  const bool needs_block =
+      report != nullptr && !(gives_up_unreadable ? report->is_unreadable : report->is_lost);
+  if (incarnation == incarnations_.end() || needs_block) return std::nullopt;
+  return incarnation->second;
 }
 
 std::optional<DamageReports::Damage> DamageReports::FindDamage(SegmentId id) const {

@@ -34,6 +34,10 @@ class DamageReports {
   bool MayHoldLastCopy(SegmentId id, const SegmentConfig& config, StoreId store,
                        bool gives_up_unreadable) const;
 
+  // Returns the incarnation of the last heartbeat of `store`, unless that reported such a block.
+  std::optional<Epoch> FindUndamagedIncarnation(SegmentId id, StoreId store,
+                                                bool gives_up_unreadable) const;
+
   // As GlobalState::HasConflict, but also for a reported conflict that is not yet recorded.
   bool HasConflict(SegmentId id, StoreId store) const;
 

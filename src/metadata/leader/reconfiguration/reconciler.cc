@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/coverage.h"
-#include "metadata/leader/membership/early_evacuation.h"
 #include "metadata/rules/bypass_rules.h"
+#include "metadata/rules/two_copy_rules.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -53,21 +53,6 @@ std::optional<SegmentConfig> PlanConflictListing(const GlobalState& state, Segme
   return std::nullopt;
 }
 
-bool IsRemirroringHeld(const LeaderContext& context, const SegmentConfig& config) {
-  return std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
-    return !context.held_servers ||
-           context.held_servers->contains(context.state.store_boots.at(entry.store).server);
-  });
-}
-
-bool HasOwnerRestarted(const GlobalState& state, const SegmentRecord& segment) {
-  return segment.config.is_covered && segment.former_owner_instance != 0 &&
-         std::ranges::any_of(state.gateways, [&](const auto& entry) {
-           return std::ranges::count(entry.second.earlier_instances(),
-                                     segment.former_owner_instance) != 0;
-         });
-}
-
 }  // namespace
 
 Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSessions& servers,
@@ -78,10 +63,11 @@ Reconciler::Reconciler(LeaderContext& context, StoreMonitor& monitor, ServerSess
       gateways_(gateways),
       detector_(detector),
       relay_(context, gateways),
-      sealer_(context, monitor, servers, gateways, detector, losses_,
-              [this](SegmentId id) { return GetFacts(id); }),
       copy_limiter_(context, [this](SegmentId id) { return changing_.Contains(id); }),
-      examine_timer_(context.node.loop) {
+      rules_(context, monitor, servers, gateways, detector, losses_, copy_limiter_, states_,
+             [this] { ScheduleSweep(kSpacePollInterval); }),
+      sealer_(context, monitor, servers, gateways, detector, losses_, rules_),
+      batch_timer_(context.node.loop) {
   for (const auto& [disk_id, disk] : context.state.disks) {
     for (uint32_t index = 0; index < disk.segments.size(); ++index) {
       if (!context.state.IsSettled({disk_id, index})) {
@@ -118,8 +104,8 @@ void Reconciler::Mark(SegmentId id, Urgency urgency) {
 
 void Reconciler::MarkDisk(DiskId disk) {
   for (uint32_t index = 0; index < context_.state.disks.at(disk).segments.size(); ++index) {
-    if (const auto notes = notes_.find({disk, index}); notes != notes_.end()) {
-      notes->second.retry_time = {};
+    if (const auto segment_state = states_.find({disk, index}); segment_state != states_.end()) {
+      segment_state->second.retry_time = {};
     }
     Mark({disk, index}, Urgency::kUrgent);
   }
@@ -146,8 +132,8 @@ void Reconciler::ExpandMarkedStores(size_t max_count) {
     count += state->segments.size();
     for (const SegmentId id : state->segments) {
       if (!includes_settled && !unsettled_.Contains(id)) continue;
-      if (const auto notes = notes_.find(id); notes != notes_.end()) {
-        notes->second.retry_time = {};
+      if (const auto segment_state = states_.find(id); segment_state != states_.end()) {
+        segment_state->second.retry_time = {};
       }
       Mark(id, is_leaving ? Urgency::kFailover : Urgency::kUrgent);
     }
@@ -162,109 +148,13 @@ void Reconciler::RecordSynced(StoreId store, const pb::ServerHeartbeat::Replica&
   const SegmentId id = Decode(report.segment());
   const Epoch incarnation = context_.state.stores.at(store).record.incarnation();
   // Heartbeats repeat the report until the promotion.
-  const Notes::Synced synced{report.join_epoch(), incarnation, report.generation()};
-  if (std::exchange(notes_[id].synced[store], synced) != synced) MarkSegment(id);
+  const ReconciliationState::Synced synced{report.join_epoch(), incarnation, report.generation()};
+  if (std::exchange(states_[id].synced[store], synced) != synced) MarkSegment(id);
 }
 
 void Reconciler::CheckUnderSeal(SegmentId id) {
-  notes_[id].needs_check = true;
+  states_[id].needs_check = true;
   Mark(id, Urgency::kUrgent);
-}
-
-bool Reconciler::MayServeOwner(SegmentId id, StoreId store) const {
-  const GlobalState& state = context_.state;
-  if (!monitor_.GetExclusions(store).Contains(ExclusionReason::kIsolated) ||
-      state.FindSegment(id) == nullptr || state.stores.at(store).record.is_expelled()) {
-    return false;
-  }
-  const SegmentConfig& config = state.FindSegment(id)->config;
-  const pb::DiskRecord& disk = state.disks.at(id.disk).record;
-  const ReplicaEntry* own = config.FindReplica(store);
-  return own != nullptr && own->IsCurrent() && config.has_owner &&
-         config.generation == disk.generation() && gateways_.IsConnected(disk.owner(), id.disk) &&
-         std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
-           return entry.IsCurrent() && !monitor_.IsDown(entry.store);
-         });
-}
-
-StoreFacts Reconciler::GetStoreFacts(SegmentId id, StoreId store) const {
-  // A change in progress may still name a store of a deleted disk that has since been removed.
-  if (!context_.state.store_boots.contains(store)) return {.liveness = Liveness::kDown};
-  StoreFacts facts = monitor_.GetFacts(store, id);
-  spares_.AdjustForLackOfSpace(id, store, facts);
-  if (MayServeOwner(id, store)) facts.liveness = Liveness::kUnknown;
-  const auto notes = notes_.find(id);
-  if (notes == notes_.end()) return facts;
-  if (const auto& paths = notes->second.owner_paths;
-      paths && paths->contains(store) && !HasDirectPath(store)) {
-    facts.is_relayed = paths->at(store);
-    facts.liveness = facts.is_relayed ? Liveness::kUp : Liveness::kDown;
-    facts.is_avoided = true;
-    facts.is_straggler = false;
-  }
-  const SegmentRecord* segment = context_.state.FindSegment(id);
-  if (segment == nullptr) return facts;
-  const auto synced = notes->second.synced.find(store);
-  if (synced != notes->second.synced.end() && synced->second.incarnation == facts.incarnation &&
-      synced->second.generation == segment->config.generation) {
-    facts.synced_join_epoch = synced->second.join_epoch;
-  }
-  return facts;
-}
-
-std::optional<SegmentFacts> Reconciler::GetFacts(SegmentId id) {
-  const GlobalState& state = context_.state;
-  const SegmentRecord* segment = state.FindSegment(id);
-  if (segment == nullptr) return std::nullopt;
-  const pb::DiskRecord& disk = state.disks.at(id.disk).record;
-  const auto choose_spare = [this, id](const SegmentConfig& config) {
-    const auto may_join = [&](StoreId store) { return GetStoreFacts(id, store).MayJoin(); };
-    const StoreId spare = spares_.ChooseSpare(id, config, [&](StoreId store) {
-      return may_join(store) && HasDirectPath(store) &&
-             !detector_.IsSuspected(context_.state.GetAddress(store));
-    });
-    // A suspected store is probably alive, and without a spare writes would get one copy.
-    return spare != 0 ? spare : spares_.ChooseSpare(id, config, may_join);
-  };
-  const auto reserve_replacement = [this, id](StoreId store) {
-    if (context_.space.ReserveReplacement(id, store)) return true;
-    ScheduleSweep(kSpacePollInterval);
-    return false;
-  };
-  const auto notes = notes_.find(id);
-  return SegmentFacts{
-      .segment = *segment,
-      .generation = disk.generation(),
-      .has_owner = !disk.owner().empty(),
-      .accepts_data_loss = losses_.CoversSegment(id),
-      .homes = state.GetHomes(id),
-      .get_store = [this, id](StoreId store) { return GetStoreFacts(id, store); },
-      .choose_spare = choose_spare,
-      .admit_copy = [this, id](StoreId store) { return copy_limiter_.AdmitCopy(id, store); },
-      .reserve_replacement = reserve_replacement,
-      .has_space_for_copy =
-          [this, id](StoreId store) { return context_.space.HasSpaceForCopy(id, store); },
-      .is_out_of_space = [this](StoreId store) { return context_.space.IsOutOfSpace(store); },
-      .may_copy_to_spare =
-          [this](const SegmentConfig& config, StoreId store) {
-            return !IsRemirroringHeld(context_, config) &&
-                   context_.space.HasSpaceForReservations(store);
-          },
-      .is_leaving =
-          [this](StoreId store) {
-            const auto planned = context_.placement.stores.find(store);
-            return planned == context_.placement.stores.end() || planned->second.is_leaving;
-          },
-      .may_hold_last_copy =
-          [this, id](const SegmentConfig& config, StoreId store) {
-            return !losses_.IsReplicaGivenUp(id, store) &&
-                   context_.damage.MayHoldLastCopy(id, config, store, losses_.CoversSegment(id));
-          },
-      .is_owner_absent = !disk.owner().empty() && !gateways_.IsConnected(disk.owner(), id.disk) &&
-                         !gateways_.MayStillRegister(disk.owner(), id.disk),
-      .has_owner_restarted = HasOwnerRestarted(state, *segment),
-      .is_config_confirmed =
-          notes != notes_.end() && notes->second.owner_epoch == segment->config.epoch};
 }
 
 void Reconciler::Tick() {
@@ -281,7 +171,7 @@ void Reconciler::Tick() {
 }
 
 void Reconciler::ScheduleBatch(Duration delay) {
-  examine_timer_.StartIfIdle(delay, [this] { ExamineBatch(); });
+  batch_timer_.StartIfIdle(delay, [this] { ReconcileBatch(); });
 }
 
 // Changes that start one by one, as others end, would share no messages.
@@ -289,15 +179,15 @@ bool Reconciler::HasRoomForBatch() const {
   return changes_.GetTaskCount() + kBatchSize <= kMaxChangeCount;
 }
 
-void Reconciler::ExamineBatch() {
+void Reconciler::ReconcileBatch() {
   const size_t batch_size = context_.session_requests.IsEmpty() ? kBatchSize : kSmallBatchSize;
   ExpandMarkedStores(kMarksPerChange * batch_size);
   // Changes that wait for a lease or a merge must not block a segment that has requests.
   const bool has_room_for_stuck = changes_.GetTaskCount() < kMaxChangeCount + kMaxStuckChangeCount;
-  size_t count = has_room_for_stuck ? ExamineMarked(stuck_, batch_size / 2) : 0;
+  size_t count = has_room_for_stuck ? ReconcileMarked(stuck_, batch_size / 2) : 0;
   if (HasRoomForBatch() && !context_.pacer.HasLaggingNode(context_.GetTime() - kMaxPacingSilence)) {
-    count += ExamineMarked(urgent_, batch_size - kMinDeferrableCount - count);
-    count += ExamineMarked(deferrable_, batch_size - count);
+    count += ReconcileMarked(urgent_, batch_size - kMinDeferrableCount - count);
+    count += ReconcileMarked(deferrable_, batch_size - count);
     ContinueSweep(batch_size - count);
   }
   is_backlogged_ =
@@ -305,7 +195,7 @@ void Reconciler::ExamineBatch() {
   // An owner hands each view to the servers that it needs, and a seal sends the view first.
   context_.deferrable_updates.SetDelay(urgent_.IsEmpty() ? Duration::zero() : kServerUpdateDelay);
   // The marks of this batch have asked for another one at once.
-  examine_timer_.Cancel();
+  batch_timer_.Cancel();
   // At the limit, the next change that ends starts the next batch.
   if (!store_queue_.empty() || (has_room_for_stuck && !stuck_.IsEmpty()) ||
       (HasRoomForBatch() && (is_backlogged_ || sweep_cursor_))) {
@@ -313,10 +203,10 @@ void Reconciler::ExamineBatch() {
   }
 }
 
-size_t Reconciler::ExamineMarked(SegmentQueue& queue, size_t max_count) {
+size_t Reconciler::ReconcileMarked(SegmentQueue& queue, size_t max_count) {
   size_t count = 0;
   for (; count < max_count && !queue.IsEmpty(); ++count) {
-    Examine(queue.TakeNext());
+    ReconcileSegment(queue.TakeNext());
   }
   return count;
 }
@@ -325,7 +215,7 @@ void Reconciler::ContinueSweep(size_t max_count) {
   for (; sweep_cursor_ && max_count > 0; --max_count) {
     sweep_cursor_ = unsettled_.FindAfter(*sweep_cursor_);
     if (!sweep_cursor_) return;
-    Examine(*sweep_cursor_);
+    ReconcileSegment(*sweep_cursor_);
   }
 }
 
@@ -336,7 +226,7 @@ bool Reconciler::ShouldWaitForReplicas(const SegmentFacts& facts) const {
   bool has_absent_member = false;
   bool has_starting_member = false;
   for (const ReplicaEntry& entry : facts.segment.config.replicas) {
-    const StoreFacts store = facts.get_store(entry.store);
+    const StoreFacts& store = facts.GetStore(entry.store);
     if (store.liveness != Liveness::kUp) {
       has_absent_member = has_absent_member || entry.IsCurrent();
     } else if (store.incarnation == entry.incarnation) {
@@ -349,32 +239,35 @@ bool Reconciler::ShouldWaitForReplicas(const SegmentFacts& facts) const {
   return has_absent_member && has_starting_member;
 }
 
-void Reconciler::Examine(SegmentId id) {
+void Reconciler::ReconcileSegment(SegmentId id) {
   if (changing_.Contains(id)) return;
-  const std::optional<SegmentFacts> facts = GetFacts(id);
-  Notes empty_notes;
-  const auto found_notes = notes_.find(id);
-  Notes& notes = found_notes == notes_.end() ? empty_notes : found_notes->second;
+  const std::optional<SegmentFacts> facts = rules_.GetFacts(id);
+  ReconciliationState empty_state;
+  const auto found_state = states_.find(id);
+  ReconciliationState& segment_state =
+      found_state == states_.end() ? empty_state : found_state->second;
   const Time now = context_.GetTime();
   const auto is_healthy = [&](const ReplicaEntry& entry) {
-    return facts->get_store(entry.store).GetUsability() == Usability::kHealthy &&
+    return facts->GetStore(entry.store).GetUsability() == Usability::kHealthy &&
            !monitor_.IsDown(entry.store);
   };
-  if (!facts || (!notes.needs_check && context_.state.IsSettled(id) &&
+  if (!facts || (!segment_state.needs_check && context_.state.IsSettled(id) &&
                  !PlanConflictListing(context_.state, id) &&
                  std::ranges::all_of(facts->segment.config.replicas, is_healthy))) {
     unsettled_.Erase(id);
-    notes_.erase(id);
+    states_.erase(id);
     return;
   }
   unsettled_.Insert(id);
   if (!context_.is_disk_proven(id.disk)) return ScheduleSweep(kStartPollInterval);
-  if (now < notes.retry_time || !StartChange(id, *facts, notes)) notes.owner_paths.reset();
+  if (now < segment_state.retry_time || !StartChange(id, *facts, segment_state))
+    segment_state.owner_paths.reset();
 }
 
-bool Reconciler::StartChange(SegmentId id, const SegmentFacts& facts, Notes& notes) {
+bool Reconciler::StartChange(SegmentId id, const SegmentFacts& facts,
+                             ReconciliationState& segment_state) {
   std::optional<SegmentConfig> planned_config;
-  if (!notes.needs_check) planned_config = PlanBypass(facts);
+  if (!segment_state.needs_check) planned_config = rules_.RunRule(PlanBypass, id, facts);
   const auto may_survive = [&](const ReplicaEntry& entry) {
     // After a power failure, a store that this leader has not seen may never start.
     const bool has_witness =
@@ -386,41 +279,41 @@ bool Reconciler::StartChange(SegmentId id, const SegmentFacts& facts, Notes& not
     planned_config.reset();
   if (planned_config) {
     MarkCovered("metadata.planned_bypass");
-    planned_config->lacks_spare_space = LacksSpareSpace(context_, facts, *planned_config);
-  } else if (notes.needs_check || NeedsSeal(facts)) {
-    if (NeedsOwnerProbe(facts, notes) && !context_.state.disks.at(id.disk).ListGateways().empty()) {
+    rules_.UpdateSpareSpace(id, facts, *planned_config);
+  } else if (segment_state.needs_check || NeedsSeal(facts)) {
+    if (NeedsOwnerProbe(facts, segment_state) &&
+        !context_.state.disks.at(id.disk).ListGateways().empty()) {
       changes_.Spawn(ProbeThroughOwner(id));
       return false;
     }
-    if (!MaySeal(facts, notes)) {
+    if (!MaySeal(facts, segment_state)) {
       // Status must not call the segment unavailable if it serves its owner.
-      if (facts.has_owner && !notes.owner_paths) RecordStuck(id);
+      if (facts.has_owner && !segment_state.owner_paths) RecordStuck(id);
       return false;
     }
-    if (ShouldWaitForReplicas(facts) || ShouldWaitForOwner(facts)) {
+    if (ShouldWaitForReplicas(facts) || rules_.RunRule(ShouldWaitForOwner, id, facts)) {
       ScheduleSweep(kStartPollInterval);
       return false;
     }
-    notes.needs_check = false;
+    segment_state.needs_check = false;
   } else {
     for (const StoreId home : facts.homes) {
       const std::optional<Time> join_time = monitor_.FindJoinTime(home, id.disk);
       if (join_time) retries_.emplace(*join_time, id);
     }
     SegmentFacts join_facts = facts;
-    join_facts.get_store = [&](StoreId store) {
-      StoreFacts store_facts = facts.get_store(store);
-      if (store_facts.MayJoin() && (!HasDirectPath(store) || IsBypassUnconfirmed(id, store))) {
+    for (auto& [store, store_facts] : join_facts.stores) {
+      if (store_facts.MayJoin() &&
+          (!rules_.HasDirectPath(store) || IsBypassUnconfirmed(id, store))) {
         store_facts.is_delayed = true;
         ScheduleSweep(kStartPollInterval);
       }
-      return store_facts;
-    };
+    }
     planned_config = PlanConflictListing(context_.state, id);
-    if (!planned_config) planned_config = PlanChange(join_facts);
-    if (!planned_config) planned_config = PlanRemirroringForOwner(context_, monitor_, id);
+    if (!planned_config) planned_config = rules_.RunRule(PlanChange, id, join_facts);
+    if (!planned_config) planned_config = PlanRemirroringForOwner(facts);
     if (!planned_config) planned_config = facts.segment.config;
-    planned_config->lacks_spare_space = LacksSpareSpace(context_, facts, *planned_config);
+    rules_.UpdateSpareSpace(id, facts, *planned_config);
     if (planned_config == facts.segment.config) {
       RecordOwnerEpoch(id, facts.segment.config);
       return false;
@@ -441,11 +334,7 @@ void Reconciler::RecordOwnerEpoch(SegmentId id, const SegmentConfig& config) {
   const GatewaySession* owner =
       gateways_.FindSession(context_.state.disks.at(id.disk).record.owner(), id.disk);
   if (owner != nullptr && owner->applied_epoch >= config.epoch)
-    notes_[id].owner_epoch = config.epoch;
-}
-
-bool Reconciler::HasDirectPath(StoreId store) const {
-  return servers_.FindSession(store) != nullptr && !detector_.IsUnreachable(store);
+    states_[id].owner_epoch = config.epoch;
 }
 
 bool Reconciler::HasLostSession(StoreId store) const {
@@ -466,19 +355,21 @@ bool Reconciler::IsBypassUnconfirmed(SegmentId id, StoreId store) const {
          });
 }
 
-bool Reconciler::MaySeal(const SegmentFacts& facts, const Notes& notes) const {
+bool Reconciler::MaySeal(const SegmentFacts& facts,
+                         const ReconciliationState& segment_state) const {
   // Without an answer from the owner, the current replicas may still serve it with the spare.
-  const bool may_serve = notes.owner_paths == OwnerRelay::Paths() && facts.segment.proposal == 0 &&
-                         !facts.ChangesGeneration();
+  const bool may_serve = segment_state.owner_paths == OwnerRelay::Paths() &&
+                         facts.segment.proposal == 0 && !facts.ChangesGeneration();
   return facts.accepts_data_loss ||
          std::ranges::any_of(facts.segment.config.replicas, [&](const ReplicaEntry& entry) {
-           return facts.get_store(entry.store).liveness == Liveness::kUp &&
+           return facts.GetStore(entry.store).liveness == Liveness::kUp &&
                   !(may_serve && entry.state == ReplicaState::kSpare);
          });
 }
 
-bool Reconciler::NeedsOwnerProbe(const SegmentFacts& facts, const Notes& notes) const {
-  if (notes.owner_paths) return false;
+bool Reconciler::NeedsOwnerProbe(const SegmentFacts& facts,
+                                 const ReconciliationState& segment_state) const {
+  if (segment_state.owner_paths) return false;
   bool reaches_all = true;
   bool reaches_current = false;
   bool reaches_copy = false;
@@ -486,7 +377,7 @@ bool Reconciler::NeedsOwnerProbe(const SegmentFacts& facts, const Notes& notes) 
   bool has_isolated_current = false;
   bool reaches_any = monitor_.IsUp(facts.homes[0]) || monitor_.IsUp(facts.homes[1]);
   for (const ReplicaEntry& entry : facts.segment.config.replicas) {
-    const bool has_path = HasDirectPath(entry.store);
+    const bool has_path = rules_.HasDirectPath(entry.store);
     reaches_all = reaches_all && has_path;
     reaches_copy = reaches_copy || (has_path && entry.state != ReplicaState::kSpare);
     reaches_any = reaches_any || has_path;
@@ -499,25 +390,26 @@ bool Reconciler::NeedsOwnerProbe(const SegmentFacts& facts, const Notes& notes) 
   if (reaches_all || !reaches_any) return false;
   const bool may_serve = !reaches_copy || (has_isolated_current && !reaches_current);
   // A takeover seals at once, which ends the old owner's lease sooner.
-  return (may_serve && !facts.ChangesGeneration()) || notes.has_relayed_store ||
-         notes.retry_delay != Duration::zero();
+  return (may_serve && !facts.ChangesGeneration()) || segment_state.has_relayed_store ||
+         segment_state.retry_delay != Duration::zero();
 }
 
 bool Reconciler::IsServedThroughOwner(SegmentId id) const {
-  const auto notes = notes_.find(id);
-  return notes != notes_.end() && notes->second.has_relayed_current;
+  const auto segment_state = states_.find(id);
+  return segment_state != states_.end() && segment_state->second.has_relayed_current;
 }
 
 bool Reconciler::IsHandoverBlocked(SegmentId id) const {
   const DiskState& disk = context_.state.disks.at(id.disk);
   if (disk.segments[id.index].config.generation == disk.record.generation()) return false;
-  const auto notes = notes_.find(id);
-  return notes != notes_.end() && notes->second.retry_delay >= kBlockedRetryDelay;
+  const auto segment_state = states_.find(id);
+  return segment_state != states_.end() && segment_state->second.retry_delay >= kBlockedRetryDelay;
 }
 
 bool Reconciler::IsWitnessMissing(SegmentId id) const {
-  const auto notes = notes_.find(id);
-  return notes != notes_.end() && notes->second.last_outcome == ChangeOutcome::kWitnessMissing;
+  const auto segment_state = states_.find(id);
+  return segment_state != states_.end() &&
+         segment_state->second.last_outcome == ChangeOutcome::kWitnessMissing;
 }
 
 void Reconciler::RecordStuck(SegmentId id) {
@@ -530,13 +422,13 @@ void Reconciler::RecordStuck(SegmentId id) {
   const SegmentRecord* segment = context_.state.FindSegment(id);
   if (segment == nullptr ||
       std::ranges::all_of(segment->config.replicas, [&](const ReplicaEntry& entry) {
-        return !entry.IsInWriteSet() || HasDirectPath(entry.store);
+        return !entry.IsInWriteSet() || rules_.HasDirectPath(entry.store);
       })) {
     return;
   }
   // Such a member is the likely cause. It must not become the survivor before its verdict.
   if (std::ranges::any_of(segment->config.replicas, [&](const ReplicaEntry& entry) {
-        return entry.IsCurrent() && HasDirectPath(entry.store) &&
+        return entry.IsCurrent() && rules_.HasDirectPath(entry.store) &&
                detector_.IsSuspected(context_.state.GetAddress(entry.store));
       })) {
     return;
@@ -551,7 +443,7 @@ Task<> Reconciler::ProbeThroughOwner(SegmentId id) {
   const SegmentConfig config = context_.state.FindSegment(id)->config;
   std::vector<StoreId> stores;
   for (const ReplicaEntry& entry : config.replicas) {
-    if (!HasDirectPath(entry.store)) stores.push_back(entry.store);
+    if (!rules_.HasDirectPath(entry.store)) stores.push_back(entry.store);
   }
   // The caller may be examining the segment.
   co_await Sleep(context_.node.loop, Duration::zero());
@@ -560,33 +452,34 @@ Task<> Reconciler::ProbeThroughOwner(SegmentId id) {
   if (is_backlogged_ || sweep_cursor_) ScheduleBatch(kBatchInterval);
   const SegmentRecord* segment = context_.state.FindSegment(id);
   if (changing_.Contains(id) || segment == nullptr || segment->config.epoch != config.epoch ||
-      std::ranges::any_of(stores, [&](StoreId store) { return HasDirectPath(store); })) {
+      std::ranges::any_of(stores, [&](StoreId store) { return rules_.HasDirectPath(store); })) {
     co_return Mark(id, Urgency::kUrgent);
   }
-  Notes& notes = notes_[id];
-  notes.has_relayed_store =
+  ReconciliationState& segment_state = states_[id];
+  segment_state.has_relayed_store =
       std::ranges::any_of(paths, [](const auto& path) { return path.second; });
-  notes.has_relayed_current = std::ranges::any_of(paths, [&](const auto& path) {
+  segment_state.has_relayed_current = std::ranges::any_of(paths, [&](const auto& path) {
     return path.second && config.FindReplica(path.first)->IsCurrent();
   });
-  notes.owner_paths = std::move(paths);
-  notes.retry_time = {};
-  Examine(id);
+  segment_state.owner_paths = std::move(paths);
+  segment_state.retry_time = {};
+  ReconcileSegment(id);
 }
 
 void Reconciler::RecordOutcome(SegmentId id, ChangeOutcome outcome) {
   const bool has_changed = outcome == ChangeOutcome::kActivated;
-  if (has_changed && !notes_.contains(id)) return;
-  Notes& notes = notes_[id];
-  notes.last_outcome = outcome;
-  notes.owner_paths.reset();
+  if (has_changed && !states_.contains(id)) return;
+  ReconciliationState& segment_state = states_[id];
+  segment_state.last_outcome = outcome;
+  segment_state.owner_paths.reset();
   // The attempt may have failed only because its facts changed.
-  notes.retry_time =
-      has_changed || marked_again_.Contains(id) ? Time() : context_.GetTime() + notes.retry_delay;
-  notes.retry_delay = has_changed
-                          ? Duration::zero()
-                          : std::clamp(2 * notes.retry_delay, kMinRetryDelay, kMaxRetryDelay);
-  if (!has_changed) retries_.emplace(notes.retry_time, id);
+  segment_state.retry_time = has_changed || marked_again_.Contains(id)
+                                 ? Time()
+                                 : context_.GetTime() + segment_state.retry_delay;
+  segment_state.retry_delay =
+      has_changed ? Duration::zero()
+                  : std::clamp(2 * segment_state.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  if (!has_changed) retries_.emplace(segment_state.retry_time, id);
 }
 
 Task<> Reconciler::RunChange(SegmentId id, std::optional<SegmentConfig> planned_config) {
@@ -596,9 +489,9 @@ Task<> Reconciler::RunChange(SegmentId id, std::optional<SegmentConfig> planned_
         co_await sealer_.Activate(id, *context_.state.FindSegment(id), *planned_config);
     if (epoch != 0) outcome = ChangeOutcome::kActivated;
   } else {
-    const auto notes = notes_.find(id);
+    const auto segment_state = states_.find(id);
     const bool is_owner_silent =
-        notes != notes_.end() && notes->second.owner_paths == OwnerRelay::Paths();
+        segment_state != states_.end() && segment_state->second.owner_paths == OwnerRelay::Paths();
     outcome = co_await sealer_.ChangeSegment(id, is_owner_silent);
   }
   changing_.Erase(id);
@@ -607,7 +500,7 @@ Task<> Reconciler::RunChange(SegmentId id, std::optional<SegmentConfig> planned_
     MarkSegment(id);
   } else {
     marked_again_.Erase(id);
-    Examine(id);
+    ReconcileSegment(id);
   }
   if (context_.state.FindSegment(id) != nullptr) {
     for (const StoreId home : context_.state.GetHomes(id)) {

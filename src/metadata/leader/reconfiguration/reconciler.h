@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <map>
@@ -8,9 +8,9 @@
 
 #include "metadata/leader/capacity/copy_limiter.h"
 #include "metadata/leader/reconfiguration/accepted_losses.h"
+#include "metadata/leader/reconfiguration/rule_runner.h"
 #include "metadata/leader/reconfiguration/sealer.h"
 #include "metadata/leader/reconfiguration/segment_queue.h"
-#include "metadata/leader/reconfiguration/spare_chooser.h"
 
 namespace petal {
 
@@ -47,7 +47,7 @@ class Reconciler {
   // Examines the segments that wait for time to pass.
   void Tick();
 
-  // The segments that are not just their two homes, both current, that have a change under way or
+  // The segments that are not just their homes, all current, that have a change under way or
   // an avoided replica, or that wait to be examined.
   const SegmentSet& GetUnsettledSegments() const { return unsettled_; }
   // The store's segments may be unsettled, but are not yet in that set.
@@ -59,59 +59,29 @@ class Reconciler {
   // Requests may wait for kFailover and kUrgent. A failover needs a message only to the owner.
   enum class Urgency { kFailover, kUrgent, kDeferrable };
 
-  // What the leader remembers about an unsettled segment. Most have no entry.
-  struct Notes {
-    struct Synced {
-      Epoch join_epoch;
-      Epoch incarnation;
-      Generation generation;
-
-      friend bool operator==(const Synced&, const Synced&) = default;
-    };
-
-    std::map<StoreId, Synced> synced;
-    bool needs_check = false;
-    ChangeOutcome last_outcome = ChangeOutcome::kActivated;
-    // Of the last config with a covering spare that its owner has confirmed.
-    Epoch owner_epoch = 0;
-    // Set from the end of a probe through the owner until the end of the change that it causes.
-    std::optional<OwnerRelay::Paths> owner_paths;
-    // The last such probe reached a store, and a current replica.
-    bool has_relayed_store = false;
-    bool has_relayed_current = false;
-    Duration retry_delay = Duration::zero();
-    Time retry_time;
-  };
-
-  std::optional<SegmentFacts> GetFacts(SegmentId id);
-  // The store is isolated, but the owner has not reported it. It is not bypassed, since it could
-  // not reach its spare if the other current replica failed.
-  bool MayServeOwner(SegmentId id, StoreId store) const;
-  StoreFacts GetStoreFacts(SegmentId id, StoreId store) const;
   void Mark(SegmentId id, Urgency urgency);
   // Marks about `max_count` segments of the marked stores.
   void ExpandMarkedStores(size_t max_count);
   void ScheduleSweep(Duration delay);
   void ScheduleBatch(Duration delay);
   bool HasRoomForBatch() const;
-  void ExamineBatch();
+  void ReconcileBatch();
   // Returns how many segments it examined.
-  size_t ExamineMarked(SegmentQueue& queue, size_t max_count);
+  size_t ReconcileMarked(SegmentQueue& queue, size_t max_count);
   void ContinueSweep(size_t max_count);
-  void Examine(SegmentId id);
+  void ReconcileSegment(SegmentId id);
   // Returns false if the segment is to stay as it is for now.
-  bool StartChange(SegmentId id, const SegmentFacts& facts, Notes& notes);
+  bool StartChange(SegmentId id, const SegmentFacts& facts, ReconciliationState& segment_state);
   // `config` must be in the generation of its disk.
   void RecordOwnerEpoch(SegmentId id, const SegmentConfig& config);
-  bool HasDirectPath(StoreId store) const;
   // Its connection has just closed, so it has probably failed.
   bool HasLostSession(StoreId store) const;
   // Returns whether a planned bypass has removed `store`, and neither the owner nor a survivor has
   // confirmed it. Both may be dead, and a rejoin would end the store's role as a joint witness.
   bool IsBypassUnconfirmed(SegmentId id, StoreId store) const;
   // Returns whether a seal may lead to a config, and would not just stop a segment that serves.
-  bool MaySeal(const SegmentFacts& facts, const Notes& notes) const;
-  bool NeedsOwnerProbe(const SegmentFacts& facts, const Notes& notes) const;
+  bool MaySeal(const SegmentFacts& facts, const ReconciliationState& segment_state) const;
+  bool NeedsOwnerProbe(const SegmentFacts& facts, const ReconciliationState& segment_state) const;
   Task<> ProbeThroughOwner(SegmentId id);
   void RecordOutcome(SegmentId id, ChangeOutcome outcome);
   // While servers are starting, a segment whose replicas have all restarted waits for the rest.
@@ -125,9 +95,10 @@ class Reconciler {
   FailureDetector& detector_;
   OwnerRelay relay_;
   AcceptedLosses losses_{context_, monitor_};
-  Sealer sealer_;
   CopyLimiter copy_limiter_;
-  SpareChooser spares_{context_, monitor_};
+  ReconciliationStates states_;
+  RuleRunner rules_;
+  Sealer sealer_;
   // The marked stores in order, and for each whether its settled segments are to be marked too.
   std::deque<StoreId> store_queue_;
   absl::flat_hash_map<StoreId, bool> marked_stores_;
@@ -143,14 +114,13 @@ class Reconciler {
   SegmentSet probing_;
   // Since the last Tick.
   size_t stuck_probe_count_ = 0;
-  absl::node_hash_map<SegmentId, Notes> notes_;
   // By the time of their next examination.
   std::set<std::pair<Time, SegmentId>> retries_;
   // A sweep examines all of unsettled_, for the changes that mark no segment. While one is under
   // way, it continues at sweep_cursor_.
   Time sweep_time_;
   std::optional<SegmentId> sweep_cursor_;
-  Timer examine_timer_;
+  Timer batch_timer_;
   TaskScope changes_;
 };
 

@@ -9,6 +9,8 @@
 #include "base/coverage.h"
 #include "metadata/leader/reconfiguration/spare_chooser.h"
 #include "metadata/rules/bypass_rules.h"
+#include "metadata/rules/merge_rules.h"
+#include "metadata/rules/two_copy_rules.h"
 #include "metadata/rules/witness_rules.h"
 #include "protocol/conversions.h"
 #include "protocol/salvage_failure.h"
@@ -42,7 +44,7 @@ void EncodeSeal(SegmentId id, const SegmentFacts& facts, pb::Seal::Segment& seal
   seal.set_epoch(facts.segment.proposal);
   seal.set_keeps_generation(!facts.ChangesGeneration());
   const auto has_restarted = [&](const ReplicaEntry& entry) {
-    return entry.IsInWriteSet() && facts.get_store(entry.store).incarnation != entry.incarnation;
+    return entry.IsInWriteSet() && facts.GetStore(entry.store).incarnation != entry.incarnation;
   };
   // Any other change is a failover under an owner that sends its last writes again.
   if (facts.ChangesGeneration() || facts.is_owner_absent ||
@@ -64,24 +66,22 @@ void EncodeSalvagedReplicas(const GlobalState& state, const AcceptedLosses& loss
   }
 }
 
-// Returns a check of whether a complete replica has returned during a merge or salvage under the
-// seal. Those take time by the amount of data, and the next seal can do without them.
-std::function<bool()> WatchSurvivors(const pb::Request& request, const SegmentFacts& facts) {
+// Returns the complete replicas whose return makes a merge or salvage under the seal obsolete.
+// Those take time by the amount of data, and the next seal can do without them.
+std::vector<StoreId> ListAbsentSurvivors(const pb::Request& request, const SegmentFacts& facts) {
   const pb::CatchUp& catch_up = request.catch_up();
   if ((!catch_up.is_merge() || catch_up.has_owner_watermark()) &&
       catch_up.salvaged_replicas().empty()) {
-    return [] { return false; };
+    return {};
   }
-  const auto is_down = [get_store = facts.get_store](StoreId store) {
-    return get_store(store).liveness == Liveness::kDown;
-  };
   std::vector<StoreId> survivors;
   for (const ReplicaEntry& entry : facts.segment.config.replicas) {
-    if (entry.state == ReplicaState::kCurrent && is_down(entry.store)) {
+    if (entry.state == ReplicaState::kCurrent &&
+        facts.GetStore(entry.store).liveness == Liveness::kDown) {
       survivors.push_back(entry.store);
     }
   }
-  return [=] { return !std::ranges::all_of(survivors, is_down); };
+  return survivors;
 }
 
 std::optional<Version> DecodeWatermark(const CallResult& result, int index) {
@@ -94,7 +94,7 @@ std::optional<Version> DecodeWatermark(const CallResult& result, int index) {
 // Returns whether exactly the replicas that are not down have reported, in their present boots.
 bool HasAllReports(const SegmentFacts& facts, const SealEvidence& evidence) {
   return std::ranges::all_of(facts.segment.config.replicas, [&](const ReplicaEntry& entry) {
-    const StoreFacts store = facts.get_store(entry.store);
+    const StoreFacts& store = facts.GetStore(entry.store);
     const auto report = std::ranges::find(evidence.reports, entry.store, &ReplicaReport::store);
     if (report == evidence.reports.end()) return store.liveness == Liveness::kDown;
     return store.liveness != Liveness::kDown && report->incarnation == store.incarnation;
@@ -112,7 +112,7 @@ bool ReplacesLastWitness(const SegmentFacts& facts, const SealEvidence& evidence
 
 bool HasMemberOnServer(const SegmentFacts& facts, const SegmentConfig& config, ServerId server) {
   return std::ranges::any_of(config.replicas, [&](const ReplicaEntry& entry) {
-    return entry.IsInWriteSet() && facts.get_store(entry.store).server == server;
+    return entry.IsInWriteSet() && facts.GetStore(entry.store).server == server;
   });
 }
 
@@ -143,14 +143,14 @@ std::vector<std::vector<Call>> GroupCalls(std::vector<Call> calls, KeyGetter get
 
 Sealer::Sealer(LeaderContext& context, const StoreMonitor& monitor, ServerSessions& servers,
                GatewaySessions& gateways, FailureDetector& detector, AcceptedLosses& losses,
-               FactsGetter get_facts)
+               RuleRunner& rules)
     : context_(context),
       monitor_(monitor),
       servers_(servers),
       gateways_(gateways),
       detector_(detector),
       losses_(losses),
-      get_facts_(std::move(get_facts)),
+      rules_(rules),
       flush_timer_(context.node.loop) {}
 
 Future<Epoch> Sealer::Activate(SegmentId id, const SegmentRecord& segment,
@@ -161,7 +161,7 @@ Future<Epoch> Sealer::Activate(SegmentId id, const SegmentRecord& segment,
 Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
   const Epoch proposal =
       co_await context_.log.CommitSegmentChange(id, *context_.state.FindSegment(id), nullptr);
-  std::optional<SegmentFacts> facts = get_facts_(id);
+  std::optional<SegmentFacts> facts = rules_.GetFacts(id);
   if (proposal == 0 || !facts || facts->segment.proposal != proposal)
     co_return ChangeOutcome::kFailed;
 
@@ -169,7 +169,7 @@ Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
   std::optional<SegmentConfig> config = co_await ChooseConfig(attempt);
   const SegmentRecord& segment = attempt.facts.segment;
   if (config) {
-    config->lacks_spare_space = LacksSpareSpace(context_, attempt.facts, *config);
+    rules_.UpdateSpareSpace(id, attempt.facts, *config);
     const Epoch epoch = co_await Activate(id, segment, *config);
     co_return epoch != 0 ? ChangeOutcome::kActivated : ChangeOutcome::kFailed;
   }
@@ -179,7 +179,7 @@ Task<ChangeOutcome> Sealer::ChangeSegment(SegmentId id, bool is_owner_silent) {
   const bool may_serve =
       std::any_of(replicas.begin(), replicas.end(), [&](const ReplicaEntry& entry) {
         if (!entry.IsCurrent()) return false;
-        const StoreFacts store = attempt.facts.get_store(entry.store);
+        const StoreFacts& store = attempt.facts.GetStore(entry.store);
         // A device that is down on a running server may have failed only its writes.
         const bool may_be_readable = segment.config.has_owner &&
                                      store.incarnation == entry.incarnation &&
@@ -207,14 +207,14 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   const SegmentFacts& facts = attempt.facts;
   const SealEvidence& evidence = attempt.evidence;
   // A seal would stop the writes until the next commit, which the metadata majority may not reach.
-  std::optional<SegmentConfig> bypass = PlanBypassToOneCopy(facts);
+  std::optional<SegmentConfig> bypass = rules_.RunRule(PlanBypassToOneCopy, attempt.id, facts);
   while (bypass && MayOwnerReachMember(attempt, *bypass)) {
     co_await Sleep(context_.node.loop, kSparePollInterval);
     const bool is_still_needed = co_await WaitForLease(attempt, Time());
     if (!is_still_needed) co_return std::nullopt;
-    bypass = PlanBypassToOneCopy(facts);
+    bypass = rules_.RunRule(PlanBypassToOneCopy, attempt.id, facts);
   }
-  if (bypass && !MayFindSpareLater(facts, *bypass)) {
+  if (bypass && !MayFindSpareLater(*bypass)) {
     const StoreId survivor =
         std::ranges::find_if(bypass->replicas, &ReplicaEntry::IsCurrent)->store;
     MarkCovered("metadata.survivor_pinged");
@@ -222,13 +222,14 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
                                               2 * context_.node.GetTiming().suspicion_timeout);
     const bool is_still_needed = co_await WaitForLease(attempt, Time());
     if (!is_still_needed) co_return std::nullopt;
-    if (is_alive && PlanBypassToOneCopy(facts) == bypass) co_return bypass;
+    if (is_alive && rules_.RunRule(PlanBypassToOneCopy, attempt.id, facts) == bypass)
+      co_return bypass;
   }
   // The others may be slow to answer, and are asked only if the staying replicas do not suffice.
   std::vector<StoreId> staying;
   std::vector<StoreId> others;
   for (const ReplicaEntry& entry : facts.segment.config.replicas) {
-    const bool is_staying = entry.IsInWriteSet() && !facts.get_store(entry.store).MustLeave();
+    const bool is_staying = entry.IsInWriteSet() && !facts.GetStore(entry.store).MustLeave();
     (is_staying ? staying : others).push_back(entry.store);
   }
   co_await SealReplicas(attempt, std::move(staying));
@@ -237,7 +238,7 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
   if (!requirement || !CanContinue(facts, evidence, *requirement)) {
     // A takeover would otherwise wait for the commit of a slow device that stays offline.
     if (requirement && requirement->is_continuous && HasAuthority(evidence, *requirement)) {
-      std::erase_if(others, [&](StoreId store) { return facts.get_store(store).is_straggler; });
+      std::erase_if(others, [&](StoreId store) { return facts.GetStore(store).is_straggler; });
     }
     co_await SealReplicas(attempt, std::move(others));
     // A registration since the proposal may have cleared a sealed_version.
@@ -283,7 +284,7 @@ Task<std::optional<SegmentConfig>> Sealer::ChooseConfig(Attempt& attempt) {
       const bool has_salvaged = co_await SalvageReplicas(attempt);
       if (has_salvaged) continue;
     }
-    if (!config || !MayFindSpareLater(facts, *config)) {
+    if (!config || !MayFindSpareLater(*config)) {
       co_return config;
     }
     co_await Sleep(context_.node.loop, kSparePollInterval);
@@ -295,14 +296,15 @@ std::optional<SegmentConfig> Sealer::BuildConfig(
   const SegmentFacts& facts = attempt.facts;
   const SealEvidence& evidence = attempt.evidence;
   std::optional<SegmentConfig> config;
-  if (requirement) config = BuildSealedConfig(facts, evidence, *requirement);
+  if (requirement)
+    config = rules_.RunRule(BuildSealedConfig, attempt.id, facts, evidence, *requirement);
   if (!config && facts.accepts_data_loss && HasAllReports(facts, evidence)) {
-    config = BuildRecoveredConfig(facts, evidence);
+    config = rules_.RunRule(BuildRecoveredConfig, attempt.id, facts, evidence);
   }
   // If the authority vanished before the others had caught up, they can continue without it.
   const auto can_serve = [&](const ReplicaEntry& entry) {
     return entry.IsCurrent() &&
-           (!detector_.IsUnreachable(entry.store) || facts.get_store(entry.store).is_relayed);
+           (!detector_.IsUnreachable(entry.store) || facts.GetStore(entry.store).is_relayed);
   };
   if (config && std::ranges::none_of(config->replicas, can_serve)) {
     MarkCovered("metadata.authority_lost");
@@ -311,14 +313,14 @@ std::optional<SegmentConfig> Sealer::BuildConfig(
   return config;
 }
 
-bool Sealer::MayFindSpareLater(const SegmentFacts& facts, const SegmentConfig& config) const {
+bool Sealer::MayFindSpareLater(const SegmentConfig& config) const {
   const auto may_be_up = [&](const auto& entry) {
     const StoreExclusions& exclusions = monitor_.GetExclusions(entry.first);
     return !exclusions.is_known && (exclusions.earlier_outage_time == Duration::zero() ||
                                     context_.GetTime() - exclusions.change_time < kReturnTimeout);
   };
   const auto& stores = context_.state.stores;
-  return config.has_owner && !HasTwoCopiesOfNewWrites(facts, config) &&
+  return config.has_owner && CountMemberServers(context_.state, config) < 2 &&
          std::any_of(stores.begin(), stores.end(), may_be_up);
 }
 
@@ -348,7 +350,7 @@ bool Sealer::MayOwnerReachMember(const Attempt& attempt, const SegmentConfig& by
 Task<bool> Sealer::WaitForLease(Attempt& attempt, Time lease_end) {
   SegmentFacts& facts = attempt.facts;
   while (true) {
-    std::optional<SegmentFacts> present = get_facts_(attempt.id);
+    std::optional<SegmentFacts> present = rules_.GetFacts(attempt.id);
     if (!present || present->generation != facts.generation ||
         present->segment.proposal != facts.segment.proposal) {
       co_return false;
@@ -366,7 +368,7 @@ Task<> Sealer::SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed) {
   const Time deadline = context_.GetTime() + kSessionTimeout;
   std::vector<Future<OptionalReport>> replies;
   std::erase_if(unsealed, [&](StoreId store) {
-    if (!attempt.facts.get_store(store).is_relayed) return false;
+    if (!attempt.facts.GetStore(store).is_relayed) return false;
     replies.push_back(SealThroughOwner(attempt, store));
     return true;
   });
@@ -386,6 +388,7 @@ Task<> Sealer::SealReplicas(Attempt& attempt, std::vector<StoreId> unsealed) {
       attempt.evidence.reports.push_back(*report);
     }
     if (!unsealed.empty()) co_await Sleep(context_.node.loop, kPollInterval);
+    rules_.UpdateStores(attempt.id, attempt.facts);
   }
 }
 
@@ -434,6 +437,7 @@ Task<> Sealer::SealOwner(Attempt& attempt) {
   owner_seals_.push_back({&attempt, answered.GetSetter()});
   ScheduleFlush();
   const std::optional<Version> watermark = co_await answered;
+  rules_.UpdateStores(attempt.id, attempt.facts);
   if (!watermark) co_return;
   MarkCovered("metadata.owner_sealed");
   attempt.evidence.owner_watermark = watermark;
@@ -516,7 +520,7 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
       *request.mutable_owner_watermark() = Encode(*watermark);
     }
     const ReportCallback on_done = replies.emplace_back(context_.node.loop).GetSetter();
-    tasks_.Spawn(attempt.facts.get_store(step.store).is_relayed
+    tasks_.Spawn(attempt.facts.GetStore(step.store).is_relayed
                      ? CallRelayedStore(attempt.id.disk, step.store, call, kCatchUpTimeout, on_done)
                      : CallServer(call, kCatchUpTimeout, {{&attempt, step.store, on_done}}));
   }
@@ -531,6 +535,7 @@ Task<> Sealer::CatchUp(Attempt& attempt, std::vector<CatchUpStep> steps) {
     if (report && count != 0) attempt.evidence.reports.push_back(*report);
   }
   losses_.EndCatchUp(attempt.id.disk);
+  rules_.UpdateStores(attempt.id, attempt.facts);
 }
 
 void Sealer::ScheduleFlush() {
@@ -555,7 +560,8 @@ void Sealer::FlushReplicaSeals() {
     request->mutable_seal()->set_store(calls.front().store);
     ServerSession* session = servers_.FindSession(calls.front().store);
     for (const ReplicaCall& call : calls) {
-      const SegmentFacts& facts = call.attempt->facts;
+      SegmentFacts& facts = call.attempt->facts;
+      rules_.UpdateStores(call.attempt->id, facts);
       if (session != nullptr) servers_.FlushUpdate(*session, facts.segment.config.epoch);
       pb::Seal::Segment& segment = *request->mutable_seal()->add_segments();
       EncodeSeal(call.attempt->id, facts, segment);
@@ -590,13 +596,14 @@ Task<> Sealer::CallServer(const pb::Request& request, Duration timeout,
   if (source != 0) sources.push_back(source);
   for (const auto& earlier : request.catch_up().earlier_sources())
     sources.push_back(earlier.store());
-  const std::function<bool()> has_survivor_returned =
-      WatchSurvivors(request, calls.front().attempt->facts);
+  const Attempt& attempt = *calls.front().attempt;
+  const std::vector<StoreId> survivors = ListAbsentSurvivors(request, attempt.facts);
+  const auto is_down = [&](StoreId store) {
+    return rules_.GetStoreFacts(attempt.id, store).liveness == Liveness::kDown;
+  };
   // The target of a catch-up would wait for a hung source until its own timeout.
   const auto is_obsolete = [&] {
-    return has_survivor_returned() || std::ranges::any_of(sources, [&](StoreId store) {
-             return calls.front().attempt->facts.get_store(store).liveness == Liveness::kDown;
-           });
+    return !std::ranges::all_of(survivors, is_down) || std::ranges::any_of(sources, is_down);
   };
   if (const ServerSession* session = servers_.FindSession(calls.front().store)) {
     for (ReplicaCall& call : calls)

@@ -7,25 +7,17 @@
 #include "metadata/leader/membership/failure_detector.h"
 #include "metadata/leader/reconfiguration/accepted_losses.h"
 #include "metadata/leader/reconfiguration/owner_relay.h"
+#include "metadata/leader/reconfiguration/rule_runner.h"
 #include "metadata/rules/seal_rules.h"
 
 namespace petal {
 
-enum class ChangeOutcome {
-  kActivated,
-  kFailed,
-  kWitnessMissing,  // It failed, because a restarted replica may be an old image.
-};
-
 // Runs the epoch changes that need a seal: propose, seal, catch up, activate.
 class Sealer {
  public:
-  // Returns the present facts of a segment; nothing once its disk is deleted.
-  using FactsGetter = std::function<std::optional<SegmentFacts>(SegmentId)>;
-
   Sealer(LeaderContext& context, const StoreMonitor& monitor, ServerSessions& servers,
          GatewaySessions& gateways, FailureDetector& detector, AcceptedLosses& losses,
-         FactsGetter get_facts);
+         RuleRunner& rules);
 
   // Activates a config that follows the facts. A change that cannot be sealed demotes nobody. With
   // `is_owner_silent`, replicas that are down may still serve the owner.
@@ -37,6 +29,7 @@ class Sealer {
  private:
   using OptionalReport = std::optional<ReplicaReport>;
 
+  // Each step that suspends updates the stores of `facts` before it returns.
   struct Attempt {
     SegmentId id;
     SegmentFacts facts;
@@ -51,7 +44,7 @@ class Sealer {
 
   // `attempt` waits for `on_done`.
   struct ReplicaCall {
-    const Attempt* attempt;
+    Attempt* attempt;
     StoreId store;
     ReportCallback on_done;
     Epoch incarnation = 0;
@@ -66,7 +59,7 @@ class Sealer {
                                            const std::optional<Requirement>& requirement) const;
   // New writes would have one copy, although a store that is not known yet may be able to take
   // them.
-  bool MayFindSpareLater(const SegmentFacts& facts, const SegmentConfig& config) const;
+  bool MayFindSpareLater(const SegmentConfig& config) const;
   // Returns whether an isolated member that `bypass` removes may still take the owner's writes.
   bool MayOwnerReachMember(const Attempt& attempt, const SegmentConfig& bypass);
   // Keeps what a failed attempt has revealed, for the attempts that no longer reach its witnesses.
@@ -105,7 +98,7 @@ class Sealer {
   FailureDetector& detector_;
   AcceptedLosses& losses_;
   OwnerRelay relay_{context_, gateways_};
-  FactsGetter get_facts_;
+  RuleRunner& rules_;
   // The seals of this loop iteration, which share their requests.
   std::vector<ReplicaCall> replica_seals_;
   std::vector<OwnerCall> owner_seals_;

@@ -49,16 +49,15 @@ bool HasOnlyLastReserve(const LeaderContext& context, const SegmentFacts& facts,
          ExceedsFill(context, entry.store, kMaxUrgentRepairFill);
 }
 
-// Of the write set.
-size_t CountServers(const GlobalState& state, const SegmentConfig& config) {
+}  // namespace
+
+size_t CountMemberServers(const GlobalState& state, const SegmentConfig& config) {
   absl::flat_hash_set<ServerId> servers;
   for (const ReplicaEntry& entry : config.replicas) {
     if (entry.IsInWriteSet()) servers.insert(state.store_boots.at(entry.store).server);
   }
   return servers.size();
 }
-
-}  // namespace
 
 void SpareChooser::CountInheritedReads(const SegmentConfig& config) {
   if (context_.GetTime() >= added_load_expiry_) {
@@ -121,7 +120,7 @@ StoreId SpareChooser::ChooseSpare(SegmentId id, const SegmentConfig& config,
   if (!has_good_candidate()) monitor_.VisitUpStores(rank_store);
   if (!best) return 0;
   if (best->is_out_of_space &&
-      (CountServers(state, config) > 1 || HasCandidateWithSpace(id, config)))
+      (CountMemberServers(state, config) > 1 || HasCandidateWithSpace(id, config)))
     return 0;
   const StoreId spare = best->store;
   context_.space.ReserveSpare(id, spare);
@@ -158,7 +157,8 @@ void SpareChooser::AdjustForLackOfSpace(SegmentId id, StoreId store, StoreFacts&
 }
 
 bool LacksSpareSpace(const LeaderContext& context, const SegmentFacts& facts,
-                     const SegmentConfig& config) {
+                     const SegmentConfig& config,
+                     absl::FunctionRef<StoreFacts(StoreId)> get_store) {
   if (!config.has_owner) return false;
   if (HasTwoCopiesOfNewWrites(facts, config)) {
     SegmentConfig members_with_space = config;
@@ -168,10 +168,10 @@ bool LacksSpareSpace(const LeaderContext& context, const SegmentFacts& facts,
     return !HasTwoCopiesOfNewWrites(facts, members_with_space);
   }
   const StoreId member = std::ranges::find_if(config.replicas, &ReplicaEntry::IsInWriteSet)->store;
-  const ServerId server = facts.get_store(member).server;
+  const ServerId server = facts.GetStore(member).server;
   return std::ranges::any_of(context.state.store_boots, [&](const auto& entry) {
     if (entry.second.server == server) return false;
-    const StoreFacts store = facts.get_store(entry.first);
+    const StoreFacts store = get_store(entry.first);
     // A new leader keeps the value until it knows every store.
     if (store.liveness == Liveness::kUnknown) return facts.segment.config.lacks_spare_space;
     // That includes a spare that is avoided because it has just refused a write.

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <functional>
 
@@ -41,8 +42,11 @@ class SpareChooser {
   Time added_load_expiry_;
 };
 
+// Returns the number of servers in the write set of `config`.
+size_t CountMemberServers(const GlobalState& state, const SegmentConfig& config);
+
 // Returns the value of `lacks_spare_space` for `config`, which is to follow that of `facts`.
 bool LacksSpareSpace(const LeaderContext& context, const SegmentFacts& facts,
-                     const SegmentConfig& config);
+                     const SegmentConfig& config, absl::FunctionRef<StoreFacts(StoreId)> get_store);
 
 }  // namespace petal
