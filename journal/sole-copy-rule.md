@@ -41,6 +41,8 @@ refused, and a seed of the repair model.
 - Searching relays to every watched server gave a paused server a second connection from each gateway. For a silent server with a verdict, the search now starts after 2 s.
 - A shared disk's gateway took the disk back if at most two servers ran, and would now have held it with a waiting write. It yields, and returns alone only for the last server.
 - The age of a verdict came from a server's first store, which had failed long before. Seed 70229 then missed its 300 ms.
+- The leader first omitted servers without a working device from its list. In seed 70293, such a device recovered while no leader ran, and writes kept one copy. The gateway now asks the server.
+- Any received byte first counted as an answer. A server that could only send kept asking for a tunnel, so writes waited for the whole partition. Now only a round trip counts.
 - In seed 70031, packets of a running server were delayed by up to 500 ms, towards the leader and the gateway at once, and a write had one copy. That is the same evidence as a pause.
   The checker counts a link as interrupted while it delays a packet by `probe_timeout` or more.
 

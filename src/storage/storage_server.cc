@@ -279,6 +279,12 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
   void HandleGatewayRequest(Channel& channel, const pb::Request& request) {
     if (request.has_find_path())
       return leader_.AnswerPathQuery(request.find_path(), Responder(channel, request));
+    if (request.has_check_devices()) {
+      pb::Response response;
+      response.set_has_working_device(std::ranges::any_of(
+          booted_stores_, [](const LocalStore* store) { return store->GetHealth().ok(); }));
+      return Responder(channel, request).Send(std::move(response));
+    }
     if (!request.has_probe()) return HandleRelayedRequest(channel, request);
     const std::string& address = request.probe().address();
     prober_.AnswerProbe(request.probe(), stores_.IsKnownAddress(address),

@@ -64,7 +64,7 @@ void SecondServerWatch::RestoreState(const pb::SavedSecondServerWatch& saved) {
 
 bool SecondServerWatch::MayReach(const Endpoint& endpoint) const {
   const ServerLink& link = *endpoint.link;
-  if (link.GetAnswerTime() > endpoint.ping_time) return true;
+  if (!endpoint.has_working_device) return false;
   if (!endpoint.is_failure_proven) return endpoint.silence < kSecondServerTimeout;
   // The failure detector has tried the other paths, so this gateway only checks its own.
   return !link.IsFailing() &&
@@ -115,16 +115,34 @@ void SecondServerWatch::PingEndpoints() {
   for (auto& [address, endpoint] : endpoints_) {
     ServerLink& link = *endpoint.link;
     endpoint.silence += std::min(now - endpoint.ping_time, kMaxWatchInterval);
-    if (link.GetAnswerTime() > endpoint.ping_time) {
-      endpoint.silence = Duration::zero();
-      endpoint.is_failure_proven = false;
-    }
     endpoint.ping_time = now;
     if (!link.GetChannel()) link.EndReconnectDelay();
     link.SendPing();
+    if (node_.feature_level >= kFeatureLevelV06 && link.GetChannel() &&
+
+        !std::exchange(endpoint.is_checking_devices, true)) {
+      tasks_.Spawn(CheckDevices(address));
+    }
     if (NeedsPathSearch(address)) link.StartPathSearch();
     timer_.StartIfIdle(kMaxWatchInterval, [this] { Poll(); });
   }
+}
+
+Task<> SecondServerWatch::CheckDevices(std::string address) {
+  pb::Request request;
+  request.mutable_check_devices();
+  Future<CallResult> answered =
+      links_.GetLink(address).GetChannel()->Call(request, kSecondServerTimeout);
+  const CallResult result = co_await answered;
+  const auto entry = endpoints_.find(address);
+  if (entry == endpoints_.end()) co_return;
+  Endpoint& endpoint = entry->second;
+  endpoint.is_checking_devices = false;
+  if (!result.ok()) co_return;
+  endpoint.has_working_device = result->has_working_device();
+  endpoint.is_failure_proven = false;
+  endpoint.ping_time = node_.loop.GetTime();
+  endpoint.silence = Duration::zero();
 }
 
 void SecondServerWatch::Poll() {

@@ -58,10 +58,15 @@ class SecondServerWatch {
     Time ping_time;
     // Until `ping_time`, without the time for which this gateway was itself blocked.
     Duration silence{};
+    // Its last answer. The leader's knowledge would not end while no leader runs.
+    bool has_working_device = true;
+    bool is_checking_devices = false;
   };
 
   bool MayReach(const Endpoint& endpoint) const;
   void PingEndpoints();
+  // Only its answer ends a silence: a server behind a one-way partition still sends requests.
+  Task<> CheckDevices(std::string address);
   void Poll();
 
   Node& node_;
@@ -75,6 +80,7 @@ class SecondServerWatch {
   // Of the last call of AdmitSoleCopy.
   Time sole_copy_time_ = Time::min();
   Timer timer_;
+  TaskScope tasks_;
 };
 
 }  // namespace petal

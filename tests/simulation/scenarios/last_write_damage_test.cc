@@ -275,6 +275,44 @@ TEST_F(FullThirdServerTest, WriteInFlightHasTwoCopies) {
   EXPECT_EQ(GetProgress(*third_).last, GetProgress(*left_).last);
 }
 
+class FullFourthServerTest : public FullSpareTest {
+ protected:
+  FullFourthServerTest() : FullSpareTest(/*storage_count=*/4) {}
+};
+
+TEST_F(FullFourthServerTest, DiskWithThreeCopiesKeepsTwoAfterTwoFailures) {
+  cluster_.GetHistory().AllowError(StatusCode::kResourceExhausted);
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  ASSERT_OK(cluster_.CallAdmin(
+      "create_disk",
+      fmt::format("name: 'triple' slot_count: 4 copy_count: 3 size_bytes: {}", kDiskSize)));
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'triple' gateway: 'gateway-0'"));
+  const auto run_request = [&](RequestKind kind) {
+    return cluster_.RunRequest(GetGateway(0), "triple", {kind});
+  };
+  const pb::SegmentInfo segment =
+      cluster_.CallAdmin("show_disk", "name: 'triple'").value().disks(0).segments(0);
+  // In the order of the segment's replicas, with the other server last.
+  std::vector<StorageNode*> servers(4);
+  for (StorageNode& node : cluster_.GetStorageNodes()) {
+    servers[std::ranges::find(segment.replicas(), node.GetName(), &pb::ReplicaInfo::server) -
+            segment.replicas().begin()] = &node;
+  }
+  ASSERT_NO_FATAL_FAILURE(FillStore(*servers[3], 98));
+  simulation_.RunFor(10s);
+  // The first fill has moved the slots of the other disk away.
+  ASSERT_NO_FATAL_FAILURE(FillStore(*servers[3], 98));
+  simulation_.RunFor(1s);
+  ASSERT_OK(run_request(RequestKind::kWrite));
+  servers[1]->PowerOff();
+  servers[2]->PowerOff();
+  ASSERT_OK(run_request(RequestKind::kWrite));
+  ASSERT_OK(run_request(RequestKind::kRead));
+  ASSERT_OK(run_request(RequestKind::kWriteZeroes));
+  EXPECT_EQ(GetStore(*servers[3]).GetProgress({.disk = 2}).last,
+            GetStore(*servers[0]).GetProgress({.disk = 2}).last);
+}
+
 class FullSiblingTest : public FullSpareTest {
  protected:
   FullSiblingTest() : FullSpareTest(/*storage_count=*/2, /*drive_count=*/2) {}

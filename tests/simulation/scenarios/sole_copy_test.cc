@@ -101,6 +101,15 @@ TEST_P(SoleCopyTest, ContinuesOnceTheGatewayLosesThatServer) {
   ASSERT_TRUE(WaitForSuccess(3s));
 }
 
+TEST_P(SoleCopyTest, ServerThatOnlySendsDoesNotCount) {
+  ASSERT_NO_FATAL_FAILURE(RestartSecondServerWithoutLeader());
+  ASSERT_NO_FATAL_FAILURE(StartWaitingRequest());
+  for (const SimulatedNode* node : cluster_.ListNodes()) {
+    network_.BlockLink(node->GetName(), right_->GetName());
+  }
+  ASSERT_TRUE(WaitForSuccess(3s));
+}
+
 TEST_P(SoleCopyTest, NeitherAPauseOfTheGatewayNorANewLeaderEndsTheWait) {
   ASSERT_NO_FATAL_FAILURE(RestartSecondServerWithoutLeader());
   network_.SetLinkLatency(right_->GetName(), "gateway-0", 200ms);
@@ -113,6 +122,19 @@ TEST_P(SoleCopyTest, NeitherAPauseOfTheGatewayNorANewLeaderEndsTheWait) {
   ASSERT_FALSE(WaitForSuccess(30s));
   network_.Heal();
   ASSERT_TRUE(WaitForSuccess(6s));
+}
+
+TEST_P(SoleCopyTest, ServerCountsOnlyWhileItsDeviceWorksAlsoWithoutALeader) {
+  right_->GetDrives().front()->SetHung(true);
+  ASSERT_OK(RunRequest({GetParam()}, 3s));
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
+  simulation_.RunFor(10s);
+  ASSERT_OK(RunRequest({GetParam()}, 5ms));
+  right_->GetDrives().front()->SetHung(false);
+  simulation_.RunFor(1s);
+  ASSERT_EQ(RunRequest({GetParam()}, 10s).code(), StatusCode::kDeadlineExceeded);
+  for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
+  ASSERT_OK(ReadEachCopy());
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, SoleCopyTest,

@@ -16,7 +16,7 @@ constexpr Duration kMaxVerdictAge = 1s;
 
 std::optional<pb::ServerReachability> BuildServerReachability(const LeaderContext& context,
                                                               const StoreMonitor& monitor,
-                                                              ServerSessions& servers,
+                                                              const ServerSessions& servers,
                                                               bool has_sole_copy) {
   const GlobalState& state = context.state;
   std::set<std::string> reached_servers;
@@ -30,13 +30,10 @@ std::optional<pb::ServerReachability> BuildServerReachability(const LeaderContex
   for (const auto& [address, stores] : servers.GetEndpoints()) {
     if (stores.empty()) continue;
     const std::string& name = state.GetServerOf(*stores.begin()).name();
+    if (reached_servers.contains(name)) continue;
     const bool is_down = std::ranges::all_of(stores, [&](StoreId store) {
       return monitor.GetExclusions(store).Contains(ExclusionReason::kDown);
     });
-    const ServerSession* session = servers.FindSession(address);
-    const bool has_only_failed_devices =
-        is_down && session != nullptr && session->applied_epoch != 0;
-    if (reached_servers.contains(name) || has_only_failed_devices) continue;
     if (!is_needed && report.unreached_endpoints_size() == kMaxAdvanceEndpointCount)
       return std::nullopt;
     pb::ServerReachability::Endpoint& endpoint = *report.add_unreached_endpoints();

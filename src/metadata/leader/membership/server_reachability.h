@@ -12,7 +12,7 @@ namespace petal {
 // a gateway that `has_sole_copy`.
 std::optional<pb::ServerReachability> BuildServerReachability(const LeaderContext& context,
                                                               const StoreMonitor& monitor,
-                                                              ServerSessions& servers,
+                                                              const ServerSessions& servers,
                                                               bool has_sole_copy);
 
 }  // namespace petal
