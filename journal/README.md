@@ -21,6 +21,7 @@ each defect.
 - [Defects of 0.4.0 that unreleased work revealed](defects-from-unreleased-work.md)
 - [Design review](design-review.md)
 - [Detecting failures](failure-detection.md)
+- [Failover and repair with three copies](three-copy-failover.md)
 - [Fair queueing between disks](fair-queueing.md)
 - [Gateway threads](gateway-threads.md)
 - [Handshake storms](handshake-storms.md)
