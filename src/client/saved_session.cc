@@ -9,6 +9,8 @@
 namespace petal {
 namespace {
 
+constexpr Duration kPossibleStallAge = 500ms;
+
 void SaveError(const RequestError& error, pb::SavedSession::RequestError& saved) {
   *saved.mutable_status() = Encode(error.status);
   saved.set_time(SaveTime(error.time));
@@ -63,6 +65,7 @@ void DiskSession::SaveState(pb::SavedSession& saved) const {
   *saved.mutable_view() = view_;
   for (const Segment& segment : segments_) segment.SaveState(*saved.add_segments());
   pipeline_.SaveState(*saved.mutable_pipeline());
+  limiter_.SaveState(*saved.mutable_limiter());
   SaveRequestIds(limiter_.GetQueue(), *saved.mutable_throttled_requests());
   SaveRequestIds(deferred_, *saved.mutable_deferred_requests());
   saved.set_generation(generation_);
@@ -91,6 +94,7 @@ void DiskSession::RestoreState(pb::SavedSession& saved) {
   for (int index = 0; index < saved.segments_size(); ++index) {
     segments_.at(index).RestoreState(saved.segments(index), generation_);
   }
+  limiter_.RestoreState(view_.limits(), saved.limiter());
   for (const DiskRequestId id : saved.throttled_requests()) {
     limiter_.RestoreRequest(pipeline_.GetRestoredRequest(id));
   }
@@ -112,6 +116,8 @@ void DiskSession::ResumeRestoredRequests() {
   UpdateChainShares();
   for (Segment& segment : segments_) segment.ResumeSending();
   pipeline_.ResumeRestoredRequests();
+  // A request overtakes a stalled one only in segments that have a lease.
+  if (HasRequestBefore(context_.GetLoop().GetTime() - kPossibleStallAge)) RenewLeases();
   limiter_.SetLimits(view_.limits());
   UpdateFlattener();
   UpdateOwnership();

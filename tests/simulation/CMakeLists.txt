@@ -57,6 +57,9 @@ add_test(NAME simulator_seeds COMMAND petal_simulator --seeds 1-100 --require-ma
          client.reservation_refused metadata.early_evacuation
          space.overwritten_during_failure space.remirrored_when_full
          metadata.move_slots metadata.rejoin_delayed repair.delta_resumed)
+add_test(NAME simulator_seeds_handovers COMMAND petal_simulator --seeds 1-30 --require-marks
+         handover.issued_write handover.merged_request handover.deferred_request)
+set_tests_properties(simulator_seeds_handovers PROPERTIES ENVIRONMENT PETAL_TEST_HANDOVERS=1)
 # The rules that apply during an upgrade.
 add_test(NAME simulator_seeds_level_2 COMMAND petal_simulator --seeds 1-100 --feature-level 2)
 # An expected failure; see journal/seed-failover-beside-expelled-server.md. The schedule of a seed

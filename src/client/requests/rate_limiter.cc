@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "client/saved_client.pb.h"
+#include "client/saved_time.h"
 
 namespace petal {
 
@@ -27,6 +29,19 @@ void RateLimiter::SetLimits(const pb::DiskLimits& limits) {
   bytes_.Configure(static_cast<double>(limits.bytes_per_second()), burst_seconds);
   has_limit_ = limits.iops() != 0 || limits.bytes_per_second() != 0;
   if (!IsEmpty()) timer_.Start(Duration::zero(), [this] { AdmitQueuedRequests(); });
+}
+
+void RateLimiter::SaveState(pb::SavedRateLimiter& saved) const {
+  saved.set_operation_balance(operations_.GetBalance());
+  saved.set_byte_balance(bytes_.GetBalance());
+  saved.set_refill_time(SaveTime(refill_time_));
+}
+
+void RateLimiter::RestoreState(const pb::DiskLimits& limits, const pb::SavedRateLimiter& saved) {
+  SetLimits(limits);
+  operations_.SetBalance(saved.operation_balance());
+  bytes_.SetBalance(saved.byte_balance());
+  refill_time_ = RestoreTime(saved.refill_time());
 }
 
 void RateLimiter::RefundWrite(const Request& request) {

@@ -8,6 +8,10 @@
 
 namespace petal {
 
+namespace pb {
+class SavedRateLimiter;
+}  // namespace pb
+
 // Enforces one disk's IOPS and bandwidth limits. Requests wait here, in the order of their
 // submission, before they hold any lock or sequence number, so nothing else waits for them.
 // The caller's buffers bound the queue.
@@ -31,6 +35,8 @@ class RateLimiter {
 
   bool IsEmpty() const { return queue_.empty(); }
   const std::deque<Request*>& GetQueue() const { return queue_; }
+  void SaveState(pb::SavedRateLimiter& saved) const;
+  void RestoreState(const pb::DiskLimits& limits, const pb::SavedRateLimiter& saved);
   // Queues `request` until the next SetLimits.
   void RestoreRequest(Request& request) { queue_.push_back(&request); }
 
@@ -43,6 +49,8 @@ class RateLimiter {
     void Refill(double seconds);
     double GetWaitSeconds(double cost) const;
     void Charge(double cost) { balance_ -= cost; }
+    double GetBalance() const { return balance_; }
+    void SetBalance(double balance) { balance_ = balance; }
 
    private:
     double rate_ = 0;

@@ -270,6 +270,20 @@ TEST_F(WithdrawnWriteTest, BlockThatAReplicaHasStoredIsNotRefusedAfterASnapshotB
   ASSERT_OK(ReadDisk());
 }
 
+TEST_F(WithdrawnWriteTest, SuccessorProcessContinuesIt) {
+  FillCluster();
+  ReplaceAcknowledgementsWithNoSpace();
+  const Result result = StartRequest(0, "disk", kWriteFirstBlock);
+  ASSERT_OK(cluster_.WaitForMark("client.withdraw_write"));
+  network_.GetOptions().filter_output = nullptr;
+  network_.Partition({"gateway-0"}, {left_->GetName(), right_->GetName()});
+  GetGateway(0).StartHandover();
+  ASSERT_OK(cluster_.WaitForMark("handover.withdrawn_write"));
+  network_.Heal();
+  EXPECT_EQ(WaitForResult(result), StatusCode::kOk);
+  ASSERT_OK(ReadDisk());
+}
+
 TEST_F(WithdrawnWriteTest, TrimThatReplicasKeepRefusingEndsAndUnblocksItsSegment) {
   cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
   ReplaceAcknowledgementsWithNoSpace(IoOperation::kZero);
