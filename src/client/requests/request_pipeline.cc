@@ -169,8 +169,8 @@ bool RequestPipeline::IsStalled(const Request& request) const {
   geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t index, BlockRange blocks) {
     const Segment& segment = segments_[index];
     is_stalled = is_stalled || segment.IsStuck() ||
-                 (is_reading && segment.HasRefusedRead(blocks)) ||
-                 clone_reader_.HasParentRead(index, blocks);
+                 (is_reading &&
+                  (segment.HasRefusedRead(blocks) || clone_reader_.HasParentRead(index, blocks)));
   });
   return is_stalled;
 }

@@ -336,6 +336,15 @@ TEST_F(CloneTest, OwnBlocksServeWhileTheParentIsUnavailable) {
   EXPECT_TRUE(GetGateway(1).ListPendingRequests().empty());
 }
 
+TEST_F(CloneTest, ReadFollowsAPartialWriteThatWaitsForTheParent) {
+  for (StorageNode* node : {left_, right_}) node->Kill();
+  GetGateway(1).SubmitRequest("clone", {RequestKind::kWrite, 0, 512});
+  GetGateway(1).SubmitRequest("clone", kReadFirstBlock);
+  simulation_.RunFor(3s);
+  for (StorageNode* node : {left_, right_}) node->Start();
+  ASSERT_OK(ReadExports());
+}
+
 TEST_F(CloneTest, DetachOfTheParentSnapshotAbortsNoReadOfTheClone) {
   ASSERT_OK(Attach("disk@image"));
   for (StorageNode* node : {left_, right_}) node->Kill();

@@ -31,6 +31,10 @@ AdminWorkload::AdminWorkload(Simulation& simulation, SimulatedCluster& cluster)
   changes_ = DrawSwarm(
       random_, std::array{kCreateDisk, kDeleteDisk, kResizeDisk, kLimitDisk, kDetach, kAttachShared,
                           kAttachForce, kCreateSnapshot, kCreateSnapshot, kDeleteSnapshot});
+  if (cluster.GetConfig().cluster.max_feature_level < kFeatureLevelV06 || random_.DrawChance(0.4))
+    return;
+  std::ranges::copy(DrawSwarm(random_, std::array{kCloneDisk, kFlattenDisk, kRenameDisk}),
+                    std::back_inserter(changes_));
 }
 
 uint32_t AdminWorkload::DrawCopyCount() {
@@ -97,7 +101,7 @@ std::optional<pb::AdminRequest> AdminWorkload::DrawChange(const pb::AdminRespons
   const pb::DiskInfo& disk = random_.DrawElement(listing.disks());
   const std::string& gateway = random_.DrawElement(cluster_.GetGatewayNodes()).GetName();
   const std::string attach_fields = FormatAttachmentFields(disk.name(), gateway);
-  if (disk.attachments().empty() && random_.DrawChance(0.6)) {
+  if (disk.attachments().empty() && change != Change::kRenameDisk && random_.DrawChance(0.6)) {
     return MakeAdminRequest("attach_disk", attach_fields);
   }
   if (three_copy_probability_ > 0 && random_.DrawChance(0.2)) {
@@ -134,10 +138,43 @@ std::optional<pb::AdminRequest> AdminWorkload::DrawChange(const pb::AdminRespons
     case Change::kCreateSnapshot:
     case Change::kDeleteSnapshot:
       return DrawSnapshotChange(disk, change);
+    case Change::kCloneDisk:
+    case Change::kFlattenDisk:
+    case Change::kRenameDisk:
+      return DrawCloneChange(listing, disk, change);
     case Change::kCreateDisk:
       break;
   }
   return std::nullopt;
+}
+
+std::optional<pb::AdminRequest> AdminWorkload::DrawCloneChange(const pb::AdminResponse& listing,
+                                                               const pb::DiskInfo& disk,
+                                                               Change change) {
+  if (change == Change::kRenameDisk) {
+    if (!disk.attachments().empty()) {
+      return MakeAdminRequest("detach_disk",
+                              FormatAttachmentFields(disk.name(), disk.attachments(0)));
+    }
+    const bool is_in_use =
+        !disk.owner().empty() ||
+        std::ranges::any_of(disk.snapshots(), &pb::SnapshotInfo::attachments_size);
+    if (is_in_use) return std::nullopt;
+    return MakeAdminRequest("rename_disk", fmt::format("name: '{}' new_name: 'disk{}'", disk.name(),
+                                                       next_name_index_++));
+  }
+  if (change == Change::kFlattenDisk && !disk.parent().empty()) {
+    return MakeAdminRequest("flatten_disk",
+                            fmt::format("name: '{}' action: {}", disk.name(),
+                                        random_.DrawChance(0.2) ? "CANCEL" : "START"));
+  }
+  if (disk.snapshots().empty()) return DrawSnapshotChange(disk, Change::kCreateSnapshot);
+  if (listing.disks_size() >= kMaxDiskCount) return std::nullopt;
+  const uint32_t copy_count = DrawCopyCount();
+  return MakeAdminRequest(
+      "create_disk",
+      fmt::format("name: 'disk{}' parent: '{}@{}' copy_count: {}", next_name_index_++, disk.name(),
+                  random_.DrawElement(disk.snapshots()).name(), copy_count));
 }
 
 std::optional<pb::AdminRequest> AdminWorkload::DrawSnapshotChange(const pb::DiskInfo& disk,
@@ -154,6 +191,9 @@ std::optional<pb::AdminRequest> AdminWorkload::DrawSnapshotChange(const pb::Disk
   const pb::SnapshotInfo& snapshot = random_.DrawElement(disk.snapshots());
   const std::string name = disk.name() + "@" + snapshot.name();
   const bool is_attached = !snapshot.attachments().empty();
+  if (change == Change::kDeleteSnapshot && !snapshot.clones().empty()) {
+    return MakeAdminRequest("flatten_disk", fmt::format("name: '{}'", snapshot.clones(0)));
+  }
   if (change == Change::kDeleteSnapshot) {
     return is_attached ? MakeAdminRequest("detach_disk",
                                           FormatAttachmentFields(name, snapshot.attachments(0)))

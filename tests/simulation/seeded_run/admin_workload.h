@@ -38,11 +38,16 @@ class AdminWorkload {
     kAttachForce,
     kCreateSnapshot,
     kDeleteSnapshot,
+    kCloneDisk,
+    kFlattenDisk,
+    kRenameDisk,
   };
 
   Task<> RunChanges();
   Task<Status> RunChange();
   std::optional<pb::AdminRequest> DrawChange(const pb::AdminResponse& listing);
+  std::optional<pb::AdminRequest> DrawCloneChange(const pb::AdminResponse& listing,
+                                                  const pb::DiskInfo& disk, Change change);
   std::optional<pb::AdminRequest> DrawSnapshotChange(const pb::DiskInfo& disk, Change change);
 
   Random& random_;

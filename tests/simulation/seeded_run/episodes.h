@@ -68,6 +68,10 @@ Status RunOverlappingDriveDamage(Run& run);
 Status RunImageAfterPowerLoss(Run& run);
 Status RunImagesOfAllServers(Run& run);
 
+// In clone_episodes.cc.
+Status RunCloneCreation(Run& run);
+Status RunFlatten(Run& run);
+
 // recovery_episodes.cc
 Status RunMetadataDisaster(Run& run);
 

@@ -17,15 +17,19 @@ Status RecoverUnavailableDisks(Run& run, const std::vector<std::string>& warning
   run.io_workload.Stop();
   run.simulation.RunFor(20s);
   PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, run.cluster.CallAdmin("list_disks"));
+  std::vector<std::string> names;
+  bool has_timed_out = false;
   for (const pb::DiskInfo& disk : listing.disks()) {
-    if (disk.health() != "unavailable" || !IsNamedAsUnavailable(warnings, disk.name())) continue;
+    // The clones of an unavailable disk must be detached too.
+    const bool is_named = IsNamedAsUnavailable(warnings, disk.name());
+    if (disk.health() != "unavailable" || (!is_named && disk.parent().empty())) continue;
+    if (is_named) names.push_back(disk.name());
     for (const pb::SnapshotInfo& snapshot : disk.snapshots()) {
       PETAL_RETURN_IF_ERROR(
           run.DetachExport(disk.name() + "@" + snapshot.name(), snapshot.attachments()));
     }
     // detach_disk times out if it cannot fence a former owner. recover_disk fails unless it has
     // removed the attachment.
-    bool has_timed_out = false;
     for (const std::string& gateway : disk.attachments()) {
       Status status =
           run.cluster.CallAdmin("detach_disk", FormatAttachmentFields(disk.name(), gateway))
@@ -33,11 +37,13 @@ Status RecoverUnavailableDisks(Run& run, const std::vector<std::string>& warning
       if (!status.ok() && !absl::IsDeadlineExceeded(status)) return status;
       has_timed_out |= !status.ok();
     }
-    PETAL_RETURN_IF_ERROR(
-        run.cluster.CallAdmin("recover_disk", fmt::format("name: '{}'", disk.name())).status());
-    // Its retries must end before the next attachment.
-    if (has_timed_out) run.simulation.RunFor(5s);
   }
+  for (const std::string& name : names) {
+    PETAL_RETURN_IF_ERROR(
+        run.cluster.CallAdmin("recover_disk", fmt::format("name: '{}'", name)).status());
+  }
+  // Its retries must end before the next attachment.
+  if (has_timed_out) run.simulation.RunFor(5s);
   return run.AttachEverything();
 }
 

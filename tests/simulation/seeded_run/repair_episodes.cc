@@ -181,10 +181,22 @@ Status RunDiskRecovery(Run& run) {
   run.io_workload.Stop();
   run.faults.Heal();
   run.simulation.RunFor(20s);
-  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, run.cluster.CallAdmin("list_disks"));
+  PETAL_ASSIGN_OR_RETURN(pb::AdminResponse listing, run.cluster.CallAdmin("list_disks"));
+  // Clones precede their parents, and are deleted with their parent's data.
+  std::sort(
+      listing.mutable_disks()->begin(), listing.mutable_disks()->end(),
+      [](const pb::DiskInfo& left, const pb::DiskInfo& right) { return left.id() > right.id(); });
   for (const pb::DiskInfo& disk : listing.disks()) {
     if (disk.health() != "unavailable") continue;
     PETAL_RETURN_IF_ERROR(ReleaseDisk(run, disk));
+    const auto is_lost_parent = [&](const pb::DiskInfo& other) {
+      return disk.parent().starts_with(other.name() + "@") && other.health() == "unavailable";
+    };
+    if (std::ranges::any_of(listing.disks(), is_lost_parent)) {
+      PETAL_RETURN_IF_ERROR(
+          run.cluster.CallAdmin("delete_disk", fmt::format("name: '{}'", disk.name())).status());
+      continue;
+    }
     GatewayNode& gateway = run.random.DrawElement(run.cluster.GetGatewayNodes());
     PETAL_RETURN_IF_ERROR(
         run.cluster.CallAdmin("recover_disk", fmt::format("name: '{}'", disk.name())).status());

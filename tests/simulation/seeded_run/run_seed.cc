@@ -71,6 +71,8 @@ constexpr auto kEpisodes = std::to_array<Episode>({
     {"revoked owner", RunRevokedOwner},
     {"slow snapshot cut", RunSlowSnapshotCut},
     {"snapshot churn", RunSnapshotChurn},
+    {"clone creation", RunCloneCreation},
+    {"flatten", RunFlatten},
     {"full logs", RunFullLogs},
     {"interrupted sync", RunInterruptedSync},
     {"interrupted merge", RunInterruptedMerge},
@@ -89,11 +91,14 @@ constexpr auto kEpisodes = std::to_array<Episode>({
 std::vector<Episode> DrawEpisodes(Run& run) {
   const std::vector<Episode> swarm = DrawSwarm(run.random, kEpisodes);
   std::vector<Episode> episodes = {{"create disks", CreateDisks}};
+  const uint64_t clone_count = run.random.DrawOneOf({0, 0, 0, 1, 2});
+  episodes.insert(episodes.end(), clone_count, {"clone creation", RunCloneCreation});
   if (run.config.has_small_drives) episodes.push_back({"full logs", RunFullLogs});
   if (run.config.has_small_drives) episodes.push_back({"full drives", RunFullDrives});
   for (size_t index = 0; index < run.config.episode_count; ++index) {
     episodes.push_back(run.random.DrawChance(0.25) ? kEpisodes[0] : run.random.DrawElement(swarm));
   }
+  if (clone_count != 0 && run.random.DrawChance(0.5)) episodes.push_back({"flatten", RunFlatten});
   // Few runs of these reach their rarest branch, so they are drawn more often than the swarm would.
   if (run.random.DrawChance(0.25)) episodes.push_back({"interrupted merge", RunInterruptedMerge});
   if (run.random.DrawChance(0.2)) {

@@ -1,0 +1,133 @@
+#include <fmt/format.h>
+
+#include "client/clones/flatten_driver.h"
+#include "protocol/geometry.h"
+#include "simulation/seeded_run/episodes.h"
+
+namespace petal {
+namespace {
+
+// It keeps the data within the drives.
+constexpr int kMaxDiskCountWithClones = 4;
+
+// Writes and zeroes random ranges, some of them unaligned.
+Status ChangeRanges(Run& run, const pb::DiskInfo& disk) {
+  GatewayNode& gateway =
+      *std::ranges::find(run.cluster.GetGatewayNodes(), disk.attachments(0), &GatewayNode::GetName);
+  for (uint64_t count = run.random.DrawBetween(1, 8); count > 0; --count) {
+    const uint64_t unit = run.random.DrawOneOf<uint64_t>({512, kBlockSize});
+    const uint64_t max_length =
+        run.random.DrawOneOf({8 * kBlockSize, 2 * kStripeSize, disk.size_bytes()});
+    const uint64_t length =
+        run.random.DrawBetween(1, std::min(max_length, disk.size_bytes()) / unit) * unit;
+    const uint64_t offset = run.random.DrawBetween(0, (disk.size_bytes() - length) / unit) * unit;
+    const bool is_zero = run.random.DrawChance(disk.parent().empty() ? 0.15 : 0.5);
+    const Status status = run.cluster.RunRequest(
+        gateway, disk.name(),
+        {is_zero ? RequestKind::kWriteZeroes : RequestKind::kWrite, offset, length});
+    // The History checks the other errors.
+    if (absl::IsDeadlineExceeded(status)) return status;
+  }
+  return absl::OkStatus();
+}
+
+// Creates a snapshot of `disk` under load, and returns its full name.
+StatusOr<std::string> CreateLoadedSnapshot(Run& run, const pb::DiskInfo& disk) {
+  PETAL_RETURN_IF_ERROR(ChangeRanges(run, disk));
+  run.io_workload.StartBursts();
+  const std::string name = fmt::format("base{}", run.simulation.GetEventCount());
+  PETAL_RETURN_IF_ERROR(
+      run.cluster
+          .CallAdmin("create_snapshot", fmt::format("disk: '{}' snapshot: '{}'", disk.name(), name))
+          .status());
+  return disk.name() + "@" + name;
+}
+
+StatusOr<pb::AdminResponse> ListAttachedDisks(Run& run) {
+  PETAL_RETURN_IF_ERROR(run.Stabilize());
+  PETAL_RETURN_IF_ERROR(run.AttachEverything());
+  return run.cluster.CallAdmin("list_disks");
+}
+
+bool LacksSpace(const Run& run, const Status& status) {
+  return run.config.has_small_drives && absl::IsResourceExhausted(status);
+}
+
+Task<> FlattenDisk(SimulatedCluster& cluster, std::string name, std::string gateway,
+                   std::optional<Status>& result) {
+  SimulatedProcess& process = cluster.GetAdminProcess();
+  const ClientOptions options{.cluster = cluster.GetConfig().cluster, .name = gateway};
+  const std::function ignore_progress = [](const pb::DiskInfo&) { return absl::OkStatus(); };
+  const StatusOr<pb::DiskInfo> disk =
+      co_await DriveFlatten(process, process.GetNetwork(), options, name, 24h, ignore_progress);
+  result = disk.status();
+}
+
+}  // namespace
+
+Status RunCloneCreation(Run& run) {
+  if (run.config.cluster.cluster.max_feature_level < kFeatureLevelV06) return absl::OkStatus();
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, ListAttachedDisks(run));
+  if (listing.disks().empty() || listing.disks_size() >= kMaxDiskCountWithClones)
+    return absl::OkStatus();
+  const StatusOr<std::string> parent =
+      CreateLoadedSnapshot(run, run.random.DrawElement(listing.disks()));
+  Status status = parent.status();
+  if (status.ok()) {
+    status =
+        run.cluster
+            .CallAdmin("create_disk", fmt::format("name: 'clone{}' parent: '{}' copy_count: {}",
+                                                  run.simulation.GetEventCount(), *parent,
+                                                  run.admin_workload.DrawCopyCount()))
+            .status();
+  }
+  if (!LacksSpace(run, status)) PETAL_RETURN_IF_ERROR(status);
+  return run.AttachEverything();
+}
+
+// A clone is flattened among faults, by its gateway or by the command's.
+Status RunFlatten(Run& run) {
+  PETAL_RETURN_IF_ERROR(RunCloneCreation(run));
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, ListAttachedDisks(run));
+  std::vector<pb::DiskInfo> clones;
+  std::ranges::copy_if(listing.disks(), std::back_inserter(clones),
+                       [](const pb::DiskInfo& disk) { return !disk.parent().empty(); });
+  if (clones.empty()) return absl::OkStatus();
+  const pb::DiskInfo& clone = run.random.DrawElement(clones);
+  for (int count = clone.snapshots_size(); count < 2 && run.random.DrawChance(0.6); ++count) {
+    const Status status = CreateLoadedSnapshot(run, clone).status();
+    if (!LacksSpace(run, status)) PETAL_RETURN_IF_ERROR(status);
+  }
+  PETAL_RETURN_IF_ERROR(ChangeRanges(run, clone));
+  PETAL_RETURN_IF_ERROR(run.AttachEverything());
+  if (run.random.DrawChance(0.2))
+    PETAL_RETURN_IF_ERROR(run.DetachExport(clone.name(), clone.attachments()));
+  if (run.random.DrawChance(0.3)) run.StartRepair();
+  if (run.random.DrawChance(0.3)) run.faults.Crash(run.faults.DrawStorageNode());
+
+  RecordFault("flatten", clone.name());
+  std::optional<Status> result;
+  TaskScope command;
+  command.Spawn(FlattenDisk(run.cluster, clone.name(),
+                            fmt::format("flatten-{}", run.simulation.GetEventCount()), result));
+  for (uint64_t count = run.random.DrawBetween(1, 6); count > 0; --count) {
+    run.io_workload.StartBursts();
+    run.io_workload.StartDenseWrites();
+    run.cluster.WaitForMark("client.fill", 1s).IgnoreError();
+    if (run.random.DrawChance(0.3)) run.StartPartialWrites(run.faults.DrawStorageNode());
+    if (run.random.DrawChance(0.3))
+      run.faults.Crash(run.random.DrawElement(run.cluster.GetGatewayNodes()));
+    run.faults.InjectOrEndFault(/*may_crash=*/true);
+    run.RunForRandomDuration();
+  }
+  run.faults.Heal();
+  if (!run.simulation.RunUntil([&] { return result.has_value(); },
+                               SimulatedCluster::kHealthTimeout)) {
+    return absl::DeadlineExceededError("the flatten did not finish after healing");
+  }
+  if (!LacksSpace(run, *result)) PETAL_RETURN_IF_ERROR(*result);
+  PETAL_RETURN_IF_ERROR(ListAttachedDisks(run).status());
+  return run.CompareCopies();
+}
+
+}  // namespace petal
