@@ -1,6 +1,7 @@
 """Checks that requests were answered, in time and without an error: P4, P7 and P8."""
 
 import functools
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -78,6 +79,20 @@ def is_moving(record: Record, disk: str, start: float, end: float) -> bool:
     return len({load.nodes[0] for load in list_attached_loads(record, disk, start, end)}) > 1
 
 
+def list_segment_exemptions(record: Record, topology: Topology, gateway: str,
+                            disk: str) -> dict[int, list[Interval]]:
+    """Until it is flattened, a clone also needs the same segment of its parent."""
+    by_segment = topology.list_unavailable_intervals(record, gateway, disk)
+    if parent := record.find_parent(disk):
+        unlink_time = min((event.end for event in record.list_events("flatten")
+                           if event.disk == disk and not event.error), default=math.inf)
+        inherited = list_segment_exemptions(record, topology, gateway, parent[0])
+        for segment, intervals in inherited.items():
+            by_segment[segment] += [(start, min(end, unlink_time)) for start, end in intervals
+                                    if start < unlink_time]
+    return by_segment
+
+
 def measure_export_stalls(record: Record, topology: Topology,
                           requests: list[Request]) -> Iterator[Stall]:
     """Measures `requests`, which have one gateway and one disk or its snapshots."""
@@ -86,7 +101,7 @@ def measure_export_stalls(record: Record, topology: Topology,
     by_gateway = list_gateway_exemptions(record, topology, gateway)
     by_client = {client_id: list_client_exemptions(record, topology, record.clients[client_id])
                  for client_id in {request.client_id for request in requests}}
-    by_segment = topology.list_unavailable_intervals(record, gateway, client.disk)
+    by_segment = list_segment_exemptions(record, topology, gateway, client.disk)
     # Linux holds the block device's invalidate_lock until a trim or write-zeroes completes.
     serialized = [request for request in requests if request.kind in ("trim", "zero")
                   and record.clients[request.client_id].is_guest]
@@ -254,6 +269,11 @@ def check_errors(record: Record) -> Iterator[Violation]:
         if request.error and not is_error_expected(record, request, crashes, full_intervals):
             yield Violation("unexpected error",
                             f"{request.error}: the {record.describe_request(request)}")
+    for flatten in record.list_events("flatten"):
+        if flatten.error and not ("no space" in flatten.error and any(
+                full.overlaps(flatten.start, flatten.end) for full in full_intervals)):
+            yield Violation("unexpected error",
+                            f"in [{flatten.start:.6f}, {flatten.end:.6f}]: {flatten.error}")
     # Only a change of a disk's owner aborts a snapshot.
     gateways = {client.nodes[0] for client in record.clients.values()}
     owner_changes = [event for event in record.list_events("outage", "crash", "fence")

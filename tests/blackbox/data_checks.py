@@ -1,6 +1,7 @@
 """Checks the data that reads returned: P1, P2, P3, P5 and P6."""
 
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -61,6 +62,12 @@ def build_histories(record: Record, disk: str,
     for interval in intervals:
         for block, operation in split_request(*interval):
             histories[block].append(operation)
+    if parent := record.find_parent(disk):
+        # A clone starts with what was read from its parent.
+        for read in record.list_requests(*parent):
+            if read.kind == "read" and not read.error:
+                for block, operation in split_request(read, -math.inf, -1):
+                    histories[block].append(operation._replace(is_write=True))
     return histories
 
 
@@ -114,9 +121,15 @@ def check_snapshot_cut(record: Record, snapshot: Event,
                 return
 
 
+def index_writes(record: Record, disk: str) -> dict[int, Request]:
+    """Returns the writes to `disk` and to its ancestors, by their value."""
+    parent = record.find_parent(disk)
+    return {request.written_value: request for request in record.list_requests(disk)
+            if request.kind == "write"} | (index_writes(record, parent[0]) if parent else {})
+
+
 def check_disk_data(record: Record, disk: str) -> Iterator[Violation]:
-    writes = {request.written_value: request for request in record.list_requests(disk)
-              if request.kind == "write"}
+    writes = index_writes(record, disk)
     for block, history in sorted(build_histories(record, disk, writes).items()):
         if (read := find_unexplained_operation(history)) is not None:
             yield Violation(classify_read(record, block, read, writes),

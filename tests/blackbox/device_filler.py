@@ -61,6 +61,8 @@ def check_overwrites(uri: str) -> None:
 def fill_devices(recorder: Recorder) -> Iterator[str]:
     """Keeps the devices at the limit for new data during the block. Yields the filler's URI."""
     disk, gateway = f"filler-{recorder.seed}-{next(recorder.ids)}", recorder.gateways[0]
+    with recorder.snapshot_lock:
+        recorder.is_filling = True
     with recorder.log_interval("full"):
         recorder.run_petal("disk", "create", disk, "--size", FILLER_DISK_SIZE)
         uri = recorder.run_petal("disk", "attach", disk, "--gateway", gateway)
@@ -71,3 +73,4 @@ def fill_devices(recorder: Recorder) -> Iterator[str]:
         recorder.run_repeatable_command("disk", "detach", disk, "--gateway", gateway)
         recorder.run_petal("disk", "delete", disk)
         time.sleep(RECLAIM_SECONDS)
+    recorder.is_filling = False

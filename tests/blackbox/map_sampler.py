@@ -57,7 +57,7 @@ class MapSampler:
         while not stop.is_set():
             # The queries fail while there is no leader, and no map changes then.
             with contextlib.suppress(ClusterError):
-                for disk in self.recorder.disks:
+                for disk in self.recorder.disks + self.recorder.temporary_disks:
                     self.sample_disk(disk)
                 self.sample_servers()
             stop.wait(SAMPLE_INTERVAL_SECONDS)

@@ -63,7 +63,8 @@ class Event:
 
     kind       fields
     cluster    `nodes` are the metadata servers.
-    disk       `disk` was created with `cell_count` cells.
+    disk       `disk` was created with `cell_count` cells, as a clone of `parent` if that is set.
+    flatten    `disk flatten DISK` ran. `error` is set if it failed.
     load       Client `client_id` sent random requests to `disk` through gateway `nodes[0]`.
                With `is_guest`, they passed through a Linux guest.
     scan       Likewise, but it read all of `disk` once, or its snapshot `name` if that is set.
@@ -80,7 +81,7 @@ class Event:
     """
 
     kind: Literal["cluster", "disk", "load", "scan", "snapshot", "attach", "fence", "outage",
-                  "crash", "partition", "slowdown", "full", "map", "expulsion"]
+                  "crash", "partition", "slowdown", "full", "map", "expulsion", "flatten"]
     start: float
     end: float
     disk: str = ""
@@ -93,6 +94,7 @@ class Event:
     generation: int = 0
     segments: list[list[list[str]]] = dataclasses.field(default_factory=list)
     is_guest: bool = False
+    parent: str = ""
 
     def contains(self, start: float, end: float) -> bool:
         return self.start <= start and end <= self.end
@@ -113,6 +115,14 @@ class Record:
 
     def list_events(self, *kinds: str) -> list[Event]:
         return [event for event in self.events if event.kind in kinds]
+
+    def find_parent(self, disk: str) -> tuple[str, str] | None:
+        """Returns the disk and the snapshot name from which `disk` was cloned."""
+        for event in self.list_events("disk"):
+            if event.disk == disk and event.parent:
+                parent_disk, _, name = event.parent.partition("@")
+                return parent_disk, name
+        return None
 
     def list_maps(self, disk: str) -> list[Event]:
         return sorted((event for event in self.list_events("map") if event.disk == disk),

@@ -25,6 +25,7 @@ TIMEOUT_SECONDS = 120
 DISK_SIZE = 16 << 20
 CELL_COUNT = DISK_SIZE // BLOCK_SIZE * CELLS_PER_BLOCK
 LIVE_SNAPSHOT_LIMIT = 4
+PARENT_LOAD_SECONDS = 1.0
 
 
 class ClusterError(Exception):
@@ -71,11 +72,15 @@ class Recorder:
         self.disks: list[str] = []
         # By disk, between faults.
         self.copy_counts: dict[str, int] = {}
+        # They have a load too, but no fault waits for their progress or moves them.
+        self.temporary_disks: list[str] = []
         self.load_clients: dict[str, Client] = {}
         self.running_clients: dict[int, Client] = {}
         self.live_snapshots: list[tuple[str, str]] = []
         # Another thread holds this to suspend cycle_snapshots().
         self.snapshot_lock = threading.Lock()
+        # It is set under snapshot_lock.
+        self.is_filling = False
         self.ids = itertools.count(1)
         directory.mkdir(parents=True)
 
@@ -122,6 +127,17 @@ class Recorder:
         with self.log_interval("disk", disk=disk, cell_count=CELL_COUNT):
             self.run_petal("disk", "create", disk, "--size", DISK_SIZE, "--copies", copy_count)
 
+    def create_clone(self, disk: str, parent_disk: str, copy_count: int) -> str:
+        """Clones a new snapshot, and returns its full name; "" if the snapshot was aborted."""
+        if not (name := self.record_snapshot(parent_disk)):
+            return ""
+        self.scan_snapshot(parent_disk, name, self.gateways[0])
+        parent = f"{parent_disk}@{name}"
+        with self.log_interval("disk", disk=disk, cell_count=CELL_COUNT, parent=parent):
+            self.run_petal("disk", "clone", parent, f"new-{disk}", "--copies", copy_count)
+            self.run_petal("disk", "rename", f"new-{disk}", disk)
+        return parent
+
     def start_load(self, disk_count: int, gateways: list[str], metadata_servers: list[str],
                    copy_counts: Sequence[int] = (2, 3)) -> None:
         """The disks take `copy_counts` in turn, from an index that depends on the seed."""
@@ -130,7 +146,14 @@ class Recorder:
         for index in range(disk_count):
             disk = f"check-{self.seed}-{index}"
             self.copy_counts[disk] = copy_counts[(self.seed + index) % len(copy_counts)]
-            self.create_disk(disk, self.copy_counts[disk])
+            if index % 4 < 2:
+                self.create_disk(disk, self.copy_counts[disk])
+            else:
+                # It has the same copy count.
+                parent_disk = self.disks[index - 2]
+                self.wait_for_progress([parent_disk], TIMEOUT_SECONDS)
+                time.sleep(PARENT_LOAD_SECONDS)
+                self.create_clone(disk, parent_disk, self.copy_counts[disk])
             self.disks.append(disk)
             self.load_clients[disk] = self.start_client(
                 "load", disk, gateways[index % len(gateways)])
@@ -234,14 +257,19 @@ class Recorder:
         for disk in self.disks:
             self.run_petal("disk", "scrub", disk)
 
-    def create_snapshot(self, disk: str) -> None:
+    def record_snapshot(self, disk: str) -> str:
+        """Creates a snapshot, and returns its name; "" if the command failed."""
         name = f"snapshot-{next(self.ids)}"
         with self.log_interval("snapshot", disk=disk, name=name) as event:
             try:
                 self.run_petal("snapshot", "create", f"{disk}@{name}")
-                self.live_snapshots.append((disk, name))
             except ClusterError as error:
                 event.error = str(error)
+        return "" if event.error else name
+
+    def create_snapshot(self, disk: str) -> None:
+        if name := self.record_snapshot(disk):
+            self.live_snapshots.append((disk, name))
 
     def scan_snapshot(self, disk: str, name: str, gateway: str) -> None:
         self.wait_for_scan(self.start_client("scan", disk, gateway, snapshot_name=name))

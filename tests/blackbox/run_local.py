@@ -5,6 +5,7 @@ The binary is $PETAL_BINARY, or build/petal. The output directory keeps the reco
 """
 
 import argparse
+import contextlib
 import itertools
 import random
 import sys
@@ -14,6 +15,7 @@ from pathlib import Path
 
 from background_task import run_in_background
 from check_record import STALL_LIMIT_SECONDS, check_record, format_report
+from clone_cycler import cycle_clones
 from disk_resizer import resize_until_stopped
 from guest_recorder import GuestRecorder
 from joint_copy_faults import JOINT_COPY_FAULT_NAMES, JointCopyInjector
@@ -66,8 +68,13 @@ def record_run(cluster: local_cluster.LocalCluster, recorder: Recorder,
     recorder.start_load(arguments.disks, nodes.gateways, nodes.metadata_servers, arguments.copies)
     injector_class = PartitionInjector if arguments.partitions else JointCopyInjector
     with run_in_background(MapSampler(recorder).sample_until_stopped):
-        with run_in_background(partial(resize_until_stopped, recorder)), run_in_background(
-                lambda stop: recorder.cycle_snapshots(stop, SNAPSHOT_INTERVAL_SECONDS)):
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(run_in_background(partial(resize_until_stopped, recorder)))
+            stack.enter_context(run_in_background(
+                lambda stop: recorder.cycle_snapshots(stop, SNAPSHOT_INTERVAL_SECONDS)))
+            # Each of its clones would have to boot a guest.
+            if not arguments.vhost_user:
+                stack.enter_context(run_in_background(partial(cycle_clones, recorder)))
             inject_faults(injector_class(nodes, arguments.seed, arguments.stall_limit), arguments)
         recorder.stop_clients()
         read_back_copies(nodes)

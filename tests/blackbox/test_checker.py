@@ -6,7 +6,7 @@ from cell_data import CORRUPT, UNKNOWN, ZERO, decode_cells, decode_extents, enco
 from check_record import check_record
 from record import CELLS_PER_STRIPE, DISCONNECTED, NO_SPACE, UNANSWERED, Event, Record, Request
 
-OWNER, NEW_OWNER, SNAPSHOT_READER, SCANNER = 1, 2, 3, 4
+OWNER, NEW_OWNER, SNAPSHOT_READER, SCANNER, CLONE_OWNER = 1, 2, 3, 4, 5
 METADATA_SERVERS = ["metadata-0", "metadata-1", "metadata-2"]
 STORAGE_SERVERS = ["storage-0", "storage-1", "storage-2"]
 STALL_LIMIT_SECONDS = 10
@@ -49,6 +49,20 @@ def find_failed_checks(requests, events=(), cell_count=0, move_time=0, is_guest=
         Event("scan", 0, 99, "disk", nodes=["gateway-0"], client_id=SCANNER),
         make_map(0, {0: "current", 1: "current"}, end=first_change), *events], requests)
     return {violation.check for violation in check_record(record, STALL_LIMIT_SECONDS)}
+
+
+@pytest.mark.parametrize("requests, expected_checks", [
+    ([make_read(7, 40, 41, CLONE_OWNER)], set()),
+    ([make_read(8, 40, 41, CLONE_OWNER)], {"linearizability"}),
+    ([make_read(ZERO, 40, 41, CLONE_OWNER)], {"linearizability"}),
+    ([make_write(ZERO, 38, 39, client_id=CLONE_OWNER), make_read(7, 40, 41, CLONE_OWNER)],
+     {"linearizability"}),
+])
+def test_clone_starts_as_its_parent_snapshot(requests, expected_checks):
+    events = [SNAPSHOT, Event("disk", 32, 33, "clone", parent="disk@first"),
+              Event("load", 34, 99, "clone", nodes=["gateway-0"], client_id=CLONE_OWNER)]
+    parent_requests = [make_write(7, 1, 2), make_write(8, 20, 21), make_snapshot_read(7, ZERO)]
+    assert find_failed_checks(parent_requests + requests, events) == expected_checks
 
 
 def test_cells_describe_their_write_and_position():
