@@ -123,7 +123,8 @@ def test_io_continues_without_metadata_servers(cluster):
     assert has_pattern(idle_uri, seed=2)
 
 
-def test_data_loss_is_accepted_with_a_dead_gateway_and_one_server_left(cluster):
+@pytest.mark.parametrize("is_restarted_first", [False, True])
+def test_data_loss_is_accepted_with_a_dead_gateway_and_one_server_left(cluster, is_restarted_first):
     write_pattern(cluster.create_attached_disk("vm", "64M"), seed=1, length=16 * MIB)
     cluster.kill_nodes("gateway-0", "storage-0", "storage-1", signal_number=signal.SIGSTOP)
     cluster.kill_nodes("gateway-0", "storage-0", "storage-1")
@@ -131,8 +132,15 @@ def test_data_loss_is_accepted_with_a_dead_gateway_and_one_server_left(cluster):
     cluster.manage("add-servers", "--count", 1)
     error = cluster.get_error("disk", "detach", "vm", "--gateway", "gateway-0")
     assert "continue with `petal disk recover`" in error
-    cluster.run("disk", "recover", "vm", "--accept-data-loss")
+    recovery = ("disk", "recover", "vm", "--accept-data-loss")
+    assert "--gateway-stopped" in cluster.get_error(*recovery)
+    if not is_restarted_first:
+        cluster.run(*recovery, "--gateway-stopped")
     cluster.manage("start-node", "gateway-0")
+    if is_restarted_first:
+        wait_until(lambda: cluster.run_json("status")["gateways"][0]["connected"],
+                   "the gateway is connected")
+        cluster.run(*recovery)
     uri = cluster.attach_disk("vm")
     write_pattern(uri, seed=2)
     assert has_pattern(uri, seed=2)

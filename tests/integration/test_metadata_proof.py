@@ -70,6 +70,10 @@ def test_old_image_without_a_witness_waits(new_cluster: LocalCluster, tmp_path: 
         cluster.stop_node(node)
         cluster.erase_data(node)
     cluster.run("metadata", "recover", "--node-config", cluster.directory / "metadata-1/node.toml")
+    cluster.manage("start-node", "metadata-1")
+    # It was the only member of its write sets, and has rebooted.
+    wait_for_status(cluster, "server trust storage-1")
+    cluster.run("server", "trust", "storage-1")
     cluster.manage("up")
     assert [disk["name"] for disk in cluster.run_json("disk", "list")] == ["disk", "later"]
     assert_serves(cluster, seed=2)

@@ -116,7 +116,7 @@ def test_devices_of_0_3_0_without_a_common_term_must_be_trusted(new_cluster):
     old.upgrade_nodes("gateway-0")
     arguments = (*old.recover_arguments, "--device-count", 4)
     error = new_cluster.get_error(*arguments, "--accept-data-loss")
-    assert "storage-0 ran an earlier release, and nothing proves" in error
+    assert "nothing proves that they have one history" in error and "--trust storage-0 " in error
     new_cluster.run(*arguments, "--trust", *STORAGE_NODES)
     new_cluster.manage("up")
     assert has_pattern(new_cluster.attach_disk("recovered-1"), seed=2)

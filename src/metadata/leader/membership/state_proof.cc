@@ -200,7 +200,11 @@ Problem StateProof::DescribeWait() const {
     if (!member.is_reachable) unreachable.insert(member.address);
   }
   if (!unreachable.empty()) alternatives.push_back("metadata server " + JoinNames(unreachable));
-  const std::set<std::string> servers = ListMissingServers();
+  std::set<std::string> servers = ListMissingServers();
+  for (const auto& [address, session] : servers_.GetSessions()) {
+    const std::string& name = session.channel->GetPeer().name();
+    if (IsWitness(&session) && servers.erase(name) != 0) servers.insert("every device of " + name);
+  }
   alternatives.push_back(servers.empty() ? "the storage servers" : JoinNames(servers));
   return {.kind = ProblemKind::kMetadataUnproven,
           .node = fmt::format("{}", fmt::join(ListRestartedMembers(), " ")),
