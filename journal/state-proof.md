@@ -26,6 +26,7 @@ so returned old data. P2 now comes first. The task was to wait there, and nowher
 | Count any voter that returns | Wrong twice. An empty replacement is promoted and knows nothing. A true witness may hold the lost value as merely accepted, and the new leader overwrites it. Both now mark themselves durably as unable to testify. |
 | Promote no learner while unproven | Replaced by that mark, which does not delay the repair of the group. |
 | Accept all storage servers but one, without further conditions | Wrong; see below. |
+| Wait for every listed store | Seeds 70420 and 81043 waited for a store that had been replaced before the power loss. Its successor now testifies, if it joined while the state was proven. |
 | Treat host memory only as proof of intact storage | Incomplete. Three old images on hosts that had not rebooted passed as "every voter". A mismatch now excludes the member, and `server trust` refuses it. |
 
 ## Why a missing storage server needs the owners
@@ -46,6 +47,7 @@ lost history would not be asked, so it confirms commands only once older witness
 - A command waits for a second round of device commits if some voter has not yet stored it.
 - With three or more storage servers, a command fails after taking effect while a metadata server and all storage servers but one are down.
 - A rebooted member waits 350 ms for a peer that refuses connections, so that the peer's accepted entries are copied instead of overwritten.
+- A voter that returns later than that, with an entry that was never chosen, cannot tell it from one that an old image has lost. The proof then needs every store.
 - After a follower's reboot, the leader is unproven for about one heartbeat.
 
 ## What remains outside the fault model
