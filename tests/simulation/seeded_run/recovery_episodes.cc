@@ -39,8 +39,11 @@ Status RecoverUnavailableDisks(Run& run, const std::vector<std::string>& warning
     }
   }
   for (const std::string& name : names) {
+    // The network has healed, so every gateway process that runs is connected.
     PETAL_RETURN_IF_ERROR(
-        run.cluster.CallAdmin("recover_disk", fmt::format("name: '{}'", name)).status());
+        run.cluster
+            .CallAdmin("recover_disk", fmt::format("name: '{}' is_gateway_stopped: true", name))
+            .status());
   }
   // Its retries must end before the next attachment.
   if (has_timed_out) run.simulation.RunFor(5s);
