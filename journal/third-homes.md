@@ -35,6 +35,10 @@ computes the exact change of the sum of squares, and a full device sheds no posi
 The first version charged a target for the whole slot. The simulator then found a full cluster of four servers that never evacuated
 one: each survivor lacked one segment, and was charged for three. The target is now credited for the third homes that it loses.
 
+In 10,000 random clusters of four to seven servers, filled to 40 to 90% with one to four disks, 5 moved slots forever: a device shed
+a slot, and the shifted homes overfilled another. Checking those devices left 5 of 40,000, all with a third home outside its window,
+which the model does not count. Relief now neither moves nor creates such a home, and all 40,000 converge.
+
 In the growth simulation (seed 1, 240 to 1,008 servers), the worst server is 7.1% from the mean and the moved bytes are 1.01 times
 the minimum; two copies have 7.2% and 1.005. Evacuating 40 servers took 98 ms of CPU against 55 ms, in one run of an `-O1` build.
 

@@ -25,4 +25,11 @@ ThirdHomes::ThirdHomes(uint32_t slot_count, SlotLocator locate_slot)
   }
 }
 
+bool ThirdHomes::IsDistantHome(uint32_t slot) const {
+  for (size_t offset = kHomeWindowSize; offset < offsets_.size(); ++offset) {
+    if (offsets_[(slot + offsets_.size() - offset) % offsets_.size()] == offset) return true;
+  }
+  return false;
+}
+
 }  // namespace petal

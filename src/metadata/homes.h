@@ -48,7 +48,8 @@ class ThirdHomes {
     return segment_counts_.empty() ? kMinCopyCount : segment_counts_[slot];
   }
 
-  friend bool operator==(const ThirdHomes&, const ThirdHomes&) = default;
+  // Returns whether CountSlotSegments omits a segment of `slot`. Takes O(slots).
+  bool IsDistantHome(uint32_t slot) const;
 
  private:
   std::vector<uint16_t> offsets_;

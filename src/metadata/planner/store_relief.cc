@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 
 #include "metadata/planner/home_spread.h"
 #include "metadata/planner/position_exchange.h"
@@ -35,7 +36,12 @@ bool ShouldShed(const ClusterModel& model, const Store& store, std::span<const D
 std::vector<DiskSlot> ListSlotsOnStore(const ClusterModel& model, Position position,
                                        StoreIndex store) {
   std::vector<DiskSlot> slots = ListSlots(model, position);
-  std::erase_if(slots, [&](DiskSlot slot) { return model.GetStore(slot) != store; });
+  // The model underestimates a distant home, so it would overfill each device in turn.
+  const bool is_distant_home = model.rings[position.ring].third_homes.IsDistantHome(position.slot);
+  std::erase_if(slots, [&](DiskSlot slot) {
+    return model.GetStore(slot) != store ||
+           (is_distant_home && model.disks[slot.disk].third_copy_bytes > 0);
+  });
   return slots;
 }
 
@@ -52,11 +58,25 @@ std::vector<Position> ListBusiestPositions(const ClusterModel& model, StoreIndex
   return positions;
 }
 
-// The third homes that a move shifts can return all of its data to the same server.
-bool RelievesServer(const ClusterModel& model, Position position, ServerIndex target) {
+// The third homes that a move of `slots` shifts can return all data to the same server, or overfill
+// another device, which would then shed it again.
+bool RelievesServer(const ClusterModel& model, Position position, std::span<const DiskSlot> slots,
+                    ServerIndex target) {
   const HomeShift shift = PredictHomeShift(model, position, target);
+  std::map<StoreIndex, double> added_bytes;
+  for (const auto& [old_slot, new_slot] : shift.moved_homes) {
+    for (const DiskSlot slot : slots) {
+      const double bytes = model.disks[slot.disk].third_copy_bytes;
+      if (old_slot) added_bytes[model.GetStore({slot.disk, *old_slot})] -= bytes;
+      if (new_slot && new_slot != slot.slot)
+        added_bytes[model.GetStore({slot.disk, *new_slot})] += bytes;
+    }
+  }
+  for (const auto& [store, bytes] : added_bytes) {
+    if (bytes > 0 && bytes > model.GetFreeBytes(model.stores[store], kRequired)) return false;
+  }
   return shift.deltas[0].third_home_count < static_cast<int>(kMinCopyCount) &&
-         shift.new_defects.missing_server_count <= shift.old_defects.missing_server_count;
+         shift.new_defects.missing_server_count == 0;
 }
 
 void ShedToSiblings(ClusterModel& model, StoreIndex index) {
@@ -78,7 +98,8 @@ void ShedToOtherServers(ClusterModel& model, StoreIndex index, int& search_count
     if (!ShouldShed(model, store, slots)) continue;
     ++search_count;
     MoveToBestServer(model, position, slots, kOptional, [&](ServerIndex target) {
-      return KeepsSeparation(model, position, target) && RelievesServer(model, position, target);
+      return KeepsSeparation(model, position, target) &&
+             RelievesServer(model, position, slots, target);
     });
   }
 }
@@ -96,7 +117,7 @@ void ShedFromOverfullStore(ClusterModel& model, StoreIndex index, int& search_co
     return ++search_count > kMaxServerSearchesPerStep ||
            MoveToSibling(model, slots[0], kRequired) ||
            MoveToBestServer(model, position, slots, kRequired, [&](ServerIndex target) {
-             return RelievesServer(model, position, target);
+             return RelievesServer(model, position, slots, target);
            });
   };
   model.SetMaxFill(kMaxEvacuationFill);

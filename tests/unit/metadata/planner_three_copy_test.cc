@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <numeric>
 #include <random>
 
 #include "unit/metadata/planner_checks.h"
@@ -236,6 +237,36 @@ TEST(ThreeCopyPlannerTest, ConvergesAfterRandomEventsWithMixedCounts) {
       ASSERT_EQ(metrics.missing_server_count + metrics.leaving_slot_count, 0);
       ASSERT_LE(metrics.max_slot_segment_count, kHomeWindowSize);
     }
+  }
+}
+
+TEST(ThreeCopyPlannerTest, ConvergesInOverfullClusters) {
+  std::vector<uint64_t> seeds(500);
+  std::iota(seeds.begin(), seeds.end(), 0);
+  // In these, an overfull device holds a third home outside its segment's window.
+  seeds.insert(seeds.end(), {13460, 17326, 26089});
+  for (const uint64_t seed : seeds) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    PlannerCluster cluster;
+    const uint64_t rack_count = 1 + random() % 4;
+    for (uint64_t count = 4 + random() % 4; count > 0; --count) {
+      cluster.AddServer(1 + random() % rack_count, 1 + random() % 2);
+    }
+    for (uint64_t count = 1 + random() % 4; count > 0; --count) {
+      cluster.default_copy_count = 2 + random() % 2;
+      cluster.CreateDisk(0, 4 + 2 * (random() % 15));
+    }
+    const uint64_t total_bytes = cluster.input.stores.size() * kTiB / 100 * (40 + random() % 50);
+    for (const auto& [id, disk] : cluster.input.disks) {
+      if (random() % 2 == 0) cluster.SetCopyCount(id, 3);
+      cluster.SetDiskBytes(id, total_bytes / cluster.input.disks.size() / disk.copy_count);
+    }
+    ASSERT_NO_FATAL_FAILURE(SettleCluster(cluster));
+    cluster.input.stores[1].is_up = false;
+    cluster.input.stores[1].is_leaving = true;
+    ASSERT_NO_FATAL_FAILURE(SettleCluster(cluster));
+    ASSERT_EQ(MeasurePlacement(cluster.input).invalid_slot_count, 0);
   }
 }
 
