@@ -164,6 +164,20 @@ def test_drain_and_growth_keep_three_copies_under_load(new_cluster: LocalCluster
     cluster.scrub_disk("vm")
 
 
+def test_converted_disk_survives_a_rack_and_a_server_under_load(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    cluster.create("--racks", 3, "--device-size", "128M", server_count=9)
+    racks = {server["name"]: server["rack"] for server in cluster.run_json("server", "list")}
+    with VerifiedLoad([cluster.create_attached_disk("vm", DISK_SIZE)]) as load:
+        load.wait_for_progress()
+        cluster.run("disk", "set", "vm", "--copies", 3)
+        cluster.wait_until_healthy()
+        for servers in list_copy_sets(cluster, "vm"):
+            assert len({racks[server] for server in servers}) == 3
+        cluster.kill_nodes("storage-1", *(server for server in racks if racks[server] == "rack-0"))
+        load.wait_for_progress()
+
+
 def test_conversion_checks_the_capacity(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     cluster.create("--device-size", "64M", server_count=4)
@@ -240,16 +254,16 @@ def test_metadata_recovery_keeps_the_copy_counts(new_cluster: LocalCluster, tmp_
     cluster.run("disk", "set", "converted", "--copies", 3)
     cluster.run("disk", "create", "new", "--size", "64M", "--copies", 3)
     uris["new"] = cluster.attach_disk("new")
-    for uri in uris.values():
-        write_pattern(uri, seed=1)
     cluster.wait_until_healthy()
-    destroy_metadata(cluster, METADATA_NODES)
     options = ["--backup", tmp_path / "backup"]
     if is_server_lost:
         cluster.stop_node("storage-0")
         cluster.erase_data("storage-0")
         # The command waits this long for the missing device.
         options += ["--accept-data-loss", "--timeout", "5s"]
+    for uri in uris.values():
+        write_pattern(uri, seed=1)
+    destroy_metadata(cluster, METADATA_NODES)
     run_petal("--config", cluster.config_path, *get_recover_arguments(cluster), *options)
     cluster.manage("up")
     cluster.wait_until_healthy()
