@@ -7,6 +7,7 @@
 #include "blockstore/index/index_collector.h"
 #include "blockstore/index/index_queries.h"
 #include "blockstore/index/layer_groups.h"
+#include "blockstore/index/snapshot_queries.h"
 #include "blockstore/log/checkpointer.h"
 #include "blockstore/log/recovery.h"
 #include "blockstore/metadata_scrubber.h"
@@ -263,6 +264,14 @@ class LoggedBlockStore final : public BlockStore {
                                           Layer head_layer) const override {
     return blockstore::GetExtents(GetIndex(segment), GetLayers(segment), layer, ClampRange(blocks),
                                   head_layer);
+  }
+  ChangedExtents CompareLayers(SegmentId segment, Layer base_layer, Layer layer,
+                               BlockRange blocks) const override {
+    return blockstore::CompareLayers(GetIndex(segment), base_layer, layer, ClampRange(blocks));
+  }
+  SnapshotUsage MeasureSnapshots(SegmentId segment, std::span<const Layer> layers,
+                                 uint64_t first_block) const override {
+    return blockstore::MeasureSnapshots(GetIndex(segment), layers, first_block);
   }
 
  private:

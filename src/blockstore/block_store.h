@@ -217,6 +217,30 @@ class BlockStore {
   // 0, it replaces the head of the LayerSet in deciding which of them are shared.
   virtual std::vector<AllocatedExtent> GetExtents(SegmentId segment, Layer layer, BlockRange blocks,
                                                   Layer head_layer = 0) const = 0;
+
+  struct ChangedExtents {
+    struct Extent {
+      BlockRange blocks;
+      bool is_zero = false;
+    };
+
+    std::vector<Extent> extents;
+    uint64_t end = 0;
+  };
+  // Returns the blocks for which two live layers see different records, ascending, within a
+  // non-empty prefix of `blocks`.
+  virtual ChangedExtents CompareLayers(SegmentId segment, Layer base_layer, Layer layer,
+                                       BlockRange blocks) const = 0;
+
+  // See pb::SnapshotUsage.
+  struct SnapshotUsage {
+    std::vector<uint64_t> used_block_counts;
+    std::vector<uint64_t> written_block_counts;
+    uint64_t end = 0;
+  };
+  // Counts a bounded range from `first_block` on. `layers` are those of all snapshots, ascending.
+  virtual SnapshotUsage MeasureSnapshots(SegmentId segment, std::span<const Layer> layers,
+                                         uint64_t first_block) const = 0;
 };
 
 }  // namespace petal

@@ -57,6 +57,8 @@ Json ConvertToJson(const Message& message) {
   for (int field_index = 0; field_index < message.GetDescriptor()->field_count(); ++field_index) {
     const FieldDescriptor* field = message.GetDescriptor()->field(field_index);
     Json& value = object[field->name()];
+    if (field->has_optional_keyword() && !message.GetReflection()->HasField(message, field))
+      continue;
     if (!field->is_repeated()) {
       value = ConvertValue(message, field, 0);
       continue;

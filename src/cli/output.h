@@ -13,7 +13,8 @@ namespace petal {
 using Json = nlohmann::ordered_json;
 
 // Returns an object with every field of `message`, set or not, under its name in the schema.
-// Unlike Protocol Buffers' own JSON mapping, it writes 64-bit integers as numbers.
+// Unlike Protocol Buffers' own JSON mapping, it writes 64-bit integers as numbers. An absent
+// `optional` field is null.
 Json ConvertToJson(const google::protobuf::Message& message);
 
 // Prints `document` if `as_json` is set, and otherwise `text`, to standard output.

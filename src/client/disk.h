@@ -3,6 +3,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -18,6 +19,8 @@ namespace petal {
 struct DiskExtent {
   uint64_t length = 0;
   bool is_allocated = false;
+  // Only from Disk::GetChanges, which sets `is_allocated` only for a changed extent.
+  bool is_changed = false;
 };
 
 // An attached disk or snapshot, used from one event loop.
@@ -41,6 +44,9 @@ struct DiskExtent {
 class Disk {
  public:
   using ExtentsCallback = absl::AnyInvocable<void(StatusOr<std::vector<DiskExtent>>)>;
+
+  // By name. A layer identifies its snapshot even after the name has been reused.
+  using SnapshotLayers = std::map<std::string, uint32_t>;
 
   // The most bytes in one Read or Write.
   static constexpr uint64_t kMaxTransferBytes = 32 * kMiB;
@@ -73,6 +79,16 @@ class Disk {
 
   // Describes a non-empty prefix of the range, as consecutive extents.
   virtual void GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) = 0;
+
+  // The snapshots that GetChanges accepts: all before a snapshot, and for a writable disk those up
+  // to the last one that its gateway has attached.
+  virtual SnapshotLayers ListEarlierSnapshots() const { return {}; }
+  // As GetExtents, for what was written, trimmed or added since the snapshot of `base_layer`. Fails
+  // with NotFound once that is deleted. A successor process must repeat the call.
+  virtual void GetChanges(uint32_t /*base_layer*/, uint64_t /*offset*/, uint64_t /*length*/,
+                          ExtentsCallback /*on_done*/) {
+    PETAL_CHECK(false);
+  }
 
   // Identifies the request of the last call, for as long as its callback is outstanding.
   virtual DiskRequestId GetLastRequestId() const { return 0; }

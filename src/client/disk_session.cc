@@ -181,7 +181,8 @@ void DiskSession::ApplyDiskView(const pb::DiskView& view) {
     for (Request* request : std::exchange(deferred_, {})) pipeline_.Submit(*request);
     SetGeneration(view.generation());
   }
-  if (generation_ != 0) pipeline_.BeginCut(view.head_layer());
+  const bool has_begun_cut = generation_ != 0 && pipeline_.BeginCut(view.head_layer());
+  group_cut_.ApplyView(view, has_begun_cut);
   if (generation_ != 0 && !view.has_pending_snapshot()) pipeline_.CancelCut();
   UpdateReleasePostponement();
   UpdateFlattener();
@@ -231,10 +232,7 @@ std::optional<pb::OwnerRequest::Action> DiskSession::ChooseAction() {
     SetGeneration(0);
     return pb::OwnerRequest::RELEASE;
   }
-  if (view_.has_pending_snapshot()) {
-    if (pipeline_.IsCutComplete()) return pb::OwnerRequest::COMMIT_SNAPSHOT;
-    return std::nullopt;
-  }
+  if (view_.has_pending_snapshot()) return group_cut_.ChooseAction(view_);
   if (!view_.release_requested() || (generation_ != 0 && !pipeline_.IsIdle())) return std::nullopt;
   SetGeneration(0);
   return pb::OwnerRequest::RELEASE;

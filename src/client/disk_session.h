@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/clones/flattener.h"
+#include "client/group_cut.h"
 #include "client/requests/rate_limiter.h"
 #include "client/requests/request_pipeline.h"
 #include "protocol/leader_link.h"
@@ -105,6 +106,7 @@ class DiskSession {
   CloneReader clone_reader_;
   RequestPipeline pipeline_;
   Flattener flattener_;
+  GroupCut group_cut_{context_, pipeline_, [this] { UpdateOwnership(); }};
   // The generation under which it acts as the owner, or 0; and the last one under which it did.
   Generation generation_ = 0;
   Generation last_generation_ = 0;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 
 namespace petal {
 namespace {
@@ -26,6 +27,29 @@ std::vector<DiskExtent> BuildExtents(uint64_t offset, uint64_t end,
     extend_to(blocks.end * kBlockSize, true);
   }
   extend_to(end, false);
+  return extents;
+}
+
+// Describes the bytes [offset, end). The blocks that start at or after `base_size` have changed.
+std::vector<DiskExtent> BuildChanges(uint64_t offset, uint64_t end, uint64_t base_size,
+                                     ChangeQuery& query) {
+  std::vector<BlockRange> changed = std::move(query.zeroed);
+  changed.insert(changed.end(), query.written.begin(), query.written.end());
+  if (base_size < end)
+    changed.push_back({DivideRoundingUp(base_size, kBlockSize), DivideRoundingUp(end, kBlockSize)});
+  const std::vector<DiskExtent> changes = BuildExtents(offset, end, changed);
+  std::vector<DiskExtent> allocations = BuildExtents(offset, end, query.written);
+  std::vector<DiskExtent> extents;
+  auto allocation = allocations.begin();
+  for (const DiskExtent& change : changes) {
+    for (uint64_t remaining = change.length; remaining != 0;) {
+      const uint64_t length = std::min(remaining, allocation->length);
+      extents.push_back({length, allocation->is_allocated, /*is_changed=*/change.is_allocated});
+      remaining -= length;
+      allocation->length -= length;
+      if (allocation->length == 0) ++allocation;
+    }
+  }
   return extents;
 }
 
@@ -141,6 +165,38 @@ void ExportedDisk::GetExtents(uint64_t offset, uint64_t length, ExtentsCallback 
   if (request == nullptr) return;
   request->length = prefix_length;
   request->allocated = blocks;
+  session_->Submit(*request);
+}
+
+Disk::SnapshotLayers ExportedDisk::ListEarlierSnapshots() const {
+  SnapshotLayers layers;
+  if (session_ == nullptr) return layers;
+  for (const pb::DiskView::Snapshot& snapshot : session_->GetView().earlier_snapshots()) {
+    if (!IsReadOnly() || snapshot.layer() < snapshot_layer_)
+      layers[snapshot.name()] = snapshot.layer();
+  }
+  return layers;
+}
+
+void ExportedDisk::GetChanges(Layer base_layer, uint64_t offset, uint64_t length,
+                              ExtentsCallback on_done) {
+  std::optional<uint64_t> base_size;
+  if (session_ != nullptr) {
+    for (const pb::DiskView::Snapshot& snapshot : session_->GetView().earlier_snapshots()) {
+      if (snapshot.layer() == base_layer) base_size = snapshot.size_bytes();
+    }
+  }
+  const uint64_t end = offset + length;
+  const auto query =
+      std::make_shared<ChangeQuery>(ChangeQuery{base_layer, DivideRoundingUp(end, kBlockSize)});
+  auto on_listed = [=, on_done = std::move(on_done)](const Status& status) mutable {
+    if (!status.ok()) return on_done(status);
+    if (!base_size) return on_done(absl::NotFoundError("the older snapshot was deleted"));
+    on_done(BuildChanges(offset, std::min(end, query->end_block * kBlockSize), *base_size, *query));
+  };
+  Request* request = CreateRequest(Request::Kind::kExtents, offset, length, std::move(on_listed));
+  if (request == nullptr) return;
+  request->change_query = query.get();
   session_->Submit(*request);
 }
 

@@ -35,6 +35,9 @@ class ExportedDisk final : public Disk {
   void WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done,
                             Requester* requester) override;
   void GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) override;
+  SnapshotLayers ListEarlierSnapshots() const override;
+  void GetChanges(Layer base_layer, uint64_t offset, uint64_t length,
+                  ExtentsCallback on_done) override;
   DiskRequestId GetLastRequestId() const override { return last_request_id_; }
   void AdoptRequest(DiskRequestId id, MutableByteSpan read_buffer, StatusCallback on_done,
                     Requester* requester) override {

@@ -116,6 +116,7 @@ void DiskSession::ResumeRestoredRequests() {
   UpdateChainShares();
   for (Segment& segment : segments_) segment.ResumeSending();
   pipeline_.ResumeRestoredRequests();
+  pipeline_.SetHoldsWrites(false);
   // A request overtakes a stalled one only in segments that have a lease.
   if (HasRequestBefore(context_.GetLoop().GetTime() - kPossibleStallAge)) RenewLeases();
   limiter_.SetLimits(view_.limits());

@@ -85,11 +85,13 @@ bool SegmentReader::SendRead(PendingRead& pending) {
   }
   const SegmentRead& read = pending.read;
   const uint32_t flags = (read.layer == kTopLayer ? 0 : IoRequest::kSnapshotFlag) |
+                         (read.base_layer != 0 ? IoRequest::kChangesFlag : 0) |
                          (read.is_clone_read ? IoRequest::kCloneFlag : 0);
   IoRequest request{.tag = {.operation = read.operation, .sequence = pending.id},
                     .blocks = read.blocks,
                     .layer = read.layer};
-  const ByteSpan data = read.write_layer != 0 ? GetStructBytes(read.write_layer) : ByteSpan();
+  const Layer other_layer = read.base_layer != 0 ? read.base_layer : read.write_layer;
+  const ByteSpan data = other_layer != 0 ? GetStructBytes(other_layer) : ByteSpan();
   while (true) {
     const auto [member, alternative] = ChooseMember(pending);
     if (member == nullptr) break;

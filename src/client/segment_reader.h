@@ -28,6 +28,8 @@ struct SegmentRead {
   DoneCallback on_done;
   // If it is not 0, extents are shared as for a write in this layer.
   Layer write_layer = 0;
+  // If it is not 0, the changes since this layer are listed; see IoRequest::kChangesFlag.
+  Layer base_layer = 0;
   // See SegmentReader::WithdrawRefusedReads.
   bool may_be_withdrawn = false;
   // See IoRequest::kCloneFlag.

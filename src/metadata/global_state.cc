@@ -29,6 +29,15 @@ void AddClone(GlobalState& state, const pb::DiskRecord& record) {
   state.clone_ids[{record.parent().disk(), record.parent().layer()}].insert(record.id());
 }
 
+// Returns the disks of the group whose pending snapshot `disk` has, and `record` lacks.
+std::vector<DiskId> ListAbortedGroup(const DiskState& disk, const pb::DiskRecord& record) {
+  if (!disk.HasPendingSnapshot()) return {};
+  const pb::SnapshotRecord& pending = *disk.record.snapshots().rbegin();
+  if (std::ranges::count(record.snapshots(), pending.layer(), &pb::SnapshotRecord::layer) != 0)
+    return {};
+  return {pending.group_disks().begin(), pending.group_disks().end()};
+}
+
 }  // namespace
 
 const pb::SnapshotRecord* DiskState::FindSnapshot(const std::string& name) const {
@@ -267,6 +276,7 @@ void GlobalState::PutDisk(pb::DiskRecord record) {
       segment.former_owner_instance = disk.record.owner_instance();
     }
   }
+  const std::vector<DiskId> aborted_group = ListAbortedGroup(disk, record);
   record.set_epoch(epoch);
   disk_ids.erase(disk.record.name());
   disk_ids[record.name()] = record.id();
@@ -290,6 +300,12 @@ void GlobalState::PutDisk(pb::DiskRecord record) {
   if (observer != nullptr) observer->OnDiskChanged(disk, old_gateways);
   if (!disk.record.has_parent() || disk.ListGateways() != old_gateways) {
     UpdateCloneGateways(old_parent.disk(), old_parent.layer());
+  }
+  for (const DiskId id : aborted_group) {
+    if (!disks.at(id).HasPendingSnapshot()) continue;
+    pb::DiskRecord member = disks.at(id).record;
+    member.mutable_snapshots()->RemoveLast();
+    PutDisk(std::move(member));
   }
 }
 

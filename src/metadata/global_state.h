@@ -64,6 +64,10 @@ struct DiskState {
   bool HasPendingSnapshot() const {
     return !record.snapshots().empty() && record.snapshots().rbegin()->is_pending();
   }
+  pb::GroupCutPhase GetGroupCutPhase() const {
+    return HasPendingSnapshot() ? record.snapshots().rbegin()->group_cut_phase()
+                                : pb::GROUP_CUT_NONE;
+  }
   // Every segment has entered the disk's generation.
   bool IsHandedOver() const;
   // No earlier owner can still read or write.
@@ -210,7 +214,7 @@ struct GlobalState {
   void RemoveStore(StoreId id, bool may_return);
   // The copy count is that of disk.record.
   void AddDisk(DiskState disk, DiskPlacement ring);
-  // Replaces the record of an existing disk.
+  // Replaces the record of an existing disk. Removing a pending snapshot removes its whole group.
   void PutDisk(pb::DiskRecord record);
   void RemoveDisk(DiskId id);
   // Derives the clone_gateways of that snapshot, if it exists. PutDisk calls it.

@@ -9,7 +9,7 @@ namespace {
 
 bool IsTemporaryGatewayName(std::string_view name) {
   constexpr size_t kIdLength = 8;
-  constexpr std::string_view kPrefixes[] = {"import-", "export-"};
+  constexpr std::string_view kPrefixes[] = {"import-", "export-", "rollback-"};
   return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) {
     return name.starts_with(prefix) && name.size() == prefix.size() + kIdLength;
   });
@@ -38,6 +38,10 @@ bool IsAllowed(const std::string& role, pb::AdminRequest::ActionCase action) {
     case pb::AdminRequest::kCreateSnapshot:
     case pb::AdminRequest::kCancelSnapshot:
     case pb::AdminRequest::kDeleteSnapshot:
+    case pb::AdminRequest::kCreateSnapshotGroup:
+    case pb::AdminRequest::kBeginRestore:
+    case pb::AdminRequest::kFinishRestore:
+    case pb::AdminRequest::kSetSnapshotDigest:
       return role == kProvisionerRole;
     default:
       return false;

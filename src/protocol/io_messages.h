@@ -73,6 +73,11 @@ struct IoRequest {
   // The gateway reads a clone. The reply to a kRead starts with the uint64_t mask of the blocks
   // that have a record, and omits the data if that is 0. kListExtents also lists whiteouts.
   static constexpr uint32_t kCloneFlag = 4;
+  // A kListExtents of any length lists the blocks that have changed since the snapshot whose Layer
+  // follows, with is_whiteout for those that became holes. An empty extent ends the reply and the
+  // prefix that it describes. The reply is empty if that snapshot is deleted. From
+  // kFeatureLevelV06.
+  static constexpr uint32_t kChangesFlag = 8;
   // Another replica can serve this read, so a store with a long queue may decline it. The flags
   // from kPeerLoadShift on are then the IoReply::load that the other store last reported.
   static constexpr uint32_t kMayDeclineFlag = 0x8000;
@@ -158,6 +163,8 @@ void ForEachExtent(ByteSpan payload, BlockRange bounds, Function function) {
 // The most blocks in one kListExtents request.
 inline constexpr uint64_t kMaxExtentQueryBlocks = 16384;
 inline constexpr uint64_t kMaxWhiteoutBlocks = 1024;
+// The most changed blocks in one reply to kChangesFlag.
+inline constexpr uint64_t kMaxChangedBlocks = 65536;
 
 // A fill replaces all layers of its blocks, as if each were written again from kBaseLayer up. So a
 // replica that lacks older writes is up to date from a write's layer on, as after any other write.

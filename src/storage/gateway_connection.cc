@@ -7,6 +7,7 @@
 #include "protocol/geometry.h"
 #include "storage/replica/clone_records.h"
 #include "storage/replica/replica.h"
+#include "storage/replica/snapshot_requests.h"
 
 namespace petal {
 namespace {
@@ -40,6 +41,8 @@ bool IsValid(const IoRequest& request, ByteSpan data) {
     case IoOperation::kFill:
       return is_transfer && request.watermark < request.tag.sequence && request.layer == kBaseLayer;
     case IoOperation::kListExtents:
+      if ((request.flags & IoRequest::kChangesFlag) != 0)
+        return has_read_layer && data.size() == sizeof(Layer);
       return count <= kMaxExtentQueryBlocks && has_read_layer &&
              (data.empty() || data.size() == sizeof(Layer));
     case IoOperation::kRenewLease:
@@ -116,6 +119,8 @@ void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payl
 }
 
 std::string ListExtents(const Replica& replica, const IoRequest& request, ByteSpan data) {
+  if ((request.flags & IoRequest::kChangesFlag) != 0)
+    return ListLayerChanges(replica, request, LoadStruct<Layer>(data));
   const Layer write_layer = data.empty() ? 0 : LoadStruct<Layer>(data);
   std::string payload;
   const BlockStore& blocks = replica.GetStore().GetBlocks();

@@ -13,6 +13,7 @@
 #include "storage/recovery_records.h"
 #include "storage/repair/repair_source.h"
 #include "storage/replica/replica.h"
+#include "storage/replica/snapshot_requests.h"
 #include "storage/replica/tail_verifier.h"
 #include "storage/revocation_poller.h"
 #include "storage/scrub/replica_comparison.h"
@@ -329,6 +330,10 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       LocalStore* store = stores_.FindStore(request.scrub().store());
       if (store != nullptr)
         store->GetScrubber().HandleRequest(request.scrub(), std::move(responder));
+    } else if (request.has_measure_snapshots()) {
+      const pb::MeasureSnapshots& query = request.measure_snapshots();
+      responder.Send(AnswerMeasureSnapshots(
+          stores_.FindReplica(query.store(), Decode(query.segment())), query));
     } else if (request.has_recovery()) {
       recovery_records_.HandleRequest(request.recovery(), std::move(responder));
     } else if (request.has_measure_load()) {

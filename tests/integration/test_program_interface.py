@@ -6,6 +6,10 @@ from local_cluster import MIB, PETAL_BINARY, run_process
 
 QUERIES = ["status", "events", "disk list", "disk show vm", "snapshot list vm", "server list"]
 DISK_CHANGES = ["disk create new --size 1M", "disk resize vm --size 2G", "snapshot create vm@s",
+                "snapshot create vm@t copy@t", "snapshot diff vm@t --since s",
+                "disk export vm@t {}/increment --since s", "disk resize copy --size 2G",
+                "disk import {}/increment copy --incremental", "snapshot rollback vm@s",
+                "snapshot delete vm@t",
                 "snapshot delete vm@s", "disk attach vm --gateway gateway-0",
                 "disk detach vm --gateway gateway-0", "disk delete vm"]
 OPERATOR_COMMANDS = ["server drain storage-0", "server remove storage-0",

@@ -1,12 +1,14 @@
 #include "cli/admin/admin_command.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <random>
 #include <utility>
 
 #include "cli/admin/admin_call.h"
+#include "protocol/new_snapshots.h"
 
 namespace petal {
 namespace {
@@ -21,7 +23,7 @@ StatusOr<pb::AdminResponse> CreateOrCancelSnapshot(const ClusterOptions& cluster
   if (!absl::IsDeadlineExceeded(created.status())) return created;
   pb::AdminRequest cancellation;
   cancellation.set_idempotency_key(request.idempotency_key());
-  *cancellation.mutable_cancel_snapshot() = request.create_snapshot();
+  *cancellation.mutable_cancel_snapshot() = ListNewSnapshots(request).front();
   StatusOr<pb::AdminResponse> outcome = CallAdminBlocking(cluster, cancellation, kCancelTimeout);
   if (outcome.ok()) return outcome;
   if (absl::IsCancelled(outcome.status())) return created;
@@ -34,7 +36,7 @@ StatusOr<pb::AdminResponse> CreateOrCancelSnapshot(const ClusterOptions& cluster
 StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
                                              const pb::AdminRequest& request) {
   PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster, global.LoadCluster());
-  if (request.has_create_snapshot())
+  if (!ListNewSnapshots(request).empty())
     return CreateOrCancelSnapshot(cluster, request, global.timeout);
   return CallAdminBlocking(cluster, request, global.timeout);
 }
@@ -43,6 +45,18 @@ std::string CheckPrintableName(const std::string& text) {
   return std::ranges::all_of(text, absl::ascii_isprint)
              ? ""
              : "expected only printable ASCII characters";
+}
+
+StatusOr<pb::AdminRequest::CreateSnapshot> ParseSnapshotName(const std::string& name) {
+  const size_t separator = name.find('@');
+  if (separator == std::string::npos) {
+    return absl::InvalidArgumentError(
+        fmt::format("'{0}' names no snapshot; use DISK@SNAPSHOT, such as {0}@monday", name));
+  }
+  pb::AdminRequest::CreateSnapshot parts;
+  parts.set_disk(name.substr(0, separator));
+  parts.set_snapshot(name.substr(separator + 1));
+  return parts;
 }
 
 uint64_t GenerateIdempotencyKey() {

@@ -32,6 +32,9 @@ StatusOr<pb::AdminResponse> SendAdminRequest(const GlobalOptions& global,
 // request cannot carry a string that is not UTF-8.
 std::string CheckPrintableName(const std::string& text);
 
+// Splits "DISK@SNAPSHOT".
+StatusOr<pb::AdminRequest::CreateSnapshot> ParseSnapshotName(const std::string& name);
+
 // For a request that is sent several times, and must be applied once.
 uint64_t GenerateIdempotencyKey();
 

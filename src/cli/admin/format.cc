@@ -200,6 +200,11 @@ std::string FormatDisk(const pb::DiskInfo& disk) {
                                 FormatSize(flatten.done_bytes()), FormatSize(flatten.total_bytes()),
                                 flatten.error().empty() ? "" : ": ", flatten.error())});
   }
+  if (!disk.undo_snapshot().empty()) {
+    summary.push_back(
+        {"Restore", fmt::format("unfinished; `petal snapshot rollback {}@{}` undoes it",
+                                disk.name(), disk.undo_snapshot())});
+  }
   Table segments = {{"SEGMENT", "EPOCH", "REPLICAS"}};
   for (const pb::SegmentInfo& segment : disk.segments()) {
     std::vector<std::string> replicas;
@@ -214,9 +219,14 @@ std::string FormatDisk(const pb::DiskInfo& disk) {
 }
 
 std::string FormatSnapshotList(const pb::DiskInfo& disk) {
-  Table table = {{"NAME", "SIZE", "ATTACHED TO"}};
+  Table table = {{"NAME", "SIZE", "CREATED (UTC)", "USED", "WRITTEN", "ATTACHED TO"}};
   for (const pb::SnapshotInfo& snapshot : disk.snapshots()) {
+    const std::string time = absl::FormatTime(
+        "%Y-%m-%dT%H:%M:%S", absl::FromUnixMillis(snapshot.unix_time_ms()), absl::UTCTimeZone());
     table.push_back({disk.name() + "@" + snapshot.name(), FormatSize(snapshot.size_bytes()),
+                     snapshot.has_unix_time_ms() ? time : "",
+                     snapshot.has_used_bytes() ? FormatSize(snapshot.used_bytes()) : "",
+                     snapshot.has_written_bytes() ? FormatSize(snapshot.written_bytes()) : "",
                      absl::StrJoin(snapshot.attachments(), ",")});
   }
   return FormatTable(table);

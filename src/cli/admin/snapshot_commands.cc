@@ -2,26 +2,52 @@
 
 #include "cli/admin/admin_command.h"
 #include "cli/admin/format.h"
+#include "cli/image/backup_commands.h"
 
 namespace petal {
 namespace {
 
-template <typename Action>
-void AddSnapshotChange(AdminCommand command, Action* (pb::AdminRequest::*select_action)(),
-                       const std::string& past_tense) {
-  Action* action = (command.GetRequest().*select_action)();
+std::string CheckSnapshotName(const std::string& name) {
+  return GetMessage(ParseSnapshotName(name).status());
+}
+
+Status CreateSnapshots(const GlobalOptions& global, const std::vector<std::string>& names) {
+  pb::AdminRequest::CreateSnapshotGroup group;
+  for (const std::string& name : names) {
+    PETAL_ASSIGN_OR_RETURN(*group.add_members(), ParseSnapshotName(name));
+  }
+  pb::AdminRequest request;
+  const Json document = names.size() == 1
+                            ? ConvertToJson(*request.mutable_create_snapshot() = group.members(0))
+                            : ConvertToJson(*request.mutable_create_snapshot_group() = group);
+  PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
+  const char* noun = names.size() == 1 ? "snapshot" : "snapshots";
+  PrintResult(global.json, document, fmt::format("Created {} {}.\n", noun, fmt::join(names, ", ")));
+  return absl::OkStatus();
+}
+
+void AddSnapshotCreation(AdminCommand command) {
+  const auto names = std::make_shared<std::vector<std::string>>();
+  command.GetApp()
+      .add_option("NAME", *names, "DISK@SNAPSHOT, for one disk or several")
+      ->check(CheckPrintableName)
+      ->check(CheckSnapshotName)
+      ->required();
+  command.SetAction(
+      [names](const GlobalOptions& global) { return CreateSnapshots(global, *names); });
+}
+
+void AddSnapshotDeletion(AdminCommand command) {
+  auto* action = command.GetRequest().mutable_delete_snapshot();
   command.AddName("NAME", "DISK@SNAPSHOT", [action](const std::string& name) {
-    const size_t separator = name.find('@');
-    if (separator == std::string::npos) {
-      throw CLI::ValidationError(
-          fmt::format("'{0}' names no snapshot; use DISK@SNAPSHOT, such as {0}@monday", name));
-    }
-    action->set_disk(name.substr(0, separator));
-    action->set_snapshot(name.substr(separator + 1));
+    const auto parts = ParseSnapshotName(name);
+    if (!parts.ok()) throw CLI::ValidationError(GetMessage(parts.status()));
+    action->set_disk(parts->disk());
+    action->set_snapshot(parts->snapshot());
   });
-  command.SetFormatter([action, past_tense](const pb::AdminResponse&) {
-    return CommandOutput{ConvertToJson(*action), fmt::format("{} snapshot {}@{}.\n", past_tense,
-                                                             action->disk(), action->snapshot())};
+  command.SetFormatter([action](const pb::AdminResponse&) {
+    const std::string name = action->disk() + "@" + action->snapshot();
+    return CommandOutput{ConvertToJson(*action), fmt::format("Deleted snapshot {}.\n", name)};
   });
 }
 
@@ -29,18 +55,19 @@ void AddSnapshotChange(AdminCommand command, Action* (pb::AdminRequest::*select_
 
 void AddSnapshotCommands(CommandLine& command_line) {
   CLI::App& group = *command_line.GetRoot().add_subcommand("snapshot", "Manage snapshots");
-  AddSnapshotChange({command_line, group, "create", "Take a snapshot of a disk, without copying"},
-                    &pb::AdminRequest::mutable_create_snapshot, "Created");
+  AddSnapshotCreation(
+      {command_line, group, "create", "Take snapshots of disks at one instant, without copying"});
 
   AdminCommand list(command_line, group, "list", "List the snapshots of a disk");
   list.AddName("DISK", "The disk", list.GetRequest().mutable_show_disk()->mutable_name());
+  list.GetRequest().mutable_show_disk()->set_measures_snapshots(true);
   list.SetFormatter([](const pb::AdminResponse& response) {
     const pb::DiskInfo& disk = GetOnlyDisk(response);
     return CommandOutput{ConvertToJson(disk)["snapshots"], FormatSnapshotList(disk)};
   });
 
-  AddSnapshotChange({command_line, group, "delete", "Delete a detached snapshot"},
-                    &pb::AdminRequest::mutable_delete_snapshot, "Deleted");
+  AddSnapshotDeletion({command_line, group, "delete", "Delete a detached snapshot"});
+  AddBackupCommands(command_line, group);
 }
 
 }  // namespace petal

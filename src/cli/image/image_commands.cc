@@ -4,14 +4,16 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <random>
 
 #include "base/parse.h"
 #include "cli/admin/admin_command.h"
 #include "cli/copies_option.h"
+#include "cli/image/backup_commands.h"
+#include "cli/image/backup_runner.h"
 #include "cli/image/image_conversion.h"
 #include "cli/image/image_copy.h"
 #include "cli/image/image_file.h"
+#include "client/backup/increment_export.h"
 
 namespace petal {
 namespace {
@@ -32,14 +34,12 @@ struct ImageOptions {
   // Empty for a raw image.
   std::string format;
   bool overwrite = false;
+  bool is_incremental = false;
+  // The snapshot of --since.
+  std::string base;
 };
 
 using CopyFunction = std::function<StatusOr<CopyResult>(ThreadedDisk&)>;
-
-// Names the temporary gateway, and the temporary disk or snapshot.
-std::string MakeTemporaryName(const char* prefix) {
-  return fmt::format("{}-{:08x}", prefix, std::random_device()());
-}
 
 uint64_t RoundUpToSectors(uint64_t size) {
   return DivideRoundingUp(size, kSectorSize) * kSectorSize;
@@ -100,6 +100,7 @@ StatusOr<CopyResult> FillAndPublishDisk(const GlobalOptions& global, const Image
   publish.set_temporary_name(temporary_name);
   publish.set_name(options.name);
   publish.set_size_bytes(result.size_bytes);
+  publish.set_digest(result.digest.Format());
   PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
   return result;
 }
@@ -136,7 +137,14 @@ StatusOr<CopyResult> ExportSnapshot(const GlobalOptions& global, const ImageOpti
         PETAL_ASSIGN_OR_RETURN(const auto image,
                                ImageWriter::Open(options.path, disk.GetSize(), options.overwrite));
         ProgressPrinter progress("Exporting " + options.name);
-        return CopyDiskToImage(disk, *image, progress);
+        PETAL_ASSIGN_OR_RETURN(const CopyResult result, CopyDiskToImage(disk, *image, progress));
+        if (const auto name = ParseSnapshotName(options.name); name.ok()) {
+          const pb::AdminRequest request =
+              BuildDigestRequest(name->disk(), name->snapshot(), gateway, result.digest);
+          // Without the digest, the first increment since this snapshot reads it again.
+          SendAdminRequest(global, request).IgnoreError();
+        }
+        return result;
       });
 }
 
@@ -189,7 +197,12 @@ void AddImportCommand(CommandLine& command_line, CLI::App& group) {
       .add_option("--format", options->format, "Convert FILE from this format with qemu-img")
       ->check(CLI::IsMember(ListImageFormats()))
       ->excludes(raw);
+  command.GetApp()
+      .add_flag("--incremental", options->is_incremental,
+                "Apply FILE, from `disk export --since`, to the existing detached disk NAME")
+      ->excludes("--raw", "--format", "--expected-size", "--copies");
   command.SetAction([options](const GlobalOptions& global) -> Status {
+    if (options->is_incremental) return RunIncrementalImport(global, options->path, options->name);
     PETAL_ASSIGN_OR_RETURN(const CopyResult result, ImportImage(global, *options));
     PrintCopyResult(global, "Imported", options->name, result);
     return absl::OkStatus();
@@ -206,9 +219,15 @@ void AddExportCommand(CommandLine& command_line, CLI::App& group) {
       ->required();
   command.GetApp().add_flag("--overwrite", options->overwrite,
                             "Replace an existing file, or the content of a block device");
-  command.SetAction([options](const GlobalOptions& global) -> Status {
+  CLI::Option* since = command.GetApp().add_option(
+      "--since", options->base, "Write an increment: the changes since this older snapshot");
+  command.SetAction([options, since](const GlobalOptions& global) -> Status {
     const bool is_standard_output = IsStandardOutput(options->path);
     if (is_standard_output) MarkOutputUsed();
+    if (since->count() != 0) {
+      return RunIncrementalExport(global, options->name, options->base, options->path,
+                                  options->overwrite);
+    }
     PETAL_ASSIGN_OR_RETURN(const CopyResult result, ExportImage(global, *options));
     if (!is_standard_output) PrintCopyResult(global, "Exported", options->name, result);
     return absl::OkStatus();

@@ -15,6 +15,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "cli/image/image_file.h"
 #include "cli/image/image_format.h"
 #include "cli/image/interruption.h"
 #include "cli/progress.h"
@@ -162,10 +163,7 @@ std::vector<std::string> ListImageFormats() {
 StatusOr<FileDescriptor> ConvertToRaw(const FileDescriptor& source,
                                       const std::filesystem::path& path,
                                       const std::string& format) {
-  const char* directory = std::getenv("TMPDIR");
-  PETAL_ASSIGN_OR_RETURN(
-      FileDescriptor target,
-      OpenFile(directory != nullptr ? directory : "/var/tmp", O_TMPFILE | O_RDWR));
+  PETAL_ASSIGN_OR_RETURN(FileDescriptor target, CreateTemporaryFile());
   PETAL_RETURN_IF_ERROR(ImageConverter(source, target, path.string(), format).Convert());
   return target;
 }

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "cli/image/image_file.h"
-
 namespace petal {
 namespace {
 
@@ -25,6 +23,7 @@ class ExportQueue {
     for (; reads_.size() > max_pending_count; reads_.pop_front()) {
       auto& [offset, read] = reads_.front();
       PETAL_ASSIGN_OR_RETURN(const std::string data, disk_.WaitForResult(std::move(read)));
+      digest_.ToggleBlocks(offset, data);
       for (const std::string_view run : ListNonzeroRuns(data)) {
         PETAL_RETURN_IF_ERROR(image_.Write(offset + (run.data() - data.data()), run));
         data_bytes_ += run.size();
@@ -34,12 +33,14 @@ class ExportQueue {
   }
 
   uint64_t GetDataBytes() const { return data_bytes_; }
+  ContentDigest GetDigest() const { return digest_; }
 
  private:
   ThreadedDisk& disk_;
   ImageWriter& image_;
   std::deque<std::pair<uint64_t, std::future<StatusOr<std::string>>>> reads_;
   uint64_t data_bytes_ = 0;
+  ContentDigest digest_;
 };
 
 }  // namespace
@@ -58,6 +59,7 @@ StatusOr<CopyResult> CopyImageToDisk(ImageReader& image, ThreadedDisk& disk,
     PETAL_ASSIGN_OR_RETURN(const ImageReader::Chunk chunk, image.ReadChunk(kChunkSize));
     result.size_bytes = chunk.offset;
     if (chunk.data.empty()) break;
+    result.digest.ToggleBlocks(chunk.offset, chunk.data);
     for (const std::string_view run : ListNonzeroRuns(chunk.data)) {
       writes.push_back(
           disk.Write(chunk.offset + (run.data() - chunk.data.data()), std::string(run)));
@@ -89,7 +91,7 @@ StatusOr<CopyResult> CopyDiskToImage(ThreadedDisk& disk, ImageWriter& image,
   }
   PETAL_RETURN_IF_ERROR(queue.Drain(0));
   PETAL_RETURN_IF_ERROR(image.Finish());
-  return CopyResult{size, queue.GetDataBytes()};
+  return CopyResult{size, queue.GetDataBytes(), queue.GetDigest()};
 }
 
 }  // namespace petal

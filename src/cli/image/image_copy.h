@@ -4,6 +4,7 @@
 #include "cli/image/image_writer.h"
 #include "cli/image/threaded_disk.h"
 #include "cli/progress.h"
+#include "client/backup/content_digest.h"
 
 namespace petal {
 
@@ -11,6 +12,7 @@ struct CopyResult {
   uint64_t size_bytes = 0;
   // Without holes and blocks of zeros.
   uint64_t data_bytes = 0;
+  ContentDigest digest;
 };
 
 // `disk` must be empty.

@@ -1,7 +1,10 @@
 #include "cli/image/image_file.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
+
+#include <cstdlib>
 
 #include "base/units.h"
 
@@ -28,18 +31,9 @@ bool IsStandardOutput(const std::filesystem::path& path) {
                          target.st_dev == output.st_dev && target.st_ino == output.st_ino);
 }
 
-std::vector<std::string_view> ListNonzeroRuns(std::string_view data) {
-  std::vector<std::string_view> runs;
-  for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {
-    const std::string_view block = data.substr(offset, kBlockSize);
-    if (block == GetZeros(block.size())) continue;
-    if (!runs.empty() && runs.back().end() == block.begin()) {
-      runs.back() = {runs.back().begin(), block.end()};
-    } else {
-      runs.push_back(block);
-    }
-  }
-  return runs;
+StatusOr<FileDescriptor> CreateTemporaryFile() {
+  const char* directory = std::getenv("TMPDIR");
+  return OpenFile(directory != nullptr ? directory : "/var/tmp", O_TMPFILE | O_RDWR);
 }
 
 }  // namespace petal

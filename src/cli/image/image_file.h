@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <filesystem>
 #include <string_view>
-#include <vector>
 
 #include "runtime/files.h"
 
@@ -21,7 +20,7 @@ std::string_view GetZeros(uint64_t max_length);
 // Whether `path` is "-", or another name for the file or pipe of standard output.
 bool IsStandardOutput(const std::filesystem::path& path);
 
-// Returns the runs of blocks of `data` that hold a non-zero byte.
-std::vector<std::string_view> ListNonzeroRuns(std::string_view data);
+// Opens an unnamed file in $TMPDIR or /var/tmp.
+StatusOr<FileDescriptor> CreateTemporaryFile();
 
 }  // namespace petal

@@ -10,6 +10,8 @@
 #include <span>
 #include <string>
 
+#include "client/backup/increment_format.h"
+
 namespace petal {
 namespace {
 
@@ -42,6 +44,7 @@ constexpr Container kContainers[] = {
     {"lzip compressed", "lzip", "unpack it with `lzip -d`"},
     {"lzop compressed", "lzop", "unpack it with `lzop -d`"},
     {"7-zip archive", "7z", "unpack it with `7z x`"},
+    {"petal increment", nullptr, "add --incremental to apply it to its base"},
     {"zip archive", "zip", "unpack it with `unzip`"},
     {"tar archive", "tar", "unpack it with `tar -xf`"},
     {"cpio archive", "cpio", "unpack it with `cpio -i`"},
@@ -55,6 +58,7 @@ constexpr Container kContainers[] = {
 };
 
 StatusOr<std::string> DescribeContent(std::string_view bytes) {
+  if (bytes.starts_with(kIncrementMagic)) return "petal increment";
   // libmagic 5.44 lacks these formats of QEMU.
   if (bytes.starts_with("# Disk DescriptorFile")) return "VMware descriptor";
   if (bytes.starts_with("WithoutFreeSpace") || bytes.starts_with("WithouFreSpacExt")) {

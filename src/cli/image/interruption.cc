@@ -22,6 +22,12 @@ void CatchInterruptions() {
   std::signal(SIGPIPE, SIG_IGN);
 }
 
+void BlockSignalsOfThread() {
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
 Status CheckInterruption() {
   return is_interrupted ? absl::CancelledError("interrupted by a signal") : absl::OkStatus();
 }

@@ -10,4 +10,7 @@ void CatchInterruptions();
 
 Status CheckInterruption();
 
+// For a helper thread, since signals must interrupt the main thread's system calls.
+void BlockSignalsOfThread();
+
 }  // namespace petal

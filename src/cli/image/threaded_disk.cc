@@ -1,7 +1,5 @@
 #include "cli/image/threaded_disk.h"
 
-#include <csignal>
-
 #include "runtime/tls/tls_network.h"
 
 namespace petal {
@@ -26,10 +24,7 @@ ThreadedDisk::~ThreadedDisk() {
 
 void ThreadedDisk::Run(const ClientOptions& options, const std::string& name, Duration timeout,
                        std::promise<Status> attached) {
-  // Signals must interrupt the caller's system calls.
-  sigset_t signals;
-  sigfillset(&signals);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  BlockSignalsOfThread();
   const std::future<void> stop_posted = stop_posted_.get_future();
   const StatusOr<std::unique_ptr<UringLoop>> loop = UringLoop::Create();
   if (!loop.ok()) return attached.set_value(loop.status());

@@ -42,6 +42,15 @@ struct Fill {
   uint64_t end_block = 0;
 };
 
+// The state of a Disk::GetChanges, in disk blocks.
+struct ChangeQuery {
+  Layer base_layer = 0;
+  // The lists, which have any order, are complete below this block.
+  uint64_t end_block = 0;
+  std::vector<BlockRange> written;
+  std::vector<BlockRange> zeroed;
+};
+
 // One call of a Disk method, from submission to completion. saved_pipeline.cc passes its fields to
 // a successor process.
 struct Request {
@@ -72,6 +81,8 @@ struct Request {
   Time admission_time = Time::max();
   // For kExtents, the allocated disk blocks in any order; `on_done` reads it.
   std::vector<BlockRange>* allocated = nullptr;
+  // Replaces `allocated` for Disk::GetChanges.
+  ChangeQuery* change_query = nullptr;
 
   // Positive while earlier requests that overlap this one must finish first.
   uint32_t blocker_count = 0;
@@ -135,8 +146,10 @@ struct Request {
   bool HasOwnData() const { return write_data.size() == length; }
   bool RepeatsZeros() const { return kind == Kind::kWrite && !HasOwnData(); }
   bool IsIssuedWrite() const { return IsWrite() && layer != kTopLayer; }
-  // After a handover, the Flattener repeats a fill.
-  bool IsSavable() const { return id != 0 && (kind != Kind::kFill || IsIssuedWrite()); }
+  // After a handover, the caller repeats a change query, and the Flattener a fill.
+  bool IsSavable() const {
+    return id != 0 && change_query == nullptr && (kind != Kind::kFill || IsIssuedWrite());
+  }
   // The blocks that it touches.
   BlockRange GetBlocks() const {
     return {offset / kBlockSize, DivideRoundingUp(offset + length, kBlockSize)};

@@ -183,6 +183,8 @@ void RequestPipeline::OvertakeStalledRequests() {
   const std::vector<Request*> requests = lock_.ListRequests();
   if (std::ranges::none_of(requests, &Request::blocker_count)) return;
   ScheduleOvertaking(kOvertakeInterval);
+  // A read would reveal a held write.
+  if (holds_writes_) return;
 
   std::set<const Request*> stalled;
   std::vector<Request*> stalled_zeroings;
@@ -238,6 +240,7 @@ void RequestPipeline::Start(Request& request) {
   if (!request.is_started) return ScheduleOvertaking(kOvertakeInterval);
   if (request.is_merged) return Finish(request);
   if (request.kind == Request::Kind::kRead) return IssueRead(request);
+  if (request.change_query != nullptr) return IssueChangeQuery(request);
   if (request.kind == Request::Kind::kExtents) return IssueExtentQuery(request);
   if (std::exchange(request.needs_restart, false)) {
     // Its segments answer, but perhaps so slowly that every attempt would be overtaken.
@@ -530,15 +533,20 @@ void RequestPipeline::IssueExtentQuery(Request& request) {
     ++request.pending_part_count;
     const auto on_done = [this, &request, segment, blocks](const Status& status, ByteSpan payload) {
       ForEachExtent(payload, blocks, [&](const IoExtent& extent) {
-        // A segment's consecutive stripes are not consecutive on the disk.
-        Geometry(1).ForEachStripe(extent.blocks, [&](uint32_t, BlockRange part, uint64_t) {
-          const uint64_t disk_block = geometry_.GetDiskBlock(segment, part.begin);
-          request.allocated->push_back({disk_block, disk_block + part.GetCount()});
-        });
+        AppendDiskBlocks({segment, extent.blocks}, *request.allocated);
       });
       FinishPart(request, status, &RequestPipeline::FinishRead);
     };
     clone_reader_.Read(segment, MakeClientRead(request, blocks, on_done));
+  });
+}
+
+// A segment's consecutive stripes are not consecutive on the disk.
+void RequestPipeline::AppendDiskBlocks(SegmentBlocks part,
+                                       std::vector<BlockRange>& disk_blocks) const {
+  Geometry(1).ForEachStripe(part.blocks, [&](uint32_t, BlockRange blocks, uint64_t) {
+    const uint64_t disk_block = geometry_.GetDiskBlock(part.segment, blocks.begin);
+    disk_blocks.push_back({disk_block, disk_block + blocks.GetCount()});
   });
 }
 
@@ -773,7 +781,7 @@ void RequestPipeline::FinishWrite(Request& request) {
 void RequestPipeline::FinishInLayerOrder(Request& request) {
   if (request.layer == head_layer_) {
     --head_write_count_;
-    if (IsCutComplete()) return Finish(request);
+    if (IsCutComplete() && !holds_writes_) return Finish(request);
     // Acknowledging it now would put it before a write that the snapshot contains.
     MarkCovered("client.hold_for_cut");
     return held_writes_.push_back(&request);
@@ -783,14 +791,22 @@ void RequestPipeline::FinishInLayerOrder(Request& request) {
 }
 
 void RequestPipeline::FinishHeldWrites() {
-  for (Request* request : std::exchange(held_writes_, {})) Finish(*request);
+  if (!holds_writes_) {
+    for (Request* request : std::exchange(held_writes_, {})) Finish(*request);
+  }
   on_progress_();
 }
 
-void RequestPipeline::BeginCut(Layer layer) {
-  if (layer == head_layer_) return;
+void RequestPipeline::SetHoldsWrites(bool holds_writes) {
+  holds_writes_ = holds_writes;
+  if (!held_writes_.empty() && IsCutComplete()) FinishHeldWrites();
+}
+
+bool RequestPipeline::BeginCut(Layer layer) {
+  if (layer == head_layer_) return false;
   head_layer_ = layer;
   older_write_count_ += std::exchange(head_write_count_, 0);
+  return true;
 }
 
 void RequestPipeline::BeginGeneration(Layer layer) {

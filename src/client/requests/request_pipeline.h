@@ -42,7 +42,10 @@ class RequestPipeline {
   void RepeatReservations() { space_checker_.RepeatReservations(); }
 
   // Issues later writes in `layer`, and holds their completions until the earlier ones are done.
-  void BeginCut(Layer layer);
+  // Returns false if that is the present layer.
+  bool BeginCut(Layer layer);
+  // While it is set, those completions are held even after the earlier writes are done.
+  void SetHoldsWrites(bool holds_writes);
   bool IsCutComplete() const { return older_write_count_ == 0; }
   // The snapshot was aborted: completes the held writes.
   void CancelCut() {
@@ -115,6 +118,7 @@ class RequestPipeline {
   void ReadBlock(uint64_t disk_block, SegmentRead::DoneCallback on_done);
   void IssueRead(Request& request);
   void IssueExtentQuery(Request& request);
+  void AppendDiskBlocks(SegmentBlocks part, std::vector<BlockRange>& disk_blocks) const;
   void FinishRead(Request& request);
   void ReadEdges(Request& request);
   void MergeEdges(Request& request);
@@ -140,6 +144,10 @@ class RequestPipeline {
   void Finish(Request& request);
   void StartReadyRequests();
   void Recycle(Request& request);
+
+  // Defined in change_query.cc.
+  void IssueChangeQuery(Request& request);
+  Status AddChanges(ChangeQuery& query, SegmentBlocks part, ByteSpan payload) const;
 
   // Defined in clones/clone_requests.cc.
   void FindWhiteouts(Request& request);
@@ -175,6 +183,7 @@ class RequestPipeline {
   uint64_t head_write_count_ = 0;
   uint64_t older_write_count_ = 0;
   std::vector<Request*> held_writes_;
+  bool holds_writes_ = false;
   // The writes that wait in ConfirmRequester, with their deadlines.
   std::vector<std::pair<Request*, Time>> unconfirmed_writes_;
   Timer confirmation_timer_;

@@ -21,7 +21,8 @@ std::optional<uint16_t> GetValidFlags(Command command, Features features) {
     case Command::kWriteZeroes:
       return kCommandFlagNoHole | kCommandFlagFastZero;
     case Command::kBlockStatus:
-      if (features.has_allocation_context) return kCommandFlagRequestOne;
+      if (features.has_allocation_context || features.bitmap_layer != 0)
+        return kCommandFlagRequestOne;
       break;
   }
   return std::nullopt;
@@ -105,15 +106,16 @@ void WriteDataChunkHeader(ReplyStream& stream, const RequestHeader& request, uin
   stream.Write(GetStructBytes(BigEndian(offset)));
 }
 
-void WriteBlockStatusReply(ReplyStream& stream, const RequestHeader& request,
-                           std::span<const DiskExtent> extents) {
+void WriteBlockStatusChunk(ReplyStream& stream, const RequestHeader& request, uint32_t context_id,
+                           std::span<const DiskExtent> extents, bool is_final) {
   const size_t max_count = request.HasFlag(kCommandFlagRequestOne) ? 1 : kMaxBlockDescriptorCount;
   std::vector<BlockDescriptor> descriptors;
   uint32_t remaining = request.length;
   for (const DiskExtent& extent : extents) {
     const auto length = static_cast<uint32_t>(std::min<uint64_t>(extent.length, remaining));
     if (length == 0) continue;
-    const uint32_t state = extent.is_allocated ? 0 : kStateHole | kStateZero;
+    uint32_t state = extent.is_allocated ? 0 : kStateHole | kStateZero;
+    if (context_id == kBitmapContextId) state = extent.is_changed ? kStateDirty : 0;
     if (descriptors.empty() || descriptors.back().state != state) {
       if (descriptors.size() == max_count) break;
       descriptors.push_back({0, state});
@@ -123,9 +125,8 @@ void WriteBlockStatusReply(ReplyStream& stream, const RequestHeader& request,
   }
   PETAL_CHECK(!descriptors.empty());
   WriteChunkHeader(stream, request, ChunkType::kBlockStatus,
-                   sizeof(kAllocationContextId) + descriptors.size() * sizeof(BlockDescriptor),
-                   /*is_final=*/true);
-  stream.Write(GetStructBytes(BigEndian(kAllocationContextId)));
+                   sizeof(context_id) + descriptors.size() * sizeof(BlockDescriptor), is_final);
+  stream.Write(GetStructBytes(BigEndian(context_id)));
   for (const BlockDescriptor& descriptor : descriptors) stream.Write(GetStructBytes(descriptor));
 }
 

@@ -25,8 +25,8 @@ void WriteFinalReply(ReplyStream& stream, const RequestHeader& request, Features
 void WriteDataChunkHeader(ReplyStream& stream, const RequestHeader& request, uint64_t offset,
                           uint32_t length, bool is_final);
 
-// Writes the whole reply to a block status request. `extents` must not be empty.
-void WriteBlockStatusReply(ReplyStream& stream, const RequestHeader& request,
-                           std::span<const DiskExtent> extents);
+// Writes one context's part of the reply to a block status request. `extents` must not be empty.
+void WriteBlockStatusChunk(ReplyStream& stream, const RequestHeader& request, uint32_t context_id,
+                           std::span<const DiskExtent> extents, bool is_final);
 
 }  // namespace petal::nbd

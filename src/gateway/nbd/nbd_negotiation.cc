@@ -65,14 +65,14 @@ NbdNegotiation::NbdNegotiation(Stream& stream, DiskDirectory& directory, const N
 void NbdNegotiation::WriteGreeting() { stream_->Write(GetStructBytes(nbd::Greeting())); }
 
 NbdNegotiation::Handover NbdNegotiation::CreateHandover(ByteSpan input) const {
-  return {requested_disk_name_, client_flags_, has_structured_replies_, allocation_disk_name_,
+  return {requested_disk_name_, client_flags_, has_structured_replies_, contexts_,
           std::string(AsStringView(input))};
 }
 
 void NbdNegotiation::ContinueAfterHandover(const Handover& handover) {
   client_flags_ = handover.client_flags;
   has_structured_replies_ = handover.has_structured_replies;
-  allocation_disk_name_ = handover.allocation_disk_name;
+  contexts_ = handover.contexts;
   state_ = State::kAwaitingOption;
 }
 
@@ -83,7 +83,9 @@ void NbdNegotiation::ContinueOverTls(Stream& stream) {
 }
 
 nbd::Features NbdNegotiation::GetFeatures() const {
-  return {has_structured_replies_, allocation_disk_name_ == requested_disk_name_, disk_->GetSize()};
+  const Contexts contexts = contexts_.disk_name == requested_disk_name_ ? contexts_ : Contexts();
+  return {has_structured_replies_, contexts.has_allocation, disk_->GetSize(),
+          contexts.bitmap_layer};
 }
 
 size_t NbdNegotiation::Consume(ByteSpan data) {
@@ -136,7 +138,8 @@ size_t NbdNegotiation::ConsumeOption(ByteSpan data) {
 bool NbdNegotiation::NamesDiskOfOtherThread(ByteSpan payload) {
   if (option_ == Option::kExportName) {
     requested_disk_name_ = AsStringView(payload);
-  } else if (option_ == Option::kInfo || option_ == Option::kGo) {
+  } else if (option_ == Option::kInfo || option_ == Option::kGo ||
+             option_ == Option::kListMetaContext || option_ == Option::kSetMetaContext) {
     requested_disk_name_ = FieldReader(payload).ReadString();
   } else {
     return false;
@@ -228,7 +231,7 @@ void NbdNegotiation::HandleInfoOrGo(ByteSpan payload) {
 void NbdNegotiation::HandleMetaContext(ByteSpan payload) {
   const bool is_list = option_ == Option::kListMetaContext;
   if (!is_list) {
-    allocation_disk_name_.reset();
+    contexts_ = {};
     if (!has_structured_replies_) {
       return ReplyError(OptionReply::kErrorInvalid, "negotiate structured replies first");
     }
@@ -236,19 +239,37 @@ void NbdNegotiation::HandleMetaContext(ByteSpan payload) {
   FieldReader reader(payload);
   const std::string_view name = reader.ReadString();
   const auto query_count = reader.ReadInteger<uint32_t>();
-  bool is_matched = is_list && query_count == 0;
-  for (uint32_t index = 0; index < query_count && reader.IsValid(); ++index) {
-    const std::string_view query = reader.ReadString();
-    is_matched = is_matched || query == nbd::kAllocationContext || (is_list && query == "base:");
-  }
+  std::set<std::string_view> queries;
+  if (is_list && query_count == 0) queries = {"base:", "qemu:"};
+  for (uint32_t index = 0; index < query_count && reader.IsValid(); ++index)
+    queries.insert(reader.ReadString());
   if (!reader.IsAtValidEnd()) return ReplyError(OptionReply::kErrorInvalid, kMalformedOption);
-  // An unknown export is left for NBD_OPT_GO to report: clients show that option's message.
-  if (is_matched) {
-    if (!is_list) allocation_disk_name_ = name;
+  if (!is_list) contexts_ = {std::string(name), queries.contains(nbd::kAllocationContext)};
+  if (queries.contains(nbd::kAllocationContext) || (is_list && queries.contains("base:"))) {
     const BigEndian<uint32_t> context_id = is_list ? 0 : nbd::kAllocationContextId;
     Reply(OptionReply::kMetaContext, GetStructBytes(context_id), AsBytes(nbd::kAllocationContext));
   }
+  // An unknown export is left for NBD_OPT_GO to report: clients show that option's message.
+  const std::shared_ptr<Disk> disk = directory_.FindDisk(std::string(name));
+  if (disk != nullptr && disk->IsReadOnly()) MatchBitmapContexts(*disk, queries);
   Reply(OptionReply::kAck);
+}
+
+// A connection can select one bitmap.
+void NbdNegotiation::MatchBitmapContexts(const Disk& disk,
+                                         const std::set<std::string_view>& queries) {
+  const bool is_list = option_ == Option::kListMetaContext;
+  const bool lists_all =
+      is_list && (queries.contains("qemu:") || queries.contains(nbd::kBitmapContextPrefix));
+  for (const auto& [snapshot, layer] : disk.ListEarlierSnapshots()) {
+    const std::string context = std::string(nbd::kBitmapContextPrefix) + snapshot;
+    if (!lists_all && !queries.contains(context)) continue;
+    const BigEndian<uint32_t> context_id = is_list ? 0 : nbd::kBitmapContextId;
+    Reply(OptionReply::kMetaContext, GetStructBytes(context_id), AsBytes(context));
+    if (is_list) continue;
+    contexts_.bitmap_layer = layer;
+    return;
+  }
 }
 
 nbd::ExportInfo NbdNegotiation::DescribeExport(const Disk& disk) const {

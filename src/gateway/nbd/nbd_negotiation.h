@@ -1,7 +1,7 @@
 #pragma once
 
 #include <memory>
-#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -33,12 +33,19 @@ class NbdNegotiation {
     kFailed,
   };
 
+  // The result of NBD_OPT_SET_META_CONTEXT.
+  struct Contexts {
+    std::string disk_name;
+    bool has_allocation = false;
+    uint32_t bitmap_layer = 0;
+  };
+
   // What another thread needs to continue a negotiation without TLS.
   struct Handover {
     std::string disk_name;
     uint32_t client_flags = 0;
     bool has_structured_replies = false;
-    std::optional<std::string> allocation_disk_name;
+    Contexts contexts;
     // The received bytes, from the option that names the disk.
     std::string input;
   };
@@ -82,6 +89,7 @@ class NbdNegotiation {
   void HandleList();
   void HandleInfoOrGo(ByteSpan payload);
   void HandleMetaContext(ByteSpan payload);
+  void MatchBitmapContexts(const Disk& disk, const std::set<std::string_view>& queries);
 
   nbd::ExportInfo DescribeExport(const Disk& disk) const;
   // The payload is `prefix` followed by `suffix`.
@@ -99,8 +107,7 @@ class NbdNegotiation {
   uint32_t client_flags_ = 0;
   nbd::Option option_{};
   bool has_structured_replies_ = false;
-  // The disk for which base:allocation is selected.
-  std::optional<std::string> allocation_disk_name_;
+  Contexts contexts_;
   std::string requested_disk_name_;
   std::shared_ptr<Disk> disk_;
 };

@@ -63,6 +63,10 @@ inline constexpr uint16_t kChunkFlagDone = 1 << 0;
 
 inline constexpr std::string_view kAllocationContext = "base:allocation";
 inline constexpr uint32_t kAllocationContextId = 1;  // The server's choice.
+// An earlier snapshot's name follows. The flag is that of QEMU's docs/interop/nbd.rst.
+inline constexpr std::string_view kBitmapContextPrefix = "qemu:dirty-bitmap:";
+inline constexpr uint32_t kBitmapContextId = 2;
+inline constexpr uint32_t kStateDirty = 1;
 inline constexpr uint32_t kStateHole = 1 << 0;
 inline constexpr uint32_t kStateZero = 1 << 1;
 
@@ -182,6 +186,8 @@ struct Features {
   bool has_allocation_context = false;
   // The size that the client was told. The disk may have grown since.
   uint64_t export_size = 0;
+  // The snapshot of the dirty bitmap; 0 if none is selected.
+  uint32_t bitmap_layer = 0;
 };
 
 }  // namespace petal::nbd

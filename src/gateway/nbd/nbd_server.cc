@@ -67,9 +67,9 @@ class NbdServer::Connection final : public StreamHandler {
       return negotiation_->RestoreState(saved.negotiation());
     }
     const pb::SavedNbdTransmission& state = saved.transmission();
-    StartTransmission(
-        own_directory_->FindDisk(saved.disk_name()),
-        {state.has_structured_replies(), state.has_allocation_context(), state.export_size()});
+    StartTransmission(own_directory_->FindDisk(saved.disk_name()),
+                      {state.has_structured_replies(), state.has_allocation_context(),
+                       state.export_size(), state.bitmap_layer()});
     transmission_->RestoreState(state);
   }
 

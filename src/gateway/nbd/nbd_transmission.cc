@@ -203,6 +203,10 @@ NbdTransmission::Step NbdTransmission::SubmitNextOperation() {
 void NbdTransmission::SubmitOperation(NbdOperation& operation) {
   const nbd::RequestHeader& header = operation.request->header;
   if (header.command == Command::kBlockStatus) {
+    if (!features_.has_allocation_context) {
+      BeginExecution(operation);
+      return QueryChanges(operation, {});
+    }
     disk_->GetExtents(operation.offset, operation.length, BindBlockStatus(operation));
   } else if (header.command == Command::kRead) {
     disk_->Read(operation.offset, operation.GetData(), BindCompletion(operation));
@@ -297,11 +301,33 @@ Disk::ExtentsCallback NbdTransmission::BindBlockStatus(NbdOperation& operation) 
   BeginExecution(operation);
   return [this, &operation](const StatusOr<std::vector<DiskExtent>>& extents) {
     if (extents.ok() && stream_ != nullptr) {
-      nbd::WriteBlockStatusReply(replies_, operation.request->header, *extents);
+      if (features_.bitmap_layer != 0) return QueryChanges(operation, *extents);
+      nbd::WriteBlockStatusChunk(replies_, operation.request->header, nbd::kAllocationContextId,
+                                 *extents, /*is_final=*/true);
       operation.request->is_replied = true;
     }
     OnOperationDone(operation, extents.status());
   };
+}
+
+void NbdTransmission::QueryChanges(NbdOperation& operation, std::vector<DiskExtent> allocation) {
+  // A successor process repeats the whole operation.
+  operation.disk_request = 0;
+  auto on_done = [this, &operation, allocation = std::move(allocation)](
+                     const StatusOr<std::vector<DiskExtent>>& changes) {
+    if (changes.ok() && stream_ != nullptr) {
+      const nbd::RequestHeader& header = operation.request->header;
+      if (!allocation.empty()) {
+        nbd::WriteBlockStatusChunk(replies_, header, nbd::kAllocationContextId, allocation,
+                                   /*is_final=*/false);
+      }
+      nbd::WriteBlockStatusChunk(replies_, header, nbd::kBitmapContextId, *changes,
+                                 /*is_final=*/true);
+      operation.request->is_replied = true;
+    }
+    OnOperationDone(operation, changes.status());
+  };
+  disk_->GetChanges(features_.bitmap_layer, operation.offset, operation.length, std::move(on_done));
 }
 
 void NbdTransmission::OnOperationDone(NbdOperation& operation, const Status& status) {

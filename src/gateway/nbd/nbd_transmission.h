@@ -77,6 +77,8 @@ class NbdTransmission {
   void ReleaseExecutionShare();
   StatusCallback BindCompletion(NbdOperation& operation);
   Disk::ExtentsCallback BindBlockStatus(NbdOperation& operation);
+  // For a connection with a dirty bitmap. `allocation` is empty without base:allocation.
+  void QueryChanges(NbdOperation& operation, std::vector<DiskExtent> allocation);
   void OnOperationDone(NbdOperation& operation, const Status& status);
   void WriteReadData(NbdOperation& operation);
   // Returns false if the reply cannot be completed.

@@ -13,7 +13,9 @@ namespace petal {
 void NbdNegotiation::SaveState(pb::SavedNbdNegotiation& saved) const {
   if (state_ != State::kAwaitingClientFlags) saved.set_client_flags(client_flags_);
   saved.set_has_structured_replies(has_structured_replies_);
-  if (allocation_disk_name_) saved.set_allocation_disk_name(*allocation_disk_name_);
+  saved.set_context_disk_name(contexts_.disk_name);
+  saved.set_has_allocation_context(contexts_.has_allocation);
+  saved.set_bitmap_layer(contexts_.bitmap_layer);
 }
 
 void NbdNegotiation::RestoreState(const pb::SavedNbdNegotiation& saved) {
@@ -21,7 +23,7 @@ void NbdNegotiation::RestoreState(const pb::SavedNbdNegotiation& saved) {
   client_flags_ = saved.client_flags();
   has_tls_ = stream_->GetPeerIdentity() != nullptr;
   has_structured_replies_ = saved.has_structured_replies();
-  if (saved.has_allocation_disk_name()) allocation_disk_name_ = saved.allocation_disk_name();
+  contexts_ = {saved.context_disk_name(), saved.has_allocation_context(), saved.bitmap_layer()};
 }
 
 void ReplyStream::SaveState(pb::SavedReplyStream& saved) {
@@ -65,6 +67,7 @@ void NbdTransmission::SaveState(pb::SavedNbdTransmission& saved, std::string& in
   saved.set_has_structured_replies(features_.has_structured_replies);
   saved.set_has_allocation_context(features_.has_allocation_context);
   saved.set_export_size(features_.export_size);
+  saved.set_bitmap_layer(features_.bitmap_layer);
   replies_.SaveState(*saved.mutable_replies());
   fence_.SaveState(*saved.mutable_fence());
   saved.set_is_disconnecting(is_disconnecting_);

@@ -12,6 +12,8 @@
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/membership_commands.h"
 #include "metadata/commands/ownership_commands.h"
+#include "metadata/commands/restore_commands.h"
+#include "metadata/commands/snapshot_group_commands.h"
 #include "protocol/conversions.h"
 
 namespace petal {
@@ -172,6 +174,12 @@ StatusOr<Mutation> PrepareAdminAction(const GlobalState& state, const pb::Comman
       return PrepareDeleteDisk(state, request.delete_disk());
     case pb::AdminRequest::kDeleteSnapshot:
       return PrepareDeleteSnapshot(state, request.delete_snapshot());
+    case pb::AdminRequest::kBeginRestore:
+      return PrepareBeginRestore(state, request.begin_restore(), request.idempotency_key());
+    case pb::AdminRequest::kFinishRestore:
+      return PrepareFinishRestore(state, request.finish_restore());
+    case pb::AdminRequest::kSetSnapshotDigest:
+      return PrepareSetSnapshotDigest(state, request.set_snapshot_digest());
     case pb::AdminRequest::kAttachDisk:
       return PrepareAttach(state, request.attach_disk(), command.attachment_id());
     case pb::AdminRequest::kDetachDisk:
@@ -202,6 +210,9 @@ StatusOr<Mutation> PrepareAdminCommand(const GlobalState& state,
   // A snapshot carries its own key, because a retry must repeat one that was aborted.
   if (command.request().has_create_snapshot()) {
     return PrepareCreateSnapshot(state, command.request().create_snapshot(), key);
+  }
+  if (command.request().has_create_snapshot_group()) {
+    return PrepareCreateSnapshotGroup(state, command.request().create_snapshot_group(), key);
   }
   if (state.HasSeenKey(key)) return Mutation();
   PETAL_ASSIGN_OR_RETURN(Mutation mutation, PrepareAdminAction(state, command));

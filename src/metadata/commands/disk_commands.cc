@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "metadata/commands/clone_commands.h"
+#include "metadata/commands/restore_commands.h"
 #include "protocol/error_codes.h"
 #include "protocol/replica_size.h"
 
@@ -30,19 +31,6 @@ Status CheckClusterLimits(const GlobalState& state, uint64_t slot_count) {
   return absl::ResourceExhaustedError(
       fmt::format("a cluster holds at most {} disks and {} slots; delete a disk", kMaxDiskCount,
                   kMaxTotalSlotCount));
-}
-
-Status ValidateSize(uint64_t size_bytes, uint64_t slot_count) {
-  if (size_bytes == 0 || size_bytes % kSectorSize != 0) {
-    return absl::InvalidArgumentError(fmt::format(
-        "invalid size of {} bytes; use a positive multiple of 512, such as 200G", size_bytes));
-  }
-  const uint64_t max_size = GetMaxDiskSize(slot_count);
-  if (size_bytes > max_size) {
-    return absl::InvalidArgumentError(
-        fmt::format("the size is too large; use at most {}T", max_size / kTiB));
-  }
-  return absl::OkStatus();
 }
 
 Status CheckNameIsFree(const GlobalState& state, const std::string& name) {
@@ -85,6 +73,24 @@ void CreateDisk(GlobalState& state, const pb::AdminRequest::CreateDisk& request,
 }
 
 }  // namespace
+
+Status ValidateSize(uint64_t size_bytes, uint64_t slot_count) {
+  if (size_bytes == 0 || size_bytes % kSectorSize != 0) {
+    return absl::InvalidArgumentError(fmt::format(
+        "invalid size of {} bytes; use a positive multiple of 512, such as 200G", size_bytes));
+  }
+  const uint64_t max_size = GetMaxDiskSize(slot_count);
+  if (size_bytes > max_size) {
+    return absl::InvalidArgumentError(
+        fmt::format("the size is too large; use at most {}T", max_size / kTiB));
+  }
+  return absl::OkStatus();
+}
+
+Status CheckReleased(const pb::DiskRecord& record) {
+  if (record.owner().empty()) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format("{} is still releasing the disk", record.owner()));
+}
 
 uint64_t GetMaxDiskSize(uint64_t slot_count) {
   return std::min(kMaxDiskSize, slot_count * kMaxSegmentSize);
@@ -154,6 +160,7 @@ StatusOr<Mutation> PrepareResizeDisk(const GlobalState& state,
                                      const pb::AdminRequest::ResizeDisk& request) {
   PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.name()));
   PETAL_RETURN_IF_ERROR(ValidateSize(request.size_bytes(), disk->segments.size()));
+  PETAL_RETURN_IF_ERROR(CheckNoRestore(*disk));
   if (request.size_bytes() < disk->record.size_bytes()) {
     return absl::FailedPreconditionError(
         fmt::format("disk \"{}\" has {} bytes and cannot shrink; choose a larger size",
@@ -222,6 +229,10 @@ StatusOr<Mutation> PreparePublishDisk(const GlobalState& state,
   pb::DiskRecord record = disk->record;
   record.set_name(request.name());
   record.set_size_bytes(request.size_bytes());
+  PETAL_RETURN_IF_ERROR(CheckNoRestore(*disk));
+  // A leader of 0.5.0 passes the field on without applying it.
+  if (state.feature_level >= kFeatureLevelV06)
+    PETAL_RETURN_IF_ERROR(SetDiskDigest(record, request.digest()));
   return ReplaceDisk(std::move(record));
 }
 
@@ -239,6 +250,7 @@ StatusOr<Mutation> PrepareRenameDisk(const GlobalState& state,
         CheckNotAttached("snapshot", record.name() + "@" + snapshot.name(), snapshot));
   }
   PETAL_RETURN_IF_ERROR(CheckNoFlattenOwner(record));
+  PETAL_RETURN_IF_ERROR(CheckNoRestore(*disk));
   record.set_name(request.new_name());
   return ReplaceDisk(std::move(record));
 }
@@ -252,60 +264,73 @@ StatusOr<Mutation> PrepareDeleteDisk(const GlobalState& state,
   for (const pb::SnapshotRecord& snapshot : record.snapshots()) {
     PETAL_RETURN_IF_ERROR(CheckNoClones(state, *disk, snapshot));
   }
-  if (!record.snapshots().empty()) {
+  // An undo snapshot cannot be deleted by itself.
+  const pb::SnapshotRecord* undo = FindUndoSnapshot(*disk);
+  if (undo != nullptr)
+    PETAL_RETURN_IF_ERROR(CheckNotAttached("snapshot", record.name() + "@" + undo->name(), *undo));
+  if (record.snapshots_size() > (undo != nullptr ? 1 : 0)) {
     return MakeInUseError(
         fmt::format("disk \"{0}\" has snapshots; delete them first (`petal snapshot list {0}`)",
                     record.name()));
   }
-  if (!record.owner().empty()) {
-    return absl::UnavailableError(fmt::format("{} is still releasing the disk", record.owner()));
-  }
+  PETAL_RETURN_IF_ERROR(CheckReleased(record));
   return Mutation([id = record.id()](GlobalState& target) { target.RemoveDisk(id); });
+}
+
+StatusOr<pb::DiskRecord> AddSnapshot(const GlobalState& state, const DiskState& disk,
+                                     const std::string& name, uint64_t idempotency_key) {
+  PETAL_RETURN_IF_ERROR(ValidateName("snapshot", name));
+  PETAL_RETURN_IF_ERROR(CheckNoRestore(disk));
+  const pb::SnapshotRecord* existing = disk.FindSnapshot(name);
+  if (existing != nullptr && !existing->is_pending()) {
+    return absl::AlreadyExistsError(
+        fmt::format("snapshot \"{}@{}\" already exists; choose another name or delete it first",
+                    disk.record.name(), name));
+  }
+  if (disk.record.snapshots_size() >= kMaxSnapshotCount) {
+    return absl::ResourceExhaustedError(
+        fmt::format("disk \"{}\" has the maximum of {} snapshots; delete one", disk.record.name(),
+                    kMaxSnapshotCount));
+  }
+  if (disk.HasPendingSnapshot()) {
+    return absl::UnavailableError("an earlier snapshot is unfinished; check `petal status`");
+  }
+  // Otherwise an earlier owner's write could still reach the snapshot's layer.
+  if (!disk.IsHandedOver()) {
+    return absl::UnavailableError("the disk is changing its owner; check `petal status`");
+  }
+  for (const std::string& gateway : disk.record.attachments()) {
+    // A gateway that lost the disk while it was silent will finish its writes when it returns.
+    const uint64_t instance = state.gateways.at(gateway).instance();
+    // After a metadata recovery, the instance may be unknown until the gateway registers.
+    const bool is_unknown = instance == 0 && state.feature_level >= kFeatureLevelV05;
+    if (disk.record.owner().empty() &&
+        (is_unknown || instance == disk.record.previous_instance())) {
+      return absl::UnavailableError(fmt::format(
+          "gateway \"{}\" is not connected; start it, or detach the disk from it", gateway));
+    }
+  }
+  pb::DiskRecord record = disk.record;
+  pb::SnapshotRecord& snapshot = *record.add_snapshots();
+  snapshot.set_name(name);
+  snapshot.set_layer(record.head_layer());
+  snapshot.set_size_bytes(record.size_bytes());
+  snapshot.set_is_pending(!record.owner().empty());
+  snapshot.set_idempotency_key(idempotency_key);
+  record.set_head_layer(record.head_layer() + 1);
+  if (state.feature_level >= kFeatureLevelV06) snapshot.set_unix_time_ms(state.command_time_ms);
+  if (record.digest_generation() == record.generation()) snapshot.set_digest(record.digest());
+  return record;
 }
 
 StatusOr<Mutation> PrepareCreateSnapshot(const GlobalState& state,
                                          const pb::AdminRequest::CreateSnapshot& request,
                                          uint64_t idempotency_key) {
   PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.disk()));
-  PETAL_RETURN_IF_ERROR(ValidateName("snapshot", request.snapshot()));
   const pb::SnapshotRecord* existing = disk->FindSnapshot(request.snapshot());
   if (existing != nullptr && existing->idempotency_key() == idempotency_key) return Mutation();
-  if (existing != nullptr && !existing->is_pending()) {
-    return absl::AlreadyExistsError(
-        fmt::format("snapshot \"{}@{}\" already exists; choose another name or delete it first",
-                    request.disk(), request.snapshot()));
-  }
-  if (disk->record.snapshots_size() >= kMaxSnapshotCount) {
-    return absl::ResourceExhaustedError(
-        fmt::format("disk \"{}\" has the maximum of {} snapshots; delete one", request.disk(),
-                    kMaxSnapshotCount));
-  }
-  if (disk->HasPendingSnapshot()) {
-    return absl::UnavailableError("an earlier snapshot is unfinished; check `petal status`");
-  }
-  // Otherwise an earlier owner's write could still reach the snapshot's layer.
-  if (!disk->IsHandedOver()) {
-    return absl::UnavailableError("the disk is changing its owner; check `petal status`");
-  }
-  for (const std::string& gateway : disk->record.attachments()) {
-    // A gateway that lost the disk while it was silent will finish its writes when it returns.
-    const uint64_t instance = state.gateways.at(gateway).instance();
-    // After a metadata recovery, the instance may be unknown until the gateway registers.
-    const bool is_unknown = instance == 0 && state.feature_level >= kFeatureLevelV05;
-    if (disk->record.owner().empty() &&
-        (is_unknown || instance == disk->record.previous_instance())) {
-      return absl::UnavailableError(fmt::format(
-          "gateway \"{}\" is not connected; start it, or detach the disk from it", gateway));
-    }
-  }
-  pb::DiskRecord record = disk->record;
-  pb::SnapshotRecord& snapshot = *record.add_snapshots();
-  snapshot.set_name(request.snapshot());
-  snapshot.set_layer(record.head_layer());
-  snapshot.set_size_bytes(record.size_bytes());
-  snapshot.set_is_pending(!record.owner().empty());
-  snapshot.set_idempotency_key(idempotency_key);
-  record.set_head_layer(record.head_layer() + 1);
+  PETAL_ASSIGN_OR_RETURN(pb::DiskRecord record,
+                         AddSnapshot(state, *disk, request.snapshot(), idempotency_key));
   return ReplaceDisk(std::move(record));
 }
 
@@ -340,6 +365,7 @@ StatusOr<Mutation> PrepareDeleteSnapshot(const GlobalState& state,
   PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.disk()));
   PETAL_ASSIGN_OR_RETURN(const int index, GetSnapshotIndex(*disk, request.snapshot()));
   pb::DiskRecord record = disk->record;
+  if (&disk->record.snapshots(index) == FindUndoSnapshot(*disk)) return CheckNoRestore(*disk);
   PETAL_RETURN_IF_ERROR(CheckNoClones(state, *disk, record.snapshots(index)));
   PETAL_RETURN_IF_ERROR(CheckNotAttached("snapshot", request.disk() + "@" + request.snapshot(),
                                          record.snapshots(index)));

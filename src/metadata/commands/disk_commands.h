@@ -26,6 +26,13 @@ StatusOr<Mutation> PrepareCreateSnapshot(const GlobalState& state,
 StatusOr<Mutation> PrepareDeleteSnapshot(const GlobalState& state,
                                          const pb::AdminRequest::DeleteSnapshot& request);
 
+// Returns the record of `disk` with a new snapshot, which is pending if the disk has an owner.
+StatusOr<pb::DiskRecord> AddSnapshot(const GlobalState& state, const DiskState& disk,
+                                     const std::string& name, uint64_t idempotency_key);
+
+// Fails with Unavailable while a detached disk still has an owner.
+Status CheckReleased(const pb::DiskRecord& record);
+Status ValidateSize(uint64_t size_bytes, uint64_t slot_count);
 Status ValidateCopyCount(const GlobalState& state, uint32_t copy_count, size_t slot_count);
 uint32_t ChooseSlotCount(const pb::AdminRequest::CreateDisk& request);
 

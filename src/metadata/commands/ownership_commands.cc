@@ -7,6 +7,8 @@
 
 #include "metadata/commands/clone_commands.h"
 #include "metadata/commands/disk_commands.h"
+#include "metadata/commands/restore_commands.h"
+#include "metadata/commands/snapshot_group_commands.h"
 #include "protocol/error_codes.h"
 
 namespace petal {
@@ -171,6 +173,8 @@ StatusOr<Mutation> PrepareAttach(const GlobalState& state,
   PETAL_ASSIGN_OR_RETURN(const Attachments attachments,
                          GetAttachments(*disk, record, request.name()));
   Names& gateways = *attachments.gateways;
+  if (!attachments.is_snapshot && gateway != record.restore().gateway())
+    PETAL_RETURN_IF_ERROR(CheckNoRestore(*disk));
   const bool is_new = !Contains(gateways, gateway);
   if (!is_new && attachment_id != 0) {
     PETAL_RETURN_IF_ERROR(CheckSameOptions(GetAttachment(*attachments.records, gateway), request));
@@ -242,6 +246,7 @@ StatusOr<Mutation> PrepareRecovery(const GlobalState& state,
   if (HasLostParent(state, *disk)) record.clear_parent();
   return Mutation([record](GlobalState& target) {
     target.PutDisk(record);
+    ForgetDigests(target, record.id());
     target.AddEvent(fmt::format("an operator accepted data loss on disk {}", record.name()));
   });
 }
@@ -279,12 +284,13 @@ StatusOr<Mutation> PrepareOwnerCommand(const GlobalState& state,
       request.action() == pb::OwnerRequest::UNLINK_PARENT) {
     return is_owner ? PrepareFlattenStep(*disk, request) : Mutation();
   }
-  if (request.action() == pb::OwnerRequest::COMMIT_SNAPSHOT) {
+  if (request.action() == pb::OwnerRequest::COMMIT_SNAPSHOT ||
+      request.action() == pb::OwnerRequest::REPORT_HELD_WRITES ||
+      request.action() == pb::OwnerRequest::ABORT_SNAPSHOT) {
     if (!is_owner || !disk->HasPendingSnapshot() || record.head_layer() != request.head_layer()) {
       return Mutation();
     }
-    record.mutable_snapshots()->rbegin()->set_is_pending(false);
-    return ReplaceDisk(std::move(record));
+    return PrepareCutStep(state, *disk, request.action());
   }
   if (!Contains(record.attachments(), command.gateway()) ||
       state.gateways.at(command.gateway()).instance() != command.instance()) {

@@ -8,12 +8,15 @@
 #include "metadata/commands/disk_commands.h"
 #include "metadata/commands/membership_commands.h"
 #include "metadata/commands/ownership_commands.h"
+#include "metadata/commands/restore_commands.h"
 #include "metadata/leader/admin/server_trust.h"
+#include "metadata/leader/admin/snapshot_usage.h"
 #include "metadata/leader/capacity/capacity_admission.h"
 #include "metadata/leader/membership/replica_admission.h"
 #include "metadata/leader/membership/revocation_guard.h"
 #include "metadata/leader/sessions/node_queries.h"
 #include "metadata/recovery/backup.h"
+#include "protocol/new_snapshots.h"
 
 namespace petal {
 namespace {
@@ -115,6 +118,10 @@ Task<CallResult> AdminService::HandleRequest(pb::AdminRequest request) {
   Status status = AnswerQuery(request, *response.mutable_admin());
   if (absl::IsUnimplemented(status)) status = co_await Dispatch(request, *response.mutable_admin());
   if (!status.ok()) co_return status;
+  if (request.show_disk().measures_snapshots()) {
+    pb::DiskInfo& disk = *response.mutable_admin()->mutable_disks(0);
+    co_await AddSnapshotUsage(context_.state, monitor_, servers_, disk);
+  }
   co_return response;
 }
 
@@ -153,7 +160,7 @@ Task<Status> AdminService::Dispatch(const pb::AdminRequest& request, pb::AdminRe
   if (request.has_limit_disk()) co_return co_await LimitDisk(request, response);
   if (request.has_attach_disk()) co_return co_await Attach(request, response);
   if (request.has_detach_disk()) co_return co_await Detach(request);
-  if (request.has_create_snapshot()) co_return co_await CreateSnapshot(request);
+  if (!ListNewSnapshots(request).empty()) co_return co_await CreateSnapshot(request);
   if (request.has_cancel_snapshot()) co_return co_await CancelSnapshot(request);
   if (request.has_recover_disk()) co_return co_await Recover(request);
   if (request.has_drain_server()) co_return co_await Drain(request);
@@ -221,9 +228,16 @@ Task<Status> AdminService::Commit(const pb::AdminRequest& request) {
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation,
                             PrepareAdminCommand(context_.state, command.admin()));
   if (!mutation) co_return absl::OkStatus();
-  if (request.has_create_snapshot()) {
-    PETAL_CO_RETURN_IF_ERROR(
-        AdmitSnapshot(context_.state, *context_.state.FindDisk(request.create_snapshot().disk())));
+  for (const pb::AdminRequest::CreateSnapshot& create : ListNewSnapshots(request)) {
+    const DiskState& disk = *context_.state.FindDisk(create.disk());
+    PETAL_CO_RETURN_IF_ERROR(AdmitSnapshot(context_.state, disk));
+  }
+  if (request.has_begin_restore()) {
+    const DiskState& disk = *context_.state.FindDisk(request.begin_restore().disk());
+    if (!disk.record.has_restore()) PETAL_CO_RETURN_IF_ERROR(AdmitSnapshot(context_.state, disk));
+    // Only a command that has ended is taken over.
+    if (gateways_.IsConnected(disk.record.restore().gateway(), disk.record.id()))
+      PETAL_CO_RETURN_IF_ERROR(CheckNoRestore(disk));
   }
   // The check is not in the replicated command, so that earlier releases do not diverge.
   if (request.has_publish_disk()) {
@@ -355,19 +369,23 @@ Task<Status> AdminService::Detach(const pb::AdminRequest& request) {
 }
 
 Task<Status> AdminService::CreateSnapshot(const pb::AdminRequest& request) {
-  const pb::AdminRequest::CreateSnapshot& create = request.create_snapshot();
-  PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, create.disk()));
-  if (!disk->record.owner().empty() && disk->FindSnapshot(create.snapshot()) == nullptr) {
+  const std::vector<pb::AdminRequest::CreateSnapshot> members = ListNewSnapshots(request);
+  for (const pb::AdminRequest::CreateSnapshot& member : members) {
+    PETAL_CO_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(context_.state, member.disk()));
+    if (disk->record.owner().empty() || disk->FindSnapshot(member.snapshot()) != nullptr) continue;
+    PETAL_CO_RETURN_IF_ERROR(CheckNoRestore(*disk));
     PETAL_CO_RETURN_IF_ERROR(CheckGatewayConnected(disk->record.owner(), disk->record.id()));
     if (!reporter_.IsAvailable(*disk)) {
       co_return absl::UnavailableError("the disk has an unavailable segment; check `petal status`");
     }
   }
   PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
+  // The members of a group finish together.
+  const pb::AdminRequest::CreateSnapshot& create = members.front();
   const auto check = [&](const DiskState& present) {
     const pb::SnapshotRecord* snapshot = present.FindSnapshot(create.snapshot());
     if (snapshot == nullptr || snapshot->idempotency_key() != request.idempotency_key()) {
-      return absl::AbortedError("the disk changed its owner during the snapshot; try again");
+      return absl::AbortedError("an owner changed or was late during the snapshot; try again");
     }
     if (!snapshot->is_pending()) return absl::OkStatus();
     return absl::UnavailableError("the snapshot waits for earlier writes; check `petal status`");

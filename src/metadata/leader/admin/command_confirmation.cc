@@ -21,6 +21,7 @@ std::optional<std::string> GetChangedDiskName(const pb::AdminRequest& request) {
   if (request.has_create_disk()) return request.create_disk().name();
   if (request.has_resize_disk()) return request.resize_disk().name();
   if (request.has_limit_disk()) return request.limit_disk().name();
+  if (request.has_set_disk()) return request.set_disk().name();
   if (request.has_publish_disk()) return request.publish_disk().name();
   if (request.has_rename_disk()) return request.rename_disk().new_name();
   if (request.has_flatten_disk()) return request.flatten_disk().name();
@@ -29,6 +30,10 @@ std::optional<std::string> GetChangedDiskName(const pb::AdminRequest& request) {
   if (request.has_attach_disk()) return GetDiskName(request.attach_disk().name());
   if (request.has_detach_disk()) return GetDiskName(request.detach_disk().name());
   if (request.has_create_snapshot()) return request.create_snapshot().disk();
+  if (const auto& members = request.create_snapshot_group().members(); !members.empty())
+    return members.begin()->disk();
+  if (request.has_begin_restore()) return request.begin_restore().disk();
+  if (request.has_finish_restore()) return request.finish_restore().disk();
   if (request.has_cancel_snapshot()) return request.cancel_snapshot().disk();
   if (request.has_delete_snapshot()) return request.delete_snapshot().disk();
   if (request.has_revoke_credentials() || request.has_drain_server() ||
@@ -148,6 +153,10 @@ Task<CallResult> ConfirmAdminRequest(LeaderContext& context, const StoreMonitor&
   CallResult result = co_await handler;
   if (!result.ok()) co_return result;
 
+  for (int index = 1; index < request.create_snapshot_group().members_size(); ++index) {
+    const std::string& name = request.create_snapshot_group().members(index).disk();
+    PETAL_CO_RETURN_IF_ERROR(co_await ConfirmDiskRecord(context, monitor, sessions, backups, name));
+  }
   if (!request.has_delete_disk()) candidates = ListDiskStores(state, *disk_name);
   // Every store records revocations.
   if (request.has_revoke_credentials() && ChooseStores(monitor, sessions, candidates).empty()) {

@@ -172,6 +172,9 @@ pb::DiskInfo StatusReporter::DescribeDisk(const DiskState& disk, Health health,
     description.set_name(snapshot.name());
     description.set_size_bytes(snapshot.size_bytes());
     *description.mutable_attachments() = snapshot.attachments();
+    if (snapshot.unix_time_ms() != 0) description.set_unix_time_ms(snapshot.unix_time_ms());
+    description.set_digest(snapshot.digest());
+    if (snapshot.layer() == record.restore().undo_layer()) info.set_undo_snapshot(snapshot.name());
     for (const DiskId clone : state.GetClones(record.id(), snapshot.layer())) {
       description.add_clones(state.disks.at(clone).record.name());
     }

@@ -49,10 +49,22 @@ pb::DiskView DescribeDisk(const DiskState& disk, const std::string& gateway) {
   view.set_tenure_start(record.tenure_start());
   view.set_head_layer(record.head_layer());
   view.set_has_pending_snapshot(disk.HasPendingSnapshot());
+  view.set_group_cut_phase(disk.GetGroupCutPhase());
   view.set_release_requested(record.release_requested());
   if (record.has_limits()) *view.mutable_limits() = record.limits();
   view.set_is_shared(record.attachments_size() > 1);
   return view;
+}
+
+void AddEarlierSnapshots(const DiskState& disk, pb::DiskView& view) {
+  if (view.exports().empty()) return;
+  for (const pb::SnapshotRecord& snapshot : disk.record.snapshots()) {
+    if (snapshot.layer() > view.exports().rbegin()->snapshot_layer()) return;
+    pb::DiskView::Snapshot& entry = *view.add_earlier_snapshots();
+    entry.set_name(snapshot.name());
+    entry.set_layer(snapshot.layer());
+    entry.set_size_bytes(snapshot.size_bytes());
+  }
 }
 
 std::string SignGrant(LeaderContext& context, const pb::RelayedRequest& grant) {
@@ -343,6 +355,7 @@ void GatewaySessions::SendUpdate(GatewaySession& session, Epoch known_epoch) {
     const bool is_in_shard = FindSession(session.name, id) == &session;
     pb::DiskView& view = *update.add_disks() =
         is_in_shard ? DescribeDisk(disk, session.name) : DescribeAncestor(disk);
+    if (state.feature_level >= kFeatureLevelV06) AddEarlierSnapshots(disk, view);
     AddSnapshotGrant(context_, disk, session.name, view);
     if (is_in_shard) AddWriteGrant(context_, disk, view);
     for (uint32_t index = 0; is_new && index < disk.segments.size(); ++index) {

@@ -1,0 +1,81 @@
+#include "client/backup/backup_session.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace petal {
+
+BackupSession::BackupSession(EventLoop& loop, Network& network, BackupOptions options,
+                             std::string disk_name)
+    : loop_(loop),
+      options_(std::move(options)),
+      disk_name_(std::move(disk_name)),
+      admin_(loop, network, options_.gateway.cluster),
+      gateway_(loop, network, options_.gateway, options_.timeout) {}
+
+Task<StatusOr<pb::DiskInfo>> BackupSession::FetchDisk() {
+  pb::AdminRequest request;
+  request.mutable_show_disk()->set_name(disk_name_);
+  PETAL_CO_ASSIGN_OR_RETURN(const pb::AdminResponse response, co_await CallLeader(request));
+  if (response.disks().empty()) co_return absl::InternalError("the leader has described no disk");
+  co_return response.disks(0);
+}
+
+Task<StatusOr<std::shared_ptr<Disk>>> BackupSession::AttachExport(std::string snapshot) {
+  const std::string name = GetExportName(snapshot);
+  std::shared_ptr<Disk>& disk = attachments_[name];
+  if (disk == nullptr) {
+    PETAL_CO_ASSIGN_OR_RETURN(disk, co_await gateway_.AttachDisk(admin_, name));
+  }
+  co_return disk;
+}
+
+Task<Status> BackupSession::DetachAll() {
+  Status status;
+  for (const auto& entry : attachments_) {
+    const std::string& name = entry.first;
+    pb::AdminRequest request;
+    request.mutable_detach_disk()->set_name(name);
+    request.mutable_detach_disk()->set_gateway(GetGatewayName());
+    const StatusOr<pb::AdminResponse> response = co_await CallLeader(request);
+    if (response.ok() || absl::IsNotFound(response.status())) continue;
+    status.Update(Status(response.status().code(),
+                         fmt::format("{}; run `petal disk detach {} --gateway {}`",
+                                     GetMessage(response.status()), name, GetGatewayName())));
+  }
+  attachments_.clear();
+  co_return status;
+}
+
+Task<> BackupSession::WatchWait(std::function<void(Status)> end_wait) {
+  constexpr Duration kInterval = 50ms;
+  // The count of intervals omits the time for which this process is suspended.
+  for (Duration wait_time{}; wait_time < options_.request_timeout; wait_time += kInterval) {
+    co_await Sleep(loop_, kInterval);
+    if (const Status status = CheckInterruption(); !status.ok()) co_return end_wait(status);
+  }
+  end_wait(absl::DeadlineExceededError(
+      "a disk request took longer than --timeout; check `petal status`"));
+}
+
+void BackupSession::IgnoreInterruptions() {
+  options_.check_interruption = nullptr;
+  options_.request_timeout = options_.timeout;
+}
+
+void BackupSession::AddDoneBytes(uint64_t byte_count) {
+  done_bytes_ += byte_count;
+  if (options_.on_progress) options_.on_progress(done_bytes_, total_bytes_);
+}
+
+StatusOr<int> FindSnapshotIndex(const pb::DiskInfo& disk, const std::string& name) {
+  const auto snapshot = std::ranges::find(disk.snapshots(), name, &pb::SnapshotInfo::name);
+  if (snapshot != disk.snapshots().end())
+    return static_cast<int>(snapshot - disk.snapshots().begin());
+  return absl::NotFoundError(
+      fmt::format("unknown snapshot \"{0}@{1}\"; `petal snapshot list {0}` shows the snapshots",
+                  disk.name(), name));
+}
+
+}  // namespace petal

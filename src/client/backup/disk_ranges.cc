@@ -1,0 +1,157 @@
+#include "client/backup/disk_ranges.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace petal {
+namespace {
+
+constexpr uint64_t kMaxQueuedRequestCount = 128;
+constexpr uint64_t kMaxQueuedBytes = 32 * kMiB;
+
+using ExtentsFuture = Future<StatusOr<std::vector<DiskExtent>>>;
+
+}  // namespace
+
+void AppendRange(DiskRanges& ranges, DiskRange range) {
+  if (range.length == 0) return;
+  if (!ranges.empty() && ranges.back().GetEnd() == range.offset &&
+      ranges.back().has_data == range.has_data) {
+    ranges.back().length += range.length;
+  } else {
+    ranges.push_back(range);
+  }
+}
+
+uint64_t CountRangeBytes(const DiskRanges& ranges, bool has_data) {
+  uint64_t byte_count = 0;
+  for (const DiskRange& range : ranges) byte_count += range.has_data == has_data ? range.length : 0;
+  return byte_count;
+}
+
+Task<StatusOr<DiskRanges>> ListChangedRanges(BackupSession& session, Disk& disk, std::string base) {
+  const Disk::SnapshotLayers layers = disk.ListEarlierSnapshots();
+  if (!layers.contains(base)) {
+    co_return absl::FailedPreconditionError(
+        fmt::format("cannot compare {} with snapshot \"{}\": it was deleted, or a node still runs "
+                    "a version before 0.6.0",
+                    disk.GetName(), base));
+  }
+  DiskRanges ranges;
+  for (uint64_t offset = 0; offset < disk.GetSize();) {
+    ExtentsFuture future(session.GetLoop());
+    disk.GetChanges(layers.at(base), offset, disk.GetSize() - offset, future.GetSetter());
+    PETAL_CO_ASSIGN_OR_RETURN(const auto extents,
+                              co_await session.WaitForResult(std::move(future)));
+    for (const DiskExtent& extent : extents) {
+      if (extent.is_changed) AppendRange(ranges, {offset, extent.length, extent.is_allocated});
+      offset += extent.length;
+    }
+  }
+  co_return ranges;
+}
+
+Task<StatusOr<DiskRanges>> ClassifyRanges(BackupSession& session, Disk& disk,
+                                          const DiskRanges& ranges) {
+  DiskRanges classified;
+  // What remains of the last query's result.
+  std::deque<DiskRange> known;
+  for (const DiskRange& range : ranges) {
+    for (uint64_t offset = range.offset; offset < range.GetEnd();) {
+      while (!known.empty() && known.front().GetEnd() <= offset) known.pop_front();
+      if (known.empty() && offset >= disk.GetSize()) {
+        known.push_back({offset, ranges.back().GetEnd() - offset});
+      } else if (known.empty()) {
+        ExtentsFuture future(session.GetLoop());
+        disk.GetExtents(offset, std::min(disk.GetSize(), ranges.back().GetEnd()) - offset,
+                        future.GetSetter());
+        PETAL_CO_ASSIGN_OR_RETURN(const auto extents,
+                                  co_await session.WaitForResult(std::move(future)));
+        for (const DiskExtent& extent : extents) {
+          known.push_back(
+              {known.empty() ? offset : known.back().GetEnd(), extent.length, extent.is_allocated});
+        }
+      }
+      const uint64_t end = std::min(range.GetEnd(), known.front().GetEnd());
+      AppendRange(classified, {offset, end - offset, known.front().has_data});
+      offset = end;
+    }
+  }
+  co_return classified;
+}
+
+RangeReader::RangeReader(BackupSession& session, Disk& disk, const DiskRanges& ranges)
+    : session_(session), disk_(disk), ranges_(ranges), next_range_(ranges.begin()) {
+  session.AddPlannedBytes(CountRangeBytes(ranges, /*has_data=*/true));
+}
+
+void RangeReader::StartRead() {
+  const auto chunk = std::make_shared<Chunk>(Chunk{*next_range_});
+  DiskRange& range = chunk->range;
+  range.offset = std::max(range.offset, next_offset_);
+  if (range.has_data) range.length = std::min(next_range_->GetEnd() - range.offset, kMaxChunkSize);
+  next_offset_ = range.GetEnd();
+  if (next_offset_ == next_range_->GetEnd()) ++next_range_;
+  const auto deliver = reads_.emplace_back(session_.GetLoop()).GetSetter();
+  if (!range.has_data) return deliver(*chunk);
+  pending_bytes_ += range.length;
+  chunk->data.resize(range.length);
+  disk_.Read(range.offset, {reinterpret_cast<uint8_t*>(chunk->data.data()), range.length},
+             [chunk, deliver](const Status& status) {
+               status.ok() ? deliver(std::move(*chunk)) : deliver(status);
+             });
+}
+
+Task<StatusOr<RangeReader::Chunk>> RangeReader::ReadChunk() {
+  while (next_range_ != ranges_.end() && reads_.size() < kMaxQueuedRequestCount &&
+         pending_bytes_ < kMaxQueuedBytes) {
+    StartRead();
+  }
+  PETAL_CO_ASSIGN_OR_RETURN(Chunk chunk,
+                            co_await session_.WaitForResult(std::move(reads_.front())));
+  reads_.pop_front();
+  pending_bytes_ -= chunk.data.size();
+  session_.AddDoneBytes(chunk.data.size());
+  co_return chunk;
+}
+
+Task<Status> RangeWriter::WaitForQueue(uint64_t max_request_count) {
+  while (queue_->request_count > max_request_count || queue_->byte_count > kMaxQueuedBytes) {
+    Future<Status> completion(session_.GetLoop());
+    queue_->on_completion = completion.GetSetter();
+    PETAL_CO_RETURN_IF_ERROR(co_await session_.WaitForResult(std::move(completion)));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Status> RangeWriter::WriteChunk(RangeReader::Chunk chunk) {
+  const auto data = std::make_shared<std::string>(std::move(chunk.data));
+  ++queue_->request_count;
+  queue_->byte_count += data->size();
+  StatusCallback on_done = [queue = queue_, data](const Status& status) {
+    --queue->request_count;
+    queue->byte_count -= data->size();
+    queue->status.Update(status);
+    if (queue->on_completion) queue->on_completion(absl::OkStatus());
+  };
+  if (chunk.range.has_data) {
+    disk_.Write(chunk.range.offset, AsBytes(*data), std::move(on_done));
+  } else {
+    disk_.WriteZeroes(chunk.range.offset, chunk.range.length, std::move(on_done));
+  }
+  PETAL_CO_RETURN_IF_ERROR(co_await WaitForQueue(kMaxQueuedRequestCount));
+  co_return std::exchange(queue_->status, absl::OkStatus());
+}
+
+Task<Status> RangeWriter::FinishWrites() {
+  PETAL_CO_RETURN_IF_ERROR(co_await WaitForQueue(0));
+  co_return std::exchange(queue_->status, absl::OkStatus());
+}
+
+Task<Status> RangeWriter::DiscardErrors() {
+  PETAL_CO_RETURN_IF_ERROR(co_await WaitForQueue(0));
+  co_return queue_->status = absl::OkStatus();
+}
+
+}  // namespace petal

@@ -1,0 +1,257 @@
+#include "client/backup/restore.h"
+
+#include <fmt/format.h>
+
+#include "base/coverage.h"
+#include "base/parse.h"
+#include "client/backup/increment_export.h"
+
+namespace petal {
+namespace {
+
+// One command, from its BeginRestore to its FinishRestore.
+class Restore {
+ public:
+  explicit Restore(BackupSession& session) : session_(session) {}
+  virtual ~Restore() = default;
+
+  Task<StatusOr<RestoreResult>> Run(uint64_t min_size) {
+    pb::AdminRequest request;
+    pb::AdminRequest::BeginRestore& begin = *request.mutable_begin_restore();
+    begin.set_disk(session_.GetDiskName());
+    begin.set_gateway(session_.GetGatewayName());
+    begin.set_min_size_bytes(min_size);
+    const StatusOr<pb::AdminResponse> begun = co_await session_.CallLeader(request);
+    if (absl::IsDeadlineExceeded(begun.status())) co_return MarkUnfinished(begun.status());
+    PETAL_CO_RETURN_IF_ERROR(begun.status());
+    Status status = co_await FetchUndoSnapshot();
+    if (!status.ok()) co_return MarkUnfinished(status);
+
+    const StatusOr<RestoreResult> result = co_await WriteContent();
+    if (!result.ok()) {
+      session_.IgnoreInterruptions();
+      status = co_await UndoWrites();
+    }
+    const Status detached = co_await session_.DetachAll();
+    status.Update(detached);
+    const RestoreResult outcome =
+        result.value_or(RestoreResult{undo_.size_bytes(), undo_.digest()});
+    if (status.ok()) status = co_await EndReservation(outcome);
+    if (!status.ok()) co_return MarkUnfinished(result.ok() ? status : result.status());
+    if (result.ok()) co_return result;
+    co_return Status(result.status().code(),
+                     fmt::format("disk \"{}\" is unchanged: {}", session_.GetDiskName(),
+                                 GetMessage(result.status())));
+  }
+
+ protected:
+  virtual Task<StatusOr<RestoreResult>> WriteContent() = 0;
+
+  BackupSession& GetSession() const { return session_; }
+  pb::SnapshotInfo& GetUndoSnapshot() { return undo_; }
+
+  Task<StatusOr<RestoreResult>> CopySnapshot(std::string snapshot) {
+    PETAL_CO_ASSIGN_OR_RETURN(const auto source, co_await session_.AttachExport(snapshot));
+    PETAL_CO_RETURN_IF_ERROR(co_await AttachDisk());
+    PETAL_CO_ASSIGN_OR_RETURN(DiskRanges ranges,
+                              co_await ListChangedRanges(session_, *disk_, snapshot));
+    PETAL_CO_ASSIGN_OR_RETURN(ranges, co_await ClassifyRanges(session_, *source, ranges));
+    const RestoreResult result{.size_bytes = undo_.size_bytes(),
+                               .data_bytes = CountRangeBytes(ranges, /*has_data=*/true),
+                               .zero_bytes = CountRangeBytes(ranges, /*has_data=*/false)};
+    if (snapshot != undo_.name()) PETAL_CO_RETURN_IF_ERROR(co_await CheckSpace(result.data_bytes));
+    for (RangeReader reader(session_, *source, ranges); !reader.IsAtEnd();) {
+      PETAL_CO_ASSIGN_OR_RETURN(RangeReader::Chunk chunk, co_await reader.ReadChunk());
+      PETAL_CO_RETURN_IF_ERROR(co_await WriteChunk(std::move(chunk)));
+    }
+    PETAL_CO_RETURN_IF_ERROR(co_await FinishWrites());
+    co_return result;
+  }
+
+  // Also those of an earlier, unfinished command.
+  Task<Status> UndoWrites() {
+    if (writer_ == nullptr && !IsResumed()) co_return absl::OkStatus();
+    MarkCovered("client.undo_restore");
+    holes_.clear();
+    if (writer_ != nullptr) PETAL_CO_RETURN_IF_ERROR(co_await writer_->DiscardErrors());
+    const StatusOr<RestoreResult> result = co_await CopySnapshot(undo_.name());
+    co_return result.status();
+  }
+
+  // A restore that fails for lack of space is undone, but would have filled the cluster.
+  Task<Status> CheckSpace(uint64_t byte_count) {
+    // An earlier command may have taken the space already.
+    if (byte_count == 0 || IsResumed()) co_return absl::OkStatus();
+    pb::AdminRequest request;
+    request.mutable_get_status();
+    PETAL_CO_ASSIGN_OR_RETURN(const auto response, co_await session_.CallLeader(request));
+    const pb::ClusterStatus& cluster = response.status();
+    if (cluster.data_bytes() + byte_count <= cluster.usable_bytes()) co_return absl::OkStatus();
+    co_return absl::ResourceExhaustedError(fmt::format(
+        "it needs {} of free space, but the cluster uses {} of {}; delete data or add servers",
+        FormatSize(byte_count), FormatSize(cluster.data_bytes()),
+        FormatSize(cluster.usable_bytes())));
+  }
+
+  Task<Status> AttachDisk() {
+    PETAL_CO_ASSIGN_OR_RETURN(disk_, co_await session_.AttachExport(std::string()));
+    if (writer_ == nullptr) writer_ = std::make_unique<RangeWriter>(session_, *disk_);
+    co_return absl::OkStatus();
+  }
+
+  // Holes wait for FinishWrites. Until then an undo only overwrites blocks, which needs no space.
+  Task<Status> WriteChunk(RangeReader::Chunk chunk) {
+    if (chunk.range.has_data) co_return co_await writer_->WriteChunk(std::move(chunk));
+    AppendRange(holes_, chunk.range);
+    co_return absl::OkStatus();
+  }
+
+  Task<Status> FinishWrites() {
+    PETAL_CO_RETURN_IF_ERROR(co_await writer_->FinishWrites());
+    for (const DiskRange& hole : holes_) {
+      const RangeReader::Chunk chunk{hole};
+      PETAL_CO_RETURN_IF_ERROR(co_await writer_->WriteChunk(chunk));
+    }
+    holes_.clear();
+    co_return co_await writer_->FinishWrites();
+  }
+
+ private:
+  bool IsResumed() const { return undo_.name() != session_.GetGatewayName(); }
+
+  Task<Status> FetchUndoSnapshot() {
+    PETAL_CO_ASSIGN_OR_RETURN(const pb::DiskInfo info, co_await session_.FetchDisk());
+    PETAL_CO_ASSIGN_OR_RETURN(const int index, FindSnapshotIndex(info, info.undo_snapshot()));
+    undo_ = info.snapshots(index);
+    if (IsResumed()) MarkCovered("client.resume_restore");
+    co_return absl::OkStatus();
+  }
+
+  Task<Status> EndReservation(const RestoreResult& outcome) {
+    pb::AdminRequest request;
+    pb::AdminRequest::FinishRestore& finish = *request.mutable_finish_restore();
+    finish.set_disk(session_.GetDiskName());
+    finish.set_gateway(session_.GetGatewayName());
+    finish.set_size_bytes(outcome.size_bytes);
+    finish.set_digest(outcome.digest);
+    const StatusOr<pb::AdminResponse> response = co_await session_.CallLeader(request);
+    co_return response.status();
+  }
+
+  Status MarkUnfinished(const Status& status) const {
+    return {status.code(),
+            fmt::format("{0}; the restore may be unfinished, so run the command again, or see "
+                        "`petal disk show {1}`",
+                        GetMessage(status), session_.GetDiskName())};
+  }
+
+  BackupSession& session_;
+  pb::SnapshotInfo undo_;
+  std::shared_ptr<Disk> disk_;
+  std::unique_ptr<RangeWriter> writer_;
+  DiskRanges holes_;
+};
+
+class Rollback final : public Restore {
+ public:
+  Rollback(BackupSession& session, std::string snapshot)
+      : Restore(session), snapshot_(std::move(snapshot)) {}
+
+  Task<StatusOr<pb::SnapshotInfo>> FetchSnapshot() {
+    PETAL_CO_ASSIGN_OR_RETURN(const pb::DiskInfo info, co_await GetSession().FetchDisk());
+    PETAL_CO_ASSIGN_OR_RETURN(const int index, FindSnapshotIndex(info, snapshot_));
+    co_return info.snapshots(index);
+  }
+
+ private:
+  Task<StatusOr<RestoreResult>> WriteContent() override {
+    PETAL_CO_ASSIGN_OR_RETURN(const auto source, co_await GetSession().AttachExport(snapshot_));
+    PETAL_CO_ASSIGN_OR_RETURN(const pb::SnapshotInfo info, co_await FetchSnapshot());
+    PETAL_CO_ASSIGN_OR_RETURN(RestoreResult result, co_await CopySnapshot(snapshot_));
+    result.digest = info.digest();
+    co_return result;
+  }
+
+  const std::string snapshot_;
+};
+
+class IncrementImport final : public Restore {
+ public:
+  IncrementImport(BackupSession& session, IncrementSource source)
+      : Restore(session), source_(std::move(source)) {}
+
+  // Reads the whole file, and returns the size of the disk after it.
+  Task<StatusOr<uint64_t>> VerifyIncrement() {
+    IncrementReader reader(source_);
+    PETAL_CO_ASSIGN_OR_RETURN(header_, co_await reader.ReadHeader());
+    while (true) {
+      PETAL_CO_ASSIGN_OR_RETURN(const RangeReader::Chunk chunk, co_await reader.ReadChunk());
+      if (chunk.range.length == 0) break;
+      (chunk.range.has_data ? result_.data_bytes : result_.zero_bytes) += chunk.range.length;
+      GetSession().AddDoneBytes(chunk.data.size());
+    }
+    GetSession().AddPlannedBytes(2 * result_.data_bytes);
+    result_.size_bytes = header_.size;
+    result_.digest = reader.GetDigest().Format();
+    co_return header_.size;
+  }
+
+ private:
+  Task<Status> CheckBase() {
+    pb::SnapshotInfo& undo = GetUndoSnapshot();
+    std::string difference =
+        fmt::format("has {} bytes instead of {}", undo.size_bytes(), header_.base_size);
+    if (undo.size_bytes() == header_.base_size) {
+      PETAL_CO_ASSIGN_OR_RETURN(const ContentDigest digest,
+                                co_await ObtainDigest(GetSession(), undo.name()));
+      undo.set_digest(digest.Format());
+      if (digest == header_.base_digest) co_return absl::OkStatus();
+      difference = "has other content";
+    }
+    if (undo.digest() == result_.digest && undo.size_bytes() == header_.size)
+      difference = "already has the content of " + IncrementHeader::DecodeName(header_.name);
+    co_return absl::FailedPreconditionError(
+        fmt::format("the increment's base is {}, but the disk {}",
+                    IncrementHeader::DecodeName(header_.base_name), difference));
+  }
+
+  Task<StatusOr<RestoreResult>> WriteContent() override {
+    PETAL_CO_RETURN_IF_ERROR(co_await CheckBase());
+    PETAL_CO_RETURN_IF_ERROR(co_await CheckSpace(result_.data_bytes));
+    PETAL_CO_RETURN_IF_ERROR(co_await UndoWrites());
+    PETAL_CO_RETURN_IF_ERROR(co_await AttachDisk());
+    IncrementReader reader(source_);
+    PETAL_CO_ASSIGN_OR_RETURN(const IncrementHeader header, co_await reader.ReadHeader());
+    while (header == header_) {
+      PETAL_CO_ASSIGN_OR_RETURN(RangeReader::Chunk chunk, co_await reader.ReadChunk());
+      if (chunk.range.length == 0) break;
+      GetSession().AddDoneBytes(chunk.data.size());
+      PETAL_CO_RETURN_IF_ERROR(co_await WriteChunk(std::move(chunk)));
+    }
+    if (header != header_ || reader.GetDigest().Format() != result_.digest)
+      co_return absl::FailedPreconditionError("the file changed during the import");
+    PETAL_CO_RETURN_IF_ERROR(co_await FinishWrites());
+    co_return result_;
+  }
+
+  const IncrementSource source_;
+  IncrementHeader header_;
+  RestoreResult result_;
+};
+
+}  // namespace
+
+Task<StatusOr<RestoreResult>> RollBackDisk(BackupSession& session, std::string snapshot) {
+  Rollback rollback(session, std::move(snapshot));
+  const StatusOr<pb::SnapshotInfo> info = co_await rollback.FetchSnapshot();
+  PETAL_CO_RETURN_IF_ERROR(info.status());
+  co_return co_await rollback.Run(/*min_size=*/0);
+}
+
+Task<StatusOr<RestoreResult>> ImportIncrement(BackupSession& session, IncrementSource source) {
+  IncrementImport restore(session, std::move(source));
+  PETAL_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await restore.VerifyIncrement());
+  co_return co_await restore.Run(size);
+}
+
+}  // namespace petal

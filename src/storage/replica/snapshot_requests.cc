@@ -1,0 +1,42 @@
+#include "storage/replica/snapshot_requests.h"
+
+#include <algorithm>
+
+#include "storage/local_store.h"
+
+namespace petal {
+
+std::string ListLayerChanges(const Replica& replica, const IoRequest& request, Layer base_layer) {
+  const BlockStore& blocks = replica.GetStore().GetBlocks();
+  std::string payload;
+  // Compaction may have moved later records below a deleted layer.
+  if (!blocks.GetLayers(replica.GetId()).IsLive(base_layer)) return payload;
+  BlockStore::ChangedExtents changes =
+      blocks.CompareLayers(replica.GetId(), base_layer, request.layer, request.blocks);
+  changes.extents.push_back({{changes.end, changes.end}});
+  for (const auto& extent : changes.extents) {
+    payload += AsStringView(
+        GetStructBytes(IoExtent{.blocks = extent.blocks, .is_whiteout = extent.is_zero ? 1U : 0U}));
+  }
+  return payload;
+}
+
+CallResult AnswerMeasureSnapshots(const Replica* replica, const pb::MeasureSnapshots& request) {
+  if (!std::ranges::is_sorted(request.layers()) || request.first_block() >= kSegmentBlockLimit)
+    return absl::InvalidArgumentError("invalid layers or first_block");
+  if (replica == nullptr || !replica->GetProgress().IsComplete())
+    return absl::UnavailableError("the store has no complete replica");
+  const BlockStore::SnapshotUsage usage = replica->GetStore().GetBlocks().MeasureSnapshots(
+      replica->GetId(), std::span(request.layers().data(), request.layers().size()),
+      request.first_block());
+  pb::Response response;
+  pb::SnapshotUsage& message = *response.mutable_snapshot_usage();
+  message.mutable_used_block_counts()->Add(usage.used_block_counts.begin(),
+                                           usage.used_block_counts.end());
+  message.mutable_written_block_counts()->Add(usage.written_block_counts.begin(),
+                                              usage.written_block_counts.end());
+  message.set_next_block(usage.end);
+  return response;
+}
+
+}  // namespace petal
