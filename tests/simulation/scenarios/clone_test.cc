@@ -282,7 +282,7 @@ TEST_F(CloneTest, FlattenRewritesABlockThatEveryLayerHas) {
   ASSERT_OK(ReadExports());
 }
 
-TEST_F(CloneTest, InterruptedFlattenOfADetachedCloneResumesAtItsPosition) {
+TEST_F(CloneTest, InterruptedFlattenOfADetachedCloneResumesAtItsAttachment) {
   ASSERT_OK(ChangeBlocks(0));
   ASSERT_OK(Detach("clone"));
   for (StorageNode* node : homes_) network_.SetLinkLatency("admin", node->GetName(), 100ms);
@@ -298,6 +298,33 @@ TEST_F(CloneTest, InterruptedFlattenOfADetachedCloneResumesAtItsPosition) {
   simulation_.RunFor(10s);
   ASSERT_OK(DeleteImage());
   ASSERT_OK(ReadWithoutEachServer());
+}
+
+TEST_F(CloneTest, FlattenContinuesAtItsPositionAfterACancellationAndACrash) {
+  constexpr uint64_t kLargeSize = 16 * kMiB;
+  ASSERT_OK(
+      cluster_.CallAdmin("resize_disk", fmt::format("name: 'disk' size_bytes: {}", kLargeSize)));
+  ASSERT_OK(RunRequest({RequestKind::kWrite, 0, kLargeSize}));
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'large'"));
+  ASSERT_OK(CreateClone("disk@large", "large"));
+  for (const StorageNode& node : cluster_.GetStorageNodes())
+    network_.SetLinkLatency(GetGateway(1).GetName(), node.GetName(), 50ms);
+  StartFlatten("large");
+  while (ShowDisk("large").flatten().done_bytes() == 0) {
+    ASSERT_NE(command_.GetTaskCount(), 0);
+    simulation_.RunFor(10ms);
+  }
+  ASSERT_OK(cluster_.CallAdmin("flatten_disk", "name: 'large' action: CANCEL"));
+  ASSERT_TRUE(absl::IsCancelled(WaitForFlatten()));
+  EXPECT_EQ(ShowDisk("large").flatten().state(), "cancelled");
+  StartFlatten("large");
+  ASSERT_OK(cluster_.WaitForMark("client.flatten_resumed"));
+  for (SimulatedNode* node : cluster_.ListNodes()) node->PowerOff();
+  network_.Heal();
+  for (SimulatedNode* node : cluster_.ListNodes()) node->Start();
+  ASSERT_OK(cluster_.WaitForMark("client.flatten_resumed"));
+  ASSERT_OK(WaitForFlatten());
+  ASSERT_OK(ReadExports());
 }
 
 TEST_F(CloneTest, DamagedCopyOfTheParentIsNotCopiedIntoTheClone) {

@@ -10,14 +10,18 @@ namespace {
 // It keeps the data within the drives.
 constexpr int kMaxDiskCountWithClones = 4;
 
+GatewayNode& GetGateway(Run& run, const pb::DiskInfo& disk) {
+  return *std::ranges::find(run.cluster.GetGatewayNodes(), disk.attachments(0),
+                            &GatewayNode::GetName);
+}
+
 // Writes and zeroes random ranges, some of them unaligned.
 Status ChangeRanges(Run& run, const pb::DiskInfo& disk) {
-  GatewayNode& gateway =
-      *std::ranges::find(run.cluster.GetGatewayNodes(), disk.attachments(0), &GatewayNode::GetName);
+  GatewayNode& gateway = GetGateway(run, disk);
   for (uint64_t count = run.random.DrawBetween(1, 8); count > 0; --count) {
     const uint64_t unit = run.random.DrawOneOf<uint64_t>({512, kBlockSize});
-    const uint64_t max_length =
-        run.random.DrawOneOf({8 * kBlockSize, 2 * kStripeSize, disk.size_bytes()});
+    const uint64_t max_length = run.random.DrawOneOf(
+        {8 * kBlockSize, 2 * kStripeSize, disk.parent().empty() ? disk.size_bytes() : kBlockSize});
     const uint64_t length =
         run.random.DrawBetween(1, std::min(max_length, disk.size_bytes()) / unit) * unit;
     const uint64_t offset = run.random.DrawBetween(0, (disk.size_bytes() - length) / unit) * unit;
@@ -114,9 +118,13 @@ Status RunFlatten(Run& run) {
     run.io_workload.StartBursts();
     run.io_workload.StartDenseWrites();
     run.cluster.WaitForMark("client.fill", 1s).IgnoreError();
-    if (run.random.DrawChance(0.3)) run.StartPartialWrites(run.faults.DrawStorageNode());
-    if (run.random.DrawChance(0.3))
-      run.faults.Crash(run.random.DrawElement(run.cluster.GetGatewayNodes()));
+    if (run.random.DrawChance(0.4)) {
+      const StorageNode& skipped = run.faults.DrawStorageNode();
+      for (const std::string& gateway : clone.attachments())
+        run.simulation.GetNetwork().BlockLink(gateway, skipped.GetName());
+      run.StartPartialWrites(skipped);
+    }
+    if (run.random.DrawChance(0.3)) run.faults.Crash(GetGateway(run, clone));
     run.faults.InjectOrEndFault(/*may_crash=*/true);
     run.RunForRandomDuration();
   }
