@@ -23,12 +23,14 @@ def run_clone_life_cycle(recorder: Recorder, index: int, stop: threading.Event) 
     disk = f"clone-{recorder.seed}-{index}"
     gateway = recorder.gateways[index % len(recorder.gateways)]
     generator = random.Random(disk)
-    copy_count = generator.choice(list(recorder.copy_counts.values()))
+    copy_count = max(recorder.min_clone_copy_count,
+                     generator.choice(list(recorder.copy_counts.values())))
     with recorder.snapshot_lock:
         # No disk can be created in a full cluster.
         if recorder.is_filling:
             return
-        if not (parent := recorder.create_clone(disk, generator.choice(recorder.disks), copy_count)):
+        parent = recorder.create_clone(disk, generator.choice(recorder.disks), copy_count)
+        if not parent:
             return
         recorder.temporary_disks.append(disk)
         client = recorder.start_client("load", disk, gateway)
@@ -56,4 +58,5 @@ def cycle_clones(recorder: Recorder, stop: threading.Event) -> None:
     for index in itertools.count():
         if stop.wait(LOAD_SECONDS / 4):
             return
-        run_clone_life_cycle(recorder, index, stop)
+        with recorder.clone_lock:
+            run_clone_life_cycle(recorder, index, stop)

@@ -81,6 +81,9 @@ class Recorder:
         self.snapshot_lock = threading.Lock()
         # It is set under snapshot_lock.
         self.is_filling = False
+        # It is held for as long as a temporary clone exists.
+        self.clone_lock = threading.Lock()
+        self.min_clone_copy_count = 2
         self.ids = itertools.count(1)
         directory.mkdir(parents=True)
 

@@ -22,14 +22,16 @@ class ThreeCopyInjector(FaultInjector):
                                 self.inject_kill_everything, self.inject_pause_server,
                                 self.inject_erase_server])()
             self.nodes.wait_until_healthy()
-            if self.recorder.get_disk(disk)["copy_count"] != copy_count:
+            if self.recorder.get_disk(disk)["own_copy_count"] != copy_count:
                 raise ClusterError(f"the conversion of {disk} to {copy_count} copies was undone")
 
     @contextlib.contextmanager
     def use_three_copies(self) -> Iterator[list[str]]:
         """Converts every disk for the block. Yields the servers of one segment, in random order."""
-        disks = json.loads(self.recorder.run_petal("disk", "list", "--json"))
-        converted_disks = [disk["name"] for disk in disks if disk["copy_count"] == 2]
+        with self.recorder.clone_lock:
+            self.recorder.min_clone_copy_count = 3
+            disks = json.loads(self.recorder.run_petal("disk", "list", "--json"))
+        converted_disks = [disk["name"] for disk in disks if disk["own_copy_count"] == 2]
         for disk in converted_disks:
             self.set_copy_count(disk, 3)
         self.nodes.wait_until_healthy()
@@ -37,6 +39,7 @@ class ThreeCopyInjector(FaultInjector):
         yield self.random.sample(servers, len(servers))
         for disk in converted_disks:
             self.set_copy_count(disk, 2)
+        self.recorder.min_clone_copy_count = 2
 
     @contextlib.contextmanager
     def log_destruction(self, servers: list[str]) -> Iterator[None]:

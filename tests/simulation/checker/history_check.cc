@@ -19,12 +19,12 @@ Status History::Check() const {
   }
   // The check of a parent yields the initial contents of its clones, so it comes first.
   std::vector<std::tuple<size_t, BlockKey, std::string>> blocks;
+  std::map<std::string, size_t> ranks;
+  for (size_t index = 0; index < clones_.size(); ++index)
+    ranks.emplace(clones_[index].first, index + 1);
   for (const auto& entry : operations) {
-    auto& [rank, key, parent] = blocks.emplace_back(0, entry.first, "");
-    for (size_t index = 0; index < clones_.size() && rank == 0; ++index) {
-      if (clones_[index].first == key.first)
-        std::tie(rank, parent) = std::pair(index + 1, clones_[index].second);
-    }
+    const size_t rank = ranks[entry.first.first];
+    blocks.emplace_back(rank, entry.first, rank == 0 ? "" : clones_[rank - 1].second);
   }
   std::ranges::sort(blocks);
   // The earliest violation is the most likely cause of the others.
@@ -81,7 +81,9 @@ History::OperationMap History::ListBlockOperations() const {
 void History::AddParentReads(OperationMap& operations) const {
   for (size_t index = clones_.size(); index-- > 0;) {
     const auto& [clone, parent] = clones_[index];
-    for (const auto& [key, block_operations] : operations) {
+    for (auto entry = operations.lower_bound({clone, 0});
+         entry != operations.end() && entry->first.first.starts_with(clone); ++entry) {
+      const auto& [key, block_operations] = *entry;
       if (key.first != clone && !key.first.starts_with(clone + "@")) continue;
       operations[{parent, key.second}].push_back({.request_id = block_operations.front().request_id,
                                                   .observations = {Observation::Make(0, {})}});

@@ -1,3 +1,4 @@
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "client/clones/flatten_driver.h"
@@ -26,7 +27,7 @@ Status ChangeRanges(Run& run, const pb::DiskInfo& disk) {
         run.random.DrawBetween(1, std::min(max_length, disk.size_bytes()) / unit) * unit;
     const uint64_t offset = run.random.DrawBetween(0, (disk.size_bytes() - length) / unit) * unit;
     const bool is_zero = run.random.DrawChance(disk.parent().empty() ? 0.15 : 0.5);
-    const Status status = run.cluster.RunRequest(
+    Status status = run.cluster.RunRequest(
         gateway, disk.name(),
         {is_zero ? RequestKind::kWriteZeroes : RequestKind::kWrite, offset, length});
     // The History checks the other errors.
@@ -85,7 +86,10 @@ Status RunCloneCreation(Run& run) {
                                                   run.admin_workload.DrawCopyCount()))
             .status();
   }
-  if (!LacksSpace(run, status)) PETAL_RETURN_IF_ERROR(status);
+  // Earlier episodes may have left too few servers for a new disk.
+  const bool lacks_servers =
+      absl::StrContains(status.message(), "storage servers that are not leaving");
+  if (!LacksSpace(run, status) && !lacks_servers) PETAL_RETURN_IF_ERROR(status);
   return run.AttachEverything();
 }
 
