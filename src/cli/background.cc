@@ -18,6 +18,10 @@ StatusOr<int> ContinueInBackground() {
   if (child < 0) return MakeFileError("create", "a process");
   if (child == 0) {
     setsid();
+    // systemd waits for a main process to stop only if it is that process's parent.
+    const pid_t grandchild = fork();
+    if (grandchild < 0) return MakeFileError("create", "a process");
+    if (grandchild != 0) _exit(EXIT_SUCCESS);
     return descriptors[1];
   }
   close(descriptors[1]);

@@ -12,6 +12,7 @@
 #include "client/routing/suspect_reporter.h"
 #include "client/routing/tunnel_carrier.h"
 #include "client/saved_client.pb.h"
+#include "client/saved_time.h"
 #include "client/stuck_segments.h"
 #include "protocol/conversions.h"
 #include "protocol/load_report.h"
@@ -142,6 +143,13 @@ class ClientNode final : public Client,
     for (const auto& [address, link] : context_.GetLinks()) {
       if (link.IsRelayed()) saved.add_relayed_servers(address);
     }
+    for (const auto& [id, condition] : context_.GetConditions()) {
+      pb::SavedStoreCondition& entry = *saved.add_store_conditions();
+      entry.set_id(id);
+      entry.set_writable_bytes(condition.writable_bytes);
+      entry.set_allowance_bytes(condition.allowance_bytes);
+      entry.set_time(SaveTime(condition.time));
+    }
     saved.set_highest_epoch(highest_epoch_);
     context_.GetSecondServerWatch().SaveState(*saved.mutable_second_server_watch());
     saved.set_read_lease_ns(node_.GetTiming().read_lease.count());
@@ -158,6 +166,12 @@ class ClientNode final : public Client,
     last_update_ = {cluster.installation_id(), cluster.epoch(), cluster.term_id()};
     highest_epoch_ = saved.highest_epoch();
     LimitReadLease(saved.read_lease_ns());
+    for (const pb::SavedStoreCondition& entry : saved.store_conditions()) {
+      context_.GetCondition(entry.id()) = {.id = entry.id(),
+                                           .writable_bytes = entry.writable_bytes(),
+                                           .allowance_bytes = entry.allowance_bytes(),
+                                           .time = RestoreTime(entry.time())};
+    }
     for (const std::string& address : saved.relayed_servers()) {
       context_.Post([this, address] { context_.GetLink(address).StartPathSearch(); });
     }

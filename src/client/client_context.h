@@ -53,6 +53,7 @@ class ClientContext {
   StoreCondition& GetCondition(StoreId store) {
     return conditions_.try_emplace(store, StoreCondition{store}).first->second;
   }
+  const std::map<StoreId, StoreCondition>& GetConditions() const { return conditions_; }
   // A disk has an entry for as long as it has a session.
   std::map<DiskId, DiskStatistics>& GetStatistics() { return statistics_; }
   // A disk has an entry for as long as it has a session.
