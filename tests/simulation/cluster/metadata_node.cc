@@ -9,6 +9,7 @@ MetadataNode::MetadataNode(Simulation& simulation, const ClusterConfig& config,
     : SimulatedNode(simulation, config, fmt::format("metadata-{}", index)), checker_(checker) {}
 
 void MetadataNode::RestoreImage(const Image& image) {
+  may_hold_old_image_ = true;
   PETAL_CHECK(!IsRunning());
   storage_.RestoreImage(image);
 }

@@ -20,6 +20,9 @@ class MetadataNode final : public SimulatedNode {
   // The node must be stopped.
   void RestoreImage(const Image& image);
   void Wipe() { RestoreImage({}); }
+  // True from RestoreImage until MarkCaughtUp.
+  bool MayHoldOldImage() const { return may_hold_old_image_; }
+  void MarkCaughtUp() { may_hold_old_image_ = false; }
 
   // Null while the process is stopped.
   MetadataServer* GetServer() const { return server_.lock().get(); }
@@ -30,6 +33,7 @@ class MetadataNode final : public SimulatedNode {
 
   AgreementChecker& checker_;
   SimulatedPaxosStorage storage_;
+  bool may_hold_old_image_ = false;
   std::weak_ptr<MetadataServer> server_;
 };
 

@@ -196,16 +196,6 @@ TEST_F(ThreeCopyTest, ThirdHomeStaysUntilTheOthersAreCurrent) {
   ASSERT_OK(ReadEachReplica(2));
 }
 
-TEST_F(ThreeCopyTest, SourceOfAMoveStaysUntilItsTargetIsComplete) {
-  for (StorageNode& node : cluster_.GetStorageNodes()) SetDriveLatency(node, 5ms);
-  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + homes_[0]->GetName() + "'"));
-  while (CountReplicas("syncing") == 0 && !GetState(*homes_[0]).empty()) simulation_.RunFor(10ms);
-  ASSERT_EQ(GetState(*homes_[0]), "current");
-  homes_[1]->Kill();
-  homes_[2]->Kill();
-  ASSERT_OK(ReadDisk());
-}
-
 TEST_F(ThreeCopyTest, HomeThatTheOwnerCannotReachGetsASubstitute) {
   for (const SimulatedNode* node : cluster_.ListNodes()) {
     if (!node->GetName().starts_with("metadata") && node != homes_[0]) {
@@ -276,6 +266,16 @@ TEST_P(DoubleLossTest, SecondServerIsDestroyedDuringTheRepairOfTheFirst) {
     ASSERT_OK(RunRequest(kWriteFirstBlock, 500ms));
   }
   ASSERT_OK(ReadEachReplica(3));
+}
+
+TEST_P(DoubleLossTest, SourceOfAMoveStaysUntilItsTargetIsComplete) {
+  for (StorageNode& node : cluster_.GetStorageNodes()) SetDriveLatency(node, 5ms);
+  ASSERT_OK(cluster_.CallAdmin("drain_server", "name: '" + GetHome(0).GetName() + "'"));
+  while (CountReplicas("syncing") == 0 && !GetState(GetHome(0)).empty()) simulation_.RunFor(10ms);
+  ASSERT_EQ(GetState(GetHome(0)), "current");
+  GetHome(1).Kill();
+  GetHome(2).Kill();
+  ASSERT_OK(ReadDisk());
 }
 
 TEST_P(DoubleLossTest, SiteStartsWithoutOneServerAfterAPowerLoss) {

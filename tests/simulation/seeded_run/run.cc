@@ -91,6 +91,7 @@ Status Run::Stabilize() {
   simulation.RunFor(config.network.max_long_delay);
   PETAL_RETURN_IF_ERROR(cluster.WaitUntilHealthy());
   for (StorageNode* node : faults.ListStorageNodes()) node->MarkCaughtUp();
+  for (MetadataNode* node : faults.ListMetadataNodes()) node->MarkCaughtUp();
   // The first request to a disk may start a takeover, and with it a repair.
   PETAL_RETURN_IF_ERROR(CheckProgress());
   return cluster.WaitUntilHealthy();

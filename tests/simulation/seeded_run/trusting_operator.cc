@@ -1,6 +1,7 @@
 #include "simulation/seeded_run/trusting_operator.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -22,6 +23,18 @@ std::set<std::string> ListServersWithoutWitness(const pb::ClusterStatus& status)
   return names;
 }
 
+// Returns the addresses that `metadata_unproven` names, if it waits only for lost stores.
+std::set<std::string> ListUnprovenMembers(const Run& run, const pb::ClusterStatus& status) {
+  const auto problem =
+      std::ranges::find(status.problem_details(), "metadata_unproven", &pb::ProblemInfo::kind);
+  if (problem == status.problem_details().end() ||
+      !std::ranges::all_of(run.faults.ListNodes(), &SimulatedNode::IsRunning) ||
+      std::ranges::any_of(run.faults.ListMetadataNodes(), &MetadataNode::MayHoldOldImage)) {
+    return {};
+  }
+  return absl::StrSplit(problem->node(), ' ', absl::SkipEmpty());
+}
+
 // `server trust` needs feature level 3.
 void FinishUpgrade(Run& run) {
   MarkCovered("operator: finished the upgrade");
@@ -36,6 +49,7 @@ void FinishUpgrade(Run& run) {
 
 Task<> RunTrustingOperator(Run& run) {
   std::set<std::string> waiting_names;
+  std::set<std::string> waiting_members;
   while (true) {
     co_await Sleep(run.cluster.GetAdminProcess(), Run::kStallBound + 1s);
     const pb::AdminRequest query = MakeAdminRequest("get_status", "");
@@ -49,14 +63,21 @@ Task<> RunTrustingOperator(Run& run) {
       if (earlier_names.contains(name) && waiting_names.contains(name) && !node->MayHoldOldImage())
         request.mutable_trust_servers()->add_names(name);
     }
+    const std::set<std::string> earlier_members =
+        std::exchange(waiting_members, ListUnprovenMembers(run, response->status()));
+    if (!waiting_members.empty() && waiting_members == earlier_members) {
+      request.mutable_trust_servers()->mutable_names()->Add(waiting_members.begin(),
+                                                            waiting_members.end());
+    }
     if (!request.has_trust_servers()) continue;
+    waiting_members.clear();
     waiting_names.clear();
     if (response->status().feature_level() < kFeatureLevelV06) {
       FinishUpgrade(run);
       continue;
     }
     const SimulatedCluster::AdminResult result = co_await run.cluster.SendAdminRequest(request);
-    if (result.ok()) MarkCovered("operator: trusted a storage server");
+    if (result.ok()) MarkCovered("operator: trusted a server");
   }
 }
 

@@ -4,8 +4,9 @@
 
 namespace petal {
 
-// Follows the remedy of `witness_missing` for servers that hold no old image, once no node's return
-// can end the wait. It acts only after Run::kStallBound, so it hides no violation of P4.
+// Follows the remedy of `witness_missing` and `metadata_unproven` for servers that hold no old
+// image, once no node's return can end the wait. It acts only after Run::kStallBound, so it hides
+// no violation of P4.
 Task<> RunTrustingOperator(Run& run);
 
 }  // namespace petal
