@@ -15,6 +15,7 @@
 #include "cli/credentials/authority.h"
 #include "cli/local/process.h"
 #include "cli/local/supervisor.h"
+#include "daemon/config.h"
 #include "daemon/credential_files.h"
 #include "daemon/handover/handover_offer.h"
 #include "daemon/node_config.h"
