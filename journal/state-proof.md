@@ -24,6 +24,7 @@ so returned old data. P2 now comes first. The task was to wait there, and nowher
 | Elect no leader without a proof | Rejected. Nobody could collect the stores' evidence, give a status, or bypass a server for a running gateway. |
 | Decide once, at the election | Wrong. A leader that was paused while others replaced it resumes without an election, and an old image votes for it (`PausedLeaderDoesNotVouchForAnOldImage`). A leader now becomes unproven at the first vote of such a start, and asks every witness again. |
 | Count any voter that returns | Wrong twice. An empty replacement is promoted and knows nothing. A true witness may hold the lost value as merely accepted, and the new leader overwrites it. Both now mark themselves durably as unable to testify. |
+| Mark a voter for any overwritten entry | Too strict. After a power loss, two candidates can each append a barrier, and the cluster then waited although every voter had returned. Only commands and configurations count now. |
 | Promote no learner while unproven | Replaced by that mark, which does not delay the repair of the group. |
 | Accept all storage servers but one, without further conditions | Wrong; see below. |
 | Wait for every listed store | Seeds 70420 and 81043 waited for a store that had been replaced before the power loss. Its successor now testifies, if it joined while the state was proven. |

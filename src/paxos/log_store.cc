@@ -55,8 +55,15 @@ uint64_t LogStore::CopyEntries(uint64_t first_slot, uint64_t last_slot, size_t p
 
 void LogStore::PutEntry(Entry entry) {
   const uint64_t slot = entry.slot();
-  const Entry* replaced = FindEntry(slot);
-  if (replaced != nullptr && replaced->value().origin() != entry.value().origin()) {
+  // Competing candidates overwrite each other's barriers, which have no effect.
+  const auto may_lose_effect = [&](const auto& stored) {
+    const Value& value = stored.second.value();
+    return value.origin() != entry.value().origin() &&
+           (!value.commands().empty() || value.has_configuration());
+  };
+  const auto replaced = entries_.find(slot);
+  if (replaced != entries_.end() && replaced->second.value().origin() != entry.value().origin() &&
+      std::any_of(replaced, entries_.end(), may_lose_effect)) {
     RecordLossOfVotes();
   }
   is_dirty_ = true;

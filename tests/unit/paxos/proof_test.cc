@@ -45,6 +45,18 @@ TEST_F(ProofTest, RebootedMajorityWaitsForTheLastMember) {
   EXPECT_TRUE(WaitForProvenLeader());
 }
 
+// Simultaneous candidates overwrite each other's barriers.
+TEST_F(ProofTest, MembersThatRebootTogetherAlwaysProveTheLog) {
+  StartGroup(3);
+  group_->faults.max_delay = 10ms;
+  for (int round = 0; round < 300; ++round) {
+    group_->FindLeader()->log->Propose(std::to_string(round), [](const StatusOr<std::string>&) {});
+    RunFor(round * 10us);
+    for (TestNode& node : group_->nodes) Reboot(node);
+    ASSERT_TRUE(WaitForProvenLeader()) << "round " << round;
+  }
+}
+
 TEST_F(ProofTest, HostMemoryExposesAnyNumberOfOldImages) {
   StartGroup(3);
   std::vector<StorageImage> images;
