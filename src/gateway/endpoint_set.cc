@@ -6,8 +6,10 @@
 
 #include <algorithm>
 
+#include "gateway/connected_client.h"
 #include "gateway/nbd/nbd_uri.h"
 #include "gateway/saved_gateway.pb.h"
+#include "runtime/uring/socket.h"
 #include "runtime/uring/uring_listener.h"
 #include "runtime/uring/uring_stream.h"
 
@@ -130,6 +132,12 @@ StatusOr<pb::Endpoint> EndpointSet::DescribeEndpoint(const std::string& disk_nam
                     GetMessage(endpoint.listen_status)));
   }
   pb::Endpoint description;
+  description.set_lists_clients(true);
+  for (const FileDescriptor* socket : UsesVhostUser(endpoint.attachment)
+                                          ? vhost_user_server_.ListSockets(disk_name)
+                                          : nbd_server_.ListSockets(disk_name)) {
+    if (!IsDisconnected(*socket)) *description.add_clients() = DescribeClient(*socket);
+  }
   if (HasOwnSocket(endpoint.attachment)) {
     description.set_address("unix:" + sockets_.GetSocketPath(endpoint.attachment).string());
     if (UsesVhostUser(endpoint.attachment)) return description;

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
 #include "gateway/connection_resetter.h"
 #include "gateway/endpoint_set.h"
 #include "gateway/nbd/nbd_server.h"
@@ -16,6 +18,10 @@
 
 namespace petal {
 namespace {
+
+// Open files for the gateway's own use, and for an attachment's listener and one connection.
+constexpr size_t kBaseFileCount = 128;
+constexpr size_t kFilesPerAttachment = 3;
 
 NbdLimits GetThreadLimits(const GatewayOptions& options) {
   NbdLimits limits;
@@ -77,7 +83,7 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
     client_->SetServingCallback(
         [this](const std::string& name) { return endpoints_->CheckServing(name); });
     client_->SetEndpointCallback(
-        [this](const std::string& name) { return endpoints_->DescribeEndpoint(name); });
+        [this](const std::string& name) { return DescribeEndpoint(name); });
     if (!is_successor) client_->WaitUntilReady([this] { threads_->ReportReady(); });
     return absl::OkStatus();
   }
@@ -181,6 +187,18 @@ class NbdGateway final : public Gateway, private DiskDirectory, private GatewayT
 
   void RecordConnection(const FileDescriptor& socket) {
     if (!connections_path_.empty()) resetter_.AddConnection(socket);
+  }
+
+  StatusOr<pb::Endpoint> DescribeEndpoint(const std::string& name) const {
+    PETAL_ASSIGN_OR_RETURN(pb::Endpoint endpoint, endpoints_->DescribeEndpoint(name));
+    const size_t attachment_count = threads_->ListExports().size();
+    const size_t file_count = kBaseFileCount + attachment_count * kFilesPerAttachment;
+    if (!endpoint.clients().empty() || std::cmp_less_equal(file_count, getdtablesize()))
+      return endpoint;
+    return absl::FailedPreconditionError(
+        fmt::format("{} is attached, but {} attachments need {} open files, and the gateway's "
+                    "limit (ulimit -n) is {}; raise that, or detach it",
+                    name, attachment_count, file_count, getdtablesize()));
   }
 
   void UpdateExports() {

@@ -14,6 +14,8 @@
 
 namespace petal {
 
+class FileDescriptor;
+
 // Receives the events of one Stream. They come from the event loop, never from inside a Stream or
 // Network method, and each may destroy the stream.
 class StreamHandler {
@@ -80,6 +82,9 @@ class Stream {
 
   // The numeric address of the peer's host; empty if it has none or the stream is not connected.
   virtual std::string GetPeerHost() const { return ""; }
+
+  // Null in a simulation.
+  virtual const FileDescriptor* GetSocket() const { return nullptr; }
 
   // True while the transport's connection is not yet established, if the stream can tell.
   virtual bool IsConnecting() const { return false; }

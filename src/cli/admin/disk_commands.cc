@@ -5,6 +5,7 @@
 #include "cli/admin/format.h"
 #include "cli/copies_option.h"
 #include "cli/image/image_commands.h"
+#include "protocol/error_codes.h"
 
 namespace petal {
 namespace {
@@ -40,6 +41,7 @@ void AddQueryCommands(CommandLine& command_line, CLI::App& group) {
 
   AdminCommand show(command_line, group, "show", "Show a disk and the placement of its segments");
   show.AddName("NAME", "The disk", show.GetRequest().mutable_show_disk()->mutable_name());
+  show.GetRequest().mutable_show_disk()->set_lists_clients(true);
   show.SetFormatter([](const pb::AdminResponse& response) {
     return CommandOutput{ConvertToJson(GetOnlyDisk(response)), FormatDisk(GetOnlyDisk(response))};
   });
@@ -78,15 +80,42 @@ void AddDeleteCommand(CommandLine& command_line, CLI::App& group) {
   });
 }
 
+Status CheckUnused(const GlobalOptions& global, const pb::AdminRequest::DetachDisk& detach) {
+  pb::AdminRequest query;
+  query.mutable_show_disk()->set_name(detach.name().substr(0, detach.name().find('@')));
+  query.mutable_show_disk()->set_lists_clients(true);
+  PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, SendAdminRequest(global, query));
+  for (const pb::ExportInfo& info : GetOnlyDisk(response).exports()) {
+    if (info.name() != detach.name() || info.gateway() != detach.gateway()) continue;
+    if (!info.are_clients_known()) {
+      return absl::UnavailableError(
+          fmt::format("{} has not reported the clients of \"{}\"; try again, or omit --if-unused",
+                      info.gateway(), info.name()));
+    }
+    if (info.clients().empty()) return absl::OkStatus();
+    return MakeInUseError(fmt::format("\"{}\" is in use on {} by {}", info.name(), info.gateway(),
+                                      FormatClients(info)));
+  }
+  return absl::NotFoundError(
+      fmt::format("\"{}\" is not attached to {}, or the leader is older than 0.6.0", detach.name(),
+                  detach.gateway()));
+}
+
 void AddDetachCommand(CommandLine& command_line, CLI::App& group) {
   AdminCommand command(command_line, group, "detach", "End a gateway's export of a disk");
   auto* action = command.GetRequest().mutable_detach_disk();
   command.AddName("NAME", "DISK or DISK@SNAPSHOT", action->mutable_name());
   command.AddName("--gateway", "The gateway that exports it", action->mutable_gateway());
-  command.SetFormatter([action](const pb::AdminResponse&) {
-    return CommandOutput{ConvertToJson(*action),
-                         fmt::format("Detached {} from {}.\n", action->name(), action->gateway())};
-  });
+  const auto needs_no_client = std::make_shared<bool>();
+  command.GetApp().add_flag("--if-unused", *needs_no_client, "Refuse if a client is connected");
+  command.SetAction(
+      [&request = command.GetRequest(), action, needs_no_client](const GlobalOptions& global) {
+        if (*needs_no_client) PETAL_RETURN_IF_ERROR(CheckUnused(global, *action));
+        PETAL_RETURN_IF_ERROR(SendAdminRequest(global, request).status());
+        PrintResult(global.json, ConvertToJson(*action),
+                    fmt::format("Detached {} from {}.\n", action->name(), action->gateway()));
+        return absl::OkStatus();
+      });
 }
 
 // Combining replicas can take minutes, and the leader itself ends a recovery that makes no

@@ -1,5 +1,6 @@
 #include "cli/admin/format.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
@@ -179,6 +180,17 @@ std::string FormatLimits(const pb::DiskLimits& limits) {
   return text + "burst " + FormatDuration(std::chrono::milliseconds(limits.burst_ms()));
 }
 
+std::string FormatClients(const pb::ExportInfo& info) {
+  if (!info.are_clients_known()) return "unknown";
+  std::vector<std::string> clients;
+  for (const pb::ConnectedClient& client : info.clients()) {
+    clients.push_back(client.has_host()
+                          ? absl::CHexEscape(client.host())
+                          : fmt::format("process {} (uid {})", client.pid(), client.uid()));
+  }
+  return clients.empty() ? "none" : absl::StrJoin(clients, ", ");
+}
+
 std::string FormatDisk(const pb::DiskInfo& disk) {
   Table summary = {
       {"Name", disk.name()},
@@ -204,6 +216,10 @@ std::string FormatDisk(const pb::DiskInfo& disk) {
     summary.push_back(
         {"Restore", fmt::format("unfinished; `petal snapshot rollback {}@{}` undoes it",
                                 disk.name(), disk.undo_snapshot())});
+  }
+  for (const pb::ExportInfo& info : disk.exports()) {
+    summary.push_back(
+        {"Clients", fmt::format("{} on {}: {}", info.name(), info.gateway(), FormatClients(info))});
   }
   Table segments = {{"SEGMENT", "EPOCH", "REPLICAS"}};
   for (const pb::SegmentInfo& segment : disk.segments()) {

@@ -8,10 +8,10 @@ namespace petal {
 
 // What NBD clients may use of a gateway. docs/nbd.md explains the resulting bounds.
 struct NbdLimits {
-  // It includes closed connections whose requests are still with the disk.
-  size_t max_connections = 1024;
+  // Connections that have chosen a disk count only against that disk, so every disk can be served.
+  size_t max_negotiations = 1024;
   size_t max_connections_per_disk = 16;
-  // A disk with this many such connections accepts no new one.
+  // A disk with this many closed connections whose requests still wait accepts no new one.
   size_t max_closed_connections_per_disk = 128;
   // Whether several connections may write to one disk; see ConnectionFence.
   bool allows_multi_conn = true;

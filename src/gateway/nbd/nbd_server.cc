@@ -79,6 +79,7 @@ class NbdServer::Connection final : public StreamHandler {
 
   bool HasEnteredTransmission() const { return transmission_.has_value(); }
   bool IsOpen() const { return stream_ != nullptr; }
+  const FileDescriptor* GetSocket() const { return stream_->GetSocket(); }
   bool IsFinished() const { return !stream_ && (!transmission_ || transmission_->IsIdle()); }
 
   // After NBD_CMD_DISC, a client may have closed only its sending side, and is owed its replies.
@@ -217,16 +218,16 @@ void NbdServer::Stop() {
 void NbdServer::AddConnection(std::unique_ptr<Stream> stream,
                               const NbdNegotiation::Handover* handover,
                               std::shared_ptr<DiskDirectory> directory) {
-  const bool is_at_limit = connections_.size() >= resources_.limits.max_connections;
-  if (!std::exchange(is_at_connection_limit_, is_at_limit) && is_at_limit) {
-    spdlog::warn("the limit of {} NBD connections is reached: close some, or add a gateway",
-                 resources_.limits.max_connections);
+  const size_t negotiation_count =
+      std::ranges::count(connections_, false, &Connection::HasEnteredTransmission);
+  const bool is_at_limit = negotiation_count >= resources_.limits.max_negotiations;
+  if (!std::exchange(is_at_negotiation_limit_, is_at_limit) && is_at_limit) {
+    spdlog::warn("the limit of {} NBD negotiations is reached, so the oldest are closed",
+                 resources_.limits.max_negotiations);
   }
   if (is_at_limit) {
     // The oldest negotiation yields, so that idle connections cannot lock out a real client.
-    const auto oldest = std::ranges::find(connections_, false, &Connection::HasEnteredTransmission);
-    if (oldest == connections_.end()) return;
-    connections_.erase(oldest);
+    connections_.erase(std::ranges::find(connections_, false, &Connection::HasEnteredTransmission));
   }
   Connection& connection =
       connections_.emplace_back(*this, std::move(stream), std::move(directory));
@@ -246,6 +247,16 @@ void NbdServer::CloseRejectedConnections() {
 }
 
 size_t NbdServer::GetConnectionCount() const { return connections_.size(); }
+
+std::vector<const FileDescriptor*> NbdServer::ListSockets(const std::string& disk_name) const {
+  const auto entry = exports_.find(disk_name);
+  if (entry == exports_.end()) return {};
+  std::vector<const FileDescriptor*> sockets;
+  for (const Connection* connection : entry->second.connections) {
+    if (connection->IsOpen()) sockets.push_back(connection->GetSocket());
+  }
+  return sockets;
+}
 
 bool NbdServer::HasTransientConnections() const {
   return std::ranges::any_of(connections_, &Connection::IsTransient);

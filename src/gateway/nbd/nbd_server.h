@@ -75,6 +75,9 @@ class NbdServer {
                          std::shared_ptr<DiskDirectory> directory);
   void ResumeRestoredRequests();
 
+  // Returns the sockets of the disk's open connections.
+  std::vector<const FileDescriptor*> ListSockets(const std::string& disk_name) const;
+
  private:
   class Connection;
 
@@ -95,7 +98,7 @@ class NbdServer {
   NbdResources resources_;
   // Oldest first.
   std::list<Connection> connections_;
-  bool is_at_connection_limit_ = false;
+  bool is_at_negotiation_limit_ = false;
 };
 
 }  // namespace petal

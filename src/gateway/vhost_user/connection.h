@@ -38,6 +38,8 @@ class Connection final : private BlockDevice::Delegate, private Requester {
   void Close();
 
   bool IsOpen() const { return disk_ != nullptr; }
+  // Requires IsOpen().
+  const FileDescriptor& GetSocket() const { return socket_->GetSocket(); }
   bool IsFinished() const { return disk_ == nullptr && device_.IsIdle(); }
 
   // See Gateway::SaveState. Defined in saved_device.cc. After an error, call Close.

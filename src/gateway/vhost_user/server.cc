@@ -102,6 +102,14 @@ Status Server::CheckServing(const std::string& disk_name) const {
   return absl::OkStatus();
 }
 
+std::vector<const FileDescriptor*> Server::ListSockets(const std::string& disk_name) const {
+  std::vector<const FileDescriptor*> sockets;
+  for (auto [entry, end] = connections_.equal_range(disk_name); entry != end; ++entry) {
+    if (entry->second->IsOpen()) sockets.push_back(&entry->second->GetSocket());
+  }
+  return sockets;
+}
+
 void Server::ReportSizes() {
   for (const auto& [name, connection] : connections_) connection->ReportSize();
 }

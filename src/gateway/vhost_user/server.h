@@ -48,6 +48,9 @@ class Server {
                            const std::shared_ptr<Disk>& disk);
   void ResumeRestoredRequests();
 
+  // Returns the sockets of the disk's open connections.
+  std::vector<const FileDescriptor*> ListSockets(const std::string& disk_name) const;
+
  private:
   // The last connection of a disk that the server refused or closed because of an error.
   struct Refusal {

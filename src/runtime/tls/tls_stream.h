@@ -42,6 +42,7 @@ class TlsStream final : public Stream, private StreamHandler {
   bool IsPeerClosed() const override { return !close_status_.ok() || transport_->IsPeerClosed(); }
   bool IsDisconnected() const override { return !MaySend() || transport_->IsDisconnected(); }
   std::string GetPeerHost() const override { return transport_->GetPeerHost(); }
+  const FileDescriptor* GetSocket() const override { return transport_->GetSocket(); }
   bool IsHandshaking() const override { return !peer_ && !transport_->IsConnecting(); }
   const Identity* GetPeerIdentity() const override { return peer_ ? &*peer_ : nullptr; }
   StatusOr<StreamState> SaveState() override;

@@ -37,6 +37,7 @@ class UringStream final : public Stream, private SubmissionHook {
   bool IsPeerClosed() const override;
   bool IsDisconnected() const override { return is_closed_ || petal::IsDisconnected(socket_); }
   std::string GetPeerHost() const override { return petal::GetPeerHost(socket_); }
+  const FileDescriptor* GetSocket() const override { return &socket_; }
   bool IsConnecting() const override { return connector_ != nullptr; }
   StatusOr<StreamState> SaveState() override;
 

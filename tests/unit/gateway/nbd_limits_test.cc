@@ -247,15 +247,16 @@ TEST_F(NbdLimitsTest, ClosesANegotiationThatFloodsOptions) {
   EXPECT_EQ(client.received, "");
 }
 
-TEST_F(NbdLimitsTest, LimitsConnectionsAndEvictsNegotiationsFirst) {
-  RestartServer({.max_connections = 2, .max_connections_per_disk = 1, .negotiation_timeout = 1h});
+TEST_F(NbdLimitsTest, LimitsConnectionsPerDiskAndEvictsTheOldestNegotiation) {
+  RestartServer({.max_negotiations = 1, .max_connections_per_disk = 1, .negotiation_timeout = 1h});
   RecordingStream& first = Connect("disk");
   RecordingStream& negotiating = StartNegotiation();
   Send(negotiating, EncodeGo("disk"));
   EXPECT_EQ(ReceiveFinalOptionReply(negotiating), nbd::OptionReply::kErrorPolicy);
   Connect("other");
   WaitUntilClosed(negotiating);
-  WaitUntilClosed(OpenStream());
+  RecordingStream& third = Connect(disks.AddDisk(*loop, "third", kBlockSize).GetName());
+  EXPECT_EQ(Execute(third, EncodeWrite(0, "x")), Error::kNone);
   EXPECT_EQ(Execute(first, EncodeWrite(0, "x")), Error::kNone);
 }
 

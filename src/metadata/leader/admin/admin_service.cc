@@ -9,6 +9,7 @@
 #include "metadata/commands/membership_commands.h"
 #include "metadata/commands/ownership_commands.h"
 #include "metadata/commands/restore_commands.h"
+#include "metadata/leader/admin/client_listing.h"
 #include "metadata/leader/admin/server_trust.h"
 #include "metadata/leader/admin/snapshot_usage.h"
 #include "metadata/leader/capacity/capacity_admission.h"
@@ -118,6 +119,10 @@ Task<CallResult> AdminService::HandleRequest(pb::AdminRequest request) {
   Status status = AnswerQuery(request, *response.mutable_admin());
   if (absl::IsUnimplemented(status)) status = co_await Dispatch(request, *response.mutable_admin());
   if (!status.ok()) co_return status;
+  if (request.show_disk().lists_clients()) {
+    pb::DiskInfo& disk = *response.mutable_admin()->mutable_disks(0);
+    co_await AddExportClients(gateways_, disk);
+  }
   if (request.show_disk().measures_snapshots()) {
     pb::DiskInfo& disk = *response.mutable_admin()->mutable_disks(0);
     co_await AddSnapshotUsage(context_.state, monitor_, servers_, disk);
