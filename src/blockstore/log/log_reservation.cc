@@ -49,6 +49,8 @@ uint64_t LogReservation::PredictBlockCount(uint64_t added_index_bytes,
 bool LogReservation::IsReclaimable() const {
   if (block_count_ == 0) return false;
   const uint64_t image_size = PredictImageSize(0, 0);
+  // Far below an overflow, no margin is needed against repeated checkpoints.
+  if (CountOverflowBlocks(2 * image_size) == 0) return true;
   return block_count_ > CountOverflowBlocks(image_size) + image_size / 4 / kBlockSize;
 }
 
