@@ -146,7 +146,7 @@ TEST_F(ChannelLimitsTest, BoundsTheIncompleteFramesOfOneCredential) {
   hello.set_cluster_id(client.cluster.cluster_id);
   hello.set_role(client.role);
   hello.set_name(client.name);
-  const FrameHeader header{Channel::kMaxClientFrameSize, FrameType::kIoRequest};
+  const FrameHeader header{2 * kMiB, FrameType::kIoRequest};
   std::deque<std::shared_ptr<Channel>> channels(100);
   for (auto& channel : channels) {
     std::unique_ptr<Stream> owned_stream = client.network.Connect(kAddress);
