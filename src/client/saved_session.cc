@@ -1,5 +1,5 @@
 // Passes a DiskSession to a successor process. It is the same owner in the same generation, so it
-// continues each segment's sequence numbers. Leases are not passed: it obtains its own.
+// continues each segment's sequence numbers and read lease.
 
 #include "client/disk_session.h"
 #include "client/saved_client.pb.h"
@@ -28,6 +28,10 @@ void WriteSet::SaveState(pb::SavedSegment& saved) const {
   saved.set_seal_epoch(seal_epoch_);
   saved.set_watermark(watermark_);
   saved.set_is_view_accepted(IsViewAccepted());
+  if (!members_.empty()) {
+    saved.set_lease_expiry(
+        SaveTime(std::ranges::min_element(members_, {}, &Member::lease_expiry)->lease_expiry));
+  }
   EncodeInto(last_acknowledged_, *saved.mutable_last_acknowledged());
 }
 
@@ -40,6 +44,9 @@ void WriteSet::RestoreState(const pb::SavedSegment& saved) {
   for (Member& member : members_) {
     member.sent_sequence = member.durable_sequence = watermark_;
     member.has_accepted = saved.is_view_accepted();
+    member.lease_expiry = RestoreTime(saved.lease_expiry());
+    // A server that has restarted since then serves only under a later view.
+    if (member.has_accepted) member.view_connection = member.link->GetConnectionNumber();
   }
 }
 
@@ -114,6 +121,7 @@ void DiskSession::RestoreState(pb::SavedSession& saved) {
 
 void DiskSession::ResumeRestoredRequests() {
   UpdateChainShares();
+  pipeline_.RepeatReservations();
   for (Segment& segment : segments_) segment.ResumeSending();
   pipeline_.ResumeRestoredRequests();
   pipeline_.SetHoldsWrites(false);
