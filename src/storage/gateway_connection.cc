@@ -66,7 +66,8 @@ uint32_t GetChargedBytes(const IoRequest& request) {
 FairScheduler::Cost GetCost(const IoRequest& request) {
   const uint32_t unit_count =
       DivideRoundingUp(std::max(CountDataBlocks(request), 1U), FairScheduler::kUnitBlocks);
-  return {request.tag.segment.disk, unit_count, request.tag.operation == IoOperation::kRead};
+  return {request.tag.segment.disk, unit_count, request.tag.operation == IoOperation::kRead,
+          (request.flags & IoRequest::kSnapshotFlag) != 0};
 }
 
 bool ShouldDecline(LocalStore& store, const IoRequest& request) {

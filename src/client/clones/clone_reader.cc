@@ -176,24 +176,56 @@ void CloneReader::HandleOwnData(const AssemblyPointer& assembly, BlockRange bloc
 
 void CloneReader::ReadParentPart(const AssemblyPointer& assembly, BlockRange blocks) {
   MarkCovered("client.parent_read");
-  ++assembly->pending_part_count;
   assembly->has_parent_part = true;
-  const auto on_done = [this, assembly, blocks](const Status& status, ByteSpan payload) {
-    if (!assembly->is_cancelled) FinishPart(*assembly, blocks, status, payload);
+  const auto begin_part = [&](BlockRange part) {
+    ++assembly->pending_part_count;
+    return [this, assembly, part](const Status& status, ByteSpan payload) {
+      if (!assembly->is_cancelled) FinishPart(*assembly, part, status, payload);
+    };
   };
-  const auto parent = context_.GetCloneReaders().find(link_.disk());
+  const auto entry = context_.GetCloneReaders().find(link_.disk());
   // A parent is older than its clones, which rules out a cycle.
-  if (link_.disk() >= id_ || parent == context_.GetCloneReaders().end() ||
-      parent->second->segments_.size() != segments_.size()) {
-    return context_.Post(
-        [on_done] { on_done(absl::DataLossError("the clone's parent is lost"), {}); });
+  if (link_.disk() >= id_ || entry == context_.GetCloneReaders().end() ||
+      entry->second->segments_.size() != segments_.size()) {
+    return context_.Post([on_done = begin_part(blocks)] {
+      on_done(absl::DataLossError("the clone's parent is lost"), {});
+    });
   }
-  parent->second->has_served_clone_ = true;
-  parent->second->Read(assembly->segment, {.operation = assembly->read.operation,
-                                           .blocks = blocks,
-                                           .layer = link_.layer(),
-                                           .on_done = on_done,
-                                           .cancellation = assembly});
+  CloneReader& parent = *entry->second;
+  const IoOperation operation = assembly->read.operation;
+  const uint64_t limit =
+      operation == IoOperation::kRead ? parent.segments_[assembly->segment].GetBlockLimit() : 0;
+  const uint64_t step = limit == 0 ? blocks.GetCount() : limit;
+  for (uint64_t begin = blocks.begin; begin < blocks.end; begin += step) {
+    const BlockRange part{begin, std::min(begin + step, blocks.end)};
+    parent.ReadForClone(assembly->segment, {.operation = operation,
+                                            .blocks = part,
+                                            .layer = link_.layer(),
+                                            .on_done = begin_part(part),
+                                            .cancellation = assembly});
+  }
+}
+
+void CloneReader::ReadForClone(uint32_t segment, SegmentRead read) {
+  has_served_clone_ = true;
+  const auto [entry, is_new] =
+      shared_reads_.try_emplace({segment, read.blocks, read.layer, read.operation});
+  const SegmentRead& added = entry->second.emplace_back(std::move(read));
+  if (!is_new) return MarkCovered("client.shared_parent_read");
+  const auto on_done = [this, segment, position = entry](const Status& status, ByteSpan payload) {
+    std::vector<SegmentRead> reads = std::move(shared_reads_.extract(position).mapped());
+    // The request ends with the first read, and the others then need another.
+    const bool is_cancelled = !status.ok() && reads.front().IsCancelled();
+    for (SegmentRead& each : reads) {
+      is_cancelled && !each.IsCancelled() ? ReadForClone(segment, std::move(each))
+                                          : each.on_done(status, payload);
+    }
+  };
+  Read(segment, {.operation = added.operation,
+                 .blocks = added.blocks,
+                 .layer = added.layer,
+                 .on_done = on_done,
+                 .cancellation = added.cancellation});
 }
 
 void CloneReader::FinishPart(Assembly& assembly, BlockRange blocks, const Status& status,

@@ -2,7 +2,10 @@
 
 #include <deque>
 #include <list>
+#include <map>
 #include <memory>
+#include <tuple>
+#include <vector>
 
 #include "client/segment.h"
 #include "protocol/map.pb.h"
@@ -49,6 +52,8 @@ class CloneReader {
   void HandleOwnData(const AssemblyPointer& assembly, BlockRange blocks, const Status& status,
                      ByteSpan payload);
   void ReadParentPart(const AssemblyPointer& assembly, BlockRange blocks);
+  // As Read of a snapshot, but equal reads of several clones share one request.
+  void ReadForClone(uint32_t segment, SegmentRead read);
   void FinishPart(Assembly& assembly, BlockRange blocks, const Status& status, ByteSpan payload);
 
   ClientContext& context_;
@@ -58,6 +63,9 @@ class CloneReader {
   pb::ParentLink link_;
   bool has_served_clone_ = false;
   std::list<AssemblyPointer> assemblies_;
+  // The reads that wait for each request of ReadForClone.
+  std::map<std::tuple<uint32_t, BlockRange, Layer, IoOperation>, std::vector<SegmentRead>>
+      shared_reads_;
 };
 
 }  // namespace petal

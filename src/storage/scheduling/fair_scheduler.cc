@@ -157,6 +157,15 @@ FairScheduler::Ticket FairScheduler::BeginRequest(const Cost& cost) {
   dispatched_unit_count_ += cost.unit_count;
   if (!flow.is_heavy) light_unit_count_ += cost.unit_count;
   if (cost.is_read) read_unit_count_ += cost.unit_count;
+  if (cost.is_snapshot_read && !flow.is_heavy && flow.dispatched_unit_count >= heavy_threshold_ &&
+      flows_.size() > 1) {
+    // A boot storm passes from device to device, and has left each before its next classification.
+    MarkCovered("storage.snapshot_read_burst");
+    flow.is_heavy = true;
+    flow.demand = std::max(flow.demand, heavy_threshold_);
+    ++heavy_flow_count_;
+    light_unit_count_ -= flow.dispatched_unit_count;
+  }
   return ticket;
 }
 
@@ -207,9 +216,9 @@ void FairScheduler::ClassifyFlows(Time now) {
 
   heavy_flow_count_ = light_unit_count_ = 0;
   double light_mean_unit_count = 0;
-  const double threshold = std::max(kMinHeavyDemand, kHeavyDemandRatio * min_demand);
+  heavy_threshold_ = std::max(kMinHeavyDemand, kHeavyDemandRatio * min_demand);
   for (auto& [disk, flow] : flows_) {
-    flow.is_heavy = flow.demand >= threshold * (flow.is_heavy ? kHysteresisFactor : 1);
+    flow.is_heavy = flow.demand >= heavy_threshold_ * (flow.is_heavy ? kHysteresisFactor : 1);
     if (flow.is_heavy) {
       ++heavy_flow_count_;
     } else {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <list>
 #include <map>
 #include <vector>
@@ -39,6 +40,8 @@ class FairScheduler {
     DiskId disk = 0;
     uint32_t unit_count = 1;
     bool is_read = false;
+    // All clones of a snapshot may send it at once.
+    bool is_snapshot_read = false;
   };
 
   // A request at the device.
@@ -126,6 +129,8 @@ class FairScheduler {
   // A request of a heavy disk was queued since the last latency that `window_` was given.
   bool has_queued_ = false;
   double min_window_ = 1;
+  // The demand at which a disk becomes heavy.
+  double heavy_threshold_ = std::numeric_limits<double>::infinity();
   Time classification_time_;
   Timer timer_;
 };

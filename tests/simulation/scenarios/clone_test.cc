@@ -381,6 +381,20 @@ TEST_F(CloneTest, DetachOfTheParentSnapshotAbortsNoReadOfTheClone) {
   ASSERT_OK(ReadExports());
 }
 
+TEST_F(CloneTest, DetachOfACloneAbortsNoReadThatItSharesWithAnother) {
+  ASSERT_OK(CreateClone("disk@image", "other"));
+  for (StorageNode* node : {left_, right_}) node->Kill();
+  for (const std::string name : {"clone", "other"})
+    ASSERT_TRUE(absl::IsDeadlineExceeded(Send(kReadFirstBlock, name, 1s)));
+  ASSERT_TRUE(HasReached("client.shared_parent_read"));
+  ASSERT_OK(Detach("clone"));
+  simulation_.RunFor(3s);
+  for (StorageNode* node : {left_, right_}) node->Start();
+  ASSERT_OK(ReadExports());
+  simulation_.RunFor(3s);
+  EXPECT_TRUE(GetGateway(1).ListPendingRequests().empty());
+}
+
 TEST_F(CloneTest, ParentServesFromServersThatAreCutFromTheLeader) {
   ASSERT_OK(Detach("clone"));
   simulation_.RunFor(3s);
