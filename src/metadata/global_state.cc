@@ -347,6 +347,7 @@ void GlobalState::ActivateSegment(SegmentId id, SegmentConfig config) {
   config.epoch = epoch;
   for (ReplicaEntry& entry : config.replicas) {
     if (entry.join_epoch == kNewJoinEpoch) entry.join_epoch = epoch;
+    if (entry.successor_epoch == kNewJoinEpoch) entry.successor_epoch = epoch;
     StoreState& store = stores.at(entry.store);
     store.change_epoch = epoch;
     if (!segment.config.FindReplica(entry.store)) store.segments.insert(id);

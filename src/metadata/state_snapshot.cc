@@ -45,11 +45,12 @@ void SaveSegment(const GlobalState& state, const SegmentRecord& segment, pb::Sna
   };
   add({flags, segment.proposal, config.epoch, config.generation, config.reset_generation,
        config.base.generation, config.base.sequence, config.replicas.size()});
-  for (const ReplicaEntry& entry : config.replicas) {
+  for (const ReplicaEntry& each : config.replicas) {
+    const ReplicaEntry entry = each.EncodeState();
     const Epoch incarnation_age = state.store_boots.at(entry.store).incarnation - entry.incarnation;
     const bool has_sealed_version = entry.sealed_version != Version();
-    const uint64_t state_and_flags = entry.EncodeState() |
-                                     (entry.is_new_spare ? kNewSpareFlag : 0) |
+    const uint64_t state_and_flags = static_cast<uint64_t>(entry.state) |
+                                     (entry.is_new_replica ? kNewSpareFlag : 0) |
                                      (has_sealed_version ? kSealedVersionFlag : 0);
     add({entry.store, state_and_flags, incarnation_age, entry.join_epoch});
     if (has_sealed_version) add({entry.sealed_version.generation, entry.sealed_version.sequence});
@@ -108,7 +109,7 @@ StatusOr<std::vector<SegmentRecord>> RestoreSegments(const GlobalState& state,
       entry.store = static_cast<StoreId>(next());
       const uint64_t state_and_flags = next();
       const uint64_t replica_state = state_and_flags & ~(kNewSpareFlag | kSealedVersionFlag);
-      entry.is_new_spare = (state_and_flags & kNewSpareFlag) != 0;
+      entry.is_new_replica = (state_and_flags & kNewSpareFlag) != 0;
       if (position > value_count || !state.stores.contains(entry.store) ||
           replica_state > static_cast<uint64_t>(ReplicaState::kOffline)) {
         return MakeDamageError();
@@ -116,8 +117,8 @@ StatusOr<std::vector<SegmentRecord>> RestoreSegments(const GlobalState& state,
       entry.incarnation = state.stores.at(entry.store).record.incarnation() - next();
       entry.join_epoch = next();
       if ((state_and_flags & kSealedVersionFlag) != 0) entry.sealed_version = read_version();
-      entry.state =
-          ReplicaEntry::DecodeState(static_cast<ReplicaState>(replica_state), entry.join_epoch);
+      entry.state = static_cast<ReplicaState>(replica_state);
+      entry = entry.DecodeState();
     }
     if ((flags & kWatermarkFlag) != 0) segment.watermark = next();
     if ((flags & kFormerOwnerFlag) != 0) segment.former_owner_instance = next();

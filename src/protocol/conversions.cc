@@ -46,13 +46,14 @@ void EncodeInto(const SegmentConfig& config, pb::SegmentConfig& message) {
   message.set_copy_count(EncodeCopyCount(config.copy_count));
   message.set_is_covered(config.is_covered);
   message.set_lacks_spare_space(config.lacks_spare_space);
-  for (const ReplicaEntry& entry : config.replicas) {
+  for (const ReplicaEntry& each : config.replicas) {
+    const ReplicaEntry entry = each.EncodeState();
     pb::ReplicaEntry& replica = *message.add_replicas();
     replica.set_store(entry.store);
-    replica.set_state(entry.EncodeState());
+    replica.set_state(static_cast<uint32_t>(entry.state));
     replica.set_incarnation(entry.incarnation);
     replica.set_join_epoch(entry.join_epoch);
-    replica.set_is_new_spare(entry.is_new_spare);
+    replica.set_is_new_spare(entry.is_new_replica);
     if (entry.sealed_version != Version()) {
       EncodeInto(entry.sealed_version, *replica.mutable_sealed_version());
     }
@@ -71,11 +72,10 @@ SegmentConfig Decode(const pb::SegmentConfig& message) {
                        .copy_count = DecodeCopyCount(message.copy_count())};
   for (const pb::ReplicaEntry& replica : message.replicas()) {
     const auto state = std::min(replica.state(), static_cast<uint32_t>(ReplicaState::kOffline));
-    config.replicas.push_back(
-        {replica.store(),
-         ReplicaEntry::DecodeState(static_cast<ReplicaState>(state), replica.join_epoch()),
-         replica.incarnation(), replica.join_epoch(), replica.is_new_spare(),
-         Decode(replica.sealed_version())});
+    const ReplicaEntry entry{replica.store(),        static_cast<ReplicaState>(state),
+                             replica.incarnation(),  replica.join_epoch(),
+                             replica.is_new_spare(), Decode(replica.sealed_version())};
+    config.replicas.push_back(entry.DecodeState());
   }
   for (const pb::Version& end : message.generation_ends()) {
     config.generation_ends.push_back(Decode(end));
@@ -108,20 +108,23 @@ pb::Gap Encode(const Gap& gap) {
   *message.mutable_base() = Encode(gap.base);
   *message.mutable_watermark() = Encode(gap.watermark);
   message.set_copy_cursor(gap.copy_cursor);
-  message.set_unverified_holds_only_run(gap.holds_only_run);
-  message.set_holds_only_run(gap.holds_only_run);
-  message.set_started_empty(gap.started_empty);
-  message.set_keeps_run_records(gap.keeps_run_records);
+  message.set_unverified_holds_only_run(gap.HoldsOnlyRun());
+  message.set_holds_only_run(gap.HoldsOnlyRun());
+  message.set_started_empty(gap.StartedEmpty());
+  message.set_keeps_run_records(gap.content == Gap::Content::kRunAboveCopies);
   return message;
 }
 
 Gap Decode(const pb::Gap& message) {
+  using enum Gap::Content;
+  const Gap::Content content = message.holds_only_run()      ? kOnlyRun
+                               : message.keeps_run_records() ? kRunAboveCopies
+                               : message.started_empty()     ? kRunAndCopies
+                                                             : kUnknown;
   return {.base = Decode(message.base()),
           .watermark = Decode(message.watermark()),
           .copy_cursor = message.copy_cursor(),
-          .holds_only_run = message.holds_only_run(),
-          .started_empty = message.started_empty(),
-          .keeps_run_records = message.keeps_run_records()};
+          .content = content};
 }
 
 pb::ReplicaProgress Encode(const ReplicaProgress& progress) {

@@ -10,6 +10,17 @@ namespace petal {
 
 // What a replica lacks after it has skipped writes.
 struct Gap {
+  // What the replica holds beside the writes of its run. From kRunAndCopies on, it was empty when
+  // the run started, so none of its records is stale.
+  enum class Content : uint8_t {
+    kUnknown,         // Any older records.
+    kUnverifiedRun,   // A version before 0.5.0 has stored kOnlyRun, perhaps wrongly. Messages omit
+                      // it.
+    kRunAndCopies,    // Copied records, which may have replaced those of the run.
+    kRunAboveCopies,  // Copied records, all below those of the run.
+    kOnlyRun,         // Nothing.
+  };
+
   // The replica's last version before it skipped. It may be a write that was never acknowledged.
   Version base;
   // Apart from its own changes above this version, the replica's content is the segment's content
@@ -17,24 +28,17 @@ struct Gap {
   Version watermark;
   // The content from this block on is unknown. kSegmentBlockLimit unless a full copy is under way.
   uint64_t copy_cursor = kSegmentBlockLimit;
-  // The replica was empty when its run started and has copied nothing, so its records are exactly
-  // the writes of the run. Such a replica can complete one that left during the run.
-  bool holds_only_run = false;
+  Content content = Content::kUnknown;
   // A delta sync has copied the blocks below this one. For them, `delta_watermark` replaces
   // `watermark`. Only the replica itself uses these two, so messages omit them.
   uint64_t delta_cursor = 0;
   Version delta_watermark;
-  // The replica was empty when its run started, so none of its records is stale.
-  bool started_empty = false;
-  // A version before 0.5.0 has stored `holds_only_run`, which it also set for some replicas with
-  // older records. Messages omit it.
-  bool may_hold_only_run = false;
   // Every write of its earlier runs is on the history of `run_start`. False if that is unknown.
   // Messages omit it.
   bool has_linear_history = false;
-  // Replaces `holds_only_run` once a sync has copied records, which it put only below the run's.
-  bool keeps_run_records = false;
 
+  bool StartedEmpty() const { return content >= Content::kRunAndCopies; }
+  bool HoldsOnlyRun() const { return content == Content::kOnlyRun; }
   friend bool operator==(const Gap&, const Gap&) = default;
 };
 
@@ -68,9 +72,9 @@ struct ReplicaProgress {
   uint64_t GetSyncedBlockLimit() const {
     return gap && gap->delta_watermark == run_start ? gap->delta_cursor : 0;
   }
-  bool HoldsOnlyRun() const { return gap && gap->holds_only_run; }
+  bool HoldsOnlyRun() const { return gap && gap->HoldsOnlyRun(); }
   // Each write of the run has a record, and each block is up to date from its lowest record up.
-  bool IsMergeSource() const { return gap && (gap->holds_only_run || gap->keeps_run_records); }
+  bool IsMergeSource() const { return gap && gap->content >= Gap::Content::kRunAboveCopies; }
   friend bool operator==(const ReplicaProgress&, const ReplicaProgress&) = default;
 };
 

@@ -13,12 +13,17 @@
 
 namespace petal {
 
+// Messages and snapshots store the values 0 to 3; see ReplicaEntry::EncodeState.
 enum class ReplicaState : uint8_t {
+  // In the write set.
   kCurrent = 0,  // Holds every acknowledged write, and serves reads.
   kSyncing = 1,  // Takes new writes while it copies older data.
   kSpare = 2,    // Takes new writes in place of an absent replica, and copies nothing.
-  kOffline = 3,  // Bypassed; keeps its data for a delta sync.
   kMerging = 4,  // The only current replica, which has yet to copy older writes from the spare.
+  // Outside it.
+  kOffline = 3,   // Bypassed; keeps its data for a delta sync.
+  kReplaced = 5,  // As kOffline, and a witness together with the member that took over from it.
+  kReturned = 6,  // Dropped during its store's absence, and listed again for its data.
 };
 
 struct ReplicaEntry {
@@ -26,37 +31,40 @@ struct ReplicaEntry {
   ReplicaState state = ReplicaState::kCurrent;
   // The start of the store to which `state` applies. After a restart the replica serves nothing.
   Epoch incarnation = 0;
-  // For kSyncing and kSpare, when it entered the write set; for kMerging, the epoch before the
-  // merge; for kOffline, when a planned bypass replaced it while it was current. Otherwise 0.
+  // For a member that is not kCurrent: the epoch from which it has taken every write. Otherwise 0.
   Epoch join_epoch = 0;
-  // For kSpare: the store was outside the config, so what it holds from before it joined belongs to
-  // a replica that was dropped. For kOffline, see IsReturned.
-  bool is_new_spare = false;
+  // For a spare or a substitute: the store was outside the config, so what it holds from before it
+  // joined belongs to a replica that was dropped.
+  bool is_new_replica = false;
   // For a member that joined in a sealed change: no write above this version can be acknowledged
   // without it. Otherwise Version().
   Version sealed_version;
+  // For kReplaced: the join_epoch of the members that the planned bypass added. Otherwise 0.
+  Epoch successor_epoch = 0;
 
-  // Messages and snapshots represent kMerging as kCurrent with a join_epoch, as version 0.3.0 does.
-  static ReplicaState DecodeState(ReplicaState encoded, Epoch join_epoch) {
-    return encoded == ReplicaState::kCurrent && join_epoch != 0 ? ReplicaState::kMerging : encoded;
-  }
-  uint32_t EncodeState() const {
-    return static_cast<uint32_t>(IsMerging() ? ReplicaState::kCurrent : state);
-  }
+  // Messages and snapshots express the states above kOffline through the other fields. These
+  // convert an entry to that form and back.
+  ReplicaEntry EncodeState() const;
+  ReplicaEntry DecodeState() const;
 
   // It serves reads.
   bool IsCurrent() const { return state == ReplicaState::kCurrent || IsMerging(); }
   bool IsMerging() const { return state == ReplicaState::kMerging; }
   // Every write needs the acknowledgement of the whole write set.
-  bool IsInWriteSet() const { return state != ReplicaState::kOffline; }
-  // It was dropped during its store's absence, and has been listed again.
-  bool IsReturned() const { return !IsInWriteSet() && is_new_spare; }
+  bool IsInWriteSet() const { return state < ReplicaState::kOffline || IsMerging(); }
+  bool IsReplaced() const { return state == ReplicaState::kReplaced; }
+  bool IsReturned() const { return state == ReplicaState::kReturned; }
+  // Every write set has held this replica or `member`.
+  bool IsReplacedBy(const ReplicaEntry& member) const {
+    return IsReplaced() && member.IsInWriteSet() && member.join_epoch == successor_epoch;
+  }
   friend bool operator==(const ReplicaEntry&, const ReplicaEntry&) = default;
 };
 
+// Users see every replica outside the write set as "offline".
 inline const char* GetStateName(const ReplicaEntry& entry) {
   constexpr const char* kNames[] = {"current", "syncing", "spare", "offline", "merging"};
-  return kNames[static_cast<int>(entry.state)];
+  return kNames[static_cast<int>(entry.IsInWriteSet() ? entry.state : ReplicaState::kOffline)];
 }
 
 // One segment's part of a placement map. It is immutable: a change makes a value with a new epoch.

@@ -44,6 +44,22 @@ WriteStamp ReadStamp(ByteReader& reader) {
   return {ReadVersion(reader), ReadVersion(reader), reader.Read<Layer>()};
 }
 
+uint8_t EncodeGapContent(Gap::Content content) {
+  // By Gap::Content.
+  constexpr uint8_t kFlags[] = {0, kHoldsOnlyRunFlag, kStartedEmptyFlag,
+                                kStartedEmptyFlag | kKeepsRunRecordsFlag,
+                                kStartedEmptyFlag | kHoldsOnlyRunFlag | kVerifiedRunFlag};
+  return kFlags[static_cast<size_t>(content)];
+}
+
+Gap::Content DecodeGapContent(uint8_t flags) {
+  using enum Gap::Content;
+  if ((flags & kVerifiedRunFlag) != 0) return kOnlyRun;
+  if ((flags & kHoldsOnlyRunFlag) != 0) return kUnverifiedRun;
+  if ((flags & kKeepsRunRecordsFlag) != 0) return kRunAboveCopies;
+  return (flags & kStartedEmptyFlag) != 0 ? kRunAndCopies : kUnknown;
+}
+
 void AppendProgress(ByteVector& output, const ReplicaProgress& progress) {
   for (const Version version :
        {progress.last, progress.acknowledged, progress.run_start, progress.horizon}) {
@@ -54,11 +70,8 @@ void AppendProgress(ByteVector& output, const ReplicaProgress& progress) {
   AppendVersion(output, progress.gap->base);
   AppendVersion(output, progress.gap->watermark);
   const bool has_delta_cursor = progress.gap->delta_cursor != 0;
-  const uint8_t flags = (progress.gap->holds_only_run ? kHoldsOnlyRunFlag | kVerifiedRunFlag : 0) |
-                        (progress.gap->may_hold_only_run ? kHoldsOnlyRunFlag : 0) |
-                        (progress.gap->started_empty ? kStartedEmptyFlag : 0) |
+  const uint8_t flags = EncodeGapContent(progress.gap->content) |
                         (progress.gap->has_linear_history ? kLinearHistoryFlag : 0) |
-                        (progress.gap->keeps_run_records ? kKeepsRunRecordsFlag : 0) |
                         (has_delta_cursor ? kDeltaCursorFlag : 0);
   AppendValues(output, progress.gap->copy_cursor, flags);
   if (!has_delta_cursor) return;
@@ -72,11 +85,8 @@ ReplicaProgress ReadProgress(ByteReader& reader) {
   if (reader.Read<uint8_t>() == 0) return progress;
   Gap gap{ReadVersion(reader), ReadVersion(reader), reader.Read<uint64_t>()};
   const auto flags = reader.Read<uint8_t>();
-  gap.holds_only_run = (flags & kVerifiedRunFlag) != 0;
-  gap.may_hold_only_run = (flags & kHoldsOnlyRunFlag) != 0 && !gap.holds_only_run;
-  gap.started_empty = (flags & kStartedEmptyFlag) != 0;
+  gap.content = DecodeGapContent(flags);
   gap.has_linear_history = (flags & kLinearHistoryFlag) != 0;
-  gap.keeps_run_records = (flags & kKeepsRunRecordsFlag) != 0;
   if ((flags & kDeltaCursorFlag) != 0) {
     gap.delta_cursor = reader.Read<uint64_t>();
     gap.delta_watermark = ReadVersion(reader);

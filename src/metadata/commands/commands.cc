@@ -62,8 +62,7 @@ bool AddReturnedReplica(GlobalState& state, SegmentId id, StoreId store) {
     return false;
   }
   SegmentConfig config = segment->config;
-  config.replicas.push_back(
-      {.store = store, .state = ReplicaState::kOffline, .is_new_spare = true});
+  config.replicas.push_back({.store = store, .state = ReplicaState::kReturned});
   state.ActivateSegment(id, std::move(config));
   return true;
 }

@@ -26,8 +26,7 @@ bool HasLostWriteSet(const SegmentConfig& stale_config, const std::vector<Stored
       return replica.store == entry.store && replica.progress.join_epoch == entry.join_epoch;
     };
     const auto is_joint_witness = [&](const ReplicaEntry& bypassed) {
-      return !bypassed.IsInWriteSet() && bypassed.join_epoch == entry.join_epoch &&
-             is_trusted(bypassed);
+      return bypassed.IsReplacedBy(entry) && is_trusted(bypassed);
     };
     return entry.IsCurrent() || std::ranges::any_of(replicas, has_joined) ||
            std::ranges::any_of(stale_config.replicas, is_joint_witness);

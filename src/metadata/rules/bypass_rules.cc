@@ -14,12 +14,13 @@ Usability FindSurvivorUsability(const SegmentFacts& facts) {
   return best;
 }
 
-// Records which replicas were current until a new member joined; see FindJointRequirement.
+// Records which replicas were current until a new member joined; see AddJointWitnesses.
 void MarkReplacedReplicas(const SegmentConfig& old_config, SegmentConfig& config) {
   if (std::ranges::count(config.replicas, kNewJoinEpoch, &ReplicaEntry::join_epoch) == 0) return;
   for (ReplicaEntry& entry : config.replicas) {
     if (!entry.IsInWriteSet() && old_config.FindReplica(entry.store)->IsCurrent()) {
-      entry.join_epoch = kNewJoinEpoch;
+      entry.state = ReplicaState::kReplaced;
+      entry.successor_epoch = kNewJoinEpoch;
     }
   }
 }
@@ -27,7 +28,8 @@ void MarkReplacedReplicas(const SegmentConfig& old_config, SegmentConfig& config
 // Returns whether a witness remains if the survivor fails before the owner contacts a new member.
 bool HasSecondWitness(const SegmentConfig& config) {
   const auto is_witness = [](const ReplicaEntry& entry) {
-    return entry.IsInWriteSet() != (entry.join_epoch == kNewJoinEpoch);
+    return entry.IsInWriteSet() ? entry.join_epoch != kNewJoinEpoch
+                                : entry.successor_epoch == kNewJoinEpoch;
   };
   return std::ranges::count_if(config.replicas, is_witness) >= 2;
 }

@@ -12,7 +12,7 @@ namespace {
 // data for that of a dropped replica, and delete it.
 bool WouldDetachNewSpare(const SegmentConfig& config, const ReplicaReport& report, Version target) {
   const ReplicaEntry& entry = *config.FindReplica(report.store);
-  return entry.is_new_spare && IsInEveryWriteSet(entry, report) && report.progress.last < target;
+  return entry.is_new_replica && IsInEveryWriteSet(entry, report) && report.progress.last < target;
 }
 
 // Returns the source of the merge that advances `progress` of `store` furthest; null if none does.

@@ -65,7 +65,7 @@ void DropSurplusReplicas(const SegmentFacts& facts, SegmentConfig& config) {
       if (!entry.IsInWriteSet() && entry.incarnation != incarnation) {
         entry.incarnation = incarnation;
         // That hides a rollback, so the replica stops being a joint witness.
-        entry.join_epoch = 0;
+        entry = MakeOfflineEntry(entry);
       }
     }
     kept.push_back(entry);
@@ -91,7 +91,7 @@ void JoinAsAdditionalMember(const SegmentFacts& facts, StoreId store, ReplicaSta
                             SegmentConfig& config) {
   // The store may have missed the view that dropped an earlier replica.
   const bool is_new = config.FindReplica(store) == nullptr;
-  JoinWriteSet(facts, store, state, config).is_new_spare = is_new;
+  JoinWriteSet(facts, store, state, config).is_new_replica = is_new;
 }
 
 bool MayBeReused(const SegmentFacts& facts, const SegmentConfig& config,

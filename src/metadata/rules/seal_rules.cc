@@ -37,7 +37,7 @@ const ReplicaReport* FindRecoveryTarget(const SealEvidence& evidence) {
   const auto get_rank = [](const ReplicaReport& report) {
     const ReplicaProgress& progress = report.progress;
     return std::tuple(report.has_salvaged, MayHaveData(report), progress.GetCompleteVersion(),
-                      !progress.HoldsOnlyRun(), !progress.gap.value_or(Gap()).started_empty);
+                      !progress.HoldsOnlyRun(), !progress.gap.value_or(Gap()).StartedEmpty());
   };
   // A salvage ends its target's knowledge of its run, which a repetition needs from the newest one.
   const auto best = std::ranges::max_element(
@@ -173,7 +173,7 @@ std::optional<SegmentConfig> BuildSealedConfig(const SegmentFacts& facts,
           facts.ChangesGeneration()) {
         config.is_covered = false;
       }
-      if (IsInEveryWriteSet(entry, *report)) entry.is_new_spare = false;
+      if (IsInEveryWriteSet(entry, *report)) entry.is_new_replica = false;
       if (entry.IsCurrent()) entry.state = ReplicaState::kSyncing;
       // A replica that finished its copy would erase the tombstones that the merge needs.
       if (is_source) entry.state = ReplicaState::kSpare;

@@ -69,7 +69,7 @@ bool NeedsSeal(const SegmentFacts& facts) {
       config.replicas.begin(), config.replicas.end(), [&](const ReplicaEntry& entry) {
         // A rejoin ends a joint witness, which the sealed_version replaces.
         if (!entry.IsInWriteSet()) {
-          return facts.is_owner_absent && entry.join_epoch != 0 &&
+          return facts.is_owner_absent && entry.IsReplaced() &&
                  facts.GetStore(entry.store).MayJoin();
         }
         const StoreFacts& store = facts.GetStore(entry.store);

@@ -4,7 +4,7 @@
 
 namespace petal {
 
-// AdjustReplicas for a three-copy segment, whose replicas are kCurrent, kSyncing or kOffline.
+// AdjustReplicas for a three-copy segment, whose members are kCurrent or kSyncing.
 //
 // One failure leaves two current replicas, and adds none. After a second one, a substitute joins:
 // a syncing replica that is no home. A spare of a converted segment becomes such a substitute.

@@ -51,13 +51,12 @@ void AddJointWitnesses(const SegmentFacts& facts, const SealEvidence& evidence, 
   const SegmentConfig& config = facts.segment.config;
   for (const ReplicaReport& bypassed : evidence.reports) {
     const ReplicaEntry& old_member = *config.FindReplica(bypassed.store);
-    if (old_member.IsInWriteSet() || old_member.join_epoch == 0 ||
-        bypassed.progress.last < watermark) {
+    if (!old_member.IsReplaced() || bypassed.progress.last < watermark) {
       continue;
     }
     for (const ReplicaReport& joined : evidence.reports) {
       const ReplicaEntry& new_member = *config.FindReplica(joined.store);
-      if (new_member.IsInWriteSet() && new_member.join_epoch == old_member.join_epoch)
+      if (old_member.IsReplacedBy(new_member))
         AddToWitness(facts, joined, witnesses.emplace_back(MakeWitness(facts, bypassed)));
     }
   }

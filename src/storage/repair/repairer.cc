@@ -116,7 +116,7 @@ Task<Status> Repairer::CopyRanges(std::vector<BlockRange> ranges) {
 
 bool Repairer::NeedsTrimsFirst() const {
   const StoreUsage usage = store_.GetBlocks().GetUsage();
-  return !replica_.GetProgress().gap->started_empty &&
+  return !replica_.GetProgress().gap->StartedEmpty() &&
          static_cast<double>(usage.used_bytes) >
              context_.options.trims_first_fill * static_cast<double>(usage.capacity_bytes);
 }
@@ -219,8 +219,8 @@ void Repairer::SetKeepsRunRecords(bool keeps_run_records) {
   const ReplicaProgress& own = replica_.GetProgress();
   if (own.HoldsOnlyRun() || own.IsMergeSource() != keeps_run_records) {
     UpdateProgress([&](ReplicaProgress& progress) {
-      progress.gap->holds_only_run = false;
-      progress.gap->keeps_run_records = keeps_run_records;
+      progress.gap->content =
+          keeps_run_records ? Gap::Content::kRunAboveCopies : Gap::Content::kRunAndCopies;
     });
   }
 }

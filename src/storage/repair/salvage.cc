@@ -57,8 +57,8 @@ Task<Status> Salvager::BeginSalvage(Version last, std::vector<Replacement> trimm
     replica_.SkipTo(last);
   }
   UpdateProgress([](ReplicaProgress& progress) {
-    progress.gap->started_empty = progress.gap->holds_only_run = false;
-    progress.gap->has_linear_history = progress.gap->keeps_run_records = false;
+    progress.gap->content = Gap::Content::kUnknown;
+    progress.gap->has_linear_history = false;
   });
   InstallBatch batch;
   batch.replacements = std::move(trimmed_parts);

@@ -99,7 +99,7 @@ bool PrecedesFirstWrite(const ReplicaProgress& progress, const BlockState& state
   const Gap gap = progress.gap.value_or(Gap());
   return state.records.empty() && state.writes.empty() && state.salvage == Version() &&
          GetSyncedVersion(progress, block).sequence == 0 &&
-         (progress.horizon == Version() || gap.started_empty);
+         (progress.horizon == Version() || gap.StartedEmpty());
 }
 
 // Layers only grow, so a write leaves no earlier one missing in its layer or above.
@@ -115,7 +115,7 @@ Content GetContent(const ReplicaProgress& progress, const BlockState& state, uin
   if (const auto above = state.records.upper_bound(layer); above != state.records.begin()) {
     std::tie(content.record_layer, content.checksum) = *std::prev(above);
     const Gap gap = progress.gap.value_or(Gap());
-    if (gap.started_empty) content.min_version = progress.last;
+    if (gap.StartedEmpty()) content.min_version = progress.last;
     content.max_version = std::max({content.max_version, progress.horizon,
                                     block >= gap.copy_cursor ? progress.run_start : Version()});
   }

@@ -50,7 +50,7 @@ void ResetProgress(BlockStore& blocks, SegmentId id) {
 }
 
 // Returns whether no block of the replica can ever have had two records. Only such a block made a
-// version before 0.5.0 set `holds_only_run` wrongly.
+// version before 0.5.0 store kOnlyRun wrongly.
 bool HasAlwaysHadOneLayer(const BlockStore& blocks, SegmentId id) {
   // Layers start at 1. The stored ones can be older than the records.
   return blocks.GetLayers(id).head <= 1 && blocks.FindHighestLayer(id) <= 1;
@@ -100,7 +100,7 @@ void Replica::ApplyView(const SegmentView& view) {
   const bool was_member = IsMember();
   // A catch-up in the present membership clears the join_epoch too.
   const bool may_be_in_catch_up = GetProgress().join_epoch == 0 && !GetProgress().IsComplete();
-  const bool has_missed_drop = new_entry != nullptr && new_entry->is_new_spare &&
+  const bool has_missed_drop = new_entry != nullptr && new_entry->is_new_replica &&
                                view_.config.epoch < new_entry->join_epoch &&
                                GetProgress().join_epoch < new_entry->join_epoch &&
                                GetProgress() != ReplicaProgress() && !may_be_in_catch_up;
@@ -139,7 +139,7 @@ void Replica::ApplyView(const SegmentView& view) {
 
 void Replica::VerifyStoredRun() {
   ReplicaProgress progress = GetProgress();
-  if (!progress.gap || !progress.gap->may_hold_only_run) return;
+  if (!progress.gap || progress.gap->content != Gap::Content::kUnverifiedRun) return;
   const bool is_verifiable =
       (progress.horizon == Version() || HasAlwaysHadOneLayer(store_.GetBlocks(), id_)) &&
       progress.gap->copy_cursor == kSegmentBlockLimit;
@@ -147,9 +147,8 @@ void Replica::VerifyStoredRun() {
     return change.blocks.GetCount() == 0 ||
            (change.kind != ChangeKind::kRepair && change.version > progress.run_start);
   };
-  progress.gap->may_hold_only_run = false;
-  progress.gap->started_empty = progress.gap->holds_only_run =
-      is_verifiable && std::ranges::all_of(GetChanges(), is_in_run);
+  const bool holds_only_run = is_verifiable && std::ranges::all_of(GetChanges(), is_in_run);
+  progress.gap->content = holds_only_run ? Gap::Content::kOnlyRun : Gap::Content::kUnknown;
   store_.GetBlocks().SetProgress(id_, progress);
 }
 
@@ -196,9 +195,9 @@ void Replica::SkipTo(Version version) {
       is_run_on_history && (!progress.gap || progress.gap->has_linear_history);
   progress.gap = GetGapAfterRun(progress);
   progress.gap->has_linear_history = has_linear_history;
-  progress.gap->started_empty = progress.gap->holds_only_run =
+  const bool holds_only_run =
       !HasRecords(store_.GetBlocks(), id_, {0, kSegmentBlockLimit}, Tombstones::kAll, 1);
-  progress.gap->keeps_run_records = false;
+  progress.gap->content = holds_only_run ? Gap::Content::kOnlyRun : Gap::Content::kUnknown;
   progress.last = progress.run_start = version;
   progress.join_epoch = 0;
   store_.GetBlocks().SetProgress(id_, progress);

@@ -82,7 +82,7 @@ class Replica {
   // The owner has contacted this non-current replica since it joined the write set.
   bool IsAttached() const;
   bool IsMerging() const { return IsActive() && entry_->IsMerging(); }
-  // Replaces Gap::may_hold_only_run by what the change log proves.
+  // Replaces Gap::Content::kUnverifiedRun by what the change log proves.
   void VerifyStoredRun();
   void EnterGeneration();
   // Makes the replica need a full copy, from the beginning of the history.

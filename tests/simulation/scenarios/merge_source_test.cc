@@ -60,7 +60,8 @@ class MergeSourceTest : public MirrorScenarioWithServers<3> {
   void RestartWithFlagOfEarlierRelease(StorageNode& node) {
     ReplicaProgress progress = GetProgress(node);
     const Gap gap = progress.gap.value_or(Gap());
-    progress.gap = Gap{.base = gap.base, .watermark = gap.watermark, .may_hold_only_run = true};
+    progress.gap =
+        Gap{.base = gap.base, .watermark = gap.watermark, .content = Gap::Content::kUnverifiedRun};
     if (trims_change_log_) progress.horizon = progress.last;
     RestartWithProgress(node, progress);
   }
@@ -188,7 +189,7 @@ TEST_F(MergeSourceTest, FlagIsNotTrustedAfterSnapshotDeletionsHaveLeftOneLayer) 
   left_->Kill();
   RestartWithFlagOfEarlierRelease(*spare_);
   simulation_.RunFor(2s);
-  ASSERT_FALSE(GetProgress(*spare_).gap.value_or(Gap()).may_hold_only_run);
+  ASSERT_NE(GetProgress(*spare_).gap.value_or(Gap()).content, Gap::Content::kUnverifiedRun);
   EXPECT_FALSE(GetProgress(*spare_).HoldsOnlyRun());
 }
 

@@ -196,7 +196,8 @@ void RandomWorkload::SetProgress(SegmentId segment) {
   progress.join_epoch = next_value_++;
   progress.gap.reset();
   if (random_.DrawChance(0.3))
-    progress.gap = Gap{{3, next_value_}, {4, 5}, next_value_ + 6, next_value_ % 2 == 0};
+    progress.gap =
+        Gap{{3, next_value_}, {4, 5}, next_value_ + 6, static_cast<Gap::Content>(next_value_ % 5)};
   host_.GetStore().SetProgress(segment, progress);
   RecordMutation([=](ModelStore& model) { model.replicas[segment].SetProgress(progress); });
 }

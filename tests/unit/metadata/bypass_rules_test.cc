@@ -69,7 +69,8 @@ TEST_F(BypassRulesTest, StragglerSurvivesAStoreThatMustLeave) {
 
 TEST_F(BypassRulesTest, BypassedReplicaIsAWitnessOnlyWithItsReplacement) {
   BypassSecondStore();
-  config_.replicas[1].join_epoch = 10;
+  config_.replicas[1].state = ReplicaState::kReplaced;
+  config_.replicas[1].successor_epoch = 10;
   SealEvidence evidence;
   evidence.reports.push_back({.store = 2, .incarnation = 1, .progress = {.last = {1, 5}}});
   EXPECT_FALSE(FindRequirement(GetFacts(), evidence).has_value());
@@ -90,7 +91,8 @@ TEST_F(BypassRulesTest, ReplicaThatIsKeptForItsBlocksIsNoWitnessAfterARollback) 
   stores_[4] = {.server = 4, .incarnation = 1, .liveness = Liveness::kUp};
   facts_.homes = {1, 4};
   stores_[1].undamaged_incarnation.reset();
-  config_.replicas.push_back({3, ReplicaState::kOffline, 1, 10});
+  config_.replicas.push_back(
+      {.store = 3, .state = ReplicaState::kReplaced, .incarnation = 1, .successor_epoch = 10});
   config_.replicas.push_back({4, ReplicaState::kSyncing, 1, 10});
   SealEvidence evidence;
   evidence.reports.push_back({.store = 3, .incarnation = 1, .progress = {.last = {1, 5}}});

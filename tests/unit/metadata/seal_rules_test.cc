@@ -23,7 +23,7 @@ class SealRulesTest : public SegmentFixture {
     AddReport(3, last_sequence).progress = {.last = {1, last_sequence},
                                             .run_start = {1, first_sequence},
                                             .join_epoch = 10,
-                                            .gap = Gap{.holds_only_run = true}};
+                                            .gap = Gap{.content = Gap::Content::kOnlyRun}};
   }
 
   std::optional<SegmentConfig> BuildConfig() {
@@ -59,7 +59,7 @@ TEST_F(SealRulesTest, ChainOfAnotherReplicaFollowsADirectMerge) {
   AddSpareReport(6, 9);
   AddReport(4, 3);
   AddReport(5, 6).progress = {
-      .last = {1, 6}, .run_start = {1, 3}, .gap = Gap{.holds_only_run = true}};
+      .last = {1, 6}, .run_start = {1, 3}, .gap = Gap{.content = Gap::Content::kOnlyRun}};
   std::vector<std::pair<StoreId, StoreId>> merges;
   for (const CatchUpStep& step : PlanMerges(GetFacts(), evidence_, {.version = {1, 9}})) {
     merges.emplace_back(step.store, step.source);

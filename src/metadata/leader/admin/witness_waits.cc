@@ -9,7 +9,7 @@ bool WitnessWaits::AddSegment(uint32_t index) {
   std::set<std::string> unproven_servers;
   std::set<std::string> absent_nodes;
   for (const ReplicaEntry& entry : segment.config.replicas) {
-    if (!entry.IsInWriteSet() && entry.join_epoch == 0) continue;
+    if (!entry.IsInWriteSet() && !entry.IsReplaced()) continue;
     const StoreFacts store = monitor_.GetFacts(entry.store);
     const std::string& name = state_.GetServerOf(entry.store).name();
     if (store.liveness != Liveness::kUp) {

@@ -345,9 +345,9 @@ bool Reconciler::IsBypassUnconfirmed(SegmentId id, StoreId store) const {
   const DiskState& disk = context_.state.disks.at(id.disk);
   const SegmentConfig& config = disk.segments[id.index].config;
   const ReplicaEntry* bypassed = config.FindReplica(store);
-  if (bypassed == nullptr || bypassed->IsInWriteSet() || bypassed->join_epoch == 0) return false;
+  if (bypassed == nullptr || !bypassed->IsReplaced()) return false;
   const auto has_applied = [&](const auto* session) {
-    return session != nullptr && session->applied_epoch >= bypassed->join_epoch;
+    return session != nullptr && session->applied_epoch >= bypassed->successor_epoch;
   };
   return !has_applied(gateways_.FindSession(disk.record.owner(), id.disk)) &&
          std::ranges::none_of(config.replicas, [&](const ReplicaEntry& entry) {
