@@ -53,6 +53,7 @@ def test_two_homes_of_a_segment_are_destroyed(
     cluster.wait_until_healthy()
     for disk in ("new", "converted"):
         assert all(len(set(servers)) == 3 for servers in list_replica_servers(cluster, disk))
-    cluster.kill_nodes(*[node for node in cluster.list_nodes("storage") if node not in destroyed][:2])
+    survivors = [node for node in cluster.list_nodes("storage") if node not in destroyed]
+    cluster.kill_nodes(*survivors[:2])
     for seed, snapshot in enumerate(("converted@before", "converted@during"), start=1):
         assert has_pattern(cluster.attach_disk(snapshot), seed, DISK_SIZE, PATTERN_SIZE)

@@ -12,8 +12,8 @@ class WitnessRulesTest : public SegmentFixture {
     return evidence_.reports.emplace_back(ReplicaReport{store, 20, {.last = {1, sequence}}});
   }
 
-  std::optional<uint64_t> FindRequiredSequence() const {
-    const std::optional<Requirement> requirement = FindRequirement(facts_, evidence_);
+  std::optional<uint64_t> FindRequiredSequence() {
+    const std::optional<Requirement> requirement = FindRequirement(GetFacts(), evidence_);
     return requirement ? std::optional(requirement->version.sequence) : std::nullopt;
   }
 
@@ -24,7 +24,7 @@ TEST_F(WitnessRulesTest, TwoOfThreeRebootedMembersRequireTheHigherPosition) {
   config_.replicas.push_back({3, ReplicaState::kCurrent, 1});
   AddRebootedReplica(1, 5);
   EXPECT_EQ(FindRequiredSequence(), std::nullopt);
-  EXPECT_TRUE(WouldTrustSuffice(facts_, evidence_));
+  EXPECT_TRUE(WouldTrustSuffice(GetFacts(), evidence_));
   AddRebootedReplica(3, 6);
   EXPECT_EQ(FindRequiredSequence(), 6);
 }
@@ -43,17 +43,17 @@ TEST_F(WitnessRulesTest, OneDetectedImageLeavesAWitnessAndTwoLeaveNone) {
   EXPECT_EQ(FindRequiredSequence(), 5);
   facts_.segment.watermark = 6;
   EXPECT_EQ(FindRequiredSequence(), std::nullopt);
-  EXPECT_FALSE(WouldTrustSuffice(facts_, evidence_));
+  EXPECT_FALSE(WouldTrustSuffice(GetFacts(), evidence_));
 }
 
 TEST_F(WitnessRulesTest, DamagedWriteIsKeptIfItIsAcknowledgedOrIntactElsewhere) {
   AddRebootedReplica(1, 5).damaged_version = {1, 5};
-  EXPECT_TRUE(HasDamagedTail(facts_, evidence_));
+  EXPECT_TRUE(HasDamagedTail(GetFacts(), evidence_));
   facts_.segment.watermark = 5;
-  EXPECT_FALSE(HasDamagedTail(facts_, evidence_));
+  EXPECT_FALSE(HasDamagedTail(GetFacts(), evidence_));
   facts_.segment.watermark = 4;
   AddRebootedReplica(2, 5);
-  EXPECT_FALSE(HasDamagedTail(facts_, evidence_));
+  EXPECT_FALSE(HasDamagedTail(GetFacts(), evidence_));
 }
 
 }  // namespace
