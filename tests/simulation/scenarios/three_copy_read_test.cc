@@ -14,12 +14,14 @@ TEST_F(ThreeCopyHedgeTest, ReadReachesTheThirdReplicaIfTwoAreSilent) {
   ASSERT_OK(cluster_.WaitUntilHealthy());
   simulation_.RunFor(1s);
   for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Kill();
-  for (const StorageNode& survivor : cluster_.GetStorageNodes()) {
+  // A single read shows only its first server to be silent, so its hedge may go to the second.
+  for (size_t round = 0; round < 30; ++round) {
+    const StorageNode& survivor = cluster_.GetStorageNodes()[round / 10];
     ASSERT_OK(WriteDisk());
     for (StorageNode& node : cluster_.GetStorageNodes()) {
       if (&node != &survivor) node.Pause();
     }
-    ASSERT_OK(RunRequest({RequestKind::kRead, 0, kDiskSize}, 100ms));
+    ASSERT_OK(RunRequest(kReadFirstBlock, 100ms));
     for (StorageNode& node : cluster_.GetStorageNodes()) {
       if (&node != &survivor) node.Start();
     }
