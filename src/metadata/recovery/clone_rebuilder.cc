@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "base/coverage.h"
 #include "metadata/commands/clone_commands.h"
 
 namespace petal {
@@ -40,6 +41,7 @@ void RebuildParentLinks(GlobalState& state) {
     pb::DiskRecord record = disk.record;
     if (record.flatten().next_block() == record.parent().block_count()) {
       // The former group may have unlinked it.
+      MarkCovered("recovery.parent_unlinked");
       record.clear_parent();
       record.clear_flatten();
     } else if (HasLostParent(state, disk)) {

@@ -162,6 +162,7 @@ FairScheduler::Ticket FairScheduler::BeginRequest(const Cost& cost) {
     // A boot storm passes from device to device, and has left each before its next classification.
     MarkCovered("storage.snapshot_read_burst");
     flow.is_heavy = true;
+    window_.ShrinkIfUntested();
     flow.demand = std::max(flow.demand, heavy_threshold_);
     ++heavy_flow_count_;
     light_unit_count_ -= flow.dispatched_unit_count;

@@ -23,6 +23,11 @@ class LatencyWindow {
         std::clamp(std::round(write.mean_seconds / read.mean_seconds), 1.0, 3.0));
   }
 
+  // Starts from the smallest window, unless a latency has been measured under the present one.
+  void ShrinkIfUntested() {
+    if (!is_tested_) unit_count_ = 1;
+  }
+
   // Records a small request that had the device to itself.
   void RecordIdleLatency(bool is_read, Duration latency) {
     IdleLatency& idle = idle_latencies_[is_read ? 1 : 0];
@@ -36,6 +41,7 @@ class LatencyWindow {
   // Records a small request of a light disk. The window grows only if it `is_limiting`.
   void RecordLightLatency(bool is_read, bool is_read_only_disk, Duration latency,
                           bool is_limiting) {
+    is_tested_ = true;
     // Writes take longer than reads, so they determine the p99 of a disk that has both.
     const double idle_p99_seconds =
         ToSeconds(idle_latencies_[is_read_only_disk ? 1 : 0].p99.GetEstimate());
@@ -81,6 +87,7 @@ class LatencyWindow {
   double unit_delay_seconds_ = 0;
   double unit_count_ = 4;
   double growth_rate_ = 0;
+  bool is_tested_ = false;
 };
 
 }  // namespace petal

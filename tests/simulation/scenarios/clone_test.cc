@@ -421,6 +421,35 @@ TEST_F(CloneTest, MetadataRecoveryKeepsLinksTrimsAndNewNames) {
   ASSERT_OK(ReadWithoutEachServer());
 }
 
+TEST_F(CloneTest, MetadataRecoveryRestoresNoLinkThatOnlyTheGatewaySawRemoved) {
+  for (const MetadataNode& node : cluster_.GetMetadataNodes()) {
+    for (const StorageNode& server : cluster_.GetStorageNodes())
+      network_.SetLinkLatency(node.GetName(), server.GetName(), 100ms);
+  }
+  ASSERT_OK(Flatten());
+  ASSERT_OK(ChangeBlocks(0));
+  ASSERT_FALSE(HasReached("client.whiteout"));
+  for (const MetadataNode& node : cluster_.GetMetadataNodes())
+    network_.ResetConnections(node.GetName());
+  network_.Heal();
+  ASSERT_OK(RecoverMetadata());
+  EXPECT_TRUE(HasReached("recovery.parent_unlinked"));
+  ASSERT_OK(ReadWithoutEachServer());
+}
+
+TEST_F(CloneTest, MetadataRecoveryKeepsAParentSnapshotThatOnlyItsCloneKnows) {
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  ASSERT_OK(cluster_.WaitUntilHealthy());
+  right_->Kill();
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'disk' snapshot: 'late'"));
+  left_->Kill();
+  simulation_.RunFor(100ms);
+  ASSERT_OK(CreateClone("disk@late", "late"));
+  right_->Start();
+  ASSERT_OK(RecoverMetadata());
+  EXPECT_EQ(ShowDisk("late").parent(), "disk@recovered-2");
+}
+
 TEST_F(CloneTest, CloneOfALostParentFailsReadsUntilTheLossIsAccepted) {
   ASSERT_OK(Send({RequestKind::kWrite, kStripeSize, kStripeSize}));
   for (StorageNode* node : {left_, right_}) node->Kill();
