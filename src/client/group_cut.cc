@@ -5,8 +5,8 @@
 namespace petal {
 namespace {
 
-// The leader needs one commit for each owner's report, and these overlap.
-constexpr Duration kMaxHoldTime = 250ms;
+// For the earlier writes of every disk, perhaps with a failover, and the commit of the reports.
+constexpr Duration kMaxHoldTime = 750ms;
 
 }  // namespace
 
@@ -37,9 +37,9 @@ std::optional<pb::OwnerRequest::Action> GroupCut::ChooseAction(const pb::DiskVie
   if (phase == pb::GROUP_CUT_COMMITTED) return std::nullopt;
   if (phase != pb::GROUP_CUT_NONE && state_ == State::kExpired)
     return pb::OwnerRequest::ABORT_SNAPSHOT;
-  if (phase == pb::GROUP_CUT_REQUESTED) return pb::OwnerRequest::REPORT_HELD_WRITES;
-  if (state_ == State::kHolding || !pipeline_.IsCutComplete()) return std::nullopt;
-  return pb::OwnerRequest::COMMIT_SNAPSHOT;
+  if (phase == pb::GROUP_CUT_HELD || !pipeline_.IsCutComplete()) return std::nullopt;
+  return phase == pb::GROUP_CUT_REQUESTED ? pb::OwnerRequest::REPORT_HELD_WRITES
+                                          : pb::OwnerRequest::COMMIT_SNAPSHOT;
 }
 
 }  // namespace petal

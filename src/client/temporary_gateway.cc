@@ -15,6 +15,11 @@ TemporaryGateway::TemporaryGateway(EventLoop& loop, Network& network, ClientOpti
 
 Task<StatusOr<std::shared_ptr<Disk>>> TemporaryGateway::AttachDisk(AdminClient& admin,
                                                                    std::string name) {
+  // A credential that may attach nothing cannot register either, which would take the timeout.
+  pb::AdminRequest request;
+  request.mutable_attach_disk();
+  const StatusOr<pb::AdminResponse> probe = co_await admin.Call(request, timeout_);
+  if (!probe.ok() && !absl::IsInvalidArgument(probe.status())) co_return probe.status();
   Future<bool> ready(loop_);
   ready.SetAfter(timeout_, false);
   client_->WaitUntilReady([set_ready = ready.GetSetter()] { set_ready(true); });
@@ -23,7 +28,6 @@ Task<StatusOr<std::shared_ptr<Disk>>> TemporaryGateway::AttachDisk(AdminClient& 
     co_return absl::DeadlineExceededError(fmt::format(
         "gateway {} could not register within --timeout; check `petal status`", options_.name));
   }
-  pb::AdminRequest request;
   request.mutable_attach_disk()->set_name(name);
   request.mutable_attach_disk()->set_gateway(options_.name);
   const StatusOr<pb::AdminResponse> response = co_await admin.Call(request, timeout_);

@@ -17,6 +17,11 @@ constexpr Duration kMaxPollingTime = 600us;
 // Charged for a request without data.
 constexpr size_t kRequestOverheadBytes = 256;
 
+bool ListsChanges(const IoRequest& request) {
+  return request.tag.operation == IoOperation::kListExtents &&
+         (request.flags & IoRequest::kChangesFlag) != 0;
+}
+
 bool IsValid(const IoRequest& request, ByteSpan data) {
   const BlockRange blocks = request.blocks;
   if (blocks.begin > blocks.end || blocks.end > kSegmentBlockLimit) return false;
@@ -41,8 +46,7 @@ bool IsValid(const IoRequest& request, ByteSpan data) {
     case IoOperation::kFill:
       return is_transfer && request.watermark < request.tag.sequence && request.layer == kBaseLayer;
     case IoOperation::kListExtents:
-      if ((request.flags & IoRequest::kChangesFlag) != 0)
-        return has_read_layer && data.size() == sizeof(Layer);
+      if (ListsChanges(request)) return has_read_layer && data.size() == sizeof(Layer);
       return count <= kMaxExtentQueryBlocks && has_read_layer &&
              (data.empty() || data.size() == sizeof(Layer));
     case IoOperation::kRenewLease:
@@ -120,8 +124,7 @@ void SendReply(Channel& channel, LocalStore* store, IoReply reply, ByteSpan payl
 }
 
 std::string ListExtents(const Replica& replica, const IoRequest& request, ByteSpan data) {
-  if ((request.flags & IoRequest::kChangesFlag) != 0)
-    return ListLayerChanges(replica, request, LoadStruct<Layer>(data));
+  if (ListsChanges(request)) return ListLayerChanges(replica, request, LoadStruct<Layer>(data));
   const Layer write_layer = data.empty() ? 0 : LoadStruct<Layer>(data);
   std::string payload;
   const BlockStore& blocks = replica.GetStore().GetBlocks();
@@ -218,6 +221,12 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
     return SendReply(channel, store, {tag, IoResult::kRetry});
   }
   IoResult result = replica->AdmitRequest(request, gateway);
+  if (result == IoResult::kOk && ListsChanges(request)) {
+    // A merging replica may be outdated in only one of the two layers.
+    IoRequest base_request = request;
+    base_request.layer = LoadStruct<Layer>(data);
+    result = replica->AdmitRequest(base_request, gateway);
+  }
   if (result == IoResult::kStaleEpoch) {
     // Only a gateway that may use the segment learns its view.
     if (!is_snapshot_read && gateway != replica->GetView().owner)
