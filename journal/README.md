@@ -28,6 +28,7 @@ each defect.
 - [How much of a device repair may take](repair-budget.md)
 - [How the load generator verifies reads](bench-verifier.md)
 - [Importing images that are not raw](image-formats.md)
+- [Increments and rollback](increments-and-rollback.md)
 - [Keeping the last intact copy of a block](last-intact-copy.md)
 - [Latency during re-mirroring](remirroring.md)
 - [Log damage that parity misses is a device failure](log-damage-is-a-device-failure.md)

@@ -9,7 +9,8 @@ from pathlib import Path
 
 from availability_checks import (MINIMUM_STALL_SECONDS, check_attach_times, check_availability,
                                  check_errors, check_second_copies, find_stall_cause, list_stalls)
-from data_checks import check_disk_data, check_expulsions, check_fences, check_read_back
+from data_checks import (check_disk_data, check_expulsions, check_fences, check_read_back,
+                         find_cut_starts)
 from record import FAULT_KINDS, MODIFYING_KINDS, NO_SPACE, Record, Violation, read_record
 
 # Above the longest documented wait: 7 s for a shared disk whose owner has lost a path.
@@ -22,8 +23,9 @@ gc.set_threshold(1_000_000)
 
 def check_record(record: Record, stall_limit_seconds: float) -> list[Violation]:
     violations: list[Violation] = []
+    cut_starts = find_cut_starts(record)
     for disk in record.list_events("disk"):
-        violations += check_disk_data(record, disk.disk)
+        violations += check_disk_data(record, disk.disk, cut_starts)
     return [*violations, *check_fences(record), *check_expulsions(record), *check_read_back(record),
             *check_errors(record), *check_availability(record, stall_limit_seconds),
             *check_attach_times(record, stall_limit_seconds), *check_second_copies(record)]

@@ -1,10 +1,11 @@
-"""Clones, renames, loads, flattens and deletes disks during the faults, and records all of that."""
+"""Clones, renames, loads, flattens, restores and deletes disks during the faults."""
 
 import itertools
 import random
 import threading
 
 from recorder import ClusterError, Recorder
+from restore_steps import record_restores
 
 LOAD_SECONDS = 1.0
 
@@ -45,10 +46,12 @@ def run_clone_life_cycle(recorder: Recorder, index: int, stop: threading.Event) 
     recorder.stop_client(client)
     with recorder.snapshot_lock:
         recorder.wait_for_scan(recorder.start_client("scan", disk, gateway))
+        recorder.run_repeatable_command("disk", "detach", disk, "--gateway", gateway)
         if snapshot_name:
             recorder.scan_snapshot(disk, snapshot_name, recorder.gateways[0])
+            if not recorder.is_filling:
+                record_restores(recorder, disk, gateway, snapshot_name)
             recorder.run_repeatable_command("snapshot", "delete", f"{disk}@{snapshot_name}")
-        recorder.run_repeatable_command("disk", "detach", disk, "--gateway", gateway)
         recorder.temporary_disks.remove(disk)
         recorder.run_petal("disk", "delete", disk)
         recorder.run_repeatable_command("snapshot", "delete", parent)

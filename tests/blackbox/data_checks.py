@@ -26,15 +26,23 @@ def split_request(request: Request, start: float, end: float) -> Iterator[tuple[
         offset += len(block_values)
 
 
-def find_cut_start(snapshot: Event, reads: list[Request], writes: dict[int, Request]) -> float:
-    """The cut follows the call, and the start of every write that the snapshot contains."""
-    values = {value for read in reads for value in read.read_values}
-    starts = [writes[value].start for value in values if value in writes]
-    return min(max([snapshot.start, *starts]), snapshot.end)
+def find_cut_starts(record: Record) -> dict[str, float]:
+    """A cut follows the call, and the start of every write that a snapshot of its name contains."""
+    writes_by_disk = {disk.disk: index_writes(record, disk.disk)
+                      for disk in record.list_events("disk")}
+    cut_starts: dict[str, float] = {}
+    for snapshot in record.list_events("snapshot"):
+        writes = writes_by_disk.get(snapshot.disk, {})
+        values = {value for read in record.list_requests(snapshot.disk, snapshot.name)
+                  for value in read.read_values}
+        starts = [writes[value].start for value in values if value in writes]
+        starts.append(cut_starts.get(snapshot.name, snapshot.start))
+        cut_starts[snapshot.name] = min(max(starts), snapshot.end)
+    return cut_starts
 
 
-def build_histories(record: Record, disk: str,
-                    writes: dict[int, Request]) -> dict[int, list[Operation]]:
+def build_histories(record: Record, disk: str, writes: dict[int, Request],
+                    cut_starts: dict[str, float]) -> dict[int, list[Operation]]:
     """Returns each block's operations. A snapshot is a read of every block at its cut.
 
     A write that failed may take effect, but not after a request that started after its failure.
@@ -56,8 +64,7 @@ def build_histories(record: Record, disk: str,
     for snapshot in record.list_events("snapshot"):
         if snapshot.disk == disk:
             reads = [read for read in record.list_requests(disk, snapshot.name) if not read.error]
-            cut_start = find_cut_start(snapshot, reads, writes)
-            intervals += [(read, cut_start, snapshot.end) for read in reads]
+            intervals += [(read, cut_starts[snapshot.name], snapshot.end) for read in reads]
     histories: dict[int, list[Operation]] = defaultdict(list)
     for interval in intervals:
         for block, operation in split_request(*interval):
@@ -128,9 +135,9 @@ def index_writes(record: Record, disk: str) -> dict[int, Request]:
             if request.kind == "write"} | (index_writes(record, parent[0]) if parent else {})
 
 
-def check_disk_data(record: Record, disk: str) -> Iterator[Violation]:
+def check_disk_data(record: Record, disk: str, cut_starts: dict[str, float]) -> Iterator[Violation]:
     writes = index_writes(record, disk)
-    for block, history in sorted(build_histories(record, disk, writes).items()):
+    for block, history in sorted(build_histories(record, disk, writes, cut_starts).items()):
         if (read := find_unexplained_operation(history)) is not None:
             yield Violation(classify_read(record, block, read, writes),
                             describe_history(record, block, read, history))

@@ -260,27 +260,32 @@ class Recorder:
         for disk in self.disks:
             self.run_petal("disk", "scrub", disk)
 
-    def record_snapshot(self, disk: str) -> str:
-        """Creates a snapshot, and returns its name; "" if the command failed."""
+    def record_snapshot(self, *disks: str) -> str:
+        """Creates a snapshot of all `disks`, and returns its name; "" if the command failed."""
         name = f"snapshot-{next(self.ids)}"
-        with self.log_interval("snapshot", disk=disk, name=name) as event:
+        with contextlib.ExitStack() as stack:
+            events = [stack.enter_context(self.log_interval("snapshot", disk=disk, name=name))
+                      for disk in disks]
             try:
-                self.run_petal("snapshot", "create", f"{disk}@{name}")
+                self.run_petal("snapshot", "create", *(f"{disk}@{name}" for disk in disks))
             except ClusterError as error:
-                event.error = str(error)
-        return "" if event.error else name
+                for event in events:
+                    event.error = str(error)
+                return ""
+        return name
 
-    def create_snapshot(self, disk: str) -> None:
-        if name := self.record_snapshot(disk):
-            self.live_snapshots.append((disk, name))
+    def create_snapshot(self, *disks: str) -> None:
+        if name := self.record_snapshot(*disks):
+            self.live_snapshots += [(disk, name) for disk in disks]
 
     def scan_snapshot(self, disk: str, name: str, gateway: str) -> None:
         self.wait_for_scan(self.start_client("scan", disk, gateway, snapshot_name=name))
         self.run_repeatable_command("disk", "detach", f"{disk}@{name}", "--gateway", gateway)
 
     def rotate_snapshots(self, index: int) -> None:
-        self.create_snapshot(self.disks[index % len(self.disks)])
-        if len(self.live_snapshots) > LIVE_SNAPSHOT_LIMIT:
+        group_size = 2 if index % 3 == 0 else 1
+        self.create_snapshot(*self.disks[index % len(self.disks):][:group_size])
+        while len(self.live_snapshots) > LIVE_SNAPSHOT_LIMIT:
             # Not always the oldest, so that layers in the middle are deleted too.
             disk, name = self.live_snapshots.pop(index * index % 7 % len(self.live_snapshots))
             self.scan_snapshot(disk, name, self.gateways[index // 3 % len(self.gateways)])

@@ -65,6 +65,18 @@ def test_clone_starts_as_its_parent_snapshot(requests, expected_checks):
     assert find_failed_checks(parent_requests + requests, events) == expected_checks
 
 
+@pytest.mark.parametrize("first_value, second_value, expected_checks", [
+    (ZERO, ZERO, set()), (7, ZERO, set()), (7, 8, set()), (ZERO, 8, {"snapshot contents"})])
+def test_group_has_one_instant(first_value, second_value, expected_checks):
+    writer, reader = 10, 11
+    events = [SNAPSHOT, Event("disk", 0, 0, "other"), Event("snapshot", 10, 15, "other", "first"),
+              Event("load", 0, 99, "other", nodes=["gateway-1"], client_id=writer),
+              Event("scan", 0, 99, "other", "first", ["gateway-1"], reader)]
+    requests = [make_write(7, 11, 12), make_write(8, 13, 14, client_id=writer),
+                make_snapshot_read(first_value, ZERO), make_read(second_value, 30, 31, reader)]
+    assert find_failed_checks(requests, events) == expected_checks
+
+
 def test_cells_describe_their_write_and_position():
     data = encode_cells(7, range(2, 6))
     assert decode_cells(data, range(2, 6)) == [7] * 4

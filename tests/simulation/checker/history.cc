@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/coverage.h"
+#include "protocol/new_snapshots.h"
 
 namespace petal {
 namespace {
@@ -32,8 +33,20 @@ History::Timestamp History::TakeTimestamp() {
 std::string History::GetOriginalName(const std::string& export_name) const {
   const std::string disk = export_name.substr(0, export_name.find('@'));
   const auto original = original_names_.find(disk);
-  return original == original_names_.end() ? export_name
-                                           : original->second + export_name.substr(disk.size());
+  if (original == original_names_.end()) return export_name;
+  const std::string suffix = export_name.substr(disk.size());
+  for (std::string name = original->second; names_before_restore_.contains(name);) {
+    name = names_before_restore_.at(name);
+    if (snapshots_.contains(name + suffix)) return name + suffix;
+  }
+  return original->second + suffix;
+}
+
+void History::RecordRestore(const std::string& disk, const std::string& snapshot) {
+  const std::string name = fmt::format("{}/{}", disk, clones_.size());
+  clones_.emplace_back(name, GetOriginalName(snapshot));
+  names_before_restore_[name] = GetOriginalName(disk);
+  original_names_[disk] = name;
 }
 
 History::SessionId History::OpenSession(const std::string& gateway,
@@ -91,10 +104,10 @@ void History::EndExtentsRequest(RequestId id, const StatusOr<std::vector<DiskExt
 }
 
 void History::BeginAdminRequest(const pb::AdminRequest& request) {
-  if (request.has_create_snapshot()) {
-    snapshots_.try_emplace(
-        GetOriginalName(GetSnapshotName(request.create_snapshot())),
-        Snapshot{GetOriginalName(request.create_snapshot().disk()), TakeTimestamp()});
+  const Timestamp now = TakeTimestamp();
+  for (const pb::AdminRequest::CreateSnapshot& create : ListNewSnapshots(request)) {
+    snapshots_.try_emplace(GetOriginalName(GetSnapshotName(create)),
+                           Snapshot{GetOriginalName(create.disk()), now});
   }
   if (!request.create_disk().parent().empty()) {
     clones_.emplace_back(request.create_disk().name(),
@@ -121,8 +134,9 @@ void History::BeginAdminRequest(const pb::AdminRequest& request) {
 }
 
 void History::EndAdminRequest(const pb::AdminRequest& request, const Status& status) {
-  if (request.has_create_snapshot() && status.ok()) {
-    snapshots_[GetOriginalName(GetSnapshotName(request.create_snapshot()))].end = TakeTimestamp();
+  const Timestamp now = TakeTimestamp();
+  for (const pb::AdminRequest::CreateSnapshot& create : ListNewSnapshots(request)) {
+    if (status.ok()) snapshots_[GetOriginalName(GetSnapshotName(create))].end = now;
   }
   if (request.has_rename_disk() && !status.ok())
     original_names_.erase(request.rename_disk().new_name());

@@ -51,6 +51,10 @@ class History {
   void BeginAdminRequest(const pb::AdminRequest& request);
   void EndAdminRequest(const pb::AdminRequest& request, const Status& status);
 
+  // The detached `disk` now has the content of "DISK@SNAPSHOT". From here on it is checked as a
+  // clone of that snapshot, under a new original name.
+  void RecordRestore(const std::string& disk, const std::string& snapshot);
+
   // Returns a violation, with the requests that show it. Takes time linear in the history.
   Status Check() const;
 
@@ -86,6 +90,7 @@ class History {
     std::vector<std::pair<uint64_t, Observation>> observations;  // With their block indexes.
   };
 
+  // Those of a group have the same timestamps.
   struct Snapshot {
     std::string disk;
     Timestamp begin;
@@ -108,6 +113,7 @@ class History {
   // In history_check.cc.
   OperationMap ListBlockOperations() const;
   void AddParentReads(OperationMap& operations) const;
+  void AlignGroupCuts(OperationMap& operations) const;
   Status AddSnapshotReads(const std::string& name, OperationMap& operations,
                           std::map<BlockKey, BlockContents>& snapshot_contents) const;
   std::string DescribeViolation(const BlockKey& key, std::span<const BlockOperation> operations,
@@ -122,6 +128,8 @@ class History {
   // Each clone with its parent snapshot, in the order of creation. A flatten changes no content.
   std::vector<std::pair<std::string, std::string>> clones_;
   std::map<std::string, std::string> original_names_;
+  // For the original name of a restored disk, the one before.
+  std::map<std::string, std::string> names_before_restore_;
   std::set<StatusCode> allowed_errors_;
   Status first_violation_;
 };

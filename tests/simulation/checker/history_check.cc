@@ -17,6 +17,7 @@ Status History::Check() const {
   for (const auto& entry : snapshots_) {
     PETAL_RETURN_IF_ERROR(AddSnapshotReads(entry.first, operations, snapshot_contents));
   }
+  AlignGroupCuts(operations);
   // The check of a parent yields the initial contents of its clones, so it comes first.
   std::vector<std::tuple<size_t, BlockKey, std::string>> blocks;
   std::map<std::string, size_t> ranks;
@@ -128,6 +129,20 @@ Status History::AddSnapshotReads(const std::string& name, OperationMap& operatio
     operations[{snapshot.disk, block_index}].push_back(std::move(read));
   }
   return absl::OkStatus();
+}
+
+// The snapshots of a group have one instant. Only their reads have the group's end_tick.
+void History::AlignGroupCuts(OperationMap& operations) const {
+  std::map<uint64_t, uint64_t> begin_ticks;
+  std::vector<BlockOperation*> reads;
+  for (auto& [key, block_operations] : operations) {
+    for (BlockOperation& read : block_operations) {
+      if (read.session_id < sessions_.size() || read.end_tick > tick_) continue;
+      begin_ticks[read.end_tick] = std::max(begin_ticks[read.end_tick], read.begin_tick);
+      reads.push_back(&read);
+    }
+  }
+  for (BlockOperation* read : reads) read->begin_tick = begin_ticks[read->end_tick];
 }
 
 std::string History::DescribeViolation(const BlockKey& key,

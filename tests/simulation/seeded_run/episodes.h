@@ -72,6 +72,10 @@ Status RunImagesOfAllServers(Run& run);
 Status RunCloneCreation(Run& run);
 Status RunFlatten(Run& run);
 
+// In backup_episodes.cc.
+Status RunBackupAndRestore(Run& run);
+Status RunSnapshotGroup(Run& run);
+
 // recovery_episodes.cc
 Status RunMetadataDisaster(Run& run);
 

@@ -73,6 +73,8 @@ constexpr auto kEpisodes = std::to_array<Episode>({
     {"snapshot churn", RunSnapshotChurn},
     {"clone creation", RunCloneCreation},
     {"flatten", RunFlatten},
+    {"backup and restore", RunBackupAndRestore},
+    {"snapshot group", RunSnapshotGroup},
     {"full logs", RunFullLogs},
     {"interrupted sync", RunInterruptedSync},
     {"interrupted merge", RunInterruptedMerge},
@@ -99,6 +101,7 @@ std::vector<Episode> DrawEpisodes(Run& run) {
     episodes.push_back(run.random.DrawChance(0.25) ? kEpisodes[0] : run.random.DrawElement(swarm));
   }
   if (clone_count != 0 && run.random.DrawChance(0.5)) episodes.push_back({"flatten", RunFlatten});
+  if (run.random.DrawChance(0.15)) episodes.push_back({"backup and restore", RunBackupAndRestore});
   // Few runs of these reach their rarest branch, so they are drawn more often than the swarm would.
   if (run.random.DrawChance(0.25)) episodes.push_back({"interrupted merge", RunInterruptedMerge});
   if (run.random.DrawChance(0.2)) {
