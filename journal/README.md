@@ -4,6 +4,7 @@ Each file records one design decision: the problem, the options and what failed.
 each defect.
 
 - [A Spin model of the replication protocol](spin-model.md)
+- [A boot storm of 500 clones](boot-storm.md)
 - [A bypass without a seal](planned-bypass.md)
 - [A damaged write that may be unacknowledged](damaged-tails.md)
 - [A failover took 454 ms, against a bound of 450 ms (open)](seed-failover-beside-expelled-server.md)
@@ -16,6 +17,7 @@ each defect.
 - [Block store: a dense log with checkpoints inside it](block-store.md)
 - [Bypassing a late server early](early-bypass.md)
 - [Changing tens of thousands of segments at once](bulk-changes.md)
+- [Clones: whiteouts, and a flatten that rewrites every layer](clones.md)
 - [Copies that consist of several replicas](joint-copies.md)
 - [Data-block space: a reserve for one server](space-reserve.md)
 - [Defects of 0.4.0 that unreleased work revealed](defects-from-unreleased-work.md)

@@ -56,6 +56,7 @@ add_test(NAME simulator_seeds COMMAND petal_simulator --seeds 1-100 --require-ma
          metadata.disk_lacks_metadata_space simulator.large_device_log_share_overflowed
          client.reservation_refused metadata.early_evacuation
          space.overwritten_during_failure space.remirrored_when_full
+         client.direct_parent_read client.fill client.whiteout
          metadata.move_slots metadata.rejoin_delayed repair.delta_resumed)
 add_test(NAME simulator_seeds_handovers COMMAND petal_simulator --seeds 1-30 --require-marks
          handover.issued_write handover.merged_request handover.deferred_request)
