@@ -26,6 +26,7 @@ each defect.
 - [Failover and repair with three copies](three-copy-failover.md)
 - [Fair queueing between disks](fair-queueing.md)
 - [Gateway threads](gateway-threads.md)
+- [Handing a gateway over to a new process](gateway-handover.md)
 - [Handshake storms](handshake-storms.md)
 - [How much of a device repair may take](repair-budget.md)
 - [How the load generator verifies reads](bench-verifier.md)
