@@ -5,7 +5,7 @@
 A VM's disk cost a full copy of its image. A clone must read its parent where it has no block of its own, so a read has to tell an
 absent block from a trimmed one. The block store did not: a tombstone that hides no local data is dropped by `Zero`, by compaction and
 by a full copy, is omitted from a sync, counts as no record in the scrub and in a salvage, and is not even sent for a hole. Each of
-these would show the parent again. The word occurs in 20 source files, and several of the bugs in [bugs/](bugs/) concern it.
+these would show the parent again. The word occurred in 31 source files, and several of the bugs in [bugs/](bugs/) concern it.
 
 ## How a trim hides the parent
 

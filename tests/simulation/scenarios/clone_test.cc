@@ -490,5 +490,21 @@ TEST_F(CloneTest, RecoveryOfTheParentNeedsItsClonesDetached) {
               HasSubstr("petal disk detach clone"));
 }
 
+class CloneDuringUpgradeTest : public Scenario {
+ protected:
+  CloneDuringUpgradeTest() : Scenario({.cluster = {.max_feature_level = kFeatureLevelV05}}) {}
+};
+
+TEST_F(CloneDuringUpgradeTest, CommandsWaitForTheFeatureLevel) {
+  ASSERT_OK(CreateSnapshot("image"));
+  for (const auto& [action, fields] :
+       {std::pair("create_disk", "name: 'clone' parent: 'disk@image'"),
+        std::pair("flatten_disk", "name: 'disk'"),
+        std::pair("rename_disk", "name: 'disk' new_name: 'new'")}) {
+    EXPECT_THAT(GetMessage(cluster_.CallAdmin(action, fields).status()),
+                HasSubstr("needs feature level 3"));
+  }
+}
+
 }  // namespace
 }  // namespace petal
