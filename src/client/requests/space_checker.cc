@@ -21,6 +21,23 @@ constexpr Duration kSpareRefusalLifetime = 10s;
 constexpr Duration kSpaceRetryInterval = 500ms;
 // Other gateways write to the same devices.
 constexpr uint64_t kSpaceSafetyFactor = 4;
+// A whiteout takes about 44 bytes of a device, because the log reserves space for checkpoints.
+constexpr uint64_t kWhiteoutsPerBlock = 64;
+
+// The blocks of a range that have a record.
+struct BlockCounts {
+  uint64_t shared = 0;
+  uint64_t unshared_data = 0;
+  uint64_t unshared_whiteouts = 0;
+};
+
+BlockCounts AddExtents(BlockCounts counts, ByteSpan extents, BlockRange blocks) {
+  ForEachExtent(extents, blocks, [&](const IoExtent& extent) {
+    uint64_t& unshared = extent.is_whiteout != 0 ? counts.unshared_whiteouts : counts.unshared_data;
+    (extent.is_shared != 0 ? counts.shared : unshared) += extent.blocks.GetCount();
+  });
+  return counts;
+}
 
 void AddClaims(Segment& segment, uint64_t block_count, SpaceClaims& claims) {
   if (block_count == 0) return;
@@ -98,12 +115,21 @@ void SpaceChecker::ForEachPart(const Request& request, Function function) {
   ForEachEdgeIndex(request, [&](uint64_t block, uint64_t) {
     geometry_.ForEachSegment({block, block + 1}, visit);
   });
+  if (request.whiteouts.empty()) return;
+  geometry_.ForEachSegment(request.GetBlocks(), [&](uint32_t segment, BlockRange blocks) {
+    const auto ranges = request.whiteouts.find(segment);
+    if (ranges == request.whiteouts.end()) return;
+    uint64_t count = 0;
+    for (const BlockRange range : ranges->second) count += range.GetCount();
+    function(Part{&segments_[segment], blocks, DivideRoundingUp(count, kWhiteoutsPerBlock), count});
+  });
 }
 
 bool SpaceChecker::LacksSpareSpace(const Request& request) {
   bool lacks_space = false;
-  ForEachPart(request,
-              [&](Part part) { lacks_space |= part.segment->GetView().config.lacks_spare_space; });
+  ForEachPart(request, [&](Part part) {
+    lacks_space |= part.whiteout_count == 0 && part.segment->GetView().config.lacks_spare_space;
+  });
   return lacks_space;
 }
 
@@ -296,30 +322,37 @@ Task<bool> SpaceChecker::TryReserve(Request& request, const std::vector<Part>& p
 }
 
 // A write replaces the blocks that no snapshot shares. Zeroing part of a block stores nothing in a
-// hole either.
+// hole either. Whiteouts need only the space that their trim does not free.
 Task<Status> SpaceChecker::CountNewBlocks(const Request& request, Part& part) {
   // A server that is cut from the leader does not know the latest snapshots.
   const Layer write_layer = request.claim_layer;
-  part.new_block_count = 0;
+  BlockCounts counts;
   for (uint64_t begin = part.blocks.begin; begin < part.blocks.end;
        begin += kMaxExtentQueryBlocks) {
     const BlockRange blocks{begin, std::min(begin + kMaxExtentQueryBlocks, part.blocks.end)};
-    Future<StatusOr<uint64_t>> counted(context_.GetLoop());
-    const bool fills_holes = request.kind != Request::Kind::kZero || !request.whiteouts.empty();
-    const auto on_done = [fills_holes, blocks, deliver = counted.GetSetter()](const Status& status,
-                                                                              ByteSpan payload) {
-      uint64_t hole_count = blocks.GetCount();
-      uint64_t block_count = 0;
-      ForEachExtent(payload, blocks, [&](const IoExtent& extent) {
-        hole_count -= std::min(hole_count, extent.blocks.GetCount());
-        if (extent.is_shared != 0) block_count += extent.blocks.GetCount();
-      });
-      if (fills_holes) block_count += hole_count;
-      deliver(status.ok() ? StatusOr<uint64_t>(block_count) : status);
+    Future<StatusOr<BlockCounts>> counted(context_.GetLoop());
+    const auto on_done = [counts, blocks, deliver = counted.GetSetter()](const Status& status,
+                                                                         ByteSpan payload) {
+      deliver(status.ok() ? StatusOr<BlockCounts>(AddExtents(counts, payload, blocks)) : status);
     };
-    part.segment->Read({IoOperation::kListExtents, blocks, kTopLayer, on_done, write_layer});
-    PETAL_CO_ASSIGN_OR_RETURN(const uint64_t new_block_count, co_await counted);
-    part.new_block_count += new_block_count;
+    part.segment->Read({.operation = IoOperation::kListExtents,
+                        .blocks = blocks,
+                        .layer = kTopLayer,
+                        .on_done = on_done,
+                        .write_layer = write_layer,
+                        .is_clone_read = part.whiteout_count != 0});
+    PETAL_CO_ASSIGN_OR_RETURN(counts, co_await counted);
+  }
+  const uint64_t replaced_count = counts.unshared_data + counts.unshared_whiteouts;
+  if (part.whiteout_count != 0) {
+    const uint64_t added_count = DivideRoundingUp(
+        part.whiteout_count - std::min(part.whiteout_count, replaced_count), kWhiteoutsPerBlock);
+    part.new_block_count = added_count - std::min(added_count, counts.unshared_data);
+  } else if (request.kind != Request::Kind::kZero || !request.whiteouts.empty()) {
+    part.new_block_count =
+        part.blocks.GetCount() - std::min(part.blocks.GetCount(), counts.unshared_data);
+  } else {
+    part.new_block_count = counts.shared;
   }
   co_return absl::OkStatus();
 }

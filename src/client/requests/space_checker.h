@@ -45,12 +45,14 @@ class SpaceChecker {
   void FlushReservations();
 
  private:
-  // Blocks of one segment in which a request stores data.
+  // Blocks of one segment in which a request stores data or whiteouts.
   struct Part {
     Segment* segment = nullptr;
     BlockRange blocks;
-    // At most this many of them need new space.
+    // It needs at most this much new space.
     uint64_t new_block_count = 0;
+    // 0 for data.
+    uint64_t whiteout_count = 0;
   };
 
   template <typename Function>
