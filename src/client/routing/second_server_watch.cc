@@ -32,7 +32,10 @@ void SecondServerWatch::SetReport(std::optional<pb::ServerReachability> report) 
                            .ping_time = node_.loop.GetTime()};
     Endpoint& endpoint = endpoints_.try_emplace(entry.address(), initial).first->second;
     endpoint.server = entry.server();
-    endpoint.is_failure_proven |= entry.has_just_failed();
+    // The failure of a relayed connection leaves the direct path untested.
+    endpoint.is_failure_proven |=
+        entry.has_just_failed() &&
+        !endpoint.link->WasRelayedSince(node_.loop.GetTime() - kSecondServerTimeout);
   }
   PingEndpoints();
   if (has_held_write_) delegate_.CompleteHeldWrites();
@@ -52,7 +55,7 @@ void SecondServerWatch::SaveState(pb::SavedSecondServerWatch& saved) const {
 }
 
 void SecondServerWatch::RestoreState(const pb::SavedSecondServerWatch& saved) {
-  if (saved.has_report()) report_ = saved.report();
+  report_ = saved.has_report() ? std::optional(saved.report()) : std::nullopt;
   sole_copy_time_ = RestoreTime(saved.sole_copy_time());
   for (const pb::SavedSecondServerWatch::Endpoint& entry : saved.endpoints()) {
     endpoints_[entry.address()] = {entry.server(), &links_.GetLink(entry.address()),
@@ -72,8 +75,9 @@ bool SecondServerWatch::MayReach(const Endpoint& endpoint) const {
 }
 
 std::string SecondServerWatch::DescribeSecondServer(const std::string& server) const {
-  if (node_.feature_level < kFeatureLevelV06) return "";
-  if (!report_) return "the leader last reached other servers";
+  if (!report_) return "";
+  if (report_->reached_servers().empty() && endpoints_.empty())
+    return "the leader last reached other servers";
   for (const std::string& other : report_->reached_servers()) {
     if (other != server) return fmt::format("the leader reaches {}", other);
   }
@@ -118,9 +122,7 @@ void SecondServerWatch::PingEndpoints() {
     endpoint.ping_time = now;
     if (!link.GetChannel()) link.EndReconnectDelay();
     link.SendPing();
-    if (node_.feature_level >= kFeatureLevelV06 && link.GetChannel() &&
-
-        !std::exchange(endpoint.is_checking_devices, true)) {
+    if (link.GetChannel() && !std::exchange(endpoint.is_checking_devices, true)) {
       tasks_.Spawn(CheckDevices(address));
     }
     if (NeedsPathSearch(address)) link.StartPathSearch();
@@ -129,17 +131,18 @@ void SecondServerWatch::PingEndpoints() {
 }
 
 Task<> SecondServerWatch::CheckDevices(std::string address) {
-  pb::Request request;
-  request.mutable_check_devices();
-  Future<CallResult> answered =
-      links_.GetLink(address).GetChannel()->Call(request, kSecondServerTimeout);
+  Channel& channel = *links_.GetLink(address).GetChannel();
+  pb::Request request = MakePing();
+  if (std::max(node_.feature_level, channel.GetPeer().feature_level()) >= kFeatureLevelV06)
+    request.mutable_check_devices();
+  Future<CallResult> answered = channel.Call(request, kSecondServerTimeout);
   const CallResult result = co_await answered;
   const auto entry = endpoints_.find(address);
   if (entry == endpoints_.end()) co_return;
   Endpoint& endpoint = entry->second;
   endpoint.is_checking_devices = false;
   if (!result.ok()) co_return;
-  endpoint.has_working_device = result->has_working_device();
+  endpoint.has_working_device = !request.has_check_devices() || result->has_working_device();
   endpoint.is_failure_proven = false;
   endpoint.ping_time = node_.loop.GetTime();
   endpoint.silence = Duration::zero();

@@ -31,7 +31,8 @@ class SecondServerWatch {
   SecondServerWatch(Node& node, LinkMonitor& links, Delegate& delegate)
       : node_(node), links_(links), delegate_(delegate), timer_(node.loop) {}
 
-  // `report` is absent while the leader reaches three or more servers.
+  // `report` is empty while the leader reaches three or more servers. A leader of 0.5.0 sends none,
+  // and decides alone.
   void SetReport(std::optional<pb::ServerReachability> report);
 
   // Returns whether `server` may acknowledge alone. If not, CompleteHeldWrites runs later.
@@ -72,7 +73,7 @@ class SecondServerWatch {
   Node& node_;
   LinkMonitor& links_;
   Delegate& delegate_;
-  std::optional<pb::ServerReachability> report_;
+  std::optional<pb::ServerReachability> report_{std::in_place};
   std::map<std::string, Endpoint> endpoints_;
   // Since when every poll has left a write unacknowledged.
   std::optional<Time> hold_time_;

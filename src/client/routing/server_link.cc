@@ -148,6 +148,7 @@ std::string ServerLink::DescribeState() const {
 
 void ServerLink::DropConnection() {
   last_server_name_ = GetServerName();
+  if (IsRelayed()) relay_end_time_ = node_.loop.GetTime();
   if (channel_) std::exchange(channel_, nullptr)->Close();
   ++connection_number_;
   outstanding_count_ = 0;

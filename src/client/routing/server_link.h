@@ -68,6 +68,7 @@ class ServerLink {
   // Null without a connection.
   const std::shared_ptr<Channel>& GetChannel() const { return channel_; }
   bool IsRelayed() const { return channel_ && is_relayed_; }
+  bool WasRelayedSince(Time time) const { return IsRelayed() || relay_end_time_ > time; }
   // Changes with every new connection. Never 0.
   uint64_t GetConnectionNumber() const { return connection_number_; }
 
@@ -107,6 +108,7 @@ class ServerLink {
   const std::string address_;
   std::string last_server_name_ = address_;
   std::set<std::string> neighbours_;
+  Time relay_end_time_ = Time::min();
   bool is_relayed_ = false;
   bool has_pending_ping_ = false;
   uint64_t connection_number_ = 1;

@@ -329,10 +329,8 @@ void Leader::HandleGatewayRequest(Channel& channel, const pb::Request& request,
     }
     problem_finder_.GetReportedProblems().RecordHeartbeat(*session, request.gateway_heartbeat());
     pb::Response response = BuildHeartbeatResponse(servers_, request.gateway_heartbeat());
-    if (auto report = BuildServerReachability(context_, monitor_, servers_,
-                                              request.gateway_heartbeat().has_sole_copy())) {
-      *response.mutable_server_reachability() = *std::move(report);
-    }
+    *response.mutable_server_reachability() = BuildServerReachability(
+        context_, monitor_, servers_, request.gateway_heartbeat().has_sole_copy());
     return responder.Send(std::move(response));
   } else if (request.has_probe()) {
     pb::Response response;

@@ -110,6 +110,19 @@ TEST_P(SoleCopyTest, ServerThatOnlySendsDoesNotCount) {
   ASSERT_TRUE(WaitForSuccess(3s));
 }
 
+TEST_P(SoleCopyTest, TriesTheDirectPathAfterItsRelayFails) {
+  network_.Partition({right_->GetName()}, {"gateway-0"});
+  ASSERT_OK(RunRequest({GetParam(), kBlockSize}));
+  network_.Heal();
+  // The gateway keeps its relay for 5 s.
+  simulation_.RunFor(3s);
+  cluster_.BlockMetadataLinks(*right_);
+  network_.Partition({right_->GetName()}, {left_->GetName()});
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  ASSERT_OK(RunRequest({GetParam()}));
+  EXPECT_EQ(GetProgress(*right_).last, GetProgress(*left_).last);
+}
+
 TEST_P(SoleCopyTest, NeitherAPauseOfTheGatewayNorANewLeaderEndsTheWait) {
   ASSERT_NO_FATAL_FAILURE(RestartSecondServerWithoutLeader());
   network_.SetLinkLatency(right_->GetName(), "gateway-0", 200ms);

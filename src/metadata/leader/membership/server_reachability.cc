@@ -14,15 +14,14 @@ constexpr Duration kMaxVerdictAge = 1s;
 
 }  // namespace
 
-std::optional<pb::ServerReachability> BuildServerReachability(const LeaderContext& context,
-                                                              const StoreMonitor& monitor,
-                                                              const ServerSessions& servers,
-                                                              bool has_sole_copy) {
+pb::ServerReachability BuildServerReachability(const LeaderContext& context,
+                                               const StoreMonitor& monitor,
+                                               const ServerSessions& servers, bool has_sole_copy) {
   const GlobalState& state = context.state;
   std::set<std::string> reached_servers;
   for (const auto& [id, store] : state.stores) {
     if (monitor.IsUp(id)) reached_servers.insert(state.GetServerOf(id).name());
-    if (reached_servers.size() > 2) return std::nullopt;
+    if (reached_servers.size() > 2) return {};
   }
   pb::ServerReachability report;
   report.mutable_reached_servers()->Add(reached_servers.begin(), reached_servers.end());
@@ -34,8 +33,7 @@ std::optional<pb::ServerReachability> BuildServerReachability(const LeaderContex
     const bool is_down = std::ranges::all_of(stores, [&](StoreId store) {
       return monitor.GetExclusions(store).Contains(ExclusionReason::kDown);
     });
-    if (!is_needed && report.unreached_endpoints_size() == kMaxAdvanceEndpointCount)
-      return std::nullopt;
+    if (!is_needed && report.unreached_endpoints_size() == kMaxAdvanceEndpointCount) return {};
     pb::ServerReachability::Endpoint& endpoint = *report.add_unreached_endpoints();
     endpoint.set_server(name);
     endpoint.set_address(address);
