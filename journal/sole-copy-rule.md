@@ -43,6 +43,10 @@ refused, and a seed of the repair model.
 - The age of a verdict came from a server's first store, which had failed long before. Seed 70229 then missed its 300 ms.
 - The leader first omitted servers without a working device from its list. In seed 70293, such a device recovered while no leader ran, and writes kept one copy. The gateway now asks the server.
 - Any received byte first counted as an answer. A server that could only send kept asking for a tunnel, so writes waited for the whole partition. Now only a round trip counts.
+- A gateway keeps a relay for 5 s after its direct path has returned. If the server then lost its peer and the leader, the relay's silence confirmed the verdict: 6 of 8 trials
+  on real processes had one copy. Such a connection now needs the full 2 s of silence, and 0 of 10 had.
+- The rule first began at feature level 3, although the leader's timers were gone at level 2 too. It now applies under every leader that sends a report.
+- The space check ignored whiteouts. At 90% fill, trims of 29 clones filled both devices, and the next failed with `EIO`, half applied. They now count as new space.
 - In seed 70031, packets of a running server were delayed by up to 500 ms, towards the leader and the gateway at once, and a write had one copy. That is the same evidence as a pause.
   The checker counts a link as interrupted while it delays a packet by `probe_timeout` or more.
 
