@@ -18,6 +18,8 @@ constexpr Duration kReservationTimeout = 10s;
 constexpr uint64_t kAllowanceDivisor = 20;
 // A store that a write takes longer than this to reach is bypassed.
 constexpr Duration kAllowancePeriod = 5s;
+// An allowance delays copies for up to this much longer.
+constexpr Duration kPeakInterval = kAllowancePeriod / 2;
 // The longest time for which a merge or a spare waits for the writes that hold a grant.
 constexpr Duration kGrantTimeout = 3s;
 // More gateways may connect before one learns of its smaller allowance.
@@ -88,17 +90,20 @@ uint64_t SpaceQuota::GetAllowance(uint64_t writable_bytes, Time now) {
   const uint64_t total_bytes =
       std::min(unreserved_bytes, blocks_.GetUsage().capacity_bytes / kAllowanceDivisor);
   if (writable_bytes != 0 && writable_bytes >= reserved_bytes_) last_grant_time_ = now;
-  if (now >= allowance_peak_.time + kAllowancePeriod) {
-    previous_allowance_peak_ = std::exchange(allowance_peak_, {.time = now});
+  Reservation& peak = allowance_peaks_.front();
+  if (now >= peak.time + kPeakInterval) {
+    std::shift_right(allowance_peaks_.begin(), allowance_peaks_.end(), 1);
+    peak = {.time = now};
   }
-  allowance_peak_.byte_count = std::max(allowance_peak_.byte_count, total_bytes);
+  peak.byte_count = std::max(peak.byte_count, total_bytes);
   return total_bytes / std::max(kMinConnectionCount, connections_.size());
 }
 
 uint64_t SpaceQuota::GetGrantedBytes(Time now) const {
   uint64_t byte_count = 0;
-  for (const Reservation& peak : {allowance_peak_, previous_allowance_peak_}) {
-    if (now < peak.time + 2 * kAllowancePeriod) byte_count = std::max(byte_count, peak.byte_count);
+  for (const Reservation& peak : allowance_peaks_) {
+    if (now < peak.time + kPeakInterval + kAllowancePeriod)
+      byte_count = std::max(byte_count, peak.byte_count);
   }
   for (const Reservation& reservation : reservations_) {
     if (now <= reservation.time + kReservationTimeout) byte_count += reservation.byte_count;

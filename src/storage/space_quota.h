@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <functional>
 #include <limits>
 
@@ -71,9 +72,8 @@ class SpaceQuota {
   // None is empty.
   std::vector<Reservation> reservations_;
   uint64_t reserved_bytes_ = 0;
-  // The highest sum of allowances in each of the last two periods, with the start of that period.
-  Reservation allowance_peak_;
-  Reservation previous_allowance_peak_;
+  // The highest sum of allowances in each of the last three intervals, with its start.
+  std::array<Reservation, 3> allowance_peaks_;
   Time last_grant_time_ = Time::min();
 };
 
