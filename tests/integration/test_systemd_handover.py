@@ -1,4 +1,4 @@
-"""`systemctl reload` and a package upgrade disturb no libvirt VM. It runs as test_systemd.py does."""
+"""`systemctl reload` and a package upgrade disturb no libvirt VM. See test_systemd.py."""
 
 import contextlib
 
@@ -16,7 +16,8 @@ def test_reload_and_package_upgrade_disconnect_no_vm(tmp_path):
         return machine.run(f"systemctl show --value --property {name} petal-gateway").strip()
 
     def count_gateway_processes():
-        return int(machine.run("wc -l </sys/fs/cgroup/system.slice/petal-gateway.service/cgroup.procs"))
+        path = "/sys/fs/cgroup/system.slice/petal-gateway.service/cgroup.procs"
+        return int(machine.run(f"wc -l <{path}"))
 
     @contextlib.contextmanager
     def check_guest_continues(replaces_process):

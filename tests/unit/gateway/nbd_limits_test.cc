@@ -275,14 +275,14 @@ TEST_F(NbdLimitsTest, ClosedConnectionsWithPendingWritesHaveTheirOwnLimit) {
   EXPECT_EQ(ReceiveFinalOptionReply(client), nbd::OptionReply::kErrorPolicy);
 }
 
-TEST_F(NbdLimitsTest, ServesHundredsOfDisks) {
-  for (int index = 0; index < 300; ++index) {
+TEST_F(NbdLimitsTest, ServesThousandsOfDisks) {
+  for (int index = 0; index < 2000; ++index) {
     Connect(disks.AddDisk(*loop, std::to_string(index), kBlockSize).GetName());
   }
-  for (int index = 0; index < 300; ++index) {
+  for (int index = 0; index < 2000; ++index) {
     Send(clients[index], EncodeWrite(0, std::to_string(index)));
   }
-  for (int index = 0; index < 300; ++index) {
+  for (int index = 0; index < 2000; ++index) {
     EXPECT_EQ(ReceiveStruct<nbd::SimpleReply>(clients[index]).error, Error::kNone);
     EXPECT_EQ(std::stoi(disks.disks[std::to_string(index)]->contents), index);
   }
