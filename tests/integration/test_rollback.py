@@ -1,9 +1,11 @@
 """`snapshot rollback`, and what it shares with `disk import --incremental`."""
 
+import json
 import random
 import signal
 import subprocess
 
+import nbd
 import pytest
 
 from disk_content import (attach_temporarily, get_json_error, hash_content, hash_disk,
@@ -33,7 +35,8 @@ def start_slow_restore(cluster, disk, *arguments):
     cluster.run("disk", "limit", disk, "--bandwidth", "8M", "--burst", "100ms")
     earlier_bytes = count_written_bytes()
     process = subprocess.Popen([PETAL_BINARY, "--config", cluster.config_path, "--timeout", "120",
-                                *arguments], stderr=subprocess.PIPE, text=True)
+                                *arguments], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                               text=True)
     wait_until(lambda: count_written_bytes() > earlier_bytes, "the command writes")
     cluster.run("disk", "limit", disk, "--bandwidth", "64K")
     return process
@@ -123,17 +126,22 @@ def test_interrupted_import_can_be_repeated(cluster, tmp_path, signal_number):
     assert list_snapshots(cluster, "copy") == []
 
 
-def test_rollback_without_space_changes_nothing(new_cluster):
+@pytest.mark.parametrize("is_full_at_start", [True, False])
+def test_rollback_without_space_changes_nothing(new_cluster, is_full_at_start):
     cluster = new_cluster
     cluster.create("--device-size", "128M", server_count=2)
     create_overwritten_disk(cluster)
     cluster.run("disk", "create", "filler", "--size", "1G")
     cluster.run("snapshot", "create", "filler@empty")
-    free_bytes = cluster.run_json("status")["usable_bytes"] - 2 * PATTERN_LENGTH
-    with open_disk(cluster, "filler") as handle:
-        for offset in range(0, free_bytes - PATTERN_LENGTH // 2, MIB):
+    command = ["snapshot", "rollback", "vm@old"]
+    if not is_full_at_start:
+        process = start_slow_restore(cluster, "vm", "--json", *command)
+    with open_disk(cluster, "filler") as handle, pytest.raises(nbd.Error, match="No space"):
+        for offset in range(0, handle.get_size(), MIB):
             handle.pwrite(b"x" * MIB, offset)
-    error = get_json_error(cluster, "snapshot", "rollback", "vm@old")
+    remove_limit(cluster, "vm")
+    error = (get_json_error(cluster, *command) if is_full_at_start
+             else json.loads(process.communicate(timeout=TIMEOUT_SECONDS)[0])["error"])
     assert error["code"] == "no_space" and "is unchanged" in error["message"]
     with attach_temporarily(cluster, "vm") as uri:
         assert has_pattern(uri, seed=2)
@@ -149,7 +157,7 @@ def test_rollback_to_a_damaged_snapshot(new_cluster, damaged_copy_count):
     create_cluster_with_data(cluster)
     cluster.run("snapshot", "create", "vm@first")
     with attach_temporarily(cluster, "vm") as uri:
-        # The first damaged block that the rollback reads follows 8 MiB of intact ones.
+        # Only vm@first has the damaged blocks of this range, so the rollback writes before it fails.
         write_pattern(uri, seed=3, length=MIB)
         cluster.run("snapshot", "create", "vm@old")
         write_pattern(uri, seed=4)
