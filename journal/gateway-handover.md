@@ -30,8 +30,8 @@ that this caused the longer stalls was wrong: passing them shows no gain above t
 
 | requests a second | without leases (ms) | with leases (ms) |
 |---|---|---|
-| 5,000 | 29 to 58 at load 42; 75 to 227 at load 73 | 30 to 101 at load 53; 80 to 153 at load 92 |
-| 20,000 | 55 to 631 | 81 to 417 |
+| 5,000 | 29 to 58 at load 42; 75 to 227 at load 73 | 30 to 101 at load 53; 27 to 44 at load 76; 80 to 153 at load 92 |
+| 20,000 | 55 to 631 | 36 to 417 |
 
 `/proc/PID/schedstat` showed why: after a handover, each thread ran for about 190 ms and waited for a processor for about 350 ms.
 The goal has yet to be confirmed on an idle machine.
