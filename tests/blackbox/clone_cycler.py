@@ -45,7 +45,7 @@ def run_clone_life_cycle(recorder: Recorder, index: int, stop: threading.Event) 
     stop.wait(LOAD_SECONDS)
     recorder.stop_client(client)
     with recorder.snapshot_lock:
-        recorder.wait_for_scan(recorder.start_client("scan", disk, gateway))
+        recorder.scan_completely(disk, gateway)
         recorder.run_repeatable_command("disk", "detach", disk, "--gateway", gateway)
         if snapshot_name:
             recorder.scan_snapshot(disk, snapshot_name, recorder.gateways[0])

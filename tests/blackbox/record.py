@@ -150,14 +150,17 @@ def get_request_path(directory: Path, client_id: int) -> Path:
     return directory / f"client-{client_id}.jsonl"
 
 
+def read_requests(directory: Path, client_id: int) -> list[Request]:
+    with get_request_path(directory, client_id).open() as lines:
+        requests = [Request(*json.loads(line)) for line in lines]
+    return [request._replace(read_values=tuple(request.read_values)) for request in requests]
+
+
 def read_record(directory: Path) -> Record:
     with (directory / EVENT_FILE_NAME).open() as lines:
         events = [Event(**json.loads(line)) for line in lines]
     requests = []
     for event in events:
         if event.kind in ("load", "scan"):
-            with get_request_path(directory, event.client_id).open() as lines:
-                for line in lines:
-                    request = Request(*json.loads(line))
-                    requests.append(request._replace(read_values=tuple(request.read_values)))
+            requests += read_requests(directory, event.client_id)
     return Record(events, requests)

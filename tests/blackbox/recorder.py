@@ -17,7 +17,7 @@ from typing import Any
 
 import nbd_client
 from cell_data import BLOCK_SIZE, CELLS_PER_BLOCK
-from record import EVENT_FILE_NAME, Event, get_request_path
+from record import EVENT_FILE_NAME, Event, get_request_path, read_requests
 from workload import LOAD_PROFILE_NAMES
 
 # Detects a hang of a command, a scan or a repair. The checker has its own bound for requests.
@@ -26,6 +26,7 @@ DISK_SIZE = 16 << 20
 CELL_COUNT = DISK_SIZE // BLOCK_SIZE * CELLS_PER_BLOCK
 LIVE_SNAPSHOT_LIMIT = 4
 PARENT_LOAD_SECONDS = 1.0
+MAX_SCAN_COUNT = 10
 
 
 class ClusterError(Exception):
@@ -249,6 +250,15 @@ class Recorder:
             client.process.wait(TIMEOUT_SECONDS)
         self.stop_client(client)
 
+    def scan_completely(self, disk: str, gateway: str, snapshot_name: str = "") -> None:
+        """Repeats a scan with a failed read. The checker examines the errors of each attempt."""
+        for _ in range(MAX_SCAN_COUNT):
+            client = self.start_client("scan", disk, gateway, snapshot_name=snapshot_name)
+            self.wait_for_scan(client)
+            requests = read_requests(self.directory, client.event.client_id)
+            if not any(request.error for request in requests if request.kind == "read"):
+                return
+
     def scan_disks(self, min_copy_count: int = 2) -> None:
         for client in [self.start_client("scan", disk, self.get_gateway(disk))
                        for disk in self.disks if self.copy_counts[disk] >= min_copy_count]:
@@ -279,7 +289,7 @@ class Recorder:
             self.live_snapshots += [(disk, name) for disk in disks]
 
     def scan_snapshot(self, disk: str, name: str, gateway: str) -> None:
-        self.wait_for_scan(self.start_client("scan", disk, gateway, snapshot_name=name))
+        self.scan_completely(disk, gateway, name)
         self.run_repeatable_command("disk", "detach", f"{disk}@{name}", "--gateway", gateway)
 
     def rotate_snapshots(self, index: int) -> None:
