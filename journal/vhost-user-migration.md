@@ -57,3 +57,10 @@ reply to `GET_STATUS`, as in [W15](bugs/w15-incomplete-migration.md). The same r
 
 A QEMU that fails a migration if a back end was disconnected at any time between the start of logging and the last collection.
 The gateway must also be able to recognize it, by a protocol feature, before the reply to `GET_FEATURES` that sets the blocker.
+
+## No `--shared` with vhost-user
+
+QEMU does migrate while its gateway is down. When that gateway returned, the source QEMU, 7.2 and 10 alike, submitted its
+unfinished write over newer data of the `--shared` disk. The gateway cannot tell a VM that has left from one that is paused.
+Without migration, `--shared` has no use with vhost-user, so the leader refuses it. Another gateway then gets the disk only by a
+detach or `--force`, and both end the old socket for good.

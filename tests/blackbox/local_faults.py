@@ -422,5 +422,7 @@ GUEST_FAULT_NAMES = [name for name in FAULT_NAMES if name not in (
     # These end a load client's attachment or connection, or need NBD access to its disk.
     "close_connections", "fence_paused_gateway", "flip_bits", "flood_reads", "move_forced",
     "move_without_server", "recover_metadata", "return_disk", "reuse_disk_name",
+    # A vhost-user disk cannot be shared.
+    "move_shared",
     # virtio-blk has no ENOSPC, so a write waits for space.
     "fill_devices", "lose_server_when_full")]

@@ -17,10 +17,10 @@ def test_throttled_writes_of_a_killed_front_end_are_dropped(new_cluster):
         try:
             wait_until(lambda: cluster.run_json("status")["used_bytes"] != 0, "the load runs")
             cluster.run("disk", "limit", "vm-0", "--bandwidth", "64K")
-            uri = cluster.attach_disk("vm-0", "--shared", gateway="gateway-1")
-            cluster.attach_disk("vm-0", "--shared")  # Waits until gateway-0 has the limit.
+            cluster.attach_disk("vm-0")  # Waits until gateway-0 has the limit.
         finally:
             front_end.kill()
+    uri = cluster.attach_disk("vm-0", "--force", gateway="gateway-1")
     write_pattern(uri, seed=1, length=MIB)
     cluster.run("disk", "limit", "vm-0", "--clear")
     # No event marks the end of the old writes. On a slow machine, the test only becomes weaker.

@@ -22,11 +22,13 @@ from metrics import sum_metric
 from nbd_io import connect_nbd, write_pattern
 
 DATA_SIZE = 16 * MIB
+# A vhost-user disk cannot be shared, so the destination of a migration has its own.
+DESTINATION_DISKS = {"other-root": ROOT_DISK_SIZE, "other-data": DATA_SIZE}
 
 
-def attach_disks(cluster, *options, gateway="gateway-0"):
+def attach_disks(cluster, *options, gateway="gateway-0", names=("root", "data")):
     """Returns the QEMU options of a VM with two processors and both disks."""
-    return ["-smp", "2"] + [word for name in ("root", "data") for word in shlex.split(
+    return ["-smp", "2"] + [word for name in names for word in shlex.split(
         cluster.attach_disk(name, "--protocol=vhost-user", "--format=qemu", *options,
                             gateway=gateway))]
 
@@ -257,7 +259,9 @@ def run_source_and_destination(cluster, guest, *destination_options):
     """Yields a QEMU on gateway-0 whose guest reads, and one on gateway-1 that awaits it."""
     with guest.run_qemu(*attach_disks(cluster)) as source:
         wait_for_reads(guest)
-        options = attach_disks(cluster, "--shared", gateway="gateway-1")
+        for name, size in DESTINATION_DISKS.items():
+            cluster.run("disk", "create", name, "--size", size)
+        options = attach_disks(cluster, gateway="gateway-1", names=DESTINATION_DISKS)
         with guest.run_qemu(*options, "-incoming", "defer", *destination_options) as destination:
             yield source, destination
 
@@ -317,7 +321,7 @@ def test_refused_guest_does_not_run_after_a_detach_or_a_gateway_restart(
         if restarts_gateway:
             cluster.manage("start-node", "gateway-1")
         else:
-            for name in ("root", "data"):
+            for name in DESTINATION_DISKS:
                 cluster.run("disk", "detach", name, "--gateway", "gateway-1")
         assert_guest_does_not_run(destination)
         cluster.manage("start-node", "gateway-0")

@@ -4,7 +4,6 @@ import shlex
 import time
 from pathlib import Path
 
-from expected_failure import check_promise, mark_known_bug
 from linux_guest import run_qemu
 from local_cluster import MIB, LocalCluster, wait_until
 from metrics import sum_metric
@@ -16,7 +15,6 @@ from test_vhost_user import attach_boot_disk, wait_for_disconnections
 OFFSET = 32 * MIB
 
 
-@mark_known_bug("QEMU submits the unfinished writes of a VM that has left when it reconnects")
 def test_source_of_a_migration_overwrites_no_newer_data(new_cluster: LocalCluster,
                                                         tmp_path: Path) -> None:
     cluster = new_cluster
@@ -24,7 +22,9 @@ def test_source_of_a_migration_overwrites_no_newer_data(new_cluster: LocalCluste
     options = attach_boot_disk(cluster, tmp_path)
     fill_cluster(cluster.create_attached_disk("filler", "1G"), offset=0)
     cluster.run("disk", "detach", "filler", "--gateway", "gateway-0")
-    uri = cluster.attach_disk("boot", "--shared", gateway="gateway-1")
+    for protocol in ("nbd", "vhost-user"):
+        assert "cannot be --shared" in cluster.get_error(
+            "disk", "attach", "boot", "--gateway", "gateway-1", "--shared", "--protocol", protocol)
     with run_qemu(tmp_path, *shlex.split(options)) as source:
         wait_until(lambda: sum_metric(cluster, "gateway", "petal_disk_errors_total", disk="boot"),
                    "the guest's first write waits for space")
@@ -33,12 +33,12 @@ def test_source_of_a_migration_overwrites_no_newer_data(new_cluster: LocalCluste
         source.execute_command("migrate", {"uri": "exec:cat > /dev/null"})
         wait_until(lambda: source.execute_command("query-status")["status"] == "postmigrate",
                    "the VM has left")
+        uri = cluster.attach_disk("boot", "--force", gateway="gateway-1")
         cluster.run("disk", "delete", "filler")
         wait_until(lambda: cluster.run_json("status")["used_bytes"] < MIB, "the space is free")
         write_pattern(uri, seed=1, offset=OFFSET, length=BLOCK_SIZE)
         cluster.manage("start-node", "gateway-0")
         deadline = time.monotonic() + 30
         while time.monotonic() < deadline:
-            check_promise(has_pattern(uri, seed=1, offset=OFFSET, length=BLOCK_SIZE),
-                          "the newer write stays")
+            assert has_pattern(uri, seed=1, offset=OFFSET, length=BLOCK_SIZE)
             time.sleep(0.5)

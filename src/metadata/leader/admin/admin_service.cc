@@ -41,10 +41,26 @@ Status CheckFenced(const DiskState& disk) {
   return absl::UnavailableError("the previous owner is not yet fenced; check `petal status`");
 }
 
+// A QEMU that reconnects submits its unfinished writes, even if its VM has left. So the disk may
+// have another writer only once that QEMU is fenced.
+bool SharesVhostUserDisk(const GlobalState& state, const pb::AdminRequest::AttachDisk& request) {
+  const DiskState* disk = state.FindDisk(request.name());
+  if (!request.shared() || disk == nullptr) return false;
+  return std::ranges::any_of(disk->record.attachment_records(), [&](const auto& other) {
+    return other.gateway() != request.gateway() &&
+           (request.protocol() == pb::Attachment::VHOST_USER ||
+            other.attachment().protocol() == pb::Attachment::VHOST_USER);
+  });
+}
+
 // Refuses the options of `request` that its gateway, which must exist, would not honour.
 Status CheckAttachOptions(const GlobalState& state, const pb::AdminRequest::AttachDisk& request) {
   if (!pb::Attachment::Protocol_IsValid(request.protocol())) {
     return absl::InvalidArgumentError("unknown attachment protocol; upgrade the metadata servers");
+  }
+  if (SharesVhostUserDisk(state, request)) {
+    return MakeInUseError(fmt::format(
+        "disk {:?} cannot be --shared with vhost-user; detach it, or use --force", request.name()));
   }
   if (request.protocol() != pb::Attachment::NBD || request.uid() == 0) return absl::OkStatus();
   if (!state.gateways.at(request.gateway()).uri_template().starts_with("nbd+unix:")) {
