@@ -1,5 +1,7 @@
 #include "client/watermark_store.h"
 
+#include <algorithm>
+
 #include "protocol/conversions.h"
 #include "protocol/leader_link.h"
 
@@ -24,22 +26,28 @@ void EncodeWatermarks(DiskId disk, std::span<const StoredWatermark> stored, bool
 
 Task<Status> ReportEarlierWatermarks(Channel& leader, WatermarkStore& store,
                                      std::vector<pb::EarlierWatermarks>& reports) {
-  while (!reports.empty()) {
+  // `metadata recover` reads each report and refuses it, so a refusal does not end the loop.
+  Status status;
+  for (size_t end_index = reports.size(); end_index != 0;) {
     std::vector<Future<CallResult>> calls;
-    for (auto report = reports.rbegin(); report != reports.rend() && calls.size() < kMaxCallCount;
-         ++report) {
+    while (calls.size() < std::min(end_index, kMaxCallCount)) {
       pb::Request request;
-      *request.mutable_earlier_watermarks() = *report;
+      *request.mutable_earlier_watermarks() = reports[end_index - calls.size() - 1];
       calls.push_back(leader.Call(request, LeaderLink::kRegistrationTimeout));
     }
     for (Future<CallResult>& call : calls) {
       const CallResult result = co_await call;
-      PETAL_CO_RETURN_IF_ERROR(result.status());
-      store.RemoveArray(reports.back().instance(), reports.back().watermarks(0).segment().disk());
-      reports.pop_back();
+      const auto report = reports.begin() + static_cast<ptrdiff_t>(--end_index);
+      status.Update(result.status());
+      if (result.ok()) {
+        store.RemoveArray(report->instance(), report->watermarks(0).segment().disk());
+        reports.erase(report);
+      } else if (!leader.IsOpen() || absl::IsDeadlineExceeded(result.status())) {
+        co_return status;
+      }
     }
   }
-  co_return absl::OkStatus();
+  co_return status;
 }
 
 }  // namespace petal

@@ -12,8 +12,7 @@ constexpr int kMaxBootCount = 56;
 // `boot` is the last on its device. `counter` may be of an earlier one, if the device has run on
 // another machine since.
 void CompareWithHost(const HostCounter& counter, pb::Boot& boot) {
-  if (boot.commit_counter() < counter.GetCommitCounter() &&
-      boot.integrity() != pb::Boot::COMPLETE) {
+  if (boot.commit_counter() < counter.GetCommitCounter()) {
     boot.set_integrity(pb::Boot::ROLLED_BACK);
   } else if (boot.id() == counter.GetBootId()) {
     boot.set_integrity(pb::Boot::COMPLETE);

@@ -11,6 +11,7 @@
 #include "metadata/recovery/clone_rebuilder.h"
 #include "metadata/recovery/conflict_rebuilder.h"
 #include "metadata/recovery/ring_rebuilder.h"
+#include "protocol/conversions.h"
 #include "protocol/geometry.h"
 
 namespace petal {
@@ -145,6 +146,20 @@ bool IsStillDoubtful(const pb::DiskRecord& record, uint32_t index,
          });
 }
 
+// Returns whether an owner has acknowledged a write that no replica has, and that no `disk recover`
+// can have given up.
+bool LacksAcknowledgedWrite(const pb::DiskRecord& record, uint32_t index,
+                            const std::vector<StoredReplica>& replicas,
+                            const OwnerReports& owner_reports) {
+  const auto report = owner_reports.find({record.id(), index});
+  if (report == owner_reports.end()) return false;
+  const Version watermark = Decode(report->second.watermark());
+  return watermark.sequence != 0 && watermark.generation >= record.recovery_generation() &&
+         std::ranges::all_of(replicas, [&](const StoredReplica& replica) {
+           return replica.progress.last < watermark;
+         });
+}
+
 Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence& evidence) {
   DiskState disk{evidence.record};
   pb::DiskRecord& record = disk.record;
@@ -182,7 +197,8 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
     if (is_still_doubtful) {
       record.set_rebuild_owner_instance(evidence.record.rebuild_owner_instance());
     }
-    const bool is_lost = (!has_stored_replica && may_have_data) || is_still_doubtful;
+    const bool is_lost = (!has_stored_replica && may_have_data) || is_still_doubtful ||
+                         LacksAcknowledgedWrite(record, index, replicas, stores.owner_reports);
     SegmentConfig config =
         RebuildConfig(segment.config, evidence.record, index, replicas, is_lost, stores);
     PETAL_RETURN_IF_ERROR(

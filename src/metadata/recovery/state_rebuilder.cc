@@ -154,6 +154,26 @@ bool AddDiskEvidence(const GlobalState& state, const SurveyedStore& surveyed,
   return has_added_all;
 }
 
+// Returns whether its server has kept running since a leader admitted it to the write set.
+bool IsAdmitted(const StoredReplica& replica) {
+  const ReplicaEntry* entry = replica.config ? replica.config->FindReplica(replica.store) : nullptr;
+  return entry != nullptr && entry->incarnation >= replica.incarnation;
+}
+
+// Only the lost state knew whether a clean stop was a store's last, and whether its earlier
+// restarts were proven. That matters where no peer has a store's acknowledged writes.
+void MarkSoleMembersUnproven(GlobalState& state, const std::vector<StoredReplica>& replicas) {
+  for (const StoredReplica& replica : replicas) {
+    const auto is_peer = [&](const StoredReplica& other) {
+      return &other != &replica && other.progress.last >= replica.progress.acknowledged;
+    };
+    if (IsAdmitted(replica) || std::ranges::any_of(replicas, is_peer)) continue;
+    pb::StoreRecord record = state.stores.at(replica.store).record;
+    record.clear_intact_since();
+    state.PutStore(record);
+  }
+}
+
 }  // namespace
 
 Epoch ChooseFenceEpoch(const GlobalState& state, const SurveyedStores& stores) {
@@ -203,6 +223,9 @@ Status RebuildState(GlobalState& state, SurveyedStores stores, Epoch fence_epoch
     for (const uint64_t serial : store.inventory.revoked_serials()) {
       if (serials.insert(serial).second) state.revoked_serials.push_back(serial);
     }
+  }
+  for (const auto& [id, disk] : disks) {
+    for (const auto& [index, replicas] : disk.segments) MarkSoleMembersUnproven(state, replicas);
   }
   for (const auto& [id, slot_count] : layout.slot_counts) {
     const auto disk = disks.find(id);

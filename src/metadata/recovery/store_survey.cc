@@ -14,6 +14,18 @@ constexpr Duration kCallTimeout = 20s;
 
 Status MakeRecoveryError() { return absl::UnavailableError("the metadata is being recovered"); }
 
+// The write set of an exited owner is unknown, so its reports name store 0, which is never present.
+void AddEarlierWatermarks(const pb::EarlierWatermarks& earlier, OwnerReports& reports) {
+  for (const pb::SegmentWatermark& watermark : earlier.watermarks()) {
+    pb::OwnedSegments::Segment& latest = reports[Decode(watermark.segment())];
+    if (latest.has_watermark() && Decode(watermark.version()) <= Decode(latest.watermark()))
+      continue;
+    *latest.mutable_watermark() = watermark.version();
+    latest.clear_write_set();
+    latest.add_write_set(0);
+  }
+}
+
 }  // namespace
 
 StoreSurvey::StoreSurvey(Node& node)
@@ -34,6 +46,7 @@ void StoreSurvey::HandleRequest(Channel& channel, const pb::Request& request) {
   if (is_gateway && request.has_register_gateway()) {
     return tasks_.Spawn(QueryGateway(channel.shared_from_this(), request.id()));
   }
+  if (is_gateway) AddEarlierWatermarks(request.earlier_watermarks(), owner_reports_);
   if (request.has_find_leader()) {
     pb::Response response;
     response.mutable_leader_hint()->set_is_leader(is_storage || is_gateway);

@@ -53,7 +53,7 @@ struct SurveyedStore {
 // By UUID.
 using SurveyedStores = std::map<std::string, SurveyedStore>;
 
-// What the running owner with the highest generation has reported of each segment.
+// What the owner with the highest generation, or its next process, has reported of each segment.
 using OwnerReports = std::map<SegmentId, pb::OwnedSegments::Segment>;
 
 // Joins the first few of `descriptions` for an error message.
