@@ -69,11 +69,6 @@ size_t CountMissingLaterStores(const GlobalState& state, const SurveyedStores& m
   return later_count - std::min(later_count, later_ids.size() + unnumbered_count);
 }
 
-bool IsRefutedByHost(const SurveyedStore& store) {
-  return std::ranges::count(store.description.earlier_boots(), pb::Boot::ROLLED_BACK,
-                            &pb::Boot::integrity) != 0;
-}
-
 }  // namespace
 
 MissingStores FindMissingStores(const GlobalState& state, const SurveyedStores& members,
@@ -94,7 +89,7 @@ MissingStores FindMissingStores(const GlobalState& state, const SurveyedStores& 
                     has_answered ? "has older data than it acknowledged" : "does not answer"));
   }
   for (const auto& [uuid, store] : members) {
-    if (state.store_ids.contains(uuid) || !IsRefutedByHost(store)) continue;
+    if (state.store_ids.contains(uuid) || !IsRefutedByHost(store.description)) continue;
     missing.may_hold_data = true;
     missing.descriptions.push_back(store.GetName() + " has older data than it acknowledged");
   }
@@ -136,7 +131,7 @@ StoreId GetLastStoreId(const GlobalState& state, const SurveyedStores& members) 
 
 // A store forgets its earlier boots when it registers, so `record` proves nothing after that.
 bool IsRolledBack(const pb::StoreRecord& record, const SurveyedStore& store) {
-  if (IsRefutedByHost(store)) return true;
+  if (IsRefutedByHost(store.description)) return true;
   return store.description.boot_id() != record.boot_id() &&
          store.hints.incarnation() <= record.incarnation() &&
          !IsStoreIntact(record, store.description, pb::Boot());

@@ -72,4 +72,9 @@ Status MakeRollbackError(const std::string& witness) {
                   witness));
 }
 
+bool IsRefutedByHost(const pb::RegisterServer::Store& store) {
+  return std::ranges::count(store.earlier_boots(), pb::Boot::ROLLED_BACK, &pb::Boot::integrity) !=
+         0;
+}
+
 }  // namespace petal

@@ -28,4 +28,7 @@ bool ProvesStateRollback(const GlobalState& state, const pb::RegisterServer& req
 // The error of a leader that lacks changes which `witness` has seen.
 Status MakeRollbackError(const std::string& witness);
 
+// Returns whether host memory has shown a rollback of `store` since its last registration.
+bool IsRefutedByHost(const pb::RegisterServer::Store& store);
+
 }  // namespace petal

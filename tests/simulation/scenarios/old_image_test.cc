@@ -1,6 +1,7 @@
 // Requests wait where no witness can tell an old image from a power loss, and only there.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/mirror_scenario.h"
 
@@ -11,8 +12,11 @@ using ::testing::HasSubstr;
 
 class OldImageTest : public MirrorScenario {
  protected:
-  explicit OldImageTest(size_t storage_count = 2, FeatureLevel level = kMaxFeatureLevel)
-      : MirrorScenario({.storage_count = storage_count, .cluster = {.max_feature_level = level}}) {}
+  explicit OldImageTest(size_t storage_count = 2, FeatureLevel level = kMaxFeatureLevel,
+                        size_t metadata_count = 3)
+      : MirrorScenario({.metadata_count = metadata_count,
+                        .storage_count = storage_count,
+                        .cluster = {.max_feature_level = level}}) {}
 
   void PowerOffSite() {
     CrashOwner();
@@ -180,11 +184,29 @@ INSTANTIATE_TEST_SUITE_P(Reboots, DamagedTailTest, ::testing::Bool());
 class OldImageBesideSpareTest : public OldImageTest {
  protected:
   OldImageBesideSpareTest() : OldImageTest(/*storage_count=*/3) {}
+
+  StorageNode& FindUnusedServer() {
+    return *std::ranges::find_if(cluster_.GetStorageNodes(),
+                                 [&](const StorageNode& node) { return GetState(node).empty(); });
+  }
 };
 
+TEST_F(OldImageBesideSpareTest, KnownBugSurvivorWaitsBesideTheImageOfItsSpare) {
+  StorageNode& spare = FindUnusedServer();
+  const StorageNode::Image image = spare.SaveImage();
+  right_->Kill();
+  for (int count = 0; count < 3; ++count) ASSERT_OK(RunRequest(kWriteFirstBlock));
+  PowerOffSite();
+  spare.RestoreImage(image);
+  StartNodesExcept(nullptr);
+  const bool is_served = RunRequest(kReadFirstBlock).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+  ASSERT_OK(TrustServer(*left_));
+  ASSERT_OK(ReadEachCopy());
+}
+
 TEST_F(OldImageBesideSpareTest, ImageOfANewSpareDoesNotPromoteTheBypassedReplica) {
-  StorageNode& spare = *std::ranges::find_if(
-      cluster_.GetStorageNodes(), [&](const StorageNode& node) { return GetState(node).empty(); });
+  StorageNode& spare = FindUnusedServer();
   const StorageNode::Image image = spare.SaveImage();
   right_->Kill();
   EXPECT_EQ(RunRequest(kWriteFirstBlock), absl::OkStatus());
@@ -219,6 +241,38 @@ TEST_F(OldImageDuringUpgradeTest, SegmentWaitsForThePeer) {
   EXPECT_THAT(GetMessage(TrustServer(*right_).status()), HasSubstr("feature level 3"));
   ExpectReadToWait();
   ASSERT_OK(ReadEachCopy());
+}
+
+TEST_F(OldImageDuringUpgradeTest, HostMemoryRevealsImagesOfBothMembers) {
+  const StorageNode::Image left_image = left_->SaveImage();
+  const StorageNode::Image right_image = SaveImageAndWrite(*right_);
+  CrashOwner();
+  for (SimulatedNode* node : cluster_.ListNodes()) node->Kill();
+  left_->RestoreImage(left_image);
+  right_->RestoreImage(right_image);
+  StartNodesExcept(nullptr);
+  ExpectReadToWait();
+}
+
+class SoleMetadataServerStopTest : public OldImageTest {
+ protected:
+  SoleMetadataServerStopTest()
+      : OldImageTest(/*storage_count=*/3, kMaxFeatureLevel, /*metadata_count=*/1) {}
+};
+
+// No other node records the clean stop of a metadata server.
+TEST_F(SoleMetadataServerStopTest, KnownBugDetachedDiskWaitsForALostStorageServer) {
+  constexpr char kAttachment[] = "name: 'disk' gateway: 'gateway-0'";
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", kAttachment));
+  StopServersCleanly();
+  PowerOffSite();
+  StartNodesExcept(left_);
+  const bool is_attached = cluster_.CallAdmin("attach_disk", kAttachment).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_attached), "is_attached");
+  ASSERT_OK(cluster_.CallAdmin("trust_servers", "names: 'metadata-0'"));
+  simulation_.RunFor(5s);
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", kAttachment));
+  ASSERT_OK(ReadDisk());
 }
 
 }  // namespace

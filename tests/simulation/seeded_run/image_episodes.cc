@@ -49,8 +49,7 @@ Status RunImageAfterPowerLoss(Run& run) {
 Status RunImagesOfAllServers(Run& run) {
   PETAL_ASSIGN_OR_RETURN(const StorageImages images,
                          SaveUnrecordedImages(run, run.faults.ListStorageNodes()));
-  const bool reboots_gateways = run.config.cluster.cluster.max_feature_level >= kFeatureLevelV06 &&
-                                run.random.DrawChance(0.5);
+  const bool reboots_gateways = run.random.DrawChance(0.5);
   RecordFault("old images of all storage servers");
   for (StorageNode* node : run.faults.ListStorageNodes())
     reboots_gateways ? node->Kill() : node->PowerOff();

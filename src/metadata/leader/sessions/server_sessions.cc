@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "base/coverage.h"
 #include "metadata/commands/commands.h"
@@ -219,9 +220,13 @@ Task<CallResult> ServerSessions::Register(std::shared_ptr<Channel> channel,
     if (id == state.store_ids.end()) continue;
     const pb::StoreRecord& record = state.stores.at(id->second).record;
     has_replaced_store |= record.is_replaced();
-    if (context_.counters.Get(id->second).incarnation != record.incarnation()) continue;
     observed_boot.set_id(record.boot_id());
-    observed_boot.set_commit_counter(context_.counters.Get(id->second).commit_counter);
+    if (IsRefutedByHost(store)) {
+      // Unlike Boot.integrity, this counter is applied at every feature level.
+      observed_boot.set_commit_counter(std::numeric_limits<uint64_t>::max());
+    } else if (context_.counters.Get(id->second).incarnation == record.incarnation()) {
+      observed_boot.set_commit_counter(context_.counters.Get(id->second).commit_counter);
+    }
   }
   PETAL_CO_RETURN_IF_ERROR(co_await AdmitStores(context_, monitor_, *this, channel, registration));
   PETAL_CO_ASSIGN_OR_RETURN(const Mutation mutation, PrepareStoreRegistration(state, registration));
