@@ -40,8 +40,11 @@ Status RunImageAfterPowerLoss(Run& run) {
   PETAL_ASSIGN_OR_RETURN(const StorageImages images, SaveUnrecordedImages(run, {&node}));
   RecordFault("old image after a power loss of all nodes", node.GetName());
   for (SimulatedNode* each : run.faults.ListNodes()) each->PowerOff();
+  run.allows_trust = false;
   RestartFromImages(run, images);
-  return run.CompareCopies();
+  PETAL_RETURN_IF_ERROR(run.CompareCopies());
+  run.allows_trust = true;
+  return absl::OkStatus();
 }
 
 // Every server returns from an image. The only witness is the memory of the servers' machines, or

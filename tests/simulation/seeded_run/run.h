@@ -81,6 +81,8 @@ struct Run {
   SimulatedCluster cluster;
   IoWorkload io_workload;
   AdminWorkload admin_workload;
+  // False while the cluster must heal without `server trust`.
+  bool allows_trust = true;
   FaultInjector faults;
   // The present episode affects only one node of a healthy cluster.
   bool has_single_fault = false;

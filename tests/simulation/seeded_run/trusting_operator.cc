@@ -69,7 +69,7 @@ Task<> RunTrustingOperator(Run& run) {
       request.mutable_trust_servers()->mutable_names()->Add(waiting_members.begin(),
                                                             waiting_members.end());
     }
-    if (!request.has_trust_servers()) continue;
+    if (!request.has_trust_servers() || !run.allows_trust) continue;
     waiting_members.clear();
     waiting_names.clear();
     if (response->status().feature_level() < kFeatureLevelV06) {
