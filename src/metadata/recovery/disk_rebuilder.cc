@@ -226,6 +226,9 @@ void MergeStaleRecords(GlobalState& state, DiskEvidenceMap& disks) {
     pb::DiskRecord& newest = disks[id].record;
     const bool is_contradicted = disks[id].contradicts_state && newest.id() != 0;
     if (!is_contradicted && disk.record.epoch() >= newest.epoch()) newest = disk.record;
+  }
+  // PutDisk can change the records of other disks, and with them their epochs.
+  for (const auto& [id, disk] : state.disks) {
     pb::DiskRecord unnamed;
     unnamed.set_id(id);
     state.PutDisk(unnamed);
