@@ -157,7 +157,7 @@ def test_rollback_to_a_damaged_snapshot(new_cluster, damaged_copy_count):
     create_cluster_with_data(cluster)
     cluster.run("snapshot", "create", "vm@first")
     with attach_temporarily(cluster, "vm") as uri:
-        # Only vm@first has the damaged blocks of this range, so the rollback writes before it fails.
+        # vm@old is intact in this range, so the rollback writes before it fails.
         write_pattern(uri, seed=3, length=MIB)
         cluster.run("snapshot", "create", "vm@old")
         write_pattern(uri, seed=4)
