@@ -10,6 +10,11 @@
 namespace petal {
 namespace {
 
+// A node that is added after an upgrade runs the new release.
+FeatureLevel GetNewNodeLevel(const ClusterConfig& config, const SimulatedNode& first_node) {
+  return std::max(config.cluster.max_feature_level, first_node.GetMaxFeatureLevel());
+}
+
 template <typename T>
 using SharedResult = std::shared_ptr<std::optional<T>>;
 
@@ -67,6 +72,7 @@ MetadataNode* SimulatedCluster::FindLeader() {
 StorageNode& SimulatedCluster::AddStorageNode(uint64_t size_factor) {
   StorageNode& node = storage_nodes_.emplace_back(simulation_, config_, durability_checker_,
                                                   storage_nodes_.size(), size_factor);
+  node.SetMaxFeatureLevel(GetNewNodeLevel(config_, metadata_nodes_.front()));
   node.Start();
   return node;
 }
@@ -74,6 +80,7 @@ StorageNode& SimulatedCluster::AddStorageNode(uint64_t size_factor) {
 MetadataNode& SimulatedCluster::AddMetadataNode() {
   MetadataNode& node = metadata_nodes_.emplace_back(simulation_, config_, agreement_checker_,
                                                     metadata_nodes_.size());
+  node.SetMaxFeatureLevel(GetNewNodeLevel(config_, metadata_nodes_.front()));
   node.Start();
   return node;
 }

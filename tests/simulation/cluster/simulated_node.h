@@ -22,6 +22,7 @@ class SimulatedNode {
   void Pause();
   // Selects the release that the node runs from its next start.
   void SetMaxFeatureLevel(FeatureLevel level) { max_feature_level_ = level; }
+  FeatureLevel GetMaxFeatureLevel() const { return max_feature_level_; }
   // From the next start, replaces the value in the configuration of the cluster.
   void SetReadLease(Duration read_lease) { read_lease_ = read_lease; }
   // From its next start, the node registers under `name` instead of its host's name.
