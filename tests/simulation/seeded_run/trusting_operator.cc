@@ -1,10 +1,10 @@
 #include "simulation/seeded_run/trusting_operator.h"
 
-#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "base/coverage.h"
 #include "runtime/future.h"
@@ -13,10 +13,12 @@ namespace petal {
 namespace {
 
 std::set<std::string> ListServersWithoutWitness(const pb::ClusterStatus& status) {
+  // The gateway of a crashed BackupCommand never returns.
+  static const std::regex kNoWitness("no other node|the return of command-[0-9]+ can");
   std::set<std::string> names;
   for (const pb::ProblemInfo& problem : status.problem_details()) {
     if (problem.kind() == "witness_missing" &&
-        absl::StrContains(problem.description(), "no other node")) {
+        std::regex_search(problem.description(), kNoWitness)) {
       names.insert(problem.node());
     }
   }
