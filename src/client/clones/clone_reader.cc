@@ -54,6 +54,10 @@ CloneReader::~CloneReader() {
 }
 
 void CloneReader::ApplyDiskView(const pb::DiskView& view) {
+  // An empty view ends this gateway's use of the disk, and not the link. Later reads can share
+  // those
+  // that are still in progress.
+  if (view.id() == 0) return;
   link_ = view.parent();
   if (HasParent()) return;
   // The parent may be deleted now, and the disk has a copy of all its data.

@@ -395,6 +395,20 @@ TEST_F(CloneTest, DetachOfACloneAbortsNoReadThatItSharesWithAnother) {
   EXPECT_TRUE(GetGateway(1).ListPendingRequests().empty());
 }
 
+TEST_F(CloneTest, ReadThatOutlivesADetachKeepsTheGrandparent) {
+  ASSERT_OK(cluster_.CallAdmin("create_snapshot", "disk: 'clone' snapshot: 'base'"));
+  ASSERT_OK(Detach("clone"));
+  ASSERT_OK(CreateClone("clone@base", "second"));
+  for (StorageNode* node : homes_) node->Pause();
+  ASSERT_TRUE(absl::IsDeadlineExceeded(Send(kReadFirstBlock, "second", 5ms)));
+  ASSERT_OK(Detach("second"));
+  ASSERT_OK(Attach("second"));
+  ASSERT_TRUE(absl::IsDeadlineExceeded(Send(kReadFirstBlock, "second", 5ms)));
+  ASSERT_TRUE(HasReached("client.shared_parent_read"));
+  for (StorageNode* node : homes_) node->Start();
+  ASSERT_OK(ReadExports());
+}
+
 TEST_F(CloneTest, ParentServesFromServersThatAreCutFromTheLeader) {
   ASSERT_OK(Detach("clone"));
   simulation_.RunFor(3s);
