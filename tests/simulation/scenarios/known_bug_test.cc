@@ -96,6 +96,19 @@ TEST_F(GatewayWithoutLeaderTest, FailoverCompletesDuringTheMetadataPartition) {
   ASSERT_OK(ReadDisk());
 }
 
+class TwoServersDuringUpgradeTest : public MirrorScenario {
+ protected:
+  TwoServersDuringUpgradeTest()
+      : MirrorScenario({.storage_count = 2, .cluster = {.max_feature_level = kMinFeatureLevel}}) {}
+};
+
+TEST_F(TwoServersDuringUpgradeTest, KnownBugWriteWaitsForAHungDrive) {
+  right_->GetDrives().front()->SetHung(true);
+  ExpectKnownTimeout(RunRequest(kWriteFirstBlock, 30s));
+  right_->GetDrives().front()->SetHung(false);
+  ASSERT_OK(WriteDisk());
+}
+
 using SharedDiskRecoveryBugTest = RecoveryScenario;
 
 TEST_F(SharedDiskRecoveryBugTest, KnownBugMetadataRecoveryAbortsAStoredWrite) {

@@ -90,7 +90,7 @@ TEST_F(OneSmallDriveTest, WriteThatOnlyOneReplicaCouldStoreIsRefused) {
   ASSERT_OK(ReadEachCopy(0, GetFillerName(0)));
 }
 
-TEST_F(OneSmallDriveTest, WriteThatOneReplicaCommittedSucceedsWhenTheOtherIsFull) {
+TEST_F(OneSmallDriveTest, OneOfTwoRacingWritesIsRefused) {
   ExpectOneRefusal();
   for (const size_t index : {0, 1}) {
     ASSERT_OK(RunFillerRequest(index, {RequestKind::kRead, 0, kFillerSize}));
