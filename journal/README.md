@@ -4,6 +4,7 @@ Each file records one design decision: the problem, the options and what failed.
 each defect.
 
 - [A Spin model of the replication protocol](spin-model.md)
+- [A VM with a vhost-user disk does not migrate](vhost-user-migration.md)
 - [A boot storm of 500 clones](boot-storm.md)
 - [A bypass without a seal](planned-bypass.md)
 - [A damaged write that may be unacknowledged](damaged-tails.md)
@@ -39,12 +40,15 @@ each defect.
 - [Metadata space: one resource instead of two](metadata-space.md)
 - [Metrics and `top`](metrics.md)
 - [Old device images](old-device-images.md)
+- [One copy only on the last reachable server](sole-copy-rule.md)
 - [One disk beyond one thread](worker-pool.md)
 - [One writer over TCP](single-tcp-writer.md)
 - [Paxos with members that lose their storage](paxos.md)
 - [Placement: shared ring templates, moved one position at a time](placement.md)
 - [Polling for serial requests](polling.md)
 - [Problems and log limits](problems.md)
+- [Proving the global state after a reboot](state-proof.md)
+- [Recoveries that refuse instead of guessing](recovery-without-guesses.md)
 - [Recovering the global state](metadata-recovery.md)
 - [Requests that wait for one block](hot-blocks.md)
 - [Resident memory of a growing index](index-memory.md)

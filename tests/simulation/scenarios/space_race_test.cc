@@ -5,8 +5,6 @@
 namespace petal {
 namespace {
 
-using testing::Each;
-
 // Two servers, of which storage-0 has a drive of 8 MiB. Gateway i has the empty disk "filler-i".
 class SpaceRaceTest : public MirrorScenario {
  protected:
