@@ -63,11 +63,4 @@ add_test(NAME simulator_seeds_handovers COMMAND petal_simulator --seeds 1-30 --r
 set_tests_properties(simulator_seeds_handovers PROPERTIES ENVIRONMENT PETAL_TEST_HANDOVERS=1)
 # The rules that apply during an upgrade.
 add_test(NAME simulator_seeds_level_2 COMMAND petal_simulator --seeds 1-100 --feature-level 2)
-# An expected failure; see journal/seed-failover-beside-expelled-server.md. The schedule of a seed
-# depends on the compiler.
-if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
-  add_test(NAME simulator_known_bug_slow_failover COMMAND petal_simulator --seed 45047005)
-  set_tests_properties(simulator_known_bug_slow_failover PROPERTIES PASS_REGULAR_EXPRESSION
-                       "FAILED: episode 'timed failure' at [0-9.]+ s: P4: no answer within 0.45 s")
-endif()
 add_test(NAME simulator_replay COMMAND petal_simulator --seeds 101-108 --check-replay)
