@@ -1,6 +1,7 @@
 #include "blockstore/space/block_mover.h"
 
 #include <deque>
+#include <utility>
 
 #include "base/coverage.h"
 #include "blockstore/index/index_queries.h"
@@ -35,12 +36,14 @@ Task<> BlockMover::MoveBlocks(std::span<const BlockMove> moves) {
 
 Task<> BlockMover::ReadBlocks(std::span<const BlockMove> moves) {
   if (buffer_.GetBlockCount() < moves.size()) buffer_ = BlockBuffer(moves.size());
-  std::deque<Future<Status>> reads;
+  is_block_read_.clear();
+  // Each pending read, with its block count.
+  std::deque<std::pair<Future<Status>, size_t>> reads;
   for (size_t index = 0; index < moves.size() || !reads.empty();) {
     if (index == moves.size() || reads.size() == kMaxReadDepth) {
-      Future<Status>& oldest = reads.front();
+      Future<Status>& oldest = reads.front().first;
       const Status status = co_await oldest;
-      status.IgnoreError();
+      is_block_read_.insert(is_block_read_.end(), reads.front().second, status.ok());
       reads.pop_front();
       continue;
     }
@@ -48,7 +51,7 @@ Task<> BlockMover::ReadBlocks(std::span<const BlockMove> moves) {
     size_t count = 1;
     while (index + count < moves.size() && moves[index + count].entry.location == location + count)
       ++count;
-    reads.push_back(io_.Read(location, buffer_.GetBlocks(index, count)));
+    reads.emplace_back(io_.Read(location, buffer_.GetBlocks(index, count)), count);
     index += count;
   }
 }
@@ -59,7 +62,7 @@ void BlockMover::CommitMoves(std::span<const BlockMove> moves) {
     const BlockMove& move = moves[i];
     const ByteSpan data = buffer_.GetBlocks(i);
     const std::optional<Layer> layer = FindLayer(state_.GetReplica(move.segment).index, move);
-    if (layer.has_value() &&
+    if (layer.has_value() && is_block_read_[i] &&
         ComputeDataChecksum(move.segment, move.block, data) == move.entry.checksum) {
       log_.AddData(move.destination, data, /*is_cold=*/true);
       records.push_back({move.block, *layer, {move.destination, move.entry.checksum}});

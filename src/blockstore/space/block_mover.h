@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "blockstore/device_io.h"
 #include "blockstore/space/space_manager.h"
 
@@ -29,7 +31,7 @@ class BlockMover {
   Task<> MoveBlocks(std::span<const BlockMove> moves);
 
  private:
-  // Reads the data of moves[i] into block i of buffer_. CommitMoves detects a failed read.
+  // Reads the data of moves[i] into block i of buffer_, and sets is_block_read_[i].
   Task<> ReadBlocks(std::span<const BlockMove> moves);
   void CommitMoves(std::span<const BlockMove> moves);
 
@@ -39,6 +41,8 @@ class BlockMover {
   LogWriter& log_;
   CommitFunction commit_;
   BlockBuffer buffer_;
+  // False for the blocks of a failed read, whose bytes in buffer_ are indeterminate.
+  std::vector<bool> is_block_read_;
 };
 
 }  // namespace petal::blockstore
