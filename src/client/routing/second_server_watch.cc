@@ -68,7 +68,9 @@ void SecondServerWatch::RestoreState(const pb::SavedSecondServerWatch& saved) {
 bool SecondServerWatch::MayReach(const Endpoint& endpoint) const {
   const ServerLink& link = *endpoint.link;
   if (!endpoint.has_working_device) return false;
-  if (!endpoint.is_failure_proven) return endpoint.silence < kSecondServerTimeout;
+  // A reset does not confirm the verdict: an exited process also refuses the next connection.
+  if (!endpoint.is_failure_proven || link.WasReset())
+    return endpoint.silence < kSecondServerTimeout;
   // The failure detector has tried the other paths, so this gateway only checks its own.
   return !link.IsFailing() &&
          std::max(endpoint.silence, link.GetSilence()) < node_.GetTiming().probe_timeout;

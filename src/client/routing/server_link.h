@@ -86,6 +86,8 @@ class ServerLink {
   bool HasRequests() const { return outstanding_count_ != 0; }
   // The last connection failed, and the server has not answered since.
   bool IsFailing() const { return failure_count_ != 0; }
+  // IsFailing, and that connection was reset or closed by its peer.
+  bool WasReset() const { return IsFailing() && is_last_failure_a_reset_; }
   // When the first of those consecutive failures occurred.
   Time GetFailureTime() const { return failure_time_; }
   std::span<StoreLatency> GetLatencies() { return latencies_; }
@@ -110,6 +112,7 @@ class ServerLink {
   std::set<std::string> neighbours_;
   Time relay_end_time_ = Time::min();
   bool is_relayed_ = false;
+  bool is_last_failure_a_reset_ = false;
   bool has_pending_ping_ = false;
   uint64_t connection_number_ = 1;
   uint64_t outstanding_count_ = 0;

@@ -2,6 +2,7 @@
 // server.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/mirror_scenario.h"
 
@@ -148,6 +149,41 @@ TEST_P(SoleCopyTest, ServerCountsOnlyWhileItsDeviceWorksAlsoWithoutALeader) {
   ASSERT_EQ(RunRequest({GetParam()}, 10s).code(), StatusCode::kDeadlineExceeded);
   for (MetadataNode& node : cluster_.GetMetadataNodes()) node.Start();
   ASSERT_OK(ReadEachCopy());
+}
+
+TEST_P(SoleCopyTest, ConnectionResetDoesNotConfirmTheLeadersVerdict) {
+  ASSERT_OK(TakeOffline(*right_));
+  cluster_.BlockMetadataLinks(*right_);
+  network_.BlockTunnels(right_->GetName());
+  right_->Start();
+  simulation_.RunFor(200ms);
+  ASSERT_TRUE(GetGateway(0).SubmitRequest("disk", {GetParam()},
+                                          [this](const Status& status) { result_ = status; }));
+  for (int count = 0; count < 20; ++count) {
+    simulation_.RunFor(50ms);
+    network_.ResetConnections(right_->GetName());
+  }
+  ASSERT_EQ(result_, std::nullopt);
+  network_.Heal();
+  EXPECT_TRUE(WaitForSuccess(5s));
+}
+
+// See journal/bugs/isolated-gateway-misses-added-server.md.
+TEST_P(SoleCopyTest, KnownBugIsolatedGatewayMissesAnAddedServer) {
+  ASSERT_OK(TakeOffline(*right_));
+  ASSERT_OK(RunRequest({GetParam()}));
+  cluster_.SplitNetwork({&GetGateway(0), left_});
+  const StorageNode& added_server = cluster_.AddStorageNode();
+  network_.Partition({added_server.GetName()}, {"gateway-0", left_->GetName()});
+  simulation_.RunFor(5s);
+  const pb::AdminResponse listing = cluster_.CallAdmin("list_servers").value();
+  ASSERT_EQ(listing.servers(2).state(), "up");
+  const StatusCode code = RunRequest({GetParam()}, 5s).code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kDeadlineExceeded), "Which is: OK");
+  network_.Heal();
+  simulation_.RunFor(2s);
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
+  ASSERT_OK(RunRequest({GetParam()}));
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, SoleCopyTest,
