@@ -8,7 +8,7 @@ each defect.
 - [A boot storm of 500 clones](boot-storm.md)
 - [A bypass without a seal](planned-bypass.md)
 - [A damaged write that may be unacknowledged](damaged-tails.md)
-- [A failover took 454 ms, against a bound of 450 ms (open)](seed-failover-beside-expelled-server.md)
+- [A failover beside an expelled server exceeds its bound (open)](seed-failover-beside-expelled-server.md)
 - [A segment is a log, not a set of versioned blocks](replication-log.md)
 - [An endpoint for each attachment](attachment-endpoints.md)
 - [Audit of the documented limits](limits-audit.md)

@@ -1,12 +1,21 @@
-# A failover took 454 ms, against a bound of 450 ms (open)
+# A failover beside an expelled server exceeds its bound (open)
 
-**Found by** simulator seed 45047005.
+**Found by** simulator seed 45047005 of 0.5.0, with 454 ms against 450 ms. A seed's schedule changes with the code, so scenarios have replaced it.
 
-**Symptom.** Of three servers, one is off and expelled. Another is killed as the leader falls silent. Writes are answered after 452 to 454 ms (M3).
+**Symptom.** Of three servers, one is off and expelled. Another fails as the leader falls silent. The simulated latency of a write, in ms:
 
-**Cause.** Not established. Before it commits a write set of one server, the new leader waits for the verdict on the third server, and then
-[20 ms for a probe through the owner](bugs/slow-tunnel-leaves-one-copy.md), which is the likely excess. The seed passes without that wait, but its schedule then differs.
+| failure | feature level | bound | round trip of 0.1 to 0.3 ms, 10 trials | 1 to 5 ms, 60 trials | 5 ms, 10 trials |
+|---|---|---|---|---|---|
+| kill | 3 | 450 | 385 to 432 | 366 to 556; 2 over the bound | 561 to 602 |
+| kill | 2 | 450 | | 372 to 613; 3 over the bound | |
+| silence | 3 | 630 | 358 to 418 | 366 to 611 | |
+| silence | 2 | 630 | 899 to 935 | 882 to 1,120 | |
 
-**Why it is open.** That wait prevents writes with one copy. Probing during the wait for the verdict was not tried. The bound is unchanged.
+**Causes,** from the code and these times; neither was confirmed by a change.
+- Before it commits a write set of one server, the new leader waits for its verdict on the third server. If no peer has registered when it asks for a confirmation,
+  the probe needs a second round, which adds about 170 ms.
+- At level 2, it also probes the expelled server through the owner, because a gateway of 0.5.0 does not hold writes itself. That adds 500 ms.
 
-**Test.** `simulator_known_bug_slow_failover` expects exactly this failure.
+**Why it is open.** Both waits prevent writes with one copy. Asking a peer as soon as it registers was not tried. The bounds are unchanged.
+
+**Tests.** `last_server_failover_test.cc` has two expected failures, and checks the bounds on the fast network.

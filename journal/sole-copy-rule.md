@@ -45,6 +45,8 @@ refused, and a seed of the repair model.
 - Any received byte first counted as an answer. A server that could only send kept asking for a tunnel, so writes waited for the whole partition. Now only a round trip counts.
 - A gateway keeps a relay for 5 s after its direct path has returned. If the server then lost its peer and the leader, the relay's silence confirmed the verdict: 6 of 8 trials
   on real processes had one copy. Such a connection now needs the full 2 s of silence, and 0 of 10 had.
+- A connection reset first confirmed a fresh verdict. In seed 60271, random resets gave a write one copy beside a server that answered the gateway. After a reset, it now needs a refused
+  connection or the full 2 s.
 - The rule first began at feature level 3, although the leader's timers were gone at level 2 too. It now applies under every leader that sends a report.
 - The space check ignored whiteouts. At 90% fill, trims of 29 clones filled both devices, and the next failed with `EIO`, half applied. They now count as new space.
 - In seed 70031, packets of a running server were delayed by up to 500 ms, towards the leader and the gateway at once, and a write had one copy. That is the same evidence as a pause.
