@@ -1,3 +1,4 @@
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "simulation/cluster/backup_command.h"
@@ -41,6 +42,11 @@ StatusOr<bool> RunRestore(Run& run, BackupCommand& command, const std::string& d
     is_undone = !info.undo_snapshot().empty() && run.random.DrawChance(0.5);
     is_undone ? command.StartRollback(disk, info.undo_snapshot()) : start();
     status = command.WaitForResult();
+    // An import that crashed after its commit cannot be repeated. The History checks the content.
+    if (info.undo_snapshot().empty() && absl::IsFailedPrecondition(status) &&
+        absl::StrContains(GetMessage(status), "already has the content")) {
+      return true;
+    }
   }
   if (!LacksSpace(run, status)) PETAL_RETURN_IF_ERROR(status);
   return status.ok() && !is_undone;
