@@ -17,6 +17,7 @@
 #include "metadata/leader/membership/revocation_guard.h"
 #include "metadata/leader/sessions/node_queries.h"
 #include "metadata/recovery/backup.h"
+#include "protocol/error_codes.h"
 #include "protocol/new_snapshots.h"
 
 namespace petal {
