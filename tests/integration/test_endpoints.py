@@ -187,6 +187,9 @@ def test_uri_of_a_deleted_disk_of_0_3_0_reaches_no_disk(new_cluster):
     run_disk_command("delete")
     run_disk_command("create", "--size", "64M")
     write_pattern(run_disk_command("attach", "--gateway", "gateway-0"), seed=1)
+    # As the changelog requires. A leader could leave a sole member, whose stop 0.3.0 cannot record.
+    for index in range(3):
+        cluster.stop_node(f"metadata-{index}")
     cluster.manage("down")
     cluster.manage("up")
     problems = cluster.run_json("status")["problem_details"]
