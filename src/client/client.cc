@@ -245,7 +245,9 @@ class ClientNode final : public Client,
       co_await RenewLeases();
       // A session that no longer concerns this gateway has a default view.
       std::erase_if(sessions_, [this](const auto& entry) {
-        if (entry.second.GetView().id() != 0 || entry.second.HasRequests()) return false;
+        if (entry.second.GetView().id() != 0 || entry.second.HasRequests() ||
+            entry.second.HasReadOfClone())
+          return false;
         if (options_.watermark_store)
           options_.watermark_store->RemoveArray(options_.instance_id, entry.first);
         return true;

@@ -57,6 +57,7 @@ class DiskSession {
   bool HasRequests() const {
     return pipeline_.HasRequests() || clone_reader_.HasStuckReadOfClone();
   }
+  bool HasReadOfClone() const { return clone_reader_.HasReadOfClone(); }
   bool HasOwned(Generation generation) const { return generation == last_generation_; }
 
   // See Client::SaveState and the methods that follow it. Defined in saved_session.cc.

@@ -26,6 +26,8 @@ class CloneReader {
   bool HasParent() const { return link_.layer() != 0; }
   // Returns whether a read that it serves for a clone may wait for a stuck segment.
   bool HasStuckReadOfClone() const;
+  // Its destruction would leave such a read unanswered.
+  bool HasReadOfClone() const { return !shared_reads_.empty(); }
   // Returns the prefix of `blocks` that lies within the parent's size; it is empty without a
   // parent.
   BlockRange ClipToParent(uint32_t segment, BlockRange blocks) const;
