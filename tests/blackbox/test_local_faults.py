@@ -1,5 +1,8 @@
+import pytest
+
 from cell_data import ZERO
 from check_record import check_record
+from local_faults import FAULT_NAMES
 from record import Record, read_record
 from run_local import parse_arguments, run_and_check
 
@@ -7,11 +10,13 @@ from run_local import parse_arguments, run_and_check
 STALL_LIMIT_SECONDS = 15.0
 
 
-def test_promises_hold_under_random_faults(tmp_path):
+@pytest.mark.parametrize("options", [[], ["--copies", "2", "--faults", *FAULT_NAMES]],
+                         ids=["mixed", "two-copies"])
+def test_promises_hold_under_random_faults(tmp_path, options):
     output_directory = tmp_path / "run"
     arguments = parse_arguments(
         [str(output_directory), "--seconds", "45", "--disks", "3", "--rate", "400",
-         "--stall-limit", str(STALL_LIMIT_SECONDS)])
+         "--stall-limit", str(STALL_LIMIT_SECONDS), *options])
     assert run_and_check(arguments) == []
 
     record = read_record(output_directory / "record")
