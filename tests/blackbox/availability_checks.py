@@ -237,7 +237,10 @@ def may_lack_outcome(record: Record, disk: str, write: Request) -> bool:
 def is_error_expected(record: Record, request: Request, crashes: list[Event],
                       full_intervals: list[Event]) -> bool:
     if request.error == NO_SPACE:
-        return request.kind in ("write", "zero") and any(
+        # A clone's trim stores whiteouts; see docs/capacity.md.
+        is_clone = record.find_parent(record.clients[request.client_id].disk) is not None
+        needs_space = request.kind in ("write", "zero") or (request.kind == "trim" and is_clone)
+        return needs_space and any(
             full.overlaps(request.start, request.end) for full in full_intervals)
     if request.error in (CLOSED_BY_CLIENT, UNANSWERED):
         return request.error == CLOSED_BY_CLIENT

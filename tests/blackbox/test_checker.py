@@ -197,6 +197,18 @@ def test_full_devices(requests, expected):
     assert find_failed_checks(requests, [Event("full", 1, 5)]) == expected
 
 
+@pytest.mark.parametrize("full_start, read_value, expected", [
+    (37, 7, set()), (37, ZERO, {"linearizability"}), (45, 7, {"unexpected error"})])
+def test_clone_trim_is_refused_only_when_full_and_changes_nothing(full_start, read_value, expected):
+    events = [SNAPSHOT, Event("disk", 32, 33, "clone", parent="disk@first"),
+              Event("load", 34, 99, "clone", nodes=["gateway-0"], client_id=CLONE_OWNER),
+              Event("full", full_start, 50)]
+    requests = [make_write(7, 1, 2), make_snapshot_read(7, ZERO),
+                Request(CLONE_OWNER, "trim", 0, 4, 38, 39, NO_SPACE),
+                make_read(read_value, 40, 41, CLONE_OWNER)]
+    assert find_failed_checks(requests, events) == expected
+
+
 @pytest.mark.parametrize("stopped_nodes, outage_end, is_exempt", [
     ([], 20, False), (["storage-0"], 20, False), (["storage-0", "metadata-0"], 20, False),
     (METADATA_SERVERS, 20, False), (["gateway-1"], 20, False), (["gateway-0"], 20, True),
