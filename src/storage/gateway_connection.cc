@@ -225,7 +225,10 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
     // A merging replica may be outdated in only one of the two layers.
     IoRequest base_request = request;
     base_request.layer = LoadStruct<Layer>(data);
-    result = replica->AdmitRequest(base_request, gateway);
+    // ListLayerChanges reports a deleted layer, which would never be admitted.
+    if (store->GetBlocks().GetLayers(tag.segment).IsLive(base_request.layer)) {
+      result = replica->AdmitRequest(base_request, gateway);
+    }
   }
   if (result == IoResult::kStaleEpoch) {
     // Only a gateway that may use the segment learns its view.

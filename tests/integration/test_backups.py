@@ -94,8 +94,11 @@ def test_dirty_bitmap_with_nbdinfo_qemu_img_and_libnbd(cluster):
     cluster.run("snapshot", "delete", "vm@old")
     # This command returns once the gateway has the new view.
     cluster.attach_disk("vm@new")
-    with pytest.raises(nbd.Error):
-        handle.block_status(MIB, 0, lambda *arguments: 0)
+    # The storage servers learn of the deletion later.
+    for _ in range(20):
+        with pytest.raises(nbd.Error):
+            handle.block_status(MIB, 0, lambda *arguments: 0)
+        cluster.run("status")
     assert handle.pread(1, 5000) == b"x"
 
 
