@@ -34,13 +34,13 @@ class LastServerFailoverTest : public MirrorScenario {
 
   // Calls `stop_server` on right_ while the leader loses power, kTrialCount times. Returns the
   // highest latency of a write that is sent at that moment.
-  double MeasureMaxLatencyMs(void (SimulatedNode::*stop_server)()) {
+  double MeasureMaxLatencyMs(const std::function<void(SimulatedNode&)>& stop_server) {
     Duration max_latency{};
     for (int trial = 0; trial < kTrialCount; ++trial) {
       simulation_.RunFor(35s + trial * 7ms);
       MetadataNode& leader = *cluster_.FindLeader();
       leader.PowerOff();
-      (right_->*stop_server)();
+      stop_server(*right_);
       const Duration start_time = simulation_.GetElapsedTime();
       EXPECT_EQ(RunRequest(kWriteFirstBlock), absl::OkStatus());
       max_latency = std::max(max_latency, simulation_.GetElapsedTime() - start_time);
