@@ -9,9 +9,12 @@ with injected refusals, not on a full device.
 **Cause.** The gateway withdraws a refused write and checks the space again. A trim claims none, so it always passed. So did
 an overwrite that an overfull store refuses.
 
-**Fix.** A request that is withdrawn three times at the head of a segment's queue is refused: with `ENOSPC` if its single block is
-unchanged, and otherwise with `EIO`, since it may have changed blocks.
+**First fix.** A request that was withdrawn three times failed: with `ENOSPC` if its single block was unchanged, and otherwise with
+`EIO`. That left a zeroing partly applied, where deleting a snapshot would have let it succeed.
 
-**Cost.** That trim fails after about 3 s, where deleting a snapshot could have let it succeed.
+**Fix.** An unchanged single block still gets `ENOSPC`. Any other request waits outside the segment's queue, and is repeated after 4, 8, 16 and then
+every 32 s. No report tells the gateway when a tombstone would fit, so it has to try.
 
-**Tests.** `WithdrawnWriteTest.TrimThatReplicasKeepRefusingEndsAndUnblocksItsSegment` and `OverwriteThatReplicasKeepRefusingEnds`.
+**Cost.** Overlapping requests and new snapshots wait with it, and each attempt stalls the disk's other requests for about 1 s.
+
+**Test.** `RepeatedRefusalTest`.

@@ -25,9 +25,6 @@ constexpr Duration kMinOvertakenAge = 1s;
 // That time doubles with each restart of a write, up to this many times.
 constexpr uint32_t kMaxOvertakeDoublings = 4;
 constexpr Duration kOvertakeInterval = 20ms;
-// The check of the space predicts neither whether tombstones fit, nor an overwrite on an overfull
-// store. A write fails once replicas have refused it this often.
-constexpr uint32_t kMaxRefusalCount = 3;
 
 Status MakeTakeoverError() {
   return absl::AbortedError("another gateway took over the disk during the write");
@@ -444,11 +441,9 @@ void RequestPipeline::RefuseUnlessStored(Request& request) {
       request.status = MakeTakeoverError();
     } else if (!std::ranges::equal(data, content)) {
       UnmergeRequests(request);
-    } else if (request.refusal_count >= kMaxRefusalCount) {
-      request.status = absl::FailedPreconditionError(GetMessage(request.status));
     } else {
       request.status = absl::OkStatus();
-      return IssueWrite(request);
+      return IsRepeatedlyRefused(request) ? ClaimSpace(request) : IssueWrite(request);
     }
     FinishInLayerOrder(request);
   });
@@ -739,9 +734,10 @@ void RequestPipeline::ContinueRepeatedZeros(Request& request) {
 void RequestPipeline::RestartWrite(Request& request) {
   MarkCovered("client.withdraw_write");
   request.was_withdrawn = true;
+  // Only for a single block can a read show that the write has changed nothing.
+  const bool may_fail = IsRepeatedlyRefused(request) && request.GetBlocks().GetCount() == 1;
   // Repeated zeros cannot be limited to their missing parts.
-  if (request.refusal_count >= kMaxRefusalCount ||
-      (request.RepeatsZeros() && request.may_be_overwritten))
+  if (may_fail || (request.RepeatsZeros() && request.may_be_overwritten))
     return RefuseWrite(request);
   request.early_stripes.clear();
   request.status = absl::OkStatus();

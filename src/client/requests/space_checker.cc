@@ -19,6 +19,10 @@ constexpr Duration kClaimTimeout = 2s;
 // After a refusal for lack of a spare, no request waits for one for this long.
 constexpr Duration kSpareRefusalLifetime = 10s;
 constexpr Duration kSpaceRetryInterval = 500ms;
+constexpr uint32_t kImmediateAttemptCount = 3;
+// Each refusal stalls the disk for about 1 s, so the delay between attempts doubles up to 32 s.
+constexpr Duration kMinRefusalDelay = 4s;
+constexpr uint32_t kMaxRefusalDelayDoublings = 3;
 // Other gateways write to the same devices.
 constexpr uint64_t kSpaceSafetyFactor = 4;
 // A whiteout takes about 44 bytes of a device, because the log reserves space for checkpoints.
@@ -88,6 +92,10 @@ bool HasEndedReservation(const Member& member) {
 
 }  // namespace
 
+bool IsRepeatedlyRefused(const Request& request) {
+  return request.refusal_count >= kImmediateAttemptCount;
+}
+
 void ChargeClaim(const SpaceClaim& claim, Request& request) {
   request.space_claims.push_back(claim);
   claim.store->claimed_bytes += claim.byte_count;
@@ -134,7 +142,7 @@ bool SpaceChecker::LacksSpareSpace(const Request& request) {
 }
 
 bool SpaceChecker::TryClaim(Request& request) {
-  if (LacksSpareSpace(request)) return false;
+  if (IsRepeatedlyRefused(request) || LacksSpareSpace(request)) return false;
   SpaceClaims claims;
   ForEachPart(request, [&](Part part) { AddClaims(*part.segment, part.new_block_count, claims); });
   const Time now = context_.GetLoop().GetEventTime();
@@ -219,6 +227,11 @@ std::vector<Request*> SpaceChecker::CancelAll() {
 }
 
 Task<> SpaceChecker::RunCheck(Request& request) {
+  if (IsRepeatedlyRefused(request)) {
+    const uint32_t doubling_count =
+        std::min(request.refusal_count - kImmediateAttemptCount, kMaxRefusalDelayDoublings);
+    co_await Sleep(context_.GetLoop(), kMinRefusalDelay * (1 << doubling_count));
+  }
   request.status = co_await ClaimSpace(request);
   while (absl::IsResourceExhausted(request.status) && MayBePartlyStored(request)) {
     MarkCovered("client.write_waits_for_space");

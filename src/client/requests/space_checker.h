@@ -11,6 +11,10 @@
 
 namespace petal {
 
+// A check predicts neither whether tombstones fit, nor an overwrite on an overfull store. Returns
+// whether replicas have refused `request` so often that each further check is delayed.
+bool IsRepeatedlyRefused(const Request& request);
+
 // Adds `claim` to `request`, and to the totals of its store.
 void ChargeClaim(const SpaceClaim& claim, Request& request);
 

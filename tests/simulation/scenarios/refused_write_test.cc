@@ -243,15 +243,20 @@ class WithdrawnWriteTest : public RefusedWriteTest {
 
   void EditReplies(const std::function<void(IoReply&)>& edit_reply) {
     network_.GetOptions().filter_output = [edit_reply](const std::string&, std::string& bytes) {
-      if (bytes.size() < sizeof(FrameHeader)) return std::string();
-      const auto header = LoadStruct<FrameHeader>(AsBytes(bytes));
-      if (bytes.size() < sizeof(header) + header.body_size) return std::string();
-      if (header.type == FrameType::kIoReply) {
-        auto reply = LoadStruct<IoReply>(AsBytes(bytes).subspan(sizeof(header)));
-        edit_reply(reply);
-        bytes.replace(sizeof(header), sizeof(reply), AsStringView(GetStructBytes(reply)));
+      std::string output;
+      while (bytes.size() >= sizeof(FrameHeader)) {
+        const auto header = LoadStruct<FrameHeader>(AsBytes(bytes));
+        const size_t frame_size = sizeof(header) + header.body_size;
+        if (bytes.size() < frame_size) break;
+        if (header.type == FrameType::kIoReply) {
+          auto reply = LoadStruct<IoReply>(AsBytes(bytes).subspan(sizeof(header)));
+          edit_reply(reply);
+          bytes.replace(sizeof(header), sizeof(reply), AsStringView(GetStructBytes(reply)));
+        }
+        output.append(bytes, 0, frame_size);
+        bytes.erase(0, frame_size);
       }
-      return std::exchange(bytes, {});
+      return output;
     };
   }
 };
@@ -284,22 +289,31 @@ TEST_F(WithdrawnWriteTest, SuccessorProcessContinuesIt) {
   ASSERT_OK(ReadDisk());
 }
 
-TEST_F(WithdrawnWriteTest, TrimThatReplicasKeepRefusingEndsAndUnblocksItsSegment) {
-  cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
-  ReplaceAcknowledgementsWithNoSpace(IoOperation::kZero);
-  const Result trim = StartRequest(0, "disk", {RequestKind::kWriteZeroes, kBlockSize, kMiB});
-  const Result write = StartRequest(0, "disk", kWriteFirstBlock);
-  EXPECT_EQ(WaitForResult(trim), StatusCode::kFailedPrecondition);
-  EXPECT_EQ(WaitForResult(write), StatusCode::kOk);
+class RepeatedRefusalTest : public WithdrawnWriteTest,
+                            public testing::WithParamInterface<DiskRequest> {};
+
+TEST_P(RepeatedRefusalTest, RequestThatMayBeStoredWaitsAndOthersProceed) {
+  const bool is_trim = GetParam().kind == RequestKind::kWriteZeroes;
+  ASSERT_OK(WriteDisk());
+  ReplaceAcknowledgementsWithNoSpace(is_trim ? IoOperation::kZero : IoOperation::kWrite);
+  const Result result = StartRequest(0, "disk", GetParam());
+  for (int second = 0; second < 60; ++second) {
+    simulation_.RunFor(1s);
+    ASSERT_OK(RunRequest(kReadFirstBlock, 4s));
+  }
+  EXPECT_EQ(*result, std::nullopt);
+  ASSERT_OK(RunRequest({is_trim ? RequestKind::kWrite : RequestKind::kWriteZeroes}, 4s));
+  network_.GetOptions().filter_output = nullptr;
+  simulation_.RunFor(32s);
+  EXPECT_EQ(WaitForResult(result), StatusCode::kOk);
   ASSERT_OK(ReadDisk());
 }
 
-TEST_F(WithdrawnWriteTest, OverwriteThatReplicasKeepRefusingEnds) {
-  cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
-  ReplaceAcknowledgementsWithNoSpace();
-  EXPECT_EQ(WriteDisk().code(), StatusCode::kFailedPrecondition);
-  ASSERT_OK(ReadDisk());
-}
+INSTANTIATE_TEST_SUITE_P(Requests, RepeatedRefusalTest,
+                         testing::Values(DiskRequest{RequestKind::kWriteZeroes, kBlockSize, kMiB},
+                                         DiskRequest{RequestKind::kWrite, kBlockSize,
+                                                     2 * kStripeSize},
+                                         DiskRequest{RequestKind::kWrite, kBlockSize, kBlockSize}));
 
 TEST_F(WithdrawnWriteTest, LongZeroingIsNotRepeatedOverAWriteThatOvertookIt) {
   cluster_.GetHistory().AllowError(StatusCode::kFailedPrecondition);
