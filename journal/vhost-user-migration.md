@@ -64,3 +64,8 @@ QEMU does migrate while its gateway is down. When that gateway returned, the sou
 unfinished write over newer data of the `--shared` disk. The gateway cannot tell a VM that has left from one that is paused.
 Without migration, `--shared` has no use with vhost-user, so the leader refuses it. Another gateway then gets the disk only by a
 detach or `--force`, and both end the old socket for good.
+
+A disk that 0.5.0 had shared remained exposed after the upgrade. Refusing all its connections would stop a VM that runs alone on it.
+Instead, its vhost-user attachments never acquire the disk: a gateway that is still the owner has the proof that no other has written.
+The last attachment must acquire it, though, so the leader refuses a detach that would leave only a vhost-user attachment which is not
+the owner. `--force` on that gateway is the operator's statement that its QEMU is the current one.

@@ -52,6 +52,14 @@ std::optional<uint64_t> FindAttachmentId(const pb::DiskView& view, Layer snapsho
   return description->attachment().id();
 }
 
+// Only 0.5.0 and earlier create such an attachment. It never acquires the disk, because its QEMU
+// may resubmit the writes of a VM that has since written through another gateway.
+bool IsSharedVhostUserDisk(const pb::DiskView& view) {
+  const pb::DiskView::Export* description = FindExport(view, 0);
+  return view.is_shared() && description != nullptr &&
+         description->attachment().protocol() == pb::Attachment::VHOST_USER;
+}
+
 }  // namespace
 
 DiskSession::DiskSession(ClientContext& context, LeaderLink& leader, uint64_t instance_id,
@@ -216,6 +224,7 @@ void DiskSession::UpdateOwnership() {
 
 std::optional<pb::OwnerRequest::Action> DiskSession::ChooseAction() {
   if (view_.owner_instance() != instance_id_) {
+    if (IsSharedVhostUserDisk(view_)) return std::nullopt;
     const bool has_work = !deferred_.empty() || !pipeline_.IsIdle();
     // An idle gateway must not end the tenure of one that has unfinished writes.
     const bool is_free = !view_.is_shared() || awaits_first_owner_ ||
@@ -290,6 +299,10 @@ Task<> DiskSession::EndLease(Generation generation) {
 }
 
 std::string DiskSession::DescribeWait(uint64_t offset) const {
+  if (view_.owner_instance() != instance_id_ && IsSharedVhostUserDisk(view_)) {
+    return "waits because a --shared vhost-user attachment cannot become the owner; detach the "
+           "disk from each gateway on which its VM does not run";
+  }
   std::string text = "waits for ownership of the disk";
   if (generation_ != 0) {
     const auto get_rank = [this](uint32_t index) {

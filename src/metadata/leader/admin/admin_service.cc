@@ -54,6 +54,27 @@ bool SharesVhostUserDisk(const GlobalState& state, const pb::AdminRequest::Attac
   });
 }
 
+// A vhost-user attachment that 0.5.0 has shared acquires the disk once it is the only one left.
+// Unless it is the owner already, its QEMU may hold writes that precede the owner's.
+Status CheckRemainingAttachment(const GlobalState& state,
+                                const pb::AdminRequest::DetachDisk& request) {
+  const DiskState* disk = state.FindDisk(request.name());
+  if (disk == nullptr || disk->record.attachments_size() != 2 ||
+      std::ranges::count(disk->record.attachments(), request.gateway()) == 0)
+    return absl::OkStatus();
+  for (const pb::AttachmentRecord& other : disk->record.attachment_records()) {
+    if (other.gateway() == request.gateway() || other.gateway() == disk->record.owner() ||
+        other.attachment().protocol() != pb::Attachment::VHOST_USER)
+      continue;
+    return MakeInUseError(
+        fmt::format("a QEMU on {0} may hold old vhost-user writes to {1}; detach the disk from {0} "
+                    "first, or if "
+                    "the VM runs there, use `petal disk attach {1} --gateway {0} --force`",
+                    other.gateway(), request.name()));
+  }
+  return absl::OkStatus();
+}
+
 // Refuses the options of `request` that its gateway, which must exist, would not honour.
 Status CheckAttachOptions(const GlobalState& state, const pb::AdminRequest::AttachDisk& request) {
   if (!pb::Attachment::Protocol_IsValid(request.protocol())) {
@@ -374,6 +395,7 @@ Task<Status> AdminService::Attach(const pb::AdminRequest& request, pb::AdminResp
 
 Task<Status> AdminService::Detach(const pb::AdminRequest& request) {
   const pb::AdminRequest::DetachDisk& detach = request.detach_disk();
+  PETAL_CO_RETURN_IF_ERROR(CheckRemainingAttachment(context_.state, detach));
   PETAL_CO_RETURN_IF_ERROR(co_await Commit(request));
   if (GetDiskName(detach.name()) != detach.name()) co_return absl::OkStatus();
   const auto check = [&](const DiskState& disk) {
