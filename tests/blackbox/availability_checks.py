@@ -79,13 +79,17 @@ def is_moving(record: Record, disk: str, start: float, end: float) -> bool:
     return len({load.nodes[0] for load in list_attached_loads(record, disk, start, end)}) > 1
 
 
+def find_unlink_time(record: Record, clone: str) -> float:
+    return min((event.end for event in record.list_events("flatten")
+                if event.disk == clone and not event.error), default=math.inf)
+
+
 def list_segment_exemptions(record: Record, topology: Topology, gateway: str,
                             disk: str) -> dict[int, list[Interval]]:
     """Until it is flattened, a clone also needs the same segment of its parent."""
     by_segment = topology.list_unavailable_intervals(record, gateway, disk)
     if parent := record.find_parent(disk):
-        unlink_time = min((event.end for event in record.list_events("flatten")
-                           if event.disk == disk and not event.error), default=math.inf)
+        unlink_time = find_unlink_time(record, disk)
         inherited = list_segment_exemptions(record, topology, gateway, parent[0])
         for segment, intervals in inherited.items():
             by_segment[segment] += [(start, min(end, unlink_time)) for start, end in intervals
@@ -234,12 +238,39 @@ def may_lack_outcome(record: Record, disk: str, write: Request) -> bool:
                    for crash in record.list_events("crash")))
 
 
+@functools.cache
+def list_ancestor_blocks(record: Record, disk: str) -> set[int]:
+    """Returns the blocks in which an ancestor of `disk` may have data."""
+    parent = record.find_parent(disk)
+    if parent is None:
+        return set()
+    clone_time = next(event.end for event in record.list_events("disk") if event.disk == disk)
+    return list_ancestor_blocks(record, parent[0]) | {
+        block for request in record.list_requests(parent[0])
+        if request.kind in ("write", "zero") and request.start < clone_time
+        for block in request.blocks}
+
+
+def may_add_whiteouts(record: Record, trim: Request) -> bool:
+    """Returns whether `trim` may need space to hide an ancestor's data; see docs/capacity.md."""
+    disk = record.clients[trim.client_id].disk
+    if (find_unlink_time(record, disk) < trim.start
+            or list_ancestor_blocks(record, disk).isdisjoint(trim.blocks)):
+        return False
+    snapshot_time = max((event.end for event in record.list_events("snapshot")
+                         if event.disk == disk and event.start < trim.end), default=-math.inf)
+    unshared_blocks = {block for write in record.list_requests(disk)
+                       if write.kind == "write" and not write.error
+                       and snapshot_time < write.start and write.end < trim.start
+                       for block in write.blocks}
+    return not unshared_blocks.issuperset(trim.blocks)
+
+
 def is_error_expected(record: Record, request: Request, crashes: list[Event],
                       full_intervals: list[Event]) -> bool:
     if request.error == NO_SPACE:
-        # A clone's trim stores whiteouts; see docs/capacity.md.
-        is_clone = record.find_parent(record.clients[request.client_id].disk) is not None
-        needs_space = request.kind in ("write", "zero") or (request.kind == "trim" and is_clone)
+        needs_space = request.kind in ("write", "zero") or (
+            request.kind == "trim" and may_add_whiteouts(record, request))
         return needs_space and any(
             full.overlaps(request.start, request.end) for full in full_intervals)
     if request.error in (CLOSED_BY_CLIENT, UNANSWERED):

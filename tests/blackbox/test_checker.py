@@ -197,12 +197,30 @@ def test_full_devices(requests, expected):
     assert find_failed_checks(requests, [Event("full", 1, 5)]) == expected
 
 
+CLONE_EVENTS = [SNAPSHOT, Event("disk", 32, 33, "clone", parent="disk@first"),
+                Event("load", 34, 99, "clone", nodes=["gateway-0"], client_id=CLONE_OWNER)]
+
+
+@pytest.mark.parametrize("first_cell, clone_requests, events, is_accepted", [
+    (0, [], [], True),
+    (CELLS_PER_STRIPE, [], [], False),
+    (0, [], [Event("flatten", 34, 35, "clone")], False),
+    (0, [], [Event("flatten", 34, 39, "clone")], True),
+    (0, [make_write(8, 34, 35, client_id=CLONE_OWNER)], [], False),
+    (0, [make_write(8, 34, 35, client_id=CLONE_OWNER)],
+     [Event("snapshot", 35, 36, "clone", "second")], True)])
+def test_clone_trim_is_refused_only_for_new_whiteouts(first_cell, clone_requests, events,
+                                                      is_accepted):
+    requests = [make_write(7, 1, 2), make_snapshot_read(7, ZERO), *clone_requests,
+                Request(CLONE_OWNER, "trim", first_cell, 4, 38, 39, NO_SPACE)]
+    failed_checks = find_failed_checks(requests, [*CLONE_EVENTS, Event("full", 37, 50), *events])
+    assert ("unexpected error" not in failed_checks) == is_accepted
+
+
 @pytest.mark.parametrize("full_start, read_value, expected", [
     (37, 7, set()), (37, ZERO, {"linearizability"}), (45, 7, {"unexpected error"})])
 def test_clone_trim_is_refused_only_when_full_and_changes_nothing(full_start, read_value, expected):
-    events = [SNAPSHOT, Event("disk", 32, 33, "clone", parent="disk@first"),
-              Event("load", 34, 99, "clone", nodes=["gateway-0"], client_id=CLONE_OWNER),
-              Event("full", full_start, 50)]
+    events = [*CLONE_EVENTS, Event("full", full_start, 50)]
     requests = [make_write(7, 1, 2), make_snapshot_read(7, ZERO),
                 Request(CLONE_OWNER, "trim", 0, 4, 38, 39, NO_SPACE),
                 make_read(read_value, 40, 41, CLONE_OWNER)]
