@@ -142,8 +142,14 @@ def test_scrub_repairs_two_damaged_copies(new_cluster: LocalCluster) -> None:
         flip_bits(cluster, server)
     result = cluster.scrub_disk("vm")
     assert result["verified_bytes"] == 3 * PATTERN_LENGTH
-    assert result["damaged_block_count"] == 2 * len(DAMAGED_OFFSETS)
-    assert cluster.scrub_disk("vm")["damaged_block_count"] == 0
+    # A replica that finds its damage through its peer's request may repair it before its own scrub.
+    assert len(DAMAGED_OFFSETS) <= result["damaged_block_count"] <= 2 * len(DAMAGED_OFFSETS)
+    assert result["unrestored_block_count"] == 0
+    result = cluster.scrub_disk("vm")
+    assert (result["verified_bytes"], result["damaged_block_count"]) == (3 * PATTERN_LENGTH, 0)
+
+    flip_bits(cluster, "storage-2")
+    assert cluster.scrub_disk("vm")["damaged_block_count"] == len(DAMAGED_OFFSETS)
     cluster.stop_node("storage-2")
     assert has_pattern(uri, seed=1)
 
