@@ -92,8 +92,8 @@ struct Request {
   bool is_started = false;
   // When a later request last moved ahead of it.
   Time overtake_time;
-  // Set by RequestPipeline::SuspendWrite: how long its requester's last confirmation took, and when
-  // it stops waiting for another.
+  // Set by ConfirmationStage::SuspendWrite: how long its requester's last confirmation took, and
+  // when it stops waiting for another.
   Duration confirmation_duration{};
   Time suspension_deadline = Time::max();
   // It was overtaken during its preparation, and must repeat that.
@@ -141,6 +141,12 @@ struct Request {
   bool is_merged = false;
 
   std::unique_ptr<RestoredBuffers> restored_buffers;
+
+  // Records the result of a pending part, and returns whether it was the last.
+  bool FinishPart(const Status& part_status) {
+    status.Update(part_status);
+    return --pending_part_count == 0;
+  }
 
   bool IsWrite() const { return kind != Kind::kRead && kind != Kind::kExtents; }
   bool HasOwnData() const { return write_data.size() == length; }

@@ -156,33 +156,15 @@ void RestoreRequest(pb::SavedRequest& saved, Request& request) {
 
 }  // namespace
 
-void RequestPipeline::SaveState(pb::SavedPipeline& saved) const {
-  std::set<const Request*> requests_with_segment_writes;
-  for (uint32_t index = 0; index < segments_.size(); ++index) {
-    for (const SegmentWrite& write : segments_[index].GetWrites()) {
-      SaveSegmentWrite(index, write, *saved.add_segment_writes());
-      requests_with_segment_writes.insert(write.request);
-    }
-  }
+void RequestPool::SaveState(const std::set<const Request*>& requests_with_segment_writes,
+                            pb::SavedPipeline& saved) const {
   for (const Request& request : requests_.GetObjects()) {
     if (!request.IsSavable()) continue;
     SaveRequest(request, requests_with_segment_writes.contains(&request), *saved.add_requests());
   }
-  SaveRequestIds(lock_.ListRequests(), *saved.mutable_locked_requests());
-  SaveRequestIds(held_writes_, *saved.mutable_held_writes());
-  for (const auto& [request, time] : suspended_writes_) {
-    pb::SavedPipeline::SuspendedWrite& write = *saved.add_suspended_writes();
-    write.set_request(request->id);
-    write.set_required_open_time(SaveTime(time));
-  }
-  saved.set_tenure(tenure_);
-  saved.set_disk_size(disk_size_);
-  saved.set_head_layer(head_layer_);
-  saved.set_head_write_count(head_write_count_);
-  saved.set_older_write_count(older_write_count_);
 }
 
-void RequestPipeline::RestoreState(pb::SavedPipeline& saved) {
+void RequestPool::RestoreState(pb::SavedPipeline& saved) {
   for (pb::SavedRequest& saved_request : *saved.mutable_requests()) {
     Request& request = requests_.Acquire();
     RestoreRequest(saved_request, request);
@@ -199,8 +181,39 @@ void RequestPipeline::RestoreState(pb::SavedPipeline& saved) {
                   request);
     }
   }
+}
+
+std::vector<Request*> RequestPool::FinishRestoring() {
+  std::vector<Request*> snapshot_reads;
+  for (const auto& [id, request] : std::exchange(restored_requests_, {})) {
+    if (request->IsWrite()) continue;
+    if (request->kind == Request::Kind::kRead && request->read_buffer.empty()) {
+      std::string& data = request->restored_buffers->data;
+      data.resize(request->length);
+      request->read_buffer = {reinterpret_cast<uint8_t*>(data.data()), data.size()};
+    }
+    if (request->layer != kTopLayer && request->admission_time != Time::max())
+      snapshot_reads.push_back(request);
+  }
+  return snapshot_reads;
+}
+
+std::set<const Request*> ReplicationStage::SaveState(pb::SavedPipeline& saved) const {
+  saved.set_tenure(tenure_);
+  std::set<const Request*> requests_with_segment_writes;
+  for (uint32_t index = 0; index < segments_.size(); ++index) {
+    for (const SegmentWrite& write : segments_[index].GetWrites()) {
+      SaveSegmentWrite(index, write, *saved.add_segment_writes());
+      requests_with_segment_writes.insert(write.request);
+    }
+  }
+  return requests_with_segment_writes;
+}
+
+void ReplicationStage::RestoreState(const pb::SavedPipeline& saved) {
+  tenure_ = saved.tenure();
   for (const pb::SavedSegmentWrite& write : saved.segment_writes()) {
-    Request& request = GetRestoredRequest(write.request());
+    Request& request = stages_.pool.GetRestoredRequest(write.request());
     segments_.at(write.blocks().segment())
         .RestoreWrite({.blocks = RestoreBlocks(write.blocks()),
                        .layer = write.layer(),
@@ -211,18 +224,81 @@ void RequestPipeline::RestoreState(pb::SavedPipeline& saved) {
                        .is_sent = write.is_sent(),
                        .outcome = static_cast<SegmentWrite::Outcome>(write.outcome())});
   }
-  for (const DiskRequestId id : saved.locked_requests()) lock_.Acquire(GetRestoredRequest(id));
-  for (const DiskRequestId id : saved.held_writes())
-    held_writes_.push_back(&GetRestoredRequest(id));
+}
+
+void OrderingStage::SaveState(pb::SavedPipeline& saved) const {
+  SaveRequestIds(lock_.ListRequests(), *saved.mutable_locked_requests());
+}
+
+void OrderingStage::RestoreState(const pb::SavedPipeline& saved) {
+  for (const DiskRequestId id : saved.locked_requests())
+    lock_.Acquire(stages_.pool.GetRestoredRequest(id));
+}
+
+std::vector<Request*> OrderingStage::QueueRestoredRequests() {
+  std::vector<Request*> withdrawn_writes;
+  for (Request* request : lock_.ListRequests()) {
+    request->is_started = request->IsIssuedWrite();
+    if (!request->is_started) {
+      if (request->blocker_count == 0) ready_.push_back(request);
+    } else if (request->pending_part_count == 0 &&
+               std::ranges::count(stages_.cut.GetHeldWrites(), request) == 0) {
+      withdrawn_writes.push_back(request);
+    }
+  }
+  for (Request* read : stages_.pool.FinishRestoring()) ready_.push_back(read);
+  return withdrawn_writes;
+}
+
+void ConfirmationStage::SaveState(pb::SavedPipeline& saved) const {
+  for (const auto& [request, time] : suspended_writes_) {
+    pb::SavedPipeline::SuspendedWrite& write = *saved.add_suspended_writes();
+    write.set_request(request->id);
+    write.set_required_open_time(SaveTime(time));
+  }
+}
+
+void ConfirmationStage::RestoreState(const pb::SavedPipeline& saved) {
   for (const pb::SavedPipeline::SuspendedWrite& write : saved.suspended_writes()) {
-    suspended_writes_.emplace_back(&GetRestoredRequest(write.request()),
+    suspended_writes_.emplace_back(&stages_.pool.GetRestoredRequest(write.request()),
                                    RestoreTime(write.required_open_time()));
   }
-  tenure_ = saved.tenure();
-  disk_size_ = saved.disk_size();
+}
+
+void ConfirmationStage::NotifyRestoredRequesters() {
+  for (const auto& [request, time] : suspended_writes_) request->requester->HandleSuspendedWrite();
+}
+
+void CutStage::SaveState(pb::SavedPipeline& saved) const {
+  SaveRequestIds(held_writes_, *saved.mutable_held_writes());
+  saved.set_head_layer(head_layer_);
+  saved.set_head_write_count(head_write_count_);
+  saved.set_older_write_count(older_write_count_);
+}
+
+void CutStage::RestoreState(const pb::SavedPipeline& saved) {
+  for (const DiskRequestId id : saved.held_writes())
+    held_writes_.push_back(&stages_.pool.GetRestoredRequest(id));
   head_layer_ = saved.head_layer();
   head_write_count_ = saved.head_write_count();
   older_write_count_ = saved.older_write_count();
+}
+
+void RequestPipeline::SaveState(pb::SavedPipeline& saved) const {
+  stages_.pool.SaveState(stages_.replication.SaveState(saved), saved);
+  stages_.ordering.SaveState(saved);
+  stages_.cut.SaveState(saved);
+  stages_.confirmation.SaveState(saved);
+  saved.set_disk_size(stages_.partial_block.GetDiskSize());
+}
+
+void RequestPipeline::RestoreState(pb::SavedPipeline& saved) {
+  stages_.pool.RestoreState(saved);
+  stages_.replication.RestoreState(saved);
+  stages_.ordering.RestoreState(saved);
+  stages_.cut.RestoreState(saved);
+  stages_.confirmation.RestoreState(saved);
+  SetDiskSize(saved.disk_size());
 }
 
 void RequestPipeline::AdoptRequest(DiskRequestId id, MutableByteSpan read_buffer,
@@ -239,35 +315,16 @@ void RequestPipeline::AdoptRequest(DiskRequestId id, MutableByteSpan read_buffer
 }
 
 void RequestPipeline::ResumeRestoredRequests() {
-  std::vector<Request*> withdrawn_writes;
-  for (Request* request : lock_.ListRequests()) {
-    request->is_started = request->IsIssuedWrite();
-    if (!request->is_started) {
-      if (request->blocker_count == 0) ready_.push_back(request);
-    } else if (request->pending_part_count == 0 && std::ranges::count(held_writes_, request) == 0) {
-      withdrawn_writes.push_back(request);
-    }
-  }
-  for (const auto& [id, request] : std::exchange(restored_requests_, {})) {
-    if (request->IsWrite()) continue;
-    if (request->kind == Request::Kind::kRead && request->read_buffer.empty()) {
-      std::string& data = request->restored_buffers->data;
-      data.resize(request->length);
-      request->read_buffer = {reinterpret_cast<uint8_t*>(data.data()), data.size()};
-    }
-    // An admitted read of a snapshot is in no queue.
-    if (request->layer != kTopLayer && request->admission_time != Time::max())
-      ready_.push_back(request);
-  }
+  const std::vector<Request*> withdrawn_writes = stages_.ordering.QueueRestoredRequests();
   if (!HasRequests()) return;
   for (Request* request : withdrawn_writes) {
     request->status = absl::ResourceExhaustedError("the segment has no space");
-    RestartWrite(*request);
+    stages_.space.RestartWrite(*request);
   }
-  for (const auto& [request, time] : suspended_writes_) request->requester->HandleSuspendedWrite();
-  StartReadyRequests();
-  PollSuspendedWrites();
-  ScheduleOvertaking(Duration::zero());
+  stages_.confirmation.NotifyRestoredRequesters();
+  stages_.ordering.StartReadyRequests();
+  stages_.confirmation.PollSuspendedWrites();
+  stages_.ordering.ScheduleOvertaking(Duration::zero());
 }
 
 }  // namespace petal
