@@ -26,13 +26,14 @@ void BlockReader::Read(SegmentId segment, const BlockIndex& index, Layer layer, 
   request.on_data = std::move(on_done);
   if (IsValidRange(blocks) && blocks.GetCount() <= BlockStore::kMaxTransferBlocks) {
     request.slots.resize(blocks.GetCount());
-    index.VisitPages(blocks, [&](const IndexPage& page, uint64_t base, const BlockMask& mask) {
-      mask.ForEach([&](uint32_t offset) {
-        const uint64_t block = base + offset;
-        request.slots[block - blocks.begin] = {block, page.FindVisible(offset, layer)};
-      });
-      return true;
-    });
+    IndexView(index).VisitPages(
+        blocks, [&](const IndexPage& page, uint64_t base, const BlockMask& mask) {
+          mask.ForEach([&](uint32_t offset) {
+            const uint64_t block = base + offset;
+            request.slots[block - blocks.begin] = {block, page.FindVisible(offset, layer)};
+          });
+          return true;
+        });
   } else {
     request.status = absl::InvalidArgumentError(
         fmt::format("cannot read blocks [{}, {}) in one request", blocks.begin, blocks.end));

@@ -252,14 +252,27 @@ class LoggedBlockStore final : public BlockStore {
     return blockstore::FindRangeEnd(GetIndex(segment), ClampRange(blocks), tombstones,
                                     max_record_count);
   }
-  Layer FindHighestLayer(SegmentId segment) const override {
-    Layer highest = 0;
-    GetIndex(segment).VisitRuns({0, kSegmentBlockLimit}, [&](const IndexPage& page, BlockRange) {
-      for (const PageLayer& layer : page.GetLayers()) highest = std::max(highest, layer.layer);
-      return true;
-    });
-    return highest;
+  RecordBounds FindRecordBounds(SegmentId segment) const override {
+    RecordBounds bounds;
+    GetIndex(segment).VisitRuns(
+        {0, kSegmentBlockLimit}, [&](const IndexPage& page, BlockRange blocks) {
+          bounds.has_records = true;
+          for (const PageLayer& layer : page.GetLayers()) {
+            bounds.highest_layer = std::max(bounds.highest_layer, layer.layer);
+            if (!layer.stored.IsEmpty())
+              bounds.end_block = std::max(bounds.end_block, blocks.begin + layer.stored.FindEnd());
+          }
+          return true;
+        });
+    return bounds;
   }
+  bool IsIndexResident(SegmentId, BlockRange) const override { return true; }
+  BlockRange GetIndexPrefix(SegmentId, BlockRange blocks) const override { return blocks; }
+  void LoadIndex(SegmentId, BlockRange, IndexCallback on_done) override {
+    log_.WaitDurable(
+        [on_done = std::move(on_done)](const Status&) mutable { on_done(IndexPin()); });
+  }
+  Status RequestIndex(SegmentId, BlockRange) override { return absl::OkStatus(); }
   std::vector<AllocatedExtent> GetExtents(SegmentId segment, Layer layer, BlockRange blocks,
                                           Layer head_layer) const override {
     return blockstore::GetExtents(GetIndex(segment), GetLayers(segment), layer, ClampRange(blocks),
@@ -271,7 +284,8 @@ class LoggedBlockStore final : public BlockStore {
   }
   SnapshotUsage MeasureSnapshots(SegmentId segment, std::span<const Layer> layers,
                                  uint64_t first_block) const override {
-    return blockstore::MeasureSnapshots(GetIndex(segment), layers, first_block);
+    return blockstore::MeasureSnapshots(GetIndex(segment), layers,
+                                        {first_block, kSegmentBlockLimit});
   }
 
  private:

@@ -66,6 +66,7 @@ class BlockStore {
   // `data` is valid during the call.
   using ReadCallback = absl::AnyInvocable<void(const Status&, ByteSpan data)>;
   using RecordsCallback = absl::AnyInvocable<void(StatusOr<RecordSet>)>;
+  using IndexCallback = absl::AnyInvocable<void(StatusOr<IndexPin>)>;
 
   // The most blocks in one Write or Read, and the most kData records in one Install.
   static constexpr uint64_t kMaxTransferBlocks = 1024;
@@ -135,8 +136,14 @@ class BlockStore {
   // In the order of the mutations.
   virtual const std::deque<Change>& GetChanges(SegmentId segment) const = 0;
   virtual const LayerSet& GetLayers(SegmentId segment) const = 0;
-  // Of any record or tombstone; 0 without one. It scans the replica's index.
-  virtual Layer FindHighestLayer(SegmentId segment) const = 0;
+  struct RecordBounds {
+    bool has_records = false;  // Including tombstones.
+    Layer highest_layer = 0;   // Including tombstones.
+    uint64_t end_block = 0;    // Only tombstones lie at or above it.
+  };
+  // Scans the replica's index in memory. The bounds may still include records that a mutation has
+  // just removed, unless that was DeleteReplica.
+  virtual RecordBounds FindRecordBounds(SegmentId segment) const = 0;
   // Bytes of block data in all layers.
   virtual uint64_t GetUsedBytes(SegmentId segment) const = 0;
 
@@ -194,6 +201,18 @@ class BlockStore {
   virtual void ReadRecords(SegmentId segment, std::span<const BlockRange> ranges,
                            Tombstones tombstones, RecordsCallback on_done) = 0;
 
+  // Queries. They require that the index of their blocks is resident. Those that return a prefix
+  // require that only of the first block, and end where the index is not resident. A resident index
+  // stays so until control returns to the event loop. See also index_loading.h.
+
+  virtual bool IsIndexResident(SegmentId segment, BlockRange blocks) const = 0;
+  // Returns a prefix of `blocks`, non-empty if they are, whose index takes a few reads at most.
+  virtual BlockRange GetIndexPrefix(SegmentId segment, BlockRange blocks) const = 0;
+  // Makes the index of `blocks` resident for the lifetime of the pin.
+  virtual void LoadIndex(SegmentId segment, BlockRange blocks, IndexCallback on_done) = 0;
+  // Fails with Unavailable unless the index of `blocks` is resident, and then loads it for a retry.
+  virtual Status RequestIndex(SegmentId segment, BlockRange blocks) = 0;
+
   // As ReadRecords with kHidingData, from the index alone: it neither reads nor verifies data.
   virtual std::vector<BlockRecord> ListRecords(SegmentId segment, BlockRange blocks) const = 0;
 
@@ -201,7 +220,8 @@ class BlockStore {
   virtual std::vector<ZeroRun> ListZeroRuns(SegmentId segment, BlockRange blocks,
                                             size_t max_run_count) const = 0;
 
-  // Returns the blocks with a record that was installed as kDamaged, ascending.
+  // Returns the blocks with a record that was installed as kDamaged, ascending. It needs no
+  // resident index, but without one includes nearby blocks.
   virtual std::vector<BlockRange> ListDamagedBlocks(SegmentId segment) const = 0;
 
   struct RangeEnd {

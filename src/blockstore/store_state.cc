@@ -2,9 +2,6 @@
 
 #include <numeric>
 
-#include "base/coverage.h"
-#include "blockstore/index/index_queries.h"
-#include "blockstore/index/layer_groups.h"
 #include "blockstore/run_in_parallel.h"
 
 namespace petal::blockstore {
@@ -22,14 +19,8 @@ uint64_t GetReplicaImageSize(const Replica& replica) {
          replica.changes.size() * kEncodedChangeSize + replica.index.GetEncodedSize();
 }
 
-// Moves an existing record with the checksum of the kDamaged `record` from `index` to `record`.
-// Only the records in `layers` are candidates.
-void TakeMatchingEntry(BlockIndex& index, LayerRange layers, IndexRecord& record) {
-  const std::optional<Layer> layer =
-      FindChecksum(index, record.block, layers, record.entry.checksum);
-  if (!layer.has_value() || !FindRecord(index, record.block, *layer).HasData()) return;
-  MarkCovered("blockstore.damaged_record_keeps_data");
-  record.entry = index.Put(record.block, *layer, record.entry);
+std::vector<IndexRecord> ReadIndexRecords(ByteReader& reader) {
+  return reader.ReadArray<IndexRecord>(reader.GetRemainingSize() / sizeof(IndexRecord));
 }
 
 // The other types leave the index and the layers alone, or, as kReplicaImage, replace them whole.
@@ -116,6 +107,16 @@ void StoreState::ApplyDeferredWrites(Replica& replica, FreeQueue& freed) {
   replica.index.Write(writes, replica.layers, freed);
 }
 
+void StoreState::ApplyToIndex(IndexMutation mutation, std::span<const IndexRecord> records,
+                              Replica& replica, FreeQueue& freed) {
+  mutation.has_gap = !replica.progress.IsComplete();
+  if (is_replaying_ && mutation.type == RecordType::kWrite) {
+    replica.deferred_writes.insert(replica.deferred_writes.end(), records.begin(), records.end());
+  } else {
+    ApplyMutation(mutation, records, replica.layers, replica.index, freed);
+  }
+}
+
 // Recovery applies mutations to replicas whose images are still to come. Their effect on such a
 // part may be wrong, and the image then replaces that part whole.
 bool StoreState::ApplyToReplica(RecordType type, ByteReader& reader, Replica& replica,
@@ -140,18 +141,11 @@ bool StoreState::ApplyToReplica(RecordType type, ByteReader& reader, Replica& re
     case RecordType::kCompact: {
       const auto blocks = reader.Read<BlockRange>();
       if (!IsValidRange(blocks)) return false;
-      replica.index.EraseHidden(blocks, replica.layers, freed);
-      if (type == RecordType::kCompact) {
-        replica.index.Compact(blocks, replica.layers, !replica.progress.IsComplete());
-      }
+      ApplyToIndex({type, blocks}, {}, replica, freed);
       return true;
     }
     case RecordType::kRelocate:
-      while (reader.GetRemainingSize() >= sizeof(IndexRecord)) {
-        const auto record = reader.Read<IndexRecord>();
-        const IndexEntry former = replica.index.Put(record.block, record.layer, record.entry);
-        if (former.HasData()) freed.Add(former);
-      }
+      ApplyToIndex({type, {0, kSegmentBlockLimit}}, ReadIndexRecords(reader), replica, freed);
       return true;
     case RecordType::kReplicaImage:
       replica = Replica{ReadProgress(reader), ReadLayers(reader)};
@@ -177,16 +171,16 @@ bool StoreState::ApplyWrite(RecordType type, ByteReader& reader, Replica& replic
   if (type == RecordType::kWriteRecords) {
     if (!ApplyInstall(blocks, reader, replica, freed)) return false;
   } else if (type == RecordType::kZero) {
-    replica.index.Zero(blocks, stamp.layer, !replica.progress.IsComplete(), replica.layers, freed);
+    ApplyToIndex({type, blocks, {stamp.layer}}, {}, replica, freed);
   } else if (reader.GetRemainingSize() != blocks.GetCount() * sizeof(IndexEntry)) {
     return false;
   } else {
     written_records_.clear();
-    std::vector<IndexRecord>& records = is_replaying_ ? replica.deferred_writes : written_records_;
     for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
-      records.push_back({static_cast<uint32_t>(block), stamp.layer, reader.Read<IndexEntry>()});
+      written_records_.push_back(
+          {static_cast<uint32_t>(block), stamp.layer, reader.Read<IndexEntry>()});
     }
-    replica.index.Write(written_records_, replica.layers, freed);
+    ApplyToIndex({type, blocks, {stamp.layer}}, written_records_, replica, freed);
   }
   replica.progress.last = stamp.version;
   replica.progress.acknowledged = stamp.acknowledged;
@@ -199,27 +193,10 @@ bool StoreState::ApplyInstall(BlockRange blocks, ByteReader& reader, Replica& re
                               FreeQueue& freed) {
   const auto layers = reader.Read<LayerRange>();
   const auto flags = reader.Read<uint8_t>();
-  auto records = reader.ReadArray<IndexRecord>(reader.GetRemainingSize() / sizeof(IndexRecord));
+  const std::vector<IndexRecord> records = ReadIndexRecords(reader);
   if (!IsValidRange(blocks)) return false;
 
-  // Removing a record must not reveal a hidden one that the background has yet to free.
-  replica.index.EraseHidden(blocks, replica.layers, freed);
-  // Descending, so that a hidden record does not take the data of the one that hides it.
-  for (size_t i = records.size(); i-- > 0;) {
-    IndexRecord& record = records[i];
-    if (record.entry.GetKind() != RecordKind::kDamaged) continue;
-    LayerRange candidates = {record.layer, record.layer + 1};
-    if ((flags & kMatchLayerGroupFlag) != 0) {
-      const LayerRange group = GetLayerGroup(replica.layers, record.layer);
-      candidates = {std::max(group.begin, layers.begin), std::min(group.end, layers.end)};
-    }
-    TakeMatchingEntry(replica.index, candidates, record);
-  }
-  replica.index.Erase(blocks, layers, freed);
-  for (const IndexRecord& record : records) {
-    replica.index.Put(record.block, record.layer, record.entry);
-  }
-  replica.index.EraseHidden(blocks, replica.layers, freed);
+  ApplyToIndex({RecordType::kInstall, blocks, layers, flags}, records, replica, freed);
   if ((flags & kLogChangeFlag) != 0) {
     replica.changes.push_back({replica.progress.last, blocks, layers.begin, ChangeKind::kRepair});
   }

@@ -7,7 +7,7 @@
 #include <memory>
 #include <string>
 
-#include "blockstore/index/block_index.h"
+#include "blockstore/index/index_mutation.h"
 #include "blockstore/log/log_records.h"
 
 namespace petal::blockstore {
@@ -52,6 +52,8 @@ class StoreState {
  private:
   void AddToTotals(SegmentId segment, const Replica& replica, int sign);
   static void ApplyDeferredWrites(Replica& replica, FreeQueue& freed);
+  void ApplyToIndex(IndexMutation mutation, std::span<const IndexRecord> records, Replica& replica,
+                    FreeQueue& freed);
   bool ApplyToReplica(RecordType type, ByteReader& reader, Replica& replica, FreeQueue& freed);
   bool ApplyWrite(RecordType type, ByteReader& reader, Replica& replica, FreeQueue& freed);
   bool ApplyInstall(BlockRange blocks, ByteReader& reader, Replica& replica, FreeQueue& freed);

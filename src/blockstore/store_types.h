@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -75,6 +76,9 @@ struct WriteStamp {
   Version acknowledged;
   Layer layer = 0;
 };
+
+// Keeps a part of a replica's index in memory.
+using IndexPin = std::shared_ptr<const BlockRange>;
 
 struct StoreUsage {
   uint64_t capacity_bytes = 0;  // Space for block data.

@@ -11,6 +11,7 @@
 #include "base/coverage.h"
 #include "blockstore/block_buffer.h"
 #include "blockstore/device_format.h"
+#include "blockstore/index_loading.h"
 #include "protocol/peer_probe.h"
 
 namespace petal {
@@ -64,10 +65,16 @@ Task<bool> DeviceMonitor::HasIntactData() {
     const uint64_t block_count = store.GetUsedBytes(segment) / kBlockSize;
     for (; record_index < block_count; record_index += interval) {
       BlockRange blocks{0, kSegmentBlockLimit};
-      if (record_index != 0)
+      if (!store.IsIndexResident(segment, blocks)) {
+        blocks.begin = store.FindRecordBounds(segment).end_block * record_index / block_count;
+      } else if (record_index != 0) {
         blocks.begin =
             store.FindRangeEnd(segment, blocks, Tombstones::kHidingData, record_index).end;
+      }
       if (blocks.GetCount() == 0) continue;
+      const Status loaded =
+          co_await LoadIndexPrefix(context_.node.loop, store, segment, blocks.begin);
+      if (!loaded.ok()) continue;
       blocks.end = store.FindRangeEnd(segment, blocks, Tombstones::kHidingData, 1).end;
       Future<StatusOr<RecordSet>> read(context_.node.loop);
       store.ReadRecords(segment, {&blocks, 1}, Tombstones::kHidingData, read.GetSetter());

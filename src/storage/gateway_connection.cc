@@ -137,6 +137,21 @@ std::string ListExtents(const Replica& replica, const IoRequest& request, ByteSp
   return payload;
 }
 
+size_t GetDeferredBytes(const IoRequest& request, ByteSpan data) {
+  return std::max<size_t>(GetChargedBytes(request), data.size());
+}
+
+// Returns the blocks whose index must be resident to execute `request`.
+BlockRange GetQueriedBlocks(const BlockStore& blocks, const IoRequest& request) {
+  const IoOperation operation = request.tag.operation;
+  if (!IsReadOperation(operation) ||
+      (operation == IoOperation::kRead && (request.flags & IoRequest::kCloneFlag) == 0)) {
+    return {};
+  }
+  return ListsChanges(request) ? blocks.GetIndexPrefix(request.tag.segment, request.blocks)
+                               : request.blocks;
+}
+
 }  // namespace
 
 Channel::Handlers GatewayConnection::CreateHandlers(StoreSet& stores, Channel& channel) {
@@ -196,16 +211,39 @@ void GatewayConnection::HandleRequest(Channel& channel, const IoRequest& request
 
 Callback GatewayConnection::DeferRequest(LocalStore& store, const IoRequest& request, ByteSpan data,
                                          Time arrival_time) {
-  const size_t byte_count = std::max<size_t>(GetChargedBytes(request), data.size());
-  pending_bytes_ += byte_count;
-  return [self = shared_from_this(), &store, request, byte_count,
+  pending_bytes_ += GetDeferredBytes(request, data);
+  return [self = shared_from_this(), &store, request,
           copy = std::vector<uint8_t>(data.begin(), data.end()), arrival_time] {
-    self->pending_bytes_ -= byte_count;
-    const auto channel = self->channel_.lock();
-    if (channel == nullptr || !channel->IsOpen()) return;
-    self->DispatchRequest(*channel, &store, request, copy, arrival_time, /*was_queued=*/true);
-    self->UpdateFlowControl(*channel);
+    self->ResumeRequest(store, request, copy, arrival_time, /*may_execute=*/true);
   };
+}
+
+bool GatewayConnection::DeferUntilIndexIsResident(LocalStore& store, const IoRequest& request,
+                                                  ByteSpan data, Time arrival_time) {
+  const BlockRange blocks = GetQueriedBlocks(store.GetBlocks(), request);
+  if (blocks.GetCount() == 0 || store.GetBlocks().IsIndexResident(request.tag.segment, blocks))
+    return false;
+  store.GetBlocks().LoadIndex(request.tag.segment, blocks,
+                              [self = shared_from_this(), &store, request,
+                               copy = std::vector<uint8_t>(data.begin(), data.end()),
+                               arrival_time](const StatusOr<IndexPin>& pin) {
+                                self->ResumeRequest(store, request, copy, arrival_time, pin.ok());
+                              });
+  pending_bytes_ += GetDeferredBytes(request, data);
+  return true;
+}
+
+void GatewayConnection::ResumeRequest(LocalStore& store, const IoRequest& request, ByteSpan data,
+                                      Time arrival_time, bool may_execute) {
+  pending_bytes_ -= GetDeferredBytes(request, data);
+  const auto channel = channel_.lock();
+  if (channel == nullptr || !channel->IsOpen()) return;
+  if (may_execute) {
+    DispatchRequest(*channel, &store, request, data, arrival_time, /*was_queued=*/true);
+  } else {
+    SendReply(*channel, &store, {request.tag, IoResult::kRetry});
+  }
+  UpdateFlowControl(*channel);
 }
 
 // A request is admitted again after any queueing, because a seal or a new view may have arrived.
@@ -252,6 +290,7 @@ void GatewayConnection::DispatchRequest(Channel& channel, LocalStore* store,
     return scheduler.Enqueue(GetCost(request), this,
                              DeferRequest(*store, request, data, arrival_time));
   }
+  if (DeferUntilIndexIsResident(*store, request, data, arrival_time)) return;
 
   const uint16_t flags = replica->IsSealed() || is_snapshot_read ? 0 : IoReply::kGrantsLeaseFlag;
   switch (tag.operation) {

@@ -38,6 +38,12 @@ class GatewayConnection : public std::enable_shared_from_this<GatewayConnection>
   // Returns a callback that dispatches a copy of the request.
   Callback DeferRequest(LocalStore& store, const IoRequest& request, ByteSpan data,
                         Time arrival_time);
+  // Returns false, and does nothing, if the request can be executed now.
+  bool DeferUntilIndexIsResident(LocalStore& store, const IoRequest& request, ByteSpan data,
+                                 Time arrival_time);
+  // Dispatches a deferred request if `may_execute`, and otherwise asks for a retry.
+  void ResumeRequest(LocalStore& store, const IoRequest& request, ByteSpan data, Time arrival_time,
+                     bool may_execute);
   void DispatchRequest(Channel& channel, LocalStore* store, const IoRequest& request, ByteSpan data,
                        Time arrival_time, bool was_queued);
   void HandleClose();

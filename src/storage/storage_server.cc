@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.h"
+#include "blockstore/index_loading.h"
 #include "protocol/channel_listener.h"
 #include "protocol/conversions.h"
 #include "protocol/leader_link.h"
@@ -331,9 +332,8 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       if (store != nullptr)
         store->GetScrubber().HandleRequest(request.scrub(), std::move(responder));
     } else if (request.has_measure_snapshots()) {
-      const pb::MeasureSnapshots& query = request.measure_snapshots();
-      responder.Send(AnswerMeasureSnapshots(
-          stores_.FindReplica(query.store(), Decode(query.segment())), query));
+      tasks_.Spawn(AnswerIndexQuery(request.measure_snapshots(), std::move(responder),
+                                    AnswerMeasureSnapshots));
     } else if (request.has_recovery()) {
       recovery_records_.HandleRequest(request.recovery(), std::move(responder));
     } else if (request.has_measure_load()) {
@@ -352,6 +352,21 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
                            2 * node_.GetTiming().heartbeat_interval;
   }
 
+  template <typename Query>
+  Task<> AnswerIndexQuery(Query query, Responder responder,
+                          CallResult (*answer)(const Replica&, const Query&)) {
+    const SegmentId segment = Decode(query.segment());
+    if (LocalStore* store = stores_.FindStore(query.store())) {
+      const Status loaded =
+          co_await LoadIndexPrefix(node_.loop, store->GetBlocks(), segment, query.first_block());
+      if (!loaded.ok()) co_return responder.Send(loaded);
+    }
+    const Replica* replica = stores_.FindReplica(query.store(), segment);
+    if (replica == nullptr)
+      co_return responder.Send(absl::UnavailableError("the store has no such replica"));
+    responder.Send(answer(*replica, query));
+  }
+
   // `gateway` has relayed the request, unless it is empty. Only a segment's owner may see its data.
   void HandlePeerRequest(const pb::Request& request, Responder responder,
                          const std::string& gateway = "") {
@@ -368,8 +383,8 @@ class StorageNode final : public StorageServer, private LeaderLink::Delegate {
       const Replica* source = find_source(request.list_tail());
       if (source != nullptr) responder.Send(ListTailWrites(*source, request.list_tail()));
     } else if (request.has_list_records()) {
-      const Replica* source = find_source(request.list_records());
-      if (source != nullptr) responder.Send(ListRecords(*source, request.list_records()));
+      if (find_source(request.list_records()) == nullptr) return;
+      tasks_.Spawn(AnswerIndexQuery(request.list_records(), std::move(responder), ListRecords));
     } else if (request.has_fetch_records()) {
       const Replica* source = find_source(request.fetch_records());
       if (source == nullptr) return;

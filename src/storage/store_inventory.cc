@@ -38,21 +38,6 @@ void AddGenerationEnds(const BlockStore& blocks, SegmentId segment,
   }
 }
 
-uint64_t FindEndBlock(const BlockStore& blocks, SegmentId segment) {
-  uint64_t low = 0;
-  for (uint64_t high = kSegmentBlockLimit; low < high;) {
-    const uint64_t middle = low + (high - low) / 2;
-    const BlockStore::RangeEnd prefix =
-        blocks.FindRangeEnd(segment, {middle, high}, Tombstones::kHidingData, 1);
-    if (prefix.record_count == 0 && prefix.end == high) {
-      high = middle;
-    } else {
-      low = middle + 1;
-    }
-  }
-  return low;
-}
-
 }  // namespace
 
 pb::StoreInventory::Replica DescribeStoredReplica(LocalStore& store, SegmentId segment) {
@@ -62,7 +47,7 @@ pb::StoreInventory::Replica DescribeStoredReplica(LocalStore& store, SegmentId s
   *description.mutable_progress() = Encode(blocks.GetProgress(segment));
   *description.mutable_layers() = Encode(blocks.GetLayers(segment));
   *description.mutable_content_version() = Encode(FindContentVersion(blocks, segment));
-  description.set_end_block(FindEndBlock(blocks, segment));
+  description.set_end_block(blocks.FindRecordBounds(segment).end_block);
   AddGenerationEnds(blocks, segment, description);
   const Replica* replica = store.FindReplica(segment);
   if (replica != nullptr && !replica->IsSealed()) {

@@ -10,6 +10,14 @@ namespace petal::blockstore {
 
 inline constexpr uint32_t kPageIndexLimit = kSegmentBlockLimit / kPageBlockCount;
 
+inline uint64_t GetPageStart(uint64_t block) { return block - block % kPageBlockCount; }
+
+// The result is empty if the ranges do not overlap.
+inline BlockRange IntersectRanges(BlockRange left, BlockRange right) {
+  const uint64_t begin = std::max(left.begin, right.begin);
+  return {begin, std::max(begin, std::min(left.end, right.end))};
+}
+
 // The records of one replica. Block ranges must end at or below kSegmentBlockLimit. Mutators pass
 // the entries that they remove to `freed`, and take time by the pages that exist in their range.
 class BlockIndex {
@@ -22,21 +30,7 @@ class BlockIndex {
   // Returns the part of `blocks` in the page that starts at `first_block`.
   static BlockMask GetPageMask(uint64_t first_block, BlockRange blocks);
 
-  // Calls `function(page, first_block, mask)` for each page in `blocks` that has records,
-  // ascending, until it returns false. `first_block` is the page's, and `mask` is its part of
-  // `blocks`.
-  template <typename Function>
-  void VisitPages(BlockRange blocks, Function function) const {
-    for (auto run = FindRun(blocks); IsRunWithin(run, blocks); ++run) {
-      const uint64_t end = std::min(GetBlocks(run).end, blocks.end);
-      for (uint64_t first_block = GetFirstPageBlock(run, blocks); first_block < end;
-           first_block += kPageBlockCount) {
-        if (!function(run->second.page, first_block, GetPageMask(first_block, blocks))) return;
-      }
-    }
-  }
-
-  // As VisitPages, but visits consecutive pages of identical tombstones once, and all of them.
+  // See IndexView::VisitDistinctPages.
   template <typename Function>
   void VisitDistinctPages(BlockRange blocks, Function function) const {
     for (auto run = FindRun(blocks); IsRunWithin(run, blocks); ++run) {
@@ -46,14 +40,16 @@ class BlockIndex {
   }
 
   // Calls `function(page, run_blocks)` for each run of identical pages in `blocks`, ascending,
-  // until it returns false. `run_blocks` is the run's part of `blocks`.
+  // until it returns false, and returns false in that case. `run_blocks` is the run's part of
+  // `blocks`.
   template <typename Function>
-  void VisitRuns(BlockRange blocks, Function function) const {
+  bool VisitRuns(BlockRange blocks, Function function) const {
     for (auto run = FindRun(blocks); IsRunWithin(run, blocks); ++run) {
       const BlockRange run_blocks{std::max(GetBlocks(run).begin, blocks.begin),
                                   std::min(GetBlocks(run).end, blocks.end)};
-      if (!function(run->second.page, run_blocks)) return;
+      if (!function(run->second.page, run_blocks)) return false;
     }
+    return true;
   }
 
   // Calls `function(page, first_block)` for the pages with data among the next `max_run_count` runs

@@ -48,6 +48,14 @@ class BlockMask {
     return kSize;
   }
 
+  // Returns the highest member plus 1, or 0.
+  uint32_t FindEnd() const {
+    for (uint32_t i = kWordCount; i-- > 0;) {
+      if (words_[i] != 0) return i * 64 + std::bit_width(words_[i]);
+    }
+    return 0;
+  }
+
   // Calls `function(offset)` for each member, ascending.
   template <typename Function>
   void ForEach(Function function) const {

@@ -44,7 +44,7 @@ std::vector<ZeroRun> ListPageZeroRuns(const IndexPage& page) {
 
 }  // namespace
 
-IndexEntry FindRecord(const BlockIndex& index, uint64_t block, Layer layer) {
+IndexEntry FindRecord(const IndexView& index, uint64_t block, Layer layer) {
   IndexEntry found;
   VisitRecords(index, {block, block + 1}, [&](uint64_t, Layer record_layer, IndexEntry entry) {
     if (record_layer == layer) found = entry;
@@ -52,7 +52,7 @@ IndexEntry FindRecord(const BlockIndex& index, uint64_t block, Layer layer) {
   return found;
 }
 
-std::optional<Layer> FindChecksum(const BlockIndex& index, uint64_t block, LayerRange layers,
+std::optional<Layer> FindChecksum(const IndexView& index, uint64_t block, LayerRange layers,
                                   uint32_t checksum) {
   std::optional<Layer> found;
   VisitRecords(index, {block, block + 1}, [&](uint64_t, Layer layer, IndexEntry entry) {
@@ -64,7 +64,7 @@ std::optional<Layer> FindChecksum(const BlockIndex& index, uint64_t block, Layer
   return found;
 }
 
-BlockStore::RangeEnd FindRangeEnd(const BlockIndex& index, BlockRange blocks, Tombstones tombstones,
+BlockStore::RangeEnd FindRangeEnd(const IndexView& index, BlockRange blocks, Tombstones tombstones,
                                   uint64_t max_record_count) {
   BlockStore::RangeEnd result = {.end = blocks.end};
   const auto add_page = [&](const IndexPage& page, uint64_t first_block, const BlockMask& mask) {
@@ -88,8 +88,7 @@ BlockStore::RangeEnd FindRangeEnd(const BlockIndex& index, BlockRange blocks, To
   return result;
 }
 
-std::vector<ZeroRun> ListZeroRuns(const BlockIndex& index, BlockRange blocks,
-                                  size_t max_run_count) {
+std::vector<ZeroRun> ListZeroRuns(const IndexView& index, BlockRange blocks, size_t max_run_count) {
   std::vector<ZeroRun> runs;
   index.VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {
     const std::vector<ZeroRun> page_runs = ListPageZeroRuns(page);
@@ -97,7 +96,7 @@ std::vector<ZeroRun> ListZeroRuns(const BlockIndex& index, BlockRange blocks,
       AppendZeroRun({run_blocks, page_runs.front().layer}, runs);
       return runs.size() <= max_run_count;
     }
-    for (uint64_t first_block = run_blocks.begin - run_blocks.begin % kPageBlockCount;
+    for (uint64_t first_block = GetPageStart(run_blocks.begin);
          first_block < run_blocks.end && runs.size() <= max_run_count;
          first_block += kPageBlockCount) {
       for (const auto& [offsets, layer] : page_runs) {
@@ -112,7 +111,7 @@ std::vector<ZeroRun> ListZeroRuns(const BlockIndex& index, BlockRange blocks,
   return runs;
 }
 
-std::vector<BlockRange> ListDamagedBlocks(const BlockIndex& index) {
+std::vector<BlockRange> ListDamagedBlocks(const IndexView& index) {
   std::vector<BlockRange> ranges;
   const auto add_record = [&](uint64_t block, Layer, IndexEntry entry) {
     if (entry.GetKind() != RecordKind::kDamaged) return;
@@ -131,7 +130,7 @@ std::vector<BlockRange> ListDamagedBlocks(const BlockIndex& index) {
   return ranges;
 }
 
-std::vector<AllocatedExtent> GetExtents(const BlockIndex& index, const LayerSet& live_layers,
+std::vector<AllocatedExtent> GetExtents(const IndexView& index, const LayerSet& live_layers,
                                         Layer layer, BlockRange blocks, Layer head_layer) {
   std::vector<AllocatedExtent> extents;
   // The head and the layers above it are live, but are not snapshots.
@@ -164,7 +163,7 @@ std::vector<AllocatedExtent> GetExtents(const BlockIndex& index, const LayerSet&
   return extents;
 }
 
-uint64_t CountDataBlocks(const BlockIndex& index, BlockRange blocks, LayerRange layers) {
+uint64_t CountDataBlocks(const IndexView& index, BlockRange blocks, LayerRange layers) {
   uint64_t count = 0;
   index.VisitDistinctPages(blocks, [&](const IndexPage& page, uint64_t, const BlockMask& mask) {
     for (const PageLayer& layer : page.GetLayers()) {
@@ -177,7 +176,7 @@ uint64_t CountDataBlocks(const BlockIndex& index, BlockRange blocks, LayerRange 
   return count;
 }
 
-uint64_t EstimateZeroGrowth(const BlockIndex& index, BlockRange blocks, Layer layer, bool has_gap) {
+uint64_t EstimateZeroGrowth(const IndexView& index, BlockRange blocks, Layer layer, bool has_gap) {
   // A page layer's header, and a new run of tombstones beside its page.
   constexpr uint64_t kPageOverhead = 28;
   uint64_t size = 0;

@@ -1,21 +1,21 @@
 #pragma once
 
-// Read-only questions about a BlockIndex.
+// Read-only questions about an index.
 
 #include "blockstore/block_store.h"
-#include "blockstore/index/block_index.h"
+#include "blockstore/index/index_view.h"
 
 namespace petal::blockstore {
 
-// As BlockIndex::VisitPages, but skips each run of pages in which `tombstones` selects nothing.
+// As IndexView::VisitPages, but skips each run of pages in which `tombstones` selects nothing.
 template <typename Function>
-void VisitSelectedPages(const BlockIndex& index, BlockRange blocks, Tombstones tombstones,
+void VisitSelectedPages(const IndexView& index, BlockRange blocks, Tombstones tombstones,
                         Function function) {
   if (tombstones == Tombstones::kAll) return index.VisitPages(blocks, function);
   index.VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {
     const auto has_entries = [](const PageLayer& layer) { return !layer.entries.IsEmpty(); };
     if (std::ranges::none_of(page.GetLayers(), has_entries)) return true;
-    const uint64_t first_block = run_blocks.begin - run_blocks.begin % kPageBlockCount;
+    const uint64_t first_block = GetPageStart(run_blocks.begin);
     return function(page, first_block, BlockIndex::GetPageMask(first_block, run_blocks));
   });
 }
@@ -37,7 +37,7 @@ void VisitBlockRecords(const IndexPage& page, uint32_t offset, Tombstones tombst
 // Calls `function(block, layer, entry)` for each selected record in `blocks`, ascending by (block,
 // layer).
 template <typename Function>
-void VisitRecords(const BlockIndex& index, BlockRange blocks, Function function,
+void VisitRecords(const IndexView& index, BlockRange blocks, Function function,
                   Tombstones tombstones = Tombstones::kAll) {
   const auto visit_page = [&](const IndexPage& page, uint64_t first_block, const BlockMask& mask) {
     BlockMask records;
@@ -53,22 +53,22 @@ void VisitRecords(const BlockIndex& index, BlockRange blocks, Function function,
 }
 
 // Returns the record of `block` in exactly `layer`; a tombstone if there is none.
-IndexEntry FindRecord(const BlockIndex& index, uint64_t block, Layer layer);
+IndexEntry FindRecord(const IndexView& index, uint64_t block, Layer layer);
 // Returns the highest of `layers` in which `block` has a kData or kDamaged record with `checksum`.
-std::optional<Layer> FindChecksum(const BlockIndex& index, uint64_t block, LayerRange layers,
+std::optional<Layer> FindChecksum(const IndexView& index, uint64_t block, LayerRange layers,
                                   uint32_t checksum);
 
 // See the BlockStore methods of the same names.
-BlockStore::RangeEnd FindRangeEnd(const BlockIndex& index, BlockRange blocks, Tombstones tombstones,
+BlockStore::RangeEnd FindRangeEnd(const IndexView& index, BlockRange blocks, Tombstones tombstones,
                                   uint64_t max_record_count);
-std::vector<ZeroRun> ListZeroRuns(const BlockIndex& index, BlockRange blocks, size_t max_run_count);
-std::vector<BlockRange> ListDamagedBlocks(const BlockIndex& index);
-std::vector<AllocatedExtent> GetExtents(const BlockIndex& index, const LayerSet& live_layers,
+std::vector<ZeroRun> ListZeroRuns(const IndexView& index, BlockRange blocks, size_t max_run_count);
+std::vector<BlockRange> ListDamagedBlocks(const IndexView& index);
+std::vector<AllocatedExtent> GetExtents(const IndexView& index, const LayerSet& live_layers,
                                         Layer layer, BlockRange blocks, Layer head_layer);
 
-uint64_t CountDataBlocks(const BlockIndex& index, BlockRange blocks, LayerRange layers);
+uint64_t CountDataBlocks(const IndexView& index, BlockRange blocks, LayerRange layers);
 
 // Returns an estimate, from above, of what BlockIndex::Zero adds to the index's encoded size.
-uint64_t EstimateZeroGrowth(const BlockIndex& index, BlockRange blocks, Layer layer, bool has_gap);
+uint64_t EstimateZeroGrowth(const IndexView& index, BlockRange blocks, Layer layer, bool has_gap);
 
 }  // namespace petal::blockstore

@@ -46,7 +46,7 @@ PageChanges ComparePage(const IndexPage& page, Layer base_layer, Layer layer) {
 }
 
 // A record is visible from its own layer up to the next record of its block.
-void MeasurePage(const IndexPage& page, std::span<const Layer> layers,
+void MeasurePage(const IndexPage& page, const BlockMask& mask, std::span<const Layer> layers,
                  BlockStore::SnapshotUsage& usage) {
   // The data that the snapshot `previous_index` is the first to see.
   BlockMask previous_data;
@@ -61,6 +61,7 @@ void MeasurePage(const IndexPage& page, std::span<const Layer> layers,
       data = (data - next->GetRecordMask()) | (next->stored - SelectWhiteouts(*next));
     } while (++next != page.GetLayers().end() &&
              (index == layers.size() || next->layer <= layers[index]));
+    data = data & mask;
     if (index == previous_index + 1)
       usage.used_block_counts[previous_index] += (previous_data & records).GetCount();
     if (index < layers.size()) usage.written_block_counts[index] += data.GetCount();
@@ -71,7 +72,7 @@ void MeasurePage(const IndexPage& page, std::span<const Layer> layers,
 
 }  // namespace
 
-BlockStore::ChangedExtents CompareLayers(const BlockIndex& index, Layer base_layer, Layer layer,
+BlockStore::ChangedExtents CompareLayers(const IndexView& index, Layer base_layer, Layer layer,
                                          BlockRange blocks) {
   BlockStore::ChangedExtents result{.end = blocks.end};
   std::vector<BlockStore::ChangedExtents::Extent>& extents = result.extents;
@@ -79,7 +80,7 @@ BlockStore::ChangedExtents CompareLayers(const BlockIndex& index, Layer base_lay
   uint64_t block_count = 0;
   // A run of several pages has only tombstones, and so no changes.
   index.VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {
-    const uint64_t first_block = run_blocks.begin - run_blocks.begin % kPageBlockCount;
+    const uint64_t first_block = GetPageStart(run_blocks.begin);
     const PageChanges changes = ComparePage(page, base_layer, layer);
     const BlockMask mask = BlockIndex::GetPageMask(first_block, run_blocks);
     ((changes.written | changes.zeroed) & mask).ForEach([&](uint32_t offset) {
@@ -102,16 +103,17 @@ BlockStore::ChangedExtents CompareLayers(const BlockIndex& index, Layer base_lay
   return result;
 }
 
-BlockStore::SnapshotUsage MeasureSnapshots(const BlockIndex& index, std::span<const Layer> layers,
-                                           uint64_t first_block) {
+BlockStore::SnapshotUsage MeasureSnapshots(const IndexView& index, std::span<const Layer> layers,
+                                           BlockRange blocks) {
   const std::vector<uint64_t> zeros(layers.size());
-  BlockStore::SnapshotUsage usage{zeros, zeros, kSegmentBlockLimit};
+  BlockStore::SnapshotUsage usage{zeros, zeros, blocks.end};
   uint64_t page_layer_count = 0;
-  index.VisitRuns({first_block, kSegmentBlockLimit}, [&](const IndexPage& page, BlockRange blocks) {
-    MeasurePage(page, layers, usage);
+  index.VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {
+    MeasurePage(page, BlockIndex::GetPageMask(GetPageStart(run_blocks.begin), run_blocks), layers,
+                usage);
     page_layer_count += page.GetLayers().size();
     if (page_layer_count < kMaxQueriedPageLayerCount) return true;
-    usage.end = blocks.end;
+    usage.end = run_blocks.end;
     return false;
   });
   return usage;

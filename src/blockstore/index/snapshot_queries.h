@@ -1,16 +1,16 @@
 #pragma once
 
-// Read-only questions that compare the layers of a BlockIndex.
+// Read-only questions that compare the layers of an index.
 
 #include "blockstore/block_store.h"
-#include "blockstore/index/block_index.h"
+#include "blockstore/index/index_view.h"
 
 namespace petal::blockstore {
 
 // See the BlockStore methods of the same names.
-BlockStore::ChangedExtents CompareLayers(const BlockIndex& index, Layer base_layer, Layer layer,
+BlockStore::ChangedExtents CompareLayers(const IndexView& index, Layer base_layer, Layer layer,
                                          BlockRange blocks);
-BlockStore::SnapshotUsage MeasureSnapshots(const BlockIndex& index, std::span<const Layer> layers,
-                                           uint64_t first_block);
+BlockStore::SnapshotUsage MeasureSnapshots(const IndexView& index, std::span<const Layer> layers,
+                                           BlockRange blocks);
 
 }  // namespace petal::blockstore

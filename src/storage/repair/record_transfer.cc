@@ -118,6 +118,7 @@ StatusOr<std::vector<Change>> DecodeHistory(const pb::Records& message, ReplicaP
 
 bool HasRecords(const BlockStore& blocks, SegmentId segment, BlockRange range,
                 Tombstones tombstones, uint64_t record_count) {
+  if (!blocks.IsIndexResident(segment, {range.begin, range.begin + 1})) return true;
   // The prefix ends before a block whose records would exceed the count, so it may have fewer.
   const BlockStore::RangeEnd prefix = blocks.FindRangeEnd(segment, range, tombstones, record_count);
   return prefix.end < range.end || prefix.record_count >= record_count;
@@ -127,6 +128,8 @@ void LimitRanges(const BlockStore& blocks, SegmentId segment, Tombstones tombsto
                  uint64_t max_record_count, std::vector<BlockRange>& ranges) {
   uint64_t record_count = 0;
   for (size_t i = 0; i < ranges.size(); ++i) {
+    if (i != 0 && !blocks.IsIndexResident(segment, {ranges[i].begin, ranges[i].begin + 1}))
+      return ranges.resize(i);
     const auto prefix =
         blocks.FindRangeEnd(segment, ranges[i], tombstones, max_record_count - record_count);
     record_count += prefix.record_count;

@@ -25,11 +25,13 @@ void EncodeHistory(const BlockStore& blocks, SegmentId segment, BlockRange range
 // have made are kRepair, and all others kWrite.
 StatusOr<std::vector<Change>> DecodeHistory(const pb::Records& message, ReplicaProgress& progress);
 
-// Returns whether `range` has at least `record_count` records in all layers.
+// Returns whether `range` has at least `record_count` records in all layers. Also returns true if
+// the resident part of the index does not decide that.
 bool HasRecords(const BlockStore& blocks, SegmentId segment, BlockRange range,
                 Tombstones tombstones, uint64_t record_count);
 
-// Shortens `ranges` to the longest prefix with at most `max_record_count` records.
+// Shortens `ranges` to the longest prefix with at most `max_record_count` records and a resident
+// index. The index of the first block must be resident.
 void LimitRanges(const BlockStore& blocks, SegmentId segment, Tombstones tombstones,
                  uint64_t max_record_count, std::vector<BlockRange>& ranges);
 

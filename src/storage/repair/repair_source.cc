@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "blockstore/index_loading.h"
 #include "protocol/conversions.h"
 #include "storage/repair/record_transfer.h"
 #include "storage/replica/change_log.h"
@@ -119,6 +120,9 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
   std::vector<BlockRange> ranges = Decode(request.ranges());
   if (ranges.empty() || !responder.IsCallerConnected()) co_return;
   BlockStore& blocks = store.GetBlocks();
+  EventLoop& loop = store.GetContext().node.loop;
+  const Status loaded = co_await LoadIndexPrefix(loop, blocks, segment, ranges);
+  if (!loaded.ok()) co_return responder.Send(loaded);
   RepairBudget& budget = store.GetRepairBudget();
   const uint64_t max_record_count =
       std::clamp<uint64_t>(request.max_record_count(), 1, BlockStore::kMaxTransferBlocks);
@@ -153,7 +157,6 @@ Task<> SendRecords(LocalStore& store, pb::FetchRecords request, Responder respon
     }
     co_return responder.Send(std::move(response));
   }
-  EventLoop& loop = store.GetContext().node.loop;
   const Time start_time = loop.GetTime();
   Future<StatusOr<RecordSet>> read(loop);
   blocks.ReadRecords(segment, ranges, tombstones, read.GetSetter());

@@ -257,6 +257,11 @@ Status Repairer::Install(const InstallBatch& batch, BlockRange& blocks) {
       ++index;
       continue;
     }
+    const bool is_past_limit = !is_overlay && store_.IsPastRepairLimit(GetUrgency());
+    if (is_overlay || is_past_limit) {
+      PETAL_RETURN_IF_ERROR(store_.GetBlocks().RequestIndex(
+          replica_.GetId(), store_.GetBlocks().GetIndexPrefix(replica_.GetId(), part.blocks)));
+    }
     if (is_overlay) {
       if (overlaid_count >= kMaxOverlaidRecordsPerCommit) {
         return absl::UnavailableError("the merge continues after a commit");
@@ -280,9 +285,8 @@ Status Repairer::Install(const InstallBatch& batch, BlockRange& blocks) {
     }
     if (is_overlay) AddTombstones(part, kept_records);
     const uint64_t data_count = kept_data.size() / kBlockSize;
-    if (!is_overlay && store_.IsPastRepairLimit(GetUrgency()) &&
-        !HasRecords(store_.GetBlocks(), replica_.GetId(), part.blocks, Tombstones::kHidingData,
-                    data_count)) {
+    if (is_past_limit && !HasRecords(store_.GetBlocks(), replica_.GetId(), part.blocks,
+                                     Tombstones::kHidingData, data_count)) {
       return absl::ResourceExhaustedError("the device is full");
     }
     if (layers.end != LayerRange().end) MarkCovered("repair.newer_write");

@@ -120,6 +120,13 @@ StatusOr<SyncCopier::InstallPlan> SyncCopier::PlanInstall(const InstallBatch& ba
   }
   PETAL_RETURN_IF_ERROR(CheckPosition(batch, position));
   const bool keeps_run_records = own.IsMergeSource() && urgency_ != RepairUrgency::kBlocking;
+  if (keeps_run_records) {
+    Status resident;
+    for (const Replacement& replacement : batch.replacements) {
+      resident.Update(store_.GetBlocks().RequestIndex(replica_.GetId(), replacement.blocks));
+    }
+    PETAL_RETURN_IF_ERROR(resident);
+  }
   SetKeepsRunRecords(keeps_run_records);
   return InstallPlan{ListReplacedParts(
       keeps_run_records ? ExcludeOwnRecords(batch.replacements) : batch.replacements, position)};

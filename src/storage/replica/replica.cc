@@ -53,7 +53,7 @@ void ResetProgress(BlockStore& blocks, SegmentId id) {
 // version before 0.5.0 store kOnlyRun wrongly.
 bool HasAlwaysHadOneLayer(const BlockStore& blocks, SegmentId id) {
   // Layers start at 1. The stored ones can be older than the records.
-  return blocks.GetLayers(id).head <= 1 && blocks.FindHighestLayer(id) <= 1;
+  return blocks.GetLayers(id).head <= 1 && blocks.FindRecordBounds(id).highest_layer <= 1;
 }
 
 Status StoreWrite(BlockStore& store, const IoRequest& request, const WriteStamp& stamp,
@@ -195,8 +195,7 @@ void Replica::SkipTo(Version version) {
       is_run_on_history && (!progress.gap || progress.gap->has_linear_history);
   progress.gap = GetGapAfterRun(progress);
   progress.gap->has_linear_history = has_linear_history;
-  const bool holds_only_run =
-      !HasRecords(store_.GetBlocks(), id_, {0, kSegmentBlockLimit}, Tombstones::kAll, 1);
+  const bool holds_only_run = !store_.GetBlocks().FindRecordBounds(id_).has_records;
   progress.gap->content = holds_only_run ? Gap::Content::kOnlyRun : Gap::Content::kUnknown;
   progress.last = progress.run_start = version;
   progress.join_epoch = 0;

@@ -21,13 +21,13 @@ std::string ListLayerChanges(const Replica& replica, const IoRequest& request, L
   return payload;
 }
 
-CallResult AnswerMeasureSnapshots(const Replica* replica, const pb::MeasureSnapshots& request) {
+CallResult AnswerMeasureSnapshots(const Replica& replica, const pb::MeasureSnapshots& request) {
   if (!std::ranges::is_sorted(request.layers()) || request.first_block() >= kSegmentBlockLimit)
     return absl::InvalidArgumentError("invalid layers or first_block");
-  if (replica == nullptr || !replica->GetProgress().IsComplete())
+  if (!replica.GetProgress().IsComplete())
     return absl::UnavailableError("the store has no complete replica");
-  const BlockStore::SnapshotUsage usage = replica->GetStore().GetBlocks().MeasureSnapshots(
-      replica->GetId(), std::span(request.layers().data(), request.layers().size()),
+  const BlockStore::SnapshotUsage usage = replica.GetStore().GetBlocks().MeasureSnapshots(
+      replica.GetId(), std::span(request.layers().data(), request.layers().size()),
       request.first_block());
   pb::Response response;
   pb::SnapshotUsage& message = *response.mutable_snapshot_usage();

@@ -9,7 +9,7 @@ namespace petal {
 // Returns the payload of the reply to IoRequest::kChangesFlag.
 std::string ListLayerChanges(const Replica& replica, const IoRequest& request, Layer base_layer);
 
-// `replica` may be null.
-CallResult AnswerMeasureSnapshots(const Replica* replica, const pb::MeasureSnapshots& request);
+// Requires a resident index at request.first_block().
+CallResult AnswerMeasureSnapshots(const Replica& replica, const pb::MeasureSnapshots& request);
 
 }  // namespace petal

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "blockstore/index_loading.h"
 #include "protocol/conversions.h"
 #include "storage/repair/record_fetch.h"
 #include "storage/repair/record_transfer.h"
@@ -217,6 +218,8 @@ Task<StatusOr<std::vector<BlockRecord>>> FindDamagedRecords(const Replica& repli
   RepairBudget& budget = store.GetRepairBudget();
   const Semaphore::Permit turn = co_await budget.WaitForTurn(kUrgency);
   BlockStore& blocks = store.GetBlocks();
+  PETAL_CO_RETURN_IF_ERROR(
+      co_await LoadIndexPrefix(store.GetContext().node.loop, blocks, replica.GetId(), ranges));
   LimitRanges(blocks, replica.GetId(), Tombstones::kHidingData,
               budget.GetTransferSize(RepairBudget::Direction::kRead, kUrgency, kStepRecordCount),
               ranges);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "blockstore/index_loading.h"
 #include "protocol/conversions.h"
 #include "storage/repair/record_transfer.h"
 #include "storage/replica/change_log.h"
@@ -56,6 +57,8 @@ Task<> Scrubber::VerifySampleBlock() {
   });
   if (segment == segments.end()) co_return;
   BlockRange range{0, kSegmentBlockLimit};
+  const Status loaded = co_await LoadIndexPrefix(loop_, blocks, *segment, range.begin);
+  if (!loaded.ok()) co_return;
   range.end = blocks.FindRangeEnd(*segment, range, Tombstones::kHidingData, 1).end;
   Future<StatusOr<RecordSet>> read(loop_);
   blocks.ReadRecords(*segment, {&range, 1}, Tombstones::kHidingData, read.GetSetter());
@@ -247,6 +250,7 @@ Task<StatusOr<std::vector<BlockRecord>>> Scrubber::VerifyRecords(SegmentId segme
   std::vector<BlockRecord> damaged;
   do {
     const Semaphore::Permit turn = co_await budget.WaitForTurn(kUrgency);
+    PETAL_CO_RETURN_IF_ERROR(co_await LoadIndexPrefix(loop_, blocks, segment, step.end_block));
     if (FindMember(segment) == nullptr) co_return absl::NotFoundError("the replica was dropped");
     BlockRange range{step.end_block, kSegmentBlockLimit};
     const uint64_t max_count =
@@ -285,6 +289,9 @@ Task<Status> Scrubber::CompareWithPeer(SegmentId segment, StoreId peer, BlockRan
     const std::string address = replica->GetView().GetAddress(*entry);
     PETAL_CO_ASSIGN_OR_RETURN(const pb::Response response, co_await store_.GetContext().peers.Call(
                                                                address, request, kCallTimeout));
+    const BlockRange listed{blocks.begin,
+                            std::clamp(response.records().end_block(), blocks.begin, blocks.end)};
+    PETAL_CO_RETURN_IF_ERROR(co_await LoadIndex(loop_, store_.GetBlocks(), segment, listed));
     replica = FindMember(segment);
     if (replica == nullptr) co_return dropped;
     PETAL_CO_ASSIGN_OR_RETURN(const Comparison comparison,

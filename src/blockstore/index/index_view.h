@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <functional>
+
+#include "blockstore/index/block_index.h"
+
+namespace petal::blockstore {
+
+// Read access to consecutive block ranges of one replica, each of which lies in a BlockIndex.
+// A page that spans two ranges is visited once for each, with the records of that range.
+class IndexView {
+ public:
+  IndexView() = default;
+  // NOLINTNEXTLINE(google-explicit-constructor): a view converts implicitly, as std::span does.
+  IndexView(const BlockIndex& index) { AddPart(index, {0, kSegmentBlockLimit}); }
+
+  // `blocks` must follow the earlier parts.
+  void AddPart(const BlockIndex& index, BlockRange blocks) { parts_.push_back({&index, blocks}); }
+
+  // See BlockIndex::VisitRuns.
+  template <typename Function>
+  void VisitRuns(BlockRange blocks, Function function) const {
+    for (const Part& part : parts_) {
+      if (!part.index->VisitRuns(IntersectRanges(part.blocks, blocks), std::ref(function))) return;
+    }
+  }
+
+  // Calls `function(page, first_block, mask)` for each page in `blocks` that has records,
+  // ascending, until it returns false. `first_block` is the page's, and `mask` is its part of
+  // `blocks`.
+  template <typename Function>
+  void VisitPages(BlockRange blocks, Function function) const {
+    VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {
+      for (uint64_t first_block = GetPageStart(run_blocks.begin); first_block < run_blocks.end;
+           first_block += kPageBlockCount) {
+        if (!function(page, first_block, BlockIndex::GetPageMask(first_block, run_blocks)))
+          return false;
+      }
+      return true;
+    });
+  }
+
+  // As VisitPages, but visits consecutive pages of identical tombstones once, and all of them.
+  template <typename Function>
+  void VisitDistinctPages(BlockRange blocks, Function function) const {
+    VisitRuns(blocks, [&](const IndexPage& page, BlockRange run_blocks) {
+      const uint64_t first_block = GetPageStart(run_blocks.begin);
+      function(page, first_block, BlockIndex::GetPageMask(first_block, run_blocks));
+      return true;
+    });
+  }
+
+ private:
+  struct Part {
+    const BlockIndex* index = nullptr;
+    BlockRange blocks;
+  };
+
+  absl::InlinedVector<Part, 2> parts_;
+};
+
+}  // namespace petal::blockstore
