@@ -153,12 +153,15 @@ Version Segment::Seal(Epoch epoch) {
   return {GetView().config.generation, write_set_.GetWatermark()};
 }
 
-void Segment::AddIfActive(pb::OwnedSegments& owned) {
-  if (!write_set_.IsActive()) return;
+void Segment::ReportOwnership(pb::OwnedSegments& owned) {
+  const Version watermark = write_set_.GetLastAcknowledged();
+  if (watermark.generation == 0) return;
   pb::OwnedSegments::Segment& entry = *owned.add_segments();
   EncodeInto(GetView().id, *entry.mutable_id());
-  EncodeInto(Version{GetView().config.generation, write_set_.GetWatermark()},
-             *entry.mutable_watermark());
+  EncodeInto(watermark, *entry.mutable_watermark());
+  const SegmentConfig& config = GetView().config;
+  if (config.generation == watermark.generation) EncodeInto(config.base, *entry.mutable_base());
+  if (!write_set_.IsActive()) return entry.add_write_set(0);
   for (const Member& member : GetMembers()) entry.add_write_set(member.entry.store);
 }
 

@@ -21,8 +21,8 @@ class Segment {
   // again in `head_layer` once the segment is handed over.
   void SetGeneration(Generation generation, Layer head_layer);
   bool IsOwned() const { return write_set_.IsOwned(); }
-  // Adds the segment to `owned` if this client owns it, and no seal has stopped it.
-  void AddIfActive(pb::OwnedSegments& owned);
+  // Adds the segment to `owned` if this client has owned it; with its write set while it is active.
+  void ReportOwnership(pb::OwnedSegments& owned);
   Time GetHandoverTime() const { return write_set_.GetHandoverTime(); }
 
   // If it is not 0, a read or write should have at most this many blocks.

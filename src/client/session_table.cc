@@ -136,7 +136,7 @@ pb::Response SessionTable::ListOwnedSegments() {
   pb::Response response;
   for (auto& [id, session] : sessions_) {
     for (uint32_t index = 0; index < session.GetSegmentCount(); ++index) {
-      session.FindSegment(index)->AddIfActive(*response.mutable_owned_segments());
+      session.FindSegment(index)->ReportOwnership(*response.mutable_owned_segments());
     }
   }
   return response;

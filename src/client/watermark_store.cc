@@ -20,6 +20,7 @@ void EncodeWatermarks(DiskId disk, std::span<const StoredWatermark> stored, bool
     pb::SegmentWatermark& message = *messages.Add();
     EncodeInto(SegmentId{disk, index}, *message.mutable_segment());
     EncodeInto(version, *message.mutable_version());
+    EncodeInto(stored[index].LoadBase(), *message.mutable_base());
     message.set_is_final(is_final);
   }
 }

@@ -16,10 +16,16 @@ namespace petal {
 class StoredWatermark {
  public:
   Version Load() const { return {static_cast<Generation>(generation_.load()), sequence_.load()}; }
-  void Store(Version version) {
+  // The last write of the generations before that of Load().
+  Version LoadBase() const {
+    return {static_cast<Generation>(base_generation_.load()), base_sequence_.load()};
+  }
+  void Store(Version version, Version base = {}) {
     if (generation_.load(std::memory_order_relaxed) != version.generation) {
       generation_.store(0);
       sequence_.store(0);
+      base_generation_.store(base.generation);
+      base_sequence_.store(base.sequence);
       generation_.store(version.generation);
     }
     sequence_.store(version.sequence, std::memory_order_release);
@@ -28,6 +34,8 @@ class StoredWatermark {
  private:
   std::atomic<uint64_t> generation_;
   std::atomic<uint64_t> sequence_;
+  std::atomic<uint64_t> base_generation_;
+  std::atomic<uint64_t> base_sequence_;
 };
 
 // One entry for each segment of a disk.

@@ -126,7 +126,8 @@ class WriteSet {
   }
   void StoreWatermark() {
     last_acknowledged_ = {view_.config.generation, watermark_};
-    if (stored_watermark_ != nullptr) stored_watermark_->Store(last_acknowledged_);
+    if (stored_watermark_ != nullptr)
+      stored_watermark_->Store(last_acknowledged_, view_.config.base);
   }
   Duration GetLeasePeriod() const;
   // Returns the name of the server that has all members; null if they span two.

@@ -146,17 +146,19 @@ bool IsStillDoubtful(const pb::DiskRecord& record, uint32_t index,
          });
 }
 
-// Returns whether an owner has acknowledged a write that no replica has, and that no `disk recover`
-// can have given up.
+// Returns whether an owner has acknowledged or inherited a write that no replica has, and that no
+// `disk recover` can have given up.
 bool LacksAcknowledgedWrite(const pb::DiskRecord& record, uint32_t index,
                             const std::vector<StoredReplica>& replicas,
                             const OwnerReports& owner_reports) {
   const auto report = owner_reports.find({record.id(), index});
   if (report == owner_reports.end()) return false;
   const Version watermark = Decode(report->second.watermark());
-  return watermark.sequence != 0 && watermark.generation >= record.recovery_generation() &&
+  // The replicas need not have entered a generation that has no write.
+  const Version durable = watermark.sequence != 0 ? watermark : Decode(report->second.base());
+  return watermark.generation >= record.recovery_generation() &&
          std::ranges::all_of(replicas, [&](const StoredReplica& replica) {
-           return replica.progress.last < watermark;
+           return replica.progress.last < durable;
          });
 }
 

@@ -21,6 +21,7 @@ void AddEarlierWatermarks(const pb::EarlierWatermarks& earlier, OwnerReports& re
     if (latest.has_watermark() && Decode(watermark.version()) <= Decode(latest.watermark()))
       continue;
     *latest.mutable_watermark() = watermark.version();
+    *latest.mutable_base() = watermark.base();
     latest.clear_write_set();
     latest.add_write_set(0);
   }

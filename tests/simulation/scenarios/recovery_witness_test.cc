@@ -91,6 +91,28 @@ TEST_F(RecoveryWitnessTest, RestartedGatewayRevealsImagesOfBothMembers) {
   ExpectRecoveredDiskToWait("disk recover");
 }
 
+// The parameter is whether the owner's process exits before the recovery.
+class InheritedWriteTest : public RecoveryWitnessTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(InheritedWriteTest, OwnerThatHasOnlyReadRevealsImagesOfBothMembers) {
+  const StorageNode::Image left_image = left_->SaveImage();
+  const StorageNode::Image right_image = right_->SaveImage();
+  ASSERT_OK(RunRequest(kWriteFirstBlock));
+  GetGateway(0).Kill();
+  GetGateway(0).Start();
+  simulation_.RunFor(1s);
+  ASSERT_OK(ReadDisk());
+  DestroyMetadata();
+  for (StorageNode* node : {left_, right_}) {
+    node->PowerOff();
+    node->RestoreImage(node == left_ ? left_image : right_image);
+  }
+  if (GetParam()) GetGateway(0).Kill();
+  ExpectRecoveredDiskToWait("disk recover");
+}
+
+INSTANTIATE_TEST_SUITE_P(Owners, InheritedWriteTest, testing::Bool());
+
 TEST_F(RecoveryWitnessTest, HostMemoryRevealsImagesOfBothMembers) {
   ASSERT_NO_FATAL_FAILURE(RestoreBothMembers(/*reboots=*/false));
   CrashOwner();
