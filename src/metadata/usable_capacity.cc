@@ -83,11 +83,13 @@ UsableCapacity ComputeUsableCapacity(const GlobalState& state, ServerId excluded
   }
   std::ranges::sort(member_capacities);
   std::ranges::sort(present_capacities);
+  const double member_usable_bytes =
+      ComputeLossTolerantBytes(member_capacities, mean_copy_count, mean_copy_count - kMinCopyCount);
   UsableCapacity capacity{
-      .usable_bytes = std::min(ComputeMirroredBytes(present_capacities, mean_copy_count),
-                               ComputeLossTolerantBytes(member_capacities, mean_copy_count,
-                                                        mean_copy_count - kMinCopyCount)),
+      .usable_bytes =
+          std::min(ComputeMirroredBytes(present_capacities, mean_copy_count), member_usable_bytes),
       .loss_tolerant_bytes = ComputeLossTolerantBytes(present_capacities, mean_copy_count, 0),
+      .one_copy_bytes = member_usable_bytes / mean_copy_count,
       .has_server_reserve = member_capacities.size() >= 3 && present_capacities.size() >= 2,
       .mean_copy_count = mean_copy_count};
   if (capacity.has_server_reserve) {

@@ -27,8 +27,10 @@ struct UsableCapacity {
   // What would keep its copies if the largest server that is not expelled failed now. Equal to
   // `usable_bytes` with fewer than three such servers.
   double loss_tolerant_bytes = 0;
+  // One copy of the usable bytes once every server is back. No server needs to hold more.
+  double one_copy_bytes = 0;
   // False with fewer than three servers, or with all but one expelled. Then only the fill of each
-  // device limits the data.
+  // device and `one_copy_bytes` limit the data.
   bool has_server_reserve = false;
   // The devices that provide `usable_bytes`.
   double device_count = 0;

@@ -20,6 +20,7 @@ bool IsDriveHealthy(SimulatedDrive* drive) {
   const DriveOptions& options = drive->GetOptions();
   return !drive->IsHung() && options.read_error_probability == 0 && !options.reads_zeros &&
          options.write_error_probability == 0 && options.flush_error_probability == 0 &&
+         options.lost_write_probability < 1 && options.misdirected_write_probability < 1 &&
          options.max_latency + options.added_write_latency < Timing().device_timeout / 2;
 }
 

@@ -220,5 +220,21 @@ TEST_F(DeepQueueTest, QueueOfAHardDriveTakesNoDeviceOffline) {
   EXPECT_FALSE(HasReached("storage.device_offline"));
 }
 
+using MisdirectingDeviceTest = MirrorScenarioWithServers<2>;
+
+TEST_F(MisdirectingDeviceTest, DeviceThatStoresNoWriteIsNoSecondServer) {
+  right_->MarkDamaged();
+  right_->GetDrives().front()->GetOptions().misdirected_write_probability = 1;
+  for (int count = 0; count < 100 && GetState(*right_) != "offline"; ++count) {
+    ASSERT_OK(WriteDisk());
+    ASSERT_OK(ReadDisk());
+    simulation_.RunFor(3s);
+  }
+  ASSERT_EQ(GetState(*right_), "offline");
+  cluster_.GetDurabilityChecker().SetRequiredCopyCount(1);
+  ASSERT_OK(WriteDisk());
+  ASSERT_OK(ReadDisk());
+}
+
 }  // namespace
 }  // namespace petal

@@ -112,6 +112,25 @@ Status ReplaceServerOfFullCluster(Run& run, const Filler& filler) {
   return absl::OkStatus();
 }
 
+// Snapshots and clones of the other disks can take all of the usable capacity by themselves.
+Status AddServersForOtherDisks(Run& run, std::span<const Filler> fillers) {
+  constexpr double kMaxOtherFill = 0.95;
+  while (true) {
+    PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse listing, run.cluster.CallAdmin("list_disks"));
+    double other_bytes = 0;
+    for (const pb::DiskInfo& disk : listing.disks()) {
+      if (std::ranges::count(fillers, disk.name(), &Filler::name) == 0)
+        other_bytes += static_cast<double>(disk.used_bytes());
+    }
+    PETAL_ASSIGN_OR_RETURN(const pb::AdminResponse response, run.cluster.CallAdmin("get_status"));
+    if (other_bytes <= kMaxOtherFill * static_cast<double>(response.status().usable_bytes()))
+      return absl::OkStatus();
+    MarkCovered("space.other_disks_fill_the_cluster");
+    run.cluster.AddStorageNode();
+    PETAL_RETURN_IF_ERROR(run.cluster.WaitUntilHealthy());
+  }
+}
+
 // Requires that zeroing the fillers makes the drives writable again, and then deletes them.
 Status FreeSpace(Run& run, std::span<const Filler> fillers) {
   const size_t server_count = run.cluster.GetStorageNodes().size();
@@ -125,6 +144,7 @@ Status FreeSpace(Run& run, std::span<const Filler> fillers) {
   if (run.cluster.GetStorageNodes().size() != server_count) {
     return absl::InternalError("the cluster needed another server after its data was zeroed");
   }
+  PETAL_RETURN_IF_ERROR(AddServersForOtherDisks(run, fillers));
   for (const Filler& filler : fillers) {
     PETAL_RETURN_IF_ERROR(
         run.cluster.RunRequest(*filler.gateway, filler.name, {RequestKind::kWrite}));

@@ -1,5 +1,7 @@
 #include "metadata/leader/capacity/space_ledger.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -41,6 +43,17 @@ bool IsOutageBeyondReserve(const GlobalState& state, const PlacementInput& place
     largest_server_bytes = std::max(largest_server_bytes, server_bytes);
   }
   return down_bytes > largest_server_bytes;
+}
+
+// `devices` are up, and belong to `server_count` servers. The larger of two servers must not accept
+// more while it is alone than the smaller one can copy on its return.
+FillQuota GetQuotaWithoutReserve(std::span<const DeviceFill> devices, size_t server_count,
+                                 double one_copy_bytes) {
+  double writable_bytes = 0;
+  for (const DeviceFill device : devices) writable_bytes += kMaxWriteFill * device.capacity_bytes;
+  if (server_count != 1 || one_copy_bytes == 0 || writable_bytes < one_copy_bytes + kBlockSize)
+    return {.base_fill = kMaxWriteFill};
+  return DivideBudget(devices, one_copy_bytes, 0, kMaxWriteFill);
 }
 
 }  // namespace
@@ -251,6 +264,7 @@ void SpaceLedger::UpdateQuota() {
     return true;
   });
   std::vector<DeviceFill> devices;
+  absl::flat_hash_set<ServerId> up_servers;
   double present_bytes = 1;
   double up_bytes = 0;
   double down_bytes = 0;
@@ -263,6 +277,7 @@ void SpaceLedger::UpdateQuota() {
       if (store.is_up) {
         devices.push_back({static_cast<double>(store.capacity_bytes), account.data_bytes});
         up_bytes += account.data_bytes;
+        up_servers.insert(store.server);
         continue;
       }
       if (now - *account.report_time < kReportLifetime) down_bytes += account.data_bytes;
@@ -272,10 +287,11 @@ void SpaceLedger::UpdateQuota() {
   UpdateTotals(up_bytes + down_bytes, is_complete);
   is_outage_beyond_reserve_ = IsOutageBeyondReserve(state_, placement_);
   const double usable_bytes = totals_.capacity.usable_bytes;
-  quota_ = totals_.capacity.has_server_reserve
-               ? DivideBudget(devices, usable_bytes, totals_.data_bytes - up_bytes,
-                              usable_bytes / present_bytes)
-               : FillQuota{.base_fill = kMaxWriteFill};
+  quota_ =
+      totals_.capacity.has_server_reserve
+          ? DivideBudget(devices, usable_bytes, totals_.data_bytes - up_bytes,
+                         usable_bytes / present_bytes)
+          : GetQuotaWithoutReserve(devices, up_servers.size(), totals_.capacity.one_copy_bytes);
 }
 
 const SpaceLedger::Totals& SpaceLedger::GetTotals() {
