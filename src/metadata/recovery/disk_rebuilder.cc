@@ -88,11 +88,17 @@ void ReconcileSnapshots(const LayerSet& layers, pb::DiskRecord& record) {
   record.set_head_layer(std::max(record.head_layer(), layers.head) + kUnseenChangeCount);
 }
 
-void StartGeneration(GlobalState& state, const DiskEvidence& evidence, pb::DiskRecord& record) {
+void StartGeneration(GlobalState& state, const DiskEvidence& evidence,
+                     const OwnerReports& owner_reports, pb::DiskRecord& record) {
   Generation generation = record.generation();
   for (const auto& [index, replicas] : evidence.segments) {
     for (const StoredReplica& replica : replicas) {
       generation = std::max(generation, replica.progress.last.generation);
+    }
+    const auto report = owner_reports.find({record.id(), index});
+    if (report != owner_reports.end() &&
+        std::ranges::count(record.attachments(), report->second.gateway()) == 0) {
+      generation = std::max(generation, report->second.watermark().generation());
     }
   }
   const bool is_stale = generation > record.generation();
@@ -184,7 +190,7 @@ Status RebuildDisk(GlobalState& state, const StoreEvidence& stores, DiskEvidence
   ReconcileSnapshots(evidence.layers, record);
   KeepPendingSnapshot(state, record);
   const bool may_have_data = !stores.IsComplete() || record.generation() != 0;
-  StartGeneration(state, evidence, record);
+  StartGeneration(state, evidence, stores.owner_reports, record);
   record.set_rebuild_owner_instance(record.previous_instance());
   record.clear_doubtful_segments();
   disk.segments.resize(ring.slots.size());

@@ -15,13 +15,15 @@ constexpr Duration kCallTimeout = 20s;
 Status MakeRecoveryError() { return absl::UnavailableError("the metadata is being recovered"); }
 
 // The write set of an exited owner is unknown, so its reports name store 0, which is never present.
-void AddEarlierWatermarks(const pb::EarlierWatermarks& earlier, OwnerReports& reports) {
+void AddEarlierWatermarks(const std::string& gateway, const pb::EarlierWatermarks& earlier,
+                          OwnerReports& reports) {
   for (const pb::SegmentWatermark& watermark : earlier.watermarks()) {
     pb::OwnedSegments::Segment& latest = reports[Decode(watermark.segment())];
     if (latest.has_watermark() && Decode(watermark.version()) <= Decode(latest.watermark()))
       continue;
     *latest.mutable_watermark() = watermark.version();
     *latest.mutable_base() = watermark.base();
+    latest.set_gateway(gateway);
     latest.clear_write_set();
     latest.add_write_set(0);
   }
@@ -47,7 +49,7 @@ void StoreSurvey::HandleRequest(Channel& channel, const pb::Request& request) {
   if (is_gateway && request.has_register_gateway()) {
     return tasks_.Spawn(QueryGateway(channel.shared_from_this(), request.id()));
   }
-  if (is_gateway) AddEarlierWatermarks(request.earlier_watermarks(), owner_reports_);
+  if (is_gateway) AddEarlierWatermarks(peer.name(), request.earlier_watermarks(), owner_reports_);
   if (request.has_find_leader()) {
     pb::Response response;
     response.mutable_leader_hint()->set_is_leader(is_storage || is_gateway);
@@ -82,7 +84,9 @@ Task<> StoreSurvey::QueryGateway(std::shared_ptr<Channel> channel, uint64_t requ
   if (!result.ok()) co_return;
   for (const pb::OwnedSegments::Segment& report : result->owned_segments().segments()) {
     pb::OwnedSegments::Segment& latest = owner_reports_[Decode(report.id())];
-    if (Decode(report.watermark()) >= Decode(latest.watermark())) latest = report;
+    if (Decode(report.watermark()) < Decode(latest.watermark())) continue;
+    latest = report;
+    latest.set_gateway(channel->GetPeer().name());
   }
 }
 

@@ -91,6 +91,20 @@ TEST_F(RecoveryWitnessTest, RestartedGatewayRevealsImagesOfBothMembers) {
   ExpectRecoveredDiskToWait("disk recover");
 }
 
+TEST_F(RecoveryWitnessTest, NewOwnerRevealsATakeoverThatNoDeviceRecords) {
+  const StorageNode::Image left_image = left_->SaveImage();
+  const StorageNode::Image right_image = right_->SaveImage();
+  ASSERT_OK(cluster_.CallAdmin("attach_disk", "name: 'disk' gateway: 'gateway-1' force: true"));
+  DestroyMetadata();
+  for (StorageNode* node : {left_, right_}) {
+    node->PowerOff();
+    node->RestoreImage(node == left_ ? left_image : right_image);
+    node->Start();
+  }
+  ASSERT_OK(RecoverAndStart());
+  EXPECT_THAT(GetGateway(0).ListDisks(), testing::IsEmpty());
+}
+
 // The parameter is whether the owner's process exits before the recovery.
 class InheritedWriteTest : public RecoveryWitnessTest, public testing::WithParamInterface<bool> {};
 
