@@ -14,7 +14,8 @@ TemporaryGateway::TemporaryGateway(EventLoop& loop, Network& network, ClientOpti
 }
 
 Task<StatusOr<std::shared_ptr<Disk>>> TemporaryGateway::AttachDisk(AdminClient& admin,
-                                                                   std::string name) {
+                                                                   std::string name,
+                                                                   bool is_for_restore) {
   // A credential that may attach nothing cannot register either, which would take the timeout.
   pb::AdminRequest request;
   request.mutable_attach_disk();
@@ -30,6 +31,7 @@ Task<StatusOr<std::shared_ptr<Disk>>> TemporaryGateway::AttachDisk(AdminClient& 
   }
   request.mutable_attach_disk()->set_name(name);
   request.mutable_attach_disk()->set_gateway(options_.name);
+  request.mutable_attach_disk()->set_is_for_restore(is_for_restore);
   const StatusOr<pb::AdminResponse> response = co_await admin.Call(request, timeout_);
   PETAL_CO_RETURN_IF_ERROR(response.status());
   std::shared_ptr<Disk> disk = client_->FindDisk(name);

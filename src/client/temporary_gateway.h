@@ -17,7 +17,9 @@ class TemporaryGateway {
   TemporaryGateway(EventLoop& loop, Network& network, ClientOptions options, Duration timeout);
 
   // Attaches "DISK" or "DISK@SNAPSHOT". The caller detaches it, even if this fails.
-  Task<StatusOr<std::shared_ptr<Disk>>> AttachDisk(AdminClient& admin, std::string name);
+  // See pb::AdminRequest::AttachDisk for `is_for_restore`.
+  Task<StatusOr<std::shared_ptr<Disk>>> AttachDisk(AdminClient& admin, std::string name,
+                                                   bool is_for_restore = false);
 
  private:
   EventLoop& loop_;

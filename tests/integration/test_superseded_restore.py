@@ -4,7 +4,6 @@ import signal
 import subprocess
 import time
 
-from expected_failure import check_promise, mark_known_bug
 from local_cluster import (MIB, PETAL_BINARY, TIMEOUT_SECONDS, LocalCluster, run_process,
                            wait_until)
 from nbd_io import has_pattern, write_pattern
@@ -21,7 +20,6 @@ def run_one_round_trip(cluster: LocalCluster, process: "subprocess.Popen[bytes]"
     cluster.kill_nodes("metadata-0", signal_number=signal.SIGCONT)
 
 
-@mark_known_bug("the superseded command attaches the disk as an ordinary gateway")
 def test_superseded_rollback_changes_nothing(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     cluster.create("--metadata-servers", 1)
@@ -48,6 +46,5 @@ def test_superseded_rollback_changes_nothing(new_cluster: LocalCluster) -> None:
         finally:
             process.send_signal(signal.SIGCONT)
             process.wait(TIMEOUT_SECONDS)
-        check_promise(has_pattern(cluster.attach_disk("disk"), round_trip_count, length=MIB),
-                      "the superseded rollback has overwritten an acknowledged write")
+        assert has_pattern(cluster.attach_disk("disk"), round_trip_count, length=MIB)
         cluster.run("disk", "detach", "disk", "--gateway", "gateway-0")

@@ -149,6 +149,9 @@ void AddRecoverCommand(CommandLine& command_line, CLI::App& group) {
   command.GetApp().add_flag_callback(
       "--gateway-stopped", [action] { action->set_is_gateway_stopped(true); },
       "State that the disconnected gateway process which last owned the disk has stopped");
+  command.GetApp().add_flag_callback(
+      "--include-clones", [action] { action->set_includes_clones(true); },
+      "Accept the loss for the disk's clones too");
   command.GetApp().callback([is_accepted] {
     if (*is_accepted) return;
     throw CLI::ValidationError(

@@ -26,7 +26,8 @@ Task<StatusOr<std::shared_ptr<Disk>>> BackupSession::AttachExport(std::string sn
   const std::string name = GetExportName(snapshot);
   std::shared_ptr<Disk>& disk = attachments_[name];
   if (disk == nullptr) {
-    PETAL_CO_ASSIGN_OR_RETURN(disk, co_await gateway_.AttachDisk(admin_, name));
+    PETAL_CO_ASSIGN_OR_RETURN(
+        disk, co_await gateway_.AttachDisk(admin_, name, /*is_for_restore=*/snapshot.empty()));
   }
   co_return disk;
 }

@@ -19,6 +19,19 @@ void StopFlatten(pb::DiskRecord& record) {
   record.mutable_flatten()->set_is_running(false);
 }
 
+std::string JoinCloneNames(const GlobalState& state, const std::set<DiskId>& clones) {
+  std::vector<std::string> names;
+  for (const DiskId id : clones) {
+    if (names.size() == kMaxNamedCloneCount) {
+      names.push_back(
+          fmt::format("and {} more, which `petal disk list` shows", clones.size() - names.size()));
+      break;
+    }
+    names.push_back(state.disks.at(id).record.name());
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
 }  // namespace
 
 StatusOr<pb::ParentLink> ResolveParent(const GlobalState& state,
@@ -71,18 +84,21 @@ Status CheckNoClones(const GlobalState& state, const DiskState& disk,
                      const pb::SnapshotRecord& snapshot) {
   const std::set<DiskId>& clones = state.GetClones(disk.record.id(), snapshot.layer());
   if (clones.empty()) return absl::OkStatus();
-  std::vector<std::string> names;
-  for (const DiskId id : clones) {
-    if (names.size() == kMaxNamedCloneCount) {
-      names.push_back(
-          fmt::format("and {} more, which `petal disk list` shows", clones.size() - names.size()));
-      break;
-    }
-    names.push_back(state.disks.at(id).record.name());
-  }
   return MakeInUseError(fmt::format(
       "snapshot \"{}@{}\" has clones: {}; delete them or run `petal disk flatten` on each first",
-      disk.record.name(), snapshot.name(), fmt::join(names, ", ")));
+      disk.record.name(), snapshot.name(), JoinCloneNames(state, clones)));
+}
+
+Status CheckRecoveryAffectsNoClone(const GlobalState& state, const DiskState& disk) {
+  std::set<DiskId> clones;
+  for (const pb::SnapshotRecord& snapshot : disk.record.snapshots()) {
+    clones.merge(std::set(state.GetClones(disk.record.id(), snapshot.layer())));
+  }
+  if (clones.empty()) return absl::OkStatus();
+  return MakeInUseError(
+      fmt::format("the loss would also change the clones of disk \"{}\" and their descendants, "
+                  "even in ranges that they have zeroed: {}; add --include-clones to accept that",
+                  disk.record.name(), JoinCloneNames(state, clones)));
 }
 
 Status CheckDescendantsDetached(const GlobalState& state, const DiskState& disk) {

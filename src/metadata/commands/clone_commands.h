@@ -22,6 +22,8 @@ bool HasLostParent(const GlobalState& state, const DiskState& disk);
 // These fail with a message that names clones.
 Status CheckNoClones(const GlobalState& state, const DiskState& disk,
                      const pb::SnapshotRecord& snapshot);
+// Fails if a `disk recover` of `disk` could change a clone.
+Status CheckRecoveryAffectsNoClone(const GlobalState& state, const DiskState& disk);
 // Fails if `disk`, a descendant of it or one of their snapshots is attached.
 Status CheckDescendantsDetached(const GlobalState& state, const DiskState& disk);
 

@@ -173,8 +173,10 @@ StatusOr<Mutation> PrepareAttach(const GlobalState& state,
   PETAL_ASSIGN_OR_RETURN(const Attachments attachments,
                          GetAttachments(*disk, record, request.name()));
   Names& gateways = *attachments.gateways;
-  if (!attachments.is_snapshot && gateway != record.restore().gateway())
-    PETAL_RETURN_IF_ERROR(CheckNoRestore(*disk));
+  if (!attachments.is_snapshot) {
+    PETAL_RETURN_IF_ERROR(request.is_for_restore() ? CheckRestoreGateway(*disk, gateway)
+                                                   : CheckNoRestore(*disk));
+  }
   const bool is_new = !Contains(gateways, gateway);
   if (!is_new && attachment_id != 0) {
     PETAL_RETURN_IF_ERROR(CheckSameOptions(GetAttachment(*attachments.records, gateway), request));

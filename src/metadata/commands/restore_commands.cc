@@ -55,6 +55,12 @@ Status CheckNoRestore(const DiskState& disk) {
       disk.record.name(), undo->name()));
 }
 
+Status CheckRestoreGateway(const DiskState& disk, const std::string& gateway) {
+  if (FindUndoSnapshot(disk) != nullptr && disk.record.restore().gateway() == gateway)
+    return absl::OkStatus();
+  return absl::FailedPreconditionError("another command has taken over the restore");
+}
+
 StatusOr<Mutation> PrepareBeginRestore(const GlobalState& state,
                                        const pb::AdminRequest::BeginRestore& request,
                                        uint64_t idempotency_key) {
@@ -83,10 +89,8 @@ StatusOr<Mutation> PrepareFinishRestore(const GlobalState& state,
                                         const pb::AdminRequest::FinishRestore& request) {
   PETAL_ASSIGN_OR_RETURN(const DiskState* disk, GetDisk(state, request.disk()));
   pb::DiskRecord record = disk->record;
+  PETAL_RETURN_IF_ERROR(CheckRestoreGateway(*disk, request.gateway()));
   const pb::SnapshotRecord* undo = FindUndoSnapshot(*disk);
-  if (undo == nullptr || record.restore().gateway() != request.gateway()) {
-    return absl::FailedPreconditionError("another command has taken over the restore");
-  }
   if (record.recovery_generation() > record.restore().first_generation()) {
     return absl::FailedPreconditionError("`disk recover` may have dropped restored data");
   }

@@ -10,6 +10,8 @@ namespace petal {
 Status CheckNoRestore(const DiskState& disk);
 // Returns null unless one is.
 const pb::SnapshotRecord* FindUndoSnapshot(const DiskState& disk);
+// Fails unless `gateway` belongs to the command that runs the disk's unfinished restore.
+Status CheckRestoreGateway(const DiskState& disk, const std::string& gateway);
 
 StatusOr<Mutation> PrepareBeginRestore(const GlobalState& state,
                                        const pb::AdminRequest::BeginRestore& request,

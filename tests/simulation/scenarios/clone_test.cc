@@ -504,6 +504,20 @@ TEST_F(CloneTest, RecoveryOfTheParentNeedsItsClonesDetached) {
               HasSubstr("petal disk detach clone"));
 }
 
+TEST_F(CloneTest, RecoveryOfTheParentMustIncludeItsClonesAndKeepsTheirRecords) {
+  ASSERT_OK(Send({RequestKind::kWrite, 0, kStripeSize}));
+  ASSERT_OK(Send({RequestKind::kWriteZeroes, kStripeSize, kStripeSize}));
+  ASSERT_OK(Detach("clone"));
+  ASSERT_OK(cluster_.CallAdmin("detach_disk", "name: 'disk' gateway: 'gateway-0'"));
+  for (StorageNode* node : {left_, right_}) node->Kill();
+  simulation_.RunFor(20s);
+  EXPECT_THAT(GetMessage(cluster_.CallAdmin("recover_disk", "name: 'disk'").status()),
+              HasSubstr(": clone; add --include-clones"));
+  ASSERT_OK(cluster_.CallAdmin("recover_disk", "name: 'disk' includes_clones: true"));
+  ASSERT_OK(Attach("clone"));
+  ASSERT_OK(Send({RequestKind::kRead, 0, 2 * kStripeSize}));
+}
+
 class CloneDuringUpgradeTest : public Scenario {
  protected:
   CloneDuringUpgradeTest() : Scenario({.cluster = {.max_feature_level = kFeatureLevelV05}}) {}

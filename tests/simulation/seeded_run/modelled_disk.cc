@@ -232,7 +232,7 @@ StatusOr<std::vector<RequestId>> ModelledDisk::ReadNewestWrites(Layer layer) {
 }
 
 void ModelledDisk::InterruptRecovery() {
-  StartAdminRequest("recover_disk", fmt::format("name: '{}'", kName));
+  StartAdminRequest("recover_disk", fmt::format("name: '{}' includes_clones: true", kName));
   if (cluster_.WaitForMark("repair.salvage", 10s).ok()) {
     simulation_.RunFor(random_.DrawDuration(0s, random_.DrawOneOf({5ms, 50ms})));
     for (StorageNode& node : cluster_.GetStorageNodes()) {
@@ -259,7 +259,8 @@ Status ModelledDisk::Recover(bool is_interrupted) {
   const std::string name_field = fmt::format("name: '{}'", kName);
   PETAL_ASSIGN_OR_RETURN(const auto details, cluster_.CallAdmin("show_disk", name_field));
   if (details.disks(0).health() == "unavailable") {
-    PETAL_RETURN_IF_ERROR(cluster_.CallAdmin("recover_disk", name_field).status());
+    PETAL_RETURN_IF_ERROR(
+        cluster_.CallAdmin("recover_disk", name_field + " includes_clones: true").status());
   }
   simulation_.RunFor(1s);
   const BlockStore& store = *ListServers({"current"}).at(0)->GetStores().front();

@@ -42,7 +42,9 @@ Status RecoverUnavailableDisks(Run& run, const std::vector<std::string>& warning
     // The network has healed, so every gateway process that runs is connected.
     PETAL_RETURN_IF_ERROR(
         run.cluster
-            .CallAdmin("recover_disk", fmt::format("name: '{}' is_gateway_stopped: true", name))
+            .CallAdmin(
+                "recover_disk",
+                fmt::format("name: '{}' includes_clones: true is_gateway_stopped: true", name))
             .status());
   }
   // Its retries must end before the next attachment.

@@ -199,7 +199,9 @@ Status RunDiskRecovery(Run& run) {
     }
     GatewayNode& gateway = run.random.DrawElement(run.cluster.GetGatewayNodes());
     PETAL_RETURN_IF_ERROR(
-        run.cluster.CallAdmin("recover_disk", fmt::format("name: '{}'", disk.name())).status());
+        run.cluster
+            .CallAdmin("recover_disk", fmt::format("name: '{}' includes_clones: true", disk.name()))
+            .status());
     PETAL_RETURN_IF_ERROR(
         run.cluster.CallAdmin("attach_disk", FormatAttachmentFields(disk.name(), gateway.GetName()))
             .status());

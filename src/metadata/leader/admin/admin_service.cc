@@ -466,10 +466,10 @@ Task<Status> AdminService::Recover(const pb::AdminRequest& request) {
   bool gives_up_conflicts = false;
   const auto admit = [&](const DiskState& disk) {
     gives_up_conflicts = given_up_servers.empty() && recoverer_.GivesUpConflicts(disk, key);
-    return gives_up_conflicts
-               ? absl::OkStatus()
-               : recoverer_.AdmitCommand(disk, key, given_up_servers,
-                                         request.recover_disk().is_gateway_stopped());
+    return gives_up_conflicts ? absl::OkStatus()
+                              : recoverer_.AdmitCommand(disk, key, given_up_servers,
+                                                        request.recover_disk().is_gateway_stopped(),
+                                                        request.recover_disk().includes_clones());
   };
   PETAL_CO_RETURN_IF_ERROR(co_await WaitForDisk(name, admit));
   if (gives_up_conflicts) {

@@ -22,7 +22,7 @@ bool DiskRecoverer::GivesUpConflicts(const DiskState& disk, uint64_t idempotency
 
 Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_key,
                                    const std::set<std::string>& given_up_servers,
-                                   bool is_gateway_stopped) {
+                                   bool is_gateway_stopped, bool includes_clones) {
   if (context_.state.HasSeenKey(idempotency_key)) return absl::OkStatus();
   PETAL_RETURN_IF_ERROR(monitor_.CheckKnowsAllStores());
   for (const std::string& server : given_up_servers)
@@ -39,6 +39,7 @@ Status DiskRecoverer::AdmitCommand(const DiskState& disk, uint64_t idempotency_k
                                  : ""));
   }
   PETAL_RETURN_IF_ERROR(CheckDescendantsDetached(context_.state, disk));
+  if (!includes_clones) PETAL_RETURN_IF_ERROR(CheckRecoveryAffectsNoClone(context_.state, disk));
   if (const auto members = feature_gate_.ListOutdatedMembers(); !members.empty()) {
     return absl::FailedPreconditionError(
         fmt::format("first upgrade or replace metadata server {}: as the leader, an earlier "

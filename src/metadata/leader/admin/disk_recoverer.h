@@ -23,7 +23,8 @@ class DiskRecoverer {
   bool GivesUpConflicts(const DiskState& disk, uint64_t idempotency_key) const;
   // The first call for `idempotency_key` decides what is given up. Succeeds once that is due.
   Status AdmitCommand(const DiskState& disk, uint64_t idempotency_key,
-                      const std::set<std::string>& given_up_servers, bool is_gateway_stopped);
+                      const std::set<std::string>& given_up_servers, bool is_gateway_stopped,
+                      bool includes_clones);
   // Data is given up only while this is being polled. Succeeds once the disk is recovered.
   Status ContinueRecovery(const DiskState& disk, uint64_t idempotency_key);
   // Moves the slots without which a segment cannot continue.
