@@ -89,17 +89,14 @@
   apply(WITHOUT_carry_only_old_lease) \
   apply(WITHOUT_lease_ends_at_owner_seal)
 
-#define DECLARE_PARAMETER(name) hidden int name;
-#define READ_PARAMETER(name) name = getenv(#name) ? atoi(getenv(#name)) : 0;
-
-FOR_PARAMETERS(DECLARE_PARAMETER)
+#include "environment.pml"
 
 #define MAX_DIGITS 9
 hidden byte reachable_digits[MAX_DIGITS];
 
 inline read_parameters() {
+  read_environment();
   c_code {
-    FOR_PARAMETERS(READ_PARAMETER)
     for (int i = 0; REACHABLE && i < MAX_DIGITS && getenv("REACHABLE")[i]; ++i) {
       reachable_digits[i] = getenv("REACHABLE")[i] - '0';
     }
