@@ -13,12 +13,19 @@ constexpr uint32_t kToleratedFailureCount = 2;
 constexpr Duration kFailureMemory = 30s;
 // Of kFaulty, and of the first kFlapping.
 constexpr Duration kMinExclusionTime = 1s;
+// Of kFlapping. Its data has a copy less meanwhile, which outweighs one stall in this time.
+constexpr Duration kMaxFlappingTime = 16s;
+// The same for a store that has only been slow. One stutter causes many bypasses.
+constexpr Duration kMaxSlowFlappingTime = 4s;
+// A longer outage is no part of a series of failures.
+constexpr Duration kMaxFlappingOutage = 2min;
 // Longer than the interval between a gateway's reports, each of which extends the exclusion.
 constexpr Duration kUnreachableTime = 3s;
 
 void RecordAbsence(StoreExclusions& state, bool is_failure, Time now) {
   state.failure_count = state.CountRecentFailures(now) + (is_failure ? 1 : 0);
   state.has_pending_delay = state.failure_count > kToleratedFailureCount;
+  if (now >= state.usable_time || state.unusable_time == Time::max()) state.unusable_time = now;
   state.usable_time = Time::max();
 }
 
@@ -26,7 +33,11 @@ void RecordReturn(StoreExclusions& state, Time now, Duration max_rejoin_delay) {
   state.usable_time = now;
   if (!state.has_pending_delay) return;
   const uint32_t exponent = std::min(state.failure_count - kToleratedFailureCount - 1, 20U);
-  state.usable_time += std::min(kMinExclusionTime * (int64_t{1} << exponent), max_rejoin_delay);
+  const bool was_down =
+      state.unusable_time == Time::max() || state.change_time >= state.unusable_time;
+  state.usable_time +=
+      std::min({kMinExclusionTime * (int64_t{1} << exponent),
+                was_down ? kMaxFlappingTime : kMaxSlowFlappingTime, max_rejoin_delay});
   state.rows[{kFlapping, kWholeStore}] = {now, state.usable_time};
 }
 
@@ -86,6 +97,15 @@ uint32_t StoreExclusions::CountRecentFailures(Time now) const {
   return failure_count - std::min<int64_t>((now - usable_time) / kFailureMemory, failure_count);
 }
 
+Duration StoreExclusions::GetUnplannedAbsence(Time now) const {
+  const Exclusion* outage = FindOutage();
+  if (outage != nullptr && outage->is_announced) return Duration::zero();
+  Time start_time = outage == nullptr ? now : outage->start_time;
+  if (now < usable_time && (has_pending_delay || Contains(kSlow)))
+    start_time = std::min(start_time, unusable_time);
+  return now - start_time;
+}
+
 StoreExclusions ApplyExclusionEvent(StoreExclusions state, const ExclusionEvent& event, Time now,
                                     Duration max_rejoin_delay) {
   const bool was_usable = state.is_known && state.FindAbsence() == nullptr;
@@ -100,6 +120,8 @@ StoreExclusions ApplyExclusionEvent(StoreExclusions state, const ExclusionEvent&
       // A gateway's delays between its attempts grow with the length of the outage.
       if (const Exclusion* outage = state.FindOutage()) {
         state.grace_end_time = now + std::min(2 * (now - outage->start_time), kUnreachableTime);
+        if (outage->is_announced || now - outage->start_time > kMaxFlappingOutage)
+          state.unusable_time = now;
       }
       if (!state.IsUp()) state.change_time = now;
       state.earlier_outage_time = Duration::zero();

@@ -57,6 +57,8 @@ struct StoreExclusions {
   Time change_time;
   // From this time on it is in the write sets, and its failures are forgotten one by one.
   Time usable_time = Time::max();
+  // When it last left the write sets. A return that ends within kFlapping does not change it.
+  Time unusable_time = Time::max();
   // Until this time, a gateway's failure to reach it may predate its return.
   Time grace_end_time;
 
@@ -83,6 +85,8 @@ struct StoreExclusions {
 
   bool IsUp() const { return is_known && FindOutage() == nullptr; }
   uint32_t CountRecentFailures(Time now) const;
+  // Returns for how long it has been down without notice, slow or flapping, without a break.
+  Duration GetUnplannedAbsence(Time now) const;
 };
 
 struct ExclusionEvent {

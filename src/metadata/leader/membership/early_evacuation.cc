@@ -17,13 +17,12 @@ constexpr size_t kMinUpServerCount = 3;
 
 bool EarlyEvacuation::UpdateStores(const std::set<ServerId>& held_servers, size_t up_server_count) {
   const Duration delay = GetEvacuationDelay(context_.node.GetTiming());
+  const Time now = context_.GetTime();
   bool has_changed = false;
   for (auto& [id, store] : context_.placement.stores) {
-    const Exclusion* outage = monitor_.GetExclusions(id).FindOutage();
-    const bool is_lost = outage != nullptr && !outage->is_announced && !store.is_leaving &&
-                         context_.GetTime() - outage->start_time > delay &&
-                         up_server_count >= kMinUpServerCount &&
-                         !held_servers.contains(store.server);
+    const bool is_lost =
+        !store.is_leaving && monitor_.GetExclusions(id).GetUnplannedAbsence(now) > delay &&
+        up_server_count >= kMinUpServerCount && !held_servers.contains(store.server);
     if (std::exchange(store.is_presumed_lost, is_lost) == is_lost) continue;
     has_changed = true;
     if (!is_lost) continue;

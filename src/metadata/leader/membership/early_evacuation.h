@@ -6,8 +6,8 @@
 
 namespace petal {
 
-// Lets the planner move the slots of a store that has failed without notice, long before its
-// expulsion, and reverse the unfinished moves if the store comes back. See
+// Lets the planner move the slots of a store that is down without notice, slow or flapping, long
+// before its expulsion, and reverse the unfinished moves if the store comes back. See
 // journal/early-remirroring.md.
 class EarlyEvacuation {
  public:
