@@ -1,4 +1,4 @@
-# A gateway without a leader misses an added server (open)
+# A gateway without a leader misses an added server
 
 **Found by** simulator seed 50594 of a development build.
 
@@ -10,6 +10,11 @@ every metadata server, in which it must continue (P8).
 | option | result |
 |---|---|
 | Hold writes with one copy once the list is 2 s old | It closes the case, but breaks P8 for a disk on its last server, and for every cluster of one server. |
-| The new server announces itself to its peers, which tell their gateways | Not built. It helps only if the new server reaches that side of the partition. |
+| The new server announces itself to its peers, which tell their gateways | Not built. It helps only if the new server reaches that side of the partition, so it narrows the case and leaves it. |
+| The leader refuses the new server while an owner is unreachable | Those writes get no second copy from that, and lost servers could not be replaced. |
 
-**Test.** `SoleCopyTest.KnownBugIsolatedGatewayMissesAnAddedServer`.
+**No rule closes it.** Take two runs. In one, every metadata server is down and no server is added, so P8 requires the gateway to
+acknowledge. In the other, the partition above happens. The gateway and its server receive the same messages in both, so they act
+the same in both, and nothing on the leader's side can stop them. It is therefore a limit of the fault model.
+
+**Test.** `SoleCopyTest.IsolatedGatewayServesAndUsesAnAddedServerAfterThePartition`.

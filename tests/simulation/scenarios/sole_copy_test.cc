@@ -2,7 +2,6 @@
 // server.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/mirror_scenario.h"
 
@@ -169,7 +168,7 @@ TEST_P(SoleCopyTest, ConnectionResetDoesNotConfirmTheLeadersVerdict) {
 }
 
 // See journal/bugs/isolated-gateway-misses-added-server.md.
-TEST_P(SoleCopyTest, KnownBugIsolatedGatewayMissesAnAddedServer) {
+TEST_P(SoleCopyTest, IsolatedGatewayServesAndUsesAnAddedServerAfterThePartition) {
   ASSERT_OK(TakeOffline(*right_));
   ASSERT_OK(RunRequest({GetParam()}));
   cluster_.SplitNetwork({&GetGateway(0), left_});
@@ -178,8 +177,7 @@ TEST_P(SoleCopyTest, KnownBugIsolatedGatewayMissesAnAddedServer) {
   simulation_.RunFor(5s);
   const pb::AdminResponse listing = cluster_.CallAdmin("list_servers").value();
   ASSERT_EQ(listing.servers(2).state(), "up");
-  const StatusCode code = RunRequest({GetParam()}, 5s).code();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kDeadlineExceeded), "Which is: OK");
+  ASSERT_OK(RunRequest({GetParam()}, 5s));
   network_.Heal();
   simulation_.RunFor(2s);
   cluster_.GetDurabilityChecker().SetRequiredCopyCount(2);
