@@ -96,14 +96,15 @@ void EmulatedFleet::KillServers(uint32_t server_count) {
   });
 }
 
-size_t EmulatedFleet::CountServedSegments() {
-  std::atomic<size_t> served_count = 0;
+SegmentProgress EmulatedFleet::GetProgress() {
+  std::vector<SegmentProgress> parts(workers_.size());
   RunOnWorkers([&](Worker& worker) {
-    for (EmulatedGateway& gateway : worker.gateways) {
-      served_count += gateway.CountServedSegments();
-    }
+    for (EmulatedGateway& gateway : worker.gateways)
+      parts[worker.index].Merge(gateway.GetProgress());
   });
-  return served_count;
+  SegmentProgress total;
+  for (const SegmentProgress& part : parts) total.Merge(part);
+  return total;
 }
 
 }  // namespace petal::leader_load

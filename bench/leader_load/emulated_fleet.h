@@ -31,7 +31,8 @@ class EmulatedFleet {
   void StartServers(uint32_t server_count);
   void KillServers(uint32_t server_count);
 
-  size_t CountServedSegments();
+  SegmentProgress GetProgress();
+  uint64_t GetViewCount() const { return shared_.view_count; }
   uint64_t GetRegistrationCount() const { return shared_.registration_count; }
 
   static std::string GetGatewayName(size_t index) { return "gateway-" + std::to_string(index); }

@@ -11,25 +11,38 @@ EmulatedGateway::EmulatedGateway(Node node, SharedState& shared)
   tasks_.Spawn(ReportSuspects());
 }
 
-const std::vector<EmulatedGateway::Member>& EmulatedGateway::ListMembers() {
-  if (!members_.empty()) return members_;
-  owned_count_ = 0;
-  for (const auto& [id, view] : views_) {
-    if (!view.config.has_owner) continue;
-    ++owned_count_;
-    for (const ReplicaEntry& entry : view.config.replicas) {
-      if (!entry.IsInWriteSet()) continue;
-      members_.push_back({entry.store, entry.incarnation, &view.GetAddress(entry)});
-    }
+void EmulatedGateway::CheckView(const SegmentView& view) {
+  const auto earlier = unserved_.extract(view.id);
+  for (const ReplicaEntry& entry : view.config.replicas) {
+    if (!entry.IsInWriteSet() || shared_.incarnations[entry.store] == entry.incarnation) continue;
+    const std::string& address = view.GetAddress(entry);
+    unserved_[view.id].push_back(address);
+    ++failed_servers_.try_emplace(address, FailedServer{node_.loop.GetEventTime()})
+          .first->second.segment_count;
   }
-  return members_;
+  if (!earlier) return;
+  progress_.served_time = node_.loop.GetTime();
+  for (const std::string& address : earlier.mapped()) {
+    if (--failed_servers_.at(address).segment_count == 0) failed_servers_.erase(address);
+  }
 }
 
-size_t EmulatedGateway::CountServedSegments() {
-  const bool is_served = std::ranges::all_of(ListMembers(), [this](const Member& member) {
-    return shared_.incarnations[member.store] == member.incarnation;
-  });
-  return is_served ? owned_count_ : 0;
+void EmulatedGateway::CheckViewsAfterKills() {
+  const uint64_t kill_count = shared_.kill_count;
+  if (std::exchange(checked_kill_count_, kill_count) == kill_count) return;
+  // A scan of all views would delay the other nodes of this thread.
+  const auto is_running = [this](StoreId store) { return shared_.incarnations[store] != 0; };
+  if (std::ranges::all_of(used_stores_, is_running)) return;
+  for (const auto& [id, view] : views_) {
+    if (!std::ranges::all_of(view.config.replicas, is_running, &ReplicaEntry::store))
+      CheckView(view);
+  }
+}
+
+SegmentProgress EmulatedGateway::GetProgress() {
+  CheckViewsAfterKills();
+  progress_.served_count = views_.size() - unserved_.size();
+  return progress_;
 }
 
 Task<Status> EmulatedGateway::Register(Channel& channel) {
@@ -50,9 +63,34 @@ pb::Request EmulatedGateway::BuildHeartbeat() {
 }
 
 void EmulatedGateway::ApplyUpdate(const pb::MapUpdate& update) {
-  members_.clear();
-  for (const pb::SegmentView& view : update.segments()) views_[Decode(view.id())] = Decode(view);
+  shared_.view_count += update.segments_size();
+  for (const pb::SegmentView& view : update.segments()) {
+    if (view.config().has_owner()) {
+      for (const pb::ReplicaEntry& entry : view.config().replicas())
+        used_stores_.insert(entry.store());
+      CheckView(views_[Decode(view.id())] = Decode(view));
+    }
+  }
+  if (!update.segments().empty()) progress_.view_time = node_.loop.GetTime();
+  for (const pb::DiskView& disk : update.disks()) {
+    if (disk.has_pending_snapshot()) tasks_.Spawn(CommitSnapshot(disk));
+  }
   if (!update.disks().empty()) leader_.RequestHeartbeat();
+}
+
+Task<> EmulatedGateway::CommitSnapshot(pb::DiskView disk) {
+  pb::Request request;
+  request.mutable_owner_request()->set_action(pb::OwnerRequest::COMMIT_SNAPSHOT);
+  request.mutable_owner_request()->set_disk(disk.id());
+  request.mutable_owner_request()->set_generation(disk.generation());
+  request.mutable_owner_request()->set_head_layer(disk.head_layer());
+  while (true) {
+    if (const std::shared_ptr<Channel> channel = leader_.GetChannel()) {
+      const CallResult result = co_await channel->Call(request, leader_.GetCallTimeout());
+      if (result.ok() || channel->IsOpen()) co_return;
+    }
+    co_await Sleep(node_.loop, node_.GetTiming().suspicion_timeout);
+  }
 }
 
 void EmulatedGateway::HandleLeaderRequest(Channel& channel, const pb::Request& request) {
@@ -80,14 +118,11 @@ Task<> EmulatedGateway::ReportSuspects() {
   while (true) {
     co_await Sleep(node_.loop, interval);
     const Time now = node_.loop.GetTime();
-    const std::map<std::string, Time> earlier_times = std::exchange(failure_times_, {});
-    for (const Member& member : ListMembers()) {
-      if (shared_.incarnations[member.store] != 0) continue;
-      const auto earlier = earlier_times.find(*member.address);
-      const Time failure_time = earlier == earlier_times.end() ? now : earlier->second;
-      if (!failure_times_.emplace(*member.address, failure_time).second) continue;
-      // PathFinder needs about this long to find a server unreachable.
-      reporter_.Report({.address = *member.address, .is_persistent = now - failure_time > 1s});
+    CheckViewsAfterKills();
+    for (const auto& [address, failure] : failed_servers_) {
+      if (shared_.is_running.at(address)) continue;
+      // A gateway needs about this long to find a server unreachable.
+      reporter_.Report({.address = address, .is_persistent = now - failure.notice_time > 1s});
     }
   }
 }

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <atomic>
 #include <map>
 #include <memory>
 #include <set>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "client/routing/suspect_reporter.h"
@@ -25,8 +29,27 @@ struct SharedState {
   // By StoreId; 0 while the store's process does not run.
   std::vector<std::atomic<Epoch>> incarnations;
   // By address.
-  std::map<std::string, std::atomic<bool>> is_running;
+  std::unordered_map<std::string, std::atomic<bool>> is_running;
   std::atomic<uint64_t> registration_count = 0;
+  std::atomic<uint64_t> kill_count = 0;
+  // The views that gateways have received.
+  std::atomic<uint64_t> view_count = 0;
+};
+
+// The owned segments of one gateway or of all.
+struct SegmentProgress {
+  // Those whose write set runs under the incarnations in the owner's view, and when the last of
+  // them got such a view.
+  size_t served_count = 0;
+  Time served_time;
+  // When the last view of any kind arrived.
+  Time view_time;
+
+  void Merge(const SegmentProgress& other) {
+    served_count += other.served_count;
+    served_time = std::max(served_time, other.served_time);
+    view_time = std::max(view_time, other.view_time);
+  }
 };
 
 // Every replica is empty, so it is synced as soon as it joins.
@@ -54,6 +77,7 @@ class EmulatedServer final : private LeaderLink::Delegate {
   SharedState& shared_;
   pb::Request registration_;
   std::map<StoreId, Store> stores_;
+  absl::flat_hash_map<SegmentId, absl::InlinedVector<StoreId, 2>> holders_;
   uint64_t commit_counter_ = 0;
   Time disk_usage_time_;
   ChannelListener listener_;
@@ -65,34 +89,36 @@ class EmulatedGateway final : private LeaderLink::Delegate {
  public:
   EmulatedGateway(Node node, SharedState& shared);
 
-  // Returns how many segments it owns, or 0 unless all members of their write sets run under the
-  // incarnations in its views.
-  size_t CountServedSegments();
+  SegmentProgress GetProgress();
 
  private:
-  struct Member {
-    StoreId store;
-    Epoch incarnation;
-    const std::string* address;
-  };
-
   Task<Status> Register(Channel& channel) override;
   pb::Request BuildHeartbeat() override;
   void ApplyUpdate(const pb::MapUpdate& update) override;
   void HandleLeaderRequest(Channel& channel, const pb::Request& request) override;
-  const std::vector<Member>& ListMembers();
+  Task<> CommitSnapshot(pb::DiskView disk);
+  // Updates unserved_ and failed_servers_.
+  void CheckView(const SegmentView& view);
+  void CheckViewsAfterKills();
   Task<> ReportSuspects();
 
   Node node_;
   SharedState& shared_;
   const uint64_t instance_ = std::hash<std::string>()(node_.name);
-  std::map<SegmentId, SegmentView> views_;
-  // Of the owned segments; rebuilt when empty. Scans of views_ would evict the leader from the
-  // cache.
-  std::vector<Member> members_;
-  size_t owned_count_ = 0;
-  // When each server that does not run was first noticed.
-  std::map<std::string, Time> failure_times_;
+  struct FailedServer {
+    Time notice_time;
+    size_t segment_count = 0;
+  };
+
+  // Of the owned segments.
+  absl::flat_hash_map<SegmentId, SegmentView> views_;
+  // For each segment that is not served, the addresses of its failed members.
+  absl::flat_hash_map<SegmentId, std::vector<std::string>> unserved_;
+  absl::flat_hash_map<std::string, FailedServer> failed_servers_;
+  // Every store that a view has named.
+  absl::flat_hash_set<StoreId> used_stores_;
+  uint64_t checked_kill_count_ = 0;
+  SegmentProgress progress_;
   LeaderLink leader_{node_, *this};
   SuspectReporter reporter_{node_, leader_};
   TaskScope tasks_;

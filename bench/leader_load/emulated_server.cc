@@ -48,6 +48,7 @@ EmulatedServer::EmulatedServer(Node node, SharedState& shared, const std::string
 EmulatedServer::~EmulatedServer() {
   shared_.is_running.at(registration_.register_server().address()) = false;
   for (const auto& [id, store] : stores_) shared_.incarnations.at(id) = 0;
+  ++shared_.kill_count;
 }
 
 Task<Status> EmulatedServer::Register(Channel& channel) {
@@ -93,7 +94,16 @@ pb::Request EmulatedServer::BuildHeartbeat() {
 void EmulatedServer::ApplyUpdate(const pb::MapUpdate& update) {
   for (const pb::SegmentView& view : update.segments()) {
     const SegmentConfig config = Decode(view.config());
-    for (const auto& [id, store] : stores_) ApplyConfig(id, Decode(view.id()), config);
+    const SegmentId segment = Decode(view.id());
+    auto& holders = holders_[segment];
+    for (const StoreId id : std::exchange(holders, {})) {
+      if (config.FindReplica(id) == nullptr) ApplyConfig(id, segment, config);
+    }
+    for (const ReplicaEntry& entry : config.replicas) {
+      if (!stores_.contains(entry.store)) continue;
+      holders.push_back(entry.store);
+      ApplyConfig(entry.store, segment, config);
+    }
   }
 }
 

@@ -20,10 +20,13 @@ namespace petal::leader_load {
 namespace {
 
 constexpr uint32_t kMetadataServerCount = 5;
-constexpr Duration kPollInterval = 20ms;
+constexpr size_t kSetUpClientCount = 16;
+constexpr Duration kPollInterval = 100ms;
 constexpr Duration kStatusInterval = 1s;
 constexpr Duration kSteadyTime = 10s;
 constexpr Duration kOutageTime = 5s;
+
+const std::set<std::string> kFaults = {"none", "server", "rack", "leader", "power"};
 
 struct Options {
   std::string executable = "build/petal";
@@ -31,7 +34,10 @@ struct Options {
   // The directory holds the disks of an earlier run.
   bool is_reused = false;
   FleetShape fleet;
-  uint32_t disk_count = 12500;
+  uint32_t disk_count = 30000;
+  uint32_t snapshots_per_disk = 7;
+  uint32_t copy_count = kMinCopyCount;
+  std::set<std::string> faults = kFaults;
   uint32_t base_port = 7400;
   uint32_t timeout_seconds = 120;
   uint32_t election_timeout_ms = Timing::kDefaultElectionTimeout / 1ms;
@@ -45,6 +51,8 @@ class Experiment {
         node_{loop, network_, cluster, pb::ROLE_ADMIN, "admin"},
         admin_(loop, network_, cluster),
         fleet_(options.directory, cluster, options.fleet) {
+    while (set_up_clients_.size() < kSetUpClientCount)
+      set_up_clients_.emplace_back(loop, network_, cluster);
     for (uint32_t index = 0; index < kMetadataServerCount; ++index) {
       processes_.emplace_back(node_, options.executable,
                               LocalNode{options.directory, pb::ROLE_METADATA, index});
@@ -54,19 +62,27 @@ class Experiment {
   Task<Status> Run() {
     const uint32_t server_count = options_.fleet.server_count;
     const uint32_t rack_size = options_.fleet.rack_size;
-    fmt::print("{:<24}{:>10}{:>11}{:>8}{:>9}{:>11}{:>15}\n", "phase", "served s", "settled s",
-               "CPU s", "ping ms", "elections", "registrations");
+    fmt::print("{:<23}{:>9}{:>10}{:>10}{:>7}{:>8}{:>9}{:>9}{:>10}{:>14}\n", "phase", "served s",
+               "changed s", "settled s", "CPU s", "ping ms", "admin ms", "views", "elections",
+               "registrations");
     PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("set-up", SetUp()));
-    PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("steady", Wait(kSteadyTime)));
-    PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("kill a server", KillServers(1)));
-    PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("it returns", StartServers(1)));
-    PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("kill a rack", KillServers(rack_size)));
-    PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("it returns", StartServers(rack_size)));
+    if (options_.faults.contains("none"))
+      PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("steady", Wait(kSteadyTime)));
+    if (options_.faults.contains("server")) {
+      PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("kill a server", KillServers(1)));
+      PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("it returns", StartServers(1)));
+    }
+    if (options_.faults.contains("rack")) {
+      PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("kill a rack", KillServers(rack_size)));
+      PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("it returns", StartServers(rack_size)));
+    }
     for (const bool is_silent : {true, false}) {
+      if (!options_.faults.contains("leader")) break;
       const char* name = is_silent ? "pause leader, kill one" : "kill leader, kill one";
       PETAL_CO_RETURN_IF_ERROR(co_await RunPhase(name, FailLeader(is_silent)));
       PETAL_CO_RETURN_IF_ERROR(co_await RunPhase("they return", RestartFailedLeader()));
     }
+    if (!options_.faults.contains("power")) co_return absl::OkStatus();
     for (MetadataProcess& process : processes_) process.Kill();
     co_await RunInBackground([&] { fleet_.KillServers(server_count); });
     co_await Sleep(node_.loop, kOutageTime);
@@ -119,20 +135,50 @@ class Experiment {
     PETAL_CO_RETURN_IF_ERROR(co_await WaitUntilSettled());
     if (options_.is_reused) co_return absl::OkStatus();
     co_return co_await bench::RunInParallel(node_.loop, options_.disk_count,
-                                            Channel::kMaxClientRequestCount - 1,
+                                            kSetUpClientCount * Channel::kMaxClientRequestCount / 2,
                                             [this](uint64_t index) { return CreateDisk(index); });
   }
 
   Task<Status> CreateDisk(uint64_t index) {
+    AdminClient& client = set_up_clients_[index % kSetUpClientCount];
     const std::string name = fmt::format("disk-{}", index);
     pb::AdminRequest request;
     request.mutable_create_disk()->set_name(name);
     request.mutable_create_disk()->set_size_bytes(200 * kGiB);
-    PETAL_CO_RETURN_IF_ERROR((co_await admin_.Call(request, GetTimeout())).status());
+    request.mutable_create_disk()->set_copy_count(options_.copy_count);
+    PETAL_CO_RETURN_IF_ERROR((co_await client.Call(request, GetTimeout())).status());
+    for (uint32_t number = 0; number < options_.snapshots_per_disk; ++number) {
+      request.mutable_create_snapshot()->set_disk(name);
+      request.mutable_create_snapshot()->set_snapshot(fmt::format("daily-{}", number));
+      PETAL_CO_RETURN_IF_ERROR((co_await client.Call(request, GetTimeout())).status());
+    }
     request.mutable_attach_disk()->set_name(name);
     request.mutable_attach_disk()->set_gateway(
         EmulatedFleet::GetGatewayName(index % options_.fleet.gateway_count));
-    co_return (co_await admin_.Call(request, GetTimeout())).status();
+    co_return (co_await client.Call(request, GetTimeout())).status();
+  }
+
+  Task<StatusOr<pb::AdminResponse>> TimeCall(const pb::AdminRequest& request) {
+    const Time start_time = node_.loop.GetTime();
+    StatusOr<pb::AdminResponse> response = co_await admin_.Call(request, GetTimeout());
+    longest_call_ = std::max(longest_call_, node_.loop.GetTime() - start_time);
+    co_return response;
+  }
+
+  // Creates a snapshot of an attached disk and a disk, and deletes them.
+  Task<Status> RunAdminCommands() {
+    const std::string name = fmt::format("probe-{:x}", node_.loop.GetRandom());
+    std::vector<pb::AdminRequest> requests(4);
+    requests[0].mutable_create_snapshot()->set_disk("disk-0");
+    requests[0].mutable_create_snapshot()->set_snapshot(name);
+    requests[1].mutable_create_disk()->set_name(name);
+    requests[1].mutable_create_disk()->set_size_bytes(200 * kGiB);
+    requests[2].mutable_delete_snapshot()->set_disk("disk-0");
+    requests[2].mutable_delete_snapshot()->set_snapshot(name);
+    requests[3].mutable_delete_disk()->set_name(name);
+    for (const pb::AdminRequest& request : requests)
+      PETAL_CO_RETURN_IF_ERROR((co_await TimeCall(request)).status());
+    co_return absl::OkStatus();
   }
 
   Duration GetTimeout() const { return options_.timeout_seconds * 1s; }
@@ -151,36 +197,40 @@ class Experiment {
     request.mutable_get_status();
     for (const Time deadline = node_.loop.GetTime() + GetTimeout();
          node_.loop.GetTime() < deadline;) {
-      const StatusOr<pb::AdminResponse> response = co_await admin_.Call(request, GetTimeout());
+      const StatusOr<pb::AdminResponse> response = co_await TimeCall(request);
       if (response.ok() && IsSettled(response->status())) co_return absl::OkStatus();
       co_await Sleep(node_.loop, kStatusInterval);
     }
     co_return absl::DeadlineExceededError("the cluster did not settle");
   }
 
-  Task<> RecordServedTime(std::optional<Time>& served_time) {
-    const Time start_time = node_.loop.GetTime();
-    size_t served_count = 0;
+  Task<SegmentProgress> WaitUntilServed(Time deadline) {
+    SegmentProgress progress;
     while (true) {
-      co_await RunInBackground([&] { served_count = fleet_.CountServedSegments(); });
-      if (served_count == size_t{options_.disk_count} * kDefaultSlotCount) break;
-      co_await Sleep(node_.loop, kPollInterval + (node_.loop.GetTime() - start_time) / 50);
+      co_await RunInBackground([&] { progress = fleet_.GetProgress(); });
+      if (IsServed(progress) || node_.loop.GetTime() > deadline) co_return progress;
+      co_await Sleep(node_.loop, kPollInterval);
     }
-    served_time = node_.loop.GetTime();
+  }
+
+  bool IsServed(const SegmentProgress& progress) const {
+    return progress.served_count == size_t{options_.disk_count} * kDefaultSlotCount;
   }
 
   Task<Status> RunPhase(const char* name, Task<Status> action) {
     for (MetadataProcess& process : processes_) process.TakeUsage();
     const uint64_t registration_count = fleet_.GetRegistrationCount();
+    const uint64_t view_count = fleet_.GetViewCount();
     const Time start_time = node_.loop.GetTime();
     PETAL_CO_RETURN_IF_ERROR(co_await action);
-    std::optional<Time> served_time;
-    TaskScope watcher;
-    watcher.Spawn(RecordServedTime(served_time));
-    const Status status = co_await WaitUntilSettled();
-    while (!served_time && node_.loop.GetTime() - start_time < GetTimeout()) {
-      co_await Sleep(node_.loop, kPollInterval);
-    }
+    longest_call_ = Duration::zero();
+    const Status status = co_await bench::RunInParallel(node_.loop, 2, 2, [this](uint64_t index) {
+      return index == 0 ? WaitUntilSettled() : RunAdminCommands();
+    });
+    const SegmentProgress progress = co_await WaitUntilServed(start_time + GetTimeout());
+    const auto get_seconds = [&](Time time) {
+      return ToSeconds(std::max(time, start_time) - start_time);
+    };
     MetadataProcess::Usage total;
     for (MetadataProcess& process : processes_) {
       const MetadataProcess::Usage usage = process.TakeUsage();
@@ -188,23 +238,28 @@ class Experiment {
       total.longest_ping = std::max(total.longest_ping, usage.longest_ping);
       total.election_count += usage.election_count;
     }
-    fmt::print("{:<24}{:>10.2f}{:>11.1f}{:>8.2f}{:>9}{:>11}{:>15}\n", name,
-               served_time ? ToSeconds(*served_time - start_time) : NAN,
-               ToSeconds(node_.loop.GetTime() - start_time), ToSeconds(total.cpu_time),
-               total.longest_ping / 1ms, total.election_count,
+    fmt::print("{:<23}{:>9.3f}{:>10.2f}{:>10.1f}{:>7.2f}{:>8}{:>9}{:>9}{:>10}{:>14}\n", name,
+               IsServed(progress) ? get_seconds(progress.served_time) : NAN,
+               get_seconds(progress.view_time), get_seconds(node_.loop.GetTime()),
+               ToSeconds(total.cpu_time), total.longest_ping / 1ms, longest_call_ / 1ms,
+               fleet_.GetViewCount() - view_count, total.election_count,
                fleet_.GetRegistrationCount() - registration_count);
     std::fflush(stdout);
-    co_return served_time ? status : absl::DeadlineExceededError("some segments are not served");
+    co_return IsServed(progress) ? status
+                                 : absl::DeadlineExceededError("some segments are not served");
   }
 
   const Options& options_;
   TlsNetwork network_;
   Node node_;
   AdminClient admin_;
+  std::deque<AdminClient> set_up_clients_;
   EmulatedFleet fleet_;
   std::deque<MetadataProcess> processes_;
   MetadataProcess* failed_leader_ = nullptr;
   uint32_t up_server_count_ = 0;
+  // Of the administration requests in this phase.
+  Duration longest_call_ = Duration::zero();
 };
 
 Status RunExperiment(Options& options) {
@@ -244,6 +299,9 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--rack-size", options.fleet.rack_size)->check(CLI::PositiveNumber);
   app.add_option("--gateways", options.fleet.gateway_count)->check(CLI::PositiveNumber);
   app.add_option("--disks", options.disk_count)->check(CLI::PositiveNumber);
+  app.add_option("--snapshots-per-disk", options.snapshots_per_disk);
+  app.add_option("--copies", options.copy_count)->check(CLI::Range(2, 3));
+  app.add_option("--faults", options.faults)->check(CLI::IsMember(petal::leader_load::kFaults));
   app.add_option("--threads", options.fleet.thread_count)->check(CLI::PositiveNumber);
   app.add_option("--base-port", options.base_port, "each server takes a port above it");
   app.add_option("--timeout-seconds", options.timeout_seconds, "for each phase");
