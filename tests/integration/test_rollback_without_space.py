@@ -1,0 +1,49 @@
+"""A clone's rollback runs out of space between two of its trims."""
+
+import itertools
+
+import nbd
+
+from expected_failure import check_promise, mark_known_bug
+from local_cluster import MIB, LocalCluster, wait_until
+from nbd_io import BLOCK_SIZE, STRIPE_SIZE, connect_nbd, has_pattern, send_write, write_pattern
+
+REFUSAL_COUNT = 200
+
+
+def fill_cluster(cluster: LocalCluster) -> None:
+    offsets = itertools.count(0, STRIPE_SIZE)
+    with connect_nbd(cluster.create_attached_disk("filler", "64G")) as handle:
+        def is_refused(length: int) -> bool:
+            try:
+                assert send_write(handle, next(offsets), b"x" * length).wait_for_reply()
+            except nbd.Error as error:
+                assert error.errno == "ENOSPC"
+                return True
+            return False
+
+        for length in (STRIPE_SIZE, BLOCK_SIZE):
+            wait_until(lambda: all([is_refused(length) for _ in range(REFUSAL_COUNT)]),
+                       f"every segment refuses {length} bytes")
+
+
+@mark_known_bug("the undo of the first trim needs space")
+def test_disk_is_unchanged_if_whiteouts_do_not_fit(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    cluster.create("--device-size", "64M", server_count=2)
+    write_pattern(cluster.create_attached_disk("parent", 18 * MIB), 1, 2 * MIB, 16 * MIB)
+    cluster.run("snapshot", "create", "parent@image")
+    cluster.run("disk", "clone", "parent@image", "clone")
+    uri = cluster.attach_disk("clone")
+    with connect_nbd(uri) as handle:
+        handle.trim(18 * MIB, 0)
+    cluster.run("snapshot", "create", "clone@empty")
+    write_pattern(uri, 2, 0, MIB)
+    write_pattern(uri, 3, 2 * MIB, 16 * MIB)
+    cluster.run("disk", "detach", "clone", "--gateway", "gateway-0")
+    fill_cluster(cluster)
+
+    error = cluster.get_error("--timeout", 120, "snapshot", "rollback", "clone@empty")
+    check_promise("is unchanged" in error, error)
+    uri = cluster.attach_disk("clone")
+    assert has_pattern(uri, 2, 0, MIB) and has_pattern(uri, 3, 2 * MIB, 16 * MIB)
