@@ -252,6 +252,16 @@ void ReportDisks(GlobalState& state, std::string_view text, std::span<const std:
   }
 }
 
+void ReportVanishedDisks(GlobalState& state, const OwnerReports& owner_reports) {
+  std::set<std::string> descriptions;
+  for (const auto& [id, report] : owner_reports) {
+    if (id.disk > state.last_disk_id)
+      descriptions.insert(fmt::format("number {} on {}", id.disk, report.gateway()));
+  }
+  ReportDisks(state, "these disks are lost, because they are newer than the data of every device",
+              std::vector(descriptions.begin(), descriptions.end()));
+}
+
 void ReportDoubtfulDisks(GlobalState& state) {
   std::vector<std::string> names;
   for (const auto& [id, disk] : state.disks) {
@@ -285,6 +295,7 @@ Status RebuildDisks(GlobalState& state, const StoreEvidence& stores, DiskEvidenc
     live_disks.push_back(&evidence);
   }
   if (!disks.empty()) state.last_disk_id = std::max(state.last_disk_id, disks.rbegin()->first);
+  ReportVanishedDisks(state, stores.owner_reports);
   state.last_disk_id += kUnseenChangeCount;
   PinParentSnapshots(disks);
   // Of two records with one name, the newer one keeps it.

@@ -19,8 +19,6 @@ namespace petal {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-// Longer than the interval at which storage servers look for a leader.
-constexpr Duration kMinSurveyTime = 3s;
 
 // Replays a stopped member's log.
 class StateReader final : public paxos::StateMachine {
@@ -90,7 +88,7 @@ Task<StatusOr<SurveyedStores>> WaitForStores(EventLoop& loop, StoreSurvey& surve
     co_await Sleep(loop, kPollInterval);
     // Each round without an answer lengthens the timeout of `finder`.
     PETAL_CO_RETURN_IF_ERROR(co_await CheckNoLeader(finder));
-    if (loop.GetTime() - start_time < kMinSurveyTime) continue;
+    if (loop.GetTime() - start_time < StoreSurvey::kMinSurveyTime) continue;
     PETAL_CO_RETURN_IF_ERROR(survey.GetDuplicateError());
     co_await survey.LoadNewerBackup(state);
     PETAL_CO_ASSIGN_OR_RETURN(SurveyedStores members,
@@ -123,6 +121,43 @@ Task<StatusOr<SurveyedStores>> WaitForStores(EventLoop& loop, StoreSurvey& surve
   }
 }
 
+// If every store of a segment has restarted, only a gateway can reveal that all are old images.
+std::set<std::string> ListWitnessGateways(const GlobalState& state, const SurveyedStores& stores) {
+  std::set<StoreId> restarted_stores;
+  for (const auto& [uuid, store] : stores) {
+    const auto id = state.store_ids.find(uuid);
+    if (id != state.store_ids.end() && !store.description.earlier_boots().empty())
+      restarted_stores.insert(id->second);
+  }
+  const auto has_only_restarted_stores = [&](const SegmentRecord& segment) {
+    return std::ranges::all_of(segment.config.replicas, [&](const ReplicaEntry& entry) {
+      return !entry.IsInWriteSet() || restarted_stores.contains(entry.store);
+    });
+  };
+  std::set<std::string> gateways;
+  for (const auto& [id, disk] : state.disks) {
+    if (std::ranges::any_of(disk.segments, has_only_restarted_stores))
+      gateways.insert(disk.record.attachments().begin(), disk.record.attachments().end());
+  }
+  return gateways;
+}
+
+Task<Status> WaitForGateways(EventLoop& loop, const StoreSurvey& survey,
+                             std::set<std::string> gateways, Time deadline) {
+  while (true) {
+    std::erase_if(gateways,
+                  [&](const std::string& name) { return survey.HasSurveyedGateway(name); });
+    if (gateways.empty()) co_return absl::OkStatus();
+    if (loop.GetTime() >= deadline) break;
+    co_await Sleep(loop, kPollInterval);
+  }
+  co_return absl::FailedPreconditionError(fmt::format(
+      "only {} can confirm that the restarted storage servers have the newest writes; start every "
+      "gateway, or pass --accept-data-loss, which loses nothing unless devices were restored from "
+      "old images",
+      JoinDescriptions({gateways.begin(), gateways.end()})));
+}
+
 }  // namespace
 
 Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& network,
@@ -152,6 +187,11 @@ Task<StatusOr<RecoverySummary>> RecoverMetadata(EventLoop& loop, Network& networ
   // Finds the reasons for a refusal while the stores still serve.
   PETAL_CO_ASSIGN_OR_RETURN(GlobalState copy, RestoreState(SaveState(state)));
   PETAL_CO_RETURN_IF_ERROR(rebuild_state(copy));
+  if (!options.accepts_data_loss) {
+    const std::set<std::string> gateways = ListWitnessGateways(copy, stores);
+    const Time deadline = loop.GetTime() + StoreSurvey::kMinSurveyTime + options.timeout;
+    PETAL_CO_RETURN_IF_ERROR(co_await WaitForGateways(loop, survey, gateways, deadline));
+  }
   PETAL_CO_RETURN_IF_ERROR(co_await CheckNoLeader(finder));
   Status status = co_await survey.FenceStores(stores, fence_epoch);
   if (member.get_unix_time_ms) state.command_time_ms = member.get_unix_time_ms();

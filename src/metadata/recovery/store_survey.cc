@@ -46,6 +46,11 @@ void StoreSurvey::HandleRequest(Channel& channel, const pb::Request& request) {
   const bool is_storage = peer.role() == pb::ROLE_STORAGE;
   const bool is_gateway =
       peer.role() == pb::ROLE_GATEWAY && peer.feature_level() >= kFeatureLevelV06;
+  if (peer.role() == pb::ROLE_GATEWAY) {
+    const Time now = node_.loop.GetTime();
+    if (now - first_gateway_contacts_.emplace(peer.name(), now).first->second >= kMinSurveyTime)
+      surveyed_gateways_.insert(peer.name());
+  }
   if (is_gateway && request.has_register_gateway()) {
     return tasks_.Spawn(QueryGateway(channel.shared_from_this(), request.id()));
   }

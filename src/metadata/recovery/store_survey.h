@@ -15,6 +15,9 @@ namespace petal {
 // address, where every storage server and gateway tries to register.
 class StoreSurvey {
  public:
+  // Longer than the interval at which nodes look for a leader.
+  static constexpr Duration kMinSurveyTime = 3s;
+
   explicit StoreSurvey(Node& node);
 
   Status Listen(const std::string& address) { return listener_.Listen(address); }
@@ -24,6 +27,10 @@ class StoreSurvey {
   // Those that their servers have named, but that have failed or not yet answered.
   const SurveyedStores& GetSilentStores() const { return silent_stores_; }
   const OwnerReports& GetOwnerReports() const { return owner_reports_; }
+  // Returns whether `gateway` has stayed in contact long enough to have sent all its reports.
+  bool HasSurveyedGateway(const std::string& gateway) const {
+    return surveyed_gateways_.contains(gateway);
+  }
 
   // Fails if two addresses have named the same store.
   const Status& GetDuplicateError() const { return duplicate_error_; }
@@ -56,6 +63,8 @@ class StoreSurvey {
   SurveyedStores stores_;
   SurveyedStores silent_stores_;
   OwnerReports owner_reports_;
+  std::map<std::string, Time> first_gateway_contacts_;
+  std::set<std::string> surveyed_gateways_;
   Status duplicate_error_;
   std::set<std::string> pending_uuids_;
   // The epoch of each backup that has not been tried, and its store's UUID.

@@ -105,6 +105,13 @@ TEST_F(RecoveryWitnessTest, NewOwnerRevealsATakeoverThatNoDeviceRecords) {
   EXPECT_THAT(GetGateway(0).ListDisks(), testing::IsEmpty());
 }
 
+TEST_F(RecoveryWitnessTest, RecoveryWaitsForTheGatewayIfEveryMemberHasRestarted) {
+  ASSERT_NO_FATAL_FAILURE(RestoreBothMembers(/*reboots=*/true));
+  GetGateway(0).Kill();
+  EXPECT_THAT(GetMessage(RecoverAndStart()), HasSubstr("only gateway-0 can confirm"));
+  ExpectRecoveredDiskToWait("disk recover");
+}
+
 // The parameter is whether the owner's process exits before the recovery.
 class InheritedWriteTest : public RecoveryWitnessTest, public testing::WithParamInterface<bool> {};
 
