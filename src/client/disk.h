@@ -79,6 +79,12 @@ class Disk {
 
   // Describes a non-empty prefix of the range, as consecutive extents.
   virtual void GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) = 0;
+  // As GetExtents, for the parent of a writable clone; one hole without a parent. A trim of the
+  // allocated extents may need space. A successor process must repeat the call.
+  virtual void GetParentExtents(uint64_t /*offset*/, uint64_t /*length*/,
+                                ExtentsCallback /*on_done*/) {
+    PETAL_CHECK(false);
+  }
 
   // The snapshots that GetChanges accepts: all before a snapshot, and for a writable disk those up
   // to the last one that its gateway has attached.

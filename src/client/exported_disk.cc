@@ -154,7 +154,8 @@ void ExportedDisk::WriteAllocatedZeroes(uint64_t offset, uint64_t length, Status
   session_->Submit(*request);
 }
 
-void ExportedDisk::GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) {
+void ExportedDisk::QueryExtents(uint64_t offset, uint64_t length, bool queries_parent,
+                                ExtentsCallback on_done) {
   const uint64_t segment_count = session_ == nullptr ? 1 : session_->GetSegmentCount();
   // An unaligned range touches one more block than its length holds.
   const uint64_t prefix_length =
@@ -165,6 +166,7 @@ void ExportedDisk::GetExtents(uint64_t offset, uint64_t length, ExtentsCallback 
   if (request == nullptr) return;
   request->length = prefix_length;
   request->allocated = blocks;
+  request->queries_parent = queries_parent;
   session_->Submit(*request);
 }
 

@@ -34,7 +34,12 @@ class ExportedDisk final : public Disk {
                    Requester* requester) override;
   void WriteAllocatedZeroes(uint64_t offset, uint64_t length, StatusCallback on_done,
                             Requester* requester) override;
-  void GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) override;
+  void GetExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) override {
+    QueryExtents(offset, length, /*queries_parent=*/false, std::move(on_done));
+  }
+  void GetParentExtents(uint64_t offset, uint64_t length, ExtentsCallback on_done) override {
+    QueryExtents(offset, length, /*queries_parent=*/true, std::move(on_done));
+  }
   SnapshotLayers ListEarlierSnapshots() const override;
   void GetChanges(Layer base_layer, uint64_t offset, uint64_t length,
                   ExtentsCallback on_done) override;
@@ -50,6 +55,7 @@ class ExportedDisk final : public Disk {
   // Returns null, and fails the call, if the request is invalid.
   Request* CreateRequest(Request::Kind kind, uint64_t offset, uint64_t length,
                          StatusCallback on_done);
+  void QueryExtents(uint64_t offset, uint64_t length, bool queries_parent, ExtentsCallback on_done);
 
   ClientContext& context_;
   DiskSession* session_;

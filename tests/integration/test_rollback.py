@@ -1,5 +1,6 @@
 """`snapshot rollback`, and what it shares with `disk import --incremental`."""
 
+import itertools
 import json
 import random
 import signal
@@ -10,9 +11,9 @@ import pytest
 
 from disk_content import (attach_temporarily, get_json_error, hash_content, hash_disk,
                           list_snapshots, open_disk)
-from local_cluster import MIB, PETAL_BINARY, TIMEOUT_SECONDS, wait_until
+from local_cluster import MIB, PETAL_BINARY, TIMEOUT_SECONDS, run_process, wait_until
 from metrics import sum_metric
-from nbd_io import PATTERN_LENGTH, has_pattern, write_pattern
+from nbd_io import BLOCK_SIZE, PATTERN_LENGTH, connect_nbd, has_pattern, write_pattern
 from test_clones import change_randomly, create_image
 from test_scrub import create_cluster_with_data, flip_bits
 
@@ -149,6 +150,54 @@ def test_rollback_without_space_changes_nothing(new_cluster, is_full_at_start):
     cluster.wait_for_used_bytes(4 * PATTERN_LENGTH)
     cluster.run("snapshot", "rollback", "vm@old")
     assert has_pattern(cluster.attach_disk("vm"), seed=1)
+
+
+def fill_every_device(cluster):
+    """Fills the cluster with the new disk filler, until each of its segments refuses a block."""
+    with connect_nbd(cluster.create_attached_disk("filler", "64G")) as handle:
+        offsets = itertools.count(0, MIB // 4)
+        for length in (MIB // 4, BLOCK_SIZE):
+            refusal_count = 0
+            while refusal_count < 64:
+                try:
+                    handle.pwrite(b"x" * length, next(offsets))
+                    refusal_count = 0
+                except nbd.Error as error:
+                    assert error.errno == "ENOSPC"
+                    refusal_count += 1
+    cluster.run("disk", "detach", "filler", "--gateway", "gateway-0")
+
+
+@pytest.mark.parametrize("is_clone", [True, False])
+def test_rollback_whose_last_trim_needs_space_is_all_or_nothing(new_cluster, is_clone):
+    """That trim hides the data of a clone's parent, or covers a partial last block."""
+    cluster = new_cluster
+    cluster.create("--device-size", "128M", server_count=2)
+    last_length = 8 * MIB if is_clone else 512
+    cluster.run("disk", "create", "image" if is_clone else "vm", "--size", 16 * MIB + last_length)
+    if is_clone:
+        with attach_temporarily(cluster, "image") as uri:
+            write_pattern(uri, seed=1, offset=16 * MIB, length=last_length)
+        cluster.run("snapshot", "create", "image@base")
+        cluster.run("disk", "clone", "image@base", "vm")
+        with open_disk(cluster, "vm") as handle:
+            handle.trim(last_length, 16 * MIB)
+    cluster.run("snapshot", "create", "vm@empty")
+    with attach_temporarily(cluster, "vm") as uri:
+        write_pattern(uri, seed=2, length=8 * MIB)
+        write_pattern(uri, seed=2, offset=16 * MIB, length=last_length)
+    former_hash, empty_hash = hash_disk(cluster, "vm"), hash_disk(cluster, "vm@empty")
+    fill_every_device(cluster)
+    result = run_process(PETAL_BINARY, "--config", cluster.config_path,
+                         "snapshot", "rollback", "vm@empty")
+    assert result.returncode == 0 or "is unchanged: no space" in result.stderr
+    assert hash_disk(cluster, "vm") == (former_hash if result.returncode else empty_hash)
+    used_bytes = cluster.run_json("status")["used_bytes"]
+    cluster.run("disk", "delete", "filler")
+    wait_until(lambda: cluster.run_json("status")["used_bytes"] < used_bytes / 2, "space is free")
+    cluster.run("snapshot", "rollback", "vm@empty")
+    assert hash_disk(cluster, "vm") == empty_hash
+    cluster.wait_for_used_bytes(2 * last_length if is_clone else 0)
 
 
 @pytest.mark.parametrize("damaged_copy_count", [1, 2])

@@ -53,7 +53,7 @@ Task<StatusOr<DiskRanges>> ListChangedRanges(BackupSession& session, Disk& disk,
 }
 
 Task<StatusOr<DiskRanges>> ClassifyRanges(BackupSession& session, Disk& disk,
-                                          const DiskRanges& ranges) {
+                                          const DiskRanges& ranges, ExtentQuery query) {
   DiskRanges classified;
   // What remains of the last query's result.
   std::deque<DiskRange> known;
@@ -64,8 +64,8 @@ Task<StatusOr<DiskRanges>> ClassifyRanges(BackupSession& session, Disk& disk,
         known.push_back({offset, ranges.back().GetEnd() - offset});
       } else if (known.empty()) {
         ExtentsFuture future(session.GetLoop());
-        disk.GetExtents(offset, std::min(disk.GetSize(), ranges.back().GetEnd()) - offset,
-                        future.GetSetter());
+        (disk.*query)(offset, std::min(disk.GetSize(), ranges.back().GetEnd()) - offset,
+                      future.GetSetter());
         PETAL_CO_ASSIGN_OR_RETURN(const auto extents,
                                   co_await session.WaitForResult(std::move(future)));
         for (const DiskExtent& extent : extents) {

@@ -26,9 +26,12 @@ uint64_t CountRangeBytes(const DiskRanges& ranges, bool has_data);
 // Returns the ranges in which `disk` may differ from its earlier snapshot `base`.
 Task<StatusOr<DiskRanges>> ListChangedRanges(BackupSession& session, Disk& disk, std::string base);
 
+using ExtentQuery = decltype(&Disk::GetExtents);
+
 // Splits `ranges` into the data and the holes of `disk`. What lies beyond its end is a hole.
 Task<StatusOr<DiskRanges>> ClassifyRanges(BackupSession& session, Disk& disk,
-                                          const DiskRanges& ranges);
+                                          const DiskRanges& ranges,
+                                          ExtentQuery query = &Disk::GetExtents);
 
 // Reads the data ranges concurrently, and returns them in order. The arguments must outlive it.
 class RangeReader {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/coverage.h"
 #include "base/parse.h"
 #include "client/backup/increment_export.h"
@@ -59,11 +61,13 @@ class Restore {
     const RestoreResult result{.size_bytes = undo_.size_bytes(),
                                .data_bytes = CountRangeBytes(ranges, /*has_data=*/true),
                                .zero_bytes = CountRangeBytes(ranges, /*has_data=*/false)};
-    if (snapshot != undo_.name()) PETAL_CO_RETURN_IF_ERROR(co_await CheckSpace(result.data_bytes));
+    const bool is_undo = snapshot == undo_.name();
+    if (!is_undo) PETAL_CO_RETURN_IF_ERROR(co_await CheckSpace(result.data_bytes));
     for (RangeReader reader(session_, *source, ranges); !reader.IsAtEnd();) {
       PETAL_CO_ASSIGN_OR_RETURN(RangeReader::Chunk chunk, co_await reader.ReadChunk());
       PETAL_CO_RETURN_IF_ERROR(co_await WriteChunk(std::move(chunk)));
     }
+    if (!is_undo) PETAL_CO_RETURN_IF_ERROR(co_await AllocateForTrims());
     PETAL_CO_RETURN_IF_ERROR(co_await FinishWrites());
     co_return result;
   }
@@ -103,6 +107,37 @@ class Restore {
   Task<Status> WriteChunk(RangeReader::Chunk chunk) {
     if (chunk.range.has_data) co_return co_await writer_->WriteChunk(std::move(chunk));
     AppendRange(holes_, chunk.range);
+    co_return absl::OkStatus();
+  }
+
+  // The undo of a trim needs space, so no trim may be refused. Those that hide a parent's data or
+  // cover a partial last block could be, unless zeros have been written there first.
+  Task<Status> AllocateForTrims() {
+    PETAL_CO_ASSIGN_OR_RETURN(
+        const DiskRanges parent_ranges,
+        co_await ClassifyRanges(session_, *disk_, holes_, &Disk::GetParentExtents));
+    holes_.clear();
+    const uint64_t whole_blocks_end = disk_->GetSize() / kBlockSize * kBlockSize;
+    DiskRanges refusable;
+    for (const DiskRange& range : parent_ranges) {
+      const uint64_t begin = range.has_data
+                                 ? range.offset
+                                 : std::clamp(whole_blocks_end, range.offset, range.GetEnd());
+      AppendRange(holes_, {range.offset, begin - range.offset});
+      AppendRange(refusable, {begin, range.GetEnd() - begin});
+    }
+    PETAL_CO_ASSIGN_OR_RETURN(refusable, co_await ClassifyRanges(session_, *disk_, refusable));
+    for (const DiskRange& range : refusable) {
+      if (!range.has_data) continue;
+      for (uint64_t offset = range.offset; offset < range.GetEnd();
+           offset += RangeReader::kMaxChunkSize) {
+        const uint64_t length = std::min(range.GetEnd() - offset, RangeReader::kMaxChunkSize);
+        RangeReader::Chunk zeros{{offset, length, /*has_data=*/true}, std::string(length, '\0')};
+        PETAL_CO_RETURN_IF_ERROR(co_await writer_->WriteChunk(std::move(zeros)));
+      }
+      holes_.push_back({range.offset, range.length});
+    }
+    std::ranges::sort(holes_, {}, &DiskRange::offset);
     co_return absl::OkStatus();
   }
 
@@ -230,6 +265,7 @@ class IncrementImport final : public Restore {
     }
     if (header != header_ || reader.GetDigest().Format() != result_.digest)
       co_return absl::FailedPreconditionError("the file changed during the import");
+    PETAL_CO_RETURN_IF_ERROR(co_await AllocateForTrims());
     PETAL_CO_RETURN_IF_ERROR(co_await FinishWrites());
     co_return result_;
   }

@@ -81,6 +81,8 @@ struct Request {
   Time admission_time = Time::max();
   // For kExtents, the allocated disk blocks in any order; `on_done` reads it.
   std::vector<BlockRange>* allocated = nullptr;
+  // For Disk::GetParentExtents.
+  bool queries_parent = false;
   // Replaces `allocated` for Disk::GetChanges.
   ChangeQuery* change_query = nullptr;
 
@@ -152,9 +154,10 @@ struct Request {
   bool HasOwnData() const { return write_data.size() == length; }
   bool RepeatsZeros() const { return kind == Kind::kWrite && !HasOwnData(); }
   bool IsIssuedWrite() const { return IsWrite() && layer != kTopLayer; }
-  // After a handover, the caller repeats a change query, and the Flattener a fill.
+  // After a handover, the caller repeats a change or parent query, and the Flattener a fill.
   bool IsSavable() const {
-    return id != 0 && change_query == nullptr && (kind != Kind::kFill || IsIssuedWrite());
+    return id != 0 && change_query == nullptr && !queries_parent &&
+           (kind != Kind::kFill || IsIssuedWrite());
   }
   // The blocks that it touches.
   BlockRange GetBlocks() const {

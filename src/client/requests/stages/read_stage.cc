@@ -48,7 +48,11 @@ void ReadStage::IssueExtentQuery(Request& request) {
       });
       if (request.FinishPart(status)) FinishRead(request);
     };
-    clone_reader_.Read(segment, MakeClientRead(request, blocks, on_done));
+    if (!request.queries_parent)
+      return clone_reader_.Read(segment, MakeClientRead(request, blocks, on_done));
+    blocks = clone_reader_.ClipToParent(segment, blocks);
+    if (blocks.GetCount() == 0) return context_.Post([on_done] { on_done(absl::OkStatus(), {}); });
+    clone_reader_.ReadParent(segment, MakeClientRead(request, blocks, on_done));
   });
 }
 
