@@ -1,4 +1,4 @@
-/* The leader: src/metadata/leader/reconfiguration/sealer.cc and reconciler.cc. Its failure detector is arbitrary:
+/* The leader: src/metadata/leader/reconfiguration/. Its failure detector is arbitrary:
  * each change starts from any set of reachable stores, and the others keep serving. */
 
 #define HAS_RESTARTED(s) \

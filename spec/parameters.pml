@@ -22,6 +22,7 @@
   apply(MERGE_CHAINS)    /* With 1, the source of a merge may lack the last writes. */ \
   apply(LOG_MERGES)      /* With 1, the source of a merge may have older records too. */ \
   apply(PLANNED_BYPASS)  /* With 1, a bypass may also be a planned change. */ \
+  apply(READMISSIONS)    /* With 1, restarted replicas may report one at a time, in a batch. */ \
   apply(FINAL_WATERMARK) /* With 1, the first owner may stop and leave its watermark. */ \
   apply(SEALED_VERSIONS) /* With 1, a sealed change records its version for new members. */ \
   apply(SNAPSHOTS)       /* With 1, any gateway may read a snapshot through any view. */ \
@@ -84,6 +85,8 @@
   apply(WITHOUT_compare_and_swap) \
   apply(WITHOUT_bypass_before_promotion) \
   apply(WITHOUT_report_after_restart) \
+  apply(WITHOUT_reports_after_cold_start) \
+  apply(WITHOUT_every_batch_report) \
   apply(WITHOUT_commit_before_spare) \
   apply(WITHOUT_snapshot_view_check) \
   apply(WITHOUT_carry_only_old_lease) \

@@ -12,6 +12,7 @@
 #include "three_copies.pml"
 #include "seal_rules.pml"
 #include "leader.pml"
+#include "readmission.pml"
 #include "shortcuts.pml"
 #include "properties.pml"
 
@@ -66,6 +67,7 @@ proctype run_leader() provided (!is_pruned) {
   :: d_step { CAN_COPY_MERGED_BLOCK -> copy_merged_block(); prune_if_stuck() }
   :: d_step { CAN_ABANDON -> abandon_change() }
   :: d_step { CAN_SUPERSEDE -> supersede_proposal() }
+  :: continue_readmission()
   :: take_shortcut()
   od
 }

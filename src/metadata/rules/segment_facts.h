@@ -122,6 +122,8 @@ struct RuleActions {
   // The homes whose copy counts against their limit of concurrent copies, and those that wait.
   StoreList limited_homes;
   StoreList waiting_homes;
+
+  friend bool operator==(const RuleActions&, const RuleActions&) = default;
 };
 
 }  // namespace petal

@@ -9,6 +9,8 @@
 namespace petal {
 namespace {
 
+using Kind = ChangePlan::Kind;
+
 constexpr Duration kBootQuietTime = 1500ms;
 constexpr Duration kMaxBootWait = 10s;
 
@@ -39,6 +41,14 @@ bool MaySeal(const SegmentFacts& facts, const ReconciliationState& segment_state
          });
 }
 
+template <typename Rule>
+auto RunRule(Rule rule, const SegmentFacts& facts, ChangePlan& plan) {
+  RuleActions actions;
+  auto result = rule(facts, actions);
+  if (actions != RuleActions()) plan.actions.push_back(std::move(actions));
+  return result;
+}
+
 }  // namespace
 
 bool ChangePlanner::IsSettled(SegmentId id, const SegmentFacts& facts) const {
@@ -51,16 +61,19 @@ bool ChangePlanner::IsSettled(SegmentId id, const SegmentFacts& facts) const {
 }
 
 ChangePlan ChangePlanner::PlanNextChange(SegmentId id, const SegmentFacts& facts,
-                                         const ReconciliationState& segment_state) {
-  if (segment_state.needs_check) return PlanSeal(id, facts, segment_state);
-  if (std::optional<SegmentConfig> bypass = PlanUnsealedBypass(id, facts))
-    return {ChangePlan::Kind::kPlanned, std::move(bypass)};
-  return NeedsSeal(facts) ? PlanSeal(id, facts, segment_state) : PlanAdjustment(id, facts);
+                                         const ReconciliationState& segment_state) const {
+  ChangePlan plan;
+  if (!segment_state.needs_check) plan.kind = PlanUnsealedBypass(id, facts, plan);
+  if (plan.kind != Kind::kNone) return plan;
+  plan.kind = segment_state.needs_check || NeedsSeal(facts)
+                  ? PlanSeal(id, facts, segment_state, plan)
+                  : PlanAdjustment(id, facts, plan);
+  return plan;
 }
 
-std::optional<SegmentConfig> ChangePlanner::PlanUnsealedBypass(SegmentId id,
-                                                               const SegmentFacts& facts) {
-  std::optional<SegmentConfig> config = rules_.RunRule(PlanBypass, id, facts);
+Kind ChangePlanner::PlanUnsealedBypass(SegmentId id, const SegmentFacts& facts,
+                                       ChangePlan& plan) const {
+  std::optional<SegmentConfig> config = RunRule(PlanBypass, facts, plan);
   const auto may_survive = [&](const ReplicaEntry& entry) {
     // After a power failure, a store that this leader has not seen may never start.
     const bool has_witness =
@@ -68,54 +81,53 @@ std::optional<SegmentConfig> ChangePlanner::PlanUnsealedBypass(SegmentId id,
         parts_.gateways.IsConnected(context_.state.disks.at(id.disk).record.owner(), id.disk);
     return entry.IsCurrent() && !HasLostSession(entry.store) && has_witness;
   };
-  if (!config || std::ranges::none_of(config->replicas, may_survive)) return std::nullopt;
+  if (!config || std::ranges::none_of(config->replicas, may_survive)) return Kind::kNone;
   MarkCovered("metadata.planned_bypass");
   rules_.UpdateSpareSpace(id, facts, *config);
-  return config;
+  plan.config = std::move(config);
+  return Kind::kPlanned;
 }
 
-ChangePlan ChangePlanner::PlanSeal(SegmentId id, const SegmentFacts& facts,
-                                   const ReconciliationState& segment_state) {
+Kind ChangePlanner::PlanSeal(SegmentId id, const SegmentFacts& facts,
+                             const ReconciliationState& segment_state, ChangePlan& plan) const {
   if (NeedsOwnerProbe(facts, segment_state) &&
       !context_.state.disks.at(id.disk).ListGateways().empty()) {
-    return {ChangePlan::Kind::kOwnerProbe};
+    return Kind::kOwnerProbe;
   }
   if (!MaySeal(facts, segment_state)) {
     // Status must not call the segment unavailable if it serves its owner.
-    if (facts.has_owner && !segment_state.owner_paths) return {ChangePlan::Kind::kStuck};
-    return {};
+    return facts.has_owner && !segment_state.owner_paths ? Kind::kStuck : Kind::kNone;
   }
-  if (ShouldWaitForReplicas(facts) || rules_.RunRule(ShouldWaitForOwner, id, facts)) {
-    scheduler_.ScheduleSweep(kSweepPollInterval);
-    return {};
-  }
-  return {ChangePlan::Kind::kSealed};
+  plan.needs_sweep = ShouldWaitForReplicas(facts) || RunRule(ShouldWaitForOwner, facts, plan);
+  return plan.needs_sweep ? Kind::kNone : Kind::kSealed;
 }
 
-ChangePlan ChangePlanner::PlanAdjustment(SegmentId id, const SegmentFacts& facts) {
+Kind ChangePlanner::PlanAdjustment(SegmentId id, const SegmentFacts& facts,
+                                   ChangePlan& plan) const {
   for (const StoreId home : facts.homes) {
     const std::optional<Time> join_time = parts_.monitor.FindJoinTime(home, id.disk);
-    if (join_time) scheduler_.ScheduleRetry(id, *join_time);
+    if (join_time) plan.retry_time = std::min(*join_time, plan.retry_time.value_or(Time::max()));
   }
   SegmentFacts join_facts = facts;
   for (auto& [store, store_facts] : join_facts.stores) {
     if (store_facts.MayJoin() && (!rules_.HasDirectPath(store) || IsBypassUnconfirmed(id, store))) {
       store_facts.is_delayed = true;
-      scheduler_.ScheduleSweep(kSweepPollInterval);
+      plan.needs_sweep = true;
     }
   }
   std::optional<SegmentConfig> config = PlanConflictListing(context_.state, id);
-  if (!config) config = rules_.RunRule(PlanChange, id, join_facts);
+  if (!config) config = RunRule(PlanChange, join_facts, plan);
   if (!config) config = PlanRemirroringForOwner(facts);
   if (!config) config = facts.segment.config;
   rules_.UpdateSpareSpace(id, facts, *config);
-  if (config == facts.segment.config) return {};
+  if (config == facts.segment.config) return Kind::kNone;
   // Such a rejoin ends the joint witness, so a seal must find out how far the writes have got.
   const auto ends_witness = [&](const ReplicaEntry& entry) {
     return entry.IsInWriteSet() && IsBypassUnconfirmed(id, entry.store);
   };
-  if (std::ranges::any_of(config->replicas, ends_witness)) return {ChangePlan::Kind::kSealed};
-  return {ChangePlan::Kind::kPlanned, std::move(config)};
+  if (std::ranges::any_of(config->replicas, ends_witness)) return Kind::kSealed;
+  plan.config = std::move(config);
+  return Kind::kPlanned;
 }
 
 bool ChangePlanner::HasLostSession(StoreId store) const {

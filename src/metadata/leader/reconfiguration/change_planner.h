@@ -1,9 +1,10 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
+#include "metadata/leader/reconfiguration/leader_parts.h"
 #include "metadata/leader/reconfiguration/rule_runner.h"
-#include "metadata/leader/reconfiguration/segment_scheduler.h"
 
 namespace petal {
 
@@ -16,26 +17,32 @@ struct ChangePlan {
   Kind kind = Kind::kNone;
   // For kPlanned.
   std::optional<SegmentConfig> config;
+  // Of the rules that have asked for any.
+  std::vector<RuleActions> actions;
+  // The segment waits for a condition that no event announces.
+  bool needs_sweep = false;
+  // When a home that has just returned may join.
+  std::optional<Time> retry_time;
 };
 
-// Chooses the kind of a segment's next change. If the segment must wait for time to pass, it
-// schedules the next reconciliation.
+// Chooses a segment's next change. It only reads the leader's state.
 class ChangePlanner {
  public:
-  ChangePlanner(const LeaderParts& parts, RuleRunner& rules, SegmentScheduler& scheduler)
-      : parts_(parts), rules_(rules), scheduler_(scheduler) {}
+  ChangePlanner(const LeaderParts& parts, const RuleRunner& rules) : parts_(parts), rules_(rules) {}
 
   // Returns whether the segment needs no change, and all its replicas are healthy.
   bool IsSettled(SegmentId id, const SegmentFacts& facts) const;
   ChangePlan PlanNextChange(SegmentId id, const SegmentFacts& facts,
-                            const ReconciliationState& segment_state);
+                            const ReconciliationState& segment_state) const;
 
  private:
-  std::optional<SegmentConfig> PlanUnsealedBypass(SegmentId id, const SegmentFacts& facts);
-  ChangePlan PlanSeal(SegmentId id, const SegmentFacts& facts,
-                      const ReconciliationState& segment_state);
+  // These three return the kind of the change, and set the other fields of `plan`.
+  ChangePlan::Kind PlanUnsealedBypass(SegmentId id, const SegmentFacts& facts,
+                                      ChangePlan& plan) const;
+  ChangePlan::Kind PlanSeal(SegmentId id, const SegmentFacts& facts,
+                            const ReconciliationState& segment_state, ChangePlan& plan) const;
   // For a segment whose members can all stay: joins, promotions and drops.
-  ChangePlan PlanAdjustment(SegmentId id, const SegmentFacts& facts);
+  ChangePlan::Kind PlanAdjustment(SegmentId id, const SegmentFacts& facts, ChangePlan& plan) const;
   // Its connection has just closed, so it has probably failed.
   bool HasLostSession(StoreId store) const;
   // Returns whether a planned bypass has removed `store`, and neither the owner nor a survivor has
@@ -46,9 +53,8 @@ class ChangePlanner {
   bool NeedsOwnerProbe(const SegmentFacts& facts, const ReconciliationState& segment_state) const;
 
   const LeaderParts parts_;
-  LeaderContext& context_ = parts_.context;
-  RuleRunner& rules_;
-  SegmentScheduler& scheduler_;
+  const LeaderContext& context_ = parts_.context;
+  const RuleRunner& rules_;
 };
 
 }  // namespace petal

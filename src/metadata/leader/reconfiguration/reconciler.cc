@@ -54,7 +54,7 @@ void Reconciler::Tick() {
 
 void Reconciler::ReconcileSegment(SegmentId id) {
   if (scheduler_.IsChanging(id)) return;
-  const std::optional<SegmentFacts> facts = rules_.GetFacts(id);
+  std::optional<SegmentFacts> facts = rules_.GetFacts(id);
   ReconciliationState empty_state;
   const auto found_state = states_.find(id);
   ReconciliationState& segment_state =
@@ -71,9 +71,17 @@ void Reconciler::ReconcileSegment(SegmentId id) {
   }
 }
 
-bool Reconciler::StartChange(SegmentId id, const SegmentFacts& facts,
+bool Reconciler::StartChange(SegmentId id, SegmentFacts& facts,
                              ReconciliationState& segment_state) {
   ChangePlan plan = planner_.PlanNextChange(id, facts, segment_state);
+  const auto add_candidate = [&](const RuleActions& actions) {
+    return actions.candidate_request && rules_.AddCandidate(id, *actions.candidate_request, facts);
+  };
+  while (std::ranges::any_of(plan.actions, add_candidate))
+    plan = planner_.PlanNextChange(id, facts, segment_state);
+  for (const RuleActions& actions : plan.actions) rules_.ExecuteActions(id, actions);
+  if (plan.needs_sweep) scheduler_.ScheduleSweep(kSweepPollInterval);
+  if (plan.retry_time) scheduler_.ScheduleRetry(id, *plan.retry_time);
   switch (plan.kind) {
     case ChangePlan::Kind::kNone:
       if (!segment_state.needs_check && !NeedsSeal(facts))

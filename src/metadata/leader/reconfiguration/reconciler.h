@@ -6,6 +6,7 @@
 #include "metadata/leader/reconfiguration/accepted_losses.h"
 #include "metadata/leader/reconfiguration/change_planner.h"
 #include "metadata/leader/reconfiguration/sealer.h"
+#include "metadata/leader/reconfiguration/segment_scheduler.h"
 
 namespace petal {
 
@@ -55,7 +56,7 @@ class Reconciler {
  private:
   void ReconcileSegment(SegmentId id);
   // Returns false if the segment is to stay as it is for now.
-  bool StartChange(SegmentId id, const SegmentFacts& facts, ReconciliationState& segment_state);
+  bool StartChange(SegmentId id, SegmentFacts& facts, ReconciliationState& segment_state);
   // `config` must be in the generation of its disk.
   void RecordOwnerEpoch(SegmentId id, const SegmentConfig& config);
   Task<> ProbeThroughOwner(SegmentId id);
@@ -76,7 +77,7 @@ class Reconciler {
   size_t stuck_probe_count_ = 0;
   // It owns the running changes, which use the members above.
   SegmentScheduler scheduler_;
-  ChangePlanner planner_{parts_, rules_, scheduler_};
+  ChangePlanner planner_{parts_, rules_};
 };
 
 }  // namespace petal

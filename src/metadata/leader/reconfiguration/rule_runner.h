@@ -43,6 +43,10 @@ class RuleRunner {
     }
   }
 
+  // Returns false if no further store can join `config`.
+  bool AddCandidate(SegmentId id, const SegmentConfig& config, SegmentFacts& facts);
+  void ExecuteActions(SegmentId id, const RuleActions& actions);
+
   // Sets `lacks_spare_space` of `config`, which is to follow that of `facts`.
   void UpdateSpareSpace(SegmentId id, SegmentFacts facts, SegmentConfig& config) const;
 
@@ -53,10 +57,7 @@ class RuleRunner {
   StoreFacts CollectStoreFacts(SegmentId id, const SegmentFacts& segment, StoreId store) const;
   // Does nothing if `facts` has the store already.
   void AddStore(SegmentId id, StoreId store, SegmentFacts& facts) const;
-  // Returns false if no further store can join `config`.
-  bool AddCandidate(SegmentId id, const SegmentConfig& config, SegmentFacts& facts);
   StoreId ChooseCandidate(SegmentId id, const SegmentConfig& config);
-  void ExecuteActions(SegmentId id, const RuleActions& actions);
 
   LeaderContext& context_;
   StoreMonitor& monitor_;
