@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <latch>
+#include <limits>
 
 #include "cli/credentials/authority.h"
 #include "daemon/credential_files.h"
@@ -22,7 +23,7 @@ EmulatedFleet::EmulatedFleet(const std::filesystem::path& directory, const Clust
   for (uint32_t index = 0; index < shape.server_count; ++index) {
     const std::filesystem::path path = directory / (GetServerName(index) + ".pem");
     PETAL_CHECK(exists(path) || authority.IssueToPath("storage", GetServerName(index), path).ok());
-    shared_.is_running.try_emplace(GetAddress(index));
+    shared_.is_running.try_emplace(shape.GetAddress(index));
     contexts.push_back(TlsContext::Create(ReadCredentialFile(path, "").value()).value());
   }
   std::latch created(shape.thread_count);
@@ -42,9 +43,7 @@ EmulatedFleet::EmulatedFleet(const std::filesystem::path& directory, const Clust
   RunOnWorkers([&](Worker& worker) {
     for (uint32_t index = worker.index; index < shape.server_count; index += shape.thread_count) {
       worker.hosts.push_back(
-          {.index = index,
-           .boot_id = worker.loop->GetRandom(),
-           .network = std::make_unique<TlsNetwork>(*worker.loop, contexts[index])});
+          {.index = index, .network = std::make_unique<TlsNetwork>(*worker.loop, contexts[index])});
     }
     worker.gateway_network = std::make_unique<TlsNetwork>(*worker.loop, cluster.tls);
     for (uint32_t index = worker.index; index < shape.gateway_count; index += shape.thread_count) {
@@ -61,8 +60,27 @@ EmulatedFleet::~EmulatedFleet() {
   }
 }
 
-std::string EmulatedFleet::GetAddress(uint32_t server_index) const {
-  return fmt::format("127.0.0.1:{}", shape_.base_port + server_index);
+std::string FleetShape::GetAddress(uint32_t server_index) const {
+  return fmt::format("127.0.0.1:{}", base_port + server_index);
+}
+
+pb::RegisterServer FleetShape::BuildServerRegistration(uint32_t server_index,
+                                                       uint64_t boot_id) const {
+  pb::RegisterServer request;
+  request.set_name(GetServerName(server_index));
+  request.set_rack(fmt::format("rack-{}", server_index / rack_size));
+  request.set_address(GetAddress(server_index));
+  for (uint32_t index = 0; index < kDevicesPerServer; ++index) {
+    pb::RegisterServer::Store& store = *request.add_stores();
+    store.set_label(fmt::format("device-{}", index));
+    store.set_uuid(fmt::format("{:>24}{:>12}", request.name(), store.label()));
+    store.set_capacity_bytes(1024 * kGiB);
+    store.set_boot_id(boot_id);
+    pb::Boot& earlier_boot = *store.add_earlier_boots();
+    earlier_boot.set_id(boot_id - 1);
+    earlier_boot.set_commit_counter(std::numeric_limits<uint32_t>::max());
+  }
+  return request;
 }
 
 void EmulatedFleet::RunOnWorkers(const std::function<void(Worker&)>& function) {
@@ -82,8 +100,7 @@ void EmulatedFleet::StartServers(uint32_t server_count) {
       if (host.index >= server_count) break;
       host.server = std::make_unique<EmulatedServer>(
           Node{*worker.loop, *host.network, cluster_, pb::ROLE_STORAGE, GetServerName(host.index)},
-          shared_, GetAddress(host.index), fmt::format("rack-{}", host.index / shape_.rack_size),
-          ++host.boot_id);
+          shared_, shape_.BuildServerRegistration(host.index, host.next_boot_id++));
     }
   });
 }

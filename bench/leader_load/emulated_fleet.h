@@ -10,6 +10,8 @@
 
 namespace petal::leader_load {
 
+inline constexpr uint64_t kFirstBootId = 2;
+
 struct FleetShape {
   uint32_t server_count = 1000;
   uint32_t gateway_count = 1600;
@@ -17,6 +19,10 @@ struct FleetShape {
   uint32_t thread_count = 12;
   // Of the first storage server.
   uint32_t base_port = 0;
+
+  std::string GetAddress(uint32_t server_index) const;
+  // `boot_id` must be one more than that of the server's previous process.
+  pb::RegisterServer BuildServerRegistration(uint32_t server_index, uint64_t boot_id) const;
 };
 
 // Runs emulated nodes on a few threads. Each method returns once all threads have done their part.
@@ -40,7 +46,7 @@ class EmulatedFleet {
  private:
   struct ServerHost {
     uint32_t index = 0;
-    uint64_t boot_id = 0;
+    uint64_t next_boot_id = kFirstBootId;
     std::unique_ptr<TlsNetwork> network;
     std::unique_ptr<EmulatedServer> server;
   };
@@ -53,7 +59,6 @@ class EmulatedFleet {
     std::jthread thread;
   };
 
-  std::string GetAddress(uint32_t server_index) const;
   void RunOnWorkers(const std::function<void(Worker&)>& function);
 
   const ClusterOptions cluster_;

@@ -45,13 +45,19 @@ SegmentProgress EmulatedGateway::GetProgress() {
   return progress_;
 }
 
+pb::RegisterGateway EmulatedGateway::BuildRegistration(const std::string& name) {
+  pb::RegisterGateway request;
+  request.set_name(name);
+  request.set_instance(std::hash<std::string>()(name));
+  request.set_uri_template("nbd://emulated/{}");
+  request.set_shard_count(1);
+  return request;
+}
+
 Task<Status> EmulatedGateway::Register(Channel& channel) {
   ++shared_.registration_count;
   pb::Request request;
-  request.mutable_register_gateway()->set_name(node_.name);
-  request.mutable_register_gateway()->set_instance(instance_);
-  request.mutable_register_gateway()->set_uri_template("nbd://emulated/{}");
-  request.mutable_register_gateway()->set_shard_count(1);
+  *request.mutable_register_gateway() = BuildRegistration(node_.name);
   const CallResult result = co_await channel.Call(request, LeaderLink::kRegistrationTimeout);
   co_return result.status();
 }

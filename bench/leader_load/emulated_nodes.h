@@ -55,9 +55,7 @@ struct SegmentProgress {
 // Every replica is empty, so it is synced as soon as it joins.
 class EmulatedServer final : private LeaderLink::Delegate {
  public:
-  // `boot_id` must be one more than that of the server's previous process.
-  EmulatedServer(Node node, SharedState& shared, const std::string& address, std::string rack,
-                 uint64_t boot_id);
+  EmulatedServer(Node node, SharedState& shared, const pb::RegisterServer& registration);
   ~EmulatedServer() override;
 
  private:
@@ -89,6 +87,8 @@ class EmulatedGateway final : private LeaderLink::Delegate {
  public:
   EmulatedGateway(Node node, SharedState& shared);
 
+  static pb::RegisterGateway BuildRegistration(const std::string& name);
+
   SegmentProgress GetProgress();
 
  private:
@@ -104,7 +104,6 @@ class EmulatedGateway final : private LeaderLink::Delegate {
 
   Node node_;
   SharedState& shared_;
-  const uint64_t instance_ = std::hash<std::string>()(node_.name);
   struct FailedServer {
     Time notice_time;
     size_t segment_count = 0;

@@ -1,7 +1,3 @@
-#include <fmt/format.h>
-
-#include <limits>
-
 #include "emulated_nodes.h"
 #include "protocol/conversions.h"
 
@@ -12,8 +8,8 @@ constexpr Duration kDiskUsageInterval = 5s;
 
 }  // namespace
 
-EmulatedServer::EmulatedServer(Node node, SharedState& shared, const std::string& address,
-                               std::string rack, uint64_t boot_id)
+EmulatedServer::EmulatedServer(Node node, SharedState& shared,
+                               const pb::RegisterServer& registration)
     : node_(std::move(node)),
       shared_(shared),
       listener_(
@@ -24,20 +20,8 @@ EmulatedServer::EmulatedServer(Node node, SharedState& shared, const std::string
             }};
           },
           [](const std::string&) { return false; }) {
-  pb::RegisterServer& request = *registration_.mutable_register_server();
-  request.set_name(node_.name);
-  request.set_rack(std::move(rack));
-  request.set_address(address);
-  for (uint32_t index = 0; index < kDevicesPerServer; ++index) {
-    pb::RegisterServer::Store& store = *request.add_stores();
-    store.set_label(fmt::format("device-{}", index));
-    store.set_uuid(fmt::format("{:>24}{:>12}", node_.name, store.label()));
-    store.set_capacity_bytes(1024 * kGiB);
-    store.set_boot_id(boot_id);
-    pb::Boot& earlier_boot = *store.add_earlier_boots();
-    earlier_boot.set_id(boot_id - 1);
-    earlier_boot.set_commit_counter(std::numeric_limits<uint32_t>::max());
-  }
+  *registration_.mutable_register_server() = registration;
+  const std::string& address = registration.address();
   if (const Status status = listener_.Listen(address); !status.ok()) {
     AbortWithMessage(GetMessage(status));
   }

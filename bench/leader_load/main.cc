@@ -5,14 +5,18 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <fstream>
 #include <future>
 
 #include "cli/local/layout.h"
 #include "daemon/credential_files.h"
 #include "emulated_fleet.h"
+#include "initial_state.h"
 #include "loadgen/parallel.h"
 #include "metadata/placement.h"
 #include "metadata_process.h"
+#include "paxos/forced_group.h"
+#include "paxos/sqlite_storage.h"
 #include "protocol/admin_client.h"
 #include "runtime/files.h"
 
@@ -20,7 +24,6 @@ namespace petal::leader_load {
 namespace {
 
 constexpr uint32_t kMetadataServerCount = 5;
-constexpr size_t kSetUpClientCount = 16;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kStatusInterval = 1s;
 constexpr Duration kSteadyTime = 10s;
@@ -31,12 +34,9 @@ const std::set<std::string> kFaults = {"none", "server", "rack", "leader", "powe
 struct Options {
   std::string executable = "build/petal";
   std::filesystem::path directory;
-  // The directory holds the disks of an earlier run.
-  bool is_reused = false;
+  std::filesystem::path state_cache;
   FleetShape fleet;
-  uint32_t disk_count = 30000;
-  uint32_t snapshots_per_disk = 7;
-  uint32_t copy_count = kMinCopyCount;
+  DiskShape disks;
   std::set<std::string> faults = kFaults;
   uint32_t base_port = 7400;
   uint32_t timeout_seconds = 120;
@@ -51,8 +51,6 @@ class Experiment {
         node_{loop, network_, cluster, pb::ROLE_ADMIN, "admin"},
         admin_(loop, network_, cluster),
         fleet_(options.directory, cluster, options.fleet) {
-    while (set_up_clients_.size() < kSetUpClientCount)
-      set_up_clients_.emplace_back(loop, network_, cluster);
     for (uint32_t index = 0; index < kMetadataServerCount; ++index) {
       processes_.emplace_back(node_, options.executable,
                               LocalNode{options.directory, pb::ROLE_METADATA, index});
@@ -132,30 +130,7 @@ class Experiment {
 
   Task<Status> SetUp() {
     PETAL_CO_RETURN_IF_ERROR(co_await StartServers(options_.fleet.server_count));
-    PETAL_CO_RETURN_IF_ERROR(co_await WaitUntilSettled());
-    if (options_.is_reused) co_return absl::OkStatus();
-    co_return co_await bench::RunInParallel(node_.loop, options_.disk_count,
-                                            kSetUpClientCount * Channel::kMaxClientRequestCount / 2,
-                                            [this](uint64_t index) { return CreateDisk(index); });
-  }
-
-  Task<Status> CreateDisk(uint64_t index) {
-    AdminClient& client = set_up_clients_[index % kSetUpClientCount];
-    const std::string name = fmt::format("disk-{}", index);
-    pb::AdminRequest request;
-    request.mutable_create_disk()->set_name(name);
-    request.mutable_create_disk()->set_size_bytes(200 * kGiB);
-    request.mutable_create_disk()->set_copy_count(options_.copy_count);
-    PETAL_CO_RETURN_IF_ERROR((co_await client.Call(request, GetTimeout())).status());
-    for (uint32_t number = 0; number < options_.snapshots_per_disk; ++number) {
-      request.mutable_create_snapshot()->set_disk(name);
-      request.mutable_create_snapshot()->set_snapshot(fmt::format("daily-{}", number));
-      PETAL_CO_RETURN_IF_ERROR((co_await client.Call(request, GetTimeout())).status());
-    }
-    request.mutable_attach_disk()->set_name(name);
-    request.mutable_attach_disk()->set_gateway(
-        EmulatedFleet::GetGatewayName(index % options_.fleet.gateway_count));
-    co_return (co_await client.Call(request, GetTimeout())).status();
+    co_return co_await WaitUntilSettled();
   }
 
   Task<StatusOr<pb::AdminResponse>> TimeCall(const pb::AdminRequest& request) {
@@ -186,7 +161,9 @@ class Experiment {
   // Every running node is registered, and no segment is worse off than the failures require.
   bool IsSettled(const pb::ClusterStatus& status) const {
     const bool is_complete = up_server_count_ == options_.fleet.server_count;
-    return status.up_server_count() == up_server_count_ &&
+    return std::ranges::count(status.metadata_servers(), "learner",
+                              &pb::MetadataServerInfo::state) == 0 &&
+           status.up_server_count() == up_server_count_ &&
            status.unavailable_segment_count() == 0 && (!is_complete || status.health() == "ok") &&
            std::ranges::count_if(status.gateways(), &pb::GatewayInfo::connected) ==
                options_.fleet.gateway_count;
@@ -214,7 +191,7 @@ class Experiment {
   }
 
   bool IsServed(const SegmentProgress& progress) const {
-    return progress.served_count == size_t{options_.disk_count} * kDefaultSlotCount;
+    return progress.served_count == size_t{options_.disks.disk_count} * kDefaultSlotCount;
   }
 
   Task<Status> RunPhase(const char* name, Task<Status> action) {
@@ -253,7 +230,6 @@ class Experiment {
   TlsNetwork network_;
   Node node_;
   AdminClient admin_;
-  std::deque<AdminClient> set_up_clients_;
   EmulatedFleet fleet_;
   std::deque<MetadataProcess> processes_;
   MetadataProcess* failed_leader_ = nullptr;
@@ -261,6 +237,27 @@ class Experiment {
   // Of the administration requests in this phase.
   Duration longest_call_ = Duration::zero();
 };
+
+// The other metadata servers start empty, and copy the state from the first.
+Task<Status> InstallInitialState(UringLoop& loop, const Options& options,
+                                 const ClusterOptions& cluster) {
+  const std::filesystem::path path =
+      options.state_cache.empty() ? options.directory / "initial-state" : options.state_cache;
+  if (!exists(path)) {
+    const std::string new_state = BuildInitialState(options.fleet, options.disks);
+    std::ofstream(path) << new_state;
+  }
+  PETAL_CO_ASSIGN_OR_RETURN(std::string state, ReadFile(path));
+  const std::function<void(Callback)> post_to_loop = [&loop](Callback callback) {
+    loop.PostFromAnyThread(std::move(callback));
+  };
+  PETAL_CO_ASSIGN_OR_RETURN(
+      const auto storage,
+      paxos::OpenSqliteStorage(options.directory / "metadata-0/data", post_to_loop));
+  co_await paxos::ForceNewGroup(loop, *storage, cluster.metadata_addresses.front(),
+                                cluster.metadata_addresses, std::move(state));
+  co_return absl::OkStatus();
+}
 
 Status RunExperiment(Options& options) {
   RaiseOpenFileLimit();
@@ -270,16 +267,13 @@ Status RunExperiment(Options& options) {
                            .gateway_count = 0,
                            .base_port = options.base_port,
                            .timing = {.election_timeout = options.election_timeout_ms * 1ms}};
-  if (!options.is_reused) {
-    if (std::filesystem::exists(options.directory)) {
-      return absl::AlreadyExistsError("the directory exists; remove it, or pass --reuse");
-    }
-    PETAL_RETURN_IF_ERROR(CreateDirectories(options.directory));
-    PETAL_RETURN_IF_ERROR(WriteClusterLayout(options.directory, shape));
-  }
+  if (exists(options.directory)) return absl::AlreadyExistsError("the directory exists; remove it");
+  PETAL_RETURN_IF_ERROR(CreateDirectories(options.directory));
+  PETAL_RETURN_IF_ERROR(WriteClusterLayout(options.directory, shape));
   PETAL_ASSIGN_OR_RETURN(const ClusterOptions cluster,
                          LoadClusterWithCredential(GetClusterConfigPath(options.directory)));
   PETAL_ASSIGN_OR_RETURN(const std::unique_ptr<UringLoop> loop, UringLoop::Create());
+  PETAL_RETURN_IF_ERROR(loop->RunTask(InstallInitialState(*loop, options, cluster)));
   Experiment experiment(*loop, options, cluster);
   return loop->RunTask(experiment.Run());
 }
@@ -294,13 +288,14 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--petal", options.executable)->check(CLI::ExistingFile);
   app.add_option("--directory", options.directory, "for the metadata servers' data and logs")
       ->required();
-  app.add_flag("--reuse", options.is_reused, "continue from an earlier run with the same options");
+  app.add_option("--state-cache", options.state_cache,
+                 "keeps the initial state for later runs with the same options");
   app.add_option("--servers", options.fleet.server_count)->check(CLI::Range(4, 10000));
   app.add_option("--rack-size", options.fleet.rack_size)->check(CLI::PositiveNumber);
   app.add_option("--gateways", options.fleet.gateway_count)->check(CLI::PositiveNumber);
-  app.add_option("--disks", options.disk_count)->check(CLI::PositiveNumber);
-  app.add_option("--snapshots-per-disk", options.snapshots_per_disk);
-  app.add_option("--copies", options.copy_count)->check(CLI::Range(2, 3));
+  app.add_option("--disks", options.disks.disk_count)->check(CLI::PositiveNumber);
+  app.add_option("--snapshots-per-disk", options.disks.snapshots_per_disk);
+  app.add_option("--copies", options.disks.copy_count)->check(CLI::Range(2, 3));
   app.add_option("--faults", options.faults)->check(CLI::IsMember(petal::leader_load::kFaults));
   app.add_option("--threads", options.fleet.thread_count)->check(CLI::PositiveNumber);
   app.add_option("--base-port", options.base_port, "each server takes a port above it");
