@@ -121,6 +121,7 @@ Task<PeerComparison::Verdict> PeerComparison::Compare(std::shared_ptr<SpeedTest>
 
 Future<std::optional<PeerComparison::Reference>> PeerComparison::TestPeers(SpeedTest& test) {
   Future<std::optional<Reference>> reference(context_.node.loop);
+  ++comparison_count_;
   std::vector<const ServerSession*> peers = ChoosePeers(test.target);
   // A server has no usable store until its first heartbeat. It gets no test, so `reference` must
   // not wait for its result.
@@ -147,10 +148,11 @@ Future<std::optional<PeerComparison::Reference>> PeerComparison::TestPeers(Speed
 }
 
 StoreId PeerComparison::FindUsableStore(const ServerSession& session) const {
-  const auto store = std::ranges::find_if(session.stores, [&](StoreId id) {
-    return context_.state.store_boots.contains(id) && monitor_.GetFacts(id).MayJoin();
-  });
-  return store == session.stores.end() ? 0 : *store;
+  for (size_t offset = 0; offset < session.stores.size(); ++offset) {
+    const StoreId id = session.stores[(comparison_count_ + offset) % session.stores.size()];
+    if (context_.state.store_boots.contains(id) && monitor_.GetFacts(id).MayJoin()) return id;
+  }
+  return 0;
 }
 
 std::vector<const ServerSession*> PeerComparison::ChoosePeers(const TestTarget& target) const {

@@ -83,6 +83,8 @@ class PeerComparison {
   // Shared with the calls, which may outlive this object.
   std::shared_ptr<ProbeTimeout> ping_timeout_;
   std::shared_ptr<ProbeTimeout> device_timeout_;
+  // Selects each peer's device. The tests of many suspects would overload a single one.
+  size_t comparison_count_ = 0;
 };
 
 }  // namespace petal
