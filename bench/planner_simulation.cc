@@ -95,8 +95,10 @@ bool RunSimulation(const GrowthOptions& options, uint32_t final_server_count,
   PrintTiming("PlanRebalancing", cluster.rebalancing_timing);
   const PlacementInput final_input = cluster.input;
   PrintFinalTimings(simulation.cluster);
-  PrintLayoutComparison(initial_input, options.seed, delay_seconds);
-  PrintLayoutComparison(final_input, options.seed, delay_seconds);
+  for (const PlacementInput* input : {&initial_input, &final_input}) {
+    PrintLayoutComparison(*input, options.seed, delay_seconds);
+    PrintRepairWidth(*input, options.seed, delay_seconds);
+  }
   fmt::print(
       "\nworst server deviation {:.1f}%, device deviation {:.1f}%, join/min {:.3f}, scatter width "
       "{}; overall moved/min {:.3f}; broken rules {}: {}\n",
@@ -120,8 +122,10 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       ->check(CLI::Range(options.initial_server_count + 1, 10'000U));
   app.add_option("--copies", options.copy_count, "Copies of each disk")
       ->check(CLI::Range(petal::kMinCopyCount, petal::kMaxCopyCount));
+  app.add_option("--disks-per-server", options.disks_per_server, "Their mean size is 200 GB")
+      ->check(CLI::Range(1, 100));
   app.add_option("--rebuild-delay", delay_seconds, "Seconds from a failure to its rebuild")
-      ->check(CLI::NonNegativeNumber);
+      ->check(CLI::Range(0, 3000));
   CLI11_PARSE(app, argc, argv);
   return petal::RunSimulation(options, final_server_count, delay_seconds) ? 0 : 1;
 }

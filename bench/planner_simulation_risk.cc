@@ -76,12 +76,20 @@ class LayoutBuilder {
   std::vector<ServerId> servers_;
 };
 
+// Every other server is then up.
+void FailServer(PlacementInput& input, ServerId server) {
+  for (auto& [id, store] : input.stores) {
+    store.is_leaving = store.server == server;
+    store.is_up = !store.is_leaving;
+  }
+}
+
 // Returns the bytes that each server receives when `dead_server` is rebuilt.
 BytesByServer ComputeReceivedBytes(Layout layout, PlacementInput& input, ServerId dead_server,
                                    LayoutBuilder& builder) {
   BytesByServer received;
   if (layout == Layout::kPlanner) {
-    for (auto& [id, store] : input.stores) store.is_leaving = store.server == dead_server;
+    FailServer(input, dead_server);
     for (const auto& move : PlanEvacuation(input).slot_moves) {
       received[input.stores[move.store].server] +=
           builder.GetCopyCount() * GetSegmentBytes(input.disks[move.disk]);
@@ -158,7 +166,71 @@ void PrintLayout(std::string_view name, Layout layout, LayoutBuilder& builder,
              total_bytes / set_count / 1e9);
 }
 
+// The bytes that each device or server transfers in the repair of one server.
+struct RepairTraffic {
+  double total_bytes = 0;
+  std::map<uint32_t, double> source_devices;
+  std::map<uint32_t, double> target_devices;
+  std::map<uint32_t, double> devices;
+  std::map<uint32_t, double> source_servers;
+  std::map<uint32_t, double> target_servers;
+};
+
+RepairTraffic ComputeRepairTraffic(PlacementInput& input, ServerId dead_server) {
+  RepairTraffic traffic;
+  FailServer(input, dead_server);
+  for (const auto& move : PlanEvacuation(input).slot_moves) {
+    const PlacementDisk& disk = input.disks[move.disk];
+    const double bytes = disk.GetSegmentBytes();
+    for (uint32_t segment = 0; segment < disk.slots.size(); ++segment) {
+      const HomeSlots slots = disk.GetHomeSlots(segment);
+      if (std::ranges::count(slots, move.slot) == 0) continue;
+      traffic.total_bytes += bytes;
+      traffic.devices[move.store] += bytes;
+      traffic.target_devices[move.store] += bytes;
+      traffic.target_servers[input.stores[move.store].server] += bytes;
+      for (const uint32_t slot : slots) {
+        if (slot == move.slot) continue;
+        const double sent_bytes = bytes / (disk.copy_count - 1);
+        traffic.devices[disk.slots[slot]] += sent_bytes;
+        traffic.source_devices[disk.slots[slot]] += sent_bytes;
+        traffic.source_servers[input.stores[disk.slots[slot]].server] += sent_bytes;
+      }
+    }
+  }
+  return traffic;
+}
+
 }  // namespace
+
+void PrintRepairWidth(PlacementInput input, uint64_t seed, double delay_seconds) {
+  constexpr double kServerBytes = 40e12;
+  LayoutBuilder builder(input, seed);
+  std::vector<RepairTraffic> samples(kSampledDeathCount);
+  for (RepairTraffic& traffic : samples)
+    traffic = ComputeRepairTraffic(input, builder.DrawServer());
+  fmt::print("\n{:<16}{:>7}  MB/s of the busiest for 40 TB in an hour: mean, worst\n",
+             fmt::format("{} servers", input.server_racks.size()), "count");
+  for (const auto& [name, member] : {std::pair("source devices", &RepairTraffic::source_devices),
+                                     {"target devices", &RepairTraffic::target_devices},
+                                     {"all devices", &RepairTraffic::devices},
+                                     {"source servers", &RepairTraffic::source_servers},
+                                     {"target servers", &RepairTraffic::target_servers}}) {
+    double mean_count = 0;
+    double mean_rate = 0;
+    double worst_rate = 0;
+    for (const RepairTraffic& traffic : samples) {
+      double max_bytes = 0;
+      for (const auto& [id, bytes] : traffic.*member) max_bytes = std::max(max_bytes, bytes);
+      const double rate = max_bytes / traffic.total_bytes * kServerBytes / (3600 - delay_seconds);
+      mean_count += static_cast<double>((traffic.*member).size()) / kSampledDeathCount;
+      mean_rate += rate / kSampledDeathCount;
+      worst_rate = std::max(worst_rate, rate);
+    }
+    fmt::print("{:<16}{:>7.0f}{:>8.0f}{:>8.0f}\n", name, mean_count, mean_rate / 1e6,
+               worst_rate / 1e6);
+  }
+}
 
 void PrintLayoutComparison(const PlacementInput& input, uint64_t seed, double delay_seconds) {
   fmt::print("\n{:<14}{:>11}{:>13}{:>18}{:>22}{:>13}\n",

@@ -11,4 +11,7 @@ namespace petal {
 // A rebuild starts `delay_seconds` after a failure. All disks must have the same copy count.
 void PrintLayoutComparison(const PlacementInput& input, uint64_t seed, double delay_seconds);
 
+// Prints over how many devices and servers the planner spreads the repair of one server.
+void PrintRepairWidth(PlacementInput input, uint64_t seed, double delay_seconds);
+
 }  // namespace petal
