@@ -50,7 +50,7 @@ def test_cluster_restarts_after_losing_every_metadata_server(cluster, tmp_path, 
     destroy_metadata(cluster, METADATA_NODES)
     for node in ["gateway-0", "storage-1", "storage-2"]:
         cluster.stop_node(node)
-    for node in cluster.list_nodes("storage"):
+    for node in [*cluster.list_nodes("storage"), "gateway-0"]:
         cluster.manage("start-node", node)
     options = ["--backup", tmp_path / "backup"] if uses_backup_file else []
     cluster.run(*get_recover_arguments(cluster), *options)

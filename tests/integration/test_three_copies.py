@@ -127,12 +127,16 @@ def test_three_servers_report_the_last_copy_and_accept_replacements(
 def test_reads_use_all_three_replicas(new_cluster: LocalCluster) -> None:
     uri = create_written_disk(new_cluster, server_count=3)
 
-    def has_read_from_each_server() -> bool:
-        assert all(has_pattern(uri, seed=1, length=4096) for _ in range(30))
-        return all(sum_metric(new_cluster, server, "petal_storage_requests_total",
-                              operation="read") >= 100
-                   for server in new_cluster.list_nodes("storage"))
-    assert any(has_read_from_each_server() for _ in range(30))
+    def count_reads() -> list[float]:
+        return [sum_metric(new_cluster, server, "petal_storage_requests_total", operation="read")
+                for server in new_cluster.list_nodes("storage")]
+
+    # The gateway avoids a replica for as long as it is slow, as on a loaded machine.
+    def are_reads_spread() -> bool:
+        initial_counts = count_reads()
+        assert all(has_pattern(uri, seed=1, length=4096) for _ in range(900))
+        return all(count - initial >= 100 for count, initial in zip(count_reads(), initial_counts))
+    wait_until(are_reads_spread, "each server gets 100 of 900 reads")
 
 
 def test_scrub_repairs_two_damaged_copies(new_cluster: LocalCluster) -> None:
